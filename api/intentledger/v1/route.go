@@ -1,0 +1,68 @@
+// Package ledgerv1 holds the messages of the client API, and the rule that maps a
+// request to its partition.
+package ledgerv1
+
+import (
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// FindRoute returns the position in routes of the partition that holds a task, or that
+// hands out a provider's chores. routes must be complete, as GetRoutes returns them.
+func FindRoute(routes []*Route, name string) int {
+	hash := xxhash.Sum64String(name)
+	return sort.Search(len(routes), func(i int) bool { return routes[i].FirstHash > hash }) - 1
+}
+
+// Task names the one task that the operation concerns. It is empty for Renew, Settle and
+// the operations on providers.
+func (x *Op) Task() string {
+	switch r := x.GetRequest().(type) {
+	case *Op_Begin:
+		return r.Begin.GetTask()
+	case *Op_SetTask:
+		return r.SetTask.GetTask()
+	case *Op_GetTask:
+		return r.GetTask.GetTask()
+	case *Op_ListEffects:
+		return r.ListEffects.GetTask()
+	}
+	return x.Attempt().GetTask()
+}
+
+// Attempt returns the attempt on whose behalf the operation writes, if there is one.
+func (x *Op) Attempt() *Attempt {
+	switch r := x.GetRequest().(type) {
+	case *Op_Decide:
+		return r.Decide.GetAttempt()
+	case *Op_Finish:
+		return r.Finish.GetAttempt()
+	case *Op_Release:
+		return r.Release.GetAttempt()
+	case *Op_Claim:
+		return r.Claim.GetAttempt()
+	case *Op_Commit:
+		return r.Commit.GetAttempt()
+	case *Op_Fail:
+		return r.Fail.GetAttempt()
+	case *Op_Resolve:
+		return r.Resolve.GetAttempt()
+	}
+	return nil
+}
+
+// WaitMs is how long the operation is willing to be parked.
+func (x *Op) WaitMs() uint32 {
+	switch r := x.GetRequest().(type) {
+	case *Op_Begin:
+		return r.Begin.GetWaitMs()
+	case *Op_Claim:
+		return r.Claim.GetWaitMs()
+	case *Op_Resolve:
+		return r.Resolve.GetWaitMs()
+	case *Op_PollChores:
+		return r.PollChores.GetWaitMs()
+	}
+	return 0
+}
