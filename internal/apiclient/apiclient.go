@@ -1,0 +1,128 @@
+// Package apiclient makes plain unary calls to one node, for commands and tests. Agents
+// use the SDK instead.
+package apiclient
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/api/intentledger/v1/ledgerv1connect"
+	"intentledger/internal/apikey"
+	"intentledger/internal/certs"
+	"intentledger/internal/netaddr"
+)
+
+// Credentials are both empty for a keyless cluster.
+type Credentials struct {
+	Key    string
+	CAFile string
+}
+
+// A Client calls one node.
+type Client struct {
+	Admin  ledgerv1connect.AdminClient
+	Ledger ledgerv1connect.LedgerClient
+	http   *http.Transport
+}
+
+// New returns a client of the node at HOST:PORT. A CA, or https:// before the address,
+// means TLS.
+func New(addr string, creds Credentials) (*Client, error) {
+	addr, secure := strings.CutPrefix(strings.TrimSuffix(addr, "/"), "https://")
+	addr = strings.TrimPrefix(addr, "http://")
+	if _, _, err := netaddr.Split(addr); err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{TLSClientConfig: &tls.Config{}}
+	if creds.CAFile != "" {
+		pool, err := certs.LoadPool(creds.CAFile)
+		if err != nil {
+			return nil, err
+		}
+		transport.TLSClientConfig.RootCAs, secure = pool, true
+	}
+	if creds.Key != "" && !apikey.WellFormed(creds.Key) {
+		return nil, errors.New("the API key is malformed: a key is ilk_ and 64 hexadecimal digits")
+	}
+	url := "https://" + addr
+	if !secure {
+		if !netaddr.Loopback(addr) {
+			return nil, fmt.Errorf("%s is not on loopback, so it needs TLS: give the cluster's CA, or an https:// address", addr)
+		}
+		url = "http://" + addr
+	}
+	client := connect.NewClient(
+		connecthttp.NewTransport(&http.Client{Transport: transport}, url, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(0)),
+		bearer(creds.Key))
+	return &Client{
+		Admin:  ledgerv1connect.NewAdminClient(client),
+		Ledger: ledgerv1connect.NewLedgerClient(client),
+		http:   transport,
+	}, nil
+}
+
+func bearer(key string) connect.ClientInterceptor {
+	return func(next connect.ClientFunc) connect.ClientFunc {
+		return func(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
+			if info, ok := connect.CallInfoForClientContext(ctx); ok && key != "" {
+				info.RequestHeader().Set("Authorization", "Bearer "+key)
+			}
+			return next(ctx, spec)
+		}
+	}
+}
+
+// Close drops the client's connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Init creates the cluster. Until ctx ends it waits for the node to listen and to meet the
+// others.
+func (c *Client) Init(ctx context.Context, req *v1.InitRequest) (res *v1.InitResponse, err error) {
+	err = retry(ctx, func() (err error) {
+		res, err = c.Admin.Init(ctx, req)
+		return err
+	})
+	return res, err
+}
+
+// WaitServing returns once the node says that every partition can serve.
+func (c *Client) WaitServing(ctx context.Context) error {
+	return retry(ctx, func() error {
+		status, err := c.Admin.Status(ctx, &v1.StatusRequest{})
+		if err == nil && !status.Serving {
+			return connect.NewError(connect.CodeUnavailable, "not every partition can serve")
+		}
+		return err
+	})
+}
+
+// retry repeats try while the node is unavailable. If ctx ends first it returns the last
+// such error, which says more than the deadline does.
+func retry(ctx context.Context, try func() error) error {
+	var last error
+	for {
+		err := try()
+		if err != nil && ctx.Err() != nil && last != nil {
+			return last
+		}
+		var untrusted *tls.CertificateVerificationError
+		if connect.CodeOf(err) != connect.CodeUnavailable || errors.As(err, &untrusted) {
+			return err
+		}
+		last = err
+		select {
+		case <-ctx.Done():
+			return last
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}

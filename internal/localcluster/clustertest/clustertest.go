@@ -1,0 +1,48 @@
+// Package clustertest gives a test a real cluster.
+package clustertest
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"intentledger/internal/localcluster"
+)
+
+// Start starts a keyless cluster on free ports, and stops it when the test ends.
+func Start(t testing.TB, nodes int) *localcluster.Cluster {
+	t.Helper()
+	return StartWith(t, localcluster.Options{Nodes: nodes})
+}
+
+// StartWith is Start with options. It fills in Binary, and Dir if that is empty. The test
+// fails if a node panicked.
+func StartWith(t testing.TB, o localcluster.Options) *localcluster.Cluster {
+	t.Helper()
+	o.Binary = Binary(t, "intentledger")
+	if o.Dir == "" {
+		o.Dir = t.TempDir()
+	}
+	c, err := localcluster.Start(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		c.Stop()
+		for _, n := range c.Nodes {
+			log, err := os.ReadFile(n.LogFile)
+			if err != nil {
+				t.Error(err)
+			}
+			for _, crash := range []string{"\npanic: ", "\nfatal error: ", "WARNING: DATA RACE", "panic serving"} {
+				if at := bytes.Index(log, []byte(crash)); at >= 0 {
+					t.Errorf("%s crashed: %.4000s", n.Name, log[at:])
+				}
+			}
+			if t.Failed() {
+				t.Logf("the log of %s ends with:\n%s", n.Name, n.LogTail())
+			}
+		}
+	})
+	return c
+}

@@ -1,0 +1,25 @@
+package localcluster
+
+import (
+	"fmt"
+	"os/exec"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// spawn starts cmd from a locked thread. The child has its own process group, so Ctrl-C
+// reaches only its owner, and it does not outlive an owner that is killed.
+func spawn(cmd *exec.Cmd, cpus []int) error {
+	if len(cpus) > 0 {
+		var set unix.CPUSet
+		for _, cpu := range cpus {
+			set.Set(cpu)
+		}
+		if err := unix.SchedSetaffinity(0, &set); err != nil {
+			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
+		}
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	return cmd.Start()
+}
