@@ -1,0 +1,55 @@
+package ledger
+
+// Limits on requests. Prepare refuses what is past them as invalid_argument.
+const (
+	MaxNameBytes      = 256 // Any id or name, which must also be valid UTF-8.
+	MaxPayloadBytes   = 1 << 20
+	MaxNoteBytes      = 4 << 10
+	MaxRequestBytes   = 8 << 20 // A whole operation, encoded.
+	MaxRenewAttempts  = 10_000
+	MaxClaimDecisions = 1_000
+	MaxBudgets        = 1_000
+	MaxFindings       = 1_000
+	MaxWorkingChores  = 10_000
+	MaxBatchSize      = MaxFindings // So that one Settle can answer a whole batch.
+
+	MaxLeaseMs        = 24 * 3_600_000
+	MaxWaitMs         = 3_600_000
+	MaxChoreTimeoutMs = 24 * 3_600_000
+)
+
+// Defaults, which Prepare fills in for zero.
+const (
+	DefaultLeaseMs        = 5_000
+	DefaultListLimit      = 1_000
+	DefaultBatchSize      = 1
+	DefaultChoreTimeoutMs = 5_000
+)
+
+// Limits on the decisions that stand in one step, all of which Begin returns. They decide
+// what a logged command does, so replicas must agree on them.
+const (
+	MaxStepDecisions     = 10_000
+	MaxStepDecisionBytes = 16 << 20 // Keys and values.
+)
+
+// Limits on replies.
+const (
+	// A page of ListEffects ends at MaxListLimit effects, or before MaxPageBytes, which
+	// keeps it below the 4 MiB that gRPC clients accept by default.
+	MaxListLimit = 10_000
+	MaxPageBytes = 3 << 20
+
+	// A list of inherited or open claims ends at MaxListedClaims. Claims whose request and
+	// receipt would take the list's payloads past MaxListedPayloadBytes come without them.
+	MaxListedClaims       = 10_000
+	MaxListedPayloadBytes = 16 << 20
+
+	// The same for a Refusal. gRPC carries it in a trailer, which many clients cap at 16 KiB.
+	MaxRefusalClaims       = 32
+	MaxRefusalPayloadBytes = 4 << 10
+
+	// MaxReplyBytes is above any one result of a Task. The largest is a Begin: its
+	// decisions, the payloads of its claims, and at most 1,700 other bytes for each claim.
+	MaxReplyBytes = 64 << 20
+)

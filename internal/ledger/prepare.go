@@ -1,0 +1,240 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// Prepare validates an operation, fills in its defaults and normalizes it in place, before
+// it enters the log. The error is invalid_argument, and names the first bad field. Prepare
+// is idempotent and safe on any goroutine.
+func Prepare(op *v1.Op) *v1.Error {
+	var c checker
+	c.op(op)
+	if size := op.SizeVT(); size > MaxRequestBytes {
+		c.fail("the request", "is %d bytes; the limit is %d", size, MaxRequestBytes)
+	}
+	if c.problem == "" {
+		return nil
+	}
+	return &v1.Error{Code: uint32(connect.CodeInvalidArgument), Message: c.problem}
+}
+
+// A checker keeps the first problem that it meets. A request may be nil until a check of
+// one of its fields has passed, so fields are read with getters and set only after ok.
+type checker struct{ problem string }
+
+func (c *checker) op(op *v1.Op) {
+	switch r := op.GetRequest().(type) {
+	case *v1.Op_Begin:
+		c.begin(r.Begin)
+	case *v1.Op_Renew:
+		each(c, "attempts", r.Renew.GetAttempts(), MaxRenewAttempts, func(a *v1.Attempt) {
+			c.name(".task", a.GetTask())
+			c.name(".step", a.GetStep())
+		})
+	case *v1.Op_Decide:
+		c.attempt(r.Decide.GetAttempt())
+		c.name("decision.key", r.Decide.GetDecision().GetKey())
+		c.payload("decision.value", r.Decide.GetDecision().GetValue())
+	case *v1.Op_Finish:
+		c.attempt(r.Finish.GetAttempt())
+		c.payload("result", r.Finish.GetResult())
+	case *v1.Op_Release:
+		c.attempt(r.Release.GetAttempt())
+	case *v1.Op_Claim:
+		c.claim(r.Claim)
+	case *v1.Op_Commit:
+		c.attempt(r.Commit.GetAttempt())
+		c.name("token", r.Commit.GetToken())
+		c.payload("receipt", r.Commit.GetReceipt())
+		c.amount("amount", r.Commit.GetAmount())
+		c.payload("result", r.Commit.GetResult())
+	case *v1.Op_Fail:
+		c.attempt(r.Fail.GetAttempt())
+		c.name("token", r.Fail.GetToken())
+	case *v1.Op_Resolve:
+		c.attempt(r.Resolve.GetAttempt())
+		c.name("token", r.Resolve.GetToken())
+		c.enum("resolution", int32(r.Resolve.GetResolution()), v1.Resolution_name)
+	case *v1.Op_SetTask:
+		c.setTask(r.SetTask)
+	case *v1.Op_GetTask:
+		c.name("task", r.GetTask.GetTask())
+	case *v1.Op_ListEffects:
+		if c.name("task", r.ListEffects.GetTask()); c.ok() {
+			r.ListEffects.Limit = min(cmp.Or(r.ListEffects.Limit, DefaultListLimit), MaxListLimit)
+		}
+	case *v1.Op_SetProvider:
+		c.setProvider(r.SetProvider)
+	case *v1.Op_PollChores:
+		c.name("provider", r.PollChores.GetProvider())
+		each(c, "working", r.PollChores.GetWorking(), MaxWorkingChores, func(id string) { c.name("", id) })
+	case *v1.Op_Settle:
+		each(c, "findings", r.Settle.GetFindings(), MaxFindings, c.finding)
+	default:
+		c.fail("request", "is missing")
+	}
+	c.atMost("wait_ms", op.WaitMs(), MaxWaitMs)
+}
+
+func (c *checker) begin(r *v1.BeginRequest) {
+	c.name("task", r.GetTask())
+	c.name("step", r.GetStep())
+	c.name("attempt_id", r.GetAttemptId())
+	c.atMost("lease_ms", r.GetLeaseMs(), MaxLeaseMs)
+	if c.ok() {
+		r.LeaseMs = cmp.Or(r.LeaseMs, DefaultLeaseMs)
+	}
+}
+
+func (c *checker) claim(r *v1.ClaimRequest) {
+	c.attempt(r.GetAttempt())
+	c.name("claim_id", r.GetClaimId())
+	c.intent(r.GetIntent())
+	c.name("provider", r.GetProvider())
+	c.payload("request", r.GetRequest())
+	c.text("budget", r.GetBudget(), MaxNameBytes)
+	c.amount("amount", r.GetAmount())
+	each(c, "decisions", r.GetDecisions(), MaxClaimDecisions, func(d *v1.Decision) {
+		c.name(".key", d.GetKey())
+		c.payload(".value", d.GetValue())
+	})
+}
+
+func (c *checker) intent(in *v1.Intent) {
+	c.name("intent.kind", in.GetKind())
+	c.text("intent.subject", in.GetSubject(), MaxNameBytes)
+	if span := in.GetSpan(); span != nil && span.From >= span.To {
+		c.fail("intent.span", "must have from < to, but has from %d and to %d", span.From, span.To)
+	}
+	if c.ok() {
+		in.Kind, in.Subject = normalize(in.Kind), normalize(in.Subject)
+		c.name("intent.kind, once trimmed and normalized,", in.Kind)
+		c.text("intent.subject, once normalized,", in.Subject, MaxNameBytes)
+	}
+}
+
+func (c *checker) setTask(r *v1.SetTaskRequest) {
+	c.name("task", r.GetTask())
+	if c.count("budgets", len(r.GetBudgets()), MaxBudgets); !c.ok() {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Budgets)) {
+		if c.name("a name in budgets", name); c.ok() && r.Budgets[name] < 0 {
+			c.amount(fmt.Sprintf("budgets[%q]", name), r.Budgets[name])
+		}
+	}
+	r.Gate = cmp.Or(r.Gate, v1.Gate_GATE_TASK)
+	c.enum("gate", int32(r.Gate), v1.Gate_name)
+}
+
+func (c *checker) setProvider(r *v1.SetProviderRequest) {
+	c.name("name", r.GetName())
+	c.atMost("batch_size", r.GetBatchSize(), MaxBatchSize)
+	c.atMost("chore_timeout_ms", r.GetChoreTimeoutMs(), MaxChoreTimeoutMs)
+	if c.ok() {
+		r.BatchSize = cmp.Or(r.BatchSize, DefaultBatchSize)
+		r.ChoreTimeoutMs = cmp.Or(r.ChoreTimeoutMs, DefaultChoreTimeoutMs)
+	}
+}
+
+func (c *checker) finding(f *v1.Finding) {
+	c.name(".task", f.GetTask())
+	c.name(".token", f.GetToken())
+	if f.GetChoreId() == "" && !f.GetManual() {
+		c.fail(".chore_id", "is needed, unless the finding is manual")
+	}
+	c.text(".chore_id", f.GetChoreId(), MaxNameBytes)
+	c.enum(".outcome", int32(f.GetOutcome()), v1.Outcome_name)
+	c.payload(".receipt", f.GetReceipt())
+	c.amount(".amount", f.GetAmount())
+	c.text(".note", f.GetNote(), MaxNoteBytes)
+	if f.GetManual() && strings.TrimSpace(f.Note) == "" {
+		c.fail(".note", "is needed in a manual finding")
+	}
+}
+
+// attempt lets any epoch pass: one that was never issued, 0 included, is FENCED.
+func (c *checker) attempt(a *v1.Attempt) {
+	if a == nil {
+		c.fail("attempt", "is missing")
+	}
+	c.name("attempt.task", a.GetTask())
+	c.name("attempt.step", a.GetStep())
+}
+
+// each checks a list. check names its fields relative to the element.
+func each[T any](c *checker, field string, list []T, limit int, check func(T)) {
+	c.count(field, len(list), limit)
+	for i := 0; i < len(list) && c.ok(); i++ {
+		if check(list[i]); !c.ok() {
+			c.problem = fmt.Sprintf("%s[%d]%s", field, i, c.problem)
+		}
+	}
+}
+
+func (c *checker) name(field, s string) {
+	if s == "" {
+		c.fail(field, "is empty; it must be 1 to %d bytes", MaxNameBytes)
+	}
+	c.text(field, s, MaxNameBytes)
+}
+
+func (c *checker) text(field, s string, limit int) {
+	if c.size(field, len(s), limit); c.ok() && !utf8.ValidString(s) {
+		c.fail(field, "is not valid UTF-8")
+	}
+}
+
+func (c *checker) payload(field string, b []byte) { c.size(field, len(b), MaxPayloadBytes) }
+
+func (c *checker) size(field string, n, limit int) {
+	if n > limit {
+		c.fail(field, "is %d bytes; the limit is %d", n, limit)
+	}
+}
+
+func (c *checker) count(field string, n, limit int) {
+	if n > limit {
+		c.fail(field, "has %d entries; the limit is %d", n, limit)
+	}
+}
+
+func (c *checker) atMost(field string, n, limit uint32) {
+	if n > limit {
+		c.fail(field, "is %d; the limit is %d", n, limit)
+	}
+}
+
+// amount has no upper limit, because budgets add amounts in 128 bits.
+func (c *checker) amount(field string, n int64) {
+	if n < 0 {
+		c.fail(field, "is %d; it must not be negative", n)
+	}
+}
+
+// enum refuses the unspecified value as well as an unknown one.
+func (c *checker) enum(field string, value int32, names map[int32]string) {
+	if value == 0 {
+		c.fail(field, "is missing")
+	} else if names[value] == "" {
+		c.fail(field, "has the unknown value %d", value)
+	}
+}
+
+func (c *checker) ok() bool { return c.problem == "" }
+
+func (c *checker) fail(field, format string, args ...any) {
+	if c.ok() {
+		c.problem = field + " " + fmt.Sprintf(format, args...)
+	}
+}
