@@ -1,0 +1,261 @@
+package storage
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// What a data folder holds. The format's version is in the name of an empty file, where no torn
+// write or flipped bit can make it look like another.
+const (
+	formatVersion = 1
+	formatPrefix  = "intentledger-format-"
+	logDir        = "log"
+	stateDir      = "state"
+	damagedDir    = "damaged"
+	discardMarker = "discarding"
+)
+
+// ourFile matches the names that the log and Pebble give their files. No others are moved or removed.
+var ourFile = regexp.MustCompile(`^(\d{6,}\.(log|spare|sst|blob)|(MANIFEST|OPTIONS)-\d+|LOCK|` +
+	`marker\.(manifest|format-version)\.\d+\..+|temporary\.\d+\.dbtmp)$`)
+
+// Open opens a data folder with the default options.
+func Open(dir, identity string) (*Disk, error) { return Options{}.Open(dir, identity) }
+
+// Open locks and recovers a data folder, which it creates if need be. identity names the witness:
+// it must be the same at every start of this node, whichever copy of the folder it is given.
+func (o Options) Open(dir, identity string) (*Disk, error) {
+	var d *Disk
+	unlock, err := withLock(dir, func(f folder) error {
+		witness, unmap, err := mapWitness(identity)
+		if err != nil {
+			return err
+		}
+		if witness == nil {
+			witness, unmap = &Witness{}, func() error { return nil }
+		}
+		if d, err = f.mount(witness, o); err != nil {
+			return errors.Join(err, unmap())
+		}
+		d.release = unmap
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	unmap := d.release
+	d.release = func() error { return errors.Join(unmap(), unlock()) }
+	return d, nil
+}
+
+// Discard sets a closed folder's data aside, in place of any that was set aside before, so that
+// Open finds it empty. If a crash interrupts it, Open finds the data untouched or finishes the job.
+func Discard(dir string) error {
+	unlock, err := withLock(dir, folder.discard)
+	if err != nil {
+		return err
+	}
+	return unlock()
+}
+
+// withLock runs use on the locked folder, which stays locked unless there is an error.
+func withLock(dir string, use func(folder) error) (unlock func() error, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("data folder %s: %w", dir, err)
+		}
+	}()
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	f := folder{vfs.Default, dir}
+	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		err = errors.New("it is in use by another node")
+	}
+	if err == nil {
+		err = f.claim()
+	}
+	if err == nil {
+		_ = lock.Chmod(0o700) // A mounted volume may belong to another user. The folders inside are ours.
+		err = use(f)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock.Close, nil
+}
+
+// folder is a directory of a real or, in tests, a faulty file system. It is a Dir.
+type folder struct {
+	fs   vfs.FS
+	path string
+}
+
+func (f folder) join(name string) string { return filepath.Join(f.path, name) }
+
+func (f folder) sub(name string) folder { return folder{f.fs, f.join(name)} }
+
+// claim checks that the folder is in our format, or is empty and can be marked so.
+func (f folder) claim() error {
+	names, err := f.List()
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" })
+	slices.Sort(names)
+	found := 0
+	for _, name := range names {
+		if digits, ok := strings.CutPrefix(name, formatPrefix); ok {
+			version, _ := strconv.Atoi(digits)
+			found = max(found, version)
+		}
+	}
+	switch {
+	case found > formatVersion:
+		return fmt.Errorf("it has format %d, and this intentledger knows only format %d: run a newer one", found, formatVersion)
+	case found > 0:
+		return nil
+	case len(names) > 0:
+		return fmt.Errorf("it holds %q but is not an intentledger data folder: choose an empty or a new folder", names[0])
+	}
+	if err := f.mark(formatPrefix + strconv.Itoa(formatVersion)); err != nil {
+		return err
+	}
+	// The folder itself may be new. One whose parent we may not read is not.
+	if err := f.sub("..").Sync(); !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	return nil
+}
+
+// mark durably creates an empty file.
+func (f folder) mark(name string) error {
+	file, err := f.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), f.Sync())
+}
+
+func (f folder) makeDirs() error {
+	return errors.Join(f.fs.MkdirAll(f.join(logDir), 0o700), f.fs.MkdirAll(f.join(stateDir), 0o700), f.Sync())
+}
+
+func (f folder) mount(witness *Witness, o Options) (*Disk, error) {
+	if err := f.makeDirs(); err != nil {
+		return nil, err
+	}
+	if err := f.finishDiscard(); err != nil {
+		return nil, err
+	}
+	kv, err := openPebble(f.sub(stateDir))
+	if err != nil {
+		return nil, err
+	}
+	return Mount(Parts{Dir: f.sub(logDir), KV: kv, Witness: witness, Random: random}, o)
+}
+
+func random() uint64 {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // It never fails.
+	return le.Uint64(b[:])
+}
+
+func (f folder) discard() error {
+	aside := f.sub(damagedDir)
+	if err := errors.Join(aside.makeDirs(), f.makeDirs()); err != nil {
+		return err
+	}
+	if _, err := f.fs.Stat(f.join(discardMarker)); errors.Is(err, os.ErrNotExist) {
+		for _, part := range []string{logDir, stateDir} {
+			if err := aside.sub(part).eachOfOurs(aside.sub(part).Remove); err != nil {
+				return err
+			}
+		}
+		if err := f.mark(discardMarker); err != nil {
+			return err
+		}
+	}
+	return f.finishDiscard()
+}
+
+// finishDiscard moves our files aside, if the marker says that they are void.
+func (f folder) finishDiscard() error {
+	if _, err := f.fs.Stat(f.join(discardMarker)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := f.sub(damagedDir).makeDirs(); err != nil {
+		return err
+	}
+	for _, part := range []string{logDir, stateDir} {
+		from, to := f.sub(part), f.sub(damagedDir).sub(part)
+		err := from.eachOfOurs(func(name string) error { return f.fs.Rename(from.join(name), to.join(name)) })
+		if err := errors.Join(err, to.Sync()); err != nil {
+			return err
+		}
+	}
+	if err := f.Remove(discardMarker); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// eachOfOurs changes each file that we made, and then syncs the folder.
+func (f folder) eachOfOurs(change func(name string) error) error {
+	names, err := f.List()
+	for _, name := range names {
+		if err == nil && ourFile.MatchString(name) {
+			err = change(name)
+		}
+	}
+	return errors.Join(err, f.Sync())
+}
+
+func (f folder) List() ([]string, error)      { return f.fs.List(f.path) }
+func (f folder) Rename(from, to string) error { return f.fs.Rename(f.join(from), f.join(to)) }
+func (f folder) Remove(name string) error     { return f.fs.Remove(f.join(name)) }
+
+func (f folder) Open(name string) (File, error) {
+	file, err := f.fs.OpenReadWrite(f.join(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return realFile{file}, nil
+}
+
+func (f folder) Sync() error {
+	dir, err := f.fs.OpenDir(f.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+type realFile struct{ vfs.File }
+
+func (f realFile) Sync() error { return f.SyncData() }
+
+func (f realFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,239 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// maxIdleBuffer bounds each of the two frame buffers between uses.
+const maxIdleBuffer = 4 << 20
+
+// segment is one file of the log.
+type segment struct {
+	number uint32
+	salt   uint64
+	size   int64 // Of its sealed frames.
+	file   File  // Set by the Write of its first frame.
+}
+
+// Log holds the Raft logs of all groups in one run of files, so that one write and one sync serve
+// them all. Changes are staged in the next frame, and are visible to readers at once.
+//
+// The staged frame has no bound of its own: the caller limits what it appends while a Write is out.
+type Log struct {
+	options   Options
+	random    func() uint64
+	id        uint64
+	witnessed bool
+	groups    map[uint32]*GroupLog
+	segments  []*segment // Numbered consecutively. The staged frame goes into the last.
+	written   location   // Every entry before it can be read from its file.
+
+	frame    []byte      // Staged.
+	mustSync bool        // The staged changes include one that needs a sync.
+	touched  []*GroupLog // The groups with staged changes.
+	dropped  []*segment  // Those that the staged frame leaves behind.
+	out      *Write
+	idle     []byte // The buffer for the frame after this one.
+
+	writer writer
+}
+
+func newLog(p Parts, o Options) *Log {
+	return &Log{
+		options: o,
+		random:  p.Random,
+		groups:  map[uint32]*GroupLog{},
+		frame:   make([]byte, frameHeaderSize),
+		writer:  writer{dir: p.Dir, witness: p.Witness, segmentSize: o.SegmentSize},
+	}
+}
+
+// create writes a new log's first frame. The witness does not hear of it.
+func (l *Log) create() error {
+	l.id = l.random() | 1
+	l.startSegment(1)
+	w := l.Seal()
+	defer l.Done(w)
+	return l.writer.write(w, &Witness{})
+}
+
+// consultWitness narrows a witness that names this log to the frame that the log ends in: the node
+// may now act on that frame, so a copy without it must no longer pass.
+func (l *Log) consultWitness() {
+	if l.witnessed = l.writer.witness.names(l.writer.sum); l.witnessed {
+		l.writer.witness.confirm(l.writer.sum)
+	}
+}
+
+// Witnessed reports whether, at Open, the witness proved that no acknowledged sync was missing.
+// If not, the first Write arms the witness again, and so must record whatever follows from that.
+func (l *Log) Witnessed() bool { return l.witnessed }
+
+// Groups returns, in order, the groups that something was stored for.
+func (l *Log) Groups() []uint32 {
+	ids := slices.Sorted(maps.Keys(l.groups))
+	return slices.DeleteFunc(ids, func(id uint32) bool { return !l.groups[id].used })
+}
+
+// Group returns a group's log, which is empty if the group is new.
+func (l *Log) Group(id uint32) *GroupLog {
+	g := l.groups[id]
+	if g == nil {
+		g = &GroupLog{log: l, id: id}
+		l.groups[id] = g
+	}
+	return g
+}
+
+// Drop forgets a group. Its GroupLog must not be changed afterwards.
+func (l *Log) Drop(id uint32) {
+	if g := l.groups[id]; g != nil {
+		*g = GroupLog{id: id}
+		delete(l.groups, id)
+		l.stage(recordDrop, uint64(id))
+		l.mustSync = true
+	}
+}
+
+// Staged reports whether a change is waiting for a sync. A new commit index or a Compact does not
+// count: it rides along with the next Write.
+func (l *Log) Staged() bool { return l.mustSync }
+
+func (l *Log) stage(numbers ...uint64) { l.frame = appendNumbers(l.frame, numbers...) }
+
+func (l *Log) active() *segment { return l.segments[len(l.segments)-1] }
+
+// next returns where the next staged byte will lie.
+func (l *Log) next() location {
+	s := l.active()
+	return location{segment: s.number, offset: uint32(s.size) + uint32(len(l.frame))}
+}
+
+// Seal takes all that is staged, possibly nothing, as one atomic frame. Done must be called before
+// the next Seal.
+func (l *Log) Seal() *Write {
+	if l.out != nil {
+		panic("storage: Seal while a Write is out")
+	}
+	for _, g := range l.touched {
+		if g.hardStateChanged {
+			g.stageHardState()
+		}
+		g.touched, g.hardStateChanged = false, false
+	}
+	if len(l.frame) == frameHeaderSize {
+		l.stageOldest() // A frame with no records would be an end mark.
+	}
+	if len(l.frame) > maxFrameSize {
+		panic(fmt.Sprintf("storage: %d bytes were staged for one sync", len(l.frame)))
+	}
+	s := l.active()
+	l.out = &Write{writer: &l.writer, segment: s, offset: s.size, frame: l.frame, end: l.next(), touched: l.touched, dropped: l.dropped}
+	s.size += int64(len(l.frame))
+	l.frame, l.idle = append(l.idle[:0], zeros[:frameHeaderSize]...), nil
+	l.mustSync, l.touched, l.dropped = false, nil, nil
+	if s.size >= l.options.SegmentSize {
+		l.startSegment(s.number + 1)
+	}
+	return l.out
+}
+
+// Done tells the log that w has run without error.
+func (l *Log) Done(w *Write) {
+	if w != l.out {
+		panic("storage: Done with a Write that is not out")
+	}
+	l.out, l.written = nil, w.end
+	if cap(w.frame) <= maxIdleBuffer {
+		l.idle = w.frame
+	}
+	for _, g := range w.touched {
+		g.evict()
+	}
+}
+
+// startSegment directs the staged frame, which must be empty, into a new segment.
+func (l *Log) startSegment(number uint32) {
+	l.segments = append(l.segments, &segment{number: number, salt: l.random()})
+	l.stage(recordSegment, l.id, uint64(number))
+	l.stageOldest()
+	for _, id := range l.Groups() {
+		g := l.groups[id]
+		last := g.Last()
+		l.stage(recordResume, uint64(id), last.Index, last.Term)
+		g.stageHardState()
+	}
+}
+
+func (l *Log) stageOldest() { l.stage(recordOldest, uint64(l.segments[0].number)) }
+
+// Size returns how many bytes of frames the log holds.
+func (l *Log) Size() int64 {
+	var size int64
+	for _, s := range l.segments {
+		size += s.size
+	}
+	return size
+}
+
+// Needs reports whether the oldest segment is past the retention. If that is so after Compact,
+// only a newer durable state lets the log shrink.
+func (l *Log) Needs() bool {
+	oldest := l.segments[0]
+	return oldest.number < l.written.segment && l.Size()-oldest.size >= l.options.Retention
+}
+
+// Compact drops the segments past the retention whose entries are all at or below their group's
+// durable index. Their files go in a later Write.
+func (l *Log) Compact(durable func(group uint32) uint64) {
+	for l.Needs() {
+		oldest, ids := l.segments[0], l.Groups()
+		for _, id := range ids {
+			g := l.groups[id]
+			if n := g.countThrough(oldest.number); n > 0 && g.base.Index+uint64(n) > durable(id) {
+				return
+			}
+		}
+		l.dropOldest()
+		l.stageOldest()
+	}
+}
+
+func (l *Log) dropOldest() {
+	oldest := l.segments[0]
+	for _, g := range l.groups {
+		g.forget(g.countThrough(oldest.number))
+	}
+	l.segments = l.segments[1:]
+	l.dropped = append(l.dropped, oldest)
+}
+
+// read fetches an entry that is no longer in memory.
+func (l *Log) read(at location) ([]byte, error) {
+	b := make([]byte, at.size)
+	return b, readFull(l.segments[at.segment-l.segments[0].number].file, b, int64(at.offset))
+}
+
+func (l *Log) close() error {
+	all := slices.Concat(l.segments, l.dropped)
+	if l.out != nil {
+		all = append(all, l.out.dropped...)
+	}
+	var err error
+	for _, s := range all {
+		err = errors.Join(err, s.close())
+	}
+	return err
+}
+
+func (s *segment) close() error {
+	file := s.file
+	if file == nil {
+		return nil
+	}
+	s.file = nil
+	return file.Close()
+}

@@ -1,0 +1,204 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+)
+
+// The state's keys in the KV, with numbers big-endian:
+//
+//	'o'                  the id of the log that this state belongs to
+//	'g' group            space, index, term, config
+//	's' space  key       a record
+//
+// A group's records lie in one numbered space. An import fills another, so that one write to the
+// group's key installs it. A space that no group names is garbage.
+const (
+	ownerKey    = "o"
+	groupPrefix = 'g'
+	spacePrefix = 's'
+	prefixSize  = 5
+)
+
+func appendKey(b []byte, prefix byte, number uint32, key []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(b, prefix), number), key...)
+}
+
+func groupKey(id uint32) []byte { return appendKey(nil, groupPrefix, id, nil) }
+
+func spaceKey(space uint32, key []byte) []byte {
+	return appendKey(make([]byte, 0, prefixSize+len(key)), spacePrefix, space, key)
+}
+
+// Mark says how far a group's state has come.
+type Mark struct {
+	Point
+	Config []byte // Opaque.
+}
+
+// version is what a group's key holds. It is immutable.
+type version struct {
+	space  uint32
+	mark   Mark
+	stored bool // The group has a key.
+}
+
+func (v *version) encode() []byte {
+	return appendBytes(appendNumbers(nil, uint64(v.space), v.mark.Index, v.mark.Term), v.mark.Config)
+}
+
+func parseVersion(b []byte) (*version, error) {
+	d := decoder{rest: b}
+	space, point, config := d.number(), d.point(), d.bytes()
+	if d.bad || len(d.rest) > 0 || space >= math.MaxUint32 {
+		return nil, damaged("a group's mark is malformed")
+	}
+	return &version{space: uint32(space), mark: Mark{point, append([]byte(nil), config...)}, stored: true}, nil
+}
+
+// State holds every group's records, ordered by key.
+type State struct {
+	kv  KV
+	run uint64 // Random for each Open.
+
+	mu        sync.Mutex // Never held across I/O.
+	groups    map[uint32]*GroupState
+	nextSpace uint32
+}
+
+func newState(p Parts) *State {
+	return &State{kv: p.KV, run: p.Random(), groups: map[uint32]*GroupState{}}
+}
+
+// owner returns 0 for a new state.
+func (s *State) owner() (uint64, error) {
+	b, err := s.kv.Get([]byte(ownerKey))
+	d := decoder{rest: b}
+	return d.number(), err
+}
+
+func (s *State) setOwner(log uint64) error {
+	b := s.kv.NewBatch()
+	b.Put([]byte(ownerKey), appendNumbers(nil, log))
+	return s.commitDurably(b)
+}
+
+func (s *State) commitDurably(b KVBatch) error {
+	if err := b.Commit(); err != nil {
+		return err
+	}
+	return s.kv.Flush()
+}
+
+func (s *State) recover() error {
+	var bad error
+	live := map[uint32]bool{}
+	err := s.kv.Scan([]byte{groupPrefix}, []byte{groupPrefix + 1}, false, func(key, value []byte) bool {
+		v, err := parseVersion(value)
+		if err != nil || len(key) != prefixSize {
+			bad = damaged("the mark under key %x is malformed", key)
+			return false
+		}
+		s.addGroup(binary.BigEndian.Uint32(key[1:]), v)
+		live[v.space], s.nextSpace = true, max(s.nextSpace, v.space+1)
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	if bad != nil {
+		return bad
+	}
+	return s.sweep(live)
+}
+
+// sweep removes the spaces that a crash left without a group.
+func (s *State) sweep(live map[uint32]bool) error {
+	for space := uint32(0); ; space++ {
+		for live[space] {
+			space++
+		}
+		found := false
+		err := s.kv.Scan(spaceKey(space, nil), []byte{spacePrefix + 1}, false, func(key, _ []byte) bool {
+			space, found = binary.BigEndian.Uint32(key[1:]), true
+			return false
+		})
+		if err == nil && found && !live[space] {
+			err = s.clear(space)
+		}
+		if err != nil || !found {
+			return err
+		}
+	}
+}
+
+func (s *State) clear(space uint32) error {
+	b := s.kv.NewBatch()
+	b.DeleteRange(spaceKey(space, nil), spaceKey(space+1, nil))
+	return b.Commit()
+}
+
+func (s *State) newSpace() uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.nextSpace++
+	return s.nextSpace - 1
+}
+
+func (s *State) addGroup(id uint32, v *version) *GroupState {
+	g := &GroupState{state: s, id: id}
+	g.version.Store(v)
+	s.groups[id] = g
+	return g
+}
+
+// Groups returns, in order, the groups that have been written or installed.
+func (s *State) Groups() []uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ids := slices.Sorted(maps.Keys(s.groups))
+	return slices.DeleteFunc(ids, func(id uint32) bool { return !s.groups[id].version.Load().stored })
+}
+
+// Group returns a group's state, which has no records and a zero Mark if the group is new.
+func (s *State) Group(id uint32) *GroupState {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if g := s.groups[id]; g != nil {
+		return g
+	}
+	s.nextSpace++
+	return s.addGroup(id, &version{space: s.nextSpace - 1})
+}
+
+// Flush makes all earlier writes durable. Before that, a crash loses a suffix of them. LANE.
+func (s *State) Flush() error { return s.kv.Flush() }
+
+// Drop durably empties a group, whose GroupState is then as new. The drop of the group's log must
+// already be durable. LANE.
+func (s *State) Drop(id uint32) error {
+	return s.Group(id).replace(&version{space: s.newSpace()})
+}
+
+// replace durably moves a group to another space, and then clears the one that it left.
+func (g *GroupState) replace(v *version) error {
+	b := g.state.kv.NewBatch()
+	if v.stored {
+		b.Put(groupKey(g.id), v.encode())
+	} else {
+		b.Delete(groupKey(g.id))
+	}
+	if err := g.state.commitDurably(b); err != nil {
+		return fmt.Errorf("replace the state of group %d: %w", g.id, err)
+	}
+	return g.state.clear(g.version.Swap(v).space)
+}
+
+func storedVersion(space uint32, m Mark) *version {
+	return &version{space: space, mark: Mark{m.Point, bytes.Clone(m.Config)}, stored: true}
+}

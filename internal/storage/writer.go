@@ -1,0 +1,151 @@
+package storage
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+const (
+	// pageSize is what writes are padded to, so that the kernel never has to read a page of a
+	// recycled file in order to change a part of it.
+	pageSize = 4 << 10
+	// growth is how far a small write extends a file, with zeros. A sync that changes no metadata
+	// needs no commit of the file system's journal, and the next ones will not.
+	growth = 256 << 10
+	// maxSpares bounds the files that wait to be recycled. Each Write removes one of any more.
+	maxSpares = 4
+
+	segmentSuffix = ".log"
+	spareSuffix   = ".spare"
+)
+
+var zeros [growth]byte
+
+func segmentName(number uint32) string { return fileName(number, segmentSuffix) }
+
+func fileName(number uint32, suffix string) string { return fmt.Sprintf("%010d%s", number, suffix) }
+
+// fileNumber undoes fileName.
+func fileNumber(name, suffix string) (uint32, bool) {
+	n, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 32)
+	return uint32(n), err == nil && name == fileName(uint32(n), suffix)
+}
+
+// Write is a sealed frame on its way to the disk.
+type Write struct {
+	writer  *writer
+	segment *segment
+	offset  int64
+	frame   []byte
+	end     location
+	touched []*GroupLog
+	dropped []*segment
+}
+
+// Run writes the frame, syncs it and tells the witness. After an error nothing is known about the
+// file, so the node must stop, and every later Run fails too. LANE.
+func (w *Write) Run() error {
+	wr := w.writer
+	if wr.err == nil {
+		if err := wr.write(w, wr.witness); err != nil {
+			wr.err = fmt.Errorf("write log segment %s: %w", segmentName(w.segment.number), err)
+		}
+	}
+	return wr.err
+}
+
+// writer is the part of the log that belongs to the lane.
+type writer struct {
+	dir         Dir
+	witness     *Witness
+	segmentSize int64
+
+	segment  *segment // Where the last frame went,
+	end      int64    // where it ended,
+	sum      uint64   // and its sum.
+	fileSize int64
+	spares   []string
+	err      error
+}
+
+func (wr *writer) write(w *Write, witness *Witness) error {
+	sum := finishFrame(w.frame, frameHeader{salt: w.segment.salt, offset: uint32(w.offset), prev: wr.sum})
+	witness.expect(sum)
+	end := w.offset + int64(len(w.frame))
+	put := wr.put
+	if w.offset == 0 {
+		put = wr.roll
+	}
+	if err := put(w); err != nil {
+		return err
+	}
+	witness.confirm(sum)
+	wr.segment, wr.end, wr.sum = w.segment, end, sum
+	return wr.retire(w.dropped)
+}
+
+// put writes and syncs a frame in its segment's file.
+func (wr *writer) put(w *Write) error {
+	end := w.offset + int64(len(w.frame))
+	page := min(pageSize, wr.segmentSize/8+1) // Simulations have tiny segments.
+	padded := (end + page - 1) / page * page
+	if padded > wr.fileSize && len(w.frame) < growth/8 {
+		padded = max(padded, min(padded+growth-pageSize, wr.segmentSize))
+	}
+	w.frame = append(w.frame, zeros[:padded-end]...)
+	if _, err := w.segment.file.WriteAt(w.frame, w.offset); err != nil {
+		return err
+	}
+	wr.fileSize = max(wr.fileSize, padded)
+	return w.segment.file.Sync()
+}
+
+// roll puts a segment's first frame into a spare file, and then gives the file its name.
+func (wr *writer) roll(w *Write) (err error) {
+	spare := fileName(w.segment.number, spareSuffix)
+	if n := len(wr.spares); n > 0 {
+		spare, wr.spares = wr.spares[n-1], wr.spares[:n-1]
+	}
+	if w.segment.file, err = wr.dir.Open(spare); err != nil {
+		return err
+	}
+	if wr.fileSize, err = w.segment.file.Size(); err != nil {
+		return err
+	}
+	if err := wr.put(w); err != nil {
+		return err
+	}
+	if err := wr.dir.Rename(spare, segmentName(w.segment.number)); err != nil {
+		return err
+	}
+	if err := wr.dir.Sync(); err != nil || wr.segment == nil {
+		return err
+	}
+	// The end mark needs no sync: the log is whole without it.
+	mark := make([]byte, frameHeaderSize)
+	finishFrame(mark, frameHeader{salt: wr.segment.salt, offset: uint32(wr.end), prev: wr.sum})
+	_, err = wr.segment.file.WriteAt(mark, wr.end)
+	return err
+}
+
+// retire turns segments that a synced frame has left behind into spares. The new names need no
+// sync, because recovery never reads a segment before the oldest.
+func (wr *writer) retire(dropped []*segment) error {
+	for _, s := range dropped {
+		if err := s.close(); err != nil {
+			return err
+		}
+		spare := fileName(s.number, spareSuffix)
+		if err := wr.dir.Rename(segmentName(s.number), spare); err != nil {
+			return err
+		}
+		wr.spares = append(wr.spares, spare)
+	}
+	if len(wr.spares) <= maxSpares {
+		return nil
+	}
+	surplus := wr.spares[0]
+	wr.spares = wr.spares[1:]
+	return wr.dir.Remove(surplus)
+}
