@@ -11,6 +11,7 @@ package wire
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	v1 "intentledger/api/intentledger/v1"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -23,9 +24,20 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// What changed since the sender's last announcement for this provider. The sender has one
+// out at a time, and never repeats one: after a failure it starts afresh.
 type Announcement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Provider      string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	Partition     uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Seq           uint64                 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`                           // Rises within a term.
+	AfterSeq      uint64                 `protobuf:"varint,5,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"` // The announcement that this one builds on. 0: it replaces all earlier offers.
+	Withdrawn     []string               `protobuf:"bytes,6,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`                // Tokens. They are taken out before the offers are put in.
+	Offers        []*Offer               `protobuf:"bytes,7,rep,name=offers,proto3" json:"offers,omitempty"`
+	Results       []*ChoreResult         `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
+	WantBytes     []uint32               `protobuf:"varint,9,rep,packed,name=want_bytes,json=wantBytes,proto3" json:"want_bytes,omitempty"` // By lane: room for chores that did not fit.
+	Load          *CallLoad              `protobuf:"bytes,10,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,15 +79,306 @@ func (x *Announcement) GetProvider() string {
 	return ""
 }
 
+func (x *Announcement) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Announcement) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Announcement) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Announcement) GetAfterSeq() uint64 {
+	if x != nil {
+		return x.AfterSeq
+	}
+	return 0
+}
+
+func (x *Announcement) GetWithdrawn() []string {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return nil
+}
+
+func (x *Announcement) GetOffers() []*Offer {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+func (x *Announcement) GetResults() []*ChoreResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *Announcement) GetWantBytes() []uint32 {
+	if x != nil {
+		return x.WantBytes
+	}
+	return nil
+}
+
+func (x *Announcement) GetLoad() *CallLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+// A chore that is due.
+type Offer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Claim         *v1.Claim              `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`                                               // Absent if this amends an offer that stands.
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                                            // New each time that the chore falls due or its marks change.
+	Lane          uint32                 `protobuf:"varint,4,opt,name=lane,proto3" json:"lane,omitempty"`                                                // 0 awaited checks, 1 cancellations, 2 first checks, 3 repeated checks.
+	PassedBoundMs *uint32                `protobuf:"varint,5,opt,name=passed_bound_ms,json=passedBoundMs,proto3,oneof" json:"passed_bound_ms,omitempty"` // This late-call bound has passed.
+	LastRecheck   bool                   `protobuf:"varint,6,opt,name=last_recheck,json=lastRecheck,proto3" json:"last_recheck,omitempty"`
+	TakenAs       string                 `protobuf:"bytes,7,opt,name=taken_as,json=takenAs,proto3" json:"taken_as,omitempty"` // The id under which an owner last said that it had handed this out.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_wire_chores_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_chores_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_wire_chores_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Offer) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Offer) GetClaim() *v1.Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *Offer) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Offer) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *Offer) GetPassedBoundMs() uint32 {
+	if x != nil && x.PassedBoundMs != nil {
+		return *x.PassedBoundMs
+	}
+	return 0
+}
+
+func (x *Offer) GetLastRecheck() bool {
+	if x != nil {
+		return x.LastRecheck
+	}
+	return false
+}
+
+func (x *Offer) GetTakenAs() string {
+	if x != nil {
+		return x.TakenAs
+	}
+	return ""
+}
+
+type ChoreResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChoreId       string                 `protobuf:"bytes,1,opt,name=chore_id,json=choreId,proto3" json:"chore_id,omitempty"`
+	Outcome       v1.Outcome             `protobuf:"varint,2,opt,name=outcome,proto3,enum=intentledger.v1.Outcome" json:"outcome,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChoreResult) Reset() {
+	*x = ChoreResult{}
+	mi := &file_wire_chores_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChoreResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChoreResult) ProtoMessage() {}
+
+func (x *ChoreResult) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_chores_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChoreResult.ProtoReflect.Descriptor instead.
+func (*ChoreResult) Descriptor() ([]byte, []int) {
+	return file_wire_chores_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ChoreResult) GetChoreId() string {
+	if x != nil {
+		return x.ChoreId
+	}
+	return ""
+}
+
+func (x *ChoreResult) GetOutcome() v1.Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return v1.Outcome(0)
+}
+
+// The partition's calls to the provider. A call lasts from its grant to its commit.
+type CallLoad struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	InFlight    uint32                 `protobuf:"varint,1,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
+	GrantsPerKs uint64                 `protobuf:"varint,2,opt,name=grants_per_ks,json=grantsPerKs,proto3" json:"grants_per_ks,omitempty"` // Smoothed, in 1,000 seconds.
+	// The calls that were committed since the last announcement.
+	Committed      uint32  `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
+	Seconds        float64 `protobuf:"fixed64,4,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	SquaredSeconds float64 `protobuf:"fixed64,5,opt,name=squared_seconds,json=squaredSeconds,proto3" json:"squared_seconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CallLoad) Reset() {
+	*x = CallLoad{}
+	mi := &file_wire_chores_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallLoad) ProtoMessage() {}
+
+func (x *CallLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_chores_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallLoad.ProtoReflect.Descriptor instead.
+func (*CallLoad) Descriptor() ([]byte, []int) {
+	return file_wire_chores_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CallLoad) GetInFlight() uint32 {
+	if x != nil {
+		return x.InFlight
+	}
+	return 0
+}
+
+func (x *CallLoad) GetGrantsPerKs() uint64 {
+	if x != nil {
+		return x.GrantsPerKs
+	}
+	return 0
+}
+
+func (x *CallLoad) GetCommitted() uint32 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *CallLoad) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *CallLoad) GetSquaredSeconds() float64 {
+	if x != nil {
+		return x.SquaredSeconds
+	}
+	return 0
+}
+
 type AnnouncementAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartAfresh   bool                   `protobuf:"varint,1,opt,name=start_afresh,json=startAfresh,proto3" json:"start_afresh,omitempty"`  // The owner does not have after_seq, and now holds no offer of the sender's.
+	RoomBytes     []uint32               `protobuf:"varint,2,rep,packed,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"` // By lane: what the next announcement may offer.
+	Taken         []string               `protobuf:"bytes,3,rep,name=taken,proto3" json:"taken,omitempty"`                                  // Ids of the chores handed out since the last ack.
+	IntervalMs    uint32                 `protobuf:"varint,4,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`     // Announce again by then, if there are chores or calls.
+	HorizonMs     uint32                 `protobuf:"varint,5,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`        // An older call no longer counts as in flight. 0: not known yet.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnnouncementAck) Reset() {
 	*x = AnnouncementAck{}
-	mi := &file_wire_chores_proto_msgTypes[1]
+	mi := &file_wire_chores_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -87,7 +390,7 @@ func (x *AnnouncementAck) String() string {
 func (*AnnouncementAck) ProtoMessage() {}
 
 func (x *AnnouncementAck) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_chores_proto_msgTypes[1]
+	mi := &file_wire_chores_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -100,17 +403,89 @@ func (x *AnnouncementAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnouncementAck.ProtoReflect.Descriptor instead.
 func (*AnnouncementAck) Descriptor() ([]byte, []int) {
-	return file_wire_chores_proto_rawDescGZIP(), []int{1}
+	return file_wire_chores_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AnnouncementAck) GetStartAfresh() bool {
+	if x != nil {
+		return x.StartAfresh
+	}
+	return false
+}
+
+func (x *AnnouncementAck) GetRoomBytes() []uint32 {
+	if x != nil {
+		return x.RoomBytes
+	}
+	return nil
+}
+
+func (x *AnnouncementAck) GetTaken() []string {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *AnnouncementAck) GetIntervalMs() uint32 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
+func (x *AnnouncementAck) GetHorizonMs() uint32 {
+	if x != nil {
+		return x.HorizonMs
+	}
+	return 0
 }
 
 var File_wire_chores_proto protoreflect.FileDescriptor
 
 const file_wire_chores_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/chores.proto\x12\x11intentledger.wire\"*\n" +
+	"\x11wire/chores.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\xe5\x02\n" +
 	"\fAnnouncement\x12\x1a\n" +
-	"\bprovider\x18\x01 \x01(\tR\bprovider\"\x11\n" +
-	"\x0fAnnouncementAckB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
+	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x10\n" +
+	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x1b\n" +
+	"\tafter_seq\x18\x05 \x01(\x04R\bafterSeq\x12\x1c\n" +
+	"\twithdrawn\x18\x06 \x03(\tR\twithdrawn\x120\n" +
+	"\x06offers\x18\a \x03(\v2\x18.intentledger.wire.OfferR\x06offers\x128\n" +
+	"\aresults\x18\b \x03(\v2\x1e.intentledger.wire.ChoreResultR\aresults\x12\x1d\n" +
+	"\n" +
+	"want_bytes\x18\t \x03(\rR\twantBytes\x12/\n" +
+	"\x04load\x18\n" +
+	" \x01(\v2\x1b.intentledger.wire.CallLoadR\x04load\"\xf6\x01\n" +
+	"\x05Offer\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12,\n" +
+	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x12\n" +
+	"\x04lane\x18\x04 \x01(\rR\x04lane\x12+\n" +
+	"\x0fpassed_bound_ms\x18\x05 \x01(\rH\x00R\rpassedBoundMs\x88\x01\x01\x12!\n" +
+	"\flast_recheck\x18\x06 \x01(\bR\vlastRecheck\x12\x19\n" +
+	"\btaken_as\x18\a \x01(\tR\atakenAsB\x12\n" +
+	"\x10_passed_bound_ms\"\\\n" +
+	"\vChoreResult\x12\x19\n" +
+	"\bchore_id\x18\x01 \x01(\tR\achoreId\x122\n" +
+	"\aoutcome\x18\x02 \x01(\x0e2\x18.intentledger.v1.OutcomeR\aoutcome\"\xac\x01\n" +
+	"\bCallLoad\x12\x1b\n" +
+	"\tin_flight\x18\x01 \x01(\rR\binFlight\x12\"\n" +
+	"\rgrants_per_ks\x18\x02 \x01(\x04R\vgrantsPerKs\x12\x1c\n" +
+	"\tcommitted\x18\x03 \x01(\rR\tcommitted\x12\x18\n" +
+	"\aseconds\x18\x04 \x01(\x01R\aseconds\x12'\n" +
+	"\x0fsquared_seconds\x18\x05 \x01(\x01R\x0esquaredSeconds\"\xa9\x01\n" +
+	"\x0fAnnouncementAck\x12!\n" +
+	"\fstart_afresh\x18\x01 \x01(\bR\vstartAfresh\x12\x1d\n" +
+	"\n" +
+	"room_bytes\x18\x02 \x03(\rR\troomBytes\x12\x14\n" +
+	"\x05taken\x18\x03 \x03(\tR\x05taken\x12\x1f\n" +
+	"\vinterval_ms\x18\x04 \x01(\rR\n" +
+	"intervalMs\x12\x1d\n" +
+	"\n" +
+	"horizon_ms\x18\x05 \x01(\rR\thorizonMsB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
 
 var (
 	file_wire_chores_proto_rawDescOnce sync.Once
@@ -124,17 +499,27 @@ func file_wire_chores_proto_rawDescGZIP() []byte {
 	return file_wire_chores_proto_rawDescData
 }
 
-var file_wire_chores_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_wire_chores_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_wire_chores_proto_goTypes = []any{
 	(*Announcement)(nil),    // 0: intentledger.wire.Announcement
-	(*AnnouncementAck)(nil), // 1: intentledger.wire.AnnouncementAck
+	(*Offer)(nil),           // 1: intentledger.wire.Offer
+	(*ChoreResult)(nil),     // 2: intentledger.wire.ChoreResult
+	(*CallLoad)(nil),        // 3: intentledger.wire.CallLoad
+	(*AnnouncementAck)(nil), // 4: intentledger.wire.AnnouncementAck
+	(*v1.Claim)(nil),        // 5: intentledger.v1.Claim
+	(v1.Outcome)(0),         // 6: intentledger.v1.Outcome
 }
 var file_wire_chores_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: intentledger.wire.Announcement.offers:type_name -> intentledger.wire.Offer
+	2, // 1: intentledger.wire.Announcement.results:type_name -> intentledger.wire.ChoreResult
+	3, // 2: intentledger.wire.Announcement.load:type_name -> intentledger.wire.CallLoad
+	5, // 3: intentledger.wire.Offer.claim:type_name -> intentledger.v1.Claim
+	6, // 4: intentledger.wire.ChoreResult.outcome:type_name -> intentledger.v1.Outcome
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_wire_chores_proto_init() }
@@ -142,13 +527,14 @@ func file_wire_chores_proto_init() {
 	if File_wire_chores_proto != nil {
 		return
 	}
+	file_wire_chores_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_chores_proto_rawDesc), len(file_wire_chores_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2308,6 +2308,11 @@ type SetProviderRequest struct {
 	LateCallBoundMs *uint32 `protobuf:"varint,4,opt,name=late_call_bound_ms,json=lateCallBoundMs,proto3,oneof" json:"late_call_bound_ms,omitempty"`
 	ChoreTimeoutMs  uint32  `protobuf:"varint,5,opt,name=chore_timeout_ms,json=choreTimeoutMs,proto3" json:"chore_timeout_ms,omitempty"` // Silent this long, a chore goes out again. Default 5,000.
 	MaxChecksPerS   uint32  `protobuf:"varint,6,opt,name=max_checks_per_s,json=maxChecksPerS,proto3" json:"max_checks_per_s,omitempty"`  // Batches started a second. 0: no limit.
+	// Most requests that the provider serves at once, calls and batches together. Chores get
+	// what the calls leave of it. 0: unknown, so it is inferred from latency and THROTTLED.
+	Capacity uint32 `protobuf:"varint,7,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// Turns storm control off, for comparisons: only max_checks and max_checks_per_s hold chores back.
+	StormControlOff bool `protobuf:"varint,8,opt,name=storm_control_off,json=stormControlOff,proto3" json:"storm_control_off,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2382,6 +2387,20 @@ func (x *SetProviderRequest) GetMaxChecksPerS() uint32 {
 		return x.MaxChecksPerS
 	}
 	return 0
+}
+
+func (x *SetProviderRequest) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *SetProviderRequest) GetStormControlOff() bool {
+	if x != nil {
+		return x.StormControlOff
+	}
+	return false
 }
 
 type SetProviderResponse struct {
@@ -2982,7 +3001,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"H\n" +
 	"\x06Effect\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
-	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\x82\x02\n" +
+	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\xca\x02\n" +
 	"\x12SetProviderRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2991,7 +3010,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"batch_size\x18\x03 \x01(\rR\tbatchSize\x120\n" +
 	"\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n" +
 	"\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12'\n" +
-	"\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerSB\x15\n" +
+	"\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n" +
+	"\bcapacity\x18\a \x01(\rR\bcapacity\x12*\n" +
+	"\x11storm_control_off\x18\b \x01(\bR\x0fstormControlOffB\x15\n" +
 	"\x13_late_call_bound_ms\"\x15\n" +
 	"\x13SetProviderResponse\"b\n" +
 	"\x11PollChoresRequest\x12\x1a\n" +

@@ -1,0 +1,68 @@
+package chores
+
+import (
+	"container/heap"
+	"time"
+)
+
+// An alarm is one value's place in an agenda. The zero alarm is not set.
+type alarm[T any] struct {
+	value T
+	at    time.Duration
+	order uint64 // breaks ties by the order of setting
+	place int    // its index in the heap, plus one
+}
+
+// An agenda holds the alarms that are set.
+type agenda[T any] struct {
+	heap alarms[T]
+	sets uint64
+}
+
+// set sets or moves an alarm.
+func (g *agenda[T]) set(a *alarm[T], at time.Duration, value T) {
+	g.clear(a)
+	g.sets++
+	a.value, a.at, a.order = value, at, g.sets
+	heap.Push(&g.heap, a)
+}
+
+func (g *agenda[T]) clear(a *alarm[T]) {
+	if a.place != 0 {
+		heap.Remove(&g.heap, a.place-1)
+	}
+}
+
+// ring clears the alarms that are due and passes on their values, earliest first.
+func (g *agenda[T]) ring(now time.Duration, visit func(T)) {
+	for len(g.heap) > 0 && g.heap[0].at <= now {
+		visit(heap.Pop(&g.heap).(*alarm[T]).value)
+	}
+}
+
+type alarms[T any] []*alarm[T]
+
+func (h alarms[T]) Len() int { return len(h) }
+
+func (h alarms[T]) Less(i, j int) bool {
+	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].order < h[j].order
+}
+
+func (h alarms[T]) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].place, h[j].place = i+1, j+1
+}
+
+func (h *alarms[T]) Push(x any) {
+	a := x.(*alarm[T])
+	*h = append(*h, a)
+	a.place = len(*h)
+}
+
+func (h *alarms[T]) Pop() any {
+	last := len(*h) - 1
+	a := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	a.place = 0
+	return a
+}

@@ -1,0 +1,70 @@
+package chores
+
+import (
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+const (
+	// The batches out may double, and grow by openingBatches more, in each rampStep. That
+	// leaves time for THROTTLED and for the Trackers' reports to come in.
+	rampStep = 100 * time.Millisecond
+
+	// THROTTLED stops all starts for this long, doubling until the provider serves one.
+	firstPause = 50 * time.Millisecond
+	maxPause   = 5 * time.Second
+
+	// A provider that failed this many batches in a row is down. It gets one batch in each
+	// probeGap until it serves one.
+	downAfter = 32
+	probeGap  = 200 * time.Millisecond
+
+	// max_checks_per_s may make up for this much lost time, since starts come only at ticks.
+	rateSlack = 10 * time.Millisecond
+)
+
+// A pacer decides how soon batches may start, as the limiter decides how many may be out.
+type pacer struct {
+	rateAt time.Duration // the next start under max_checks_per_s
+
+	stepAt           time.Duration
+	peak, peakBefore int // batches out, in this rampStep and the last
+
+	pauses    int
+	resumeAt  time.Duration
+	failures  int
+	startedAt time.Duration
+}
+
+// start reports whether a batch may start beside those that are out, and if so counts it.
+func (p *pacer) start(now time.Duration, out int, s *v1.SetProviderRequest) bool {
+	if since := now - p.stepAt; since >= rampStep {
+		if since >= 2*rampStep {
+			p.peak = 0
+		}
+		p.stepAt, p.peakBefore, p.peak = now, max(p.peak, out), out
+	}
+	tooSoon := now < p.resumeAt || out >= 2*p.peakBefore+openingBatches ||
+		p.failures >= downAfter && now < p.startedAt+probeGap
+	if tooSoon && !s.StormControlOff {
+		return false
+	}
+	if s.MaxChecksPerS > 0 {
+		if now < p.rateAt {
+			return false
+		}
+		p.rateAt = max(p.rateAt, now-rateSlack) + time.Second/time.Duration(s.MaxChecksPerS)
+	}
+	p.peak, p.startedAt = max(p.peak, out+1), now
+	return true
+}
+
+func (p *pacer) throttled(now time.Duration) {
+	p.resumeAt = now + doubled(firstPause, p.pauses, maxPause)
+	p.pauses++
+}
+
+func (p *pacer) served() { p.pauses, p.failures = 0, 0 }
+
+func (p *pacer) failed() { p.failures++ }
