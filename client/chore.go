@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// duty is how a provider does one kind of chore.
+type duty struct {
+	name    string
+	kind    v1.ChoreKind
+	one     func(context.Context, *Claim) (Finding, error)
+	many    func(context.Context, []*Claim) ([]Finding, error)
+	answers []v1.Outcome // Besides Unknown and Throttled.
+}
+
+// work makes one provider request at a time, since that is what the provider's limits
+// take a batch to be.
+func (w *worker) work(b *batch, chores []*v1.Chore) {
+	p := &w.provider
+	for _, d := range []duty{
+		{"check", v1.ChoreKind_CHORE_KIND_CHECK, p.Check, p.CheckBatch, []v1.Outcome{Exists, Barred, Absent}},
+		{"cancel", v1.ChoreKind_CHORE_KIND_CANCEL, p.Cancel, p.CancelBatch, []v1.Outcome{Cancelled, Kept}},
+	} {
+		ofKind := slices.DeleteFunc(slices.Clone(chores), func(c *v1.Chore) bool { return c.Kind != d.kind })
+		size := len(chores)
+		if d.many == nil && d.one != nil {
+			size = 1
+		}
+		for part := range slices.Chunk(ofKind, size) {
+			w.mu.Lock()
+			b.deadline = time.Now().Add(p.Timeout)
+			w.mu.Unlock()
+			w.settle(w.find(d, part))
+		}
+	}
+}
+
+// find returns one finding for each chore. What the provider's function gets wrong is
+// Unknown, so that it can neither void a claim nor spoil the other findings.
+func (w *worker) find(d duty, chores []*v1.Chore) []*v1.Finding {
+	claims := make([]*Claim, len(chores))
+	for i, chore := range chores {
+		claims[i] = chore.Claim
+	}
+	answers, failure := w.ask(d, claims)
+	findings := make([]*v1.Finding, len(chores))
+	for i, chore := range chores {
+		f, err := Finding{Outcome: Unknown}, failure
+		if answers != nil {
+			if err = d.vet(answers[i]); err == nil {
+				f = answers[i]
+			}
+		}
+		if err != nil {
+			w.warn(d.name+" failed, and will be repeated", chore.Claim.GetToken(), err)
+		}
+		findings[i] = f.about(chore.Claim.GetTask(), chore.Claim.GetToken())
+		findings[i].ChoreId = chore.Id
+	}
+	return findings
+}
+
+// ask returns one answer for each claim, or none.
+func (w *worker) ask(d duty, claims []*Claim) (answers []Finding, err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			answers, err = nil, fmt.Errorf("panic: %v", p)
+		}
+	}()
+	ctx, cancel := context.WithTimeout(w.ctx, w.provider.Timeout)
+	defer cancel()
+	switch {
+	case ctx.Err() != nil, d.many == nil && d.one == nil:
+		return nil, nil
+	case d.many != nil:
+		answers, err = d.many(ctx, claims)
+	default:
+		answers = make([]Finding, 1)
+		answers[0], err = d.one(ctx, claims[0])
+	}
+	if err == nil && len(answers) != len(claims) {
+		err = fmt.Errorf("%d findings for %d claims", len(answers), len(claims))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answers, nil
+}
+
+func (d duty) vet(f Finding) error {
+	switch {
+	case f.Outcome != Unknown && f.Outcome != Throttled && !slices.Contains(d.answers, f.Outcome):
+		return fmt.Errorf("%v is no answer to a %s", f.Outcome, d.name)
+	case len(f.Receipt) > maxPayload:
+		return fmt.Errorf("the receipt is %d bytes, and the limit is %d", len(f.Receipt), maxPayload)
+	case f.Amount != nil && *f.Amount < 0:
+		return errors.New("the amount is negative")
+	}
+	return nil
+}
+
+// settle outlasts the worker a little, since a finding has cost a provider request.
+func (w *worker) settle(findings []*v1.Finding) {
+	ctx, cancel := linger(w.ctx)
+	defer cancel()
+	for len(findings) > 0 {
+		n, size := 0, 0
+		for ; n < len(findings) && size < maxPayload; n++ {
+			size += findings[n].SizeVT()
+		}
+		if _, err := w.client.Do(ctx, settleOp(findings[:n])); err != nil {
+			w.warn("a finding was not recorded", findings[0].Token, err)
+		}
+		findings = findings[n:]
+	}
+}
+
+// warn logs at most once a second, so that an outage does not flood the log.
+func (w *worker) warn(what, token string, err error) {
+	if w.ctx.Err() == nil {
+		w.complain.Do(func() {
+			w.client.log.Warn("intentledger: "+what, "provider", w.provider.Name, "token", token, "error", err)
+		})
+	}
+}

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"connectrpc.com/connect/v2"
+)
+
+// frame is an ExchangeRequest that is already encoded.
+type frame []byte
+
+// codec is binary protobuf through the generated vtprotobuf methods.
+type codec struct{}
+
+func (codec) Name() string { return connect.CodecNameProto }
+
+func (codec) MarshalWrite(_ context.Context, dst io.Writer, msg any) (err error) {
+	data, ok := msg.(frame)
+	if !ok {
+		if data, err = msg.(interface{ MarshalVT() ([]byte, error) }).MarshalVT(); err != nil {
+			return err
+		}
+	}
+	_, err = dst.Write(data)
+	return err
+}
+
+// UnmarshalRead copies what it keeps. Aliasing the message would let one long-lived claim
+// pin a whole batch of other callers' results.
+func (codec) UnmarshalRead(_ context.Context, src io.Reader, msg any) error {
+	buf, ok := src.(*bytes.Buffer)
+	if !ok {
+		buf = new(bytes.Buffer)
+		if _, err := buf.ReadFrom(src); err != nil {
+			return err
+		}
+	}
+	return msg.(interface{ UnmarshalVT([]byte) error }).UnmarshalVT(buf.Bytes())
+}

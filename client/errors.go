@@ -1,0 +1,161 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// The ledger's refusals. Match them with errors.Is; InTheWay gives the claims involved.
+var (
+	// ErrFenced means that the attempt was superseded or lost its lease. Stop: running
+	// the step again is the orchestrator's decision.
+	ErrFenced = errors.New("the attempt is fenced")
+	// ErrBusy means that another attempt at the step is alive.
+	ErrBusy = errors.New("the step has a live attempt")
+	// ErrUnresolved means that a claim's outcome must be settled first.
+	ErrUnresolved = errors.New("a claim is unresolved")
+	// ErrParked is an ErrUnresolved that outlasted the step's whole Patience with a claim
+	// still in doubt: no check has been able to tell whether its provider acted.
+	ErrParked = errors.New("the step is parked behind a claim in doubt")
+	// ErrConflict means that overlapping claims hold the slot, or that the request does
+	// not fit the state of its claim or task.
+	ErrConflict = errors.New("conflict")
+	// ErrDrift means that effects of earlier attempts must first be kept or cancelled.
+	ErrDrift = errors.New("an inherited effect is not accounted for")
+	// ErrOverBudget means that the amount does not fit the budget.
+	ErrOverBudget = errors.New("over budget")
+	// ErrKept means that the provider will not undo the effect.
+	ErrKept = errors.New("the provider keeps the effect")
+	// ErrDiffers means that the slot holds an effect other than the one asked for, and
+	// Effect.IfDiffers is Refuse.
+	ErrDiffers = errors.New("a different effect holds the slot")
+)
+
+// Other failures of a request.
+var (
+	// ErrInvalid is bad input. Nothing changed.
+	ErrInvalid = errors.New("invalid argument")
+	// ErrNotFound is an unknown provider, budget or token.
+	ErrNotFound = errors.New("not found")
+	// ErrDenied is a wrong key or certificate, or a key whose role does not allow the request.
+	ErrDenied = errors.New("access denied")
+	// ErrOverloaded accompanies the context's error if the cluster was shedding load
+	// until the context ended.
+	ErrOverloaded = errors.New("the cluster is overloaded")
+	// ErrUnavailable accompanies the context's error if no majority could be reached
+	// until the context ended. A write may or may not have landed.
+	ErrUnavailable = errors.New("the cluster is unavailable")
+)
+
+// What the SDK reports by itself.
+var (
+	// ErrNotPerformed means that a provider call failed and is proven to have had no
+	// effect. The slot is free, so it is safe to try again, at any provider.
+	ErrNotPerformed = errors.New("the effect did not happen")
+	// ErrEnded means that the attempt has finished or was released.
+	ErrEnded = errors.New("the attempt has ended")
+	// ErrCrashed follows Attempt.Crash.
+	ErrCrashed = errors.New("the attempt was crashed")
+	// ErrClosed follows Client.Close.
+	ErrClosed = errors.New("the client is closed")
+)
+
+// Error is a request that failed. It matches the Err variables that describe it.
+type Error struct {
+	Code       connect.Code
+	Reason     v1.Reason // Set if the ledger refused.
+	Message    string
+	Claims     []*Claim // The claims in the way.
+	RetryAfter time.Duration
+
+	also error // ErrParked or ErrDiffers, which only the SDK can tell.
+}
+
+var (
+	reasonErrors = map[v1.Reason]error{
+		v1.Reason_REASON_FENCED:      ErrFenced,
+		v1.Reason_REASON_BUSY:        ErrBusy,
+		v1.Reason_REASON_UNRESOLVED:  ErrUnresolved,
+		v1.Reason_REASON_CONFLICT:    ErrConflict,
+		v1.Reason_REASON_DRIFT:       ErrDrift,
+		v1.Reason_REASON_OVER_BUDGET: ErrOverBudget,
+		v1.Reason_REASON_KEPT:        ErrKept,
+	}
+	codeErrors = map[connect.Code]error{
+		connect.CodeInvalidArgument:   ErrInvalid,
+		connect.CodeNotFound:          ErrNotFound,
+		connect.CodeUnauthenticated:   ErrDenied,
+		connect.CodePermissionDenied:  ErrDenied,
+		connect.CodeResourceExhausted: ErrOverloaded,
+		connect.CodeUnavailable:       ErrUnavailable,
+	}
+)
+
+func (e *Error) Error() string {
+	switch {
+	case errors.Is(e.also, ErrParked):
+		return "parked: " + e.Message
+	case e.Code == connect.CodeFailedPrecondition:
+		return e.Message // It starts with the reason.
+	}
+	return e.Code.String() + ": " + e.Message
+}
+
+// Is reports whether target is one of the Err variables that describe e.
+func (e *Error) Is(target error) bool {
+	return target != nil && (target == e.also || target == reasonErrors[e.Reason] || target == codeErrors[e.Code])
+}
+
+// InTheWay returns the claims that caused a refusal, or nil for any other error.
+func InTheWay(err error) []*Claim {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Claims
+	}
+	return nil
+}
+
+func errorOf(e *v1.Error) *Error {
+	return &Error{
+		Code:       connect.Code(e.GetCode()),
+		Reason:     e.GetRefusal().GetReason(),
+		Message:    e.GetMessage(),
+		Claims:     e.GetRefusal().GetClaims(),
+		RetryAfter: time.Duration(e.GetRefusal().GetRetryAfterMs()) * time.Millisecond,
+	}
+}
+
+func errorf(code connect.Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func invalidf(format string, args ...any) error {
+	return errorf(connect.CodeInvalidArgument, format, args...)
+}
+
+// refusalOf returns nil unless err is the ledger's own answer, with a reason.
+func refusalOf(err error) *Error {
+	if e, ok := err.(*Error); ok && e.Reason != v1.Reason_REASON_UNSPECIFIED { //nolint:errorlint // A wrapped one is only a context's cause.
+		return e
+	}
+	return nil
+}
+
+// interrupted is an operation that was given up before it had a final answer.
+type interrupted struct {
+	causes []error // Why it was given up; then the last failure, if there was one.
+	sent   bool    // It may have landed, or may still.
+}
+
+func (e *interrupted) Unwrap() []error { return e.causes }
+
+func (e *interrupted) Error() string {
+	if len(e.causes) == 1 {
+		return e.causes[0].Error()
+	}
+	return fmt.Sprintf("%v (last failure: %v)", e.causes[0], e.causes[1])
+}

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// lease is the client's side of an attempt's lease. Times are on the renewer's clock.
+type lease struct {
+	// confirmed is when the last request that the ledger honoured was sent. The lease
+	// holds for at least its length from then.
+	confirmed atomic.Int64
+	tries     int // Renewals sent since the last that was confirmed; the renewer's own.
+}
+
+func (l *lease) since(now time.Duration) time.Duration {
+	return now - time.Duration(l.confirmed.Load())
+}
+
+func (l *lease) confirm(sent time.Duration) {
+	for old := l.confirmed.Load(); old < int64(sent) && !l.confirmed.CompareAndSwap(old, int64(sent)); {
+		old = l.confirmed.Load()
+	}
+}
+
+// forgive takes the time between from and now off the lease's age.
+func (l *lease) forgive(from, now time.Duration) { l.confirm(now - max(l.since(from), 0)) }
+
+// renewEvery leaves most of a lease for finding another node. A short lease needs a larger
+// share of itself for that.
+func renewEvery(lease time.Duration) time.Duration {
+	if lease < 2*time.Second {
+		return lease / 4
+	}
+	return min(lease/3, maxRenewEvery)
+}
+
+// resendAfter is how long a renewal may go unconfirmed before it also goes to another
+// node. It allows several tries within a lease, but few enough that a slow cluster is
+// not buried in them.
+func resendAfter(lease time.Duration) time.Duration {
+	return min(max(lease/10, 4*renewTick), time.Second)
+}
+
+// checkLease comes just before a provider call. It is no guarantee, since the process may
+// pause right after, but it stops a zombie that paused before. If the lease may have run
+// out, it waits for the renewer to find out.
+func (a *Attempt) checkLease(ctx context.Context) error {
+	for {
+		if err := a.client.obstacle(ctx, a); err != nil {
+			return err
+		}
+		if a.lease.since(a.client.leases.now()) < a.step.Lease-a.step.Lease/8 {
+			return nil
+		}
+		_ = a.client.sleep(ctx, renewTick/4)
+	}
+}
+
+// fenced takes a renewal's word that the attempt is fenced, unless the attempt may have
+// done that itself by finishing, or is not listening. A later renewal would say it again.
+func (a *Attempt) fenced() {
+	if a.finishing.Load() == 0 && !a.over.Load() && !a.halted.Load() {
+		a.end(&Error{
+			Code: connect.CodeFailedPrecondition, Reason: v1.Reason_REASON_FENCED,
+			Message: fmt.Sprintf("FENCED: epoch %d of %s/%s was superseded or lost its lease", a.ref.Epoch, a.ref.Task, a.ref.Step),
+		})
+	}
+}

@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/api/intentledger/v1/ledgerv1connect"
+)
+
+// maxOpBytes is the largest operation that is sent. A larger message would make the node
+// end the stream, and with it everybody's operations.
+const maxOpBytes = 4<<20 - 1<<10
+
+// link is one life of the connection to a node. It never recovers: once it fails, all its
+// operations fail, and the node gets a new link when it answers a probe.
+type link struct {
+	node        *node
+	ctx         context.Context // Its cause is why the link failed.
+	fail        context.CancelCauseFunc
+	http        *http.Transport
+	rpc         *connect.Client
+	carrier     carrier
+	namesLeader bool // Results have served_by.
+
+	// For the watchdog.
+	owed    atomic.Int64 // Operations that wait for an answer.
+	heard   atomic.Bool  // Bytes have arrived since the last tick.
+	grace   atomic.Int32 // Ticks for which silence is excused.
+	probing atomic.Bool
+	silent  int // Ticks; the watchdog's own.
+}
+
+// carrier is the part of a link that differs between transports.
+type carrier interface {
+	start()
+	// exchange returns an error only if ctx has ended or the link has failed.
+	exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result, error)
+}
+
+// exchange sends op once. bounces is the number of links that have already failed under it.
+func (l *link) exchange(ctx context.Context, op *v1.Op, bounces int) (*v1.Result, error) {
+	size := op.SizeVT()
+	if size > maxOpBytes {
+		return failed(errorf(connect.CodeInvalidArgument, "the request is %d bytes, and the limit is %d", size, maxOpBytes)), nil
+	}
+	if bounces > 1 {
+		// Several nodes in a row are seldom dead. More likely the request takes longer to
+		// upload than the silence limit, and would go round them for ever.
+		l.grace.Store(int32(l.node.cluster.dialer.silence/watchTick) << min(bounces-2, 6))
+	}
+	l.owed.Add(1)
+	defer l.owed.Add(-1)
+	return l.carrier.exchange(ctx, op, size)
+}
+
+// failed is the result that a node would have sent for e.
+func failed(e *Error) *v1.Result {
+	wire := &v1.Error{Code: uint32(e.Code), Message: e.Message}
+	if e.RetryAfter > 0 {
+		wire.Refusal = &v1.Refusal{RetryAfterMs: millis(e.RetryAfter)}
+	}
+	return &v1.Result{Response: &v1.Result_Error{Error: wire}}
+}
+
+// broke fails the link because of a transport error.
+func (l *link) broke(err error) { l.fail(classify(l.node.addr, err)) }
+
+// probe asks the node for its routes, and passes them on.
+func (l *link) probe() error {
+	c := l.node.cluster
+	ctx, cancel := context.WithTimeout(l.ctx, probeTimeout+c.dialer.silence)
+	defer cancel()
+	res, err := ledgerv1connect.NewStreamClient(l.rpc).GetRoutes(ctx, &v1.GetRoutesRequest{})
+	switch {
+	case err != nil:
+		return err
+	case len(res.Routes) == 0 || res.Routes[0].FirstHash != 0:
+		return errors.New("it has no partitions; has the cluster been created with init?")
+	case !c.install(l.node, res):
+		return errors.New("it belongs to another cluster")
+	}
+	return nil
+}
+
+// Do implements connecthttp.HTTPClient. It follows no redirects, so the key goes nowhere else.
+func (l *link) Do(req *http.Request) (*http.Response, error) {
+	if key := l.node.cluster.dialer.key; key != "" {
+		req.Header.Set("Authorization", "Bearer "+key)
+	}
+	res, err := l.http.RoundTrip(req)
+	if err == nil {
+		res.Body = &heardBody{res.Body, &l.heard}
+	}
+	return res, err
+}
+
+// heardBody counts bytes as signs of life, so that a large message in transit is not silence.
+type heardBody struct {
+	io.ReadCloser
+	heard *atomic.Bool
+}
+
+func (b *heardBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if n > 0 {
+		b.heard.Store(true)
+	}
+	return n, err
+}
+
+// dial makes a connection that closes with the link.
+func (l *link) dial(_ context.Context, network, addr string) (net.Conn, error) {
+	conn, err := l.node.cluster.dialer.dial(l.ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	return &linkConn{conn, context.AfterFunc(l.ctx, func() { _ = conn.Close() })}, nil
+}
+
+type linkConn struct {
+	net.Conn
+	detach func() bool
+}
+
+func (c *linkConn) Close() error {
+	c.detach()
+	return c.Conn.Close()
+}

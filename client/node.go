@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+)
+
+const (
+	// redialPause is short beside the shortest lease, since after a full outage the first
+	// node to return must be found before leases run out.
+	redialPause = 100 * time.Millisecond
+	// A member that has never answered is probably out of reach for good.
+	strangerPause = 10 * time.Second
+	deniedPause   = time.Second
+)
+
+// node is an address that may be dialled. It has a link only after it has answered a
+// probe, so a node that is dead or out of reach never holds up an operation.
+type node struct {
+	cluster *cluster
+	addr    string
+	link    atomic.Pointer[link]
+	wanted  atomic.Bool
+	tried   chan struct{} // Closed when the first dial has ended.
+
+	// Under cluster.mu.
+	named   bool  // The user gave this address.
+	failure error // Why there is no link; nil during the first dial.
+}
+
+// up returns the node's link, or nil.
+func (n *node) up() *link {
+	if l := n.link.Load(); l != nil && l.ctx.Err() == nil {
+		return l
+	}
+	return nil
+}
+
+// want is up, but also has the node kept connected from now on.
+func (n *node) want() *link {
+	if !n.wanted.Load() && n.wanted.CompareAndSwap(false, true) {
+		go n.keepConnected()
+	}
+	return n.up()
+}
+
+// ready is up, but allows a first dial the time that a silent node would get. n may be nil.
+func (n *node) ready(ctx context.Context) *link {
+	if n == nil {
+		return nil
+	}
+	if l := n.up(); l != nil {
+		return l
+	}
+	select {
+	case <-n.tried:
+	case <-ctx.Done():
+	case <-time.After(n.cluster.dialer.silence):
+	}
+	return n.up()
+}
+
+func (n *node) keepConnected() {
+	c := n.cluster
+	pause, known := redialPause, false
+	for first := true; ; first = false {
+		began := time.Now()
+		l, err := n.connect()
+		c.record(n, l, err)
+		if first {
+			close(n.tried)
+		}
+		if l != nil {
+			<-l.ctx.Done()
+			err, known = context.Cause(l.ctx), true
+			c.record(n, nil, err)
+		}
+		switch {
+		case c.retire(n):
+			return
+		case denied(err):
+			pause = deniedPause
+		case known || c.isSeed(n):
+			pause = redialPause
+		default:
+			pause = min(2*pause, strangerPause)
+		}
+		select {
+		case <-time.After(pause/2 + rand.N(pause/2) - time.Since(began)):
+		case <-c.open.Done():
+			return
+		}
+	}
+}
+
+// connect dials, and probes with GetRoutes.
+func (n *node) connect() (*link, error) {
+	l, err := n.cluster.dialer.open(n)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.probe(); err != nil {
+		err = n.cluster.dialer.explain(l.ctx, n.addr, err)
+		l.fail(err)
+		return nil, err
+	}
+	l.carrier.start()
+	return l, nil
+}
+
+func unreachable(addr string, cause any) error {
+	return errorf(connect.CodeUnavailable, "node %s: %v", addr, cause)
+}

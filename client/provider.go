@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// What a Check or Cancel function can find.
+const (
+	// Exists is a check's answer that the provider acted.
+	Exists = v1.Outcome_OUTCOME_EXISTS
+	// Barred is a check's answer that it did not, and never will under this token.
+	Barred = v1.Outcome_OUTCOME_BARRED
+	// Absent is a check's answer that it sees nothing, though a late call could still land.
+	Absent = v1.Outcome_OUTCOME_ABSENT
+	// Cancelled is a cancel's answer that the effect is undone for good.
+	Cancelled = v1.Outcome_OUTCOME_CANCELLED
+	// Kept is a cancel's answer that the effect exists and will never be undone.
+	Kept = v1.Outcome_OUTCOME_KEPT
+	// Unknown asks for the chore again later. Any error, panic or unfitting answer is this.
+	Unknown = v1.Outcome_OUTCOME_UNKNOWN
+	// Throttled asks for the chore again later, and for fewer at once.
+	Throttled = v1.Outcome_OUTCOME_THROTTLED
+)
+
+// Finding is what a provider said about one claim.
+type Finding struct {
+	Outcome v1.Outcome
+	Receipt []byte // With Exists: what the call would have returned.
+	Amount  *int64 // Optional. With Exists: the actual amount. With Cancelled: the fee retained.
+}
+
+func (f Finding) about(task, token string) *v1.Finding {
+	return &v1.Finding{Task: task, Token: token, Outcome: f.Outcome, Receipt: f.Receipt, Amount: f.Amount}
+}
+
+// Provider describes an outside system that effects are made at. SetProvider gives its
+// settings to the cluster, and Serve runs its functions.
+type Provider struct {
+	Name string
+
+	// MaxChecks is the most batches out at once over the whole cluster. 0: adaptive only.
+	MaxChecks uint32
+	// MaxChecksPerSecond is the most batches started a second. 0: no limit.
+	MaxChecksPerSecond uint32
+	// BatchSize is the most chores in a batch. Default 1.
+	BatchSize uint32
+	// LateCallBound is the longest that a call can take to show at the provider after its
+	// claim fell in doubt. With 0 there is no bound, and Absent never frees a slot.
+	LateCallBound time.Duration
+	// ChoreTimeout is how long a worker that has gone silent keeps its chores. Default 5 s.
+	ChoreTimeout time.Duration
+
+	// Check finds out whether the call under the claim's token acted. With neither Check
+	// nor CheckBatch, a claim in doubt waits for Client.Settle.
+	Check func(context.Context, *Claim) (Finding, error)
+	// Cancel undoes the claim's effect. It must be safe to repeat.
+	Cancel func(context.Context, *Claim) (Finding, error)
+	// CheckBatch and CancelBatch replace Check and Cancel for a provider that takes
+	// several claims in one request. They return one finding for each, in order.
+	CheckBatch, CancelBatch func(context.Context, []*Claim) ([]Finding, error)
+
+	// Timeout bounds one call of any of the four functions. Default 5 minutes.
+	Timeout time.Duration
+	// MaxBatches is the most that one Serve has in progress. Default 2,048.
+	MaxBatches int
+}
+
+func (p *Provider) validate() error {
+	for name, d := range map[string]time.Duration{"LateCallBound": p.LateCallBound, "ChoreTimeout": p.ChoreTimeout, "Timeout": p.Timeout} {
+		if d < 0 || d > maxDuration {
+			return invalidf("Provider.%s %v is out of range", name, d)
+		}
+	}
+	if p.MaxBatches < 0 {
+		return invalidf("Provider.MaxBatches %d is negative", p.MaxBatches)
+	}
+	return nil
+}
+
+// SetProvider creates a provider or replaces its settings. A claim must name one that has
+// been set.
+func (c *Client) SetProvider(ctx context.Context, p Provider) error {
+	if err := p.validate(); err != nil {
+		return err
+	}
+	req := &v1.SetProviderRequest{
+		Name: p.Name, MaxChecks: p.MaxChecks, MaxChecksPerS: p.MaxChecksPerSecond,
+		BatchSize: p.BatchSize, ChoreTimeoutMs: millis(p.ChoreTimeout),
+	}
+	if p.LateCallBound > 0 {
+		req.LateCallBoundMs = new(millis(p.LateCallBound))
+	}
+	_, err := c.Do(ctx, &v1.Op{Request: &v1.Op_SetProvider{SetProvider: req}})
+	return err
+}

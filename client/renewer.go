@@ -1,0 +1,167 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+const (
+	renewTick     = 20 * time.Millisecond
+	wheelSlots    = 512
+	maxRenewEvery = (wheelSlots - 2) * renewTick
+	renewBatch    = 1000
+	// renewTimeout bounds the batches in flight to a node that is alive but does not answer.
+	renewTimeout = 5 * time.Second
+)
+
+// renewer renews all of a client's leases from one goroutine and one timing wheel.
+//
+// Every live attempt is in exactly one slot, and an ended one is dropped when its slot
+// comes up. A renewal that fails needs no handling: its attempt is already scheduled to be
+// looked at again, and is then found unconfirmed.
+type renewer struct {
+	core *core
+	born time.Time
+
+	mu    sync.Mutex
+	tick  int64 // The last tick whose slot was taken.
+	slots [wheelSlots][]*Attempt
+}
+
+func (r *renewer) now() time.Duration { return time.Since(r.born) }
+
+func (r *renewer) add(a *Attempt, sent time.Duration) {
+	a.lease.confirm(sent)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.schedule(a, sent+renewEvery(a.step.Lease))
+}
+
+// schedule rounds down to a tick. It needs r.mu.
+func (r *renewer) schedule(a *Attempt, at time.Duration) {
+	slot := &r.slots[min(max(int64(at/renewTick), r.tick+1), r.tick+wheelSlots)%wheelSlots]
+	*slot = append(*slot, a)
+}
+
+// take empties the slots up to the given tick.
+func (r *renewer) take(until int64) (due []*Attempt) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for t := max(r.tick, until-wheelSlots) + 1; t <= until; t++ {
+		if slot := r.slots[t%wheelSlots]; due == nil {
+			due = slot
+		} else {
+			due = append(due, slot...)
+		}
+		r.slots[t%wheelSlots] = nil
+	}
+	r.tick = until
+	return due
+}
+
+func (r *renewer) run() {
+	ticker := time.NewTicker(renewTick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			now := r.now()
+			r.visit(r.take(int64(now/renewTick)), now)
+		case <-r.core.open.Done():
+			for _, a := range r.take(r.tick + wheelSlots) {
+				a.end(ErrClosed)
+			}
+			return
+		}
+	}
+}
+
+// visit renews those of the attempts that need it, in one batch for each node.
+func (r *renewer) visit(due []*Attempt, now time.Duration) {
+	routes := r.core.cluster.table.Load() // Not nil: these attempts have begun.
+	batches := map[*link][]*Attempt{}
+	for _, a := range due {
+		if a.over.Load() {
+			continue
+		}
+		if a.ctx.Err() != nil {
+			a.end(context.Cause(a.ctx))
+			continue
+		}
+		next := now + resendAfter(a.step.Lease)
+		if left := renewEvery(a.step.Lease) - a.lease.since(now); left > renewTick {
+			a.lease.tries, next = 0, now+left
+		} else if !a.halted.Load() {
+			if l := renewalLink(routes.find(a.ref.Task), a.lease.tries); l == nil {
+				next = now
+			} else if batches[l] = append(batches[l], a); len(batches[l]) == renewBatch {
+				go r.renew(l, batches[l])
+				delete(batches, l)
+			}
+			a.lease.tries++
+		}
+		r.mu.Lock()
+		r.schedule(a, next)
+		r.mu.Unlock()
+	}
+	for l, batch := range batches {
+		go r.renew(l, batch)
+	}
+}
+
+// renewalLink alternates between the usual node and another, since a short lease cannot
+// wait until the usual one is known to be dead.
+func renewalLink(r *route, tries int) *link {
+	l := r.pick(nil)
+	if l != nil && tries%2 == 1 {
+		return r.pick(l.node)
+	}
+	return l
+}
+
+func (r *renewer) renew(l *link, batch []*Attempt) {
+	req := &v1.RenewRequest{Attempts: make([]*v1.Attempt, len(batch))}
+	for i, a := range batch {
+		req.Attempts[i] = a.ref
+	}
+	ctx, cancel := context.WithTimeout(r.core.open, renewTimeout)
+	defer cancel()
+	event := TraceEvent{Op: &v1.Op{Request: &v1.Op_Renew{Renew: req}}, Start: time.Now(), Sends: 1}
+	event.Result, event.Err = l.exchange(ctx, event.Op, 0)
+	if e := event.Result.GetError(); e != nil {
+		event.Err = errorOf(e)
+	}
+	defer r.core.report(ctx, event)
+	if event.Err != nil {
+		return
+	}
+	fenced, unreached := refSet(event.Result.GetRenew().GetFenced()), refSet(event.Result.GetRenew().GetUnreached())
+	for _, a := range batch {
+		switch ref := refOf(a.ref); {
+		case fenced[ref]:
+			a.fenced()
+		case unreached[ref]:
+			r.core.cluster.table.Load().find(ref.task).doubt(l.node)
+		default:
+			a.lease.confirm(event.Start.Sub(r.born))
+		}
+	}
+}
+
+type ref struct {
+	task, step string
+	epoch      uint64
+}
+
+func refOf(a *v1.Attempt) ref { return ref{a.Task, a.Step, a.Epoch} }
+
+func refSet(attempts []*v1.Attempt) map[ref]bool {
+	set := make(map[ref]bool, len(attempts))
+	for _, a := range attempts {
+		set[refOf(a)] = true
+	}
+	return set
+}

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+type resolution int
+
+const (
+	holdIt resolution = iota // Adopt provisionally: the drift guard still wants a word on it.
+	keepIt
+	cancelIt
+)
+
+// Earlier returns the claims that earlier attempts at the step left, as they were when
+// this one began. Some may be in doubt; Inherited waits for the facts.
+func (a *Attempt) Earlier() []*Claim { return a.earlier }
+
+// Inherited returns the effects of earlier attempts at the step that stand. It waits
+// until each claim in doubt has been checked, and adopts those that happened, but only
+// provisionally: before the step can finish, or book anything else of the same kind, each
+// must be kept, cancelled, or claimed again with exactly its intent.
+//
+// Perform and Finish do the same waiting and adopting, so call this only to look.
+func (a *Attempt) Inherited(ctx context.Context) ([]*Claim, error) {
+	if len(a.earlier) == 0 {
+		return nil, nil
+	}
+	f, err := a.enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer a.leave(f)
+	if err := a.adoptInherited(f.ctx); err != nil {
+		return nil, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var standing []*Claim
+	for _, in := range a.tokens.inherited {
+		if in.claim.State == committed {
+			standing = append(standing, in.claim)
+		}
+	}
+	return standing, nil
+}
+
+func (a *Attempt) adoptInherited(ctx context.Context) error {
+	if len(a.earlier) == 0 {
+		return nil
+	}
+	w := newWait(ctx, &a.step)
+	for i, claim := range a.earlier {
+		a.mu.Lock()
+		settled := a.tokens.inherited[i].settled
+		a.mu.Unlock()
+		if settled {
+			continue
+		}
+		// KEPT is a duplicate, which holds its slot but is nobody's to adopt.
+		if _, err := a.resolve(ctx, &w, claim.Token, holdIt); errors.Is(err, ErrKept) {
+			a.mu.Lock()
+			a.tokens.inherited[i].settled = true
+			a.mu.Unlock()
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Keep adopts an effect for good, waiting for its check if it is in doubt. If it turns
+// out not to have happened, or has been undone, the error is ErrNotPerformed.
+func (a *Attempt) Keep(ctx context.Context, token string) (*Claim, error) {
+	claim, err := a.resolveNow(ctx, token, keepIt)
+	if err == nil && claim.State != committed {
+		return nil, fmt.Errorf("%w: claim %s is %v", ErrNotPerformed, token, claim.State)
+	}
+	return claim, err
+}
+
+// Cancel has any effect of the task undone by its provider's worker, and returns once the
+// slot is free: the claim is then COMPENSATED, or VOID if it never happened. If the
+// provider will not undo it, the error is ErrKept and the effect stands.
+func (a *Attempt) Cancel(ctx context.Context, token string) (*Claim, error) {
+	return a.resolveNow(ctx, token, cancelIt)
+}
+
+func (a *Attempt) resolveNow(ctx context.Context, token string, how resolution) (*Claim, error) {
+	f, err := a.enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer a.leave(f)
+	w := newWait(ctx, &a.step)
+	return a.resolve(f.ctx, &w, token, how)
+}
+
+// resolve returns the claim once it is COMMITTED, COMPENSATED or VOID.
+func (a *Attempt) resolve(ctx context.Context, w *wait, token string, how resolution) (claim *Claim, err error) {
+	seq, err := a.startResolve(ctx, token)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { a.endResolve(token, how, claim) }()
+	for {
+		req := &v1.ResolveRequest{
+			Attempt: a.ref, Token: token, Seq: seq, WaitMs: w.next(),
+			Resolution: v1.Resolution_RESOLUTION_ADOPT, Provisional: how == holdIt,
+		}
+		if how == cancelIt {
+			req.Resolution = v1.Resolution_RESOLUTION_CANCEL
+		}
+		res, err := a.do(ctx, &v1.Op{Request: &v1.Op_Resolve{Resolve: req}})
+		e := refusalOf(err)
+		if e == nil || e.Reason != v1.Reason_REASON_UNRESOLVED {
+			return res.GetResolve().GetClaim(), err
+		}
+		if !w.again(ctx, a.client.core) {
+			return nil, w.verdict(e)
+		}
+	}
+}
+
+// clear deals with the claims in a refusal that would otherwise stay in the way for ever,
+// and reports whether any has moved. With all set it waits for every unresolved one.
+func (a *Attempt) clear(ctx context.Context, w *wait, claims []*Claim, all bool) (moved bool, err error) {
+	for _, c := range claims {
+		ours := c.Step == a.ref.Step
+		switch {
+		case c.State == claimed:
+			// A late copy of a Claim that was refused or given up has been granted.
+			if !ours || c.Epoch != a.ref.Epoch || !a.disown(c.Token) {
+				continue
+			}
+			err = a.fail(ctx, c.Token, true)
+		case c.State == committed, c.State == duplicated:
+			continue
+		case ours, all, c.State == found && w.long():
+			// Another step's FOUND claim waits for a retry that may never come. Should one
+			// come after all, it inherits the effect, and can still cancel it.
+			if _, err = a.resolve(ctx, w, c.Token, holdIt); errors.Is(err, ErrKept) {
+				err = nil
+			}
+		default:
+			continue
+		}
+		if err != nil {
+			return false, err
+		}
+		moved = true
+	}
+	return moved, nil
+}

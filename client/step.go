@@ -1,0 +1,179 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+const (
+	defaultLease    = 5 * time.Second
+	defaultPatience = time.Minute
+	// NoWait as a Step's Patience returns every refusal at once.
+	NoWait time.Duration = -1
+)
+
+// Step names a piece of a task's work, and says how to attempt it. Take both names from
+// the business, never from a run or tool-call id: a retry must use the same ones.
+type Step struct {
+	Task, Name string
+	// Lease is how long the attempt keeps the step if this process goes silent. Default
+	// 5 s. From 600 ms up, it survives the loss of a node.
+	Lease time.Duration
+	// Takeover fences a live attempt, instead of waiting for it to end.
+	Takeover bool
+	// Rank is the orchestrator's attempt number, if it has one. A rank below one that was
+	// granted before is ErrFenced.
+	Rank uint64
+	// Patience bounds each wait for a live attempt, a closed gate, a slot being booked, a
+	// check or a cancellation; the refusal is then returned. Default one minute.
+	Patience time.Duration
+}
+
+// Finished is Begin's error for a step that is already done.
+type Finished struct{ Result []byte }
+
+func (*Finished) Error() string { return "the step has already finished" }
+
+// Run makes one attempt at a step and returns the step's result. If the step is already
+// done, that is the stored result and work does not run. Otherwise work's result finishes
+// the step, and an error or panic releases it for a retry. Run never retries by itself.
+//
+// work's context ends when the attempt is fenced.
+func (c *Client) Run(ctx context.Context, s Step, work func(context.Context, *Attempt) ([]byte, error)) ([]byte, error) {
+	a, err := c.Begin(ctx, s)
+	if err != nil {
+		if done, ok := errors.AsType[*Finished](err); ok {
+			return done.Result, nil
+		}
+		return nil, err
+	}
+	defer a.Release(ctx) //nolint:errcheck // If it fails, the lease's expiry does the same.
+	result, err := work(a.ctx, a)
+	if err != nil {
+		// work may have seen only that its context was cancelled.
+		if cause := context.Cause(a.ctx); ctx.Err() == nil && cause != nil && !errors.Is(err, cause) {
+			err = fmt.Errorf("%w: %w", cause, err)
+		}
+		return nil, err
+	}
+	if err := a.Finish(ctx, result); err != nil {
+		return nil, err
+	}
+	return a.result, nil
+}
+
+// Begin starts an attempt at a step, for callers that Run does not suit. If the step is
+// already done the error is a *Finished. The caller must Finish or Release the attempt.
+//
+// As with a database transaction, ctx governs the whole attempt: when it ends the lease
+// is no longer renewed, so a deadline ends an attempt that hangs.
+func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
+	if s.Lease < 0 || s.Lease > maxDuration {
+		return nil, invalidf("Step.Lease %v is out of range", s.Lease)
+	}
+	s.Lease, s.Patience = cmp.Or(s.Lease, defaultLease), cmp.Or(s.Patience, defaultPatience)
+	id, w := rand.Text(), newWait(ctx, &s)
+	for {
+		sent := c.leases.now()
+		res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{
+			Task: s.Task, Step: s.Name, AttemptId: id, LeaseMs: millis(s.Lease),
+			Takeover: s.Takeover, Rank: s.Rank, WaitMs: w.next(),
+		}}})
+		switch e := refusalOf(err); {
+		case e != nil && e.Reason == v1.Reason_REASON_BUSY && w.again(ctx, c.core):
+		case err != nil:
+			return nil, err
+		case res.GetBegin().GetDone():
+			return nil, &Finished{res.GetBegin().GetResult()}
+		default:
+			return newAttempt(ctx, c, s, res.GetBegin(), sent), nil
+		}
+	}
+}
+
+// Finish stores the step's result, once the attempt's other calls have returned. It is
+// ErrDrift while an inherited effect has been neither claimed again, kept nor cancelled.
+// If an Effect has already finished the step, Finish changes nothing.
+func (a *Attempt) Finish(ctx context.Context, result []byte) error {
+	if err := a.idle(ctx); err != nil {
+		return err
+	}
+	if !a.isFinished() {
+		if err := a.finish(ctx, result); err != nil {
+			return err
+		}
+	}
+	a.cancel(ErrEnded)
+	return nil
+}
+
+func (a *Attempt) finish(ctx context.Context, result []byte) error {
+	f, err := a.enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer a.leave(f)
+	ctx = f.ctx
+	if err := a.adoptInherited(ctx); err != nil {
+		return err
+	}
+	for _, d := range a.unsentNotes() {
+		if _, err := a.decide(ctx, d, true); err != nil {
+			return err
+		}
+	}
+	a.finishing.Add(1)
+	defer a.finishing.Add(-1)
+	op := &v1.Op{Request: &v1.Op_Finish{Finish: &v1.FinishRequest{Attempt: a.ref, Result: result}}}
+	w := newWait(ctx, &a.step)
+	for {
+		_, err := a.do(ctx, op)
+		if err == nil {
+			a.markFinished(result)
+			return nil
+		}
+		e := refusalOf(err)
+		if e == nil || e.Reason != v1.Reason_REASON_UNRESOLVED {
+			return err
+		}
+		// Finish cannot be parked, but a Resolve of what is in its way can.
+		cleared, err := a.clear(ctx, &w, e.Claims, true)
+		if err != nil {
+			return err
+		}
+		if !cleared && !w.again(ctx, a.client.core) {
+			return w.verdict(e)
+		}
+	}
+}
+
+// Release gives the step up, so that a retry need not wait for the lease. It interrupts
+// the attempt's waits, but lets provider calls end and be recorded first. It is tried
+// briefly even if ctx has ended, and does nothing once the attempt is over, so defer it.
+func (a *Attempt) Release(ctx context.Context) error {
+	if !a.close() {
+		return nil
+	}
+	patient, cancel := linger(ctx)
+	defer cancel()
+	err := a.idle(patient)
+	finished := a.isFinished()
+	a.end(ErrEnded)
+	if err != nil || finished {
+		return err
+	}
+	// After a whole lease the step is free anyway.
+	patient, cancel = context.WithTimeout(patient, a.step.Lease)
+	defer cancel()
+	_, err = a.do(patient, &v1.Op{Request: &v1.Op_Release{Release: &v1.ReleaseRequest{Attempt: a.ref}}})
+	if errors.Is(err, ErrFenced) {
+		return nil
+	}
+	return err
+}

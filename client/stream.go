@@ -1,0 +1,220 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/api/intentledger/v1/ledgerv1connect"
+)
+
+const (
+	// A frame is cut before it passes either limit, so only a lone operation is larger.
+	frameBytes = 256 << 10
+	frameOps   = 1000
+	// maxQueuedBytes bounds what waits for a node that reads too slowly. Past it,
+	// operations are refused here as the node would refuse them.
+	maxQueuedBytes = 64 << 20
+
+	// Field numbers in ExchangeRequest and Op.
+	fieldOps, fieldAbandon, fieldID = 1, 2, 1
+)
+
+// stream carries a link's operations on one Exchange stream.
+//
+// Callers encode their own operations. That spreads the work over their goroutines, and
+// means that nothing refers to an operation once its caller has stopped waiting.
+type stream struct {
+	link *link
+	wake chan struct{}
+
+	mu      sync.Mutex
+	nextID  uint64
+	waiting map[uint64]*call // nil once the link has failed. Whoever removes a call answers it.
+	queue   []frame
+	queued  int // Bytes in queue.
+	lastOps int // Operations in its last frame.
+	spare   frame
+}
+
+// call is one caller's place to wait.
+type call struct {
+	done    chan *v1.Result // nil if the link failed.
+	scratch []byte
+}
+
+var calls = sync.Pool{New: func() any { return &call{done: make(chan *v1.Result, 1)} }}
+
+func newStream(l *link) *stream {
+	return &stream{link: l, wake: make(chan struct{}, 1), waiting: map[uint64]*call{}}
+}
+
+func (s *stream) start() {
+	context.AfterFunc(s.link.ctx, s.failAll)
+	rpc, err := s.link.rpc.CallClientStream(s.link.ctx, connect.Spec{
+		StreamType: connect.StreamTypeBidi,
+		Procedure:  ledgerv1connect.StreamExchangeProcedure,
+	})
+	if err != nil {
+		s.link.broke(err)
+		return
+	}
+	go s.send(rpc)
+	go s.receive(rpc)
+}
+
+func (s *stream) exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result, error) {
+	c := calls.Get().(*call)
+	defer calls.Put(c)
+	body := slices.Grow(c.scratch[:0], size)[:size]
+	if size <= 4<<10 {
+		c.scratch = body
+	}
+	if _, err := op.MarshalToSizedBufferVT(body); err != nil {
+		return failed(errorf(connect.CodeInvalidArgument, "encoding the request: %v", err)), nil
+	}
+	id, full := s.enqueue(c, body)
+	if full {
+		e := errorf(connect.CodeResourceExhausted, "%d MiB are queued for node %s", maxQueuedBytes>>20, s.link.node.addr)
+		e.RetryAfter = heartbeat
+		return failed(e), nil
+	}
+	var res *v1.Result
+	select {
+	case res = <-c.done:
+	case <-ctx.Done():
+		if s.abandon(id) {
+			return nil, ctx.Err()
+		}
+		res = <-c.done
+	}
+	if res == nil {
+		return nil, context.Cause(s.link.ctx)
+	}
+	return res, nil
+}
+
+func (s *stream) enqueue(c *call, body []byte) (id uint64, full bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting == nil {
+		c.done <- nil
+		return 0, false
+	}
+	if s.queued > maxQueuedBytes {
+		return 0, true
+	}
+	s.nextID++
+	s.waiting[s.nextID] = c
+	// The id follows the body, so it overrides any that the caller's Op had.
+	size := len(body) + 1 + protowire.SizeVarint(s.nextID)
+	f := s.frameFor(size)
+	*f = protowire.AppendVarint(protowire.AppendTag(*f, fieldOps, protowire.BytesType), uint64(size))
+	*f = append(*f, body...)
+	*f = protowire.AppendVarint(protowire.AppendTag(*f, fieldID, protowire.VarintType), s.nextID)
+	return s.nextID, false
+}
+
+// abandon returns false if the call is already being answered.
+func (s *stream) abandon(id uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting[id] == nil {
+		return false
+	}
+	delete(s.waiting, id)
+	f := s.frameFor(protowire.SizeVarint(id))
+	*f = protowire.AppendVarint(protowire.AppendTag(*f, fieldAbandon, protowire.VarintType), id)
+	return true
+}
+
+// frameFor returns the frame to which an item of this size must be added. It needs s.mu.
+func (s *stream) frameFor(size int) *frame {
+	n := len(s.queue)
+	if n == 0 {
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	}
+	if n == 0 || len(s.queue[n-1])+size > frameBytes || s.lastOps == frameOps {
+		s.queue = append(s.queue, s.spare[:0])
+		s.spare, s.lastOps = nil, 0
+	}
+	s.lastOps++
+	s.queued += size
+	return &s.queue[len(s.queue)-1]
+}
+
+// send writes whatever has queued, with no timer.
+func (s *stream) send(rpc connect.ClientStream) {
+	var frames []frame
+	var spare frame
+	for {
+		select {
+		case <-s.wake:
+		case <-s.link.ctx.Done():
+			return
+		}
+		// Callers that are about to run join this message. With none, it costs nothing.
+		runtime.Gosched()
+		s.mu.Lock()
+		frames, s.queue = s.queue, frames[:0]
+		s.queued, s.spare = 0, spare
+		s.mu.Unlock()
+		spare = nil
+		for _, f := range frames {
+			if err := rpc.Send(f); err != nil {
+				if !errors.Is(err, io.EOF) { // Otherwise Receive has the reason.
+					s.link.broke(err)
+				}
+				return
+			}
+			if cap(f) <= 2*frameBytes {
+				spare = f
+			}
+		}
+		clear(frames)
+	}
+}
+
+func (s *stream) receive(rpc connect.ClientStream) {
+	var msg v1.ExchangeResponse
+	var answered []*call
+	for {
+		if err := rpc.Receive(&msg); err != nil {
+			s.link.broke(err)
+			return
+		}
+		s.mu.Lock()
+		for _, res := range msg.Results {
+			answered = append(answered, s.waiting[res.Id])
+			delete(s.waiting, res.Id)
+		}
+		s.mu.Unlock()
+		for i, c := range answered {
+			if c != nil {
+				c.done <- msg.Results[i]
+			}
+		}
+		clear(msg.Results)
+		msg.Results, answered = msg.Results[:0], answered[:0]
+	}
+}
+
+func (s *stream) failAll() {
+	s.mu.Lock()
+	waiting := s.waiting
+	s.waiting, s.queue = nil, nil
+	s.mu.Unlock()
+	for _, c := range waiting {
+		c.done <- nil
+	}
+}

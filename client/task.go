@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// Whose new claims an unresolved claim holds up.
+const (
+	// GateTask holds up the whole task. It is the default.
+	GateTask = v1.Gate_GATE_TASK
+	// GateStep holds up only the claim's step, and overlapping intents.
+	GateStep = v1.Gate_GATE_STEP
+)
+
+// TaskSettings are a task's optional budgets and gate.
+type TaskSettings struct {
+	Budgets map[string]int64 // Limits by name, in minor units: the whole set.
+	Gate    v1.Gate
+	// Version is that of the settings being replaced: 0 the first time. With any other,
+	// SetTask succeeds only if it would change nothing, so every agent of a task may
+	// send the same settings.
+	Version uint64
+}
+
+// SetTask returns the version of the settings that now stand.
+func (c *Client) SetTask(ctx context.Context, task string, s TaskSettings) (version uint64, err error) {
+	req := &v1.SetTaskRequest{Task: task, Budgets: s.Budgets, Gate: s.Gate, SettingsVersion: s.Version}
+	res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_SetTask{SetTask: req}})
+	return res.GetSetTask().GetSettingsVersion(), err
+}
+
+// GetTask returns a task's budgets and open claims. An unknown task is empty.
+func (c *Client) GetTask(ctx context.Context, task string) (*v1.GetTaskResponse, error) {
+	res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_GetTask{GetTask: &v1.GetTaskRequest{Task: task}}})
+	return res.GetGetTask(), err
+}
+
+// Effects returns all of a task's commits and compensations after the given seq, in
+// order; pass 0 for all. The read is linearizable.
+func (c *Client) Effects(ctx context.Context, task string, after uint64) ([]*v1.Effect, error) {
+	var all []*v1.Effect
+	for {
+		req := &v1.ListEffectsRequest{Task: task, AfterSeq: after}
+		res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_ListEffects{ListEffects: req}})
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, res.GetListEffects().GetEffects()...)
+		if !res.GetListEffects().GetMore() {
+			return all, nil
+		}
+		after = all[len(all)-1].Seq
+	}
+}
+
+// Settle states by hand what became of a claim that no check can decide, and returns the
+// claim as it then is. Stop the process that made the call first. The note says how the
+// outcome is known.
+func (c *Client) Settle(ctx context.Context, task, token string, f Finding, note string) (*Claim, error) {
+	finding := f.about(task, token)
+	finding.Manual, finding.Note = true, note
+	res, err := c.Do(ctx, settleOp([]*v1.Finding{finding}))
+	if err != nil {
+		return nil, err
+	}
+	return res.GetSettle().GetClaims()[0], nil
+}
+
+func settleOp(findings []*v1.Finding) *v1.Op {
+	return &v1.Op{Request: &v1.Op_Settle{Settle: &v1.SettleRequest{Findings: findings}}}
+}

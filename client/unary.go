@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/api/intentledger/v1/ledgerv1connect"
+)
+
+// unary carries each of a link's operations as its own call of the Ledger service.
+type unary struct {
+	link   *link
+	ledger ledgerv1connect.LedgerClient
+}
+
+func newUnary(l *link) *unary { return &unary{l, ledgerv1connect.NewLedgerClient(l.rpc)} }
+
+func (u *unary) start() {}
+
+// exchange ends with the link because the link closes its connections.
+func (u *unary) exchange(ctx context.Context, op *v1.Op, _ int) (*v1.Result, error) {
+	res, err := u.call(ctx, op)
+	if err == nil {
+		return res, nil
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	// Only an error that arose on this side has a cause. Of those, an internal one is a
+	// request that cannot be encoded, and a timeout is ctx's, about to show.
+	e, ok := errors.AsType[*connect.Error](err)
+	if !ok || e.Unwrap() != nil && e.Code() != connect.CodeInternal && e.Code() != connect.CodeDeadlineExceeded {
+		u.link.broke(err)
+	}
+	if u.link.ctx.Err() != nil {
+		return nil, context.Cause(u.link.ctx)
+	}
+	res = failed(errorf(e.Code(), "%s", e.Message()))
+	for _, detail := range e.Details() {
+		msg, _ := connectproto.UnmarshalErrorDetail(detail)
+		if refusal, ok := msg.(*v1.Refusal); ok {
+			res.GetError().Refusal = refusal
+		}
+	}
+	return res, nil
+}
+
+func (u *unary) call(ctx context.Context, op *v1.Op) (*v1.Result, error) {
+	switch r := op.Request.(type) {
+	case *v1.Op_Begin:
+		res, err := u.ledger.Begin(ctx, r.Begin)
+		return &v1.Result{Response: &v1.Result_Begin{Begin: res}}, err
+	case *v1.Op_Renew:
+		res, err := u.ledger.Renew(ctx, r.Renew)
+		return &v1.Result{Response: &v1.Result_Renew{Renew: res}}, err
+	case *v1.Op_Decide:
+		res, err := u.ledger.Decide(ctx, r.Decide)
+		return &v1.Result{Response: &v1.Result_Decide{Decide: res}}, err
+	case *v1.Op_Finish:
+		res, err := u.ledger.Finish(ctx, r.Finish)
+		return &v1.Result{Response: &v1.Result_Finish{Finish: res}}, err
+	case *v1.Op_Release:
+		res, err := u.ledger.Release(ctx, r.Release)
+		return &v1.Result{Response: &v1.Result_Release{Release: res}}, err
+	case *v1.Op_Claim:
+		res, err := u.ledger.Claim(ctx, r.Claim)
+		return &v1.Result{Response: &v1.Result_Claim{Claim: res}}, err
+	case *v1.Op_Commit:
+		res, err := u.ledger.Commit(ctx, r.Commit)
+		return &v1.Result{Response: &v1.Result_Commit{Commit: res}}, err
+	case *v1.Op_Fail:
+		res, err := u.ledger.Fail(ctx, r.Fail)
+		return &v1.Result{Response: &v1.Result_Fail{Fail: res}}, err
+	case *v1.Op_Resolve:
+		res, err := u.ledger.Resolve(ctx, r.Resolve)
+		return &v1.Result{Response: &v1.Result_Resolve{Resolve: res}}, err
+	case *v1.Op_SetTask:
+		res, err := u.ledger.SetTask(ctx, r.SetTask)
+		return &v1.Result{Response: &v1.Result_SetTask{SetTask: res}}, err
+	case *v1.Op_GetTask:
+		res, err := u.ledger.GetTask(ctx, r.GetTask)
+		return &v1.Result{Response: &v1.Result_GetTask{GetTask: res}}, err
+	case *v1.Op_ListEffects:
+		res, err := u.ledger.ListEffects(ctx, r.ListEffects)
+		return &v1.Result{Response: &v1.Result_ListEffects{ListEffects: res}}, err
+	case *v1.Op_SetProvider:
+		res, err := u.ledger.SetProvider(ctx, r.SetProvider)
+		return &v1.Result{Response: &v1.Result_SetProvider{SetProvider: res}}, err
+	case *v1.Op_PollChores:
+		res, err := u.ledger.PollChores(ctx, r.PollChores)
+		return &v1.Result{Response: &v1.Result_PollChores{PollChores: res}}, err
+	case *v1.Op_Settle:
+		res, err := u.ledger.Settle(ctx, r.Settle)
+		return &v1.Result{Response: &v1.Result_Settle{Settle: res}}, err
+	}
+	panic("client: an operation has no unary method")
+}

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"time"
+)
+
+const (
+	// heartbeat is the longest that a node leaves a stream silent while it owes answers.
+	heartbeat = 100 * time.Millisecond
+	watchTick = 20 * time.Millisecond
+	// Results keep the leader hints fresh; the periodic refresh is for changes of membership.
+	refreshTicks      = int(10 * time.Second / watchTick)
+	earlyRefreshTicks = int(time.Second / watchTick)
+)
+
+// watch fails the links that have gone silent, and refreshes the routes.
+//
+// Silence is counted in ticks, not read off the clock. A pause of this process, however
+// long, is one tick. Each tick also goes to the back of the run queue, where the
+// goroutines that read the network wait, so on a saturated CPU it slows as they do.
+func (c *cluster) watch() {
+	limit := int(c.dialer.silence / watchTick)
+	timer := time.NewTimer(watchTick)
+	defer timer.Stop()
+	var links []*link
+	for age := 0; ; age++ {
+		select {
+		case <-timer.C:
+		case <-c.open.Done():
+			return
+		}
+		runtime.Gosched()
+		links = c.links(links[:0])
+		for _, l := range links {
+			l.judge(limit)
+		}
+		if len(links) > 0 && (age >= refreshTicks || age >= earlyRefreshTicks && c.table.Load().stale.Swap(false)) {
+			links[rand.N(len(links))].probeSoon()
+			age = 0
+		}
+		timer.Reset(watchTick)
+	}
+}
+
+// judge runs once a tick. Ticks with nothing owed neither count nor clear the count, so a
+// dead node is noticed even if every caller gives up sooner than the limit.
+func (l *link) judge(limit int) {
+	excused := l.grace.Load() > 0
+	if excused {
+		l.grace.Add(-1)
+	}
+	switch {
+	case l.heard.Swap(false) || excused:
+		l.silent = 0
+	case l.owed.Load() > 0:
+		l.silent++
+	}
+	if l.silent >= limit {
+		l.fail(unreachable(l.node.addr, "no answer for "+l.node.cluster.dialer.silence.String()))
+	} else if !l.namesLeader && l.silent >= int(heartbeat/watchTick) {
+		l.probeSoon() // Unary calls have no heartbeat, so ask for one.
+	}
+}
+
+// probeSoon probes in the background, unless a probe is out. Its failure means nothing by
+// itself: silence and broken operations are what fail a link.
+func (l *link) probeSoon() {
+	if l.probing.CompareAndSwap(false, true) {
+		go func() {
+			defer l.probing.Store(false)
+			_ = l.probe()
+		}()
+	}
+}
