@@ -1,0 +1,78 @@
+package audit
+
+import (
+	"encoding/binary"
+	"iter"
+	"time"
+)
+
+// diary is a task's events in the order in which they were recorded, packed into about 35
+// bytes each. It grows by pages, so that a huge task is never copied.
+type diary struct {
+	full [][]byte
+	page []byte
+}
+
+const (
+	pageBytes     = 64 << 10
+	maxEventBytes = 256
+	hasToken      = 1
+	isZombie      = 2
+)
+
+func (d *diary) add(e *Event) {
+	if len(d.page) > pageBytes-maxEventBytes {
+		d.full, d.page = append(d.full, d.page), make([]byte, 0, pageBytes)
+	}
+	var flags byte
+	if e.Token != (Token{}) {
+		flags |= hasToken
+	}
+	if e.Zombie {
+		flags |= isZombie
+	}
+	b := append(d.page, byte(e.What), byte(e.Outcome), byte(e.State), flags)
+	if flags&hasToken != 0 {
+		b = append(b, e.Token[:]...)
+	}
+	for _, n := range [...]uint64{
+		uint64(e.Since), uint64(e.At), uint64(e.Step.Trip), uint64(e.Step.Agent), uint64(e.Step.Index), e.Epoch,
+		e.Seq, uint64(e.Provider), uint64(e.Intent.First), uint64(e.Intent.Nights), uint64(e.Amount), e.Booking, e.Sum,
+	} {
+		b = binary.AppendUvarint(b, n)
+	}
+	d.page = b
+}
+
+// events yields each event in turn. The pointer is valid until the next.
+func (d *diary) events() iter.Seq[*Event] {
+	return func(yield func(*Event) bool) {
+		var e Event
+		for _, b := range append(d.full[:len(d.full):len(d.full)], d.page) {
+			for len(b) > 0 {
+				if b = unpack(b, &e); !yield(&e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func unpack(b []byte, e *Event) (rest []byte) {
+	flags := b[3]
+	*e = Event{What: What(b[0]), Outcome: Outcome(b[1]), State: State(b[2]), Zombie: flags&isZombie != 0}
+	if b = b[4:]; flags&hasToken != 0 {
+		b = b[copy(e.Token[:], b):]
+	}
+	next := func() uint64 {
+		n, size := binary.Uvarint(b)
+		b = b[size:]
+		return n
+	}
+	e.Since, e.At = time.Duration(next()), time.Duration(next())
+	e.Step, e.Epoch = Step{uint32(next()), uint32(next()), uint32(next())}, next()
+	e.Seq, e.Provider = next(), int(next())
+	e.Intent, e.Amount = Intent{int64(next()), int64(next())}, int64(next())
+	e.Booking, e.Sum = next(), next()
+	return b
+}

@@ -1,0 +1,111 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+)
+
+// excuseLateEffects marks the one exception to the rules on duplicates and budgets: a woken
+// zombie's call that acted at a lookup provider although its claim was resolved as absent.
+// A client does not always see that resolution, so the evidence is a check that missed the
+// token, and no sign that the ledger ever held the effect for real.
+func (j *judge) excuseLateEffects(open map[Token]OpenClaim) {
+	for _, b := range j.bookings {
+		c := b.claim
+		held := c.committed() || c.seen[Found] || c.seen[Cancelling] || open[c.token].State == InDoubt || open[c.token].State == Found
+		cancelledOnRequest := c.cancelSince < b.undoneAt && c.seen[Compensated] && !c.seen[Void] && !c.seen[Stray]
+		b.late = b.zombie && j.opt.Providers[b.provider].Lookup && c.missed && !held && !cancelledOnRequest
+		if b.late && !b.standing() {
+			j.tally.LateEffects = append(j.tally.LateEffects, b.undoneAt-b.at)
+		}
+	}
+}
+
+// checkDuplicates counts each effect that was made while another stood on its intent.
+func (j *judge) checkDuplicates() {
+	type cell struct {
+		number int64
+		night  bool
+	}
+	lastToLeave := map[cell]*booking{}
+	for _, b := range j.bookings {
+		if b.late {
+			continue
+		}
+		var rival *booking
+		for n := range max(b.intent.Nights, 1) {
+			at := cell{b.intent.First + n, b.intent.Nights > 0}
+			other := lastToLeave[at]
+			if other != nil && other.until > b.from {
+				rival = other
+			}
+			if other == nil || other.until < b.until {
+				lastToLeave[at] = b
+			}
+		}
+		if rival != nil {
+			j.tally.MoneyLost += b.amount
+			j.find(Duplicates, stepsOf(b.claim, rival.claim), "%s was booked while %s stood", j.name(b), j.name(rival))
+		}
+	}
+}
+
+// checkBudget counts each effect that took the standing amounts above the budget.
+func (j *judge) checkBudget() {
+	if j.task.budget == 0 {
+		return
+	}
+	leaving := slices.SortedFunc(slices.Values(j.bookings), func(a, b *booking) int { return cmp.Compare(a.until, b.until) })
+	var standing int64
+	for _, b := range j.bookings {
+		for ; leaving[0].until < b.from; leaving = leaving[1:] {
+			if !leaving[0].late {
+				standing -= leaving[0].amount
+			}
+		}
+		if b.late {
+			continue
+		}
+		if standing += b.amount; standing > j.task.budget {
+			j.find(Overspend, stepsOf(b.claim), "with %s, %d stood against a budget of %d", j.name(b), standing, j.task.budget)
+		}
+	}
+}
+
+func (j *judge) checkStrays(open map[Token]OpenClaim, parked map[Step]bool) {
+	for _, b := range j.bookings {
+		c := b.claim
+		o, unsettled := open[c.token]
+		switch {
+		case !b.standing():
+		case slices.ContainsFunc(c.bookings, func(other *booking) bool { return other.from < b.from && other.standing() }):
+			j.find(Strays, stepsOf(c), "%s stands, and is the second effect under its token", j.name(b))
+		case c.compensated():
+			j.find(Strays, stepsOf(c), "%s stands, though the ledger said that it was cancelled", j.name(b))
+		case c.committed():
+			j.restless = j.restless || o.State == Cancelling
+		case !unsettled || !parked[o.Step] || b.late:
+			j.find(Strays, stepsOf(c), "%s stands, neither committed nor behind a parked step", j.name(b))
+		}
+	}
+}
+
+func (j *judge) checkLost(f *Final) {
+	listed := map[Token]bool{}
+	if f != nil {
+		for _, e := range f.List {
+			listed[e.Token] = true
+		}
+	}
+	for _, c := range j.claims {
+		switch {
+		case !c.committed():
+		case len(c.bookings) == 0:
+			j.find(Lost, stepsOf(c), "%s is committed, but no provider ever acted on it", c.token)
+		case !c.standing() && c.bookings[0].undoneAt < c.cancelSince:
+			j.find(Lost, stepsOf(c), "%s is committed, and was cancelled though no client had asked", j.name(c.bookings[0]))
+		case c.standing() && f != nil && !listed[c.token]:
+			j.find(Lost, stepsOf(c), "%s is committed, but the final read does not list it", j.name(c.bookings[0]))
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Item is a kind of violation. workloads/FORMAT.md defines them.
+type Item int
+
+// The items.
+const (
+	Duplicates Item = iota
+	Strays
+	Lost
+	Overspend
+	FencedCommitsAccepted
+	NonlinearizableReads
+	UnfinishedSteps
+	items
+)
+
+func (i Item) String() string {
+	return [items]string{"duplicates", "strays", "lost", "overspend", "fenced_commits_accepted", "nonlinearizable_reads", "unfinished_steps"}[i]
+}
+
+// Tally counts what happened, right or wrong.
+type Tally struct {
+	Violations [items]int64
+	MoneyLost  int64 // the amounts of the duplicates
+
+	Booked, Adopted, Compensated, Voided, FencedCommits, ParkedSteps int64
+	Kept                                                             int64 // committed between From and To, and never cancelled
+	// LateEffects holds how long each one stood.
+	LateEffects []time.Duration
+}
+
+func (t *Tally) add(u *Tally) {
+	for i, n := range u.Violations {
+		t.Violations[i] += n
+	}
+	t.MoneyLost += u.MoneyLost
+	t.Booked += u.Booked
+	t.Adopted += u.Adopted
+	t.Compensated += u.Compensated
+	t.Voided += u.Voided
+	t.FencedCommits += u.FencedCommits
+	t.ParkedSteps += u.ParkedSteps
+	t.Kept += u.Kept
+	t.LateEffects = append(t.LateEffects, u.LateEffects...)
+}
+
+// Result is the verdict on a run.
+type Result struct {
+	Tally
+	Unread   int64       // tasks with no final read, which are not proved to be whole
+	Examples []Violation // the first few of each item
+}
+
+// Clean is true if nothing was violated and everything was checked.
+func (r *Result) Clean() bool { return r.Violations == [items]int64{} && r.Unread == 0 }
+
+// Violation is one broken rule, with what led to it.
+type Violation struct {
+	Item   Item
+	Task   string
+	Detail string
+	Story  []string
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("%s in task %s: %s\n    %s", v.Item, v.Task, v.Detail, strings.Join(v.Story, "\n    "))
+}
+
+const examplesPerItem = 3
+
+// wants is true if there is room for an example of the item. It takes one from a task.
+func (r *Result) wants(item Item, task string) bool {
+	n := 0
+	for _, v := range r.Examples {
+		if v.Item == item {
+			n++
+		}
+	}
+	return n < examplesPerItem && !slices.ContainsFunc(r.Examples, func(v Violation) bool { return v.Item == item && v.Task == task })
+}
+
+func (a *Auditor) account(number uint32, j *judge) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.result.add(&j.tally)
+	for _, f := range j.findings {
+		if name := a.opt.TaskName(number); a.result.wants(f.item, name) {
+			a.result.Examples = append(a.result.Examples, Violation{f.item, name, f.detail, j.story(f.steps...)})
+		}
+	}
+}
+
+func (a *Auditor) sealBroken(number uint32, item Item, detail string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.result.Violations[item]++
+	if name := a.opt.TaskName(number); a.result.wants(item, name) {
+		a.result.Examples = append(a.result.Examples, Violation{item, name, detail, []string{
+			"Every step had finished, and each effect was booked once and its commit acknowledged.",
+			"The events of such a task are dropped after a while; a history file has them.",
+		}})
+	}
+}
