@@ -12,6 +12,9 @@ import (
 // claim returns a grant that f has taken, or the committed effect in exactly the slot.
 func (a *Attempt) claim(f *flight, e *Effect) (*v1.ClaimResponse, error) {
 	ctx := f.ctx
+	if err := a.sendNotes(ctx, notesPerClaim, maxPayload); err != nil {
+		return nil, err
+	}
 	w := newWait(ctx, &a.step)
 	// The id outlives refusals, so that a late copy of a refused request is a mere repeat.
 	id, disowned := rand.Text(), a.disownedCount()

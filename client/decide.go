@@ -7,6 +7,9 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 )
 
+// notesPerClaim keeps a Claim well within the ledger's limits.
+const notesPerClaim = 100
+
 // journal is the step's decisions as this attempt knows them. It is under Attempt.mu.
 type journal struct {
 	standing []*v1.Decision
@@ -68,6 +71,19 @@ func (a *Attempt) decide(ctx context.Context, d *v1.Decision, revise bool) ([]by
 	a.journal.standing = append(a.journal.standing, stands)
 	a.journal.drop(d)
 	return stands.GetValue(), nil
+}
+
+// sendNotes journals notes one by one, until those left are within the given limits.
+func (a *Attempt) sendNotes(ctx context.Context, count, size int) error {
+	for _, d := range a.unsentNotes() {
+		if count, size = count-1, size-len(d.Value); count >= 0 && size >= 0 {
+			continue
+		}
+		if _, err := a.decide(ctx, d, true); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *Attempt) unsentNotes() []*v1.Decision {

@@ -14,9 +14,12 @@ import (
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 )
 
-// maxOpBytes is the largest operation that is sent. A larger message would make the node
-// end the stream, and with it everybody's operations.
-const maxOpBytes = 4<<20 - 1<<10
+// A message past these limits would make the node end the stream, and with it everybody's
+// operations. The ledger's own limits on lists are lower.
+const (
+	maxOpBytes = 8<<20 - 1<<10
+	maxOpItems = 1 << 15
+)
 
 // link is one life of the connection to a node. It never recovers: once it fails, all its
 // operations fail, and the node gets a new link when it answers a probe.
@@ -50,6 +53,9 @@ func (l *link) exchange(ctx context.Context, op *v1.Op, bounces int) (*v1.Result
 	if size > maxOpBytes {
 		return failed(errorf(connect.CodeInvalidArgument, "the request is %d bytes, and the limit is %d", size, maxOpBytes)), nil
 	}
+	if size > maxOpItems && items(op) > maxOpItems {
+		return failed(errorf(connect.CodeInvalidArgument, "the request has a list of %d entries, far past the limit", items(op))), nil
+	}
 	if bounces > 1 {
 		// Several nodes in a row are seldom dead. More likely the request takes longer to
 		// upload than the silence limit, and would go round them for ever.
@@ -58,6 +64,12 @@ func (l *link) exchange(ctx context.Context, op *v1.Op, bounces int) (*v1.Result
 	l.owed.Add(1)
 	defer l.owed.Add(-1)
 	return l.carrier.exchange(ctx, op, size)
+}
+
+// items returns the length of the one list that an operation may have.
+func items(op *v1.Op) int {
+	return len(op.GetRenew().GetAttempts()) + len(op.GetClaim().GetDecisions()) + len(op.GetSetTask().GetBudgets()) +
+		len(op.GetPollChores().GetWorking()) + len(op.GetSettle().GetFindings())
 }
 
 // failed is the result that a node would have sent for e.

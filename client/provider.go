@@ -45,6 +45,12 @@ type Provider struct {
 	MaxChecks uint32
 	// MaxChecksPerSecond is the most batches started a second. 0: no limit.
 	MaxChecksPerSecond uint32
+	// Capacity is the most requests that the provider serves at once, calls and batches
+	// together; chores get what the calls leave. 0: inferred from latency and Throttled.
+	Capacity uint32
+	// StormControlOff leaves only MaxChecks and MaxChecksPerSecond to hold chores back. It is for
+	// comparisons.
+	StormControlOff bool
 	// BatchSize is the most chores in a batch. Default 1.
 	BatchSize uint32
 	// LateCallBound is the longest that a call can take to show at the provider after its
@@ -88,6 +94,7 @@ func (c *Client) SetProvider(ctx context.Context, p Provider) error {
 	}
 	req := &v1.SetProviderRequest{
 		Name: p.Name, MaxChecks: p.MaxChecks, MaxChecksPerS: p.MaxChecksPerSecond,
+		Capacity: p.Capacity, StormControlOff: p.StormControlOff,
 		BatchSize: p.BatchSize, ChoreTimeoutMs: millis(p.ChoreTimeout),
 	}
 	if p.LateCallBound > 0 {

@@ -123,10 +123,8 @@ func (a *Attempt) finish(ctx context.Context, result []byte) error {
 	if err := a.adoptInherited(ctx); err != nil {
 		return err
 	}
-	for _, d := range a.unsentNotes() {
-		if _, err := a.decide(ctx, d, true); err != nil {
-			return err
-		}
+	if err := a.sendNotes(ctx, 0, 0); err != nil {
+		return err
 	}
 	a.finishing.Add(1)
 	defer a.finishing.Add(-1)
