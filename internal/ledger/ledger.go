@@ -1,9 +1,18 @@
 // Package ledger is the protocol of docs/protocol.md as a pure state machine, one Task at
 // a time. It has no I/O, clock, randomness or goroutine, so replicas that apply the same
 // commands give the same answers.
+//
+// The rules (attempt.go, decision.go, claim.go, outcome.go, resolve.go, budget.go) read a
+// task's state and record facts. Only fold changes that state, one fact at a time, whether
+// the fact is new or read back. A task is stored as its history of facts. A big one also
+// has a summary and an archive, so that its settled past can leave memory (keys.go).
 package ledger
 
-import v1 "intentledger/api/intentledger/v1"
+import (
+	"cmp"
+
+	v1 "intentledger/api/intentledger/v1"
+)
 
 // Key names a task.
 type Key struct{ Namespace, Name string }
@@ -24,6 +33,58 @@ type Store interface {
 type Writer interface {
 	Put(key, value []byte)
 	Delete(key []byte)
+}
+
+// Observer hears of what a leader must time. It is called during Apply, and may call no
+// method of the task but Key.
+type Observer interface {
+	AttemptBegan(t *Task, step string, epoch uint64, leaseMs uint32)
+	AttemptEnded(t *Task, step string, epoch uint64)
+	// ClaimMoved is called at the grant, on every change of state, and when a watch ends.
+	ClaimMoved(t *Task, c ClaimView)
+}
+
+// Env is what the tasks of a partition share. They must all be used on one goroutine.
+type Env struct {
+	Cluster  string
+	Store    Store
+	Observer Observer // May be nil.
+	Tuning   *Tuning  // Nil for the defaults.
+
+	scratch []byte // Reused for encoding. Nothing refers to it between two encodings.
+}
+
+// Tuning says how much of a task stays in memory. It changes no answer, so replicas may
+// differ in it. Tests use tiny values to make small tasks behave like big ones.
+type Tuning struct {
+	// Save writes a first summary once the task has FirstSummaryFacts facts, and another
+	// after each NextSummaryFacts. SummaryBytes of new history also bring one on.
+	FirstSummaryFacts, NextSummaryFacts, SummaryBytes int
+	// RecentBytes of the saved history stay in memory.
+	RecentBytes int
+	// Save starts a new chunk rather than let one grow past ChunkBytes.
+	ChunkBytes int
+}
+
+// An effect in a step of its own is five facts, so a trip of 200 agents with three steps
+// each never pays for an archive.
+var defaultTuning = Tuning{
+	FirstSummaryFacts: 4096,
+	NextSummaryFacts:  512,
+	SummaryBytes:      4 << 20,
+	RecentBytes:       128 << 10,
+	ChunkBytes:        16 << 10,
+}
+
+func (e *Env) tuning() *Tuning { return cmp.Or(e.Tuning, &defaultTuning) }
+
+// Outcome is what came of a command.
+type Outcome struct {
+	// Result is nil unless an answer was asked for. Another goroutine may read it later.
+	// Its payloads share memory with the task, and must not be written to.
+	Result  *v1.Result
+	Blocked bool // The command was refused for a reason that its wait_ms asks to wait out.
+	Changed bool
 }
 
 // ClaimView is a claim without its payloads.

@@ -40,8 +40,8 @@ const (
 	MaxListLimit = 10_000
 	MaxPageBytes = 3 << 20
 
-	// A list of inherited or open claims ends at MaxListedClaims. Claims whose request and
-	// receipt would take the list's payloads past MaxListedPayloadBytes come without them.
+	// A list of inherited or open claims ends at MaxListedClaims. From the claim that would
+	// take its payloads past MaxListedPayloadBytes on, requests and receipts are left out.
 	MaxListedClaims       = 10_000
 	MaxListedPayloadBytes = 16 << 20
 

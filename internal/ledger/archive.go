@@ -1,0 +1,184 @@
+package ledger
+
+import (
+	"math"
+	"strings"
+)
+
+// An archive is what a big task knows in memory of its indexes in the store, which is enough
+// to keep a new step or a new slot from costing a read.
+type archive struct {
+	extent
+	filter filter
+	next   *spill // Written by Save, and not yet known to be readable.
+}
+
+// An extent describes the archive as of one summary.
+type extent struct {
+	end   offset // Of the history that the summary covers. 0 before the first.
+	size  int    // Of the summary.
+	marks uint64
+	// For each span class, a point that no archived span reaches past. Calendars mostly fill
+	// forwards, and the filter cannot tell a calendar's free nights from its taken ones.
+	horizon [spanClasses]int64
+}
+
+func newArchive() *archive {
+	a := &archive{}
+	for class := range a.horizon {
+		a.horizon[class] = math.MinInt64
+	}
+	return a
+}
+
+// findStep returns nil if the step has never begun.
+func (t *Task) findStep(name string) *step {
+	if s := t.steps[name]; s != nil || t.archive == nil || !t.mayHave(stepMark(name)) {
+		return s
+	}
+	record := t.env.Store.Get(t.stepKey(name))
+	if record == nil {
+		return nil
+	}
+	s, c := newStep(name), decoder(record)
+	s.code(&c)
+	return s
+}
+
+func (t *Task) mustFindStep(name string) *step {
+	s := t.findStep(name)
+	if s == nil {
+		panic(corrupt("a step is missing"))
+	}
+	return s
+}
+
+// stepOf returns the step of an attempt.
+func (t *Task) stepOf(attempt offset) *step {
+	var began fact
+	t.readKind(attempt, factBegan, &began)
+	return t.mustFindStep(began.name)
+}
+
+// findClaim returns nil if the token is unknown.
+func (t *Task) findClaim(k token) *claim {
+	if c := t.claims[k]; c != nil || t.archive == nil || t.archive.end == 0 {
+		return c
+	}
+	record := t.env.Store.Get(t.claimKey(k))
+	if record == nil {
+		return nil
+	}
+	var last offset
+	c := decoder(record)
+	number(&c, &last)
+	return t.claimAsOf(last)
+}
+
+func (t *Task) findClaimByText(text string) *claim {
+	if k, ok := parseToken(text); ok {
+		return t.findClaim(k)
+	}
+	return nil
+}
+
+// findRepeat is findClaim for a token of the step's live attempt, which is nearly always new.
+func (t *Task) findRepeat(s *step, k token) *claim {
+	if len(s.claims) == 0 || t.claims[k] == nil && !t.mayHave(tokenMark(k)) {
+		return nil
+	}
+	return t.findClaim(k)
+}
+
+// claimAt returns the claim that was granted at an offset, as it is now.
+func (t *Task) claimAt(at offset) *claim {
+	var granted fact
+	t.readKind(at, factGranted, &granted)
+	c := t.findClaim(granted.terms.token)
+	if c == nil {
+		panic(corrupt("the claim granted at %d is missing", at))
+	}
+	return c
+}
+
+func (t *Task) claimOf(e *stepClaim) *claim {
+	if e.resident != nil {
+		return e.resident
+	}
+	return t.claimAt(e.at)
+}
+
+// claimAsOf returns a copy of a claim as it was after one of its facts.
+func (t *Task) claimAsOf(at offset) *claim {
+	var latest, granted, began fact
+	if t.read(at, &latest); latest.kind == factMoved {
+		at = latest.claim
+	}
+	t.readKind(at, factGranted, &granted)
+	t.readKind(granted.attempt, factBegan, &began)
+	c := newClaim(&granted, strings.Clone(began.name), began.epoch)
+	if latest.kind == factMoved {
+		c.status, c.last = latest.status, latest.at
+	}
+	return c
+}
+
+// archivedHolders appends the archive's claims that overlap s and are not resident, from an
+// entry to the end of its bucket, until there are MaxRefusalClaims.
+func (t *Task) archivedHolders(holders []*claim, s *slot, next slotEntry) []*claim {
+	if t.archive == nil || s.from >= t.archive.horizon[next.bucket%spanClasses] || !t.mayHave(markOf(next.bucket)) {
+		return holders
+	}
+	end := t.slotKey(slotEntry{bucket: next.bucket, from: s.to})
+	for more := true; more && len(holders) < MaxRefusalClaims; {
+		var hits []offset
+		more = false
+		t.env.Store.Scan(t.slotKey(next), end, func(key, value []byte) bool {
+			next = parseSlotKey(next.bucket, key)
+			if more = len(holders)+len(hits) == MaxRefusalClaims; more {
+				return false
+			}
+			var length uint64
+			c := decoder(value)
+			if c.uint(&length); next.from+int64(length) > s.from {
+				hits = append(hits, next.at)
+			}
+			return true
+		})
+		for _, at := range hits {
+			if c := t.claimAt(at); c.step == nil && c.overlaps(s) {
+				holders = append(holders, c)
+			}
+		}
+	}
+	return holders
+}
+
+// effectsAfter returns the facts of up to limit effects that follow a seq.
+func (t *Task) effectsAfter(seq uint64, limit int) []offset {
+	if seq >= t.lastEffect {
+		return nil
+	}
+	var facts []offset
+	take := func(page []offset, last uint64) {
+		wanted := last - seq - uint64(len(facts))
+		if wanted > uint64(len(page)) {
+			panic(corrupt("effects before %d are missing", last))
+		}
+		page = page[len(page)-int(wanted):]
+		facts = append(facts, page[:min(len(page), limit-len(facts))]...)
+	}
+	if archived := t.lastEffect - uint64(len(t.effects)); seq < archived {
+		t.env.Store.Scan(t.numberedKey(familyEffects, seq+1), t.numberedKey(familyEffects, archived+1), func(key, value []byte) bool {
+			var page []offset
+			c := decoder(value)
+			codeOffsets(&c, &page)
+			take(page, keyNumber(key))
+			return len(facts) < limit
+		})
+	}
+	if len(facts) < limit {
+		take(t.effects, t.lastEffect)
+	}
+	return facts
+}

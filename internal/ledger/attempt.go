@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+type beginVerdict uint8
+
+const (
+	beginGranted beginVerdict = iota
+	beginDone
+	beginRepeated
+	beginFenced // A repeat of an attempt that has ended.
+	beginOutranked
+	beginBusy
+)
+
+// judgeBegin takes nil for a step that has never begun.
+func judgeBegin(s *step, r *v1.BeginRequest) beginVerdict {
+	if s == nil {
+		return beginGranted
+	}
+	switch epoch := s.epochOf(r.AttemptId); {
+	case s.done():
+		return beginDone
+	case s.runs(epoch):
+		return beginRepeated
+	case epoch != 0:
+		return beginFenced
+	case r.Rank != 0 && r.Rank < s.rank:
+		return beginOutranked
+	case s.live() && !r.Takeover:
+		return beginBusy
+	}
+	return beginGranted
+}
+
+// epochOf returns the epoch that an attempt id was granted, or 0.
+func (s *step) epochOf(attemptID string) uint64 {
+	return uint64(slices.Index(s.attemptIDs, xxhash.Sum64String(attemptID)) + 1)
+}
+
+func (x *call) begin(r *v1.BeginRequest) *v1.Result {
+	s := x.findStep(r.Step)
+	switch judgeBegin(s, r) {
+	case beginFenced:
+		return x.fenced(s, s.name, s.epochOf(r.AttemptId))
+	case beginOutranked:
+		return x.refuse(v1.Reason_REASON_FENCED, nil, "rank %d of %s/%s is below rank %d, which was granted",
+			r.Rank, x.key.Name, s.name, s.rank)
+	case beginBusy:
+		x.waitable = true
+		return x.refuse(v1.Reason_REASON_BUSY, nil, "epoch %d of %s/%s is live; wait for it to end, or take over",
+			s.epoch, x.key.Name, s.name)
+	case beginGranted:
+		if s == nil {
+			s = newStep(r.Step)
+		} else if s.live() {
+			x.end(s, causeTakenOver, nil)
+		}
+		x.record(&fact{
+			kind: factBegan, name: s.name, epoch: s.epoch + 1,
+			attemptID: xxhash.Sum64String(r.AttemptId), leaseMs: r.LeaseMs, number: r.Rank,
+		}, s, nil)
+	}
+	return x.beginResult(s)
+}
+
+// end fences the step's live attempt, and puts its CLAIMED claims in doubt.
+func (x *call) end(s *step, why cause, result []byte) {
+	for i := 0; s.pending > 0 && i < len(s.claims); i++ {
+		if e := s.claims[i]; e.state == claimed {
+			f := x.moveBy(s, e.resident, inDoubt, why)
+			x.record(&f, nil, e.resident)
+		}
+	}
+	x.record(&fact{kind: factEnded, attempt: s.began, cause: why, payload: result}, s, nil)
+}
+
+func (x *call) release(a *v1.Attempt, why cause) *v1.Result {
+	s := x.findStep(a.Step)
+	if !s.runs(a.Epoch) {
+		return x.fenced(s, a.Step, a.Epoch)
+	}
+	x.end(s, why, nil)
+	if !x.answer {
+		return nil
+	}
+	return &v1.Result{Response: &v1.Result_Release{Release: &v1.ReleaseResponse{}}}
+}
+
+func (s *step) mayFinish() bool { return s.pending == 0 && s.owed == 0 }
+
+func (x *call) finish(r *v1.FinishRequest) *v1.Result {
+	a := r.Attempt
+	switch s := x.findStep(a.Step); {
+	case s.finishedBy(a.Epoch):
+	case !s.runs(a.Epoch):
+		return x.fenced(s, a.Step, a.Epoch)
+	case s.mayFinish():
+		x.end(s, causeFinished, r.Result)
+	case !x.answer:
+	case s.pending > 0:
+		pending := x.activeWhere(func(c *claim) bool { return c.state.pending() && c.concerns(s) })
+		return x.refuse(v1.Reason_REASON_UNRESOLVED, pending, "%s/%s cannot finish while %v", x.key.Name, s.name, pending[0])
+	default:
+		owed := x.owedClaims(s, "")
+		return x.refuse(v1.Reason_REASON_DRIFT, owed, "%s/%s cannot finish: %v%s", x.key.Name, s.name, owed[0], driftAdvice)
+	}
+	if !x.answer {
+		return nil
+	}
+	return &v1.Result{Response: &v1.Result_Finish{Finish: &v1.FinishResponse{}}}
+}
+
+const driftAdvice = " by an earlier attempt; claim exactly that slot, adopt it or cancel it"
+
+// owedClaims returns the first effects that the step's attempt has yet to account for: those
+// of a kind, or all if kind is empty.
+func (t *Task) owedClaims(s *step, kind string) []*claim {
+	if s.owed == 0 {
+		return nil
+	}
+	var owed []*claim
+	hash := kindHash(kind)
+	for i := 0; i < len(s.claims) && len(owed) < MaxRefusalClaims; i++ {
+		if e := &s.claims[i]; e.owed() && (kind == "" || e.kind == hash) {
+			if c := t.claimOf(e); kind == "" || c.kind == kind {
+				owed = append(owed, c)
+			}
+		}
+	}
+	return owed
+}
+
+// accountFor satisfies the drift guard for a claim, if the step's attempt owes it.
+func (x *call) accountFor(s *step, c *claim) {
+	if e := s.entry(c.at); e != nil && e.owed() {
+		x.record(&fact{kind: factAccounted, attempt: s.began, claim: c.at}, s, nil)
+	}
+}

@@ -1,0 +1,153 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+type claimRuling uint8
+
+const (
+	claimGranted claimRuling = iota
+	claimFenced
+	claimRepeated
+	claimGated
+	claimExists
+	claimOverlaps
+	claimDrifts
+	claimUnknownBudget
+	claimOverBudget
+	claimNoRoom
+)
+
+type claimVerdict struct {
+	ruling claimRuling
+	step   *step
+	slot   slot
+	token  token
+	claim  *claim   // The one that was repeated, or that exists.
+	others []*claim // Those that overlap, or are owed.
+}
+
+// judgeClaim changes nothing. The order of its tests is part of the protocol.
+func (t *Task) judgeClaim(r *v1.ClaimRequest) (v claimVerdict) {
+	v.step, v.slot = t.findStep(r.Attempt.Step), slotOf(r.Intent)
+	v.ruling = t.ruleOnClaim(r, &v)
+	return v
+}
+
+func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
+	s := v.step
+	if !s.runs(r.Attempt.Epoch) {
+		return claimFenced
+	}
+	v.token = t.mint(r.Attempt, r.ClaimId)
+	if v.claim = t.findRepeat(s, v.token); v.claim != nil {
+		return claimRepeated
+	}
+	if s.unresolved > 0 || t.unresolved > 0 && !t.stepGate {
+		return claimGated
+	}
+	v.others = t.holders(&v.slot)
+	for _, c := range v.others {
+		if c.state.unresolved() {
+			return claimGated
+		}
+		if c.state == committed && c.slot == v.slot {
+			v.claim = c
+		}
+	}
+	if v.claim != nil {
+		return claimExists
+	}
+	if len(v.others) > 0 {
+		return claimOverlaps
+	}
+	if v.others = t.owedClaims(s, v.slot.kind); len(v.others) > 0 {
+		return claimDrifts
+	}
+	if r.Budget != "" {
+		if b := t.findBudget(r.Budget); b == nil {
+			return claimUnknownBudget
+		} else if !b.allows(r.Amount) {
+			return claimOverBudget
+		}
+	}
+	if !s.hasRoomFor(r.Decisions, true) {
+		return claimNoRoom
+	}
+	return claimGranted
+}
+
+// waitable is false if a settled claim overlaps as well, since waiting could not help.
+func (v claimVerdict) waitable() bool {
+	return v.ruling == claimGated ||
+		v.ruling == claimOverlaps && !slices.ContainsFunc(v.others, func(c *claim) bool { return c.state != claimed })
+}
+
+func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
+	v := x.judgeClaim(r)
+	x.waitable = v.waitable()
+	switch s := v.step; v.ruling {
+	case claimGranted:
+		for _, d := range r.Decisions {
+			x.journal(s, d, true)
+		}
+		x.record(&fact{
+			kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: r.Amount},
+			terms: terms{token: v.token, fence: x.lastFence + 1, slot: v.slot, provider: r.Provider, budget: r.Budget},
+		}, s, nil)
+		v.claim = s.claims[len(s.claims)-1].resident
+	case claimExists:
+		x.accountFor(s, v.claim)
+	}
+	if !x.answer {
+		return nil
+	}
+	return x.answerClaim(r, &v)
+}
+
+func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
+	s, c := v.step, v.claim
+	switch v.ruling {
+	case claimFenced:
+		return x.fenced(s, r.Attempt.Step, r.Attempt.Epoch)
+	case claimRepeated:
+		// A grant for a changed request would cover a call that the ledger has no record of.
+		if c.slot != v.slot || c.state == claimed && (c.budget != r.Budget || x.differs(c, r)) {
+			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "this claim_id was used for another request: %v", c)
+		}
+		if c.state != claimed && c.state != committed {
+			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, and cannot be granted again; a new call needs a new claim_id", c)
+		}
+	case claimGated:
+		asked := v.slot
+		unresolved := x.activeWhere(func(c *claim) bool {
+			return c.state.unresolved() && (!x.stepGate || c.concerns(s) || c.overlaps(&asked))
+		})
+		return x.refuse(v1.Reason_REASON_UNRESOLVED, unresolved, "%v; it must be resolved before this claim", unresolved[0])
+	case claimOverlaps:
+		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "the slot overlaps one that is held: %v", v.others[0])
+	case claimDrifts:
+		return x.refuse(v1.Reason_REASON_DRIFT, v.others, "%v%s", v.others[0], driftAdvice)
+	case claimUnknownBudget:
+		return x.errorf(connect.CodeNotFound, "budget %s is not set for %s", r.Budget, x.key.Name)
+	case claimOverBudget:
+		b := x.findBudget(r.Budget)
+		return x.refuse(v1.Reason_REASON_OVER_BUDGET, nil, "%d does not fit in budget %s of %s: %d reserved and %d spent of %d",
+			r.Amount, b.name, x.key.Name, b.reserved.shown(), b.spent.shown(), b.amount)
+	case claimNoRoom:
+		return x.noRoom("decisions", s)
+	}
+	granted := c.state == claimed
+	response := &v1.ClaimResponse{Granted: granted, Claim: x.show(c), Differs: !granted && x.differs(c, r)}
+	return &v1.Result{Response: &v1.Result_Claim{Claim: response}}
+}
+
+func (t *Task) differs(c *claim, r *v1.ClaimRequest) bool {
+	return c.provider != r.Provider || c.amount != r.Amount || !bytes.Equal(t.payload(c.at), r.Request)
+}

@@ -1,0 +1,232 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+)
+
+// Rough bytes of memory, with the maps and indexes that refer to each.
+const (
+	taskWeight  = 900
+	stepWeight  = 300
+	claimWeight = 400
+)
+
+// record adds a fact to the history and applies it. s is the step of the attempt that it is
+// about, and c the claim that it moves.
+func (x *call) record(f *fact, s *step, c *claim) {
+	if x.Empty() {
+		born := fact{kind: factBorn, ms: x.unixMs, number: formatVersion}
+		x.write(&born)
+		x.fold(&born, nil, nil, nil)
+	}
+	f.ms = x.unixMs - x.bornMs
+	x.write(f)
+	x.fold(f, s, c, x.env.Observer)
+}
+
+// refold applies a fact that was read back.
+func (t *Task) refold(f *fact) {
+	var s *step
+	var c *claim
+	switch f.kind {
+	case factBorn, factSet:
+	case factBegan:
+		if f.epoch == 1 {
+			s = newStep(f.name)
+		} else {
+			s = t.mustFindStep(f.name)
+		}
+	case factMoved:
+		c = t.claimAt(f.claim)
+	default:
+		if s = t.stepOf(f.attempt); s.began != f.attempt {
+			panic(corrupt("the fact at %d is by an attempt that had ended", f.at))
+		}
+	}
+	t.fold(f, s, c, nil)
+}
+
+// fold is the only code that changes what a task would answer. It judges nothing, so a
+// history means the same under the rules of any release. It copies the names that it keeps.
+func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
+	t.facts++
+	if s != nil {
+		s.last = f.at
+		t.weight -= s.weight()
+	}
+	switch f.kind {
+	case factBorn:
+		if f.number != formatVersion {
+			panic(corrupt("their format is %d, and this release reads %d", f.number, formatVersion))
+		}
+		t.bornMs = f.ms
+	case factSet:
+		t.settingsVersion, t.stepGate = f.number, f.stepGate
+		t.setLimits(f.limits)
+	case factBegan:
+		t.foldBegan(f, s, o)
+	case factEnded:
+		t.foldEnded(f, s, o)
+	case factDecided:
+		s.setDecision(decision{key: strings.Clone(f.name), at: f.at, size: len(f.name) + len(f.payload)})
+	case factGranted:
+		t.foldGranted(f, s, o)
+	case factMoved:
+		t.foldMoved(f, c, o)
+	case factAccounted:
+		e := s.entry(f.claim)
+		if e == nil {
+			panic(corrupt("the fact at %d accounts for another step's claim", f.at))
+		}
+		s.owed -= count(e.owed())
+		e.accounted = true
+	case factSequenced:
+		i, ok := s.findSeq(f.claim)
+		if !ok {
+			s.seqs = slices.Insert(s.seqs, i, resolveSeq{claim: f.claim})
+		}
+		s.seqs[i].seq = f.number
+	}
+	if s != nil {
+		t.weight += s.weight()
+	}
+}
+
+func (s *step) weight() int {
+	return stepWeight + 8*len(s.attemptIDs) + 48*len(s.decisions) + 24*len(s.claims) + 16*len(s.seqs)
+}
+
+func (t *Task) foldBegan(f *fact, s *step, o Observer) {
+	t.keepStep(s)
+	t.attempts++
+	s.began, s.epoch, s.leaseMs, s.rank = f.at, f.epoch, f.leaseMs, max(s.rank, f.number)
+	s.attemptIDs = append(s.attemptIDs, f.attemptID)
+	for i := range s.claims {
+		s.claims[i].accounted = false
+	}
+	s.countOwed()
+	if o != nil {
+		o.AttemptBegan(t, s.name, s.epoch, s.leaseMs)
+	}
+}
+
+func (t *Task) foldEnded(f *fact, s *step, o Observer) {
+	t.attempts--
+	s.began, s.seqs = 0, nil
+	if f.cause == causeFinished {
+		*s = step{name: s.name, epoch: s.epoch, result: f.at, last: f.at, pending: s.pending, unresolved: s.unresolved}
+	}
+	if o != nil {
+		o.AttemptEnded(t, s.name, s.epoch)
+	}
+}
+
+func (t *Task) foldGranted(f *fact, s *step, o Observer) {
+	c := newClaim(f, s.name, s.epoch)
+	c.step = s
+	t.lastFence = c.fence
+	if c.subject == "" {
+		t.bareClasses |= 1 << c.class()
+	} else {
+		t.subjectClasses |= 1 << c.class()
+	}
+	s.claims = append(s.claims, stepClaim{at: c.at, kind: kindHash(c.kind), state: claimed, accounted: true})
+	t.keepClaim(c)
+	t.charge(c, +1)
+	if o != nil {
+		o.ClaimMoved(t, t.brief(c))
+	}
+}
+
+func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
+	if c.step == nil {
+		t.keepClaim(c)
+	}
+	was := c.status
+	t.track(c, -1)
+	t.charge(c, -1)
+	c.status, c.last = f.status, f.at
+	t.linkCanceller(c)
+	t.track(c, +1)
+	t.charge(c, +1)
+	t.chargeFee(c, f.fee)
+	if c.state.holds() != was.state.holds() {
+		t.indexSlot(c)
+	}
+	if e := c.step.entry(c.at); e != nil {
+		c.step.owed -= count(e.owed())
+		e.state = c.state
+		c.step.owed += count(e.owed())
+		c.step.last = f.at
+	}
+	if c.commitSeq != was.commitSeq || c.commitSeq != 0 && c.state == compensated && was.state != compensated {
+		t.effects = append(t.effects, f.at)
+		t.lastEffect++
+	}
+	if o != nil && (c.state != was.state || c.flags.has(flagWatched) != was.flags.has(flagWatched)) {
+		o.ClaimMoved(t, t.brief(c))
+	}
+}
+
+// keepStep makes a step resident, if it is not. No other copy of it may be.
+func (t *Task) keepStep(s *step) *step {
+	if t.steps == nil {
+		t.steps = map[string]*step{}
+	}
+	n := len(t.steps)
+	if t.steps[s.name] = s; len(t.steps) > n {
+		t.weight += s.weight()
+	}
+	return s
+}
+
+// keepClaim makes a claim resident, and with it the steps that it concerns.
+func (t *Task) keepClaim(c *claim) {
+	if t.claims == nil {
+		t.claims = map[token]*claim{}
+	}
+	t.claims[c.token] = c
+	t.weight += claimWeight
+	if c.step == nil {
+		c.step = t.keepStep(t.mustFindStep(c.stepName))
+	}
+	if e := c.step.entry(c.at); e != nil {
+		e.resident = c
+	}
+	t.linkCanceller(c)
+	t.track(c, +1)
+	if c.state.holds() {
+		t.indexSlot(c)
+	}
+}
+
+func (t *Task) linkCanceller(c *claim) {
+	if c.cancelledBy != 0 && c.canceller == nil {
+		c.canceller = t.keepStep(t.stepOf(c.cancelledBy))
+	}
+}
+
+// track adds a resident claim to the counts that its status puts it in, or takes it out.
+func (t *Task) track(c *claim, sign int) {
+	if !c.active() {
+		return
+	}
+	if sign > 0 {
+		c.activeIndex = len(t.active)
+		t.active = append(t.active, c)
+	} else {
+		last := len(t.active) - 1
+		t.active[c.activeIndex] = t.active[last]
+		t.active[c.activeIndex].activeIndex = c.activeIndex
+		t.active[last], t.active = nil, t.active[:last]
+	}
+	pending, unresolved := sign*count(c.state.pending()), sign*count(c.state.unresolved())
+	t.unresolved += unresolved
+	for _, s := range [...]*step{c.step, c.canceller} {
+		if s != nil {
+			s.pending += pending
+			s.unresolved += unresolved
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+)
+
+// A history holds the facts of a task that are in memory: all that the store does not show
+// yet, the most recent, and the grants of CLAIMED claims, whose Commit is about to ask for
+// them. Written bytes never change or move, so results can share them.
+type history struct {
+	blocks   []block // In order, with gaps where some were dropped.
+	resident int     // Their capacity.
+	end      offset
+	saved    offset // How far Save has come.
+
+	// Chunks read from the store during the current call, in order.
+	fetched      []block
+	fetchedBytes int
+}
+
+// A block is a run of whole facts.
+type block struct {
+	at   offset
+	data []byte
+}
+
+func (b block) end() offset { return b.at + offset(len(b.data)) }
+
+const (
+	minBlockBytes   = 2 << 10 // Two effects with ordinary payloads.
+	maxFetchedBytes = 8 << 20
+)
+
+// search returns the position of the block that holds at, or else where that block belongs.
+func search(blocks []block, at offset) (int, bool) {
+	i := sort.Search(len(blocks), func(i int) bool { return blocks[i].end() > at })
+	return i, i < len(blocks) && blocks[i].at <= at
+}
+
+func (h *history) add(b block) {
+	h.blocks = append(h.blocks, b)
+	h.resident += cap(b.data)
+	h.end = b.end()
+}
+
+// release forgets the chunks that a call has read.
+func (h *history) release() { h.fetched, h.fetchedBytes = nil, 0 }
+
+// write appends a fact to the history, and sets its offset.
+func (t *Task) write(f *fact) {
+	h := &t.history
+	f.at = h.end
+	c := t.env.encoder()
+	f.code(&c)
+	head := t.env.encoded(c)
+	size := len(head) + len(f.payload)
+	if n := len(h.blocks) - 1; n < 0 || h.blocks[n].end() != h.end || cap(h.blocks[n].data)-len(h.blocks[n].data) < size {
+		room := min(max(int(h.end/4), minBlockBytes), t.env.tuning().ChunkBytes)
+		h.add(block{h.end, make([]byte, 0, max(size, room))})
+	}
+	b := &h.blocks[len(h.blocks)-1]
+	b.data = append(append(b.data, head...), f.payload...)
+	h.end = b.end()
+}
+
+// bytesAt returns the history from at to the end of its block.
+func (t *Task) bytesAt(at offset) []byte {
+	h := &t.history
+	if i, ok := search(h.blocks, at); ok {
+		return h.blocks[i].data[at-h.blocks[i].at:]
+	}
+	if h.fetchedBytes > maxFetchedBytes {
+		h.release()
+	}
+	i, ok := search(h.fetched, at)
+	if !ok {
+		var b block
+		t.env.Store.ScanBack(t.numberedKey(familyChunk, 0), t.numberedKey(familyChunk, uint64(at)+1), func(key, value []byte) bool {
+			b = block{offset(keyNumber(key)), bytes.Clone(value)}
+			return false
+		})
+		if b.at > at || b.end() <= at {
+			panic(corrupt("no chunk holds offset %d", at))
+		}
+		h.fetched = slices.Insert(h.fetched, i, b)
+		h.fetchedBytes += len(b.data)
+	}
+	return h.fetched[i].data[at-h.fetched[i].at:]
+}
+
+// read decodes the fact at an offset into f, which must be zero, and returns the offset of
+// the next. The fact's names and payload share the history's memory.
+func (t *Task) read(at offset, f *fact) offset {
+	data := t.bytesAt(at)
+	c := decoder(data)
+	f.at = at
+	f.code(&c)
+	return at + offset(len(data)-len(c.buf))
+}
+
+// readKind is read for a fact whose kind is known.
+func (t *Task) readKind(at offset, kind factKind, f *fact) {
+	if t.read(at, f); f.kind != kind {
+		panic(corrupt("the fact at %d is of kind %d, not %d", at, f.kind, kind))
+	}
+}
+
+// payload returns that of the fact at an offset, or nil for none.
+func (t *Task) payload(at offset) []byte {
+	var f fact
+	if at != 0 {
+		t.read(at, &f)
+	}
+	return f.payload
+}
+
+// saveHistory writes the facts that are new since the last Save, joining small blocks.
+func (t *Task) saveHistory(w Writer) {
+	h := &t.history
+	for i, _ := search(h.blocks, h.saved); h.saved < h.end; {
+		key := t.numberedKey(familyChunk, uint64(h.saved))
+		chunk := h.blocks[i].data[h.saved-h.blocks[i].at:]
+		first := i
+		for i++; i < len(h.blocks) && h.blocks[i].end()-h.saved <= offset(t.env.tuning().ChunkBytes); {
+			i++
+		}
+		if i > first+1 {
+			c := t.env.encoder()
+			c.fixed(chunk)
+			for _, b := range h.blocks[first+1 : i] {
+				c.fixed(b.data)
+			}
+			chunk = t.env.encoded(c)
+		}
+		w.Put(key, chunk)
+		h.saved += offset(len(chunk))
+	}
+}
+
+// trimHistory drops the blocks that need not stay. The store must show the last Save.
+func (t *Task) trimHistory() {
+	h := &t.history
+	recent := offset(t.env.tuning().RecentBytes)
+	if h.saved <= recent {
+		return
+	}
+	pinned := make([]bool, len(h.blocks))
+	for _, c := range t.active {
+		if i, ok := search(h.blocks, c.at); ok && c.state == claimed {
+			pinned[i] = true
+		}
+	}
+	var kept []block
+	h.resident = 0
+	for i, b := range h.blocks {
+		if pinned[i] || b.end() > h.saved || b.at >= h.saved-recent {
+			kept = append(kept, b)
+			h.resident += cap(b.data)
+		}
+	}
+	h.blocks = kept
+}

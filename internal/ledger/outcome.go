@@ -1,0 +1,120 @@
+package ledger
+
+import v1 "intentledger/api/intentledger/v1"
+
+// move returns the fact that takes a claim to a state, for the caller to complete and record.
+func (x *call) move(c *claim, to state, why cause) fact {
+	f := fact{kind: factMoved, claim: c.at, cause: why, status: c.status}
+	if to != c.state {
+		f.status.state, f.status.movedMs = to, x.unixMs-x.bornMs
+		f.status.flags &^= flagWatched
+	}
+	return f
+}
+
+// moveBy is move on behalf of a step's live attempt.
+func (x *call) moveBy(s *step, c *claim, to state, why cause) fact {
+	f := x.move(c, to, why)
+	f.attempt = s.began
+	if to == committed {
+		f.status.commitSeq, f.status.commitEpoch = x.lastEffect+1, s.epoch
+	}
+	return f
+}
+
+// learn adds what a provider said of an effect to the fact that is recorded next. What it left
+// unsaid stays as it was.
+func (x *call) learn(f *fact, receipt []byte, amount *int64) {
+	if len(receipt) > 0 {
+		f.payload, f.status.receipt = receipt, x.history.end
+	}
+	if amount != nil {
+		f.status.amount = *amount
+	}
+}
+
+func (x *call) commit(r *v1.CommitRequest) *v1.Result {
+	a := r.Attempt
+	s, c := x.findStep(a.Step), x.findClaimByText(r.Token)
+	own := c != nil && c.madeBy(a)
+	switch {
+	case own && c.flags.has(flagCommitted):
+		// A repeat does not even finish: the attempt may have gone on since the first copy.
+	case own && s.runs(a.Epoch) && (c.state == claimed || c.state == inDoubt || c.state == found):
+		f := x.moveBy(s, c, committed, causeCommit)
+		f.status.flags |= flagCommitted
+		x.learn(&f, r.Receipt, r.Amount)
+		x.record(&f, nil, c)
+		if r.Finish && s.mayFinish() {
+			x.end(s, causeFinished, r.Result)
+		}
+	default:
+		if c != nil {
+			x.takeAsEvidence(r, s, c)
+		}
+		return x.cannot("commit", a, s, r.Token, c)
+	}
+	if !x.answer {
+		return nil
+	}
+	response := &v1.CommitResponse{Claim: x.show(c), Finished: r.Finish && s.finishedBy(a.Epoch)}
+	return &v1.Result{Response: &v1.Result_Commit{Commit: response}}
+}
+
+// takeAsEvidence uses a Commit that is being refused. Even if it teaches nothing, the history
+// shows it, once, when it comes from the claim's own attempt.
+func (x *call) takeAsEvidence(r *v1.CommitRequest, s *step, c *claim) {
+	a, to := r.Attempt, c.state
+	if c.state == void {
+		to = stray
+	} else if c.state == inDoubt && s.issued(a.Epoch) && !s.runs(a.Epoch) {
+		to = found
+	}
+	f := x.move(c, to, causeRefusedCommit)
+	f.name, f.epoch = a.Step, a.Epoch
+	if c.madeBy(a) {
+		f.status.flags |= flagCommitRefused
+	}
+	if to != c.state {
+		x.learn(&f, r.Receipt, r.Amount)
+	}
+	if f.status != c.status {
+		x.record(&f, nil, c)
+	}
+}
+
+func (x *call) fail(r *v1.FailRequest) *v1.Result {
+	a := r.Attempt
+	s, c := x.findStep(a.Step), x.findClaimByText(r.Token)
+	own := c != nil && c.madeBy(a)
+	switch {
+	case own && c.flags.has(flagFailed) && (s.runs(a.Epoch) || r.Declined == c.flags.has(flagDeclined)):
+		// Once in doubt, a claim is not voided by a decline: a check may be repeating the call.
+	case own && s.runs(a.Epoch) && c.state == claimed:
+		to, flags := inDoubt, flagFailed
+		if r.Declined {
+			to, flags = void, flagFailed|flagDeclined
+		}
+		f := x.moveBy(s, c, to, causeFail)
+		f.status.flags |= flags
+		x.record(&f, nil, c)
+	default:
+		return x.cannot("fail", a, s, r.Token, c)
+	}
+	if !x.answer {
+		return nil
+	}
+	return &v1.Result{Response: &v1.Result_Fail{Fail: &v1.FailResponse{Claim: x.show(c)}}}
+}
+
+// cannot refuses a request about a claim. s and c are nil if they are unknown.
+func (x *call) cannot(verb string, a *v1.Attempt, s *step, token string, c *claim) *v1.Result {
+	switch {
+	case !s.runs(a.Epoch):
+		return x.fenced(s, a.Step, a.Epoch)
+	case c == nil:
+		return x.unknownToken(token)
+	}
+	return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, so epoch %d of %s/%s cannot %s it",
+		c, a.Epoch, x.key.Name, a.Step, verb)
+}

@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// Read answers a prepared GetTask or ListEffects. The result is as an Outcome's.
+func (t *Task) Read(op *v1.Op) *v1.Result {
+	defer t.history.release()
+	switch r := op.Request.(type) {
+	case *v1.Op_GetTask:
+		return &v1.Result{Response: &v1.Result_GetTask{GetTask: t.getTask()}}
+	case *v1.Op_ListEffects:
+		return &v1.Result{Response: &v1.Result_ListEffects{ListEffects: t.listEffects(r.ListEffects)}}
+	}
+	panic(fmt.Sprintf("ledger: %T is not a read of a task", op.Request))
+}
+
+// Claim returns the claim as it is now, or nil if the token is unknown.
+func (t *Task) Claim(token string) *v1.Claim {
+	defer t.history.release()
+	if c := t.findClaimByText(token); c != nil {
+		return t.show(c)
+	}
+	return nil
+}
+
+func (t *Task) getTask() *v1.GetTaskResponse {
+	r := &v1.GetTaskResponse{SettingsVersion: t.settingsVersion}
+	for _, b := range t.budgets {
+		if !b.hidden {
+			r.Budgets = append(r.Budgets, &v1.Budget{Name: b.name, Limit: b.amount, Reserved: b.reserved.shown(), Spent: b.spent.shown()})
+		}
+	}
+	open := t.activeWhere(func(c *claim) bool { return c.state.open() })
+	r.Open = t.showList(open, MaxListedClaims, MaxListedPayloadBytes)
+	return r
+}
+
+func (t *Task) listEffects(r *v1.ListEffectsRequest) *v1.ListEffectsResponse {
+	page := &v1.ListEffectsResponse{}
+	seq, room := r.AfterSeq, MaxPageBytes
+	for _, at := range t.effectsAfter(seq, int(r.Limit)) {
+		effect := &v1.Effect{Seq: seq + 1, Claim: t.show(t.claimAsOf(at))}
+		if room -= effect.SizeVT(); room < 0 {
+			break // Never at the first, which has just two payloads.
+		}
+		page.Effects = append(page.Effects, effect)
+		seq++
+	}
+	page.More = seq < t.lastEffect
+	return page
+}
+
+// Digest is equal on replicas that applied the same commands, whenever they saved. It covers
+// the whole history, which it reads, and the state that was folded from it.
+func (t *Task) Digest() uint64 {
+	defer t.history.release()
+	d := xxhash.New()
+	for at := offset(0); at < t.history.end; {
+		data := t.bytesAt(at)
+		_, _ = d.Write(data)
+		at += offset(len(data))
+	}
+	var c codec
+	s := t.summarize()
+	s.codeState(&c)
+	_, _ = d.Write(c.buf)
+	return d.Sum64()
+}

@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/wire"
+)
+
+func (x *call) errorf(code connect.Code, format string, args ...any) *v1.Result {
+	if !x.answer {
+		return nil
+	}
+	return wire.Errorf(code, format, args...)
+}
+
+func (x *call) refuse(reason v1.Reason, inTheWay []*claim, format string, args ...any) *v1.Result {
+	if !x.answer {
+		return nil
+	}
+	return wire.Failed(&v1.Error{
+		Code:    uint32(connect.CodeFailedPrecondition),
+		Message: strings.TrimPrefix(reason.String(), "REASON_") + ": " + fmt.Sprintf(format, args...),
+		Refusal: &v1.Refusal{Reason: reason, Claims: x.showList(inTheWay, MaxRefusalClaims, MaxRefusalPayloadBytes)},
+	})
+}
+
+// fenced refuses an epoch that is not live. s is nil if the step has never begun.
+func (x *call) fenced(s *step, name string, epoch uint64) *v1.Result {
+	why := "was released, or its lease ran out"
+	switch {
+	case !s.issued(epoch):
+		why = "was never issued"
+	case epoch < s.epoch:
+		why = fmt.Sprintf("was superseded by epoch %d", s.epoch)
+	case s.done():
+		why = "has finished the step"
+	}
+	return x.refuse(v1.Reason_REASON_FENCED, nil, "epoch %d of %s/%s %s", epoch, x.key.Name, name, why)
+}
+
+func (x *call) unknownToken(token string) *v1.Result {
+	return x.errorf(connect.CodeNotFound, "token %s is not that of a claim of %s", token, x.key.Name)
+}
+
+// String is a clause for a refusal's message.
+func (c *claim) String() string {
+	what := c.kind
+	if c.subject != "" {
+		what += " for " + c.subject
+	}
+	if c.spanned {
+		what += fmt.Sprintf(" from %d to %d", c.from, c.to)
+	}
+	return fmt.Sprintf("claim %s (%s; step %s, epoch %d) is %v", c.tokenText, what, c.stepName, c.epoch, c.state)
+}
+
+func (x *call) beginResult(s *step) *v1.Result {
+	if !x.answer {
+		return nil
+	}
+	r := &v1.BeginResponse{Done: s.done(), Result: x.payload(s.result)}
+	if !r.Done {
+		r.Attempt = &v1.Attempt{Task: x.key.Name, Step: s.name, Epoch: s.epoch}
+	}
+	decisions := slices.Clone(s.decisions)
+	slices.SortFunc(decisions, func(a, b decision) int { return cmp.Compare(a.at, b.at) })
+	for _, d := range decisions {
+		r.Decisions = append(r.Decisions, x.showDecision(d.at))
+	}
+	var inherited []*claim
+	for i := 0; i < len(s.claims) && s.claims[i].at < s.began && len(inherited) < MaxListedClaims; i++ {
+		if e := &s.claims[i]; e.state.holds() {
+			inherited = append(inherited, x.claimOf(e))
+		}
+	}
+	r.Inherited = x.showList(inherited, MaxListedClaims, MaxListedPayloadBytes)
+	return &v1.Result{Response: &v1.Result_Begin{Begin: r}}
+}
+
+func (t *Task) showDecision(at offset) *v1.Decision {
+	var f fact
+	t.readKind(at, factDecided, &f)
+	return &v1.Decision{Key: f.name, Value: f.payload, Epoch: f.epoch}
+}
+
+func (t *Task) brief(c *claim) ClaimView {
+	return ClaimView{
+		Token: c.tokenText, Provider: c.provider, Step: c.stepName,
+		State: v1.ClaimState(c.state), Watched: c.flags.has(flagWatched),
+		ClaimedAtMs: t.bornMs + c.claimedMs, MovedAtMs: t.bornMs + c.movedMs,
+	}
+}
+
+func (t *Task) show(c *claim) *v1.Claim {
+	shown := t.showBare(c)
+	shown.Request, shown.Receipt = t.payload(c.at), t.payload(c.receipt)
+	return shown
+}
+
+// showBare leaves out the payloads.
+func (t *Task) showBare(c *claim) *v1.Claim {
+	shown := &v1.Claim{
+		Token: c.tokenText, Task: t.key.Name, Step: c.stepName, Epoch: c.epoch,
+		Intent: &v1.Intent{Kind: c.kind, Subject: c.subject},
+		Fence:  c.fence, State: v1.ClaimState(c.state), Provider: c.provider, Budget: c.budget, Amount: c.amount,
+		CommitSeq: c.commitSeq, CommitEpoch: c.commitEpoch, ClaimedAtMs: t.bornMs + c.claimedMs,
+	}
+	if c.spanned {
+		shown.Intent.Span = &v1.Span{From: c.from, To: c.to}
+	}
+	return shown
+}
+
+// showList shows at most limit claims, with payloads for as long as they fit in room.
+func (t *Task) showList(claims []*claim, limit, room int) []*v1.Claim {
+	var list []*v1.Claim
+	for _, c := range claims[:min(len(claims), limit)] {
+		var shown *v1.Claim
+		if room >= 0 {
+			shown = t.show(c)
+			room -= len(shown.Request) + len(shown.Receipt)
+		}
+		if room < 0 {
+			shown = t.showBare(c)
+		}
+		list = append(list, shown)
+	}
+	return list
+}

@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/wire"
+)
+
+// A resolveSeq is the highest seq of an attempt's Resolve requests for a claim.
+type resolveSeq struct {
+	claim offset
+	seq   uint64
+}
+
+func (s *step) findSeq(claim offset) (int, bool) {
+	return slices.BinarySearchFunc(s.seqs, claim, func(r resolveSeq, at offset) int { return cmp.Compare(r.claim, at) })
+}
+
+func (s *step) seq(c *claim) uint64 {
+	if i, ok := s.findSeq(c.at); ok {
+		return s.seqs[i].seq
+	}
+	return 0
+}
+
+// resolved returns the state that a resolution takes the claim to, which may be its present one.
+func (c *claim) resolved(how v1.Resolution) state {
+	switch {
+	case how == v1.Resolution_RESOLUTION_ADOPT && c.state == found:
+		return committed
+	case how == v1.Resolution_RESOLUTION_CANCEL && (c.state == found || c.state == committed) && !c.flags.has(flagKept):
+		return cancelling
+	}
+	return c.state
+}
+
+// awaitsFacts reports that only the claim's attempt or its provider can move it.
+func (c *claim) awaitsFacts() bool { return c.state.pending() && c.state != found }
+
+func (t *Task) resolveWaits(r *v1.ResolveRequest) bool {
+	s, c := t.findStep(r.Attempt.Step), t.findClaimByText(r.Token)
+	return s.runs(r.Attempt.Epoch) && c != nil && r.Seq == s.seq(c) && c.awaitsFacts()
+}
+
+func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
+	s, c := x.findStep(r.Attempt.Step), x.findClaimByText(r.Token)
+	if !s.runs(r.Attempt.Epoch) || c == nil {
+		return x.cannot("resolve", r.Attempt, s, r.Token, c)
+	}
+	if seen := s.seq(c); r.Seq < seen {
+		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "seq %d is below %d, which this attempt has sent for claim %s",
+			r.Seq, seen, c.tokenText)
+	} else if r.Seq > seen {
+		x.record(&fact{kind: factSequenced, attempt: s.began, claim: c.at, number: r.Seq}, s, nil)
+	}
+	if to := c.resolved(r.Resolution); to != c.state {
+		f := x.moveBy(s, c, to, causeAdopt)
+		if to == cancelling {
+			f.cause, f.status.cancelledBy = causeCancel, s.began
+		}
+		x.record(&f, nil, c)
+	}
+	switch {
+	case c.awaitsFacts():
+		x.waitable = true
+		return x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{c}, "%v; ask again once it has moved on", c)
+	case c.state == duplicate || c.state.holds() && r.Resolution == v1.Resolution_RESOLUTION_CANCEL:
+		return x.refuse(v1.Reason_REASON_KEPT, []*claim{c}, "%v, and %s will not undo it", c, c.provider)
+	case !r.Provisional:
+		x.accountFor(s, c)
+	}
+	if !x.answer {
+		return nil
+	}
+	return &v1.Result{Response: &v1.Result_Resolve{Resolve: &v1.ResolveResponse{Claim: x.show(c)}}}
+}
+
+// settle applies a finding. One that moves nothing is not recorded, so repeats cost nothing.
+func (x *call) settle(s *wire.Settlement, actor string) *v1.Result {
+	finding := s.Finding
+	c := x.findClaimByText(finding.Token)
+	if c == nil {
+		return x.unknownToken(finding.Token)
+	}
+	to, flags := c.settled(s)
+	if to != c.state || flags != c.flags {
+		f := x.move(c, to, causeFinding+cause(finding.Outcome))
+		f.status.flags = flags
+		f.payload, f.manual, f.actor, f.note = finding.Receipt, finding.Manual, actor, finding.Note
+		switch finding.Outcome {
+		case v1.Outcome_OUTCOME_EXISTS:
+			x.learn(&f, finding.Receipt, finding.Amount)
+		case v1.Outcome_OUTCOME_CANCELLED:
+			f.fee = finding.GetAmount()
+		}
+		x.record(&f, nil, c)
+	}
+	if !x.answer {
+		return nil
+	}
+	return &v1.Result{Response: &v1.Result_Settle{Settle: &v1.SettleResponse{Claims: []*v1.Claim{x.show(c)}}}}
+}
+
+// settled is the findings' half of the state table.
+func (c *claim) settled(s *wire.Settlement) (state, flags) {
+	manual, unwatched := s.Finding.Manual, c.flags&^flagWatched
+	switch is := c.state; s.Finding.Outcome {
+	case v1.Outcome_OUTCOME_EXISTS:
+		switch is {
+		case inDoubt:
+			return found, c.flags
+		case void:
+			return stray, unwatched
+		}
+	case v1.Outcome_OUTCOME_BARRED:
+		if is == inDoubt || is == void {
+			return void, unwatched
+		}
+	case v1.Outcome_OUTCOME_ABSENT:
+		switch {
+		case is == inDoubt && s.PastBound && !manual:
+			return void, c.flags | flagWatched
+		case is == void && s.LastRecheck && !manual:
+			return void, unwatched
+		}
+	case v1.Outcome_OUTCOME_CANCELLED:
+		if is == cancelling || is == stray || is == duplicate && manual {
+			return compensated, c.flags
+		}
+	case v1.Outcome_OUTCOME_KEPT:
+		switch {
+		case is == stray:
+			return duplicate, c.flags | flagKept
+		case is == cancelling && c.commitSeq != 0:
+			return committed, c.flags | flagKept
+		case is == cancelling:
+			return found, c.flags | flagKept
+		}
+	}
+	return c.state, c.flags
+}

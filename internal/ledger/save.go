@@ -1,0 +1,194 @@
+package ledger
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+)
+
+// Open loads a task from the store: its summary, if it has one, and the facts after that. An
+// unknown task is empty, and costs one Get.
+func Open(env *Env, key Key) *Task {
+	t := New(env, key)
+	h := &t.history
+	defer h.release()
+	first := env.Store.Get(t.numberedKey(familyChunk, 0))
+	if first == nil {
+		return t
+	}
+	if record := env.Store.Get(t.familyKey(familySummary)); record != nil {
+		t.restore(record)
+	} else {
+		h.add(block{0, first})
+	}
+	env.Store.Scan(t.numberedKey(familyChunk, uint64(h.end)), t.familyEnd(familyChunk), func(key, value []byte) bool {
+		if offset(keyNumber(key)) != h.end {
+			panic(corrupt("the chunk at %d is missing", h.end))
+		}
+		h.add(block{h.end, bytes.Clone(value)})
+		return true
+	})
+	for at := t.summarized(); at < h.end; {
+		var f fact
+		at = t.read(at, &f)
+		t.refold(&f)
+	}
+	h.saved = h.end
+	t.trimHistory()
+	return t
+}
+
+func (t *Task) restore(record []byte) {
+	var s summary
+	c := decoder(record)
+	s.code(&c)
+	s.size = len(record)
+	t.totals, t.archive, t.history.end, t.attempts = s.totals, &archive{extent: s.extent}, s.end, len(s.live)
+	for _, step := range s.live {
+		t.keepStep(step)
+	}
+	for _, last := range s.active {
+		t.keepClaim(t.claimAsOf(last))
+	}
+}
+
+// summarized returns the end of the last summary that the store is known to show.
+func (t *Task) summarized() offset {
+	if t.archive == nil {
+		return 0
+	}
+	return t.archive.end
+}
+
+// Save writes all that changed since the last Save. Every key starts with 't'. Saved must be
+// called before the next Save.
+func (t *Task) Save(w Writer) {
+	if t.history.saved == t.history.end {
+		return
+	}
+	t.saveHistory(w)
+	if t.summaryDue() {
+		t.spill(w)
+	}
+}
+
+// Saved says that the store now shows the last Save, so that memory may be dropped. Until
+// then, the task does not depend on whether it does.
+func (t *Task) Saved() {
+	if a := t.archive; a != nil && a.next != nil {
+		if a.filter.room > 0 {
+			a.filter.add(a.next.newMarks)
+		}
+		t.effects = slices.Clone(t.effects[a.next.effects:])
+		a.extent, a.next = a.next.extent, nil
+		t.evict()
+	}
+	t.trimHistory()
+}
+
+// summaryDue also waits until the history has grown by the size of the last summary, so that
+// a task with much live work spends no more on summaries than on facts.
+func (t *Task) summaryDue() bool {
+	tuning := t.env.tuning()
+	facts, size := tuning.FirstSummaryFacts, 0
+	if t.archive != nil {
+		facts, size = tuning.NextSummaryFacts, t.archive.size
+	}
+	grown := int(t.history.end - t.summarized())
+	return (t.facts >= facts || grown >= tuning.SummaryBytes) && grown >= size
+}
+
+// A spill is a summary and the additions to the archive that go with it.
+type spill struct {
+	extent
+	newMarks []byte
+	effects  int // How many of the resident ones it wrote.
+}
+
+// effectsPerPage bounds what a read of a few effects has to decode.
+const effectsPerPage = 1024
+
+// spill archives what has changed since the last summary, unless the new summary holds it.
+func (t *Task) spill(w Writer) {
+	if t.archive == nil {
+		t.archive = newArchive()
+	}
+	since := t.archive.end
+	next := &spill{extent: t.archive.extent, effects: len(t.effects)}
+	put := func(key []byte, code func(*codec)) int {
+		c := t.env.encoder()
+		code(&c)
+		w.Put(key, t.env.encoded(c))
+		return len(c.buf)
+	}
+	var marks []mark
+	for _, s := range t.stepsWhere(func(s *step) bool { return !s.live() && s.last != 0 && s.last >= since }) {
+		put(t.stepKey(s.name), s.code)
+		marks = append(marks, stepMark(s.name))
+	}
+	for _, c := range slices.SortedFunc(maps.Values(t.claims), byAge) {
+		if c.active() {
+			continue
+		}
+		put(t.claimKey(c.token), func(out *codec) { number(out, &c.last) })
+		if c.step.runs(c.epoch) {
+			marks = append(marks, tokenMark(c.token))
+		}
+		for _, e := range c.entries(make([]slotEntry, 0, 2)) {
+			if length := c.length(); c.state == committed {
+				put(t.slotKey(e), func(out *codec) { out.uint(&length) })
+				marks = append(marks, markOf(e.bucket))
+				next.horizon[c.class()] = max(next.horizon[c.class()], c.to)
+			} else if c.commitSeq != 0 && c.at < since {
+				w.Delete(t.slotKey(e))
+			}
+		}
+	}
+	seq := t.lastEffect - uint64(len(t.effects))
+	for page := range slices.Chunk(t.effects, effectsPerPage) {
+		seq += uint64(len(page))
+		put(t.numberedKey(familyEffects, seq), func(out *codec) { codeOffsets(out, &page) })
+	}
+	next.end = t.history.end
+	if next.addMarks(marks); len(marks) > 0 {
+		w.Put(t.numberedKey(familyMarks, uint64(next.end)), next.newMarks)
+	}
+	s := t.summarize()
+	s.extent = next.extent
+	next.size = put(t.familyKey(familySummary), s.code)
+	t.archive.next, t.facts = next, 0
+}
+
+func (s *spill) addMarks(marks []mark) {
+	slices.Sort(marks)
+	var c codec
+	for _, m := range slices.Compact(marks) {
+		c.word32((*uint32)(&m))
+		s.marks++
+	}
+	s.newMarks = c.buf
+}
+
+// evict drops what the archive now holds. It builds the maps anew, since maps never shrink.
+// The order in which it does so shows in no answer.
+func (t *Task) evict() {
+	steps, claims, end := t.steps, t.claims, t.archive.end
+	t.steps, t.claims, t.slots, t.active, t.unresolved, t.weight = nil, nil, nil, nil, 0, 0
+	for _, s := range steps {
+		s.pending, s.unresolved = 0, 0
+		if s.live() || s.last >= end {
+			t.keepStep(s)
+		}
+	}
+	for _, c := range claims {
+		if c.active() || c.last >= end {
+			t.keepStep(c.step)
+			if c.canceller != nil {
+				t.keepStep(c.canceller)
+			}
+			t.keepClaim(c)
+		} else if e := c.step.entry(c.at); e != nil {
+			e.resident = nil
+		}
+	}
+}

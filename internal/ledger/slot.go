@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/btree"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A slot is a normalized intent. With no span it runs from the lowest int64 to the highest.
+type slot struct {
+	kind, subject string
+	spanned       bool
+	from, to      int64
+}
+
+func slotOf(in *v1.Intent) slot {
+	if in.Span == nil {
+		return slot{in.Kind, in.Subject, false, math.MinInt64, math.MaxInt64}
+	}
+	return slot{in.Kind, in.Subject, true, in.Span.From, in.Span.To}
+}
+
+func (s *slot) overlaps(o *slot) bool {
+	return s.from < o.to && o.from < s.to && s.kind == o.kind &&
+		(s.subject == o.subject || s.subject == "" || o.subject == "")
+}
+
+func (s *slot) length() uint64 { return uint64(s.to - s.from) }
+
+// Holders of slots are indexed in the same way in memory and in the archive: by bucket, then
+// by the start of the span. A bucket is a group and a span class.
+//
+// A claim with no subject is in its kind's bare group. Any other is in two: that of its kind
+// and subject, and that of all its kind's subjects. Then the overlaps of any slot are in just
+// two groups. Groups are hashes, so a hit is always checked against the claim.
+//
+// Spans of class n are at most 16^(n+1) long, and past class 0 longer than 16^n. So a span
+// that reaches a point starts within a known distance before it, and at most 16 spans of one
+// subject start there without reaching it. That makes an ordered index an interval index.
+type slotEntry struct {
+	bucket uint64
+	from   int64
+	at     offset
+	claim  *claim // In memory only.
+}
+
+const spanClasses = 16
+
+func (s *slot) class() int { return (bits.Len64((s.length()-1)|1) - 1) / 4 }
+
+// groups returns the slot's bare group, that of all its kind's subjects, and its subject's.
+// With no subject, the last is the second.
+func (s *slot) groups() (bare, subjects, subject uint64) {
+	bare = xxhash.Sum64String(s.kind)
+	if s.subject == "" {
+		return bare, ^bare, ^bare
+	}
+	return bare, ^bare, 31*bare + xxhash.Sum64String(s.subject)
+}
+
+func bucket(group uint64, class int) uint64 { return group*spanClasses + uint64(class) }
+
+func kindHash(kind string) uint32 { return uint32(xxhash.Sum64String(kind)) }
+
+// entries appends the claim's one or two index entries.
+func (c *claim) entries(list []slotEntry) []slotEntry {
+	entry := func(group uint64) slotEntry { return slotEntry{bucket(group, c.class()), c.from, c.at, c} }
+	bare, subjects, subject := c.groups()
+	if c.subject == "" {
+		return append(list, entry(bare))
+	}
+	return append(list, entry(subjects), entry(subject))
+}
+
+func entryLess(a, b slotEntry) bool {
+	if a.bucket != b.bucket {
+		return a.bucket < b.bucket
+	}
+	return a.from < b.from || a.from == b.from && a.at < b.at
+}
+
+// indexSlot adds a resident claim to the index, or removes it if it holds no slot.
+func (t *Task) indexSlot(c *claim) {
+	if t.slots == nil {
+		t.slots = btree.NewBTreeGOptions(entryLess, btree.Options{NoLocks: true})
+	}
+	for _, e := range c.entries(make([]slotEntry, 0, 2)) {
+		if c.state.holds() {
+			t.slots.Set(e)
+		} else {
+			t.slots.Delete(e)
+		}
+	}
+}
+
+// holders returns the claims that hold a slot which overlaps s: all the resident ones, and the
+// first MaxRefusalClaims of the archive's, which are all COMMITTED. The order is that of the
+// search, so the first MaxRefusalClaims of the result do not depend on what is resident.
+func (t *Task) holders(s *slot) []*claim {
+	var resident, archived []*claim
+	bare, _, subject := s.groups()
+	for _, g := range [...]struct {
+		group   uint64
+		classes uint16
+	}{{bare, t.bareClasses}, {subject, t.subjectClasses}} {
+		for classes := g.classes; classes != 0; classes &= classes - 1 {
+			class := bits.TrailingZeros16(classes)
+			reach := min(uint64(math.MaxUint64)>>(60-4*class), uint64(s.from)^signBit)
+			first := slotEntry{bucket: bucket(g.group, class), from: s.from - int64(reach)}
+			if t.slots != nil {
+				t.slots.Ascend(first, func(e slotEntry) bool {
+					if e.bucket != first.bucket || e.from >= s.to {
+						return false
+					}
+					if e.claim.overlaps(s) {
+						resident = append(resident, e.claim)
+					}
+					return true
+				})
+			}
+			archived = t.archivedHolders(archived, s, first)
+		}
+	}
+	all := append(resident, archived...)
+	slices.SortFunc(all, func(a, b *claim) int {
+		return cmp.Or(count(a.subject != "")-count(b.subject != ""), a.class()-b.class(), cmp.Compare(a.from, b.from), byAge(a, b))
+	})
+	return all
+}

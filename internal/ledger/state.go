@@ -1,0 +1,191 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A state is a v1.ClaimState.
+type state uint8
+
+const (
+	claimed     = state(v1.ClaimState_CLAIM_STATE_CLAIMED)
+	inDoubt     = state(v1.ClaimState_CLAIM_STATE_IN_DOUBT)
+	found       = state(v1.ClaimState_CLAIM_STATE_FOUND)
+	committed   = state(v1.ClaimState_CLAIM_STATE_COMMITTED)
+	cancelling  = state(v1.ClaimState_CLAIM_STATE_CANCELLING)
+	compensated = state(v1.ClaimState_CLAIM_STATE_COMPENSATED)
+	void        = state(v1.ClaimState_CLAIM_STATE_VOID)
+	stray       = state(v1.ClaimState_CLAIM_STATE_STRAY)
+	duplicate   = state(v1.ClaimState_CLAIM_STATE_DUPLICATE)
+)
+
+// holds reports whether a claim in this state holds its slot and its amount.
+func (s state) holds() bool { return s != void && s != compensated }
+
+func (s state) unresolved() bool { return s == inDoubt || s == found || s == cancelling || s == stray }
+
+// pending claims keep their steps from finishing.
+func (s state) pending() bool { return s == claimed || s.unresolved() }
+
+// open claims are those that GetTask lists.
+func (s state) open() bool { return s.pending() || s == duplicate }
+
+func (s state) String() string {
+	return strings.TrimPrefix(v1.ClaimState(s).String(), "CLAIM_STATE_")
+}
+
+// flags are what a claim remembers besides its state. They are stored.
+type flags uint8
+
+const (
+	flagWatched       flags = 1 << iota // VOID on the word of ABSENT, with rechecks to come.
+	flagKept                            // The provider will never undo it.
+	flagCommitted                       // Its attempt's Commit landed.
+	flagFailed                          // Its attempt's Fail landed,
+	flagDeclined                        // and said "declined".
+	flagCommitRefused                   // The history already shows its attempt's refused Commit.
+)
+
+func (f flags) has(flag flags) bool { return f&flag != 0 }
+
+// terms are the part of a claim that its grant fixes.
+type terms struct {
+	token token
+	fence uint64
+	slot
+	provider, budget string
+}
+
+// A status is the part of a claim that changes.
+type status struct {
+	state       state
+	flags       flags
+	amount      int64
+	receipt     offset // The fact that carries it.
+	commitSeq   uint64
+	commitEpoch uint64
+	cancelledBy offset // The attempt that began to cancel it. There is never a second.
+	movedMs     int64  // When the state last changed.
+}
+
+type claim struct {
+	at   offset // Its grant, by which facts refer to it.
+	last offset // Its latest fact.
+	terms
+	status
+	tokenText string
+	stepName  string
+	epoch     uint64
+	claimedMs int64
+
+	// Set only while the claim is resident.
+	step, canceller *step
+	activeIndex     int
+}
+
+// newClaim copies the terms out of a granted fact, in one allocation for all the names.
+func newClaim(f *fact, stepName string, epoch uint64) *claim {
+	c := &claim{at: f.at, last: f.at, terms: f.terms, stepName: stepName, epoch: epoch, claimedMs: f.ms}
+	c.status = status{state: claimed, amount: f.status.amount, movedMs: f.ms}
+	text := c.token.text()
+	names := string(text[:]) + c.kind + c.subject + c.provider + c.budget
+	c.tokenText, names = names[:len(text)], names[len(text):]
+	for _, name := range [...]*string{&c.kind, &c.subject, &c.provider, &c.budget} {
+		*name, names = names[:len(*name)], names[len(*name):]
+	}
+	return c
+}
+
+// active claims may have work ahead of them, and never leave memory.
+func (c *claim) active() bool { return c.state.open() || c.flags.has(flagWatched) }
+
+func (c *claim) madeBy(a *v1.Attempt) bool { return c.epoch == a.Epoch && c.stepName == a.Step }
+
+// concerns reports whether a resident claim is the step's own, or one that it began to cancel.
+func (c *claim) concerns(s *step) bool { return c.step == s || c.canceller == s }
+
+func byAge(a, b *claim) int { return cmp.Compare(a.at, b.at) }
+
+// A step that is done keeps only its name, its last epoch and its result.
+type step struct {
+	name    string
+	epoch   uint64 // The highest that was issued.
+	began   offset // The live attempt, if there is one.
+	result  offset // The fact that finished the step, if one has.
+	last    offset // Its latest change, if that came after it was loaded.
+	leaseMs uint32
+	rank    uint64 // The highest that was granted.
+
+	attemptIDs []uint64   // Hashed. One for each epoch.
+	decisions  []decision // By key.
+	claims     []stepClaim
+	seqs       []resolveSeq // Of the live attempt, by claim.
+
+	decisionBytes int
+	owed          int // Claims that the latest attempt has yet to account for.
+	// These two count the resident claims that concern the step.
+	pending, unresolved int
+
+	// Most steps have one attempt, one decision and one claim, and so need no other memory.
+	firstAttemptID [1]uint64
+	firstDecision  [1]decision
+	firstClaim     [1]stepClaim
+}
+
+func newStep(name string) *step {
+	s := &step{name: strings.Clone(name)}
+	s.attemptIDs, s.decisions, s.claims = s.firstAttemptID[:0], s.firstDecision[:0], s.firstClaim[:0]
+	return s
+}
+
+func (s *step) live() bool { return s.began != 0 }
+func (s *step) done() bool { return s.result != 0 }
+
+// runs reports whether epoch is the step's live attempt. s may be nil.
+func (s *step) runs(epoch uint64) bool { return s != nil && s.live() && s.epoch == epoch }
+
+// issued reports whether epoch was ever an attempt at the step. s may be nil.
+func (s *step) issued(epoch uint64) bool { return s != nil && epoch >= 1 && epoch <= s.epoch }
+
+// finishedBy reports whether epoch finished the step. s may be nil.
+func (s *step) finishedBy(epoch uint64) bool { return s != nil && s.done() && s.epoch == epoch }
+
+// A stepClaim is what an unfinished step knows of a claim that it made, which is enough to
+// judge most requests without the claim itself. A step lists them oldest first.
+type stepClaim struct {
+	at        offset
+	resident  *claim // Nil if the claim is in the archive.
+	kind      uint32 // Hashed.
+	state     state
+	accounted bool // By the step's latest attempt, which may have made it.
+}
+
+// owed is the drift guard's test.
+func (e *stepClaim) owed() bool { return e.state == committed && !e.accounted }
+
+// entry returns nil if the step did not make the claim, or is done.
+func (s *step) entry(at offset) *stepClaim {
+	i, ok := slices.BinarySearchFunc(s.claims, at, func(e stepClaim, at offset) int { return cmp.Compare(e.at, at) })
+	if !ok {
+		return nil
+	}
+	return &s.claims[i]
+}
+
+func (s *step) countOwed() {
+	s.owed = 0
+	for i := range s.claims {
+		s.owed += count(s.claims[i].owed())
+	}
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,107 @@
+package ledger
+
+// A summary lets Open skip the history up to its end. It holds what cannot wait in the
+// archive until it is asked for.
+type summary struct {
+	extent
+	totals
+	live   []*step
+	active []offset // The latest fact of each active claim.
+}
+
+// summarize leaves the extent to the caller.
+func (t *Task) summarize() summary {
+	s := summary{totals: t.totals, live: t.stepsWhere((*step).live)}
+	for _, c := range t.activeWhere((*claim).active) {
+		s.active = append(s.active, c.last)
+	}
+	return s
+}
+
+// code is the stored form: end: uint, marks: uint, 16 horizons: int, then codeState.
+func (s *summary) code(c *codec) {
+	number(c, &s.end)
+	c.uint(&s.marks)
+	for class := range s.horizon {
+		c.int(&s.horizon[class])
+	}
+	s.codeState(c)
+}
+
+// codeState handles the part that is the same on every replica.
+func (s *summary) codeState(c *codec) {
+	c.int(&s.bornMs)
+	c.uint(&s.lastFence)
+	c.uint(&s.lastEffect)
+	c.uint(&s.settingsVersion)
+	c.bool(&s.stepGate)
+	number(c, &s.bareClasses)
+	number(c, &s.subjectClasses)
+	for i := range list(c, &s.budgets) {
+		b := &s.budgets[i]
+		c.text(&b.name)
+		c.int(&b.amount)
+		c.bool(&b.hidden)
+		number(c, &b.holders)
+		for _, half := range [...]*uint64{&b.reserved.hi, &b.reserved.lo, &b.spent.hi, &b.spent.lo} {
+			c.uint(half)
+		}
+	}
+	for i := range list(c, &s.live) {
+		if c.reading {
+			s.live[i] = &step{}
+		}
+		c.text(&s.live[i].name)
+		s.live[i].code(c)
+	}
+	for i := range list(c, &s.active) {
+		number(c, &s.active[i])
+	}
+}
+
+// code is the stored form of a step, without its name.
+func (s *step) code(c *codec) {
+	c.uint(&s.epoch)
+	if number(c, &s.result); s.done() {
+		return
+	}
+	number(c, &s.began)
+	number(c, &s.leaseMs)
+	c.uint(&s.rank)
+	for i := range list(c, &s.attemptIDs) {
+		c.word64(&s.attemptIDs[i])
+	}
+	for i := range list(c, &s.decisions) {
+		d := &s.decisions[i]
+		c.text(&d.key)
+		number(c, &d.at)
+		if number(c, &d.size); c.reading {
+			s.decisionBytes += d.size
+		}
+	}
+	for i := range list(c, &s.claims) {
+		e := &s.claims[i]
+		number(c, &e.at)
+		c.word32(&e.kind)
+		e.state.code(c)
+		c.bool(&e.accounted)
+	}
+	for i := range list(c, &s.seqs) {
+		number(c, &s.seqs[i].claim)
+		c.uint(&s.seqs[i].seq)
+	}
+	if c.reading {
+		s.countOwed()
+	}
+}
+
+// codeOffsets handles a list of rising offsets.
+func codeOffsets(c *codec, p *[]offset) {
+	var previous offset
+	for i, at := range list(c, p) {
+		gap := at - previous
+		number(c, &gap)
+		previous += gap
+		(*p)[i] = previous
+	}
+}

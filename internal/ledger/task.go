@@ -1,0 +1,176 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/wire"
+)
+
+// Task is the state of one task.
+//
+// A step or claim is resident, which means held in steps or claims, if it is live or active
+// or has changed since the last summary. Any other is in the archive. A lookup tries memory
+// first and may return a copy from the archive, which only fold makes resident. So the
+// archive's record of something resident is never read, and may be stale.
+type Task struct {
+	env     *Env
+	key     Key
+	history history
+	archive *archive // Nil until the task has a summary.
+	totals
+
+	steps   map[string]*step
+	claims  map[token]*claim
+	slots   *btree.BTreeG[slotEntry] // The resident claims that hold a slot.
+	active  []*claim                 // In no particular order.
+	effects []offset                 // The facts of the newest effects, up to lastEffect.
+
+	attempts   int // Live ones.
+	unresolved int
+	facts      int // Since the last summary.
+	weight     int // Bytes of resident steps and claims, roughly.
+}
+
+// totals are the results of the whole history, which a summary therefore stores.
+type totals struct {
+	bornMs          int64 // Unix time of the first fact. All other times count from it.
+	lastFence       uint64
+	lastEffect      uint64
+	settingsVersion uint64
+	stepGate        bool
+	budgets         []budget // By name.
+	// A bit for each span class that was ever claimed without a subject, and with one.
+	bareClasses, subjectClasses uint16
+}
+
+// New returns a task that is known to have no records. It does not read the store until it
+// has been saved.
+func New(env *Env, key Key) *Task { return &Task{env: env, key: key} }
+
+// Key names the task.
+func (t *Task) Key() Key { return t.key }
+
+// Empty reports that nothing was ever recorded.
+func (t *Task) Empty() bool { return t.history.end == 0 }
+
+// Live reports whether the task has a live attempt, or a claim that is CLAIMED, unresolved,
+// DUPLICATE or watched.
+func (t *Task) Live() bool { return t.attempts > 0 || len(t.active) > 0 }
+
+// Footprint is roughly the task's bytes of memory.
+func (t *Task) Footprint() int {
+	n := taskWeight + t.weight + t.history.resident + 8*cap(t.effects)
+	if t.archive != nil {
+		n += 8 * len(t.archive.filter.words)
+	}
+	return n
+}
+
+// A call is one command being applied. Its methods return nil unless answer is set.
+type call struct {
+	*Task
+	unixMs   int64
+	answer   bool
+	waitable bool // It was refused for a reason that may pass.
+}
+
+// Apply performs a prepared writing operation, an Expiry or a Settlement, and keeps no
+// reference into cmd. The caller has checked an Expiry's term, and that a Claim's provider
+// exists. An Expiry is answered like a Release, and a Settlement like a Settle of one finding.
+func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
+	defer t.history.release()
+	before := t.history.end
+	x := call{Task: t, unixMs: unixMs, answer: answer}
+	result := x.perform(cmd)
+	return Outcome{Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: t.history.end != before}
+}
+
+func (x *call) perform(cmd *wire.Command) *v1.Result {
+	switch r := cmd.GetOp().GetRequest().(type) {
+	case *v1.Op_Begin:
+		return x.begin(r.Begin)
+	case *v1.Op_Decide:
+		return x.decide(r.Decide)
+	case *v1.Op_Finish:
+		return x.finish(r.Finish)
+	case *v1.Op_Release:
+		return x.release(r.Release.Attempt, causeReleased)
+	case *v1.Op_Claim:
+		return x.claim(r.Claim)
+	case *v1.Op_Commit:
+		return x.commit(r.Commit)
+	case *v1.Op_Fail:
+		return x.fail(r.Fail)
+	case *v1.Op_Resolve:
+		return x.resolve(r.Resolve)
+	case *v1.Op_SetTask:
+		return x.setTask(r.SetTask)
+	}
+	switch k := cmd.Kind.(type) {
+	case *wire.Command_Expiry:
+		return x.release(k.Expiry.Attempt, causeExpired)
+	case *wire.Command_Settlement:
+		return x.settle(k.Settlement, cmd.Actor)
+	}
+	panic(fmt.Sprintf("ledger: %T %T is not a write to a task", cmd.Kind, cmd.GetOp().GetRequest()))
+}
+
+// Blocked reports whether applying cmd now would leave it Blocked and change nothing. It is
+// false for a waiting cancel whose claim has been found, since that cancel must be logged.
+func (t *Task) Blocked(cmd *wire.Command) bool {
+	defer t.history.release()
+	if cmd.GetOp().WaitMs() == 0 {
+		return false
+	}
+	switch r := cmd.GetOp().Request.(type) {
+	case *v1.Op_Begin:
+		return judgeBegin(t.findStep(r.Begin.Step), r.Begin) == beginBusy
+	case *v1.Op_Claim:
+		return t.judgeClaim(r.Claim).waitable()
+	case *v1.Op_Resolve:
+		return t.resolveWaits(r.Resolve)
+	}
+	return false
+}
+
+// Replay tells a new leader's observer of all that makes the task Live, oldest first.
+func (t *Task) Replay(o Observer) {
+	for _, s := range t.stepsWhere((*step).live) {
+		o.AttemptBegan(t, s.name, s.epoch, s.leaseMs)
+	}
+	for _, c := range t.activeWhere((*claim).active) {
+		o.ClaimMoved(t, t.brief(c))
+	}
+}
+
+// stepsWhere returns resident steps in a fixed order: by the start of their live attempts,
+// then by name.
+func (t *Task) stepsWhere(wanted func(*step) bool) []*step {
+	var steps []*step
+	for _, s := range t.steps {
+		if wanted(s) {
+			steps = append(steps, s)
+		}
+	}
+	slices.SortFunc(steps, func(a, b *step) int {
+		return cmp.Or(cmp.Compare(a.began, b.began), cmp.Compare(a.name, b.name))
+	})
+	return steps
+}
+
+// activeWhere returns active claims, oldest first.
+func (t *Task) activeWhere(wanted func(*claim) bool) []*claim {
+	var claims []*claim
+	for _, c := range t.active {
+		if wanted(c) {
+			claims = append(claims, c)
+		}
+	}
+	slices.SortFunc(claims, byAge)
+	return claims
+}
