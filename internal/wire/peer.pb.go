@@ -154,7 +154,10 @@ func (x *Envelope) GetAbandoned() []uint64 {
 type Greeting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Self          *v1.Member             `protobuf:"bytes,1,opt,name=self,proto3" json:"self,omitempty"`
-	Met           []string               `protobuf:"bytes,2,rep,name=met,proto3" json:"met,omitempty"` // Peer addresses of other such nodes.
+	Met           []string               `protobuf:"bytes,2,rep,name=met,proto3" json:"met,omitempty"`         // Peer addresses of other such nodes.
+	Dialed        string                 `protobuf:"bytes,3,opt,name=dialed,proto3" json:"dialed,omitempty"`   // The address that this was sent to, which may not be the advertised one.
+	Answers       string                 `protobuf:"bytes,4,opt,name=answers,proto3" json:"answers,omitempty"` // In a reply: the greeting's dialed.
+	Joins         bool                   `protobuf:"varint,5,opt,name=joins,proto3" json:"joins,omitempty"`    // The sender was given this address, and wants met in the reply.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,11 +206,33 @@ func (x *Greeting) GetMet() []string {
 	return nil
 }
 
+func (x *Greeting) GetDialed() string {
+	if x != nil {
+		return x.Dialed
+	}
+	return ""
+}
+
+func (x *Greeting) GetAnswers() string {
+	if x != nil {
+		return x.Answers
+	}
+	return ""
+}
+
+func (x *Greeting) GetJoins() bool {
+	if x != nil {
+		return x.Joins
+	}
+	return false
+}
+
 type Forward struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Group         *uint32                `protobuf:"varint,2,opt,name=group,proto3,oneof" json:"group,omitempty"` // Absent: for the node itself.
 	Command       *Command               `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	WaitMs        uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"` // What is left of the command's own.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +286,13 @@ func (x *Forward) GetCommand() *Command {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *Forward) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
 }
 
 type Answer struct {
@@ -930,8 +962,9 @@ func (x *Floor) GetLast() *Position {
 // A follower pulls a snapshot page by page.
 type PageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      *Position              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // Empty at first.
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`    // Of the leader that offered it: replicas lay the same state out differently.
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`  // Of the snapshot.
+	Cursor        []byte                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"` // Empty at first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,11 +999,18 @@ func (*PageRequest) Descriptor() ([]byte, []int) {
 	return file_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *PageRequest) GetSnapshot() *Position {
+func (x *PageRequest) GetTerm() uint64 {
 	if x != nil {
-		return x.Snapshot
+		return x.Term
 	}
-	return nil
+	return 0
+}
+
+func (x *PageRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 func (x *PageRequest) GetCursor() []byte {
@@ -982,10 +1022,9 @@ func (x *PageRequest) GetCursor() []byte {
 
 type Page struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      *Position              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // As requested.
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	Next          []byte                 `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"` // Empty after the last page.
+	Request       *PageRequest           `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Next          []byte                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"` // Empty after the last page.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,16 +1059,9 @@ func (*Page) Descriptor() ([]byte, []int) {
 	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Page) GetSnapshot() *Position {
+func (x *Page) GetRequest() *PageRequest {
 	if x != nil {
-		return x.Snapshot
-	}
-	return nil
-}
-
-func (x *Page) GetCursor() []byte {
-	if x != nil {
-		return x.Cursor
+		return x.Request
 	}
 	return nil
 }
@@ -1065,14 +1097,18 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\bforwards\x18\t \x03(\v2\x1a.intentledger.wire.ForwardR\bforwards\x123\n" +
 	"\aanswers\x18\n" +
 	" \x03(\v2\x19.intentledger.wire.AnswerR\aanswers\x12\x1c\n" +
-	"\tabandoned\x18\v \x03(\x04R\tabandoned\"I\n" +
+	"\tabandoned\x18\v \x03(\x04R\tabandoned\"\x91\x01\n" +
 	"\bGreeting\x12+\n" +
 	"\x04self\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x04self\x12\x10\n" +
-	"\x03met\x18\x02 \x03(\tR\x03met\"t\n" +
+	"\x03met\x18\x02 \x03(\tR\x03met\x12\x16\n" +
+	"\x06dialed\x18\x03 \x01(\tR\x06dialed\x12\x18\n" +
+	"\aanswers\x18\x04 \x01(\tR\aanswers\x12\x14\n" +
+	"\x05joins\x18\x05 \x01(\bR\x05joins\"\x8d\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x124\n" +
-	"\acommand\x18\x03 \x01(\v2\x1a.intentledger.wire.CommandR\acommandB\b\n" +
+	"\acommand\x18\x03 \x01(\v2\x1a.intentledger.wire.CommandR\acommand\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMsB\b\n" +
 	"\x06_group\"r\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
@@ -1120,15 +1156,15 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06floors\x18\x03 \x03(\v2\x18.intentledger.wire.FloorR\x06floors\"L\n" +
 	"\x05Floor\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\x04R\x04peer\x12/\n" +
-	"\x04last\x18\x02 \x01(\v2\x1b.intentledger.wire.PositionR\x04last\"^\n" +
-	"\vPageRequest\x127\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x1b.intentledger.wire.PositionR\bsnapshot\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x7f\n" +
-	"\x04Page\x127\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x1b.intentledger.wire.PositionR\bsnapshot\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\fR\x04nextB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
+	"\x04last\x18\x02 \x01(\v2\x1b.intentledger.wire.PositionR\x04last\"O\n" +
+	"\vPageRequest\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"h\n" +
+	"\x04Page\x128\n" +
+	"\arequest\x18\x01 \x01(\v2\x1e.intentledger.wire.PageRequestR\arequest\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\fR\x04nextB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
 
 var (
 	file_wire_peer_proto_rawDescOnce sync.Once
@@ -1181,13 +1217,12 @@ var file_wire_peer_proto_depIdxs = []int32{
 	7,  // 14: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
 	11, // 15: intentledger.wire.Standing.floors:type_name -> intentledger.wire.Floor
 	7,  // 16: intentledger.wire.Floor.last:type_name -> intentledger.wire.Position
-	7,  // 17: intentledger.wire.PageRequest.snapshot:type_name -> intentledger.wire.Position
-	7,  // 18: intentledger.wire.Page.snapshot:type_name -> intentledger.wire.Position
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 17: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }

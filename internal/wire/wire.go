@@ -23,3 +23,12 @@ func Failed(err *v1.Error) *v1.Result {
 func ForOp(namespace string, op *v1.Op) *Command {
 	return &Command{Namespace: namespace, Kind: &Command_Op{Op: op}}
 }
+
+// Encode marshals a message. Generated code cannot fail at that.
+func Encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
+	data, err := m.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	return data
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"intentledger/internal/storage"
+	"intentledger/internal/wire"
+)
+
+func (r *Replica) sendRaft(m *pb.Message) {
+	out := &wire.RaftMessage{
+		Type:       int32(m.GetType()),
+		Term:       m.GetTerm(),
+		LogTerm:    m.GetLogTerm(),
+		Index:      m.GetIndex(),
+		Commit:     m.GetCommit(),
+		Reject:     m.GetReject(),
+		RejectHint: m.GetRejectHint(),
+		Context:    m.Context,
+	}
+	switch m.GetType() {
+	case pb.MsgApp:
+		entries := make([]wire.RaftEntry, len(m.Entries))
+		out.Entries = make([]*wire.RaftEntry, len(m.Entries))
+		for i, e := range m.Entries {
+			out.Entries[i] = &entries[i]
+			entries[i].Term, entries[i].Type, entries[i].Data = e.GetTerm(), int32(e.GetType()), e.Data
+		}
+	case pb.MsgAppResp:
+		if ack := (storage.Point{Term: out.Term, Index: out.Index}); !out.Reject && out.Index > 0 && behind(r.acked, ack) {
+			r.acked = ack
+		}
+	case pb.MsgHeartbeat:
+		out.Match = max(out.Commit, r.progress(m.GetTo()).Match)
+	case pb.MsgSnap:
+		at := m.Snapshot.Metadata
+		out.Index, out.LogTerm = at.GetIndex(), at.GetTerm()
+		r.offered(m.GetTo())
+	}
+	r.send(m.GetTo(), &wire.GroupMessage{Kind: &wire.GroupMessage_Raft{Raft: out}})
+}
+
+// receiveRaft applies the rules that the library lacks, and then steps the message.
+func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
+	m := r.decode(from, in)
+	current := in.Term >= r.term
+	if t := m.GetType(); (t == pb.MsgApp || t == pb.MsgSnap) && current && r.contradictsCommitted(in) {
+		r.host.Diverged(r)
+		return
+	}
+	switch m.GetType() {
+	case pb.MsgApp:
+		r.heardLeader(in.Term)
+	case pb.MsgHeartbeat:
+		if current && r.lostAcknowledged(in) {
+			r.forceNewTerm(from, in.Term)
+		} else {
+			r.heardLeader(in.Term)
+		}
+	case pb.MsgSnap:
+		if current {
+			r.pullSnapshot(m)
+		}
+		return
+	case pb.MsgAppResp:
+		r.heardFollower(from, in.Term)
+		if r.holdAck(m) {
+			return
+		}
+	case pb.MsgHeartbeatResp:
+		r.heardFollower(from, in.Term)
+	case pb.MsgPreVote, pb.MsgVote:
+		candidate := storage.Point{Index: in.Index, Term: in.LogTerm}
+		r.heardCandidate(from, in.Term, candidate)
+		if !r.mayVoteFor(candidate) {
+			return
+		}
+	case pb.MsgTimeoutNow:
+		if !r.mayCampaign() {
+			return
+		}
+	case pb.MsgTransferLeader:
+		if r.role != raft.StateLeader || !r.caughtUp(from) {
+			return
+		}
+	case pb.MsgPreVoteResp, pb.MsgVoteResp:
+	default:
+		return
+	}
+	r.step(m)
+}
+
+// decode points into in, rather than allocating each of the library's optional fields.
+func (r *Replica) decode(from uint64, in *wire.RaftMessage) *pb.Message {
+	m := &pb.Message{
+		Type:       (*pb.MessageType)(&in.Type),
+		From:       &from,
+		To:         &r.self,
+		Term:       &in.Term,
+		LogTerm:    &in.LogTerm,
+		Index:      &in.Index,
+		Commit:     &in.Commit,
+		Reject:     &in.Reject,
+		RejectHint: &in.RejectHint,
+		Context:    in.Context,
+		Entries:    make([]*pb.Entry, len(in.Entries)),
+	}
+	for i, e := range in.Entries {
+		m.Entries[i] = &pb.Entry{Term: &e.Term, Index: new(in.Index + 1 + uint64(i)), Type: (*pb.EntryType)(&e.Type), Data: e.Data}
+	}
+	return m
+}

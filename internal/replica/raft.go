@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"intentledger/internal/storage"
+	"intentledger/internal/wire"
+)
+
+const (
+	// maxMessageBytes bounds an append, and what one pass of the loop applies for a group, so
+	// that a replica that catches up holds no other up. One entry may be larger.
+	maxMessageBytes = 256 << 10
+	// A follower is sent at most this much that it has not acknowledged.
+	maxInflightBytes    = 4 << 20
+	maxInflightMessages = 256
+)
+
+// raftStorage shows Raft the group's part of the shared log.
+type raftStorage struct {
+	*storage.GroupLog
+	r *Replica
+}
+
+func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	term, vote, commit := s.HardState()
+	return &pb.HardState{Term: &term, Vote: &vote, Commit: &commit}, s.r.confState(), nil
+}
+
+func (s raftStorage) Snapshot() (*pb.Snapshot, error) {
+	return s.r.snapshotAt(s.r.offer()), nil
+}
+
+// quietLogger drops Raft's commentary without formatting it, and keeps its panics.
+type quietLogger struct{ *raft.DefaultLogger }
+
+func (quietLogger) Infof(string, ...any)    {}
+func (quietLogger) Warningf(string, ...any) {}
+
+func (r *Replica) confState() *pb.ConfState {
+	return &pb.ConfState{Voters: r.voters, AutoLeave: new(false)}
+}
+
+func (r *Replica) startRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        r.self,
+		ElectionTick:              quorumCheckTicks,
+		HeartbeatTick:             1,
+		Storage:                   raftStorage{r.log, r},
+		Applied:                   r.applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  4 * maxMessageBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
+	})
+	if err != nil {
+		panic(fmt.Errorf("start group %d: %w", r.group, err))
+	}
+	r.raft = node
+	r.term, _, _ = r.log.HardState()
+	r.acked = r.log.Last()
+	r.dropReachedFloors()
+	r.campaignAfter(0)
+	r.host.Wake(r)
+}
+
+// Flush carries out what Raft has decided since the last call. It proposes the queued
+// requests only if propose is true: while the log is busy they would wait anyway, and
+// meanwhile the batch grows.
+func (r *Replica) Flush(propose bool) {
+	if !r.running() {
+		return
+	}
+	if r.serving {
+		if propose {
+			r.proposeQueued()
+		}
+		r.confirmReads()
+	}
+	if !r.raft.HasReady() {
+		return
+	}
+	rd := r.raft.Ready()
+	r.observe(rd)
+	// The append comes after the messages that depend on it, so it is staged first.
+	for _, m := range rd.Messages {
+		if m.GetType() == pb.MsgStorageAppend {
+			r.store(m)
+		}
+	}
+	for _, m := range rd.Messages {
+		switch m.GetType() {
+		case pb.MsgStorageAppend:
+		case pb.MsgStorageApply:
+			r.apply(m.Entries)
+			r.deliver(m.Responses)
+		case pb.MsgVote:
+			// A candidate that could forget its term could also tell a restarted voter that
+			// the term never began, and be given a second vote in it.
+			r.afterSync(func() { r.sendRaft(m) })
+		default:
+			r.sendRaft(m)
+		}
+	}
+	r.serveReads(rd.ReadStates)
+}
+
+func (r *Replica) afterSync(f func()) {
+	r.host.AfterSync(func() {
+		if !r.closed {
+			f()
+		}
+	})
+}
+
+// store stages an append, and delivers its acknowledgements and votes once it is durable.
+func (r *Replica) store(m *pb.Message) {
+	if m.Snapshot != nil {
+		m.Snapshot = nil
+		r.install(func() { r.store(m) })
+		return
+	}
+	if len(m.Entries) > 0 {
+		r.log.Append(m.Entries)
+	}
+	if m.Term != nil {
+		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
+	}
+	if len(m.Responses) == 0 {
+		return
+	}
+	last := r.log.Last()
+	r.afterSync(func() {
+		r.synced = last
+		r.dropReachedFloors()
+		r.deliver(m.Responses)
+		r.releaseAcks()
+	})
+}
+
+func (r *Replica) deliver(responses []*pb.Message) {
+	for _, m := range responses {
+		if m.GetTo() == r.self {
+			r.step(m)
+		} else {
+			r.sendRaft(m)
+		}
+	}
+}
+
+func (r *Replica) apply(entries []*pb.Entry) {
+	for _, e := range entries {
+		r.applied = storage.Point{Index: e.GetIndex(), Term: e.GetTerm()}
+		mine := r.role == raft.StateLeader && e.GetTerm() == r.term
+		switch {
+		case len(e.Data) == 0: // a leader's first entry
+		case mine:
+			p := r.takeProposal()
+			r.machine.Apply(e.GetTerm(), p.batch, p.requests)
+		default:
+			var batch wire.Batch
+			if err := batch.UnmarshalVTUnsafe(e.Data); err != nil {
+				panic(fmt.Errorf("group %d, entry %d: %w: %w", r.group, e.GetIndex(), storage.ErrDamaged, err))
+			}
+			r.machine.Apply(e.GetTerm(), &batch, nil)
+		}
+		if mine && !r.serving && len(r.proposals) == 0 {
+			r.startServing()
+		}
+	}
+	if r.role != raft.StateLeader {
+		r.log.Release(r.applied.Index)
+	}
+}
+
+func (r *Replica) progress(peer uint64) (found tracker.Progress) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == peer {
+			found = p
+		}
+	})
+	return found
+}

@@ -1,0 +1,230 @@
+// Package replica runs one node's part in one Raft group: its log, its elections, its
+// snapshots, and the rules for a disk that may have gone back in time.
+//
+// Everything here runs on the node's loop. Time, randomness, disk and network come from
+// the Host.
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"intentledger/internal/storage"
+	"intentledger/internal/wire"
+)
+
+// Host is the node, as its replicas see it.
+type Host interface {
+	// Now is monotonic, and stands nearly still while the process is paused.
+	Now() time.Duration
+	UnixMs() int64
+	Rand() *rand.Rand
+	Send(to uint64, m *wire.GroupMessage)
+	// AfterSync runs f once everything staged in the log is durable. Calls keep their order.
+	AfterSync(f func())
+	// Work runs work on the state lane, and then done on the loop.
+	Work(work func() error, done func())
+	// DiskStalled reports that a write has been out for too long to lead or to campaign.
+	DiskStalled() bool
+	// Wake asks for a call of Flush in this pass of the loop.
+	Wake(r *Replica)
+	// LeaderChanged reports that Leader or Serving has a new answer.
+	LeaderChanged(r *Replica)
+	// MayPull reports whether there is room to receive one more snapshot.
+	MayPull() bool
+	// Diverged reports that the replica holds a history that the group has given up, which
+	// only an operator's Vouch can cause. It must be closed and rebuilt.
+	Diverged(r *Replica)
+}
+
+// Machine is the replicated state.
+type Machine interface {
+	// Load replaces what is in memory with what is in the store.
+	Load()
+	// Apply runs a committed entry. requests is nil, or parallel to the batch's commands.
+	Apply(term uint64, batch *wire.Batch, requests []*Request)
+	// Save adds all changes since the last Save to b. Saved follows once they are readable.
+	Save(b *storage.Batch)
+	Saved()
+
+	// Lead is called when this replica leads and has applied every entry of its log. It may
+	// come more than once in a term, but never twice at one applied index.
+	// The methods below are called only between Lead and Follow.
+	Lead(term uint64)
+	// Serve takes a request. It answers it, or passes it to Propose or to Read.
+	Serve(q *Request)
+	// Read answers a request that was passed to the replica's Read.
+	Read(q *Request)
+	Tick()
+	// Follow ends Lead. The machine bounces every request that it holds.
+	Follow()
+}
+
+// Config says which replica to open.
+type Config struct {
+	Group  uint32
+	Self   uint64
+	Voters []uint64 // the preferred leader first
+	Trust  Trust
+	Disk   *storage.Disk
+	Host   Host
+	Log    *slog.Logger
+}
+
+// Replica is one member of a Raft group.
+//
+// Invariant: saved <= applied <= synced, except just after a snapshot, which is durable
+// in the state before the log hears of it.
+type Replica struct {
+	group   uint32
+	self    uint64
+	voters  []uint64
+	host    Host
+	machine Machine
+	log     *storage.GroupLog
+	state   *storage.GroupState
+	logger  *slog.Logger
+
+	raft    *raft.RawNode // nil until the replica is vouched for, and after Close
+	role    raft.StateType
+	term    uint64
+	leader  uint64
+	serving bool
+	closed  bool
+
+	synced  storage.Point // the end of the durable log
+	applied storage.Point
+
+	standing
+	election
+	requests
+	checkpoint
+	transfer
+}
+
+// Origin is where the log of a new cluster's replicas starts. Their state is written at
+// this point before they are opened, so a replica with no state at all has lost it.
+var Origin = storage.Point{Index: 1, Term: 1}
+
+// Open recovers a replica from the disk. build makes its machine.
+func Open(c Config, build func(*Replica) Machine) *Replica {
+	r := &Replica{
+		group:  c.Group,
+		self:   c.Self,
+		voters: c.Voters,
+		host:   c.Host,
+		log:    c.Disk.Log.Group(c.Group),
+		state:  c.Disk.State.Group(c.Group),
+		logger: c.Log.With("group", c.Group),
+	}
+	r.applied = r.state.Mark().Point
+	r.saved, r.durable = r.applied.Index, r.applied.Index
+	if term, err := r.log.Term(r.applied.Index); err != nil || term != r.applied.Term {
+		r.log.Reset(r.applied) // a crash came between a snapshot and the log's record of it
+	}
+	term, vote, commit := r.log.HardState()
+	if term < r.applied.Term {
+		term, vote = r.applied.Term, r.self
+	}
+	r.log.SetHardState(term, vote, max(commit, r.applied.Index))
+	r.synced = r.log.Last()
+
+	r.machine = build(r)
+	r.machine.Load()
+	r.recoverStanding(c.Trust)
+	return r
+}
+
+// Close bounces the replica's requests and silences it.
+func (r *Replica) Close() {
+	r.stopLeading()
+	r.abandonPull()
+	r.raft, r.leader, r.closed = nil, 0, true
+}
+
+// Group is the id of the Raft group.
+func (r *Replica) Group() uint32 { return r.group }
+
+// Leader is the member that this replica follows, itself if it leads, or 0.
+func (r *Replica) Leader() uint64 { return r.leader }
+
+// Serving reports whether Serve may be called.
+func (r *Replica) Serving() bool { return r.serving }
+
+// Active reports whether the replica takes part in Raft, and so would know a leader.
+func (r *Replica) Active() bool { return r.raft != nil }
+
+// Applied is the last entry that the machine has run.
+func (r *Replica) Applied() storage.Point { return r.applied }
+
+// Machine returns what Open built.
+func (r *Replica) Machine() Machine { return r.machine }
+
+// Receive handles a message from another replica of the group.
+func (r *Replica) Receive(from uint64, m *wire.GroupMessage) {
+	if r.closed || !slices.Contains(r.voters, from) {
+		return
+	}
+	switch kind := m.Kind.(type) {
+	case *wire.GroupMessage_Raft:
+		if r.running() {
+			r.receiveRaft(from, kind.Raft)
+		}
+	case *wire.GroupMessage_Ask:
+		r.answerAsk(from, kind.Ask)
+	case *wire.GroupMessage_Report:
+		r.receiveReport(from, kind.Report)
+	case *wire.GroupMessage_PageRequest:
+		r.sendPage(from, kind.PageRequest)
+	case *wire.GroupMessage_Page:
+		r.receivePage(from, kind.Page)
+	}
+}
+
+// Tick runs the replica's timers. The node calls it every 10 ms.
+func (r *Replica) Tick() {
+	if r.closed {
+		return
+	}
+	now := r.host.Now()
+	r.tickStanding(now)
+	if !r.running() {
+		return
+	}
+	if r.role == raft.StateLeader {
+		r.tickLeader(now)
+		r.tickRequests(now)
+	} else {
+		r.tickFollower(now)
+	}
+	r.tickTransfer(now)
+	r.tickCheckpoint(now)
+	if r.serving {
+		r.machine.Tick()
+	}
+}
+
+// running is false while Raft may not be stepped: before the replica is vouched for,
+// while a snapshot is being installed, and after Close.
+func (r *Replica) running() bool { return r.raft != nil && !r.installing }
+
+func (r *Replica) send(to uint64, m *wire.GroupMessage) {
+	m.Group = r.group
+	r.host.Send(to, m)
+}
+
+// step feeds Raft a message. Raft refuses only messages that are safe to lose.
+func (r *Replica) step(m *pb.Message) {
+	_ = r.raft.Step(m)
+	r.host.Wake(r)
+}
+
+// behind orders the ends of two logs as Raft's elections do.
+func behind(a, b storage.Point) bool {
+	return a.Term < b.Term || a.Term == b.Term && a.Index < b.Index
+}

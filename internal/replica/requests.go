@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"intentledger/internal/wire"
+)
+
+const (
+	// An entry is closed once it holds this much.
+	maxBatchBytes = 256 << 10
+	// With this many entries uncommitted, requests queue and the next entry grows.
+	maxProposals = 8
+	// A leader that hears its followers yet commits nothing for this long, because their
+	// disks hang or they are being rebuilt, stops serving until its entries land.
+	stuckAfter = 2 * time.Second
+)
+
+// Request is a command on its way through a leader.
+type Request struct {
+	Command *wire.Command
+	// WaitUntil is how long the machine may park the request.
+	WaitUntil time.Duration
+	// Owner hears the outcome. It is nil for the machine's own commands.
+	Owner Owner
+	// Unpark is set by the machine while it has the request parked. It takes the request out
+	// unanswered.
+	Unpark func()
+}
+
+// Owner hears once what became of a Request.
+type Owner interface {
+	Answered(*wire.Reply)
+	// Bounced means that this replica cannot say: a write may or may not land. Every
+	// command is safe to repeat, so the owner may take it to another leader.
+	Bounced()
+}
+
+// Answer ends the request.
+func (q *Request) Answer(reply *wire.Reply) {
+	if q.Owner != nil {
+		q.Owner.Answered(reply)
+	}
+}
+
+// Bounce ends the request without an answer.
+func (q *Request) Bounce() {
+	if q.Owner != nil {
+		q.Owner.Bounced()
+	}
+}
+
+// requests is what a leader has been asked and has not answered yet.
+type requests struct {
+	queued []*Request
+	// proposals are this term's unapplied entries, in log order. Proposals are never
+	// forwarded, so every entry of the term with data in it is the first of these.
+	proposals []proposal
+
+	newReads  []*Request
+	reads     []readBatch
+	readCount uint64
+}
+
+type proposal struct {
+	at       time.Duration
+	batch    *wire.Batch
+	requests []*Request // nil once they have been bounced
+}
+
+// readBatch is the reads that one round of heartbeats confirms.
+type readBatch struct {
+	id       uint64
+	index    uint64 // 0 until a majority has answered
+	requests []*Request
+}
+
+// Serve gives the machine a request. The replica must be Serving.
+func (r *Replica) Serve(q *Request) { r.machine.Serve(q) }
+
+// Propose queues a request for the log. The machine's Apply gets it back.
+func (r *Replica) Propose(q *Request) {
+	r.queued = append(r.queued, q)
+	r.host.Wake(r)
+}
+
+// Read hands a request to the machine's Read once the state is known to be current.
+func (r *Replica) Read(q *Request) {
+	r.newReads = append(r.newReads, q)
+	r.host.Wake(r)
+}
+
+// Queued reports whether requests wait for the log.
+func (r *Replica) Queued() bool { return len(r.queued) > 0 }
+
+func (r *Replica) proposeQueued() {
+	for len(r.queued) > 0 && len(r.proposals) < maxProposals {
+		batch := &wire.Batch{UnixMs: r.host.UnixMs(), Commands: make([]*wire.Command, 0, len(r.queued))}
+		for size := 0; size < maxBatchBytes && len(batch.Commands) < len(r.queued); {
+			command := r.queued[len(batch.Commands)].Command
+			batch.Commands = append(batch.Commands, command)
+			size += command.SizeVT()
+		}
+		if r.raft.Propose(wire.Encode(batch)) != nil {
+			return // leadership is being handed over
+		}
+		n := len(batch.Commands)
+		r.proposals = append(r.proposals, proposal{r.host.Now(), batch, r.queued[:n:n]})
+		r.queued = r.queued[n:]
+	}
+	if len(r.queued) == 0 {
+		r.queued = nil
+	}
+}
+
+func (r *Replica) takeProposal() proposal {
+	p := r.proposals[0]
+	r.proposals[0] = proposal{}
+	r.proposals = r.proposals[1:]
+	return p
+}
+
+// confirmReads starts a round for the reads that came since the last. A read never joins
+// a round that is under way, which may have been confirmed before the read arrived.
+func (r *Replica) confirmReads() {
+	unconfirmed := len(r.reads) > 0 && r.reads[len(r.reads)-1].index == 0
+	if len(r.newReads) == 0 || unconfirmed {
+		return
+	}
+	r.readCount++
+	r.reads = append(r.reads, readBatch{id: r.readCount, requests: r.newReads})
+	r.newReads = nil
+	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.readCount))
+}
+
+func (r *Replica) serveReads(confirmed []raft.ReadState) {
+	for _, state := range confirmed {
+		for i := range r.reads {
+			if r.reads[i].id == binary.BigEndian.Uint64(state.RequestCtx) {
+				r.reads[i].index = state.Index
+				r.host.Wake(r) // for the next round
+			}
+		}
+	}
+	for len(r.reads) > 0 && r.reads[0].index != 0 && r.reads[0].index <= r.applied.Index {
+		ready := r.reads[0].requests
+		r.reads = r.reads[1:]
+		for _, q := range ready {
+			r.machine.Read(q)
+		}
+	}
+}
+
+func (r *Replica) tickRequests(now time.Duration) {
+	if len(r.proposals) > 0 && now-r.proposals[0].at > stuckAfter {
+		r.stopServing()
+	}
+}
+
+func (r *Replica) startServing() {
+	r.serving = true
+	r.logger.Info("leading", "term", r.term)
+	r.machine.Lead(r.term)
+	r.host.LeaderChanged(r)
+}
+
+func (r *Replica) stopServing() {
+	if !r.serving {
+		return
+	}
+	r.serving = false
+	r.logger.Info("no longer leading", "term", r.term)
+	r.machine.Follow()
+	for i := range r.proposals {
+		bounceAll(r.proposals[i].requests)
+		r.proposals[i].requests = nil
+	}
+	bounceAll(r.queued)
+	for _, batch := range r.reads {
+		bounceAll(batch.requests)
+	}
+	bounceAll(r.newReads)
+	r.queued, r.reads, r.newReads = nil, nil, nil
+}
+
+func (r *Replica) stopLeading() {
+	r.stopServing()
+	r.proposals, r.heldAcks = nil, nil
+	r.EndOffers()
+}
+
+func bounceAll(requests []*Request) {
+	for _, q := range requests {
+		q.Bounce()
+	}
+}

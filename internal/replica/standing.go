@@ -1,0 +1,300 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/storage"
+	"intentledger/internal/wire"
+)
+
+// Raft assumes that a disk never goes back in time, and an old disk looks like a good one
+// from inside. So a restarted replica stays out of Raft until the witness, every other
+// voter or an operator vouches for it. docs/recovery.md has the rules and their reasons.
+
+const (
+	askEvery = 100 * time.Millisecond
+	// An operator's Vouch skips this many terms, so that no term of the history that may
+	// have been lost is used again.
+	termsSkipped = 1 << 16
+)
+
+// Trust is what a node knows about its disk when it opens a replica.
+type Trust int
+
+const (
+	// Unknown: the disk may be an old copy.
+	Unknown Trust = iota
+	// Witnessed: the disk is as this machine last left it.
+	Witnessed
+	// Founding: the cluster is being created, so there is no past to lose.
+	Founding
+)
+
+type standing struct {
+	vouched bool
+	blank   bool // it lost its data, and gives no vote until it has been rebuilt
+	// floors holds each peer's reported log end that this replica's own has not reached. It
+	// may have acknowledged that much, so it helps no shorter log to win.
+	floors map[uint64]storage.Point
+
+	nonce      uint64
+	askAt      time.Duration
+	reportedAt map[uint64]time.Duration
+	topTerm    uint64 // the highest that a peer has reported
+
+	acked    storage.Point // a leader's term, and how much of its log this replica holds
+	heldAcks []*pb.Message
+}
+
+func (r *Replica) recoverStanding(trust Trust) {
+	var stored wire.Standing
+	if err := stored.UnmarshalVT(r.log.Standing()); err != nil {
+		panic(fmt.Errorf("standing of group %d: %w: %w", r.group, storage.ErrDamaged, err))
+	}
+	r.blank = stored.Blank || r.log.Last().Index == 0
+	r.vouched = trust == Founding || trust == Witnessed && stored.Vouched
+	r.floors = map[uint64]storage.Point{}
+	for _, f := range stored.Floors {
+		r.floors[f.Peer] = storage.Point{Term: f.Last.GetTerm(), Index: f.Last.GetIndex()}
+	}
+	r.nonce = r.host.Rand().Uint64()
+	r.reportedAt = map[uint64]time.Duration{}
+	// The loss of trust is staged before the write that arms the witness again.
+	r.storeStanding()
+	if r.vouched {
+		r.startRaft()
+	} else {
+		r.vouchIfAllReported()
+	}
+}
+
+func (r *Replica) storeStanding() {
+	s := wire.Standing{Vouched: r.vouched, Blank: r.blank}
+	for _, id := range r.voters {
+		if floor, ok := r.floors[id]; ok {
+			s.Floors = append(s.Floors, &wire.Floor{Peer: id, Last: position(floor)})
+		}
+	}
+	r.log.SetStanding(wire.Encode(&s))
+}
+
+func position(p storage.Point) *wire.Position {
+	return &wire.Position{Term: p.Term, Index: p.Index}
+}
+
+// awaits reports whether this replica still needs to hear from a voter.
+func (r *Replica) awaits(id uint64) bool {
+	_, reported := r.reportedAt[id]
+	_, floor := r.floors[id]
+	return id != r.self && (floor || !r.vouched && !reported)
+}
+
+func (r *Replica) tickStanding(now time.Duration) {
+	if r.vouched && len(r.floors) == 0 || now < r.askAt {
+		return
+	}
+	r.askAt = now + askEvery
+	for _, id := range r.voters {
+		if r.awaits(id) {
+			r.send(id, &wire.GroupMessage{Kind: &wire.GroupMessage_Ask{Ask: &wire.Ask{Nonce: r.nonce}}})
+		}
+	}
+}
+
+// answerAsk reports what is staged, which covers all that this replica has ever sent.
+func (r *Replica) answerAsk(from uint64, ask *wire.Ask) {
+	term, _, _ := r.log.HardState()
+	report := &wire.Report{Nonce: ask.Nonce, Term: term, Last: position(r.log.Last()), Blank: r.blank}
+	r.afterSync(func() { r.send(from, &wire.GroupMessage{Kind: &wire.GroupMessage_Report{Report: report}}) })
+}
+
+func (r *Replica) receiveReport(from uint64, report *wire.Report) {
+	if report.Nonce != r.nonce || !r.awaits(from) {
+		return
+	}
+	_, repeated := r.reportedAt[from]
+	r.reportedAt[from] = r.host.Now()
+	r.topTerm = max(r.topTerm, report.Term)
+	last := storage.Point{Term: report.Last.GetTerm(), Index: report.Last.GetIndex()}
+	// A floor from an earlier start may be too low for this one. A peer's log shrinks when a
+	// leader overwrites what was never committed, and then the floor may follow it down; that
+	// of a peer that lost its data proves nothing of the kind.
+	floor := r.floors[from]
+	if behind(floor, last) && !r.vouched && !repeated || behind(last, floor) && !report.Blank {
+		r.floors[from] = last
+		r.storeStanding()
+		r.dropReachedFloors()
+	}
+	r.vouchIfAllReported()
+}
+
+func (r *Replica) vouchIfAllReported() {
+	if !r.vouched && len(r.unreported()) == 0 {
+		r.vouch(r.topTerm)
+	}
+}
+
+func (r *Replica) unreported() []uint64 {
+	return slices.DeleteFunc(slices.Clone(r.voters), func(id uint64) bool {
+		_, reported := r.reportedAt[id]
+		return reported || id == r.self
+	})
+}
+
+// vouch starts Raft in term or a later one, with the vote in term spent: this replica may
+// have cast it and forgotten.
+func (r *Replica) vouch(term uint64) {
+	if own, _, commit := r.log.HardState(); term >= own {
+		r.log.SetHardState(term, r.self, commit)
+	}
+	r.vouched = true
+	r.storeStanding()
+	r.afterSync(r.startRaft)
+}
+
+func (r *Replica) dropReachedFloors() {
+	if len(r.floors) == 0 && !r.blank {
+		return
+	}
+	before, wasBlank := len(r.floors), r.blank
+	for id, floor := range r.floors {
+		if !behind(r.synced, floor) {
+			delete(r.floors, id)
+		}
+	}
+	r.blank = r.blank && (len(r.floors) > 0 || !r.vouched || r.synced.Index == 0)
+	if len(r.floors) != before || r.blank != wasBlank {
+		r.storeStanding()
+	}
+}
+
+func (r *Replica) mayVoteFor(candidate storage.Point) bool {
+	for _, floor := range r.floors {
+		if behind(candidate, floor) {
+			return false
+		}
+	}
+	return !r.blank
+}
+
+func (r *Replica) mayCampaign() bool {
+	return r.mayVoteFor(r.synced) && !r.leaving && !r.host.DiskStalled()
+}
+
+// holdAck keeps an acknowledgement from Raft until the leader's own log has the entry.
+// Every committed entry is then in the leader's report.
+func (r *Replica) holdAck(m *pb.Message) bool {
+	hold := r.role == raft.StateLeader && m.GetTerm() == r.term && !m.GetReject() &&
+		behind(r.synced, storage.Point{Term: r.term, Index: m.GetIndex()})
+	if hold {
+		r.heldAcks = append(r.heldAcks, m)
+	}
+	return hold
+}
+
+func (r *Replica) releaseAcks() {
+	held := r.heldAcks
+	r.heldAcks = nil
+	for _, m := range held {
+		if !r.holdAck(m) {
+			r.step(m)
+		}
+	}
+}
+
+// lostAcknowledged reports whether a heartbeat counts on entries that this replica once
+// acknowledged and no longer has.
+func (r *Replica) lostAcknowledged(beat *wire.RaftMessage) bool {
+	return beat.Match > 0 && (r.acked.Term != beat.Term || r.acked.Index < beat.Match)
+}
+
+// forceNewTerm unseats a leader, which is the only way to lower its count of this log.
+func (r *Replica) forceNewTerm(leader, term uint64) {
+	r.logger.Warn("the disk lacks entries that it once acknowledged; forcing an election", "term", term)
+	r.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &leader, Term: new(term + 1)})
+}
+
+// contradictsCommitted reports whether an append shows that the leader's log differs from
+// what this replica has applied.
+func (r *Replica) contradictsCommitted(m *wire.RaftMessage) bool {
+	index, term := m.Index, m.LogTerm
+	for i := 0; index <= r.applied.Index; i++ {
+		if term > r.applied.Term || index == r.applied.Index && term != r.applied.Term {
+			return true
+		}
+		if i == len(m.Entries) {
+			break
+		}
+		index, term = index+1, m.Entries[i].Term
+	}
+	return false
+}
+
+// Vouch lets the replica take part without the peers that do not answer. Whatever only
+// they and this replica's lost past held is gone.
+func (r *Replica) Vouch() {
+	for id := range r.floors {
+		if at, ok := r.reportedAt[id]; !ok || r.host.Now()-at > 10*askEvery {
+			delete(r.floors, id)
+		}
+	}
+	r.blank = false
+	own, _, _ := r.log.HardState()
+	switch term := max(own, r.topTerm) + termsSkipped; {
+	case !r.vouched:
+		r.vouch(term)
+	case r.running():
+		r.storeStanding()
+		r.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &r.self, Term: &term})
+	}
+}
+
+// InGoodStanding reports whether the replica votes and campaigns like any other.
+func (r *Replica) InGoodStanding() bool { return r.vouched && !r.blank && len(r.floors) == 0 }
+
+// WaitsFor says in words what keeps the replica from taking full part, or is empty.
+func (r *Replica) WaitsFor(name func(uint64) string) string {
+	names := func(ids []uint64) string {
+		words := make([]string, len(ids))
+		for i, id := range ids {
+			words[i] = name(id)
+		}
+		return strings.Join(words, " and ")
+	}
+	switch {
+	case !r.vouched:
+		return "word from " + names(r.unreported()) + ", in case its disk is old or empty"
+	case r.blank:
+		return "a leader to rebuild it, because its data was lost"
+	case len(r.floors) > 0:
+		return "its log to catch up with " + names(slices.DeleteFunc(slices.Clone(r.voters), func(id uint64) bool { return !r.awaits(id) }))
+	case r.host.DiskStalled():
+		return "a write to its disk"
+	}
+	return ""
+}
+
+// Status describes the replica to an operator.
+func (r *Replica) Status(name func(uint64) string) *v1.ReplicaStatus {
+	role := "candidate"
+	switch {
+	case r.raft == nil:
+		role = "waiting"
+	case r.role == raft.StateLeader:
+		role = "leader"
+	case r.role == raft.StateFollower:
+		role = "follower"
+	}
+	term, _, _ := r.log.HardState()
+	return &v1.ReplicaStatus{
+		Node: r.self, Role: role, Term: term,
+		LastIndex: r.log.Last().Index, AppliedIndex: r.applied.Index, WaitsFor: r.WaitsFor(name),
+	}
+}
