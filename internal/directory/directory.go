@@ -1,0 +1,169 @@
+// Package directory holds what the whole cluster shares: its members, the partition map,
+// the providers and the API keys. It is one more Raft group, and every node keeps a copy,
+// so partitions serve and elect without it.
+package directory
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/ledger"
+	"intentledger/internal/replica"
+	"intentledger/internal/storage"
+	"intentledger/internal/wire"
+)
+
+// Group is the directory's Raft group. Partitions are numbered from 1.
+const Group uint32 = 0
+
+// Every node holds the whole directory, so it must stay small.
+const (
+	MaxProviders = 10_000
+	MaxKeys      = 10_000
+)
+
+var stateKey = []byte("directory")
+
+// Put adds a directory to a batch of the state.
+func Put(w ledger.Writer, d *wire.Directory) { w.Put(stateKey, wire.Encode(d)) }
+
+// Get reads what Put wrote, or returns nil.
+func Get(store ledger.Store) *wire.Directory {
+	data := store.Get(stateKey)
+	if data == nil {
+		return nil
+	}
+	d := &wire.Directory{}
+	if err := d.UnmarshalVT(data); err != nil {
+		panic(fmt.Errorf("directory: %w: %w", storage.ErrDamaged, err))
+	}
+	return d
+}
+
+// Machine implements replica.Machine.
+type Machine struct {
+	replica *replica.Replica
+	store   ledger.Store
+	publish func(*wire.Directory)
+	// state is never changed once published. It is nil on a replica that lost its data.
+	state *wire.Directory
+}
+
+// NewMachine returns a machine that calls publish with each new version.
+func NewMachine(r *replica.Replica, store ledger.Store, publish func(*wire.Directory)) *Machine {
+	return &Machine{replica: r, store: store, publish: publish}
+}
+
+// Load implements replica.Machine.
+func (m *Machine) Load() {
+	if m.state = Get(m.store); m.state != nil {
+		m.publish(m.state)
+	}
+}
+
+// Save implements replica.Machine.
+func (m *Machine) Save(b *storage.Batch) {
+	if m.state != nil {
+		Put(b, m.state)
+	}
+}
+
+// Apply implements replica.Machine.
+func (m *Machine) Apply(_ uint64, batch *wire.Batch, requests []*replica.Request) {
+	for i, command := range batch.Commands {
+		next := m.state.CloneVT()
+		// The command is copied through its encoding, because its strings may alias the log.
+		var own wire.Command
+		if err := own.UnmarshalVT(wire.Encode(command)); err != nil {
+			panic(err)
+		}
+		result := change(next, &own)
+		if !next.EqualVT(m.state) {
+			next.Version++
+			next.Founders = nil
+			m.state = next
+			m.publish(next)
+		}
+		if requests != nil {
+			requests[i].Answer(&wire.Reply{Result: result, Directory: m.state})
+		}
+	}
+}
+
+func change(d *wire.Directory, c *wire.Command) *v1.Result {
+	switch kind := c.Kind.(type) {
+	case *wire.Command_PutKey:
+		return putKey(d, kind.PutKey)
+	case *wire.Command_RevokeKey:
+		i := findKey(d, kind.RevokeKey)
+		if i < 0 {
+			return wire.Errorf(connect.CodeNotFound, "there is no key named %q", kind.RevokeKey)
+		}
+		d.Keys[i].Key.Revoked = true
+		return nil
+	}
+	return setProvider(d, &wire.Provider{Namespace: c.Namespace, Settings: c.GetOp().GetSetProvider()})
+}
+
+func findKey(d *wire.Directory, name string) int {
+	return slices.IndexFunc(d.Keys, func(k *wire.StoredKey) bool { return k.Key.GetName() == name })
+}
+
+func putKey(d *wire.Directory, key *wire.StoredKey) *v1.Result {
+	switch i := findKey(d, key.Key.GetName()); {
+	case i >= 0 && !bytes.Equal(d.Keys[i].Hash, key.Hash):
+		return wire.Errorf(connect.CodeAlreadyExists, "a key named %q exists, or once did", key.Key.GetName())
+	case i >= 0: // a repeat, which must not undo a revocation
+	case len(d.Keys) >= MaxKeys:
+		return wire.Errorf(connect.CodeInvalidArgument, "the cluster already has its limit of %d keys", MaxKeys)
+	default:
+		d.Keys = append(d.Keys, key)
+	}
+	return nil
+}
+
+func setProvider(d *wire.Directory, provider *wire.Provider) *v1.Result {
+	i := slices.IndexFunc(d.Providers, func(p *wire.Provider) bool {
+		return p.Namespace == provider.Namespace && p.Settings.Name == provider.Settings.Name
+	})
+	switch {
+	case i >= 0:
+		d.Providers[i] = provider
+	case len(d.Providers) >= MaxProviders:
+		return wire.Errorf(connect.CodeInvalidArgument, "name: the cluster already has its limit of %d providers", MaxProviders)
+	default:
+		d.Providers = append(d.Providers, provider)
+	}
+	return &v1.Result{Response: &v1.Result_SetProvider{SetProvider: &v1.SetProviderResponse{}}}
+}
+
+// Serve implements replica.Machine.
+func (m *Machine) Serve(q *replica.Request) {
+	switch {
+	case m.state == nil:
+		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "every copy of the directory was lost")})
+	case q.Command.GetReadDirectory() != nil || q.Command.GetInspect() != nil:
+		m.replica.Read(q)
+	default:
+		m.replica.Propose(q)
+	}
+}
+
+// Read implements replica.Machine.
+func (m *Machine) Read(q *replica.Request) { q.Answer(&wire.Reply{Directory: m.state}) }
+
+// Saved implements replica.Machine.
+func (m *Machine) Saved() {}
+
+// Lead implements replica.Machine.
+func (m *Machine) Lead(uint64) {}
+
+// Tick implements replica.Machine.
+func (m *Machine) Tick() {}
+
+// Follow implements replica.Machine.
+func (m *Machine) Follow() {}

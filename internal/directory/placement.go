@@ -1,0 +1,89 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/wire"
+)
+
+const (
+	partitionsPerNode = 4
+	// MaxPartitions keeps the map, which every node and client holds, small.
+	MaxPartitions = 8192
+)
+
+// Create lays a new cluster out over members, and gives them their ids. There must be at
+// least as many of them as replicas.
+func Create(cluster string, members []*v1.Member, partitions, replicas int) *wire.Directory {
+	slices.SortFunc(members, func(a, b *v1.Member) int { return cmp.Compare(a.Name, b.Name) })
+	for i, m := range members {
+		m.Id = uint64(i) + 1
+	}
+	if partitions == 0 {
+		partitions = min(partitionsPerNode*len(members), MaxPartitions)
+	}
+	ring := interleave(members)
+	d := &wire.Directory{Cluster: cluster, Version: 1, Members: members, Keepers: copyset(ring, 0, replicas)}
+	for p := range partitions {
+		// Each round over the ring has another of a copyset's nodes lead, or succeed the
+		// leader, so a lost node's work is spread over all its peers.
+		round := p / len(ring)
+		set := copyset(ring, p%len(ring), replicas)
+		set = append(set[round%replicas:], set[:round%replicas]...)
+		if round%2 == 1 {
+			slices.Reverse(set[1:])
+		}
+		d.Routes = append(d.Routes, &v1.Route{
+			Partition: uint32(p) + 1,
+			FirstHash: math.MaxUint64 / uint64(partitions) * uint64(p),
+			Replicas:  set,
+		})
+	}
+	return d
+}
+
+// CheckShape says what is wrong with a request for a cluster, whatever its members.
+func CheckShape(partitions, replicas uint32) error {
+	if replicas != 1 && replicas != 3 && replicas != 5 {
+		return fmt.Errorf("replicas: must be 1, 3 or 5, not %d", replicas)
+	}
+	if partitions > MaxPartitions {
+		return fmt.Errorf("partitions: must be at most %d, not %d", MaxPartitions, partitions)
+	}
+	return nil
+}
+
+// interleave orders members so that each rack is spread evenly around a ring.
+func interleave(members []*v1.Member) []*v1.Member {
+	size, seen, place := map[string]int{}, map[string]int{}, map[uint64]float64{}
+	for _, m := range members {
+		size[m.Rack]++
+	}
+	for _, m := range members {
+		place[m.Id] = (float64(seen[m.Rack]) + 0.5) / float64(size[m.Rack])
+		seen[m.Rack]++
+	}
+	return slices.SortedStableFunc(slices.Values(members), func(a, b *v1.Member) int {
+		return cmp.Or(cmp.Compare(place[a.Id], place[b.Id]), cmp.Compare(a.Rack, b.Rack))
+	})
+}
+
+// copyset takes the nearest n members from a place on the ring, with as few in one rack as
+// there can be. A node's Raft peers are thus its neighbours, however large the cluster.
+func copyset(ring []*v1.Member, start, n int) []uint64 {
+	var set []uint64
+	inRack := map[string]int{}
+	for most := 1; len(set) < n; most++ {
+		for i := 0; i < len(ring) && len(set) < n; i++ {
+			if m := ring[(start+i)%len(ring)]; inRack[m.Rack] < most && !slices.Contains(set, m.Id) {
+				inRack[m.Rack]++
+				set = append(set, m.Id)
+			}
+		}
+	}
+	return set
+}

@@ -1,0 +1,109 @@
+package partition
+
+import (
+	"strings"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/chores"
+	"intentledger/internal/ledger"
+	"intentledger/internal/replica"
+	"intentledger/internal/wire"
+)
+
+// leadership is the leader's soft state. A new leader builds it again from the live tasks.
+type leadership struct {
+	*Partition
+	term uint64
+	// reign is the applied index at which this began. Unlike the term, it differs for each
+	// leadership of the partition.
+	reign uint64
+
+	leases   map[leaseKey]*lease
+	expiries timers[*lease]
+
+	waiting  map[ledger.Key][]*waiter
+	timeouts timers[*waiter]
+	stirred  []*entry // changed in this entry, with requests waiting on them
+
+	tracker   *chores.Tracker
+	queues    map[chores.Provider]*chores.Queue
+	providers []chores.Provider // the queues' keys, in a fixed order
+}
+
+func newLeadership(p *Partition, term uint64) *leadership {
+	l := &leadership{
+		Partition: p,
+		term:      term,
+		reign:     p.replica.Applied().Index,
+		leases:    map[leaseKey]*lease{},
+		waiting:   map[ledger.Key][]*waiter{},
+		queues:    map[chores.Provider]*chores.Queue{},
+	}
+	l.tracker = chores.NewTracker(p.replica.Group(), l.reign, l)
+	return l
+}
+
+// Settings implements chores.Source.
+func (l *leadership) Settings(p chores.Provider) *v1.SetProviderRequest { return l.host.Settings(p) }
+
+// Claim implements chores.Source.
+func (l *leadership) Claim(task ledger.Key, token string) *v1.Claim {
+	return l.tasks.get(task).task.Claim(token)
+}
+
+// queue returns the chores of a provider that the node has checked to exist.
+func (l *leadership) queue(namespace, name string) *chores.Queue {
+	queue := l.queues[chores.Provider{Namespace: namespace, Name: name}]
+	if queue == nil {
+		p := chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(name)}
+		queue = chores.NewQueue(l.reign, l.host.Now(), func() *v1.SetProviderRequest { return l.host.Settings(p) })
+		l.queues[p] = queue
+		l.providers = append(l.providers, p)
+	}
+	return queue
+}
+
+func (l *leadership) poll(q *replica.Request, asked *v1.PollChoresRequest) {
+	now := l.host.Now()
+	request := &v1.PollChoresRequest{
+		Provider: asked.Provider,
+		Working:  asked.Working,
+		WaitMs:   uint32(max(q.WaitUntil-now, 0).Milliseconds()),
+	}
+	w := &waiter{request: q}
+	l.hold(w, never) // the queue keeps the time
+	abandon := l.queue(q.Command.Namespace, asked.Provider).Poll(now, request, func(batch *v1.PollChoresResponse) {
+		l.release(w)
+		q.Answer(&wire.Reply{Result: &v1.Result{Response: &v1.Result_PollChores{PollChores: batch}}})
+	})
+	w.abandon = abandon
+}
+
+func (l *leadership) tickChores(now time.Duration) {
+	for _, command := range l.tracker.Flush(now) {
+		l.host.Send(command, func(reply *wire.Reply) {
+			if l.lead == l {
+				l.tracker.Answered(l.host.Now(), command, reply.Ack)
+			}
+		})
+	}
+	for _, p := range l.providers {
+		l.queues[p].Tick(now)
+	}
+}
+
+func (l *leadership) status() *v1.StatusResponse {
+	status := &v1.StatusResponse{Partitions: []*v1.PartitionStatus{{
+		Replicas: []*v1.ReplicaStatus{{LiveAttempts: uint64(len(l.leases))}},
+	}}}
+	for _, p := range l.providers {
+		if queued, out, limit := l.queues[p].Status(); queued+out > 0 {
+			status.Providers = append(status.Providers, &v1.ProviderStatus{
+				Namespace: p.Namespace, Name: p.Name,
+				Queued: uint64(queued), BatchesOut: uint64(out), Limit: uint64(limit),
+			})
+		}
+	}
+	return status
+}

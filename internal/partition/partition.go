@@ -1,0 +1,209 @@
+// Package partition is the replicated state of one range of tasks. Every replica runs the
+// ledger. The leader also keeps what is never logged: leases, parked requests and chores.
+package partition
+
+import (
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/chores"
+	"intentledger/internal/ledger"
+	"intentledger/internal/replica"
+	"intentledger/internal/storage"
+	"intentledger/internal/wire"
+)
+
+// Host is the node, as a partition sees it.
+type Host interface {
+	Now() time.Duration
+	UnixMs() int64
+	// Settings is nil for a provider that the node's copy of the directory lacks.
+	Settings(p chores.Provider) *v1.SetProviderRequest
+	// Send takes a command to whichever leader it is for. done is never called at once.
+	Send(command *wire.Command, done func(*wire.Reply))
+	// IdleBytes is how much memory a partition may spend on tasks with no work under way.
+	IdleBytes() int
+}
+
+// Partition implements replica.Machine.
+type Partition struct {
+	host    Host
+	replica *replica.Replica
+	tasks   cache
+	lead    *leadership // nil on a follower
+}
+
+// New returns the machine of a replica whose records are in store.
+func New(cluster string, r *replica.Replica, store ledger.Store, host Host) *Partition {
+	p := &Partition{host: host, replica: r}
+	p.tasks.env = &ledger.Env{Cluster: cluster, Store: store, Observer: observer{p}}
+	return p
+}
+
+// Load implements replica.Machine.
+func (p *Partition) Load() { p.tasks.load() }
+
+// Save implements replica.Machine.
+func (p *Partition) Save(b *storage.Batch) { p.tasks.save(b) }
+
+// Saved implements replica.Machine.
+func (p *Partition) Saved() {
+	p.tasks.saved()
+	p.tasks.evict(p.host.IdleBytes())
+}
+
+// Digest summarizes a task, for comparing replicas.
+func (p *Partition) Digest(task ledger.Key) uint64 {
+	if e := p.tasks.entries[task]; e != nil {
+		return e.task.Digest()
+	}
+	return ledger.Open(p.tasks.env, task).Digest()
+}
+
+// Task names the one task that a command concerns, or is empty.
+func Task(c *wire.Command) string {
+	switch kind := c.Kind.(type) {
+	case *wire.Command_Op:
+		return kind.Op.Task()
+	case *wire.Command_Expiry:
+		return kind.Expiry.Attempt.GetTask()
+	case *wire.Command_Settlement:
+		return kind.Settlement.Finding.GetTask()
+	}
+	return ""
+}
+
+func taskKey(c *wire.Command) ledger.Key {
+	return ledger.Key{Namespace: c.Namespace, Name: Task(c)}
+}
+
+// Apply implements replica.Machine.
+func (p *Partition) Apply(term uint64, batch *wire.Batch, requests []*replica.Request) {
+	for i, command := range batch.Commands {
+		if expiry := command.GetExpiry(); expiry != nil && expiry.Term != term {
+			continue // its leader was deposed, and the next gave the lease a new term
+		}
+		answer := requests != nil && requests[i].Owner != nil
+		e := p.tasks.get(taskKey(command))
+		outcome := e.task.Apply(command, batch.UnixMs, answer)
+		if outcome.Changed {
+			p.tasks.changed(e)
+		}
+		if p.lead == nil {
+			continue
+		}
+		if outcome.Changed {
+			p.lead.changed(e)
+		}
+		if settlement := command.GetSettlement(); settlement != nil {
+			p.lead.tracker.Found(p.host.Now(), e.task.Key(), settlement.Finding)
+		}
+		switch {
+		case !answer:
+		case outcome.Blocked && p.host.Now() < requests[i].WaitUntil:
+			p.lead.park(e, requests[i])
+		default:
+			requests[i].Answer(&wire.Reply{Result: outcome.Result})
+		}
+	}
+	if p.lead != nil {
+		p.lead.wake()
+	}
+}
+
+// Serve implements replica.Machine.
+func (p *Partition) Serve(q *replica.Request) {
+	switch kind := q.Command.Kind.(type) {
+	case *wire.Command_Announcement:
+		queue := p.lead.queue(q.Command.Namespace, kind.Announcement.Provider)
+		q.Answer(&wire.Reply{Ack: queue.Announce(p.host.Now(), kind.Announcement)})
+		return
+	case *wire.Command_Inspect:
+		p.replica.Read(q)
+		return
+	}
+	switch op := q.Command.GetOp().GetRequest().(type) {
+	case *v1.Op_GetTask, *v1.Op_ListEffects:
+		p.replica.Read(q)
+	case *v1.Op_Renew:
+		// A deposed leader would call its successor's attempts fenced, so that word waits
+		// until a majority has confirmed this one.
+		if response := p.lead.renew(q.Command.Namespace, op.Renew); len(response.Fenced) == 0 {
+			q.Answer(renewed(response))
+		} else {
+			p.replica.Read(q)
+		}
+	case *v1.Op_PollChores:
+		p.lead.poll(q, op.PollChores)
+	default:
+		p.replica.Propose(q)
+	}
+}
+
+// Read implements replica.Machine.
+func (p *Partition) Read(q *replica.Request) {
+	switch op := q.Command.GetOp(); {
+	case op == nil:
+		q.Answer(&wire.Reply{Status: p.lead.status()})
+	case op.GetRenew() != nil:
+		q.Answer(renewed(p.lead.renew(q.Command.Namespace, op.GetRenew())))
+	default:
+		q.Answer(&wire.Reply{Result: p.tasks.get(taskKey(q.Command)).task.Read(op)})
+	}
+}
+
+func renewed(response *v1.RenewResponse) *wire.Reply {
+	return &wire.Reply{Result: &v1.Result{Response: &v1.Result_Renew{Renew: response}}}
+}
+
+// Lead implements replica.Machine.
+func (p *Partition) Lead(term uint64) {
+	p.lead = newLeadership(p, term)
+	for e := range p.tasks.busy.All() {
+		e.task.Replay(observer{p})
+	}
+}
+
+// Follow implements replica.Machine.
+func (p *Partition) Follow() {
+	lead := p.lead
+	p.lead = nil
+	lead.bounceParked()
+}
+
+// Tick implements replica.Machine.
+func (p *Partition) Tick() {
+	now := p.host.Now()
+	p.lead.expireLeases(now)
+	p.lead.expireWaits(now)
+	p.lead.tickChores(now)
+	p.tasks.evict(p.host.IdleBytes())
+}
+
+// Resumed gives every lease a full term: the node was paused, and heard no renewals.
+func (p *Partition) Resumed() {
+	if p.lead != nil {
+		p.lead.extendLeases(p.host.Now())
+	}
+}
+
+// observer passes the ledger's news to the leader's soft state.
+type observer struct{ p *Partition }
+
+func (o observer) AttemptBegan(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
+	if lead := o.p.lead; lead != nil {
+		lead.grantLease(t, step, epoch, time.Duration(leaseMs)*time.Millisecond)
+	}
+}
+
+func (o observer) AttemptEnded(t *ledger.Task, step string, epoch uint64) {
+	if lead := o.p.lead; lead != nil {
+		lead.endLease(t, step, epoch)
+	}
+}
+
+func (o observer) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
+	if lead := o.p.lead; lead != nil {
+		lead.tracker.Moved(o.p.host.Now(), o.p.host.UnixMs(), t.Key(), c)
+	}
+}
