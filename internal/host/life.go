@@ -1,0 +1,170 @@
+package host
+
+import (
+	crand "crypto/rand"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"intentledger/internal/node"
+	"intentledger/internal/storage"
+	"intentledger/internal/wire"
+)
+
+// life is one node on one disk. A process has a second only if the first finds damage.
+// It implements node.Env.
+type life struct {
+	*Host
+	node  *node.Node
+	disk  *storage.Disk
+	began time.Time
+	lanes [node.Lanes]lane
+	batch []event // taken from the inbox, and not yet handled
+	err   error
+}
+
+func newLife(h *Host) (*life, error) {
+	disk, err := storage.Open(h.config.Dir, h.config.PeerAddr)
+	if err != nil {
+		return nil, err
+	}
+	l := &life{Host: h, disk: disk, began: time.Now()}
+	var seed [32]byte
+	crand.Read(seed[:])
+	err = catchDamage(func() (err error) {
+		l.node, err = node.New(node.Config{
+			Self: h.self(), Join: h.config.Join, Disk: disk, Env: l,
+			Rand: rand.New(rand.NewChaCha8(seed)), Log: h.config.Log,
+		}, 0, l.began.UnixMilli())
+		return err
+	})
+	if err != nil {
+		return nil, errors.Join(err, l.close())
+	}
+	return l, nil
+}
+
+// catchDamage turns the panic of a read that found damage into an error.
+func catchDamage(f func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			if err, _ = cause.(error); !errors.Is(err, storage.ErrDamaged) {
+				panic(cause)
+			}
+		}
+	}()
+	return f()
+}
+
+// run is the node's loop. It returns nil once the node has been stopped.
+func (l *life) run() error {
+	err := catchDamage(l.loop)
+	l.node.Close()
+	l.mu.Lock()
+	l.inbox = append(l.batch, l.inbox...)
+	l.mu.Unlock()
+	return err
+}
+
+func (l *life) loop() error {
+	ticker := time.NewTicker(node.TickEvery)
+	defer ticker.Stop()
+	var spare []event
+	var stopBy time.Time
+	for stop, more := l.stop, true; l.err == nil; more = l.node.Flush() {
+		if !more {
+			select {
+			case <-l.kick:
+			case <-ticker.C:
+			case <-stop:
+				stop, stopBy = nil, time.Now().Add(handOverWithin)
+			}
+		}
+		l.mu.Lock()
+		taken := l.inbox
+		l.inbox = spare
+		l.mu.Unlock()
+		now := time.Now()
+		l.node.Advance(now.Sub(l.began), now.UnixMilli())
+		for l.batch = taken; len(l.batch) > 0; {
+			e := l.batch[0]
+			if l.batch = l.batch[1:]; e.call != nil {
+				l.node.Submit(e.call)
+			} else {
+				e.do(l)
+			}
+		}
+		clear(taken)
+		spare, l.batch = taken[:0], nil
+		if stop == nil && (l.node.Leave() || now.After(stopBy)) {
+			break
+		}
+	}
+	return l.err
+}
+
+func (l *life) close() error {
+	for i := range l.lanes {
+		l.lanes[i].drain()
+	}
+	return l.disk.Close()
+}
+
+// Send implements node.Env.
+func (l *life) Send(addr string, e *wire.Envelope) { l.transport.Send(addr, e) }
+
+// Publish implements node.Env.
+func (l *life) Publish(d *wire.Directory) { l.directory.Store(d) }
+
+// Run implements node.Env.
+func (l *life) Run(which node.Lane, work func() error, done func()) {
+	l.lanes[which].add(func() error {
+		err := catchDamage(work)
+		l.post(func(current *life) {
+			switch {
+			case current != l || l.err != nil:
+			case err != nil:
+				l.err = err
+			default:
+				done()
+			}
+		})
+		return err
+	})
+}
+
+// lane does jobs in order, and none after one has failed. The node has only a few out at
+// a time: one for the log, and about one for each replica.
+type lane struct {
+	mu      sync.Mutex
+	jobs    []func() error
+	active  bool
+	failed  bool
+	running sync.WaitGroup
+}
+
+func (l *lane) add(job func() error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.jobs = append(l.jobs, job)
+	if !l.active {
+		l.active = true
+		l.running.Go(func() {
+			for job := l.next(); job != nil; job = l.next() {
+				l.failed = l.failed || job() != nil
+			}
+		})
+	}
+}
+
+func (l *lane) next() (job func() error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.active = len(l.jobs) > 0; l.active {
+		job, l.jobs[0], l.jobs = l.jobs[0], nil, l.jobs[1:]
+	}
+	return job
+}
+
+func (l *lane) drain() { l.running.Wait() }

@@ -1,0 +1,229 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/directory"
+	"intentledger/internal/replica"
+	"intentledger/internal/storage"
+	"intentledger/internal/wire"
+)
+
+// A node with an empty disk cannot tell a first start from a lost disk. It greets the
+// addresses that it knows, and waits either for Init or for a member to show it the
+// directory.
+const (
+	greetEvery = 100 * time.Millisecond
+	// Init counts on the nodes heard within this time.
+	metFor = 2 * time.Second
+	// Init waits until no new node has turned up for this long.
+	settleFor = 500 * time.Millisecond
+	// Init waits this long for every member to have stored the directory.
+	initWithin       = 10 * time.Second
+	maxAcquaintances = 2000
+)
+
+type bootstrap struct {
+	met       map[string]*acquaintance // by peer address
+	metLastAt time.Duration
+	greetAt   time.Duration
+	outsider  error // why a cluster that this node has found does not count it as a member
+	adopting  bool
+
+	initCall  *Call
+	initReply *v1.InitResponse
+}
+
+// acquaintance is an address to greet, and the node without a cluster that answers there.
+type acquaintance struct {
+	member  *v1.Member
+	run     uint64
+	heardAt time.Duration
+}
+
+func (n *Node) meet(addr string) *acquaintance {
+	a := n.met[addr]
+	if a == nil {
+		a = &acquaintance{heardAt: n.now}
+		if len(n.met) < maxAcquaintances {
+			n.met[addr], n.metLastAt = a, n.now
+		}
+	}
+	return a
+}
+
+func (n *Node) fresh(a *acquaintance) bool {
+	return a != nil && a.member != nil && n.now-a.heardAt < metFor
+}
+
+// acquaintances lists the other nodes that are known to be waiting for a cluster.
+func (n *Node) acquaintances() []*acquaintance {
+	var found []*acquaintance
+	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
+		if a := n.met[addr]; n.fresh(a) && a.member.PeerAddr == addr && a.run != n.run {
+			found = append(found, a)
+		}
+	}
+	return found
+}
+
+func (n *Node) tickBootstrap() {
+	if n.now < n.greetAt || n.adopting {
+		return
+	}
+	// Everyone greets everyone, so a large crowd greets less often.
+	n.greetAt = n.now + min(greetEvery*time.Duration(1+len(n.met)/20), metFor/2)
+	for _, addr := range n.Join {
+		n.meet(addr)
+	}
+	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
+		if n.now-n.met[addr].heardAt > 2*metFor && !slices.Contains(n.Join, addr) {
+			delete(n.met, addr)
+		} else {
+			n.post(addr, &wire.Envelope{Greeting: &wire.Greeting{Self: n.Self, Dialed: addr, Joins: slices.Contains(n.Join, addr)}})
+		}
+	}
+}
+
+// receiveOutside handles an envelope while this node belongs to no cluster.
+func (n *Node) receiveOutside(from string, e *wire.Envelope) {
+	switch g := e.Greeting; {
+	case n.adopting:
+	case e.Directory != nil:
+		if n.outsider = n.checkMembership(e.Directory); n.outsider != nil {
+			n.refuse(from, n.outsider.Error())
+		} else {
+			n.adopt(e.Directory)
+		}
+	case g.GetSelf() == nil:
+		n.meet(from) // a member, which will answer a greeting with the directory
+	case g.Answers == "":
+		n.heard(from, e)
+		reply := &wire.Greeting{Self: n.Self, Answers: g.Dialed}
+		if g.Joins {
+			for _, a := range n.acquaintances() {
+				reply.Met = append(reply.Met, a.member.PeerAddr)
+			}
+		}
+		n.post(from, &wire.Envelope{Greeting: reply})
+	default:
+		n.heard(from, e)
+		n.heard(g.Answers, e)
+		for _, addr := range g.Met {
+			if addr != n.Self.PeerAddr {
+				n.meet(addr)
+			}
+		}
+	}
+}
+
+func (n *Node) heard(addr string, e *wire.Envelope) {
+	*n.meet(addr) = acquaintance{member: e.Greeting.Self, run: e.Run, heardAt: n.now}
+}
+
+func (n *Node) checkMembership(d *wire.Directory) error {
+	switch m := directory.NewMap(d).Named(n.Self.Name); {
+	case m == nil:
+		return fmt.Errorf("cluster %s has no member named %q", d.Cluster, n.Self.Name)
+	case m.PeerAddr != n.Self.PeerAddr:
+		return fmt.Errorf("cluster %s knows %q at peer address %s, not %s", d.Cluster, m.Name, m.PeerAddr, n.Self.PeerAddr)
+	}
+	return nil
+}
+
+// adopt stores the directory, and then enters its cluster. The node's own record is
+// written last, so a crash leaves either all of this or a node that is still outside.
+func (n *Node) adopt(d *wire.Directory) {
+	n.adopting = true
+	m := directory.NewMap(d)
+	trust := replica.Unknown
+	if slices.Contains(d.Founders, n.run) {
+		trust = replica.Founding
+		for id := range m.Groups() {
+			if slices.Contains(m.Replicas(id), m.Named(n.Self.Name).Id) {
+				state := n.Disk.State.Group(id)
+				batch := state.NewBatch()
+				if id == directory.Group {
+					directory.Put(batch, d)
+				}
+				n.work(func() error { return state.Write(batch, storage.Mark{Point: replica.Origin}) }, func() {})
+			}
+		}
+	}
+	n.storeOwn(d, func() {
+		n.Log.Info("joined the cluster", "cluster", d.Cluster, "founder", trust == replica.Founding)
+		n.enter(d, trust)
+	})
+}
+
+// create answers Init: it makes a cluster of this node and all that it has met.
+func (n *Node) create(c *Call, request *v1.InitRequest) {
+	replicas := cmp.Or(request.Replicas, 3)
+	if err := directory.CheckShape(request.Partitions, replicas); err != nil {
+		c.fail(connect.CodeInvalidArgument, "%v", err)
+		return
+	}
+	if n.dir != nil || n.adopting || n.outsider != nil {
+		c.fail(connect.CodeAlreadyExists, "the cluster has been created already")
+		return
+	}
+	// A silent address may be a member of the very cluster whose data this node has lost.
+	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
+		if !n.fresh(n.met[addr]) {
+			c.fail(connect.CodeUnavailable, "the node with peer address %s has not answered yet", addr)
+			return
+		}
+	}
+	if n.now-n.metLastAt < settleFor {
+		c.fail(connect.CodeUnavailable, "nodes are still meeting")
+		return
+	}
+	members, runs := []*v1.Member{n.Self.CloneVT()}, []uint64{n.run}
+	for _, a := range n.acquaintances() {
+		if slices.ContainsFunc(members, func(m *v1.Member) bool { return m.Name == a.member.Name }) {
+			c.fail(connect.CodeFailedPrecondition, "two nodes are named %q", a.member.Name)
+			return
+		}
+		members, runs = append(members, a.member.CloneVT()), append(runs, a.run)
+	}
+	if len(members) < int(replicas) {
+		c.fail(connect.CodeFailedPrecondition, "%d replicas need as many nodes, and only %d have met; start the others with --join", replicas, len(members))
+		return
+	}
+	d := directory.Create(fmt.Sprintf("%016x%016x", n.Rand.Uint64(), n.Rand.Uint64()), members, int(request.Partitions), int(replicas))
+	d.Founders = runs
+	c.deadline = n.now + initWithin
+	n.initCall = c
+	n.initReply = &v1.InitResponse{Cluster: d.Cluster, Members: d.Members, Partitions: uint32(len(d.Routes)), Warnings: directory.NewMap(d).Warnings()}
+	n.adopt(d)
+}
+
+// tickInit answers Init once every member has been heard from inside the cluster.
+func (n *Node) tickInit() {
+	c := n.initCall
+	if c == nil {
+		return
+	}
+	var missing []string
+	for _, m := range n.dir.Members {
+		if m.Id != n.id && !n.peer(m.Id).heard {
+			n.peer(m.Id).usedAt = n.now
+			missing = append(missing, m.Name)
+		}
+	}
+	if len(missing) > 0 {
+		if n.now < c.deadline {
+			return
+		}
+		n.initReply.Warnings = append(n.initReply.Warnings, fmt.Sprintf("these nodes have not confirmed: %q", missing))
+	}
+	n.initCall = nil
+	c.finish(&wire.Reply{Init: n.initReply})
+}

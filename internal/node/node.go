@@ -1,0 +1,192 @@
+// Package node is the core of a server process: its replicas, its peers, and the routing
+// of every request to the leader that can answer it.
+//
+// It is one goroutine's state, with no I/O, clock or randomness of its own, so the
+// simulator runs exactly what ships. A pass of the loop is Advance, any number of events
+// (Submit, Abandon, Receive, Broken, and the done functions given to Env.Run), and Flush.
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/directory"
+	"intentledger/internal/replica"
+	"intentledger/internal/storage"
+	"intentledger/internal/wire"
+)
+
+const (
+	// TickEvery is the longest that may pass between two passes of the loop.
+	TickEvery = 10 * time.Millisecond
+	// A longer gap between passes means that this node stood still, not that others fell
+	// silent, so the node's clock skips the rest of it.
+	longestGap = 100 * time.Millisecond
+	// defaultIdleBytes is the memory that a node spends on tasks with no work under way.
+	defaultIdleBytes = 32 << 20
+)
+
+// Lane is a queue of slow work, done in order beside the loop.
+type Lane int
+
+// The log has a lane to itself, so that no acknowledgement waits for the state.
+const (
+	LogLane Lane = iota
+	StateLane
+	Lanes
+)
+
+// Env is the world outside a node.
+type Env interface {
+	// Send may lose, repeat or reorder envelopes.
+	Send(peerAddr string, e *wire.Envelope)
+	// Run does work on a lane, and then calls done on the loop. An error ends the node.
+	Run(lane Lane, work func() error, done func())
+	// Publish shows others each new version of the directory.
+	Publish(d *wire.Directory)
+}
+
+// Config describes a node.
+type Config struct {
+	Self      *v1.Member // with no id
+	Join      []string   // peer addresses
+	IdleBytes int        // 0 for the default
+	Disk      *storage.Disk
+	Env       Env
+	Rand      *rand.Rand
+	Log       *slog.Logger
+}
+
+// Node is one member of a cluster.
+type Node struct {
+	Config
+	run uint64 // tells this start from all others
+
+	now      time.Duration
+	lastPass time.Duration // on the caller's clock
+	unixMs   int64
+	tickAt   time.Duration
+
+	dir      *directory.Map // nil until the node belongs to a cluster
+	id       uint64
+	groups   []group // by id
+	replicas []*replica.Replica
+	awake    []*group
+
+	disk
+	peers
+	router
+	bootstrap
+}
+
+// group is what a node knows about a Raft group, whether or not it holds a replica.
+type group struct {
+	id      uint32
+	replica *replica.Replica
+	awake   bool
+	hint    uint64 // the last known leader
+	turn    int    // the replica to try when there is no hint
+	waiting []*Call
+}
+
+// New starts a node on what its disk holds. now is the clock that Advance will be given.
+func New(c Config, now time.Duration, unixMs int64) (*Node, error) {
+	if c.IdleBytes == 0 {
+		c.IdleBytes = defaultIdleBytes
+	}
+	n := &Node{Config: c, run: c.Rand.Uint64(), lastPass: now, unixMs: unixMs}
+	n.byID, n.forwarded, n.met = map[uint64]*peer{}, map[uint64]*Call{}, map[string]*acquaintance{}
+	record := c.Disk.State.Group(ownRecords)
+	d := directory.Get(record)
+	if d == nil {
+		n.forgetAllGroups()
+		return n, nil
+	}
+	if name := string(record.Get(nameKey)); name != c.Self.Name {
+		return nil, fmt.Errorf("the data folder belongs to the node named %q, not to %q", name, c.Self.Name)
+	}
+	if err := n.checkMembership(d); err != nil {
+		return nil, err
+	}
+	trust := replica.Unknown
+	if c.Disk.Log.Witnessed() {
+		trust = replica.Witnessed
+	}
+	n.enter(d, trust)
+	return n, nil
+}
+
+// Advance begins a pass of the loop. now must be monotonic.
+func (n *Node) Advance(now time.Duration, unixMs int64) {
+	gap := now - n.lastPass
+	n.lastPass, n.unixMs = now, unixMs
+	n.now += min(gap, longestGap)
+	if gap > 2*longestGap {
+		n.resumed()
+	}
+}
+
+// Flush ends a pass: it runs the timers, and starts the writes and messages that the pass
+// has caused. If it returns true, the next pass should follow at once.
+func (n *Node) Flush() (more bool) {
+	if n.now >= n.tickAt {
+		n.tickAt = n.now.Truncate(TickEvery) + TickEvery
+		n.tick()
+	}
+	n.dispatchDeferred()
+	awake := n.awake
+	n.awake = nil
+	for _, g := range awake {
+		g.awake = false
+		if g.replica != nil {
+			g.replica.Flush(n.writing == nil)
+		}
+	}
+	n.writeLog()
+	n.sendEnvelopes()
+	return len(n.awake)+len(n.deferred) > 0
+}
+
+func (n *Node) tick() {
+	if n.dir == nil {
+		n.tickBootstrap()
+		return
+	}
+	n.tickPeers()
+	for _, r := range n.replicas {
+		r.Tick()
+	}
+	n.tickRouter()
+	n.tickDisk()
+	n.tickInit()
+}
+
+// Leave starts or continues handing this node's leaderships over, and reports whether that
+// is done.
+func (n *Node) Leave() bool {
+	done := true
+	for _, r := range n.replicas {
+		done = r.Leave() && done
+	}
+	return done
+}
+
+// Close answers every call that is still open. It is safe after a panic in any other
+// method, and the node must not be used afterwards.
+func (n *Node) Close() {
+	for c := n.submitted.First(); c != nil; c = n.submitted.First() {
+		c.fail(connect.CodeUnavailable, "this node is stopping; a write may or may not have landed")
+	}
+	for _, r := range n.replicas {
+		r.EndOffers()
+	}
+}
+
+// Replicas lists the node's replicas, by group.
+func (n *Node) Replicas() []*replica.Replica { return slices.Clone(n.replicas) }

@@ -1,0 +1,181 @@
+package node
+
+import (
+	"time"
+
+	"intentledger/internal/directory"
+	"intentledger/internal/wire"
+)
+
+const (
+	pingEvery = 100 * time.Millisecond
+	// A peer that leaves a ping unanswered this long is passed over.
+	silentAfter = 300 * time.Millisecond
+	// A peer with which this node shares no group is watched only this long after its last use.
+	watchFor = 2 * time.Second
+	// A node asks a keeper of the directory for news this often. Its neighbours tell it sooner.
+	gossipEvery = time.Second
+	// An envelope is sent once it holds this much, far below the transport's limit.
+	fullEnvelopeBytes = 4 << 20
+)
+
+type peers struct {
+	byID     map[uint64]*peer
+	all      []*peer // in a fixed order
+	toSend   []*peer
+	gossipAt time.Duration
+	refused  map[string]bool // addresses whose traffic has been refused and logged
+}
+
+type peer struct {
+	id        uint64
+	neighbour bool // it shares a Raft group with this node
+	heard     bool // ever
+	usedAt    time.Duration
+	heardAt   time.Duration
+	pingedAt  time.Duration
+	owesSince time.Duration // the first unanswered ping, or 0
+	down      bool          // its port refused a connection
+	toldAt    time.Duration // when it was last sent the directory
+
+	out      *wire.Envelope
+	outBytes int // of its forwards and answers; Raft bounds its own
+
+	forwards int                  // calls that wait for its answer
+	inbound  map[inboundKey]*Call // its calls, being served here
+}
+
+func (n *Node) peer(id uint64) *peer {
+	p := n.byID[id]
+	if p == nil {
+		p = &peer{id: id, inbound: map[inboundKey]*Call{}, heardAt: n.now - pingEvery, pingedAt: n.now - pingEvery, toldAt: n.now - gossipEvery}
+		n.byID[id] = p
+		n.all = append(n.all, p)
+	}
+	return p
+}
+
+func (n *Node) silent(id uint64) bool {
+	p := n.byID[id]
+	return p != nil && (p.down || p.owesSince != 0 && n.now-p.owesSince > silentAfter-pingEvery)
+}
+
+// envelope returns what will be sent to p at the end of this pass.
+func (n *Node) envelope(p *peer) *wire.Envelope {
+	if p.outBytes > fullEnvelopeBytes {
+		n.send(p)
+	}
+	if p.out == nil {
+		p.out = &wire.Envelope{}
+		n.toSend = append(n.toSend, p)
+	}
+	return p.out
+}
+
+func (n *Node) sendEnvelopes() {
+	for _, p := range n.toSend {
+		n.send(p)
+	}
+	n.toSend = n.toSend[:0]
+}
+
+func (n *Node) send(p *peer) {
+	if p.out != nil {
+		n.post(n.dir.Member(p.id).PeerAddr, p.out)
+		p.out, p.outBytes = nil, 0
+	}
+}
+
+func (n *Node) post(addr string, e *wire.Envelope) {
+	e.From, e.Run = n.id, n.run
+	if n.dir != nil {
+		e.Cluster, e.DirectoryVersion = n.dir.Cluster, n.dir.Version
+	}
+	n.Env.Send(addr, e)
+}
+
+func (n *Node) tickPeers() {
+	for _, p := range n.all {
+		watched := p.neighbour || p.forwards+len(p.inbound) > 0 || n.now-p.usedAt < watchFor && p.usedAt != 0
+		switch {
+		case !watched:
+			p.owesSince, p.down = 0, false
+		case n.now-p.heardAt >= pingEvery && n.now-p.pingedAt >= pingEvery:
+			n.envelope(p).Ping, p.pingedAt = true, n.now
+			if p.owesSince == 0 {
+				p.owesSince = n.now
+			}
+		}
+		if len(p.inbound) > 0 && n.silent(p.id) {
+			n.abandonInbound(p)
+		}
+	}
+	if n.now >= n.gossipAt && n.groups[directory.Group].replica == nil {
+		n.gossipAt = n.now + gossipEvery
+		if keeper := n.dir.Keepers[n.Rand.IntN(len(n.dir.Keepers))]; keeper != n.id {
+			n.envelope(n.peer(keeper)).Ping = true
+		}
+	}
+}
+
+// Receive handles an envelope from the node at a peer address.
+func (n *Node) Receive(from string, e *wire.Envelope) {
+	switch {
+	case n.dir == nil:
+		n.receiveOutside(from, e)
+		return
+	case e.Cluster == "":
+		// A node with an empty disk learns from the directory whether it is a member.
+		n.post(from, &wire.Envelope{Directory: n.dir.Directory})
+		return
+	case e.Cluster != n.dir.Cluster:
+		n.refuse(from, "it belongs to another cluster")
+		return
+	case e.From == n.id || n.dir.Member(e.From).GetPeerAddr() != from:
+		n.refuse(from, "no member has that address and id")
+		return
+	}
+	p := n.peer(e.From)
+	p.heard, p.heardAt, p.owesSince, p.down = true, n.now, 0, false
+	if e.Ping {
+		n.envelope(p)
+	}
+	if e.Directory != nil {
+		n.learn(e.Directory)
+	}
+	if e.DirectoryVersion < n.dir.Version && n.now-p.toldAt >= pingEvery {
+		n.envelope(p).Directory, p.toldAt = n.dir.Directory, n.now
+	}
+	for _, m := range e.Messages {
+		if m.Group < n.dir.Groups() && n.groups[m.Group].replica != nil {
+			n.groups[m.Group].replica.Receive(e.From, m)
+		}
+	}
+	n.receiveCalls(p, e)
+}
+
+// refuse logs once for each stranger, up to a bound.
+func (n *Node) refuse(addr, why string) {
+	if n.refused == nil {
+		n.refused = map[string]bool{}
+	}
+	if !n.refused[addr] && len(n.refused) < 100 {
+		n.refused[addr] = true
+		n.Log.Warn("refusing a node's traffic", "addr", addr, "because", why)
+	}
+}
+
+// Broken reports that envelopes to a peer address may have been lost. refused means that
+// no process listens there, which saves waiting for its silence.
+func (n *Node) Broken(addr string, refused bool) {
+	for _, p := range n.all {
+		if !refused || p.down || n.dir.Member(p.id).PeerAddr != addr {
+			continue
+		}
+		p.down = true
+		n.checkForwardsAt = 0
+		for _, r := range n.replicas {
+			r.PeerDown(p.id)
+		}
+	}
+}

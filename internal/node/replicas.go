@@ -1,0 +1,145 @@
+package node
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/chores"
+	"intentledger/internal/directory"
+	"intentledger/internal/partition"
+	"intentledger/internal/replica"
+	"intentledger/internal/wire"
+)
+
+// maxPulls is how many snapshots a node receives at once.
+const maxPulls = 2
+
+// enter makes the node a member of the cluster that d describes, and opens its replicas.
+func (n *Node) enter(d *wire.Directory, trust replica.Trust) {
+	n.dir = directory.NewMap(d)
+	n.id = n.dir.Named(n.Self.Name).Id
+	n.Env.Publish(d)
+	n.groups = make([]group, n.dir.Groups())
+	for id := range n.dir.Groups() {
+		n.groups[id].id = id
+		if slices.Contains(n.dir.Replicas(id), n.id) {
+			n.open(id, trust)
+			for _, member := range n.dir.Replicas(id) {
+				if member != n.id {
+					n.peer(member).neighbour = true
+				}
+			}
+		}
+	}
+}
+
+func (n *Node) open(id uint32, trust replica.Trust) {
+	store := n.Disk.State.Group(id)
+	r := replica.Open(replica.Config{
+		Group: id, Self: n.id, Voters: n.dir.Replicas(id), Trust: trust,
+		Disk: n.Disk, Host: replicaHost{n}, Log: n.Log,
+	}, func(r *replica.Replica) replica.Machine {
+		if id == directory.Group {
+			return directory.NewMachine(r, store, n.learn)
+		}
+		return partition.New(n.dir.Cluster, r, store, partitionHost{replicaHost{n}})
+	})
+	n.groups[id].replica = r
+	n.replicas = append(n.replicas, r)
+}
+
+// drop closes a replica and erases it, the log first: a state without its log is only an
+// old disk.
+func (n *Node) drop(r *replica.Replica, then func()) {
+	id := r.Group()
+	n.groups[id].replica = nil
+	n.replicas = slices.DeleteFunc(slices.Clone(n.replicas), func(other *replica.Replica) bool { return other == r })
+	r.Close()
+	n.Disk.Log.Drop(id)
+	n.afterSync(func() {
+		n.work(func() error {
+			if err := n.Disk.State.Drop(id); err != nil {
+				return err
+			}
+			return n.Disk.State.Flush()
+		}, then)
+	})
+}
+
+// learn takes a version of the directory, from wherever it came.
+func (n *Node) learn(d *wire.Directory) {
+	if d.Cluster != n.dir.Cluster || d.Version <= n.dir.Version {
+		return
+	}
+	n.dir = directory.NewMap(d)
+	n.Env.Publish(d)
+	n.saveDirectory()
+}
+
+func (n *Node) resumed() {
+	for _, r := range n.replicas {
+		if p, ok := r.Machine().(*partition.Partition); ok {
+			p.Resumed()
+		}
+	}
+}
+
+func (n *Node) wake(g *group) {
+	if !g.awake {
+		g.awake = true
+		n.awake = append(n.awake, g)
+	}
+}
+
+// replicaHost implements replica.Host.
+type replicaHost struct{ n *Node }
+
+func (h replicaHost) Now() time.Duration                  { return h.n.now }
+func (h replicaHost) UnixMs() int64                       { return h.n.unixMs }
+func (h replicaHost) Rand() *rand.Rand                    { return h.n.Rand }
+func (h replicaHost) AfterSync(f func())                  { h.n.afterSync(f) }
+func (h replicaHost) Work(work func() error, done func()) { h.n.work(work, done) }
+func (h replicaHost) DiskStalled() bool                   { return h.n.stalled() }
+func (h replicaHost) Wake(r *replica.Replica)             { h.n.wake(&h.n.groups[r.Group()]) }
+
+func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
+	out := h.n.envelope(h.n.peer(to))
+	out.Messages = append(out.Messages, m)
+}
+
+func (h replicaHost) LeaderChanged(r *replica.Replica) {
+	g := &h.n.groups[r.Group()]
+	g.hint = r.Leader()
+	h.n.deferred = append(h.n.deferred, g.waiting...)
+	g.waiting = nil
+}
+
+func (h replicaHost) MayPull() bool {
+	pulls := 0
+	for _, r := range h.n.replicas {
+		if r.Pulling() {
+			pulls++
+		}
+	}
+	return pulls < maxPulls
+}
+
+func (h replicaHost) Diverged(r *replica.Replica) {
+	h.n.Log.Error("this replica holds entries that its group gave up; erasing it to be rebuilt", "group", r.Group())
+	h.n.drop(r, func() { h.n.open(r.Group(), replica.Unknown) })
+}
+
+// partitionHost implements partition.Host.
+type partitionHost struct{ replicaHost }
+
+func (h partitionHost) IdleBytes() int { return h.n.IdleBytes / max(len(h.n.replicas), 1) }
+
+func (h partitionHost) Settings(p chores.Provider) *v1.SetProviderRequest { return h.n.dir.Settings(p) }
+
+func (h partitionHost) Send(command *wire.Command, done func(*wire.Reply)) {
+	c := h.n.newCall(command, done)
+	c.group = &h.n.groups[h.n.dir.Partition(command.GetAnnouncement().Provider)]
+	h.n.deferred = append(h.n.deferred, c)
+}
