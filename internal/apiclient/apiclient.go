@@ -84,11 +84,19 @@ func bearer(key string) connect.ClientInterceptor {
 // Close drops the client's connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
+// latecomers is how long Init takes "too few nodes" for a passing state: a node without
+// --join cannot know that others are about to join it.
+const latecomers = 3 * time.Second
+
 // Init creates the cluster. Until ctx ends it waits for the node to listen and to meet the
 // others.
 func (c *Client) Init(ctx context.Context, req *v1.InitRequest) (res *v1.InitResponse, err error) {
+	began := time.Now()
 	err = retry(ctx, func() (err error) {
 		res, err = c.Admin.Init(ctx, req)
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition && time.Since(began) < latecomers {
+			return connect.NewError(connect.CodeUnavailable, err.Error())
+		}
 		return err
 	})
 	return res, err

@@ -51,6 +51,8 @@ type Options struct {
 	// them at real: that of a proxy. It is called once for each node.
 	PeerAddr  func(node int, real string) string
 	ExtraArgs []string // For every node.
+	// BeforeNodes, if set, runs once the ports are known to be free, before any node starts.
+	BeforeNodes func() error
 }
 
 // A Cluster owns the processes that it started, and no others.
@@ -77,7 +79,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 			c.Stop()
 		}
 	}()
-	if l.BasePort, c.ports, err = reservePorts(l.BasePort, 2*l.Nodes); err != nil {
+	if l.BasePort, c.ports, err = ReservePorts(l.BasePort, 2*l.Nodes); err != nil {
 		return nil, err
 	}
 	if err := l.save(o.Dir); err != nil {
@@ -85,6 +87,11 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	}
 	if o.Secure {
 		if o.ExtraArgs, err = c.secure(filepath.Join(o.Dir, "certs"), o.ExtraArgs); err != nil {
+			return nil, err
+		}
+	}
+	if o.BeforeNodes != nil {
+		if err := o.BeforeNodes(); err != nil {
 			return nil, err
 		}
 	}

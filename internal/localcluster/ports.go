@@ -22,8 +22,8 @@ func addrOf(port int) string {
 	return net.JoinHostPort(loopback, strconv.Itoa(port))
 }
 
-// reservePorts reserves count ports from base, or from anywhere if base is 0.
-func reservePorts(base, count int) (_ int, held []io.Closer, err error) {
+// ReservePorts reserves count ports from base, or from anywhere if base is 0.
+func ReservePorts(base, count int) (_ int, held []io.Closer, err error) {
 	if base != 0 {
 		held, err = holdPorts(base, count)
 		return base, held, err

@@ -46,3 +46,17 @@ func StartWith(t testing.TB, o localcluster.Options) *localcluster.Cluster {
 	})
 	return c
 }
+
+// FreePorts returns the first of count ports that are free, for nodes that a test starts
+// itself. They are not kept for it.
+func FreePorts(t testing.TB, count int) int {
+	t.Helper()
+	base, held, err := localcluster.ReservePorts(0, count)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, port := range held {
+		port.Close()
+	}
+	return base
+}
