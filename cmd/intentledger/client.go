@@ -1,0 +1,70 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"intentledger/internal/apiclient"
+	"intentledger/internal/certs"
+)
+
+// clientFlags say how to reach a node.
+type clientFlags struct {
+	addr, key, keyFile, ca string
+	timeout                time.Duration
+}
+
+func addClientFlags(f flags, timeout time.Duration) *clientFlags {
+	c := &clientFlags{}
+	f.StringVar(&c.addr, "addr", "127.0.0.1:7400", "any node's `HOST:PORT`; https:// before it means TLS")
+	f.StringVar(&c.ca, "ca", "", "`FILE` of the cluster's certificate authority; means TLS (default $INTENTLEDGER_CA)")
+	f.StringVar(&c.key, "key", "", "API `KEY`; other users of the machine can see a flag (default $INTENTLEDGER_KEY)")
+	f.StringVar(&c.keyFile, "key-file", "", "`FILE` that holds the API key")
+	f.DurationVar(&c.timeout, "timeout", timeout, "give up after this `TIME`")
+	return c
+}
+
+// with runs do with a client, within the timeout.
+func (c *clientFlags) with(ctx context.Context, do func(context.Context, *apiclient.Client) error) error {
+	creds := apiclient.Credentials{
+		Key:    strings.TrimSpace(cmp.Or(c.key, os.Getenv("INTENTLEDGER_KEY"))),
+		CAFile: cmp.Or(c.ca, os.Getenv("INTENTLEDGER_CA")),
+	}
+	if c.keyFile != "" {
+		if c.key != "" {
+			return usagef("give --key or --key-file, not both")
+		}
+		key, err := certs.ReadText(c.keyFile)
+		if err != nil {
+			return err
+		}
+		creds.Key = string(key)
+	}
+	client, err := apiclient.New(c.addr, creds)
+	if err != nil {
+		return usageError{err}
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	if err := do(ctx, client); err != nil {
+		return fmt.Errorf("%s: %w", c.addr, err)
+	}
+	return nil
+}
+
+// printJSON prints zero values too, so that a script finds "serving": false.
+func printJSON(m proto.Message) error {
+	data, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true, EmitDefaultValues: true}.Marshal(m)
+	if err == nil {
+		_, err = fmt.Printf("%s\n", data)
+	}
+	return err
+}

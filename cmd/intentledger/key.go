@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/apiclient"
+	"intentledger/internal/server"
+)
+
+const keyTimeout = 15 * time.Second
+
+func runKey(ctx context.Context, args []string) error {
+	return dispatch(ctx, "intentledger key", []command{
+		{"create", "make a key and print its secret, once", runKeyCreate},
+		{"list", "list the keys that you administer", runKeyList},
+		{"revoke", "end a key for good", runKeyRevoke},
+	}, args)
+}
+
+const keyCreateHelp = `Usage: intentledger key create NAME --role reader|agent|operator [--namespace NS]
+
+Makes a key, and prints its secret on standard output. The cluster keeps only a hash.
+
+A reader reads its namespace's tasks. An agent also works on them. An operator also sets
+providers, settles claims by hand and manages the namespace's keys. An operator of the
+namespace '*' administers the whole cluster.
+
+Examples:
+  (umask 077; intentledger key create booking-workers --role agent --namespace travel > workers.key)
+  intentledger key create on-call --role operator --namespace '*'`
+
+func runKeyCreate(ctx context.Context, args []string) error {
+	f := newFlags("key create", keyCreateHelp)
+	node := addClientFlags(f, keyTimeout)
+	roleName := f.String("role", "", "`ROLE`: reader, agent or operator")
+	namespace := f.String("namespace", "", "the key's namespace, `NS` (default: the one that your own key works in)")
+	name, err := f.parseName(args, "key", "role")
+	if err != nil {
+		return err
+	}
+	role := v1.Role(v1.Role_value["ROLE_"+strings.ToUpper(*roleName)])
+	if role == v1.Role_ROLE_UNSPECIFIED {
+		return f.mistake("--role must be reader, agent or operator")
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		created, err := client.Admin.CreateKey(ctx, &v1.CreateKeyRequest{Name: name, Namespace: *namespace, Role: role})
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(os.Stderr, "Created the %s key %s in the namespace %s. Its secret is shown only now.\n",
+			server.RoleName(role), name, created.Key.GetNamespace())
+		_, err = fmt.Println(created.Secret)
+		return err
+	})
+}
+
+const keyListHelp = `Usage: intentledger key list [--json]
+
+Lists your namespace's keys, or all keys for an operator of the cluster.
+
+Example:
+  intentledger key list --addr 10.0.0.1:7400`
+
+func runKeyList(ctx context.Context, args []string) error {
+	f := newFlags("key list", keyListHelp)
+	node := addClientFlags(f, keyTimeout)
+	asJSON := f.Bool("json", false, "print JSON")
+	if err := f.parse(args); err != nil {
+		return err
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		listed, err := client.Admin.ListKeys(ctx, &v1.ListKeysRequest{})
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(listed)
+		}
+		w := newTable()
+		fmt.Fprintln(w, "NAME\tNAMESPACE\tROLE\tSTATE")
+		for _, k := range listed.Keys {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", k.Name, k.Namespace, server.RoleName(k.Role), either(k.Revoked, "revoked", "active"))
+		}
+		return w.Flush()
+	})
+}
+
+const keyRevokeHelp = `Usage: intentledger key revoke NAME
+
+Ends a key for good, with its open streams and waiting calls. Keys that it made stay. The
+last key that operates the cluster cannot be revoked.
+
+Example:
+  intentledger key revoke booking-workers`
+
+func runKeyRevoke(ctx context.Context, args []string) error {
+	f := newFlags("key revoke", keyRevokeHelp)
+	node := addClientFlags(f, keyTimeout)
+	name, err := f.parseName(args, "key")
+	if err != nil {
+		return err
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		if _, err := client.Admin.RevokeKey(ctx, &v1.RevokeKeyRequest{Name: name}); err != nil {
+			return err
+		}
+		fmt.Printf("Revoked the key %s.\n", name)
+		return nil
+	})
+}

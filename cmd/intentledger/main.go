@@ -1,0 +1,36 @@
+// Command intentledger runs and administers the nodes of a cluster.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+var commands = []command{
+	{"dev", "run a local cluster, or resume one", runDev},
+	{"node", "run one node", runNode},
+	{"init", "create the cluster, once", runInit},
+	{"status", "show nodes and partitions, and what anything waits for", runStatus},
+	{"certs", "make the certificates and the first key of a cluster", runCerts},
+	{"key", "create, list and revoke API keys", runKey},
+	{"vouch", "let a node's replicas take part without their peers' word", runVouch},
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	err := dispatch(ctx, "intentledger", commands, os.Args[1:])
+	if err == nil || errors.Is(err, flag.ErrHelp) {
+		return
+	}
+	fmt.Fprintln(os.Stderr, "intentledger:", err)
+	if errors.As(err, new(usageError)) {
+		os.Exit(2)
+	}
+	os.Exit(1)
+}

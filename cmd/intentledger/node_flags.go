@@ -1,0 +1,112 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"intentledger/internal/certs"
+	"intentledger/internal/host"
+	"intentledger/internal/netaddr"
+	"intentledger/internal/server"
+)
+
+type nodeOptions struct {
+	host          host.Config
+	listen, pprof string
+	certs         *certs.Node // Nil if keyless.
+	logLevel      slog.Level
+}
+
+func parseNode(args []string) (*nodeOptions, error) {
+	var (
+		o              nodeOptions
+		join, joinPeer list
+	)
+	f := newFlags("node", nodeHelp)
+	f.StringVar(&o.host.Dir, "data", "", "`DIR` for this node's data")
+	f.StringVar(&o.listen, "listen", "", "`HOST:PORT` to listen on")
+	f.StringVar(&o.host.Addr, "advertise", "", "`HOST:PORT` at which others reach this node (default: --listen)")
+	f.StringVar(&o.host.PeerAddr, "advertise-peer", "", "`HOST:PORT` at which nodes reach this one (default: the advertised port + 1)")
+	f.StringVar(&o.host.Name, "name", "", "the node's `NAME`, for good (default: the advertised address)")
+	f.StringVar(&o.host.Rack, "rack", "", "the `RACK` or zone that fails with this node")
+	f.Var(&join, "join", "other nodes' advertised addresses, `ADDR,...`; its own may be among them")
+	f.Var(&joinPeer, "join-peer", "as --join, for nodes with --advertise-peer: those addresses, `ADDR,...`")
+	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
+	f.StringVar(&o.pprof, "pprof", "", "serve Go's profiles at this loopback `HOST:PORT`")
+	f.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
+	if err := f.parse(args, "data", "listen"); err != nil {
+		return nil, err
+	}
+	if err := o.resolve(join, joinPeer); err != nil {
+		return nil, f.mistake("%w", err)
+	}
+
+	if *certsDir == "" {
+		for _, addr := range slices.Concat([]string{o.listen, o.host.Addr, o.host.PeerAddr}, join, joinPeer) {
+			if !netaddr.Loopback(addr) {
+				return nil, f.mistake("%s is not on loopback, so this node needs TLS and API keys: make them with intentledger certs, and give --certs", addr)
+			}
+		}
+		return &o, nil
+	}
+	var err error
+	if o.certs, err = certs.LoadNode(*certsDir, netaddr.Host(o.host.Addr), netaddr.Host(o.host.PeerAddr)); err != nil {
+		return nil, fmt.Errorf("--certs: %w", err)
+	}
+	o.host.PeerTLS = o.certs.PeerTLS
+	return &o, nil
+}
+
+// resolve checks the addresses and names, and fills in those that follow from others.
+func (o *nodeOptions) resolve(join, joinPeer []string) (err error) {
+	h := &o.host
+	if h.PeerListen, err = netaddr.Peer(o.listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	h.Addr = cmp.Or(h.Addr, o.listen)
+	next, err := netaddr.Peer(h.Addr)
+	if err != nil {
+		return fmt.Errorf("--advertise: %w", err)
+	}
+	h.PeerAddr = cmp.Or(h.PeerAddr, next)
+	if _, _, err := netaddr.Split(h.PeerAddr); err != nil {
+		return fmt.Errorf("--advertise-peer: %w", err)
+	}
+	if netaddr.Wildcard(h.Addr) || netaddr.Wildcard(h.PeerAddr) {
+		return fmt.Errorf("nobody can dial an address that means every interface: give --advertise, and --certs, since it is not on loopback")
+	}
+
+	for _, addr := range joinPeer {
+		if _, _, err := netaddr.Split(addr); err != nil {
+			return fmt.Errorf("--join-peer: %w", err)
+		}
+		h.Join = append(h.Join, addr)
+	}
+	for _, addr := range join {
+		peer, err := netaddr.Peer(addr)
+		if err != nil {
+			return fmt.Errorf("--join: %w", err)
+		}
+		h.Join = append(h.Join, peer)
+	}
+	slices.Sort(h.Join)
+	h.Join = slices.DeleteFunc(slices.Compact(h.Join), func(peer string) bool { return peer == h.PeerAddr || peer == next })
+
+	if o.pprof != "" && !netaddr.Loopback(o.pprof) {
+		return fmt.Errorf("--pprof: %s is not on loopback, and profiles are served without a key", o.pprof)
+	}
+	h.Name = cmp.Or(h.Name, h.Addr)
+	return cmp.Or(checkLabel("name", h.Name), checkLabel("rack", h.Rack))
+}
+
+func checkLabel(flag, label string) error {
+	if len(label) > server.MaxNodeNameBytes || !utf8.ValidString(label) || strings.ContainsFunc(label, unicode.IsControl) {
+		return fmt.Errorf("--%s must be at most %d bytes of text, without control characters", flag, server.MaxNodeNameBytes)
+	}
+	return nil
+}

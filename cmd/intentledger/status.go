@@ -1,0 +1,121 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/apiclient"
+)
+
+const statusHelp = `Usage: intentledger status --addr ADDR [--json]
+
+Shows the nodes, the partitions and their leaders, and what anything waits for. It exits
+with 0 only if every partition can serve.
+
+Examples:
+  intentledger status --addr 127.0.0.1:7400
+  intentledger status --json | jq '.partitions[] | select(.serving | not)'`
+
+func runStatus(ctx context.Context, args []string) error {
+	f := newFlags("status", statusHelp)
+	node := addClientFlags(f, 5*time.Second)
+	asJSON := f.Bool("json", false, "print JSON")
+	if err := f.parse(args); err != nil {
+		return err
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		status, err := client.Admin.Status(ctx, &v1.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			err = printJSON(status)
+		} else {
+			w := newTable()
+			describeStatus(w, status)
+			err = w.Flush()
+		}
+		switch {
+		case err != nil || status.Serving:
+			return err
+		case status.Cluster == "":
+			return errors.New("this node is in no cluster yet; if there is none, run intentledger init")
+		}
+		return errors.New("not every partition can serve")
+	})
+}
+
+// describeStatus writes tables whose cells end in tabs.
+func describeStatus(w io.Writer, status *v1.StatusResponse) {
+	names, leads, serving := map[uint64]string{}, map[uint64]int{}, 0
+	for _, n := range status.Nodes {
+		names[n.Member.GetId()] = n.Member.GetName()
+	}
+	for _, p := range status.Partitions {
+		if p.Serving {
+			leads[p.Leader]++
+			serving++
+		}
+	}
+	if status.Cluster == "" {
+		fmt.Fprintln(w, "No cluster yet. These nodes have met:")
+	} else {
+		fmt.Fprintf(w, "Cluster %s: %d of %d partitions can serve.\n", status.Cluster, serving, len(status.Partitions))
+	}
+
+	fmt.Fprintln(w, "\nNODE\tRACK\tADDRESS\tSTATE\tLEADS")
+	for _, n := range status.Nodes {
+		m := n.Member
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\n", m.GetName(), cmp.Or(m.GetRack(), "-"), m.GetAddr(), either(n.Up, "up", "down"), leads[m.GetId()])
+	}
+
+	var notes []string
+	describe := func(label, noun string, p *v1.PartitionStatus) {
+		var replicas []string
+		var attempts uint64
+		for _, r := range p.Replicas {
+			replicas = append(replicas, names[r.Node]+":"+r.Role)
+			attempts += r.LiveAttempts
+			if r.WaitsFor != "" {
+				notes = append(notes, fmt.Sprintf("Waiting: %s on %s, for %s", noun, names[r.Node], r.WaitsFor))
+			}
+		}
+		leader := either(p.Leader != 0, names[p.Leader], "-")
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", label, either(p.Serving, "yes", "NO"), leader, attempts, strings.Join(replicas, " "))
+	}
+	if status.Directory != nil {
+		fmt.Fprintln(w, "\nPARTITION\tSERVES\tLEADER\tATTEMPTS\tREPLICAS")
+		describe("directory", "the directory", status.Directory)
+	}
+	for _, p := range status.Partitions {
+		describe(fmt.Sprint(p.Partition), fmt.Sprint("partition ", p.Partition), p)
+	}
+
+	if len(status.Providers) > 0 {
+		fmt.Fprintln(w, "\nNAMESPACE\tPROVIDER\tCHORES DUE\tBATCHES OUT\tLIMIT")
+	}
+	for _, p := range status.Providers {
+		// Clients choose providers' names, so those are quoted before they reach a terminal.
+		fmt.Fprintf(w, "%s\t%q\t%d\t%d\t%d\n", p.Namespace, p.Name, p.Queued, p.BatchesOut, p.Limit)
+	}
+
+	for _, warning := range status.Warnings {
+		notes = append(notes, "Warning: "+warning)
+	}
+	if len(notes) > 0 {
+		fmt.Fprintf(w, "\n%s\n", strings.Join(notes, "\n"))
+	}
+}
+
+func either(condition bool, yes, no string) string {
+	if condition {
+		return yes
+	}
+	return no
+}
