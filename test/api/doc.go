@@ -1,0 +1,3 @@
+// Package api tests a real cluster from outside: with JSON over HTTP, with grpc-go and
+// through the command line.
+package api
