@@ -19,6 +19,10 @@ const (
 	// Below this many grants a second there is nothing to tell the owner.
 	leastRate = 0.2
 
+	// The usual latency is the mean over this many seconds, and over ten calls' time at least.
+	// Trackers keep it because a new owner cannot learn it: a crash takes the slow calls with it.
+	usualMemory = 30.0
+
 	defaultHorizon = 10 * time.Second
 )
 
@@ -33,6 +37,7 @@ type calls struct {
 	rate       struct{ grants, seconds float64 }
 
 	committed sample // since the last report
+	usual     fading
 	reported  uint32 // in flight, in the last report
 }
 
@@ -84,12 +89,12 @@ func (c *calls) report(now time.Duration) *wire.CallLoad {
 			c.reported++
 		}
 	}
+	c.usual.add(now, c.committed, max(usualMemory, 10*c.usual.mean()))
 	load := &wire.CallLoad{
-		InFlight:       c.reported,
-		GrantsPerKs:    uint64(1000 * c.grantsPerSecond(now)),
-		Committed:      uint32(c.committed.n),
-		Seconds:        c.committed.sum,
-		SquaredSeconds: c.committed.squares,
+		InFlight:    c.reported,
+		GrantsPerKs: uint64(1000 * c.grantsPerSecond(now)),
+		Recent:      c.committed.encode(),
+		Usual:       c.usual.encode(),
 	}
 	c.committed = sample{}
 	return load

@@ -3,16 +3,15 @@ package chores
 import (
 	"math"
 	"time"
+
+	"intentledger/internal/wire"
 )
 
 const (
-	// The calls' usual latency is their mean over this many seconds outside storms, and
-	// over three latencies at least. Fewer than leastCalls calls tell nothing.
-	usualMemory = 5.0
-	leastCalls  = 5
-	// When the latency cannot be the chores' doing, the usual one moves this far towards it
-	// in a round.
-	relearn = 0.2
+	// Fewer calls than this tell nothing about the usual latency.
+	leastCalls = 5
+	// A latency that cannot be the chores' doing becomes the usual one in about this time.
+	relearnIn = 4 * time.Second
 )
 
 // A delayMeter estimates how long the provider keeps requests waiting, in seconds.
@@ -21,8 +20,10 @@ const (
 // and the first to come back are the quick ones, so they are compared by the quickest of each
 // round. Both discount their own noise: a false alarm would stall the storm.
 type delayMeter struct {
-	before, recent fading // calls
-	shift          float64
+	reported wire.Latencies // the sum of the Trackers' usual latencies
+	before   sample         // reported, as it was when the storm began
+	shift    float64        // how far the usual latency has moved since
+	recent   fading
 
 	checks                   sample // this round's full batches
 	quickest, quickestBefore float64
@@ -31,11 +32,18 @@ type delayMeter struct {
 // usual is a call's latency when the provider keeps none waiting, or 0 if none was seen.
 func (m *delayMeter) usual() float64 { return m.before.mean() + m.shift }
 
-func (m *delayMeter) calls(now time.Duration, s sample, storm bool) {
-	m.recent.add(now, s, max(m.usual()/3, minRound.Seconds()/2))
-	if !storm || m.before.n < leastCalls {
-		m.before.add(now, s, max(usualMemory, 3*m.usual()))
-		m.shift = 0
+func (m *delayMeter) heard(now time.Duration, old, load *wire.CallLoad) {
+	m.reported.Weight += load.GetUsual().GetWeight() - old.GetUsual().GetWeight()
+	m.reported.SumMs += load.GetUsual().GetSumMs() - old.GetUsual().GetSumMs()
+	m.reported.SquaresMs += load.GetUsual().GetSquaresMs() - old.GetUsual().GetSquaresMs()
+	m.recent.add(now, decode(load.GetRecent()), max(m.usual()/3, minRound.Seconds()/2))
+}
+
+// follow takes the Trackers' word for the usual latency. In a storm that includes the chores'
+// own effect, so it is taken only if it rests on far more calls.
+func (m *delayMeter) follow(storm bool) {
+	if latest := decode(&m.reported); !storm || latest.n > 2*m.before.n {
+		m.before, m.shift = latest, 0
 	}
 }
 
@@ -49,13 +57,13 @@ func (m *delayMeter) check(seconds float64) {
 func (m *delayMeter) stormBegan() { m.checks, m.quickestBefore = sample{}, math.Inf(1) }
 
 // endRound returns the delay. atFloor says that chores cannot give way any further.
-func (m *delayMeter) endRound(now time.Duration, atFloor bool) float64 {
-	delay := 0.0
-	if m.calls(now, sample{}, true); m.before.n >= leastCalls && m.recent.n >= 1 {
+func (m *delayMeter) endRound(now, lasted time.Duration, atFloor bool) float64 {
+	delay, relearn := 0.0, 1-math.Exp(-lasted.Seconds()/relearnIn.Seconds())
+	if m.heard(now, nil, nil); m.before.n >= leastCalls && m.recent.n >= 1 {
 		rise := m.recent.mean() - m.usual()
-		noise := m.before.deviation() / math.Sqrt(2*m.recent.n)
+		noise := 2 * m.before.deviation() * math.Sqrt(0.5/m.recent.n+0.5/m.before.n)
 		delay = max(delay, rise-noise)
-		if atFloor || rise < -2*noise {
+		if atFloor || rise < -noise {
 			m.shift += relearn * rise
 		}
 	}

@@ -16,6 +16,10 @@ const (
 	openingDelay = 0.2
 	// After that, the limit is steered to add targetDelay seconds to a call.
 	targetDelay = 0.08
+	// A round raises the ceiling by at most maxStep of itself, unless the load is mostly
+	// chores. After too much delay, that exception waits for waryRounds with none.
+	maxStep    = 0.25
+	waryRounds = 3
 	// Chores keep this share of a provider that the calls fill, or they would never end.
 	floorShare = 0.02
 	// THROTTLED cuts the batches out to this share. They then grow by regrowth in the first
@@ -39,13 +43,13 @@ type limiter struct {
 	grantsPerKs int
 	delay       delayMeter
 
-	ceiling, floor float64
+	ceiling, floor, whole float64
 
 	storm     bool
 	pressedAt time.Duration
 	round     round
-	opening   bool    // no round of this storm has ended
-	congested bool    // in this storm
+	opening   bool // no round of this storm has ended
+	wary      int
 	growth    float64 // after THROTTLED, the most that the batches out may grow in a round
 	cutAt     time.Duration
 }
@@ -58,7 +62,14 @@ type round struct {
 	latency    sample  // of the batches served
 }
 
+// FixedShare, if set, replaces the adaptive limit with that share of the capacity, or of the
+// calls' demand if the capacity is unknown. It is here for the model's comparison.
+var FixedShare float64
+
 func (l *limiter) limit() int {
+	if FixedShare > 0 {
+		return int(max(FixedShare*l.whole, openingBatches))
+	}
 	return int(max(l.ceiling-float64(l.inFlight), l.floor, 1))
 }
 
@@ -66,9 +77,7 @@ func (l *limiter) limit() int {
 func (l *limiter) heard(now time.Duration, old, load *wire.CallLoad) {
 	l.inFlight += int(load.GetInFlight()) - int(old.GetInFlight())
 	l.grantsPerKs += int(load.GetGrantsPerKs()) - int(old.GetGrantsPerKs())
-	if load.GetCommitted() > 0 {
-		l.delay.calls(now, sample{float64(load.Committed), load.Seconds, load.SquaredSeconds}, l.storm)
-	}
+	l.delay.heard(now, old, load)
 }
 
 // horizon is the age past which a call is more likely dead than slow.
@@ -83,7 +92,7 @@ func (l *limiter) demand() float64 {
 // pressed notes that the limit kept a chore from a waiting worker.
 func (l *limiter) pressed(now time.Duration) {
 	if !l.storm {
-		l.storm, l.opening, l.congested, l.growth = true, true, false, math.Inf(1)
+		l.storm, l.opening, l.wary, l.growth = true, true, 0, math.Inf(1)
 		l.round = round{began: now}
 		l.delay.stormBegan()
 	}
@@ -105,15 +114,19 @@ func (l *limiter) throttled(now, started time.Duration, out int) bool {
 	l.pressed(now)
 	keep := throttleCut * float64(min(out, l.limit()))
 	l.ceiling, l.floor = float64(l.inFlight)+keep, min(l.floor, keep)
-	l.opening, l.congested, l.growth, l.cutAt, l.round = false, true, regrowth, now, round{began: now}
+	l.opening, l.growth, l.cutAt, l.round = false, regrowth, now, round{began: now}
 	return true
 }
 
 func (l *limiter) tick(now time.Duration, out int, capacity uint32) {
+	if l.whole = float64(capacity); capacity == 0 {
+		l.whole = l.demand()
+	}
 	usual := time.Duration(l.delay.usual() * float64(time.Second))
 	if l.storm && now-l.pressedAt > max(stormQuiet, 3*usual) && out < l.limit() {
 		l.storm = false
 	}
+	l.delay.follow(l.storm)
 	if !l.storm || l.opening {
 		l.open(float64(capacity))
 	}
@@ -151,19 +164,21 @@ func (l *limiter) steer(now time.Duration) {
 	out, demand := r.out/r.ticks, l.demand()
 	// What lies above both the ceiling and the demand is a queue, or dead attempts' calls.
 	total := min(r.total/r.ticks, max(l.ceiling, demand+l.floor))
-	atFloor := l.ceiling-float64(l.inFlight) <= max(l.floor, 1)
-	delay := l.delay.endRound(now, atFloor)
+	delay := l.delay.endRound(now, now-r.began, out <= 1.25*max(l.floor, 1))
 	service := max(l.delay.usual(), r.latency.mean()-delay, targetDelay)
 	target := total * (service + targetDelay) / (service + delay)
 
 	if delay > targetDelay {
-		l.congested = true
+		l.wary = waryRounds
 		l.ceiling = min(l.ceiling, target)
 		l.floor = min(l.floor, max(l.floor/2, floorShare*demand))
 		return
 	}
-	step := target - total
-	if !l.congested && total > 0 {
+	step := min(target-total, total*maxStep)
+	if delay < targetDelay/4 {
+		l.wary = max(l.wary-1, 0)
+	}
+	if l.wary == 0 && total > 0 {
 		// Steps of targetDelay are too small for a provider that has little else to do. The
 		// more of its load is chores, the fewer calls an overshoot can delay.
 		share := min(out/total, 1)

@@ -127,7 +127,7 @@ func (l *link) due(now time.Duration) bool {
 	if l.sending || now < l.resendAt {
 		return false
 	}
-	if len(l.results)+len(l.withdrawn)+l.amended.Len() > 0 {
+	if len(l.results)+len(l.withdrawn)+l.amended.Len()+l.failures > 0 {
 		return true
 	}
 	chores := l.offered.Len()
@@ -207,7 +207,6 @@ func (t *Tracker) Answered(now time.Duration, sent *wire.Command, ack *wire.Anno
 		l.results = slices.Concat(a.Results, l.results)
 		l.results = l.results[:min(len(l.results), maxResults)]
 		l.resendAt = now + doubled(firstResend, l.failures, maxResend)
-		l.reportAt = l.resendAt
 		l.failures++
 		return
 	}

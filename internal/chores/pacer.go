@@ -13,7 +13,7 @@ const (
 
 	// THROTTLED stops all starts for this long, doubling until the provider serves one.
 	firstPause = 50 * time.Millisecond
-	maxPause   = 5 * time.Second
+	maxPause   = stormQuiet - time.Second // or the limiter would forget its cuts meanwhile
 
 	// A provider that failed this many batches in a row is down. It gets one batch in each
 	// probeGap until it serves one.

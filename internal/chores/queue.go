@@ -114,7 +114,7 @@ func (q *Queue) unpark(p *poll) (wasParked bool) {
 
 // Tick lets time pass.
 func (q *Queue) Tick(now time.Duration) {
-	q.silences.ring(now, q.forget)
+	q.silences.ring(now, func(s *session) { q.forget(now, s) })
 	q.timeouts.ring(now, func(c *chore) { q.release(now, c, v1.Outcome_OUTCOME_UNSPECIFIED) })
 	q.waits.ring(now, func(p *poll) { q.answer(p, nil) })
 	q.limiter.tick(now, len(q.batches), q.settings().Capacity)

@@ -3,6 +3,8 @@ package chores
 import (
 	"math"
 	"time"
+
+	"intentledger/internal/wire"
 )
 
 // A sample sums up latencies, in seconds.
@@ -26,6 +28,14 @@ func (s sample) deviation() float64 {
 		return 0
 	}
 	return math.Sqrt(max(s.squares/s.n-s.mean()*s.mean(), 0))
+}
+
+func (s sample) encode() *wire.Latencies {
+	return &wire.Latencies{Weight: uint64(1e3 * s.n), SumMs: uint64(1e3 * s.sum), SquaresMs: uint64(1e6 * s.squares)}
+}
+
+func decode(l *wire.Latencies) sample {
+	return sample{float64(l.GetWeight()) / 1e3, float64(l.GetSumMs()) / 1e3, float64(l.GetSquaresMs()) / 1e6}
 }
 
 // A fading sample gives older latencies exponentially less weight.

@@ -48,8 +48,8 @@ func (q *Queue) Announce(now time.Duration, a *wire.Announcement) *wire.Announce
 		return s.ack
 	case a.Term < s.term || a.Term == s.term && a.Seq < s.seq:
 		return &wire.AnnouncementAck{RoomBytes: make([]uint32, lanes), IntervalMs: uint32(calmInterval.Milliseconds())}
-	case a.Term != s.term || a.AfterSeq != s.seq:
-		q.forget(s)
+	case a.Term != s.term || a.AfterSeq != s.seq || s.ack.StartAfresh:
+		q.forget(now, s)
 		s = nil
 	}
 	ack := &wire.AnnouncementAck{StartAfresh: s == nil && a.AfterSeq != 0}
@@ -119,12 +119,12 @@ func (q *Queue) withdraw(c *chore) {
 }
 
 // forget drops a session. The batches that are out stay out.
-func (q *Queue) forget(s *session) {
+func (q *Queue) forget(now time.Duration, s *session) {
 	for _, c := range s.offers {
 		q.withdraw(c)
 	}
 	q.grantRoom(s, nil)
-	q.limiter.heard(0, s.load, nil)
+	q.limiter.heard(now, s.load, nil)
 	q.silences.clear(&s.silence)
 	delete(q.sessions, s.partition)
 }

@@ -289,15 +289,13 @@ func (x *ChoreResult) GetOutcome() v1.Outcome {
 
 // The partition's calls to the provider. A call lasts from its grant to its commit.
 type CallLoad struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	InFlight    uint32                 `protobuf:"varint,1,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
-	GrantsPerKs uint64                 `protobuf:"varint,2,opt,name=grants_per_ks,json=grantsPerKs,proto3" json:"grants_per_ks,omitempty"` // Smoothed, in 1,000 seconds.
-	// The calls that were committed since the last announcement.
-	Committed      uint32  `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
-	Seconds        float64 `protobuf:"fixed64,4,opt,name=seconds,proto3" json:"seconds,omitempty"`
-	SquaredSeconds float64 `protobuf:"fixed64,5,opt,name=squared_seconds,json=squaredSeconds,proto3" json:"squared_seconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InFlight      uint32                 `protobuf:"varint,1,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
+	GrantsPerKs   uint64                 `protobuf:"varint,2,opt,name=grants_per_ks,json=grantsPerKs,proto3" json:"grants_per_ks,omitempty"` // Smoothed, in 1,000 seconds.
+	Recent        *Latencies             `protobuf:"bytes,3,opt,name=recent,proto3" json:"recent,omitempty"`                                 // Of the calls committed since the last announcement.
+	Usual         *Latencies             `protobuf:"bytes,4,opt,name=usual,proto3" json:"usual,omitempty"`                                   // Of all calls committed, the older ones with less weight.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallLoad) Reset() {
@@ -344,23 +342,77 @@ func (x *CallLoad) GetGrantsPerKs() uint64 {
 	return 0
 }
 
-func (x *CallLoad) GetCommitted() uint32 {
+func (x *CallLoad) GetRecent() *Latencies {
 	if x != nil {
-		return x.Committed
+		return x.Recent
+	}
+	return nil
+}
+
+func (x *CallLoad) GetUsual() *Latencies {
+	if x != nil {
+		return x.Usual
+	}
+	return nil
+}
+
+// Sums are integers so that the owner can add reports up and take them out again exactly.
+type Latencies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Weight        uint64                 `protobuf:"varint,1,opt,name=weight,proto3" json:"weight,omitempty"` // 1,000 for a call.
+	SumMs         uint64                 `protobuf:"varint,2,opt,name=sum_ms,json=sumMs,proto3" json:"sum_ms,omitempty"`
+	SquaresMs     uint64                 `protobuf:"varint,3,opt,name=squares_ms,json=squaresMs,proto3" json:"squares_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Latencies) Reset() {
+	*x = Latencies{}
+	mi := &file_wire_chores_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Latencies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Latencies) ProtoMessage() {}
+
+func (x *Latencies) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_chores_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Latencies.ProtoReflect.Descriptor instead.
+func (*Latencies) Descriptor() ([]byte, []int) {
+	return file_wire_chores_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Latencies) GetWeight() uint64 {
+	if x != nil {
+		return x.Weight
 	}
 	return 0
 }
 
-func (x *CallLoad) GetSeconds() float64 {
+func (x *Latencies) GetSumMs() uint64 {
 	if x != nil {
-		return x.Seconds
+		return x.SumMs
 	}
 	return 0
 }
 
-func (x *CallLoad) GetSquaredSeconds() float64 {
+func (x *Latencies) GetSquaresMs() uint64 {
 	if x != nil {
-		return x.SquaredSeconds
+		return x.SquaresMs
 	}
 	return 0
 }
@@ -378,7 +430,7 @@ type AnnouncementAck struct {
 
 func (x *AnnouncementAck) Reset() {
 	*x = AnnouncementAck{}
-	mi := &file_wire_chores_proto_msgTypes[4]
+	mi := &file_wire_chores_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +442,7 @@ func (x *AnnouncementAck) String() string {
 func (*AnnouncementAck) ProtoMessage() {}
 
 func (x *AnnouncementAck) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_chores_proto_msgTypes[4]
+	mi := &file_wire_chores_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +455,7 @@ func (x *AnnouncementAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnouncementAck.ProtoReflect.Descriptor instead.
 func (*AnnouncementAck) Descriptor() ([]byte, []int) {
-	return file_wire_chores_proto_rawDescGZIP(), []int{4}
+	return file_wire_chores_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AnnouncementAck) GetStartAfresh() bool {
@@ -470,13 +522,17 @@ const file_wire_chores_proto_rawDesc = "" +
 	"\x10_passed_bound_ms\"\\\n" +
 	"\vChoreResult\x12\x19\n" +
 	"\bchore_id\x18\x01 \x01(\tR\achoreId\x122\n" +
-	"\aoutcome\x18\x02 \x01(\x0e2\x18.intentledger.v1.OutcomeR\aoutcome\"\xac\x01\n" +
+	"\aoutcome\x18\x02 \x01(\x0e2\x18.intentledger.v1.OutcomeR\aoutcome\"\xb5\x01\n" +
 	"\bCallLoad\x12\x1b\n" +
 	"\tin_flight\x18\x01 \x01(\rR\binFlight\x12\"\n" +
-	"\rgrants_per_ks\x18\x02 \x01(\x04R\vgrantsPerKs\x12\x1c\n" +
-	"\tcommitted\x18\x03 \x01(\rR\tcommitted\x12\x18\n" +
-	"\aseconds\x18\x04 \x01(\x01R\aseconds\x12'\n" +
-	"\x0fsquared_seconds\x18\x05 \x01(\x01R\x0esquaredSeconds\"\xa9\x01\n" +
+	"\rgrants_per_ks\x18\x02 \x01(\x04R\vgrantsPerKs\x124\n" +
+	"\x06recent\x18\x03 \x01(\v2\x1c.intentledger.wire.LatenciesR\x06recent\x122\n" +
+	"\x05usual\x18\x04 \x01(\v2\x1c.intentledger.wire.LatenciesR\x05usual\"Y\n" +
+	"\tLatencies\x12\x16\n" +
+	"\x06weight\x18\x01 \x01(\x04R\x06weight\x12\x15\n" +
+	"\x06sum_ms\x18\x02 \x01(\x04R\x05sumMs\x12\x1d\n" +
+	"\n" +
+	"squares_ms\x18\x03 \x01(\x04R\tsquaresMs\"\xa9\x01\n" +
 	"\x0fAnnouncementAck\x12!\n" +
 	"\fstart_afresh\x18\x01 \x01(\bR\vstartAfresh\x12\x1d\n" +
 	"\n" +
@@ -499,27 +555,30 @@ func file_wire_chores_proto_rawDescGZIP() []byte {
 	return file_wire_chores_proto_rawDescData
 }
 
-var file_wire_chores_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_wire_chores_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wire_chores_proto_goTypes = []any{
 	(*Announcement)(nil),    // 0: intentledger.wire.Announcement
 	(*Offer)(nil),           // 1: intentledger.wire.Offer
 	(*ChoreResult)(nil),     // 2: intentledger.wire.ChoreResult
 	(*CallLoad)(nil),        // 3: intentledger.wire.CallLoad
-	(*AnnouncementAck)(nil), // 4: intentledger.wire.AnnouncementAck
-	(*v1.Claim)(nil),        // 5: intentledger.v1.Claim
-	(v1.Outcome)(0),         // 6: intentledger.v1.Outcome
+	(*Latencies)(nil),       // 4: intentledger.wire.Latencies
+	(*AnnouncementAck)(nil), // 5: intentledger.wire.AnnouncementAck
+	(*v1.Claim)(nil),        // 6: intentledger.v1.Claim
+	(v1.Outcome)(0),         // 7: intentledger.v1.Outcome
 }
 var file_wire_chores_proto_depIdxs = []int32{
 	1, // 0: intentledger.wire.Announcement.offers:type_name -> intentledger.wire.Offer
 	2, // 1: intentledger.wire.Announcement.results:type_name -> intentledger.wire.ChoreResult
 	3, // 2: intentledger.wire.Announcement.load:type_name -> intentledger.wire.CallLoad
-	5, // 3: intentledger.wire.Offer.claim:type_name -> intentledger.v1.Claim
-	6, // 4: intentledger.wire.ChoreResult.outcome:type_name -> intentledger.v1.Outcome
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 3: intentledger.wire.Offer.claim:type_name -> intentledger.v1.Claim
+	7, // 4: intentledger.wire.ChoreResult.outcome:type_name -> intentledger.v1.Outcome
+	4, // 5: intentledger.wire.CallLoad.recent:type_name -> intentledger.wire.Latencies
+	4, // 6: intentledger.wire.CallLoad.usual:type_name -> intentledger.wire.Latencies
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_wire_chores_proto_init() }
@@ -534,7 +593,7 @@ func file_wire_chores_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_chores_proto_rawDesc), len(file_wire_chores_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
