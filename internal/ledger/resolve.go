@@ -120,7 +120,7 @@ func (c *claim) settled(s *wire.Settlement) (state, flags) {
 		}
 	case v1.Outcome_OUTCOME_ABSENT:
 		switch {
-		case is == inDoubt && s.PastBound && !manual:
+		case is == inDoubt && s.PastBound && !s.LastRecheck && !manual:
 			return void, c.flags | flagWatched
 		case is == void && s.LastRecheck && !manual:
 			return void, unwatched

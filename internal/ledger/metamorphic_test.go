@@ -1,0 +1,120 @@
+package ledger_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/ledger"
+)
+
+// A restless replica saves, drops and reloads its task at random moments.
+type restless struct {
+	*replica
+	heard  *recorder
+	rng    *rand.Rand
+	period int
+	saving bool
+}
+
+func (r *restless) fidget() {
+	switch {
+	case r.rng.IntN(r.period) != 0:
+	case !r.saving:
+		r.Save(r.store)
+		r.saving = true
+	case r.rng.IntN(2) == 0:
+		r.store.land() // The store shows the Save, and the task does not know yet.
+	default:
+		r.store.land()
+		r.Saved()
+		if r.saving = false; r.rng.IntN(3) == 0 {
+			r.reopen()
+		}
+	}
+}
+
+func TestSavingAndReloadingChangeNoAnswer(t *testing.T) {
+	t.Parallel()
+	reads := 0
+	for seed := range uint64(45) {
+		g, rng := newTraffic(t, seed), rand.New(rand.NewPCG(seed, 1))
+		steady := newReplica(t, nil)
+		heard := steady.observe()
+		var others []*restless
+		for _, tuning := range []*ledger.Tuning{nil, eager, {
+			FirstSummaryFacts: rng.IntN(100), NextSummaryFacts: rng.IntN(40), SummaryBytes: 3000,
+			RecentBytes: rng.IntN(2000), ChunkBytes: rng.IntN(1000),
+		}} {
+			r := &restless{replica: newReplica(t, tuning), rng: rng, period: 1 + rng.IntN(8)}
+			r.heard = r.observe()
+			others = append(others, r)
+		}
+		for i := range 1500 {
+			cmd := g.next()
+			steady.nowMs += rng.Int64N(2000) - 500 // Leaders' clocks differ.
+			blocked := steady.Blocked(cmd)
+			want := steady.applyFromLog(cmd, true)
+			events := heard.take()
+			g.hear(want.Result)
+			for n, r := range others {
+				r.fidget()
+				r.nowMs = steady.nowMs
+				answer, dry := rng.IntN(4) > 0, r.Blocked(cmd)
+				got := r.applyFromLog(cmd, answer)
+				if answer && !got.Result.EqualVT(want.Result) || !answer && got.Result != nil ||
+					dry != blocked || got.Blocked != want.Blocked || got.Changed != want.Changed {
+					t.Fatalf("seed %d, command %d, replica %d: %v\ngot  %v\nwant %v", seed, i, n, cmd, got, want)
+				}
+				if got := r.heard.take(); !slices.Equal(got, events) {
+					t.Fatalf("seed %d, command %d, replica %d: observed %v, want %v", seed, i, n, got, events)
+				}
+				if i%100 == 99 {
+					if what := difference(steady, r.replica, g); what != "" {
+						t.Fatalf("seed %d, command %d, replica %d: %s differs", seed, i, n, what)
+					}
+				}
+			}
+		}
+		if steady.store.reads > 0 {
+			t.Fatalf("seed %d: a task that was never saved read the store", seed)
+		}
+		reads += others[1].store.reads
+	}
+	if reads == 0 {
+		t.Fatal("nothing was ever read back")
+	}
+}
+
+// difference names a read on which two replicas disagree.
+func difference(a, b *replica, g *traffic) string {
+	after, limit := g.rng.Uint64N(20), 1+g.rng.Uint32N(20)
+	sameClaim := func(c *v1.Claim) bool { return a.Claim(c.Token).EqualVT(b.Claim(c.Token)) }
+	switch {
+	case !a.getTask().EqualVT(b.getTask()):
+		return "GetTask"
+	case !a.list(0, 0).EqualVT(b.list(0, 0)) || !a.list(after, limit).EqualVT(b.list(after, limit)):
+		return "ListEffects"
+	case len(g.claims) > 0 && !(sameClaim(oneOf(g, g.claims...)) && sameClaim(recent(g, g.claims))):
+		return "Claim"
+	case !slices.Equal(a.replay(), b.replay()) || a.Live() != b.Live() || a.Empty() != b.Empty():
+		return "Replay"
+	case a.Digest() != b.Digest():
+		return "Digest"
+	}
+	return ""
+}
+
+func TestDigestTellsTasksApart(t *testing.T) {
+	t.Parallel()
+	g, r := newTraffic(t, 1), newReplica(t, nil)
+	for range 500 {
+		before := r.Digest()
+		outcome := r.applyFromLog(g.next(), true)
+		g.hear(outcome.Result)
+		if changed := r.Digest() != before; changed != outcome.Changed {
+			t.Fatalf("the digest changed: %v; the task changed: %v", changed, outcome.Changed)
+		}
+	}
+}

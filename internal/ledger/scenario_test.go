@@ -1,0 +1,275 @@
+package ledger_test
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+	"github.com/cockroachdb/datadriven"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/wire"
+)
+
+// TestScenarios runs testdata/scenarios. Each line is a command, and gets one line of output:
+// the answer, then after "|" the claims that moved. To regenerate, pass -rewrite and read the diff.
+//
+//	new                                   starts over with an empty task, and prints nothing
+//	begin STEP ID [takeover rank= wait]
+//	decide STEP/EPOCH KEY VALUE [revise]
+//	finish STEP/EPOCH [result=];  release STEP/EPOCH;  expire STEP/EPOCH
+//	claim STEP/EPOCH ID KIND [subject= span=FROM:TO provider= request= budget= amount= decide=KEY:VALUE wait]
+//	commit STEP/EPOCH ID [receipt= amount= finish result=];  fail STEP/EPOCH ID [declined]
+//	adopt STEP/EPOCH ID [provisional seq= wait];  cancel STEP/EPOCH ID [seq= wait]
+//	finding ID OUTCOME [receipt= amount= manual past-bound last-recheck]
+//	set [version= gate=step BUDGET:LIMIT...];  get;  list [after= limit=];  replay
+//	blocked COMMAND                       the dry run
+//	why COMMAND                           prints a refusal's message
+//
+// A claim's id also stands for its token. Every command goes as well to a task that is
+// archived and reloaded each time, which must answer the same.
+func TestScenarios(t *testing.T) {
+	t.Parallel()
+	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
+		var steady, reloaded *script
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			first := d.Cmd
+			for _, arg := range d.CmdArgs {
+				first += " " + arg.String()
+			}
+			var out strings.Builder
+			for line := range strings.Lines(first + "\n" + d.Input) {
+				words := strings.Fields(line)
+				if words[0] == "new" {
+					steady, reloaded = newScript(newReplica(t, nil)), newScript(newReplica(t, eager))
+					continue
+				}
+				steady.tb, reloaded.tb = t, t
+				answer := steady.line(words)
+				reloaded.reopen()
+				if other := reloaded.line(words); other != answer {
+					d.Fatalf(t, "%s: after a reload the answer is %q, not %q", line, other, answer)
+				}
+				fmt.Fprintln(&out, answer)
+			}
+			return out.String()
+		})
+	})
+}
+
+type script struct {
+	*replica
+	heard       *recorder
+	tokens, ids map[string]string
+}
+
+func newScript(r *replica) *script {
+	return &script{replica: r, heard: r.observe(), tokens: map[string]string{}, ids: map[string]string{}}
+}
+
+type words []string
+
+func (w words) has(flag string) bool {
+	return strings.Contains(" "+strings.Join(w[1:], " ")+" ", " "+flag+" ")
+}
+
+func (w words) text(name string) string {
+	for _, word := range w {
+		if value, ok := strings.CutPrefix(word, name+"="); ok {
+			return value
+		}
+	}
+	return ""
+}
+
+func (w words) uint(name string) uint64 { return uint64(integer(w.text(name))) }
+
+func (w words) amount() *int64 {
+	if w.text("amount") == "" {
+		return nil
+	}
+	return new(integer(w.text("amount")))
+}
+
+func (w words) attempt() *v1.Attempt {
+	step, epoch, _ := strings.Cut(w[1], "/")
+	return &v1.Attempt{Task: key.Name, Step: step, Epoch: uint64(integer(epoch))}
+}
+
+func (w words) waitMs() uint32 {
+	if w.has("wait") {
+		return 1000
+	}
+	return 0
+}
+
+func integer(text string) int64 {
+	n, err := strconv.ParseInt(cmp.Or(text, "0"), 10, 64)
+	if err != nil {
+		panic(err)
+	}
+	return n
+}
+
+func (s *script) token(id string) string { return cmp.Or(s.tokens[id], id) }
+
+func (s *script) request(w words) any {
+	receipt, result := []byte(w.text("receipt")), []byte(w.text("result"))
+	switch w[0] {
+	case "begin":
+		return &v1.BeginRequest{Task: key.Name, Step: w[1], AttemptId: w[2], Takeover: w.has("takeover"), Rank: w.uint("rank"), WaitMs: w.waitMs()}
+	case "decide":
+		return &v1.DecideRequest{Attempt: w.attempt(), Decision: &v1.Decision{Key: w[2], Value: []byte(w[3]), Epoch: 99}, Revise: w.has("revise")}
+	case "finish":
+		return &v1.FinishRequest{Attempt: w.attempt(), Result: result}
+	case "release":
+		return &v1.ReleaseRequest{Attempt: w.attempt()}
+	case "expire":
+		return &wire.Expiry{Attempt: w.attempt()}
+	case "claim":
+		return claimRequest(w)
+	case "commit":
+		return &v1.CommitRequest{Attempt: w.attempt(), Token: s.token(w[2]), Receipt: receipt, Amount: w.amount(), Finish: w.has("finish"), Result: result}
+	case "fail":
+		return &v1.FailRequest{Attempt: w.attempt(), Token: s.token(w[2]), Declined: w.has("declined")}
+	case "adopt", "cancel":
+		return &v1.ResolveRequest{
+			Attempt: w.attempt(), Token: s.token(w[2]), Provisional: w.has("provisional"), Seq: w.uint("seq"), WaitMs: w.waitMs(),
+			Resolution: v1.Resolution(v1.Resolution_value["RESOLUTION_"+strings.ToUpper(w[0])]),
+		}
+	case "finding":
+		return &wire.Settlement{PastBound: w.has("past-bound"), LastRecheck: w.has("last-recheck"), Finding: &v1.Finding{
+			Task: key.Name, Token: s.token(w[1]), Outcome: v1.Outcome(v1.Outcome_value["OUTCOME_"+w[2]]),
+			Receipt: receipt, Amount: w.amount(), Manual: w.has("manual"),
+		}}
+	case "set":
+		r := &v1.SetTaskRequest{Task: key.Name, SettingsVersion: w.uint("version"), Budgets: map[string]int64{}}
+		r.Gate = v1.Gate(v1.Gate_value["GATE_"+strings.ToUpper(w.text("gate"))])
+		for _, word := range w {
+			if name, limit, ok := strings.Cut(word, ":"); ok {
+				r.Budgets[name] = integer(limit)
+			}
+		}
+		return r
+	case "get":
+		return &v1.GetTaskRequest{Task: key.Name}
+	case "list":
+		return &v1.ListEffectsRequest{Task: key.Name, AfterSeq: w.uint("after"), Limit: uint32(w.uint("limit"))}
+	}
+	panic("unknown command " + w[0])
+}
+
+func claimRequest(w words) *v1.ClaimRequest {
+	r := &v1.ClaimRequest{
+		Attempt: w.attempt(), ClaimId: w[2], Intent: &v1.Intent{Kind: w[3], Subject: w.text("subject")},
+		Provider: cmp.Or(w.text("provider"), "p"), Request: []byte(w.text("request")),
+		Budget: w.text("budget"), Amount: integer(w.text("amount")), WaitMs: w.waitMs(),
+	}
+	if from, to, ok := strings.Cut(w.text("span"), ":"); ok {
+		r.Intent.Span = &v1.Span{From: integer(from), To: integer(to)}
+	}
+	if name, value, ok := strings.Cut(w.text("decide"), ":"); ok {
+		r.Decisions = []*v1.Decision{{Key: name, Value: []byte(value)}}
+	}
+	return r
+}
+
+func (s *script) line(w words) string {
+	switch w[0] {
+	case "blocked":
+		return fmt.Sprint(s.Blocked(command(s.tb, s.request(w[1:]))))
+	case "why":
+		message := s.run(s.request(w[1:])).GetError().GetMessage()
+		s.heard.take()
+		for token, id := range s.ids {
+			message = strings.ReplaceAll(message, token, id)
+		}
+		return message
+	case "replay":
+		return fmt.Sprintf("live=%v%s", s.Live(), s.describeEvents(s.replay(), true))
+	case "get", "list":
+		return s.describe(s.run(s.request(w)))
+	}
+	outcome := s.applyFromLog(command(s.tb, s.request(w)), true)
+	if r := outcome.Result.GetClaim(); r.GetGranted() {
+		s.tokens[w[2]], s.ids[r.Claim.Token] = r.Claim.Token, w[2]
+	}
+	return s.describe(outcome.Result) + when(outcome.Blocked, " (waits)") + s.describeEvents(s.heard.take(), false)
+}
+
+func when(condition bool, format string, args ...any) string {
+	if !condition {
+		return ""
+	}
+	return fmt.Sprintf(format, args...)
+}
+
+func (s *script) describeEvents(events []event, attempts bool) (text string) {
+	for _, e := range events {
+		text += when(e.step != "" && attempts, " %s/%d", e.step, e.epoch)
+		text += when(e.step == "", " %s>%s%s", s.ids[e.claim.Token], stateName(e.claim.State), when(e.claim.Watched, ",watched"))
+	}
+	return when(text != "", " |%s", text)
+}
+
+func (s *script) describeClaims(claims ...*v1.Claim) (text string) {
+	for _, c := range claims {
+		text += " [" + s.ids[c.Token] + " " + stateName(c.State) + when(len(c.Request) > 0, " request=%s", c.Request) +
+			when(len(c.Receipt) > 0, " receipt=%s", c.Receipt) + when(c.Amount != 0, " amount=%d", c.Amount) +
+			when(c.CommitSeq != 0, " #%d by %d", c.CommitSeq, c.CommitEpoch) + "]"
+	}
+	return text
+}
+
+func describeDecisions(decisions ...*v1.Decision) (text string) {
+	for _, d := range decisions {
+		text += fmt.Sprintf(" %s=%s@%d", d.Key, d.Value, d.Epoch)
+	}
+	return text
+}
+
+func (s *script) describe(result *v1.Result) string {
+	switch r := result.Response.(type) {
+	case *v1.Result_Error:
+		if r.Error.Refusal == nil {
+			return connect.Code(r.Error.Code).String()
+		}
+		if connect.Code(r.Error.Code) != connect.CodeFailedPrecondition || !strings.HasPrefix(r.Error.Message, verdict(result)+": ") {
+			s.tb.Errorf("a malformed refusal: %v", r.Error)
+		}
+		return verdict(result) + s.describeClaims(r.Error.Refusal.Claims...)
+	case *v1.Result_Begin:
+		return when(r.Begin.Done, "done result=%s", r.Begin.Result) + when(r.Begin.Attempt != nil, "epoch %d", r.Begin.Attempt.GetEpoch()) +
+			describeDecisions(r.Begin.Decisions...) + s.describeClaims(r.Begin.Inherited...)
+	case *v1.Result_Decide:
+		return "ok" + describeDecisions(r.Decide.Decision)
+	case *v1.Result_Claim:
+		return verdict(result) + when(r.Claim.Differs, ", differs") + s.describeClaims(r.Claim.Claim)
+	case *v1.Result_Commit:
+		return "ok" + when(r.Commit.Finished, ", finished") + s.describeClaims(r.Commit.Claim)
+	case *v1.Result_Fail:
+		return "ok" + s.describeClaims(r.Fail.Claim)
+	case *v1.Result_Resolve:
+		return "ok" + s.describeClaims(r.Resolve.Claim)
+	case *v1.Result_Settle:
+		return "ok" + s.describeClaims(r.Settle.Claims...)
+	case *v1.Result_SetTask:
+		return fmt.Sprint("version ", r.SetTask.SettingsVersion)
+	case *v1.Result_GetTask:
+		text := fmt.Sprint("version ", r.GetTask.SettingsVersion)
+		for _, b := range r.GetTask.Budgets {
+			text += fmt.Sprintf("; %s: %d reserved, %d spent of %d", b.Name, b.Reserved, b.Spent, b.Limit)
+		}
+		return text + s.describeClaims(r.GetTask.Open...)
+	case *v1.Result_ListEffects:
+		text := "effects"
+		for _, e := range r.ListEffects.Effects {
+			text += fmt.Sprintf(" %d:%s", e.Seq, s.describeClaims(e.Claim))
+		}
+		return text + when(r.ListEffects.More, " and more")
+	}
+	return "ok"
+}

@@ -1,0 +1,162 @@
+package ledger_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/wire"
+)
+
+// traffic draws the commands of agents, zombies, workers and operators on one task, over a
+// network that repeats, delays and reorders them.
+type traffic struct {
+	tb       testing.TB
+	rng      *rand.Rand
+	attempts []*v1.Attempt // All that were granted.
+	claims   []*v1.Claim   // As they were granted.
+	sent     []*wire.Command
+	version  uint64
+	calm     bool // Calls mostly succeed and intents seldom meet, so the task grows.
+}
+
+func newTraffic(tb testing.TB, seed uint64) *traffic {
+	return &traffic{tb: tb, rng: rand.New(rand.NewPCG(seed, 0)), calm: seed%3 == 0}
+}
+
+func oneOf[T any](g *traffic, choices ...T) T { return choices[g.rng.IntN(len(choices))] }
+
+// recent mostly picks one of the last few.
+func recent[T any](g *traffic, list []T) T {
+	if g.chance(85) {
+		list = list[max(0, len(list)-3):]
+	}
+	return oneOf(g, list...)
+}
+
+func (g *traffic) chance(percent int) bool { return g.rng.IntN(100) < percent }
+
+// next returns the next command to arrive. Some are first sent and lost, to arrive late.
+func (g *traffic) next() *wire.Command {
+	for len(g.sent) == 0 || g.chance(80) {
+		g.sent = append(g.sent, command(g.tb, g.request()))
+		if g.chance(90) {
+			return g.sent[len(g.sent)-1]
+		}
+	}
+	return recent(g, g.sent)
+}
+
+// hear learns from an answer.
+func (g *traffic) hear(r *v1.Result) {
+	if a := r.GetBegin().GetAttempt(); a != nil {
+		g.attempts = append(g.attempts, a)
+	}
+	if r.GetClaim().GetGranted() {
+		g.claims = append(g.claims, r.GetClaim().Claim)
+	}
+	if c := r.GetError().GetRefusal().GetClaims(); len(c) > 0 {
+		g.claims = append(g.claims, c[0]) // So that what is in the way gets attention.
+	}
+	g.version = max(g.version, r.GetSetTask().GetSettingsVersion())
+}
+
+func (g *traffic) request() any {
+	draw := g.rng.IntN(100)
+	if draw < 2 {
+		return g.setTask()
+	}
+	if draw < 12 || len(g.attempts) == 0 {
+		return &v1.BeginRequest{
+			Task: key.Name, Step: fmt.Sprint("s", g.rng.IntN(3)+len(g.sent)/40), AttemptId: fmt.Sprint(len(g.sent)),
+			LeaseMs: 100 + g.rng.Uint32N(100), Takeover: g.chance(40), WaitMs: g.wait(), Rank: oneOf[uint64](g, 0, 0, 0, 1, 2),
+		}
+	}
+	a := recent(g, g.attempts)
+	if g.chance(1) {
+		a = &v1.Attempt{Task: key.Name, Step: oneOf(g, a.Step, "unknown"), Epoch: oneOf[uint64](g, 0, 1000)}
+	}
+	switch {
+	case draw < 16:
+		return &v1.DecideRequest{Attempt: a, Decision: g.decision(), Revise: g.chance(50)}
+	case draw < 19:
+		return &v1.FinishRequest{Attempt: a, Result: g.payload()}
+	case draw < 20:
+		return oneOf[any](g, &v1.ReleaseRequest{Attempt: a}, &wire.Expiry{Attempt: a})
+	case draw < 45 || len(g.claims) == 0:
+		return g.claim(a)
+	}
+	c := recent(g, g.claims)
+	if draw < 70 && g.chance(90) {
+		a = &v1.Attempt{Task: key.Name, Step: c.Step, Epoch: c.Epoch}
+	}
+	token := c.Token
+	if g.chance(1) {
+		token = oneOf(g, "AAAAAAAAAAAAAAAAAAAA", "nonsense")
+	}
+	switch {
+	case draw < 60 || g.calm && draw < 68:
+		return &v1.CommitRequest{Attempt: a, Token: token, Receipt: g.payload(), Amount: g.actual(), Finish: g.chance(10), Result: g.payload()}
+	case draw < 70:
+		return &v1.FailRequest{Attempt: a, Token: token, Declined: g.chance(40)}
+	case draw < 82:
+		how := oneOf(g, v1.Resolution_RESOLUTION_ADOPT, v1.Resolution_RESOLUTION_ADOPT, v1.Resolution_RESOLUTION_CANCEL)
+		return &v1.ResolveRequest{Attempt: a, Token: token, Resolution: how, WaitMs: g.wait(), Provisional: g.chance(30), Seq: g.rng.Uint64N(3)}
+	}
+	return &wire.Settlement{PastBound: g.chance(60), LastRecheck: g.chance(30), Finding: &v1.Finding{
+		Task: key.Name, Token: token, Outcome: v1.Outcome(1 + g.rng.IntN(6)), Receipt: g.payload(), Amount: g.actual(),
+		Manual: g.chance(20), Note: "note",
+	}}
+}
+
+func (g *traffic) setTask() *v1.SetTaskRequest {
+	r := &v1.SetTaskRequest{Task: key.Name, Budgets: map[string]int64{}, SettingsVersion: g.version}
+	r.Gate = oneOf(g, v1.Gate_GATE_TASK, v1.Gate_GATE_STEP, v1.Gate_GATE_STEP)
+	for _, name := range []string{"air", "card"} {
+		if g.chance(70) {
+			r.Budgets[name] = g.rng.Int64N(500)
+		}
+	}
+	return r
+}
+
+func (g *traffic) claim(a *v1.Attempt) *v1.ClaimRequest {
+	r := &v1.ClaimRequest{
+		Attempt: a, ClaimId: fmt.Sprint(len(g.sent)), Provider: oneOf(g, "p", "q"), Request: g.payload(),
+		Budget: oneOf(g, "", "", "", "air", "card"), Amount: g.rng.Int64N(100), WaitMs: g.wait(),
+		Intent: &v1.Intent{Kind: oneOf(g, "room", "seat"), Subject: oneOf(g, "", "ann", "bo", "cy")},
+	}
+	width := int64(40)
+	if g.calm {
+		width = 4000
+	}
+	from := g.rng.Int64N(width) - 20
+	switch draw := g.rng.IntN(100); {
+	case draw < 15 && len(g.claims) > 0:
+		r.Intent = recent(g, g.claims).Intent.CloneVT()
+	case draw < 25:
+		r.Intent.Kind = fmt.Sprint("k", g.rng.IntN(20))
+	case draw < 27:
+		r.Intent.Span = &v1.Span{From: oneOf(g, math.MinInt64, math.MinInt64+1, from), To: oneOf(g, math.MaxInt64, from+1)}
+	case draw < 98:
+		r.Intent.Span = &v1.Span{From: from, To: from + oneOf[int64](g, 1, 2, 3, 15, 16, 17, 256, 257)}
+	}
+	if g.chance(20) {
+		r.Decisions = []*v1.Decision{g.decision(), g.decision()}
+	}
+	return r
+}
+
+func (g *traffic) wait() uint32 { return oneOf[uint32](g, 0, 500) }
+
+func (g *traffic) decision() *v1.Decision {
+	return &v1.Decision{Key: oneOf(g, "plan", "hotel", "why"), Value: g.payload()}
+}
+
+func (g *traffic) payload() []byte {
+	return fmt.Append(nil, oneOf[any](g, "", "same", g.rng.Uint64(), make([]int, 40)))
+}
+
+func (g *traffic) actual() *int64 { return oneOf(g, nil, nil, new(g.rng.Int64N(120))) }
