@@ -159,3 +159,10 @@ func failure(code connect.Code, refusal *v1.Refusal) *v1.Result {
 func dialTCP(ctx context.Context, network, addr string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, network, addr)
 }
+
+func failIfDialled(t testing.TB) func(context.Context, string, string) (net.Conn, error) {
+	return func(_ context.Context, _, addr string) (net.Conn, error) {
+		t.Errorf("%s was dialled", addr)
+		return nil, net.ErrClosed
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectproto"
+	"google.golang.org/protobuf/proto"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
@@ -30,10 +31,12 @@ func (u *unary) exchange(ctx context.Context, op *v1.Op, _ int) (*v1.Result, err
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	// Only an error that arose on this side has a cause. Of those, an internal one is a
-	// request that cannot be encoded, and a timeout is ctx's, about to show.
 	e, ok := errors.AsType[*connect.Error](err)
-	if !ok || e.Unwrap() != nil && e.Code() != connect.CodeInternal && e.Code() != connect.CodeDeadlineExceeded {
+	if ok && e.Code() == connect.CodeInternal && errors.Is(e, proto.Error) { // JSON cannot carry bad UTF-8.
+		return failed(errorf(connect.CodeInvalidArgument, "%s", e.Message())), nil
+	}
+	// Only an error that arose on this side has a cause. A timeout is ctx's, about to show.
+	if !ok || e.Unwrap() != nil && e.Code() != connect.CodeDeadlineExceeded {
 		u.link.broke(err)
 	}
 	if u.link.ctx.Err() != nil {

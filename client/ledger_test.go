@@ -1,0 +1,41 @@
+package client_test
+
+import (
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+
+	"intentledger/client"
+	"intentledger/internal/localcluster/clustertest"
+)
+
+// TestOnACluster runs every scenario on one real cluster, each with its own task.
+func TestOnACluster(t *testing.T) {
+	t.Parallel()
+	addrs := clustertest.Start(t, 3).Addrs()
+	run := func(t *testing.T, transport client.Transport, scenarios ...func(*trip)) {
+		for _, scenario := range scenarios {
+			name := runtime.FuncForPC(reflect.ValueOf(scenario).Pointer()).Name()
+			t.Run(name[strings.LastIndex(name, ".")+1:], func(t *testing.T) {
+				t.Parallel()
+				scenario(newTrip(t, client.Options{Addrs: addrs, Transport: transport}))
+			})
+		}
+	}
+	run(t, client.Stream,
+		oneEffectIsThreeWrites, aRetryAdoptsWhatHappened, aRetryBooksWhatDidNot, aDifferentEffectNeedsAPolicy,
+		driftIsRefusedUntilAccountedFor, freeNightsAreBookedAfterAConflict, aKeptEffectStands, unclearCallsAreChecked,
+		onlyADeclineVoids, anUncheckableCallParksTheStep, budgetsAndGates, decisionsOutliveAttempts, badInputChangesNothing,
+		aTakeoverCancelsTheCall, aThawedZombieCallsAndCommits, aCrashedAttemptSaysNothing, aDuplicateWaitsForTheResult,
+		releaseLetsCallsEnd, aDeadlineEndsAHungAttempt, aCancelledCallerStillCommits, anAbandonedClaimHoldsNoSlot,
+		aLateGrantIsDeclined, aLateCancelIsDisarmed, anAbandonedStepDoesNotCloseTheGate, parallelCallsShareAnAttempt,
+		slowChecksAreNotRepeated)
+	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run(t, transport, oneEffectIsThreeWrites, driftIsRefusedUntilAccountedFor, anUncheckableCallParksTheStep,
+				budgetsAndGates, decisionsOutliveAttempts, badInputChangesNothing, aTakeoverCancelsTheCall, onlyADeclineVoids)
+		})
+	}
+}
