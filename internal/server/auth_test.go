@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
@@ -95,6 +97,20 @@ func TestRevokedKeyMakesNoKeyAtANodeThatIsBehind(t *testing.T) {
 	f.fake.directory.Store(directoryWith(secret, &v1.Key{Name: "old", Namespace: "travel", Role: v1.Role_ROLE_OPERATOR}))
 	if code, text := f.post(t.Context(), ledgerv1connect.AdminCreateKeyProcedure, secret, `{"name":"heir","role":"ROLE_OPERATOR"}`); code != http.StatusUnauthorized {
 		t.Fatalf("got %d %s", code, text)
+	}
+}
+
+func TestStreamRunsNothingOnceItsKeyIsRevoked(t *testing.T) {
+	f := start(t, setup{secure: true, answer: answerAll})
+	secret := apikey.New()
+	f.fake.directory.Store(directoryWith(secret, &v1.Key{Role: v1.Role_ROLE_READER}))
+	s := f.open(secret)
+	s.send(read(1))
+	s.results(1)
+	f.fake.directory.Store(directoryWith(secret, &v1.Key{Role: v1.Role_ROLE_READER, Revoked: true}))
+	_ = s.SendMsg(&v1.ExchangeRequest{Ops: []*v1.Op{read(2)}}) // The stream may have ended already.
+	if err := s.end(); status.Code(err) != codes.Unauthenticated || f.fake.submits.Load() != 1 {
+		t.Fatalf("ended with %v after %d submits", err, f.fake.submits.Load())
 	}
 }
 

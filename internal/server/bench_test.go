@@ -66,6 +66,9 @@ func BenchmarkDecode(b *testing.B) {
 	}{
 		{"reflection", func(m *v1.ExchangeRequest) error { return proto.Unmarshal(data, m) }},
 		{"copying", func(m *v1.ExchangeRequest) error { return m.UnmarshalVT(data) }},
+		{"counting-parts", func(m *v1.ExchangeRequest) error {
+			return new(census).add(data, shapeOf(m.ProtoReflect().Descriptor()))
+		}},
 		{"aliasing", func(m *v1.ExchangeRequest) error { return m.UnmarshalVTUnsafe(append([]byte(nil), data...)) }},
 	} {
 		b.Run(way.name, func(b *testing.B) {

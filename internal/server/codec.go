@@ -10,8 +10,9 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectproto"
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
@@ -48,7 +49,21 @@ func (binaryCodec) MarshalWrite(ctx context.Context, dst io.Writer, msg any) err
 // but a single parked operation would then hold its whole batch in memory, uncounted.
 func (binaryCodec) UnmarshalRead(_ context.Context, src io.Reader, msg any) error {
 	m, data := msg.(vtMessage), src.(*bytes.Buffer).Bytes()
-	return decode(data, func() int { return binaryParts(data, m.ProtoReflect().Descriptor()) }, m.UnmarshalVT)
+	var found census
+	if err := found.add(data, shapeOf(m.ProtoReflect().Descriptor())); err != nil {
+		return err
+	}
+	if err := decode(data, found.parts, m.UnmarshalVT); err != nil || !found.unknownFields {
+		return err
+	}
+	// A newer client's fields must not reach the log: this version would ignore them, and a
+	// newer replica would not.
+	return protorange.Range(m.ProtoReflect(), func(path protopath.Values) error {
+		if nested, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			nested.SetUnknown(nil)
+		}
+		return nil
+	})
 }
 
 // jsonCodec refuses unknown fields: a misspelt "subject" would silently claim another slot.
@@ -61,9 +76,9 @@ func (jsonCodec) UnmarshalRead(_ context.Context, src io.Reader, msg any) error 
 	if len(data) == 0 {
 		return nil
 	}
-	return decode(data, func() int { return jsonParts(data) }, func(data []byte) error {
+	return decode(data, jsonParts(data), func(data []byte) error {
 		if err := protojson.Unmarshal(data, msg.(proto.Message)); err != nil {
-			return fmt.Errorf("%.300s", err) // It quotes the offending value, however long.
+			return fmt.Errorf("%.300s", err.Error()) // It quotes the offending value, however long.
 		}
 		return nil
 	})
@@ -72,61 +87,13 @@ func (jsonCodec) UnmarshalRead(_ context.Context, src io.Reader, msg any) error 
 // decoders bounds how many large messages are being expanded at once.
 var decoders = make(chan struct{}, runtime.GOMAXPROCS(0))
 
-func decode(data []byte, parts func() int, unmarshal func([]byte) error) error {
+func decode(data []byte, parts int, unmarshal func([]byte) error) error {
+	if parts > maxMessageParts {
+		return fmt.Errorf("the message has more than the limit of %d nested messages and list elements", maxMessageParts)
+	}
 	if len(data) > smallMessageBytes {
 		decoders <- struct{}{}
 		defer func() { <-decoders }()
 	}
-	if len(data) > maxMessageParts && parts() > maxMessageParts {
-		return fmt.Errorf("the message has more than the limit of %d nested messages and list elements", maxMessageParts)
-	}
 	return unmarshal(data)
-}
-
-// binaryParts counts nested messages and list elements without allocating. It must not stop
-// where the decoder, which is more lenient, would go on; so what it cannot parse counts as
-// one part a byte.
-func binaryParts(data []byte, kind protoreflect.MessageDescriptor) (parts int) {
-	for len(data) > 0 {
-		number, wireType, tagSize := protowire.ConsumeTag(data)
-		if tagSize < 0 {
-			break
-		}
-		size := protowire.ConsumeFieldValue(number, wireType, data[tagSize:])
-		if size < 0 {
-			break
-		}
-		value := data[tagSize : tagSize+size]
-		data = data[tagSize+size:]
-		switch field := kind.Fields().ByNumber(number); {
-		case field == nil:
-		case field.Message() != nil && wireType == protowire.BytesType:
-			nested, _ := protowire.ConsumeBytes(value)
-			parts += 1 + binaryParts(nested, field.Message())
-		case field.IsPacked():
-			for _, b := range value {
-				parts += int(^b >> 7) // The last byte of each varint.
-			}
-		case field.IsList():
-			parts++
-		}
-	}
-	return parts + len(data)
-}
-
-// jsonParts counts the objects, and the commas between fields and elements. That is a
-// little more than the parts, since JSON does not tell a map's entry from a plain field.
-func jsonParts(data []byte) (parts int) {
-	quoted := false
-	for i := 0; i < len(data); i++ {
-		switch c := data[i]; {
-		case c == '"':
-			quoted = !quoted
-		case quoted && c == '\\':
-			i++
-		case !quoted && (c == '{' || c == ','):
-			parts++
-		}
-	}
-	return parts
 }

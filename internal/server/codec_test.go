@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -42,6 +43,36 @@ func TestPayloadsAndPunctuationInStringsAreNoParts(t *testing.T) {
 	}
 }
 
+// overlappingKeys is a SetTask whose map entries each claim the rest of the message as
+// their key. The generated decoder believes them, so its memory grows with the square.
+func overlappingKeys(entries int, keyType protowire.Type) (data []byte) {
+	data = protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), []byte("task"))
+	for range entries {
+		entry := protowire.AppendVarint(protowire.AppendTag(nil, 1, keyType), uint64(len(data)))
+		data = append(protowire.AppendBytes(protowire.AppendTag(nil, 2, protowire.BytesType), entry), data...)
+	}
+	return data
+}
+
+func TestMapEntryThatOverrunsItselfIsRefused(t *testing.T) {
+	for _, keyType := range []protowire.Type{protowire.BytesType, protowire.VarintType} {
+		var got v1.SetTaskRequest
+		data := overlappingKeys(10_000, keyType)
+		if err := (binaryCodec{}).UnmarshalRead(t.Context(), bytes.NewBuffer(data), &got); err == nil || len(got.Budgets) > 0 {
+			t.Errorf("%d bytes became %d: %v", len(data), got.SizeVT(), err)
+		}
+	}
+}
+
+func TestUnknownBinaryFieldsAreDropped(t *testing.T) {
+	sent := fuzzSeed.CloneVT()
+	sent.Ops[0].GetClaim().Intent.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, 99, protowire.BytesType), "newer"))
+	var got v1.ExchangeRequest
+	if err := (binaryCodec{}).UnmarshalRead(t.Context(), bytes.NewBuffer(must(sent.MarshalVT())), &got); err != nil || !got.EqualVT(fuzzSeed) {
+		t.Fatalf("got %v, %v", &got, err)
+	}
+}
+
 // decodedParts counts what the counters must not underestimate.
 func decodedParts(m protoreflect.Message) (parts int) {
 	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
@@ -71,10 +102,17 @@ func FuzzBinaryParts(f *testing.F) {
 	f.Add(must(fuzzSeed.MarshalVT()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var m v1.ExchangeRequest
-		counted := binaryParts(data, m.ProtoReflect().Descriptor())
+		var found census
+		if found.add(data, shapeOf(m.ProtoReflect().Descriptor())) != nil {
+			return
+		}
 		_ = m.UnmarshalVT(data) // What it built before an error took memory too.
-		if built := decodedParts(m.ProtoReflect()); built > counted {
-			t.Fatalf("counted %d parts, and the decoder built %d", counted, built)
+		if built := decodedParts(m.ProtoReflect()); built > found.parts {
+			t.Fatalf("counted %d parts, and the decoder built %d", found.parts, built)
+		}
+		// A negative enum grows from 5 bytes to 10, and a map's entry gains its defaults.
+		if size := m.SizeVT(); size > 3*len(data) {
+			t.Fatalf("%d bytes became %d", len(data), size)
 		}
 	})
 }

@@ -202,8 +202,8 @@ func TestSecuredClusterByHand(t *testing.T) {
 	s.want(0, "", "certs --dir other 127.0.0.1")
 	s.want(1, "node.invalid", "node --data x --listen %s --advertise node.invalid:1 --certs certs/nodes/localhost", local(port))
 
-	node := func(i int, certs string, more ...string) *exec.Cmd {
-		return s.background(append([]string{"node", "--data", fmt.Sprint("n", i), "--listen", local(port + 2*i), "--join", local(port), "--certs", certs}, more...)...)
+	node := func(i int, certs string, more ...string) {
+		s.background(append([]string{"node", "--data", fmt.Sprint("n", i), "--listen", local(port + 2*i), "--join", local(port), "--certs", certs}, more...)...)
 	}
 	node(0, "certs/nodes/127.0.0.1", "--pprof", local(port+8))
 	node(3, "other/nodes/127.0.0.1")
