@@ -17,6 +17,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/directory"
+	"intentledger/internal/ledger"
 	"intentledger/internal/replica"
 	"intentledger/internal/storage"
 	"intentledger/internal/wire"
@@ -54,13 +55,21 @@ type Env interface {
 
 // Config describes a node.
 type Config struct {
-	Self      *v1.Member // with no id
-	Join      []string   // peer addresses
-	IdleBytes int        // 0 for the default
-	Disk      *storage.Disk
-	Env       Env
-	Rand      *rand.Rand
-	Log       *slog.Logger
+	Self *v1.Member // with no id
+	Join []string   // peer addresses
+	Disk *storage.Disk
+	Env  Env
+	Rand *rand.Rand
+	Log  *slog.Logger
+	Tuning
+}
+
+// Tuning holds sizes that change no answer. Zero is the default. The simulator uses tiny
+// ones, to make a little data behave like a lot.
+type Tuning struct {
+	IdleBytes int
+	Ledger    *ledger.Tuning
+	Replica   replica.Tuning
 }
 
 // Node is one member of a cluster.

@@ -39,12 +39,12 @@ func (n *Node) open(id uint32, trust replica.Trust) {
 	store := n.Disk.State.Group(id)
 	r := replica.Open(replica.Config{
 		Group: id, Self: n.id, Voters: n.dir.Replicas(id), Trust: trust,
-		Disk: n.Disk, Host: replicaHost{n}, Log: n.Log,
+		Disk: n.Disk, Host: replicaHost{n}, Log: n.Log, Tuning: n.Replica,
 	}, func(r *replica.Replica) replica.Machine {
 		if id == directory.Group {
 			return directory.NewMachine(r, store, n.learn)
 		}
-		return partition.New(n.dir.Cluster, r, store, partitionHost{replicaHost{n}})
+		return partition.New(n.dir.Cluster, r, store, n.Ledger, partitionHost{replicaHost{n}})
 	})
 	n.groups[id].replica = r
 	n.replicas = append(n.replicas, r)

@@ -34,9 +34,9 @@ type Partition struct {
 }
 
 // New returns the machine of a replica whose records are in store.
-func New(cluster string, r *replica.Replica, store ledger.Store, host Host) *Partition {
+func New(cluster string, r *replica.Replica, store ledger.Store, tuning *ledger.Tuning, host Host) *Partition {
 	p := &Partition{host: host, replica: r}
-	p.tasks.env = &ledger.Env{Cluster: cluster, Store: store, Observer: observer{p}}
+	p.tasks.env = &ledger.Env{Cluster: cluster, Store: store, Observer: observer{p}, Tuning: tuning}
 	return p
 }
 

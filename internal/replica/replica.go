@@ -6,6 +6,7 @@
 package replica
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -74,7 +75,11 @@ type Config struct {
 	Disk   *storage.Disk
 	Host   Host
 	Log    *slog.Logger
+	Tuning Tuning
 }
+
+// Tuning sizes what a leader sends. Zero is the default.
+type Tuning struct{ MessageBytes, PageBytes int }
 
 // Replica is one member of a Raft group.
 //
@@ -89,6 +94,7 @@ type Replica struct {
 	log     *storage.GroupLog
 	state   *storage.GroupState
 	logger  *slog.Logger
+	tuning  Tuning
 
 	raft    *raft.RawNode // nil until the replica is vouched for, and after Close
 	role    raft.StateType
@@ -121,6 +127,7 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 		log:    c.Disk.Log.Group(c.Group),
 		state:  c.Disk.State.Group(c.Group),
 		logger: c.Log.With("group", c.Group),
+		tuning: Tuning{cmp.Or(c.Tuning.MessageBytes, maxMessageBytes), cmp.Or(c.Tuning.PageBytes, pageBytes)},
 	}
 	r.applied = r.state.Mark().Point
 	r.saved, r.durable = r.applied.Index, r.applied.Index

@@ -94,7 +94,7 @@ func (r *Replica) sendPage(to uint64, request *wire.PageRequest) {
 	r.pinned, r.pinnedAt = request.Index, r.host.Now()
 	page := &wire.Page{Request: request}
 	r.host.Work(func() (err error) {
-		page.Data, page.Next, err = export.Page(request.Cursor, pageBytes)
+		page.Data, page.Next, err = export.Page(request.Cursor, r.tuning.PageBytes)
 		return err
 	}, func() {
 		r.offered(to)
