@@ -15,9 +15,8 @@ type archive struct {
 
 // An extent describes the archive as of one summary.
 type extent struct {
-	end   offset // Of the history that the summary covers. 0 before the first.
-	size  int    // Of the summary.
-	marks uint64
+	end  offset // Of the history that the summary covers. 0 before the first.
+	size int    // Of the summary.
 	// For each span class, a point that no archived span reaches past. Calendars mostly fill
 	// forwards, and the filter cannot tell a calendar's free nights from its taken ones.
 	horizon [spanClasses]int64

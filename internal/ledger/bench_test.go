@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"io/fs"
+	"math"
 	"path/filepath"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ type bench struct {
 
 func newBench(b *testing.B, answer bool) *bench {
 	dir := b.TempDir()
-	disk, err := storage.Open(dir, dir)
+	disk, err := storage.Open(dir, "ledger benchmarks")
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -126,8 +127,17 @@ func BenchmarkEffect(b *testing.B) {
 	}
 }
 
+// BenchmarkBigTask uses a task of 400,000 effects, and for comparison one that is never summarized.
 func BenchmarkBigTask(b *testing.B) {
+	b.Run("archived", func(b *testing.B) { benchBigTask(b, nil) })
+	b.Run("history-only", func(b *testing.B) {
+		benchBigTask(b, &ledger.Tuning{FirstSummaryFacts: math.MaxInt, SummaryBytes: math.MaxInt, RecentBytes: 128 << 10, ChunkBytes: 16 << 10})
+	})
+}
+
+func benchBigTask(b *testing.B, tuning *ledger.Tuning) {
 	x := newBench(b, true)
+	x.env.Tuning = tuning
 	t := x.bigTask(400_000)
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
@@ -165,7 +175,7 @@ func BenchmarkDisk(b *testing.B) {
 			time.Sleep(3 * time.Second) // For compactions to delete their inputs.
 			var size int64
 			_ = filepath.WalkDir(x.dir, func(path string, entry fs.DirEntry, _ error) error {
-				if info, err := entry.Info(); err == nil && filepath.Ext(path) == ".sst" {
+				if info, err := entry.Info(); err == nil && (filepath.Ext(path) == ".sst" || filepath.Ext(path) == ".blob") {
 					size += info.Size()
 				}
 				return nil

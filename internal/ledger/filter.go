@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -16,6 +18,8 @@ const golden = 0x9e3779b97f4a7c15
 func markOf(hash uint64) mark   { return mark(hash * golden >> 32) }
 func stepMark(name string) mark { return markOf(xxhash.Sum64String(name)) }
 func tokenMark(k token) mark    { return markOf(binary.LittleEndian.Uint64(k[:])) }
+
+// bits picks the mark's six bits in a word.
 func (m mark) bits() (set uint64) {
 	for hash, i := uint64(m)*golden, 0; i < 6; hash, i = hash<<6, i+1 {
 		set |= 1 << (hash >> 58)
@@ -38,6 +42,16 @@ func newFilter(marks int) filter {
 
 func (f *filter) word(m mark) *uint64 { return &f.words[uint64(m)*uint64(len(f.words))>>32] }
 
+// encodeMarks returns the stored form: each mark once, as a word32.
+func encodeMarks(marks []mark) []byte {
+	slices.Sort(marks)
+	var c codec
+	for _, m := range slices.Compact(marks) {
+		c.word32((*uint32)(&m))
+	}
+	return c.buf
+}
+
 // add takes marks as they are stored.
 func (f *filter) add(marks []byte) {
 	for ; len(marks) >= 4; marks = marks[4:] {
@@ -55,11 +69,16 @@ func (t *Task) mayHave(m mark) bool {
 		return false
 	}
 	if a.filter.room <= 0 {
-		a.filter = newFilter(int(a.marks))
+		var runs [][]byte
+		size := 0
 		t.env.Store.Scan(t.familyKey(familyMarks), t.numberedKey(familyMarks, uint64(a.end)+1), func(_, marks []byte) bool {
-			a.filter.add(marks)
+			runs, size = append(runs, bytes.Clone(marks)), size+len(marks)
 			return true
 		})
+		a.filter = newFilter(size / 4)
+		for _, marks := range runs {
+			a.filter.add(marks)
+		}
 	}
 	bits := m.bits()
 	return *a.filter.word(m)&bits == bits

@@ -240,3 +240,7 @@ func (r *replica) replay() []event {
 	r.Replay(&heard)
 	return heard.events
 }
+
+func settlement(token string, outcome v1.Outcome) *wire.Settlement {
+	return &wire.Settlement{Finding: &v1.Finding{Task: key.Name, Token: token, Outcome: outcome}}
+}

@@ -77,7 +77,7 @@ func (t *Task) Save(w Writer) {
 func (t *Task) Saved() {
 	if a := t.archive; a != nil && a.next != nil {
 		if a.filter.room > 0 {
-			a.filter.add(a.next.newMarks)
+			a.filter.add(a.next.marks)
 		}
 		t.effects = slices.Clone(t.effects[a.next.effects:])
 		a.extent, a.next = a.next.extent, nil
@@ -101,8 +101,8 @@ func (t *Task) summaryDue() bool {
 // A spill is a summary and the additions to the archive that go with it.
 type spill struct {
 	extent
-	newMarks []byte
-	effects  int // How many of the resident ones it wrote.
+	marks   []byte
+	effects int // How many of the resident ones it wrote.
 }
 
 // effectsPerPage bounds what a read of a few effects has to decode.
@@ -149,24 +149,14 @@ func (t *Task) spill(w Writer) {
 		seq += uint64(len(page))
 		put(t.numberedKey(familyEffects, seq), func(out *codec) { codeOffsets(out, &page) })
 	}
-	next.end = t.history.end
-	if next.addMarks(marks); len(marks) > 0 {
-		w.Put(t.numberedKey(familyMarks, uint64(next.end)), next.newMarks)
+	next.end, next.marks = t.history.end, encodeMarks(marks)
+	if len(marks) > 0 {
+		w.Put(t.numberedKey(familyMarks, uint64(next.end)), next.marks)
 	}
 	s := t.summarize()
 	s.extent = next.extent
 	next.size = put(t.familyKey(familySummary), s.code)
 	t.archive.next, t.facts = next, 0
-}
-
-func (s *spill) addMarks(marks []mark) {
-	slices.Sort(marks)
-	var c codec
-	for _, m := range slices.Compact(marks) {
-		c.word32((*uint32)(&m))
-		s.marks++
-	}
-	s.newMarks = c.buf
 }
 
 // evict drops what the archive now holds. It builds the maps anew, since maps never shrink.

@@ -18,10 +18,9 @@ func (t *Task) summarize() summary {
 	return s
 }
 
-// code is the stored form: end: uint, marks: uint, 16 horizons: int, then codeState.
+// code is the stored form: end: uint, 16 horizons: int, then codeState.
 func (s *summary) code(c *codec) {
 	number(c, &s.end)
-	c.uint(&s.marks)
 	for class := range s.horizon {
 		c.int(&s.horizon[class])
 	}

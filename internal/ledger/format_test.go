@@ -1,0 +1,167 @@
+package ledger_test
+
+import (
+	"encoding/hex"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"intentledger/internal/ledger"
+)
+
+var newFixture = flag.String("new-fixture", "", "write the records of fixtureScript to this new file")
+
+// fixtureScript made testdata/format1.hex, which must never be regenerated. It has every kind
+// of fact and record, before and after a summary.
+const fixtureScript = `set gate=step card:1000
+begin done a rank=2
+decide done/1 hotel ritz
+claim done/1 A room subject=ann span=-3:6 request=ritz budget=card amount=100
+commit done/1 A receipt=r1 amount=110 finish result=booked
+begin left a
+claim left/1 B seat decide=seat:aisle
+commit left/1 B
+claim left/1 C car
+claim left/1 D meal span=0:5000
+expire left/1
+finding C ABSENT past-bound
+commit left/1 D receipt=zombie
+begin live a
+claim live/1 E boat
+commit live/1 E
+claim live/1 F bike
+cancel live/1 D seq=4
+summarize
+finding D CANCELLED amount=5 manual
+begin left b
+adopt left/2 B seq=1
+commit live/1 F finish`
+
+const fixtureQuestions = `get
+list
+replay
+begin done b
+begin left a
+begin left b
+adopt left/2 B
+finish left/2
+begin new a
+claim new/1 X room subject=ann span=-3:6
+claim new/1 X room span=5:7
+claim new/1 X boat
+claim new/1 X meal span=1:2 budget=card amount=891
+cancel new/1 A
+commit live/1 E
+finding C EXISTS
+get`
+
+func runFixtureScript(tb testing.TB) *script {
+	s := newScript(newReplica(tb, nil))
+	for line := range strings.Lines(fixtureScript) {
+		if line == "summarize\n" {
+			s.env.Tuning = eager
+			s.flush()
+			s.env.Tuning = nil
+		} else {
+			s.line(strings.Fields(line))
+		}
+	}
+	s.flush()
+	return s
+}
+
+func loadFixture(tb testing.TB) *replica {
+	text, err := os.ReadFile("testdata/format1.hex")
+	if err != nil {
+		tb.Fatal(err)
+	}
+	r := newReplica(tb, nil)
+	for line := range strings.Lines(string(text)) {
+		var key, value []byte
+		if _, err := fmt.Sscanf(line, "%x %x", &key, &value); err != nil {
+			tb.Fatal(err)
+		}
+		r.store.records.Set(string(key), value)
+	}
+	return r
+}
+
+func TestTheFirstFormatStillOpens(t *testing.T) {
+	fresh := runFixtureScript(t)
+	if *newFixture != "" {
+		var text []byte
+		fresh.store.records.Scan(func(key string, value []byte) bool {
+			text = fmt.Appendln(text, hex.EncodeToString([]byte(key)), hex.EncodeToString(value))
+			return true
+		})
+		if err := os.WriteFile(*newFixture, text, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	old := newScript(loadFixture(t))
+	old.Task, old.tokens, old.ids = ledger.Open(old.env, key), fresh.tokens, fresh.ids
+	for line := range strings.Lines(fixtureQuestions) {
+		if got, want := old.line(strings.Fields(line)), fresh.line(strings.Fields(line)); got != want {
+			t.Errorf("%sgot  %s\nwant %s", line, got, want)
+		}
+	}
+}
+
+// readAll returns the ErrCorrupt that reading the whole task raises, if any.
+func readAll(r *replica, tokens map[string]string) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			if err, _ = p.(error); !errors.Is(err, ledger.ErrCorrupt) {
+				panic(p)
+			}
+		}
+	}()
+	r.Task = ledger.Open(r.env, key)
+	r.getTask()
+	r.list(0, 0)
+	r.replay()
+	r.Digest()
+	for _, token := range tokens {
+		r.Claim(token)
+	}
+	r.Blocked(command(r.tb, claimRequest(strings.Fields("claim left/2 X room wait"))))
+	return nil
+}
+
+func TestALaterFormatIsRefused(t *testing.T) {
+	r := newReplica(t, nil)
+	r.begin("s", "a")
+	r.flush()
+	_, chunk, _ := r.store.records.Min()
+	chunk[7]++ // After the kind and six bytes of time.
+	if err := readAll(r, nil); err == nil || !strings.Contains(err.Error(), "format is 2") {
+		t.Fatal(err)
+	}
+}
+
+// FuzzRecords replaces one record. The task may then read as anything, or panic with
+// ErrCorrupt, but must not hang, run out of memory or panic in any other way.
+func FuzzRecords(f *testing.F) {
+	tokens, intact := runFixtureScript(f).tokens, loadFixture(f)
+	keys, values := intact.store.records.KeyValues()
+	for i, value := range values {
+		f.Add(uint(i), value)
+		f.Add(uint(i), value[:len(value)/2])
+		for at := range value {
+			damaged := []byte(string(value))
+			damaged[at] ^= 1 << (at % 8)
+			f.Add(uint(i), damaged)
+		}
+	}
+	f.Fuzz(func(t *testing.T, which uint, value []byte) {
+		r := newReplica(t, nil)
+		for i, key := range keys {
+			r.store.records.Set(key, values[i])
+		}
+		r.store.records.Set(keys[which%uint(len(keys))], value)
+		_ = readAll(r, tokens)
+	})
+}
