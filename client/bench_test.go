@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"intentledger/client"
+	"intentledger/internal/localcluster"
 	"intentledger/internal/localcluster/clustertest"
 )
 
@@ -82,6 +83,20 @@ func BenchmarkStep(b *testing.B) {
 	}
 }
 
+// BenchmarkRead reads empty tasks. They cost a node so little that the client is the limit.
+func BenchmarkRead(b *testing.B) {
+	c := benchClient(b, client.Options{})
+	cpu := cpuTime()
+	b.ReportAllocs()
+	b.ResetTimer()
+	spread(b, b.N, 2048, func(i int) error {
+		_, err := c.GetTask(b.Context(), strconv.Itoa(i%1000))
+		return err
+	})
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "reads/s")
+	b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/float64(b.N), "client-cpu-µs/read")
+}
+
 // BenchmarkLiveAttempts holds 200,000 leases for three terms, and fails if one is lost.
 func BenchmarkLiveAttempts(b *testing.B) {
 	const live, hold = 200_000, 15 * time.Second
@@ -101,5 +116,48 @@ func BenchmarkLiveAttempts(b *testing.B) {
 		b.ReportMetric(float64(mem.HeapAlloc)/live, "heap-B/attempt")
 		b.ReportMetric(float64(runtime.NumGoroutine()), "goroutines")
 		spread(b, live, 512, func(i int) error { return attempts[i].Finish(context.Background(), nil) })
+	}
+}
+
+// BenchmarkFailover pauses or kills a node under 3,000 attempts with the shortest supported
+// lease. It reports how many were fenced, and the longest that a read of any task took.
+func BenchmarkFailover(b *testing.B) {
+	for name, fail := range map[string]func(*localcluster.Node) error{"killed": (*localcluster.Node).Kill, "silent": (*localcluster.Node).Pause} {
+		b.Run(name, func(b *testing.B) {
+			var fenced atomic.Int64
+			var mu sync.Mutex
+			var longest time.Duration
+			for b.Loop() {
+				cluster := clustertest.Start(b, 3)
+				c := connectTo(b, client.Options{Addrs: cluster.Addrs(), Trace: func(_ context.Context, e client.TraceEvent) {
+					if e.Op.GetGetTask() != nil {
+						mu.Lock()
+						defer mu.Unlock()
+						longest = max(longest, e.End.Sub(e.Start))
+					}
+				}})
+				attempts := make([]*client.Attempt, 3000)
+				spread(b, len(attempts), 16, func(i int) (err error) {
+					attempts[i], err = c.Begin(b.Context(), client.Step{Task: strconv.Itoa(i), Name: "think", Lease: shortLease})
+					return err
+				})
+				time.AfterFunc(time.Second, func() { _ = fail(cluster.Nodes[0]) })
+				spread(b, 64*250, 64, func(i int) error {
+					time.Sleep(10 * time.Millisecond)
+					_, err := c.GetTask(b.Context(), strconv.Itoa(i))
+					return err
+				})
+				spread(b, len(attempts), 16, func(i int) error {
+					if attempts[i].Finish(b.Context(), nil) != nil {
+						fenced.Add(1)
+					}
+					return nil
+				})
+				c.Close()
+				cluster.Stop()
+			}
+			b.ReportMetric(float64(fenced.Load()), "fenced")
+			b.ReportMetric(float64(longest.Milliseconds()), "longest-ms")
+		})
 	}
 }

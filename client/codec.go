@@ -11,19 +11,18 @@ import (
 // frame is an ExchangeRequest that is already encoded.
 type frame []byte
 
+func (f *frame) MarshalVT() ([]byte, error) { return *f, nil }
+
 // codec is binary protobuf through the generated vtprotobuf methods.
 type codec struct{}
 
 func (codec) Name() string { return connect.CodecNameProto }
 
-func (codec) MarshalWrite(_ context.Context, dst io.Writer, msg any) (err error) {
-	data, ok := msg.(frame)
-	if !ok {
-		if data, err = msg.(interface{ MarshalVT() ([]byte, error) }).MarshalVT(); err != nil {
-			return err
-		}
+func (codec) MarshalWrite(_ context.Context, dst io.Writer, msg any) error {
+	data, err := msg.(interface{ MarshalVT() ([]byte, error) }).MarshalVT()
+	if err == nil {
+		_, err = dst.Write(data)
 	}
-	_, err = dst.Write(data)
 	return err
 }
 

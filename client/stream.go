@@ -38,10 +38,9 @@ type stream struct {
 	mu      sync.Mutex
 	nextID  uint64
 	waiting map[uint64]*call // nil once the link has failed. Whoever removes a call answers it.
-	queue   []frame
+	queue   []*frame
 	queued  int // Bytes in queue.
 	lastOps int // Operations in its last frame.
-	spare   frame
 }
 
 // call is one caller's place to wait.
@@ -50,7 +49,10 @@ type call struct {
 	scratch []byte
 }
 
-var calls = sync.Pool{New: func() any { return &call{done: make(chan *v1.Result, 1)} }}
+var (
+	calls  = sync.Pool{New: func() any { return &call{done: make(chan *v1.Result, 1)} }}
+	frames = sync.Pool{New: func() any { return new(frame) }}
+)
 
 func newStream(l *link) *stream {
 	return &stream{link: l, wake: make(chan struct{}, 1), waiting: map[uint64]*call{}}
@@ -144,19 +146,17 @@ func (s *stream) frameFor(size int) *frame {
 		default:
 		}
 	}
-	if n == 0 || len(s.queue[n-1])+size > frameBytes || s.lastOps == frameOps {
-		s.queue = append(s.queue, s.spare[:0])
-		s.spare, s.lastOps = nil, 0
+	if n == 0 || len(*s.queue[n-1])+size > frameBytes || s.lastOps == frameOps {
+		s.queue, s.lastOps = append(s.queue, frames.Get().(*frame)), 0
 	}
 	s.lastOps++
 	s.queued += size
-	return &s.queue[len(s.queue)-1]
+	return s.queue[len(s.queue)-1]
 }
 
 // send writes whatever has queued, with no timer.
 func (s *stream) send(rpc connect.ClientStream) {
-	var frames []frame
-	var spare frame
+	var taken []*frame
 	for {
 		select {
 		case <-s.wake:
@@ -166,22 +166,20 @@ func (s *stream) send(rpc connect.ClientStream) {
 		// Callers that are about to run join this message. With none, it costs nothing.
 		runtime.Gosched()
 		s.mu.Lock()
-		frames, s.queue = s.queue, frames[:0]
-		s.queued, s.spare = 0, spare
+		taken, s.queue, s.queued = s.queue, taken[:0], 0
 		s.mu.Unlock()
-		spare = nil
-		for _, f := range frames {
+		for _, f := range taken {
 			if err := rpc.Send(f); err != nil {
 				if !errors.Is(err, io.EOF) { // Otherwise Receive has the reason.
 					s.link.broke(err)
 				}
 				return
 			}
-			if cap(f) <= 2*frameBytes {
-				spare = f
+			if *f = (*f)[:0]; cap(*f) <= 2*frameBytes {
+				frames.Put(f)
 			}
 		}
-		clear(frames)
+		clear(taken)
 	}
 }
 
