@@ -105,11 +105,11 @@ func classify(addr string, err error) error {
 // explain classifies a failed probe. A TLS server hangs up on a plain client with no word
 // of why, which would look like an outage for ever, so a handshake settles whether it is one.
 func (d *dialer) explain(ctx context.Context, addr string, err error) error {
-	e, ok := errors.AsType[*net.OpError](err)
-	if d.tls != nil || ok && e.Op == "dial" || errors.Is(err, context.DeadlineExceeded) {
-		return classify(addr, err)
-	}
-	if err = classify(addr, err); denied(err) {
+	rpc, ok := errors.AsType[*connect.Error](err)
+	answered := !ok || rpc.Code() == connect.CodeUnavailable && rpc.Unwrap() == nil
+	op, ok := errors.AsType[*net.OpError](err)
+	absent := ok && op.Op == "dial" || errors.Is(err, context.DeadlineExceeded)
+	if err = classify(addr, err); d.tls != nil || answered || absent || denied(err) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, d.silence)
