@@ -1,13 +1,16 @@
 BUF := go tool -modfile=tools/buf/go.mod buf
 LINT := go tool -modfile=tools/lint/go.mod golangci-lint
 
-.PHONY: build test lint generate
+.PHONY: build test race lint generate
 
 build:
 	go build -o bin/ ./cmd/...
 
 test:
 	go test ./...
+
+race:
+	go test -race ./client/... ./internal/host ./internal/server ./internal/storage/... ./internal/transport
 
 lint:
 	go vet ./...

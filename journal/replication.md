@@ -1,0 +1,56 @@
+# The node: one loop, many Raft groups
+
+## The problem
+
+A node holds a dozen or more Raft groups, must fail over in well under a second, and has about 10 µs of
+CPU for each operation if three nodes of two cores are to carry 60,000 effects/s. Most bugs that other Raft
+systems shipped were not in Raft but around it, in storage, leases and routing, so whatever we built had to
+run in a deterministic simulator, routing included.
+
+## What we chose
+
+**One goroutine for the whole core.** Replicas, leases, waiters, chores and forwarding are plain state with
+no locks. The log and the state each have a lane beside it, and sockets have their own goroutines. A
+goroutine per group would use more cores on a large machine, but the simulator could then only test a
+rewrite of the node. A large machine runs several nodes instead.
+
+**Commands are replicated, not their results.** We considered letting the leader decide and followers only
+store the bytes, which makes followers nearly free. A new leader would then have to load its 13,000 live
+tasks from disk before serving, at an estimated 30 µs each: 400 ms added to the one number that matters
+most. We did not build it.
+
+**A waiting request goes through the log twice.** It is refused once, parked, and proposed again when a dry
+run says that it would pass, or when its time is up. Answering from the leader's memory would save an entry,
+but refusals must be linearizable too, and this way there is only one path to an answer.
+
+**Followers are never ticked.** The library's election timer draws from `crypto/rand`. We tick leaders only,
+and call `ForgetLeader` and `Campaign` from our own timer, in the order of the placement.
+
+**The node's clock skips pauses.** A gap of over 100 ms between two passes of the loop counts as 100 ms. One
+rule then keeps a woken node from suspecting its peers, expiring leases, or counting the pause towards a
+provider's late-call bound.
+
+## Additions to the rules for old disks
+
+The rules came with an exhaustive model. Mapping them onto the library's asynchronous writes showed three gaps.
+
+- The library sends `MsgVote` before the candidate's term is on disk. A candidate that crashes then can
+  truthfully report the old term to a rolled-back voter, which votes a second time in the new one. We hold
+  vote requests until the sync.
+- "The leader's match is past your log" is not enough. An old disk can have a *longer* log, with a stale
+  tail, and a heartbeat would commit that tail. So a replica tracks what it has acknowledged in the leader's
+  term since it started, and heartbeats carry the match.
+- A wiped peer's report must not lower a floor. Its log is shorter, but not because a leader cut it.
+
+An operator's `vouch` can create two histories. It skips 65,536 terms so that they share none, and a replica
+that finds its applied entries contradicted erases itself.
+
+## Wrong guesses
+
+- `RawNode.Step` silently refuses the library's local messages. The first cluster never elected anyone,
+  because we stepped `MsgHup` and ignored the error.
+- The first draft kept the floor from an earlier start if the new report was higher ("keep the lowest").
+  That is right within one start and wrong across two. Rereading caught it before it ran.
+- The first draft let a leader that could not commit keep its leases running while it turned renewals away,
+  which would have fenced every healthy attempt. Such a leader now stops serving altogether, and starts
+  again with full leases.
