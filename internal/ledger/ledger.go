@@ -60,6 +60,9 @@ type Tuning struct {
 	// Save writes a first summary once the task has FirstSummaryFacts facts, and another
 	// after each NextSummaryFacts. SummaryBytes of new history also bring one on.
 	FirstSummaryFacts, NextSummaryFacts, SummaryBytes int
+	// Even then it waits until the history has grown by SummaryRatio times the size of the last
+	// summary, so that a task with much live work does not write mostly summaries.
+	SummaryRatio int
 	// RecentBytes of the saved history stay in memory.
 	RecentBytes int
 	// Save starts a new chunk rather than let one grow past ChunkBytes.
@@ -72,6 +75,7 @@ var defaultTuning = Tuning{
 	FirstSummaryFacts: 4096,
 	NextSummaryFacts:  512,
 	SummaryBytes:      4 << 20,
+	SummaryRatio:      1,
 	RecentBytes:       128 << 10,
 	ChunkBytes:        16 << 10,
 }

@@ -21,7 +21,6 @@ const (
 // A load makes effects, each in a step of its own: Begin, Decide, Claim, Commit and Finish.
 // Three in ten are stays on one calendar. It reuses its commands, and so allocates nothing.
 type load struct {
-	recorder // For the methods that it does not need.
 	tb       testing.TB
 	answer   bool
 	shuffled bool // Stays land all over the calendar, instead of filling it forwards.

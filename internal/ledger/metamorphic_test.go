@@ -44,7 +44,7 @@ func TestSavingAndReloadingChangeNoAnswer(t *testing.T) {
 		heard := steady.observe()
 		var others []*restless
 		for _, tuning := range []*ledger.Tuning{nil, eager, {
-			FirstSummaryFacts: rng.IntN(100), NextSummaryFacts: rng.IntN(40), SummaryBytes: 3000,
+			FirstSummaryFacts: rng.IntN(100), NextSummaryFacts: rng.IntN(40), SummaryBytes: 3000, SummaryRatio: 1,
 			RecentBytes: rng.IntN(2000), ChunkBytes: rng.IntN(1000),
 		}} {
 			r := &restless{replica: newReplica(t, tuning), rng: rng, period: 1 + rng.IntN(8)}
@@ -96,7 +96,7 @@ func difference(a, b *replica, g *traffic) string {
 		return "GetTask"
 	case !a.list(0, 0).EqualVT(b.list(0, 0)) || !a.list(after, limit).EqualVT(b.list(after, limit)):
 		return "ListEffects"
-	case len(g.claims) > 0 && !(sameClaim(oneOf(g, g.claims...)) && sameClaim(recent(g, g.claims))):
+	case len(g.claims) > 0 && (!sameClaim(oneOf(g, g.claims...)) || !sameClaim(recent(g, g.claims))):
 		return "Claim"
 	case !slices.Equal(a.replay(), b.replay()) || a.Live() != b.Live() || a.Empty() != b.Empty():
 		return "Replay"

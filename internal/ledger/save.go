@@ -86,8 +86,6 @@ func (t *Task) Saved() {
 	t.trimHistory()
 }
 
-// summaryDue also waits until the history has grown by the size of the last summary, so that
-// a task with much live work spends no more on summaries than on facts.
 func (t *Task) summaryDue() bool {
 	tuning := t.env.tuning()
 	facts, size := tuning.FirstSummaryFacts, 0
@@ -95,7 +93,7 @@ func (t *Task) summaryDue() bool {
 		facts, size = tuning.NextSummaryFacts, t.archive.size
 	}
 	grown := int(t.history.end - t.summarized())
-	return (t.facts >= facts || grown >= tuning.SummaryBytes) && grown >= size
+	return (t.facts >= facts || grown >= tuning.SummaryBytes) && grown >= size*tuning.SummaryRatio
 }
 
 // A spill is a summary and the additions to the archive that go with it.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"go/build"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -117,13 +118,49 @@ func TestABigTaskKeepsItsPastOutOfMemory(t *testing.T) {
 	}
 }
 
-func (r *replica) book(a *v1.Attempt, id any, intent *v1.Intent, payload []byte) *v1.Claim {
+func (r *replica) book(a *v1.Attempt, id any, intent *v1.Intent, payload []byte) {
 	c := r.must(&v1.ClaimRequest{Attempt: a, ClaimId: fmt.Sprint(id), Intent: intent, Provider: "p", Request: payload}).GetClaim().Claim
-	return r.must(&v1.CommitRequest{Attempt: a, Token: c.Token, Receipt: payload}).GetCommit().Claim
+	r.must(&v1.CommitRequest{Attempt: a, Token: c.Token, Receipt: payload})
+}
+
+func TestASlowCallsCommitCostsNoRead(t *testing.T) {
+	r := newReplica(t, nil)
+	attempt := r.begin("slow", "a").Attempt
+	request := &v1.ClaimRequest{Attempt: attempt, ClaimId: "id", Intent: &v1.Intent{Kind: "k"}, Provider: "p", Request: []byte("ritz")}
+	token := r.must(request).GetClaim().Claim.Token
+	newLoad(t, r.env, false).grow(r.Task, 2000, r.flush)
+	r.store.reads = 0
+	if c := r.must(&v1.CommitRequest{Attempt: attempt, Token: token}).GetCommit().Claim; string(c.Request) != "ritz" || r.store.reads > 0 {
+		t.Errorf("%d reads gave %v", r.store.reads, c)
+	}
+}
+
+// heapOf returns the memory that dropping the replica's task frees. It needs a quiet heap, so its
+// callers are not parallel.
+func heapOf(r *replica) int {
+	var with, without runtime.MemStats
+	r.env.Observer = nil
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&with)
+	r.Task = nil
+	runtime.GC()
+	runtime.ReadMemStats(&without)
+	runtime.KeepAlive(r)
+	return int(with.HeapAlloc) - int(without.HeapAlloc)
+}
+
+func TestFootprintIsNearTheTruth(t *testing.T) {
+	for _, effects := range []int{700, 5000} {
+		r := newReplica(t, nil)
+		newLoad(t, r.env, false).grow(r.Task, effects, r.flush)
+		if footprint, heap := r.Footprint(), heapOf(r); footprint < heap/2 || footprint > 2*heap {
+			t.Errorf("%d effects take %d bytes, and Footprint says %d", effects, heap, footprint)
+		}
+	}
 }
 
 func TestOneLongAttemptKeepsItsPastOutOfMemory(t *testing.T) {
-	t.Parallel()
 	const effects = ledger.MaxListedClaims + 2000
 	r := newReplica(t, nil)
 	attempt, payload := r.begin("s", "a").Attempt, make([]byte, 100)
@@ -132,10 +169,10 @@ func TestOneLongAttemptKeepsItsPastOutOfMemory(t *testing.T) {
 			r.flush()
 		}
 	}
-	if r.Footprint() > 200<<10+32*effects {
-		t.Errorf("%d bytes of memory", r.Footprint())
+	if heap := heapOf(r); heap > 400<<10+48*effects {
+		t.Errorf("%d bytes of memory", heap)
 	}
-	r.reopen()
+	r.Task = ledger.Open(r.env, key)
 	repeat := &v1.ClaimRequest{Attempt: attempt, ClaimId: "5", Intent: &v1.Intent{Kind: "other"}, Provider: "p"}
 	if got := verdict(r.run(repeat)); got != "CONFLICT" {
 		t.Errorf("an old claim_id got %s", got)
