@@ -43,7 +43,8 @@ type limiter struct {
 	grantsPerKs int
 	delay       delayMeter
 
-	ceiling, floor, whole float64
+	capacity       uint32 // as stated at the last tick
+	ceiling, floor float64
 
 	storm     bool
 	pressedAt time.Duration
@@ -62,14 +63,7 @@ type round struct {
 	latency    sample  // of the batches served
 }
 
-// FixedShare, if set, replaces the adaptive limit with that share of the capacity, or of the
-// calls' demand if the capacity is unknown. It is here for the model's comparison.
-var FixedShare float64
-
 func (l *limiter) limit() int {
-	if FixedShare > 0 {
-		return int(max(FixedShare*l.whole, openingBatches))
-	}
 	return int(max(l.ceiling-float64(l.inFlight), l.floor, 1))
 }
 
@@ -119,15 +113,13 @@ func (l *limiter) throttled(now, started time.Duration, out int) bool {
 }
 
 func (l *limiter) tick(now time.Duration, out int, capacity uint32) {
-	if l.whole = float64(capacity); capacity == 0 {
-		l.whole = l.demand()
-	}
 	usual := time.Duration(l.delay.usual() * float64(time.Second))
 	if l.storm && now-l.pressedAt > max(stormQuiet, 3*usual) && out < l.limit() {
 		l.storm = false
 	}
 	l.delay.follow(l.storm)
-	if !l.storm || l.opening {
+	if !l.storm || l.opening || capacity != l.capacity {
+		l.capacity = capacity
 		l.open(float64(capacity))
 	}
 	if l.storm {

@@ -21,6 +21,7 @@ type scenario struct {
 	call, check    func(*world) time.Duration
 	batch          uint32
 	trips          bool          // calls come from five-step trips, which stall while orphaned
+	early          time.Duration // leases were renewed up to this long before the crash
 	outage, slowed time.Duration // from 4 s after the crash it fails everything, or takes twice as long
 }
 
@@ -243,6 +244,8 @@ func (m *model) crash() {
 		m.orphaned[c.Token] = true
 		if c.partition%3 == 0 {
 			expiry += failover
+		} else if m.early > 0 {
+			expiry -= m.between(0, m.early)
 		}
 		m.after(expiry, func() { m.move(c, inDoubt) })
 		m.after(max(expiry, m.between(5000*ms, 5500*ms)), func() { m.resolve(c, 0.25, next) })

@@ -176,6 +176,19 @@ func TestChoresGetWhatCallsLeaveOfAStatedCapacity(t *testing.T) {
 	}
 }
 
+func TestANewCapacityAppliesInTheMiddleOfAStorm(t *testing.T) {
+	w := small(t, &v1.SetProviderRequest{})
+	w.workers(8, func(batch []*v1.Chore) { w.after(time.Second, func() { w.settle(batch[0], exists) }) })
+	w.doubt(5000)
+	for _, capacity := range []uint32{20, 600, 50} {
+		w.settings = &v1.SetProviderRequest{Capacity: capacity}
+		w.run(2500 * ms)
+		if _, out, limit := w.queue.Status(); limit != int(capacity) || out > limit || out < limit*9/10 {
+			t.Errorf("capacity %d: %d out, and a limit of %d", capacity, out, limit)
+		}
+	}
+}
+
 func TestAProviderThatIsDownIsOnlyProbed(t *testing.T) {
 	for _, answer := range []v1.Outcome{unknown, throttled} {
 		w := newWorld(t, 1, 5, &v1.SetProviderRequest{})

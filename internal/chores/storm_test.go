@@ -3,12 +3,10 @@ package chores_test
 import (
 	"flag"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/chores"
 )
 
 var firstSeed = flag.Uint64("seed", 101, "the first seed of BenchmarkStorm")
@@ -30,6 +28,7 @@ func (s *scenario) scale(by float64) {
 var scenarios = []scenario{
 	air("air", func(s *scenario) {}),
 	air("air-trips", func(s *scenario) { s.trips = true }),
+	air("air-early", func(s *scenario) { s.early = lease / 3 }),
 	air("card", func(s *scenario) { s.scale(4.0 / 3); s.check = s.call }),
 	air("hotel", func(s *scenario) { s.scale(2.0 / 3); s.batch = 10 }),
 	air("agency", func(s *scenario) { s.scale(1.0 / 3) }),
@@ -52,9 +51,8 @@ var scenarios = []scenario{
 //	go test ./internal/chores -run '^$' -bench Storm -benchtime 10x
 func BenchmarkStorm(b *testing.B) {
 	for _, s := range scenarios {
-		for _, policy := range []string{"off", "fixed5", "fixed10", "fixed20", "fixed10-inferred", "inferred", "stated"} {
+		for _, policy := range []string{"off", "inferred", "stated"} {
 			b.Run(s.name+"/"+policy, func(b *testing.B) {
-				chores.FixedShare = map[string]float64{"fixed5": 0.05, "fixed10": 0.1, "fixed20": 0.2, "fixed10-inferred": 0.1}[policy]
 				figures := map[string][]float64{}
 				for seed := *firstSeed; b.Loop(); seed++ {
 					o := s.play(b, seed, s.settings(policy))
@@ -78,7 +76,7 @@ func BenchmarkStorm(b *testing.B) {
 
 func (s scenario) settings(policy string) *v1.SetProviderRequest {
 	settings := &v1.SetProviderRequest{StormControlOff: policy == "off", BatchSize: s.batch}
-	if !strings.HasSuffix(policy, "inferred") {
+	if policy != "inferred" {
 		settings.Capacity = uint32(s.capacity)
 	}
 	return settings
