@@ -106,7 +106,6 @@ Checks a claim, refused ones included. In every other scenario it is 1.00.
 | outage | 3.00 (3.00) | 1.15 (1.16) | 1.28 (1.29) | 1.53 (1.54) | 1.22 (1.23) | 1.61 (1.68) | 1.65 (1.67) |
 
 During the outage the provider got 7,154 batches with no control, and about 1,050 with the adaptive limit.
-Most of those went out before the first failure came back, 2 s later.
 
 ## The choice
 
