@@ -1,0 +1,234 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// callTimeout is how long an agent waits for a provider.
+const callTimeout = 300 * ms
+
+// agent is one delivery of a step. It keeps the two rules that safety needs of a client: it
+// calls only under a grant, and declines only what cannot have acted. In all else it is as
+// careless as the protocol allows: it chooses anew each time, and never checks its lease.
+type agent struct {
+	*actor
+	*stepRun
+	attempt *v1.Attempt
+	called  []string // tokens
+	seq     uint64
+	frozen  bool // paused, and so not renewing
+	warned  bool // Renew has called it fenced
+	gone    bool // crashed, fenced or finished: it sends nothing more
+}
+
+func (g *agent) run(rank uint64) {
+	defer func() { g.gone = true }()
+	began := g.begin(&v1.BeginRequest{
+		LeaseMs: pick[uint32](g.dice, 400, 700, 1200), Takeover: g.chance(0.5), WaitMs: g.waitMs(), Rank: pick(g.dice, 0, rank),
+	})
+	if began == nil {
+		return
+	}
+	if g.chance(0.3) {
+		g.send(&v1.DecideRequest{Attempt: g.attempt, Decision: g.decision(), Revise: g.chance(0.3)})
+	}
+	for _, c := range began.Inherited {
+		if g.chance(0.5) {
+			g.resolve(c, g.chance(0.5))
+		}
+	}
+	for n := 1 + g.IntN(2); n > 0; n-- {
+		g.obtain(g.choose(began.Inherited), n == 1 && g.chance(0.5))
+	}
+	if g.chance(0.05) {
+		g.send(&v1.ReleaseRequest{Attempt: g.attempt})
+		return
+	}
+	g.finish()
+	if g.done && g.chance(0.5) {
+		g.do(pick[any](g.dice, &v1.GetTaskRequest{Task: g.task}, &v1.ListEffectsRequest{Task: g.task}))
+	}
+}
+
+// begin returns nil if there is no attempt to run.
+func (g *agent) begin(r *v1.BeginRequest) *v1.BeginResponse {
+	r.Task, r.Step, r.AttemptId = g.task, g.step, g.unique("a")
+	began := g.do(r).GetBegin()
+	if g.done = g.done || began.GetDone(); began.GetAttempt() == nil {
+		return nil
+	}
+	g.attempt = began.Attempt
+	g.renewing = append(g.renewing, g)
+	return began
+}
+
+func (g *agent) waitMs() uint32 { return pick[uint32](g.dice, 0, 300, 1000, 2000) }
+
+func (g *agent) decision() *v1.Decision {
+	return &v1.Decision{Key: pick(g.dice, "route", "hotel"), Value: []byte(g.unique("d"))}
+}
+
+// stumble is a point at which the agent may crash or pause. It reports whether it goes on.
+func (g *agent) stumble(risk float64) bool {
+	switch {
+	case g.gone || g.healed:
+	case g.chance(risk * g.agentCrash):
+		g.tracef(g.name, "crashes")
+		g.count("agent: crashed")
+		g.gone = true
+	case g.chance(risk * g.agentPause):
+		g.tracef(g.name, "pauses")
+		g.count("agent: paused")
+		g.frozen = true
+		g.running-- // the orchestrator gives up on it
+		g.sleep(g.between(200*ms, 3*time.Second))
+		g.running++
+		g.frozen = false
+	}
+	return !g.gone
+}
+
+// send returns nil if the agent is gone.
+func (g *agent) send(request any) *v1.Result {
+	if !g.gone && !g.healed {
+		g.sleep(g.between(0, 2*g.thinkTime))
+	}
+	if !g.stumble(1) {
+		return nil
+	}
+	result := g.do(request)
+	g.gone = reasonOf(result) == v1.Reason_REASON_FENCED
+	return result
+}
+
+// choose picks from few slots, so that steps and retries collide.
+func (g *agent) choose(inherited []*v1.Claim) *order {
+	s := slot{kind: pick(g.dice, "lodging", "flight"), subject: pick(g.dice, "ann", "ann", "bob", "")}
+	if g.chance(0.8) {
+		s.from = g.Int64N(6)
+		s.to = s.from + 1 + g.Int64N(2)
+	}
+	if len(inherited) > 0 && g.chance(0.5) {
+		s = g.orderOf(pick(g.dice, inherited...)).slot
+	}
+	return g.newOrder(g.trip, g.step, s, pick(g.dice, g.providers...))
+}
+
+func (w *world) newOrder(t *trip, step string, s slot, p *provider) *order {
+	o := &order{trip: t, step: step, slot: s, provider: p, amount: 20 + w.Int64N(60)}
+	o.request = w.unique("order") + strings.Repeat(".", pick(w.dice, 0, 0, 40, 600))
+	w.orders[o.request] = o
+	return o
+}
+
+func (w *world) claimFor(a *v1.Attempt, o *order) *v1.ClaimRequest {
+	spell := pick(w.dice, strings.ToLower, strings.ToUpper, func(s string) string { return " " + s })
+	r := &v1.ClaimRequest{
+		Attempt: a, ClaimId: w.unique("c"), Provider: o.provider.settings.Name, Request: []byte(o.request), Amount: o.amount,
+		Intent: &v1.Intent{Kind: spell(o.slot.kind), Subject: spell(o.slot.subject)},
+	}
+	if o.slot.from != o.slot.to {
+		r.Intent.Span = &v1.Span{From: o.slot.from, To: o.slot.to}
+	}
+	if o.trip.limit != 0 {
+		r.Budget = budgetName
+	}
+	return r
+}
+
+// obtain claims a slot, deals with what is in the way, and makes the call if it may.
+func (g *agent) obtain(o *order, thenFinish bool) {
+	for range 3 {
+		r := g.claimFor(g.attempt, o)
+		if r.WaitMs = g.waitMs(); g.chance(0.2) {
+			r.Decisions = []*v1.Decision{g.decision()}
+		}
+		result := g.send(r)
+		if granted := result.GetClaim(); granted.GetGranted() {
+			g.call(granted.Claim.Token, o, thenFinish)
+		}
+		inTheWay := result.GetError().GetRefusal().GetClaims()
+		if len(inTheWay) == 0 || reasonOf(result) == v1.Reason_REASON_CONFLICT && g.chance(0.5) {
+			return
+		}
+		g.resolve(inTheWay[0], false)
+	}
+}
+
+func (g *agent) call(token string, o *order, thenFinish bool) {
+	if !g.stumble(2) {
+		return
+	}
+	g.called = append(g.called, token)
+	// The call lives on, whatever becomes of the agent.
+	var answer *booking
+	travel, lost := g.between(ms, 40*ms), !g.healed && g.chance(0.05)
+	if !g.healed && g.chance(0.12) {
+		travel = g.between(callTimeout, 3*time.Second)
+	}
+	if !lost {
+		g.busy++
+		g.after(travel, func() {
+			answer = o.provider.book(token, o)
+			g.busy--
+		})
+	}
+	g.sleep(min(travel+ms, callTimeout))
+	if answer == nil || !g.healed && g.chance(0.05) {
+		g.send(&v1.FailRequest{Attempt: g.attempt, Token: token})
+		if answer == nil || !answer.made || g.chance(0.5) {
+			return
+		}
+		g.count("agent: heard from the provider after giving up")
+	}
+	if !answer.made {
+		g.send(&v1.FailRequest{Attempt: g.attempt, Token: token, Declined: true})
+		return
+	}
+	commit := &v1.CommitRequest{Attempt: g.attempt, Token: token, Receipt: answer.receipt(), Amount: &answer.price}
+	if thenFinish {
+		commit.Finish, commit.Result = true, []byte(g.name)
+	}
+	if result := g.send(commit); result.GetCommit().GetFinished() {
+		g.done, g.gone = true, true
+	} else if reasonOf(result) == v1.Reason_REASON_FENCED {
+		g.count("agent: a zombie's commit refused")
+	}
+}
+
+// resolve adopts or cancels a claim, which may be another step's.
+func (g *agent) resolve(c *v1.Claim, provisional bool) {
+	own := c.Step == g.step && c.Epoch == g.attempt.Epoch
+	if own && c.State == v1.ClaimState_CLAIM_STATE_CLAIMED && !slices.Contains(g.called, c.Token) {
+		g.count("agent: declined a grant to a late copy")
+		g.send(&v1.FailRequest{Attempt: g.attempt, Token: c.Token, Declined: true})
+		return
+	}
+	g.seq++
+	result := g.send(&v1.ResolveRequest{
+		Attempt: g.attempt, Token: c.Token, Seq: g.seq, WaitMs: g.waitMs(), Provisional: provisional,
+		Resolution: pick(g.dice, v1.Resolution_RESOLUTION_ADOPT, v1.Resolution_RESOLUTION_CANCEL),
+	})
+	if result.GetResolve() != nil && c.Step != g.step {
+		g.count("agent: resolved another step's claim")
+	}
+}
+
+func (g *agent) finish() {
+	for !g.gone {
+		result := g.send(&v1.FinishRequest{Attempt: g.attempt, Result: []byte(g.name)})
+		if result.GetFinish() != nil {
+			g.done, g.gone = true, true
+		}
+		for _, c := range result.GetError().GetRefusal().GetClaims() {
+			g.resolve(c, false)
+		}
+		if !g.gone {
+			g.sleep(g.around(50 * ms))
+		}
+	}
+}

@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/node"
+	"intentledger/internal/storage"
+	"intentledger/internal/storage/memdisk"
+)
+
+// firstUnixMs is the wall clock at the start of every run.
+const firstUnixMs = 1_800_000_000_000
+
+// machine is what outlives a process: the disk, the clocks and the faults that they have.
+type machine struct {
+	w       *world
+	member  *v1.Member
+	join    []string
+	disk    *memdisk.Disk
+	tuning  node.Tuning
+	process *process // nil while none runs
+	dark    bool     // it has no power, so its port refuses nothing
+
+	rate   float64 // of its monotonic clock
+	wallMs int64   // how far its wall clock is off
+
+	// Faults may overlap, so these count them.
+	paused, full int
+	hung, slow   [node.Lanes]int
+
+	suspect bool // it lost data, and has not been in good standing since
+	spoiled bool // its disk has damage that may not have been noticed yet
+	backup  *backup
+	stalls  []span // in which its loop did not run
+}
+
+type span struct{ from, to time.Duration }
+
+func (m *machine) String() string { return m.member.Name }
+
+// addMachine starts a node on an empty disk.
+func (w *world) addMachine(join ...string) *machine {
+	i := len(w.machines)
+	m := &machine{
+		w: w, join: join, disk: memdisk.New(w.Uint64()), tuning: w.drawTuning(), rate: 1, wallMs: w.Int64N(100),
+		member: &v1.Member{Name: nodeName(i), Rack: fmt.Sprint("r", i%w.racks), Addr: nodeName(i), PeerAddr: nodeName(i)},
+	}
+	w.machines = append(w.machines, m)
+	w.byAddr[m.member.PeerAddr] = m
+	m.start()
+	return m
+}
+
+func nodeName(i int) string { return fmt.Sprint("n", i+1) }
+
+// start runs a process, unless one runs already. It treats the disk as package host does.
+func (m *machine) start() {
+	if m.process != nil {
+		return
+	}
+	w := m.w
+	if m.dark = false; m.full > 0 {
+		m.disk.Fail(w.IntN(4))
+	}
+	w.tracef(m, "starts")
+	p := &process{machine: m, passedAt: w.now}
+	m.process = p
+	err := catchDamage(func() (err error) {
+		if p.store, err = m.disk.Open(w.logOptions); err != nil {
+			return err
+		}
+		w.history.synced(m, logEnds(p.store.Log)) // recovery syncs what it finds
+		p.node, err = node.New(node.Config{
+			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Tuning: m.tuning,
+			Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: slog.New(&logHandler{m: m}),
+		}, 0, m.unixMs())
+		return err
+	})
+	if err != nil {
+		m.died(err)
+		return
+	}
+	p.startTicking()
+	w.moment(momentStart, m)
+}
+
+func (m *machine) unixMs() int64 { return firstUnixMs + m.w.now.Milliseconds() + m.wallMs }
+
+// died ends a process that met an error. Something like systemd starts the next.
+func (m *machine) died(err error) {
+	w := m.w
+	w.tracef(m, "stops: %v", err)
+	m.end(m.disk.Kill)
+	switch {
+	case errors.Is(err, storage.ErrDamaged):
+		if !m.spoiled {
+			w.fail(checkDurable, "%v gives up a disk that nobody damaged: %v", m, err)
+		}
+		w.count("node: damage found, disk discarded")
+		m.wipe()
+		m.start()
+	case errors.Is(err, memdisk.ErrInjected):
+		w.count("node: stopped by a disk error")
+		w.after(w.between(50*ms, 500*ms), m.start)
+	default:
+		w.fail(checkPanic, "%v stops: %v", m, err)
+	}
+}
+
+// end stops the process, if there is one. loss says what that does to the disk.
+func (m *machine) end(loss func(*rand.Rand)) {
+	if p := m.process; p != nil {
+		m.process, p.ended = nil, true
+		if !m.dark {
+			m.w.hangUp(m)
+		}
+	}
+	loss(m.w.Rand)
+}
+
+// strike ends the process without warning, often in the middle of its lanes' work.
+func (m *machine) strike(loss func(*rand.Rand)) {
+	if p := m.process; p != nil {
+		p.interruptLanes()
+		p.unsent = m.w.chance(0.5)
+	}
+	m.end(loss)
+}
+
+func (m *machine) kill() { m.strike(m.disk.Kill) }
+
+// crash loses unsynced writes, but not the witness.
+func (m *machine) crash() { m.strike(m.disk.Crash) }
+
+func (m *machine) cutPower() {
+	m.dark = true
+	m.strike(m.disk.Reboot)
+}
+
+func (m *machine) pause() { m.paused++ }
+
+func (m *machine) resume() {
+	if m.paused--; m.process != nil {
+		m.process.wake()
+	}
+}
+
+// awake is how long the machine's loop has been running since a time. A node cannot tell the
+// first part of a stall from a slow pass, so that part counts.
+func (m *machine) awake(since time.Duration) time.Duration {
+	total := m.w.now - since
+	for _, s := range m.stalls {
+		total -= max(0, s.to-max(s.from, since)-unnoticedStall)
+	}
+	return total
+}
+
+// catchDamage turns the panic of a read that found damage into an error.
+func catchDamage(f func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			if err, _ = cause.(error); !errors.Is(err, storage.ErrDamaged) {
+				panic(cause)
+			}
+		}
+	}()
+	return f()
+}

@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/ledger"
+	"intentledger/internal/wire"
+)
+
+// model is one copy of the ledger that applies each entry as it is committed, and never saves,
+// loads or forgets. An answer is linearizable if the model gave it at some moment between the
+// call's arrival and its reply. Knowing the log spares the search that a black box would need.
+type model struct {
+	*world
+	env    ledger.Env
+	tasks  map[string]*modelTask
+	order  []*modelTask
+	leases map[attemptKey]*lease // of live attempts
+	claims map[string]*claimLife // by token
+}
+
+type modelTask struct {
+	*ledger.Task
+	open []*window
+}
+
+// window collects the answers that an open call may be given.
+type window struct {
+	task    *modelTask
+	read    *v1.Op
+	matches func(*wire.Command) bool // for a write: is this a copy of it?
+	answers []*v1.Result
+}
+
+type claimLife struct {
+	state     v1.ClaimState
+	doubted   bool
+	doubtedAt time.Duration
+}
+
+func newModel(w *world) *model {
+	m := &model{world: w, tasks: map[string]*modelTask{}, leases: map[attemptKey]*lease{}, claims: map[string]*claimLife{}}
+	m.env.Observer = m
+	return m
+}
+
+func (m *model) task(name string) *modelTask {
+	t := m.tasks[name]
+	if t == nil {
+		t = &modelTask{Task: ledger.New(&m.env, ledger.Key{Namespace: m.namespace, Name: name})}
+		m.tasks[name] = t
+		m.order = append(m.order, t)
+	}
+	return t
+}
+
+func (m *model) apply(by reign, term uint64, batch *wire.Batch) {
+	for _, c := range batch.Commands {
+		name := c.GetOp().Task() + c.GetSettlement().GetFinding().GetTask()
+		if expiry := c.GetExpiry(); expiry != nil {
+			if name = expiry.Attempt.Task; expiry.Term != term {
+				continue
+			}
+			m.judgeExpiry(by, expiry.Attempt)
+		}
+		t := m.task(name)
+		outcome := t.Apply(c, batch.UnixMs, true)
+		for _, w := range t.open {
+			if w.read == nil && w.matches(c) {
+				w.answers = append(w.answers, outcome.Result)
+			} else if w.read != nil && outcome.Changed {
+				w.answers = append(w.answers, t.Read(w.read))
+			}
+		}
+	}
+}
+
+// expect is called when a call reaches a node, and returns what judges its reply.
+func (m *model) expect(c *wire.Command) func(*process, *wire.Reply) {
+	op := c.GetOp()
+	var windows []*window
+	switch {
+	case op.GetRenew() != nil:
+		return m.expectRenewal(op.GetRenew())
+	case op.GetGetTask() != nil || op.GetListEffects() != nil:
+		t := m.task(op.Task())
+		windows = []*window{{task: t, read: op, answers: []*v1.Result{t.Read(op)}}}
+	case op.Task() != "":
+		windows = []*window{{task: m.task(op.Task()), matches: c.CloneVT().EqualVT}}
+	}
+	for _, f := range op.GetSettle().GetFindings() {
+		windows = append(windows, &window{task: m.task(f.Task), matches: func(logged *wire.Command) bool {
+			return logged.GetSettlement().GetFinding().EqualVT(f)
+		}})
+	}
+	for _, w := range windows {
+		w.task.open = append(w.task.open, w)
+	}
+	providerSet := m.history.dir != nil && slices.ContainsFunc(m.history.dir.Providers, func(p *wire.Provider) bool {
+		return p.Settings.Name == op.GetClaim().GetProvider()+op.GetPollChores().GetProvider()
+	})
+	return func(p *process, reply *wire.Reply) {
+		for _, w := range windows {
+			w.task.open = slices.DeleteFunc(w.task.open, func(other *window) bool { return other == w })
+		}
+		switch {
+		case !definite(reply):
+		case unknownProvider(reply.Result):
+			if m.count("answer: unknown provider"); providerSet {
+				m.fail(checkLinearizable, "%v knows no such provider, though it had been set: %v", p, c)
+			}
+		case op.GetSettle() != nil:
+			m.judgeSettle(p, c, windows, reply.Result)
+		case len(windows) > 0:
+			m.judge(p, c, windows[0], reply.Result)
+		}
+	}
+}
+
+func unknownProvider(r *v1.Result) bool {
+	return r.GetError().GetCode() == uint32(connect.CodeNotFound) && strings.HasPrefix(r.GetError().Message, "provider ")
+}
+
+func (m *model) judge(p *process, c *wire.Command, w *window, got *v1.Result) {
+	got = &v1.Result{Response: got.Response}
+	if !slices.ContainsFunc(w.answers, got.EqualVT) {
+		m.fail(checkLinearizable, "%v answers %v\nwith %v\nbut while that call was open the log allowed only %v", p, c, got, w.answers)
+	}
+	m.count("check: answer linearized")
+	if reason := reasonOf(got); reason != 0 {
+		m.count("answer: " + short(reason))
+	}
+	if w.read == nil {
+		m.moment(momentAck, p.machine)
+	}
+}
+
+func (m *model) judgeSettle(p *process, c *wire.Command, windows []*window, got *v1.Result) {
+	claims := got.GetSettle().GetClaims()
+	if len(claims) != len(windows) {
+		m.fail(checkLinearizable, "%v answers %v\nwith %v", p, c, got)
+	}
+	for i, w := range windows {
+		m.judge(p, c, w, &v1.Result{Response: &v1.Result_Settle{Settle: &v1.SettleResponse{Claims: claims[i : i+1]}}})
+	}
+}
+
+// ClaimMoved implements ledger.Observer.
+func (m *model) ClaimMoved(_ *ledger.Task, c ledger.ClaimView) {
+	life := m.claims[c.Token]
+	if life == nil {
+		m.claims[c.Token] = &claimLife{state: c.State}
+		return
+	}
+	m.count("claim: " + short(life.state) + " to " + short(c.State))
+	if life.state = c.State; c.State == v1.ClaimState_CLAIM_STATE_IN_DOUBT {
+		life.doubted, life.doubtedAt = true, m.now
+	}
+}
