@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -35,6 +36,9 @@ type exchange struct {
 	room    *allowance
 	outbox  outbox
 	sending stopwatch
+	// behind is set from a dropped result until the client has taken a message. Meanwhile
+	// the node does not build more results that it would only drop.
+	behind atomic.Bool
 
 	// The host's loop never takes this lock.
 	mu          sync.Mutex
@@ -190,6 +194,11 @@ func (x *exchange) accept(id uint64, op *v1.Op) (*node.Call, *v1.Error) {
 	if x.outstanding[id] != nil {
 		return nil, errIDInUse
 	}
+	if x.behind.Load() {
+		if _, p := classify(op); p != urgent {
+			return nil, x.room.quotas[costUnsentBytes].full
+		}
+	}
 	cmd, c, refused := admit(x.request.who, op, x.room)
 	if refused != nil {
 		return nil, refused
@@ -203,12 +212,11 @@ func (x *exchange) accept(id uint64, op *v1.Op) (*node.Call, *v1.Error) {
 func (x *exchange) refuse(id uint64, refused *v1.Error) error {
 	result := wire.Failed(refused)
 	result.Id = id
-	size := result.SizeVT()
-	c := cost{costUnsentBytes: int64(size + refusalBytes)}
+	c := cost{costRefusals: 1}
 	if full := x.room.take(c, urgent); full != nil {
 		return connectError(full)
 	}
-	x.outbox.put(outgoing{result: result, size: size, cost: c}) // It closes only after the reader has ended.
+	x.outbox.put(outgoing{result: result, size: result.SizeVT(), cost: c}) // It closes only after the reader has ended.
 	return nil
 }
 
@@ -216,8 +224,12 @@ func (x *exchange) refuse(id uint64, refused *v1.Error) error {
 func (p *pending) done(reply *wire.Reply) {
 	x, size := p.exchange, reply.Result.SizeVT()
 	result, held := x.room.hold(reply.Result, size)
+	if result != reply.Result {
+		size = result.SizeVT()
+		x.behind.Store(true)
+	}
 	result.Id = p.id
-	out := outgoing{result: result, size: size, cost: p.cost, ends: true}
+	out := outgoing{result: result, size: size, cost: p.cost}
 	out.cost[costUnsentBytes] = held[costUnsentBytes]
 	if !x.outbox.put(out) {
 		x.room.give(out.cost)

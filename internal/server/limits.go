@@ -37,8 +37,6 @@ const (
 	// and so large messages cannot crowd out renewals and commits.
 	smallMessageBytes = 16 * kib
 	smallResultBytes  = 1 * kib
-	// refusalBytes is roughly the memory that a queued refusal takes beyond its encoding.
-	refusalBytes = 256
 )
 
 // MaxNodeNameBytes bounds the names of nodes and racks.
@@ -93,6 +91,7 @@ type workLimits struct {
 	waiters     int64 // Those of them with a wait_ms. PollChores is exempt: it ends waits.
 	opBytes     int64
 	unsentBytes int64 // Results that the client has not taken.
+	refusals    int64 // Those that it has not taken. With no room for one, its stream ends.
 }
 
 // limits are those that tests lower.
@@ -111,7 +110,7 @@ var defaultLimits = limits{
 	requests:      16_384,
 	streams:       2048,
 	arrivingBytes: 128 * mib,
-	node:          workLimits{ops: 1 << 18, waiters: 1 << 17, opBytes: 256 * mib, unsentBytes: 256 * mib},
-	stream:        workLimits{ops: 1 << 16, waiters: 1 << 15, opBytes: 64 * mib, unsentBytes: 64 * mib},
+	node:          workLimits{ops: 1 << 18, waiters: 1 << 17, opBytes: 256 * mib, unsentBytes: 256 * mib, refusals: 1 << 18},
+	stream:        workLimits{ops: 1 << 16, waiters: 1 << 15, opBytes: 64 * mib, unsentBytes: 64 * mib, refusals: 1 << 16},
 	transfer:      10 * time.Second,
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
+	"intentledger/internal/wire"
 )
 
 const (
@@ -90,6 +92,26 @@ func TestResultsThatAreNotReadAreDropped(t *testing.T) {
 	}
 }
 
+func TestStreamThatIsBehindGetsNoNewWork(t *testing.T) {
+	var answered atomic.Int64
+	big := bigResult(mib)
+	f := start(t, setup{limits: func(l *limits) { l.stream.unsentBytes = 4 * mib }, answer: func(c *wire.Command) *wire.Reply {
+		answered.Add(1)
+		return big(c)
+	}})
+	s := f.open("")
+	s.send(series(1, 20, read)...)
+	s.send(append(series(100, 20, read), commit(200, 0))...)
+	f.eventually("both messages arrived", func() bool { return f.fake.submits.Load() == 2 })
+	if got := s.results(41); answered.Load() != 21 || codeOf(got[100]) != connect.CodeResourceExhausted {
+		t.Fatalf("the host answered %d operations, and a late read got %v", answered.Load(), got[100].GetError())
+	}
+	f.eventually("a client that has caught up is served", func() bool {
+		s.send(read(1))
+		return s.results(1)[1].GetBegin() != nil
+	})
+}
+
 func TestStreamThatStopsReadingIsEnded(t *testing.T) {
 	f := start(t, setup{answer: bigResult(mib), limits: func(l *limits) { l.transfer = 300 * time.Millisecond }})
 	f.open("").send(series(1, 8, read)...)
@@ -98,7 +120,7 @@ func TestStreamThatStopsReadingIsEnded(t *testing.T) {
 }
 
 func TestUnreadRefusalsEndTheStream(t *testing.T) {
-	f := start(t, setup{answer: answerAll, limits: func(l *limits) { l.stream.unsentBytes = mib }})
+	f := start(t, setup{answer: answerAll, limits: func(l *limits) { l.stream.refusals = 3000 }})
 	s := f.open("")
 	flood := &v1.ExchangeRequest{Ops: series(1, 1000, func(id uint64) *v1.Op { return &v1.Op{Id: id} })}
 	for s.SendMsg(flood) == nil {

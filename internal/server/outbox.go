@@ -12,7 +12,6 @@ type outgoing struct {
 	result *v1.Result
 	size   int
 	cost   cost // Owed to the stream's allowance, which is what bounds the outbox.
-	ends   bool // It ends an outstanding operation, as a refusal does not.
 }
 
 // An outbox carries results from the host's loop to a stream's writer. Its lock is only
@@ -120,7 +119,7 @@ func (x *exchange) take(spare []outgoing) (batch []outgoing, drained bool) {
 	defer x.mu.Unlock()
 	batch = x.outbox.swap(spare[:0])
 	for _, out := range batch {
-		if out.ends {
+		if out.cost[costRefusals] == 0 {
 			delete(x.outstanding, out.result.Id)
 		}
 		for i := range costUnsentBytes {
@@ -145,7 +144,9 @@ func (x *exchange) sendAll(batch []outgoing) (err error) {
 				break
 			}
 			results = append(results, out.result)
-			held[costUnsentBytes] += out.cost[costUnsentBytes]
+			for i := costUnsentBytes; i < len(held); i++ {
+				held[i] += out.cost[i]
+			}
 		}
 		clear(batch[:len(results)])
 		batch = batch[len(results):]
@@ -160,5 +161,6 @@ func (x *exchange) sendAll(batch []outgoing) (err error) {
 func (x *exchange) send(results []*v1.Result) error {
 	x.sending.start()
 	defer x.sending.stop()
+	defer x.behind.Store(false)
 	return x.stream.Send(&v1.ExchangeResponse{Results: results})
 }

@@ -41,13 +41,14 @@ func (q *quota) give(n int64) {
 }
 
 // A cost is what something takes of each of an allowance's quotas.
-type cost [4]int64
+type cost [5]int64
 
 const (
 	costOps = iota
 	costWaiters
 	costOpBytes
-	costUnsentBytes
+	costUnsentBytes // This and what follows is owed until the client has taken the result.
+	costRefusals
 )
 
 // An allowance is the quotas of a node, or of a stream within its node's.
@@ -62,6 +63,7 @@ func newAllowance(owner string, l workLimits, parent *allowance) *allowance {
 		costWaiters:     newQuota(owner, l.waiters, "operations that may wait"),
 		costOpBytes:     newQuota(owner, l.opBytes, "bytes of outstanding operations"),
 		costUnsentBytes: newQuota(owner, l.unsentBytes, "bytes of unread results"),
+		costRefusals:    newQuota(owner, l.refusals, "unread refusals"),
 	}}
 }
 
@@ -103,7 +105,7 @@ func (a *allowance) hold(result *v1.Result, size int) (*v1.Result, cost) {
 		return result, cost{}
 	}
 	c := cost{costUnsentBytes: int64(size)}
-	if full := a.take(c, ongoing); full != nil {
+	if full := a.take(c, urgent); full != nil {
 		return &v1.Result{Response: &v1.Result_Error{Error: &v1.Error{
 			Code:    uint32(connect.CodeUnavailable),
 			Message: "the result was dropped, though a write may have landed: " + full.Message,
