@@ -27,6 +27,7 @@ const (
 type transfer struct {
 	export    *storage.Export
 	offeredAt map[uint64]time.Duration // or when that follower last asked for a page
+	viewedAt  time.Duration            // when Raft last asked for the view
 	pinned    uint64
 	pinnedAt  time.Duration
 
@@ -68,6 +69,7 @@ func (r *Replica) offer() storage.Point {
 	if r.export == nil {
 		r.export, r.offeredAt = r.state.Export(), map[uint64]time.Duration{}
 	}
+	r.viewedAt = r.host.Now()
 	return r.export.Mark().Point
 }
 
@@ -112,7 +114,8 @@ func (r *Replica) tickTransfer(now time.Duration) {
 				delete(r.offeredAt, id)
 			}
 		}
-		if len(r.offeredAt) == 0 && now-r.pinnedAt > abandonPullIn {
+		// Raft may hold an offer that has not been sent yet, and so is not in offeredAt.
+		if len(r.offeredAt) == 0 && now-r.viewedAt > offerLapses && now-r.pinnedAt > abandonPullIn {
 			r.EndOffers()
 		}
 	}
