@@ -124,6 +124,8 @@ func (n *Node) Receive(from string, e *wire.Envelope) {
 	case n.dir == nil:
 		n.receiveOutside(from, e)
 		return
+	case e.Run == n.run:
+		return // its own greeting, from before it entered the cluster
 	case e.Cluster == "":
 		// A node with an empty disk learns from the directory whether it is a member.
 		n.post(from, &wire.Envelope{Directory: n.dir.Directory})
