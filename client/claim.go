@@ -17,7 +17,8 @@ func (a *Attempt) claim(f *flight, e *Effect) (*v1.ClaimResponse, error) {
 	}
 	w := newWait(ctx, &a.step)
 	// The id outlives refusals, so that a late copy of a refused request is a mere repeat.
-	id, disowned := rand.Text(), a.disownedCount()
+	// The notes stay with it, since any copy may be the one that is granted.
+	id, notes, disowned := rand.Text(), a.unsentNotes(), a.disownedCount()
 	// What is in the way may be this attempt's own, which no wait would clear.
 	look := a.loose.Load()
 	for {
@@ -26,7 +27,7 @@ func (a *Attempt) claim(f *flight, e *Effect) (*v1.ClaimResponse, error) {
 		}
 		req := &v1.ClaimRequest{
 			Attempt: a.ref, ClaimId: id, Intent: e.Intent, Provider: e.Provider, Request: e.Request,
-			Budget: e.Budget, Amount: e.Amount, Decisions: a.unsentNotes(),
+			Budget: e.Budget, Amount: e.Amount, Decisions: notes,
 		}
 		if !look {
 			req.WaitMs = w.next()
