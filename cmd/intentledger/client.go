@@ -54,10 +54,14 @@ func (c *clientFlags) with(ctx context.Context, do func(context.Context, *apicli
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	if err := do(ctx, client); err != nil {
+	switch err := do(ctx, client); {
+	case err == nil:
+		return nil
+	case creds.CAFile == "" && strings.HasSuffix(err.Error(), "400 Bad Request"): // How a TLS port answers plain HTTP.
+		return fmt.Errorf("%s: %w; if the node has --certs, give --ca or INTENTLEDGER_CA", c.addr, err)
+	default:
 		return fmt.Errorf("%s: %w", c.addr, err)
 	}
-	return nil
 }
 
 // printJSON prints zero values too, so that a script finds "serving": false.

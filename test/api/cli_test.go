@@ -209,6 +209,7 @@ func TestSecuredClusterByHand(t *testing.T) {
 	node(3, "other/nodes/127.0.0.1")
 	s.env = []string{"INTENTLEDGER_CA=certs/ca.crt"}
 	s.want(1, "unauthenticated", "init --addr %s", local(port))
+	(&shell{t: t, dir: s.dir}).want(1, "give --ca", "status --addr %s", local(port))
 	s.want(1, "unknown authority", "init --addr %s --ca other/ca.crt --key-file other/first.key", local(port))
 	node(1, "certs/nodes/127.0.0.1")
 	node(2, "certs/nodes/localhost")
