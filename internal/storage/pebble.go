@@ -22,53 +22,68 @@ const closePatience = 5 * time.Second
 // wait, now and later.
 type pebbleKV struct {
 	pebbleReader
-	db     *pebble.DB
-	failed context.Context
-	fail   context.CancelCauseFunc
-	dirty  atomic.Bool // There were commits since the last Flush.
+	db    *pebble.DB
+	dirty atomic.Bool // There were commits since the last Flush.
+
+	failed    context.Context // Its cause is the first failure.
+	fail      context.CancelCauseFunc
+	halted    context.Context // Ends in halt, which may be holding Pebble's locks.
+	setHalted context.CancelFunc
 }
 
 func openPebble(f folder) (*pebbleKV, error) {
 	p := &pebbleKV{}
 	p.failed, p.fail = context.WithCancelCause(context.Background())
+	p.halted, p.setHalted = context.WithCancel(context.Background())
+
 	o := pebbleOptions()
-	o.FS, o.Logger = f.fs, pebbleLogger{p.fail}
+	fs := &guardedFS{FS: f.fs, halt: p.halt}
+	o.FS, o.Logger = fs, pebbleLogger{p.halt}
 	o.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { p.fail(damaged("%s: %w", info.Path, info.Details)) },
-		BackgroundError: func(err error) {
-			if !errors.Is(err, pebble.ErrCancelledCompaction) {
-				p.fail(classify(err))
-			}
+		BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) {
+			fs.setRewriting(f.join(info.Input.DiskFileNum.String() + blobSuffix))
 		},
+		BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) {
+			fs.setRewriting("")
+			p.backgroundError(info.Err) // Pebble reports it nowhere else.
+		},
+		BackgroundError: p.backgroundError,
 	}
-	// A mistake of ours must not pass for damage below.
+	// A mistake in the options must not pass for damage below.
 	o.EnsureDefaults()
 	if err := o.Validate(); err != nil {
 		return nil, err
 	}
-	opened := make(chan *pebble.DB, 1)
-	err := p.guard(func() error {
-		db, err := pebble.Open(f.path, o)
-		opened <- db
+	err := p.await(p.halted, func() error {
+		err := checkFiles(f, o)
+		if err == nil {
+			p.db, err = pebble.Open(f.path, o)
+		}
 		// Much that Pebble finds wrong with its files it does not label as corruption.
-		if errno := syscall.Errno(0); err != nil && (!errors.As(err, &errno) || errno == syscall.ENOENT) {
+		if errno := syscall.Errno(0); err != nil && !errors.Is(err, ErrDamaged) && !errors.As(err, &errno) {
 			return damaged("%w", err)
 		}
 		return err
 	})
 	if err != nil {
-		select {
-		case p.db = <-opened:
-		case <-time.After(closePatience):
-		}
-		if p.db != nil {
-			_ = p.Close()
-		}
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
-	p.db = <-opened
 	p.pebbleReader = pebbleReader{p.db}
 	return p, nil
+}
+
+func (p *pebbleKV) backgroundError(err error) {
+	if err != nil && !errors.Is(err, pebble.ErrCancelledCompaction) {
+		p.fail(classify(err))
+	}
+}
+
+// halt stops the calling goroutine for good, where Pebble would otherwise end the process.
+func (p *pebbleKV) halt(err error) {
+	p.fail(classify(err))
+	p.setHalted()
+	select {}
 }
 
 func classify(err error) error {
@@ -78,19 +93,21 @@ func classify(err error) error {
 	return err
 }
 
-// guard runs a call that may never return once Pebble has failed.
-func (p *pebbleKV) guard(call func() error) error {
-	if p.failed.Err() == nil {
+// await runs a call that may never return once Pebble has failed.
+func (p *pebbleKV) await(until context.Context, call func() error) error {
+	if until.Err() == nil {
 		done := make(chan error, 1)
 		go func() { done <- call() }()
 		select {
 		case err := <-done:
 			return classify(err)
-		case <-p.failed.Done():
+		case <-until.Done():
 		}
 	}
 	return context.Cause(p.failed)
 }
+
+func (p *pebbleKV) guard(call func() error) error { return p.await(p.failed, call) }
 
 func (p *pebbleKV) Flush() error {
 	if !p.dirty.Swap(false) {
@@ -99,20 +116,12 @@ func (p *pebbleKV) Flush() error {
 	return p.guard(p.db.Flush)
 }
 
+// Close waits a while for a store that has failed, so that a damaged one can be replaced.
 func (p *pebbleKV) Close() error {
-	done := make(chan error, 1)
-	go func() { done <- p.db.Close() }()
-	select {
-	case err := <-done:
-		return err
-	case <-p.failed.Done():
-	}
-	select {
-	case err := <-done:
-		return err
-	case <-time.After(closePatience):
-		return fmt.Errorf("the state cannot be closed after: %w", context.Cause(p.failed))
-	}
+	until, cancel := context.WithCancel(p.halted)
+	defer cancel()
+	defer context.AfterFunc(p.failed, func() { time.AfterFunc(closePatience, cancel) })()
+	return p.await(until, p.db.Close)
 }
 
 func (p *pebbleKV) Snapshot() (Snapshot, error) {
@@ -128,7 +137,7 @@ type pebbleSnapshot struct {
 	kv *pebbleKV
 }
 
-func (s pebbleSnapshot) Close() error { return s.kv.guard(s.reader.Close) }
+func (s pebbleSnapshot) Close() error { return s.kv.await(s.kv.halted, s.reader.Close) }
 
 type pebbleReader struct{ reader pebble.Reader }
 
@@ -192,19 +201,17 @@ func (b pebbleBatch) Commit() error {
 }
 
 // pebbleLogger is silent: every error that matters also reaches the event listener.
-type pebbleLogger struct{ fail func(error) }
+type pebbleLogger struct{ halt func(error) }
 
 func (pebbleLogger) Infof(string, ...any)  {}
 func (pebbleLogger) Errorf(string, ...any) {}
 
 // Fatalf must not return, as Pebble would carry on as if a failed write had succeeded.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	err := fmt.Errorf("the state failed: "+format, args...)
 	for _, arg := range args {
-		if cause, ok := arg.(error); ok {
-			err = fmt.Errorf("the state failed: %w", cause)
+		if err, ok := arg.(error); ok {
+			l.halt(err)
 		}
 	}
-	l.fail(classify(err))
-	select {}
+	l.halt(fmt.Errorf(format, args...))
 }

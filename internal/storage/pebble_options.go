@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"time"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -9,25 +9,29 @@ import (
 )
 
 // pebbleOptions suit keys in random order, most of whose bytes are in values of a few KB that are
-// written once and do not compress.
+// written once and do not compress. Such values go to blob files, where compactions leave them.
+// journal/log.md has the measurements.
 func pebbleOptions() *pebble.Options {
 	o := &pebble.Options{
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true, // The Raft log is the write-ahead log.
 
 		// Memtables start small, and count against the cache.
-		CacheSize:                   224 << 20,
+		CacheSize:                   128 << 20,
 		MemTableSize:                32 << 20,
-		MemTableStopWritesThreshold: 3,
+		MemTableStopWritesThreshold: 2,
 
-		L0CompactionThreshold: 8,
-		L0StopWritesThreshold: 64,
-		LBaseMaxBytes:         1 << 30,
-		FlushSplitBytes:       1 << 30,
-		MaxOpenFiles:          4096,
+		// Every flush overlaps every table, so merging keys is most of the work. Letting many
+		// flushes gather costs a read only a Bloom filter for each. Sizes include the blob values.
+		L0CompactionThreshold:      24,
+		L0StopWritesThreshold:      96,
+		LBaseMaxBytes:              512 << 20,
+		FlushSplitBytes:            1 << 30, // One table and one blob file for each flush.
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 1 },
+		MaxOpenFiles:               4096,
 	}
 	for i := range o.Levels {
-		o.TargetFileSizes[i] = 128 << 20
+		o.TargetFileSizes[i] = 256 << 20
 		o.Levels[i] = pebble.LevelOptions{
 			BlockSize:      8 << 10,
 			IndexBlockSize: 32 << 10,
@@ -35,14 +39,15 @@ func pebbleOptions() *pebble.Options {
 			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 		}
 	}
-	o.Experimental.ReadSamplingMultiplier = -1
+	o.Experimental.LevelMultiplier = 4
+	o.Experimental.ReadSamplingMultiplier = -1 // Reads start no compactions.
 	o.Experimental.EnableColumnarBlocks = func() bool { return true }
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled:               true,
-			MinimumSize:           256,
-			MaxBlobReferenceDepth: 1000,
-			RewriteMinimumAge:     5 * time.Minute,
+			Enabled:     true,
+			MinimumSize: 256,
+			// At any finite depth, the whole store is rewritten at once and writes stall.
+			MaxBlobReferenceDepth: math.MaxInt32,
 			TargetGarbageRatio:    0.2,
 		}
 	}

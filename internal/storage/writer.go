@@ -103,7 +103,7 @@ func (wr *writer) put(w *Write) error {
 
 // roll puts a segment's first frame into a spare file, and then gives the file its name.
 func (wr *writer) roll(w *Write) (err error) {
-	spare := fileName(w.segment.number, spareSuffix)
+	spare := fileName(0, spareSuffix) // No segment has this number, so none retires onto it.
 	if n := len(wr.spares); n > 0 {
 		spare, wr.spares = wr.spares[n-1], wr.spares[:n-1]
 	}

@@ -1,0 +1,38 @@
+package storage
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// OpenOn is Open on another file system, with no lock and no witness.
+func OpenOn(fs vfs.FS, dir string, o Options) (*Disk, error) {
+	f := folder{fs, dir}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if err := f.claim(); err != nil {
+		return nil, err
+	}
+	return f.mount(&Witness{}, o)
+}
+
+// DiscardOn is Discard on another file system.
+func DiscardOn(fs vfs.FS, dir string) error { return folder{fs, dir}.discard() }
+
+// Cached counts the entries in memory.
+func (g *GroupLog) Cached() int { return len(g.cached) }
+
+// Frame returns an intact frame around any records.
+func Frame(salt uint64, offset uint32, prev uint64, records []byte) []byte {
+	frame := append(make([]byte, frameHeaderSize), records...)
+	finishFrame(frame, frameHeader{salt, offset, prev})
+	return frame
+}
+
+// CompactState runs the compactions that Pebble would run in time.
+func (d *Disk) CompactState() error {
+	p := d.State.kv.(*pebbleKV)
+	return p.guard(func() error { return p.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false) })
+}

@@ -1,0 +1,114 @@
+package storage
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const writerEnv = "STORAGE_TEST_WRITER"
+
+var smallSegments = Options{Retention: 1 << 30, SegmentSize: 8 << 10}
+
+func TestMain(m *testing.M) {
+	if dir := os.Getenv(writerEnv); dir != "" {
+		panic(writeUntilKilled(dir))
+	}
+	os.Exit(m.Run())
+}
+
+// writeUntilKilled prints the index of each entry that it has synced.
+func writeUntilKilled(dir string) error {
+	d, err := smallSegments.Open(dir, dir)
+	for err == nil {
+		g := d.Log.Group(1)
+		index := g.Last().Index + 1
+		g.Append([]*raftpb.Entry{{Index: &index, Term: new(uint64(1)), Data: make([]byte, 1000)}})
+		w := d.Log.Seal()
+		if err = w.Run(); err == nil {
+			d.Log.Done(w)
+			_, err = fmt.Println(index)
+		}
+	}
+	return err
+}
+
+func witnessedDir(t *testing.T) string {
+	dir := filepath.Join(t.TempDir(), "data")
+	t.Cleanup(func() { _ = ForgetWitness(dir) })
+	w, unmap, err := mapWitness(dir)
+	if w == nil {
+		t.Skip("this machine has no tmpfs for a witness: ", err)
+	}
+	check(t, unmap())
+	return dir
+}
+
+func reopen(t *testing.T, dir, identity string) (last uint64, witnessed bool) {
+	t.Helper()
+	d, err := smallSegments.Open(dir, identity)
+	check(t, err)
+	defer func() { check(t, d.Close()) }()
+	return d.Log.Group(1).Last().Index, d.Log.Witnessed()
+}
+
+// runWriter kills a writing process after some syncs, and returns the last that it acknowledged.
+func runWriter(t *testing.T, dir string, syncs int) (acked uint64) {
+	cmd := exec.Command(os.Args[0])
+	cmd.Env, cmd.Stderr = append(os.Environ(), writerEnv+"="+dir), os.Stderr
+	out, err := cmd.StdoutPipe()
+	check(t, err)
+	check(t, cmd.Start())
+	for lines := bufio.NewScanner(out); lines.Scan(); {
+		_, _ = fmt.Sscan(lines.Text(), &acked)
+		if syncs--; syncs == 0 {
+			check(t, cmd.Process.Kill())
+		}
+	}
+	if err := cmd.Wait(); syncs > 0 {
+		t.Fatal("the writer ended by itself: ", err)
+	}
+	return acked
+}
+
+func TestAKilledProcessLeavesItsLogWitnessed(t *testing.T) {
+	dir, old := witnessedDir(t), filepath.Join(t.TempDir(), "old")
+	for round := range 12 {
+		acked := runWriter(t, dir, 1+round*3)
+		if last, witnessed := reopen(t, dir, dir); last < acked || !witnessed {
+			t.Fatalf("entry %d was acknowledged; the log ends at %d, and witnessed is %v", acked, last, witnessed)
+		}
+		if round == 10 {
+			check(t, os.CopyFS(old, os.DirFS(dir)))
+		}
+	}
+	if _, witnessed := reopen(t, old, dir); witnessed {
+		t.Error("an older copy is witnessed")
+	}
+	check(t, ForgetWitness(dir))
+	if _, witnessed := reopen(t, dir, dir); witnessed {
+		t.Error("a log is witnessed after a reboot")
+	}
+}
+
+func TestAWitnessThatOthersCouldWriteIsNotBelieved(t *testing.T) {
+	dir := witnessedDir(t)
+	runWriter(t, dir, 1)
+	info, err := os.Stat(witnessPath(dir))
+	check(t, err)
+	if info.Mode().Perm() != 0o600 {
+		t.Errorf("the witness has mode %v", info.Mode())
+	}
+	check(t, os.Chmod(witnessPath(dir), 0o666))
+	if _, witnessed := reopen(t, dir, dir); witnessed {
+		t.Error("it was believed")
+	}
+	if _, err := os.Stat(witnessPath(dir)); err == nil {
+		t.Error("it was left to go stale")
+	}
+}
