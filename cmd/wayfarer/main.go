@@ -15,12 +15,18 @@ import (
 
 const usage = `wayfarer is a simulated travel firm that loads and audits an intentledger cluster.
 
-  wayfarer providers      serve simulated providers over HTTP
+  wayfarer demo                 show double bookings without the ledger, and none with it
+  wayfarer run WORKLOAD.json    run a workload and audit it
+  wayfarer plot REPORT.json     draw a run's waits and orphans over time
+  wayfarer providers            serve simulated providers over HTTP
 
 "wayfarer COMMAND --help" lists a command's flags.
 `
 
 var commands = map[string]func(ctx context.Context, args []string) error{
+	"demo":      demoCommand,
+	"run":       runCommand,
+	"plot":      plotCommand,
 	"providers": providersCommand,
 }
 
@@ -44,6 +50,7 @@ func main() {
 		os.Exit(2)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	err := command(ctx, os.Args[2:])
 	stop()
 	if err == nil || errors.Is(err, flag.ErrHelp) {
@@ -62,7 +69,7 @@ func parse(flags *flag.FlagSet, help string, args []string) ([]string, error) {
 	var operands []string
 	for {
 		if err := flags.Parse(args); errors.Is(err, flag.ErrHelp) {
-			fmt.Print(help, "\nFlags:\n")
+			fmt.Println(help)
 			flags.SetOutput(os.Stdout)
 			flags.PrintDefaults()
 			return nil, err

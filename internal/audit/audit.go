@@ -184,6 +184,9 @@ func (a *Auditor) End(number uint32) {
 	s := a.lock(number)
 	defer s.Unlock()
 	t := s.open[number]
+	if t == nil { // A straggler ended it after it was closed.
+		return
+	}
 	j := newJudge(&a.opt, t)
 	if list, ok := j.onlyList(); ok && j.foresee(list) {
 		*s.seal(number) = sealOf(list)

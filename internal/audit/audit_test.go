@@ -66,8 +66,8 @@ func (s *scene) book(token string, provider int, intent audit.Intent, zombie boo
 	s.add(token, audit.Event{What: audit.Booked, Provider: provider, Intent: intent, Amount: 100, Booking: sum(token), Sum: sum(token), Zombie: zombie})
 }
 
-func (s *scene) undo(token string, provider int) {
-	s.add("", audit.Event{What: audit.Undone, Provider: provider, Booking: sum(token)})
+func (s *scene) undoA(provider int) {
+	s.add("", audit.Event{What: audit.Undone, Provider: provider, Booking: sum("A")})
 }
 
 func (s *scene) land(token string) {
@@ -89,7 +89,7 @@ func (s *scene) cancelA(reallyUndo bool) {
 	const token = "A"
 	since := s.tick()
 	if reallyUndo {
-		s.undo(token, air)
+		s.undoA(air)
 	}
 	s.list = append(s.list, audit.Entry{Token: audit.TokenOf(token), Compensation: true})
 	s.add(token, audit.Event{What: audit.Cancel, State: audit.Compensated, Since: since})
@@ -153,20 +153,28 @@ var scenes = map[string]struct {
 		s.land("A")
 		s.finish()
 	}},
+	"a commit that landed in time is repeated too late": {play: func(s *scene) {
+		s.book("A", air, nights(1, 3), false)
+		s.add("A", audit.Event{What: audit.Commit, Outcome: audit.Unknown})
+		s.begin(2)
+		s.finish()
+		s.epoch = 1
+		s.commit(audit.Commit, "A")
+	}},
 	"parked behind an opaque provider": {play: func(s *scene) {
 		s.claim("A", guesthouse)
 		s.book("A", guesthouse, nights(1, 3), false)
 		s.park("A", guesthouse, audit.InDoubt)
 	}},
-	"a late effect that is cancelled": {budget: 100, play: func(s *scene) { s.late(agency, true); s.undo("A", agency) }},
+	"a late effect that is cancelled": {budget: 100, play: func(s *scene) { s.late(agency, true); s.undoA(agency) }},
 
 	"a late effect that stays":  {want: counts{audit.Strays: 1}, play: func(s *scene) { s.late(agency, true) }},
-	"late, but from no zombie":  {want: counts{audit.Duplicates: 1}, play: func(s *scene) { s.late(agency, false); s.undo("A", agency) }},
-	"late at a fencing airline": {want: counts{audit.Duplicates: 1}, play: func(s *scene) { s.late(air, true); s.undo("A", air) }},
+	"late, but from no zombie":  {want: counts{audit.Duplicates: 1}, play: func(s *scene) { s.late(agency, false); s.undoA(agency) }},
+	"late at a fencing airline": {want: counts{audit.Duplicates: 1}, play: func(s *scene) { s.late(air, true); s.undoA(air) }},
 	"late, but the ledger had found it": {want: counts{audit.Duplicates: 1}, play: func(s *scene) {
 		s.late(agency, true)
 		s.add("A", audit.Event{What: audit.Saw, State: audit.Found})
-		s.undo("A", agency)
+		s.undoA(agency)
 	}},
 	"one night twice for an instant": {budget: 150, want: counts{audit.Duplicates: 1, audit.Overspend: 1}, play: func(s *scene) {
 		s.effect("A", nights(1, 3))
@@ -197,7 +205,7 @@ var scenes = map[string]struct {
 		s.effect("A", nights(1, 3))
 		s.finish()
 		s.End(s.task)
-		s.undo("A", air)
+		s.undoA(air)
 	}},
 	"booked after the end": {want: counts{audit.Strays: 1}, play: func(s *scene) {
 		s.finish()
@@ -357,7 +365,7 @@ func TestAStrayKeepsItsTaskUnsettled(t *testing.T) {
 	if len(s.Unsettled()) != 1 || s.Settled(0, s.final()) {
 		t.Error("settled while a late effect stands")
 	}
-	if s.undo("A", agency); len(s.Unsettled()) != 0 || !s.Settled(0, s.final()) {
+	if s.undoA(agency); len(s.Unsettled()) != 0 || !s.Settled(0, s.final()) {
 		t.Error("unsettled after it was cancelled")
 	}
 }

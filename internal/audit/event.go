@@ -56,6 +56,7 @@ const (
 	Crashed             // the attempt sends nothing more
 	Paused
 	Woke
+	Wanted // by a retry: Provider, Intent, Amount
 	Parked // Token: the claim that it waits behind
 
 	// A request to the ledger, first sent at Since and over at At: Step, Epoch and Outcome.
@@ -78,7 +79,7 @@ const (
 )
 
 var whatNames = [...]string{
-	"due", "crashed", "paused", "woke", "parked",
+	"due", "crashed", "paused", "woke", "wanted", "parked",
 	"begin", "claim", "commit", "adopt", "cancel", "finish", "inherited", "saw", "read",
 	"booked", "undone", "missed", "called",
 }

@@ -62,16 +62,17 @@ func (h *history) event(task uint32, e *Event, list []Entry) {
 		What: e.What.String(), SinceNs: int64(e.Since), AtNs: int64(e.At), Epoch: e.Epoch, Token: e.Token, State: e.State,
 		Seq: e.Seq, Amount: e.Amount, Booking: e.Booking, Sum: e.Sum, Zombie: e.Zombie,
 	}
+	asks := e.What == Claim || e.What == Wanted
 	if e.What <= Inherited || e.What == Called {
 		l.Step = new(e.Step)
 	}
 	if e.What >= Begin && e.What <= Finish || e.What == Called {
 		l.Outcome = e.Outcome.String()
 	}
-	if e.What >= Booked || e.What == Claim {
+	if e.What >= Booked || asks {
 		l.Provider = h.opt.Providers[e.Provider].Name
 	}
-	if e.What == Booked || e.What == Claim {
+	if e.What == Booked || asks {
 		l.Intent = new(e.Intent)
 	}
 	if e.What == read {

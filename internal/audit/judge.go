@@ -233,7 +233,7 @@ func (j *judge) count(open map[Token]OpenClaim) {
 		if c.seen[Void] || c.granted && len(c.bookings) == 0 && !unsettled {
 			j.tally.Voided++
 		}
-		if c.committed() && !slices.ContainsFunc(c.requests, func(r request) bool { return r.what == Commit && r.mayHaveLanded() }) {
+		if c.committed() && c.standing() && !slices.ContainsFunc(c.requests, func(r request) bool { return r.what == Commit && r.mayHaveLanded() }) {
 			j.tally.Adopted++
 		}
 		if c.standing() && c.committedAt >= j.opt.From && c.committedAt < j.opt.To {

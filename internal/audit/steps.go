@@ -56,7 +56,11 @@ func (j *judge) checkEpochs() {
 		acknowledged, sent, rightful := false, false, false
 		for _, r := range c.requests {
 			stale := j.stale(c, r)
-			acknowledged = acknowledged || stale && r.outcome == OK && (r.what == Commit || j.superseded(r))
+			// A commit that was given up may have landed in time, and its repeat must then succeed.
+			repeat := r.what == Commit && slices.ContainsFunc(c.requests, func(q request) bool {
+				return q.what == Commit && q.outcome == Unknown && q.epoch == r.epoch && !j.stale(c, q)
+			})
+			acknowledged = acknowledged || stale && !repeat && r.outcome == OK && (r.what == Commit || j.superseded(r))
 			if listed && r.epoch == epoch {
 				sent, rightful = true, rightful || !stale && r.mayHaveLanded()
 			}

@@ -73,6 +73,8 @@ func (o *Options) describe(e *Event) string {
 		return fmt.Sprintf("%s is due", e.Step)
 	case Crashed, Paused, Woke:
 		return fmt.Sprintf("%s %s", who, e.What)
+	case Wanted:
+		return fmt.Sprintf("%s wants %s at %s", who, e.Intent, provider)
 	case Parked:
 		return fmt.Sprintf("%s parked behind %s", who, e.Token)
 	case Inherited, Saw:

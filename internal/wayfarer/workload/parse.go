@@ -138,6 +138,9 @@ func (w *Workload) readShape(o *object) {
 	if s.Steps.High == 0 {
 		o.reject("steps", "such a trip never does anything")
 	}
+	if s.MostEffects() > maxCount {
+		o.reject("effects", "with fanout and steps, a trip may plan %d effects; the limit is %d", s.MostEffects(), maxCount)
+	}
 	if s.SharedTasks > 0 && s.Budget > 0 {
 		o.reject("shared_tasks", "it cannot go with a budget (%v)", s.Budget)
 	}

@@ -63,6 +63,9 @@ type Shape struct {
 	Reads, OldReads                          float64
 }
 
+// MostEffects is the most that one trip can plan.
+func (s *Shape) MostEffects() int { return s.Fanout.High * s.Steps.High * s.Effects.High }
+
 // Kind says how a provider can be asked whether a call happened.
 type Kind string
 

@@ -1,0 +1,213 @@
+package firm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"intentledger/client"
+	"intentledger/internal/audit"
+	"intentledger/internal/wayfarer/plan"
+	"intentledger/internal/wayfarer/provider"
+	"intentledger/internal/wayfarer/report"
+	"intentledger/internal/wayfarer/workload"
+)
+
+// runProtected is the stub that uses the ledger. It reports whether the step is done.
+func (a *attempt) runProtected() (done bool) {
+	sdk, err := a.begin()
+	a.overhead = a.f.Now() - a.due
+	a.longest = report.Wait{For: a.overhead, From: a.due, To: a.due + a.overhead}
+	if err == nil {
+		a.sdk = sdk
+		a.began()
+		ctx, cancel := context.WithCancel(a)
+		defer cancel()
+		if a.giveUp = cancel; a.behind == "" {
+			err = a.work(ctx)
+		}
+		// If this fails, the lease's expiry does the same.
+		_ = sdk.Release(a)
+	}
+	if _, done = errors.AsType[*client.Finished](err); done || err == nil && a.behind == "" {
+		return true
+	}
+	a.stop(err)
+	return false
+}
+
+// begin waits out a live attempt instead of taking over, so that a step that is delivered
+// twice costs no healthy attempt its work.
+func (a *attempt) begin() (*client.Attempt, error) {
+	for {
+		sdk, err := a.f.agents.Begin(a, client.Step{Task: a.step.trip.task.name, Name: a.step.id.String(), Lease: a.f.w.Lease})
+		if errors.Is(err, client.ErrFenced) { // The lease ran out before its grant got here.
+			a.f.counts.healthyFenced.Add(1)
+		} else if !errors.Is(err, client.ErrBusy) {
+			return sdk, err
+		}
+	}
+}
+
+// stop deals with an attempt that ended without finishing its step.
+func (a *attempt) stop(err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.setLiveLocked(false)
+	switch {
+	case a.crashed:
+	case a.behind != "":
+		a.f.park(a)
+	case errors.Is(err, client.ErrClosed):
+		for len(a.samples) < len(a.wants) {
+			a.samples = append(a.samples, report.Sample{})
+		}
+		a.overhead, a.longest.To = report.Forever, a.f.Now()
+	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied):
+		a.f.fail(fmt.Errorf("step %s of %s: %w", a.step.id, a.step.trip.task.name, err))
+	case !errors.Is(err, client.ErrFenced):
+		a.f.surprise(fmt.Errorf("step %s of %s: %w", a.step.id, a.step.trip.task.name, err))
+		a.retry()
+	case !a.woken:
+		// Nothing takes over, so it lost its lease, and no other attempt is on its way.
+		a.f.counts.healthyFenced.Add(1)
+		a.retry()
+	}
+}
+
+func (a *attempt) work(ctx context.Context) error {
+	if err := a.recoverEarlier(ctx); err != nil {
+		return err
+	}
+	a.think()
+	d := a.dice.Fork(forChoices, 1)
+	a.sdk.Note("choice", d.Pad(nil, a.step.trip.shape.DecisionBytes.Draw(&d)))
+	for i := range a.wants {
+		if err := a.obtain(ctx, i); err != nil {
+			return err
+		}
+	}
+	return a.patiently(func() error { return a.sdk.Finish(ctx, nil) })
+}
+
+// patiently repeats a request of the step's own for as long as the ledger says to wait.
+func (a *attempt) patiently(request func() error) error {
+	for {
+		began := a.f.Now()
+		err := request()
+		if a.overhead += a.f.Now() - began; !errors.Is(err, client.ErrUnresolved) || a.behind != "" {
+			return err
+		}
+	}
+}
+
+// recoverEarlier adopts or cancels each effect that earlier attempts left standing.
+func (a *attempt) recoverEarlier(ctx context.Context) error {
+	var standing []*client.Claim
+	if err := a.patiently(func() (err error) {
+		standing, err = a.sdk.Inherited(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	for i, claim := range standing {
+		if err := a.pass(workload.InRecovery, spot{want: i}); err != nil {
+			return err
+		}
+		resolve := a.sdk.Cancel
+		if plan.Keeps(a.wants, intentOf(claim.Intent)) {
+			resolve = a.sdk.Keep
+		}
+		if err := a.patiently(func() error {
+			_, err := resolve(ctx, claim.Token)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// obtain asks for all of a want, and books each part of it that the ledger says is free.
+func (a *attempt) obtain(ctx context.Context, index int) error {
+	at := spot{want: index}
+	for parts := []audit.Intent{a.wants[index].Intent}; len(parts) > 0; parts = parts[1:] {
+		w := a.wants[index]
+		w.Intent = parts[0]
+		held, err := a.book(ctx, w, &at, index == len(a.wants)-1 && len(parts) == 1)
+		if err != nil {
+			return err
+		}
+		if len(held) > 0 && w.Intent.Nights > 0 {
+			for _, free := range client.Free(intentMessage(w.Intent).Span, held) {
+				parts = append(parts, audit.Intent{First: free.From, Nights: free.To - free.From})
+			}
+		}
+	}
+	return nil
+}
+
+// book sees one effect through. If others' effects overlap it, it returns them instead.
+func (a *attempt) book(ctx context.Context, w plan.Want, at *spot, last bool) (held []*client.Claim, err error) {
+	var sample report.Sample
+	defer func() { a.samples = append(a.samples, sample) }()
+	effect := a.effect(w, at, &sample)
+	for {
+		// The finish rides with the last commit, unless something is to happen between them.
+		if effect.Finish = nil; last && a.draw(workload.AfterCommit, *at) == (fault{}) {
+			effect.Finish = func([]byte) []byte { return nil }
+		}
+		began, this := a.f.Now(), *at
+		a.excused = 0
+		performed, err := a.sdk.Perform(ctx, effect)
+		sample.Ledger.For += a.f.Now() - began - a.excused
+
+		switch {
+		case a.behind != "":
+			if a.behind != a.failed {
+				sample.Ledger.For = report.Forever
+			}
+			return nil, client.ErrParked
+		case err == nil && performed.Existed:
+			return nil, nil
+		case err == nil:
+			return nil, a.pass(workload.AfterCommit, this)
+		case errors.Is(err, client.ErrOverBudget):
+			a.f.counts.overBudget.Add(1)
+			return nil, nil
+		case errors.Is(err, client.ErrNotPerformed):
+			a.backOff(this, err, &sample)
+		case errors.Is(err, client.ErrConflict) && len(client.InTheWay(err)) > 0 && *at == this:
+			held = slices.DeleteFunc(slices.Clone(client.InTheWay(err)), func(c *client.Claim) bool { return stateOf(c) != audit.Committed })
+			if len(held) > 0 {
+				return held, nil
+			}
+		case !errors.Is(err, client.ErrUnresolved):
+			return nil, err
+		}
+	}
+}
+
+func (a *attempt) effect(w plan.Want, at *spot, sample *report.Sample) client.Effect {
+	request := a.f.request(a.step.trip.task.number, w)
+	e := client.Effect{
+		Intent: intentMessage(w.Intent), Provider: a.f.names[w.Provider], Request: request, Amount: w.Amount, IfDiffers: client.Keep,
+		Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
+			began := a.f.Now()
+			receipt, err := a.call(w.Provider, g.Token, request, *at, sample)
+			a.excused += a.f.Now() - began
+			at.call++
+			if errors.Is(err, provider.ErrBusy) || errors.Is(err, provider.ErrBarred) {
+				return nil, client.Declined(err)
+			} else if err != nil {
+				a.failed = g.Token
+			}
+			return receipt, err
+		},
+	}
+	if a.step.trip.Budget > 0 {
+		e.Budget = budgetName
+	}
+	return e
+}

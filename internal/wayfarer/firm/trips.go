@@ -1,0 +1,194 @@
+package firm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"intentledger/client"
+	"intentledger/internal/audit"
+	"intentledger/internal/wayfarer/dice"
+	"intentledger/internal/wayfarer/plan"
+	"intentledger/internal/wayfarer/report"
+	"intentledger/internal/wayfarer/workload"
+)
+
+// Labels of forked dice. They stay clear of the planner's.
+const (
+	forProviders = iota + 100
+	forChores
+	forRequests
+	forDuplicate
+	forGap
+	forReads
+	forAttempt
+	forChoices
+	forThinking
+	forRetry
+	forFault
+	forCall
+)
+
+// task ends when its last hold is let go. Whatever may yet send for it has one.
+type task struct {
+	number uint32
+	name   string
+	holds  atomic.Int64
+}
+
+type trip struct {
+	*plan.Trip
+	task    *task
+	shape   *workload.Shape
+	working atomic.Int64 // agents that have neither ended nor parked
+	retired []atomic.Bool
+}
+
+// step is the orchestrator's record of a step. No stub reads it to learn what happened.
+type step struct {
+	trip *trip
+	id   audit.Step
+	dice dice.Dice
+	done atomic.Bool
+
+	mu      sync.Mutex
+	orphans []*orphan
+}
+
+// delivery names an attempt, whatever the timing.
+type delivery struct {
+	duplicate bool
+	try       int
+}
+
+func (d delivery) first() bool { return d == delivery{} }
+
+func (f *Firm) openTask(number uint32, budget int64) *task {
+	f.audit.Open(number, budget)
+	t := &task{number: number, name: f.taskName(number)}
+	t.holds.Store(1)
+	return t
+}
+
+func (f *Firm) letGo(t *task) {
+	if t.holds.Add(-1) == 0 {
+		f.ended.add(t.number)
+		f.audit.End(t.number)
+	}
+}
+
+// hold runs work for a task at a time.
+func (f *Firm) hold(t *task, due time.Duration, work func()) {
+	t.holds.Add(1)
+	f.at(due, func() {
+		work()
+		f.letGo(t)
+	})
+}
+
+// dispatch starts the trips at their times, however slow the ledger is.
+func (f *Firm) dispatch() {
+	defer f.busy.Add(-1)
+	for due := range f.planner.Arrivals() {
+		if time.Sleep(due - f.Now()); f.stopped.Load() {
+			return
+		}
+		f.arrive(due)
+	}
+}
+
+func (f *Firm) arrive(due time.Duration) {
+	number := f.trips.Add(1) - 1
+	f.at(due, func() {
+		f.Meter.Arrival(due, f.Now()-due)
+		f.startTrip(f.planner.Trip(number), due)
+	})
+}
+
+func (f *Firm) startTrip(p *plan.Trip, due time.Duration) {
+	t := &trip{Trip: p, shape: &f.w.Shapes[p.Shape], retired: make([]atomic.Bool, len(p.Agents))}
+	t.working.Store(int64(len(p.Agents)))
+	if t.shape.SharedTasks > 0 {
+		t.task = f.shared[p.Shape][p.Shared]
+	} else {
+		t.task = f.openTask(f.sharedCount+p.Number, p.Budget)
+		defer f.letGo(t.task)
+		if !f.Unprotected {
+			if err := f.setTask(context.Background(), t.task.name, p.Budget, len(p.Agents) > 1); err != nil {
+				f.strand(t, due, err)
+				return
+			}
+		}
+	}
+	for agent := range p.Agents {
+		f.startStep(t, audit.Step{Trip: p.Number, Agent: uint32(agent)}, due)
+	}
+}
+
+// strand accounts for a trip whose task could not be set up.
+func (f *Firm) strand(t *trip, due time.Duration, err error) {
+	if !errors.Is(err, client.ErrClosed) {
+		f.fail(fmt.Errorf("set task %s: %w", t.task.name, err))
+	}
+	for agent, steps := range t.Agents {
+		if len(steps) > 0 {
+			f.audit.Record(t.task.number, audit.Event{What: audit.Due, At: due, Step: audit.Step{Trip: t.Number, Agent: uint32(agent)}})
+			for range steps[0] {
+				f.Meter.Attempt(t.Shape, true, due, []report.Sample{{Ledger: report.Wait{For: report.Forever, From: due, To: f.Now()}}})
+			}
+		}
+	}
+}
+
+func (f *Firm) startStep(t *trip, id audit.Step, due time.Duration) {
+	if int(id.Index) == len(t.Agents[id.Agent]) {
+		f.retire(t, id.Agent)
+		return
+	}
+	if due >= f.w.Duration {
+		return
+	}
+	s := &step{trip: t, id: id, dice: f.planner.Dice(id)}
+	f.audit.Record(t.task.number, audit.Event{What: audit.Due, At: due, Step: id})
+	if d := s.dice.Fork(forDuplicate); d.Chance(f.w.Duplicate) {
+		if again := due + f.w.DuplicateAfter.Draw(&d); again < f.w.Duration {
+			f.counts.redelivered.Add(1)
+			f.deliver(s, delivery{duplicate: true}, again)
+		}
+	}
+	f.deliver(s, delivery{}, due)
+}
+
+func (f *Firm) deliver(s *step, d delivery, due time.Duration) {
+	f.hold(s.trip.task, due, func() { f.newAttempt(s, d, due).run() })
+}
+
+// finished moves an agent on, the first time that any attempt learns that its step is done.
+func (f *Firm) finished(s *step) {
+	if s.done.Swap(true) {
+		return
+	}
+	now := f.Now()
+	f.orphans.stepDone(s, now)
+	if !f.Unprotected {
+		f.startReads(s, now)
+	}
+	next, d := s.id, s.dice.Fork(forGap)
+	if next.Index++; int(next.Index) < len(s.trip.Agents[next.Agent]) {
+		now += s.trip.shape.Gap.Draw(&d)
+	}
+	f.startStep(s.trip, next, now)
+}
+
+// retire notes that an agent has ended or parked. A closed loop replaces a trip after its last.
+func (f *Firm) retire(t *trip, agent uint32) {
+	if t.retired[agent].Swap(true) || t.working.Add(-1) > 0 || f.w.ClosedTrips == 0 {
+		return
+	}
+	if now := f.Now(); now < f.w.Duration {
+		f.arrive(now)
+	}
+}

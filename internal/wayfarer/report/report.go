@@ -1,0 +1,127 @@
+// Package report measures a run and presents it: as JSON, as text and as a plot.
+// docs/wayfarer.md explains the keys.
+package report
+
+// Report is the outcome of a run.
+type Report struct {
+	Workload    string   `json:"workload"`
+	Seed        uint64   `json:"seed"`
+	Scale       float64  `json:"scale"`
+	Unprotected bool     `json:"unprotected"`
+	WarmupS     float64  `json:"warmup_s"`
+	DurationS   float64  `json:"duration_s"`
+	DrainedS    float64  `json:"drained_s"`
+	Passed      bool     `json:"passed"`
+	Failures    []string `json:"failures"`
+	Notes       []string `json:"notes"`
+
+	EffectsPerS               float64 `json:"effects_per_s"`
+	LiveAttemptsMean          float64 `json:"live_attempts_mean"`
+	ServerCPUPer1000          float64 `json:"server_cpu_s_per_1000_effects"`
+	NodeRSSMiBMax             float64 `json:"node_rss_mib_max"`
+	HealthyAttemptsFenced     int64   `json:"healthy_attempts_fenced"`
+	ParkedSteps               int64   `json:"parked_steps"`
+	LateEffects               int     `json:"late_effects"`
+	MoneyLost                 int64   `json:"money_lost"`
+	EffectsBooked             int64   `json:"effects_booked"`
+	ProviderRequestsPerEffect float64 `json:"provider_requests_per_effect"`
+
+	LedgerWait       Waits `json:"ledger_wait"`
+	RetryLedgerWait  Waits `json:"retry_ledger_wait"`
+	ProviderWait     Waits `json:"provider_wait"`
+	ReadWait         Waits `json:"read_wait"`
+	LateEffectsStood Waits `json:"late_effects_stood"`
+
+	Shapes    map[string]Shape `json:"shapes"`
+	Events    []*Event         `json:"events"`
+	Drawn     Drawn            `json:"drawn"`
+	Audit     map[string]int64 `json:"audit"`
+	Generator Generator        `json:"generator"`
+
+	Violations []string `json:"violations"`
+	Series     []Second `json:"series"`
+	// Histograms holds the main waits in microseconds, in HdrHistogram's compressed
+	// encoding, so that the runs of several generators can be merged.
+	Histograms map[string]string `json:"histograms"`
+}
+
+// Waits are in milliseconds.
+type Waits struct {
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	P999  float64 `json:"p999"`
+	Max   float64 `json:"max"`
+	Count int64   `json:"count"`
+}
+
+// Shape is the new work of one shape of trip.
+type Shape struct {
+	Gate         string `json:"gate"`
+	LedgerWait   Waits  `json:"ledger_wait"`
+	ProviderWait Waits  `json:"provider_wait"`
+}
+
+// Event is an event and what followed it.
+type Event struct {
+	Do    string  `json:"do"`
+	AtS   float64 `json:"at_s"`
+	ForS  float64 `json:"for_s,omitzero"`
+	LateS float64 `json:"late_s"` // how long after AtS it began
+	Nodes []int   `json:"nodes,omitzero"`
+
+	LedgerWaitPrior   Waits `json:"ledger_wait_prior_30s"`
+	LedgerWaitNext    Waits `json:"ledger_wait_next_30s"`
+	ProviderWaitPrior Waits `json:"provider_wait_prior_30s"`
+	ProviderWaitNext  Waits `json:"provider_wait_next_30s"`
+
+	Recovery
+	*Service
+}
+
+// Recovery follows the attempts that an orphan event crashed. It is zero for other events.
+type Recovery struct {
+	Orphans                  int                `json:"orphans"`
+	Claims                   int                `json:"claims"`
+	ResolvedP99S             float64            `json:"resolved_p99_s"`
+	ResolvedAllS             float64            `json:"resolved_all_s"`
+	StepsDoneS               float64            `json:"steps_done_s"`
+	ChecksPerClaim           float64            `json:"checks_per_claim"`
+	ChecksPerClaimByProvider map[string]float64 `json:"checks_per_claim_by_provider,omitzero"`
+}
+
+// Service is what probes of every partition saw after a node event.
+type Service struct {
+	ServingAgainMs float64 `json:"serving_again_ms"`
+	LongestProbeMs float64 `json:"longest_probe_ms"`
+}
+
+// Drawn shows that the rare paths ran.
+type Drawn struct {
+	Crashes       int64 `json:"crashes"`
+	Pauses        int64 `json:"pauses"`
+	Adopted       int64 `json:"adopted"`
+	Compensated   int64 `json:"compensated"`
+	Voided        int64 `json:"voided"`
+	FencedCommits int64 `json:"fenced_commits"`
+	Redelivered   int64 `json:"redelivered"`
+	OverBudget    int64 `json:"over_budget"`
+}
+
+// Generator says whether the figures can be trusted.
+type Generator struct {
+	KeptUp    bool    `json:"kept_up"`
+	Lateness  Waits   `json:"lateness"`
+	Cores     float64 `json:"cores"`
+	RSSMiBMax float64 `json:"rss_mib_max"`
+}
+
+// Second is the second that ends at AtS.
+type Second struct {
+	AtS          int     `json:"at_s"`
+	Commits      int64   `json:"commits"`
+	LiveAttempts int64   `json:"live_attempts"`
+	Orphans      int64   `json:"orphans"`
+	NodeRSSMiB   float64 `json:"node_rss_mib"`
+	LedgerWait   Waits   `json:"ledger_wait"`
+	ProviderWait Waits   `json:"provider_wait"`
+}
