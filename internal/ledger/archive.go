@@ -137,9 +137,7 @@ func (t *Task) archivedHolders(holders []*claim, s *slot, next slotEntry) []*cla
 			if more = len(holders)+len(hits) == MaxRefusalClaims; more {
 				return false
 			}
-			var length uint64
-			c := decoder(value)
-			if c.uint(&length); next.from+int64(length) > s.from {
+			if c := decoder(value); next.from+int64(codeLength(&c, 0)) > s.from {
 				hits = append(hits, next.at)
 			}
 			return true

@@ -164,6 +164,10 @@ func BenchmarkDisk(b *testing.B) {
 	for name, fill := range map[string]func(*bench){
 		"small-tasks": func(x *bench) { x.smallTasks(effects, true) },
 		"one-task":    func(x *bench) { x.bigTask(effects) },
+		"one-task-with-subjects": func(x *bench) {
+			x.commands[2].GetOp().GetClaim().Intent.Subject = "traveller-17"
+			x.bigTask(effects)
+		},
 	} {
 		b.Run(name, func(b *testing.B) {
 			x := newBench(b, false)

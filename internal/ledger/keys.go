@@ -18,7 +18,7 @@ import "encoding/binary"
 //	'z' summary                         see summary.code
 //	's' step     its name               see step.code; for a step with no live attempt
 //	'c' claim    token                  offset of its latest fact; for one that is not active
-//	'i' slot     bucket, from, offset   to - from: uint; for a COMMITTED claim, by its grant. See
+//	'i' slot     bucket, from, offset   see codeLength; for a COMMITTED claim, by its grant. See
 //	                                    slot.go for buckets. from has its sign bit flipped.
 //	'e' effects  seq of the last        list of offset, each less the one before
 //	'm' marks    end of a summary       word32 for each mark that it added; see filter.go
@@ -58,6 +58,14 @@ const signBit = 1 << 63
 func (t *Task) slotKey(e slotEntry) []byte {
 	key := binary.BigEndian.AppendUint64(t.numberedKey(familySlot, e.bucket), uint64(e.from)^signBit)
 	return binary.BigEndian.AppendUint64(key, uint64(e.at))
+}
+
+// codeLength handles a span's length, as a uint that is one more. That wraps round to a single
+// byte for a slot with no span.
+func codeLength(c *codec, length uint64) uint64 {
+	length++
+	c.uint(&length)
+	return length - 1
 }
 
 // parseSlotKey reads the end of a key in the given bucket.

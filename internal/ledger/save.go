@@ -133,8 +133,8 @@ func (t *Task) spill(w Writer) {
 			marks = append(marks, tokenMark(c.token))
 		}
 		for _, e := range c.entries(make([]slotEntry, 0, 2)) {
-			if length := c.length(); c.state == committed {
-				put(t.slotKey(e), func(out *codec) { out.uint(&length) })
+			if c.state == committed {
+				put(t.slotKey(e), func(out *codec) { codeLength(out, c.length()) })
 				marks = append(marks, markOf(e.bucket))
 				next.horizon[c.class()] = max(next.horizon[c.class()], c.to)
 			} else if c.commitSeq != 0 && c.at < since {
