@@ -93,8 +93,8 @@ func New(w *workload.Workload, o Options, prefix string, fail func(error)) *Firm
 	for _, shape := range w.Shapes {
 		tasks := make([]*task, shape.SharedTasks)
 		for i := range tasks {
-			tasks[i] = f.openTask(f.sharedCount, 0) // Its first hold is never let go.
 			f.sharedCount++
+			tasks[i] = f.openTask(f.sharedCount-1, 0) // Its first hold is never let go.
 		}
 		f.shared = append(f.shared, tasks)
 	}
