@@ -124,10 +124,14 @@ func (r *Replica) receiveReport(from uint64, report *wire.Report) {
 	r.topTerm = max(r.topTerm, report.Term)
 	last := storage.Point{Term: report.Last.GetTerm(), Index: report.Last.GetIndex()}
 	// A floor from an earlier start may be too low for this one. A peer's log shrinks when a
-	// leader overwrites what was never committed, and then the floor may follow it down; that
-	// of a peer that lost its data proves nothing of the kind.
+	// leader overwrites what was never committed, or when it loses its data. The floor follows
+	// it down, since no log might ever reach it again. Every peer that still holds a committed
+	// entry keeps its own floor up.
 	floor := r.floors[from]
-	if behind(floor, last) && !r.vouched && !repeated || behind(last, floor) && !report.Blank {
+	if behind(last, floor) && report.Blank {
+		r.logger.Warn("a peer has lost entries that this replica was waiting for", "peer", from)
+	}
+	if behind(floor, last) && !r.vouched && !repeated || behind(last, floor) {
 		r.floors[from] = last
 		r.storeStanding()
 		r.dropReachedFloors()
