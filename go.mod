@@ -65,3 +65,6 @@ tool (
 	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto
 	google.golang.org/protobuf/cmd/protoc-gen-go
 )
+
+// An npm package may ship Go files.
+ignore node_modules

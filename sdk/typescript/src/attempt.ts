@@ -1,0 +1,161 @@
+import { type Claim, claimOf } from "./claim.js";
+import { Claimer } from "./claimer.js";
+import { type Codec, encode } from "./codec.js";
+import type { Effect, Performed } from "./effect.js";
+import { isCode, LedgerError, must } from "./errors.js";
+import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
+import { text } from "./inputs.js";
+import { Journal, type Note } from "./journal.js";
+import type { Life } from "./life.js";
+import { Performer } from "./performer.js";
+import type { AnyProvider } from "./provider.js";
+import { Resolver } from "./resolver.js";
+import { ignore } from "./signals.js";
+
+export interface CallOptions {
+  /** Stops the waiting. A write may still land. */
+  signal?: AbortSignal;
+}
+
+/** One run of a step. Its lease is renewed until it ends, and its methods may run in parallel. */
+export class Attempt {
+  /** Tells an Attempt from the Finished that `begin` may return instead. */
+  readonly done = false;
+  /** Numbers the attempts at a step, from 1. */
+  readonly epoch: number;
+  /** Aborts when the attempt ends. If it was fenced, the reason is a LedgerError with that code. */
+  readonly signal: AbortSignal;
+  /** The claims that earlier attempts left, as they were when this one began. Some may be in doubt. */
+  readonly earlier: readonly Claim[];
+
+  readonly #life: Life;
+  readonly #codec: Codec;
+  readonly #journal: Journal;
+  readonly #resolver: Resolver;
+  readonly #claimer: Claimer;
+  readonly #performer: Performer;
+  readonly #serve: (provider: AnyProvider) => void;
+
+  /** @internal */
+  constructor(life: Life, begun: BeginResponse, serve: (provider: AnyProvider) => void) {
+    this.#life = life;
+    this.#codec = life.bridge.codec;
+    this.#serve = serve;
+    this.epoch = Number(life.ref.epoch);
+    this.signal = life.signal;
+    this.earlier = begun.inherited.map((claim) => claimOf(this.#codec, claim));
+    this.#journal = new Journal(life, begun.decisions);
+    this.#resolver = new Resolver(life, this.earlier);
+    this.#claimer = new Claimer(life, this.#journal, this.#resolver);
+    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer);
+  }
+
+  /**
+   * Claims the effect's slot, makes the call and commits its receipt. If the slot already
+   * holds a committed effect, there is no call.
+   *
+   * If the call fails unclearly, this waits for the provider's check. It then returns the
+   * effect if it happened after all, and otherwise throws `not_performed`. After any other
+   * failure the effect may exist, and performing it again is still safe.
+   */
+  perform<Receipt>(effect: Effect<Receipt>): Promise<Performed<Receipt>> {
+    return this.#life.fly(effect.signal, (flight) => {
+      if (typeof effect.provider === "object") this.#serve(effect.provider);
+      return this.#performer.perform(flight, effect);
+    });
+  }
+
+  /**
+   * The effects of earlier attempts that stand. It waits until each claim in doubt has been
+   * checked, and adopts those that happened, but only provisionally: before the step can
+   * finish, each must be kept, cancelled, or performed again with exactly its intent.
+   */
+  inherited(options?: CallOptions): Promise<Claim[]> {
+    return this.#life.fly(options?.signal, ({ signal }) => this.#resolver.adoptInherited(signal));
+  }
+
+  /** Adopts an effect for good, waiting for its check if need be. If it did not happen, this throws `not_performed`. */
+  async keep(token: string, options?: CallOptions): Promise<Claim> {
+    const claim = await this.#resolve(token, "keep", options);
+    if (claim.state !== "committed") throw new LedgerError("not_performed", `the effect did not happen: claim ${token} is ${claim.state}`);
+    return claim;
+  }
+
+  /** Has any effect of the task undone, and returns once its slot is free. If the provider refuses, this throws `kept`. */
+  cancel(token: string, options?: CallOptions): Promise<Claim> {
+    return this.#resolve(token, "cancel", options);
+  }
+
+  /** The journaled value of a decision, which may be an earlier attempt's. */
+  decision(key: string): unknown {
+    const value = this.#journal.get(key);
+    return value && this.#codec.decode(value);
+  }
+
+  /** Journals a choice, unless one is journaled under the key, and returns the value that stands. */
+  decide<T>(key: string, value: T, options?: CallOptions): Promise<T> {
+    return this.#decide(key, value, false, options);
+  }
+
+  /** Is `decide`, but replaces an earlier attempt's value. It never replaces this attempt's own. */
+  revise<T>(key: string, value: T, options?: CallOptions): Promise<T> {
+    return this.#decide(key, value, true, options);
+  }
+
+  /** Is `revise` with no write of its own: it goes with the next grant, or else with `finish`. */
+  note(key: string, value: unknown): void {
+    this.#journal.note(this.#noteOf(key, value));
+  }
+
+  /**
+   * Stores the step's result, once the attempt's other calls have returned, and returns it
+   * as stored. It throws `drift` while an inherited effect is not accounted for.
+   */
+  async finish<T = undefined>(result?: T): Promise<T> {
+    const life = this.#life;
+    await life.quiet(life.signal);
+    const stored = life.result ?? (await life.fly(undefined, ({ signal }) => this.#finish(encode(this.#codec, "result", result), signal)));
+    life.dispose();
+    return this.#codec.decode(stored) as T;
+  }
+
+  /**
+   * Gives the step up, so that a retry need not wait for the lease. It interrupts the
+   * attempt's waits, but lets provider calls end and be recorded first. It does nothing once
+   * the attempt is over, and never throws: failing that, the lease's expiry does the same.
+   */
+  release(): Promise<void> {
+    return this.#life.release().catch(ignore);
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.release();
+  }
+
+  async #finish(result: Uint8Array, signal: AbortSignal): Promise<Uint8Array> {
+    await this.#resolver.adoptInherited(signal);
+    await this.#journal.flush(signal);
+    await this.#life.finishing(result, async () => {
+      for (const wait = this.#life.wait(signal); ; ) {
+        const answer = await this.#life.send("finish", { result }, signal);
+        if (!isCode(answer, "unresolved")) return Boolean(must(answer));
+        // Finish cannot be parked, but a Resolve of what is in its way can.
+        if (!(await this.#claimer.clear(wait, answer.claims, true))) await wait.again(answer);
+      }
+    });
+    return result;
+  }
+
+  #resolve(token: string, how: "keep" | "cancel", options?: CallOptions): Promise<Claim> {
+    return this.#life.fly(options?.signal, ({ signal }) => this.#resolver.resolve(this.#life.wait(signal), text("token", token), how));
+  }
+
+  async #decide<T>(key: string, value: T, revise: boolean, options?: CallOptions): Promise<T> {
+    const stands = await this.#life.fly(options?.signal, ({ signal }) => this.#journal.decide(this.#noteOf(key, value), revise, signal));
+    return this.#codec.decode(stands) as T;
+  }
+
+  #noteOf(key: string, value: unknown): Note {
+    return { key: text("the decision's key", key), value: encode(this.#codec, "decision", value) };
+  }
+}

@@ -1,0 +1,148 @@
+import { MessageChannel, type MessagePort, receiveMessageOnPort, Worker } from "node:worker_threads";
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import { Code } from "@connectrpc/connect";
+import { claimOf } from "./claim.js";
+import type { Codec } from "./codec.js";
+import { type ErrorCode, isCode, LedgerError, messageOf } from "./errors.js";
+import { Reason } from "./gen/intentledger/v1/ledger_pb.js";
+import { type Error as WireError, OpSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
+import { onAbort } from "./signals.js";
+import { batching, type LeaseOrder, type Notice, type Reply, type Request, type Settings, type Start } from "./thread/messages.js";
+
+type OpInit = Extract<NonNullable<MessageInitShape<typeof OpSchema>["request"]>, { case: string }>;
+export type Method = OpInit["case"];
+export type RequestOf<M extends Method> = Extract<OpInit, { case: M }>["value"];
+export type ResponseOf<M extends Method> = Extract<Result["response"], { case: M }>["value"];
+
+interface SendOptions {
+  signal?: AbortSignal;
+  lease?: LeaseOrder;
+  /** The request does not keep the process alive. */
+  idle?: boolean;
+}
+
+const CODES: Partial<Record<number, ErrorCode>> = {
+  [Code.InvalidArgument]: "invalid",
+  [Code.NotFound]: "not_found",
+  [Code.Unauthenticated]: "denied",
+  [Code.PermissionDenied]: "denied",
+  [Code.ResourceExhausted]: "overloaded",
+};
+
+/** The caller's side of the network thread. It keeps the process alive only while someone waits. */
+export class Bridge {
+  readonly #thread: Worker;
+  readonly #port: MessagePort;
+  readonly #post: (request: Request) => void;
+  readonly #closed = new AbortController();
+  readonly #waiting = new Map<number, (reply: Reply) => void>();
+  readonly #fenceWatchers = new Map<number, () => void>();
+  #lastId = 0;
+  #holds = 0;
+
+  constructor(
+    settings: Settings,
+    readonly codec: Codec,
+  ) {
+    const { port1, port2 } = new MessageChannel();
+    this.#port = port1;
+    this.#post = batching(port1);
+    port1.on("message", (notices: Notice[]) => this.#hear(notices)).unref();
+    // The program's own flags, such as --input-type or a loader, are not meant for this thread.
+    const workerData: Start = { settings, port: port2 };
+    this.#thread = new Worker(new URL("./thread/main.js", import.meta.url), { workerData, transferList: [port2], execArgv: [] });
+    this.#thread.on("error", (error) => this.#fail(`the SDK's network thread failed: ${messageOf(error)}`)).unref();
+  }
+
+  /** Aborts when the client is closed. */
+  get closed(): AbortSignal {
+    return this.#closed.signal;
+  }
+
+  /**
+   * Returns the ledger's final answer, which may be a refusal. It throws if it gave up
+   * without one, and a write may then land at any later time.
+   */
+  async send<M extends Method>(method: M, value: RequestOf<M>, options: SendOptions = {}): Promise<ResponseOf<M> | LedgerError> {
+    const op = create(OpSchema, { request: { case: method, value } as OpInit });
+    const { result } = await this.#ask({ kind: "send", id: ++this.#lastId, op, lease: options.lease }, options);
+    if (result?.response.case === "error") return this.#errorOf(result.response.value);
+    return result?.response.value as never;
+  }
+
+  /** Reserves an id for a lease. `onFenced` runs whenever a renewal is refused, until the lease is dropped. */
+  newLease(onFenced: () => void): number {
+    this.#fenceWatchers.set(++this.#lastId, onFenced);
+    return this.#lastId;
+  }
+
+  dropLease(lease: number): void {
+    if (this.#fenceWatchers.delete(lease)) this.#post({ kind: "drop", lease });
+  }
+
+  /** Waits until the lease is fresh, and says until when. */
+  async confirmLease(lease: number, signal: AbortSignal): Promise<number> {
+    return (await this.#ask({ kind: "confirm", id: ++this.#lastId, lease }, { signal })).freshUntil ?? 0;
+  }
+
+  /** Takes in what the thread has already said, without waiting for a turn of the event loop. */
+  catchUp(): void {
+    for (let next; (next = receiveMessageOnPort(this.#port)); ) this.#hear(next.message as Notice[]);
+  }
+
+  /** Keeps the process alive until the promise settles. */
+  async holding<T>(promise: Promise<T>): Promise<T> {
+    if (this.#holds++ === 0) this.#port.ref();
+    try {
+      return await promise;
+    } finally {
+      if (--this.#holds === 0) this.#port.unref();
+    }
+  }
+
+  async close(): Promise<void> {
+    this.#fail("the client is closed");
+    await this.#thread.terminate();
+  }
+
+  async #ask(request: Extract<Request, { kind: "send" | "confirm" }>, { signal, idle }: SendOptions): Promise<Reply> {
+    this.closed.throwIfAborted();
+    signal?.throwIfAborted();
+    const replied = new Promise<Reply>((resolve) => this.#waiting.set(request.id, resolve));
+    this.#post(request);
+    const unwatch = onAbort(signal, () => this.#post({ kind: "abandon", id: request.id }));
+    const reply = await (idle ? replied : this.holding(replied));
+    unwatch();
+    if (reply.result ?? reply.freshUntil) return reply;
+    // A caller whose time ran out during an outage is better told of the outage.
+    if (signal?.aborted && !(reply.failure && isTimeout(signal.reason))) throw signal.reason;
+    throw new LedgerError(reply.failure?.code ?? "internal", reply.failure?.message ?? "no answer", signal?.aborted ? { cause: signal.reason } : {});
+  }
+
+  #hear(notices: Notice[]): void {
+    for (const notice of notices) {
+      if (notice.kind === "fenced") {
+        this.#fenceWatchers.get(notice.lease)?.();
+      } else {
+        this.#waiting.get(notice.id)?.(notice);
+        this.#waiting.delete(notice.id);
+      }
+    }
+  }
+
+  #fail(message: string): void {
+    this.#closed.abort(new LedgerError("closed", message));
+    this.#hear([...this.#waiting.keys()].map((id) => ({ kind: "reply", id, failure: { code: "closed", message } })));
+    this.#port.close();
+  }
+
+  #errorOf({ code, message, refusal }: WireError): LedgerError {
+    const reason = refusal?.reason ? (Reason[refusal.reason] as string | undefined)?.toLowerCase() : undefined;
+    const claims = refusal?.claims.map((claim) => claimOf(this.codec, claim));
+    return new LedgerError((reason as ErrorCode | undefined) ?? CODES[code] ?? "internal", message, { claims });
+  }
+}
+
+function isTimeout(reason: unknown): boolean {
+  return isCode(reason, "deadline") || (reason instanceof DOMException && reason.name === "TimeoutError");
+}

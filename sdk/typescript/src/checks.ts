@@ -1,0 +1,102 @@
+// Ready checks for the four kinds of provider. Whatever their functions throw is "unknown",
+// or "throttled" for a Throttled: a failure never means that nothing happened.
+import type { Claim } from "./claim.js";
+import { invalid } from "./errors.js";
+import { integer } from "./inputs.js";
+import type { CheckFinding, Chore } from "./provider.js";
+import { within } from "./signals.js";
+
+type Check<Request, Receipt> = (claim: Claim<Request>, signal: AbortSignal) => Promise<CheckFinding<Receipt>>;
+
+/** Returns the receipts of all effects that carry the claim's token. */
+export type Search<Request, Receipt> = Chore<Claim<Request>, readonly Receipt[]>;
+
+/**
+ * For a service that can find a token's effect or else bar the token for good, in one
+ * transaction. `findOrBar` returns the receipt, or null once it has barred the token.
+ */
+export function fencingCheck<Request = unknown, Receipt = unknown>(findOrBar: Chore<Claim<Request>, Receipt | null>): Check<Request, Receipt> {
+  return async (claim, signal) => {
+    const receipt = await findOrBar(claim, signal);
+    // A forgotten return must not free a slot.
+    if (receipt === undefined) throw new Error("findOrBar returned undefined, instead of a receipt or null");
+    return receipt === null ? { outcome: "barred" } : { outcome: "exists", receipt };
+  };
+}
+
+/** For a provider that can be searched by token. A miss frees the slot only after the provider's `lateCallBoundMs`. */
+export function lookupCheck<Request = unknown, Receipt = unknown>(search: Search<Request, Receipt>): Check<Request, Receipt> {
+  return async (claim, signal) => {
+    const hits = await search(claim, signal);
+    if (!(Array.isArray(hits) as boolean)) throw new Error("the search returned no array");
+    // Adopting one would hide the others.
+    if (hits.length > 1) throw new Error(`${hits.length} effects carry token ${claim.token}; undo all but one`);
+    return hits.length === 0 ? { outcome: "absent" } : { outcome: "exists", receipt: hits[0] as Receipt };
+  };
+}
+
+export interface IdempotencyKeys<Request, Receipt> {
+  /** Sends the journaled request again, exactly, with the token as its key. */
+  repeat: (request: Request, call: { token: string; signal: AbortSignal }) => Receipt | Promise<Receipt>;
+  /** The least time for which the provider remembers a key, such as 24 hours at Stripe. */
+  keyLifetimeMs: number;
+  /**
+   * How long before the key's end repeats stop. Half of it is for the repeat to arrive, and
+   * half for the difference between this clock and the ledger's. Default: a quarter of the lifetime.
+   */
+  marginMs?: number;
+  /**
+   * Whether an error of `repeat` is a refusal that the provider has stored under the key. One
+   * that it gives before looking at the key, such as a 401 or 429, says nothing about the first call.
+   */
+  isStoredDecline?: (error: unknown) => boolean;
+  /** Used once repeating is unsafe. A hit settles the claim; a miss leaves it to a person. */
+  search?: Search<Request, Receipt>;
+}
+
+/**
+ * For a provider that replays its answer to a repeated key. The check performs the effect if
+ * the first call never arrived. Once the key may be forgotten, a repeat would be a second
+ * effect, so it stops well before.
+ */
+export function idempotentCheck<Request = unknown, Receipt = unknown>(keys: IdempotencyKeys<Request, Receipt>): Check<Request, Receipt> {
+  const lifetimeMs = Number(integer("keyLifetimeMs", keys.keyLifetimeMs, 1n));
+  const marginMs = keys.marginMs ?? lifetimeMs / 4;
+  if (!(marginMs > 0 && marginMs < lifetimeMs)) throw invalid(`marginMs is ${marginMs}, and must be above 0 and below keyLifetimeMs`);
+  const search = keys.search && lookupCheck(keys.search);
+  return async (claim, signal) => {
+    // The key is no older than its claim. A claim from the future shows that the clocks cannot be compared.
+    const ageMs = Date.now() - claim.claimedAtMs;
+    // A recheck of a voided claim must not bring its effect about.
+    if (claim.state !== "in_doubt" || !(ageMs > -marginMs / 2 && ageMs < lifetimeMs - marginMs)) {
+      const found = await search?.(claim, signal);
+      return found?.outcome === "exists" ? found : { outcome: "unknown" };
+    }
+    try {
+      const limitMs = Math.min(marginMs / 2, 2 ** 31 - 1);
+      const receipt = await within(limitMs, signal, async (limited) => keys.repeat(claim.request, { token: claim.token, signal: limited }));
+      return { outcome: "exists", receipt };
+    } catch (error) {
+      if (keys.isStoredDecline?.(error) === true) return { outcome: "barred" };
+      throw error;
+    }
+  };
+}
+
+const MAX_REMEMBERED = 10_000;
+
+/**
+ * For a provider that cannot be asked. It calls `notify`, so that a person can settle the
+ * claim: once for each claim in this process, unless more than 10,000 are open.
+ */
+export function opaqueCheck<Request = unknown>(notify: Chore<Claim<Request>, unknown>): Check<Request, never> {
+  const notified = new Set<string>();
+  return async (claim, signal) => {
+    if (!notified.has(claim.token)) {
+      await notify(claim, signal);
+      if (notified.size === MAX_REMEMBERED) notified.clear();
+      notified.add(claim.token);
+    }
+    return { outcome: "unknown" };
+  };
+}

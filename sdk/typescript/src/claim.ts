@@ -1,0 +1,87 @@
+import type { Codec } from "./codec.js";
+import { invalid } from "./errors.js";
+import * as v1 from "./gen/intentledger/v1/ledger_pb.js";
+import { integer, text } from "./inputs.js";
+
+/** A half-open range, such as the nights of a stay. A bound comes back as a bigint only if no number holds it. */
+export interface Span {
+  from: number | bigint;
+  to: number | bigint;
+}
+
+/** What an effect is for. Intents overlap when kind, subject and span all do; an absent one overlaps any. */
+export interface Intent {
+  kind: string;
+  subject?: string;
+  span?: Span;
+}
+
+export type ClaimState = Lowercase<Exclude<keyof typeof v1.ClaimState, "UNSPECIFIED">>;
+
+/** The ledger's record of one provider call. */
+export interface Claim<Request = unknown, Receipt = unknown> {
+  /** What the call carries, as its idempotency key or reference. */
+  readonly token: string;
+  readonly task: string;
+  readonly step: string;
+  /** Of the attempt that claimed. */
+  readonly epoch: number;
+  readonly intent: Intent;
+  /** Grows with every claim in the task. */
+  readonly fence: number;
+  readonly state: ClaimState;
+  readonly provider: string;
+  readonly request: Request;
+  /** Undefined until the effect is known to exist. */
+  readonly receipt: Receipt;
+  readonly budget: string;
+  /** In minor units: reserved until known, then actual. */
+  readonly amount: number;
+  /** Its place among the task's effects; 0 if never committed. */
+  readonly commitSeq: number;
+  /** Of the attempt that committed or adopted it. */
+  readonly commitEpoch: number;
+  /** Unix time on the ledger's clock. */
+  readonly claimedAtMs: number;
+}
+
+/** Takes a claim that the ledger always sends. Payloads are decoded when they are read. */
+export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
+  if (!claim?.intent) throw new Error("intentledger: an answer lacks its claim");
+  const { kind, subject, span } = claim.intent;
+  return {
+    token: claim.token,
+    task: claim.task,
+    step: claim.step,
+    epoch: Number(claim.epoch),
+    intent: { kind, ...(subject && { subject }), ...(span && { span: { from: exact(span.from), to: exact(span.to) } }) },
+    fence: Number(claim.fence),
+    state: v1.ClaimState[claim.state].toLowerCase() as ClaimState,
+    provider: claim.provider,
+    get request() {
+      return codec.decode(claim.request);
+    },
+    get receipt() {
+      return codec.decode(claim.receipt);
+    },
+    budget: claim.budget,
+    amount: Number(claim.amount),
+    commitSeq: Number(claim.commitSeq),
+    commitEpoch: Number(claim.commitEpoch),
+    claimedAtMs: Number(claim.claimedAtMs),
+  };
+}
+
+function exact(n: bigint): number | bigint {
+  return Number.isSafeInteger(Number(n)) ? Number(n) : n;
+}
+
+export function wireIntent(intent: Intent | undefined) {
+  if (!intent) throw invalid("the effect has no intent");
+  const { kind, subject, span } = intent;
+  return {
+    kind: text("intent.kind", kind),
+    subject: text("intent.subject", subject ?? ""),
+    span: span ? { from: integer("intent.span.from", span.from), to: integer("intent.span.to", span.to) } : undefined,
+  };
+}

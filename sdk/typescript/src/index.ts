@@ -1,0 +1,15 @@
+/// <reference lib="esnext.disposable" preserve="true" />
+// The TypeScript SDK of intentledger. docs/typescript-sdk.md is the guide, and docs/protocol.md has the rules.
+export type { Attempt, CallOptions } from "./attempt.js";
+export { fencingCheck, type IdempotencyKeys, idempotentCheck, lookupCheck, opaqueCheck, type Search } from "./checks.js";
+export type { ChoreWorker } from "./chores.js";
+export type { Claim, ClaimState, Intent, Span } from "./claim.js";
+export { type Codec, json } from "./codec.js";
+export { type CalendarDate, dateOf, day, free, nights } from "./dates.js";
+export type { Effect, Grant, Performed, Policy } from "./effect.js";
+export { Declined, type ErrorCode, LedgerError, Throttled } from "./errors.js";
+export { type Entry, type Finished, Ledger, type Task, type TaskSettings } from "./ledger.js";
+export type { LedgerOptions } from "./options.js";
+export type { CancelFinding, CheckFinding, Finding, Provider } from "./provider.js";
+export type { Step } from "./step.js";
+export { advising, type Tool } from "./tool.js";

@@ -1,0 +1,60 @@
+import { must } from "./errors.js";
+import type { Decision } from "./gen/intentledger/v1/ledger_pb.js";
+import type { Life } from "./life.js";
+
+export interface Note {
+  key: string;
+  value: Uint8Array;
+}
+
+/** The step's decisions as this attempt knows them. */
+export class Journal {
+  readonly #standing = new Map<string, { value: Uint8Array; epoch: bigint }>();
+  /** Not journaled yet. */
+  readonly #notes = new Map<string, Note>();
+
+  constructor(
+    private readonly life: Life,
+    earlier: Decision[],
+  ) {
+    for (const decision of earlier) this.#standing.set(decision.key, decision);
+  }
+
+  get unsent(): Note[] {
+    return [...this.#notes.values()];
+  }
+
+  get(key: string): Uint8Array | undefined {
+    return this.#standing.get(key)?.value;
+  }
+
+  note(note: Note): void {
+    if (!this.#notes.has(note.key)) this.#notes.set(note.key, note);
+  }
+
+  /** Returns the value that stands. */
+  async decide(note: Note, revise: boolean, signal: AbortSignal): Promise<Uint8Array> {
+    const { decision } = must(await this.life.send("decide", { decision: note, revise }, signal));
+    if (!decision) throw new Error("intentledger: an answer lacks its decision");
+    this.#standing.set(note.key, decision);
+    if (this.#notes.get(note.key) === note) this.#notes.delete(note.key);
+    return decision.value;
+  }
+
+  /** Journals notes one by one, until those left are within the given limits. */
+  async flush(signal: AbortSignal, count = 0, bytes = 0): Promise<void> {
+    for (const note of this.unsent) {
+      bytes -= note.value.length;
+      if (--count < 0 || bytes < 0) await this.decide(note, true, signal);
+    }
+  }
+
+  /** Records that notes went in with a grant. Like the ledger, it keeps this attempt's first value. */
+  journaled(notes: Note[]): void {
+    const { epoch } = this.life.ref;
+    for (const { key, value } of notes) {
+      this.#notes.delete(key);
+      if (this.#standing.get(key)?.epoch !== epoch) this.#standing.set(key, { value, epoch });
+    }
+  }
+}

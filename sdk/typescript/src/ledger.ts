@@ -1,0 +1,189 @@
+import { AsyncLocalStorage } from "node:async_hooks";
+import { Attempt, type CallOptions } from "./attempt.js";
+import { Bridge } from "./bridge.js";
+import { ChoreWorker } from "./chores.js";
+import { type Claim, claimOf } from "./claim.js";
+import { json } from "./codec.js";
+import { invalid, isCode, must } from "./errors.js";
+import { Gate } from "./gen/intentledger/v1/ledger_pb.js";
+import { integer, oneOf, text } from "./inputs.js";
+import { Life } from "./life.js";
+import { type LedgerOptions, settingsOf } from "./options.js";
+import { type AnyProvider, type Finding, type Provider, wireFinding, wireSettings } from "./provider.js";
+import { abortable } from "./signals.js";
+import { settingsOfStep, type Step } from "./step.js";
+import { effectOf, type Tool, valueFor } from "./tool.js";
+
+/** What `begin` returns for a step that is already done. */
+export interface Finished {
+  done: true;
+  result: unknown;
+}
+
+export interface TaskSettings {
+  /** Limits by name, in minor units: the whole set. */
+  budgets?: Record<string, number>;
+  /** Whose new claims an unresolved claim holds up. Default "task". */
+  gate?: "task" | "step";
+  /** Of the settings being replaced: 0 the first time. With any other, only a change of nothing succeeds. */
+  version?: number;
+}
+
+export interface Task {
+  budgets: { name: string; limit: number; reserved: number; spent: number }[];
+  /** Claimed, unresolved and duplicate claims. */
+  open: Claim[];
+  version: number;
+}
+
+/** A commit, or the compensation of an earlier one, with the claim as it was then. */
+export interface Entry {
+  seq: number;
+  claim: Claim;
+}
+
+/** A client of one cluster. One is enough for a process, and it need not be closed for the process to exit. */
+export class Ledger {
+  readonly #bridge: Bridge;
+  readonly #warn: (message: string) => void;
+  readonly #current = new AsyncLocalStorage<Attempt | undefined>();
+  readonly #workers = new Map<string, ChoreWorker>();
+
+  /** Starts connecting in the background. It throws only for bad options; a wrong key fails the first request. */
+  constructor(options: LedgerOptions = {}) {
+    this.#bridge = new Bridge(settingsOf(options), options.codec ?? json);
+    this.#warn = options.warn ?? console.warn;
+  }
+
+  /**
+   * Makes one attempt at a step, and returns the step's result as stored. If the step is
+   * already done, `work` does not run. Otherwise its result finishes the step, and anything
+   * that it throws releases the step for a retry. `run` never retries by itself.
+   */
+  async run<T>(step: Step, work: (attempt: Attempt) => T | Promise<T>): Promise<T> {
+    const life = new Life(this.#bridge, settingsOfStep(step));
+    const attempt = await this.#begin(life);
+    if (attempt.done) return attempt.result as T;
+    return this.#during(life, attempt, async () => attempt.finish(await work(attempt)));
+  }
+
+  /** Starts an attempt, for callers that `run` does not suit. The caller must finish or release it. */
+  async begin(step: Step): Promise<Attempt | Finished> {
+    return this.#begin(new Life(this.#bridge, settingsOfStep(step)));
+  }
+
+  /**
+   * Turns a tool into a protected effect of the attempt in whose `run` it is called. The
+   * result takes the tool's arguments, and returns the receipt of the effect in its slot.
+   */
+  protect<Args, Receipt>(tool: Tool<Args, Receipt>): (args: Args, options?: CallOptions) => Promise<Receipt> {
+    return async (args, options) => {
+      const effect = effectOf(tool, args, options?.signal);
+      const current = this.#current.getStore();
+      if (current) return (await current.perform(effect)).receipt;
+      if (!tool.step) throw invalid("a protected tool was called outside ledger.run, and names no step of its own");
+      const step = valueFor(tool.step, args);
+      const life = new Life(this.#bridge, settingsOfStep({ ...step, signal: step.signal ?? options?.signal }));
+      const attempt = await this.#begin(life);
+      if (attempt.done) throw invalid(`${step.task}/${step.step} has finished, so the tool needs a step of its own`);
+      // The step is never finished, so that a later call with other arguments is judged, and not handed this receipt.
+      return this.#during(life, attempt, async () => (await attempt.perform(effect)).receipt);
+    };
+  }
+
+  /** Creates a provider or replaces its settings. It needs an operator's key. */
+  async setProvider(provider: AnyProvider, options?: CallOptions): Promise<void> {
+    must(await this.#bridge.send("setProvider", wireSettings(provider), options));
+  }
+
+  /**
+   * Runs a provider's checks and cancellations in the background, unless this client already
+   * serves that name. Any number of processes may serve a provider.
+   */
+  serve(provider: AnyProvider): ChoreWorker {
+    let worker = this.#workers.get(provider.name);
+    if (!worker?.running) {
+      worker = this.#current.run(undefined, () => new ChoreWorker(this.#bridge, provider as Provider, this.#warn));
+      this.#workers.set(provider.name, worker);
+    }
+    return worker;
+  }
+
+  /** Returns the version of the settings that now stand. Every agent of a task may send the same ones. */
+  async setTask(task: string, settings: TaskSettings, options?: CallOptions): Promise<number> {
+    const budgets = Object.entries(settings.budgets ?? {}).map(([name, limit]) => [text("a budget's name", name), integer(`budget ${name}`, limit)] as const);
+    const request = {
+      task: text("task", task),
+      budgets: Object.fromEntries(budgets),
+      gate: oneOf("gate", settings.gate ?? "task", ["task", "step"]) === "step" ? Gate.STEP : Gate.TASK,
+      settingsVersion: integer("version", settings.version ?? 0, 0n),
+    };
+    return Number(must(await this.#bridge.send("setTask", request, options)).settingsVersion);
+  }
+
+  /** An unknown task is empty. */
+  async getTask(task: string, options?: CallOptions): Promise<Task> {
+    const { budgets, open, settingsVersion } = must(await this.#bridge.send("getTask", { task: text("task", task) }, options));
+    return {
+      budgets: budgets.map(({ name, limit, reserved, spent }) => ({ name, limit: Number(limit), reserved: Number(reserved), spent: Number(spent) })),
+      open: open.map((claim) => claimOf(this.#bridge.codec, claim)),
+      version: Number(settingsVersion),
+    };
+  }
+
+  /** All of a task's commits and compensations after the given seq, in order. The read is linearizable. */
+  async effects(task: string, options?: CallOptions & { after?: number }): Promise<Entry[]> {
+    const all: Entry[] = [];
+    for (;;) {
+      const request = { task: text("task", task), afterSeq: integer("after", all.at(-1)?.seq ?? options?.after ?? 0, 0n) };
+      const { effects, more } = must(await this.#bridge.send("listEffects", request, options));
+      for (const { seq, claim } of effects) all.push({ seq: Number(seq), claim: claimOf(this.#bridge.codec, claim) });
+      if (!more) return all;
+    }
+  }
+
+  /**
+   * States by hand what became of a claim that no check can decide, and returns the claim as
+   * it then is. Stop the process that made the call first. The note says how the outcome is known.
+   */
+  async settle({ task, token }: Pick<Claim, "task" | "token">, finding: Finding, note: string, options?: CallOptions): Promise<Claim> {
+    const stated = wireFinding(this.#bridge.codec, finding, ["exists", "barred", "absent", "cancelled", "kept"]);
+    const findings = [{ ...stated, task: text("task", task), token: text("token", token), manual: true, note: text("note", note) }];
+    return claimOf(this.#bridge.codec, must(await this.#bridge.send("settle", { findings }, options)).claims[0]);
+  }
+
+  /** Fails all requests with `closed`. Live attempts are not released: their leases run out. */
+  close(): Promise<void> {
+    return this.#bridge.close();
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+
+  async #begin(life: Life): Promise<Attempt | Finished> {
+    try {
+      const begun = await life.begin();
+      if (!begun.done) return new Attempt(life, begun, (provider) => (provider.check ?? provider.checkBatch ?? provider.cancel) && this.serve(provider));
+      life.dispose();
+      return { done: true, result: this.#bridge.codec.decode(begun.result) };
+    } catch (error) {
+      life.dispose();
+      throw error;
+    }
+  }
+
+  /** Runs work as the current attempt, and then releases it. Work that hangs is left behind once the caller has given up. */
+  async #during<T>(life: Life, attempt: Attempt, work: () => Promise<T>): Promise<T> {
+    try {
+      attempt.signal.throwIfAborted();
+      return await this.#bridge.holding(abortable(this.#current.run(attempt, work), life.givenUp.signal));
+    } catch (error) {
+      // The work may have seen only that something of its own was aborted.
+      const reason: unknown = attempt.signal.reason;
+      throw isCode(reason, "fenced") && !isCode(error, "fenced") ? reason : error;
+    } finally {
+      await this.#bridge.holding(attempt.release());
+    }
+  }
+}

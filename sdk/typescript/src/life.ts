@@ -1,0 +1,201 @@
+import { randomUUID } from "node:crypto";
+import type { Bridge, Method, RequestOf, ResponseOf } from "./bridge.js";
+import { isCode, LedgerError, must } from "./errors.js";
+import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
+import { abortable, follow, lingering, now, onAbort, within } from "./signals.js";
+import type { StepSettings } from "./step.js";
+import { freshUntil } from "./thread/messages.js";
+import { Wait } from "./wait.js";
+
+/** A call of one of the attempt's methods that has not returned yet. It is aborted when the attempt ends. */
+export class Flight extends AbortController {
+  /** It holds a grant, so a release must wait for it. */
+  calling = false;
+}
+
+const ENDED = new LedgerError("ended", "the attempt has finished or was released");
+
+/** The course of one attempt: its lease, the calls in flight, and why it ended. */
+export class Life {
+  readonly ref: { task: string; step: string; epoch: bigint };
+  /** Aborts when the caller has stopped waiting: by the step's signal, its deadline, or closing the client. */
+  readonly givenUp = new AbortController();
+  /** The step's result, once this attempt has stored it. */
+  result: Uint8Array | undefined;
+
+  readonly #ended = new AbortController();
+  readonly #deadline: number;
+  readonly #lease: number;
+  readonly #flights = new Set<Flight>();
+  readonly #cleanups: (() => void)[];
+  #onQuiet: (() => void)[] = [];
+  #freshUntil = 0;
+  /** Requests are out that would fence this epoch by succeeding. */
+  #finishing = 0;
+  #releasing = false;
+
+  constructor(
+    readonly bridge: Bridge,
+    readonly step: StepSettings,
+  ) {
+    this.ref = { task: step.task, step: step.step, epoch: 0n };
+    this.#deadline = now() + step.deadlineMs;
+    this.#lease = bridge.newLease(() => this.#hearFenced());
+    const timer = step.deadlineMs < Infinity ? setTimeout(() => this.#expire(), step.deadlineMs).unref() : undefined;
+    this.#cleanups = [follow(this.givenUp, step.signal), follow(this.givenUp, bridge.closed), () => clearTimeout(timer)];
+    onAbort(this.givenUp.signal, () => this.end(this.givenUp.signal.reason));
+  }
+
+  get signal(): AbortSignal {
+    return this.#ended.signal;
+  }
+
+  /** Whether finishing now would cut off none of the attempt's other calls. */
+  get alone(): boolean {
+    return this.#flights.size === 1 && !this.#releasing;
+  }
+
+  wait(signal: AbortSignal): Wait {
+    return new Wait(this.step, this.#deadline, signal);
+  }
+
+  async begin(): Promise<BeginResponse> {
+    const { task, step, leaseMs, takeover, rank } = this.step;
+    const request = { task, step, leaseMs, takeover, rank, attemptId: randomUUID() };
+    const options = { signal: this.signal, lease: { id: this.#lease, until: this.#deadline } };
+    for (const wait = this.wait(this.signal); ; ) {
+      this.#freshUntil = freshUntil(now(), leaseMs);
+      const answer = await this.bridge.send("begin", { ...request, waitMs: wait.next() }, options);
+      if (!isCode(answer, "busy")) {
+        this.ref.epoch = must(answer).attempt?.epoch ?? 0n;
+        return answer;
+      }
+      await wait.again(answer);
+    }
+  }
+
+  /** Sends an operation of this attempt, as Bridge.send does. */
+  async send<M extends Method>(method: M, request: RequestOf<M>, signal: AbortSignal): Promise<ResponseOf<M> | LedgerError> {
+    const answer = await this.bridge.send(method, { ...request, attempt: this.ref } as never, { signal });
+    if (isCode(answer, "fenced")) this.end(answer);
+    return answer;
+  }
+
+  /**
+   * Sends a Commit or Fail. Only this process knows what they say, so they outlast the signal
+   * a little. If one still has no answer the attempt ends, so that the lease runs out and the
+   * claim is checked, rather than staying claimed.
+   */
+  async report<M extends "commit" | "fail">(method: M, request: RequestOf<M>, signal: AbortSignal): Promise<ResponseOf<M> | LedgerError> {
+    try {
+      return await lingering(signal, (late) => this.send(method, request, late));
+    } catch (error) {
+      this.end(error);
+      throw error;
+    }
+  }
+
+  /** Runs a request that may finish the step, and that says whether it did. */
+  async finishing(result: Uint8Array, request: () => Promise<boolean>): Promise<void> {
+    this.#finishing++;
+    try {
+      if (!(await request())) return;
+      // The signal stays alive: work that finished the step along with its last effect has yet to return.
+      this.result = result;
+      this.bridge.dropLease(this.#lease);
+    } finally {
+      this.#finishing--;
+    }
+  }
+
+  /** Admits a call. Its flight is aborted by the signal too. */
+  async fly<T>(signal: AbortSignal | undefined, work: (flight: Flight) => Promise<T>): Promise<T> {
+    this.#checkDeadline();
+    this.signal.throwIfAborted();
+    if (this.result ?? this.#releasing) throw ENDED;
+    const flight = new Flight();
+    const unfollow = follow(flight, signal);
+    this.#flights.add(flight);
+    try {
+      return await work(flight);
+    } finally {
+      unfollow();
+      this.#flights.delete(flight);
+      if (this.#flights.size === 0) for (const wake of this.#onQuiet.splice(0)) wake();
+    }
+  }
+
+  /** Notes that a flight's provider call has been reported, so that a release need no longer wait for it. */
+  called(flight: Flight): void {
+    flight.calling = false;
+    if (this.#releasing) flight.abort(ENDED);
+  }
+
+  /** Waits until no call is in flight. */
+  async quiet(signal: AbortSignal): Promise<void> {
+    if (this.#flights.size > 0) await abortable(new Promise<void>((resolve) => this.#onQuiet.push(resolve)), signal);
+  }
+
+  /**
+   * Runs `send` once the lease is known to be fresh, with nothing in between. That is no
+   * guarantee, since the process may pause right after, but it stops a zombie that paused before.
+   */
+  async whenFresh<T>(signal: AbortSignal, send: () => T): Promise<Awaited<T>> {
+    for (;;) {
+      this.bridge.catchUp();
+      this.#checkDeadline();
+      signal.throwIfAborted();
+      if (now() < this.#freshUntil) return await send();
+      this.#freshUntil = await this.bridge.confirmLease(this.#lease, signal);
+    }
+  }
+
+  /** Stops the renewals and aborts all calls. The first reason stands. */
+  end(reason: unknown = ENDED): void {
+    this.bridge.dropLease(this.#lease);
+    this.#ended.abort(reason);
+    for (const flight of this.#flights) flight.abort(this.signal.reason);
+  }
+
+  /** Ends the attempt, and lets go of its timer and of the signals that it watches. */
+  dispose(): void {
+    this.end();
+    for (const cleanup of this.#cleanups) cleanup();
+  }
+
+  /** Interrupts waits, lets provider calls end and be recorded, and then gives the step up. */
+  async release(): Promise<void> {
+    if (this.#releasing) return;
+    this.#releasing = true;
+    try {
+      if (isCode(this.signal.reason, "fenced", "closed", "ended")) return;
+      for (const flight of this.#flights) if (!flight.calling) flight.abort(ENDED);
+      await lingering(this.givenUp.signal, async (late) => {
+        await this.quiet(late);
+        this.end();
+        if (this.result) return;
+        // After a whole lease the step is free anyway.
+        const answer = await within(this.step.leaseMs, late, (signal) => this.send("release", {}, signal));
+        if (!isCode(answer, "fenced")) must(answer);
+      });
+    } finally {
+      this.dispose();
+    }
+  }
+
+  /** After a blocked event loop, the deadline's timer may not have had its turn yet. */
+  #checkDeadline(): void {
+    if (now() >= this.#deadline) this.#expire();
+  }
+
+  #expire(): void {
+    const { task, step, deadlineMs } = this.step;
+    this.givenUp.abort(new LedgerError("deadline", `the attempt at ${task}/${step} passed its deadline of ${deadlineMs} ms`));
+  }
+
+  /** Takes a renewal's word, unless the attempt may have fenced itself by finishing. A later renewal would say it again. */
+  #hearFenced(): void {
+    const { task, step, epoch } = this.ref;
+    if (this.#finishing === 0) this.end(new LedgerError("fenced", `FENCED: epoch ${epoch} of ${task}/${step} was superseded or lost its lease`));
+  }
+}

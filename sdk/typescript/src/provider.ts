@@ -1,0 +1,89 @@
+import type { RequestOf } from "./bridge.js";
+import type { Claim } from "./claim.js";
+import { type Codec, encode } from "./codec.js";
+import * as v1 from "./gen/intentledger/v1/ledger_pb.js";
+import { count, integer, millis, oneOf, text } from "./inputs.js";
+
+/** Both ask for the chore again later, and "throttled" for fewer at once. Anything thrown is "unknown". */
+interface Undecided {
+  outcome: "unknown" | "throttled";
+}
+
+export type CheckFinding<Receipt = unknown> =
+  /** The provider acted. The receipt is what the call would have returned, and the amount the actual one. */
+  | { outcome: "exists"; receipt: Receipt; amount?: number }
+  /** It did not act, and never will under this token. */
+  | { outcome: "barred" }
+  /** It sees nothing, though a late call could still land. */
+  | { outcome: "absent" }
+  | Undecided;
+
+export type CancelFinding =
+  /** The effect is undone for good. The amount is the fee retained. */
+  | { outcome: "cancelled"; amount?: number }
+  /** The effect exists and will never be undone. */
+  | { outcome: "kept" }
+  | Undecided;
+
+export type Finding = CheckFinding | CancelFinding;
+
+/** Asks a provider about a claim. The signal aborts at the provider's `timeoutMs`, or when the worker stops. */
+export type Chore<Subject, Answer> = (subject: Subject, signal: AbortSignal) => Answer | Promise<Answer>;
+
+/** An outside system at which effects are made. docs/providers.md explains the settings. */
+export interface Provider<Request = unknown, Receipt = unknown> {
+  name: string;
+
+  /** Finds out whether the call under the claim's token acted. With no check, a claim in doubt waits for `Ledger.settle`. */
+  check?: Chore<Claim<Request>, CheckFinding<Receipt>>;
+  /** Undoes the claim's effect. It must be safe to repeat. */
+  cancel?: Chore<Claim<Request, Receipt>, CancelFinding>;
+  /** Replaces `check` for a provider that takes several claims in one request. It returns one finding for each, in order. */
+  checkBatch?: Chore<Claim<Request>[], CheckFinding<Receipt>[]>;
+
+  /** The longest that a call can take to show after its claim fell in doubt. Without it, "absent" never frees a slot. */
+  lateCallBoundMs?: number;
+  /** The most requests that the provider serves at once, calls and batches together. Default: inferred. */
+  capacity?: number;
+  /** The most checks in a batch. Default 1. */
+  batchSize?: number;
+  /** The most batches out at once over the whole cluster. */
+  maxChecks?: number;
+  /** The most batches started a second. */
+  maxChecksPerSecond?: number;
+  /** How long a worker that has gone silent keeps its chores. Default 5,000. */
+  choreTimeoutMs?: number;
+
+  /** Bounds one call of a check or cancel. Default 300,000. */
+  timeoutMs?: number;
+  /** The most batches that one worker has in progress. Default 2,048. */
+  maxBatches?: number;
+}
+
+// eslint-disable-next-line @typescript-eslint/no-explicit-any -- A receipt is both taken and returned, so no other type admits every provider.
+export type AnyProvider = Provider<never, any>;
+
+export function wireSettings(provider: AnyProvider): RequestOf<"setProvider"> {
+  const { lateCallBoundMs } = provider;
+  return {
+    name: text("the provider's name", provider.name),
+    // As in Go, 0 is no bound. A bound of 0 would free a slot on the first "absent".
+    lateCallBoundMs: millis("lateCallBoundMs", lateCallBoundMs ?? 0) || undefined,
+    capacity: count("capacity", provider.capacity ?? 0),
+    batchSize: count("batchSize", provider.batchSize ?? 0),
+    maxChecks: count("maxChecks", provider.maxChecks ?? 0),
+    maxChecksPerS: count("maxChecksPerSecond", provider.maxChecksPerSecond ?? 0),
+    choreTimeoutMs: millis("choreTimeoutMs", provider.choreTimeoutMs ?? 0),
+  };
+}
+
+/** Throws if the finding is not among the given outcomes, or cannot be stored. */
+export function wireFinding(codec: Codec, finding: Finding | undefined, outcomes: readonly Finding["outcome"][]) {
+  const outcome = oneOf("the outcome", finding?.outcome, outcomes);
+  const { receipt, amount } = finding as { receipt?: unknown; amount?: number };
+  return {
+    outcome: v1.Outcome[outcome.toUpperCase() as Uppercase<typeof outcome>],
+    receipt: outcome === "exists" ? encode(codec, "receipt", receipt) : new Uint8Array(),
+    amount: amount === undefined ? undefined : integer("the amount", amount, 0n),
+  };
+}

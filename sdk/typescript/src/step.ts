@@ -1,0 +1,40 @@
+import { integer, millis, text } from "./inputs.js";
+
+/**
+ * Names a piece of a task's work, and says how to attempt it. Take both names from the
+ * business, never from a run or tool-call id: a retry must use the same ones.
+ */
+export interface Step {
+  task: string;
+  step: string;
+  /** How long the attempt keeps the step if this process goes silent. Default 5,000. */
+  leaseMs?: number;
+  /** Fences a live attempt, instead of waiting for it to end. */
+  takeover?: boolean;
+  /** The orchestrator's attempt number, if it has one. A rank below one that was granted is fenced. */
+  rank?: number;
+  /**
+   * Bounds each wait for a live attempt, a closed gate, a slot being booked, a check or a
+   * cancellation; the refusal is then thrown. Default 60,000. With 0 nothing is waited for.
+   */
+  patienceMs?: number;
+  /** Ends the attempt this long after it was asked for, even if it hangs or blocks the event loop. */
+  deadlineMs?: number;
+  /** Ends the attempt. */
+  signal?: AbortSignal;
+}
+
+export type StepSettings = ReturnType<typeof settingsOfStep>;
+
+export function settingsOfStep(step: Step) {
+  return {
+    task: text("task", step.task),
+    step: text("step", step.step),
+    leaseMs: millis("leaseMs", step.leaseMs ?? 5_000, 1),
+    takeover: step.takeover === true,
+    rank: integer("rank", step.rank ?? 0, 0n),
+    patienceMs: millis("patienceMs", step.patienceMs ?? 60_000),
+    deadlineMs: step.deadlineMs === undefined ? Infinity : millis("deadlineMs", step.deadlineMs, 1),
+    signal: step.signal,
+  };
+}

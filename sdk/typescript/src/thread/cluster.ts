@@ -1,0 +1,150 @@
+import type { LedgerError } from "../errors.js";
+import type { Member } from "../gen/intentledger/v1/stream_pb.js";
+import { ignore, now, onAbort, sleep } from "../signals.js";
+import { Link, TICK_MS } from "./link.js";
+import type { Settings } from "./messages.js";
+
+/** Members kept connected besides the seeds, so that there is somewhere to go when a rack is lost. */
+const MAX_STANDBYS = 5;
+const REFRESH_MS = 10_000;
+/** Short beside the shortest lease: after a full outage, the first node back must be found before leases run out. */
+const REDIAL_MS = 100;
+const DENIED_REDIAL_MS = 1_000;
+/** A member that has never answered is probably out of reach for good. */
+const STRANGER_REDIAL_MS = 10_000;
+
+interface Node {
+  readonly addr: string;
+  readonly seed: boolean;
+  /** Set only once it has answered, so a dead node never holds up an operation. */
+  link?: Link;
+  /** Why there is no link; unset during the first dial. */
+  failure?: LedgerError;
+}
+
+/**
+ * Which nodes exist and which are up. Any node serves any request, so all go to one node,
+ * where they batch best, until it gives cause for doubt.
+ */
+export class Cluster {
+  readonly #nodes = new Map<string, Node>();
+  readonly #waiting = new Set<() => void>();
+  #members: Member[] = [];
+  #current: Link | undefined;
+
+  constructor(private readonly settings: Settings) {
+    for (const addr of shuffled(settings.seeds)) this.#add(addr, true);
+    setInterval(() => {
+      for (const node of this.#nodes.values()) node.link?.tick();
+    }, TICK_MS);
+    setInterval(() => {
+      this.pick()?.routes().then(({ members }) => this.#learn(members), ignore);
+    }, REFRESH_MS);
+  }
+
+  /** Returns the usual link, or another if that is `avoid` and there is a choice. */
+  pick(avoid?: Link): Link | undefined {
+    if (!this.#current || this.#current.failed.aborted) this.#current = this.#other(this.#current) ?? this.#current;
+    if (!this.#current || this.#current.failed.aborted) return undefined;
+    return this.#current === avoid ? (this.#other(avoid) ?? avoid) : this.#current;
+  }
+
+  /** Turns traffic away from a node that answers but cannot serve, as when it is cut off from its peers. */
+  doubt(link: Link): void {
+    if (this.#current === link) this.#current = this.pick(link);
+  }
+
+  /** Why the seeds are down. It is a denial only once all of them have been tried. */
+  trouble(): LedgerError | undefined {
+    const failures = [...this.#nodes.values()].filter((node) => node.seed).map((node) => node.failure);
+    const denial = failures.every(Boolean) ? failures.find((failure) => failure?.code === "denied") : undefined;
+    return denial ?? failures.find((failure) => failure && failure.code !== "denied");
+  }
+
+  /** Waits until a dial ends or the signal aborts. */
+  changed(signal: AbortSignal): Promise<void> {
+    return new Promise((resolve) => {
+      let unwatch: (() => void) | undefined = undefined;
+      const wake = () => {
+        this.#waiting.delete(wake);
+        unwatch?.();
+        resolve();
+      };
+      this.#waiting.add(wake);
+      unwatch = onAbort(signal, wake);
+    });
+  }
+
+  /** Prefers a node outside the rack of the one that failed, since a rack fails as a whole. */
+  #other(failed: Link | undefined): Link | undefined {
+    const up = shuffled([...this.#nodes.values()].flatMap(({ link }) => (link && link !== failed && !link.failed.aborted ? [link] : [])));
+    return up.find((link) => this.#rack(link.addr) !== this.#rack(failed?.addr)) ?? up[0];
+  }
+
+  #rack(addr: string | undefined): string | undefined {
+    return this.#members.find((member) => member.addr === addr)?.rack;
+  }
+
+  #add(addr: string, seed: boolean): void {
+    const node = { addr, seed };
+    this.#nodes.set(addr, node);
+    void this.#keepConnected(node);
+  }
+
+  /** Takes standbys from the racks that have the fewest. */
+  #learn(members: Member[]): void {
+    this.#members = members;
+    const strangers = shuffled(members.filter(({ addr }) => !this.#nodes.has(addr)));
+    while (this.#nodes.size < this.settings.seeds.length + MAX_STANDBYS) {
+      const racks = [...this.#nodes.keys()].map((addr) => this.#rack(addr));
+      const crowd = (member: Member) => racks.filter((rack) => rack === member.rack).length;
+      const next = strangers.sort((a, b) => crowd(a) - crowd(b)).shift();
+      if (!next) return;
+      this.#add(next.addr, false);
+    }
+  }
+
+  async #keepConnected(node: Node): Promise<void> {
+    let pause = REDIAL_MS;
+    let known = node.seed;
+    while (node.seed || this.#members.some(({ addr }) => addr === node.addr)) {
+      const began = now();
+      const link = new Link(node.addr, this.settings);
+      try {
+        await this.#open(node, link);
+        known = true;
+        this.#record(node, link, undefined);
+        await new Promise<void>((resolve) => onAbort(link.failed, resolve));
+        link.failed.throwIfAborted();
+      } catch (error) {
+        this.#record(node, undefined, error as LedgerError);
+      }
+      if (node.failure?.code === "denied") pause = DENIED_REDIAL_MS;
+      else pause = known ? REDIAL_MS : Math.min(2 * pause, STRANGER_REDIAL_MS);
+      await sleep((pause * (1 + Math.random())) / 2 - (now() - began));
+    }
+    this.#nodes.delete(node.addr);
+  }
+
+  async #open(node: Node, link: Link): Promise<void> {
+    const { members, routes } = await link.open();
+    if (routes.length === 0) throw link.fail(new Error("it has no partitions; has the cluster been created with init?"));
+    // A member's address, seen from here, may lead to some other cluster: loopback behind a tunnel does.
+    const isExpected = (m: Member) => m.addr === node.addr && this.#members.some((k) => k.id === m.id && k.name === m.name && k.addr === m.addr);
+    if (!node.seed && !members.some(isExpected)) throw link.fail(new Error("it belongs to another cluster"));
+    this.#learn(members);
+  }
+
+  #record(node: Node, link: Link | undefined, failure: LedgerError | undefined): void {
+    node.link = link;
+    node.failure = failure;
+    for (const wake of [...this.#waiting]) wake();
+  }
+}
+
+function shuffled<T>(items: readonly T[]): T[] {
+  return items
+    .map((item) => ({ item, order: Math.random() }))
+    .sort((a, b) => a.order - b.order)
+    .map(({ item }) => item);
+}

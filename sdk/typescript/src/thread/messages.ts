@@ -1,0 +1,62 @@
+// What passes between the caller's thread and the network thread. Times are on the clock of now().
+import type { MessagePort } from "node:worker_threads";
+import type { ErrorCode } from "../errors.js";
+import type { Op, Result } from "../gen/intentledger/v1/stream_pb.js";
+
+export interface Settings {
+  seeds: string[];
+  key: string;
+  tls: boolean;
+  ca: string | undefined;
+  silenceMs: number;
+  retryMs: number;
+}
+
+export interface Start {
+  settings: Settings;
+  port: MessagePort;
+}
+
+/** Asks that the attempt which a Begin starts be renewed, from the moment that it is granted. */
+export interface LeaseOrder {
+  id: number;
+  /** When to stop renewing, whatever the caller's thread is doing. */
+  until: number;
+}
+
+/** Each `send` and `confirm` gets exactly one Reply, even if it is abandoned. */
+export type Request =
+  | { kind: "send"; id: number; op: Op; lease?: LeaseOrder }
+  | { kind: "confirm"; id: number; lease: number }
+  | { kind: "abandon"; id: number }
+  | { kind: "drop"; lease: number };
+
+export interface Reply {
+  kind: "reply";
+  id: number;
+  /** The ledger's final answer to a `send`. */
+  result?: Result;
+  /** The answer to a `confirm`: the lease holds at least until then. */
+  freshUntil?: number;
+  /** Why there is no answer. An abandoned request may have no failure either. */
+  failure?: { code: ErrorCode; message: string };
+}
+
+export type Notice = Reply | { kind: "fenced"; lease: number };
+
+/** Returns a function that posts all it is given in one turn of the event loop as one message. */
+export function batching(port: MessagePort): (item: Request | Notice) => void {
+  let batch: unknown[] = [];
+  const flush = () => {
+    port.postMessage(batch);
+    batch = [];
+  };
+  return (item) => {
+    if (batch.push(item) === 1) queueMicrotask(flush);
+  };
+}
+
+/** A lease counts as fresh for all but its last eighth, which is left for a call to get under way. */
+export function freshUntil(confirmedAt: number, leaseMs: number): number {
+  return confirmedAt + (leaseMs * 7) / 8;
+}

@@ -1,0 +1,86 @@
+import { toBinary } from "@bufbuild/protobuf";
+import { Code } from "@connectrpc/connect";
+import { invalid, LedgerError, messageOf } from "../errors.js";
+import { type Op, OpSchema, type Result } from "../gen/intentledger/v1/stream_pb.js";
+import { sleep, within } from "../signals.js";
+import type { Cluster } from "./cluster.js";
+import type { Link } from "./link.js";
+import type { Settings } from "./messages.js";
+
+// Past these a node would end the stream, and with it everybody's operations. The ledger's own limits are lower.
+const MAX_OP_BYTES = (8 << 20) - 1024;
+const MAX_BUDGETS = 1 << 15;
+
+const PASSING: readonly number[] = [Code.Unavailable, Code.Canceled, Code.DeadlineExceeded];
+
+/**
+ * Sends an operation until it has a final answer; every one is safe to repeat. If it must
+ * give up, it returns the last failure, or nothing if the signal aborted before there was one.
+ */
+export async function persist(cluster: Cluster, settings: Settings, op: Op, signal: AbortSignal): Promise<Result | LedgerError | undefined> {
+  const size = measure(op);
+  if (size instanceof LedgerError) return size;
+  const waitMs = op.request.value && "waitMs" in op.request.value ? op.request.value.waitMs : 0;
+  const limitMs = Math.min(waitMs + settings.retryMs, 2 ** 31 - 1);
+  const outcome = await within(limitMs, signal, (limited) => retry(cluster, settings, op, size, limited));
+  return outcome ?? (signal.aborted ? undefined : new LedgerError("unavailable", `no node answered in ${limitMs} ms`));
+}
+
+async function retry(cluster: Cluster, settings: Settings, op: Op, size: number, signal: AbortSignal): Promise<Result | LedgerError | undefined> {
+  const failures = { links: 0, denials: 0, unavailable: 0, overloaded: 0 };
+  let last: LedgerError | undefined;
+  let avoid: Link | undefined;
+  while (!signal.aborted) {
+    const link = cluster.pick(avoid);
+    if (!link) {
+      last = cluster.trouble() ?? last;
+      if (last?.code === "denied") break;
+      await cluster.changed(signal);
+      continue;
+    }
+    // Several nodes in a row are seldom dead. More likely the request takes longer to
+    // upload than the silence limit, and would go round them for ever.
+    if (failures.links > 1) link.excuse(settings.silenceMs << Math.min(failures.links - 2, 6));
+    const result = await link.exchange(op, size, signal);
+    if (!result) break;
+    if (result instanceof LedgerError) {
+      last = result;
+      if (result.code === "denied" && ++failures.denials > 1) break; // One node's word may be its own fault.
+      if (++failures.links > 3) await backoff(failures.links - 3, signal);
+      continue;
+    }
+    if (result.response.case !== "error") return result;
+    const { code, message, refusal } = result.response.value;
+    if (PASSING.includes(code)) {
+      last = new LedgerError("unavailable", message);
+      cluster.doubt((avoid = link));
+      await backoff(failures.unavailable++, signal);
+    } else if (code === (Code.ResourceExhausted as number) && refusal) {
+      last = new LedgerError("overloaded", message);
+      // Never less than the node asked for. The jitter widens with each refusal, to spread a backlog.
+      const asked = Math.max(refusal.retryAfterMs, 10);
+      await sleep(asked + Math.random() * Math.min(asked * 2 ** failures.overloaded++, asked * 32, 2_000), signal);
+    } else {
+      return result;
+    }
+  }
+  return last;
+}
+
+/** Encodes the operation once by itself, so that a bad one fails alone. */
+function measure(op: Op): number | LedgerError {
+  if (op.request.case === "setTask" && Object.keys(op.request.value.budgets).length > MAX_BUDGETS) {
+    return invalid("budgets has far more entries than the limit");
+  }
+  try {
+    const size = toBinary(OpSchema, op).length;
+    return size > MAX_OP_BYTES ? invalid(`the request is ${size} bytes, and the limit is ${MAX_OP_BYTES}`) : size;
+  } catch (error) {
+    return invalid(messageOf(error));
+  }
+}
+
+/** Pauses after the n-th failure in a row. The node has already waited for an election, so the first pause is nothing. */
+async function backoff(n: number, signal: AbortSignal): Promise<void> {
+  if (n > 0) await sleep((Math.min(10 * 2 ** n, 400) * (1 + Math.random())) / 2, signal);
+}

@@ -1,0 +1,54 @@
+import type { Intent } from "./claim.js";
+import type { Effect, Grant, Policy } from "./effect.js";
+import { LedgerError } from "./errors.js";
+import type { AnyProvider } from "./provider.js";
+import type { Step } from "./step.js";
+
+/** A fixed value, or one that follows from the tool's arguments. */
+type From<Args, T> = T | ((args: Args) => T);
+
+/** Says what a tool's call is for, and where it is made. The other fields are those of an Effect. */
+export interface Tool<Args, Receipt> {
+  intent: From<Args, Intent>;
+  provider: From<Args, string | AnyProvider>;
+  /** The tool itself. */
+  call: (args: Args, grant: Grant) => Receipt | Promise<Receipt>;
+  /** What is journaled for the provider's check, and compared on a retry. Default: the arguments. */
+  request?: (args: Args) => unknown;
+  budget?: From<Args, string>;
+  amount?: From<Args, number>;
+  ifDiffers?: Policy;
+  /** Lets the tool be called outside `Ledger.run`. Each such call is then an attempt at this step. */
+  step?: From<Args, Step>;
+}
+
+export function valueFor<Args, T>(from: From<Args, T>, args: Args): T {
+  return typeof from === "function" ? (from as (args: Args) => T)(args) : from;
+}
+
+export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, signal?: AbortSignal): Effect<Receipt> {
+  return {
+    intent: valueFor(tool.intent, args),
+    provider: valueFor(tool.provider, args),
+    request: tool.request ? tool.request(args) : args,
+    budget: valueFor(tool.budget, args),
+    // An argument that a model left out must not slip past the budget as 0.
+    amount: tool.amount === undefined ? 0 : ((valueFor(tool.amount, args) as number | undefined) ?? NaN),
+    ifDiffers: tool.ifDiffers,
+    call: (grant) => tool.call(args, grant),
+    signal,
+  };
+}
+
+/** Makes a tool return the advice for a refusal that a model can act on. All else, such as being fenced, is still thrown. */
+export function advising<Args extends unknown[], Result>(tool: (...args: Args) => Promise<Result>): (...args: Args) => Promise<Result | string> {
+  return async (...args) => {
+    try {
+      return await tool(...args);
+    } catch (error) {
+      const advice = error instanceof LedgerError ? error.advice : undefined;
+      if (advice === undefined) throw error;
+      return advice;
+    }
+  };
+}

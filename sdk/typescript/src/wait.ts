@@ -1,0 +1,62 @@
+import { LedgerError } from "./errors.js";
+import { now, sleep } from "./signals.js";
+import type { StepSettings } from "./step.js";
+
+/** Bounds one request's wait_ms. */
+const MAX_SLICE_MS = 30_000;
+/** Keeps a refusal that the ledger does not park from being repeated in a tight loop. */
+export const MIN_ROUND_MS = 50;
+/** Kept back from a deadline, so that the caller gets the refusal, with its claims, rather than a timeout. */
+const ANSWER_MS = 250;
+
+/**
+ * Spends a step's patience on one refusal. The waiting itself is done by the ledger, in
+ * slices; between two of them the SDK can clear what is in the way.
+ */
+export class Wait {
+  readonly #start = now();
+  readonly #limit: number;
+  readonly #slice: number;
+  /** The limit is the whole patience, not what the deadline leaves. */
+  readonly #patient: boolean;
+  #roundBegan = 0;
+
+  constructor(
+    step: StepSettings,
+    deadline: number,
+    readonly signal: AbortSignal,
+  ) {
+    const left = Math.max(deadline - this.#start, 0);
+    this.#limit = Math.min(step.patienceMs, left - Math.min(left / 5, ANSWER_MS));
+    this.#patient = step.patienceMs > 0 && this.#limit === step.patienceMs;
+    // A step that will be retried has usually been within two leases. Half the limit makes
+    // sure that even a hurried caller gets to adopt what one that won't has left.
+    this.#slice = Math.min(2 * step.leaseMs, this.#limit / 2, MAX_SLICE_MS);
+  }
+
+  get long(): boolean {
+    return this.#elapsed >= this.#slice;
+  }
+
+  /** The wait_ms of the next request. */
+  next(): number {
+    this.#roundBegan = this.#elapsed;
+    return Math.ceil(Math.max(Math.min(this.#slice, this.#limit - this.#roundBegan), 0));
+  }
+
+  /** Returns if there is patience left for another request, and otherwise throws the refusal. */
+  async again(refusal: LedgerError): Promise<void> {
+    if (this.#elapsed >= this.#limit) {
+      const { code, message, claims } = refusal;
+      const parked = this.#patient && code === "unresolved" && claims.some((claim) => claim.state === "in_doubt");
+      throw parked ? new LedgerError(code, `parked: ${message}`, { claims, parked }) : refusal;
+    }
+    const pause = Math.min(this.#roundBegan + MIN_ROUND_MS, this.#limit) - this.#elapsed;
+    if (pause > 0) await sleep(pause, this.signal);
+    this.#roundBegan = this.#elapsed;
+  }
+
+  get #elapsed(): number {
+    return now() - this.#start;
+  }
+}
