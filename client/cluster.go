@@ -116,9 +116,7 @@ func (c *cluster) install(from *node, source *v1.GetRoutesResponse) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := c.table.Load()
-	if !from.named && !slices.ContainsFunc(source.Members, func(m *v1.Member) bool {
-		return m.Addr == from.addr && slices.ContainsFunc(t.source.Members, m.EqualVT)
-	}) {
+	if !from.named && source.Cluster != t.source.Cluster {
 		return false
 	}
 	if t == nil || !t.describes(source) {

@@ -52,6 +52,7 @@ func fakeCluster(t testing.TB, answer func(node int, ctx context.Context, op *v1
 		for j := range racks {
 			route.Replicas = append(route.Replicas, uint64((i+j)%len(racks)+1))
 		}
+		routes.Cluster += n.addr
 		routes.Members = append(routes.Members, &v1.Member{Id: uint64(i + 1), Rack: rack, Addr: n.addr})
 		routes.Routes = append(routes.Routes, route)
 	}

@@ -55,7 +55,7 @@ func newTable(source *v1.GetRoutesResponse, seeds []*node, nodeAt func(addr stri
 
 // describes reports whether an answer differs from the table in leaders alone.
 func (t *table) describes(source *v1.GetRoutesResponse) bool {
-	return slices.EqualFunc(t.source.Members, source.Members, (*v1.Member).EqualVT) &&
+	return t.source.Cluster == source.Cluster && slices.EqualFunc(t.source.Members, source.Members, (*v1.Member).EqualVT) &&
 		slices.EqualFunc(t.source.Routes, source.Routes, func(a, b *v1.Route) bool {
 			return a.FirstHash == b.FirstHash && slices.Equal(a.Replicas, b.Replicas)
 		})

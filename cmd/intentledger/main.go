@@ -18,6 +18,8 @@ var commands = []command{
 	{"status", "show nodes and partitions, and what anything waits for", runStatus},
 	{"certs", "make the certificates and the first key of a cluster", runCerts},
 	{"key", "create, list and revoke API keys", runKey},
+	{"drain", "move a node's replicas to the other nodes", runDrain},
+	{"remove", "drain a node, and end its membership", runRemove},
 	{"vouch", "let a node's replicas take part without their peers' word", runVouch},
 }
 

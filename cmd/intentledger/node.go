@@ -21,7 +21,8 @@ const nodeHelp = `Usage: intentledger node --data DIR --listen HOST:PORT [--adve
                          [--name N] [--rack R] [--join ADDR,...] [--certs DIR]
 
 Runs one node. Clients use PORT, and other nodes PORT+1. The same line serves a first start,
-a restart and an emptied disk. Nodes form a cluster only on intentledger init.
+a restart and an emptied disk. Nodes form a cluster only on intentledger init. A new node
+whose --join names a member of a cluster joins it, and is given a share of the replicas.
 
 Off loopback a node needs --certs, and then demands TLS and API keys; see intentledger certs.
 On SIGTERM it hands over the partitions that it leads, and stops.

@@ -2,16 +2,19 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
 	"intentledger/internal/certs"
 	"intentledger/internal/host"
 	"intentledger/internal/netaddr"
+	"intentledger/internal/node"
 	"intentledger/internal/server"
 )
 
@@ -36,6 +39,7 @@ func parseNode(args []string) (*nodeOptions, error) {
 	f.StringVar(&o.host.Rack, "rack", "", "the `RACK` or zone that fails with this node")
 	f.Var(&join, "join", "other nodes' advertised addresses, `ADDR,...`; its own may be among them")
 	f.Var(&joinPeer, "join-peer", "as --join, for nodes with --advertise-peer: those addresses, `ADDR,...`")
+	f.DurationVar(&o.host.RepairAfter, "repair-after", node.DefaultRepairAfter, "rebuild a silent neighbour's replicas elsewhere after this `TIME`")
 	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
 	f.StringVar(&o.pprof, "pprof", "", "serve Go's profiles at this loopback `HOST:PORT`")
 	f.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
@@ -65,6 +69,9 @@ func parseNode(args []string) (*nodeOptions, error) {
 // resolve checks the addresses and names, and fills in those that follow from others.
 func (o *nodeOptions) resolve(join, joinPeer []string) (err error) {
 	h := &o.host
+	if h.RepairAfter < time.Second {
+		return errors.New("--repair-after: must be at least 1s")
+	}
 	if h.PeerListen, err = netaddr.Peer(o.listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,10 +70,12 @@ func describeStatus(w io.Writer, status *v1.StatusResponse) {
 		fmt.Fprintf(w, "Cluster %s: %d of %d partitions can serve.\n", status.Cluster, serving, len(status.Partitions))
 	}
 
-	fmt.Fprintln(w, "\nNODE\tRACK\tADDRESS\tSTATE\tLEADS")
+	fmt.Fprintln(w, "\nNODE\tRACK\tADDRESS\tSTATE\tHOLDS\tLEADS\tPEERS")
 	for _, n := range status.Nodes {
 		m := n.Member
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\n", m.GetName(), cmp.Or(m.GetRack(), "-"), m.GetAddr(), either(n.Up, "up", "down"), leads[m.GetId()])
+		state := either(n.Up, "up", either(m.GetLost(), "lost", "down")) + either(m.GetDraining(), ", draining", "")
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%d\n", m.GetName(), cmp.Or(m.GetRack(), "-"), m.GetAddr(), state,
+			replicasOn(status, m.GetId()), leads[m.GetId()], n.Peers)
 	}
 
 	var notes []string
@@ -80,7 +83,8 @@ func describeStatus(w io.Writer, status *v1.StatusResponse) {
 		var replicas []string
 		var attempts uint64
 		for _, r := range p.Replicas {
-			replicas = append(replicas, names[r.Node]+":"+r.Role)
+			leaving := len(p.MovingTo) > 0 && !slices.Contains(p.MovingTo, r.Node)
+			replicas = append(replicas, names[r.Node]+":"+r.Role+either(leaving, "(leaving)", ""))
 			attempts += r.LiveAttempts
 			if r.WaitsFor != "" {
 				notes = append(notes, fmt.Sprintf("Waiting: %s on %s, for %s", noun, names[r.Node], r.WaitsFor))
@@ -111,6 +115,16 @@ func describeStatus(w io.Writer, status *v1.StatusResponse) {
 	if len(notes) > 0 {
 		fmt.Fprintf(w, "\n%s\n", strings.Join(notes, "\n"))
 	}
+}
+
+// replicasOn counts a member's replicas, the directory's included.
+func replicasOn(status *v1.StatusResponse, member uint64) (count int) {
+	for _, p := range append(slices.Clip(status.Partitions), status.Directory) {
+		if slices.ContainsFunc(p.GetReplicas(), func(r *v1.ReplicaStatus) bool { return r.Node == member }) {
+			count++
+		}
+	}
+	return count
 }
 
 func either(condition bool, yes, no string) string {

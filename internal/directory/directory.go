@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -44,24 +45,40 @@ func Get(store ledger.Store) *wire.Directory {
 	return d
 }
 
+// planEvery is how often the leader looks for replicas to move, if anything has changed.
+const planEvery = 200 * time.Millisecond
+
+// Host is the node, as the directory sees it.
+type Host interface {
+	Now() time.Duration
+	// Learn is called with each new version.
+	Learn(d *wire.Directory)
+	// Probe starts to ping a member, and reports whether it has been silent since an
+	// earlier call.
+	Probe(member uint64) (silent bool)
+}
+
 // Machine implements replica.Machine.
 type Machine struct {
 	replica *replica.Replica
 	store   ledger.Store
-	publish func(*wire.Directory)
-	// state is never changed once published. It is nil on a replica that lost its data.
+	host    Host
+	// state is never changed once the host has learned it. It is nil on a replica without data.
 	state *wire.Directory
+
+	planAt  time.Duration
+	planned uint64 // the version
 }
 
-// NewMachine returns a machine that calls publish with each new version.
-func NewMachine(r *replica.Replica, store ledger.Store, publish func(*wire.Directory)) *Machine {
-	return &Machine{replica: r, store: store, publish: publish}
+// NewMachine returns the machine of a replica whose records are in store.
+func NewMachine(r *replica.Replica, store ledger.Store, host Host) *Machine {
+	return &Machine{replica: r, store: store, host: host}
 }
 
 // Load implements replica.Machine.
 func (m *Machine) Load() {
 	if m.state = Get(m.store); m.state != nil {
-		m.publish(m.state)
+		m.host.Learn(m.state)
 	}
 }
 
@@ -74,23 +91,31 @@ func (m *Machine) Save(b *storage.Batch) {
 
 // Apply implements replica.Machine.
 func (m *Machine) Apply(_ uint64, batch *wire.Batch, requests []*replica.Request) {
+	next := m.state.CloneVT()
+	results := make([]*v1.Result, len(batch.Commands))
 	for i, command := range batch.Commands {
-		next := m.state.CloneVT()
 		// The command is copied through its encoding, because its strings may alias the log.
 		var own wire.Command
 		if err := own.UnmarshalVT(wire.Encode(command)); err != nil {
 			panic(err)
 		}
-		result := change(next, &own)
-		if !next.EqualVT(m.state) {
-			next.Version++
-			next.Founders = nil
-			m.state = next
-			m.publish(next)
+		// A plan holds only for the very state that it was made for.
+		if plan := own.GetReplan(); plan == nil || plan.Version == next.Version && next.EqualVT(m.state) {
+			results[i] = change(next, &own)
 		}
-		if requests != nil {
-			requests[i].Answer(&wire.Reply{Result: result, Directory: m.state})
+	}
+	if !next.EqualVT(m.state) {
+		next.Version++
+		next.Founders = nil
+		m.state = next
+		m.host.Learn(next)
+	}
+	for i, q := range requests {
+		reply := &wire.Reply{Result: results[i]}
+		if q.Command.GetSettled() == nil && q.Command.GetSighting() == nil { // their senders can wait for gossip
+			reply.Directory = m.state
 		}
+		q.Answer(reply)
 	}
 }
 
@@ -104,9 +129,24 @@ func change(d *wire.Directory, c *wire.Command) *v1.Result {
 			return wire.Errorf(connect.CodeNotFound, "there is no key named %q", kind.RevokeKey)
 		}
 		d.Keys[i].Key.Revoked = true
-		return nil
+	case *wire.Command_Op:
+		return setProvider(d, &wire.Provider{Namespace: c.Namespace, Settings: kind.Op.GetSetProvider()})
+	case *wire.Command_Join:
+		join(d, kind.Join)
+	case *wire.Command_Drain:
+		return drain(d, kind.Drain)
+	case *wire.Command_Remove:
+		return remove(d, kind.Remove)
+	case *wire.Command_Sighting:
+		d.Members[kind.Sighting.Member-1].Lost = kind.Sighting.Lost
+	case *wire.Command_Replan:
+		for _, target := range kind.Replan.Targets {
+			retarget(d.Placements[target.Group], target.Members)
+		}
+	case *wire.Command_Settled:
+		settle(d.Placements[kind.Settled.Group], kind.Settled.Plan)
 	}
-	return setProvider(d, &wire.Provider{Namespace: c.Namespace, Settings: c.GetOp().GetSetProvider()})
+	return nil
 }
 
 func findKey(d *wire.Directory, name string) int {
@@ -148,6 +188,8 @@ func (m *Machine) Serve(q *replica.Request) {
 		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "every copy of the directory was lost")})
 	case q.Command.GetReadDirectory() != nil || q.Command.GetInspect() != nil:
 		m.replica.Read(q)
+	case q.Command.GetSighting().GetLost() && !m.host.Probe(q.Command.GetSighting().Member):
+		q.Answer(&wire.Reply{}) // one broken link is no reason to move data
 	default:
 		m.replica.Propose(q)
 	}
@@ -160,10 +202,19 @@ func (m *Machine) Read(q *replica.Request) { q.Answer(&wire.Reply{Directory: m.s
 func (m *Machine) Saved() {}
 
 // Lead implements replica.Machine.
-func (m *Machine) Lead(uint64) {}
+func (m *Machine) Lead(uint64) { m.planned = 0 }
 
 // Tick implements replica.Machine.
-func (m *Machine) Tick() {}
+func (m *Machine) Tick() {
+	if m.state == nil || m.planned == m.state.Version || m.host.Now() < m.planAt {
+		return
+	}
+	m.planned, m.planAt = m.state.Version, m.host.Now()+planEvery
+	if targets := Plan(m.state); len(targets) > 0 {
+		plan := &wire.Replan{Version: m.state.Version, Targets: targets}
+		m.replica.Propose(&replica.Request{Command: &wire.Command{Kind: &wire.Command_Replan{Replan: plan}}})
+	}
+}
 
 // Follow implements replica.Machine.
 func (m *Machine) Follow() {}

@@ -26,20 +26,9 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T, nodes int) *cluster {
-	c := &cluster{T: t, hosts: make([]*host.Host, nodes)}
-	for i := range nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		addr, name := listener.Addr().String(), fmt.Sprint("n", i)
-		listener.Close()
-		c.configs = append(c.configs, host.Config{
-			Dir: t.TempDir(), Name: name, Rack: name, Addr: name, PeerListen: addr, PeerAddr: addr,
-			Log: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
-		})
-		c.configs[i].Join = []string{c.configs[0].PeerAddr}
-		c.start(i)
+	c := &cluster{T: t}
+	for range nodes {
+		c.add()
 	}
 	t.Cleanup(func() {
 		for i := range c.hosts {
@@ -51,6 +40,22 @@ func newCluster(t *testing.T, nodes int) *cluster {
 		t.Fatalf("init: %v", reply)
 	}
 	return c
+}
+
+func (c *cluster) add() {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		c.Fatal(err)
+	}
+	i := len(c.hosts)
+	addr, name := listener.Addr().String(), fmt.Sprint("n", i)
+	listener.Close()
+	c.configs, c.hosts = append(c.configs, host.Config{
+		Dir: c.TempDir(), Name: name, Rack: name, Addr: name, PeerListen: addr, PeerAddr: addr, RepairAfter: 3 * time.Second,
+		Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
+	}), append(c.hosts, nil)
+	c.configs[i].Join = []string{c.configs[0].PeerAddr}
+	c.start(i)
 }
 
 func (c *cluster) start(i int) {
@@ -96,10 +101,10 @@ func (c *cluster) status(i int) *v1.StatusResponse {
 }
 
 func (c *cluster) healed() bool {
-	status := c.status(0)
+	status := c.status(len(c.hosts) - 1)
 	for _, p := range append(status.Partitions, status.Directory) {
 		for _, r := range p.GetReplicas() {
-			if r.WaitsFor != "" || r.Role == "unreachable" {
+			if len(p.MovingTo) > 0 || r.WaitsFor != "" || r.Role == "unreachable" {
 				return false
 			}
 		}
@@ -194,4 +199,27 @@ func TestAFolderServesOnlyItsOwnNode(t *testing.T) {
 	if _, err := host.Start(other); err == nil {
 		t.Fatal("a node started on another's folder")
 	}
+}
+
+func TestDataOutlivesAllTheFirstNodes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.finishTasks(40)
+	for range 3 {
+		c.add()
+	}
+	c.until("the new nodes are members", func() bool { return c.status(5).Cluster != "" && len(c.status(5).Nodes) == 6 && c.healed() })
+	for i := range 2 {
+		name := c.configs[i].Name
+		c.retry(5, &wire.Command{Kind: &wire.Command_Drain{Drain: &v1.DrainRequest{Node: name}}})
+		c.until("it can be removed", func() bool {
+			return c.retry(5, &wire.Command{Kind: &wire.Command_Remove{Remove: &v1.RemoveRequest{Node: name}}}).Result == nil
+		})
+		c.until("it knows that it was removed", func() bool { return c.status(i).Cluster == "" })
+	}
+	c.until("nothing moves", c.healed)
+	c.stop(2)
+	c.until("the stopped node's replicas are rebuilt", c.healed)
+	c.stop(3)
+	c.wantFinished(5, 40)
 }

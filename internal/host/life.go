@@ -34,7 +34,7 @@ func newLife(h *Host) (*life, error) {
 	crand.Read(seed[:])
 	err = catchDamage(func() (err error) {
 		l.node, err = node.New(node.Config{
-			Self: h.self(), Join: h.config.Join, Disk: disk, Env: l,
+			Self: h.self(), Join: h.config.Join, RepairAfter: h.config.RepairAfter, Disk: disk, Env: l,
 			Rand: rand.New(rand.NewChaCha8(seed)), Log: h.config.Log,
 		}, 0, l.began.UnixMilli())
 		return err

@@ -27,7 +27,7 @@ func (n *Node) serveOwn(c *Call) (taken bool) {
 		n.status(c)
 		return true
 	}
-	if n.dir == nil {
+	if n.dir == nil || n.removed() {
 		c.fail(connect.CodeUnavailable, "%s", n.whyOutside())
 		return true
 	}
@@ -44,15 +44,8 @@ func (n *Node) serveOwn(c *Call) (taken bool) {
 	return true
 }
 
-func (n *Node) whyOutside() string {
-	if n.outsider != nil {
-		return n.outsider.Error()
-	}
-	return "this node belongs to no cluster yet: it waits for `intentledger init`, or for a member to reach it"
-}
-
 func (n *Node) routes() *v1.GetRoutesResponse {
-	response := &v1.GetRoutesResponse{Members: n.dir.Members}
+	response := &v1.GetRoutesResponse{Cluster: n.dir.Cluster, Members: n.dir.Present()}
 	for _, route := range n.dir.Routes {
 		route = route.CloneVT()
 		if hint := n.groups[route.Partition].hint; !n.silent(hint) {
@@ -79,7 +72,12 @@ func inspection() *wire.Command {
 // inspect describes this node's replicas. A leader counts as serving only once a majority
 // has confirmed it, as for any read.
 func (n *Node) inspect(c *Call) {
-	status := &v1.StatusResponse{}
+	status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{{}}}
+	for _, p := range n.all {
+		if p.neighbour {
+			status.Nodes[0].Peers++
+		}
+	}
 	all := newGather(func() { c.finish(&wire.Reply{Status: status}) })
 	for _, r := range n.replicas {
 		own := r.Status(n.dir.Name)
@@ -102,7 +100,7 @@ func (n *Node) inspect(c *Call) {
 }
 
 func (n *Node) status(c *Call) {
-	if n.dir == nil {
+	if n.dir == nil || n.removed() {
 		status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{{Member: n.Self, Up: true}}, Warnings: []string{n.whyOutside()}}
 		for _, a := range n.acquaintances() {
 			status.Nodes = append(status.Nodes, &v1.NodeStatus{Member: a.member, Up: true})
@@ -114,6 +112,9 @@ func (n *Node) status(c *Call) {
 	groups := make([]*v1.PartitionStatus, n.dir.Groups())
 	for id := range n.dir.Groups() {
 		groups[id] = &v1.PartitionStatus{Partition: id}
+		if p := n.dir.Placements[id]; p.Moving() {
+			groups[id].MovingTo = p.Target
+		}
 		for _, member := range n.dir.Replicas(id) {
 			groups[id].Replicas = append(groups[id].Replicas, &v1.ReplicaStatus{Node: member, Role: "unreachable"})
 		}
@@ -123,11 +124,13 @@ func (n *Node) status(c *Call) {
 		status.Serving = !slices.ContainsFunc(status.Partitions, func(p *v1.PartitionStatus) bool { return !p.Serving })
 		c.finish(&wire.Reply{Status: status})
 	})
-	for _, member := range n.dir.Members {
+	for _, member := range n.dir.Present() {
 		node := &v1.NodeStatus{Member: member}
 		status.Nodes = append(status.Nodes, node)
 		part := n.part(all, inspection(), func(reply *wire.Reply) {
-			node.Up = reply.Status != nil
+			for _, own := range reply.Status.GetNodes() {
+				node.Up, node.Peers = true, own.Peers
+			}
 			status.Providers = append(status.Providers, reply.Status.GetProviders()...)
 			for _, p := range reply.Status.GetPartitions() {
 				mergeReplica(groups[p.Partition], p)

@@ -30,6 +30,7 @@ func (n *Node) admit(c *Call) bool {
 		return false
 	}
 	c.counted = true
+	c.group.served++
 	n.serving++
 	return true
 }

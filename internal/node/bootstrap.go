@@ -12,7 +12,6 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/directory"
 	"intentledger/internal/replica"
-	"intentledger/internal/storage"
 	"intentledger/internal/wire"
 )
 
@@ -97,10 +96,12 @@ func (n *Node) receiveOutside(from string, e *wire.Envelope) {
 	switch g := e.Greeting; {
 	case n.adopting:
 	case e.Directory != nil:
-		if n.outsider = n.checkMembership(e.Directory); n.outsider != nil {
+		if m := directory.NewMap(e.Directory).Named(n.Self.Name); m.GetPeerAddr() == n.Self.PeerAddr {
+			n.adopt(e.Directory, m.Id)
+		} else if n.outsider = directory.CheckNewcomer(e.Directory, n.Self); n.outsider != nil {
 			n.refuse(from, n.outsider.Error())
 		} else {
-			n.adopt(e.Directory)
+			n.outsider = fmt.Errorf("this node is not yet a member of cluster %s, which it can join through --join", e.Directory.Cluster)
 		}
 	case g.GetSelf() == nil:
 		n.meet(from) // a member, which will answer a greeting with the directory
@@ -128,38 +129,28 @@ func (n *Node) heard(addr string, e *wire.Envelope) {
 	*n.meet(addr) = acquaintance{member: e.Greeting.Self, run: e.Run, heardAt: n.now}
 }
 
-func (n *Node) checkMembership(d *wire.Directory) error {
-	switch m := directory.NewMap(d).Named(n.Self.Name); {
-	case m == nil:
-		return fmt.Errorf("cluster %s has no member named %q", d.Cluster, n.Self.Name)
-	case m.PeerAddr != n.Self.PeerAddr:
-		return fmt.Errorf("cluster %s knows %q at peer address %s, not %s", d.Cluster, m.Name, m.PeerAddr, n.Self.PeerAddr)
-	}
-	return nil
-}
-
 // adopt stores the directory, and then enters its cluster. The node's own record is
 // written last, so a crash leaves either all of this or a node that is still outside.
-func (n *Node) adopt(d *wire.Directory) {
+func (n *Node) adopt(d *wire.Directory, self uint64) {
 	n.adopting = true
 	m := directory.NewMap(d)
 	trust := replica.Unknown
 	if slices.Contains(d.Founders, n.run) {
 		trust = replica.Founding
 		for id := range m.Groups() {
-			if slices.Contains(m.Replicas(id), m.Named(n.Self.Name).Id) {
+			if slices.Contains(m.Replicas(id), self) {
 				state := n.Disk.State.Group(id)
 				batch := state.NewBatch()
 				if id == directory.Group {
 					directory.Put(batch, d)
 				}
-				n.work(func() error { return state.Write(batch, storage.Mark{Point: replica.Origin}) }, func() {})
+				n.work(func() error { return state.Write(batch, replica.FirstMark(d.Placements[id])) }, func() {})
 			}
 		}
 	}
-	n.storeOwn(d, func() {
+	n.storeOwn(d, self, func() {
 		n.Log.Info("joined the cluster", "cluster", d.Cluster, "founder", trust == replica.Founding)
-		n.enter(d, trust)
+		n.enter(d, self, trust)
 	})
 }
 
@@ -201,8 +192,8 @@ func (n *Node) create(c *Call, request *v1.InitRequest) {
 	d.Founders = runs
 	c.deadline = n.now + initWithin
 	n.initCall = c
-	n.initReply = &v1.InitResponse{Cluster: d.Cluster, Members: d.Members, Partitions: uint32(len(d.Routes)), Warnings: directory.NewMap(d).Warnings()}
-	n.adopt(d)
+	n.initReply = &v1.InitResponse{Cluster: d.Cluster, Members: d.Members, Partitions: uint32(len(d.Placements) - 1), Warnings: directory.NewMap(d).Warnings()}
+	n.adopt(d, members[slices.IndexFunc(members, func(m *v1.Member) bool { return m.Name == n.Self.Name })].Id)
 }
 
 // tickInit answers Init once every member has been heard from inside the cluster.
@@ -212,7 +203,7 @@ func (n *Node) tickInit() {
 		return
 	}
 	var missing []string
-	for _, m := range n.dir.Members {
+	for _, m := range n.dir.Present() {
 		if m.Id != n.id && !n.peer(m.Id).heard {
 			n.peer(m.Id).usedAt = n.now
 			missing = append(missing, m.Name)

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
 
 	"intentledger/internal/directory"
+	"intentledger/internal/replica"
 	"intentledger/internal/storage"
 	"intentledger/internal/wire"
 )
@@ -15,14 +17,16 @@ const (
 	logStallsAfter = time.Second
 	// The state is written behind, so it gets longer.
 	stateStallsAfter = 10 * time.Second
-	compactEvery     = 250 * time.Millisecond
+	// Saving the directory flushes the state, so it is not done for every version.
+	saveOwnEvery = 500 * time.Millisecond
+	compactEvery = 250 * time.Millisecond
 
 	// ownRecords is the place in the state for what belongs to no Raft group: the node's
-	// name and its copy of the directory.
+	// id and its copy of the directory.
 	ownRecords = math.MaxUint32
 )
 
-var nameKey = []byte("name")
+var idKey = []byte("id")
 
 // disk drives the two lanes. One write to the log is out at a time, and all that the
 // node's groups stage meanwhile shares the next.
@@ -36,10 +40,10 @@ type disk struct {
 	stateJobs    int
 	stateMovedAt time.Duration
 
-	compactAt      time.Duration
-	flushing       bool
-	savedDirectory uint64 // the version written, or being written
-	savingOwn      bool
+	compactAt time.Duration
+	flushing  bool
+	saveOwnAt time.Duration
+	savingOwn bool
 }
 
 func (n *Node) afterSync(f func()) {
@@ -126,16 +130,19 @@ func (n *Node) tickDisk() {
 // saveDirectory keeps the node's copy, so that it can serve after a restart while the
 // directory has no majority.
 func (n *Node) saveDirectory() {
-	if !n.savingOwn && n.savedDirectory != n.dir.Version {
-		n.storeOwn(n.dir.Directory, n.saveDirectory)
+	if m := n.dir; m != n.stored && !n.savingOwn && n.now >= n.saveOwnAt {
+		n.storeOwn(m.Directory, n.id, func() {
+			n.stored = m
+			n.place(replica.Unknown)
+		})
 	}
 }
 
-func (n *Node) storeOwn(d *wire.Directory, then func()) {
-	n.savingOwn, n.savedDirectory = true, d.Version
+func (n *Node) storeOwn(d *wire.Directory, id uint64, then func()) {
+	n.savingOwn, n.saveOwnAt = true, n.now+saveOwnEvery
 	own := n.Disk.State.Group(ownRecords)
 	batch := own.NewBatch()
-	batch.Put(nameKey, []byte(n.Self.Name))
+	batch.Put(idKey, binary.AppendUvarint(nil, id))
 	directory.Put(batch, d)
 	n.work(func() error {
 		if err := own.Write(batch, storage.Mark{}); err != nil {

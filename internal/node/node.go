@@ -7,6 +7,8 @@
 package node
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -57,10 +59,12 @@ type Env interface {
 type Config struct {
 	Self *v1.Member // with no id
 	Join []string   // peer addresses
-	Disk *storage.Disk
-	Env  Env
-	Rand *rand.Rand
-	Log  *slog.Logger
+	// RepairAfter is how long a neighbour may be silent before its replicas are rebuilt elsewhere.
+	RepairAfter time.Duration
+	Disk        *storage.Disk
+	Env         Env
+	Rand        *rand.Rand
+	Log         *slog.Logger
 	Tuning
 }
 
@@ -82,12 +86,12 @@ type Node struct {
 	unixMs   int64
 	tickAt   time.Duration
 
-	dir      *directory.Map // nil until the node belongs to a cluster
-	id       uint64
 	groups   []group // by id
 	replicas []*replica.Replica
 	awake    []*group
 
+	membership
+	loads
 	disk
 	peers
 	router
@@ -102,32 +106,33 @@ type group struct {
 	hint    uint64 // the last known leader
 	turn    int    // the replica to try when there is no hint
 	waiting []*Call
+	erasing bool
+	served  int // requests since the load was last weighed
+	load    int
 }
 
 // New starts a node on what its disk holds. now is the clock that Advance will be given.
 func New(c Config, now time.Duration, unixMs int64) (*Node, error) {
-	if c.IdleBytes == 0 {
-		c.IdleBytes = defaultIdleBytes
-	}
+	c.IdleBytes, c.RepairAfter = cmp.Or(c.IdleBytes, defaultIdleBytes), cmp.Or(c.RepairAfter, DefaultRepairAfter)
 	n := &Node{Config: c, run: c.Rand.Uint64(), lastPass: now, unixMs: unixMs}
 	n.byID, n.forwarded, n.met = map[uint64]*peer{}, map[uint64]*Call{}, map[string]*acquaintance{}
+	n.joining = map[string]bool{}
 	record := c.Disk.State.Group(ownRecords)
 	d := directory.Get(record)
 	if d == nil {
 		n.forgetAllGroups()
 		return n, nil
 	}
-	if name := string(record.Get(nameKey)); name != c.Self.Name {
-		return nil, fmt.Errorf("the data folder belongs to the node named %q, not to %q", name, c.Self.Name)
-	}
-	if err := n.checkMembership(d); err != nil {
-		return nil, err
+	id, _ := binary.Uvarint(record.Get(idKey))
+	if m := d.Members[id-1]; m.Name != c.Self.Name || m.PeerAddr != c.Self.PeerAddr {
+		return nil, fmt.Errorf("the data folder belongs to the node named %q at peer address %s, not to %q at %s",
+			m.Name, m.PeerAddr, c.Self.Name, c.Self.PeerAddr)
 	}
 	trust := replica.Unknown
 	if c.Disk.Log.Witnessed() {
 		trust = replica.Witnessed
 	}
-	n.enter(d, trust)
+	n.enter(d, id, trust)
 	return n, nil
 }
 
@@ -173,6 +178,8 @@ func (n *Node) tick() {
 	}
 	n.tickRouter()
 	n.tickDisk()
+	n.tickMembership()
+	n.tickLoad()
 	n.tickInit()
 }
 

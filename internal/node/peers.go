@@ -24,6 +24,7 @@ type peers struct {
 	all      []*peer // in a fixed order
 	toSend   []*peer
 	gossipAt time.Duration
+	gossiped *peer
 	refused  map[string]bool // addresses whose traffic has been refused and logged
 }
 
@@ -36,7 +37,8 @@ type peer struct {
 	pingedAt  time.Duration
 	owesSince time.Duration // the first unanswered ping, or 0
 	down      bool          // its port refused a connection
-	toldAt    time.Duration // when it was last sent the directory
+	toldAt    time.Duration // when the two last compared their directories
+	load      int
 
 	out      *wire.Envelope
 	outBytes int // of its forwards and answers; Raft bounds its own
@@ -80,14 +82,15 @@ func (n *Node) sendEnvelopes() {
 }
 
 func (n *Node) send(p *peer) {
-	if p.out != nil {
-		n.post(n.dir.Member(p.id).PeerAddr, p.out)
-		p.out, p.outBytes = nil, 0
+	// A Raft group may know a member before this node's directory does.
+	if member := n.dir.Member(p.id); p.out != nil && member != nil {
+		n.post(member.PeerAddr, p.out)
 	}
+	p.out, p.outBytes = nil, 0
 }
 
 func (n *Node) post(addr string, e *wire.Envelope) {
-	e.From, e.Run = n.id, n.run
+	e.From, e.Run, e.Load = n.id, n.run, uint32(n.load)
 	if n.dir != nil {
 		e.Cluster, e.DirectoryVersion = n.dir.Cluster, n.dir.Version
 	}
@@ -110,11 +113,28 @@ func (n *Node) tickPeers() {
 			n.abandonInbound(p)
 		}
 	}
-	if n.now >= n.gossipAt && n.groups[directory.Group].replica == nil {
+	if n.now >= n.gossipAt && !n.removed() {
 		n.gossipAt = n.now + gossipEvery
-		if keeper := n.dir.Keepers[n.Rand.IntN(len(n.dir.Keepers))]; keeper != n.id {
-			n.envelope(n.peer(keeper)).Ping = true
+		n.gossip()
+	}
+}
+
+// gossip asks a replica of the directory for news. Those that this node knows may all be
+// gone, so while the last one asked is silent it tries any member, or a --join address.
+func (n *Node) gossip() {
+	ids := n.dir.Replicas(directory.Group)
+	if last := n.gossiped; last != nil && n.now-last.heardAt > 2*gossipEvery {
+		ids = nil
+		for _, m := range n.dir.Present() {
+			ids = append(ids, m.Id)
 		}
+		for _, addr := range n.Join {
+			n.post(addr, &wire.Envelope{Ping: true})
+		}
+	}
+	if id := ids[n.Rand.IntN(len(ids))]; id != n.id {
+		n.gossiped = n.peer(id)
+		n.envelope(n.gossiped).Ping = true
 	}
 }
 
@@ -127,28 +147,39 @@ func (n *Node) Receive(from string, e *wire.Envelope) {
 	case e.Run == n.run:
 		return // its own greeting, from before it entered the cluster
 	case e.Cluster == "":
-		// A node with an empty disk learns from the directory whether it is a member.
-		n.post(from, &wire.Envelope{Directory: n.dir.Directory})
+		n.welcome(from, e.Greeting)
 		return
 	case e.Cluster != n.dir.Cluster:
 		n.refuse(from, "it belongs to another cluster")
 		return
-	case e.From == n.id || n.dir.Member(e.From).GetPeerAddr() != from:
-		n.refuse(from, "no member has that address and id")
+	}
+	n.receiveNews(e)
+	if sender := n.dir.Member(e.From); sender.GetPeerAddr() != from || sender.Removed || e.From == n.id {
+		// One of the two has an old directory, and this exchange brings it up to date.
+		if reply := (&wire.Envelope{}); e.DirectoryVersion < n.dir.Version && e.Ping {
+			n.tell(reply, e.DirectoryVersion)
+			n.post(from, reply)
+		} else if e.DirectoryVersion > n.dir.Version {
+			n.post(from, reply)
+		}
 		return
 	}
 	p := n.peer(e.From)
-	p.heard, p.heardAt, p.owesSince, p.down = true, n.now, 0, false
+	p.heard, p.heardAt, p.owesSince, p.down, p.load = true, n.now, 0, false, int(e.Load)
 	if e.Ping {
 		n.envelope(p)
 	}
-	if e.Directory != nil {
-		n.learn(e.Directory)
-	}
-	if e.DirectoryVersion < n.dir.Version && n.now-p.toldAt >= pingEvery {
-		n.envelope(p).Directory, p.toldAt = n.dir.Directory, n.now
+	if e.DirectoryVersion != n.dir.Version && n.now-p.toldAt >= pingEvery {
+		p.toldAt = n.now
+		if out := n.envelope(p); e.DirectoryVersion < n.dir.Version {
+			n.tell(out, e.DirectoryVersion)
+		} // otherwise the envelope shows the peer that this node is behind
 	}
 	for _, m := range e.Messages {
+		// A report is judged against the plans that its sender has seen settled.
+		if m.GetReport() != nil && e.DirectoryVersion > n.dir.Version {
+			continue
+		}
 		if m.Group < n.dir.Groups() && n.groups[m.Group].replica != nil {
 			n.groups[m.Group].replica.Receive(e.From, m)
 		}
@@ -171,7 +202,7 @@ func (n *Node) refuse(addr, why string) {
 // no process listens there, which saves waiting for its silence.
 func (n *Node) Broken(addr string, refused bool) {
 	for _, p := range n.all {
-		if !refused || p.down || n.dir.Member(p.id).PeerAddr != addr {
+		if !refused || p.down || n.dir.Member(p.id).GetPeerAddr() != addr {
 			continue
 		}
 		p.down = true

@@ -16,33 +16,14 @@ import (
 // maxPulls is how many snapshots a node receives at once.
 const maxPulls = 2
 
-// enter makes the node a member of the cluster that d describes, and opens its replicas.
-func (n *Node) enter(d *wire.Directory, trust replica.Trust) {
-	n.dir = directory.NewMap(d)
-	n.id = n.dir.Named(n.Self.Name).Id
-	n.Env.Publish(d)
-	n.groups = make([]group, n.dir.Groups())
-	for id := range n.dir.Groups() {
-		n.groups[id].id = id
-		if slices.Contains(n.dir.Replicas(id), n.id) {
-			n.open(id, trust)
-			for _, member := range n.dir.Replicas(id) {
-				if member != n.id {
-					n.peer(member).neighbour = true
-				}
-			}
-		}
-	}
-}
-
 func (n *Node) open(id uint32, trust replica.Trust) {
 	store := n.Disk.State.Group(id)
 	r := replica.Open(replica.Config{
-		Group: id, Self: n.id, Voters: n.dir.Replicas(id), Trust: trust,
+		Group: id, Self: n.id, Placement: n.dir.Placements[id], Trust: trust,
 		Disk: n.Disk, Host: replicaHost{n}, Log: n.Log, Tuning: n.Replica,
 	}, func(r *replica.Replica) replica.Machine {
 		if id == directory.Group {
-			return directory.NewMachine(r, store, n.learn)
+			return directory.NewMachine(r, store, directoryHost{replicaHost{n}})
 		}
 		return partition.New(n.dir.Cluster, r, store, n.Ledger, partitionHost{replicaHost{n}})
 	})
@@ -50,13 +31,16 @@ func (n *Node) open(id uint32, trust replica.Trust) {
 	n.replicas = append(n.replicas, r)
 }
 
-// drop closes a replica and erases it, the log first: a state without its log is only an
-// old disk.
-func (n *Node) drop(r *replica.Replica, then func()) {
-	id := r.Group()
-	n.groups[id].replica = nil
-	n.replicas = slices.DeleteFunc(slices.Clone(n.replicas), func(other *replica.Replica) bool { return other == r })
-	r.Close()
+// erase closes a replica and removes its data, the log first: a state without its log is
+// only an old disk. If the node should hold the group, it then starts again from nothing.
+func (n *Node) erase(id uint32) {
+	g := &n.groups[id]
+	if r := g.replica; r != nil {
+		g.replica = nil
+		n.replicas = slices.DeleteFunc(slices.Clone(n.replicas), func(other *replica.Replica) bool { return other == r })
+		r.Close()
+	}
+	g.erasing = true
 	n.Disk.Log.Drop(id)
 	n.afterSync(func() {
 		n.work(func() error {
@@ -64,18 +48,11 @@ func (n *Node) drop(r *replica.Replica, then func()) {
 				return err
 			}
 			return n.Disk.State.Flush()
-		}, then)
+		}, func() {
+			g.erasing = false
+			n.place(replica.Unknown)
+		})
 	})
-}
-
-// learn takes a version of the directory, from wherever it came.
-func (n *Node) learn(d *wire.Directory) {
-	if d.Cluster != n.dir.Cluster || d.Version <= n.dir.Version {
-		return
-	}
-	n.dir = directory.NewMap(d)
-	n.Env.Publish(d)
-	n.saveDirectory()
 }
 
 func (n *Node) resumed() {
@@ -128,7 +105,23 @@ func (h replicaHost) MayPull() bool {
 
 func (h replicaHost) Diverged(r *replica.Replica) {
 	h.n.Log.Error("this replica holds entries that its group gave up; erasing it to be rebuilt", "group", r.Group())
-	h.n.drop(r, func() { h.n.open(r.Group(), replica.Unknown) })
+	h.n.erase(r.Group())
+}
+
+func (h replicaHost) Settled(r *replica.Replica, plan uint64) {
+	h.n.tellDirectory(&wire.Command{Kind: &wire.Command_Settled{Settled: &wire.Settled{Group: r.Group(), Plan: plan}}})
+}
+
+// directoryHost implements directory.Host.
+type directoryHost struct{ replicaHost }
+
+func (h directoryHost) Learn(d *wire.Directory) { h.n.learn(d) }
+
+func (h directoryHost) Probe(member uint64) bool {
+	if member != h.n.id {
+		h.n.peer(member).usedAt = h.n.now
+	}
+	return h.n.silent(member)
 }
 
 // partitionHost implements partition.Host.

@@ -106,7 +106,7 @@ func (n *Node) cutOff(g *group) bool {
 			heard++
 		}
 	}
-	return heard <= len(replicas)/2
+	return heard <= len(n.dir.Placements[g.id].Target)/2
 }
 
 func (n *Node) giveUp(c *Call) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"intentledger/internal/storage"
+	"intentledger/internal/wire"
 )
 
 // The state is written behind: the log alone makes a write durable. Many tasks begin and
@@ -36,7 +37,7 @@ func (r *Replica) tickCheckpoint(now time.Duration) {
 	}
 	r.checkpointAt = now + r.jitter(checkpointEvery)
 	r.saving = true
-	batch, mark := r.state.NewBatch(), storage.Mark{Point: r.applied}
+	batch, mark := r.state.NewBatch(), storage.Mark{Point: r.applied, Config: wire.Encode(r.config)}
 	r.machine.Save(batch)
 	r.host.Work(func() error { return r.state.Write(batch, mark) }, func() {
 		r.saving, r.saved = false, mark.Index

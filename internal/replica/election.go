@@ -64,9 +64,9 @@ func (r *Replica) observe(rd raft.Ready) {
 	switch {
 	case r.role == raft.StateLeader:
 		r.failedTerms = 0
-		r.heartbeatAt = now + heartbeatEvery
+		r.heartbeatAt, r.appliedAtBeat = now+heartbeatEvery, r.applied.Index
 		r.followerHeard = map[uint64]time.Duration{}
-		for _, id := range r.voters {
+		for _, id := range voters(r.config) {
 			r.followerHeard[id] = now
 		}
 	case r.leader != 0:
@@ -90,9 +90,14 @@ func (r *Replica) jitter(d time.Duration) time.Duration {
 
 // campaignAfter sets this replica's turn, counted without the leader that may be lost.
 func (r *Replica) campaignAfter(d time.Duration) {
-	turn := slices.Index(r.voters, r.self)
-	if at := slices.Index(r.voters, r.leader); at >= 0 && at < turn {
-		turn--
+	turn := 0
+	for _, id := range r.placement.Target {
+		if id == r.self {
+			break
+		}
+		if id != r.leader {
+			turn++
+		}
 	}
 	r.campaignAt = r.host.Now() + d + time.Duration(turn)*stagger
 }
@@ -149,7 +154,7 @@ func (r *Replica) tickFollower(now time.Duration) {
 		r.campaignAt = now + r.jitter(stagger)
 		_ = r.raft.Campaign() // it cannot fail
 		r.host.Wake(r)
-	case r.leader != 0 && r.voters[0] == r.self && now >= r.reclaimAt:
+	case r.leader != 0 && r.placement.Target[0] == r.self && now >= r.reclaimAt:
 		r.reclaimAt = now + r.jitter(reclaimAfter/2)
 		if _, _, commit := r.log.HardState(); r.applied.Index >= min(commit, r.synced.Index) {
 			r.step(&pb.Message{Type: pb.MsgTransferLeader.Enum(), From: &r.self})
@@ -158,23 +163,28 @@ func (r *Replica) tickFollower(now time.Duration) {
 }
 
 func (r *Replica) tickLeader(now time.Duration) {
-	heard := 0
-	for _, id := range r.voters {
-		if id == r.self || now-r.followerHeard[id] <= resignAfter {
-			heard++
-		}
-	}
-	switch alone := len(r.voters) == 1; {
-	case heard <= len(r.voters)/2 || r.host.DiskStalled() && !alone:
+	switch alone := len(r.config.Voters) == 1; {
+	case !r.hearsMajority(r.config.Voters) || !r.hearsMajority(r.config.Outgoing) || r.host.DiskStalled() && !alone:
 		r.resign()
 	case now >= r.heartbeatAt:
 		// On a common beat, so that a node's groups share their packets.
 		r.heartbeatAt = now.Truncate(heartbeatEvery) + heartbeatEvery
 		r.raft.Tick()
+		r.reconcile()
 		r.host.Wake(r)
 		r.log.Release(r.appliedAtBeat)
 		r.appliedAtBeat = r.applied.Index
 	}
+}
+
+func (r *Replica) hearsMajority(of []uint64) bool {
+	heard := 0
+	for _, id := range of {
+		if id == r.self || r.host.Now()-r.followerHeard[id] <= resignAfter {
+			heard++
+		}
+	}
+	return len(of) == 0 || heard > len(of)/2
 }
 
 // resign steps down without a new term. The library has no call for that, but a quorum
@@ -196,11 +206,21 @@ func (r *Replica) Leave() (done bool) {
 	if !r.running() || r.role != raft.StateLeader {
 		return true
 	}
-	for _, id := range r.voters {
-		if id != r.self && r.caughtUp(id) {
-			r.step(&pb.Message{Type: pb.MsgTransferLeader.Enum(), From: &id})
-			return false
-		}
+	return !slices.ContainsFunc(r.placement.Holders(), r.HandTo)
+}
+
+// mayHandTo reports whether a member could win at once. One that has not applied the
+// group's last Config would not even campaign, and the group would wait for it in vain.
+func (r *Replica) mayHandTo(id uint64) bool {
+	return id != r.self && slices.Contains(r.config.Voters, id) && r.caughtUp(id) &&
+		len(r.unapplied) == 0 && r.config.Index <= r.appliedAtBeat
+}
+
+// HandTo starts to hand leadership to a member, and reports whether it could.
+func (r *Replica) HandTo(id uint64) bool {
+	may := r.running() && r.role == raft.StateLeader && r.mayHandTo(id)
+	if may {
+		r.step(&pb.Message{Type: pb.MsgTransferLeader.Enum(), From: &id})
 	}
-	return true
+	return may
 }

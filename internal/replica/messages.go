@@ -35,7 +35,7 @@ func (r *Replica) sendRaft(m *pb.Message) {
 		out.Match = max(out.Commit, r.progress(m.GetTo()).Match)
 	case pb.MsgSnap:
 		at := m.Snapshot.Metadata
-		out.Index, out.LogTerm = at.GetIndex(), at.GetTerm()
+		out.Index, out.LogTerm, out.Context = at.GetIndex(), at.GetTerm(), m.Snapshot.Data
 		r.offered(m.GetTo())
 	}
 	r.send(m.GetTo(), &wire.GroupMessage{Kind: &wire.GroupMessage_Raft{Raft: out}})
@@ -54,7 +54,7 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 		r.heardLeader(in.Term)
 	case pb.MsgHeartbeat:
 		if current && r.lostAcknowledged(in) {
-			r.forceNewTerm(from, in.Term)
+			r.forceNewTerm(in.Term)
 		} else {
 			r.heardLeader(in.Term)
 		}
@@ -81,7 +81,7 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 			return
 		}
 	case pb.MsgTransferLeader:
-		if r.role != raft.StateLeader || !r.caughtUp(from) {
+		if r.role != raft.StateLeader || !r.mayHandTo(from) || !r.host.MayHandBack(r, from) {
 			return
 		}
 	case pb.MsgPreVoteResp, pb.MsgVoteResp:

@@ -30,11 +30,11 @@ type raftStorage struct {
 
 func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	term, vote, commit := s.HardState()
-	return &pb.HardState{Term: &term, Vote: &vote, Commit: &commit}, s.r.confState(), nil
+	return &pb.HardState{Term: &term, Vote: &vote, Commit: &commit}, confState(s.r.config), nil
 }
 
 func (s raftStorage) Snapshot() (*pb.Snapshot, error) {
-	return s.r.snapshotAt(s.r.offer()), nil
+	return s.r.offer()
 }
 
 // quietLogger drops Raft's commentary without formatting it, and keeps its panics.
@@ -42,10 +42,6 @@ type quietLogger struct{ *raft.DefaultLogger }
 
 func (quietLogger) Infof(string, ...any)    {}
 func (quietLogger) Warningf(string, ...any) {}
-
-func (r *Replica) confState() *pb.ConfState {
-	return &pb.ConfState{Voters: r.voters, AutoLeave: new(false)}
-}
 
 func (r *Replica) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
@@ -133,6 +129,7 @@ func (r *Replica) store(m *pb.Message) {
 	}
 	if len(m.Entries) > 0 {
 		r.log.Append(m.Entries)
+		r.noteConfigs(m.Entries)
 	}
 	if m.Term != nil {
 		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
@@ -164,6 +161,8 @@ func (r *Replica) apply(entries []*pb.Entry) {
 		r.applied = storage.Point{Index: e.GetIndex(), Term: e.GetTerm()}
 		mine := r.role == raft.StateLeader && e.GetTerm() == r.term
 		switch {
+		case e.GetType() == pb.EntryConfChangeV2:
+			r.applyConfig(e)
 		case len(e.Data) == 0: // a leader's first entry
 		case mine:
 			p := r.takeProposal()

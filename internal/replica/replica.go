@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -41,6 +40,10 @@ type Host interface {
 	// Diverged reports that the replica holds a history that the group has given up, which
 	// only an operator's Vouch can cause. It must be closed and rebuilt.
 	Diverged(r *Replica)
+	// Settled tells the directory that the group has carried out a plan.
+	Settled(r *Replica, plan uint64)
+	// MayHandBack reports whether the preferred leader has room for the group's load.
+	MayHandBack(r *Replica, to uint64) bool
 }
 
 // Machine is the replicated state.
@@ -68,14 +71,14 @@ type Machine interface {
 
 // Config says which replica to open.
 type Config struct {
-	Group  uint32
-	Self   uint64
-	Voters []uint64 // the preferred leader first
-	Trust  Trust
-	Disk   *storage.Disk
-	Host   Host
-	Log    *slog.Logger
-	Tuning Tuning
+	Group     uint32
+	Self      uint64
+	Placement *wire.Placement
+	Trust     Trust
+	Disk      *storage.Disk
+	Host      Host
+	Log       *slog.Logger
+	Tuning    Tuning
 }
 
 // Tuning sizes what a leader sends. Zero is the default.
@@ -88,7 +91,6 @@ type Tuning struct{ MessageBytes, PageBytes int }
 type Replica struct {
 	group   uint32
 	self    uint64
-	voters  []uint64
 	host    Host
 	machine Machine
 	log     *storage.GroupLog
@@ -106,6 +108,7 @@ type Replica struct {
 	synced  storage.Point // the end of the durable log
 	applied storage.Point
 
+	membership
 	standing
 	election
 	requests
@@ -113,16 +116,21 @@ type Replica struct {
 	transfer
 }
 
-// Origin is where the log of a new cluster's replicas starts. Their state is written at
-// this point before they are opened, so a replica with no state at all has lost it.
+// Origin is where the log of a new cluster's replicas starts.
 var Origin = storage.Point{Index: 1, Term: 1}
+
+// FirstMark is written to a new cluster's replicas before they are opened, so a replica
+// with no state at all has lost it, or is new to its group.
+func FirstMark(p *wire.Placement) storage.Mark {
+	config := &wire.Config{Index: Origin.Index, Plan: p.Plan, Settled: true, Voters: p.Target}
+	return storage.Mark{Point: Origin, Config: wire.Encode(config)}
+}
 
 // Open recovers a replica from the disk. build makes its machine.
 func Open(c Config, build func(*Replica) Machine) *Replica {
 	r := &Replica{
 		group:  c.Group,
 		self:   c.Self,
-		voters: c.Voters,
 		host:   c.Host,
 		log:    c.Disk.Log.Group(c.Group),
 		state:  c.Disk.State.Group(c.Group),
@@ -141,6 +149,8 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 	r.log.SetHardState(term, vote, max(commit, r.applied.Index))
 	r.synced = r.log.Last()
 
+	r.placement = c.Placement
+	r.recoverConfig()
 	r.machine = build(r)
 	r.machine.Load()
 	r.recoverStanding(c.Trust)
@@ -174,7 +184,7 @@ func (r *Replica) Machine() Machine { return r.machine }
 
 // Receive handles a message from another replica of the group.
 func (r *Replica) Receive(from uint64, m *wire.GroupMessage) {
-	if r.closed || !slices.Contains(r.voters, from) {
+	if r.closed {
 		return
 	}
 	switch kind := m.Kind.(type) {

@@ -3,7 +3,9 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -38,7 +40,7 @@ type transfer struct {
 
 type pull struct {
 	offer    *pb.Message
-	at       storage.Point
+	at       storage.Mark
 	into     *storage.Import
 	request  *wire.PageRequest
 	askedAt  time.Duration
@@ -47,8 +49,12 @@ type pull struct {
 	complete bool // Raft has been shown the offer
 }
 
-func (r *Replica) snapshotAt(p storage.Point) *pb.Snapshot {
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: &p.Index, Term: &p.Term, ConfState: r.confState()}}
+// snapshotAt describes a state to Raft. Its only data is the group's Config.
+func snapshotAt(m storage.Mark) *pb.Snapshot {
+	return &pb.Snapshot{
+		Data:     m.Config,
+		Metadata: &pb.SnapshotMetadata{Index: &m.Index, Term: &m.Term, ConfState: confState(decodeConfig(m.Config))},
+	}
 }
 
 // pinnedIndex is the index past which the log must be kept for a follower being rebuilt.
@@ -65,24 +71,33 @@ func (r *Replica) pinnedIndex() uint64 {
 // Pulling reports whether a snapshot is being received.
 func (r *Replica) Pulling() bool { return r.pull != nil }
 
-func (r *Replica) offer() storage.Point {
+// offer returns a snapshot in which every member of the group appears, or Raft would
+// refuse it.
+func (r *Replica) offer() (*pb.Snapshot, error) {
+	if r.saved < r.config.Index {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	if r.export != nil && r.export.Mark().Index < r.config.Index {
+		r.EndOffers()
+	}
 	if r.export == nil {
-		r.export, r.offeredAt = r.state.Export(), map[uint64]time.Duration{}
+		r.export = r.state.Export()
 	}
 	r.viewedAt = r.host.Now()
-	return r.export.Mark().Point
+	return snapshotAt(r.export.Mark()), nil
 }
 
 func (r *Replica) offered(to uint64) {
-	if r.export != nil {
-		r.offeredAt[to] = r.host.Now()
+	if r.offeredAt == nil {
+		r.offeredAt = map[uint64]time.Duration{}
 	}
+	r.offeredAt[to] = r.host.Now()
 }
 
 // EndOffers closes the view of the state that followers pull from.
 func (r *Replica) EndOffers() {
 	if export := r.export; export != nil {
-		r.export, r.offeredAt = nil, nil
+		r.export = nil
 		r.host.Work(export.Close, func() {})
 	}
 }
@@ -105,9 +120,9 @@ func (r *Replica) sendPage(to uint64, request *wire.PageRequest) {
 }
 
 func (r *Replica) tickTransfer(now time.Duration) {
-	if r.export != nil {
-		for _, id := range r.voters {
-			if at, ok := r.offeredAt[id]; ok && now-at > offerLapses {
+	if r.export != nil || len(r.offeredAt) > 0 {
+		for _, id := range slices.Sorted(maps.Keys(r.offeredAt)) {
+			if now-r.offeredAt[id] > offerLapses {
 				// Raft offers again if the follower still needs it. The view stays open
 				// meanwhile, so that a pull that was only slow can go on.
 				r.raft.ReportSnapshot(id, raft.SnapshotFailure)
@@ -134,8 +149,8 @@ func (r *Replica) tickTransfer(now time.Duration) {
 }
 
 func (r *Replica) pullSnapshot(offer *pb.Message) {
-	at := storage.Point{Index: offer.GetIndex(), Term: offer.GetLogTerm()}
-	offer.Snapshot = r.snapshotAt(at)
+	at := storage.Mark{Point: storage.Point{Index: offer.GetIndex(), Term: offer.GetLogTerm()}, Config: bytes.Clone(offer.Context)}
+	offer.Snapshot = snapshotAt(at)
 	r.Flush(false) // so that the log shows all that Raft holds
 	if term, err := r.log.Term(at.Index); at.Index < r.applied.Index || err == nil && term == at.Term {
 		r.heardLeader(offer.GetTerm())
@@ -205,14 +220,15 @@ func (r *Replica) abandonPull() {
 func (r *Replica) install(then func()) {
 	p := r.pull
 	r.installing = true
-	r.host.Work(func() error { return p.into.Install(storage.Mark{Point: p.at}) }, func() {
+	r.host.Work(func() error { return p.into.Install(p.at) }, func() {
 		r.installing, r.pull = false, nil
 		if r.closed {
 			return
 		}
 		r.logger.Info("installed a snapshot", "index", p.at.Index)
-		r.log.Reset(p.at)
-		r.applied, r.saved = p.at, p.at.Index
+		r.log.Reset(p.at.Point)
+		r.applied, r.saved = p.at.Point, p.at.Index
+		r.config, r.unapplied = decodeConfig(p.at.Config), nil
 		r.machine.Load()
 		r.heardLeader(r.term)
 		then()

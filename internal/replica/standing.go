@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -19,7 +20,6 @@ import (
 // voter or an operator vouches for it. docs/recovery.md has the rules and their reasons.
 
 const (
-	askEvery = 100 * time.Millisecond
 	// An operator's Vouch skips this many terms, so that no term of the history that may
 	// have been lost is used again.
 	termsSkipped = 1 << 16
@@ -44,10 +44,7 @@ type standing struct {
 	// may have acknowledged that much, so it helps no shorter log to win.
 	floors map[uint64]storage.Point
 
-	nonce      uint64
-	askAt      time.Duration
-	reportedAt map[uint64]time.Duration
-	topTerm    uint64 // the highest that a peer has reported
+	inquiry
 
 	acked    storage.Point // a leader's term, and how much of its log this replica holds
 	heldAcks []*pb.Message
@@ -64,8 +61,8 @@ func (r *Replica) recoverStanding(trust Trust) {
 	for _, f := range stored.Floors {
 		r.floors[f.Peer] = storage.Point{Term: f.Last.GetTerm(), Index: f.Last.GetIndex()}
 	}
-	r.nonce = r.host.Rand().Uint64()
-	r.reportedAt = map[uint64]time.Duration{}
+	r.inquiry = inquiry{nonce: r.host.Rand().Uint64(), reportedAt: map[uint64]time.Duration{}}
+	r.noteReported(r.configs())
 	// The loss of trust is staged before the write that arms the witness again.
 	r.storeStanding()
 	if r.vouched {
@@ -77,79 +74,16 @@ func (r *Replica) recoverStanding(trust Trust) {
 
 func (r *Replica) storeStanding() {
 	s := wire.Standing{Vouched: r.vouched, Blank: r.blank}
-	for _, id := range r.voters {
-		if floor, ok := r.floors[id]; ok {
-			s.Floors = append(s.Floors, &wire.Floor{Peer: id, Last: position(floor)})
-		}
+	for _, id := range r.floorPeers() {
+		s.Floors = append(s.Floors, &wire.Floor{Peer: id, Last: position(r.floors[id])})
 	}
 	r.log.SetStanding(wire.Encode(&s))
 }
 
+func (r *Replica) floorPeers() []uint64 { return slices.Sorted(maps.Keys(r.floors)) }
+
 func position(p storage.Point) *wire.Position {
 	return &wire.Position{Term: p.Term, Index: p.Index}
-}
-
-// awaits reports whether this replica still needs to hear from a voter.
-func (r *Replica) awaits(id uint64) bool {
-	_, reported := r.reportedAt[id]
-	_, floor := r.floors[id]
-	return id != r.self && (floor || !r.vouched && !reported)
-}
-
-func (r *Replica) tickStanding(now time.Duration) {
-	if r.vouched && len(r.floors) == 0 || now < r.askAt {
-		return
-	}
-	r.askAt = now + askEvery
-	for _, id := range r.voters {
-		if r.awaits(id) {
-			r.send(id, &wire.GroupMessage{Kind: &wire.GroupMessage_Ask{Ask: &wire.Ask{Nonce: r.nonce}}})
-		}
-	}
-}
-
-// answerAsk reports what is staged, which covers all that this replica has ever sent.
-func (r *Replica) answerAsk(from uint64, ask *wire.Ask) {
-	term, _, _ := r.log.HardState()
-	report := &wire.Report{Nonce: ask.Nonce, Term: term, Last: position(r.log.Last()), Blank: r.blank}
-	r.afterSync(func() { r.send(from, &wire.GroupMessage{Kind: &wire.GroupMessage_Report{Report: report}}) })
-}
-
-func (r *Replica) receiveReport(from uint64, report *wire.Report) {
-	if report.Nonce != r.nonce || !r.awaits(from) {
-		return
-	}
-	_, repeated := r.reportedAt[from]
-	r.reportedAt[from] = r.host.Now()
-	r.topTerm = max(r.topTerm, report.Term)
-	last := storage.Point{Term: report.Last.GetTerm(), Index: report.Last.GetIndex()}
-	// A floor from an earlier start may be too low for this one. A peer's log shrinks when a
-	// leader overwrites what was never committed, or when it loses its data. The floor follows
-	// it down, since no log might ever reach it again. Every peer that still holds a committed
-	// entry keeps its own floor up.
-	floor := r.floors[from]
-	if behind(last, floor) && report.Blank {
-		r.logger.Warn("a peer has lost entries that this replica was waiting for", "peer", from)
-	}
-	if behind(floor, last) && !r.vouched && !repeated || behind(last, floor) {
-		r.floors[from] = last
-		r.storeStanding()
-		r.dropReachedFloors()
-	}
-	r.vouchIfAllReported()
-}
-
-func (r *Replica) vouchIfAllReported() {
-	if !r.vouched && len(r.unreported()) == 0 {
-		r.vouch(r.topTerm)
-	}
-}
-
-func (r *Replica) unreported() []uint64 {
-	return slices.DeleteFunc(slices.Clone(r.voters), func(id uint64) bool {
-		_, reported := r.reportedAt[id]
-		return reported || id == r.self
-	})
 }
 
 // vouch starts Raft in term or a later one, with the vote in term spent: this replica may
@@ -189,7 +123,7 @@ func (r *Replica) mayVoteFor(candidate storage.Point) bool {
 }
 
 func (r *Replica) mayCampaign() bool {
-	return r.mayVoteFor(r.synced) && !r.leaving && !r.host.DiskStalled()
+	return slices.Contains(voters(r.config), r.self) && r.mayVoteFor(r.synced) && !r.leaving && !r.host.DiskStalled()
 }
 
 // holdAck keeps an acknowledgement from Raft until the leader's own log has the entry.
@@ -220,9 +154,14 @@ func (r *Replica) lostAcknowledged(beat *wire.RaftMessage) bool {
 }
 
 // forceNewTerm unseats a leader, which is the only way to lower its count of this log.
-func (r *Replica) forceNewTerm(leader, term uint64) {
+func (r *Replica) forceNewTerm(term uint64) {
 	r.logger.Warn("the disk lacks entries that it once acknowledged; forcing an election", "term", term)
-	r.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &leader, Term: new(term + 1)})
+	r.raiseTerm(term + 1)
+}
+
+// raiseTerm has no call in the library, but any message of a higher term does it.
+func (r *Replica) raiseTerm(to uint64) {
+	r.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &to})
 }
 
 // contradictsCommitted reports whether an append shows that the leader's log differs from
@@ -256,7 +195,7 @@ func (r *Replica) Vouch() {
 		r.vouch(term)
 	case r.running():
 		r.storeStanding()
-		r.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &r.self, Term: &term})
+		r.raiseTerm(term)
 	}
 }
 
@@ -273,12 +212,14 @@ func (r *Replica) WaitsFor(name func(uint64) string) string {
 		return strings.Join(words, " and ")
 	}
 	switch {
+	case !r.vouched && len(r.unreported()) == 0:
+		return "word of who belongs to its group"
 	case !r.vouched:
 		return "word from " + names(r.unreported()) + ", in case its disk is old or empty"
 	case r.blank:
-		return "a leader to rebuild it, because its data was lost"
+		return "a leader to give it the group's data"
 	case len(r.floors) > 0:
-		return "its log to catch up with " + names(slices.DeleteFunc(slices.Clone(r.voters), func(id uint64) bool { return !r.awaits(id) }))
+		return "its log to catch up with " + names(r.floorPeers())
 	case r.host.DiskStalled():
 		return "a write to its disk"
 	}
@@ -293,6 +234,8 @@ func (r *Replica) Status(name func(uint64) string) *v1.ReplicaStatus {
 		role = "waiting"
 	case r.role == raft.StateLeader:
 		role = "leader"
+	case !slices.Contains(voters(r.config), r.self):
+		role = "learner"
 	case r.role == raft.StateFollower:
 		role = "follower"
 	}

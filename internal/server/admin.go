@@ -35,17 +35,37 @@ func (a adminService) Status(ctx context.Context, r *v1.StatusRequest) (*v1.Stat
 	return status, nil
 }
 
-func (a adminService) Vouch(ctx context.Context, r *v1.VouchRequest) (*v1.VouchResponse, error) {
-	who := requestOf(ctx).who
-	if err := who.needOperator(ClusterNamespace); err != nil {
+// onNode carries out an operator's command about the named node.
+func (a adminService) onNode(ctx context.Context, node string, cmd *wire.Command) (*wire.Reply, error) {
+	if err := requestOf(ctx).who.needOperator(ClusterNamespace); err != nil {
 		return nil, err
 	}
-	if r.Node == "" || len(r.Node) > MaxNodeNameBytes {
+	if node == "" || len(node) > MaxNodeNameBytes {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "node: must be a node's name, of 1 to %d bytes", MaxNodeNameBytes)
 	}
-	reply, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_Vouch{Vouch: r}})
+	return a.s.command(ctx, cmd)
+}
+
+func (a adminService) Vouch(ctx context.Context, r *v1.VouchRequest) (*v1.VouchResponse, error) {
+	reply, err := a.onNode(ctx, r.Node, &wire.Command{Kind: &wire.Command_Vouch{Vouch: r}})
 	if err == nil && r.AcceptDataLoss {
-		a.s.log.Warn("vouched for a node, accepting the loss of data", "for", r.Node, "by", who.key.Name)
+		a.s.log.Warn("vouched for a node, accepting the loss of data", "for", r.Node, "by", requestOf(ctx).who.key.Name)
 	}
 	return reply.GetVouch(), err
+}
+
+func (a adminService) Drain(ctx context.Context, r *v1.DrainRequest) (*v1.DrainResponse, error) {
+	if _, err := a.onNode(ctx, r.Node, &wire.Command{Kind: &wire.Command_Drain{Drain: r}}); err != nil {
+		return nil, err
+	}
+	a.s.log.Info("set whether a node drains", "node", r.Node, "drains", !r.Undo, "by", requestOf(ctx).who.key.Name)
+	return &v1.DrainResponse{}, nil
+}
+
+func (a adminService) Remove(ctx context.Context, r *v1.RemoveRequest) (*v1.RemoveResponse, error) {
+	if _, err := a.onNode(ctx, r.Node, &wire.Command{Kind: &wire.Command_Remove{Remove: r}}); err != nil {
+		return nil, err
+	}
+	a.s.log.Info("removed a node", "node", r.Node, "by", requestOf(ctx).who.key.Name)
+	return &v1.RemoveResponse{}, nil
 }

@@ -37,6 +37,12 @@ type Command struct {
 	//	*Command_PutKey
 	//	*Command_RevokeKey
 	//	*Command_ReadDirectory
+	//	*Command_Join
+	//	*Command_Drain
+	//	*Command_Remove
+	//	*Command_Sighting
+	//	*Command_Replan
+	//	*Command_Settled
 	//	*Command_Init
 	//	*Command_Status
 	//	*Command_Vouch
@@ -155,6 +161,60 @@ func (x *Command) GetReadDirectory() *ReadDirectory {
 	return nil
 }
 
+func (x *Command) GetJoin() *v1.Member {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Join); ok {
+			return x.Join
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDrain() *v1.DrainRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Drain); ok {
+			return x.Drain
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRemove() *v1.RemoveRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Remove); ok {
+			return x.Remove
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSighting() *Sighting {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Sighting); ok {
+			return x.Sighting
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReplan() *Replan {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Replan); ok {
+			return x.Replan
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSettled() *Settled {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Settled); ok {
+			return x.Settled
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetInit() *v1.InitRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Init); ok {
@@ -241,6 +301,30 @@ type Command_ReadDirectory struct {
 	ReadDirectory *ReadDirectory `protobuf:"bytes,8,opt,name=read_directory,json=readDirectory,proto3,oneof"`
 }
 
+type Command_Join struct {
+	Join *v1.Member `protobuf:"bytes,15,opt,name=join,proto3,oneof"`
+}
+
+type Command_Drain struct {
+	Drain *v1.DrainRequest `protobuf:"bytes,16,opt,name=drain,proto3,oneof"`
+}
+
+type Command_Remove struct {
+	Remove *v1.RemoveRequest `protobuf:"bytes,17,opt,name=remove,proto3,oneof"`
+}
+
+type Command_Sighting struct {
+	Sighting *Sighting `protobuf:"bytes,18,opt,name=sighting,proto3,oneof"`
+}
+
+type Command_Replan struct {
+	Replan *Replan `protobuf:"bytes,19,opt,name=replan,proto3,oneof"`
+}
+
+type Command_Settled struct {
+	Settled *Settled `protobuf:"bytes,20,opt,name=settled,proto3,oneof"`
+}
+
 type Command_Init struct {
 	// For a node.
 	Init *v1.InitRequest `protobuf:"bytes,9,opt,name=init,proto3,oneof"`
@@ -275,6 +359,18 @@ func (*Command_PutKey) isCommand_Kind() {}
 func (*Command_RevokeKey) isCommand_Kind() {}
 
 func (*Command_ReadDirectory) isCommand_Kind() {}
+
+func (*Command_Join) isCommand_Kind() {}
+
+func (*Command_Drain) isCommand_Kind() {}
+
+func (*Command_Remove) isCommand_Kind() {}
+
+func (*Command_Sighting) isCommand_Kind() {}
+
+func (*Command_Replan) isCommand_Kind() {}
+
+func (*Command_Settled) isCommand_Kind() {}
 
 func (*Command_Init) isCommand_Kind() {}
 
@@ -620,11 +716,222 @@ func (*Inspect) Descriptor() ([]byte, []int) {
 	return file_wire_command_proto_rawDescGZIP(), []int{6}
 }
 
+// A member has been silent for too long, or is back.
+type Sighting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Lost          bool                   `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sighting) Reset() {
+	*x = Sighting{}
+	mi := &file_wire_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sighting) ProtoMessage() {}
+
+func (x *Sighting) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
+func (*Sighting) Descriptor() ([]byte, []int) {
+	return file_wire_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Sighting) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Sighting) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+// New targets, from the directory's leader.
+type Replan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // They count only if the directory is still at this one.
+	Targets       []*Target              `protobuf:"bytes,2,rep,name=targets,proto3" json:"targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replan) Reset() {
+	*x = Replan{}
+	mi := &file_wire_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replan) ProtoMessage() {}
+
+func (x *Replan) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replan.ProtoReflect.Descriptor instead.
+func (*Replan) Descriptor() ([]byte, []int) {
+	return file_wire_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Replan) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Replan) GetTargets() []*Target {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+type Target struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Members       []uint64               `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Target) Reset() {
+	*x = Target{}
+	mi := &file_wire_command_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Target) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Target) ProtoMessage() {}
+
+func (x *Target) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_command_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Target.ProtoReflect.Descriptor instead.
+func (*Target) Descriptor() ([]byte, []int) {
+	return file_wire_command_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Target) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Target) GetMembers() []uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// A group has carried out a plan.
+type Settled struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Plan          uint64                 `protobuf:"varint,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settled) Reset() {
+	*x = Settled{}
+	mi := &file_wire_command_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settled) ProtoMessage() {}
+
+func (x *Settled) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_command_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settled.ProtoReflect.Descriptor instead.
+func (*Settled) Descriptor() ([]byte, []int) {
+	return file_wire_command_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Settled) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Settled) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
+}
+
 var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\"\xe8\x05\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\"\xb0\b\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -636,7 +943,13 @@ const file_wire_command_proto_rawDesc = "" +
 	"\aput_key\x18\x06 \x01(\v2\x1c.intentledger.wire.StoredKeyH\x00R\x06putKey\x12\x1f\n" +
 	"\n" +
 	"revoke_key\x18\a \x01(\tH\x00R\trevokeKey\x12I\n" +
-	"\x0eread_directory\x18\b \x01(\v2 .intentledger.wire.ReadDirectoryH\x00R\rreadDirectory\x122\n" +
+	"\x0eread_directory\x18\b \x01(\v2 .intentledger.wire.ReadDirectoryH\x00R\rreadDirectory\x12-\n" +
+	"\x04join\x18\x0f \x01(\v2\x17.intentledger.v1.MemberH\x00R\x04join\x125\n" +
+	"\x05drain\x18\x10 \x01(\v2\x1d.intentledger.v1.DrainRequestH\x00R\x05drain\x128\n" +
+	"\x06remove\x18\x11 \x01(\v2\x1e.intentledger.v1.RemoveRequestH\x00R\x06remove\x129\n" +
+	"\bsighting\x18\x12 \x01(\v2\x1b.intentledger.wire.SightingH\x00R\bsighting\x123\n" +
+	"\x06replan\x18\x13 \x01(\v2\x19.intentledger.wire.ReplanH\x00R\x06replan\x126\n" +
+	"\asettled\x18\x14 \x01(\v2\x1a.intentledger.wire.SettledH\x00R\asettled\x122\n" +
 	"\x04init\x18\t \x01(\v2\x1c.intentledger.v1.InitRequestH\x00R\x04init\x128\n" +
 	"\x06status\x18\n" +
 	" \x01(\v2\x1e.intentledger.v1.StatusRequestH\x00R\x06status\x125\n" +
@@ -666,7 +979,19 @@ const file_wire_command_proto_rawDesc = "" +
 	"past_bound\x18\x02 \x01(\bR\tpastBound\x12!\n" +
 	"\flast_recheck\x18\x03 \x01(\bR\vlastRecheck\"\x0f\n" +
 	"\rReadDirectory\"\t\n" +
-	"\aInspectB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
+	"\aInspect\"6\n" +
+	"\bSighting\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"W\n" +
+	"\x06Replan\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
+	"\atargets\x18\x02 \x03(\v2\x19.intentledger.wire.TargetR\atargets\"8\n" +
+	"\x06Target\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\x04R\amembers\"3\n" +
+	"\aSettled\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04plan\x18\x02 \x01(\x04R\x04planB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
 
 var (
 	file_wire_command_proto_rawDescOnce sync.Once
@@ -680,7 +1005,7 @@ func file_wire_command_proto_rawDescGZIP() []byte {
 	return file_wire_command_proto_rawDescData
 }
 
-var file_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_wire_command_proto_goTypes = []any{
 	(*Command)(nil),              // 0: intentledger.wire.Command
 	(*Reply)(nil),                // 1: intentledger.wire.Reply
@@ -689,50 +1014,64 @@ var file_wire_command_proto_goTypes = []any{
 	(*Settlement)(nil),           // 4: intentledger.wire.Settlement
 	(*ReadDirectory)(nil),        // 5: intentledger.wire.ReadDirectory
 	(*Inspect)(nil),              // 6: intentledger.wire.Inspect
-	(*v1.Op)(nil),                // 7: intentledger.v1.Op
-	(*Announcement)(nil),         // 8: intentledger.wire.Announcement
-	(*StoredKey)(nil),            // 9: intentledger.wire.StoredKey
-	(*v1.InitRequest)(nil),       // 10: intentledger.v1.InitRequest
-	(*v1.StatusRequest)(nil),     // 11: intentledger.v1.StatusRequest
-	(*v1.VouchRequest)(nil),      // 12: intentledger.v1.VouchRequest
-	(*v1.GetRoutesRequest)(nil),  // 13: intentledger.v1.GetRoutesRequest
-	(*v1.Result)(nil),            // 14: intentledger.v1.Result
-	(*AnnouncementAck)(nil),      // 15: intentledger.wire.AnnouncementAck
-	(*Directory)(nil),            // 16: intentledger.wire.Directory
-	(*v1.InitResponse)(nil),      // 17: intentledger.v1.InitResponse
-	(*v1.StatusResponse)(nil),    // 18: intentledger.v1.StatusResponse
-	(*v1.VouchResponse)(nil),     // 19: intentledger.v1.VouchResponse
-	(*v1.GetRoutesResponse)(nil), // 20: intentledger.v1.GetRoutesResponse
-	(*v1.Attempt)(nil),           // 21: intentledger.v1.Attempt
-	(*v1.Finding)(nil),           // 22: intentledger.v1.Finding
+	(*Sighting)(nil),             // 7: intentledger.wire.Sighting
+	(*Replan)(nil),               // 8: intentledger.wire.Replan
+	(*Target)(nil),               // 9: intentledger.wire.Target
+	(*Settled)(nil),              // 10: intentledger.wire.Settled
+	(*v1.Op)(nil),                // 11: intentledger.v1.Op
+	(*Announcement)(nil),         // 12: intentledger.wire.Announcement
+	(*StoredKey)(nil),            // 13: intentledger.wire.StoredKey
+	(*v1.Member)(nil),            // 14: intentledger.v1.Member
+	(*v1.DrainRequest)(nil),      // 15: intentledger.v1.DrainRequest
+	(*v1.RemoveRequest)(nil),     // 16: intentledger.v1.RemoveRequest
+	(*v1.InitRequest)(nil),       // 17: intentledger.v1.InitRequest
+	(*v1.StatusRequest)(nil),     // 18: intentledger.v1.StatusRequest
+	(*v1.VouchRequest)(nil),      // 19: intentledger.v1.VouchRequest
+	(*v1.GetRoutesRequest)(nil),  // 20: intentledger.v1.GetRoutesRequest
+	(*v1.Result)(nil),            // 21: intentledger.v1.Result
+	(*AnnouncementAck)(nil),      // 22: intentledger.wire.AnnouncementAck
+	(*Directory)(nil),            // 23: intentledger.wire.Directory
+	(*v1.InitResponse)(nil),      // 24: intentledger.v1.InitResponse
+	(*v1.StatusResponse)(nil),    // 25: intentledger.v1.StatusResponse
+	(*v1.VouchResponse)(nil),     // 26: intentledger.v1.VouchResponse
+	(*v1.GetRoutesResponse)(nil), // 27: intentledger.v1.GetRoutesResponse
+	(*v1.Attempt)(nil),           // 28: intentledger.v1.Attempt
+	(*v1.Finding)(nil),           // 29: intentledger.v1.Finding
 }
 var file_wire_command_proto_depIdxs = []int32{
-	7,  // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
+	11, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
 	3,  // 1: intentledger.wire.Command.expiry:type_name -> intentledger.wire.Expiry
 	4,  // 2: intentledger.wire.Command.settlement:type_name -> intentledger.wire.Settlement
-	8,  // 3: intentledger.wire.Command.announcement:type_name -> intentledger.wire.Announcement
-	9,  // 4: intentledger.wire.Command.put_key:type_name -> intentledger.wire.StoredKey
+	12, // 3: intentledger.wire.Command.announcement:type_name -> intentledger.wire.Announcement
+	13, // 4: intentledger.wire.Command.put_key:type_name -> intentledger.wire.StoredKey
 	5,  // 5: intentledger.wire.Command.read_directory:type_name -> intentledger.wire.ReadDirectory
-	10, // 6: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
-	11, // 7: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
-	12, // 8: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
-	13, // 9: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
-	6,  // 10: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
-	14, // 11: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
-	15, // 12: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
-	16, // 13: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
-	17, // 14: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
-	18, // 15: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
-	19, // 16: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
-	20, // 17: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
-	0,  // 18: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	21, // 19: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	22, // 20: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 6: intentledger.wire.Command.join:type_name -> intentledger.v1.Member
+	15, // 7: intentledger.wire.Command.drain:type_name -> intentledger.v1.DrainRequest
+	16, // 8: intentledger.wire.Command.remove:type_name -> intentledger.v1.RemoveRequest
+	7,  // 9: intentledger.wire.Command.sighting:type_name -> intentledger.wire.Sighting
+	8,  // 10: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
+	10, // 11: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
+	17, // 12: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
+	18, // 13: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
+	19, // 14: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
+	20, // 15: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
+	6,  // 16: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
+	21, // 17: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
+	22, // 18: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
+	23, // 19: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
+	24, // 20: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
+	25, // 21: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
+	26, // 22: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
+	27, // 23: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
+	0,  // 24: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	28, // 25: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	29, // 26: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	9,  // 27: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }
@@ -750,6 +1089,12 @@ func file_wire_command_proto_init() {
 		(*Command_PutKey)(nil),
 		(*Command_RevokeKey)(nil),
 		(*Command_ReadDirectory)(nil),
+		(*Command_Join)(nil),
+		(*Command_Drain)(nil),
+		(*Command_Remove)(nil),
+		(*Command_Sighting)(nil),
+		(*Command_Replan)(nil),
+		(*Command_Settled)(nil),
 		(*Command_Init)(nil),
 		(*Command_Status)(nil),
 		(*Command_Vouch)(nil),
@@ -762,7 +1107,7 @@ func file_wire_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_command_proto_rawDesc), len(file_wire_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

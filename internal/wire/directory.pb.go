@@ -24,15 +24,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Its lists only grow, and an element keeps its place.
 type Directory struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Cluster   string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // Rises with every change.
-	Members   []*v1.Member           `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	Routes    []*v1.Route            `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
-	Keepers   []uint64               `protobuf:"varint,5,rep,packed,name=keepers,proto3" json:"keepers,omitempty"` // The members that replicate the directory itself.
-	Providers []*Provider            `protobuf:"bytes,6,rep,name=providers,proto3" json:"providers,omitempty"`
-	Keys      []*StoredKey           `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Cluster    string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Version    uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`      // Rises with every change.
+	Members    []*v1.Member           `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`       // By id, from 1.
+	Placements []*Placement           `protobuf:"bytes,4,rep,name=placements,proto3" json:"placements,omitempty"` // By Raft group. The first is the directory's own.
+	Providers  []*Provider            `protobuf:"bytes,6,rep,name=providers,proto3" json:"providers,omitempty"`
+	Keys       []*StoredKey           `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The runs of the processes that Init counted on. Only they may start a replica with
 	// no history; any other node without data has lost it.
 	Founders      []uint64 `protobuf:"fixed64,8,rep,packed,name=founders,proto3" json:"founders,omitempty"`
@@ -91,16 +91,9 @@ func (x *Directory) GetMembers() []*v1.Member {
 	return nil
 }
 
-func (x *Directory) GetRoutes() []*v1.Route {
+func (x *Directory) GetPlacements() []*Placement {
 	if x != nil {
-		return x.Routes
-	}
-	return nil
-}
-
-func (x *Directory) GetKeepers() []uint64 {
-	if x != nil {
-		return x.Keepers
+		return x.Placements
 	}
 	return nil
 }
@@ -126,6 +119,178 @@ func (x *Directory) GetFounders() []uint64 {
 	return nil
 }
 
+// What changed between two versions: the new elements of each list, and their places.
+type Delta struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Base          uint64                 `protobuf:"varint,1,opt,name=base,proto3" json:"base,omitempty"`
+	Changed       *Directory             `protobuf:"bytes,2,opt,name=changed,proto3" json:"changed,omitempty"`
+	Members       []uint32               `protobuf:"varint,3,rep,packed,name=members,proto3" json:"members,omitempty"`
+	Placements    []uint32               `protobuf:"varint,4,rep,packed,name=placements,proto3" json:"placements,omitempty"`
+	Providers     []uint32               `protobuf:"varint,5,rep,packed,name=providers,proto3" json:"providers,omitempty"`
+	Keys          []uint32               `protobuf:"varint,6,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delta) Reset() {
+	*x = Delta{}
+	mi := &file_wire_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delta) ProtoMessage() {}
+
+func (x *Delta) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delta.ProtoReflect.Descriptor instead.
+func (*Delta) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Delta) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *Delta) GetChanged() *Directory {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
+}
+
+func (x *Delta) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Delta) GetPlacements() []uint32 {
+	if x != nil {
+		return x.Placements
+	}
+	return nil
+}
+
+func (x *Delta) GetProviders() []uint32 {
+	if x != nil {
+		return x.Providers
+	}
+	return nil
+}
+
+func (x *Delta) GetKeys() []uint32 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// Where a Raft group is, and where it should be. The directory only says what it wants;
+// the group's leader makes the change, and reports when it is done.
+type Placement struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FirstHash uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
+	Target    []uint64               `protobuf:"varint,2,rep,packed,name=target,proto3" json:"target,omitempty"` // The preferred leader first.
+	Plan      uint64                 `protobuf:"varint,3,opt,name=plan,proto3" json:"plan,omitempty"`            // Rises whenever target becomes another set.
+	Settled   uint64                 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`      // The last plan that the group has carried out.
+	// Members of earlier targets, which keep their replicas until the plan is settled.
+	Leaving       []uint64 `protobuf:"varint,5,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	Joining       uint64   `protobuf:"varint,6,opt,name=joining,proto3" json:"joining,omitempty"` // The member that the plan adds.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_wire_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Placement) GetFirstHash() uint64 {
+	if x != nil {
+		return x.FirstHash
+	}
+	return 0
+}
+
+func (x *Placement) GetTarget() []uint64 {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *Placement) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
+}
+
+func (x *Placement) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
+func (x *Placement) GetLeaving() []uint64 {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
+func (x *Placement) GetJoining() uint64 {
+	if x != nil {
+		return x.Joining
+	}
+	return 0
+}
+
 type Provider struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -136,7 +301,7 @@ type Provider struct {
 
 func (x *Provider) Reset() {
 	*x = Provider{}
-	mi := &file_wire_directory_proto_msgTypes[1]
+	mi := &file_wire_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +313,7 @@ func (x *Provider) String() string {
 func (*Provider) ProtoMessage() {}
 
 func (x *Provider) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[1]
+	mi := &file_wire_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +326,7 @@ func (x *Provider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Provider.ProtoReflect.Descriptor instead.
 func (*Provider) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{1}
+	return file_wire_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Provider) GetNamespace() string {
@@ -188,7 +353,7 @@ type StoredKey struct {
 
 func (x *StoredKey) Reset() {
 	*x = StoredKey{}
-	mi := &file_wire_directory_proto_msgTypes[2]
+	mi := &file_wire_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +365,7 @@ func (x *StoredKey) String() string {
 func (*StoredKey) ProtoMessage() {}
 
 func (x *StoredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[2]
+	mi := &file_wire_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +378,7 @@ func (x *StoredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredKey.ProtoReflect.Descriptor instead.
 func (*StoredKey) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{2}
+	return file_wire_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredKey) GetKey() *v1.Key {
@@ -234,16 +399,34 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\"\xc5\x02\n" +
+	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\"\xb9\x02\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
-	"\amembers\x18\x03 \x03(\v2\x17.intentledger.v1.MemberR\amembers\x12.\n" +
-	"\x06routes\x18\x04 \x03(\v2\x16.intentledger.v1.RouteR\x06routes\x12\x18\n" +
-	"\akeepers\x18\x05 \x03(\x04R\akeepers\x129\n" +
+	"\amembers\x18\x03 \x03(\v2\x17.intentledger.v1.MemberR\amembers\x12<\n" +
+	"\n" +
+	"placements\x18\x04 \x03(\v2\x1c.intentledger.wire.PlacementR\n" +
+	"placements\x129\n" +
 	"\tproviders\x18\x06 \x03(\v2\x1b.intentledger.wire.ProviderR\tproviders\x120\n" +
 	"\x04keys\x18\a \x03(\v2\x1c.intentledger.wire.StoredKeyR\x04keys\x12\x1a\n" +
-	"\bfounders\x18\b \x03(\x06R\bfounders\"i\n" +
+	"\bfounders\x18\b \x03(\x06R\bfounders\"\xbf\x01\n" +
+	"\x05Delta\x12\x12\n" +
+	"\x04base\x18\x01 \x01(\x04R\x04base\x126\n" +
+	"\achanged\x18\x02 \x01(\v2\x1c.intentledger.wire.DirectoryR\achanged\x12\x18\n" +
+	"\amembers\x18\x03 \x03(\rR\amembers\x12\x1e\n" +
+	"\n" +
+	"placements\x18\x04 \x03(\rR\n" +
+	"placements\x12\x1c\n" +
+	"\tproviders\x18\x05 \x03(\rR\tproviders\x12\x12\n" +
+	"\x04keys\x18\x06 \x03(\rR\x04keys\"\xa4\x01\n" +
+	"\tPlacement\x12\x1d\n" +
+	"\n" +
+	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x16\n" +
+	"\x06target\x18\x02 \x03(\x04R\x06target\x12\x12\n" +
+	"\x04plan\x18\x03 \x01(\x04R\x04plan\x12\x18\n" +
+	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x18\n" +
+	"\aleaving\x18\x05 \x03(\x04R\aleaving\x12\x18\n" +
+	"\ajoining\x18\x06 \x01(\x04R\ajoining\"i\n" +
 	"\bProvider\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12?\n" +
 	"\bsettings\x18\x02 \x01(\v2#.intentledger.v1.SetProviderRequestR\bsettings\"G\n" +
@@ -263,28 +446,30 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 	return file_wire_directory_proto_rawDescData
 }
 
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_wire_directory_proto_goTypes = []any{
 	(*Directory)(nil),             // 0: intentledger.wire.Directory
-	(*Provider)(nil),              // 1: intentledger.wire.Provider
-	(*StoredKey)(nil),             // 2: intentledger.wire.StoredKey
-	(*v1.Member)(nil),             // 3: intentledger.v1.Member
-	(*v1.Route)(nil),              // 4: intentledger.v1.Route
-	(*v1.SetProviderRequest)(nil), // 5: intentledger.v1.SetProviderRequest
-	(*v1.Key)(nil),                // 6: intentledger.v1.Key
+	(*Delta)(nil),                 // 1: intentledger.wire.Delta
+	(*Placement)(nil),             // 2: intentledger.wire.Placement
+	(*Provider)(nil),              // 3: intentledger.wire.Provider
+	(*StoredKey)(nil),             // 4: intentledger.wire.StoredKey
+	(*v1.Member)(nil),             // 5: intentledger.v1.Member
+	(*v1.SetProviderRequest)(nil), // 6: intentledger.v1.SetProviderRequest
+	(*v1.Key)(nil),                // 7: intentledger.v1.Key
 }
 var file_wire_directory_proto_depIdxs = []int32{
-	3, // 0: intentledger.wire.Directory.members:type_name -> intentledger.v1.Member
-	4, // 1: intentledger.wire.Directory.routes:type_name -> intentledger.v1.Route
-	1, // 2: intentledger.wire.Directory.providers:type_name -> intentledger.wire.Provider
-	2, // 3: intentledger.wire.Directory.keys:type_name -> intentledger.wire.StoredKey
-	5, // 4: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
-	6, // 5: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 0: intentledger.wire.Directory.members:type_name -> intentledger.v1.Member
+	2, // 1: intentledger.wire.Directory.placements:type_name -> intentledger.wire.Placement
+	3, // 2: intentledger.wire.Directory.providers:type_name -> intentledger.wire.Provider
+	4, // 3: intentledger.wire.Directory.keys:type_name -> intentledger.wire.StoredKey
+	0, // 4: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
+	6, // 5: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
+	7, // 6: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -298,7 +483,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

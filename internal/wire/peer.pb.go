@@ -39,6 +39,8 @@ type Envelope struct {
 	Forwards         []*Forward             `protobuf:"bytes,9,rep,name=forwards,proto3" json:"forwards,omitempty"`
 	Answers          []*Answer              `protobuf:"bytes,10,rep,name=answers,proto3" json:"answers,omitempty"`
 	Abandoned        []uint64               `protobuf:"varint,11,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"` // Ids of forwards.
+	Delta            *Delta                 `protobuf:"bytes,12,opt,name=delta,proto3" json:"delta,omitempty"`                 // In place of directory, for a node that is only a little behind.
+	Load             uint32                 `protobuf:"varint,13,opt,name=load,proto3" json:"load,omitempty"`                  // Requests a second at the sender's leaders.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -148,6 +150,20 @@ func (x *Envelope) GetAbandoned() []uint64 {
 		return x.Abandoned
 	}
 	return nil
+}
+
+func (x *Envelope) GetDelta() *Delta {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
+func (x *Envelope) GetLoad() uint32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
 }
 
 // From a node that belongs to no cluster.
@@ -783,6 +799,8 @@ type Report struct {
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Last          *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	Blank         bool                   `protobuf:"varint,4,opt,name=blank,proto3" json:"blank,omitempty"`
+	Config        *Config                `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`   // The newest that it knows to be committed. Absent if it has none.
+	Pending       []*Config              `protobuf:"bytes,6,rep,name=pending,proto3" json:"pending,omitempty"` // Later ones in its log.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +863,158 @@ func (x *Report) GetBlank() bool {
 	return false
 }
 
+func (x *Report) GetConfig() *Config {
+	if x != nil {
+		return x.Config
+	}
+	return nil
+}
+
+func (x *Report) GetPending() []*Config {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+// Who belongs to a Raft group. The entry that changes that holds the result, and so do
+// the stored state and a snapshot's offer.
+type Config struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`     // Of that entry.
+	Plan          uint64                 `protobuf:"varint,2,opt,name=plan,proto3" json:"plan,omitempty"`       // The directory's plan that it serves. No leader acts on an earlier one.
+	Settled       bool                   `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"` // The plan is carried out, and a majority knows.
+	Voters        []uint64               `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Outgoing      []uint64               `protobuf:"varint,5,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"` // The earlier voters, while both sets must agree.
+	Learners      []*Learner             `protobuf:"bytes,6,rep,name=learners,proto3" json:"learners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Config) Reset() {
+	*x = Config{}
+	mi := &file_wire_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Config) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Config) ProtoMessage() {}
+
+func (x *Config) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Config.ProtoReflect.Descriptor instead.
+func (*Config) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Config) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Config) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
+}
+
+func (x *Config) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+func (x *Config) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Config) GetOutgoing() []uint64 {
+	if x != nil {
+		return x.Outgoing
+	}
+	return nil
+}
+
+func (x *Config) GetLearners() []*Learner {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
+type Learner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"` // From its Ask. That start began before it was a voter.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Learner) Reset() {
+	*x = Learner{}
+	mi := &file_wire_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Learner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Learner) ProtoMessage() {}
+
+func (x *Learner) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Learner.ProtoReflect.Descriptor instead.
+func (*Learner) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Learner) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Learner) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // What a replica stores about its right to take part.
 type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -857,7 +1027,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1039,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1052,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Standing) GetVouched() bool {
@@ -917,7 +1087,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1099,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1112,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Floor) GetPeer() uint64 {
@@ -971,7 +1141,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1153,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1166,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PageRequest) GetTerm() uint64 {
@@ -1031,7 +1201,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1213,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1226,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Page) GetRequest() *PageRequest {
@@ -1084,7 +1254,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\"\xc8\x03\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\"\x8c\x04\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x10\n" +
@@ -1097,7 +1267,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\bforwards\x18\t \x03(\v2\x1a.intentledger.wire.ForwardR\bforwards\x123\n" +
 	"\aanswers\x18\n" +
 	" \x03(\v2\x19.intentledger.wire.AnswerR\aanswers\x12\x1c\n" +
-	"\tabandoned\x18\v \x03(\x04R\tabandoned\"\x91\x01\n" +
+	"\tabandoned\x18\v \x03(\x04R\tabandoned\x12.\n" +
+	"\x05delta\x18\f \x01(\v2\x18.intentledger.wire.DeltaR\x05delta\x12\x12\n" +
+	"\x04load\x18\r \x01(\rR\x04load\"\x91\x01\n" +
 	"\bGreeting\x12+\n" +
 	"\x04self\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x04self\x12\x10\n" +
 	"\x03met\x18\x02 \x03(\tR\x03met\x12\x16\n" +
@@ -1144,12 +1316,24 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x1b\n" +
 	"\x03Ask\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"y\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xe1\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12/\n" +
 	"\x04last\x18\x03 \x01(\v2\x1b.intentledger.wire.PositionR\x04last\x12\x14\n" +
-	"\x05blank\x18\x04 \x01(\bR\x05blank\"l\n" +
+	"\x05blank\x18\x04 \x01(\bR\x05blank\x121\n" +
+	"\x06config\x18\x05 \x01(\v2\x19.intentledger.wire.ConfigR\x06config\x123\n" +
+	"\apending\x18\x06 \x03(\v2\x19.intentledger.wire.ConfigR\apending\"\xb8\x01\n" +
+	"\x06Config\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x18\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\x12\x16\n" +
+	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12\x1a\n" +
+	"\boutgoing\x18\x05 \x03(\x04R\boutgoing\x126\n" +
+	"\blearners\x18\x06 \x03(\v2\x1a.intentledger.wire.LearnerR\blearners\"/\n" +
+	"\aLearner\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"l\n" +
 	"\bStanding\x12\x18\n" +
 	"\avouched\x18\x01 \x01(\bR\avouched\x12\x14\n" +
 	"\x05blank\x18\x02 \x01(\bR\x05blank\x120\n" +
@@ -1178,7 +1362,7 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),     // 0: intentledger.wire.Envelope
 	(*Greeting)(nil),     // 1: intentledger.wire.Greeting
@@ -1190,39 +1374,46 @@ var file_wire_peer_proto_goTypes = []any{
 	(*Position)(nil),     // 7: intentledger.wire.Position
 	(*Ask)(nil),          // 8: intentledger.wire.Ask
 	(*Report)(nil),       // 9: intentledger.wire.Report
-	(*Standing)(nil),     // 10: intentledger.wire.Standing
-	(*Floor)(nil),        // 11: intentledger.wire.Floor
-	(*PageRequest)(nil),  // 12: intentledger.wire.PageRequest
-	(*Page)(nil),         // 13: intentledger.wire.Page
-	(*Directory)(nil),    // 14: intentledger.wire.Directory
-	(*v1.Member)(nil),    // 15: intentledger.v1.Member
-	(*Command)(nil),      // 16: intentledger.wire.Command
-	(*Reply)(nil),        // 17: intentledger.wire.Reply
+	(*Config)(nil),       // 10: intentledger.wire.Config
+	(*Learner)(nil),      // 11: intentledger.wire.Learner
+	(*Standing)(nil),     // 12: intentledger.wire.Standing
+	(*Floor)(nil),        // 13: intentledger.wire.Floor
+	(*PageRequest)(nil),  // 14: intentledger.wire.PageRequest
+	(*Page)(nil),         // 15: intentledger.wire.Page
+	(*Directory)(nil),    // 16: intentledger.wire.Directory
+	(*Delta)(nil),        // 17: intentledger.wire.Delta
+	(*v1.Member)(nil),    // 18: intentledger.v1.Member
+	(*Command)(nil),      // 19: intentledger.wire.Command
+	(*Reply)(nil),        // 20: intentledger.wire.Reply
 }
 var file_wire_peer_proto_depIdxs = []int32{
-	14, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
+	16, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
 	1,  // 1: intentledger.wire.Envelope.greeting:type_name -> intentledger.wire.Greeting
 	4,  // 2: intentledger.wire.Envelope.messages:type_name -> intentledger.wire.GroupMessage
 	2,  // 3: intentledger.wire.Envelope.forwards:type_name -> intentledger.wire.Forward
 	3,  // 4: intentledger.wire.Envelope.answers:type_name -> intentledger.wire.Answer
-	15, // 5: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
-	16, // 6: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
-	17, // 7: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
-	5,  // 8: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
-	8,  // 9: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
-	9,  // 10: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
-	12, // 11: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
-	13, // 12: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
-	6,  // 13: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
-	7,  // 14: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
-	11, // 15: intentledger.wire.Standing.floors:type_name -> intentledger.wire.Floor
-	7,  // 16: intentledger.wire.Floor.last:type_name -> intentledger.wire.Position
-	12, // 17: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
+	18, // 6: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
+	19, // 7: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
+	20, // 8: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
+	5,  // 9: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
+	8,  // 10: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
+	9,  // 11: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
+	14, // 12: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
+	15, // 13: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
+	6,  // 14: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
+	7,  // 15: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
+	10, // 16: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
+	10, // 17: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
+	11, // 18: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
+	13, // 19: intentledger.wire.Standing.floors:type_name -> intentledger.wire.Floor
+	7,  // 20: intentledger.wire.Floor.last:type_name -> intentledger.wire.Position
+	14, // 21: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1246,7 +1437,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

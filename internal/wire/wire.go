@@ -3,6 +3,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -32,3 +33,14 @@ func Encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
 	}
 	return data
 }
+
+// Holders lists the members that keep a replica of the group, the preferred leader first.
+func (x *Placement) Holders() []uint64 {
+	if len(x.Leaving) == 0 {
+		return x.Target
+	}
+	return slices.Concat(x.Target, x.Leaving)
+}
+
+// Moving reports whether the group has yet to carry out its plan.
+func (x *Placement) Moving() bool { return x.Settled != x.Plan }

@@ -326,7 +326,8 @@ func (x *StatusResponse) GetWarnings() []string {
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	Up            bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"` // It answered this request.
+	Up            bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`       // It answered this request.
+	Peers         uint32                 `protobuf:"varint,3,opt,name=peers,proto3" json:"peers,omitempty"` // The nodes with which it shares a Raft group.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,12 +376,20 @@ func (x *NodeStatus) GetUp() bool {
 	return false
 }
 
+func (x *NodeStatus) GetPeers() uint32 {
+	if x != nil {
+		return x.Peers
+	}
+	return 0
+}
+
 type PartitionStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	Serving       bool                   `protobuf:"varint,2,opt,name=serving,proto3" json:"serving,omitempty"` // Its leader has just been confirmed by a majority.
 	Leader        uint64                 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	MovingTo      []uint64               `protobuf:"varint,5,rep,packed,name=moving_to,json=movingTo,proto3" json:"moving_to,omitempty"` // The members that will hold it, while replicas move.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,10 +452,17 @@ func (x *PartitionStatus) GetReplicas() []*ReplicaStatus {
 	return nil
 }
 
+func (x *PartitionStatus) GetMovingTo() []uint64 {
+	if x != nil {
+		return x.MovingTo
+	}
+	return nil
+}
+
 type ReplicaStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"` // leader, follower, candidate, waiting or unreachable.
+	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"` // leader, follower, candidate, learner, waiting or unreachable.
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	AppliedIndex  uint64                 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
@@ -707,6 +723,174 @@ func (x *VouchResponse) GetRisks() []string {
 	return nil
 }
 
+type DrainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`  // Its name.
+	Undo          bool                   `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"` // Let it hold replicas again.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainRequest) Reset() {
+	*x = DrainRequest{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainRequest) ProtoMessage() {}
+
+func (x *DrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
+func (*DrainRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DrainRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DrainRequest) GetUndo() bool {
+	if x != nil {
+		return x.Undo
+	}
+	return false
+}
+
+type DrainResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainResponse) Reset() {
+	*x = DrainResponse{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainResponse) ProtoMessage() {}
+
+func (x *DrainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
+func (*DrainResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+type RemoveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"` // Its name.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveRequest) Reset() {
+	*x = RemoveRequest{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveRequest) ProtoMessage() {}
+
+func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
+func (*RemoveRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RemoveRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type RemoveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveResponse) Reset() {
+	*x = RemoveResponse{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveResponse) ProtoMessage() {}
+
+func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
+func (*RemoveResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
 type Key struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // Unique in the cluster.
@@ -719,7 +903,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[10]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +915,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[10]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +928,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Key) GetName() string {
@@ -786,7 +970,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[11]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +982,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[11]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +995,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -845,7 +1029,7 @@ type CreateKeyResponse struct {
 
 func (x *CreateKeyResponse) Reset() {
 	*x = CreateKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[12]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +1041,7 @@ func (x *CreateKeyResponse) String() string {
 func (*CreateKeyResponse) ProtoMessage() {}
 
 func (x *CreateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[12]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +1054,7 @@ func (x *CreateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyResponse.ProtoReflect.Descriptor instead.
 func (*CreateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateKeyResponse) GetKey() *Key {
@@ -896,7 +1080,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1092,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1105,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -939,7 +1123,7 @@ type RevokeKeyResponse struct {
 
 func (x *RevokeKeyResponse) Reset() {
 	*x = RevokeKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1135,7 @@ func (x *RevokeKeyResponse) String() string {
 func (*RevokeKeyResponse) ProtoMessage() {}
 
 func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1148,7 @@ func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyResponse.ProtoReflect.Descriptor instead.
 func (*RevokeKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type ListKeysRequest struct {
@@ -975,7 +1159,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1171,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1184,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type ListKeysResponse struct {
@@ -1012,7 +1196,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1208,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1221,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -1074,16 +1258,18 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"partitions\x12>\n" +
 	"\tdirectory\x18\x05 \x01(\v2 .intentledger.v1.PartitionStatusR\tdirectory\x12=\n" +
 	"\tproviders\x18\x06 \x03(\v2\x1f.intentledger.v1.ProviderStatusR\tproviders\x12\x1a\n" +
-	"\bwarnings\x18\a \x03(\tR\bwarnings\"M\n" +
+	"\bwarnings\x18\a \x03(\tR\bwarnings\"c\n" +
 	"\n" +
 	"NodeStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x06member\x12\x0e\n" +
-	"\x02up\x18\x02 \x01(\bR\x02up\"\x9d\x01\n" +
+	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
+	"\x05peers\x18\x03 \x01(\rR\x05peers\"\xba\x01\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x04R\x06leader\x12:\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1e.intentledger.v1.ReplicaStatusR\breplicas\"\xd1\x01\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1e.intentledger.v1.ReplicaStatusR\breplicas\x12\x1b\n" +
+	"\tmoving_to\x18\x05 \x03(\x04R\bmovingTo\"\xd1\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1104,7 +1290,14 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"%\n" +
 	"\rVouchResponse\x12\x14\n" +
-	"\x05risks\x18\x01 \x03(\tR\x05risks\"|\n" +
+	"\x05risks\x18\x01 \x03(\tR\x05risks\"6\n" +
+	"\fDrainRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\"\x0f\n" +
+	"\rDrainResponse\"#\n" +
+	"\rRemoveRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x10\n" +
+	"\x0eRemoveResponse\"|\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12)\n" +
@@ -1128,11 +1321,13 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\vROLE_READER\x10\x01\x12\x0e\n" +
 	"\n" +
 	"ROLE_AGENT\x10\x02\x12\x11\n" +
-	"\rROLE_OPERATOR\x10\x032\xd8\x03\n" +
+	"\rROLE_OPERATOR\x10\x032\xeb\x04\n" +
 	"\x05Admin\x12C\n" +
 	"\x04Init\x12\x1c.intentledger.v1.InitRequest\x1a\x1d.intentledger.v1.InitResponse\x12I\n" +
 	"\x06Status\x12\x1e.intentledger.v1.StatusRequest\x1a\x1f.intentledger.v1.StatusResponse\x12F\n" +
-	"\x05Vouch\x12\x1d.intentledger.v1.VouchRequest\x1a\x1e.intentledger.v1.VouchResponse\x12R\n" +
+	"\x05Vouch\x12\x1d.intentledger.v1.VouchRequest\x1a\x1e.intentledger.v1.VouchResponse\x12F\n" +
+	"\x05Drain\x12\x1d.intentledger.v1.DrainRequest\x1a\x1e.intentledger.v1.DrainResponse\x12I\n" +
+	"\x06Remove\x12\x1e.intentledger.v1.RemoveRequest\x1a\x1f.intentledger.v1.RemoveResponse\x12R\n" +
 	"\tCreateKey\x12!.intentledger.v1.CreateKeyRequest\x1a\".intentledger.v1.CreateKeyResponse\x12R\n" +
 	"\tRevokeKey\x12!.intentledger.v1.RevokeKeyRequest\x1a\".intentledger.v1.RevokeKeyResponse\x12O\n" +
 	"\bListKeys\x12 .intentledger.v1.ListKeysRequest\x1a!.intentledger.v1.ListKeysResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
@@ -1150,7 +1345,7 @@ func file_intentledger_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_intentledger_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_intentledger_v1_admin_proto_goTypes = []any{
 	(Role)(0),                 // 0: intentledger.v1.Role
 	(*InitRequest)(nil),       // 1: intentledger.v1.InitRequest
@@ -1163,41 +1358,49 @@ var file_intentledger_v1_admin_proto_goTypes = []any{
 	(*ProviderStatus)(nil),    // 8: intentledger.v1.ProviderStatus
 	(*VouchRequest)(nil),      // 9: intentledger.v1.VouchRequest
 	(*VouchResponse)(nil),     // 10: intentledger.v1.VouchResponse
-	(*Key)(nil),               // 11: intentledger.v1.Key
-	(*CreateKeyRequest)(nil),  // 12: intentledger.v1.CreateKeyRequest
-	(*CreateKeyResponse)(nil), // 13: intentledger.v1.CreateKeyResponse
-	(*RevokeKeyRequest)(nil),  // 14: intentledger.v1.RevokeKeyRequest
-	(*RevokeKeyResponse)(nil), // 15: intentledger.v1.RevokeKeyResponse
-	(*ListKeysRequest)(nil),   // 16: intentledger.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),  // 17: intentledger.v1.ListKeysResponse
-	(*Member)(nil),            // 18: intentledger.v1.Member
+	(*DrainRequest)(nil),      // 11: intentledger.v1.DrainRequest
+	(*DrainResponse)(nil),     // 12: intentledger.v1.DrainResponse
+	(*RemoveRequest)(nil),     // 13: intentledger.v1.RemoveRequest
+	(*RemoveResponse)(nil),    // 14: intentledger.v1.RemoveResponse
+	(*Key)(nil),               // 15: intentledger.v1.Key
+	(*CreateKeyRequest)(nil),  // 16: intentledger.v1.CreateKeyRequest
+	(*CreateKeyResponse)(nil), // 17: intentledger.v1.CreateKeyResponse
+	(*RevokeKeyRequest)(nil),  // 18: intentledger.v1.RevokeKeyRequest
+	(*RevokeKeyResponse)(nil), // 19: intentledger.v1.RevokeKeyResponse
+	(*ListKeysRequest)(nil),   // 20: intentledger.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),  // 21: intentledger.v1.ListKeysResponse
+	(*Member)(nil),            // 22: intentledger.v1.Member
 }
 var file_intentledger_v1_admin_proto_depIdxs = []int32{
-	18, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
+	22, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
 	5,  // 1: intentledger.v1.StatusResponse.nodes:type_name -> intentledger.v1.NodeStatus
 	6,  // 2: intentledger.v1.StatusResponse.partitions:type_name -> intentledger.v1.PartitionStatus
 	6,  // 3: intentledger.v1.StatusResponse.directory:type_name -> intentledger.v1.PartitionStatus
 	8,  // 4: intentledger.v1.StatusResponse.providers:type_name -> intentledger.v1.ProviderStatus
-	18, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
+	22, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
 	7,  // 6: intentledger.v1.PartitionStatus.replicas:type_name -> intentledger.v1.ReplicaStatus
 	0,  // 7: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
 	0,  // 8: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
-	11, // 9: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
-	11, // 10: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
+	15, // 9: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
+	15, // 10: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
 	1,  // 11: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
 	3,  // 12: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
 	9,  // 13: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
-	12, // 14: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
-	14, // 15: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
-	16, // 16: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
-	2,  // 17: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
-	4,  // 18: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
-	10, // 19: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
-	13, // 20: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
-	15, // 21: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
-	17, // 22: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
+	11, // 14: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
+	13, // 15: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
+	16, // 16: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
+	18, // 17: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
+	20, // 18: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
+	2,  // 19: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
+	4,  // 20: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
+	10, // 21: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
+	12, // 22: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
+	14, // 23: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
+	17, // 24: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
+	19, // 25: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
+	21, // 26: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1215,7 +1418,7 @@ func file_intentledger_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_admin_proto_rawDesc), len(file_intentledger_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

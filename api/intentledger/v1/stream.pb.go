@@ -842,6 +842,7 @@ type GetRoutesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	Routes        []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"` // By first_hash, ascending from 0.
+	Cluster       string                 `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,6 +891,13 @@ func (x *GetRoutesResponse) GetRoutes() []*Route {
 	return nil
 }
 
+func (x *GetRoutesResponse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -897,6 +905,9 @@ type Member struct {
 	Rack          string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
 	Addr          string                 `protobuf:"bytes,4,opt,name=addr,proto3" json:"addr,omitempty"`                         // For clients.
 	PeerAddr      string                 `protobuf:"bytes,5,opt,name=peer_addr,json=peerAddr,proto3" json:"peer_addr,omitempty"` // For other nodes.
+	Draining      bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`                // It is giving up its replicas, and takes no more.
+	Lost          bool                   `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`                        // It has been silent for so long that its replicas are rebuilt elsewhere.
+	Removed       bool                   `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +975,27 @@ func (x *Member) GetPeerAddr() string {
 		return x.PeerAddr
 	}
 	return ""
+}
+
+func (x *Member) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *Member) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *Member) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 // A partition holds the tasks, and hands out the chores of the providers, whose
@@ -1093,16 +1125,20 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
 	"\arefusal\x18\x03 \x01(\v2\x18.intentledger.v1.RefusalR\arefusal\"\x12\n" +
-	"\x10GetRoutesRequest\"v\n" +
+	"\x10GetRoutesRequest\"\x90\x01\n" +
 	"\x11GetRoutesResponse\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.intentledger.v1.MemberR\amembers\x12.\n" +
-	"\x06routes\x18\x02 \x03(\v2\x16.intentledger.v1.RouteR\x06routes\"q\n" +
+	"\x06routes\x18\x02 \x03(\v2\x16.intentledger.v1.RouteR\x06routes\x12\x18\n" +
+	"\acluster\x18\x03 \x01(\tR\acluster\"\xbb\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x12\n" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x1b\n" +
-	"\tpeer_addr\x18\x05 \x01(\tR\bpeerAddr\"x\n" +
+	"\tpeer_addr\x18\x05 \x01(\tR\bpeerAddr\x12\x1a\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x12\n" +
+	"\x04lost\x18\a \x01(\bR\x04lost\x12\x18\n" +
+	"\aremoved\x18\b \x01(\bR\aremoved\"x\n" +
 	"\x05Route\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1d\n" +
 	"\n" +

@@ -32,6 +32,10 @@ const (
 	AdminStatusProcedure = "/intentledger.v1.Admin/Status"
 	// AdminVouchProcedure is the procedure name of the Admin's Vouch RPC.
 	AdminVouchProcedure = "/intentledger.v1.Admin/Vouch"
+	// AdminDrainProcedure is the procedure name of the Admin's Drain RPC.
+	AdminDrainProcedure = "/intentledger.v1.Admin/Drain"
+	// AdminRemoveProcedure is the procedure name of the Admin's Remove RPC.
+	AdminRemoveProcedure = "/intentledger.v1.Admin/Remove"
 	// AdminCreateKeyProcedure is the procedure name of the Admin's CreateKey RPC.
 	AdminCreateKeyProcedure = "/intentledger.v1.Admin/CreateKey"
 	// AdminRevokeKeyProcedure is the procedure name of the Admin's RevokeKey RPC.
@@ -60,6 +64,20 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_intentledger_v1_admin_proto.Services().ByName("Admin").Methods().ByName("Vouch"),
 			Procedure:  AdminVouchProcedure,
+		}
+	})
+	adminDrainSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_admin_proto.Services().ByName("Admin").Methods().ByName("Drain"),
+			Procedure:  AdminDrainProcedure,
+		}
+	})
+	adminRemoveSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_admin_proto.Services().ByName("Admin").Methods().ByName("Remove"),
+			Procedure:  AdminRemoveProcedure,
 		}
 	})
 	adminCreateKeySpec = sync.OnceValue(func() connect.Spec {
@@ -92,6 +110,10 @@ type AdminClient interface {
 	Status(context.Context, *v1.StatusRequest) (*v1.StatusResponse, error)
 	// Lets a node's waiting replicas take part without their peers' word.
 	Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error)
+	// Moves a node's replicas to the others. Status shows the progress.
+	Drain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error)
+	// Ends the membership of a node that holds no replicas.
+	Remove(context.Context, *v1.RemoveRequest) (*v1.RemoveResponse, error)
 	CreateKey(context.Context, *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error)
 	RevokeKey(context.Context, *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error)
 	ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error)
@@ -110,6 +132,10 @@ type AdminHandler interface {
 	Status(context.Context, *v1.StatusRequest) (*v1.StatusResponse, error)
 	// Lets a node's waiting replicas take part without their peers' word.
 	Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error)
+	// Moves a node's replicas to the others. Status shows the progress.
+	Drain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error)
+	// Ends the membership of a node that holds no replicas.
+	Remove(context.Context, *v1.RemoveRequest) (*v1.RemoveResponse, error)
 	CreateKey(context.Context, *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error)
 	RevokeKey(context.Context, *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error)
 	ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error)
@@ -122,6 +148,8 @@ func RegisterAdminHandler(server *connect.Server, svc AdminHandler) {
 		connect.Method{Spec: adminInitSpec(), Handler: adapter.init},
 		connect.Method{Spec: adminStatusSpec(), Handler: adapter.status},
 		connect.Method{Spec: adminVouchSpec(), Handler: adapter.vouch},
+		connect.Method{Spec: adminDrainSpec(), Handler: adapter.drain},
+		connect.Method{Spec: adminRemoveSpec(), Handler: adapter.remove},
 		connect.Method{Spec: adminCreateKeySpec(), Handler: adapter.createKey},
 		connect.Method{Spec: adminRevokeKeySpec(), Handler: adapter.revokeKey},
 		connect.Method{Spec: adminListKeysSpec(), Handler: adapter.listKeys},
@@ -141,6 +169,14 @@ func (UnimplementedAdminHandler) Status(context.Context, *v1.StatusRequest) (*v1
 
 func (UnimplementedAdminHandler) Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.Vouch is not implemented")
+}
+
+func (UnimplementedAdminHandler) Drain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.Drain is not implemented")
+}
+
+func (UnimplementedAdminHandler) Remove(context.Context, *v1.RemoveRequest) (*v1.RemoveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.Remove is not implemented")
 }
 
 func (UnimplementedAdminHandler) CreateKey(context.Context, *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error) {
@@ -178,6 +214,22 @@ func (c *adminClient) Status(ctx context.Context, req *v1.StatusRequest) (*v1.St
 func (c *adminClient) Vouch(ctx context.Context, req *v1.VouchRequest) (*v1.VouchResponse, error) {
 	var res v1.VouchResponse
 	if err := c.client.CallUnary(ctx, adminVouchSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminClient) Drain(ctx context.Context, req *v1.DrainRequest) (*v1.DrainResponse, error) {
+	var res v1.DrainResponse
+	if err := c.client.CallUnary(ctx, adminDrainSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminClient) Remove(ctx context.Context, req *v1.RemoveRequest) (*v1.RemoveResponse, error) {
+	var res v1.RemoveResponse
+	if err := c.client.CallUnary(ctx, adminRemoveSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -239,6 +291,30 @@ func (h adminHandler) vouch(ctx context.Context, _ connect.Spec, stream connect.
 		return err
 	}
 	res, err := h.svc.Vouch(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminHandler) drain(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.DrainRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Drain(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminHandler) remove(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.RemoveRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Remove(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,8 @@ func Create(cluster string, members []*v1.Member, partitions, replicas int) *wir
 		partitions = min(partitionsPerNode*len(members), MaxPartitions)
 	}
 	ring := interleave(members)
-	d := &wire.Directory{Cluster: cluster, Version: 1, Members: members, Keepers: copyset(ring, 0, replicas)}
+	d := &wire.Directory{Cluster: cluster, Version: 1, Members: members}
+	d.Placements = []*wire.Placement{{Target: copyset(ring, 0, replicas), Plan: 1, Settled: 1}}
 	for p := range partitions {
 		// Each round over the ring has another of a copyset's nodes lead, or succeed the
 		// leader, so a lost node's work is spread over all its peers.
@@ -37,10 +38,9 @@ func Create(cluster string, members []*v1.Member, partitions, replicas int) *wir
 		if round%2 == 1 {
 			slices.Reverse(set[1:])
 		}
-		d.Routes = append(d.Routes, &v1.Route{
-			Partition: uint32(p) + 1,
+		d.Placements = append(d.Placements, &wire.Placement{
 			FirstHash: math.MaxUint64 / uint64(partitions) * uint64(p),
-			Replicas:  set,
+			Target:    set, Plan: 1, Settled: 1,
 		})
 	}
 	return d

@@ -1,0 +1,163 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"intentledger/internal/directory"
+	"intentledger/internal/replica"
+	"intentledger/internal/wire"
+)
+
+const (
+	// DefaultRepairAfter outlasts a restart or a quick reboot.
+	DefaultRepairAfter = 2 * time.Minute
+	sightEvery         = time.Second
+	// A node can send a delta to one that is at most this many versions behind.
+	versionsKept = 32
+)
+
+// membership follows the directory.
+type membership struct {
+	dir *directory.Map // nil until the node belongs to a cluster
+	id  uint64
+	// stored is the version that is durable here. Replicas are made and erased by it, so
+	// that a restart never finds a replica that its directory has not heard of yet.
+	stored  *directory.Map
+	earlier []*wire.Directory
+	sightAt time.Duration
+	joining map[string]bool // the names that this node is asking the directory to admit
+}
+
+// enter makes the node a member of the cluster that d describes, and opens its replicas.
+func (n *Node) enter(d *wire.Directory, id uint64, trust replica.Trust) {
+	n.dir, n.id = directory.NewMap(d), id
+	n.stored = n.dir
+	n.Env.Publish(d)
+	n.groups = make([]group, n.dir.Groups())
+	for id := range n.groups {
+		n.groups[id].id = uint32(id)
+	}
+	for _, id := range slices.Concat(n.Disk.Log.Groups(), n.Disk.State.Groups()) {
+		if id != ownRecords && !n.holds(id) && !n.groups[id].erasing {
+			n.erase(id)
+		}
+	}
+	n.place(trust)
+}
+
+func (n *Node) holds(group uint32) bool { return slices.Contains(n.stored.Replicas(group), n.id) }
+
+// place opens and erases replicas until they match the stored directory.
+func (n *Node) place(trust replica.Trust) {
+	for _, p := range n.all {
+		p.neighbour = false
+	}
+	for id := range n.stored.Groups() {
+		switch g := &n.groups[id]; {
+		case !n.holds(id):
+			if g.replica != nil {
+				n.Log.Info("giving up a replica", "group", id)
+				n.erase(id)
+			}
+			continue
+		case g.replica == nil && !g.erasing:
+			n.open(id, trust)
+		}
+		for _, member := range n.stored.Replicas(id) {
+			if member != n.id {
+				n.peer(member).neighbour = true
+			}
+		}
+	}
+}
+
+// learn takes a version of the directory, from wherever it came.
+func (n *Node) learn(d *wire.Directory) {
+	old := n.dir.Directory
+	if d.Cluster != old.Cluster || d.Version <= old.Version {
+		return
+	}
+	// Through a delta, so that the versions kept share their memory.
+	d = directory.Patch(old, directory.Diff(old, d))
+	n.earlier = append(n.earlier[max(len(n.earlier)+1-versionsKept, 0):], old)
+	n.dir = directory.NewMap(d)
+	n.Env.Publish(d)
+	for _, r := range n.replicas {
+		r.Place(d.Placements[r.Group()])
+	}
+	if n.removed() && !old.Members[n.id-1].Removed {
+		n.Log.Warn(n.whyOutside())
+	}
+}
+
+func (n *Node) removed() bool { return n.dir.Member(n.id).Removed }
+
+// receiveNews takes what an envelope says of the directory.
+func (n *Node) receiveNews(e *wire.Envelope) {
+	if e.Directory != nil {
+		n.learn(e.Directory)
+	}
+	if e.Delta != nil && e.Delta.Base == n.dir.Version {
+		n.learn(directory.Patch(n.dir.Directory, e.Delta))
+	}
+}
+
+// tell puts in an envelope what a node at an earlier version lacks.
+func (n *Node) tell(e *wire.Envelope, version uint64) {
+	if i := slices.IndexFunc(n.earlier, func(d *wire.Directory) bool { return d.Version == version }); i >= 0 {
+		e.Delta = directory.Diff(n.earlier[i], n.dir.Directory)
+	} else {
+		e.Directory = n.dir.Directory
+	}
+}
+
+// welcome answers a node with an empty disk. The directory shows it whether it is a member.
+// If it is not, and was told to join this node, it is proposed as one.
+func (n *Node) welcome(from string, g *wire.Greeting) {
+	n.post(from, &wire.Envelope{Directory: n.dir.Directory})
+	self := g.GetSelf()
+	if !g.GetJoins() || self.GetPeerAddr() != from || n.joining[self.Name] || directory.CheckNewcomer(n.dir.Directory, self) != nil {
+		return
+	}
+	n.joining[self.Name] = true
+	n.route(n.newCall(&wire.Command{Kind: &wire.Command_Join{Join: self}}, func(*wire.Reply) { delete(n.joining, self.Name) }))
+}
+
+// tellDirectory sends a command that is simply sent again if it has no effect.
+func (n *Node) tellDirectory(command *wire.Command) {
+	c := n.newCall(command, func(*wire.Reply) {})
+	c.group = &n.groups[directory.Group]
+	n.deferred = append(n.deferred, c)
+}
+
+// tickMembership reports neighbours that are lost, and this node's own return.
+func (n *Node) tickMembership() {
+	n.saveDirectory()
+	if n.now < n.sightAt || n.removed() {
+		return
+	}
+	n.sightAt = n.now + sightEvery
+	sight := func(id uint64, lost bool) {
+		n.tellDirectory(&wire.Command{Kind: &wire.Command_Sighting{Sighting: &wire.Sighting{Member: id, Lost: lost}}})
+	}
+	if n.dir.Member(n.id).Lost {
+		sight(n.id, false)
+	}
+	for _, p := range n.all {
+		if p.neighbour && p.owesSince != 0 && n.now-p.owesSince > n.RepairAfter && !n.dir.Member(p.id).Lost {
+			sight(p.id, true)
+		}
+	}
+}
+
+func (n *Node) whyOutside() string {
+	switch {
+	case n.dir != nil:
+		return fmt.Sprintf("%q has been removed from the cluster; to join again, start it on an empty data folder", n.Self.Name)
+	case n.outsider != nil:
+		return n.outsider.Error()
+	}
+	return "this node belongs to no cluster yet: it waits for `intentledger init`, or for a member to reach it"
+}
