@@ -1,0 +1,232 @@
+package conformance
+
+import (
+	"cmp"
+	"crypto/rand"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
+	"intentledger/internal/localcluster"
+	"intentledger/internal/localcluster/clustertest"
+)
+
+const (
+	// patience only bounds how long a failing scenario takes.
+	patience = 30 * time.Second
+	// atOnce is not tied to the number of CPUs, since scenarios mostly wait.
+	atOnce = 8
+)
+
+func TestScenarios(t *testing.T) {
+	t.Setenv("INTENTLEDGER_KEY", "")
+	t.Setenv("INTENTLEDGER_CA", "")
+	argv := strings.Fields(os.Getenv("CONFORMANCE_DRIVER"))
+	if len(argv) == 0 {
+		argv = []string{filepath.Join(t.TempDir(), "driver")}
+		if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", argv[0], "./drivers/go").CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+	}
+	shared := clustertest.StartWith(t, localcluster.Options{Nodes: 3, Secure: true})
+	var all sync.WaitGroup
+	turns := make(chan struct{}, atOnce)
+	for _, script := range readScripts(t) {
+		turns <- struct{}{}
+		all.Go(func() {
+			defer func() { <-turns }()
+			t.Run(script.name, func(t *testing.T) {
+				cluster := shared
+				if script.uses("node") {
+					cluster = clustertest.Start(t, 3)
+				}
+				play(t, script, cluster, argv)
+			})
+		})
+	}
+	all.Wait()
+}
+
+// scenario is a script being played.
+type scenario struct {
+	t        *testing.T
+	cluster  *localcluster.Cluster
+	ledger   *client.Client // The harness's own view.
+	argv     []string
+	task     string
+	world    *providers
+	drivers  map[string]*process
+	homes    map[string]string // The driver of each attempt.
+	requests map[string]*request
+	load     *load
+}
+
+func play(t *testing.T, script script, cluster *localcluster.Cluster, argv []string) {
+	ledger, err := client.New(client.Options{Addrs: cluster.Addrs(), Key: cluster.Credentials.Key, CAFile: cluster.Credentials.CAFile})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(ledger.Close)
+	s := &scenario{
+		t: t, cluster: cluster, ledger: ledger, argv: argv, task: rand.Text()[:8], world: newProviders(t),
+		drivers: map[string]*process{}, homes: map[string]string{}, requests: map[string]*request{},
+	}
+	var lines []line
+	for _, name := range []string{"harbour", "station"} {
+		lines = append(lines, line{where: "setup", verb: "serve", args: fields{"provider": name}})
+	}
+	for _, l := range append(lines, script.lines...) {
+		if problem := s.do(l); problem != "" {
+			t.Fatalf("%s: %s: %s", l.where, l.verb, problem)
+		}
+	}
+}
+
+func (s *scenario) start(name, key string) {
+	s.drivers[name] = spawn(s.t, s.argv, []string{
+		"INTENTLEDGER_ADDR=" + strings.Join(s.cluster.Addrs(), ","),
+		"INTENTLEDGER_KEY=" + key, "INTENTLEDGER_CA=" + s.cluster.Credentials.CAFile,
+	}, s.world.asked)
+}
+
+func (s *scenario) driver(name string) *process {
+	if s.drivers[name] == nil {
+		s.start(name, s.cluster.Credentials.Key)
+	}
+	return s.drivers[name]
+}
+
+// complete fills in the defaults, and turns the scenario's names into real ones.
+func (s *scenario) complete(args fields) fields {
+	for key, value := range map[string]string{"attempt": "a", "task": s.task, "step": "hotel", "kind": "lodging", "provider": "harbour", "request": "room"} {
+		if args[key] == nil {
+			args[key] = value
+		}
+	}
+	args["provider"] = s.task + "." + args.text("provider")
+	if args["token"] != nil {
+		s.world.mu.Lock()
+		defer s.world.mu.Unlock()
+		args["token"] = s.world.lastToken[args.text("token")]
+	}
+	return args
+}
+
+// do plays a line, and returns what went wrong.
+func (s *scenario) do(l line) (problem string) {
+	of := s.requests[l.args.text("of")]
+	var err error
+	switch l.verb {
+	case "await":
+		return judge(of, l.want)
+	case "pending":
+		if len(of.reply) > 0 {
+			return replyTo(of).mismatch(fields{"error": "no reply yet"})
+		}
+	case "abort":
+		return judge(of.to.send("abort", fields{"target": of.id}), l.want)
+	case "answer":
+		select {
+		case q := <-of.hanged:
+			s.world.mu.Lock()
+			defer s.world.mu.Unlock()
+			s.world.call(of, q, l.args.text("call"))
+		case <-time.After(patience):
+			return "no call hangs"
+		}
+	case "providers":
+		s.world.mu.Lock()
+		defer s.world.mu.Unlock()
+		s.world.check, s.world.cancel = l.args.text("check"), l.args.text("cancel")
+	case "expect":
+		return eventually(func() string { return s.facts().mismatch(l.args) })
+	case "ghost":
+		args := s.complete(l.args)
+		_, err = s.ledger.Do(s.t.Context(), &v1.Op{Request: &v1.Op_Claim{Claim: &v1.ClaimRequest{
+			Attempt: &v1.Attempt{Task: s.task, Step: args.text("step"), Epoch: uint64(args.number("epoch"))},
+			ClaimId: rand.Text(), Intent: &v1.Intent{Kind: args.text("kind")}, Provider: args.text("provider"),
+		}}})
+	case "driver":
+		if l.args.text("do") == "start" {
+			s.start(l.args.text("on"), l.args.text("key"))
+			break
+		}
+		signals := map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP, "resume": syscall.SIGCONT}
+		err = s.driver(l.args.text("on")).cmd.Process.Signal(signals[l.args.text("do")])
+	case "node":
+		n := s.cluster.Nodes[l.args.number("n")]
+		err = map[string]func() error{"kill": n.Kill, "start": n.Start, "pause": n.Pause, "resume": n.Resume}[l.args.text("do")]()
+		if err == nil && l.args.text("do") == "start" {
+			err = s.cluster.WaitServing(s.t.Context())
+		}
+	case "load":
+		s.startLoad(l.args.number("callers"))
+	case "progress":
+		return s.progress()
+	case "audit":
+		return s.audit()
+	case "sleep":
+		time.Sleep(time.Duration(l.args.number("ms")) * time.Millisecond)
+	default:
+		args := s.complete(l.args)
+		if l.verb == "begin" {
+			s.homes[args.text("attempt")] = args.text("on")
+		}
+		r := s.driver(cmp.Or(args.text("on"), s.homes[args.text("attempt")], "main")).send(l.verb, args)
+		if l.label == "" {
+			return judge(r, l.want)
+		}
+		s.requests[l.label] = r
+	}
+	if err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+func (s *scenario) facts() fields {
+	task, err := s.ledger.GetTask(s.t.Context(), s.task)
+	if err != nil {
+		return fields{"error": err}
+	}
+	var open []any
+	for _, c := range task.Open {
+		open = append(open, strings.ToLower(strings.TrimPrefix(c.State.String(), "CLAIM_STATE_")))
+	}
+	facts := s.world.facts()
+	facts["open"] = open
+	return facts
+}
+
+func judge(r *request, want fields) string {
+	reply := replyTo(r)
+	reply["provider"] = short(reply.text("provider"))
+	return reply.mismatch(want)
+}
+
+func replyTo(r *request) fields {
+	select {
+	case reply, ok := <-r.reply:
+		if !ok {
+			return fields{"error": "the driver exited"}
+		}
+		return reply
+	case <-time.After(patience):
+		return fields{"error": "no reply"}
+	}
+}
+
+func eventually(problem func() string) string {
+	for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
+		if p := problem(); p == "" || time.Now().After(deadline) {
+			return p
+		}
+	}
+}

@@ -1,0 +1,235 @@
+// The conformance driver of the Go SDK. ../../README.md has the protocol.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
+)
+
+type command struct {
+	ID, N, Target, Ms, Limit                       int64
+	Op, Attempt, Task, Step, Kind, Subject, Budget string
+	Provider, Request, Receipt, Result, Key, Value string
+	Token, Outcome, Error                          string
+	Takeover, Revise, Declined                     bool
+	Rank                                           uint64
+	Amount                                         *int64
+	LeaseMs                                        int64  `json:"lease_ms"`
+	PatienceMs                                     int64  `json:"patience_ms"`
+	DeadlineMs                                     int64  `json:"deadline_ms"`
+	LateCallBoundMs                                int64  `json:"late_call_bound_ms"`
+	ChoreTimeoutMs                                 int64  `json:"chore_timeout_ms"`
+	CheckIn                                        string `json:"check_in"`
+	CheckOut                                       string `json:"check_out"`
+	IfDiffers                                      string `json:"if_differs"`
+}
+
+type object = map[string]any
+
+type driver struct {
+	ledger                    *client.Client
+	out                       sync.Mutex
+	asked                     atomic.Int64
+	attempts, answers, aborts sync.Map
+}
+
+func main() {
+	ledger, err := client.New(client.Options{Addrs: strings.Split(os.Getenv("INTENTLEDGER_ADDR"), ",")})
+	if err != nil {
+		log.Fatal(err)
+	}
+	d := &driver{ledger: ledger}
+	for in := json.NewDecoder(os.Stdin); ; {
+		var c command
+		if in.Decode(&c) != nil {
+			return
+		}
+		if c.Op == "answer" {
+			answer, _ := d.answers.LoadAndDelete(c.N)
+			answer.(chan command) <- c
+			continue
+		}
+		ctx, abort := context.WithCancel(context.Background())
+		d.aborts.Store(c.ID, abort)
+		if c.DeadlineMs > 0 {
+			time.AfterFunc(ms(c.DeadlineMs), abort)
+		}
+		go func() {
+			reply, err := d.do(ctx, c)
+			if err != nil {
+				reply = object{"error": nameOf(err), "message": err.Error()}
+			}
+			reply["id"] = c.ID
+			d.write(reply)
+		}()
+	}
+}
+
+func ms(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+
+func (d *driver) write(line object) {
+	d.out.Lock()
+	defer d.out.Unlock()
+	_ = json.NewEncoder(os.Stdout).Encode(line) // The harness has gone, and so will the input.
+}
+
+func (d *driver) ask(question object) (command, error) {
+	n, answer := d.asked.Add(1), make(chan command, 1)
+	d.answers.Store(n, answer)
+	question["n"] = n
+	d.write(question)
+	c := <-answer
+	if c.Error != "" {
+		return c, errors.New(c.Error)
+	}
+	return c, nil
+}
+
+func (d *driver) do(ctx context.Context, c command) (object, error) {
+	found, _ := d.attempts.Load(c.Attempt)
+	a, _ := found.(*client.Attempt)
+	step := client.Step{Task: c.Task, Name: c.Step, Lease: ms(c.LeaseMs), Takeover: c.Takeover, Rank: c.Rank, Patience: ms(c.PatienceMs)}
+	var err error
+	switch c.Op {
+	case "begin":
+		a, err := d.ledger.Begin(ctx, step)
+		if done, ok := errors.AsType[*client.Finished](err); ok {
+			return object{"done": true, "result": string(done.Result)}, nil
+		} else if err != nil {
+			return nil, err
+		}
+		d.attempts.Store(c.Attempt, a)
+		return object{"epoch": a.Epoch()}, nil
+	case "perform":
+		p, err := a.Perform(ctx, d.effect(c))
+		return object{
+			"provider": p.GetProvider(), "receipt": string(p.GetReceipt()), "amount": p.GetAmount(),
+			"existed": p.Existed, "differs": p.Differs,
+		}, err
+	case "run":
+		result, err := d.ledger.Run(ctx, step, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+			_, _ = d.ask(object{"ask": "work", "id": c.ID})
+			p, err := a.Perform(ctx, d.effect(c))
+			return p.GetReceipt(), err
+		})
+		return object{"result": string(result)}, err
+	case "decide":
+		decide := a.Decide
+		if c.Revise {
+			decide = a.Revise
+		}
+		value, err := decide(ctx, c.Key, []byte(c.Value))
+		return object{"value": string(value)}, err
+	case "inherited":
+		claims, err := a.Inherited(ctx)
+		receipts := []string{}
+		for _, claim := range claims {
+			receipts = append(receipts, string(claim.Receipt))
+		}
+		return object{"receipts": receipts}, err
+	case "effects":
+		effects, err := d.ledger.Effects(ctx, c.Task, 0)
+		states := []string{}
+		for _, e := range effects {
+			states = append(states, strings.ToLower(strings.TrimPrefix(e.Claim.State.String(), "CLAIM_STATE_")))
+		}
+		return object{"states": states}, err
+	case "span":
+		return object{"from": span(c).From, "to": span(c).To}, nil
+	case "finish":
+		err = a.Finish(ctx, []byte(c.Result))
+	case "release":
+		err = a.Release(ctx)
+	case "keep":
+		_, err = a.Keep(ctx, c.Token)
+	case "cancel":
+		_, err = a.Cancel(ctx, c.Token)
+	case "set_task":
+		_, err = d.ledger.SetTask(ctx, c.Task, client.TaskSettings{Budgets: map[string]int64{c.Budget: c.Limit}})
+	case "serve":
+		p := client.Provider{
+			Name: c.Provider, LateCallBound: ms(c.LateCallBoundMs), ChoreTimeout: ms(c.ChoreTimeoutMs),
+			Check: d.chore("check"), Cancel: d.chore("cancel"),
+		}
+		if err = d.ledger.SetProvider(ctx, p); err == nil {
+			go func() { log.Fatal(d.ledger.Serve(ctx, p)) }()
+		}
+	case "block":
+		time.Sleep(ms(c.Ms))
+	case "abort":
+		abort, _ := d.aborts.Load(c.Target)
+		abort.(context.CancelFunc)()
+	default:
+		err = fmt.Errorf("unknown op %q", c.Op)
+	}
+	return object{}, err
+}
+
+func span(c command) *client.Span {
+	if c.CheckIn == "" {
+		return nil
+	}
+	in, _ := time.Parse(time.DateOnly, c.CheckIn)
+	out, _ := time.Parse(time.DateOnly, c.CheckOut)
+	return client.Nights(in, out)
+}
+
+func (d *driver) effect(c command) client.Effect {
+	e := client.Effect{
+		Intent:   &client.Intent{Kind: c.Kind, Subject: c.Subject, Span: span(c)},
+		Provider: c.Provider, Request: []byte(c.Request), Budget: c.Budget,
+		IfDiffers: map[string]client.Policy{"keep": client.Keep, "replace": client.Replace}[c.IfDiffers],
+		Call: func(ctx context.Context, g *client.Grant) ([]byte, error) {
+			defer context.AfterFunc(ctx, func() { d.write(object{"ask": "interrupted", "id": c.ID}) })()
+			answer, err := d.ask(object{"ask": "call", "id": c.ID, "token": g.Token})
+			if answer.Declined {
+				return nil, client.Declined(nil)
+			}
+			if answer.Amount != nil {
+				g.Charged(*answer.Amount)
+			}
+			return []byte(answer.Receipt), err
+		},
+	}
+	if c.Amount != nil {
+		e.Amount = *c.Amount
+	}
+	return e
+}
+
+func (d *driver) chore(kind string) func(context.Context, *client.Claim) (client.Finding, error) {
+	return func(_ context.Context, c *client.Claim) (client.Finding, error) {
+		answer, err := d.ask(object{"ask": kind, "provider": c.Provider, "token": c.Token, "request": string(c.Request)})
+		outcome := v1.Outcome(v1.Outcome_value["OUTCOME_"+strings.ToUpper(answer.Outcome)])
+		return client.Finding{Outcome: outcome, Receipt: []byte(answer.Receipt)}, err
+	}
+}
+
+func nameOf(err error) string {
+	for _, e := range []struct {
+		name string
+		err  error
+	}{
+		{"fenced", client.ErrFenced}, {"busy", client.ErrBusy}, {"parked", client.ErrParked},
+		{"unresolved", client.ErrUnresolved}, {"conflict", client.ErrConflict}, {"drift", client.ErrDrift},
+		{"over_budget", client.ErrOverBudget}, {"kept", client.ErrKept}, {"differs", client.ErrDiffers},
+		{"not_performed", client.ErrNotPerformed}, {"invalid", client.ErrInvalid}, {"not_found", client.ErrNotFound},
+		{"denied", client.ErrDenied}, {"ended", client.ErrEnded}, {"aborted", context.Canceled},
+	} {
+		if errors.Is(err, e.err) {
+			return e.name
+		}
+	}
+	return "other"
+}

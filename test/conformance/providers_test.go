@@ -1,0 +1,132 @@
+package conformance
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// slowCheck is several of the chore timeouts that scenarios set.
+const slowCheck = 3 * time.Second
+
+// providers is the outside world of one scenario, and the record of what the SDK did to it.
+type providers struct {
+	t *testing.T
+
+	mu            sync.Mutex
+	check, cancel string
+	counts        map[string]int    // Questions by kind.
+	requests      map[string]string // By token, for every call.
+	lastToken     map[string]string // By provider.
+	barred        map[string]bool
+	bookings      []*booking
+}
+
+type booking struct {
+	token, receipt string
+	cancelled      bool
+}
+
+func newProviders(t *testing.T) *providers {
+	return &providers{t: t, counts: map[string]int{}, requests: map[string]string{}, lastToken: map[string]string{}, barred: map[string]bool{}}
+}
+
+// short undoes the prefix that keeps scenarios' providers apart.
+func short(provider string) string { return provider[strings.LastIndex(provider, ".")+1:] }
+
+func (w *providers) asked(p *process, r *request, q fields) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.counts[q.text("ask")]++
+	token := q.text("token")
+	switch q.text("ask") {
+	case "work":
+		p.answer(q, fields{})
+	case "call":
+		if _, again := w.requests[token]; again || len(token) != 20 {
+			w.t.Errorf("a call under the token %q, which was used before or is no token", token)
+		}
+		w.requests[token], w.lastToken[short(r.args.text("provider"))] = r.args.text("request"), token
+		w.call(r, q, r.args.text("call"))
+	case "check", "cancel":
+		if sent, ok := w.requests[token]; ok && sent != q.text("request") {
+			w.t.Errorf("a chore has the request %q, and its call had %q", q.text("request"), sent)
+		}
+		answer := w.chore(q.text("ask"), token)
+		if w.check == "slow" {
+			time.AfterFunc(slowCheck, func() { p.answer(q, answer) })
+		} else {
+			p.answer(q, answer)
+		}
+	}
+}
+
+// call needs w.mu.
+func (w *providers) call(r *request, q fields, how string) {
+	token := q.text("token")
+	acts := how == "" || how == "ok" || how == "lost" || how == "act-hang"
+	if acts && !w.barred[token] && w.find(token) == nil {
+		w.bookings = append(w.bookings, &booking{token: token, receipt: fmt.Sprint(short(r.args.text("provider")), "-", len(w.bookings)+1)})
+	}
+	switch b := w.find(token); {
+	case how == "hang" || how == "act-hang":
+		r.hanged <- q
+	case how == "error" || how == "lost":
+		r.to.answer(q, fields{"error": "timed out"})
+	case b == nil:
+		r.to.answer(q, fields{"declined": true})
+	case r.args["charge"] != nil:
+		r.to.answer(q, fields{"receipt": b.receipt, "amount": r.args["charge"]})
+	default:
+		r.to.answer(q, fields{"receipt": b.receipt})
+	}
+}
+
+func (w *providers) chore(kind, token string) fields {
+	switch b := w.find(token); {
+	case kind == "cancel" && w.cancel == "keep":
+		return fields{"outcome": "kept"}
+	case kind == "cancel" && b == nil:
+		w.t.Errorf("a cancellation of %s, which never acted", token)
+		return fields{"outcome": "unknown"}
+	case kind == "cancel":
+		b.cancelled = true
+		return fields{"outcome": "cancelled"}
+	case w.check == "error":
+		return fields{"error": "the provider is down"}
+	case w.check == "unfit":
+		return fields{"outcome": "cancelled"}
+	case b != nil:
+		return fields{"outcome": "exists", "receipt": b.receipt}
+	case w.check == "lookup":
+		return fields{"outcome": "absent"}
+	}
+	w.barred[token] = true
+	return fields{"outcome": "barred"}
+}
+
+func (w *providers) find(token string) *booking {
+	for _, b := range w.bookings {
+		if b.token == token {
+			return b
+		}
+	}
+	return nil
+}
+
+func (w *providers) facts() fields {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var standing []any
+	for _, b := range w.bookings {
+		if !b.cancelled {
+			standing = append(standing, b.receipt)
+		}
+	}
+	return fields{
+		"calls": w.counts["call"], "works": w.counts["work"], "checks": w.counts["check"],
+		"interrupted": w.counts["interrupted"], "standing": standing,
+	}
+}
