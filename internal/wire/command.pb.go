@@ -34,6 +34,7 @@ type Command struct {
 	//	*Command_Expiry
 	//	*Command_Settlement
 	//	*Command_Announcement
+	//	*Command_Review
 	//	*Command_PutKey
 	//	*Command_RevokeKey
 	//	*Command_ReadDirectory
@@ -49,7 +50,7 @@ type Command struct {
 	//	*Command_Routes
 	//	*Command_Inspect
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
-	Actor         string         `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"` // The name of the key that settled by hand.
+	Actor         string         `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"` // The name of the key that settled by hand, or closed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +130,15 @@ func (x *Command) GetAnnouncement() *Announcement {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Announcement); ok {
 			return x.Announcement
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReview() *Review {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Review); ok {
+			return x.Review
 		}
 	}
 	return nil
@@ -288,6 +298,10 @@ type Command_Announcement struct {
 	Announcement *Announcement `protobuf:"bytes,5,opt,name=announcement,proto3,oneof"`
 }
 
+type Command_Review struct {
+	Review *Review `protobuf:"bytes,30,opt,name=review,proto3,oneof"`
+}
+
 type Command_PutKey struct {
 	// For the directory, as is an op that sets a provider.
 	PutKey *StoredKey `protobuf:"bytes,6,opt,name=put_key,json=putKey,proto3,oneof"`
@@ -354,6 +368,8 @@ func (*Command_Settlement) isCommand_Kind() {}
 
 func (*Command_Announcement) isCommand_Kind() {}
 
+func (*Command_Review) isCommand_Kind() {}
+
 func (*Command_PutKey) isCommand_Kind() {}
 
 func (*Command_RevokeKey) isCommand_Kind() {}
@@ -392,6 +408,7 @@ type Reply struct {
 	Status        *v1.StatusResponse     `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	Vouch         *v1.VouchResponse      `protobuf:"bytes,6,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	Routes        *v1.GetRoutesResponse  `protobuf:"bytes,7,opt,name=routes,proto3" json:"routes,omitempty"`
+	Review        *ReviewReply           `protobuf:"bytes,15,opt,name=review,proto3" json:"review,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +488,13 @@ func (x *Reply) GetVouch() *v1.VouchResponse {
 func (x *Reply) GetRoutes() *v1.GetRoutesResponse {
 	if x != nil {
 		return x.Routes
+	}
+	return nil
+}
+
+func (x *Reply) GetReview() *ReviewReply {
+	if x != nil {
+		return x.Review
 	}
 	return nil
 }
@@ -931,7 +955,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\"\xb0\b\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x11wire/review.proto\"\xe5\b\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -939,7 +963,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"settlement\x18\x04 \x01(\v2\x1d.intentledger.wire.SettlementH\x00R\n" +
 	"settlement\x12E\n" +
-	"\fannouncement\x18\x05 \x01(\v2\x1f.intentledger.wire.AnnouncementH\x00R\fannouncement\x127\n" +
+	"\fannouncement\x18\x05 \x01(\v2\x1f.intentledger.wire.AnnouncementH\x00R\fannouncement\x123\n" +
+	"\x06review\x18\x1e \x01(\v2\x19.intentledger.wire.ReviewH\x00R\x06review\x127\n" +
 	"\aput_key\x18\x06 \x01(\v2\x1c.intentledger.wire.StoredKeyH\x00R\x06putKey\x12\x1f\n" +
 	"\n" +
 	"revoke_key\x18\a \x01(\tH\x00R\trevokeKey\x12I\n" +
@@ -957,7 +982,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06routes\x18\f \x01(\v2!.intentledger.v1.GetRoutesRequestH\x00R\x06routes\x126\n" +
 	"\ainspect\x18\r \x01(\v2\x1a.intentledger.wire.InspectH\x00R\ainspect\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actorB\x06\n" +
-	"\x04kind\"\x88\x03\n" +
+	"\x04kind\"\xc0\x03\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -965,7 +990,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x04init\x18\x04 \x01(\v2\x1d.intentledger.v1.InitResponseR\x04init\x127\n" +
 	"\x06status\x18\x05 \x01(\v2\x1f.intentledger.v1.StatusResponseR\x06status\x124\n" +
 	"\x05vouch\x18\x06 \x01(\v2\x1e.intentledger.v1.VouchResponseR\x05vouch\x12:\n" +
-	"\x06routes\x18\a \x01(\v2\".intentledger.v1.GetRoutesResponseR\x06routes\"X\n" +
+	"\x06routes\x18\a \x01(\v2\".intentledger.v1.GetRoutesResponseR\x06routes\x126\n" +
+	"\x06review\x18\x0f \x01(\v2\x1e.intentledger.wire.ReviewReplyR\x06review\"X\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x126\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1a.intentledger.wire.CommandR\bcommands\"P\n" +
@@ -1020,58 +1046,62 @@ var file_wire_command_proto_goTypes = []any{
 	(*Settled)(nil),              // 10: intentledger.wire.Settled
 	(*v1.Op)(nil),                // 11: intentledger.v1.Op
 	(*Announcement)(nil),         // 12: intentledger.wire.Announcement
-	(*StoredKey)(nil),            // 13: intentledger.wire.StoredKey
-	(*v1.Member)(nil),            // 14: intentledger.v1.Member
-	(*v1.DrainRequest)(nil),      // 15: intentledger.v1.DrainRequest
-	(*v1.RemoveRequest)(nil),     // 16: intentledger.v1.RemoveRequest
-	(*v1.InitRequest)(nil),       // 17: intentledger.v1.InitRequest
-	(*v1.StatusRequest)(nil),     // 18: intentledger.v1.StatusRequest
-	(*v1.VouchRequest)(nil),      // 19: intentledger.v1.VouchRequest
-	(*v1.GetRoutesRequest)(nil),  // 20: intentledger.v1.GetRoutesRequest
-	(*v1.Result)(nil),            // 21: intentledger.v1.Result
-	(*AnnouncementAck)(nil),      // 22: intentledger.wire.AnnouncementAck
-	(*Directory)(nil),            // 23: intentledger.wire.Directory
-	(*v1.InitResponse)(nil),      // 24: intentledger.v1.InitResponse
-	(*v1.StatusResponse)(nil),    // 25: intentledger.v1.StatusResponse
-	(*v1.VouchResponse)(nil),     // 26: intentledger.v1.VouchResponse
-	(*v1.GetRoutesResponse)(nil), // 27: intentledger.v1.GetRoutesResponse
-	(*v1.Attempt)(nil),           // 28: intentledger.v1.Attempt
-	(*v1.Finding)(nil),           // 29: intentledger.v1.Finding
+	(*Review)(nil),               // 13: intentledger.wire.Review
+	(*StoredKey)(nil),            // 14: intentledger.wire.StoredKey
+	(*v1.Member)(nil),            // 15: intentledger.v1.Member
+	(*v1.DrainRequest)(nil),      // 16: intentledger.v1.DrainRequest
+	(*v1.RemoveRequest)(nil),     // 17: intentledger.v1.RemoveRequest
+	(*v1.InitRequest)(nil),       // 18: intentledger.v1.InitRequest
+	(*v1.StatusRequest)(nil),     // 19: intentledger.v1.StatusRequest
+	(*v1.VouchRequest)(nil),      // 20: intentledger.v1.VouchRequest
+	(*v1.GetRoutesRequest)(nil),  // 21: intentledger.v1.GetRoutesRequest
+	(*v1.Result)(nil),            // 22: intentledger.v1.Result
+	(*AnnouncementAck)(nil),      // 23: intentledger.wire.AnnouncementAck
+	(*Directory)(nil),            // 24: intentledger.wire.Directory
+	(*v1.InitResponse)(nil),      // 25: intentledger.v1.InitResponse
+	(*v1.StatusResponse)(nil),    // 26: intentledger.v1.StatusResponse
+	(*v1.VouchResponse)(nil),     // 27: intentledger.v1.VouchResponse
+	(*v1.GetRoutesResponse)(nil), // 28: intentledger.v1.GetRoutesResponse
+	(*ReviewReply)(nil),          // 29: intentledger.wire.ReviewReply
+	(*v1.Attempt)(nil),           // 30: intentledger.v1.Attempt
+	(*v1.Finding)(nil),           // 31: intentledger.v1.Finding
 }
 var file_wire_command_proto_depIdxs = []int32{
 	11, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
 	3,  // 1: intentledger.wire.Command.expiry:type_name -> intentledger.wire.Expiry
 	4,  // 2: intentledger.wire.Command.settlement:type_name -> intentledger.wire.Settlement
 	12, // 3: intentledger.wire.Command.announcement:type_name -> intentledger.wire.Announcement
-	13, // 4: intentledger.wire.Command.put_key:type_name -> intentledger.wire.StoredKey
-	5,  // 5: intentledger.wire.Command.read_directory:type_name -> intentledger.wire.ReadDirectory
-	14, // 6: intentledger.wire.Command.join:type_name -> intentledger.v1.Member
-	15, // 7: intentledger.wire.Command.drain:type_name -> intentledger.v1.DrainRequest
-	16, // 8: intentledger.wire.Command.remove:type_name -> intentledger.v1.RemoveRequest
-	7,  // 9: intentledger.wire.Command.sighting:type_name -> intentledger.wire.Sighting
-	8,  // 10: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
-	10, // 11: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
-	17, // 12: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
-	18, // 13: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
-	19, // 14: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
-	20, // 15: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
-	6,  // 16: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
-	21, // 17: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
-	22, // 18: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
-	23, // 19: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
-	24, // 20: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
-	25, // 21: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
-	26, // 22: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
-	27, // 23: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
-	0,  // 24: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	28, // 25: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	29, // 26: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	9,  // 27: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	13, // 4: intentledger.wire.Command.review:type_name -> intentledger.wire.Review
+	14, // 5: intentledger.wire.Command.put_key:type_name -> intentledger.wire.StoredKey
+	5,  // 6: intentledger.wire.Command.read_directory:type_name -> intentledger.wire.ReadDirectory
+	15, // 7: intentledger.wire.Command.join:type_name -> intentledger.v1.Member
+	16, // 8: intentledger.wire.Command.drain:type_name -> intentledger.v1.DrainRequest
+	17, // 9: intentledger.wire.Command.remove:type_name -> intentledger.v1.RemoveRequest
+	7,  // 10: intentledger.wire.Command.sighting:type_name -> intentledger.wire.Sighting
+	8,  // 11: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
+	10, // 12: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
+	18, // 13: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
+	19, // 14: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
+	20, // 15: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
+	21, // 16: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
+	6,  // 17: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
+	22, // 18: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
+	23, // 19: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
+	24, // 20: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
+	25, // 21: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
+	26, // 22: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
+	27, // 23: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
+	28, // 24: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
+	29, // 25: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
+	0,  // 26: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	30, // 27: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	31, // 28: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	9,  // 29: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }
@@ -1081,11 +1111,13 @@ func file_wire_command_proto_init() {
 	}
 	file_wire_chores_proto_init()
 	file_wire_directory_proto_init()
+	file_wire_review_proto_init()
 	file_wire_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Op)(nil),
 		(*Command_Expiry)(nil),
 		(*Command_Settlement)(nil),
 		(*Command_Announcement)(nil),
+		(*Command_Review)(nil),
 		(*Command_PutKey)(nil),
 		(*Command_RevokeKey)(nil),
 		(*Command_ReadDirectory)(nil),

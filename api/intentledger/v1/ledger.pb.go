@@ -321,6 +321,7 @@ const (
 	Reason_REASON_DRIFT       Reason = 5
 	Reason_REASON_OVER_BUDGET Reason = 6
 	Reason_REASON_KEPT        Reason = 7
+	Reason_REASON_CLOSED      Reason = 8 // The task is closed, for good.
 )
 
 // Enum value maps for Reason.
@@ -334,6 +335,7 @@ var (
 		5: "REASON_DRIFT",
 		6: "REASON_OVER_BUDGET",
 		7: "REASON_KEPT",
+		8: "REASON_CLOSED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -344,6 +346,7 @@ var (
 		"REASON_DRIFT":       5,
 		"REASON_OVER_BUDGET": 6,
 		"REASON_KEPT":        7,
+		"REASON_CLOSED":      8,
 	}
 )
 
@@ -3076,7 +3079,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n" +
 	"\fOUTCOME_KEPT\x10\x05\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n" +
-	"\x11OUTCOME_THROTTLED\x10\a*\xab\x01\n" +
+	"\x11OUTCOME_THROTTLED\x10\a*\xbe\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_FENCED\x10\x01\x12\x0f\n" +
@@ -3085,7 +3088,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0fREASON_CONFLICT\x10\x04\x12\x10\n" +
 	"\fREASON_DRIFT\x10\x05\x12\x16\n" +
 	"\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n" +
-	"\vREASON_KEPT\x10\a2\x94\t\n" +
+	"\vREASON_KEPT\x10\a\x12\x11\n" +
+	"\rREASON_CLOSED\x10\b2\x94\t\n" +
 	"\x06Ledger\x12F\n" +
 	"\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n" +
 	"\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n" +
