@@ -73,7 +73,6 @@ func (w *world) unansweredCall() string {
 // laggingReplica returns nothing only once every replica has been compared at the end of its log.
 func (w *world) laggingReplica() string {
 	for _, m := range w.machines {
-		m.start() // it may have been slow to exit
 		p := m.process
 		if !w.history.member(p) || !p.inGoodStanding() {
 			return fmt.Sprintf("%v is not in good standing", m)

@@ -45,11 +45,7 @@ var allFaults = []fault{
 	}},
 
 	{"a process is killed", stop(one, (*machine).kill)},
-	{"a process is asked to stop", stop(one, func(m *machine) {
-		if m.process != nil {
-			m.process.terminate()
-		}
-	})},
+	{"a process is asked to stop", func(_ *actor, m *machine) { m.terminate() }},
 	{"a machine crashes but keeps its witness", stop(one, (*machine).crash)},
 	{"a machine loses power", stop(one, (*machine).cutPower)},
 	{"several machines crash", stop((*world).some, anyEnd)},

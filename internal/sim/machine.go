@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -104,7 +105,7 @@ func (m *machine) died(err error) {
 		w.count("node: damage found, disk discarded")
 		m.wipe()
 		m.start()
-	case errors.Is(err, memdisk.ErrInjected):
+	case errors.Is(err, memdisk.ErrInjected), m.spoiled && errors.Is(err, fs.ErrNotExist):
 		w.count("node: stopped by a disk error")
 		w.after(w.between(50*ms, 500*ms), m.start)
 	default:
@@ -130,6 +131,13 @@ func (m *machine) strike(loss func(*rand.Rand)) {
 		p.unsent = m.w.chance(0.5)
 	}
 	m.end(loss)
+}
+
+// terminate is SIGTERM. Some time after the process has exited, the next is started.
+func (m *machine) terminate() {
+	if p := m.process; p != nil {
+		p.leaveBy = m.w.now + handOverWithin
+	}
 }
 
 func (m *machine) kill() { m.strike(m.disk.Kill) }

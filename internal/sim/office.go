@@ -19,6 +19,10 @@ func statusCommand() *wire.Command {
 	return &wire.Command{Kind: &wire.Command_Status{Status: &v1.StatusRequest{}}}
 }
 
+func (s *shape) initCommand() *wire.Command {
+	return &wire.Command{Kind: &wire.Command_Init{Init: &v1.InitRequest{Partitions: uint32(s.partitions), Replicas: uint32(s.replicas)}}}
+}
+
 // createCluster does what an operator does: start the nodes, see that they have met, and init.
 func (a *actor) createCluster() {
 	for range a.nodes {
@@ -28,7 +32,6 @@ func (a *actor) createCluster() {
 	if a.roughStart {
 		a.peerWeather, a.clientWeather = weather{0.1, 0.1, 0.05}, weather{0.1, 0.1, 0.05}
 	}
-	create := &wire.Command{Kind: &wire.Command_Init{Init: &v1.InitRequest{Partitions: uint32(a.partitions), Replicas: uint32(a.replicas)}}}
 	a.sleep(600 * ms)
 	a.demand(healWithin, func() string {
 		if len(a.try(first, statusCommand(), patience).GetStatus().GetNodes()) < a.nodes {
@@ -49,7 +52,7 @@ func (a *actor) createCluster() {
 		})
 	}
 	a.demand(healWithin, func() string {
-		reply := a.try(first, create, patience)
+		reply := a.try(first, a.initCommand(), patience)
 		if reply.GetInit() == nil && reply.GetResult().GetError().GetCode() != uint32(connect.CodeAlreadyExists) || a.history.dir == nil {
 			return sprintf("init gets %v", reply)
 		}

@@ -68,9 +68,6 @@ func (p *process) wake() {
 	}
 }
 
-// terminate is SIGTERM.
-func (p *process) terminate() { p.leaveBy = p.w.now + handOverWithin }
-
 func (p *process) pass() {
 	w := p.w
 	if p.ended || p.paused > 0 {
@@ -132,6 +129,7 @@ func (p *process) exit() {
 	}
 	_ = p.store.Close() // a disk that fails now is as good as killed
 	p.end(p.disk.Kill)
+	p.w.forAWhile(p.start)
 }
 
 // Send implements node.Env.

@@ -87,7 +87,7 @@ func (p *provider) book(token string, o *order) *booking {
 		return nil
 	}
 	b := &booking{
-		order: o, token: token, made: !p.chance(0.1), firm: p.chance(0.15), late: late,
+		order: o, token: token, made: !p.chance(p.declines), firm: p.chance(p.firmness), late: late,
 		price: o.amount - p.Int64N(3), fee: p.Int64N(3),
 	}
 	p.books[token] = b

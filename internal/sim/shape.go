@@ -30,6 +30,8 @@ type shape struct {
 	thinkTime time.Duration // of an agent, between two requests
 	// The chances that an agent crashes or pauses at each turn, and that a step is delivered twice.
 	agentCrash, agentPause, twice float64
+	// The chances that a provider declines a call, will never undo an effect, and fails a chore.
+	declines, firmness, flakiness float64
 	// lateCalls lets calls reach the lookup provider past its stated bound.
 	lateCalls bool
 }
@@ -50,6 +52,9 @@ func drawShape(d dice) shape {
 		agentCrash: pick(d, 0, 0.03, 0.1),
 		agentPause: pick(d, 0, 0.03, 0.1),
 		twice:      pick(d, 0, 0.2, 0.6),
+		declines:   0.1,
+		firmness:   pick(d, 0.1, 0.3),
+		flakiness:  pick(d, 0, 0.1, 0.3),
 		lateCalls:  d.chance(0.3),
 	}
 	s.racks = 1 + d.IntN(s.nodes)

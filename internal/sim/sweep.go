@@ -47,11 +47,16 @@ func Explain(seed uint64, o Options, lines int) string {
 	var trace bytes.Buffer
 	o.Trace = &trace
 	Run(seed, o)
-	story, failure, _ := strings.Cut(trace.String(), "FAILED")
-	all := strings.SplitAfter(story, "\n")
 	command := fmt.Sprint("go run ./cmd/simulate -trace -seed ", seed)
 	if o.Length != 0 {
 		command += fmt.Sprint(" -length ", o.Length)
 	}
-	return fmt.Sprintf("%sFAILED%sTo repeat it: %s\n", strings.Join(all[max(0, len(all)-lines):], ""), failure, command)
+	return fmt.Sprintf("%sTo repeat it: %s\n", tail(trace.String(), lines), command)
+}
+
+// tail returns a trace's failure, and some lines before it.
+func tail(trace string, lines int) string {
+	story, failure, _ := strings.Cut(trace, "FAILED")
+	all := strings.SplitAfter(story, "\n")
+	return strings.Join(all[max(0, len(all)-lines):], "") + "FAILED" + failure
 }

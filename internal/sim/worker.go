@@ -29,7 +29,7 @@ func (a *actor) doChores(p *provider, chores []*v1.Chore, passedOn map[string]bo
 		c := chore.Claim
 		var f *v1.Finding
 		switch {
-		case !a.healed && a.chance(0.1):
+		case !a.healed && a.chance(a.flakiness):
 			f = &v1.Finding{Outcome: pick(a.dice, v1.Outcome_OUTCOME_UNKNOWN, v1.Outcome_OUTCOME_THROTTLED)}
 		case chore.Kind == v1.ChoreKind_CHORE_KIND_CANCEL:
 			f = p.cancel(c)

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"strings"
+	"testing"
+	"time"
+)
+
+var seeds = flag.Uint64("seeds", 600, "how many seeds TestSeeds runs")
+
+// A sweep in which these never happen proves little.
+var rareBranches = []string{
+	"agent: a zombie's commit refused",
+	"agent: delivered twice",
+	"agent: resolved another step's claim",
+	"answer: BUSY", "answer: CONFLICT", "answer: DRIFT", "answer: KEPT", "answer: OVER_BUDGET", "answer: UNRESOLVED",
+	"check: answer linearized", "check: expiry justified", "check: replica's state compared",
+	"claim: CANCELLING to COMPENSATED", "claim: CANCELLING to FOUND", "claim: FOUND to COMMITTED",
+	"claim: IN_DOUBT to VOID", "claim: VOID to STRAY",
+	"disk: crash in the middle of a job", "disk: rolled back", "disk: wiped",
+	"log: installed a snapshot",
+	"log: the disk lacks entries that it once acknowledged; forcing an election",
+	"node: damage found, disk discarded", "node: rebuilt after losing data", "node: stopped by a disk error",
+	"person: settled a claim",
+}
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	counts := map[string]int{}
+	for r := range Sweep(1, *seeds, Options{}) {
+		if r.Failure != nil {
+			t.Fatal(Explain(r.Seed, Options{}, 40))
+		}
+		for what, n := range r.Counts {
+			counts[what] += n
+		}
+	}
+	for _, what := range rareBranches {
+		if counts[what] == 0 {
+			t.Errorf("this never happened: %s", what)
+		}
+	}
+	for _, f := range allFaults {
+		if counts["fault: "+f.name] == 0 {
+			t.Errorf("this fault never struck: %s", f.name)
+		}
+	}
+}
+
+func TestLongRuns(t *testing.T) {
+	t.Parallel()
+	o := Options{Length: time.Minute}
+	for r := range Sweep(1, 8, o) {
+		if r.Failure != nil {
+			t.Fatal(Explain(r.Seed, o, 40))
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	seen := map[uint64]bool{}
+	for first := range Sweep(1, *seeds/10, Options{}) {
+		again := Run(first.Seed, Options{Trace: io.Discard})
+		if again.Fingerprint != first.Fingerprint || again.Elapsed != first.Elapsed {
+			t.Errorf("seed %d ran for %v, and then differently for %v", first.Seed, first.Elapsed, again.Elapsed)
+		}
+		if seen[first.Fingerprint] {
+			t.Errorf("seed %d has the fingerprint of another", first.Seed)
+		}
+		seen[first.Fingerprint] = true
+	}
+	var traces [2]strings.Builder
+	for i := range traces {
+		Run(7, Options{Trace: &traces[i], Envelopes: true})
+	}
+	if traces[0].Len() == 0 || traces[0].String() != traces[1].String() {
+		t.Error("two traces of one seed differ")
+	}
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		if r := Run(seed, Options{}); r.Failure != nil {
+			b.Fatalf("seed %d: %v", seed, r.Failure)
+		}
+	}
+}
