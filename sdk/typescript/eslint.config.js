@@ -1,15 +1,15 @@
-// Run from the repository's root, so that it covers examples/typescript too.
+// Run from the repository's root, so that it covers the examples and the conformance driver too.
 import js from "@eslint/js";
 import { defineConfig } from "eslint/config";
 import tseslint from "typescript-eslint";
 
 export default defineConfig({ ignores: ["**/dist", "**/build", "**/src/gen"] }, js.configs.recommended, {
-  files: ["**/*.ts"],
+  files: ["**/*.ts", "**/*.mts"],
   extends: [tseslint.configs.strictTypeChecked],
   languageOptions: {
     parserOptions: {
       tsconfigRootDir: import.meta.dirname,
-      project: ["tsconfig.json", "tsconfig.dev.json", "../../examples/typescript/tsconfig.json"],
+      project: ["tsconfig.json", "tsconfig.dev.json", "tsconfig.examples.json", "../../test/conformance/drivers/typescript/tsconfig.json"],
     },
   },
   rules: {

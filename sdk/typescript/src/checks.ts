@@ -28,7 +28,7 @@ export function fencingCheck<Request = unknown, Receipt = unknown>(findOrBar: Ch
 export function lookupCheck<Request = unknown, Receipt = unknown>(search: Search<Request, Receipt>): Check<Request, Receipt> {
   return async (claim, signal) => {
     const hits = await search(claim, signal);
-    if (!(Array.isArray(hits) as boolean)) throw new Error("the search returned no array");
+    if (!Array.isArray(hits)) throw new Error("the search returned no array");
     // Adopting one would hide the others.
     if (hits.length > 1) throw new Error(`${hits.length} effects carry token ${claim.token}; undo all but one`);
     return hits.length === 0 ? { outcome: "absent" } : { outcome: "exists", receipt: hits[0] as Receipt };

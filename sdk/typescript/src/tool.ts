@@ -33,7 +33,7 @@ export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, s
     request: tool.request ? tool.request(args) : args,
     budget: valueFor(tool.budget, args),
     // An argument that a model left out must not slip past the budget as 0.
-    amount: tool.amount === undefined ? 0 : ((valueFor(tool.amount, args) as number | undefined) ?? NaN),
+    amount: tool.amount === undefined ? 0 : (valueFor<Args, number | undefined>(tool.amount, args) ?? NaN),
     ifDiffers: tool.ifDiffers,
     call: (grant) => tool.call(args, grant),
     signal,

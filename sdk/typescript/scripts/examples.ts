@@ -1,0 +1,48 @@
+// Installs the SDK outside the checkout, as a tarball and from a git URL, and with each install
+// compiles and runs the examples. A page's TypeScript blocks, in order, are one program, and
+// its `// Prints:` comments are what that program must print.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { cpSync, mkdirSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { basename, join } from "node:path";
+import { pathToFileURL } from "node:url";
+import { promisify } from "node:util";
+import { checkout, startCluster } from "../test/cluster.js";
+
+const sdk = join(checkout, "sdk/typescript");
+const examples = join(checkout, "examples/typescript");
+const scratch = mkdtempSync(join(tmpdir(), "intentledger-ts-"));
+process.on("exit", () => rmSync(scratch, { recursive: true }));
+
+async function run(cwd: string, command: string, args: string[], env = {}): Promise<string> {
+  return (await promisify(execFile)(command, args, { cwd, env: { ...process.env, ...env }, timeout: 120_000 })).stdout;
+}
+
+const programs = new Map<string, string>();
+for (const page of ["README.md", ...readdirSync(join(checkout, "docs")).map((name) => `docs/${name}`)].filter((name) => name.endsWith(".md"))) {
+  const blocks = [...readFileSync(join(checkout, page), "utf8").matchAll(/^```(?:ts|typescript)\r?\n(.*?)^```/gms)];
+  if (blocks.length > 0) programs.set(basename(page, ".md"), blocks.map(([, code]) => code).join("\n"));
+}
+assert.ok(programs.has("typescript-sdk"));
+programs.set("retry", readFileSync(join(examples, "retry.ts"), "utf8"));
+
+async function tryInstall(name: string, spec: string): Promise<void> {
+  const app = join(scratch, name);
+  mkdirSync(app);
+  writeFileSync(join(app, "package.json"), '{"type": "module"}');
+  cpSync(join(examples, "tsconfig.json"), join(app, "tsconfig.json"));
+  for (const [program, source] of programs) writeFileSync(join(app, `${program}.ts`), source);
+  await run(app, "npm", ["install", "--no-audit", "--no-fund", spec]);
+  await run(app, join(sdk, "node_modules/.bin/tsc"), ["--typeRoots", join(sdk, "node_modules/@types")]);
+  for (const [program, source] of programs) {
+    const cluster = await startCluster(1);
+    const printed = await run(app, process.execPath, [`build/${program}.js`], { INTENTLEDGER_ADDR: cluster.addrs.join() }).finally(() => cluster.stop());
+    assert.equal(printed, [...source.matchAll(/\/\/ Prints: (.*)/g)].map(([, line = ""]) => `${line}\n`).join(""));
+    console.log(`ok: ${program}, installed from the ${name}`);
+  }
+}
+
+const tarball = (await run(sdk, "npm", ["pack", "--silent", "--pack-destination", scratch])).trim();
+await tryInstall("tarball", join(scratch, tarball));
+await tryInstall("repository", `git+${pathToFileURL(checkout).href}#path:sdk/typescript`);

@@ -1,0 +1,115 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { type Claim, type Grant, Ledger, Throttled } from "intentledger";
+import { eventually } from "./cluster.js";
+import { fixture, never } from "./hotel.js";
+
+const { cluster, ledger, trip, warnings } = await fixture();
+
+test("notes go with the grant, and a retry sees them", async () => {
+  const { step, stay } = await trip();
+  const first = ledger.run(step, async (attempt) => {
+    for (let i = 0; i < 150; i++) attempt.note(`why-${i}`, { i });
+    await attempt.perform(stay);
+    assert.deepEqual(attempt.decision("why-3"), { i: 3 });
+    throw new Error("crash");
+  });
+  await assert.rejects(first, /crash/);
+  await ledger.run(step, async (attempt) => {
+    assert.deepEqual([attempt.decision("why-0"), attempt.decision("why-149"), attempt.decision("other")], [{ i: 0 }, { i: 149 }, undefined]);
+    assert.equal((await attempt.perform(stay)).existed, true);
+  });
+});
+
+test("the last commit can finish the step", async () => {
+  const { step, stay } = await trip();
+  const result = await ledger.run({ ...step, leaseMs: 2_000 }, async (attempt) => {
+    await attempt.perform({ ...stay, finish: (receipt) => `got ${receipt}` });
+    assert.deepEqual(await ledger.begin(step), { done: true, result: "got room-1" });
+    await setTimeout(1_000); // A renewal would now be refused.
+    assert.equal(attempt.signal.aborted, false);
+    await assert.rejects(attempt.perform(stay), { code: "ended" });
+    return "too late";
+  });
+  assert.equal(result, "got room-1");
+});
+
+test("a receipt that cannot be stored leaves the effect to its check", async () => {
+  const { hotel, step, stay } = await trip();
+  await ledger.run(step, async (attempt) => {
+    await assert.rejects(attempt.perform({ ...stay, call: (grant) => new Set(hotel.book(grant)) }), { code: "invalid", message: /receipt/ });
+    assert.equal((await attempt.perform(stay)).receipt, "room-1");
+  });
+  assert.equal(hotel.calls, 1);
+});
+
+test("bad input is refused by name, and disturbs nothing", async () => {
+  const { hotel, step, stay } = await trip();
+  for (const task of [undefined, 9, {}, "\ud800"]) await assert.rejects(ledger.begin({ ...step, task: task as string }), { code: "invalid", message: /task/ });
+  await ledger.run(step, async (attempt) => {
+    const cases = { amount: 19.99, request: "x".repeat(1 << 20), ifDiffers: "Keep", intent: { kind: "k".repeat(9 << 20) }, call: null };
+    for (const [field, value] of Object.entries(cases)) await assert.rejects(attempt.perform({ ...stay, [field]: value }), { code: "invalid" }, field);
+    const request = "x".repeat((1 << 20) - 2);
+    assert.equal((await attempt.perform({ ...stay, request })).claim.request, request);
+  });
+  assert.equal(hotel.calls, 1);
+});
+
+test("a deadline or a signal ends work that ignores it", async () => {
+  const { step } = await trip();
+  await assert.rejects(ledger.run({ ...step, deadlineMs: 1_000, leaseMs: 60_000 }, never), { code: "deadline" });
+  const abort = new AbortController();
+  const work = () => (abort.abort(new Error("shutting down")), never());
+  await assert.rejects(ledger.run({ ...step, signal: abort.signal, patienceMs: 0, leaseMs: 60_000 }, work), /shutting down/);
+  assert.equal(await ledger.run({ ...step, patienceMs: 0 }, ({ epoch }) => epoch), 3);
+});
+
+test("a hung call is in doubt after the deadline", async () => {
+  const { hotel, step, stay } = await trip();
+  const call = (grant: Grant) => (hotel.book(grant), never());
+  await assert.rejects(ledger.run({ ...step, deadlineMs: 1_500, leaseMs: 2_000 }, (attempt) => attempt.perform({ ...stay, call })), { code: "deadline" });
+  assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform(stay)).receipt), "room-1");
+});
+
+test("a person settles what no check can", async () => {
+  const { hotel, step, stay, task } = await trip();
+  const opaque = { ...stay, provider: hotel.name, call: () => Promise.reject(new Error("timeout")) };
+  await assert.rejects(ledger.run({ ...step, patienceMs: 300 }, (attempt) => attempt.perform(opaque)), { parked: true, advice: /a person must check/ });
+  const [open] = (await ledger.getTask(task)).open;
+  assert.equal((await ledger.settle(open as Claim, { outcome: "exists", receipt: { room: 7 } }, "phoned them")).state, "found");
+  assert.deepEqual(await ledger.run(step, async (attempt) => (await attempt.perform(opaque)).receipt), { room: 7 });
+});
+
+test("a batch check that hangs, is throttled or miscounts is repeated", async () => {
+  const { hotel, step, stay, task } = await trip();
+  const faults = [never, () => Promise.reject(new Throttled()), () => []];
+  const checkBatch = (claims: Claim[], signal: AbortSignal) => faults.shift()?.() ?? Promise.all(claims.map((claim) => hotel.check(claim, signal)));
+  const provider = { name: hotel.name, batchSize: 10, timeoutMs: 200, checkBatch };
+  await ledger.setProvider(provider);
+  const call = (grant: Grant) => Promise.reject(new Error(hotel.book(grant)));
+  const runs = Array.from({ length: 20 }, (_, i) =>
+    ledger.run({ ...step, task: `${task}-${i}` }, async (attempt) => (await attempt.perform({ ...stay, provider, call })).receipt),
+  );
+  assert.deepEqual((await Promise.all(runs)).sort(), [...hotel.rooms.values()].sort());
+  assert.equal(hotel.calls, 20);
+  await eventually(() => warnings.some((warning) => warning.includes(hotel.name)));
+});
+
+test("a worker says why it cannot serve, and otherwise stops quietly", async () => {
+  await assert.rejects(ledger.serve({ name: "never-set" }).wait(), { code: "not_found" });
+  const worker = ledger.serve((await trip()).hotel);
+  await Promise.all([worker.wait(), worker.stop()]);
+  assert.equal(worker.running, false);
+});
+
+test("closing the client ends its attempts and waits", async () => {
+  const { step } = await trip();
+  const own = new Ledger({ addrs: cluster.addrs });
+  const attempt = await own.begin(step);
+  const waiting = assert.rejects(own.begin(step), { code: "closed" });
+  await own.close();
+  await waiting;
+  assert.ok(!attempt.done && attempt.signal.aborted);
+  await assert.rejects(own.getTask("t"), { code: "closed" });
+});

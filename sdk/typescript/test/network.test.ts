@@ -1,0 +1,104 @@
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import net from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
+import { Ledger, type LedgerOptions } from "intentledger";
+import { binary, eventually } from "./cluster.js";
+import { fixture } from "./hotel.js";
+
+const { cluster, ledger, trip } = await fixture(3);
+
+async function listen(server: net.Server): Promise<string> {
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return `127.0.0.1:${(server.address() as net.AddressInfo).port}`;
+}
+
+async function freeAddr(): Promise<string> {
+  const server = net.createServer();
+  return listen(server).finally(() => server.close());
+}
+
+/** Stands before the first node. It can swallow answers, as a lost rack does. */
+async function proxy(t: TestContext) {
+  const state = { addr: "", connections: 0, mute: false };
+  const server = net.createServer((client) => {
+    state.connections++;
+    const node = net.connect(Number(cluster.addrs[0]?.split(":")[1]), "127.0.0.1");
+    client.pipe(node).on("data", (data: Buffer) => state.mute || client.write(data));
+    client.on("error", () => node.destroy()).on("close", () => node.destroy());
+    node.on("error", () => client.destroy());
+  });
+  t.after(() => server.close());
+  state.addr = await listen(server);
+  return state;
+}
+
+function connect(t: TestContext, options: LedgerOptions): Ledger {
+  const own = new Ledger(options);
+  t.after(() => own.close());
+  return own;
+}
+
+test("one address is enough, and a lost answer repeats no call", async (t) => {
+  const { hotel, step, stay, task } = await trip();
+  const front = await proxy(t);
+  const call: typeof hotel.book = (grant) => ((front.mute = true), hotel.book(grant));
+  const result = await connect(t, { addrs: front.addr }).run(step, async (attempt) => (await attempt.perform({ ...stay, call })).receipt);
+  assert.equal(result, "room-1");
+  assert.equal((await ledger.effects(task)).length, 1);
+  await eventually(() => front.connections > 1);
+});
+
+test("a long wait keeps its connection", async (t) => {
+  const { step } = await trip();
+  const front = await proxy(t);
+  await ledger.begin(step);
+  // The proxy shares this busy machine, hence the longer silence.
+  await assert.rejects(connect(t, { addrs: front.addr, silenceMs: 1_000 }).begin({ ...step, patienceMs: 4_000 }), { code: "busy" });
+  assert.equal(front.connections, 1);
+});
+
+test("an outage ends in an error that names it", async (t) => {
+  const addrs = await freeAddr();
+  const outage = { code: "unavailable", message: /ECONNREFUSED/ };
+  const own = connect(t, { addrs, retryMs: 1_500 });
+  await assert.rejects(own.getTask("t"), outage);
+  await assert.rejects(own.begin({ task: "t", step: "s", deadlineMs: 500 }), outage);
+  await assert.rejects(own.getTask("t", { signal: AbortSignal.abort() }), { name: "AbortError" });
+});
+
+test("keys and certificates", async (t) => {
+  const dir = mkdtempSync(join(tmpdir(), "intentledger-ts-"));
+  const cli = (...args: string[]) => promisify(execFile)(binary, args, { cwd: dir });
+  await Promise.all([cli("certs", "--dir", "ours", "127.0.0.1"), cli("certs", "--dir", "theirs", "127.0.0.1")]);
+  const [addrs, caFile, key] = [await freeAddr(), join(dir, "ours/ca.crt"), readFileSync(join(dir, "ours/first.key"), "utf8")];
+  const node = spawn(binary, ["node", "--data", "n0", "--listen", addrs, "--certs", "ours/nodes/127.0.0.1"], { cwd: dir, stdio: "ignore" });
+  t.after(async () => {
+    if (node.kill("SIGKILL")) await once(node, "exit");
+    rmSync(dir, { recursive: true });
+  });
+  await eventually(() => cli("init", "--addr", addrs, "--ca", caFile, "--key", key, "--replicas", "1").then(Boolean, () => setTimeout(100, false)));
+
+  const cases: [LedgerOptions, RegExp][] = [
+    [{ addrs, caFile }, /needs an API key/],
+    [{ addrs, caFile, key: readFileSync(join(dir, "theirs/first.key"), "utf8") }, /key is unknown/],
+    [{ addrs, key, caFile: join(dir, "theirs/ca.crt") }, /certificate.*INTENTLEDGER_CA/],
+    [{ addrs: `https://${addrs}`, key }, /certificate/],
+    [{ addrs, key }, /speaks TLS/],
+    [{ addrs: cluster.addrs, caFile }, /does not speak TLS/],
+    [{ addrs: "ledger.invalid:7400", key }, /without TLS/], // Refused before any look-up.
+  ];
+  for (const [options, message] of cases) await assert.rejects(connect(t, options).getTask("t"), { code: "denied", message });
+
+  // As a Windows editor would save them.
+  writeFileSync(join(dir, "saved.crt"), `\uFEFF${readFileSync(caFile, "utf8").replaceAll("\n", "\r\n")}`);
+  Object.assign(process.env, { INTENTLEDGER_CA: join(dir, "saved.crt"), INTENTLEDGER_KEY: `${key}\r\n` });
+  t.after(() => Object.assign(process.env, { INTENTLEDGER_CA: "", INTENTLEDGER_KEY: "" }));
+  assert.equal(await connect(t, { addrs }).run({ task: "t", step: "s" }, () => "done"), "done");
+});

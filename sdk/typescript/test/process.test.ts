@@ -1,0 +1,55 @@
+import assert from "node:assert/strict";
+import { execFile, execFileSync } from "node:child_process";
+import { test } from "node:test";
+import { promisify } from "node:util";
+import { block } from "./cluster.js";
+import { fixture } from "./hotel.js";
+
+const { cluster, ledger, trip } = await fixture();
+
+function program(source: string) {
+  const env = { ...process.env, INTENTLEDGER_ADDR: cluster.addrs.join(",") };
+  const script = `import { Ledger } from "intentledger"; const ledger = new Ledger(); ${source}`;
+  return promisify(execFile)(process.execPath, ["--input-type=module", "-e", script], { env, timeout: 30_000 });
+}
+
+test("a finished program exits by itself, and not before", async () => {
+  const { stdout, stderr } = await program(`
+    const provider = { name: "exits", check: () => ({ outcome: "exists", receipt: "found" }) };
+    await ledger.setProvider(provider);
+    await ledger.begin({ task: "exits", step: "forgotten", deadlineMs: 600000 });
+    const book = ledger.protect({ intent: { kind: "lodging" }, provider, call() { throw new Error("lost"); } });
+    console.log(await ledger.run({ task: "exits", step: "hotel", deadlineMs: 600000 }, () => book({})));`);
+  assert.deepEqual({ stdout, stderr }, { stdout: "found\n", stderr: "" });
+  await program("");
+});
+
+test("a lease granted while the event loop is blocked is renewed", async () => {
+  const { step, stay } = await trip();
+  const run = ledger.run({ ...step, leaseMs: 1_500 }, async (attempt) => (await attempt.perform(stay)).receipt);
+  await Promise.resolve(); // The Begin leaves this thread.
+  block(3_500);
+  assert.equal(await run, "room-1");
+});
+
+test("a deadline frees the step of a process that is stuck in a loop", async () => {
+  const { hotel, step, stay } = await trip();
+  const stuck = ledger.run({ ...step, leaseMs: 1_000, deadlineMs: 1_000 }, async (attempt) => {
+    const retry = `import { Ledger } from "intentledger"; await new Ledger({ addrs: "${cluster.addrs.join()}" }).run(${JSON.stringify(step)}, () => "retried")`;
+    execFileSync(process.execPath, ["--input-type=module", "-e", retry], { timeout: 30_000 });
+    await attempt.perform(stay);
+  });
+  await assert.rejects(stuck, { code: "deadline" });
+  assert.deepEqual(await ledger.begin(step), { done: true, result: "retried" });
+  assert.equal(hotel.calls, 0);
+});
+
+test("2,000 attempts that share a signal outlive their leases", async () => {
+  const { task } = await trip();
+  process.on("warning", (warning) => assert.fail(warning));
+  const { signal } = new AbortController();
+  const attempts = await Promise.all(Array.from({ length: 2_000 }, (_, i) => ledger.begin({ task: `${task}-${i}`, step: "think", signal })));
+  block(7_000);
+  const results = await Promise.all(attempts.map(async (attempt) => !attempt.done && attempt.finish(true)));
+  assert.equal(results.filter(Boolean).length, 2_000);
+});

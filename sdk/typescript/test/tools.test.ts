@@ -1,0 +1,85 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { inspect } from "node:util";
+import { advising, Declined, type Grant, nights, type Tool } from "intentledger";
+import { fixture, type Hotel } from "./hotel.js";
+
+const { ledger, trip } = await fixture();
+
+interface Stay {
+  checkIn: string;
+  checkOut: string;
+  cents?: number;
+  card?: string;
+}
+const may = { checkIn: "2030-05-03", checkOut: "2030-05-06" };
+const june = { checkIn: "2030-06-03", checkOut: "2030-06-06" };
+
+function booking(hotel: Hotel, more: Partial<Tool<Stay, string>> = {}) {
+  return ledger.protect({
+    intent: (stay: Stay) => ({ kind: "lodging", span: nights(stay.checkIn, stay.checkOut) }),
+    provider: hotel,
+    call: (_stay, grant) => hotel.book(grant),
+    ...more,
+  });
+}
+
+test("a tool finds its own attempt among many", async () => {
+  const { hotel, task } = await trip();
+  const book = booking(hotel);
+  const tasks = Array.from({ length: 30 }, (_, i) => `${task}-${i}`);
+  const results = await Promise.all(tasks.map((task) => ledger.run({ task, step: "hotel" }, () => Promise.all([book(may), book(may), book(june)]))));
+  for (const [i, [first, again, other]] of results.entries()) {
+    assert.equal(first, again);
+    const receipts = (await ledger.effects(`${task}-${i}`)).map(({ claim }) => claim.receipt);
+    assert.deepEqual(receipts.sort(), [first, other].sort());
+  }
+  assert.equal(hotel.calls, 60);
+  await assert.rejects(book(may), { code: "invalid", message: /outside ledger.run/ });
+});
+
+test("a tool with a step of its own judges every call", async () => {
+  const { hotel, step } = await trip();
+  const book = booking(hotel, { step });
+  assert.deepEqual(await Promise.all([book(may), book({ checkOut: may.checkOut, checkIn: may.checkIn })]), ["room-1", "room-1"]);
+  await assert.rejects(book({ ...may, cents: 1 }), { code: "differs" });
+  await assert.rejects(book(june), { code: "drift" });
+  assert.equal(await booking(hotel, { step, ifDiffers: "replace" })({ ...may, cents: 1 }), "room-2");
+  assert.deepEqual([...hotel.rooms.values()], ["room-2"]);
+});
+
+test("a model is told what is in the way, and no payload", async () => {
+  const { hotel, step, task } = await trip();
+  await ledger.setTask(task, { budgets: { trip: 100 } });
+  const tool = booking(hotel, { budget: "trip", amount: (stay) => stay.cents as number });
+  const book = advising(tool);
+  const full = advising(booking(hotel, { call: () => Promise.reject(new Declined("sold\nout")) }));
+  await ledger.run(step, async () => {
+    await book({ ...may, cents: 60, card: "4242x" });
+    assert.match(await book({ ...may, cents: 10 }), /^Not done: "lodging" from 22037 \(2030-05-03\) to .* already exists/);
+    assert.match(await book({ ...may, checkOut: "2030-05-09", cents: 10 }), /^Not done: it overlaps "lodging"/);
+    assert.match(await book({ ...june, cents: 60 }), /something cheaper/);
+    assert.match(await full(june), /declined \("sold\\nout"\)\. It is safe/);
+    await assert.rejects(book(june), { code: "invalid", message: /amount/ });
+    await assert.rejects(tool({ ...may, cents: 10 }), (error) => !inspect(error, { getters: true, depth: 9 }).includes("4242x"));
+  });
+  assert.equal(hotel.calls, 1);
+});
+
+test("being fenced is not the model's to handle", async () => {
+  const { hotel, step } = await trip();
+  const run = ledger.run(step, async () => {
+    await ledger.begin({ ...step, takeover: true });
+    await assert.rejects(advising(booking(hotel))(may), { code: "fenced" });
+    throw new Error("the framework's own error");
+  });
+  await assert.rejects(run, { code: "fenced" });
+  assert.equal(hotel.calls, 0);
+});
+
+test("a nested effect's decline does not void the outer one", async () => {
+  const { hotel, step, stay } = await trip();
+  const inner = booking(hotel, { call: () => Promise.reject(new Declined()) });
+  const call = (grant: Grant) => (hotel.book(grant), inner(may));
+  assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, intent: { kind: "package" }, call })).receipt), "room-1");
+});

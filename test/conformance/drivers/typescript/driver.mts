@@ -1,0 +1,154 @@
+// The conformance driver of the TypeScript SDK. ../../README.md has the protocol.
+// `npm run conformance` in sdk/typescript builds and runs it.
+import { createInterface } from "node:readline";
+import { type Attempt, type Claim, Declined, type Effect, Ledger, LedgerError, nights, type Policy, type Step } from "intentledger";
+
+type Text = "op" | "attempt" | "task" | "step" | "kind" | "provider" | "request" | "receipt" | "key" | "value" | "token" | "outcome";
+type OptionalText = "subject" | "budget" | "result" | "check_in" | "check_out" | "error";
+type OptionalNumber = "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms";
+type Command = Record<Text, string> &
+  Record<"id" | "n" | "target" | "ms" | "limit", number> &
+  Partial<Record<OptionalText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined", boolean>> & {
+    if_differs?: Policy;
+  };
+
+const ledger = new Ledger();
+const attempts = new Map<string, Attempt>();
+const answers = new Map<number, (answer: Command) => void>();
+const aborts = new Map<number, AbortController>();
+let asked = 0;
+
+function write(line: object): void {
+  console.log(JSON.stringify(line));
+}
+
+async function ask(question: object): Promise<Command> {
+  const n = ++asked;
+  write({ ...question, n });
+  const answer = await new Promise<Command>((resolve) => answers.set(n, resolve));
+  answers.delete(n);
+  if (answer.error) throw new Error(answer.error);
+  return answer;
+}
+
+function stepOf(c: Command): Step {
+  const { task, step, takeover, rank } = c;
+  return { task, step, takeover, rank, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
+}
+
+function spanOf(c: Command) {
+  return c.check_in && c.check_out ? nights(c.check_in, c.check_out) : undefined;
+}
+
+function effectOf(c: Command): Effect<string> {
+  const { id, kind, subject, provider, request, budget, amount } = c;
+  const abort = new AbortController();
+  aborts.set(id, abort);
+  return {
+    ...{ provider, request, budget, amount },
+    intent: { kind, subject, span: spanOf(c) },
+    ifDiffers: c.if_differs,
+    signal: abort.signal,
+    async call({ token, signal, charged }) {
+      const interrupted = () => write({ ask: "interrupted", id });
+      signal.addEventListener("abort", interrupted);
+      const answer = await ask({ ask: "call", id, token }).finally(() => signal.removeEventListener("abort", interrupted));
+      if (answer.declined) throw new Declined();
+      if (answer.amount !== undefined) charged(answer.amount);
+      return answer.receipt;
+    },
+  };
+}
+
+function chore(kind: string) {
+  // The harness also answers unfittingly, on purpose.
+  return async ({ provider, token, request }: Claim) => {
+    const { outcome, receipt } = await ask({ ask: kind, provider, token, request });
+    return { outcome, receipt } as never;
+  };
+}
+
+async function onLedger(c: Command): Promise<object | undefined> {
+  switch (c.op) {
+    case "begin": {
+      const attempt = await ledger.begin(stepOf(c));
+      if (attempt.done) return attempt;
+      attempts.set(c.attempt, attempt);
+      return { epoch: attempt.epoch };
+    }
+    case "run": {
+      const result = await ledger.run(stepOf(c), async (attempt) => {
+        await ask({ ask: "work", id: c.id });
+        return (await attempt.perform(effectOf(c))).receipt;
+      });
+      return { result };
+    }
+    case "set_task":
+      await ledger.setTask(c.task, { budgets: { [c.budget ?? ""]: c.limit } });
+      return;
+    case "effects":
+      return { states: (await ledger.effects(c.task)).map(({ claim }) => claim.state) };
+    case "serve": {
+      const settings = { name: c.provider, lateCallBoundMs: c.late_call_bound_ms, choreTimeoutMs: c.chore_timeout_ms };
+      await ledger.setProvider(settings);
+      ledger.serve({ ...settings, check: chore("check"), cancel: chore("cancel") });
+      return;
+    }
+    case "span":
+      return spanOf(c);
+    case "block":
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, c.ms);
+      return;
+    case "abort":
+      aborts.get(c.target)?.abort();
+      return;
+    default:
+      return onAttempt(c);
+  }
+}
+
+async function onAttempt(c: Command): Promise<object | undefined> {
+  const attempt = attempts.get(c.attempt);
+  if (!attempt) throw new Error(`unknown attempt ${c.attempt}`);
+  switch (c.op) {
+    case "perform": {
+      const { claim, ...performed } = await attempt.perform(effectOf(c));
+      return { ...performed, provider: claim.provider, amount: claim.amount };
+    }
+    case "decide":
+      return { value: await (c.revise ? attempt.revise(c.key, c.value) : attempt.decide(c.key, c.value)) };
+    case "inherited":
+      return { receipts: (await attempt.inherited()).map((claim) => claim.receipt) };
+    case "finish":
+      await attempt.finish(c.result);
+      return;
+    case "release":
+      await attempt.release();
+      return;
+    case "keep":
+    case "cancel":
+      await attempt[c.op](c.token);
+      return;
+    default:
+      throw new Error(`unknown op ${c.op}`);
+  }
+}
+
+function nameOf(error: unknown): string {
+  if (!(error instanceof LedgerError)) return error instanceof DOMException && error.name === "AbortError" ? "aborted" : "other";
+  if (error.parked) return "parked";
+  return error.code === "deadline" ? "aborted" : error.code;
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const command = JSON.parse(line) as Command;
+  if (command.op === "answer") {
+    answers.get(command.n)?.(command);
+    continue;
+  }
+  onLedger(command).then(
+    (reply) => write({ ...reply, id: command.id }),
+    (error: unknown) => write({ id: command.id, error: nameOf(error), message: String(error) }),
+  );
+}
+await ledger.close();
