@@ -31,6 +31,7 @@ type Credentials struct {
 type Client struct {
 	Admin  ledgerv1connect.AdminClient
 	Ledger ledgerv1connect.LedgerClient
+	Review ledgerv1connect.ReviewClient
 	http   *http.Transport
 }
 
@@ -66,6 +67,7 @@ func New(addr string, creds Credentials) (*Client, error) {
 	return &Client{
 		Admin:  ledgerv1connect.NewAdminClient(client),
 		Ledger: ledgerv1connect.NewLedgerClient(client),
+		Review: ledgerv1connect.NewReviewClient(client),
 		http:   transport,
 	}, nil
 }

@@ -45,6 +45,9 @@ func (s *step) epochOf(attemptID string) uint64 {
 }
 
 func (x *call) begin(r *v1.BeginRequest) *v1.Result {
+	if x.closure != nil {
+		return x.refuseClosed()
+	}
 	s := x.findStep(r.Step)
 	switch judgeBegin(s, r) {
 	case beginFenced:

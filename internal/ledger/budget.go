@@ -105,6 +105,9 @@ func (t *Task) setLimits(limits []limit) {
 }
 
 func (x *call) setTask(r *v1.SetTaskRequest) *v1.Result {
+	if x.closure != nil {
+		return x.refuseClosed()
+	}
 	f := fact{kind: factSet, number: x.settingsVersion + 1, stepGate: r.Gate == v1.Gate_GATE_STEP}
 	for _, name := range slices.Sorted(maps.Keys(r.Budgets)) {
 		f.limits = append(f.limits, limit{name, r.Budgets[name]})

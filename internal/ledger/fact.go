@@ -36,6 +36,8 @@ const formatVersion = 1
 //	               any other       attempt: ref
 //	8 accounted  attempt: ref, claim: ref
 //	9 sequenced  attempt: ref, claim: ref, seq of a Resolve: uint
+//	10 closed    cancel: bool, retention ms: uint, actor: text, note: text
+//	11 passed    the cancellation's cursor: uint, effects kept: uint
 //
 // An attempt is named by its began fact, and a claim by its granted fact. A moved fact holds
 // the claim's whole status, so its offset is all that the archive needs to store: for the
@@ -51,7 +53,7 @@ type fact struct {
 
 	name      string // Of a step or a decision.
 	epoch     uint64
-	number    uint64 // A version, a rank or a seq.
+	number    uint64 // A version, a rank, a seq or a retention period.
 	attemptID uint64
 	leaseMs   uint32
 	stepGate  bool
@@ -62,6 +64,8 @@ type fact struct {
 	fee         int64
 	manual      bool
 	actor, note string
+	cancel      bool
+	kept        uint64
 }
 
 type factKind uint8
@@ -76,6 +80,8 @@ const (
 	factMoved
 	factAccounted
 	factSequenced
+	factClosed
+	factPassed
 )
 
 // A cause says why an attempt ended or a claim moved.
@@ -91,6 +97,7 @@ const (
 	causeAdopt
 	causeCancel
 	causeRefusedCommit
+	causeClosed
 
 	causeFinding cause = 32 // Plus the finding's v1.Outcome.
 )
@@ -134,6 +141,14 @@ func (f *fact) code(c *codec) {
 		if f.kind == factSequenced {
 			c.uint(&f.number)
 		}
+	case factClosed:
+		c.bool(&f.cancel)
+		c.uint(&f.number)
+		c.alias(&f.actor)
+		c.alias(&f.note)
+	case factPassed:
+		c.uint(&f.number)
+		c.uint(&f.kept)
 	default:
 		panic(corrupt("the fact at %d is of the unknown kind %d", f.at, f.kind))
 	}

@@ -30,7 +30,7 @@ func (t *Task) refold(f *fact) {
 	var s *step
 	var c *claim
 	switch f.kind {
-	case factBorn, factSet:
+	case factBorn, factSet, factClosed, factPassed:
 	case factBegan:
 		if f.epoch == 1 {
 			s = newStep(f.name)
@@ -47,10 +47,13 @@ func (t *Task) refold(f *fact) {
 	t.fold(f, s, c, nil)
 }
 
-// fold is the only code that changes what a task would answer. It judges nothing, so a
+// Except for shrink, only fold changes what a task would answer. It judges nothing, so a
 // history means the same under the rules of any release. It copies the names that it keeps.
 func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 	t.facts++
+	if t.closure != nil || f.kind == factClosed {
+		t.foldClosure(f, c)
+	}
 	if s != nil {
 		s.last = f.at
 		t.weight -= s.weight()

@@ -27,8 +27,8 @@ type memStore struct {
 
 func (s *memStore) Put(key, value []byte) {
 	k, v := string(key), bytes.Clone(value)
-	if k[0] != 't' {
-		panic("a key does not start with t")
+	if k[0] != 't' && k[0] != 'u' {
+		panic("a key does not start with t or u")
 	}
 	s.puts++
 	s.pending = append(s.pending, func() { s.records.Set(k, v) })

@@ -67,9 +67,14 @@ func (t *Task) write(f *fact) {
 
 // bytesAt returns the history from at to the end of its block.
 func (t *Task) bytesAt(at offset) []byte {
+	b := t.blockAt(at)
+	return b.data[at-b.at:]
+}
+
+func (t *Task) blockAt(at offset) block {
 	h := &t.history
 	if i, ok := search(h.blocks, at); ok {
-		return h.blocks[i].data[at-h.blocks[i].at:]
+		return h.blocks[i]
 	}
 	if h.fetchedBytes > maxFetchedBytes {
 		h.release()
@@ -87,7 +92,7 @@ func (t *Task) bytesAt(at offset) []byte {
 		h.fetched = slices.Insert(h.fetched, i, b)
 		h.fetchedBytes += len(b.data)
 	}
-	return h.fetched[i].data[at-h.fetched[i].at:]
+	return h.fetched[i]
 }
 
 // read decodes the fact at an offset into f, which must be zero, and returns the offset of

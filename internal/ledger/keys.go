@@ -12,6 +12,7 @@ import "encoding/binary"
 //	family       the rest               value
 //	'h' chunk    offset                 whole facts, from that offset on
 //
+// A tombstone has its record in place of the first chunk; see tombstone.go.
 // A small task has nothing else. The others are written together, and describe the history
 // up to the summary's end:
 //

@@ -2,8 +2,8 @@
 // a time. It has no I/O, clock, randomness or goroutine, so replicas that apply the same
 // commands give the same answers.
 //
-// The rules (attempt.go, decision.go, claim.go, outcome.go, resolve.go, budget.go) read a
-// task's state and record facts. Only fold changes that state, one fact at a time, whether
+// The rules (attempt.go, decision.go, claim.go, outcome.go, resolve.go, budget.go, closing.go)
+// read a task's state and record facts. Only fold changes that state, one fact at a time, whether
 // the fact is new or read back. A task is stored as its history of facts. A big one also
 // has a summary and an archive, so that its settled past can leave memory (keys.go).
 package ledger

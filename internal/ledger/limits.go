@@ -16,12 +16,15 @@ const (
 	MaxLeaseMs        = 24 * 3_600_000
 	MaxWaitMs         = 3_600_000
 	MaxChoreTimeoutMs = 24 * 3_600_000
+	MaxRetentionMs    = 100 * 365 * 24 * 3_600_000
 )
 
 // Defaults, which Prepare fills in for zero.
 const (
 	DefaultLeaseMs        = 5_000
 	DefaultListLimit      = 1_000
+	DefaultHistoryLimit   = 200
+	DefaultWaitingLimit   = 100
 	DefaultBatchSize      = 1
 	DefaultChoreTimeoutMs = 5_000
 )
@@ -39,6 +42,11 @@ const (
 	// keeps it below the 4 MiB that gRPC clients accept by default.
 	MaxListLimit = 10_000
 	MaxPageBytes = 3 << 20
+
+	// A page of history ends at MaxHistoryLimit events, or with the one that takes it past MaxHistoryBytes.
+	MaxHistoryLimit = 1_000
+	MaxHistoryBytes = 1 << 20
+	MaxWaitingLimit = 1_000
 
 	// A list of inherited or open claims ends at MaxListedClaims. From the claim that would
 	// take its payloads past MaxListedPayloadBytes on, requests and receipts are left out.

@@ -22,6 +22,10 @@ func Prepare(op *v1.Op) *v1.Error {
 	if size := op.SizeVT(); size > MaxRequestBytes {
 		c.fail("the request", "is %d bytes; the limit is %d", size, MaxRequestBytes)
 	}
+	return c.err()
+}
+
+func (c *checker) err() *v1.Error {
 	if c.problem == "" {
 		return nil
 	}

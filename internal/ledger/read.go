@@ -11,6 +11,9 @@ import (
 // Read answers a prepared GetTask or ListEffects. The result is as an Outcome's.
 func (t *Task) Read(op *v1.Op) *v1.Result {
 	defer t.history.release()
+	if t.tomb != nil {
+		return t.refuseRead()
+	}
 	switch r := op.Request.(type) {
 	case *v1.Op_GetTask:
 		return &v1.Result{Response: &v1.Result_GetTask{GetTask: t.getTask()}}
@@ -28,6 +31,9 @@ func (t *Task) Claim(token string) *v1.Claim {
 	}
 	return nil
 }
+
+// ActiveClaim is Claim without the payloads, for one that makes the task Live. It reads nothing.
+func (t *Task) ActiveClaim(token string) *v1.Claim { return t.showBare(t.findClaimByText(token)) }
 
 func (t *Task) getTask() *v1.GetTaskResponse {
 	r := &v1.GetTaskResponse{SettingsVersion: t.settingsVersion}
@@ -69,6 +75,9 @@ func (t *Task) Digest() uint64 {
 	var c codec
 	s := t.summarize()
 	s.codeState(&c)
+	if t.tomb != nil {
+		t.codeTombstone(&c)
+	}
 	_, _ = d.Write(c.buf)
 	return d.Sum64()
 }

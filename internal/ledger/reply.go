@@ -34,6 +34,8 @@ func (x *call) refuse(reason v1.Reason, inTheWay []*claim, format string, args .
 func (x *call) fenced(s *step, name string, epoch uint64) *v1.Result {
 	why := "was released, or its lease ran out"
 	switch {
+	case x.closure != nil:
+		why = "cannot act, because the task is closed"
 	case !s.issued(epoch):
 		why = "was never issued"
 	case epoch < s.epoch:
@@ -45,11 +47,19 @@ func (x *call) fenced(s *step, name string, epoch uint64) *v1.Result {
 }
 
 func (x *call) unknownToken(token string) *v1.Result {
+	if x.tomb != nil {
+		return x.errorf(connect.CodeNotFound, "token %s is not known: %s was closed, and only a tombstone is left", token, x.key.Name)
+	}
 	return x.errorf(connect.CodeNotFound, "token %s is not that of a claim of %s", token, x.key.Name)
 }
 
 // String is a clause for a refusal's message.
 func (c *claim) String() string {
+	return fmt.Sprintf("claim %s (%s; step %s, epoch %d) is %v", c.tokenText, c.what(), c.stepName, c.epoch, c.state)
+}
+
+// what is the claim's intent in words.
+func (c *claim) what() string {
 	what := c.kind
 	if c.subject != "" {
 		what += " for " + c.subject
@@ -57,7 +67,7 @@ func (c *claim) String() string {
 	if c.spanned {
 		what += fmt.Sprintf(" from %d to %d", c.from, c.to)
 	}
-	return fmt.Sprintf("claim %s (%s; step %s, epoch %d) is %v", c.tokenText, what, c.stepName, c.epoch, c.state)
+	return what
 }
 
 func (x *call) beginResult(s *step) *v1.Result {

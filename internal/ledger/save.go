@@ -16,6 +16,11 @@ func Open(env *Env, key Key) *Task {
 	if first == nil {
 		return t
 	}
+	defer func() { t.upkeepMs = t.nextUpkeepMs() }()
+	if first[0] == tombstoneTag {
+		t.restoreTombstone(first)
+		return t
+	}
 	if record := env.Store.Get(t.familyKey(familySummary)); record != nil {
 		t.restore(record)
 	} else {
@@ -60,9 +65,13 @@ func (t *Task) summarized() offset {
 	return t.archive.end
 }
 
-// Save writes all that changed since the last Save. Every key starts with 't'. Saved must be
-// called before the next Save.
+// Save writes all that changed since the last Save. Every key starts with 't' or 'u'. Saved must
+// be called before the next Save.
 func (t *Task) Save(w Writer) {
+	if t.Purging() {
+		t.saveTombstone(w)
+	}
+	t.saveUpkeep(w)
 	if t.history.saved == t.history.end {
 		return
 	}

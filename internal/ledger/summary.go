@@ -56,6 +56,13 @@ func (s *summary) codeState(c *codec) {
 	for i := range list(c, &s.active) {
 		number(c, &s.active[i])
 	}
+	// Only a closed task's summary goes on.
+	if c.reading && len(c.buf) > 0 {
+		s.closure = &closure{}
+	}
+	if s.closure != nil {
+		s.closure.code(c)
+	}
 }
 
 // code is the stored form of a step, without its name.

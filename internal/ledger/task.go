@@ -23,6 +23,8 @@ type Task struct {
 	history history
 	archive *archive // Nil until the task has a summary.
 	totals
+	tomb     *tombstone // Nil until the task has shrunk.
+	upkeepMs int64      // Under which the store lists it for upkeep, or 0.
 
 	steps   map[string]*step
 	claims  map[token]*claim
@@ -44,6 +46,7 @@ type totals struct {
 	settingsVersion uint64
 	stepGate        bool
 	budgets         []budget // By name.
+	closure         *closure // Nil while the task is open.
 	// A bit for each span class that was ever claimed without a subject, and with one.
 	bareClasses, subjectClasses uint16
 }
@@ -56,7 +59,7 @@ func New(env *Env, key Key) *Task { return &Task{env: env, key: key} }
 func (t *Task) Key() Key { return t.key }
 
 // Empty reports that nothing was ever recorded.
-func (t *Task) Empty() bool { return t.history.end == 0 }
+func (t *Task) Empty() bool { return t.history.end == 0 && t.tomb == nil }
 
 // Live reports whether the task has a live attempt, or a claim that is CLAIMED, unresolved,
 // DUPLICATE or watched.
@@ -65,6 +68,9 @@ func (t *Task) Live() bool { return t.attempts > 0 || len(t.active) > 0 }
 // Footprint is roughly the task's bytes of memory.
 func (t *Task) Footprint() int {
 	n := taskWeight + t.weight + t.history.resident + 8*cap(t.effects)
+	if t.closure != nil {
+		n += len(t.closure.note)
+	}
 	if t.archive != nil {
 		n += 8 * len(t.archive.filter.words)
 	}
@@ -79,14 +85,18 @@ type call struct {
 	waitable bool // It was refused for a reason that may pass.
 }
 
-// Apply performs a prepared writing operation, an Expiry or a Settlement, and keeps no
-// reference into cmd. The caller has checked an Expiry's term, and that a Claim's provider
-// exists. An Expiry is answered like a Release, and a Settlement like a Settle of one finding.
+// Apply performs a prepared writing operation, an Expiry, a Settlement, a close or an upkeep.
+// The last two succeed with an empty Result. Apply keeps no reference into cmd. The caller
+// has checked an Expiry's term, and that a Claim's provider exists. An Expiry is answered like
+// a Release, and a Settlement like a Settle of one finding.
 func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	defer t.history.release()
 	before := t.history.end
 	x := call{Task: t, unixMs: unixMs, answer: answer}
 	result := x.perform(cmd)
+	if t.closure != nil && t.history.end > before && cmd.GetReview().GetUpkeep() == "" {
+		x.unwind()
+	}
 	return Outcome{Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: t.history.end != before}
 }
 
@@ -116,6 +126,8 @@ func (x *call) perform(cmd *wire.Command) *v1.Result {
 		return x.release(k.Expiry.Attempt, causeExpired)
 	case *wire.Command_Settlement:
 		return x.settle(k.Settlement, cmd.Actor)
+	case *wire.Command_Review:
+		return x.review(k.Review, cmd.Actor)
 	}
 	panic(fmt.Sprintf("ledger: %T %T is not a write to a task", cmd.Kind, cmd.GetOp().GetRequest()))
 }

@@ -67,6 +67,10 @@ func (n *Node) route(c *Call) {
 	if n.serveOwn(c) {
 		return
 	}
+	if r := c.Command.GetReview(); r != nil {
+		n.review(c, r)
+		return
+	}
 	switch request := c.Command.GetOp().GetRequest().(type) {
 	case *v1.Op_Renew:
 		n.renew(c, request.Renew)

@@ -120,7 +120,9 @@ func (c *cache) save(w ledger.Writer) {
 
 func (c *cache) saved() {
 	for _, e := range c.saving {
-		e.task.Saved()
+		if e.task.Saved(); e.task.Purging() {
+			c.changed(e)
+		}
 		if !e.dirty && !e.listed {
 			c.busy.Remove(e)
 			c.rest(e)

@@ -29,6 +29,9 @@ type leadership struct {
 	tracker   *chores.Tracker
 	queues    map[chores.Provider]*chores.Queue
 	providers []chores.Provider // the queues' keys, in a fixed order
+
+	stuck stuck
+	sweep sweep
 }
 
 func newLeadership(p *Partition, term uint64) *leadership {
@@ -39,6 +42,7 @@ func newLeadership(p *Partition, term uint64) *leadership {
 		leases:    map[leaseKey]*lease{},
 		waiting:   map[ledger.Key][]*waiter{},
 		queues:    map[chores.Provider]*chores.Queue{},
+		stuck:     newStuck(p.host.Now()),
 	}
 	l.tracker = chores.NewTracker(p.replica.Group(), l.reign, l)
 	return l
@@ -75,6 +79,7 @@ func (l *leadership) poll(q *replica.Request, asked *v1.PollChoresRequest) {
 	l.hold(w, never) // the queue keeps the time
 	abandon := l.queue(q.Command.Namespace, asked.Provider).Poll(now, request, func(batch *v1.PollChoresResponse) {
 		l.release(w)
+		l.stuck.pollEnded(l.host.Now(), q.Command.Namespace, asked.Provider)
 		q.Answer(&wire.Reply{Result: &v1.Result{Response: &v1.Result_PollChores{PollChores: batch}}})
 	})
 	w.abandon = abandon

@@ -69,6 +69,8 @@ func Task(c *wire.Command) string {
 		return kind.Expiry.Attempt.GetTask()
 	case *wire.Command_Settlement:
 		return kind.Settlement.Finding.GetTask()
+	case *wire.Command_Review:
+		return kind.Review.Task()
 	}
 	return ""
 }
@@ -89,6 +91,9 @@ func (p *Partition) Apply(term uint64, batch *wire.Batch, requests []*replica.Re
 		if outcome.Changed {
 			p.tasks.changed(e)
 		}
+		if e.task.Closed() {
+			p.keepUp(e, outcome)
+		}
 		if p.lead == nil {
 			continue
 		}
@@ -97,11 +102,14 @@ func (p *Partition) Apply(term uint64, batch *wire.Batch, requests []*replica.Re
 		}
 		if settlement := command.GetSettlement(); settlement != nil {
 			p.lead.tracker.Found(p.host.Now(), e.task.Key(), settlement.Finding)
+			p.lead.stuck.found(e.task, settlement.Finding)
 		}
 		switch {
 		case !answer:
 		case outcome.Blocked && p.host.Now() < requests[i].WaitUntil:
 			p.lead.park(e, requests[i])
+		case command.GetReview() != nil:
+			requests[i].Answer(&wire.Reply{Result: outcome.Result, Review: &wire.ReviewReply{Task: e.task.Describe()}})
 		default:
 			requests[i].Answer(&wire.Reply{Result: outcome.Result})
 		}
@@ -117,6 +125,9 @@ func (p *Partition) Serve(q *replica.Request) {
 	case *wire.Command_Announcement:
 		queue := p.lead.queue(q.Command.Namespace, kind.Announcement.Provider)
 		q.Answer(&wire.Reply{Ack: queue.Announce(p.host.Now(), kind.Announcement)})
+		return
+	case *wire.Command_Review:
+		p.serveReview(q)
 		return
 	case *wire.Command_Inspect:
 		p.replica.Read(q)
@@ -143,6 +154,8 @@ func (p *Partition) Serve(q *replica.Request) {
 // Read implements replica.Machine.
 func (p *Partition) Read(q *replica.Request) {
 	switch op := q.Command.GetOp(); {
+	case q.Command.GetReview() != nil:
+		q.Answer(p.readReview(q.Command))
 	case op == nil:
 		q.Answer(&wire.Reply{Status: p.lead.status()})
 	case op.GetRenew() != nil:
@@ -177,6 +190,7 @@ func (p *Partition) Tick() {
 	p.lead.expireLeases(now)
 	p.lead.expireWaits(now)
 	p.lead.tickChores(now)
+	p.lead.sweepClosed(now)
 	p.tasks.evict(p.host.IdleBytes())
 }
 
@@ -205,5 +219,6 @@ func (o observer) AttemptEnded(t *ledger.Task, step string, epoch uint64) {
 func (o observer) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
 	if lead := o.p.lead; lead != nil {
 		lead.tracker.Moved(o.p.host.Now(), o.p.host.UnixMs(), t.Key(), c)
+		lead.stuck.moved(o.p.host.Now(), t, c)
 	}
 }

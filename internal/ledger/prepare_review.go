@@ -1,0 +1,34 @@
+package ledger
+
+import (
+	"cmp"
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/wire"
+)
+
+// PrepareReview is Prepare for the commands of the Review service.
+func PrepareReview(r *wire.Review) *v1.Error {
+	var c checker
+	switch k := r.Kind.(type) {
+	case *wire.Review_Close:
+		c.name("task", k.Close.Task)
+		c.text("note", k.Close.Note, MaxNoteBytes)
+		if k.Close.Cancel && strings.TrimSpace(k.Close.Note) == "" {
+			c.fail("note", "is needed to cancel a task's effects")
+		}
+		if k.Close.RetentionMs > MaxRetentionMs {
+			c.fail("retention_ms", "is %d; the limit is %d", k.Close.RetentionMs, uint64(MaxRetentionMs))
+		}
+	case *wire.Review_Describe:
+		c.name("task", k.Describe.Task)
+	case *wire.Review_History:
+		c.name("task", k.History.Task)
+		k.History.Limit = min(cmp.Or(k.History.Limit, DefaultHistoryLimit), MaxHistoryLimit)
+	case *wire.Review_Waiting:
+		c.text("provider", k.Waiting.Provider, MaxNameBytes)
+		k.Waiting.Limit = min(cmp.Or(k.Waiting.Limit, DefaultWaitingLimit), MaxWaitingLimit)
+	}
+	return c.err()
+}

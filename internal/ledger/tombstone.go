@@ -1,0 +1,156 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A tombstone is all that is left of a task after its retention period, with its closure and
+// a few totals. Its record takes the place of the first chunk, so one Get finds either.
+// The task's other records are dead from then on, and are deleted some at a time.
+type tombstone struct {
+	shrunkAtMs int64
+	// These differ between replicas.
+	leftovers bool   // The store may still have dead records.
+	purged    []byte // There are none below this key.
+}
+
+// tombstoneTag begins a tombstone's record. No fact is of this kind.
+const tombstoneTag = 0xff
+
+// codeTombstone handles the part of the record that is the same on every replica. The tag
+// comes before it, and leftovers, as a bool, after it.
+func (t *Task) codeTombstone(c *codec) {
+	c.int(&t.bornMs)
+	c.int(&t.tomb.shrunkAtMs)
+	c.uint(&t.lastFence)
+	c.uint(&t.lastEffect)
+	t.closure.code(c)
+}
+
+func (t *Task) restoreTombstone(record []byte) {
+	t.tomb, t.closure = &tombstone{}, &closure{}
+	c := decoder(record[1:])
+	t.codeTombstone(&c)
+	c.bool(&t.tomb.leftovers)
+}
+
+// shrinksAtMs is 0 unless the retention period is running, or has run.
+func (t *Task) shrinksAtMs() int64 {
+	cl := t.closure
+	if cl == nil || cl.retentionMs == 0 || cl.cursor > 0 || len(t.active) > 0 {
+		return 0
+	}
+	return max(t.bornMs+cl.changedMs+int64(cl.retentionMs), 1)
+}
+
+func (x *call) shrink() {
+	x.closure.note = ""
+	*x.Task = Task{
+		env: x.env, key: x.key, upkeepMs: x.upkeepMs,
+		tomb:   &tombstone{shrunkAtMs: x.unixMs, leftovers: true},
+		totals: totals{bornMs: x.bornMs, lastFence: x.lastFence, lastEffect: x.lastEffect, closure: x.closure},
+	}
+}
+
+// refuseRead keeps a tombstone from passing for an empty task.
+func (t *Task) refuseRead() *v1.Result {
+	x := call{Task: t, answer: true}
+	return x.refuse(v1.Reason_REASON_CLOSED, nil,
+		"%s was closed, and its retention period is over; only a tombstone is left, with no effects or history", t.key.Name)
+}
+
+// Purging reports that a tombstone has more to Save, although it has not changed.
+func (t *Task) Purging() bool { return t.tomb != nil && t.tomb.leftovers }
+
+// One Save deletes at most this much of a task.
+const (
+	purgeRecords = 4096
+	purgeBytes   = 2 << 20
+)
+
+func (t *Task) saveTombstone(w Writer) {
+	tomb, own := t.tomb, t.numberedKey(familyChunk, 0)
+	if tomb.purged == nil {
+		tomb.purged = t.familyKey(0)
+	}
+	records, size := 0, 0
+	tomb.leftovers = false
+	t.env.Store.Scan(tomb.purged, t.familyKey(0xff), func(key, value []byte) bool {
+		if tomb.leftovers = records >= purgeRecords || size >= purgeBytes; tomb.leftovers {
+			tomb.purged = bytes.Clone(key)
+		} else if !bytes.Equal(key, own) {
+			w.Delete(key)
+			records, size = records+1, size+len(value)
+		}
+		return !tomb.leftovers
+	})
+	c := codec{buf: []byte{tombstoneTag}}
+	t.codeTombstone(&c)
+	c.bool(&tomb.leftovers)
+	w.Put(own, c.buf)
+}
+
+// The store lists the closed tasks that will need an upkeep command, so that none of them
+// has to stay in memory:
+//
+//	'u' | Unix ms from which on: 8 bytes, big-endian | namespace: text | name: text  ->  empty
+const upkeepPrefix = 'u'
+
+func upkeepKey(ms int64, task Key) []byte {
+	c := codec{buf: binary.BigEndian.AppendUint64([]byte{upkeepPrefix}, uint64(ms))}
+	c.alias(&task.Namespace)
+	c.alias(&task.Name)
+	return c.buf
+}
+
+// nextUpkeepMs is 0 if the task needs none.
+func (t *Task) nextUpkeepMs() int64 {
+	switch {
+	case t.Stalled():
+		return 1
+	case t.tomb != nil && !t.tomb.leftovers:
+		return 0
+	}
+	return t.shrinksAtMs()
+}
+
+func (t *Task) saveUpkeep(w Writer) {
+	next := t.nextUpkeepMs()
+	if next == t.upkeepMs {
+		return
+	}
+	if t.upkeepMs != 0 {
+		w.Delete(upkeepKey(t.upkeepMs, t.key))
+	}
+	if t.upkeepMs = next; next != 0 {
+		w.Put(upkeepKey(next, t.key), nil)
+	}
+}
+
+// DueForUpkeep returns up to limit tasks that, as last saved, need an upkeep command by
+// unixMs. It starts at cursor, which is nil at first. next is nil after the last of them.
+func DueForUpkeep(store Store, unixMs int64, cursor []byte, limit int) (tasks []Key, next []byte) {
+	if cursor == nil {
+		cursor = []byte{upkeepPrefix}
+	}
+	end := upkeepKey(max(unixMs, 1)+1, Key{})
+	if bytes.Compare(cursor, end) >= 0 { // The clock went back.
+		return nil, nil
+	}
+	store.Scan(cursor, end, func(key, _ []byte) bool {
+		if len(tasks) == limit {
+			next = bytes.Clone(key)
+			return false
+		}
+		var task Key
+		c := decoder(key[1+8:])
+		c.text(&task.Namespace)
+		c.text(&task.Name)
+		tasks = append(tasks, task)
+		return true
+	})
+	return tasks, next
+}

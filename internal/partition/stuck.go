@@ -1,0 +1,143 @@
+package partition
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/chores"
+	"intentledger/internal/ledger"
+	"intentledger/internal/wire"
+)
+
+// stuck is the leader's index of waiting claims: those that are unresolved or DUPLICATE. A page
+// of them costs the same however many tasks are stored, and however many claims wait.
+type stuck struct {
+	byToken map[string]*stuckClaim
+	// Each claim is in two lists: its provider's, and its namespace's, which has no provider name.
+	lists    map[chores.Provider]*btree.BTreeG[*stuckClaim]
+	polledAt map[chores.Provider]time.Duration // when a poll last ended
+	began    time.Duration
+}
+
+// stuckClaim can hold the task by address, because a live task stays in memory.
+type stuckClaim struct {
+	task            *ledger.Task
+	token, provider string
+	sinceMs         int64
+	learntAt        time.Duration // The late-call bound runs from here.
+	last            v1.Outcome
+}
+
+func newStuck(now time.Duration) stuck {
+	return stuck{
+		byToken:  map[string]*stuckClaim{},
+		lists:    map[chores.Provider]*btree.BTreeG[*stuckClaim]{},
+		polledAt: map[chores.Provider]time.Duration{},
+		began:    now,
+	}
+}
+
+func stuckBefore(a, b *stuckClaim) bool {
+	return cmp.Or(cmp.Compare(a.sinceMs, b.sinceMs), cmp.Compare(a.token, b.token)) < 0
+}
+
+func (c *stuckClaim) listNames() [2]chores.Provider {
+	namespace := c.task.Key().Namespace
+	return [2]chores.Provider{{Namespace: namespace}, {Namespace: namespace, Name: c.provider}}
+}
+
+func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) {
+	if view.State == v1.ClaimState_CLAIM_STATE_CLAIMED {
+		return
+	}
+	if old := s.byToken[view.Token]; old != nil {
+		delete(s.byToken, old.token)
+		for _, name := range old.listNames() {
+			s.lists[name].Delete(old)
+		}
+	}
+	switch view.State {
+	case v1.ClaimState_CLAIM_STATE_COMMITTED, v1.ClaimState_CLAIM_STATE_COMPENSATED, v1.ClaimState_CLAIM_STATE_VOID:
+		return
+	}
+	c := &stuckClaim{task: t, token: view.Token, provider: view.Provider, sinceMs: view.MovedAtMs, learntAt: now}
+	s.byToken[c.token] = c
+	for _, name := range c.listNames() {
+		if s.lists[name] == nil {
+			s.lists[name] = btree.NewBTreeGOptions(stuckBefore, btree.Options{NoLocks: true})
+		}
+		s.lists[name].Set(c)
+	}
+}
+
+func (s *stuck) found(t *ledger.Task, f *v1.Finding) {
+	if c := s.byToken[f.Token]; c != nil && c.task == t && !f.Manual {
+		c.last = f.Outcome
+	}
+}
+
+func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire.WaitingPage {
+	now := l.host.Now()
+	page := &wire.WaitingPage{Polled: l.polled(now, namespace), NewlyLed: now-l.stuck.began < pollGap}
+	list := l.stuck.lists[chores.Provider{Namespace: namespace, Name: query.Provider}]
+	if list == nil {
+		return page
+	}
+	page.Total = uint64(list.Len())
+	after := &stuckClaim{sinceMs: query.After.GetSinceMs(), token: query.After.GetToken()}
+	list.Ascend(after, func(c *stuckClaim) bool {
+		if c.sinceMs > query.UntilMs {
+			return false
+		}
+		if page.More = len(page.Waiters) == int(query.Limit); !page.More && stuckBefore(after, c) {
+			page.Waiters = append(page.Waiters, l.showStuck(now, c))
+		}
+		return !page.More
+	})
+	return page
+}
+
+func (l *leadership) showStuck(now time.Duration, c *stuckClaim) *wire.Waiter {
+	w := &wire.Waiter{
+		Claim:  &v1.WaitingClaim{Claim: c.task.ActiveClaim(c.token), SinceMs: c.sinceMs, LastOutcome: c.last},
+		Closed: c.task.Closed(),
+	}
+	if s := l.host.Settings(c.listNames()[1]); s != nil && s.LateCallBoundMs != nil {
+		w.BoundMs = s.LateCallBoundMs
+		w.BoundLeftMs = uint32(max(int64(*w.BoundMs)-(now-c.learntAt).Milliseconds(), 0))
+	}
+	return w
+}
+
+// pollGap is the longest that a worker is expected to stay away between two polls, or to take
+// to find a new leader.
+const pollGap = 3 * time.Second
+
+func (s *stuck) pollEnded(now time.Duration, namespace, provider string) {
+	s.polledAt[chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(provider)}] = now
+}
+
+// polled lists the namespace's providers whose queue is here and has a worker.
+func (l *leadership) polled(now time.Duration, namespace string) (names []string) {
+	if len(l.providers) == 0 {
+		return nil
+	}
+	for _, p := range l.providers {
+		at, ever := l.stuck.polledAt[p]
+		if _, out, _ := l.queues[p].Status(); p.Namespace == namespace && (out > 0 || ever && now-at < pollGap) {
+			names = append(names, p.Name)
+		}
+	}
+	for _, w := range l.timeouts {
+		if c := w.request.Command; c.Namespace == namespace && c.GetOp().GetPollChores() != nil {
+			names = append(names, c.GetOp().GetPollChores().Provider)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
