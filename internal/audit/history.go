@@ -55,9 +55,12 @@ func (h *history) final(task uint32, f *Final) {
 }
 
 func (h *history) event(task uint32, e *Event, list []Entry) {
-	if h == nil {
-		return
+	if h != nil {
+		h.writeEvent(task, e, list)
 	}
+}
+
+func (h *history) writeEvent(task uint32, e *Event, list []Entry) {
 	l := line{
 		What: e.What.String(), SinceNs: int64(e.Since), AtNs: int64(e.At), Epoch: e.Epoch, Token: e.Token, State: e.State,
 		Seq: e.Seq, Amount: e.Amount, Booking: e.Booking, Sum: e.Sum, Zombie: e.Zombie,

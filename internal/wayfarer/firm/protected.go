@@ -27,6 +27,10 @@ func (a *attempt) runProtected() (done bool) {
 		if a.giveUp = cancel; a.behind == "" {
 			err = a.work(ctx)
 		}
+		// A request that was cut short may not say that a renewal had found the attempt fenced.
+		if cause := context.Cause(sdk.Context()); err != nil && errors.Is(cause, client.ErrFenced) {
+			err = cause
+		}
 		// If this fails, the lease's expiry does the same.
 		_ = sdk.Release(a)
 	}
