@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
 	"strings"
 
@@ -57,7 +55,9 @@ func runCommand(ctx context.Context, args []string) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	defer runtime.KeepAlive(calmCollector())
+	if os.Getenv("GOGC") == "" {
+		go spaceCollections(ctx)
+	}
 
 	o.Progress = os.Stderr
 	r, err := wayfarer.Run(ctx, w, o.Config)
@@ -80,16 +80,6 @@ func runCommand(ctx context.Context, args []string) error {
 		return errors.New("FAILED: " + strings.Join(r.Failures, "\n"))
 	}
 	return nil
-}
-
-// calmCollector makes collections rare, since the generator's own would count as the ledger's
-// waits. The ballast is never touched, so it takes no memory. GOGC overrides this.
-func calmCollector() (ballast []byte) {
-	if os.Getenv("GOGC") != "" {
-		return nil
-	}
-	debug.SetGCPercent(200)
-	return make([]byte, 128<<20)
 }
 
 const demoHelp = `Usage: wayfarer demo

@@ -27,7 +27,7 @@ type attempt struct {
 	dice     dice.Dice
 	wants    []plan.Want
 
-	// These belong to the attempt's goroutine.
+	// These belong to the goroutine that runs the attempt.
 	epoch    uint64
 	woken    bool
 	samples  []report.Sample
@@ -78,12 +78,15 @@ func (f *Firm) newAttempt(s *step, d delivery, due time.Duration) *attempt {
 }
 
 func (a *attempt) run() {
-	var done bool
 	if a.f.Unprotected {
-		done = a.runUnprotected()
+		a.runUnprotected()
 	} else {
-		done = a.runProtected()
+		a.runProtected()
 	}
+}
+
+// end accounts for an attempt that will send nothing more.
+func (a *attempt) end(done bool) {
 	a.setLive(false)
 	if done {
 		a.f.finished(a.step)
@@ -139,9 +142,15 @@ func (a *attempt) hold(h holding) {
 	a.holding = h
 }
 
-func (a *attempt) think() {
+// think goes on with then. Most live attempts are thinking, and need no goroutine for it:
+// scanning 200,000 stacks would stall the generator at every collection.
+func (a *attempt) think(then func()) {
 	d := a.dice.Fork(forThinking)
-	time.Sleep(a.step.trip.shape.Think.Draw(&d))
+	if thinking := a.step.trip.shape.Think.Draw(&d); thinking > 0 {
+		a.f.hold(a.step.trip.task, a.f.Now()+thinking, then)
+	} else {
+		then()
+	}
 }
 
 // retry schedules the step's next delivery, once. It needs a.mu.

@@ -14,31 +14,42 @@ import (
 	"intentledger/internal/wayfarer/workload"
 )
 
-// runProtected is the stub that uses the ledger. It reports whether the step is done.
-func (a *attempt) runProtected() (done bool) {
+// runProtected is the stub that uses the ledger.
+func (a *attempt) runProtected() {
 	sdk, err := a.begin()
 	a.overhead = a.f.Now() - a.due
 	a.longest = report.Wait{For: a.overhead, From: a.due, To: a.due + a.overhead}
-	if err == nil {
-		a.sdk = sdk
-		a.began()
-		ctx, cancel := context.WithCancel(a)
-		defer cancel()
-		if a.giveUp = cancel; a.behind == "" {
-			err = a.work(ctx)
-		}
+	if err != nil {
+		a.conclude(err)
+		return
+	}
+	ctx, giveUp := context.WithCancel(a)
+	a.sdk, a.giveUp = sdk, giveUp
+	a.began()
+	if err = client.ErrParked; a.behind == "" {
+		err = a.recoverEarlier(ctx)
+	}
+	if err != nil {
+		a.conclude(err)
+		return
+	}
+	a.think(func() { a.conclude(a.work(ctx)) })
+}
+
+func (a *attempt) conclude(err error) {
+	if a.sdk != nil {
 		// A request that was cut short may not say that a renewal had found the attempt fenced.
-		if cause := context.Cause(sdk.Context()); err != nil && errors.Is(cause, client.ErrFenced) {
+		if cause := context.Cause(a.sdk.Context()); err != nil && errors.Is(cause, client.ErrFenced) {
 			err = cause
 		}
-		// If this fails, the lease's expiry does the same.
-		_ = sdk.Release(a)
+		_ = a.sdk.Release(a) // If this fails, the lease's expiry does the same.
+		a.giveUp()
 	}
-	if _, done = errors.AsType[*client.Finished](err); done || err == nil && a.behind == "" {
-		return true
+	_, done := errors.AsType[*client.Finished](err)
+	if done = done || err == nil; !done {
+		a.stop(err)
 	}
-	a.stop(err)
-	return false
+	a.end(done)
 }
 
 // begin waits out a live attempt instead of taking over, so that a step that is delivered
@@ -80,11 +91,8 @@ func (a *attempt) stop(err error) {
 	}
 }
 
+// work is what follows the thinking.
 func (a *attempt) work(ctx context.Context) error {
-	if err := a.recoverEarlier(ctx); err != nil {
-		return err
-	}
-	a.think()
 	d := a.dice.Fork(forChoices, 1)
 	a.sdk.Note("choice", d.Pad(nil, a.step.trip.shape.DecisionBytes.Draw(&d)))
 	for i := range a.wants {

@@ -13,11 +13,14 @@ import (
 
 // runUnprotected is the same stub without the ledger. Each call's idempotency key is a hash
 // of its request, which helps only if a retry asks the same of a provider that honours keys.
-func (a *attempt) runUnprotected() (done bool) {
+func (a *attempt) runUnprotected() {
 	a.epoch = uint64(a.delivery.try + 1)
 	a.longest = report.Wait{From: a.due, To: a.due}
 	a.began()
-	a.think()
+	a.think(func() { a.end(a.workUnprotected()) })
+}
+
+func (a *attempt) workUnprotected() (done bool) {
 	for i, w := range a.wants {
 		request := a.f.request(a.step.trip.task.number, w)
 		hash := sha256.Sum256(request)
