@@ -15,6 +15,9 @@ import (
 // mixedBlobs returns a disk whose blob files each hold values of groups 0 to 3, and group 0's.
 func mixedBlobs(t *testing.T, dir string) (*storage.Disk, map[string]string) {
 	d, rng := openReal(t, dir), newRand(1)
+	for id := range uint32(4) {
+		must(t, put(d.State.Group(id), 1, "", "small, so that a drop reads no blob"))
+	}
 	for flush := range 5 {
 		for i := range 200 {
 			must(t, put(d.State.Group(uint32(i%4)), 1, fmt.Sprint(i, "/", flush), "value"+string(randomBytes(rng, 3000))))
@@ -35,14 +38,14 @@ func blobFiles(t *testing.T, dir string) (paths []string, size int64) {
 	return paths, size
 }
 
-// dropAndWait drops all groups but 0, and keeps the state busy until done or an error.
+// dropAndWait drops all groups but 0, and waits for done or an error.
 func dropAndWait(d *storage.Disk, done func() bool) error {
 	err := errors.Join(d.State.Drop(1), d.State.Drop(2), d.State.Drop(3))
 	for deadline := time.Now().Add(time.Minute); err == nil && !done(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			return errors.New("nothing happened")
 		}
-		err = errors.Join(put(d.State.Group(9), 1), d.CompactState())
+		err = d.State.Flush()
 	}
 	return err
 }

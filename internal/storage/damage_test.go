@@ -135,6 +135,22 @@ func TestAPayloadDoesNotPassForAFrame(t *testing.T) {
 	}
 }
 
+// With frames of one size, a recycled file has an intact stale frame just where the next is due. At
+// some sizes, no padding overwrites it.
+func TestAStaleFrameDoesNotPassForTheNext(t *testing.T) {
+	for size := range 64 {
+		m := memdisk.New(1)
+		for i := range uint64(100) {
+			d := openMem(t, m)
+			same(t, d.Log.Group(1).Last().Index, i)
+			must(t, put(d.State.Group(1), i))
+			d.Log.Compact(func(uint32) uint64 { return i })
+			write(t, d, strings.Repeat("x", size))
+			must(t, d.Close())
+		}
+	}
+}
+
 func TestAnEntryThatRotsAfterOpenIsDamage(t *testing.T) {
 	m := memdisk.New(1)
 	d := openMem(t, m)

@@ -17,36 +17,14 @@ var batchShapes = []batchShape{{1, 300}, {16, 1 << 10}, {48, 8 << 10}}
 
 func (s batchShape) String() string { return fmt.Sprintf("%dx%dB", s.entries, s.size) }
 
-// benchLog is the part of the log's API that the benchmarks use.
-type benchLog interface {
-	append(group uint32, e *raftpb.Entry)
-	sync() error
-}
-
-type segmentLog struct{ *Log }
-
-func (l segmentLog) append(group uint32, e *raftpb.Entry) {
-	g := l.Group(group)
-	g.Append([]*raftpb.Entry{e})
-	g.SetHardState(1, 1, e.GetIndex()-1)
-	g.Release(e.GetIndex())
-}
-
-func (l segmentLog) sync() error {
-	l.Compact(func(id uint32) uint64 { return l.Group(id).Last().Index })
-	w := l.Seal()
-	defer l.Done(w)
-	return w.Run()
-}
-
 // feeder appends incompressible entries to the groups in turn.
 type feeder struct {
-	log   benchLog
+	log   *Log
 	noise []byte
-	count uint64
+	count uint32
 }
 
-func newFeeder(l benchLog) *feeder {
+func newFeeder(l *Log) *feeder {
 	f := &feeder{log: l, noise: make([]byte, 1<<20)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(f.noise)
 	return f
@@ -55,10 +33,17 @@ func newFeeder(l benchLog) *feeder {
 func (f *feeder) write(b *testing.B, s batchShape) {
 	for range s.entries {
 		data := f.noise[rand.IntN(len(f.noise)-s.size):][:s.size]
-		f.log.append(uint32(f.count%benchGroups), &raftpb.Entry{Index: new(f.count/benchGroups + 1), Term: new(uint64(1)), Data: data})
+		g := f.log.Group(f.count % benchGroups)
+		index := g.Last().Index + 1
+		g.Append([]*raftpb.Entry{{Index: &index, Term: new(uint64(1)), Data: data}})
+		g.SetHardState(1, 1, index-1)
+		g.Release(index)
 		f.count++
 	}
-	check(b, f.log.sync())
+	f.log.Compact(func(id uint32) uint64 { return f.log.Group(id).Last().Index })
+	w := f.log.Seal()
+	check(b, w.Run())
+	f.log.Done(w)
 }
 
 func (f *feeder) fill(b *testing.B, s batchShape, bytes int) {
@@ -84,20 +69,16 @@ func (f *feeder) measure(b *testing.B, s batchShape) {
 	reportLatency(b, "sync", took)
 }
 
-// benchmarkLog measures a log while it is new, and once it is past its retention.
-func benchmarkLog(b *testing.B, l benchLog) {
-	f := newFeeder(l)
+// BenchmarkLog measures a log while it is new, and once it is past its retention.
+func BenchmarkLog(b *testing.B) {
+	d := benchDisk(b, filepath.Join(b.TempDir(), "data"))
+	f := newFeeder(d.Log)
 	for _, age := range []string{"new", "full"} {
 		for _, s := range batchShapes {
 			b.Run(fmt.Sprint(age, "/", s), func(b *testing.B) { f.measure(b, s) })
 		}
 		f.fill(b, batchShapes[2], 600<<20)
 	}
-}
-
-func BenchmarkLog(b *testing.B) {
-	d := benchDisk(b, filepath.Join(b.TempDir(), "data"))
-	benchmarkLog(b, segmentLog{d.Log})
 	check(b, d.Close())
 }
 
@@ -106,7 +87,7 @@ func BenchmarkOpenFullLog(b *testing.B) {
 		b.Run(fmt.Sprint(s.size, "B"), func(b *testing.B) {
 			dir := filepath.Join(b.TempDir(), "data")
 			d := benchDisk(b, dir)
-			newFeeder(segmentLog{d.Log}).fill(b, s, 560<<20)
+			newFeeder(d.Log).fill(b, s, 560<<20)
 			for _, id := range d.Log.Groups() {
 				g := d.State.Group(id)
 				check(b, g.Write(g.NewBatch(), Mark{Point: d.Log.Group(id).Last()}))

@@ -90,6 +90,7 @@ func TestTheLogKeepsItsRetentionAndWhatTheStateLacks(t *testing.T) {
 	if len(m.Files()) != files || d.Log.Staged() {
 		t.Fatal("Compact did I/O or asked for a sync")
 	}
+	m.SetFile("0000000001.log", nil) // Nothing needs it any more.
 	for range 100 {
 		write(t, d, payload)
 		d.Log.Compact(func(uint32) uint64 { return 200 })

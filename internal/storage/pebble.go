@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,8 +23,10 @@ const closePatience = 5 * time.Second
 // wait, now and later.
 type pebbleKV struct {
 	pebbleReader
-	db    *pebble.DB
-	dirty atomic.Bool // There were commits since the last Flush.
+	db        *pebble.DB
+	dirty     atomic.Bool // There were commits since the last Flush.
+	snapshots sync.Map    // Its keys are the open ones.
+	reclaimer reclaimer
 
 	failed    context.Context // Its cause is the first failure.
 	fail      context.CancelCauseFunc
@@ -70,6 +73,7 @@ func openPebble(f folder) (*pebbleKV, error) {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
 	p.pebbleReader = pebbleReader{p.db}
+	p.reclaimer.ctx, p.reclaimer.cancel = context.WithCancel(p.failed)
 	return p, nil
 }
 
@@ -121,7 +125,13 @@ func (p *pebbleKV) Close() error {
 	until, cancel := context.WithCancel(p.halted)
 	defer cancel()
 	defer context.AfterFunc(p.failed, func() { time.AfterFunc(closePatience, cancel) })()
-	return p.await(until, p.db.Close)
+	return p.await(until, func() error {
+		p.reclaimer.stop()
+		for s := range p.snapshots.Range {
+			_ = s.(pebbleSnapshot).Close()
+		}
+		return p.db.Close()
+	})
 }
 
 func (p *pebbleKV) Snapshot() (Snapshot, error) {
@@ -129,7 +139,9 @@ func (p *pebbleKV) Snapshot() (Snapshot, error) {
 	if err := p.guard(func() error { s = p.db.NewSnapshot(); return nil }); err != nil {
 		return nil, err
 	}
-	return pebbleSnapshot{pebbleReader{s}, p}, nil
+	snapshot := pebbleSnapshot{pebbleReader{s}, p}
+	p.snapshots.Store(snapshot, nil)
+	return snapshot, nil
 }
 
 type pebbleSnapshot struct {
@@ -137,7 +149,12 @@ type pebbleSnapshot struct {
 	kv *pebbleKV
 }
 
-func (s pebbleSnapshot) Close() error { return s.kv.await(s.kv.halted, s.reader.Close) }
+func (s pebbleSnapshot) Close() error {
+	if _, open := s.kv.snapshots.LoadAndDelete(s); !open {
+		return nil
+	}
+	return s.kv.await(s.kv.halted, s.reader.Close)
+}
 
 type pebbleReader struct{ reader pebble.Reader }
 
@@ -181,23 +198,6 @@ func closeIterator(it *pebble.Iterator, err error) error {
 		err = closeErr
 	}
 	return classify(err)
-}
-
-func (p *pebbleKV) NewBatch() KVBatch { return pebbleBatch{p.db.NewBatch(), p} }
-
-// pebbleBatch drops the errors of its changes: only an indexed batch returns any.
-type pebbleBatch struct {
-	batch *pebble.Batch
-	kv    *pebbleKV
-}
-
-func (b pebbleBatch) Put(key, value []byte)     { _ = b.batch.Set(key, value, nil) }
-func (b pebbleBatch) Delete(key []byte)         { _ = b.batch.Delete(key, nil) }
-func (b pebbleBatch) DeleteRange(lo, hi []byte) { _ = b.batch.DeleteRange(lo, hi, nil) }
-
-func (b pebbleBatch) Commit() error {
-	b.kv.dirty.Store(true)
-	return b.kv.guard(func() error { return errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close()) })
 }
 
 // pebbleLogger is silent: every error that matters also reaches the event listener.

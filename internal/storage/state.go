@@ -138,6 +138,10 @@ func (s *State) sweep(live map[uint32]bool) error {
 }
 
 func (s *State) clear(space uint32) error {
+	used := false
+	if err := scanSpace(s.kv, space, nil, nil, false, func(_, _ []byte) bool { used = true; return false }); !used {
+		return err
+	}
 	b := s.kv.NewBatch()
 	b.DeleteRange(spaceKey(space, nil), spaceKey(space+1, nil))
 	return b.Commit()

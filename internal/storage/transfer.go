@@ -52,7 +52,8 @@ type Export struct {
 	run      uint64
 }
 
-// Export freezes the group as of its last Write or Install. The result must be closed.
+// Export freezes the group as of its last Write or Install. The view holds disk space until it,
+// or the Disk, is closed.
 func (g *GroupState) Export() *Export {
 	snapshot, err := g.state.kv.Snapshot()
 	g.must(err)

@@ -87,6 +87,15 @@ func TestAnEmptyStateCanBeExported(t *testing.T) {
 	})
 }
 
+func TestADiskClosesWithAnExportOpen(t *testing.T) {
+	onBoth(t, func(t *testing.T, boot func() *machine) {
+		m := boot()
+		e := m.State.Group(1).Export()
+		m.restart()
+		must(t, e.Close())
+	})
+}
+
 func TestAnImportRefusesBadPagesAndCarriesOn(t *testing.T) {
 	onBoth(t, func(t *testing.T, boot func() *machine) {
 		from, twin, to := boot(), boot(), boot()

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"strconv"
 	"strings"
 )
@@ -137,7 +139,7 @@ func (wr *writer) retire(dropped []*segment) error {
 			return err
 		}
 		spare := fileName(s.number, spareSuffix)
-		if err := wr.dir.Rename(segmentName(s.number), spare); err != nil {
+		if err := unlessGone(wr.dir.Rename(segmentName(s.number), spare)); err != nil {
 			return err
 		}
 		wr.spares = append(wr.spares, spare)
@@ -147,5 +149,13 @@ func (wr *writer) retire(dropped []*segment) error {
 	}
 	surplus := wr.spares[0]
 	wr.spares = wr.spares[1:]
-	return wr.dir.Remove(surplus)
+	return unlessGone(wr.dir.Remove(surplus))
+}
+
+// unlessGone forgives the removal, by an operator short of space, of a file that nothing needs.
+func unlessGone(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

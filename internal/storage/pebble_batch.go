@@ -1,0 +1,62 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+func (p *pebbleKV) NewBatch() KVBatch { return &pebbleBatch{batch: p.db.NewBatch(), kv: p} }
+
+// pebbleBatch drops the errors of its changes: only an indexed batch returns any.
+type pebbleBatch struct {
+	batch   *pebble.Batch
+	kv      *pebbleKV
+	cleared []pebble.KeyRange
+}
+
+func (b *pebbleBatch) Put(key, value []byte) { _ = b.batch.Set(key, value, nil) }
+func (b *pebbleBatch) Delete(key []byte)     { _ = b.batch.Delete(key, nil) }
+
+func (b *pebbleBatch) DeleteRange(lo, hi []byte) {
+	_ = b.batch.DeleteRange(lo, hi, nil)
+	b.cleared = append(b.cleared, pebble.KeyRange{Start: bytes.Clone(lo), End: bytes.Clone(hi)})
+}
+
+func (b *pebbleBatch) Commit() error {
+	b.kv.dirty.Store(true)
+	if err := b.kv.guard(func() error { return errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close()) }); err != nil {
+		return err
+	}
+	for _, r := range b.cleared {
+		b.kv.reclaimer.add(b.kv.db, r)
+	}
+	return nil
+}
+
+// reclaimer compacts deleted ranges, one at a time. Otherwise a dropped group would keep its disk
+// space until gigabytes of later writes had pushed the deletion down to it.
+type reclaimer struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	turn    sync.Mutex
+	running sync.WaitGroup // One goroutine for each replica that was just dropped or replaced.
+}
+
+func (r *reclaimer) add(db *pebble.DB, keys pebble.KeyRange) {
+	r.running.Go(func() {
+		r.turn.Lock()
+		defer r.turn.Unlock()
+		if r.ctx.Err() == nil {
+			_ = db.Compact(r.ctx, keys.Start, keys.End, false) // A failure also reaches backgroundError.
+		}
+	})
+}
+
+func (r *reclaimer) stop() {
+	r.cancel()
+	r.running.Wait()
+}
