@@ -44,6 +44,7 @@ func main() {
 	}
 	// A run keeps little alive, so the default would collect hundreds of times a second.
 	debug.SetGCPercent(2000)
+	debug.SetMemoryLimit(2 << 30)
 
 	clean := false
 	if *trace {

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/directory"
 	"intentledger/internal/ledger"
+	"intentledger/internal/wire"
 )
 
 // healWithin bounds each stage of a healed cluster's recovery. The longest honest wait is for
@@ -72,13 +74,17 @@ func (w *world) unansweredCall() string {
 
 // laggingReplica returns nothing only once every replica has been compared at the end of its log.
 func (w *world) laggingReplica() string {
+	dir := w.history.dir
+	if len(directory.Plan(dir.Directory)) > 0 || slices.ContainsFunc(dir.Placements, (*wire.Placement).Moving) {
+		return sprintf("replicas are still to move: %v", &wire.Directory{Placements: dir.Placements})
+	}
 	for _, m := range w.machines {
 		p := m.process
 		if !w.history.member(p) || !p.inGoodStanding() {
 			return fmt.Sprintf("%v is not in good standing", m)
 		}
-		if p.dir.Version != w.history.dir.Version {
-			return fmt.Sprintf("%v has an old directory", m)
+		if p.dir.Version != dir.Version || len(p.views) != len(m.groups()) {
+			return fmt.Sprintf("%v does not follow the newest directory", m)
 		}
 		for _, v := range p.views {
 			if v.applied != v.history.last() {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"intentledger/internal/directory"
 	"intentledger/internal/partition"
 	"intentledger/internal/replica"
@@ -26,12 +28,11 @@ type groupHistory struct {
 	terms []uint64 // of the committed entries, by index
 	// givenUp holds entries that an operator has agreed to lose.
 	givenUp map[storage.Point]bool
-	// durable is the furthest that each machine's log has ever been synced.
-	durable map[*machine]storage.Point
 	reigns  map[uint64]reign // by term
 	topTerm uint64
 	// rivalAt is when a leader of an earlier term than that last believed that it served.
 	rivalAt time.Duration
+	quorums
 }
 
 type reign struct {
@@ -57,7 +58,8 @@ func newHistory(w *world) *history {
 func (h *history) group(id uint32) *groupHistory {
 	g := h.groups[id]
 	if g == nil {
-		g = &groupHistory{terms: make([]uint64, replica.Origin.Index+1), durable: map[*machine]storage.Point{}, reigns: map[uint64]reign{}}
+		g = &groupHistory{terms: make([]uint64, replica.Origin.Index+1), reigns: map[uint64]reign{}}
+		g.durable = map[*machine]storage.Point{}
 		g.terms[replica.Origin.Index] = replica.Origin.Term
 		h.groups[id] = g
 	}
@@ -66,19 +68,12 @@ func (h *history) group(id uint32) *groupHistory {
 
 func (g *groupHistory) last() uint64 { return uint64(len(g.terms) - 1) }
 
-func behind(a, b storage.Point) bool { return a.Term < b.Term || a.Term == b.Term && a.Index < b.Index }
-
-func (h *history) synced(m *machine, ends []logEnd) {
-	for _, end := range ends {
-		if g := h.group(end.group); behind(g.durable[m], end.last) {
-			g.durable[m] = end.last
-		}
-	}
-}
-
 func (h *history) published(p *process, d *wire.Directory) {
 	if h.cluster == "" {
 		h.cluster, h.model.env.Cluster = d.Cluster, d.Cluster
+		for id, first := range d.Placements {
+			h.group(uint32(id)).configs = []*wire.Config{{Voters: first.Target}}
+		}
 	}
 	switch known := h.directories[d.Version]; {
 	case d.Cluster != h.cluster:
@@ -215,26 +210,30 @@ func (h *history) watchLog(p *process, v *view) {
 
 // commit adds the entries that a replica is the first to apply.
 func (h *history) commit(p *process, v *view, upTo storage.Point) {
-	g, copies := v.history, 0
-	for _, end := range g.durable {
-		if !behind(end, upTo) {
-			copies++
-		}
-	}
-	if replicas := len(p.dir.Replicas(v.Group())); copies <= replicas/2 {
-		h.fail(checkDurable, "%v applied entry %d of group %d when %d of %d disks had synced it", p, upTo.Index, v.Group(), copies, replicas)
-	}
+	g := v.history
 	entries, err := v.log.Entries(g.last()+1, upTo.Index+1, math.MaxUint64)
 	if err != nil {
 		h.fail(checkAgreement, "%v applied entries of group %d that it cannot show: %v", p, v.Group(), err)
 	}
+	// A Config takes effect when a leader applies it, so the one before may still count. The
+	// entry that settles a move changes no voter, which makes this exact for a group at rest.
+	inForce := max(len(g.configs)-2, 0)
 	for _, e := range entries {
 		g.terms = append(g.terms, e.GetTerm())
+		if e.GetType() == pb.EntryConfChangeV2 {
+			g.configs = append(g.configs, configIn(e))
+			h.count("group: members changed")
+			h.tracef(p, "group %d commits entry %d of term %d: %v", v.Group(), e.GetIndex(), e.GetTerm(), configIn(e))
+			continue
+		}
 		batch := decode[wire.Batch](e.Data)
 		h.tracef(p, "group %d commits entry %d of term %d: %v", v.Group(), e.GetIndex(), e.GetTerm(), batch)
 		if v.Group() != directory.Group {
 			h.model.apply(g.reigns[e.GetTerm()], e.GetTerm(), batch)
 		}
+	}
+	if !h.onMajority(g, upTo, g.configs[inForce:]) {
+		h.fail(checkDurable, "%v applied entry %d of group %d before a majority of %v had synced it", p, upTo.Index, v.Group(), g.configs[len(g.configs)-1])
 	}
 }
 

@@ -7,6 +7,9 @@ import (
 	"intentledger/internal/wire"
 )
 
+// maxBytesPerSecond on one link is far above what any run's work needs.
+const maxBytesPerSecond = 8 << 20
+
 type network struct {
 	byAddr map[string]*machine
 	links  map[[2]*machine]*link
@@ -18,6 +21,8 @@ type network struct {
 type link struct {
 	cuts   int
 	lastAt time.Duration
+	second time.Duration
+	bytes  int // sent in that second
 }
 
 // weather is the chance that a message is lost, that it is repeated, and that it is held up.
@@ -67,6 +72,12 @@ func (w *world) send(from *process, addr string, e *wire.Envelope) {
 	}
 	data, audited := wire.Encode(e), w.chance(0.05)
 	w.fingerprint(data)
+	if second := w.now.Truncate(time.Second); second != l.second {
+		l.second, l.bytes = second, 0
+	}
+	if l.bytes += len(data); l.bytes > maxBytesPerSecond {
+		w.fail(checkProgress, "%v floods %v", from, to)
+	}
 	l.lastAt = max(l.lastAt, w.now+w.around(w.netTime))
 	w.carry(w.peerWeather, l.lastAt-w.now, func() {
 		// The real transport encodes on another goroutine.
