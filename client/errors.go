@@ -31,6 +31,8 @@ var (
 	ErrOverBudget = errors.New("over budget")
 	// ErrKept means that the provider will not undo the effect.
 	ErrKept = errors.New("the provider keeps the effect")
+	// ErrTaskClosed means that the task has ended for good. Do not retry.
+	ErrTaskClosed = errors.New("the task is closed")
 	// ErrDiffers means that the slot holds an effect other than the one asked for, and
 	// Effect.IfDiffers is Refuse.
 	ErrDiffers = errors.New("a different effect holds the slot")
@@ -85,6 +87,7 @@ var (
 		v1.Reason_REASON_DRIFT:       ErrDrift,
 		v1.Reason_REASON_OVER_BUDGET: ErrOverBudget,
 		v1.Reason_REASON_KEPT:        ErrKept,
+		v1.Reason_REASON_CLOSED:      ErrTaskClosed,
 	}
 	codeErrors = map[connect.Code]error{
 		connect.CodeInvalidArgument:   ErrInvalid,

@@ -32,7 +32,7 @@ func (u *unary) exchange(ctx context.Context, op *v1.Op, _ int) (*v1.Result, err
 		return nil, ctx.Err()
 	}
 	e, ok := errors.AsType[*connect.Error](err)
-	if ok && e.Code() == connect.CodeInternal && errors.Is(e, proto.Error) { // JSON cannot carry bad UTF-8.
+	if unsendable(err) {
 		return failed(errorf(connect.CodeInvalidArgument, "%s", e.Message())), nil
 	}
 	// Only an error that arose on this side has a cause. A timeout is ctx's, about to show.
@@ -42,14 +42,24 @@ func (u *unary) exchange(ctx context.Context, op *v1.Op, _ int) (*v1.Result, err
 	if u.link.ctx.Err() != nil {
 		return nil, context.Cause(u.link.ctx)
 	}
-	res = failed(errorf(e.Code(), "%s", e.Message()))
+	return answered(e), nil
+}
+
+// unsendable reports a request that could not be encoded: JSON cannot carry bad UTF-8.
+func unsendable(err error) bool {
+	return connect.CodeOf(err) == connect.CodeInternal && errors.Is(err, proto.Error)
+}
+
+// answered is a node's error as a stream would have carried it.
+func answered(e *connect.Error) *v1.Result {
+	res := failed(errorf(e.Code(), "%s", e.Message()))
 	for _, detail := range e.Details() {
 		msg, _ := connectproto.UnmarshalErrorDetail(detail)
 		if refusal, ok := msg.(*v1.Refusal); ok {
 			res.GetError().Refusal = refusal
 		}
 	}
-	return res, nil
+	return res
 }
 
 func (u *unary) call(ctx context.Context, op *v1.Op) (*v1.Result, error) {

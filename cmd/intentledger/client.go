@@ -8,9 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
-
 	"intentledger/internal/apiclient"
 	"intentledger/internal/certs"
 )
@@ -60,15 +57,6 @@ func (c *clientFlags) with(ctx context.Context, do func(context.Context, *apicli
 	case creds.CAFile == "" && strings.HasSuffix(err.Error(), "400 Bad Request"): // How a TLS port answers plain HTTP.
 		return fmt.Errorf("%s: %w; if the node has --certs, give --ca or INTENTLEDGER_CA", c.addr, err)
 	default:
-		return fmt.Errorf("%s: %w", c.addr, err)
+		return fmt.Errorf("%s: %s", c.addr, plain(err.Error())) // A refusal may quote users' text.
 	}
-}
-
-// printJSON prints zero values too, so that a script finds "serving": false.
-func printJSON(m proto.Message) error {
-	data, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true, EmitDefaultValues: true}.Marshal(m)
-	if err == nil {
-		_, err = fmt.Printf("%s\n", data)
-	}
-	return err
 }

@@ -39,8 +39,7 @@ func (p *Partition) keepUp(e *entry, outcome ledger.Outcome) {
 	}
 }
 
-// A sweep walks the store's list of closed tasks that are due for upkeep, a few each tick, and
-// gives way to requests that wait for the log.
+// A sweep walks the store's list of closed tasks that are due for upkeep, a few each tick.
 type sweep struct {
 	at     time.Duration
 	cursor []byte
@@ -53,7 +52,7 @@ const (
 )
 
 func (l *leadership) sweepClosed(now time.Duration) {
-	if now < l.sweep.at || l.replica.Queued() && now < l.sweep.at+sweepEvery {
+	if now < l.sweep.at {
 		return
 	}
 	var due []ledger.Key
@@ -61,8 +60,8 @@ func (l *leadership) sweepClosed(now time.Duration) {
 	for _, task := range due {
 		l.proposeUpkeep(task)
 	}
-	if l.sweep.at = now; l.sweep.cursor == nil {
-		l.sweep.at += sweepEvery
+	if l.sweep.cursor == nil {
+		l.sweep.at = now + sweepEvery
 	}
 }
 

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/apiclient"
+)
+
+const taskCloseHelp = `Usage: intentledger task close TASK --keep|--cancel [--note TEXT] [--retention TIME] [--json]
+
+Ends a task for good. Its attempts are fenced, and later ones are refused. --keep leaves its
+effects as they are. --cancel has the workers cancel them, newest first; it needs an operator's
+key and a note. The command then reports progress until no claim of the task waits. The work
+goes on if it is interrupted, and running it again picks the report up.
+
+Examples:
+  intentledger task close trip-9 --keep
+  intentledger task close trip-9 --keep --retention 90d --no-wait
+  intentledger task close trip-9 --cancel --note 'the traveller is ill; ticket 4711'`
+
+func runTaskClose(ctx context.Context, args []string) error {
+	f := newFlags("task close", taskCloseHelp)
+	node := addClientFlags(f, time.Hour)
+	request := &v1.CloseTaskRequest{}
+	keep := f.Bool("keep", false, "keep the task's effects")
+	f.BoolVar(&request.Cancel, "cancel", false, "cancel the task's effects")
+	f.StringVar(&request.Note, "note", "", "`TEXT` for the history: why")
+	var retention period
+	f.Var(&retention, "retention", "erase all but a tombstone once the task has been settled for this `TIME` (default: never)")
+	noWait := f.Bool("no-wait", false, "return as soon as the task is closed")
+	unknown := f.Bool("unknown", false, "close the name even if nothing is recorded for it")
+	asJSON := f.Bool("json", false, "print JSON")
+	var err error
+	if request.Task, err = f.parseName(args, "task"); err != nil {
+		return err
+	}
+	if *keep == request.Cancel {
+		return f.mistake("give one of --keep and --cancel")
+	}
+	if request.Cancel && request.Note == "" {
+		return f.mistake("--cancel needs a --note")
+	}
+	request.RetentionMs = retention.ms()
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		if about, err := client.Review.DescribeTask(ctx, &v1.DescribeTaskRequest{Task: request.Task}); err != nil {
+			return err
+		} else if !about.Known && !*unknown {
+			return fmt.Errorf("%w; to close it anyway, add --unknown", unknownTask(request.Task))
+		}
+		closed, err := client.Review.CloseTask(ctx, request)
+		if err != nil {
+			return err
+		}
+		closure := closed.Closure
+		if !*noWait {
+			if closure, err = awaitSettled(ctx, client, request.Task, closure); err != nil {
+				return err
+			}
+		}
+		if *asJSON {
+			return printJSON(closure)
+		}
+		_, err = fmt.Printf("%s is closed. %s\n", plain(request.Task), closureWords(closure))
+		return err
+	})
+}
+
+// awaitSettled reports progress on standard error.
+func awaitSettled(ctx context.Context, client *apiclient.Client, task string, closure *v1.Closure) (*v1.Closure, error) {
+	shown, shownAt, hinted := "", time.Time{}, false
+	for !closure.Settled {
+		switch words := closureWords(closure); {
+		case words != shown && time.Since(shownAt) >= time.Second:
+			fmt.Fprintln(os.Stderr, words)
+			shown, shownAt = words, time.Now()
+		case !hinted && time.Since(shownAt) >= 5*time.Second:
+			fmt.Fprintln(os.Stderr, "No progress. `intentledger claims` says why claims wait. Ctrl-C ends only this report.")
+			hinted = true
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%s is closed, and goes on settling: %w", plain(task), ctx.Err())
+		case <-time.After(200 * time.Millisecond):
+		}
+		about, err := client.Review.DescribeTask(ctx, &v1.DescribeTaskRequest{Task: task})
+		if err == nil {
+			closure = about.Closure
+		} else if connect.CodeOf(err) != connect.CodeUnavailable && ctx.Err() == nil {
+			return nil, err
+		}
+	}
+	return closure, nil
+}
+
+func closureWords(cl *v1.Closure) string {
+	words := "It is settled."
+	if !cl.Settled {
+		words = fmt.Sprintf("Not settled yet; waiting claims: %d.", cl.Waiting)
+	}
+	if cl.Cancel {
+		words += fmt.Sprintf(" Cancelled: %d, kept by their providers: %d, effects left to go through: %d.", cl.Cancelled, cl.Kept, cl.EffectsLeft)
+	}
+	if cl.Watched > 0 {
+		words += fmt.Sprintf(" Voided claims that are still rechecked: %d.", cl.Watched)
+	}
+	switch {
+	case cl.ShrunkAtMs != 0:
+		words += " Only a tombstone is left, since " + clock(cl.ShrunkAtMs) + "."
+	case cl.ShrinksAtMs != 0:
+		words += " It shrinks to a tombstone at " + clock(cl.ShrinksAtMs) + "."
+	case cl.RetentionMs != 0:
+		words += fmt.Sprintf(" Its retention period of %v has not begun.", periodOf(cl.RetentionMs))
+	}
+	return words
+}

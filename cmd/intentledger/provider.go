@@ -1,0 +1,150 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"strconv"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/apiclient"
+)
+
+func runProvider(ctx context.Context, args []string) error {
+	return dispatch(ctx, "intentledger provider", []command{
+		{"set", "add a provider, or change its settings", runProviderSet},
+		{"list", "list the providers and their settings", runProviderList},
+	}, args)
+}
+
+const providerSetHelp = `Usage: intentledger provider set NAME [flags]
+
+Adds a provider, or changes the settings that are given and keeps the others. It needs an
+operator's key. The late-call bound is the longest that a call can take to show at the provider
+after its claim fell in doubt. One that is too short lets a late call book twice.
+
+Examples:
+  intentledger provider set hotels --late-call-bound 2m --max-checks 8
+  intentledger provider set hotels --late-call-bound none`
+
+func runProviderSet(ctx context.Context, args []string) error {
+	f := newFlags("provider set", providerSetHelp)
+	node := addClientFlags(f, reviewTimeout)
+	var edits []func(*v1.SetProviderRequest)
+	setting := func(name, usage string, parse func(string) (uint32, error), field func(*v1.SetProviderRequest) *uint32) {
+		f.Func(name, usage, func(text string) error {
+			n, err := parse(text)
+			edits = append(edits, func(s *v1.SetProviderRequest) { *field(s) = n })
+			return err
+		})
+	}
+	setting("max-checks", "at most `N` batches of chores out at once; 0 adapts by itself", parseCount,
+		func(s *v1.SetProviderRequest) *uint32 { return &s.MaxChecks })
+	setting("max-checks-per-s", "start at most `N` batches a second; 0 is no limit", parseCount,
+		func(s *v1.SetProviderRequest) *uint32 { return &s.MaxChecksPerS })
+	setting("batch-size", "`N` chores in a batch", parseCount, func(s *v1.SetProviderRequest) *uint32 { return &s.BatchSize })
+	setting("capacity", "the provider serves `N` requests at once; 0 is unknown", parseCount,
+		func(s *v1.SetProviderRequest) *uint32 { return &s.Capacity })
+	setting("chore-timeout", "a chore goes out again after this `TIME` of silence", parseMillis,
+		func(s *v1.SetProviderRequest) *uint32 { return &s.ChoreTimeoutMs })
+	f.Func("late-call-bound", "a `TIME`, or none", func(text string) (err error) {
+		var bound *uint32
+		if text != "none" {
+			bound = new(uint32)
+			*bound, err = parseMillis(text)
+		}
+		edits = append(edits, func(s *v1.SetProviderRequest) { s.LateCallBoundMs = bound })
+		return err
+	})
+	asJSON := f.Bool("json", false, "print JSON")
+	name, err := f.parseName(args, "provider")
+	if err != nil {
+		return err
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		settings, err := findProvider(ctx, client, name)
+		if err != nil {
+			return err
+		}
+		settings = cmp.Or(settings, &v1.SetProviderRequest{Name: name})
+		for _, edit := range edits {
+			edit(settings)
+		}
+		if _, err := client.Ledger.SetProvider(ctx, settings); err != nil {
+			return err
+		}
+		if settings, err = findProvider(ctx, client, name); err != nil { // For the defaults.
+			return err
+		} else if *asJSON {
+			return printJSON(settings)
+		}
+		return printProviders(settings)
+	})
+}
+
+func parseCount(text string) (uint32, error) {
+	n, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("want a whole number from 0 to %d", uint32(math.MaxUint32))
+	}
+	return uint32(n), nil
+}
+
+func parseMillis(text string) (uint32, error) {
+	var p period
+	err := p.Set(text)
+	if p.ms() > math.MaxUint32 {
+		return 0, fmt.Errorf("the limit is 49d")
+	}
+	return uint32(p.ms()), err
+}
+
+// findProvider returns nil if there is none of that name.
+func findProvider(ctx context.Context, client *apiclient.Client, name string) (*v1.SetProviderRequest, error) {
+	listed, err := client.Review.ListProviders(ctx, &v1.ListProvidersRequest{})
+	for _, p := range listed.GetProviders() {
+		if p.Name == name {
+			return p, nil
+		}
+	}
+	return nil, err
+}
+
+const providerListHelp = `Usage: intentledger provider list [--json]
+
+Lists the providers of your key's namespace. intentledger status shows their backlogs.
+
+Example:
+  intentledger provider list --json | jq -r '.providers[].name'`
+
+func runProviderList(ctx context.Context, args []string) error {
+	f := newFlags("provider list", providerListHelp)
+	node := addClientFlags(f, reviewTimeout)
+	asJSON := f.Bool("json", false, "print JSON")
+	if err := f.parse(args); err != nil {
+		return err
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		listed, err := client.Review.ListProviders(ctx, &v1.ListProvidersRequest{})
+		if err != nil {
+			return err
+		} else if *asJSON {
+			return printJSON(listed)
+		}
+		return printProviders(listed.Providers...)
+	})
+}
+
+func printProviders(providers ...*v1.SetProviderRequest) error {
+	limit := func(n uint32) string { return either(n == 0, "-", fmt.Sprint(n)) }
+	w := newTable()
+	fmt.Fprintln(w, "PROVIDER\tLATE-CALL BOUND\tMAX CHECKS\tA SECOND\tBATCH\tCAPACITY\tCHORE TIMEOUT\tSTORM CONTROL")
+	for _, p := range providers {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\t%v\t%s\n", plain(p.Name),
+			either(p.LateCallBoundMs == nil, "none", periodOf(uint64(p.GetLateCallBoundMs())).String()),
+			limit(p.MaxChecks), limit(p.MaxChecksPerS), p.BatchSize, limit(p.Capacity), periodOf(uint64(p.ChoreTimeoutMs)),
+			either(p.StormControlOff, "off", "on"))
+	}
+	return w.Flush()
+}

@@ -1,0 +1,186 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/apiclient"
+	"intentledger/internal/ledger"
+)
+
+const reviewTimeout = 15 * time.Second
+
+func runTask(ctx context.Context, args []string) error {
+	return dispatch(ctx, "intentledger task", []command{
+		{"show", "show a task's budgets, open claims and latest effects", runTaskShow},
+		{"history", "list all that happened in a task", runTaskHistory},
+		{"close", "end a task for good, keeping or cancelling its effects", runTaskClose},
+	}, args)
+}
+
+const taskShowHelp = `Usage: intentledger task show TASK [--json]
+
+Shows whether the task is open or closed, its budgets, its open claims and its latest effects.
+It exits with 1 if nothing is recorded under that name.
+
+Examples:
+  intentledger task show trip-9
+  intentledger task show trip-9 --json | jq .task.closure.settled`
+
+// shownEffects is how many of the latest effects show prints.
+const shownEffects = 20
+
+func unknownTask(name string) error {
+	return fmt.Errorf("nothing is recorded for a task named %q in this key's namespace", name)
+}
+
+func runTaskShow(ctx context.Context, args []string) error {
+	f := newFlags("task show", taskShowHelp)
+	node := addClientFlags(f, reviewTimeout)
+	asJSON := f.Bool("json", false, "print JSON")
+	name, err := f.parseName(args, "task")
+	if err != nil {
+		return err
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		about, err := client.Review.DescribeTask(ctx, &v1.DescribeTaskRequest{Task: name})
+		if err != nil {
+			return err
+		} else if !about.Known {
+			return unknownTask(name)
+		}
+		var task *v1.GetTaskResponse
+		var latest *v1.ListEffectsResponse
+		if about.Closure.GetShrunkAtMs() == 0 {
+			if task, err = client.Ledger.GetTask(ctx, &v1.GetTaskRequest{Task: name}); err != nil {
+				return err
+			}
+			after := about.Effects - min(about.Effects, shownEffects)
+			if latest, err = client.Ledger.ListEffects(ctx, &v1.ListEffectsRequest{Task: name, AfterSeq: after, Limit: shownEffects}); err != nil {
+				return err
+			}
+		}
+		if *asJSON {
+			return printJSONObject(map[string]proto.Message{"task": about, "state": task, "latest": latest})
+		}
+		w := newTable()
+		describeTask(w, name, about, task, latest.GetEffects())
+		return w.Flush()
+	})
+}
+
+func describeTask(w io.Writer, name string, about *v1.DescribeTaskResponse, task *v1.GetTaskResponse, latest []*v1.Effect) {
+	fmt.Fprintf(w, "%s is %s. Created %s; live attempts: %d, claims: %d, commits and compensations: %d.\n",
+		plain(name), either(about.Closure == nil, "open", "closed"), clock(about.CreatedAtMs), about.LiveAttempts, about.Claims, about.Effects)
+	if cl := about.Closure; cl != nil {
+		fmt.Fprintf(w, "Closed %s by %s, %s its effects. %s\n%s\n",
+			clock(cl.ClosedAtMs), plain(cl.Actor), either(cl.Cancel, "cancelling", "keeping"), plain(cl.Note), closureWords(cl))
+	}
+	if len(task.GetBudgets()) > 0 {
+		fmt.Fprintln(w, "\nBUDGET\tLIMIT\tRESERVED\tSPENT")
+	}
+	for _, b := range task.GetBudgets() {
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", plain(b.Name), b.Limit, b.Reserved, b.Spent)
+	}
+	if len(task.GetOpen()) > 0 {
+		fmt.Fprintln(w, "\nOPEN CLAIM\t"+claimColumns)
+	}
+	for _, c := range task.GetOpen() {
+		fmt.Fprintf(w, "%s\t%s\n", c.Token, claimCells(c))
+	}
+	if len(latest) > 0 {
+		fmt.Fprintln(w, "\nEFFECT\tTOKEN\t"+claimColumns)
+	}
+	for _, e := range latest {
+		fmt.Fprintf(w, "%d\t%s\t%s\n", e.Seq, e.Claim.GetToken(), claimCells(e.Claim))
+	}
+}
+
+const claimColumns = "STATE\tATTEMPT\tINTENT\tPROVIDER\tAMOUNT"
+
+func claimCells(c *v1.Claim) string {
+	return fmt.Sprintf("%s\t%s/%d\t%s\t%s\t%d", stateWord(c), plain(c.Step), c.Epoch, intentWords(c.Intent), plain(c.Provider), c.Amount)
+}
+
+func stateWord(c *v1.Claim) string { return word(c.State, "CLAIM_STATE_") }
+
+func intentWords(in *v1.Intent) string {
+	text := in.GetKind()
+	if in.GetSubject() != "" {
+		text += " for " + in.Subject
+	}
+	if span := in.GetSpan(); span != nil {
+		text += fmt.Sprintf(" [%d, %d)", span.From, span.To)
+	}
+	return plain(text)
+}
+
+const taskHistoryHelp = `Usage: intentledger task history TASK [--newest-first] [--limit N] [--json]
+
+Lists the task's attempts, decisions, claims, findings, refused commits and manual settlements.
+Times are UTC. With --json each line is one event, with its whole payload in base64.
+
+Examples:
+  intentledger task history trip-9
+  intentledger task history corporate-account --newest-first --limit 50
+  intentledger task history trip-9 --json | jq 'select(.manual) | [.actor, .note]'`
+
+func runTaskHistory(ctx context.Context, args []string) error {
+	f := newFlags("task history", taskHistoryHelp)
+	node := addClientFlags(f, 10*time.Minute)
+	asJSON := f.Bool("json", false, "print JSON, one event on each line")
+	newestFirst := f.Bool("newest-first", false, "start at the end")
+	limit := f.Uint64("limit", 0, "stop after `N` events (default: all)")
+	name, err := f.parseName(args, "task")
+	if err != nil {
+		return err
+	}
+	left := *limit
+	if left == 0 {
+		left = math.MaxUint64
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		for request := (&v1.GetHistoryRequest{Task: name, NewestFirst: *newestFirst}); left > 0; {
+			request.Limit = uint32(min(left, ledger.MaxHistoryLimit))
+			page, err := client.Review.GetHistory(ctx, request)
+			if err != nil {
+				return err
+			} else if request.Cursor == 0 && len(page.Events) == 0 && page.NextCursor == 0 {
+				return unknownTask(name)
+			}
+			if err := printEvents(page.Events, *asJSON); err != nil || page.NextCursor == 0 {
+				return err
+			}
+			request.Cursor, left = page.NextCursor, left-uint64(len(page.Events))
+		}
+		return nil
+	})
+}
+
+func printEvents(events []*v1.Event, asJSON bool) error {
+	w := newTable()
+	for _, e := range events {
+		if asJSON {
+			if err := printData(protojson.MarshalOptions{UseProtoNames: true}.Marshal(e)); err != nil {
+				return err
+			}
+			continue
+		}
+		attempt, text := "-", plain(e.Text)
+		if e.Step != "" {
+			attempt = fmt.Sprint(plain(e.Step), "/", e.Epoch)
+		}
+		if len(e.Payload) > 0 {
+			text += "  " + excerpt(e.Payload, 120)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\n", clock(e.AtMs), attempt, text)
+	}
+	return w.Flush()
+}
