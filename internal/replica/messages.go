@@ -65,7 +65,9 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 		return
 	case pb.MsgAppResp:
 		r.heardFollower(from, in.Term)
-		if r.holdAck(m) {
+		// A follower that rejects what it once acknowledged has lost it. Raft would send the
+		// same append again at once, for ever; the next heartbeat brings an election instead.
+		if r.holdAck(m) || in.Reject && in.Term == r.term && in.Index <= r.progress(from).Match {
 			return
 		}
 	case pb.MsgHeartbeatResp:
