@@ -46,6 +46,17 @@ func Create(cluster string, members []*v1.Member, partitions, replicas int) *wir
 	return d
 }
 
+// First returns version 1 of a directory.
+func First(d *wire.Directory) *wire.Directory {
+	var founders []*v1.Member
+	for _, m := range d.Members[:len(d.Founders)] {
+		founders = append(founders, &v1.Member{Name: m.Name, Rack: m.Rack, Addr: m.Addr, PeerAddr: m.PeerAddr})
+	}
+	first := Create(d.Cluster, founders, len(d.Placements)-1, len(d.Placements[Group].Target))
+	first.Founders = d.Founders
+	return first
+}
+
 // CheckShape says what is wrong with a request for a cluster, whatever its members.
 func CheckShape(partitions, replicas uint32) error {
 	if replicas != 1 && replicas != 3 && replicas != 5 {

@@ -20,6 +20,7 @@ func Diff(old, d *wire.Directory) *wire.Delta {
 func Patch(old *wire.Directory, delta *wire.Delta) *wire.Directory {
 	return &wire.Directory{
 		Cluster:    old.Cluster,
+		Founders:   old.Founders,
 		Version:    delta.Changed.Version,
 		Members:    patch(old.Members, delta.Changed.Members, delta.Members),
 		Placements: patch(old.Placements, delta.Changed.Placements, delta.Placements),

@@ -106,7 +106,6 @@ func (m *Machine) Apply(_ uint64, batch *wire.Batch, requests []*replica.Request
 	}
 	if !next.EqualVT(m.state) {
 		next.Version++
-		next.Founders = nil
 		m.state = next
 		m.host.Learn(next)
 	}

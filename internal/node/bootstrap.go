@@ -133,10 +133,12 @@ func (n *Node) heard(addr string, e *wire.Envelope) {
 // written last, so a crash leaves either all of this or a node that is still outside.
 func (n *Node) adopt(d *wire.Directory, self uint64) {
 	n.adopting = true
-	m := directory.NewMap(d)
 	trust := replica.Unknown
 	if slices.Contains(d.Founders, n.run) {
-		trust = replica.Founding
+		// Its groups may need it for their first majority, so a founder that hears of the
+		// cluster late starts where the others did.
+		trust, d = replica.Founding, directory.First(d)
+		m := directory.NewMap(d)
 		for id := range m.Groups() {
 			if slices.Contains(m.Replicas(id), self) {
 				state := n.Disk.State.Group(id)
