@@ -1,0 +1,78 @@
+"""Keeps an agent that crashes and is retried from booking twice. docs/python-sdk.md is the guide."""
+
+from . import checks
+from ._asyncio import AsyncAttempt, AsyncLedger, AsyncWorker
+from ._base import EffectOptions, StepOptions
+from ._blocking import Attempt, Ledger, Worker
+from ._model import Budget, Claim, Grant, Intent, Performed, Span, Task, day, free, nights
+from ._protect import protect
+from ._provider import Finding, Provider
+from .errors import (
+    Busy,
+    Conflict,
+    DeadlineExceeded,
+    Declined,
+    Denied,
+    Differs,
+    Drift,
+    Ended,
+    Fenced,
+    Finished,
+    Invalid,
+    Kept,
+    LedgerError,
+    NotFound,
+    NotPerformed,
+    OverBudget,
+    Overloaded,
+    Parked,
+    Refused,
+    Unavailable,
+    Unresolved,
+)
+
+__all__ = [
+    "AsyncAttempt",
+    "AsyncLedger",
+    "AsyncWorker",
+    "Attempt",
+    "Budget",
+    "Busy",
+    "Claim",
+    "Conflict",
+    "DeadlineExceeded",
+    "Declined",
+    "Denied",
+    "Differs",
+    "Drift",
+    "EffectOptions",
+    "Ended",
+    "Fenced",
+    "Finding",
+    "Finished",
+    "Grant",
+    "Intent",
+    "Invalid",
+    "Kept",
+    "Ledger",
+    "LedgerError",
+    "NotFound",
+    "NotPerformed",
+    "OverBudget",
+    "Overloaded",
+    "Parked",
+    "Performed",
+    "Provider",
+    "Refused",
+    "Span",
+    "StepOptions",
+    "Task",
+    "Unavailable",
+    "Unresolved",
+    "Worker",
+    "checks",
+    "day",
+    "free",
+    "nights",
+    "protect",
+]

@@ -1,0 +1,144 @@
+"""The asyncio API. Each method is as its twin in `_blocking`."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import asynccontextmanager
+from typing import Any, Self, Unpack
+
+from . import _base
+from ._base import BaseAttempt, BaseLedger, EffectOptions, StepOptions, cluster_job
+from ._core import resolve
+from ._core import step as steps
+from ._core import task as tasks
+from ._core.worker import Server
+from ._engine import Engine, interrupted_by
+from ._input import payload
+from ._model import Claim, Grant, Intent, Performed, Task
+from ._provider import Finding, Provider
+from ._values import decode
+from .errors import Finished
+
+
+class AsyncAttempt(BaseAttempt):
+    """An `Attempt` for asyncio.
+
+    When it is fenced or runs past its deadline, its provider calls and the body of its `async with`
+    are cancelled, and raise the reason.
+    """
+
+    async def perform(
+        self, intent: Intent, call: Callable[[Grant], Awaitable[Any]], **options: Unpack[EffectOptions]
+    ) -> Performed:
+        """As `Attempt.perform`. `call` runs in this task."""
+        return await self._engine.arun(self._perform_job(intent, options), call)
+
+    async def decide(self, key: str, value: Any, *, revise: bool = False) -> Any:
+        """As `Attempt.decide`."""
+        return decode(await self._engine.arun(self._job(steps.decide, key, payload("decision", value), revise)))
+
+    async def inherited(self) -> list[Claim]:
+        """As `Attempt.inherited`."""
+        return await self._engine.arun(self._job(resolve.inherited))
+
+    async def keep(self, token: str) -> Claim:
+        """As `Attempt.keep`."""
+        return await self._engine.arun(self._job(resolve.keep, token))
+
+    async def cancel(self, token: str) -> Claim:
+        """As `Attempt.cancel`."""
+        return await self._engine.arun(self._job(resolve.cancel, token))
+
+    async def finish(self, result: Any = None) -> Any:
+        """As `Attempt.finish`."""
+        stored = self._state.result
+        if stored is None:
+            stored = await self._engine.arun(self._job(steps.finish, payload("result", result)))
+        return decode(stored)
+
+    async def release(self) -> None:
+        """As `Attempt.release`."""
+        if not self._over():
+            await self._engine.arun(lambda _: steps.release(self._state))
+
+    @asynccontextmanager
+    async def _entered(self) -> AsyncIterator[None]:
+        try:
+            with self._current():
+                async with interrupted_by(self._state.broken):
+                    yield
+        finally:
+            await self.release()
+
+    async def __aenter__(self) -> Self:
+        self._exits = self._entered()
+        await self._exits.__aenter__()
+        return self
+
+    async def __aexit__(self, *failure: Any) -> None:
+        await self._exits.__aexit__(*failure)
+
+
+class AsyncWorker:
+    """A `Worker` for asyncio."""
+
+    def __init__(self, engine: Engine, server: Server) -> None:
+        self._engine, self._server = engine, server
+
+    async def close(self) -> None:
+        if not self._engine.closed:
+            await self._engine.arun(lambda _: self._server.stop())
+
+
+class AsyncLedger(BaseLedger):
+    """A `Ledger` for asyncio. It is tied to no event loop, and a blocked one costs no lease."""
+
+    async def run(
+        self, task: str, step: str, work: Callable[[AsyncAttempt], Awaitable[Any]], **options: Unpack[StepOptions]
+    ) -> Any:
+        """As `Ledger.run`."""
+        try:
+            attempt = await self.begin(task, step, **options)
+        except Finished as done:
+            return done.result
+        async with attempt:
+            return await attempt.finish(await work(attempt))
+
+    async def begin(self, task: str, step: str, **options: Unpack[StepOptions]) -> AsyncAttempt:
+        """As `Ledger.begin`."""
+        return AsyncAttempt(self._engine, await self._engine.arun(_base.begin_job(task, step, options)))
+
+    async def set_provider(self, provider: Provider) -> None:
+        """As `Ledger.set_provider`."""
+        await self._engine.arun(cluster_job(tasks.set_provider, provider))
+
+    async def serve(self, provider: Provider) -> AsyncWorker:
+        """As `Ledger.serve`. The provider's coroutines run on this loop, and its other functions on threads."""
+        return AsyncWorker(self._engine, await self._engine.arun(_base.serve_job(provider, asyncio.get_running_loop())))
+
+    async def set_task(
+        self, task: str, *, budgets: Mapping[str, int] | None = None, gate: tasks.Gate = "task", version: int = 0
+    ) -> int:
+        """As `Ledger.set_task`."""
+        return await self._engine.arun(cluster_job(tasks.set_task, task, budgets, gate, version))
+
+    async def get_task(self, task: str) -> Task:
+        """As `Ledger.get_task`."""
+        return await self._engine.arun(cluster_job(tasks.get_task, task))
+
+    async def effects(self, task: str, after: int = 0) -> list[Claim]:
+        """As `Ledger.effects`."""
+        return await self._engine.arun(cluster_job(tasks.effects, task, after))
+
+    async def settle(self, task: str, token: str, finding: Finding, note: str) -> Claim:
+        """As `Ledger.settle`."""
+        return await self._engine.arun(cluster_job(tasks.settle, task, token, finding, note))
+
+    async def close(self) -> None:
+        """As `Ledger.close`."""
+        await asyncio.to_thread(self._engine.close)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()

@@ -1,0 +1,171 @@
+"""What the blocking and the asyncio API share: their options, and the jobs that they hand to the core."""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
+from typing import Any, Required, Self, TypedDict, TypeVar, get_args
+
+from ._core import step as steps
+from ._core.attempt import AttemptState, Step
+from ._core.perform import Effect, perform
+from ._core.scope import spawn
+from ._core.worker import Server
+from ._engine import Engine, Job, Work
+from ._gen.intentledger.v1 import ledger_pb as pb
+from ._input import payload, whole
+from ._model import IfDiffers, Intent, Performed
+from ._provider import Provider
+from ._settings import Settings
+from ._values import decode
+from .errors import Invalid, LedgerError
+
+T = TypeVar("T")
+
+
+class StepOptions(TypedDict, total=False):
+    """How to attempt a step. Times are in seconds."""
+
+    lease: float
+    """How long the attempt keeps the step if this process goes silent. Default 5."""
+    takeover: bool
+    """Fence a live attempt, instead of waiting for it to end."""
+    rank: int
+    """The orchestrator's attempt number. One below a rank that was granted before is Fenced."""
+    patience: float
+    """Bounds each wait for a live attempt, a gate, a slot, a check or a cancellation. Default 60."""
+    deadline: float | None
+    """Ends the attempt this long after `begin` was called, so that one that hangs gives up its step."""
+
+
+class EffectOptions(TypedDict, total=False):
+    """What a provider call is."""
+
+    provider: Required[str | Provider]
+    request: Any
+    """Journaled before the call. It must be enough for the check to look the call up or to repeat it."""
+    budget: str
+    amount: int
+    """In minor units."""
+    if_differs: IfDiffers
+    """What to do if the slot holds an effect with another provider, request or amount. Default "refuse"."""
+    decisions: Mapping[str, Any]
+    """Journaled with the grant, at no cost of a write, in place of earlier attempts' values."""
+    finish: bool
+    """The commit also finishes the step if it can, with the receipt as its result. It saves a write."""
+
+
+class BaseLedger:
+    def __init__(
+        self,
+        addresses: str | Sequence[str] | None = None,
+        *,
+        key: str | None = None,
+        ca: str | os.PathLike[str] | None = None,
+        silence: float = 0.3,
+        timeout: float = 30,
+    ) -> None:
+        """Checks the options. It connects at first use.
+
+        Args:
+            addresses: Nodes to fail over among, as a list or with commas. Default: $INTENTLEDGER_ADDR,
+                or 127.0.0.1:7400.
+            key: Default: $INTENTLEDGER_KEY. Without TLS it is sent only to loopback addresses.
+            ca: A PEM file to trust instead of the system's; it turns TLS on. Default: $INTENTLEDGER_CA.
+            silence: How long a node may owe an answer and say nothing before its work goes to another.
+            timeout: How long a request may go unanswered by all nodes before it is Unavailable.
+        """
+        self._engine = Engine(Settings(addresses, key, ca, silence, timeout))
+
+
+def begin_job(task: str, name: str, options: StepOptions) -> Work[AttemptState]:
+    step = Step(task, name, **options)
+    return lambda job: steps.begin(job.cluster, job.renewer, job.scope, step)
+
+
+def cluster_job(request: Callable[..., Awaitable[T]], *args: object) -> Work[T]:
+    return lambda job: job.scope.wait(request(job.cluster, *args))
+
+
+def serve_job(provider: Provider, user_loop: asyncio.AbstractEventLoop | None) -> Work[Server]:
+    async def start(job: Job) -> Server:
+        server = Server(job.cluster, provider, user_loop)
+        await job.scope.wait(server.start())
+        job.scope.on_cancel(lambda: spawn(server.stop()))  # The caller gave up before it had the worker.
+        return server
+
+    return start
+
+
+class BaseAttempt:
+    def __init__(self, engine: Engine, state: AttemptState) -> None:
+        self._engine, self._state = engine, state
+        self.task, self.step = state.step.task, state.step.name
+        self.epoch = state.ref.epoch
+        """Numbers the attempts at a step, from 1."""
+        self.earlier = state.earlier
+        """The claims that earlier attempts left, as they were when this one began. Some may be in doubt."""
+
+    @classmethod
+    def current(cls) -> Self:
+        """The attempt of the enclosing `run` or `with`, whichever kind of client began it.
+
+        With none this fails, so a protected tool never runs unprotected.
+        """
+        if (attempt := _attempt.get(None)) is None:
+            raise LedgerError(
+                "no attempt is current: call this inside ledger.run() or `with ledger.begin()`, "
+                "and give other threads a contextvars.copy_context()"
+            )
+        return cls(attempt._engine, attempt._state)
+
+    @property
+    def decisions(self) -> dict[str, Any]:
+        """The step's journaled decisions, earlier attempts' included."""
+        return {key: decode(d.value) for key, d in self._state.decisions.copy().items()}
+
+    def check(self) -> None:
+        """Raises the reason why the attempt is over, if it is. Long blocking work can call it to stop early."""
+        if self._state.ended is not None:
+            raise self._state.ended
+
+    def _over(self) -> bool:
+        return self._state.result is not None or self._engine.closed
+
+    def _perform_job(self, intent: Intent, options: EffectOptions) -> Work[Performed]:
+        if unknown := options.keys() - EffectOptions.__annotations__.keys():
+            raise TypeError(f"perform() got unexpected keyword arguments {sorted(unknown)}")
+        if "provider" not in options:
+            raise TypeError("perform() needs the keyword argument 'provider'")
+        provider, if_differs = options["provider"], options.get("if_differs", "refuse")
+        if if_differs not in get_args(IfDiffers):
+            raise Invalid(f"if_differs must be one of {get_args(IfDiffers)}, not {if_differs!r}")
+        span = None if intent.span is None else pb.Span(from_=intent.span[0], to=intent.span[1])
+        request = pb.ClaimRequest(
+            attempt=self._state.ref,
+            intent=pb.Intent(kind=intent.kind, subject=intent.subject, span=span),
+            provider=provider.name if isinstance(provider, Provider) else provider,
+            request=payload("request", options.get("request")),
+            budget=options.get("budget", ""),
+            amount=whole("amount", options.get("amount", 0)),
+            decisions=[
+                pb.Decision(key=k, value=payload("decision", v)) for k, v in options.get("decisions", {}).items()
+            ],
+        )
+        effect = Effect(request, if_differs, options.get("finish", False))
+        return lambda job: perform(self._state, job.scope, job.post, effect)
+
+    def _job(self, action: Callable[..., Coroutine[Any, Any, T]], *args: object) -> Work[T]:
+        return lambda job: action(self._state, job.scope, *args)
+
+    @contextmanager
+    def _current(self) -> Iterator[None]:
+        mark = _attempt.set(self)
+        try:
+            yield
+        finally:
+            _attempt.reset(mark)
+
+
+_attempt: ContextVar[BaseAttempt] = ContextVar("intentledger.attempt")

@@ -1,0 +1,154 @@
+"""The blocking API. `_asyncio` is its twin, and the docstrings here hold for both."""
+
+import inspect
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack
+from typing import Any, Self, Unpack
+
+from . import _base
+from ._base import BaseAttempt, BaseLedger, EffectOptions, StepOptions, cluster_job
+from ._core import resolve
+from ._core import step as steps
+from ._core import task as tasks
+from ._core.worker import Server
+from ._engine import Engine
+from ._input import payload
+from ._model import Claim, Grant, Intent, Performed, Task
+from ._provider import Finding, Provider
+from ._values import decode
+from .errors import Finished, Invalid
+
+
+class Attempt(BaseAttempt):
+    """One run of a step. Its lease is renewed until it ends. Several threads may use it at once.
+
+    As a context manager it is the current attempt for protected tools, and is released at the end
+    unless it has finished.
+    """
+
+    def perform(self, intent: Intent, call: Callable[[Grant], Any], **options: Unpack[EffectOptions]) -> Performed:
+        """Claims the intent's slot, runs `call` once on this thread, and commits what it returns.
+
+        If the slot already holds a committed effect there is no call. Any exception but Declined
+        means that the provider may have acted: this then waits for the provider's check, and returns
+        the effect if it happened after all, or else raises NotPerformed. It is always safe to repeat.
+        """
+        if inspect.iscoroutinefunction(call):
+            raise Invalid("the call is async, so it needs an attempt from an AsyncLedger")
+        return self._engine.run(self._perform_job(intent, options), call)
+
+    def decide(self, key: str, value: Any, *, revise: bool = False) -> Any:
+        """Journals a choice unless one is journaled under the key, and returns the one that stands.
+
+        With `revise` it replaces an earlier attempt's value, but never this attempt's own.
+        """
+        return decode(self._engine.run(self._job(steps.decide, key, payload("decision", value), revise)))
+
+    def inherited(self) -> list[Claim]:
+        """The effects of earlier attempts that stand, once those in doubt have been checked.
+
+        Before the step can finish, or book anything else of the same kind, each must be kept,
+        cancelled, or claimed again with exactly its intent.
+        """
+        return self._engine.run(self._job(resolve.inherited))
+
+    def keep(self, token: str) -> Claim:
+        """Adopts an effect for good. Raises NotPerformed if it never happened or was undone."""
+        return self._engine.run(self._job(resolve.keep, token))
+
+    def cancel(self, token: str) -> Claim:
+        """Has any effect of the task undone, and returns once its slot is free. Raises Kept if it stands."""
+        return self._engine.run(self._job(resolve.cancel, token))
+
+    def finish(self, result: Any = None) -> Any:
+        """Stores the step's result once the other calls have returned, and returns it as a retry would see it."""
+        stored = self._state.result
+        if stored is None:
+            stored = self._engine.run(self._job(steps.finish, payload("result", result)))
+        return decode(stored)
+
+    def release(self) -> None:
+        """Gives the step up, once provider calls have ended, so that a retry need not wait for the lease."""
+        if not self._over():
+            self._engine.run(lambda _: steps.release(self._state))
+
+    def __enter__(self) -> Self:
+        self._exits = ExitStack()
+        self._exits.callback(self.release)
+        self._exits.enter_context(self._current())
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._exits.close()
+
+
+class Worker:
+    """Serves one provider in the background, until it or its client is closed."""
+
+    def __init__(self, engine: Engine, server: Server) -> None:
+        self._engine, self._server = engine, server
+
+    def close(self) -> None:
+        if not self._engine.closed:
+            self._engine.run(lambda _: self._server.stop())
+
+
+class Ledger(BaseLedger):
+    """A client of one cluster. One is enough for a process, and several threads may use it at once."""
+
+    def run(self, task: str, step: str, work: Callable[[Attempt], Any], **options: Unpack[StepOptions]) -> Any:
+        """Makes one attempt at a step, and returns the step's result.
+
+        If the step is done, that is the stored result and `work` does not run. Otherwise what `work`
+        returns finishes the step, and an exception releases it. This never retries by itself.
+
+        Take both names from the business, never from a run or tool-call id: a retry must use the same.
+        """
+        if inspect.iscoroutinefunction(work):
+            raise Invalid("the work is async, so it needs an AsyncLedger")
+        try:
+            attempt = self.begin(task, step, **options)
+        except Finished as done:
+            return done.result
+        with attempt:
+            return attempt.finish(work(attempt))
+
+    def begin(self, task: str, step: str, **options: Unpack[StepOptions]) -> Attempt:
+        """Starts an attempt, which the caller must finish or release. Raises Finished if the step is done."""
+        return Attempt(self._engine, self._engine.run(_base.begin_job(task, step, options)))
+
+    def set_provider(self, provider: Provider) -> None:
+        """Creates a provider or replaces its settings. It takes an operator's key."""
+        self._engine.run(cluster_job(tasks.set_provider, provider))
+
+    def serve(self, provider: Provider) -> Worker:
+        """Runs a provider's checks and cancellations in the background. Any number of processes may."""
+        return Worker(self._engine, self._engine.run(_base.serve_job(provider, None)))
+
+    def set_task(
+        self, task: str, *, budgets: Mapping[str, int] | None = None, gate: tasks.Gate = "task", version: int = 0
+    ) -> int:
+        """Replaces the settings of that `version`, and returns the new one. Repeating what stands always succeeds."""
+        return self._engine.run(cluster_job(tasks.set_task, task, budgets, gate, version))
+
+    def get_task(self, task: str) -> Task:
+        """An unknown task is empty."""
+        return self._engine.run(cluster_job(tasks.get_task, task))
+
+    def effects(self, task: str, after: int = 0) -> list[Claim]:
+        """The task's commits and compensations in order, less the first `after`. The read is linearizable."""
+        return self._engine.run(cluster_job(tasks.effects, task, after))
+
+    def settle(self, task: str, token: str, finding: Finding, note: str) -> Claim:
+        """States by hand what became of a claim that no check can decide. Stop the process that made it first."""
+        return self._engine.run(cluster_job(tasks.settle, task, token, finding, note))
+
+    def close(self) -> None:
+        """Stops the workers and ends the attempts. Those are not released: their leases run out."""
+        self._engine.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,151 @@
+"""The state of one attempt, and the admission and interruption of its calls."""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import Future
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any
+
+from protobuf import Message
+
+from .._gen.intentledger.v1 import ledger_pb as pb
+from .._input import millis, whole
+from .._model import Claim
+from ..errors import Ended, Fenced, Invalid, Unavailable
+from .cluster import Cluster, R
+from .leases import Lease
+from .scope import GRACE, Scope
+from .wait import Wait
+
+UNANSWERED = (Ended, Unavailable)
+"""After these an operation may have landed, or may still."""
+
+
+@dataclass(frozen=True)
+class Step:
+    task: str
+    name: str
+    lease: float = 5
+    takeover: bool = False
+    rank: int = 0
+    patience: float = 60
+    deadline: float | None = None
+
+    def __post_init__(self) -> None:
+        if millis("lease", self.lease) == 0:
+            raise Invalid("lease must be above 0")
+        millis("patience", self.patience)
+        millis("deadline", self.deadline or 0)
+        whole("rank", self.rank, 64)
+
+
+class AttemptState:
+    def __init__(self, cluster: Cluster, step: Step, begun: pb.BeginResponse, sent: float) -> None:
+        assert begun.attempt is not None
+        self.cluster, self.step, self.ref = cluster, step, begun.attempt
+        self.lease = Lease(self.ref, step.lease, sent, self._lease_lost)
+        self.decisions = {d.key: d for d in begun.decisions}
+        self.earlier = [Claim(c) for c in begun.inherited]
+        self.inherited = {c.token: c for c in self.earlier}  # Each as last seen.
+        self.unsettled = [c.token for c in self.inherited.values() if c.state != "committed"]
+
+        self.ended: Exception | None = None
+        """Why no more work may start."""
+        self.broken: Future[Exception] = Future()
+        """Set if the attempt ends other than by its own Finish or Release. Safe on any thread."""
+        self.deadline: asyncio.TimerHandle | None = None
+        self.closing = False
+        self.result: bytes | None = None
+        """Set once the step is finished."""
+        self.finishing = 0
+        """Requests are out that would fence this epoch by succeeding."""
+        self.loose = False
+        """A claim of this attempt may be open with nobody attending to it."""
+
+        self.flights: set[Scope] = set()
+        self.calling: set[Scope] = set()
+        """The flights that hold a grant, which Release must wait for."""
+        self.idle = asyncio.Event()
+        self.idle.set()
+
+        # No token is in both. That makes it safe to decline a grant that seems to have no owner,
+        # while its owner's answer may still be on the way.
+        self.taken: set[str] = set()
+        self.disowned: set[str] = set()
+        self.seq = itertools.count(1)
+        self.resolving: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self.unsure: set[str] = set()
+        """A cancel is under way or was given up, and a copy of it may yet land."""
+
+    def wait(self, scope: Scope) -> Wait:
+        return Wait(scope, self.step.lease, self.step.patience)
+
+    @contextmanager
+    def flight(self, scope: Scope) -> Iterator[None]:
+        """Admits a call. Its scope is cancelled when the attempt ends."""
+        if self.ended is not None:
+            raise self.ended
+        if self.closing:
+            raise Ended("the attempt was released")
+        self.flights.add(scope)
+        self.idle.clear()
+        try:
+            yield
+        finally:
+            self.flights.remove(scope)
+            self.calling.discard(scope)
+            if not self.flights:
+                self.idle.set()
+
+    async def do(self, scope: Scope, request: Message[Any], response: type[R], linger: float = 0) -> R:
+        if not linger:
+            scope.check()
+        try:
+            return await scope.wait(self.cluster.do(request, response), linger)
+        except Fenced as e:
+            self.end(e)
+            raise
+
+    async def report(self, scope: Scope, request: Message[Any], response: type[R]) -> R:
+        """Sends a Commit or Fail. Only this process knows what they say, so they outlast the scope.
+
+        If one still has no answer the attempt ends, so that the lease runs out and the claim is
+        checked, rather than staying CLAIMED.
+        """
+        try:
+            return await self.do(scope, request, response, GRACE)
+        except UNANSWERED as e:
+            self.end(e)
+            raise
+
+    async def fail(self, scope: Scope, token: str, *, declined: bool) -> None:
+        await self.report(scope, pb.FailRequest(attempt=self.ref, token=token, declined=declined), pb.FailResponse)
+
+    def disown(self, token: str) -> bool:
+        """Makes sure that nothing is ever sent under a token, unless it has been taken for a call."""
+        if token not in self.taken:
+            self.disowned.add(token)
+        return token in self.disowned
+
+    def end(self, cause: Exception, *, orderly: bool = False) -> None:
+        """Stops the renewals and cancels all calls. The first cause stands."""
+        if self.ended is None:
+            self.ended, self.lease.over = cause, True
+            if self.deadline is not None:
+                self.deadline.cancel()
+            if not orderly:
+                self.broken.set_result(cause)
+        for scope in list(self.flights):
+            scope.cancel(self.ended)
+
+    def finished(self, result: bytes) -> None:
+        self.result = result
+        self.end(Ended("the step has finished"), orderly=True)
+
+    def _lease_lost(self, cause: Exception) -> None:
+        # The attempt may have fenced itself by finishing. If not, a later renewal says it again.
+        if not (self.finishing and isinstance(cause, Fenced)):
+            self.end(cause)

@@ -1,0 +1,148 @@
+"""Keeps a link to every address, and repeats an operation until some node gives a final answer."""
+
+import asyncio
+import random
+from typing import Any, TypeVar
+
+from protobuf import Message, Oneof
+
+from .. import errors
+from .._gen.intentledger.v1 import ledger_pb as pb
+from .._gen.intentledger.v1 import stream_pb as wire
+from .._model import Claim
+from .._settings import Address, Settings
+from .link import TICK, Link
+from .scope import spawn
+
+R = TypeVar("R", bound=Message[Any])
+
+_MAX_OP_BYTES = 8 << 20
+# An operation's field in Op, by the type of its request.
+_FIELDS = {field.value.message.name: field.name for field in wire.Op.desc().fields if field.name != "id"}  # type: ignore[union-attr]
+# By gRPC status code.
+_TRANSIENT, _EXHAUSTED = (1, 4, 14), 8
+_FAILURES = {3: errors.Invalid, 5: errors.NotFound, 7: errors.Denied, 8: errors.Overloaded, 16: errors.Denied}
+_REFUSALS = {
+    pb.Reason.BUSY: errors.Busy,
+    pb.Reason.UNRESOLVED: errors.Unresolved,
+    pb.Reason.CONFLICT: errors.Conflict,
+    pb.Reason.DRIFT: errors.Drift,
+    pb.Reason.OVER_BUDGET: errors.OverBudget,
+    pb.Reason.KEPT: errors.Kept,
+}
+
+
+def wrap(request: Message[Any]) -> tuple[wire.Op, int]:
+    """Returns the operation and its size. One that would break the shared stream fails here, alone."""
+    try:
+        op = wire.Op(request=Oneof(_FIELDS[type(request).__name__], request))  # type: ignore[arg-type]
+        size = len(op.to_binary())
+    except (TypeError, ValueError, OverflowError) as e:
+        raise errors.Invalid(f"{type(request).__name__}: {e}") from None
+    if size > _MAX_OP_BYTES:
+        raise errors.Invalid(f"the request is {size} bytes, and the limit is {_MAX_OP_BYTES}")
+    return op, size
+
+
+def _final(e: wire.Error) -> errors.LedgerError:
+    if e.refusal is not None and e.refusal.reason == pb.Reason.FENCED:
+        return errors.Fenced(e.message)
+    if e.refusal is not None and e.refusal.reason in _REFUSALS:
+        return _REFUSALS[e.refusal.reason](e.message, [Claim(c) for c in e.refusal.claims])
+    return _FAILURES.get(e.code, errors.LedgerError)(e.message)
+
+
+def _backoff(failures: int) -> float:
+    """Nothing after the first, since the node has already waited for an election."""
+    return random.uniform(0.5, 1) * min(0.01 * (1 << min(failures, 6)), 0.4) if failures else 0
+
+
+class Cluster:
+    """Any node serves any request, so all go to the first link that is up. One that fails goes last."""
+
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self._up: list[Link] = []
+        self._down: dict[Address, errors.LedgerError] = {}
+        self._changed = asyncio.Event()
+        for address in random.sample(settings.addresses, len(settings.addresses)):
+            spawn(self._keep_linked(address))
+        spawn(self._watch())
+
+    def links(self) -> list[Link]:
+        return [link for link in self._up if link.failure is None]
+
+    def doubt(self, link: Link) -> None:
+        if link in self._up:
+            self._up.remove(link)
+            self._up.append(link)
+
+    async def _keep_linked(self, address: Address) -> None:
+        failures = 0
+        while True:
+            link = Link(address, self._settings)
+            self._down[address] = await link.run(self._linked)
+            if link in self._up:
+                self._up.remove(link)
+                failures = 0
+            self._announce()
+            failures += 1
+            await asyncio.sleep(1 if isinstance(link.failure, errors.Denied) else _backoff(failures))
+
+    def _linked(self, link: Link) -> None:
+        self._up.append(link)
+        self._down.pop(link.address, None)
+        self._announce()
+
+    def _announce(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    async def _watch(self) -> None:
+        while True:
+            await asyncio.sleep(TICK)
+            for link in self.links():
+                link.tick()
+
+    async def _link(self) -> Link:
+        while not (links := self.links()):
+            if len(self._down) == len(self._settings.addresses):  # One node's word may be its own fault.
+                for failure in self._down.values():
+                    if isinstance(failure, errors.Denied):
+                        raise errors.Denied(str(failure))
+            await self._changed.wait()
+        return links[0]
+
+    async def do(self, request: Message[Any], response: type[R]) -> R:
+        """Every operation is safe to repeat."""
+        op, size = wrap(request)
+        last: errors.LedgerError | None = None
+        failures = 0
+        try:
+            async with asyncio.timeout(self._settings.timeout + getattr(request, "wait_ms", 0) / 1000):
+                while True:
+                    link = await self._link()
+                    result = await link.exchange(op, size, failures)
+                    answer = None if result is None or result.response is None else result.response.value
+                    if isinstance(answer, response):
+                        return answer
+                    pause = _backoff(failures)
+                    if not isinstance(answer, wire.Error):
+                        last = link.failure
+                    elif answer.code in _TRANSIENT:
+                        last = errors.Unavailable(answer.message)
+                        self.doubt(link)
+                    elif answer.code == _EXHAUSTED and answer.refusal is not None:
+                        last = errors.Overloaded(answer.message)
+                        # Never sooner than asked. The jitter widens, to spread a backlog.
+                        asked = max(answer.refusal.retry_after_ms / 1000, 0.01)
+                        pause = asked + random.uniform(0, min(asked * (1 << min(failures, 5)), 2))
+                    else:
+                        raise _final(answer)
+                    failures += 1
+                    await asyncio.sleep(pause)
+        except TimeoutError:
+            last = last or next(iter(self._down.values()), None)
+            kind = errors.Overloaded if isinstance(last, errors.Overloaded) else errors.Unavailable
+            detail = "" if last is None else f" (last failure: {last})"
+            raise kind(f"no answer within {self._settings.timeout} s{detail}") from None

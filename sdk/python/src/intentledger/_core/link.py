@@ -1,0 +1,145 @@
+"""One connection to one node, carrying all operations on one stream."""
+
+import asyncio
+import itertools
+import ssl
+from collections import deque
+from collections.abc import AsyncIterator, Callable
+
+from connectrpc.code import Code
+from connectrpc.errors import ConnectError
+from pyqwest import Client, HTTPTransport, HTTPVersion, Proxy
+
+from .._gen.intentledger.v1 import stream_pb as wire
+from .._gen.intentledger.v1.stream_connect import StreamClient
+from .._settings import Address, Settings
+from ..errors import Denied, LedgerError, Unavailable
+
+TICK = 0.02
+_DIAL_TIMEOUT = 3.0
+# A message is cut once it passes either limit, so only its last operation makes it larger.
+_MESSAGE_BYTES, _MESSAGE_OPS = 256 << 10, 1000
+
+
+class Link:
+    """Its queues hold one entry for each caller that is waiting, and are dropped when it fails."""
+
+    def __init__(self, address: Address, settings: Settings) -> None:
+        self.address, self._settings = address, settings
+        self._ids = itertools.count(1)
+        self._waiting: dict[int, asyncio.Future[wire.Result | None]] = {}
+        self._queue: deque[tuple[int, wire.Op, int]] = deque()  # Id, operation and size.
+        self._abandoned: list[int] = []
+        self._wake = asyncio.Event()
+        self._silent = 0  # Ticks; below zero while a large operation is excused.
+        self._cut: asyncio.Timeout | None = None
+        self.failure: LedgerError | None = None
+
+    async def run(self, on_up: Callable[["Link"], None]) -> LedgerError:
+        """Connects and serves until the link fails, and returns why it did."""
+        s = self._settings
+        url = f"{'https' if s.tls else 'http'}://{self.address}"
+        transport = HTTPTransport(
+            http_version=HTTPVersion.HTTP2,
+            tls_ca_cert=None if s.ca is None else s.ca.encode(),
+            tls_include_system_certs=s.tls and s.ca is None,
+            # A proxy that matches nothing turns off those of the environment, which would see the key.
+            proxy=Proxy(url, no_proxy="*,0.0.0.0/0,::/0"),
+            follow_redirects=False,
+            use_system_dns=True,
+            enable_otel=False,
+        )
+        client = StreamClient(url, http_client=Client(transport), accept_compression=(), send_compression=None)
+        headers = {"authorization": f"Bearer {s.key}"} if s.key else {}
+        failure: LedgerError = Unavailable(f"node {self.address} closed the connection")
+        try:
+            await client.get_routes(wire.GetRoutesRequest(), headers=headers, timeout_ms=int(_DIAL_TIMEOUT * 1000))
+            async with asyncio.timeout(None) as self._cut:
+                on_up(self)
+                async for message in client.exchange(self._outgoing(), headers=headers):
+                    self._silent = 0
+                    for result in message.results:
+                        self._answer(result.id, result)
+        except TimeoutError:
+            failure = Unavailable(f"node {self.address} was silent for {s.silence} s")
+        except ConnectError as e:
+            denied = e.code in (Code.UNAUTHENTICATED, Code.PERMISSION_DENIED)
+            failure = (Denied if denied else Unavailable)(f"node {self.address}: {e.message}")
+            if self._cut is None and not denied:
+                failure = await self._tls_mismatch() or failure
+        finally:
+            self.failure = failure
+            self._wake.set()
+            for op_id in list(self._waiting):
+                self._answer(op_id, None)
+            await transport.aclose()
+        return failure
+
+    async def _tls_mismatch(self) -> Denied | None:
+        """A wrong TLS setting looks like an outage for ever, so a handshake of our own tells them apart."""
+        node, tls = self.address, self._settings.tls
+        try:
+            async with asyncio.timeout(self._settings.silence):
+                _, writer = await asyncio.open_connection(node.host, node.port, ssl=self._settings.trust)
+            writer.transport.abort()
+        except ssl.SSLCertVerificationError as e:
+            if tls:
+                return Denied(f"the certificate of node {node}: {e.verify_message}; check INTENTLEDGER_CA")
+            return Denied(f"node {node} speaks TLS: set INTENTLEDGER_CA or use an https:// address")
+        except ssl.SSLError as e:
+            if tls and e.reason in ("WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE"):
+                return Denied(f"node {node} does not speak TLS, but a CA or an https:// address asks for it")
+        except OSError:
+            pass
+        return None
+
+    def _answer(self, op_id: int, result: wire.Result | None) -> None:
+        answer = self._waiting.pop(op_id, None)
+        if answer is not None and not answer.done():
+            answer.set_result(result)
+
+    async def exchange(self, op: wire.Op, size: int, failures: int = 0) -> wire.Result | None:
+        """Returns None if the link fails first."""
+        if self.failure is not None:
+            return None
+        op_id = next(self._ids)
+        answer: asyncio.Future[wire.Result | None] = asyncio.get_running_loop().create_future()
+        self._waiting[op_id] = answer
+        self._queue.append((op_id, op, size))
+        self._wake.set()
+        # A node owes no heartbeat until it has all of an operation, and the path may be slow.
+        if excused := (size >> 16) << min(failures, 6):
+            self._silent = min(self._silent, -excused)
+        try:
+            return await answer
+        finally:
+            if self._waiting.pop(op_id, None) is not None:
+                self._abandoned.append(op_id)
+                self._wake.set()
+
+    async def _outgoing(self) -> AsyncIterator[wire.ExchangeRequest]:
+        while self.failure is None:
+            ops: list[wire.Op] = []
+            total = 0
+            while self._queue and total < _MESSAGE_BYTES and len(ops) < _MESSAGE_OPS:
+                op_id, op, size = self._queue.popleft()
+                if op_id in self._waiting:
+                    ops.append(wire.Op(id=op_id, request=op.request))
+                    total += size
+            abandon, self._abandoned = self._abandoned[:_MESSAGE_OPS], self._abandoned[_MESSAGE_OPS:]
+            if ops or abandon:
+                yield wire.ExchangeRequest(ops=ops, abandon=abandon)
+            else:
+                self._wake.clear()
+                await self._wake.wait()
+
+    def tick(self) -> None:
+        """Fails the link once it has owed an answer and said nothing for too long.
+
+        A node sends heartbeats while an operation is parked, so a long wait is not silence. Silence
+        is counted in ticks, not read off the clock: a pause of this process, however long, is one.
+        """
+        if self._waiting:
+            self._silent += 1
+            if self._silent * TICK >= self._settings.silence and self._cut and not self._cut.expired():
+                self._cut.reschedule(0)

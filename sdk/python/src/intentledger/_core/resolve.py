@@ -1,0 +1,110 @@
+"""Adopting and cancelling."""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import Literal
+
+from .._gen.intentledger.v1 import ledger_pb as pb
+from .._model import Claim
+from ..errors import Kept, NotPerformed, Unresolved
+from .attempt import AttemptState
+from .scope import Scope
+from .wait import Wait
+
+# To hold is to adopt provisionally: the drift guard still wants a word on it.
+How = Literal["hold", "keep", "cancel"]
+
+
+async def resolve(a: AttemptState, wait: Wait, token: str, how: How) -> Claim:
+    """Returns the claim once it is committed, compensated or void."""
+    # One at a time: the ledger refuses a seq below one that it has seen, so two would trip each other.
+    turn = a.resolving[token]
+    await wait.scope.wait(turn.acquire())
+    try:
+        if how == "cancel":
+            a.unsure.add(token)
+        claim = await _resolve(a, wait, token, how)
+    except Exception:
+        a.loose = True
+        raise
+    finally:
+        turn.release()
+    a.unsure.discard(token)
+    if token in a.inherited:
+        a.inherited[token] = claim
+    return claim
+
+
+async def _resolve(a: AttemptState, wait: Wait, token: str, how: How) -> Claim:
+    seq = next(a.seq)
+    resolution = pb.Resolution.CANCEL if how == "cancel" else pb.Resolution.ADOPT
+    while True:
+        request = pb.ResolveRequest(
+            attempt=a.ref,
+            token=token,
+            seq=seq,
+            wait_ms=wait.next_ms(),
+            resolution=resolution,
+            provisional=how == "hold",
+        )
+        try:
+            return Claim((await a.do(wait.scope, request, pb.ResolveResponse)).claim)
+        except Unresolved as refusal:
+            await wait.again(refusal)
+
+
+async def _hold(a: AttemptState, wait: Wait, token: str) -> None:
+    with suppress(Kept):  # A duplicate, which holds its slot but is nobody's to adopt.
+        await resolve(a, wait, token, "hold")
+
+
+async def adopt_inherited(a: AttemptState, scope: Scope) -> None:
+    wait = a.wait(scope)
+    while a.unsettled:
+        token = a.unsettled[0]
+        if a.inherited[token].state not in ("committed", "compensated", "void"):
+            await _hold(a, wait, token)
+        if token in a.unsettled:  # A parallel call may have come first.
+            a.unsettled.remove(token)
+
+
+async def clear(a: AttemptState, wait: Wait, claims: Iterable[Claim], *, every: bool) -> bool:
+    """Deals with those of a refusal's claims that would stay in the way for ever. Says whether any moved.
+
+    With `every`, it waits for all that are unresolved.
+    """
+    moved = False
+    for claim in claims:
+        ours = claim.step == a.ref.step
+        if claim.state == "claimed":
+            # A late copy of a Claim that was refused or given up has been granted.
+            if ours and claim.epoch == a.ref.epoch and a.disown(claim.token):
+                await a.fail(wait.scope, claim.token, declined=True)
+                moved = True
+        elif claim.state in ("committed", "duplicate"):
+            continue
+        elif ours or every or (claim.state == "found" and wait.long()):
+            # Another step's found claim waits for a retry that may never come. Should one come
+            # after all, it inherits the effect, and can still cancel it.
+            await _hold(a, wait, claim.token)
+            moved = True
+    return moved
+
+
+async def inherited(a: AttemptState, scope: Scope) -> list[Claim]:
+    with a.flight(scope):
+        await adopt_inherited(a, scope)
+        return [c for c in a.inherited.values() if c.state == "committed"]
+
+
+async def keep(a: AttemptState, scope: Scope, token: str) -> Claim:
+    with a.flight(scope):
+        claim = await resolve(a, a.wait(scope), token, "keep")
+    if claim.state != "committed":
+        raise NotPerformed(f"claim {token} is {claim.state}", [claim])
+    return claim
+
+
+async def cancel(a: AttemptState, scope: Scope, token: str) -> Claim:
+    with a.flight(scope):
+        return await resolve(a, a.wait(scope), token, "cancel")

@@ -1,0 +1,114 @@
+"""Beginning, deciding, finishing and releasing."""
+
+import asyncio
+import secrets
+from contextlib import suppress
+
+from .._gen.intentledger.v1 import ledger_pb as pb
+from .._input import millis
+from .._values import decode
+from ..errors import Busy, DeadlineExceeded, Ended, Fenced, Finished, LedgerError, Unresolved
+from . import leases
+from .attempt import AttemptState, Step
+from .cluster import Cluster
+from .resolve import adopt_inherited, clear
+from .scope import GRACE, Scope, spawn
+from .wait import Wait
+
+
+async def begin(cluster: Cluster, renewer: leases.Renewer, scope: Scope, step: Step) -> AttemptState:
+    loop, timer = asyncio.get_running_loop(), None
+    late = DeadlineExceeded(f"{step.task}/{step.name} ran past its deadline of {step.deadline} s")
+    if step.deadline is not None:
+        timer = loop.call_later(step.deadline, scope.cancel, late)
+    try:
+        a = await _begin(cluster, scope, step)
+    finally:
+        if timer is not None:
+            timer.cancel()
+    if timer is not None:
+        a.deadline = loop.call_at(timer.when(), a.end, late)
+    renewer.add(a.lease)
+    # A caller that gives up before it has the attempt would leave it renewed for ever.
+    scope.on_cancel(lambda: spawn(release(a)))
+    return a
+
+
+async def _begin(cluster: Cluster, scope: Scope, step: Step) -> AttemptState:
+    attempt_id, wait = secrets.token_hex(16), Wait(scope, step.lease, step.patience)
+    while True:
+        sent = leases.now()
+        request = pb.BeginRequest(
+            task=step.task,
+            step=step.name,
+            attempt_id=attempt_id,
+            lease_ms=millis("lease", step.lease),
+            takeover=step.takeover,
+            rank=step.rank,
+            wait_ms=wait.next_ms(),
+        )
+        try:
+            answer = await scope.wait(cluster.do(request, pb.BeginResponse))
+        except Busy as refusal:
+            await wait.again(refusal)
+            continue
+        if answer.done:
+            raise Finished(decode(answer.result))
+        return AttemptState(cluster, step, answer, sent)
+
+
+async def decide(a: AttemptState, scope: Scope, key: str, value: bytes, revise: bool) -> bytes:
+    request = pb.DecideRequest(attempt=a.ref, decision=pb.Decision(key=key, value=value), revise=revise)
+    with a.flight(scope):
+        stands = (await a.do(scope, request, pb.DecideResponse)).decision
+    assert stands is not None
+    a.decisions[key] = stands
+    return stands.value
+
+
+async def finish(a: AttemptState, scope: Scope, result: bytes) -> bytes:
+    """Returns the result that stands, which is an effect's if that finished the step."""
+    await scope.wait(a.idle.wait())
+    if a.result is not None:
+        return a.result
+    with a.flight(scope):
+        await adopt_inherited(a, scope)
+        wait = a.wait(scope)
+        while True:
+            try:
+                await _finish(a, scope, result)
+                return result
+            except Unresolved as refusal:
+                # Finish cannot be parked, but a Resolve of what is in its way can.
+                if not await clear(a, wait, refusal.claims, every=True):
+                    await wait.again(refusal)
+
+
+async def _finish(a: AttemptState, scope: Scope, result: bytes) -> None:
+    a.finishing += 1
+    try:
+        await a.do(scope, pb.FinishRequest(attempt=a.ref, result=result), pb.FinishResponse)
+    finally:
+        a.finishing -= 1
+    a.finished(result)
+
+
+async def release(a: AttemptState) -> None:
+    """Interrupts waits, but lets provider calls end and be recorded first.
+
+    It takes no scope, so that it goes on if its caller gives up. It reports no failure, because the
+    lease's expiry then does the same.
+    """
+    if a.closing or a.result is not None or isinstance(a.ended, Fenced):
+        return
+    a.closing, released = True, Ended("the attempt was released")
+    for scope in a.flights - a.calling:
+        scope.cancel(released)
+    patience = Scope()
+    a.broken.add_done_callback(lambda broken: patience.cancel(broken.result()))
+    with suppress(LedgerError, TimeoutError):
+        await patience.wait(a.idle.wait(), GRACE)
+        a.end(released, orderly=True)
+        if a.result is None:
+            async with asyncio.timeout(a.step.lease):  # After a whole lease the step is free anyway.
+                await a.cluster.do(pb.ReleaseRequest(attempt=a.ref), pb.ReleaseResponse)

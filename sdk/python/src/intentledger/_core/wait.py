@@ -1,0 +1,43 @@
+"""Spends a step's patience on one refusal."""
+
+import asyncio
+import math
+import time
+
+from ..errors import Parked, Refused, Unresolved
+from .scope import Scope
+
+MIN_ROUND = 0.05
+"""Keeps a refusal that the ledger does not park from being repeated in a tight loop."""
+_MAX_SLICE = 30.0
+
+
+class Wait:
+    """The ledger does the waiting, in slices. Between two, the SDK can clear what is in the way."""
+
+    def __init__(self, scope: Scope, lease: float, patience: float) -> None:
+        self.scope, self._limit = scope, patience
+        # A step that will be retried has usually been within two leases. Half the limit makes
+        # sure that even a hurried caller gets to adopt what one that won't has left.
+        self._slice = min(2 * lease, patience / 2, _MAX_SLICE)
+        self._start = time.monotonic()
+        self._round = 0.0
+
+    def _elapsed(self) -> float:
+        return time.monotonic() - self._start
+
+    def next_ms(self) -> int:
+        self._round = self._elapsed()
+        return math.ceil(1000 * max(min(self._slice, self._limit - self._round), 0))
+
+    def long(self) -> bool:
+        return self._elapsed() >= self._slice
+
+    async def again(self, refusal: Refused) -> None:
+        """Returns when it is time for another request. Raises the refusal if patience has run out."""
+        if (elapsed := self._elapsed()) >= self._limit:
+            if self._limit and isinstance(refusal, Unresolved) and any(c.state == "in_doubt" for c in refusal.claims):
+                raise Parked(f"parked: {refusal}", refusal.claims) from None
+            raise refusal
+        await self.scope.wait(asyncio.sleep(min(self._round + MIN_ROUND, self._limit) - elapsed))
+        self._round = self._elapsed()

@@ -1,0 +1,203 @@
+"""Polls for a provider's chores, and runs its functions."""
+
+import asyncio
+import inspect
+import logging
+import math
+import threading
+import time
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Future
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Any
+
+from .._gen.intentledger.v1 import ledger_pb as pb
+from .._model import Claim
+from .._provider import Finding, Provider, finding_message
+from .._values import MAX_PAYLOAD
+from ..errors import Invalid, LedgerError
+from .cluster import Cluster
+from .scope import GRACE, spawn
+from .wait import MIN_ROUND
+
+_log = logging.getLogger("intentledger")
+
+# An idle worker keeps two polls parked. It adds one for each batch in progress, so in a storm they
+# double with every round trip. Those extra ones lapse soon after.
+_IDLE_POLLS, _IDLE_WAIT_MS, _EXTRA_WAIT_MS = 2, 20_000, 1000
+_MAX_WORKING_IDS = 1000
+_ANSWERS = {
+    pb.ChoreKind.CHECK: ("exists", "barred", "absent", "unknown", "throttled"),
+    pb.ChoreKind.CANCEL: ("cancelled", "kept", "unknown", "throttled"),
+}
+
+
+@dataclass(eq=False)
+class _Batch:
+    chores: list[pb.Chore]
+    received: float = field(default_factory=time.monotonic)
+    threads: list[Future[Any]] = field(default_factory=list)
+
+
+class Server:
+    """One provider's worker. Blocking functions run on threads, and coroutines on the user's loop."""
+
+    def __init__(self, cluster: Cluster, provider: Provider, user_loop: asyncio.AbstractEventLoop | None) -> None:
+        self._cluster, self._provider, self._user_loop = cluster, provider, user_loop
+        self._polls: set[asyncio.Task[None]] = set()
+        self._batches: dict[_Batch, asyncio.Task[None]] = {}
+        self._stopped = False
+        self._warned = -math.inf
+
+    async def start(self) -> None:
+        """Fails if the worker cannot serve at all, as when the provider has not been set."""
+        p = self._provider
+        if self._user_loop is None and any(map(inspect.iscoroutinefunction, (p.check, p.cancel, p.check_batch))):
+            raise Invalid(f"provider {p.name!r} has async functions, so serve it from an AsyncLedger")
+        await self._poll(0)
+        self._pulse = spawn(self._keep_working())
+        self._top_up()
+
+    async def stop(self) -> None:
+        """Gives the chores in hand a moment, since a finding has cost a provider request."""
+        self._stopped = True
+        for task in (self._pulse, *self._polls):
+            task.cancel()
+        if self._batches:
+            for task in (await asyncio.wait(self._batches.values(), timeout=GRACE))[1]:
+                task.cancel()
+
+    def _top_up(self) -> None:
+        """Every poll has room for the batch that it may bring."""
+        busy = len(self._batches)
+        while not self._stopped and len(self._polls) < min(_IDLE_POLLS + busy, self._provider.max_batches - busy):
+            self._polls.add(spawn(self._park(_IDLE_WAIT_MS if len(self._polls) < _IDLE_POLLS else _EXTRA_WAIT_MS)))
+
+    async def _park(self, wait_ms: int) -> None:
+        try:
+            if not await self._poll(wait_ms):
+                await asyncio.sleep(MIN_ROUND)
+        except LedgerError as e:
+            self._warn("polling failed, and will be repeated", e)
+            await asyncio.sleep(1)
+        self._polls.discard(asyncio.current_task())
+        self._top_up()
+
+    async def _poll(self, wait_ms: int) -> bool:
+        request = pb.PollChoresRequest(provider=self._provider.name, wait_ms=wait_ms)
+        if chores := list((await self._cluster.do(request, pb.PollChoresResponse)).chores):
+            batch = _Batch(chores)
+            self._batches[batch] = spawn(self._work(batch))
+        return bool(chores)
+
+    async def _keep_working(self) -> None:
+        """Tells the cluster which slow chores are still in hand."""
+        pulse = max(self._provider.chore_timeout / 5, 0.01)
+        while True:
+            await asyncio.sleep(pulse)
+            ids = [c.id for b in self._batches if time.monotonic() - b.received >= pulse for c in b.chores]
+            for i in range(0, len(ids), _MAX_WORKING_IDS):
+                spawn(self._still_working(ids[i : i + _MAX_WORKING_IDS]))
+
+    async def _still_working(self, ids: list[str]) -> None:
+        with suppress(LedgerError, TimeoutError):  # The next pulse tries again.
+            async with asyncio.timeout(self._provider.chore_timeout):
+                request = pb.PollChoresRequest(provider=self._provider.name, working=ids)
+                await self._cluster.do(request, pb.PollChoresResponse)
+
+    async def _work(self, batch: _Batch) -> None:
+        """One provider request at a time, since that is what the provider's limits take a batch to be."""
+        together = [c for c in batch.chores if c.kind == pb.ChoreKind.CHECK and self._provider.check_batch]
+        alone = [[c] for c in batch.chores if c.kind != pb.ChoreKind.CHECK or not together]
+        for part in filter(None, [together, *alone]):
+            await self._settle(await self._find(batch, part))
+        batch.chores = []
+        # A thread cannot be stopped. One that has timed out keeps its batch's place, which bounds them.
+        for thread in batch.threads:
+            with suppress(Exception):
+                await asyncio.wrap_future(thread)
+        del self._batches[batch]
+        self._top_up()
+
+    async def _find(self, batch: _Batch, chores: list[pb.Chore]) -> list[pb.Finding]:
+        """What a function gets wrong is "unknown", so that it neither voids a claim nor spoils other findings."""
+        p, kind, claims = self._provider, chores[0].kind, [Claim(c.claim) for c in chores]
+        answers = [Finding("unknown")] * len(chores)
+        try:
+            if kind == pb.ChoreKind.CHECK and p.check_batch is not None:
+                got = list(await self._run(batch, p.check_batch, claims))
+                if len(got) != len(claims):
+                    raise Invalid(f"{len(got)} findings for {len(claims)} claims")
+                answers = got
+            elif (function := p.check if kind == pb.ChoreKind.CHECK else p.cancel) is not None:
+                answers = [await self._run(batch, function, claims[0])]
+        except Exception as e:
+            self._warn(f"the {kind.name.lower()} of {claims[0].token} failed, and will be repeated", e)
+        findings = []
+        for chore, claim, answer in zip(chores, claims, answers, strict=True):
+            try:
+                if not isinstance(answer, Finding) or answer.outcome not in _ANSWERS[kind]:
+                    raise Invalid(f"a {kind.name.lower()} must return a Finding that is one of {_ANSWERS[kind]}")
+                finding = finding_message(claim.task, claim.token, answer)
+            except Invalid as e:
+                self._warn(f"the answer about {claim.token} does not fit", e)
+                finding = finding_message(claim.task, claim.token, Finding("unknown"))
+            finding.chore_id = chore.id
+            findings.append(finding)
+        return findings
+
+    async def _run(self, batch: _Batch, function: Callable[[Any], Any], argument: Any) -> Any:
+        async with asyncio.timeout(self._provider.timeout):
+            if inspect.iscoroutinefunction(function):
+                result = function(argument)
+            else:
+                batch.threads.append(_in_thread(function, argument))
+                result = await asyncio.wrap_future(batch.threads[-1])
+            if inspect.isawaitable(result) and self._user_loop is not None:
+                running = asyncio.wrap_future(asyncio.run_coroutine_threadsafe(_awaited(result), self._user_loop))
+                try:
+                    await asyncio.wait([running])
+                finally:
+                    running.cancel()
+                if running.cancelled():  # On the user's side, which must not end this worker's task.
+                    raise LedgerError("the coroutine was cancelled")
+                return running.result()
+            return result
+
+    async def _settle(self, findings: list[pb.Finding]) -> None:
+        while findings:
+            count, size = 0, 0
+            while count < len(findings) and size < MAX_PAYLOAD:
+                count, size = count + 1, size + len(findings[count].receipt)
+            try:
+                await self._cluster.do(pb.SettleRequest(findings=findings[:count]), pb.SettleResponse)
+            except LedgerError as e:
+                self._warn(f"the finding about {findings[0].token} was not recorded", e)
+            findings = findings[count:]
+
+    def _warn(self, what: str, error: Exception) -> None:
+        """At most once a second, so that an outage does not flood the log."""
+        if time.monotonic() - self._warned >= 1:
+            self._warned = time.monotonic()
+            _log.warning("provider %r: %s: %r", self._provider.name, what, error)
+
+
+async def _awaited(result: Awaitable[Any]) -> Any:
+    return await result
+
+
+def _in_thread(function: Callable[[Any], Any], argument: Any) -> Future[Any]:
+    """A daemon, unlike an executor's, so that a hung provider cannot keep the process from exiting."""
+    future: Future[Any] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run() -> None:
+        try:
+            future.set_result(function(argument))
+        except BaseException as e:
+            fits = isinstance(e, Exception) and not isinstance(e, StopIteration)  # What asyncio can carry.
+            future.set_exception(e if fits else LedgerError(repr(e)))
+
+    threading.Thread(target=run, name="intentledger-chore", daemon=True).start()
+    return future

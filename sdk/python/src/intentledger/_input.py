@@ -1,0 +1,29 @@
+"""Checks of what the wire format could not carry. The ledger judges the rest."""
+
+import math
+from typing import Any
+
+from ._values import encode
+from .errors import Invalid
+
+_MAX_SECONDS = (2**32 - 1) // 1000
+
+
+def millis(name: str, seconds: float) -> int:
+    """Rounds up, so that no bound or lease becomes shorter than stated."""
+    if not isinstance(seconds, int | float) or not 0 <= seconds <= _MAX_SECONDS:
+        raise Invalid(f"{name} must be a number from 0 to {_MAX_SECONDS}, not {seconds!r}")
+    return math.ceil(seconds * 1000)
+
+
+def whole(name: str, value: int, bits: int = 63) -> int:
+    if not isinstance(value, int) or isinstance(value, bool) or not 0 <= value < 1 << bits:
+        raise Invalid(f"{name} must be an integer from 0 to {(1 << bits) - 1}, not {value!r}")
+    return value
+
+
+def payload(name: str, value: Any) -> bytes:
+    try:
+        return encode(value)
+    except (TypeError, ValueError, RecursionError) as e:
+        raise Invalid(f"the {name} cannot be stored: {e}") from None

@@ -1,0 +1,88 @@
+"""Outside systems, and what their checks and cancellations can find."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import KW_ONLY, dataclass
+from typing import Any, Literal
+
+from ._gen.intentledger.v1 import ledger_pb as pb
+from ._input import millis, payload, whole
+from ._model import Claim
+from .errors import Invalid
+
+Outcome = Literal["exists", "barred", "absent", "cancelled", "kept", "unknown", "throttled"]
+
+
+@dataclass(frozen=True)
+class Finding:
+    """What a provider said about one claim.
+
+    A check finds "exists", "barred" (it did not act and never will under this token) or "absent"
+    (a late call could still land). A cancel finds "cancelled" or "kept". Either may say "unknown"
+    or "throttled". Any exception or unfitting answer counts as "unknown".
+    """
+
+    outcome: Outcome
+    receipt: Any = None
+    """With "exists": what the call would have returned."""
+    amount: int | None = None
+    """With "exists": the actual amount. With "cancelled": the fee retained."""
+
+
+def finding_message(task: str, token: str, finding: Finding) -> pb.Finding:
+    if finding.outcome.upper() not in pb.Outcome.__members__:
+        raise Invalid(f"{finding.outcome!r} is not an outcome")
+    return pb.Finding(
+        task=task,
+        token=token,
+        outcome=pb.Outcome[finding.outcome.upper()],
+        receipt=payload("receipt", finding.receipt),
+        amount=None if finding.amount is None else whole("amount", finding.amount),
+    )
+
+
+Chore = Callable[[Claim], Finding | Awaitable[Finding]]
+
+
+@dataclass(frozen=True)
+class Provider:
+    """An outside system. `set_provider` gives its settings to the cluster, and `serve` runs its functions.
+
+    Times are in seconds. docs/providers.md explains the settings.
+    """
+
+    name: str
+    _: KW_ONLY
+    check: Chore | None = None
+    """Finds out whether the call under the claim's token acted. With none, doubts wait for a person."""
+    cancel: Chore | None = None
+    """Undoes the claim's effect. It must be safe to repeat."""
+    check_batch: Callable[[list[Claim]], Sequence[Finding] | Awaitable[Sequence[Finding]]] | None = None
+    """Replaces `check` where one request covers several claims. One finding for each, in order."""
+    late_call_bound: float | None = None
+    """The longest that a call can take to show after its claim fell in doubt. With none, "absent" frees nothing."""
+    batch_size: int = 1
+    capacity: int = 0
+    max_checks: int = 0
+    max_checks_per_second: int = 0
+    chore_timeout: float = 5
+    timeout: float = 300
+    """Bounds one run of any of the functions."""
+    max_batches: int = 64
+    """The most that one worker has in progress. Each blocking function takes a thread."""
+
+    def __post_init__(self) -> None:
+        for name in ("late_call_bound", "chore_timeout", "timeout", "max_batches"):
+            if (value := getattr(self, name)) is not None and millis(name, value) == 0:
+                raise Invalid(f"{name} must be above 0")
+
+
+def provider_message(p: Provider) -> pb.SetProviderRequest:
+    return pb.SetProviderRequest(
+        name=p.name,
+        max_checks=whole("max_checks", p.max_checks, 32),
+        max_checks_per_s=whole("max_checks_per_second", p.max_checks_per_second, 32),
+        capacity=whole("capacity", p.capacity, 32),
+        batch_size=whole("batch_size", p.batch_size, 32),
+        chore_timeout_ms=millis("chore_timeout", p.chore_timeout),
+        late_call_bound_ms=None if p.late_call_bound is None else millis("late_call_bound", p.late_call_bound),
+    )

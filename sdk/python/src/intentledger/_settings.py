@@ -1,0 +1,99 @@
+"""Where the cluster is, and how to be let in."""
+
+import ipaddress
+import os
+import re
+import ssl
+from collections.abc import Sequence
+from functools import cached_property
+from pathlib import Path
+from typing import NamedTuple
+from urllib.parse import urlsplit
+
+from ._input import millis
+from .errors import Denied, Invalid
+
+_DEFAULT_PORTS = {"http": 80, "https": 443}
+_MIN_SILENCE = 0.2  # Two of a node's heartbeats.
+
+
+class Address(NamedTuple):
+    scheme: str  # Empty for a bare HOST:PORT.
+    host: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+    def is_loopback(self) -> bool:
+        try:
+            return ipaddress.ip_address(self.host).is_loopback
+        except ValueError:
+            return self.host == "localhost"
+
+
+def _parse(text: str) -> Address:
+    try:
+        url = urlsplit(text if "://" in text else "//" + text)
+        port = _DEFAULT_PORTS.get(url.scheme) if url.port is None else url.port
+        bare = url.username is None and not url.query and url.path in ("", "/")
+        if bare and url.hostname and port and url.scheme in ("", *_DEFAULT_PORTS):
+            return Address(url.scheme, url.hostname, port)
+    except ValueError:
+        pass
+    raise Invalid(f"address {text!r} is not HOST:PORT, http://HOST:PORT or https://HOST:PORT")
+
+
+class Settings:
+    def __init__(
+        self,
+        addresses: str | Sequence[str] | None,
+        key: str | None,
+        ca: str | os.PathLike[str] | None,
+        silence: float,
+        timeout: float,
+    ) -> None:
+        if addresses is None:
+            addresses = os.environ.get("INTENTLEDGER_ADDR") or "127.0.0.1:7400"
+        names = addresses.split(",") if isinstance(addresses, str) else addresses
+        self.addresses = list({_parse(name.strip()) for name in names if name.strip()})
+        if not self.addresses:
+            raise Invalid("give the address of at least one node")
+        if millis("silence", silence) < _MIN_SILENCE * 1000:
+            raise Invalid(f"silence {silence} is below {_MIN_SILENCE} s, so healthy nodes would look dead")
+        if millis("timeout", timeout) == 0:
+            raise Invalid("timeout must be above 0")
+        self.silence, self.timeout = silence, timeout
+
+        self.key = (key or os.environ.get("INTENTLEDGER_KEY", "")).removeprefix("\ufeff").strip()
+        if not re.fullmatch(r"[!-~]*", self.key):
+            raise Invalid("the API key has a space or a character that is not printable ASCII")
+        ca = ca or os.environ.get("INTENTLEDGER_CA")
+        self.ca = _read_ca(Path(ca)) if ca else None
+        self.tls = self.ca is not None or any(a.scheme == "https" for a in self.addresses)
+        for address in self.addresses:
+            if self.tls and address.scheme == "http":
+                raise Invalid(f"address {address} says http://, but a CA or an https:// address asks for TLS")
+            if self.key and not self.tls and not address.is_loopback():
+                raise Denied(f"not sending the API key to {address} without TLS: set INTENTLEDGER_CA or use https://")
+
+    @cached_property
+    def trust(self) -> ssl.SSLContext:
+        """Only for finding out why a connection failed."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        if self.ca is not None:
+            context.load_verify_locations(cadata=self.ca)
+        elif self.tls:
+            context.load_default_certs()
+        return context
+
+
+def _read_ca(path: Path) -> str:
+    try:
+        pem = path.read_text("utf-8-sig").encode("ascii", "ignore").decode()  # Comments may be in any script.
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=pem)
+    except (ssl.SSLError, ValueError):
+        raise Invalid(f"the CA file {path} holds no PEM certificate") from None
+    except OSError as e:
+        raise Invalid(f"reading the CA file: {e}") from None
+    return pem

@@ -1,0 +1,162 @@
+"""What the SDK raises. `str(error)` is for logs, and a refusal's `advice` is for a model."""
+
+import json
+from collections.abc import Sequence
+from typing import ClassVar
+
+from ._model import Claim
+
+_CLAIMS_SHOWN, _CHARACTERS_SHOWN = 5, 160
+
+
+class LedgerError(Exception):
+    """The base of all that the SDK raises."""
+
+
+class Invalid(LedgerError, ValueError):
+    """Bad input."""
+
+
+class NotFound(LedgerError):
+    """An unknown provider, budget or token."""
+
+
+class Denied(LedgerError):
+    """A wrong key or certificate, or a key whose role does not allow the request."""
+
+
+class Unavailable(LedgerError):
+    """No majority answered within the client's timeout. A write may or may not have landed."""
+
+
+class Overloaded(Unavailable):
+    """The cluster was shedding load for all of the client's timeout."""
+
+
+class Ended(LedgerError):
+    """The attempt has finished or was released, or the client is closed."""
+
+
+class DeadlineExceeded(Ended):
+    """The attempt ran past its deadline."""
+
+
+class Fenced(LedgerError):
+    """The attempt was superseded or lost its lease. Stop: a retry is the orchestrator's decision."""
+
+
+class Finished(LedgerError):
+    """`begin` found the step already done."""
+
+    def __init__(self, result: object) -> None:
+        super().__init__("the step has already finished")
+        self.result = result
+
+
+class Declined(Exception):
+    """Raise this from a call for a definite refusal: no send under this token has acted or ever can.
+
+    A timeout or a server error is never that. It does not leave `perform`, so one effect's
+    refusal cannot pass through an enclosing call and void another.
+    """
+
+
+class Refused(LedgerError):
+    """A request that was not carried out, in an attempt that is still alive."""
+
+    _advice: ClassVar[str]
+
+    def __init__(self, message: str, claims: Sequence[Claim] = ()) -> None:
+        super().__init__(message)
+        self.claims = list(claims)
+        """The claims in the way."""
+
+    @property
+    def advice(self) -> str:
+        """What happened and what to do next, in words for a model."""
+        lines = [self._advice, *(f"- {describe(c)}" for c in self.claims[:_CLAIMS_SHOWN])]
+        if len(self.claims) > _CLAIMS_SHOWN:
+            lines.append(f"- and {len(self.claims) - _CLAIMS_SHOWN} more")
+        return "\n".join(lines)
+
+
+class Busy(Refused):
+    """Another attempt at the step is alive."""
+
+    _advice = "Not done: another run is working on this step. Leave it to that run."
+
+
+class Unresolved(Refused):
+    """A claim's outcome must be settled first. It may be that of this very call."""
+
+    _advice = "The outcome of the actions below is not known yet. Do not try an alternative; try again later."
+
+
+class Parked(Unresolved):
+    """An Unresolved that outlasted the step's patience with a claim still in doubt."""
+
+    _advice = "Nobody can tell yet whether the actions below happened. Do not try an alternative; tell the user."
+
+
+class Conflict(Refused):
+    """Overlapping claims hold the slot, or the request does not fit the state of its claim or task."""
+
+    _advice = "Not done: it conflicts with what is below. Ask only for what that leaves open, or cancel it first."
+
+
+class Differs(Refused):
+    """The slot holds an effect other than the one asked for, and `if_differs` is "refuse"."""
+
+    _advice = "Not done: this need is already met in another way, below. Use that, or cancel it and ask again."
+
+
+class Drift(Refused):
+    """Effects of earlier attempts must first be kept, cancelled or claimed again."""
+
+    _advice = "Not done: an earlier run already did what is below. Keep or cancel each, then ask again if need be."
+
+
+class OverBudget(Refused):
+    """The amount does not fit the budget."""
+
+    _advice = "Not done: it is over the budget. Choose something cheaper, or cancel something else."
+
+    @property
+    def advice(self) -> str:
+        return f"{self._advice} {self}"  # The ledger's message has the figures.
+
+
+class Kept(Refused):
+    """The provider will not undo the effect."""
+
+    _advice = "Not cancelled: the provider will not undo what is below. Plan around it."
+
+
+class NotPerformed(Refused):
+    """A call failed and is proven to have had no effect. Its own error is the `__cause__`."""
+
+    _advice = "Not done: the provider did not carry it out. It is safe to try again, here or elsewhere."
+
+    @property
+    def advice(self) -> str:
+        # Only a decline's words were written to be shown. Other errors may hold URLs or keys.
+        said = str(self.__cause__) if isinstance(self.__cause__, Declined) else ""
+        return f"{self._advice} Its reason: {_quote(said)}" if said else self._advice
+
+
+def _quote(value: object) -> str:
+    """As JSON, so that a provider's text cannot pass for a line of ours."""
+    text = json.dumps(value, ensure_ascii=False, default=repr)
+    return text if len(text) <= _CHARACTERS_SHOWN else text[:_CHARACTERS_SHOWN] + "…"
+
+
+def describe(claim: Claim) -> str:
+    """One line about a claim, for a model."""
+    text = _quote(claim.intent.kind)
+    if claim.intent.subject:
+        text += f" for {_quote(claim.intent.subject)}"
+    text += f" at {_quote(claim.provider)} ({claim.state.replace('_', ' ')}), token {claim.token}"
+    for name, value in (("request", claim.request), ("receipt", claim.receipt)):
+        if value is not None:
+            text += f", {name} {_quote(value)}"
+    return text

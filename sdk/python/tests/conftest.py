@@ -1,0 +1,96 @@
+"""A real cluster for all tests. The rules that every SDK shares are in test/conformance."""
+
+import os
+import random
+import socket
+import subprocess
+import time
+import uuid
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from intentledger import Finding, Ledger, Provider, checks
+
+ROOT = Path(__file__).parents[3]
+
+
+def free_ports(count):
+    """The first of a run of free ports, below those that the kernel hands out."""
+    while True:
+        base = random.randrange(12000, 30000)
+        try:
+            with ExitStack() as held:
+                for port in range(base, base + count):
+                    held.enter_context(socket.create_server(("127.0.0.1", port)))
+            return base
+        except OSError:
+            continue
+
+
+def eventually(holds):
+    deadline = time.monotonic() + 30
+    while not holds():
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.01)
+
+
+@pytest.fixture(scope="session")
+def binary(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("bin")
+    subprocess.run(["go", "build", "-buildvcs=false", "-o", f"{folder}/", "./cmd/..."], cwd=ROOT, check=True)
+    os.environ["WAYFARER"] = str(folder / "wayfarer")
+    return folder / "intentledger"
+
+
+@pytest.fixture(scope="session", autouse=True)
+def cluster(binary, tmp_path_factory):
+    folder, base = tmp_path_factory.mktemp("cluster"), free_ports(6)
+    addresses = [f"127.0.0.1:{base + 2 * i}" for i in range(3)]
+    os.environ.update(INTENTLEDGER_ADDR=",".join(addresses), INTENTLEDGER_KEY="", INTENTLEDGER_CA="")
+    os.environ.update(LANGSMITH_TRACING="false", no_proxy="127.0.0.1")
+    with subprocess.Popen([binary, "dev", "--dir", folder, "--base-port", str(base)]) as dev:
+        try:
+            eventually((folder / "cluster.json").exists)
+            yield addresses
+        finally:
+            dev.terminate()
+
+
+@pytest.fixture
+def ledger():
+    with Ledger() as ledger:
+        yield ledger
+
+
+@pytest.fixture
+def task():
+    return f"trip-{uuid.uuid4().hex[:8]}"
+
+
+class Hotel:
+    """A provider in memory, for calls that cannot land late."""
+
+    def __init__(self, name):
+        self.rooms = {}
+        self.provider = Provider(name, check=checks.fencing(lambda c: self.rooms.get(c.token)), cancel=self.cancel)
+
+    def book(self, grant, room="a room"):
+        self.rooms[grant.token] = room
+        return room
+
+    def cancel(self, claim):
+        self.rooms.pop(claim.token, None)
+        return Finding("cancelled")
+
+    def standing(self):
+        return sorted(self.rooms.values())
+
+
+@pytest.fixture
+def hotel(ledger, task):
+    hotel = Hotel(f"hotel-of-{task}")
+    ledger.set_provider(hotel.provider)
+    ledger.serve(hotel.provider)
+    return hotel

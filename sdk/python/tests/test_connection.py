@@ -1,0 +1,104 @@
+import socket
+import subprocess
+import threading
+
+import pytest
+from conftest import eventually, free_ports
+
+from intentledger import Denied, Invalid, Ledger, Unavailable
+from intentledger._core.link import Link
+
+
+@pytest.fixture(scope="module")
+def secure(binary, tmp_path_factory):
+    """A node that demands TLS and keys: its address, its CA, its first key, and another CA."""
+    folder, address = tmp_path_factory.mktemp("secure"), f"127.0.0.1:{free_ports(2)}"
+    for name in ("certs", "other"):
+        subprocess.run([binary, "certs", "--dir", folder / name, "127.0.0.1"], check=True)
+    ca, key = folder / "certs/ca.crt", (folder / "certs/first.key").read_text()
+    node = [binary, "node", "--data", folder / "data", "--listen", address, "--certs", folder / "certs/nodes/127.0.0.1"]
+    with subprocess.Popen(node) as process, pytest.MonkeyPatch.context() as env:
+        try:
+            env.setenv("INTENTLEDGER_CA", str(ca))
+            env.setenv("INTENTLEDGER_KEY", key.strip())
+            eventually(lambda: subprocess.run([binary, "init", "--addr", address, "--replicas", "1"]).returncode == 0)
+            env.undo()
+            yield address, ca, key, folder / "other/ca.crt"
+        finally:
+            process.terminate()
+
+
+def test_credentials_as_a_windows_editor_saves_them(secure, tmp_path, monkeypatch):
+    address, ca, key, _ = secure
+    (tmp_path / "ca.crt").write_bytes(b"\xef\xbb\xbf" + ca.read_bytes().replace(b"\n", b"\r\n"))
+    monkeypatch.setenv("INTENTLEDGER_CA", str(tmp_path / "ca.crt"))
+    monkeypatch.setenv("INTENTLEDGER_KEY", f"\ufeff{key.strip()}\r\n")
+    with Ledger(address) as ledger:
+        assert ledger.run("trip", "step", lambda _: "done") == "done"
+
+
+def test_a_wrong_setting_is_named_and_not_waited_out(secure, cluster):
+    address, ca, key, other_ca = secure
+    for cause, to, options in [
+        ("needs an API key", address, {"ca": ca}),
+        ("key is unknown", address, {"ca": ca, "key": key.strip()[:-1]}),
+        ("certificate", address, {"ca": other_ca, "key": key}),
+        ("certificate", f"https://{address}", {"key": key}),
+        ("speaks TLS", address, {"key": key}),
+        ("does not speak TLS", cluster[0], {"ca": ca}),
+    ]:
+        with Ledger(to, **options) as ledger, pytest.raises(Denied, match=cause) as denial:
+            ledger.get_task("trip")
+        assert key.strip()[:-1] not in str(denial.value)
+
+
+def test_bad_options_fail_before_any_connection(tmp_path):
+    with pytest.raises(Denied, match="without TLS"):
+        Ledger("ledger.invalid:7400", key="secret")
+    (tmp_path / "empty").write_text("no certificate")
+    for cause, addresses, options in [
+        ("at least one", [], {}),
+        ("not HOST:PORT", "localhost", {}),
+        ("not HOST:PORT", "ftp://localhost:1", {}),
+        ("not HOST:PORT", "localhost:70000", {}),
+        ("asks for TLS", "http://localhost:1,https://localhost:2", {}),
+        ("printable", None, {"key": "a\nb"}),
+        ("no PEM", None, {"ca": tmp_path / "empty"}),
+        ("reading the CA", None, {"ca": tmp_path / "absent"}),
+        ("silence", None, {"silence": 0.05}),
+    ]:
+        with pytest.raises(Invalid, match=cause):
+            Ledger(addresses, **options)
+
+
+def test_a_cluster_that_never_answers_is_unavailable():
+    with socket.create_server(("127.0.0.1", 0)) as mute:
+        ledger = Ledger(f"127.0.0.1:{mute.getsockname()[1]}", timeout=0.5)
+        with ledger, pytest.raises(Unavailable, match=r"within 0\.5 s"):
+            ledger.get_task("trip")
+
+
+def test_the_environments_proxy_is_not_used(cluster, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        for name in ("HTTP_PROXY", "ALL_PROXY"):
+            monkeypatch.setenv(name, f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        for name in ("NO_PROXY", "no_proxy"):
+            monkeypatch.delenv(name, raising=False)
+        for address in (cluster[0], cluster[0].replace("127.0.0.1", "localhost")):
+            with Ledger(address) as ledger:
+                assert ledger.effects("trip") == []
+
+
+def test_a_parked_request_is_sent_once_however_long_it_waits(task, monkeypatch):
+    begins, exchange = [], Link.exchange
+
+    def counted(link, op, *rest):
+        begins.append(op.request.field == "begin")
+        return exchange(link, op, *rest)
+
+    with Ledger(silence=1) as ledger:
+        first = ledger.begin(task, "hotel")
+        monkeypatch.setattr(Link, "exchange", counted)
+        threading.Timer(3.5, first.release).start()
+        assert ledger.begin(task, "hotel").epoch == 2
+    assert sum(begins) == 1

@@ -1,0 +1,51 @@
+"""Runs the examples, and the code in the docs."""
+
+import os
+import re
+import subprocess
+import sys
+import venv
+
+import pytest
+from conftest import ROOT
+
+
+def run(*command, cwd=ROOT):
+    ran = subprocess.run(command, cwd=cwd, capture_output=True, text=True, timeout=110)
+    assert ran.returncode == 0, ran.stdout + ran.stderr
+    return ran.stdout
+
+
+def check_page(page, python, folder):
+    """A page's Python blocks are one program, and its text blocks are what that prints."""
+    blocks = re.findall(r"^```(\w+)\n(.*?)^```$", (ROOT / page).read_text(), re.S | re.M)
+    code, output = ("".join(text for kind, text in blocks if kind == wanted) for wanted in ("python", "text"))
+    assert code and output
+    (folder / "page.py").write_text(code)
+    assert run(python, "page.py", cwd=folder) == output
+
+
+@pytest.mark.parametrize("page", ["sdk/python/README.md", "docs/python-sdk.md", "docs/frameworks.md"])
+def test_page(page, tmp_path):
+    check_page(page, sys.executable, tmp_path)
+
+
+@pytest.mark.parametrize("framework", ["langgraph", "temporal"])
+def test_a_killed_worker_books_twice_without_the_ledger_and_once_with_it(framework):
+    assert run(sys.executable, "-m", f"examples.{framework}.demo").splitlines()[-2:] == [
+        "without the ledger: 2 booked (Harbour, Station)",
+        "with the ledger: 1 booked (Harbour)",
+    ]
+
+
+@pytest.mark.skipif(not os.environ.get("TEST_INSTALLS"), reason="downloads packages; set TEST_INSTALLS=1")
+@pytest.mark.parametrize("source", ["wheel", "git"])
+def test_a_fresh_install_runs_the_readme(source, tmp_path):
+    package = f"git+{ROOT.as_uri()}#subdirectory=sdk/python"
+    if source == "wheel":
+        run(sys.executable, "-m", "build", "--no-isolation", "--outdir", tmp_path, "sdk/python")
+        (package,) = tmp_path.glob("*.whl")
+    venv.create(tmp_path / "env")
+    python, pins = tmp_path / "env/bin/python", ROOT / "sdk/python/requirements-dev.txt"
+    run(sys.executable, "-m", "pip", "--python", python, "install", "-q", "-c", pins, package, cwd=tmp_path)
+    check_page("sdk/python/README.md", python, tmp_path)

@@ -1,0 +1,150 @@
+import asyncio
+import re
+
+import pytest
+from langchain_core.messages import AIMessage
+from langchain_core.tools import tool
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.prebuilt import tools_condition
+from langgraph.types import Command, interrupt
+
+import intentledger as il
+from intentledger.langgraph import arun_graph, cancel_effect, keep_effect, run_graph, tool_node
+
+ASK = {"messages": [("user", "Plan my trip.")]}
+MAY, JUNE = {"start": "2030-05-03", "end": "2030-05-06"}, {"start": "2030-06-03", "end": "2030-06-06"}
+
+
+class Crash(Exception):
+    pass
+
+
+def crash(_):
+    raise Crash
+
+
+class Agent:
+    """A graph whose model follows a script. A turn is a list of calls, a final text, or a function that gives one."""
+
+    def __init__(self, run, hotel, *script, if_differs="keep", is_async=False):
+        self.run, self.script, self.heard = run, list(script), []
+        protected = il.protect(
+            provider=hotel.provider,
+            intent=lambda start, end: il.Intent("lodging", span=il.nights(start, end)),
+            if_differs=if_differs,
+        )
+
+        def book(grant: il.Grant, name: str, start: str, end: str) -> str:
+            """Books a room."""
+            if name == "Palace":
+                interrupt("That is dear. Go on?")
+            return hotel.book(grant, name)
+
+        async def abook(grant: il.Grant, name: str, start: str, end: str) -> str:
+            """Books a room."""
+            return book(grant, name, start, end)
+
+        def approval() -> str:
+            """Asks a person."""
+            return interrupt("Go on?")
+
+        self.book = tool("book")(protected(abook if is_async else book))
+        graph = StateGraph(MessagesState)
+        graph.add_node("model", self.model)
+        graph.add_node("tools", tool_node([self.book, approval, keep_effect, cancel_effect]))
+        graph.add_edge(START, "model")
+        graph.add_conditional_edges("model", tools_condition)
+        graph.add_edge("tools", "model")
+        self.graph = graph.compile(checkpointer=InMemorySaver())
+
+    def model(self, state):
+        self.heard.append(state["messages"][-1].content)
+        turn = self.script.pop(0)
+        turn = turn(self.heard[-1]) if callable(turn) else turn
+        if isinstance(turn, str):
+            return {"messages": [AIMessage(turn)]}
+        calls = [{"id": f"{len(self.heard)}-{i}", "name": name, "args": args} for i, (name, args) in enumerate(turn)]
+        return {"messages": [AIMessage("", tool_calls=calls)]}
+
+    def __call__(self, given=ASK):
+        return self.run(self.graph, given, {"configurable": {"thread_id": "1"}})
+
+
+def book(name, dates):
+    return "book", {"name": name, **dates}
+
+
+@pytest.fixture(params=["blocking", "asyncio", "asyncio with blocking tools"])
+def agent(request, ledger, task, hotel):
+    names = {"task": task, "step": "plan", "lease": 60, "patience": 10}  # So only a release lets a retry in.
+
+    async def arun(*args):
+        async with il.AsyncLedger() as client:
+            return await arun_graph(client, *args, **names)
+
+    def run(*args):
+        return run_graph(ledger, *args, **names) if request.param == "blocking" else asyncio.run(arun(*args))
+
+    return lambda *script, **options: Agent(run, hotel, *script, is_async=request.param == "asyncio", **options)
+
+
+def test_the_model_is_told_when_another_booking_stands(agent, hotel):
+    with pytest.raises(Crash):
+        agent([book("Harbour", MAY)], crash)()
+    retry = agent([book("Station", MAY)], "Done.")
+    assert list(retry.book.args) == ["name", "start", "end"]
+    assert retry().result == agent()().result == "Done."
+    assert retry.heard[1].startswith("Harbour\nYour request was not carried out")
+    assert hotel.standing() == ["Harbour"]
+
+
+@pytest.mark.parametrize(("choice", "standing"), [("cancel", ["Station"]), ("keep", ["Harbour", "Station"])])
+def test_the_model_can_act_on_drift(agent, hotel, choice, standing):
+    def follow(advice):
+        return [(f"{choice}_effect", {"token": re.search(r"token (\w{20})", advice)[1]})]
+
+    with pytest.raises(Crash):
+        agent([book("Harbour", MAY)], crash)()
+    assert agent([book("Station", JUNE)], follow, [book("Station", JUNE)], "Done.")().result == "Done."
+    assert hotel.standing() == standing
+
+
+def test_a_retry_that_forgets_a_booking_cannot_finish(agent):
+    with pytest.raises(Crash):
+        agent([book("Harbour", MAY)], crash)()
+    with pytest.raises(il.Drift):
+        agent("Nothing to do.")()
+
+
+@pytest.mark.parametrize("rest", [[], [[book("Station", JUNE)]]])
+def test_a_pause_releases_the_step_and_resumes(agent, hotel, rest):
+    trip = agent([book("Harbour", MAY)], [("approval", {})], *rest, "Done.")
+    assert [i.value for i in trip().interrupts] == ["Go on?"]
+    assert trip(Command(resume="yes")).result == "Done."
+    assert hotel.standing() == ["Harbour", "Station"][: 1 + len(rest)]
+
+
+def test_parallel_calls_book_once_though_a_pause_repeats_them(agent, hotel):
+    trip = agent([book("Harbour", MAY), book("Station", JUNE), ("approval", {})], "Done.")
+    assert trip().interrupts
+    assert trip(Command(resume="yes")).result == "Done."
+    assert hotel.standing() == ["Harbour", "Station"]
+
+
+def test_an_interrupt_inside_a_call_still_pauses(agent, hotel):
+    trip = agent([book("Palace", MAY)], "Done.")
+    assert trip().interrupts and hotel.standing() == []
+    assert trip(Command(resume="yes")).result == "Done."
+    assert hotel.standing() == ["Palace"]
+
+
+def test_bad_arguments_go_back_to_the_model_but_being_fenced_does_not(agent, hotel, ledger, task):
+    def superseded(_):
+        ledger.begin(task, "plan", takeover=True)
+        return [book("Harbour", MAY)]
+
+    trip = agent([book("Harbour", MAY | {"start": "next Friday"})], superseded, "Done.")
+    with pytest.raises(il.Fenced):
+        trip()
+    assert "next Friday" in trip.heard[1] and hotel.standing() == []

@@ -1,0 +1,249 @@
+"""The conformance driver of the Python SDK: `driver.py asyncio` or `driver.py blocking`.
+
+../../README.md has the protocol.
+"""
+
+import asyncio
+import itertools
+import json
+import os
+import queue
+import re
+import signal
+import sys
+import threading
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+
+import intentledger as il
+
+BLOCKING = {"blocking": True, "asyncio": False}[sys.argv[1]]
+ledger = il.Ledger() if BLOCKING else il.AsyncLedger()
+attempts, answers, commands = {}, {}, {}
+numbers, output = itertools.count(1), threading.Lock()
+
+
+class Abort(KeyboardInterrupt):
+    """Stands for the Ctrl-C with which a blocking caller stops waiting."""
+
+
+def write(line):
+    with output:
+        print(json.dumps(line), flush=True)
+
+
+def ask(**question):
+    n = next(numbers)
+    answer = answers[n] = Future()
+    write({"n": n, **question})
+    return answer
+
+
+def asking(question, interpret):
+    """Makes a function of the kind that this API takes, which puts a question to the harness."""
+
+    def blocking(argument):
+        return interpret(argument, question(argument).result())
+
+    async def awaiting(argument):
+        return interpret(argument, await asyncio.wrap_future(question(argument)))
+
+    return blocking if BLOCKING else awaiting
+
+
+def receipt_of(grant, answer):
+    if answer.get("declined"):
+        raise il.Declined
+    if "error" in answer:
+        raise TimeoutError(answer["error"])
+    grant.charged = answer.get("amount")
+    return answer["receipt"]
+
+
+def call_of(c):
+    def interrupted():
+        write({"ask": "interrupted", "id": c["id"]})
+
+    def blocking(grant):
+        grant.on_cancel(interrupted)
+        answer = ask(ask="call", id=c["id"], token=grant.token)
+        try:
+            return receipt_of(grant, answer.result())
+        except Abort:
+            interrupted()
+            answer.result()
+            raise
+
+    async def awaiting(grant):
+        answer, cancelled = asyncio.wrap_future(ask(ask="call", id=c["id"], token=grant.token)), None
+        while not answer.done():
+            try:
+                await asyncio.shield(answer)
+            except asyncio.CancelledError as e:
+                if not cancelled:
+                    interrupted()
+                cancelled = e
+        if cancelled and "error" in answer.result():
+            raise cancelled
+        return receipt_of(grant, answer.result())
+
+    return blocking if BLOCKING else awaiting
+
+
+def chore(kind):
+    def finding(_, answer):
+        if "error" in answer:
+            raise ConnectionError(answer["error"])
+        return il.Finding(answer["outcome"], answer.get("receipt"))
+
+    return asking(
+        lambda claim: ask(ask=kind, provider=claim.provider, token=claim.token, request=claim.request), finding
+    )
+
+
+def options(c, *names):
+    """Those of the named fields that a command has, with milliseconds as seconds."""
+    return {
+        name.removesuffix("_ms"): c[name] / 1000 if name.endswith("_ms") else c[name] for name in names if name in c
+    }
+
+
+def perform(attempt, c):
+    span = il.nights(c["check_in"], c["check_out"]) if "check_in" in c else None
+    intent = il.Intent(c["kind"], c.get("subject", ""), span)
+    return attempt.perform(intent, call_of(c), **options(c, "provider", "request", "budget", "amount", "if_differs"))
+
+
+def work_of(c):
+    def blocking(attempt):
+        ask(ask="work", id=c["id"]).result()
+        return perform(attempt, c).receipt
+
+    async def awaiting(attempt):
+        await asyncio.wrap_future(ask(ask="work", id=c["id"]))
+        return (await perform(attempt, c)).receipt
+
+    return blocking if BLOCKING else awaiting
+
+
+async def sdk(function, *args, **kwargs):
+    """Calls the SDK on this loop, or for the blocking API on a thread."""
+    if BLOCKING:
+        return await asyncio.to_thread(function, *args, **kwargs)
+    return await function(*args, **kwargs)
+
+
+async def do(c):
+    a = attempts.get(c.get("attempt"))
+    step = options(c, "lease_ms", "takeover", "rank", "patience_ms", "deadline_ms")
+    match c["op"]:
+        case "begin":
+            try:
+                a = attempts[c["attempt"]] = await sdk(ledger.begin, c["task"], c["step"], **step)
+            except il.Finished as done:
+                return {"done": True, "result": done.result}
+            return {"epoch": a.epoch}
+        case "perform":
+            p = await (abortable(c, perform, a, c) if BLOCKING else perform(a, c))
+            reply = {"provider": p.claim.provider, "receipt": p.receipt, "amount": p.claim.amount}
+            return reply | {"existed": p.existed, "differs": p.differs}
+        case "run":
+            return {"result": await sdk(ledger.run, c["task"], c["step"], work_of(c), **step)}
+        case "decide":
+            return {"value": await sdk(a.decide, c["key"], c["value"], **options(c, "revise"))}
+        case "inherited":
+            return {"receipts": [claim.receipt for claim in await sdk(a.inherited)]}
+        case "effects":
+            return {"states": [claim.state for claim in await sdk(ledger.effects, c["task"])]}
+        case "span":
+            return dict(zip(("from", "to"), il.nights(c["check_in"], c["check_out"]), strict=True))
+        case "finish":
+            await sdk(a.finish, c.get("result"))
+        case "release":
+            await sdk(a.release)
+        case "keep" | "cancel":
+            await sdk(getattr(a, c["op"]), c["token"])
+        case "set_task":
+            await sdk(ledger.set_task, c["task"], budgets={c["budget"]: c["limit"]})
+        case "serve":
+            settings = options(c, "late_call_bound_ms", "chore_timeout_ms")
+            provider = il.Provider(c["provider"], check=chore("check"), cancel=chore("cancel"), **settings)
+            await sdk(ledger.set_provider, provider)
+            await sdk(ledger.serve, provider)
+        case "block":
+            time.sleep(c["ms"] / 1000)
+        case "abort" if BLOCKING:
+            assert on_main == [c["target"]], "only the main thread can be interrupted"
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        case "abort":
+            commands[c["target"]].cancel()
+        case op:
+            raise ValueError(f"unknown op {op!r}")
+    return {}
+
+
+def name_of(error):
+    if isinstance(error, asyncio.CancelledError | il.DeadlineExceeded):
+        return "aborted"
+    if isinstance(error, il.LedgerError) and not isinstance(error, il.Unavailable):
+        return re.sub(r"\B([A-Z])", r"_\1", type(error).__name__).lower()
+    return "other"
+
+
+async def reply(c):
+    try:
+        line = await do(c)
+    except (Exception, asyncio.CancelledError) as e:
+        line = {"error": name_of(e), "message": repr(e)}
+    write({"id": c["id"], **line})
+    del commands[c["id"]]
+
+
+async def read_commands():
+    loop = asyncio.get_running_loop()
+    loop.set_default_executor(ThreadPoolExecutor(64))
+    lines = asyncio.StreamReader()
+    await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
+    async for line in lines:
+        c = json.loads(line)
+        if c["op"] == "answer":
+            if (answer := answers.pop(c["n"])).set_running_or_notify_cancel():
+                answer.set_result(c)
+        else:
+            commands[c["id"]] = asyncio.create_task(reply(c))
+    os._exit(0)  # Calls that hang would keep an orderly exit waiting.
+
+
+# Only a signal interrupts a blocked thread, and only the main one. So that takes a perform whenever it is free.
+on_main, main_jobs = [], queue.SimpleQueue()
+
+
+async def abortable(c, function, *args):
+    if on_main:
+        return await sdk(function, *args)
+    on_main.append(c["id"])
+    main_jobs.put((result := Future(), function, args))
+    try:
+        return await asyncio.wrap_future(result)
+    finally:
+        on_main.clear()
+
+
+def abort(*_):
+    raise Abort
+
+
+def main_thread():
+    signal.signal(signal.SIGUSR1, abort)
+    while True:
+        result, function, args = main_jobs.get()
+        try:
+            result.set_result(function(*args))
+        except Abort:
+            result.cancel()
+        except Exception as e:
+            result.set_exception(e)
+
+
+threading.Thread(target=asyncio.run, args=[read_commands()], daemon=True).start()
+main_thread()
