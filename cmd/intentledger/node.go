@@ -39,6 +39,7 @@ func runNode(ctx context.Context, args []string) error {
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.logLevel}))
 	o.host.Log = log
+	defer prepareHeap()()
 
 	// A taken port is found before the disk is touched.
 	listener, err := net.Listen("tcp", o.listen)

@@ -217,3 +217,6 @@ func (m *Machine) Tick() {
 
 // Follow implements replica.Machine.
 func (m *Machine) Follow() {}
+
+// Annotate implements replica.Machine.
+func (m *Machine) Annotate(*wire.Batch) {}

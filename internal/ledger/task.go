@@ -65,6 +65,9 @@ func (t *Task) Empty() bool { return t.history.end == 0 && t.tomb == nil }
 // DUPLICATE or watched.
 func (t *Task) Live() bool { return t.attempts > 0 || len(t.active) > 0 }
 
+// Attempts counts the live ones.
+func (t *Task) Attempts() int { return t.attempts }
+
 // Footprint is roughly the task's bytes of memory.
 func (t *Task) Footprint() int {
 	n := taskWeight + t.weight + t.history.resident + 8*cap(t.effects)

@@ -31,7 +31,6 @@ type Call struct {
 	group    *group // nil if the call is for a node, not a leader
 	deadline time.Duration
 	finished bool
-	counted  bool // as one of the node's writes
 
 	// While another node has it:
 	id     uint64
@@ -98,7 +97,6 @@ func (n *Node) Abandon(c *Call) {
 	switch {
 	case c.request.Unpark != nil:
 		c.request.Unpark()
-		n.leaveLeader(c)
 	case c.target != nil:
 		n.recall(c)
 	default:
@@ -131,15 +129,10 @@ func (c *Call) fail(code connect.Code, format string, args ...any) {
 // owner implements replica.Owner.
 type owner Call
 
-func (o *owner) Answered(reply *wire.Reply) {
-	c := (*Call)(o)
-	c.node.leaveLeader(c)
-	c.finish(reply)
-}
+func (o *owner) Answered(reply *wire.Reply) { (*Call)(o).finish(reply) }
 
 func (o *owner) Bounced() {
 	c := (*Call)(o)
-	c.node.leaveLeader(c)
 	c.node.deferred = append(c.node.deferred, c)
 }
 

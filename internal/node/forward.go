@@ -18,6 +18,12 @@ const (
 	resendEvery = 500 * time.Millisecond
 	// holdFor is how long a replica keeps another node's call while it knows no leader.
 	holdFor = 600 * time.Millisecond
+
+	// A small request can have a large answer, which shares its link with Raft. So large
+	// answers go to a node at a bounded rate, and past it their clients try the leader itself.
+	smallAnswerBytes = 16 << 10
+	answerBytesPerS  = 64 << 20
+	answerBurst      = 250 * time.Millisecond
 )
 
 // inboundKey names a forward among all that a peer has ever sent.
@@ -123,6 +129,15 @@ func (n *Node) answer(c *Call, reply *wire.Reply) {
 	delete(c.origin.inbound, c.key)
 	if reply.GetResult().GetError().GetCode() == uint32(connect.CodeCanceled) {
 		return // if the other node still wants an answer, it will ask again
+	}
+	if p, size := c.origin, reply.SizeVT(); size > smallAnswerBytes {
+		p.answerDebt = max(p.answerDebt, n.now-answerBurst)
+		if p.answerDebt > n.now {
+			reply = &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable,
+				"too many large results are on their way through this node; a write may have landed")}
+		} else {
+			p.answerDebt += time.Duration(size) * time.Second / answerBytesPerS
+		}
 	}
 	a := &wire.Answer{Id: c.key.id, Run: c.key.run, Reply: reply}
 	if reply == nil && c.group != nil {

@@ -32,7 +32,7 @@ const (
 	// silent, so the node's clock skips the rest of it.
 	longestGap = 100 * time.Millisecond
 	// defaultIdleBytes is the memory that a node spends on tasks with no work under way.
-	defaultIdleBytes = 32 << 20
+	defaultIdleBytes = 48 << 20
 )
 
 // Lane is a queue of slow work, done in order beside the loop.
@@ -162,6 +162,7 @@ func (n *Node) Flush() (more bool) {
 			g.replica.Flush(n.writing == nil)
 		}
 	}
+	n.weighBacklog()
 	n.writeLog()
 	n.sendEnvelopes()
 	return len(n.awake)+len(n.deferred) > 0

@@ -43,8 +43,9 @@ type peer struct {
 	out      *wire.Envelope
 	outBytes int // of its forwards and answers; Raft bounds its own
 
-	forwards int                  // calls that wait for its answer
-	inbound  map[inboundKey]*Call // its calls, being served here
+	answerDebt time.Duration        // when the large answers sent to it will have been paid for
+	forwards   int                  // calls that wait for its answer
+	inbound    map[inboundKey]*Call // its calls, being served here
 }
 
 func (n *Node) peer(id uint64) *peer {

@@ -65,12 +65,19 @@ func (c *cache) load() {
 	}
 }
 
-func (c *cache) get(key ledger.Key) *entry {
+func (c *cache) get(key ledger.Key) *entry { return c.fetch(key, false) }
+
+// fetch does not read the store for a task that is known not to be stored.
+func (c *cache) fetch(key ledger.Key, unstored bool) *entry {
 	e := c.entries[key]
 	switch {
 	case e == nil:
 		key = ledger.Key{Namespace: strings.Clone(key.Namespace), Name: strings.Clone(key.Name)}
-		e = &entry{task: ledger.Open(c.env, key)}
+		open := ledger.Open
+		if unstored {
+			open = ledger.New
+		}
+		e = &entry{task: open(c.env, key)}
 		c.entries[key] = e
 		c.rest(e)
 	case e.idleBytes > 0:

@@ -25,6 +25,9 @@ type Host interface {
 	IdleBytes() int
 }
 
+// wideTask is how many live attempts make a task one that could crowd others out.
+const wideTask = 16
+
 // Partition implements replica.Machine.
 type Partition struct {
 	host    Host
@@ -79,14 +82,34 @@ func taskKey(c *wire.Command) ledger.Key {
 	return ledger.Key{Namespace: c.Namespace, Name: Task(c)}
 }
 
+// Annotate implements replica.Machine.
+func (p *Partition) Annotate(batch *wire.Batch) {
+	batch.NewAsOf = p.replica.Applied().Index
+	for i, c := range batch.Commands {
+		if op := c.GetOp(); (op.GetBegin() != nil || op.GetSetTask() != nil) && p.tasks.get(taskKey(c)).task.Empty() {
+			batch.NewTasks = append(batch.NewTasks, uint32(i))
+		}
+	}
+}
+
 // Apply implements replica.Machine.
 func (p *Partition) Apply(term uint64, batch *wire.Batch, requests []*replica.Request) {
+	// A replica that has saved no further than the leader had applied has nothing of a new task
+	// in its store either. Whatever came since is still in its memory.
+	newTasks := batch.NewTasks
+	if batch.NewAsOf < p.replica.Checkpointed() {
+		newTasks = nil
+	}
 	for i, command := range batch.Commands {
+		unstored := len(newTasks) > 0 && int(newTasks[0]) == i
+		if unstored {
+			newTasks = newTasks[1:]
+		}
 		if expiry := command.GetExpiry(); expiry != nil && expiry.Term != term {
 			continue // its leader was deposed, and the next gave the lease a new term
 		}
 		answer := requests != nil && requests[i].Owner != nil
-		e := p.tasks.get(taskKey(command))
+		e := p.tasks.fetch(taskKey(command), unstored)
 		outcome := e.task.Apply(command, batch.UnixMs, answer)
 		if outcome.Changed {
 			p.tasks.changed(e)
@@ -149,6 +172,12 @@ func (p *Partition) Serve(q *replica.Request) {
 	default:
 		p.replica.Propose(q)
 	}
+}
+
+// Underway reports whether a command is for a task that is at work, in a few steps at once.
+func (p *Partition) Underway(c *wire.Command) bool {
+	e := p.tasks.entries[taskKey(c)]
+	return e != nil && !e.task.Empty() && e.task.Attempts() < wideTask
 }
 
 // Read implements replica.Machine.

@@ -8,15 +8,23 @@ import (
 )
 
 // The state is written behind: the log alone makes a write durable. Many tasks begin and
-// end between two checkpoints, and are then written once.
-const checkpointEvery = 400 * time.Millisecond
+// end between two checkpoints, and are then written once. A checkpoint holds the loop up,
+// so a busy group takes small ones.
+const (
+	checkpointEvery = time.Second
+	checkpointBytes = 768 << 10
+)
 
 type checkpoint struct {
 	checkpointAt time.Duration
+	unsaved      int // bytes of the entries applied since the last
 	saving       bool
-	saved        uint64 // the index that the store has reached, though maybe not durably
-	durable      uint64
+	// The indexes that the store is on its way to, shows, and has on disk.
+	saveBegan, saved, durable uint64
 }
+
+// Checkpointed is an index beyond which the store shows nothing.
+func (r *Replica) Checkpointed() uint64 { return max(r.saved, r.saveBegan) }
 
 // Dispensable is the index up to which the log is no longer needed.
 func (r *Replica) Dispensable() uint64 { return min(r.durable, r.pinnedIndex()) }
@@ -32,11 +40,13 @@ func (r *Replica) AwaitFlush() func() {
 }
 
 func (r *Replica) tickCheckpoint(now time.Duration) {
-	if now < r.checkpointAt || r.saving || r.saved == r.applied.Index {
+	// A newcomer waits for a snapshot that shows it as a member.
+	due := now >= r.checkpointAt || r.unsaved >= checkpointBytes || r.saved < r.config.Index
+	if !due || r.saving || r.saved == r.applied.Index {
 		return
 	}
-	r.checkpointAt = now + r.jitter(checkpointEvery)
-	r.saving = true
+	r.checkpointAt, r.unsaved = now+r.jitter(r.tuning.CheckpointEvery), 0
+	r.saving, r.saveBegan = true, r.applied.Index
 	batch, mark := r.state.NewBatch(), storage.Mark{Point: r.applied, Config: wire.Encode(r.config)}
 	r.machine.Save(batch)
 	r.host.Work(func() error { return r.state.Write(batch, mark) }, func() {

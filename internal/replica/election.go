@@ -42,6 +42,7 @@ type election struct {
 	heartbeatAt   time.Duration
 	followerHeard map[uint64]time.Duration
 	appliedAtBeat uint64 // a follower that holds this much is at most a heartbeat behind
+	lastAtBeat    uint64
 }
 
 // observe follows Raft's changes of term and role.
@@ -173,7 +174,7 @@ func (r *Replica) tickLeader(now time.Duration) {
 		r.reconcile()
 		r.host.Wake(r)
 		r.log.Release(r.appliedAtBeat)
-		r.appliedAtBeat = r.applied.Index
+		r.appliedAtBeat, r.lastAtBeat = r.applied.Index, r.log.Last().Index
 	}
 }
 

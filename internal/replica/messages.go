@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"intentledger/internal/storage"
 	"intentledger/internal/wire"
@@ -21,6 +22,9 @@ func (r *Replica) sendRaft(m *pb.Message) {
 	}
 	switch m.GetType() {
 	case pb.MsgApp:
+		if len(m.Entries) == 0 && !r.needsProbe(m.GetTo()) {
+			return // it only bears the commit index, and so will the next append or heartbeat
+		}
 		entries := make([]wire.RaftEntry, len(m.Entries))
 		out.Entries = make([]*wire.RaftEntry, len(m.Entries))
 		for i, e := range m.Entries {
@@ -39,6 +43,13 @@ func (r *Replica) sendRaft(m *pb.Message) {
 		r.offered(m.GetTo())
 	}
 	r.send(m.GetTo(), &wire.GroupMessage{Kind: &wire.GroupMessage_Raft{Raft: out}})
+}
+
+// needsProbe reports whether an empty append could find out something: that the follower's
+// log differs, or that the last appends or their acknowledgements were lost.
+func (r *Replica) needsProbe(id uint64) bool {
+	p := r.progress(id)
+	return p.State != tracker.StateReplicate || p.Match < r.lastAtBeat
 }
 
 // receiveRaft applies the rules that the library lacks, and then steps the message.

@@ -159,6 +159,7 @@ func (r *Replica) deliver(responses []*pb.Message) {
 func (r *Replica) apply(entries []*pb.Entry) {
 	for _, e := range entries {
 		r.applied = storage.Point{Index: e.GetIndex(), Term: e.GetTerm()}
+		r.unsaved += len(e.Data)
 		mine := r.role == raft.StateLeader && e.GetTerm() == r.term
 		switch {
 		case e.GetType() == pb.EntryConfChangeV2:
@@ -179,7 +180,8 @@ func (r *Replica) apply(entries []*pb.Entry) {
 		}
 	}
 	if r.role != raft.StateLeader {
-		r.log.Release(r.applied.Index)
+		// One that lags far behind reads its entries back, rather than hold them all.
+		r.log.Release(max(r.applied.Index, r.synced.Index-min(r.synced.Index, maxInflightMessages)))
 	}
 }
 

@@ -40,6 +40,8 @@ type Host interface {
 	// Diverged reports that the replica holds a history that the group has given up, which
 	// only an operator's Vouch can cause. It must be closed and rebuilt.
 	Diverged(r *Replica)
+	// Landed reports an entry of this leader that has been applied.
+	Landed(writes int, took time.Duration)
 	// Settled tells the directory that the group has carried out a plan.
 	Settled(r *Replica, plan uint64)
 	// MayHandBack reports whether the preferred leader has room for the group's load.
@@ -62,6 +64,8 @@ type Machine interface {
 	Lead(term uint64)
 	// Serve takes a request. It answers it, or passes it to Propose or to Read.
 	Serve(q *Request)
+	// Annotate may add hints to a batch that is about to be proposed.
+	Annotate(batch *wire.Batch)
 	// Read answers a request that was passed to the replica's Read.
 	Read(q *Request)
 	Tick()
@@ -81,8 +85,11 @@ type Config struct {
 	Tuning    Tuning
 }
 
-// Tuning sizes what a leader sends. Zero is the default.
-type Tuning struct{ MessageBytes, PageBytes int }
+// Tuning sizes what a leader sends, and spaces checkpoints. Zero is the default.
+type Tuning struct {
+	MessageBytes, PageBytes int
+	CheckpointEvery         time.Duration
+}
 
 // Replica is one member of a Raft group.
 //
@@ -135,7 +142,10 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 		log:    c.Disk.Log.Group(c.Group),
 		state:  c.Disk.State.Group(c.Group),
 		logger: c.Log.With("group", c.Group),
-		tuning: Tuning{cmp.Or(c.Tuning.MessageBytes, maxMessageBytes), cmp.Or(c.Tuning.PageBytes, pageBytes)},
+		tuning: Tuning{
+			cmp.Or(c.Tuning.MessageBytes, maxMessageBytes), cmp.Or(c.Tuning.PageBytes, pageBytes),
+			cmp.Or(c.Tuning.CheckpointEvery, checkpointEvery),
+		},
 	}
 	r.applied = r.state.Mark().Point
 	r.saved, r.durable = r.applied.Index, r.applied.Index

@@ -59,6 +59,7 @@ type requests struct {
 	// proposals are this term's unapplied entries, in log order. Proposals are never
 	// forwarded, so every entry of the term with data in it is the first of these.
 	proposals []proposal
+	proposed  int // commands in them
 
 	newReads  []*Request
 	reads     []readBatch
@@ -96,6 +97,9 @@ func (r *Replica) Read(q *Request) {
 // Queued reports whether requests wait for the log.
 func (r *Replica) Queued() bool { return len(r.queued) > 0 }
 
+// Backlog counts the commands that are queued, or proposed and not yet applied.
+func (r *Replica) Backlog() int { return len(r.queued) + r.proposed }
+
 func (r *Replica) proposeQueued() {
 	for len(r.queued) > 0 && len(r.proposals) < maxProposals {
 		batch := &wire.Batch{UnixMs: r.host.UnixMs(), Commands: make([]*wire.Command, 0, len(r.queued))}
@@ -104,12 +108,13 @@ func (r *Replica) proposeQueued() {
 			batch.Commands = append(batch.Commands, command)
 			size += command.SizeVT()
 		}
+		r.machine.Annotate(batch)
 		if r.raft.Propose(wire.Encode(batch)) != nil {
 			return // leadership is being handed over
 		}
 		n := len(batch.Commands)
 		r.proposals = append(r.proposals, proposal{r.host.Now(), batch, r.queued[:n:n]})
-		r.queued = r.queued[n:]
+		r.queued, r.proposed = r.queued[n:], r.proposed+n
 	}
 	if len(r.queued) == 0 {
 		r.queued = nil
@@ -119,7 +124,8 @@ func (r *Replica) proposeQueued() {
 func (r *Replica) takeProposal() proposal {
 	p := r.proposals[0]
 	r.proposals[0] = proposal{}
-	r.proposals = r.proposals[1:]
+	r.proposals, r.proposed = r.proposals[1:], r.proposed-len(p.batch.Commands)
+	r.host.Landed(len(p.batch.Commands), r.host.Now()-p.at)
 	return p
 }
 
@@ -188,7 +194,7 @@ func (r *Replica) stopServing() {
 
 func (r *Replica) stopLeading() {
 	r.stopServing()
-	r.proposals, r.heldAcks = nil, nil
+	r.proposals, r.proposed, r.heldAcks = nil, 0, nil
 	r.EndOffers()
 }
 

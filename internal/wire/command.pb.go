@@ -501,9 +501,13 @@ func (x *Reply) GetReview() *ReviewReply {
 
 // The data of a Raft entry: all the commands that queued.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UnixMs        int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs   int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Commands []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The places, ascending, of commands whose tasks had no records when the leader had
+	// applied the entry at new_as_of. It spares the followers a read for each.
+	NewTasks      []uint32 `protobuf:"varint,3,rep,packed,name=new_tasks,json=newTasks,proto3" json:"new_tasks,omitempty"`
+	NewAsOf       uint64   `protobuf:"varint,4,opt,name=new_as_of,json=newAsOf,proto3" json:"new_as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +554,20 @@ func (x *Batch) GetCommands() []*Command {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *Batch) GetNewTasks() []uint32 {
+	if x != nil {
+		return x.NewTasks
+	}
+	return nil
+}
+
+func (x *Batch) GetNewAsOf() uint64 {
+	if x != nil {
+		return x.NewAsOf
+	}
+	return 0
 }
 
 // A lease ran out.
@@ -991,10 +1009,12 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2\x1f.intentledger.v1.StatusResponseR\x06status\x124\n" +
 	"\x05vouch\x18\x06 \x01(\v2\x1e.intentledger.v1.VouchResponseR\x05vouch\x12:\n" +
 	"\x06routes\x18\a \x01(\v2\".intentledger.v1.GetRoutesResponseR\x06routes\x126\n" +
-	"\x06review\x18\x0f \x01(\v2\x1e.intentledger.wire.ReviewReplyR\x06review\"X\n" +
+	"\x06review\x18\x0f \x01(\v2\x1e.intentledger.wire.ReviewReplyR\x06review\"\x91\x01\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x126\n" +
-	"\bcommands\x18\x02 \x03(\v2\x1a.intentledger.wire.CommandR\bcommands\"P\n" +
+	"\bcommands\x18\x02 \x03(\v2\x1a.intentledger.wire.CommandR\bcommands\x12\x1b\n" +
+	"\tnew_tasks\x18\x03 \x03(\rR\bnewTasks\x12\x1a\n" +
+	"\tnew_as_of\x18\x04 \x01(\x04R\anewAsOf\"P\n" +
 	"\x06Expiry\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x82\x01\n" +
