@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// roomPerScannedByte keeps marking below about 0.3% of the time.
+	// roomPerScannedByte keeps marking below 1% of the time, and so out of a p99.
 	roomPerScannedByte = 24
 	leastRoom          = 128 << 20
 )

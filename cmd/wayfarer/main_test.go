@@ -1,0 +1,145 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/wayfarer/report"
+)
+
+const smoke = "../../workloads/smoke.json"
+
+// command runs the built program, with intentledger beside it.
+func command(t *testing.T, args ...string) (output string, exit int) {
+	t.Helper()
+	clustertest.Binary(t, "intentledger")
+	cmd := exec.CommandContext(t.Context(), clustertest.Binary(t, "wayfarer"), args...)
+	out, err := cmd.CombinedOutput()
+	if cmd.ProcessState == nil || bytes.Contains(out, []byte("DATA RACE")) {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return string(out), cmd.ProcessState.ExitCode()
+}
+
+type outcome struct {
+	report.Report
+	file, output string
+}
+
+func run(t *testing.T, workload string, args ...string) *outcome {
+	t.Helper()
+	o := &outcome{file: filepath.Join(t.TempDir(), "report.json")}
+	if !slices.Contains(args, "--addr") {
+		args = append(args, "--node-cpus", "0")
+	}
+	output, exit := command(t, append([]string{"run", workload, "--report", o.file}, args...)...)
+	text, _ := os.ReadFile(o.file)
+	if err := json.Unmarshal(text, &o.Report); err != nil || o.Passed != (exit == 0) {
+		t.Fatalf("exit %d, report: %v\n%s", exit, err, output)
+	}
+	o.output = output
+	return o
+}
+
+// mustBeClean forgives only a busy machine's late arrivals.
+func (o *outcome) mustBeClean(t *testing.T) {
+	t.Helper()
+	if n := len(o.Failures); n > 1 || n == 1 && o.Generator.KeptUp || len(o.Audit) != 7 || o.EffectsBooked == 0 {
+		t.Fatal(o.output)
+	}
+}
+
+func TestEveryEvent(t *testing.T) {
+	t.Parallel()
+	o := run(t, "testdata/events.json")
+	o.mustBeClean(t)
+	if len(o.Events) != 8 || o.ParkedSteps == 0 || o.Drawn.OverBudget == 0 || o.ProviderWait.Max == 0 || o.Events[1].Orphans == 0 {
+		t.Fatal(o.output)
+	}
+	for _, e := range o.Events {
+		// A node that is frozen or cut off cannot hand over what it leads in under a heartbeat.
+		if (e.Service == nil) != (e.Nodes == nil) || e.ForS > 0 && e.Nodes != nil && e.LongestProbeMs < 100 {
+			t.Errorf("the probes of %s saw %+v", e.Label(), e.Service)
+		}
+	}
+	if svg, exit := command(t, "plot", o.file); exit != 0 || !strings.Contains(svg, "cut_off [2]") {
+		t.Errorf("plot: %s", svg)
+	}
+}
+
+func TestDemo(t *testing.T) {
+	t.Parallel()
+	output, exit := command(t, "demo")
+	if exit != 0 || !regexp.MustCompile(`(?s)duplicates +[1-9]\d* +0\n.*crashed.*wanted.*adopted`).MatchString(output) {
+		t.Error(output)
+	}
+}
+
+func TestSmoke(t *testing.T) {
+	t.Parallel()
+	history := filepath.Join(t.TempDir(), "history")
+	o := run(t, smoke, "--history", history)
+	o.mustBeClean(t)
+	if d := o.Drawn; min(d.Crashes, d.Pauses, d.Adopted, d.Compensated, d.Voided, d.FencedCommits, o.ReadWait.Count) == 0 {
+		t.Error(o.output)
+	}
+	if text, _ := os.ReadFile(history); int64(bytes.Count(text, []byte(`"what":"booked"`))) != o.EffectsBooked {
+		t.Errorf("the history does not have the %d bookings", o.EffectsBooked)
+	}
+}
+
+func TestUnprotectedAgentsBookTwice(t *testing.T) {
+	t.Parallel()
+	if o := run(t, smoke, "--unprotected"); o.Passed || o.Audit["duplicates"] == 0 || o.MoneyLost == 0 || !strings.Contains(o.output, " books ") {
+		t.Error(o.output)
+	}
+}
+
+func TestRealLossIsFound(t *testing.T) {
+	t.Parallel()
+	if o := run(t, "testdata/amnesia.json"); o.Passed || o.Audit["lost"] == 0 || o.Audit["nonlinearizable_reads"] == 0 {
+		t.Error(o.output)
+	}
+}
+
+func write(t *testing.T, workload string) string {
+	path := filepath.Join(t.TempDir(), "workload.json")
+	if err := os.WriteFile(path, []byte(workload), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestRunsOnOneClusterDoNotCollide(t *testing.T) {
+	t.Parallel()
+	addrs := strings.Join(clustertest.Start(t, 1).Addrs(), ",")
+	workload := write(t, `{"duration_s": 1, "closed_trips": 3, "trips": [{}, {"shared_tasks": 1}]}`)
+	for _, transport := range []string{"stream", "json"} {
+		run(t, workload, "--addr", addrs, "--transport", transport).mustBeClean(t)
+	}
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	for want, args := range map[string][]string{
+		`unknown command "fly"`:              {"fly"},
+		"want one workload file":             {"run"},
+		"--scale is -1":                      {"run", smoke, "--scale", "-1"},
+		`invalid value "wide" for flag`:      {"run", smoke, "--gate", "wide"},
+		"--nodes is for nodes that the run":  {"run", smoke, "--addr", "127.0.0.1:1", "--nodes", "5"},
+		`lease_ms is "long"`:                 {"run", write(t, `{"lease_ms": "long"}`)},
+		"there is no node 3 in a cluster of": {"run", write(t, `{"events": [{"at_s": 1, "do": "kill", "nodes": [3]}]}`)},
+		"is not a report":                    {"plot", smoke},
+	} {
+		if output, exit := command(t, args...); exit == 0 || !strings.Contains(output, want) {
+			t.Errorf("%q: exit %d, %s", args, exit, output)
+		}
+	}
+}
