@@ -1,0 +1,90 @@
+// Package checks builds a provider's Check and Cancel functions from plain calls to its
+// API, and gives each kind of provider only the answers that it can stand behind:
+//
+//	hotels := client.Provider{
+//		Name:          "hotels",
+//		LateCallBound: 30 * time.Minute,
+//		Check:         checks.Lookup(findByReference),
+//	}
+//
+// In every function here, an error that wraps [ErrThrottled] slows the chores down, and any
+// error without a stated meaning has the chore come again. docs/providers.md says what each
+// kind of provider guarantees.
+package checks
+
+import (
+	"context"
+	"errors"
+
+	"intentledger/client"
+)
+
+var (
+	// ErrThrottled says that the provider asked for fewer requests.
+	ErrThrottled = errors.New("the provider is throttling")
+	// ErrBarred, from [Idempotent.Repeat], says that the provider has stored a refusal under
+	// the key, and will answer every other send with it.
+	ErrBarred = errors.New("the provider has stored a refusal")
+	// ErrKept, from the function given to [Cancel], says that the provider will never undo
+	// the effect.
+	ErrKept = errors.New("the provider will not undo the effect")
+)
+
+// Func is a client.Provider's Check or Cancel.
+type Func = func(context.Context, *client.Claim) (client.Finding, error)
+
+// Search asks a provider for the effect made under the claim's token. An effect that is
+// pending, or a search that failed, is an error and never a miss.
+type Search func(context.Context, *client.Claim) (receipt []byte, found bool, err error)
+
+// Fencing checks a provider that, in one transaction, finds the token's effect or else
+// refuses the token for good. A miss frees the slot at once.
+func Fencing(findOrBar Search) Func {
+	return findOrBar.check(client.Finding{Outcome: client.Barred})
+}
+
+// Lookup checks a provider that can only be searched. A miss frees the slot once the
+// provider's LateCallBound has passed, and never if it has none.
+func Lookup(search Search) Func {
+	return search.check(client.Finding{Outcome: client.Absent})
+}
+
+// Opaque checks a provider that cannot be asked: the claim waits for Client.Settle.
+func Opaque(context.Context, *client.Claim) (client.Finding, error) {
+	return client.Finding{Outcome: client.Unknown}, nil
+}
+
+// Cancel wraps a function that undoes a claim's effect, and returns the fee that the
+// provider retains. It must be safe to repeat, and succeed if the effect is undone already.
+func Cancel(undo func(context.Context, *client.Claim) (fee int64, err error)) Func {
+	return func(ctx context.Context, c *client.Claim) (client.Finding, error) {
+		switch fee, err := undo(ctx, c); {
+		case errors.Is(err, ErrKept):
+			return client.Finding{Outcome: client.Kept}, nil
+		case err != nil:
+			return failed(err)
+		default:
+			return client.Finding{Outcome: client.Cancelled, Amount: &fee}, nil
+		}
+	}
+}
+
+func (s Search) check(miss client.Finding) Func {
+	return func(ctx context.Context, c *client.Claim) (client.Finding, error) {
+		switch receipt, found, err := s(ctx, c); {
+		case err != nil:
+			return failed(err)
+		case found:
+			return client.Finding{Outcome: client.Exists, Receipt: receipt}, nil
+		default:
+			return miss, nil
+		}
+	}
+}
+
+func failed(err error) (client.Finding, error) {
+	if errors.Is(err, ErrThrottled) {
+		return client.Finding{Outcome: client.Throttled}, nil
+	}
+	return client.Finding{Outcome: client.Unknown}, err
+}

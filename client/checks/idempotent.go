@@ -1,0 +1,63 @@
+package checks
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"intentledger/client"
+)
+
+// ErrKeyTooOld is why an [Idempotent] check no longer repeats a call, and has no answer.
+var ErrKeyTooOld = errors.New("the provider may have forgotten the key, so the call is not repeated; settle the claim by hand")
+
+// Idempotent describes a provider that replays its answer to a key it has seen. Its Check
+// method sends the journaled request again, which makes the effect if the first call never
+// arrived. Once the key is forgotten that would make a second one, so the repeats end early.
+type Idempotent struct {
+	// KeyLifetime is the least time for which the provider remembers a key. With none, no
+	// call is repeated.
+	KeyLifetime time.Duration
+	// Margin is how long before the key's end the repeats stop. It must cover a call's time
+	// in transit, and the difference between this clock and the cluster's. Default: a tenth
+	// of KeyLifetime, and five minutes at least.
+	Margin time.Duration
+	// Repeat sends the claim's Request under its Token. Only an error that wraps ErrBarred
+	// frees the slot; a stored server error does not. Its context ends where Margin begins.
+	Repeat func(context.Context, *client.Claim) (receipt []byte, err error)
+	// Search, if set, takes over from Repeat. Its miss frees nothing, since a LateCallBound
+	// counts from the first call, and a repeat may have been sent long after that.
+	Search Search
+}
+
+// Check is the provider's client.Provider.Check.
+func (p Idempotent) Check(ctx context.Context, c *client.Claim) (client.Finding, error) {
+	// No send comes before the grant, so the key lives at least this long after it.
+	claimed := time.UnixMilli(c.ClaimedAtMs)
+	margin := cmp.Or(max(p.Margin, 0), max(p.KeyLifetime/10, 5*time.Minute))
+	last := claimed.Add(p.KeyLifetime - margin)
+	// A claim from the future shows that the clocks are too far apart to tell its age.
+	if now := time.Now(); p.KeyLifetime <= margin || !now.Before(last) || claimed.Sub(now) > margin {
+		return p.search(ctx, c)
+	}
+	ctx, cancel := context.WithDeadline(ctx, last)
+	defer cancel()
+	switch receipt, err := p.Repeat(ctx, c); {
+	case errors.Is(err, ErrBarred):
+		return client.Finding{Outcome: client.Barred}, nil
+	case err != nil:
+		return failed(err)
+	default:
+		return client.Finding{Outcome: client.Exists, Receipt: receipt}, nil
+	}
+}
+
+func (p Idempotent) search(ctx context.Context, c *client.Claim) (client.Finding, error) {
+	if p.Search != nil {
+		if f, err := Lookup(p.Search)(ctx, c); f.Outcome != client.Absent {
+			return f, err
+		}
+	}
+	return failed(ErrKeyTooOld)
+}
