@@ -25,6 +25,7 @@ var commands = []command{
 	{"drain", "move a node's replicas to the other nodes", runDrain},
 	{"remove", "drain a node, and end its membership", runRemove},
 	{"vouch", "let a node's replicas take part without their peers' word", runVouch},
+	{"mcp", "protect an agent's calls to an MCP server", runMCP},
 }
 
 func main() {

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"intentledger/client"
+	"intentledger/internal/certs"
+	"intentledger/internal/mcpproxy"
+)
+
+const mcpHelp = `Usage: intentledger mcp --config FILE [--addr ADDR,...]
+
+An MCP server on standard input and output that stands in front of another one, and keeps
+its side-effecting tools from being called twice for one purpose. Give this command to the
+agent in place of that server's. docs/mcp.md describes FILE.
+
+Examples:
+  intentledger mcp --config hotels.json --check
+  intentledger mcp --config hotels.json --addr 10.0.0.1:7400,10.0.0.2:7400
+  intentledger mcp --config hotels.json --chores-only`
+
+func runMCP(ctx context.Context, args []string) error {
+	f := newFlags("mcp", mcpHelp)
+	file := f.String("config", "", "the JSON `FILE` that names the upstream server and maps its tools")
+	check := f.Bool("check", false, "check FILE against the upstream's tools, and exit; needs no cluster")
+	choresOnly := f.Bool("chores-only", false, "serve no agent, only the providers' checks and cancellations")
+	var addrs list
+	f.Var(&addrs, "addr", "some nodes' `HOST:PORT,...`; https:// before one means TLS (default 127.0.0.1:7400)")
+	ca := f.String("ca", "", "`FILE` of the cluster's certificate authority; means TLS (default $INTENTLEDGER_CA)")
+	keyFile := f.String("key-file", "", "`FILE` that holds the API key (default: the key is $INTENTLEDGER_KEY)")
+	timeout := f.Duration("timeout", time.Minute, "give the upstream this `TIME` to start")
+	if err := f.parse(args, "config"); err != nil {
+		return err
+	}
+	config, err := mcpproxy.Load(*file)
+	if err != nil {
+		return err
+	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	starting, cancel := context.WithTimeout(ctx, *timeout)
+	defer cancel()
+	proxy, err := mcpproxy.Connect(starting, config, log)
+	if err != nil {
+		return fmt.Errorf("%s: %w", *file, err)
+	}
+	defer proxy.Close()
+	if *check {
+		fmt.Printf("The file fits the upstream. Protected tools: %d. Read-only tools: %d.\n", len(config.Tools), len(config.ReadOnly))
+		return nil
+	}
+	var key []byte
+	if *keyFile != "" {
+		if key, err = certs.ReadText(*keyFile); err != nil {
+			return err
+		}
+	}
+	if len(addrs) == 0 {
+		addrs = list{"127.0.0.1:7400"}
+	}
+	ledger, err := client.New(client.Options{Addrs: addrs, Key: string(key), CAFile: *ca, Log: log})
+	if err != nil {
+		return usageError{err}
+	}
+	defer ledger.Close()
+	if *choresOnly {
+		return proxy.Run(ctx, ledger, nil)
+	}
+	return proxy.Run(ctx, ledger, &mcp.StdioTransport{})
+}

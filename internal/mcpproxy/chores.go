@@ -1,0 +1,150 @@
+package mcpproxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect/v2"
+
+	"intentledger/client"
+	"intentledger/client/checks"
+)
+
+// setProviders gives the cluster the providers' settings, and returns those with chores to serve.
+func (p *Proxy) setProviders(ctx context.Context) (served []client.Provider, err error) {
+	ctx, stop := context.WithTimeout(ctx, p.config.Wait.Duration+slack)
+	defer stop()
+	for _, name := range sorted(p.config.Providers) {
+		conf := p.config.Providers[name]
+		provider := client.Provider{
+			Name: name, LateCallBound: conf.LateCallBound.Duration, Timeout: p.config.Timeout.Duration,
+			Capacity: conf.Capacity, MaxChecksPerSecond: conf.MaxChecksPerS,
+		}
+		err := p.ledger.SetProvider(ctx, provider)
+		if refused, ok := errors.AsType[*client.Error](err); ok && refused.Code == connect.CodePermissionDenied {
+			p.log.Warn("this key may not set providers, so the cluster's settings apply and not the file's", "provider", name)
+		} else if err != nil {
+			return nil, fmt.Errorf("set providers.%s in the ledger: %w", name, err)
+		}
+		d := duties{p, conf}
+		if conf.Check != nil {
+			provider.Check = d.check()
+		}
+		if conf.Cancel != nil {
+			provider.Cancel = checks.Cancel(d.undo)
+		}
+		if conf.Check != nil || conf.Cancel != nil {
+			served = append(served, provider)
+		}
+	}
+	return served, nil
+}
+
+// duties does one provider's chores through the upstream's tools.
+type duties struct {
+	*Proxy
+	*provider
+}
+
+func (d duties) check() checks.Func {
+	switch k := d.Check; {
+	case k.KeyLifetime.Duration > 0:
+		keyed := checks.Idempotent{KeyLifetime: k.KeyLifetime.Duration, Repeat: d.repeat}
+		if k.Tool != "" {
+			keyed.Search = d.search(k.Absent)
+		}
+		return keyed.Check
+	case k.Barred != nil:
+		return checks.Fencing(d.search(k.Barred))
+	default:
+		return checks.Lookup(d.search(k.Absent))
+	}
+}
+
+func (d duties) search(miss matchers) checks.Search {
+	return func(ctx context.Context, claim *client.Claim) ([]byte, bool, error) {
+		a, found, err := d.ask(ctx, claim, d.Check.Tool, d.Check.Arguments, d.Check.Exists, miss)
+		switch {
+		case !found:
+			return nil, false, err
+		case a.err != nil: // The effect was recognized by an error's code.
+			return answer{result: textResult(a.text())}.receipt(), true, nil
+		case d.Check.Result == "":
+			return a.receipt(), true, nil
+		}
+		record := at(a.document(), d.Check.Result)
+		if record == nil {
+			return nil, false, fmt.Errorf("the answer of %s has no %q", d.Check.Tool, d.Check.Result)
+		}
+		result := textResult(string(encode(record)))
+		if fields, ok := record.(object); ok {
+			result.StructuredContent = fields
+		}
+		return answer{result: result}.receipt(), true, nil
+	}
+}
+
+func (d duties) repeat(ctx context.Context, claim *client.Claim) ([]byte, error) {
+	req, err := journaled(claim)
+	t := d.config.Tools[req.Tool]
+	if err != nil || t == nil || t.Provider != claim.Provider {
+		return nil, errors.New("the claim is not for one of this provider's configured tools")
+	}
+	a := d.send(ctx, req.Tool, t.withToken(req.Arguments, claim.Token), nil)
+	// A decline alone is not enough: unless it is stored, the first call could still succeed.
+	switch barred := d.Check.Barred.match(a); {
+	case d.Throttled.match(a):
+		return nil, checks.ErrThrottled
+	case barred && !t.Done.match(a):
+		return nil, checks.ErrBarred
+	case !barred && t.succeeded(a):
+		return a.receipt(), nil
+	}
+	return nil, unread(req.Tool, a)
+}
+
+func (d duties) undo(ctx context.Context, claim *client.Claim) (fee int64, err error) {
+	_, cancelled, err := d.ask(ctx, claim, d.Cancel.Tool, d.Cancel.Arguments, d.Cancel.Cancelled, d.Cancel.Kept)
+	if err == nil && !cancelled {
+		err = checks.ErrKept
+	}
+	return 0, err
+}
+
+// ask calls a tool about a claim. An answer that is both yes and no, or neither, is an error.
+func (d duties) ask(ctx context.Context, claim *client.Claim, tool string, args arguments, yes, no matchers) (answer, bool, error) {
+	filled, err := args.about(claim)
+	if err != nil {
+		return answer{}, false, fmt.Errorf("the arguments of %s: %w", tool, err)
+	}
+	a := d.send(ctx, tool, filled, nil)
+	switch {
+	case d.Throttled.match(a):
+		return a, false, checks.ErrThrottled
+	case yes.match(a) == no.match(a):
+		return a, false, unread(tool, a)
+	}
+	return a, yes.match(a), nil
+}
+
+// unread goes to the log, so it leaves the answer's content out.
+func unread(tool string, a answer) error {
+	if a.err != nil {
+		return fmt.Errorf("%s: %w", tool, a.err)
+	}
+	return fmt.Errorf("the answer of %s (isError: %v) matches none of the configured outcomes, or several", tool, a.result.IsError)
+}
+
+// about fills the arguments in for a claim.
+func (a arguments) about(claim *client.Claim) (object, error) {
+	req, _ := journaled(claim) // Another SDK's claim will do, unless {args} are needed.
+	return a.fill(scope{fromToken: claim.Token, fromArgs: req.Arguments, fromResult: stored(claim.Receipt).document()})
+}
+
+func journaled(claim *client.Claim) (req request, err error) {
+	if err = parseJSON(claim.Request, &req); err == nil && req.Tool == "" {
+		err = errors.New("the claim was not made by a proxy")
+	}
+	return req, err
+}

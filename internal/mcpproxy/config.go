@@ -1,0 +1,208 @@
+package mcpproxy
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Config is a proxy's configuration file, which docs/mcp.md describes. Load makes one.
+type Config struct {
+	Upstream           upstreamConfig       `json:"upstream"`
+	Task               template             `json:"task"`
+	Budgets            map[string]int64     `json:"budgets"`
+	Tools              map[string]*tool     `json:"tools"`
+	Providers          map[string]*provider `json:"providers"`
+	ReadOnly           []string             `json:"read_only"`
+	TrustReadOnlyHints bool                 `json:"trust_read_only_hints"`
+	Wait               duration             `json:"wait"`
+	Timeout            duration             `json:"timeout"`
+	Lease              duration             `json:"lease"`
+}
+
+type upstreamConfig struct {
+	Command []template          `json:"command"`
+	URL     template            `json:"url"`
+	Headers map[string]template `json:"headers"`
+}
+
+// tool maps one side-effecting tool's arguments to an effect.
+type tool struct {
+	Provider string   `json:"provider"`
+	Task     template `json:"task"`
+	Step     template `json:"step"`
+	Kind     string   `json:"kind"`
+	Subject  template `json:"subject"`
+	From     template `json:"from"`
+	Until    template `json:"until"`
+	Through  template `json:"through"`
+	Budget   string   `json:"budget"`
+	Amount   template `json:"amount"`
+	Decimals *uint8   `json:"decimals"`
+	Token    string   `json:"token"`
+	Declined matchers `json:"declined"`
+	Done     matchers `json:"done"`
+}
+
+type provider struct {
+	Check         *check   `json:"check"`
+	Cancel        *cancel  `json:"cancel"`
+	Throttled     matchers `json:"throttled"`
+	LateCallBound duration `json:"late_call_bound"`
+	Capacity      uint32   `json:"capacity"`
+	MaxChecksPerS uint32   `json:"max_checks_per_s"`
+}
+
+type check struct {
+	Tool        string    `json:"tool"`
+	Arguments   arguments `json:"arguments"`
+	Exists      matchers  `json:"exists"`
+	Absent      matchers  `json:"absent"`
+	Barred      matchers  `json:"barred"`
+	Result      string    `json:"result"`
+	KeyLifetime duration  `json:"key_lifetime"`
+}
+
+type cancel struct {
+	Tool      string    `json:"tool"`
+	Arguments arguments `json:"arguments"`
+	Cancelled matchers  `json:"cancelled"`
+	Kept      matchers  `json:"kept"`
+}
+
+type duration struct{ time.Duration }
+
+func (d *duration) UnmarshalJSON(data []byte) (err error) {
+	var text string
+	if json.Unmarshal(data, &text) == nil {
+		if d.Duration, err = time.ParseDuration(text); err == nil && d.Duration > 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf(`%s is not a time such as "30s" or "24h"`, data)
+}
+
+// mistakes collects what is wrong with a file, so that one run reports it all.
+type mistakes []error
+
+func (m *mistakes) add(wrong bool, key, format string, args ...any) {
+	if wrong {
+		*m = append(*m, fmt.Errorf("%s: %s", key, fmt.Sprintf(format, args...)))
+	}
+}
+
+// only reports a template that draws on anything but the given sources.
+func (m *mistakes) only(key string, t template, sources ...string) {
+	for _, ref := range t.refs() {
+		m.add(!slices.Contains(sources, ref.source), key, "{%s} is not available here", ref)
+	}
+}
+
+func sorted[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }
+
+// validate checks all that can be checked without the upstream, and fills in defaults.
+func (c *Config) validate() error {
+	var m mistakes
+	c.Upstream.validate(&m)
+	m.add(len(c.Tools) == 0, "tools", "name at least one tool to protect")
+	m.add(c.Task == nil, "task", `is needed, such as "trip-{env.TRIP_ID}"`)
+	m.only("task", c.Task, fromArgs)
+	for _, name := range sorted(c.Budgets) {
+		m.add(c.Budgets[name] < 0, "budgets."+name, "is negative")
+	}
+	for _, name := range sorted(c.Tools) {
+		c.Tools[name].validate(&m, "tools."+name, c)
+		m.add(slices.Contains(c.ReadOnly, name), "read_only", "%q is also under tools", name)
+	}
+	for _, name := range sorted(c.Providers) {
+		c.Providers[name].validate(&m, "providers."+name, c)
+	}
+	m.add(c.Lease.Duration < 600*time.Millisecond || c.Lease.Duration > time.Hour, "lease", "must be from 600ms to 1h")
+	m.add(c.Wait.Duration > time.Hour, "wait", "must be at most 1h")
+	m.add(c.Timeout.Duration > 24*time.Hour, "timeout", "must be at most 24h")
+	return errors.Join(m...)
+}
+
+func (u *upstreamConfig) validate(m *mistakes) {
+	m.add((len(u.Command) == 0) == (u.URL == nil), "upstream", "give either command or url")
+	m.add(len(u.Headers) > 0 && u.URL == nil, "upstream.headers", "needs url")
+	m.only("upstream", slices.Concat(slices.Concat(u.Command, slices.Collect(maps.Values(u.Headers)), []template{u.URL})...))
+	if u.URL != nil {
+		parsed, err := url.Parse(u.URL.String())
+		m.add(err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https", "upstream.url", "is not an http:// or https:// URL")
+	}
+}
+
+func (t *tool) templates() map[string]template {
+	return map[string]template{"task": t.Task, "step": t.Step, "subject": t.Subject, "from": t.From, "until": t.Until, "through": t.Through, "amount": t.Amount}
+}
+
+func (t *tool) validate(m *mistakes, key string, c *Config) {
+	if t.Task == nil {
+		t.Task = c.Task
+	}
+	if t.Step == nil {
+		t.Step = template{{text: strings.ToLower(strings.TrimSpace(t.Kind))}}
+	}
+	// A slot belongs to a task, so tools that spelled its name differently would share none.
+	m.add(c.Task != nil && t.Task.shape() != c.Task.shape(), key+".task", "may differ from the top-level task only in which arguments it reads")
+	m.add(strings.TrimSpace(t.Kind) == "", key+".kind", `is needed, such as "lodging"`)
+	m.add(strings.ContainsAny(t.Kind+t.Budget, "{}"), key, "kind and budget are fixed names, not templates")
+	templates := t.templates()
+	for _, name := range sorted(templates) {
+		m.only(key+"."+name, templates[name], fromArgs)
+		for _, ref := range templates[name].refs() {
+			m.add(ref.path == t.Token, key+"."+name, "reads the token's argument, which changes with every call")
+		}
+	}
+	m.add(t.Until != nil && t.Through != nil, key+".through", "give until or through, not both")
+	m.add(t.From == nil && (t.Until != nil || t.Through != nil), key+".from", "is needed with until or through")
+	m.add(t.Budget != "" && t.Amount == nil, key+".amount", "is needed with budget")
+	m.add(t.Amount != nil && t.Decimals == nil, key+".decimals", "is needed with amount: 2 if 12.50 means 1250 cents, 0 if it is in cents already")
+	m.add(t.Decimals != nil && *t.Decimals > 18, key+".decimals", "must be at most 18")
+	t.Declined.validate(m, key+".declined")
+	t.Done.validate(m, key+".done")
+	p := c.Providers[t.Provider]
+	m.add(p == nil, key+".provider", "%q is not under providers", t.Provider)
+	m.add(p != nil && p.Check != nil && t.Token == "", key+".token", "is needed, or providers.%s.check could never find the call", t.Provider)
+}
+
+func (p *provider) validate(m *mistakes, key string, c *Config) {
+	p.Throttled.validate(m, key+".throttled")
+	m.add(p.LateCallBound.Duration > 0 && (p.Check == nil || p.Check.Absent == nil || p.Check.KeyLifetime.Duration > 0),
+		key+".late_call_bound", "applies only to a check with absent, and without key_lifetime")
+	if p.Check != nil {
+		p.Check.validate(m, key+".check")
+		m.add(c.Tools[p.Check.Tool] != nil, key+".check.tool", "%q is under tools; to check by repeating the call, give key_lifetime instead", p.Check.Tool)
+	}
+	if u := p.Cancel; u != nil {
+		key += ".cancel"
+		m.add(u.Tool == "", key+".tool", "is needed")
+		m.add(c.Tools[u.Tool] != nil || slices.Contains(c.ReadOnly, u.Tool), key+".tool", "%q is also under tools or read_only, which would cancel behind the ledger's back", u.Tool)
+		m.add(!u.Arguments.uses(fromToken) && !u.Arguments.uses(fromResult), key+".arguments", "must name the effect, by {token} or {result.FIELD}")
+		m.add(u.Cancelled == nil, key+".cancelled", "is needed")
+		u.Cancelled.validate(m, key+".cancelled")
+		u.Kept.validate(m, key+".kept")
+	}
+}
+
+func (k *check) validate(m *mistakes, key string) {
+	k.Exists.validate(m, key+".exists")
+	k.Absent.validate(m, key+".absent")
+	k.Barred.validate(m, key+".barred")
+	repeats := k.KeyLifetime.Duration > 0
+	m.add(repeats && k.KeyLifetime.Duration < 10*time.Minute, key+".key_lifetime", "must be at least 10m, since repeats stop 5m or more before its end")
+	if k.Tool == "" {
+		m.add(!repeats || k.Arguments != nil || k.Exists != nil || k.Absent != nil || k.Result != "", key+".tool", "is needed, unless the check has only key_lifetime and barred")
+		return
+	}
+	m.add(!k.Arguments.uses(fromToken), key+".arguments", "must pass {token}")
+	m.add(k.Arguments.uses(fromResult), key+".arguments", "a call in doubt has no {result.FIELD}")
+	m.add(k.Exists == nil, key+".exists", "is needed")
+	m.add(!repeats && (k.Absent == nil) == (k.Barred == nil), key, "give either absent (the tool searches) or barred (it also refuses the token for good)")
+}

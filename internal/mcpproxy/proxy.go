@@ -1,0 +1,110 @@
+// Package mcpproxy stands between an agent and an MCP server, and turns the calls of
+// side-effecting tools into protected effects. docs/mcp.md is the guide.
+//
+// The proxy remembers nothing between calls, so a restarted one, a second one and the first
+// all give the same answer. Each call is one attempt at a step that is released and never
+// finished: the next call inherits what stands, and the ledger's drift guard applies to it.
+package mcpproxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/google/jsonschema-go/jsonschema"
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"intentledger/client"
+)
+
+// maxCalls bounds the protected calls in progress. More are refused at once.
+const maxCalls = 1024
+
+var identity = &mcp.Implementation{Name: "intentledger", Version: "1"}
+
+// Proxy is one connection to an upstream server.
+type Proxy struct {
+	config   *Config
+	log      *slog.Logger
+	upstream *mcp.ClientSession
+	ledger   *client.Client                  // Set by Run.
+	schemas  map[string]*jsonschema.Resolved // Of protected tools, as they were at the start.
+	calls    chan struct{}                   // Has an element for each protected call in progress.
+	releases sync.WaitGroup
+
+	ready  chan struct{} // Closed once server is set.
+	server *mcp.Server
+}
+
+// Connect starts or reaches the upstream, and checks the configuration against its tools.
+// ctx bounds only that. The caller must Close the proxy.
+func Connect(ctx context.Context, c *Config, log *slog.Logger) (*Proxy, error) {
+	p := &Proxy{config: c, log: log, schemas: map[string]*jsonschema.Resolved{}, calls: make(chan struct{}, maxCalls), ready: make(chan struct{})}
+	var err error
+	if p.upstream, err = mcp.NewClient(identity, p.clientOptions()).Connect(ctx, c.Upstream.transport(), nil); err != nil {
+		return nil, fmt.Errorf("upstream: %w", err)
+	}
+	tools, err := p.upstreamTools(ctx)
+	if err != nil {
+		err = fmt.Errorf("upstream: %w", err)
+	} else {
+		err = c.fit(tools)
+	}
+	if err != nil {
+		p.Close()
+		return nil, err
+	}
+	for name := range c.Tools {
+		if p.schemas[name], err = validator(tools[name].InputSchema); err != nil {
+			log.Warn("arguments will not be checked against the tool's schema", "tool", name, "error", err)
+		}
+	}
+	p.server = p.newServer()
+	close(p.ready)
+	return p, nil
+}
+
+// Close disconnects from the upstream, and ends it if it is a command.
+func (p *Proxy) Close() { _ = p.upstream.Close() }
+
+// Run serves the providers' chores, and the agent unless that is nil. It returns when the
+// agent leaves or ctx ends, once the calls in progress are recorded. It is an error if the
+// upstream goes away, so that whatever started the proxy starts both again.
+func (p *Proxy) Run(ctx context.Context, ledger *client.Client, agent mcp.Transport) error {
+	p.ledger = ledger
+	providers, err := p.setProviders(ctx)
+	if err != nil {
+		return err
+	}
+	serving, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() { stop(errors.Join(errors.New("the upstream closed its connection"), p.upstream.Wait())) }()
+
+	// Chores outlast ctx, since a call in progress may be waiting for its check.
+	working, stopWork := context.WithCancel(context.WithoutCancel(ctx))
+	var workers sync.WaitGroup
+	for _, provider := range providers {
+		workers.Go(func() {
+			if err := ledger.Serve(working, provider); err != nil {
+				stop(fmt.Errorf("providers.%s: %w", provider.Name, err))
+			}
+		})
+	}
+	if agent == nil {
+		<-serving.Done()
+	} else {
+		err = p.server.Run(serving, agent)
+	}
+	p.releases.Wait()
+	stopWork()
+	workers.Wait()
+	switch {
+	case ctx.Err() != nil:
+		return nil
+	case serving.Err() != nil:
+		return context.Cause(serving)
+	}
+	return err
+}

@@ -1,0 +1,146 @@
+package mcpproxy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
+)
+
+// maxListed bounds the effects that one text describes.
+const maxListed = 5
+
+// failure is a tool error, which hosts show to the model. A protocol error they often do not.
+func failure(format string, args ...any) *mcp.CallToolResult {
+	result := textResult(fmt.Sprintf(format, args...))
+	result.IsError = true
+	return result
+}
+
+// notDone says that nothing was sent to the upstream, or that it had no effect.
+func notDone(format string, args ...any) *mcp.CallToolResult {
+	return failure("Not done: "+format, args...)
+}
+
+// refusal says why a call was not sent, and what the model can do next.
+func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
+	holders := client.InTheWay(err)
+	switch {
+	case errors.Is(err, client.ErrBusy), errors.Is(err, client.ErrConflict) && !slices.ContainsFunc(holders, stands):
+		return notDone("another call for the same purpose is in progress. Repeat this call shortly to learn how that ended.")
+	case errors.Is(err, client.ErrDiffers), errors.Is(err, client.ErrConflict):
+		list, _ := c.list(ctx, holders, func(e *client.Claim) bool {
+			return slices.ContainsFunc(holders, func(h *client.Claim) bool { return h.Token == e.Token })
+		})
+		return notDone("you already have this instead:\n%s\nUse it, or if you really want a change, cancel it first and then call again.", list)
+	case errors.Is(err, client.ErrDrift):
+		list, latest := c.list(ctx, holders, func(e *client.Claim) bool { return e.Step == c.step.Name && stands(e) })
+		return notDone("you already have this:\n%s\nIf that meets the need, use it. Only if you need one more as well, call again with %q: %q.", list, inAdditionTo, latest)
+	case errors.Is(err, client.ErrUnresolved):
+		what := "an earlier call"
+		if len(holders) > 0 {
+			what += fmt.Sprintf(" to %s (task %q, token %s)", holders[0].Provider, c.step.Task, holders[0].Token)
+		}
+		return notDone("the outcome of %s is not settled yet. Do not try an alternative. Repeat this call later, or tell the user.", what)
+	case errors.Is(err, client.ErrOverBudget):
+		return notDone("%v (amounts are in minor units, such as cents). Choose something cheaper, or tell the user.", err)
+	case errors.Is(err, client.ErrInvalid):
+		return notDone("%s. Correct that and call again.", clip(err.Error()))
+	}
+	c.log.Warn("a call was not made", "tool", c.params.Name, "task", c.step.Task, "error", err)
+	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDenied) {
+		return notDone("the ledger is not set up for this call (%s). Tell the user.", clip(err.Error()))
+	}
+	return notDone("the ledger that guards against duplicates could not clear this call in time. Repeat it later, or tell the user.")
+}
+
+func stands(c *client.Claim) bool {
+	return c.State == v1.ClaimState_CLAIM_STATE_COMMITTED || c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE
+}
+
+// list describes the task's effects that are wanted, and returns the newest one's token. The
+// refusal's own claims are the second choice, since it leaves out payloads and long tails.
+func (c *call) list(ctx context.Context, holders []*client.Claim, wanted func(*client.Claim) bool) (text, latest string) {
+	claims, _ := c.claims(ctx, c.step.Task)
+	if claims = slices.DeleteFunc(claims, func(e *client.Claim) bool { return !wanted(e) }); len(claims) == 0 {
+		claims = holders
+	}
+	for _, claim := range claims {
+		latest = claim.Token
+	}
+	return c.config.describe(claims, c.taskArguments()), latest
+}
+
+// taskArguments are the call's values for the top-level task's placeholders.
+func (c *call) taskArguments() object {
+	args, own := object{}, c.tool.Task.refs()
+	for i, ref := range c.config.Task.refs() {
+		args = with(args, ref.path, at(c.args, own[i].path))
+	}
+	return args
+}
+
+// claims returns the task's open claims and all that were ever committed, oldest first.
+func (p *Proxy) claims(ctx context.Context, task string) ([]*client.Claim, error) {
+	// In this order, a claim that commits between the two reads is in both and not in neither.
+	state, err := p.ledger.GetTask(ctx, task)
+	if err != nil {
+		return nil, err
+	}
+	effects, err := p.ledger.Effects(ctx, task, 0)
+	if err != nil {
+		return nil, err
+	}
+	byToken := map[string]*client.Claim{}
+	for _, claim := range state.GetOpen() {
+		byToken[claim.Token] = claim
+	}
+	for _, effect := range effects {
+		byToken[effect.Claim.Token] = effect.Claim
+	}
+	var claims []*client.Claim
+	for _, claim := range byToken {
+		claims = append(claims, claim)
+	}
+	slices.SortFunc(claims, func(a, b *client.Claim) int { return cmp.Compare(a.Fence, b.Fence) })
+	return claims, nil
+}
+
+// describe gives each of the newest effects a line, with the call that cancels it.
+func (c *Config) describe(claims []*client.Claim, taskArgs object) string {
+	var lines []string
+	if extra := len(claims) - maxListed; extra > 0 {
+		lines, claims = append(lines, fmt.Sprintf("- %d older ones", extra)), claims[extra:]
+	}
+	for _, claim := range claims {
+		line := "- " + claim.Intent.GetKind()
+		if subject := claim.Intent.GetSubject(); subject != "" {
+			line += fmt.Sprintf(" for %q", subject)
+		}
+		if span := claim.Intent.GetSpan(); span != nil {
+			line += fmt.Sprintf(" from %s until %s", client.Date(span.From).Format(time.DateOnly), client.Date(span.To).Format(time.DateOnly))
+		}
+		line += " at " + claim.Provider
+		if req, err := journaled(claim); err == nil {
+			line += fmt.Sprintf(", by %s %s", req.Tool, clip(string(encode(req.Arguments))))
+		}
+		line += ". Result: " + strings.Join(strings.Fields(clip(stored(claim.Receipt).text())), " ")
+		if u, args := c.cancelCall(claim); u != nil {
+			args = u.naming(args)
+			for name, value := range taskArgs {
+				args[name] = cmp.Or(args[name], value)
+			}
+			line += fmt.Sprintf(". To cancel: %s %s", u.Tool, encode(args))
+		}
+		lines = append(lines, line)
+	}
+	return strings.Join(lines, "\n")
+}

@@ -1,0 +1,75 @@
+package mcpproxy
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+)
+
+func (u *upstreamConfig) transport() mcp.Transport {
+	if u.URL != nil {
+		return &mcp.StreamableClientTransport{Endpoint: u.URL.String(), HTTPClient: &http.Client{
+			Transport: headers(u.Headers),
+			// A redirect would send the call again, and the headers to another host.
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		}}
+	}
+	var argv []string
+	for _, arg := range u.Command {
+		argv = append(argv, arg.String())
+	}
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Stderr = os.Stderr
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "INTENTLEDGER_KEY=") })
+	return &mcp.CommandTransport{Command: cmd}
+}
+
+// headers adds itself to each request.
+type headers map[string]template
+
+func (h headers) RoundTrip(req *http.Request) (*http.Response, error) {
+	req = req.Clone(req.Context())
+	for name, value := range h {
+		req.Header.Set(name, value.String())
+	}
+	return http.DefaultTransport.RoundTrip(req)
+}
+
+// send calls an upstream tool once.
+func (p *Proxy) send(ctx context.Context, name string, args any, meta mcp.Meta) answer {
+	ctx, cancel := context.WithTimeout(ctx, p.config.Timeout.Duration)
+	defer cancel()
+	result, err := p.upstream.CallTool(ctx, &mcp.CallToolParams{Meta: forwardable(meta), Name: name, Arguments: args})
+	if err == nil && result.NeedsInput() {
+		err = errors.New("the tool asked for more input, which this proxy cannot pass on")
+	}
+	return answer{result, err}
+}
+
+// forwardable leaves out the metadata that describes the agent's session, and not the proxy's.
+func forwardable(meta mcp.Meta) mcp.Meta {
+	out := mcp.Meta{}
+	for key, value := range meta {
+		if !strings.HasPrefix(key, "io.modelcontextprotocol/") {
+			out[key] = value
+		}
+	}
+	return out
+}
+
+func (p *Proxy) upstreamTools(ctx context.Context) (map[string]*mcp.Tool, error) {
+	tools := map[string]*mcp.Tool{}
+	for t, err := range p.upstream.Tools(ctx, nil) {
+		if err != nil {
+			return nil, err
+		}
+		tools[t.Name] = t
+	}
+	return tools, nil
+}
