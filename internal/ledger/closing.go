@@ -88,6 +88,7 @@ func (x *call) close(r *v1.CloseTaskRequest, actor string) *v1.Result {
 		for _, s := range x.stepsWhere((*step).live) {
 			x.end(s, causeClosed, nil)
 		}
+		x.unwind()
 	case cl.cancel != r.Cancel:
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s was closed before, %s", x.key.Name, closingWords(cl.cancel))
 	case cl.retentionMs != r.RetentionMs:
@@ -113,6 +114,9 @@ const unwindEffects = 128
 // unwind does what a closed task's state asks for, and follows each change to it.
 func (x *call) unwind() {
 	cl := x.closure
+	if cl == nil {
+		return
+	}
 	// An effect that stays belongs in the list of effects, although no attempt can adopt it now.
 	for _, c := range x.activeWhere(func(c *claim) bool { return c.state == found && (!cl.cancel || c.flags.has(flagKept)) }) {
 		f := x.move(c, committed, causeClosed)

@@ -155,6 +155,10 @@ func command(tb testing.TB, request any) *wire.Command {
 		return &wire.Command{Kind: &wire.Command_Expiry{Expiry: r}}
 	case *wire.Settlement:
 		return &wire.Command{Kind: &wire.Command_Settlement{Settlement: r}, Actor: "operator"}
+	case *v1.CloseTaskRequest:
+		return &wire.Command{Kind: &wire.Command_Review{Review: &wire.Review{Kind: &wire.Review_Close{Close: r}}}, Actor: "operator"}
+	case *wire.Review_Upkeep:
+		return wire.ForReview(key.Namespace, &wire.Review{Kind: r})
 	}
 	op := opOf(request)
 	if err := ledger.Prepare(op); err != nil {

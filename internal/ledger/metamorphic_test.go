@@ -37,11 +37,12 @@ func (r *restless) fidget() {
 
 func TestSavingAndReloadingChangeNoAnswer(t *testing.T) {
 	t.Parallel()
-	reads := 0
+	reads, tombstones := 0, 0
 	for seed := range uint64(45) {
 		g, rng := newTraffic(t, seed), rand.New(rand.NewPCG(seed, 1))
 		steady := newReplica(t, nil)
 		heard := steady.observe()
+		g.ends, g.closeFrom, g.retentionMs = steady, 1150+rng.IntN(200), rng.Uint64N(20_000)
 		var others []*restless
 		for _, tuning := range []*ledger.Tuning{nil, eager, {
 			FirstSummaryFacts: rng.IntN(100), NextSummaryFacts: rng.IntN(40), SummaryBytes: 3000, SummaryRatio: 1,
@@ -51,7 +52,7 @@ func TestSavingAndReloadingChangeNoAnswer(t *testing.T) {
 			r.heard = r.observe()
 			others = append(others, r)
 		}
-		for i := range 1500 {
+		for i := range 2000 {
 			cmd := g.next()
 			steady.nowMs += rng.Int64N(2000) - 500 // Leaders' clocks differ.
 			blocked := steady.Blocked(cmd)
@@ -81,9 +82,20 @@ func TestSavingAndReloadingChangeNoAnswer(t *testing.T) {
 			t.Fatalf("seed %d: a task that was never saved read the store", seed)
 		}
 		reads += others[1].store.reads
+		if steady.Describe().Closure.GetShrunkAtMs() == 0 {
+			continue
+		}
+		tombstones++
+		for n, r := range others {
+			r.store.land()
+			r.Saved()
+			if r.flush(); r.store.records.Len() != 1 {
+				t.Fatalf("seed %d, replica %d: a tombstone has %d records", seed, n, r.store.records.Len())
+			}
+		}
 	}
-	if reads == 0 {
-		t.Fatal("nothing was ever read back")
+	if reads == 0 || tombstones < 10 {
+		t.Fatalf("%d reads and %d tombstones prove too little", reads, tombstones)
 	}
 }
 
@@ -91,11 +103,16 @@ func TestSavingAndReloadingChangeNoAnswer(t *testing.T) {
 func difference(a, b *replica, g *traffic) string {
 	after, limit := g.rng.Uint64N(20), 1+g.rng.Uint32N(20)
 	sameClaim := func(c *v1.Claim) bool { return a.Claim(c.Token).EqualVT(b.Claim(c.Token)) }
+	same := func(request any) bool { return a.run(request).EqualVT(b.run(request)) }
 	switch {
-	case !a.getTask().EqualVT(b.getTask()):
+	case !same(&v1.GetTaskRequest{Task: key.Name}):
 		return "GetTask"
-	case !a.list(0, 0).EqualVT(b.list(0, 0)) || !a.list(after, limit).EqualVT(b.list(after, limit)):
+	case !same(&v1.ListEffectsRequest{Task: key.Name}) || !same(&v1.ListEffectsRequest{Task: key.Name, AfterSeq: after, Limit: limit}):
 		return "ListEffects"
+	case !a.Describe().EqualVT(b.Describe()):
+		return "Describe"
+	case g.chance(15) && !slices.EqualFunc(a.events(1000, false), b.events(10*limit, g.chance(50)), (*v1.Event).EqualVT):
+		return "History"
 	case len(g.claims) > 0 && (!sameClaim(oneOf(g, g.claims...)) || !sameClaim(recent(g, g.claims))):
 		return "Claim"
 	case !slices.Equal(a.replay(), b.replay()) || a.Live() != b.Live() || a.Empty() != b.Empty():
@@ -109,7 +126,9 @@ func difference(a, b *replica, g *traffic) string {
 func TestDigestTellsTasksApart(t *testing.T) {
 	t.Parallel()
 	g, r := newTraffic(t, 1), newReplica(t, nil)
-	for range 500 {
+	g.ends, g.closeFrom, g.retentionMs = r, 400, 20
+	for range 800 {
+		r.nowMs++
 		before := r.Digest()
 		outcome := r.applyFromLog(g.next(), true)
 		g.hear(outcome.Result)

@@ -80,6 +80,7 @@ func (x *call) takeAsEvidence(r *v1.CommitRequest, s *step, c *claim) {
 	}
 	if f.status != c.status {
 		x.record(&f, nil, c)
+		x.unwind()
 	}
 }
 

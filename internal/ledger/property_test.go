@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -48,6 +49,8 @@ type witness struct {
 	fees      map[string]int64
 	settings  *v1.SetTaskRequest
 	effects   []*v1.Effect
+	closed    *v1.CloseTaskRequest
+	kept      map[string]bool // By token.
 }
 
 func (w *witness) require(ok bool, format string, args ...any) {
@@ -148,6 +151,12 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 		want = w.expectClaim(r)
 	} else if op.GetFinish() != nil && wasLive {
 		want = w.expectFinish(a)
+	} else if w.closed != nil && (op.GetBegin() != nil || op.GetSetTask() != nil) {
+		want = "CLOSED"
+	} else if r := cmd.GetReview().GetClose(); r != nil {
+		if w.closed, want = cmp.Or(w.closed, r), "ok"; r.Cancel != w.closed.Cancel {
+			want = "CONFLICT"
+		}
 	}
 	dry := w.Blocked(cmd)
 	outcome := w.applyFromLog(cmd, true)
@@ -187,6 +196,9 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 		return
 	}
 	c, a := w.Claim(e.claim.Token), cmd.GetOp().Attempt()
+	if w.closed != nil && e.claim.State == v1.ClaimState_CLAIM_STATE_FOUND { // The close may have moved it on at once.
+		c.State, c.CommitSeq = e.claim.State, 0
+	}
 	w.require(c.State == e.claim.State && tokenForm.MatchString(c.Token), "heard %v of %v", e.claim, c)
 	if int(c.Fence) == len(w.claims)+1 {
 		w.claims = append(w.claims, nil)
@@ -196,13 +208,16 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 	move := stateName(was.GetState()) + ">" + stateName(c.State)
 	w.seen[move]++
 	w.require(slices.Contains(moves, move), "the move %s is not in the table", move)
-	if c.CommitSeq != was.GetCommitSeq() {
+	w.kept[c.Token] = w.kept[c.Token] || in(was, "CANCELLING") && in(c, "FOUND", "COMMITTED")
+	if w.closed != nil {
+		w.hearOfClosed(was, c)
+	} else if c.CommitSeq != was.GetCommitSeq() {
 		w.require(wasLive && c.CommitEpoch == a.Epoch && int(c.CommitSeq) == len(w.effects)+1, "a bad commit: %v", c)
 	}
 	if c.CommitSeq != was.GetCommitSeq() || in(c, "COMPENSATED") && c.CommitSeq != 0 {
 		w.effects = append(w.effects, &v1.Effect{Seq: uint64(len(w.effects) + 1), Claim: c})
 	}
-	if in(c, "CANCELLING") {
+	if in(c, "CANCELLING") && w.closed == nil {
 		w.require(wasLive && w.canceller[c.Token] == "", "a bad cancel: %v", c)
 		w.canceller[c.Token] = a.Step
 	} else if in(c, "COMPENSATED") {
@@ -252,6 +267,9 @@ func (w *witness) checkState() {
 			standing = append(standing, c)
 		}
 	}
+	if w.closed != nil {
+		w.checkClosed()
+	}
 	task := w.getTask()
 	w.requireClaims("open", task.Open, func(c *v1.Claim) bool { return holds(c) && !in(c, "COMMITTED") })
 	var budgets []*v1.Budget
@@ -271,17 +289,21 @@ func TestPromisesHoldUnderRepeatedLateAndReorderedRequests(t *testing.T) {
 		w := &witness{
 			replica: newReplica(t, eager), seen: seen, live: map[string]uint64{}, done: map[string]bool{},
 			granted: map[string]string{}, canceller: map[string]string{}, accounted: map[string]uint64{}, fees: map[string]int64{},
+			kept: map[string]bool{},
 		}
 		w.heard = w.observe()
-		for i := range 1000 {
+		g.ends, g.closeFrom = w.replica, 800+g.rng.IntN(100)
+		for i := range 1400 {
 			w.where = fmt.Sprintf("seed %d, command %d", 1000+seed, i)
 			g.hear(w.apply(g.next()))
 			if seed%2 == 0 && g.chance(10) {
 				w.flush()
 			}
 		}
+		w.checkHistory()
 	}
-	answers := []string{"granted", "exists", "not_found", "FENCED", "BUSY", "UNRESOLVED", "CONFLICT", "DRIFT", "OVER_BUDGET", "KEPT"}
+	answers := []string{"granted", "exists", "not_found", "FENCED", "BUSY", "UNRESOLVED", "CONFLICT", "DRIFT", "OVER_BUDGET", "KEPT",
+		"CLOSED", "close keeps", "close cancels FOUND", "close cancels COMMITTED", "close gives up", "settled"}
 	for _, what := range append(answers, moves...) {
 		if seen[what] == 0 {
 			t.Errorf("no run saw %s", what)

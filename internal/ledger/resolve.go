@@ -96,6 +96,7 @@ func (x *call) settle(s *wire.Settlement, actor string) *v1.Result {
 			f.fee = finding.GetAmount()
 		}
 		x.record(&f, nil, c)
+		x.unwind()
 	}
 	if !x.answer {
 		return nil

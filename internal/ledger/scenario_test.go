@@ -24,8 +24,9 @@ import (
 //	claim STEP/EPOCH ID KIND [subject= span=FROM:TO provider= request= budget= amount= decide=KEY:VALUE wait]
 //	commit STEP/EPOCH ID [receipt= amount= finish result=];  fail STEP/EPOCH ID [declined]
 //	adopt STEP/EPOCH ID [provisional seq= wait];  cancel STEP/EPOCH ID [seq= wait]
-//	finding ID OUTCOME [receipt= amount= manual past-bound last-recheck]
+//	finding ID OUTCOME [receipt= amount= manual note= past-bound last-recheck]
 //	set [version= gate=step BUDGET:LIMIT...];  get;  list [after= limit=];  replay
+//	close [cancel retention=];  upkeep [later=];  describe;  history
 //	blocked COMMAND                       the dry run
 //	why COMMAND                           prints a refusal's message
 //
@@ -143,7 +144,7 @@ func (s *script) request(w words) any {
 	case "finding":
 		return &wire.Settlement{PastBound: w.has("past-bound"), LastRecheck: w.has("last-recheck"), Finding: &v1.Finding{
 			Task: key.Name, Token: s.token(w[1]), Outcome: v1.Outcome(v1.Outcome_value["OUTCOME_"+w[2]]),
-			Receipt: receipt, Amount: w.amount(), Manual: w.has("manual"),
+			Receipt: receipt, Amount: w.amount(), Manual: w.has("manual"), Note: w.text("note"),
 		}}
 	case "set":
 		r := &v1.SetTaskRequest{Task: key.Name, SettingsVersion: w.uint("version"), Budgets: map[string]int64{}}
@@ -154,6 +155,11 @@ func (s *script) request(w words) any {
 			}
 		}
 		return r
+	case "close":
+		return &v1.CloseTaskRequest{Task: key.Name, Cancel: w.has("cancel"), Note: "why", RetentionMs: w.uint("retention")}
+	case "upkeep":
+		s.nowMs += integer(w.text("later"))
+		return upkeep
 	case "get":
 		return &v1.GetTaskRequest{Task: key.Name}
 	case "list":
@@ -184,10 +190,17 @@ func (s *script) line(w words) string {
 	case "why":
 		message := s.run(s.request(w[1:])).GetError().GetMessage()
 		s.heard.take()
-		for token, id := range s.ids {
-			message = strings.ReplaceAll(message, token, id)
+		return s.withIDs(message)
+	case "describe":
+		cl := s.Describe().Closure
+		return fmt.Sprintf("settled=%v waiting=%d watched=%d left=%d cancelled=%d kept=%d", cl.Settled, cl.Waiting, cl.Watched, cl.EffectsLeft, cl.Cancelled, cl.Kept) +
+			when(cl.ShrinksAtMs != 0, " shrinks in %d", cl.ShrinksAtMs-s.nowMs) + when(cl.ShrunkAtMs != 0, " tombstone")
+	case "history":
+		var lines []string
+		for _, e := range s.events(3, false) {
+			lines = append(lines, when(e.Step != "", "%s/%d ", e.Step, e.Epoch)+s.withIDs(e.Text)+when(len(e.Payload) > 0, " %q", e.Payload))
 		}
-		return message
+		return strings.Join(lines, "\n")
 	case "replay":
 		return fmt.Sprintf("live=%v%s", s.Live(), s.describeEvents(s.replay(), true))
 	case "get", "list":
@@ -198,6 +211,13 @@ func (s *script) line(w words) string {
 		s.tokens[w[2]], s.ids[r.Claim.Token] = r.Claim.Token, w[2]
 	}
 	return s.describe(outcome.Result) + when(outcome.Blocked, " (waits)") + s.describeEvents(s.heard.take(), false)
+}
+
+func (s *script) withIDs(text string) string {
+	for token, id := range s.ids {
+		text = strings.ReplaceAll(text, token, id)
+	}
+	return text
 }
 
 func when(condition bool, format string, args ...any) string {

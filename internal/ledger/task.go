@@ -97,9 +97,6 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	before := t.history.end
 	x := call{Task: t, unixMs: unixMs, answer: answer}
 	result := x.perform(cmd)
-	if t.closure != nil && t.history.end > before && cmd.GetReview().GetUpkeep() == "" {
-		x.unwind()
-	}
 	return Outcome{Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: t.history.end != before}
 }
 

@@ -20,6 +20,11 @@ type traffic struct {
 	sent     []*wire.Command
 	version  uint64
 	calm     bool // Calls mostly succeed and intents seldom meet, so the task grows.
+
+	// If ends is set, closes and upkeep join in after closeFrom commands.
+	ends        *replica
+	closeFrom   int
+	retentionMs uint64
 }
 
 func newTraffic(tb testing.TB, seed uint64) *traffic {
@@ -64,6 +69,9 @@ func (g *traffic) hear(r *v1.Result) {
 }
 
 func (g *traffic) request() any {
+	if g.ends != nil && len(g.sent) >= g.closeFrom && g.chance(60) {
+		return g.ending()
+	}
 	draw := g.rng.IntN(100)
 	if draw < 2 {
 		return g.setTask()
@@ -108,6 +116,23 @@ func (g *traffic) request() any {
 	return &wire.Settlement{PastBound: g.chance(60), LastRecheck: g.chance(30), Finding: &v1.Finding{
 		Task: key.Name, Token: token, Outcome: v1.Outcome(1 + g.rng.IntN(6)), Receipt: g.payload(), Amount: g.actual(),
 		Manual: g.chance(20), Note: "note",
+	}}
+}
+
+// ending closes the task, and then mostly answers for the claims that hold it up.
+func (g *traffic) ending() any {
+	var tokens []string
+	for _, e := range g.ends.replay() {
+		tokens = append(tokens, e.claim.Token)
+	}
+	switch {
+	case !g.ends.Closed() || g.chance(5):
+		return &v1.CloseTaskRequest{Task: key.Name, Cancel: g.chance(65), Note: "note", RetentionMs: g.retentionMs}
+	case len(tokens) == 0 || g.chance(10):
+		return upkeep
+	}
+	return &wire.Settlement{PastBound: g.chance(60), LastRecheck: g.chance(30), Finding: &v1.Finding{
+		Task: key.Name, Token: oneOf(g, tokens...), Outcome: v1.Outcome(oneOf(g, 1, 2, 3, 4, 4, 4, 5)), Manual: g.chance(20), Note: "note",
 	}}
 }
 
