@@ -8,12 +8,13 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/apiclient"
+	"intentledger/internal/ledger"
 )
 
 const settleHelp = `Usage: intentledger settle TASK TOKEN --outcome OUTCOME --note TEXT [--json]
 
 States by hand what became of a claim, and needs an operator's key. The history keeps the key's
-name and the note. It exits with 1 if the outcome does not fit the claim's state.
+name and the note. It exits with 1 if the outcome does not change the claim.
 
   exists     The provider acted. For a claim that is IN_DOUBT, or VOID by mistake.
   barred     It did not act, and never will. For a claim that is IN_DOUBT. This frees the slot,
@@ -28,7 +29,7 @@ Examples:
 // handOutcomes lists for each outcome the states that agree with it. A closed task moves a
 // FOUND claim on at once.
 var handOutcomes = map[string][]string{
-	"EXISTS":    {"FOUND", "COMMITTED", "CANCELLING", "STRAY", "DUPLICATE"},
+	"EXISTS":    {"FOUND", "COMMITTED", "CANCELLING", "STRAY"},
 	"BARRED":    {"VOID"},
 	"CANCELLED": {"COMPENSATED"},
 	"KEPT":      {"FOUND", "COMMITTED", "DUPLICATE"},
@@ -63,13 +64,17 @@ func runSettle(ctx context.Context, args []string) error {
 		finding.Amount = amount
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		before, err := client.Ledger.GetTask(ctx, &v1.GetTaskRequest{Task: finding.Task})
+		if err != nil {
+			return err
+		}
 		settled, err := client.Ledger.Settle(ctx, &v1.SettleRequest{Findings: []*v1.Finding{finding}})
 		if err != nil {
 			return err
 		}
 		c := settled.Claims[0]
-		if !slices.Contains(handOutcomes[stated], stateWord(c)) {
-			return fmt.Errorf("%s is %s, which %s does not change; nothing was recorded", c.Token, stateWord(c), stated)
+		if !slices.Contains(handOutcomes[stated], stateWord(c)) || !mayHaveMoved(before.Open, c, finding.Outcome) {
+			return fmt.Errorf("%s is %s, which %s does not change; the note was not recorded", c.Token, stateWord(c), stated)
 		}
 		if *asJSON {
 			return printJSON(c)
@@ -78,4 +83,13 @@ func runSettle(ctx context.Context, args []string) error {
 			either(c.State == v1.ClaimState_CLAIM_STATE_FOUND, " A retry of its step, or closing its task, keeps or cancels it.", ""))
 		return err
 	})
+}
+
+// mayHaveMoved compares a claim with the task's open claims before the finding. One that was not
+// open can only have been VOID, and then become STRAY or stopped being watched.
+func mayHaveMoved(open []*v1.Claim, c *v1.Claim, outcome v1.Outcome) bool {
+	if i := slices.IndexFunc(open, func(o *v1.Claim) bool { return o.Token == c.Token }); i >= 0 {
+		return open[i].State != c.State
+	}
+	return len(open) == ledger.MaxListedClaims || c.State == v1.ClaimState_CLAIM_STATE_STRAY || outcome == v1.Outcome_OUTCOME_BARRED
 }

@@ -26,6 +26,7 @@ func TestSecuredCluster(t *testing.T) {
 	for name, run := range map[string]scenario{
 		"strangers":                 strangersAreRefused,
 		"roles":                     rolesAreEnforced,
+		"reviewing":                 reviewRespectsRolesAndNamespaces,
 		"namespaces":                namespacesAreApart,
 		"a namespace's operator":    operatorStaysInItsNamespace,
 		"bad keys":                  badKeysAreNotMade,
