@@ -146,42 +146,42 @@ func TestWaitingClaimsArePagedAndLostPartitionsNamed(t *testing.T) {
 func TestOperatorFindsSettlesAndClosesFromTheCommandLine(t *testing.T) {
 	s := newShell(t)
 	c := clustertest.Start(t, 3)
-	k, at := callerOf(t, c, 0), " --addr "+c.Nodes[1].Addr
-	s.want(0, "2m0s", "provider set hotels --late-call-bound 2m"+at)
-	s.want(0, "2m0s", "provider set hotels --max-checks 8"+at)
-	s.want(0, `"max_checks"`, "provider list --json"+at)
+	k, addr := callerOf(t, c, 0), c.Nodes[1].Addr
+	s.want(0, "2m0s", "provider set hotels --late-call-bound 2m --addr %s", addr)
+	s.want(0, "2m0s", "provider set hotels --max-checks 8 --addr %s", addr)
+	s.want(0, `"max_checks"`, "provider list --json --addr %s", addr)
 	booked, token := k.book("trip"), k.doubt("trip", "hotels")
 
-	s.want(0, token, "claims --provider hotels"+at)
-	s.want(1, "no provider", "claims --provider hotel"+at)
-	s.want(0, "IN_DOUBT", "task show trip"+at)
-	s.want(1, "nothing is recorded", "task show trap"+at)
-	s.want(1, "nothing is recorded", "task history trap"+at)
-	s.want(1, "--unknown", "task close trap --keep"+at)
-	s.want(2, "--keep", "task close trip"+at)
-	s.want(2, "--note", "settle trip %s --outcome exists"+at, token)
-	s.want(1, "not recorded", "settle trip %s --outcome cancelled --note n"+at, token)
-	s.want(1, "not recorded", "settle trip %s --outcome kept --note n"+at, booked)
-	s.want(0, "is FOUND", "settle trip %s --outcome exists --receipt R-1 --note \x1b[2J\u009b\u202eloud"+at, token)
+	s.want(0, token, "claims --provider hotels --addr %s", addr)
+	s.want(1, "no provider", "claims --provider hotel --addr %s", addr)
+	s.want(0, "IN_DOUBT", "task show trip --addr %s", addr)
+	s.want(1, "nothing is recorded", "task show trap --addr %s", addr)
+	s.want(1, "nothing is recorded", "task history trap --addr %s", addr)
+	s.want(1, "--unknown", "task close trap --keep --addr %s", addr)
+	s.want(2, "--keep", "task close trip --addr %s", addr)
+	s.want(2, "--note", "settle trip %s --outcome exists --addr %s", token, addr)
+	s.want(1, "not recorded", "settle trip %s --outcome cancelled --note n --addr %s", token, addr)
+	s.want(1, "not recorded", "settle trip %s --outcome kept --note n --addr %s", booked, addr)
+	s.want(0, "is FOUND", "settle trip %s --outcome exists --receipt R-1 --note \x1b[2J\u009b\u202eloud --addr %s", token, addr)
 	for _, form := range []string{"", " --json"} {
-		if out := s.want(0, "loud", "task history trip"+form+at); strings.ContainsAny(out, "\x1b\u009b\u202e") {
+		if out := s.want(0, "loud", "task history trip%s --addr %s", form, addr); strings.ContainsAny(out, "\x1b\u009b\u202e") {
 			t.Fatalf("a note reached the terminal raw: %q", out)
 		}
 	}
 	var last struct{ Note string }
-	if err := json.Unmarshal([]byte(s.want(0, "", "task history trip --newest-first --limit 1 --json"+at)), &last); err != nil || last.Note != "\x1b[2J\u009b\u202eloud" {
+	if err := json.Unmarshal([]byte(s.want(0, "", "task history trip --newest-first --limit 1 --json --addr %s", addr)), &last); err != nil || last.Note != "\x1b[2J\u009b\u202eloud" {
 		t.Fatalf("the note came back as %q: %v", last.Note, err)
 	}
 
-	s.want(1, "waiting claims: 1", "task close trip --cancel --note ill --retention 1ms --timeout 2s"+at)
-	s.want(1, "CONFLICT", "task close trip --keep"+at)
-	s.want(0, "COMPENSATED", "settle trip %s --outcome cancelled --note n"+at, token)
-	s.want(0, "COMPENSATED", "settle trip %s --outcome cancelled --amount 5 --note n"+at, booked)
-	s.want(0, "Cancelled: 2", "task close trip --cancel --note ill --retention 1ms"+at)
+	s.want(1, "waiting claims: 1", "task close trip --cancel --note ill --retention 1ms --timeout 2s --addr %s", addr)
+	s.want(1, "CONFLICT", "task close trip --keep --addr %s", addr)
+	s.want(0, "COMPENSATED", "settle trip %s --outcome cancelled --note n --addr %s", token, addr)
+	s.want(0, "COMPENSATED", "settle trip %s --outcome cancelled --amount 5 --note n --addr %s", booked, addr)
+	s.want(0, "Cancelled: 2", "task close trip --cancel --note ill --retention 1ms --addr %s", addr)
 	eventually(t, "the task shrinks", func() bool {
-		_, stdout, _ := s.try("task show trip" + at)
+		_, stdout, _ := s.try("task show trip --addr %s", addr)
 		return strings.Contains(stdout, "Only a tombstone")
 	})
-	s.want(0, "shrunk_at_ms", "task show trip --json"+at)
-	s.want(1, "tombstone", "task history trip"+at)
+	s.want(0, "shrunk_at_ms", "task show trip --json --addr %s", addr)
+	s.want(1, "tombstone", "task history trip --addr %s", addr)
 }
