@@ -1,0 +1,92 @@
+package main
+
+// A bug is a few replacements of exact text in the shipping code.
+type bug struct {
+	name  string
+	edits []edit
+}
+
+// An edit's old text must occur exactly once in its file, which is under internal/.
+type edit struct{ file, old, new string }
+
+var bugs = []bug{
+	// The disk.
+	{"acknowledging before fsync", []edit{
+		{"replica/raft.go", "last := r.log.Last()\n\tr.afterSync(func() {", "last := r.log.Last()\n\tfunc(now func()) { now() }(func() {"},
+	}},
+	{"a log that skips its fsync", []edit{
+		{"storage/writer.go", "return w.segment.file.Sync()", "if w.offset > 0 {\nreturn nil\n}\nreturn w.segment.file.Sync()"},
+	}},
+	{"compacting ahead of the durable state", []edit{
+		{"replica/checkpoint.go", "return min(r.durable, r.pinnedIndex())", "return min(r.saved, r.pinnedIndex())"},
+	}},
+	{"an applied index saved apart from its state", []edit{
+		{"replica/checkpoint.go", "return r.state.Write(batch, mark) }", "_ = r.state.Write(r.state.NewBatch(), mark); return r.state.Write(batch, mark) }"},
+	}},
+	{"a snapshot that leaves the old state in memory", []edit{
+		{"replica/snapshot.go", "r.machine.Load()\n", ""},
+	}},
+
+	// Disks that come back.
+	{"an old disk voting", []edit{
+		{"replica/standing.go", "trust == Witnessed && stored.Vouched", "stored.Vouched"},
+	}},
+	{"an empty disk voting", []edit{
+		{"replica/standing.go", "r.vouched = trust == Founding ||", "r.vouched = trust == Founding || r.blank ||"},
+		{"replica/standing.go", "return !r.blank\n", "return true\n"},
+	}},
+	{"voting below the floor", []edit{
+		{"replica/standing.go", "if behind(candidate, floor) {", "if false && behind(candidate, floor) {"},
+	}},
+	{"a witness that vouches for a replica that was waiting", []edit{
+		{"replica/standing.go", "trust == Witnessed && stored.Vouched", "trust == Witnessed"},
+	}},
+	{"a leader that counts on entries that were lost", []edit{
+		{"replica/standing.go", "return beat.Match > 0 &&", "return false &&"},
+	}},
+
+	// Leaders and routing.
+	{"a stale leader's read", []edit{
+		{"partition/partition.go", "*v1.Op_ListEffects:\n\t\tp.replica.Read(q)", "*v1.Op_ListEffects:\n\t\tp.Read(q)"},
+	}},
+	{"an expiry from an old term", []edit{
+		{"partition/partition.go", "expiry != nil && expiry.Term != term {", "expiry != nil && false {"},
+		{"partition/partition.go", "lead    *leadership", "deposed, lead *leadership"},
+		{"partition/partition.go", "p.lead = nil\n", "p.lead, p.deposed = nil, lead\n"},
+		{"partition/partition.go", "p.lead.expireWaits(now)", "p.lead.expireWaits(now)\nif p.deposed != nil {\np.deposed.expireLeases(now)\n}"},
+	}},
+	{"a paused leader that expires every lease", []edit{
+		{"node/node.go", "n.now += min(gap, longestGap)", "n.now += gap"},
+		{"node/node.go", "n.resumed()", "_ = n.resumed"},
+	}},
+	{"an answer meant for an earlier start of the node", []edit{
+		{"node/forward.go", " && a.Run == n.run", ""},
+	}},
+	{"a parked call that is dropped when its leader steps down", []edit{
+		{"partition/waiters.go", "w.request.Bounce()", ""},
+	}},
+
+	// The protocol. The simulator's model shares these bugs, so only the outside checks see them.
+	{"no epoch check", []edit{
+		{"ledger/outcome.go", "case own && s.runs(a.Epoch) && (c.state == claimed ||", "case own && (c.state == claimed ||"},
+		{"ledger/outcome.go", "if r.Finish && s.mayFinish() {", "if r.Finish && s.runs(a.Epoch) && s.mayFinish() {"},
+	}},
+	{"ABSENT voiding at once", []edit{
+		{"ledger/resolve.go", "is == inDoubt && s.PastBound &&", "is == inDoubt &&"},
+	}},
+	{"a late-call bound that is cut short", []edit{
+		{"chores/duty.go", "return d.since + d.link.bound", "return d.since + d.link.bound/2"},
+	}},
+	{"finishing with a claim in doubt", []edit{
+		{"ledger/attempt.go", "return s.pending == 0 && s.owed == 0", "return s.owed == 0"},
+	}},
+	{"no gate", []edit{
+		{"ledger/claim.go", "if s.unresolved > 0 || t.unresolved > 0 && !t.stepGate {", "if false {"},
+	}},
+	{"slots that must match rather than overlap", []edit{
+		{"ledger/claim.go", "if len(v.others) > 0 {\n\t\treturn claimOverlaps", "if slices.ContainsFunc(v.others, func(c *claim) bool { return c.slot == v.slot }) {\nreturn claimOverlaps"},
+	}},
+	{"a budget that forgets reservations", []edit{
+		{"ledger/budget.go", "total := b.reserved\n", "var total sum\n"},
+	}},
+}
