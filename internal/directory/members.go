@@ -27,9 +27,20 @@ func CheckNewcomer(d *wire.Directory, node *v1.Member) error {
 	return nil
 }
 
-// join needs no answer: the node finds itself in the directory, or finds out why not.
+// Predecessor is the id of the last member that had a name, or 0.
+func Predecessor(d *wire.Directory, name string) uint64 {
+	for _, m := range slices.Backward(d.Members) {
+		if m.Name == name {
+			return m.Id
+		}
+	}
+	return 0
+}
+
+// join needs no answer: the node finds itself in the directory, or finds out why not. It
+// gives its Predecessor as its id, so that a late copy cannot bring a removed member back.
 func join(d *wire.Directory, node *v1.Member) {
-	if CheckNewcomer(d, node) == nil {
+	if CheckNewcomer(d, node) == nil && node.Id == Predecessor(d, node.Name) {
 		d.Members = append(d.Members, &v1.Member{
 			Id: uint64(len(d.Members)) + 1, Name: node.Name, Rack: node.Rack, Addr: node.Addr, PeerAddr: node.PeerAddr,
 		})

@@ -101,6 +101,8 @@ func (n *Node) receiveOutside(from string, e *wire.Envelope) {
 		} else if n.outsider = directory.CheckNewcomer(e.Directory, n.Self); n.outsider != nil {
 			n.refuse(from, n.outsider.Error())
 		} else {
+			n.Self = n.Self.CloneVT() // envelopes share the old one
+			n.Self.Id = directory.Predecessor(e.Directory, n.Self.Name)
 			n.outsider = fmt.Errorf("this node is not yet a member of cluster %s, which it can join through --join", e.Directory.Cluster)
 		}
 	case g.GetSelf() == nil:
