@@ -78,7 +78,11 @@ func (w *world) laggingReplica() string {
 	if len(directory.Plan(dir.Directory)) > 0 || slices.ContainsFunc(dir.Placements, (*wire.Placement).Moving) {
 		return sprintf("replicas are still to move: %v", &wire.Directory{Placements: dir.Placements})
 	}
-	for _, m := range w.machines {
+	if slices.ContainsFunc(dir.Present(), (*v1.Member).GetLost) {
+		return "a member that runs is thought to be lost"
+	}
+	members := slices.DeleteFunc(slices.Clone(w.machines), w.history.removed)
+	for _, m := range members {
 		p := m.process
 		if !w.history.member(p) || !p.inGoodStanding() {
 			return fmt.Sprintf("%v is not in good standing", m)
@@ -92,7 +96,7 @@ func (w *world) laggingReplica() string {
 			}
 		}
 	}
-	for _, m := range w.machines {
+	for _, m := range members {
 		for _, v := range m.process.views {
 			if err := catchDamage(func() error { w.history.compare(m.process, v); return nil }); err != nil {
 				m.died(err)

@@ -7,7 +7,7 @@ import (
 )
 
 // These faults make a disk lose what it had synced. The design promises to survive one such
-// disk in each group, until it is in good standing again, so no more are dealt.
+// disk in a group, until it is in good standing again, so no more are dealt.
 
 type backup struct {
 	disk    *memdisk.Disk
@@ -15,12 +15,9 @@ type backup struct {
 }
 
 func (w *world) mayLoseData(m *machine) bool {
-	for _, group := range m.groups() {
-		if slices.ContainsFunc(w.holders(group), func(other *machine) bool { return other != m && other.suspect }) {
-			return false
-		}
-	}
-	return !w.healed
+	// Replicas move, so any two machines may come to share a group.
+	return !w.healed && w.history.present(m) &&
+		!slices.ContainsFunc(w.machines, func(other *machine) bool { return other != m && other.suspect })
 }
 
 func (m *machine) takeBackup() { m.backup = &backup{m.disk.Clone(), m.spoiled} }

@@ -4,7 +4,9 @@ import (
 	"math"
 	"time"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/node"
+	"intentledger/internal/wire"
 )
 
 // maxDrift is how much faster than true time a monotonic clock may run.
@@ -33,10 +35,9 @@ var allFaults = []fault{
 		a.forAWhile(a.cut(a.some(m), []*machine{m}))
 	}},
 
-	{"a node pauses", func(a *actor, m *machine) {
-		m.pause()
-		a.forAWhile(m.resume)
-	}},
+	{"a node pauses", pause(one)},
+	{"several nodes pause", pause((*world).some)},
+	{"a leader pauses in the middle of a read", (*actor).pauseReader},
 	{clockJump, func(a *actor, m *machine) {
 		m.wallMs += (pick(a.dice, time.Second, time.Hour, 1000*time.Hour) * pick[time.Duration](a.dice, -1, 1)).Milliseconds()
 	}},
@@ -69,6 +70,10 @@ var allFaults = []fault{
 	{"a disk is rolled back", (*actor).rollDiskBack},
 	{"a disk is corrupted", (*actor).corruptDisk},
 	{"a false majority is staged", (*actor).stageFalseMajority},
+
+	{"a node joins", (*actor).addNode},
+	{"a node is drained", (*actor).drainNode},
+	{"an operator vouches for an intact disk", (*actor).vouchNeedlessly},
 }
 
 func storm(clients bool, worst weather) func(*actor, *machine) {
@@ -88,6 +93,29 @@ func stop(victims func(*world, *machine) []*machine, how func(*machine)) func(*a
 			how(m)
 			a.forAWhile(m.start)
 		}
+	}
+}
+
+func pause(victims func(*world, *machine) []*machine) func(*actor, *machine) {
+	return func(a *actor, aimed *machine) {
+		for _, m := range victims(a.world, aimed) {
+			m.pause()
+			a.forAWhile(m.resume)
+		}
+	}
+}
+
+// pauseReader leaves a leader with its followers' confirmations unread until it has been replaced.
+func (a *actor) pauseReader(*machine) {
+	if len(a.trips) == 0 {
+		return
+	}
+	t := a.trips[len(a.trips)-1]
+	if m := a.history.leader(a.history.dir.Partition(t.task)); m != nil {
+		m.process.submit(a.command(&v1.GetTaskRequest{Task: t.task}), func(*wire.Reply) {})
+		a.sleep(2 * a.loopTime)
+		m.pause()
+		a.mendAfter(a.between(600*ms, 2*time.Second), m.resume)
 	}
 }
 

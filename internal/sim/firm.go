@@ -169,7 +169,14 @@ func (a *actor) read() {
 			&v1.GetTaskRequest{Task: task},
 			&v1.ListEffectsRequest{Task: task},
 			&v1.ListEffectsRequest{Task: task, AfterSeq: a.Uint64N(3), Limit: a.Uint32N(3)}))
-		a.post(pick(a.dice, a.machines...), command, 8*patience, func(*v1.Result) {})
+		m, group := pick(a.dice, a.machines...), a.history.dir.Partition(task)
+		for _, holder := range a.holders(group) {
+			if p := holder.process; p != nil && p.view(group) != nil && p.view(group).Serving() && holder != a.history.leader(group) {
+				a.count("client: read at a deposed leader")
+				m = holder
+			}
+		}
+		a.post(m, command, 8*patience, func(*v1.Result) {})
 	}
 }
 

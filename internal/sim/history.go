@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"intentledger/internal/directory"
+	"intentledger/internal/node"
 	"intentledger/internal/partition"
 	"intentledger/internal/replica"
 	"intentledger/internal/storage"
@@ -109,7 +110,8 @@ func (h *history) observe(p *process) error {
 				h.moment(momentStanding, p.machine)
 			}
 		}
-		if p.suspect && !p.spoiled && p.inGoodStanding() {
+		// Standing that is not synced yet would not survive a crash.
+		if p.suspect && !p.spoiled && p.inGoodStanding() && !p.store.Log.Staged() && len(p.lanes[node.LogLane].jobs) == 0 {
 			p.suspect = false
 			h.count("node: rebuilt after losing data")
 		}
@@ -223,6 +225,7 @@ func (h *history) commit(p *process, v *view, upTo storage.Point) {
 		if e.GetType() == pb.EntryConfChangeV2 {
 			g.configs = append(g.configs, configIn(e))
 			h.count("group: members changed")
+			h.moment(momentMembers, p.machine)
 			h.tracef(p, "group %d commits entry %d of term %d: %v", v.Group(), e.GetIndex(), e.GetTerm(), configIn(e))
 			continue
 		}

@@ -77,7 +77,7 @@ func (m *machine) start() {
 		}
 		w.history.synced(m, logEnds(p.store.Log)) // recovery syncs what it finds
 		p.node, err = node.New(node.Config{
-			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Tuning: m.tuning,
+			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Tuning: m.tuning, RepairAfter: w.repairAfter,
 			Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: slog.New(&logHandler{m: m}),
 		}, 0, m.unixMs())
 		return err

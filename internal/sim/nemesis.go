@@ -15,6 +15,7 @@ const (
 	momentSnapshot               // it has begun to receive one, or installed it
 	momentStart
 	momentStanding // a replica of it has just come into good standing
+	momentMembers  // it has just committed a change of a group's members
 	moments
 )
 

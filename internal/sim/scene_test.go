@@ -10,7 +10,6 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/storage"
-	"intentledger/internal/wire"
 )
 
 var takes = flag.Uint64("takes", 4, "how many seeds each scenario runs with")
@@ -216,8 +215,7 @@ func (s scene) lists(t *trip, want ...string) {
 func (s scene) counted(what string) int { return s.result.Counts[what] }
 
 func (s scene) vouch(m *machine, accept bool) (risks []string) {
-	request := &v1.VouchRequest{Node: m.member.Name, AcceptDataLoss: accept}
-	reply := s.try(m, &wire.Command{Kind: &wire.Command_Vouch{Vouch: request}}, patience)
+	reply := s.try(m, vouchCommand(m, accept), patience)
 	s.expect(reply.GetVouch() != nil, "vouch is answered %v", reply)
 	return reply.Vouch.Risks
 }

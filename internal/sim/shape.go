@@ -21,10 +21,11 @@ type shape struct {
 	netTime, diskTime, loopTime time.Duration
 	tiny                        bool // nodes get tiny pages, caches and thresholds
 
-	length     time.Duration
-	faults     []fault
-	faultEvery time.Duration
-	roughStart bool // faults strike while the cluster is being created
+	length      time.Duration
+	faults      []fault
+	faultEvery  time.Duration
+	repairAfter time.Duration // a silent node's replicas are rebuilt elsewhere; 0 for the default
+	roughStart  bool          // faults strike while the cluster is being created
 
 	desks     int           // tasks under way at once
 	thinkTime time.Duration // of an agent, between two requests
@@ -39,23 +40,24 @@ type shape struct {
 func drawShape(d dice) shape {
 	s := shape{
 		nodes: pick(d, 3, 3, 3, 3, 4, 5, 5, 6, 7), replicas: 3, partitions: pick(d, 1, 1, 2, 2, 3),
-		namespace:  pick(d, "", "acme"),
-		logOptions: storage.Options{Retention: pick[int64](d, 1<<10, 2<<10, 8<<10, 256<<10)},
-		netTime:    pick(d, 100*us, 500*us, 2*ms, 8*ms),
-		diskTime:   pick(d, 200*us, 2*ms, 5*ms, 20*ms),
-		loopTime:   pick(d, 20*us, 200*us, 2*ms),
-		tiny:       d.chance(0.8),
-		length:     d.between(3*time.Second, 9*time.Second),
-		faultEvery: pick(d, 200*ms, 500*ms, 500*ms, 1200*ms),
-		roughStart: d.chance(0.1),
-		desks:      pick(d, 1, 2, 2, 3),
-		agentCrash: pick(d, 0, 0.03, 0.1),
-		agentPause: pick(d, 0, 0.03, 0.1),
-		twice:      pick(d, 0, 0.2, 0.6),
-		declines:   0.1,
-		firmness:   pick(d, 0.1, 0.3),
-		flakiness:  pick(d, 0, 0.1, 0.3),
-		lateCalls:  d.chance(0.3),
+		namespace:   pick(d, "", "acme"),
+		logOptions:  storage.Options{Retention: pick[int64](d, 1<<10, 2<<10, 8<<10, 256<<10)},
+		netTime:     pick(d, 100*us, 500*us, 2*ms, 8*ms),
+		diskTime:    pick(d, 200*us, 2*ms, 5*ms, 20*ms),
+		loopTime:    pick(d, 20*us, 200*us, 2*ms),
+		tiny:        d.chance(0.8),
+		length:      d.between(3*time.Second, 9*time.Second),
+		faultEvery:  pick(d, 200*ms, 500*ms, 500*ms, 1200*ms),
+		repairAfter: pick(d, 0, 0, 0, 700*ms),
+		roughStart:  d.chance(0.1),
+		desks:       pick(d, 1, 2, 2, 3),
+		agentCrash:  pick(d, 0, 0.03, 0.1),
+		agentPause:  pick(d, 0, 0.03, 0.1),
+		twice:       pick(d, 0, 0.2, 0.6),
+		declines:    0.1,
+		firmness:    pick(d, 0.1, 0.3),
+		flakiness:   pick(d, 0, 0.1, 0.3),
+		lateCalls:   d.chance(0.3),
 	}
 	s.racks = 1 + d.IntN(s.nodes)
 	s.thinkTime = time.Duration(s.desks) * pick(d, 30*ms, 60*ms)

@@ -49,6 +49,13 @@ var bugs = []bug{
 	{"a stale leader's read", []edit{
 		{"partition/partition.go", "*v1.Op_ListEffects:\n\t\tp.replica.Read(q)", "*v1.Op_ListEffects:\n\t\tp.Read(q)"},
 	}},
+	{"a read that joins a round of confirmation under way", []edit{
+		{"replica/requests.go", "if len(r.newReads) == 0 || unconfirmed {", "if unconfirmed {\nlast := &r.reads[len(r.reads)-1]\n" +
+			"last.requests, r.newReads = append(last.requests, r.newReads...), nil\n}\nif len(r.newReads) == 0 {"},
+	}},
+	{"an unknown outcome reported as a refusal", []edit{
+		{"node/router.go", "c.fail(connect.CodeUnavailable, \"no majority of", "c.fail(connect.CodeFailedPrecondition, \"no majority of"},
+	}},
 	{"an expiry from an old term", []edit{
 		{"partition/partition.go", "expiry != nil && expiry.Term != term {", "expiry != nil && false {"},
 		{"partition/partition.go", "lead    *leadership", "deposed, lead *leadership"},
