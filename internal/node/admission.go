@@ -51,9 +51,10 @@ type admission struct {
 	shed         *[1 << 20]uint16 // fingerprints of the tasks that were shed in this overload
 }
 
-func (h replicaHost) Landed(writes int, took time.Duration) {
+func (h replicaHost) Landed(writes, size int, took time.Duration) {
 	a := &h.n.admission
 	a.landed += writes
+	h.n.landedBytes += size
 	if a.idleDelay == 0 || took < a.idleDelay {
 		a.idleDelay = max(took, time.Microsecond)
 	}

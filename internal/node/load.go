@@ -12,18 +12,31 @@ const (
 	weighEvery = time.Second
 	// slightLoad, in requests a second, is too little to move a leader for.
 	slightLoad = 4000
+	// A peer must have been much less busy for this many weighings in a row.
+	patientWeighings = 3
+
+	// Followers that are behind get this much a second, besides twice what the node's leaders
+	// write, so that they always gain.
+	copyBytesPerS = 24 << 20
 )
 
 type loads struct {
-	weighAt time.Duration
-	load    int // requests a second at this node's leaders
+	weighAt                 time.Duration
+	load                    int // requests a second at this node's leaders
+	copyCredit, landedBytes int
 }
 
 // overloaded is the test for giving a partition away. Taking one back must leave a margin
 // to it, or a partition could go back and forth.
 func overloaded(load, other int) bool { return load > 2*other+2*slightLoad }
 
+func (h replicaHost) MayCopy() bool   { return h.n.copyCredit > 0 }
+func (h replicaHost) Copied(size int) { h.n.copyCredit -= size }
+
 func (n *Node) tickLoad() {
+	const perTick = copyBytesPerS / int(time.Second/TickEvery)
+	n.copyCredit = min(n.copyCredit, 0) + perTick + 2*n.landedBytes
+	n.landedBytes = 0
 	if n.now < n.weighAt {
 		return
 	}
@@ -35,11 +48,16 @@ func (n *Node) tickLoad() {
 			n.load += g.load
 		}
 	}
+	for _, p := range n.all {
+		if p.outweighed++; !overloaded(n.load, p.load) || n.silent(p.id) {
+			p.outweighed = 0
+		}
+	}
 	for _, r := range n.replicas {
 		moved := n.groups[r.Group()].load
 		for _, id := range n.dir.Placements[r.Group()].Target {
 			p := n.byID[id]
-			if p != nil && r.Serving() && moved > 0 && overloaded(n.load, p.load) && p.load+moved < n.load-moved && r.HandTo(id) {
+			if p != nil && r.Serving() && moved > 0 && p.outweighed >= patientWeighings && p.load+moved < n.load-moved && r.HandTo(id) {
 				n.load -= moved
 				return
 			}

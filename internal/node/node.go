@@ -174,13 +174,14 @@ func (n *Node) tick() {
 		return
 	}
 	n.tickPeers()
-	for _, r := range n.replicas {
-		r.Tick()
+	n.tickLoad()
+	// They take turns at being first, and so at the credit for followers that are behind.
+	for i, first := 0, int(n.now/TickEvery); i < len(n.replicas); i++ {
+		n.replicas[(first+i)%len(n.replicas)].Tick()
 	}
 	n.tickRouter()
 	n.tickDisk()
 	n.tickMembership()
-	n.tickLoad()
 	n.tickInit()
 }
 

@@ -43,6 +43,7 @@ type peer struct {
 	out      *wire.Envelope
 	outBytes int // of its forwards and answers; Raft bounds its own
 
+	outweighed int                  // weighings in a row at which it had much less load than this node
 	answerDebt time.Duration        // when the large answers sent to it will have been paid for
 	forwards   int                  // calls that wait for its answer
 	inbound    map[inboundKey]*Call // its calls, being served here

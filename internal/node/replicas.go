@@ -82,6 +82,9 @@ func (h replicaHost) DiskStalled() bool                   { return h.n.stalled()
 func (h replicaHost) Wake(r *replica.Replica)             { h.n.wake(&h.n.groups[r.Group()]) }
 
 func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
+	if h.n.silent(to) {
+		return // it would only pile up, to flood a peer that was paused; pings tell when it is back
+	}
 	out := h.n.envelope(h.n.peer(to))
 	out.Messages = append(out.Messages, m)
 }
@@ -101,6 +104,10 @@ func (h replicaHost) MayPull() bool {
 		}
 	}
 	return pulls < maxPulls
+}
+
+func (h replicaHost) CatchingUp() bool {
+	return slices.ContainsFunc(h.n.replicas, (*replica.Replica).CatchingUp)
 }
 
 func (h replicaHost) Diverged(r *replica.Replica) {

@@ -63,6 +63,7 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 	switch m.GetType() {
 	case pb.MsgApp:
 		r.heardLeader(in.Term)
+		r.leaderCommit = in.Commit
 	case pb.MsgHeartbeat:
 		if current && r.lostAcknowledged(in) {
 			r.forceNewTerm(in.Term)

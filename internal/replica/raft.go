@@ -166,7 +166,7 @@ func (r *Replica) apply(entries []*pb.Entry) {
 			r.applyConfig(e)
 		case len(e.Data) == 0: // a leader's first entry
 		case mine:
-			p := r.takeProposal()
+			p := r.takeProposal(len(e.Data))
 			r.machine.Apply(e.GetTerm(), p.batch, p.requests)
 		default:
 			var batch wire.Batch

@@ -37,11 +37,16 @@ type Host interface {
 	LeaderChanged(r *Replica)
 	// MayPull reports whether there is room to receive one more snapshot.
 	MayPull() bool
+	// MayCopy reports whether old entries may be sent now, and Copied how many bytes were.
+	MayCopy() bool
+	Copied(size int)
+	// CatchingUp reports whether any of the node's replicas is.
+	CatchingUp() bool
 	// Diverged reports that the replica holds a history that the group has given up, which
 	// only an operator's Vouch can cause. It must be closed and rebuilt.
 	Diverged(r *Replica)
 	// Landed reports an entry of this leader that has been applied.
-	Landed(writes int, took time.Duration)
+	Landed(writes, size int, took time.Duration)
 	// Settled tells the directory that the group has carried out a plan.
 	Settled(r *Replica, plan uint64)
 	// MayHandBack reports whether the preferred leader has room for the group's load.
@@ -121,6 +126,7 @@ type Replica struct {
 	requests
 	checkpoint
 	transfer
+	catchUp
 }
 
 // Origin is where the log of a new cluster's replicas starts.
@@ -226,6 +232,7 @@ func (r *Replica) Tick() {
 	if r.role == raft.StateLeader {
 		r.tickLeader(now)
 		r.tickRequests(now)
+		r.resumeCatchUp(now)
 	} else {
 		r.tickFollower(now)
 	}

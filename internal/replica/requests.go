@@ -121,11 +121,11 @@ func (r *Replica) proposeQueued() {
 	}
 }
 
-func (r *Replica) takeProposal() proposal {
+func (r *Replica) takeProposal(size int) proposal {
 	p := r.proposals[0]
 	r.proposals[0] = proposal{}
 	r.proposals, r.proposed = r.proposals[1:], r.proposed-len(p.batch.Commands)
-	r.host.Landed(len(p.batch.Commands), r.host.Now()-p.at)
+	r.host.Landed(len(p.batch.Commands), size, r.host.Now()-p.at)
 	return p
 }
 
