@@ -15,7 +15,7 @@ import (
 var newFixture = flag.String("new-fixture", "", "write the records of fixtureScript to this new file")
 
 // fixtureScript made testdata/format1.hex, which must never be regenerated. It has every kind
-// of fact and record, before and after a summary.
+// of fact and record of an open task, before and after a summary.
 const fixtureScript = `set gate=step card:1000
 begin done a rank=2
 decide done/1 hotel ritz
@@ -58,9 +58,9 @@ commit live/1 E
 finding C EXISTS
 get`
 
-func runFixtureScript(tb testing.TB) *script {
+func runFixtureScript(tb testing.TB, lines string) *script {
 	s := newScript(newReplica(tb, nil))
-	for line := range strings.Lines(fixtureScript) {
+	for line := range strings.Lines(lines) {
 		if line == "summarize\n" {
 			s.env.Tuning = eager
 			s.flush()
@@ -73,8 +73,8 @@ func runFixtureScript(tb testing.TB) *script {
 	return s
 }
 
-func loadFixture(tb testing.TB) *replica {
-	text, err := os.ReadFile("testdata/format1.hex")
+func loadFixture(tb testing.TB, name string) *replica {
+	text, err := os.ReadFile("testdata/" + name)
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -89,19 +89,23 @@ func loadFixture(tb testing.TB) *replica {
 	return r
 }
 
-func TestTheFirstFormatStillOpens(t *testing.T) {
-	fresh := runFixtureScript(t)
-	if *newFixture != "" {
-		var text []byte
-		fresh.store.records.Scan(func(key string, value []byte) bool {
-			text = fmt.Appendln(text, hex.EncodeToString([]byte(key)), hex.EncodeToString(value))
-			return true
-		})
-		if err := os.WriteFile(*newFixture, text, 0o644); err != nil {
-			t.Fatal(err)
-		}
+func writeFixture(tb testing.TB, s *script, path string) {
+	var text []byte
+	s.store.records.Scan(func(key string, value []byte) bool {
+		text = fmt.Appendln(text, hex.EncodeToString([]byte(key)), hex.EncodeToString(value))
+		return true
+	})
+	if err := os.WriteFile(path, text, 0o644); err != nil {
+		tb.Fatal(err)
 	}
-	old := newScript(loadFixture(t))
+}
+
+func TestTheFirstFormatStillOpens(t *testing.T) {
+	fresh := runFixtureScript(t, fixtureScript)
+	if *newFixture != "" {
+		writeFixture(t, fresh, *newFixture)
+	}
+	old := newScript(loadFixture(t, "format1.hex"))
 	old.Task, old.tokens, old.ids = ledger.Open(old.env, key), fresh.tokens, fresh.ids
 	for line := range strings.Lines(fixtureQuestions) {
 		if got, want := old.line(strings.Fields(line)), fresh.line(strings.Fields(line)); got != want {
@@ -145,7 +149,7 @@ func TestALaterFormatIsRefused(t *testing.T) {
 // FuzzRecords replaces one record. The task may then read as anything, or panic with
 // ErrCorrupt, but must not hang, run out of memory or panic in any other way.
 func FuzzRecords(f *testing.F) {
-	tokens, intact := runFixtureScript(f).tokens, loadFixture(f)
+	tokens, intact := runFixtureScript(f, fixtureScript).tokens, loadFixture(f, "format1.hex")
 	keys, values := intact.store.records.KeyValues()
 	for i, value := range values {
 		f.Add(uint(i), value)
@@ -164,4 +168,30 @@ func FuzzRecords(f *testing.F) {
 		r.store.records.Set(keys[which%uint(len(keys))], value)
 		_ = readAll(r, tokens)
 	})
+}
+
+// These made testdata/closed1.hex and testdata/tombstone1.hex, which must never be regenerated either.
+const (
+	closedScript = `begin s a
+claim s/1 A room
+commit s/1 A
+claim s/1 B seat
+commit s/1 B
+close cancel retention=9
+summarize
+finding B KEPT`
+	tombstoneScript = closedScript + "\nfinding A CANCELLED\nupkeep later=9"
+)
+
+func TestClosedTasksOfTheFirstFormatStillOpen(t *testing.T) {
+	for name, lines := range map[string]string{"closed1.hex": closedScript, "tombstone1.hex": tombstoneScript} {
+		fresh := runFixtureScript(t, lines)
+		if *newFixture != "" {
+			writeFixture(t, fresh, *newFixture+"."+name)
+		}
+		old := ledger.Open(loadFixture(t, name).env, key)
+		if !old.Closed() || !old.Describe().EqualVT(fresh.Describe()) || old.Digest() != fresh.Digest() {
+			t.Errorf("%s: got %v, want %v", name, old.Describe(), fresh.Describe())
+		}
+	}
 }

@@ -17,7 +17,7 @@ func Open(env *Env, key Key) *Task {
 		return t
 	}
 	defer func() { t.upkeepMs = t.nextUpkeepMs() }()
-	if first[0] == tombstoneTag {
+	if bytes.HasPrefix(first, []byte{tombstoneTag}) {
 		t.restoreTombstone(first)
 		return t
 	}

@@ -128,4 +128,24 @@ func BenchmarkReview(b *testing.B) {
 			return int(must(review.ListWaiting(ctx, &v1.ListWaitingRequest{Limit: uint32(limit)})).Total)
 		}, *waitingClaims)
 	}
+
+	// The big task and a tenth of the others shrink, while reads at the big task's leader are timed.
+	closing, began := client.Closing{Retention: time.Millisecond}, time.Now()
+	shrunk := func(task string) bool { return must(sdk.CloseTask(ctx, task, closing)).ShrunkAtMs != 0 }
+	fill(b, *storedTasks/10, func(i int) error {
+		_, err := sdk.CloseTask(ctx, fmt.Sprint("trip-", i), closing)
+		return err
+	})
+	closed := time.Since(began)
+	for !shrunk(fmt.Sprint("trip-", *storedTasks/10-1)) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	fmt.Printf("%d tasks were closed in %v, and the last had shrunk after %v\n", *storedTasks/10, closed, time.Since(began))
+	for !shrunk("big") {
+		time.Sleep(100 * time.Millisecond)
+	}
+	timed("describe while purging, with a pause of 50 ms", func() int {
+		time.Sleep(50 * time.Millisecond)
+		return int(must(review.DescribeTask(ctx, &v1.DescribeTaskRequest{Task: "big"})).Effects)
+	}, *bigEffects)
 }
