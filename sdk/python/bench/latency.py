@@ -11,7 +11,7 @@ import uuid
 
 from intentledger import AsyncLedger, Intent, Ledger, Provider
 
-ROUNDS, STEPS, WARM_UP = 5, 120, 20
+ROUNDS, STEPS, WARM_UP = 8, 70, 20
 ROOM = Intent("lodging")
 
 

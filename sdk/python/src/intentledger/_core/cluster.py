@@ -12,6 +12,7 @@ from .._gen.intentledger.v1 import stream_pb as wire
 from .._model import Claim
 from .._settings import Address, Settings
 from .link import TICK, Link
+from .routes import Routes
 from .scope import spawn
 
 R = TypeVar("R", bound=Message[Any])
@@ -58,13 +59,17 @@ def _backoff(failures: int) -> float:
 
 
 class Cluster:
-    """Any node serves any request, so all go to the first link that is up. One that fails goes last."""
+    """A request goes to its task's leader if that has a link, and otherwise to the first that is up.
+
+    Any node serves any request. One that fails goes last.
+    """
 
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
         self._up: list[Link] = []
         self._down: dict[Address, errors.LedgerError] = {}
         self._changed = asyncio.Event()
+        self._routes = Routes(wire.GetRoutesResponse())
         for address in random.sample(settings.addresses, len(settings.addresses)):
             spawn(self._keep_linked(address))
         spawn(self._watch())
@@ -73,6 +78,7 @@ class Cluster:
         return [link for link in self._up if link.failure is None]
 
     def doubt(self, link: Link) -> None:
+        self._routes.forget(str(link.address))
         if link in self._up:
             self._up.remove(link)
             self._up.append(link)
@@ -89,7 +95,9 @@ class Cluster:
             failures += 1
             await asyncio.sleep(1 if isinstance(link.failure, errors.Denied) else _backoff(failures))
 
-    def _linked(self, link: Link) -> None:
+    def _linked(self, link: Link, routes: wire.GetRoutesResponse) -> None:
+        if not self._up:  # A node that has just come back knows less than the answers have taught us.
+            self._routes = Routes(routes)
         self._up.append(link)
         self._down.pop(link.address, None)
         self._announce()
@@ -104,27 +112,31 @@ class Cluster:
             for link in self.links():
                 link.tick()
 
-    async def _link(self) -> Link:
+    async def _link(self, task: str) -> Link:
         while not (links := self.links()):
             if len(self._down) == len(self._settings.addresses):  # One node's word may be its own fault.
                 for failure in self._down.values():
                     if isinstance(failure, errors.Denied):
                         raise errors.Denied(str(failure))
             await self._changed.wait()
-        return links[0]
+        leader = self._routes.leader(task)
+        return next((link for link in links if str(link.address) == leader), links[0])
 
     async def do(self, request: Message[Any], response: type[R]) -> R:
         """Every operation is safe to repeat."""
         op, size = wrap(request)
+        task: str = getattr(getattr(request, "attempt", request), "task", "")
         last: errors.LedgerError | None = None
         failures = 0
         try:
             async with asyncio.timeout(self._settings.timeout + getattr(request, "wait_ms", 0) / 1000):
                 while True:
-                    link = await self._link()
+                    link = await self._link(task)
                     result = await link.exchange(op, size, failures)
                     answer = None if result is None or result.response is None else result.response.value
                     if isinstance(answer, response):
+                        if result is not None and result.served_by:
+                            self._routes.learn(task, result.served_by)
                         return answer
                     pause = _backoff(failures)
                     if not isinstance(answer, wire.Error):

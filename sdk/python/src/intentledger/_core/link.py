@@ -16,7 +16,7 @@ from .._settings import Address, Settings
 from ..errors import Denied, LedgerError, Unavailable
 
 TICK = 0.02
-_DIAL_TIMEOUT = 3.0
+_DIAL_TIMEOUT_MS = 3000
 # A message is cut once it passes either limit, so only its last operation makes it larger.
 _MESSAGE_BYTES, _MESSAGE_OPS = 256 << 10, 1000
 
@@ -35,7 +35,7 @@ class Link:
         self._cut: asyncio.Timeout | None = None
         self.failure: LedgerError | None = None
 
-    async def run(self, on_up: Callable[["Link"], None]) -> LedgerError:
+    async def run(self, on_up: Callable[["Link", wire.GetRoutesResponse], None]) -> LedgerError:
         """Connects and serves until the link fails, and returns why it did."""
         s = self._settings
         url = f"{'https' if s.tls else 'http'}://{self.address}"
@@ -53,9 +53,9 @@ class Link:
         headers = {"authorization": f"Bearer {s.key}"} if s.key else {}
         failure: LedgerError = Unavailable(f"node {self.address} closed the connection")
         try:
-            await client.get_routes(wire.GetRoutesRequest(), headers=headers, timeout_ms=int(_DIAL_TIMEOUT * 1000))
+            routes = await client.get_routes(wire.GetRoutesRequest(), headers=headers, timeout_ms=_DIAL_TIMEOUT_MS)
             async with asyncio.timeout(None) as self._cut:
-                on_up(self)
+                on_up(self, routes)
                 async for message in client.exchange(self._outgoing(), headers=headers):
                     self._silent = 0
                     for result in message.results:
