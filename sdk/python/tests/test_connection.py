@@ -1,11 +1,12 @@
 import socket
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import eventually, free_ports
 
-from intentledger import Denied, Invalid, Ledger, Unavailable
+from intentledger import Denied, Intent, Invalid, Ledger, Unavailable
 from intentledger._core.link import Link
 
 
@@ -102,3 +103,16 @@ def test_a_parked_request_is_sent_once_however_long_it_waits(task, monkeypatch):
         threading.Timer(3.5, first.release).start()
         assert ledger.begin(task, "hotel").epoch == 2
     assert sum(begins) == 1
+
+
+def test_the_largest_payloads_share_a_connection(cluster, task, hotel):
+    """Together they are several times the flow-control windows, each way."""
+
+    def step(i):
+        payload = chr(ord("a") + i) * ((1 << 20) - 2)
+        options = {"provider": hotel.provider, "request": payload, "finish": True}
+        result = ledger.run(f"{task}-{i}", "s", lambda a: a.perform(Intent("file"), lambda _: payload, **options))
+        return result == payload == ledger.effects(f"{task}-{i}")[0].request
+
+    with Ledger(cluster[0]) as ledger, ThreadPoolExecutor(12) as pool:
+        assert all(pool.map(step, range(12)))

@@ -5,7 +5,6 @@ import os
 import re
 import ssl
 from collections.abc import Sequence
-from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
@@ -69,31 +68,25 @@ class Settings:
         if not re.fullmatch(r"[!-~]*", self.key):
             raise Invalid("the API key has a space or a character that is not printable ASCII")
         ca = ca or os.environ.get("INTENTLEDGER_CA")
-        self.ca = _read_ca(Path(ca)) if ca else None
-        self.tls = self.ca is not None or any(a.scheme == "https" for a in self.addresses)
+        self.tls = _trusting(ca) if ca or any(a.scheme == "https" for a in self.addresses) else None
         for address in self.addresses:
             if self.tls and address.scheme == "http":
                 raise Invalid(f"address {address} says http://, but a CA or an https:// address asks for TLS")
             if self.key and not self.tls and not address.is_loopback():
                 raise Denied(f"not sending the API key to {address} without TLS: set INTENTLEDGER_CA or use https://")
 
-    @cached_property
-    def trust(self) -> ssl.SSLContext:
-        """Only for finding out why a connection failed."""
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        if self.ca is not None:
-            context.load_verify_locations(cadata=self.ca)
-        elif self.tls:
-            context.load_default_certs()
-        return context
 
-
-def _read_ca(path: Path) -> str:
+def _trusting(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.set_alpn_protocols(["h2"])
     try:
-        pem = path.read_text("utf-8-sig").encode("ascii", "ignore").decode()  # Comments may be in any script.
-        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=pem)
+        if ca:
+            # This drops a byte order mark, and comments in any script.
+            context.load_verify_locations(cadata=Path(ca).read_bytes().decode("ascii", "ignore"))
+        else:
+            context.load_default_certs()
     except (ssl.SSLError, ValueError):
-        raise Invalid(f"the CA file {path} holds no PEM certificate") from None
+        raise Invalid(f"the CA file {ca} holds no PEM certificate") from None
     except OSError as e:
         raise Invalid(f"reading the CA file: {e}") from None
-    return pem
+    return context

@@ -5,18 +5,20 @@ import itertools
 import ssl
 from collections import deque
 from collections.abc import AsyncIterator, Callable
+from contextlib import closing
 
 from connectrpc.code import Code
 from connectrpc.errors import ConnectError
-from pyqwest import Client, HTTPTransport, HTTPVersion, Proxy
+from pyqwest import Client
 
 from .._gen.intentledger.v1 import stream_pb as wire
 from .._gen.intentledger.v1.stream_connect import StreamClient
 from .._settings import Address, Settings
 from ..errors import Denied, LedgerError, Unavailable
+from .http2 import Connection
 
 TICK = 0.02
-_DIAL_TIMEOUT_MS = 3000
+_DIAL_TIMEOUT = 3.0
 # A message is cut once it passes either limit, so only its last operation makes it larger.
 _MESSAGE_BYTES, _MESSAGE_OPS = 256 << 10, 1000
 
@@ -37,61 +39,54 @@ class Link:
 
     async def run(self, on_up: Callable[["Link", wire.GetRoutesResponse], None]) -> LedgerError:
         """Connects and serves until the link fails, and returns why it did."""
-        s = self._settings
-        url = f"{'https' if s.tls else 'http'}://{self.address}"
-        transport = HTTPTransport(
-            http_version=HTTPVersion.HTTP2,
-            tls_ca_cert=None if s.ca is None else s.ca.encode(),
-            tls_include_system_certs=s.tls and s.ca is None,
-            # A proxy that matches nothing turns off those of the environment, which would see the key.
-            proxy=Proxy(url, no_proxy="*,0.0.0.0/0,::/0"),
-            follow_redirects=False,
-            use_system_dns=True,
-            enable_otel=False,
-        )
-        client = StreamClient(url, http_client=Client(transport), accept_compression=(), send_compression=None)
-        headers = {"authorization": f"Bearer {s.key}"} if s.key else {}
         failure: LedgerError = Unavailable(f"node {self.address} closed the connection")
         try:
-            routes = await client.get_routes(wire.GetRoutesRequest(), headers=headers, timeout_ms=_DIAL_TIMEOUT_MS)
+            await self._serve(on_up)
+        except TimeoutError:
+            failure = Unavailable(f"node {self.address} was silent")
+        except ssl.SSLCertVerificationError as e:
+            failure = Denied(f"the certificate of node {self.address}: {e.verify_message}; check INTENTLEDGER_CA")
+        except OSError as e:
+            failure = Unavailable(f"node {self.address}: {e}")
+            if getattr(e, "reason", "") in ("WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE"):
+                failure = Denied(f"node {self.address} does not speak TLS, but a CA or an https:// address asks for it")
+        except ConnectError as e:
+            denied = e.code in (Code.UNAUTHENTICATED, Code.PERMISSION_DENIED)
+            failure = (Denied if denied else Unavailable)(f"node {self.address}: {e.message}")
+            if self._cut is None and not denied and self._settings.tls is None and await self._speaks_tls():
+                failure = Denied(f"node {self.address} speaks TLS: set INTENTLEDGER_CA or use an https:// address")
+        finally:
+            self.failure = failure
+            self._wake.set()
+            for op_id in list(self._waiting):
+                self._answer(op_id, None)
+        return failure
+
+    async def _serve(self, on_up: Callable[["Link", wire.GetRoutesResponse], None]) -> None:
+        node, tls, key = self.address, self._settings.tls, self._settings.key
+        async with asyncio.timeout(_DIAL_TIMEOUT):
+            _, http = await asyncio.get_running_loop().create_connection(Connection, node.host, node.port, ssl=tls)
+        with closing(http):
+            url, headers = f"{'https' if tls else 'http'}://{node}", {"authorization": f"Bearer {key}"} if key else {}
+            client = StreamClient(url, http_client=Client(http), accept_compression=(), send_compression=None)
+            async with asyncio.timeout(_DIAL_TIMEOUT):
+                routes = await client.get_routes(wire.GetRoutesRequest(), headers=headers)
             async with asyncio.timeout(None) as self._cut:
                 on_up(self, routes)
                 async for message in client.exchange(self._outgoing(), headers=headers):
                     self._silent = 0
                     for result in message.results:
                         self._answer(result.id, result)
-        except TimeoutError:
-            failure = Unavailable(f"node {self.address} was silent for {s.silence} s")
-        except ConnectError as e:
-            denied = e.code in (Code.UNAUTHENTICATED, Code.PERMISSION_DENIED)
-            failure = (Denied if denied else Unavailable)(f"node {self.address}: {e.message}")
-            if self._cut is None and not denied:
-                failure = await self._tls_mismatch() or failure
-        finally:
-            self.failure = failure
-            self._wake.set()
-            for op_id in list(self._waiting):
-                self._answer(op_id, None)
-            await transport.aclose()
-        return failure
 
-    async def _tls_mismatch(self) -> Denied | None:
-        """A wrong TLS setting looks like an outage for ever, so a handshake of our own tells them apart."""
-        node, tls = self.address, self._settings.tls
+    async def _speaks_tls(self) -> bool:
+        """A TLS server hangs up on a plain client with no word of why, which would look like an outage for ever."""
+        trusts_nobody = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         try:
             async with asyncio.timeout(self._settings.silence):
-                _, writer = await asyncio.open_connection(node.host, node.port, ssl=self._settings.trust)
-            writer.transport.abort()
-        except ssl.SSLCertVerificationError as e:
-            if tls:
-                return Denied(f"the certificate of node {node}: {e.verify_message}; check INTENTLEDGER_CA")
-            return Denied(f"node {node} speaks TLS: set INTENTLEDGER_CA or use an https:// address")
-        except ssl.SSLError as e:
-            if tls and e.reason in ("WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE"):
-                return Denied(f"node {node} does not speak TLS, but a CA or an https:// address asks for it")
-        except OSError:
-            pass
-        return None
+                await asyncio.open_connection(self.address.host, self.address.port, ssl=trusts_nobody)
+        except OSError as e:
+            return isinstance(e, ssl.SSLCertVerificationError)
+        return True
 
     def _answer(self, op_id: int, result: wire.Result | None) -> None:
         answer = self._waiting.pop(op_id, None)
