@@ -1,14 +1,16 @@
 // Measures what this SDK adds to a one-effect step over the Go SDK, and how many of 2,000
 // leases survive a blocked event loop and a frozen node. It starts a cluster of its own.
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { Ledger } from "intentledger";
 import { block, checkout, startCluster } from "../test/cluster.js";
 
 const ROUNDS = 5;
+const TURN = 10;
 const LIVE = 2_000;
 
 const gobench = join(import.meta.dirname, "gobench");
@@ -21,29 +23,44 @@ function median(values: number[]): number {
   return values.toSorted((a, b) => a - b)[values.length >> 1] ?? NaN;
 }
 
-/** Four writes: begin, claim, commit and finish. */
-async function timeSteps(bytes: number, steps: number): Promise<number> {
+/** Milliseconds for an effect (claim and commit), and for the whole step around it (also begin and finish). */
+type Times = Record<"effect" | "step", number>;
+
+async function ourStep(bytes: number): Promise<Times> {
   const payload = "x".repeat(bytes);
   const tool = ledger.protect({ intent: { kind: "lodging" }, provider: "bench", call: () => payload });
-  const times = [];
-  for (let i = 0; i < 2 * steps; i++) {
-    const began = performance.now();
-    await ledger.run({ task: randomUUID(), step: "hotel" }, async () => assert.equal(await tool(payload), payload));
-    times.push(performance.now() - began);
-  }
-  return median(times.slice(steps));
+  const began = performance.now();
+  const effect = await ledger.run({ task: randomUUID(), step: "hotel" }, async () => {
+    const called = performance.now();
+    assert.equal((await tool(payload)).length, bytes);
+    return performance.now() - called;
+  });
+  return { effect, step: performance.now() - began };
 }
 
-for (const [bytes, steps] of [[256, 200], [100_000, 60]] as const) {
-  const added = [];
-  for (let round = 0; round < ROUNDS; round++) {
-    const go = Number(execFileSync(gobench, ["-addr", cluster.addrs.join(), "-bytes", `${bytes}`, "-steps", `${steps}`]));
-    const ours = await timeSteps(bytes, steps);
-    added.push(ours - go);
-    console.log(`  ${bytes} bytes: Go ${go.toFixed(2)} ms, TypeScript ${ours.toFixed(2)} ms`);
-  }
-  console.log(`${bytes} bytes: adds ${median(added).toFixed(2)} ms; worst round ${Math.max(...added).toFixed(2)} ms`);
+const go = spawn(gobench, [cluster.addrs.join()], { stdio: ["pipe", "pipe", "inherit"] });
+async function goStep(bytes: number): Promise<Times> {
+  go.stdin.write(`${bytes}\n`);
+  return JSON.parse(String(await once(go.stdout, "data"))) as Times;
 }
+
+for (const [bytes, steps] of [[256, 400], [100_000, 100]] as const) {
+  for (let round = 1; round <= ROUNDS; round++) {
+    // They take turns, so that whatever else the machine is doing slows both alike.
+    const ours: Times[] = [];
+    const theirs: Times[] = [];
+    while (ours.length < steps) {
+      for (let i = 0; i < TURN; i++) theirs.push(await goStep(bytes));
+      for (let i = 0; i < TURN; i++) ours.push(await ourStep(bytes));
+    }
+    const report = (["effect", "step"] as const).map((part) => {
+      const [a, b] = [median(theirs.map((times) => times[part])), median(ours.map((times) => times[part]))];
+      return `${part}: Go ${a.toFixed(2)} ms, TypeScript adds ${(b - a).toFixed(2)}`;
+    });
+    console.log(`${bytes} bytes, round ${round}: ${report.join("; ")}`);
+  }
+}
+go.stdin.end();
 
 const attempts = await Promise.all(Array.from({ length: LIVE }, () => ledger.begin({ task: randomUUID(), step: "think" })));
 const cpu = process.cpuUsage();

@@ -10,7 +10,7 @@ import type { Life } from "./life.js";
 import { Performer } from "./performer.js";
 import type { AnyProvider } from "./provider.js";
 import { Resolver } from "./resolver.js";
-import { ignore } from "./signals.js";
+import { ignore, type Signal } from "./signals.js";
 
 export interface CallOptions {
   /** Stops the waiting. A write may still land. */
@@ -23,8 +23,6 @@ export class Attempt {
   readonly done = false;
   /** Numbers the attempts at a step, from 1. */
   readonly epoch: number;
-  /** Aborts when the attempt ends. If it was fenced, the reason is a LedgerError with that code. */
-  readonly signal: AbortSignal;
   /** The claims that earlier attempts left, as they were when this one began. Some may be in doubt. */
   readonly earlier: readonly Claim[];
 
@@ -42,12 +40,16 @@ export class Attempt {
     this.#codec = life.bridge.codec;
     this.#serve = serve;
     this.epoch = Number(life.ref.epoch);
-    this.signal = life.signal;
     this.earlier = begun.inherited.map((claim) => claimOf(this.#codec, claim));
     this.#journal = new Journal(life, begun.decisions);
     this.#resolver = new Resolver(life, this.earlier);
     this.#claimer = new Claimer(life, this.#journal, this.#resolver);
     this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer);
+  }
+
+  /** Aborts when the attempt ends. If it was fenced, the reason is a LedgerError with that code. */
+  get signal(): AbortSignal {
+    return this.#life.signal.native;
   }
 
   /**
@@ -71,7 +73,7 @@ export class Attempt {
    * finish, each must be kept, cancelled, or performed again with exactly its intent.
    */
   inherited(options?: CallOptions): Promise<Claim[]> {
-    return this.#life.fly(options?.signal, ({ signal }) => this.#resolver.adoptInherited(signal));
+    return this.#life.fly(options?.signal, (signal) => this.#resolver.adoptInherited(signal));
   }
 
   /** Adopts an effect for good, waiting for its check if need be. If it did not happen, this throws `not_performed`. */
@@ -114,7 +116,7 @@ export class Attempt {
   async finish<T = undefined>(result?: T): Promise<T> {
     const life = this.#life;
     await life.quiet(life.signal);
-    const stored = life.result ?? (await life.fly(undefined, ({ signal }) => this.#finish(encode(this.#codec, "result", result), signal)));
+    const stored = life.result ?? (await life.fly(undefined, (signal) => this.#finish(encode(this.#codec, "result", result), signal)));
     life.dispose();
     return this.#codec.decode(stored) as T;
   }
@@ -132,7 +134,7 @@ export class Attempt {
     return this.release();
   }
 
-  async #finish(result: Uint8Array, signal: AbortSignal): Promise<Uint8Array> {
+  async #finish(result: Uint8Array, signal: Signal): Promise<Uint8Array> {
     await this.#resolver.adoptInherited(signal);
     await this.#journal.flush(signal);
     await this.#life.finishing(result, async () => {
@@ -147,11 +149,11 @@ export class Attempt {
   }
 
   #resolve(token: string, how: "keep" | "cancel", options?: CallOptions): Promise<Claim> {
-    return this.#life.fly(options?.signal, ({ signal }) => this.#resolver.resolve(this.#life.wait(signal), text("token", token), how));
+    return this.#life.fly(options?.signal, (signal) => this.#resolver.resolve(this.#life.wait(signal), text("token", token), how));
   }
 
   async #decide<T>(key: string, value: T, revise: boolean, options?: CallOptions): Promise<T> {
-    const stands = await this.#life.fly(options?.signal, ({ signal }) => this.#journal.decide(this.#noteOf(key, value), revise, signal));
+    const stands = await this.#life.fly(options?.signal, (signal) => this.#journal.decide(this.#noteOf(key, value), revise, signal));
     return this.#codec.decode(stands) as T;
   }
 

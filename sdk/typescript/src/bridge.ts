@@ -6,7 +6,7 @@ import type { Codec } from "./codec.js";
 import { type ErrorCode, isCode, LedgerError, messageOf } from "./errors.js";
 import { Reason } from "./gen/intentledger/v1/ledger_pb.js";
 import { type Error as WireError, OpSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
-import { onAbort } from "./signals.js";
+import { onAbort, type Signal, Stop } from "./signals.js";
 import { batching, type LeaseOrder, type Notice, type Reply, type Request, type Settings, type Start } from "./thread/messages.js";
 
 type OpInit = Extract<NonNullable<MessageInitShape<typeof OpSchema>["request"]>, { case: string }>;
@@ -15,7 +15,7 @@ export type RequestOf<M extends Method> = Extract<OpInit, { case: M }>["value"];
 export type ResponseOf<M extends Method> = Extract<Result["response"], { case: M }>["value"];
 
 interface SendOptions {
-  signal?: AbortSignal;
+  signal?: Signal;
   lease?: LeaseOrder;
   /** The request does not keep the process alive. */
   idle?: boolean;
@@ -34,7 +34,7 @@ export class Bridge {
   readonly #thread: Worker;
   readonly #port: MessagePort;
   readonly #post: (request: Request) => void;
-  readonly #closed = new AbortController();
+  readonly #closed = new Stop();
   readonly #waiting = new Map<number, (reply: Reply) => void>();
   readonly #fenceWatchers = new Map<number, () => void>();
   #lastId = 0;
@@ -55,8 +55,8 @@ export class Bridge {
   }
 
   /** Aborts when the client is closed. */
-  get closed(): AbortSignal {
-    return this.#closed.signal;
+  get closed(): Signal {
+    return this.#closed;
   }
 
   /**
@@ -81,7 +81,7 @@ export class Bridge {
   }
 
   /** Waits until the lease is fresh, and says until when. */
-  async confirmLease(lease: number, signal: AbortSignal): Promise<number> {
+  async confirmLease(lease: number, signal: Signal): Promise<number> {
     return (await this.#ask({ kind: "confirm", id: ++this.#lastId, lease }, { signal })).freshUntil ?? 0;
   }
 

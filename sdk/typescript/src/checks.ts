@@ -74,7 +74,7 @@ export function idempotentCheck<Request = unknown, Receipt = unknown>(keys: Idem
     }
     try {
       const limitMs = Math.min(marginMs / 2, 2 ** 31 - 1);
-      const receipt = await within(limitMs, signal, async (limited) => keys.repeat(claim.request, { token: claim.token, signal: limited }));
+      const receipt = await within(limitMs, signal, async (limited) => keys.repeat(claim.request, { token: claim.token, signal: limited.native }));
       return { outcome: "exists", receipt };
     } catch (error) {
       if (keys.isStoredDecline?.(error) === true) return { outcome: "barred" };

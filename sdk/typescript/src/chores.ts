@@ -135,7 +135,7 @@ export class ChoreWorker {
     const checking = chores[0]?.kind === ChoreKind.CHECK;
     const claims = chores.map((chore) => claimOf(codec, chore.claim));
     const what = checking ? "a check" : "a cancel";
-    const answers = await within(this.#limits.timeoutMs, this.#stop.signal, (signal) => abortable(this.#ask(checking, claims, signal), signal)).catch(
+    const answers = await within(this.#limits.timeoutMs, this.#stop.signal, (signal) => abortable(this.#ask(checking, claims, signal.native), signal)).catch(
       (error: unknown) => {
         if (!(error instanceof Throttled)) this.#warn(what, error);
         return claims.map((): Finding => ({ outcome: error instanceof Throttled ? "throttled" : "unknown" }));

@@ -6,13 +6,13 @@ import { MAX_PAYLOAD } from "./inputs.js";
 import type { Journal, Note } from "./journal.js";
 import type { Flight, Life } from "./life.js";
 import type { Resolver } from "./resolver.js";
-import { GRACE_MS, ignore, within } from "./signals.js";
+import { GRACE_MS, ignore, type Signal, within } from "./signals.js";
 import type { Wait } from "./wait.js";
 
 /** Keeps a Claim well within the ledger's limits. */
 const NOTES_PER_CLAIM = 100;
 
-export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "request" | "budget" | "amount">;
+export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "budget" | "amount"> & { request: Uint8Array };
 type Request = Slot & { claimId: string; decisions: Note[]; waitMs: number };
 
 /**
@@ -35,8 +35,8 @@ export class Claimer {
 
   /** Returns a grant that the flight has taken, or the committed effect in exactly the slot. */
   async claim(flight: Flight, slot: Slot): Promise<{ granted: boolean; differs: boolean; claim: Claim }> {
-    await this.journal.flush(flight.signal, NOTES_PER_CLAIM, MAX_PAYLOAD);
-    const wait = this.life.wait(flight.signal);
+    await this.journal.flush(flight, NOTES_PER_CLAIM, MAX_PAYLOAD);
+    const wait = this.life.wait(flight);
     // The id outlives refusals, so that a late copy of a refused request is a mere repeat.
     let claimId = randomUUID();
     let disowned = this.#disowned.size;
@@ -45,7 +45,7 @@ export class Claimer {
     for (;;) {
       if (disowned !== this.#disowned.size) [claimId, disowned] = [randomUUID(), this.#disowned.size]; // The id's grant may be among them.
       const request = { ...slot, claimId, decisions: this.journal.unsent, waitMs: look ? 0 : wait.next() };
-      const answer = await this.#send(request, flight.signal);
+      const answer = await this.#send(request, flight);
       if (!(answer instanceof LedgerError)) {
         const outcome = { granted: answer.granted, differs: answer.differs, claim: claimOf(this.life.bridge.codec, answer.claim) };
         if (!answer.granted) return outcome;
@@ -88,7 +88,7 @@ export class Claimer {
     return moved;
   }
 
-  async #send(request: Request, signal: AbortSignal) {
+  async #send(request: Request, signal: Signal) {
     signal.throwIfAborted();
     try {
       return await this.life.send("claim", request, signal);
@@ -105,7 +105,7 @@ export class Claimer {
    * Makes sure that a Claim whose caller stopped waiting holds no slot. The only way to
    * learn its token is to repeat it. If that fails, `clear` declines the grant later.
    */
-  async #withdraw(request: Request, signal: AbortSignal): Promise<void> {
+  async #withdraw(request: Request, signal: Signal): Promise<void> {
     const { granted, claim } = must(await this.life.send("claim", { ...request, waitMs: 0 }, signal));
     if (granted && claim && this.#disown(claim.token)) {
       this.journal.journaled(request.decisions);

@@ -38,12 +38,13 @@ function canonical(_key: string, value: unknown): unknown {
 }
 
 export function encode(codec: Codec, field: string, value: unknown): Uint8Array {
-  let bytes;
+  let bytes: unknown;
   try {
     bytes = codec.encode(value);
   } catch (error) {
     throw invalid(`the ${field} cannot be stored: ${messageOf(error)}`, error);
   }
+  if (!(bytes instanceof Uint8Array)) throw invalid(`the codec gave no Uint8Array for the ${field}`);
   if (bytes.length > MAX_PAYLOAD) throw invalid(`the ${field} is ${bytes.length} bytes, and the limit is ${MAX_PAYLOAD}`);
   return bytes;
 }

@@ -1,6 +1,7 @@
 import { must } from "./errors.js";
 import type { Decision } from "./gen/intentledger/v1/ledger_pb.js";
 import type { Life } from "./life.js";
+import type { Signal } from "./signals.js";
 
 export interface Note {
   key: string;
@@ -33,7 +34,7 @@ export class Journal {
   }
 
   /** Returns the value that stands. */
-  async decide(note: Note, revise: boolean, signal: AbortSignal): Promise<Uint8Array> {
+  async decide(note: Note, revise: boolean, signal: Signal): Promise<Uint8Array> {
     const { decision } = must(await this.life.send("decide", { decision: note, revise }, signal));
     if (!decision) throw new Error("intentledger: an answer lacks its decision");
     this.#standing.set(note.key, decision);
@@ -42,7 +43,7 @@ export class Journal {
   }
 
   /** Journals notes one by one, until those left are within the given limits. */
-  async flush(signal: AbortSignal, count = 0, bytes = 0): Promise<void> {
+  async flush(signal: Signal, count = 0, bytes = 0): Promise<void> {
     for (const note of this.unsent) {
       bytes -= note.value.length;
       if (--count < 0 || bytes < 0) await this.decide(note, true, signal);

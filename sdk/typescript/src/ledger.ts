@@ -176,11 +176,11 @@ export class Ledger {
   /** Runs work as the current attempt, and then releases it. Work that hangs is left behind once the caller has given up. */
   async #during<T>(life: Life, attempt: Attempt, work: () => Promise<T>): Promise<T> {
     try {
-      attempt.signal.throwIfAborted();
-      return await this.#bridge.holding(abortable(this.#current.run(attempt, work), life.givenUp.signal));
+      life.signal.throwIfAborted();
+      return await this.#bridge.holding(abortable(this.#current.run(attempt, work), life.givenUp));
     } catch (error) {
       // The work may have seen only that something of its own was aborted.
-      const reason: unknown = attempt.signal.reason;
+      const { reason } = life.signal;
       throw isCode(reason, "fenced") && !isCode(error, "fenced") ? reason : error;
     } finally {
       await this.#bridge.holding(attempt.release());

@@ -2,13 +2,13 @@ import { randomUUID } from "node:crypto";
 import type { Bridge, Method, RequestOf, ResponseOf } from "./bridge.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
-import { abortable, follow, lingering, now, onAbort, within } from "./signals.js";
+import { abortable, follow, lingering, now, onAbort, type Signal, Stop, within } from "./signals.js";
 import type { StepSettings } from "./step.js";
 import { freshUntil } from "./thread/messages.js";
 import { Wait } from "./wait.js";
 
 /** A call of one of the attempt's methods that has not returned yet. It is aborted when the attempt ends. */
-export class Flight extends AbortController {
+export class Flight extends Stop {
   /** It holds a grant, so a release must wait for it. */
   calling = false;
 }
@@ -19,11 +19,11 @@ const ENDED = new LedgerError("ended", "the attempt has finished or was released
 export class Life {
   readonly ref: { task: string; step: string; epoch: bigint };
   /** Aborts when the caller has stopped waiting: by the step's signal, its deadline, or closing the client. */
-  readonly givenUp = new AbortController();
+  readonly givenUp = new Stop();
   /** The step's result, once this attempt has stored it. */
   result: Uint8Array | undefined;
 
-  readonly #ended = new AbortController();
+  readonly #ended = new Stop();
   readonly #deadline: number;
   readonly #lease: number;
   readonly #flights = new Set<Flight>();
@@ -43,11 +43,11 @@ export class Life {
     this.#lease = bridge.newLease(() => this.#hearFenced());
     const timer = step.deadlineMs < Infinity ? setTimeout(() => this.#expire(), step.deadlineMs).unref() : undefined;
     this.#cleanups = [follow(this.givenUp, step.signal), follow(this.givenUp, bridge.closed), () => clearTimeout(timer)];
-    onAbort(this.givenUp.signal, () => this.end(this.givenUp.signal.reason));
+    onAbort(this.givenUp, () => this.end(this.givenUp.reason));
   }
 
-  get signal(): AbortSignal {
-    return this.#ended.signal;
+  get signal(): Stop {
+    return this.#ended;
   }
 
   /** Whether finishing now would cut off none of the attempt's other calls. */
@@ -55,7 +55,7 @@ export class Life {
     return this.#flights.size === 1 && !this.#releasing;
   }
 
-  wait(signal: AbortSignal): Wait {
+  wait(signal: Signal): Wait {
     return new Wait(this.step, this.#deadline, signal);
   }
 
@@ -75,7 +75,7 @@ export class Life {
   }
 
   /** Sends an operation of this attempt, as Bridge.send does. */
-  async send<M extends Method>(method: M, request: RequestOf<M>, signal: AbortSignal): Promise<ResponseOf<M> | LedgerError> {
+  async send<M extends Method>(method: M, request: RequestOf<M>, signal: Signal): Promise<ResponseOf<M> | LedgerError> {
     const answer = await this.bridge.send(method, { ...request, attempt: this.ref } as never, { signal });
     if (isCode(answer, "fenced")) this.end(answer);
     return answer;
@@ -86,7 +86,7 @@ export class Life {
    * a little. If one still has no answer the attempt ends, so that the lease runs out and the
    * claim is checked, rather than staying claimed.
    */
-  async report<M extends "commit" | "fail">(method: M, request: RequestOf<M>, signal: AbortSignal): Promise<ResponseOf<M> | LedgerError> {
+  async report<M extends "commit" | "fail">(method: M, request: RequestOf<M>, signal: Signal): Promise<ResponseOf<M> | LedgerError> {
     try {
       return await lingering(signal, (late) => this.send(method, request, late));
     } catch (error) {
@@ -109,7 +109,7 @@ export class Life {
   }
 
   /** Admits a call. Its flight is aborted by the signal too. */
-  async fly<T>(signal: AbortSignal | undefined, work: (flight: Flight) => Promise<T>): Promise<T> {
+  async fly<T>(signal: Signal | undefined, work: (flight: Flight) => Promise<T>): Promise<T> {
     this.#checkDeadline();
     this.signal.throwIfAborted();
     if (this.result ?? this.#releasing) throw ENDED;
@@ -132,7 +132,7 @@ export class Life {
   }
 
   /** Waits until no call is in flight. */
-  async quiet(signal: AbortSignal): Promise<void> {
+  async quiet(signal: Signal): Promise<void> {
     if (this.#flights.size > 0) await abortable(new Promise<void>((resolve) => this.#onQuiet.push(resolve)), signal);
   }
 
@@ -140,7 +140,7 @@ export class Life {
    * Runs `send` once the lease is known to be fresh, with nothing in between. That is no
    * guarantee, since the process may pause right after, but it stops a zombie that paused before.
    */
-  async whenFresh<T>(signal: AbortSignal, send: () => T): Promise<Awaited<T>> {
+  async whenFresh<T>(signal: Signal, send: () => T): Promise<Awaited<T>> {
     for (;;) {
       this.bridge.catchUp();
       this.#checkDeadline();
@@ -170,7 +170,7 @@ export class Life {
     try {
       if (isCode(this.signal.reason, "fenced", "closed", "ended")) return;
       for (const flight of this.#flights) if (!flight.calling) flight.abort(ENDED);
-      await lingering(this.givenUp.signal, async (late) => {
+      await lingering(this.givenUp, async (late) => {
         await this.quiet(late);
         this.end();
         if (this.result) return;

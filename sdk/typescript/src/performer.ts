@@ -7,7 +7,7 @@ import { integer, oneOf, text } from "./inputs.js";
 import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
 import type { Resolver } from "./resolver.js";
-import { ignore } from "./signals.js";
+import { ignore, type Signal } from "./signals.js";
 
 /** Takes effects from claim, through one call, to their end. */
 export class Performer {
@@ -21,10 +21,10 @@ export class Performer {
   async perform<R>(flight: Flight, effect: Effect<R>): Promise<Performed<R>> {
     const slot = this.#slotOf(effect);
     const policy = oneOf("ifDiffers", effect.ifDiffers ?? "refuse", POLICIES);
-    await this.resolver.adoptInherited(flight.signal);
+    await this.resolver.adoptInherited(flight);
     for (;;) {
       const { granted, differs, claim } = await this.claimer.claim(flight, slot);
-      const held = await (granted ? this.#call(flight, effect, claim) : this.#existing(flight, claim, differs ? policy : "keep"));
+      const held = await (granted ? this.#call(flight, effect, slot, claim) : this.#existing(flight, claim, differs ? policy : "keep"));
       if (held.state === "committed") return { receipt: held.receipt as R, claim: held as Claim<unknown, R>, existed: !granted, differs };
     }
   }
@@ -49,46 +49,54 @@ export class Performer {
     }
     // Only a Resolve with a higher seq disarms a late copy of a cancel.
     if (policy === "keep" && !this.resolver.mayBeCancelled(token)) return held;
-    return this.resolver.resolve(this.life.wait(flight.signal), token, policy === "keep" ? "keep" : "cancel");
+    return this.resolver.resolve(this.life.wait(flight), token, policy === "keep" ? "keep" : "cancel");
   }
 
   /** Makes the one send that a grant allows, and returns the committed claim. */
-  async #call<R>(flight: Flight, effect: Effect<R>, { token, fence }: Claim): Promise<Claim> {
-    const { signal } = flight;
+  async #call<R>(flight: Flight, effect: Effect<R>, slot: Slot, { token, fence }: Claim): Promise<Claim> {
     const progress: { sent?: true; charged?: number } = {};
-    const grant: Grant = { token, fence, signal, charged: (amount) => void (progress.charged = amount) };
+    const grant: Grant = {
+      token,
+      fence,
+      get signal() {
+        return flight.native;
+      },
+      charged: (amount) => void (progress.charged = amount),
+    };
     let receipt: R;
     try {
-      receipt = await this.life.whenFresh(signal, () => {
+      receipt = await this.life.whenFresh(flight, () => {
         progress.sent = true;
         return effect.call(grant);
       });
     } catch (error) {
       if (progress.sent) return this.#recover(flight, token, error);
-      if (!this.life.signal.aborted) await this.life.report("fail", { token, declined: true }, signal).catch(ignore);
+      if (!this.life.signal.aborted) await this.life.report("fail", { token, declined: true }, flight).catch(ignore);
       throw error;
     }
     try {
-      return await this.#commit(signal, effect, token, receipt, progress.charged);
+      const claim = await this.#commit(flight, effect, token, receipt, progress.charged);
+      return claimOf(this.life.bridge.codec, claim && { ...claim, request: slot.request });
     } catch (error) {
       if (isCode(error, "invalid")) {
         // The provider has acted, but this receipt cannot be stored. Its check will bring one.
         this.resolver.loose = true;
-        await this.life.report("fail", { token, declined: false }, signal).catch(ignore);
+        await this.life.report("fail", { token, declined: false }, flight).catch(ignore);
       }
       throw error;
     }
   }
 
   /** Sent even by an attempt that knows it is fenced: the receipt saves a check. */
-  async #commit<R>(signal: AbortSignal, effect: Effect<R>, token: string, value: R, charged: number | undefined): Promise<Claim> {
+  async #commit<R>(signal: Signal, effect: Effect<R>, token: string, value: R, charged: number | undefined) {
     const { codec } = this.life.bridge;
     const receipt = encode(codec, "receipt", value);
     const amount = charged === undefined ? undefined : integer("the amount charged", charged);
     const result = this.#lastWord(effect, receipt);
     const answer = this.life.report("commit", { token, receipt, amount, finish: result !== undefined, result }, signal).then(must);
     if (result) await this.life.finishing(result, async () => (await answer).finished);
-    return claimOf(codec, (await answer).claim);
+    const { claim } = await answer; // It comes without its payloads.
+    return claim && { ...claim, receipt };
   }
 
   /** The step's result, if the commit may also finish the step. */
@@ -107,9 +115,9 @@ export class Performer {
     // Only the call's own Declined counts: one from a nested effect arrives wrapped.
     const declined = cause instanceof Declined;
     try {
-      must(await this.life.report("fail", { token, declined }, flight.signal));
+      must(await this.life.report("fail", { token, declined }, flight));
       this.life.called(flight);
-      const claim = declined ? undefined : await this.resolver.resolve(this.life.wait(flight.signal), token, "keep");
+      const claim = declined ? undefined : await this.resolver.resolve(this.life.wait(flight), token, "keep");
       if (claim?.state === "committed") return claim;
     } catch (error) {
       if (!(error instanceof LedgerError)) throw error;

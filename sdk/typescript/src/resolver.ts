@@ -2,7 +2,7 @@ import { type Claim, claimOf } from "./claim.js";
 import { isCode, must } from "./errors.js";
 import { Resolution } from "./gen/intentledger/v1/ledger_pb.js";
 import type { Life } from "./life.js";
-import { abortable, ignore } from "./signals.js";
+import { abortable, ignore, type Signal } from "./signals.js";
 import type { Wait } from "./wait.js";
 
 /** `hold` adopts provisionally: the drift guard still wants a word on the effect. */
@@ -27,7 +27,7 @@ export class Resolver {
   }
 
   /** Waits for the facts about earlier attempts' claims, and returns the effects that stand. */
-  async adoptInherited(signal: AbortSignal): Promise<Claim[]> {
+  async adoptInherited(signal: Signal): Promise<Claim[]> {
     const wait = this.life.wait(signal);
     for (const [token, inheritance] of this.#inherited) {
       if (inheritance.settled) continue;

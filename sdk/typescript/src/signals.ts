@@ -6,33 +6,62 @@ export function now(): number {
   return Number(process.hrtime.bigint()) / 1e6;
 }
 
-const watchers = new WeakMap<AbortSignal, Set<() => void>>();
-
 /**
- * Runs `react` when the signal aborts, or at once if it has, and returns a way to stop
- * watching. A signal gets one listener however many attempts share it.
+ * An AbortController and its signal in one. A request needs several, and Node's own are slow
+ * to make, so one of those exists only once the caller's code asks for it.
  */
-export function onAbort(signal: AbortSignal | undefined, react: () => void): () => void {
-  if (signal?.aborted) react();
-  if (!signal || signal.aborted) return () => undefined;
-  const all = watchers.get(signal) ?? new Set();
-  if (!watchers.has(signal)) {
-    watchers.set(signal, all);
-    signal.addEventListener("abort", () => {
-      for (const each of all) each();
-    });
+export class Stop {
+  aborted = false;
+  reason: unknown;
+  readonly watchers = new Set<() => void>();
+  #native: AbortController | undefined;
+
+  get native(): AbortSignal {
+    if (!this.#native) follow((this.#native = new AbortController()), this);
+    return this.#native.signal;
   }
-  all.add(react);
-  return () => all.delete(react);
+
+  /** The first reason stands. */
+  abort(reason?: unknown): void {
+    if (this.aborted) return;
+    this.aborted = true;
+    this.reason = reason;
+    for (const react of this.watchers) react();
+  }
+
+  throwIfAborted(): void {
+    if (this.aborted) throw this.reason;
+  }
+}
+
+export type Signal = AbortSignal | Stop;
+
+/** A caller's signal gets one listener, however many attempts share it. */
+const mirrors = new WeakMap<AbortSignal, Stop>();
+
+function mirrorOf(signal: AbortSignal): Stop {
+  const mirror = mirrors.get(signal) ?? new Stop();
+  if (!mirrors.has(signal)) signal.addEventListener("abort", () => mirror.abort(signal.reason));
+  mirrors.set(signal, mirror);
+  return mirror;
+}
+
+/** Runs `react` when the signal aborts, or at once if it has, and returns a way to stop watching. */
+export function onAbort(signal: Signal | undefined, react: () => void): () => void {
+  if (signal?.aborted) react();
+  if (!signal || signal.aborted) return ignore;
+  const { watchers } = signal instanceof Stop ? signal : mirrorOf(signal);
+  watchers.add(react);
+  return () => watchers.delete(react);
 }
 
 /** Makes the controller abort with the signal, until the result is called. */
-export function follow(controller: AbortController, signal: AbortSignal | undefined): () => void {
+export function follow(controller: Stop | AbortController, signal: Signal | undefined): () => void {
   return onAbort(signal, () => controller.abort(signal?.reason));
 }
 
 /** Stops waiting for the promise when the signal aborts, and throws its reason. */
-export function abortable<T>(promise: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+export function abortable<T>(promise: Promise<T>, signal: Signal | undefined): Promise<T> {
   return new Promise((resolve, reject) => {
     const unwatch = onAbort(signal, () => reject(signal?.reason as Error));
     void promise.then(resolve, reject).then(unwatch);
@@ -40,7 +69,7 @@ export function abortable<T>(promise: Promise<T>, signal: AbortSignal | undefine
 }
 
 /** Returns early, without an error, if the signal aborts. An idle sleep does not keep the process alive. */
-export function sleep(ms: number, signal?: AbortSignal, idle = false): Promise<void> {
+export function sleep(ms: number, signal?: Signal, idle = false): Promise<void> {
   return new Promise((resolve) => {
     let unwatch: (() => void) | undefined = undefined;
     const wake = () => {
@@ -55,12 +84,12 @@ export function sleep(ms: number, signal?: AbortSignal, idle = false): Promise<v
 }
 
 /** Runs `work` with a signal that aborts a grace period after the given one. */
-export async function lingering<T>(signal: AbortSignal, work: (late: AbortSignal) => Promise<T>): Promise<T> {
-  const late = new AbortController();
+export async function lingering<T>(signal: Signal, work: (late: Signal) => Promise<T>): Promise<T> {
+  const late = new Stop();
   let timer: NodeJS.Timeout | undefined;
   const unwatch = onAbort(signal, () => (timer = setTimeout(() => late.abort(signal.reason), GRACE_MS)));
   try {
-    return await work(late.signal);
+    return await work(late);
   } finally {
     unwatch();
     clearTimeout(timer);
@@ -68,12 +97,12 @@ export async function lingering<T>(signal: AbortSignal, work: (late: AbortSignal
 }
 
 /** Runs `work` with a signal that aborts with the given one, or after `ms`. */
-export async function within<T>(ms: number, signal: AbortSignal | undefined, work: (limited: AbortSignal) => Promise<T>): Promise<T> {
-  const limited = new AbortController();
+export async function within<T>(ms: number, signal: Signal | undefined, work: (limited: Stop) => Promise<T>): Promise<T> {
+  const limited = new Stop();
   const timer = setTimeout(() => limited.abort(new DOMException(`no answer in ${ms} ms`, "TimeoutError")), ms);
   const unfollow = follow(limited, signal);
   try {
-    return await work(limited.signal);
+    return await work(limited);
   } finally {
     unfollow();
     clearTimeout(timer);

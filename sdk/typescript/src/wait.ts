@@ -1,5 +1,5 @@
 import { LedgerError } from "./errors.js";
-import { now, sleep } from "./signals.js";
+import { now, type Signal, sleep } from "./signals.js";
 import type { StepSettings } from "./step.js";
 
 /** Bounds one request's wait_ms. */
@@ -24,7 +24,7 @@ export class Wait {
   constructor(
     step: StepSettings,
     deadline: number,
-    readonly signal: AbortSignal,
+    readonly signal: Signal,
   ) {
     const left = Math.max(deadline - this.#start, 0);
     this.#limit = Math.min(step.patienceMs, left - Math.min(left / 5, ANSWER_MS));

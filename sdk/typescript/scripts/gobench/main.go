@@ -1,14 +1,14 @@
-// Gobench is the Go side of ../bench.ts. It runs one-effect steps one after another, and
-// prints their median time in milliseconds.
+// Gobench is the Go side of ../bench.ts. Its argument is the nodes' addresses. For each
+// payload size that it reads, it runs a one-effect step and prints the milliseconds taken.
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
-	"flag"
 	"fmt"
 	"log"
-	"slices"
+	"os"
 	"strings"
 	"time"
 
@@ -16,31 +16,31 @@ import (
 )
 
 func main() {
-	addrs := flag.String("addr", "", "the addresses of nodes, separated by commas")
-	size := flag.Int("bytes", 0, "the size of the request, and of the receipt")
-	steps := flag.Int("steps", 0, "how many steps to time, after as many to warm up")
-	flag.Parse()
-	ledger, err := client.New(client.Options{Addrs: strings.Split(*addrs, ",")})
+	ledger, err := client.New(client.Options{Addrs: strings.Split(os.Args[1], ",")})
 	if err != nil {
 		log.Fatal(err)
 	}
-	payload := []byte(strings.Repeat("x", *size))
-	effect := client.Effect{
-		Intent: &client.Intent{Kind: "lodging"}, Provider: "bench", Request: payload,
-		Call: func(context.Context, *client.Grant) ([]byte, error) { return payload, nil },
-	}
-	times := make([]time.Duration, 2**steps)
-	for i := range times {
+	for {
+		var size int
+		if _, err := fmt.Scanln(&size); err != nil {
+			return
+		}
+		payload := bytes.Repeat([]byte("x"), size)
+		var effect time.Duration
 		began := time.Now()
 		_, err := ledger.Run(context.Background(), client.Step{Task: rand.Text(), Name: "hotel"},
 			func(ctx context.Context, a *client.Attempt) ([]byte, error) {
-				_, err := a.Perform(ctx, effect)
+				called := time.Now()
+				_, err := a.Perform(ctx, client.Effect{
+					Intent: &client.Intent{Kind: "lodging"}, Provider: "bench", Request: payload,
+					Call: func(context.Context, *client.Grant) ([]byte, error) { return payload, nil },
+				})
+				effect = time.Since(called)
 				return nil, err
 			})
 		if err != nil {
 			log.Fatal(err)
 		}
-		times[i] = time.Since(began)
+		fmt.Printf(`{"effect": %f, "step": %f}`+"\n", effect.Seconds()*1000, time.Since(began).Seconds()*1000)
 	}
-	fmt.Println(slices.Sorted(slices.Values(times[*steps:]))[*steps/2].Seconds() * 1000)
 }

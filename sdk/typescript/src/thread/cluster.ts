@@ -1,11 +1,12 @@
 import type { LedgerError } from "../errors.js";
 import type { Member } from "../gen/intentledger/v1/stream_pb.js";
-import { ignore, now, onAbort, sleep } from "../signals.js";
+import { ignore, now, onAbort, type Signal, sleep } from "../signals.js";
 import { Link, TICK_MS } from "./link.js";
 import type { Settings } from "./messages.js";
 
 /** Members kept connected besides the seeds, so that there is somewhere to go when a rack is lost. */
 const MAX_STANDBYS = 5;
+const MAX_LEADER_HINTS = 10_000;
 const REFRESH_MS = 10_000;
 /** Short beside the shortest lease: after a full outage, the first node back must be found before leases run out. */
 const REDIAL_MS = 100;
@@ -23,12 +24,14 @@ interface Node {
 }
 
 /**
- * Which nodes exist and which are up. Any node serves any request, so all go to one node,
- * where they batch best, until it gives cause for doubt.
+ * Which nodes exist and which are up. Any node serves any request, so they go to one usual
+ * node, until it gives cause for doubt or an answer names a task's leader.
  */
 export class Cluster {
   readonly #nodes = new Map<string, Node>();
   readonly #waiting = new Set<() => void>();
+  /** Who last served each recent task. It is only a hint. */
+  readonly #leaders = new Map<string, Link>();
   #members: Member[] = [];
   #current: Link | undefined;
 
@@ -49,6 +52,19 @@ export class Cluster {
     return this.#current === avoid ? (this.#other(avoid) ?? avoid) : this.#current;
   }
 
+  /** The link to the node that last served the task, if it is up. */
+  leaderOf(task: string): Link | undefined {
+    const link = this.#leaders.get(task);
+    return link?.failed.aborted ? undefined : link;
+  }
+
+  /** Notes who served a result, which saves the task's next operations a hop. */
+  served(task: string, by: bigint, through: Link): void {
+    const leader = by === 0n ? through : this.#nodes.get(this.#members.find(({ id }) => id === by)?.addr ?? "")?.link;
+    if (this.#leaders.size === MAX_LEADER_HINTS) this.#leaders.clear();
+    this.#leaders.set(task, leader ?? through);
+  }
+
   /** Turns traffic away from a node that answers but cannot serve, as when it is cut off from its peers. */
   doubt(link: Link): void {
     if (this.#current === link) this.#current = this.pick(link);
@@ -62,7 +78,7 @@ export class Cluster {
   }
 
   /** Waits until a dial ends or the signal aborts. */
-  changed(signal: AbortSignal): Promise<void> {
+  changed(signal: Signal): Promise<void> {
     return new Promise((resolve) => {
       let unwatch: (() => void) | undefined = undefined;
       const wake = () => {

@@ -3,7 +3,7 @@ import { type Client, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
 import { LedgerError } from "../errors.js";
 import { type GetRoutesResponse, type Op, type Result, Stream } from "../gen/intentledger/v1/stream_pb.js";
-import { onAbort } from "../signals.js";
+import { onAbort, type Signal } from "../signals.js";
 import { classify, dial, speaksTLS } from "./dial.js";
 import type { Settings } from "./messages.js";
 
@@ -72,7 +72,7 @@ export class Link {
   }
 
   /** Sends an operation once. It returns why the link failed, if it does, and undefined if the signal aborts. */
-  exchange(op: Op, size: number, signal: AbortSignal): Promise<Result | LedgerError | undefined> {
+  exchange(op: Op, size: number, signal: Signal): Promise<Result | LedgerError | undefined> {
     if (this.failed.aborted) return Promise.resolve(this.failed.reason as LedgerError);
     if (signal.aborted) return Promise.resolve(undefined);
     const id = ++this.#lastId;

@@ -2,7 +2,8 @@
 // caller's event loop can neither cost a lease nor make a healthy node look silent.
 import { workerData } from "node:worker_threads";
 import { LedgerError } from "../errors.js";
-import { now, within } from "../signals.js";
+import type { Result } from "../gen/intentledger/v1/stream_pb.js";
+import { now, type Signal, Stop, within } from "../signals.js";
 import { Cluster } from "./cluster.js";
 import { batching, type Reply, type Request, type Start } from "./messages.js";
 import { persist } from "./persist.js";
@@ -14,35 +15,43 @@ const { settings, port } = workerData as Start;
 const post = batching(port);
 const cluster = new Cluster(settings);
 const renewer = new Renewer(cluster, (lease) => post({ kind: "fenced", lease }));
-const running = new Map<number, AbortController>();
+const running = new Map<number, Stop>();
 
 port.on("message", (requests: Request[]) => {
   for (const request of requests) {
-    if (request.kind === "abandon") running.get(request.id)?.abort(null);
+    if (request.kind === "abandon") running.get(request.id)?.abort();
     else if (request.kind === "drop") renewer.drop(request.lease);
     else void answer(request);
   }
 });
 
 async function answer(request: Extract<Request, { kind: "send" | "confirm" }>): Promise<void> {
-  const abandon = new AbortController();
+  const abandon = new Stop();
   running.set(request.id, abandon);
-  const outcome = await (request.kind === "send" ? send(request, abandon.signal) : confirm(request.lease, abandon.signal));
+  const outcome = await (request.kind === "send" ? send(request, abandon) : confirm(request.lease, abandon));
   running.delete(request.id);
   post({ kind: "reply", id: request.id, ...outcome });
 }
 
-async function send({ op, lease }: Extract<Request, { kind: "send" }>, signal: AbortSignal): Promise<Outcome> {
+async function send({ op, lease }: Extract<Request, { kind: "send" }>, signal: Signal): Promise<Outcome> {
   const sentAt = now();
   const result = await persist(cluster, settings, op, signal);
   if (result instanceof LedgerError) return { failure: { code: result.code, message: result.message } };
   if (lease && op.request.case === "begin" && result?.response.case === "begin" && result.response.value.attempt) {
     renewer.add(lease, result.response.value.attempt, op.request.value.leaseMs, sentAt);
   }
+  if (result) dropEchoes(result);
   return { result };
 }
 
-async function confirm(lease: number, signal: AbortSignal): Promise<Outcome> {
+/** A grant and a commit repeat payloads that the caller sent, which would be copied to its thread for nothing. */
+function dropEchoes({ response }: Result): void {
+  if (response.case !== "commit" && !(response.case === "claim" && response.value.granted)) return;
+  const { claim } = response.value;
+  if (claim) claim.request = claim.receipt = new Uint8Array();
+}
+
+async function confirm(lease: number, signal: Signal): Promise<Outcome> {
   const freshUntil = await within(settings.retryMs, signal, (limited) => renewer.confirm(lease, limited));
   if (freshUntil !== undefined || signal.aborted) return { freshUntil };
   return { failure: { code: "unavailable", message: `no node confirmed the lease in ${settings.retryMs} ms` } };

@@ -1,8 +1,7 @@
-import { toBinary } from "@bufbuild/protobuf";
 import { Code } from "@connectrpc/connect";
-import { invalid, LedgerError, messageOf } from "../errors.js";
-import { type Op, OpSchema, type Result } from "../gen/intentledger/v1/stream_pb.js";
-import { sleep, within } from "../signals.js";
+import { invalid, LedgerError } from "../errors.js";
+import type { Op, Result } from "../gen/intentledger/v1/stream_pb.js";
+import { type Signal, sleep, within } from "../signals.js";
 import type { Cluster } from "./cluster.js";
 import type { Link } from "./link.js";
 import type { Settings } from "./messages.js";
@@ -10,6 +9,8 @@ import type { Settings } from "./messages.js";
 // Past these a node would end the stream, and with it everybody's operations. The ledger's own limits are lower.
 const MAX_OP_BYTES = (8 << 20) - 1024;
 const MAX_BUDGETS = 1 << 15;
+/** The most that a tag with a length or a number takes. */
+const FIELD_BYTES = 12;
 
 const PASSING: readonly number[] = [Code.Unavailable, Code.Canceled, Code.DeadlineExceeded];
 
@@ -17,21 +18,25 @@ const PASSING: readonly number[] = [Code.Unavailable, Code.Canceled, Code.Deadli
  * Sends an operation until it has a final answer; every one is safe to repeat. If it must
  * give up, it returns the last failure, or nothing if the signal aborted before there was one.
  */
-export async function persist(cluster: Cluster, settings: Settings, op: Op, signal: AbortSignal): Promise<Result | LedgerError | undefined> {
-  const size = measure(op);
-  if (size instanceof LedgerError) return size;
+export async function persist(cluster: Cluster, settings: Settings, op: Op, signal: Signal): Promise<Result | LedgerError | undefined> {
+  const size = sizeOf(op);
+  if (size > MAX_OP_BYTES) return invalid(`the request is about ${size} bytes, and the limit is ${MAX_OP_BYTES}`);
+  if (op.request.case === "setTask" && Object.keys(op.request.value.budgets).length > MAX_BUDGETS) {
+    return invalid("budgets has far more entries than the limit");
+  }
   const waitMs = op.request.value && "waitMs" in op.request.value ? op.request.value.waitMs : 0;
   const limitMs = Math.min(waitMs + settings.retryMs, 2 ** 31 - 1);
   const outcome = await within(limitMs, signal, (limited) => retry(cluster, settings, op, size, limited));
   return outcome ?? (signal.aborted ? undefined : new LedgerError("unavailable", `no node answered in ${limitMs} ms`));
 }
 
-async function retry(cluster: Cluster, settings: Settings, op: Op, size: number, signal: AbortSignal): Promise<Result | LedgerError | undefined> {
+async function retry(cluster: Cluster, settings: Settings, op: Op, size: number, signal: Signal): Promise<Result | LedgerError | undefined> {
   const failures = { links: 0, denials: 0, unavailable: 0, overloaded: 0 };
+  const task = taskOf(op);
   let last: LedgerError | undefined;
   let avoid: Link | undefined;
   while (!signal.aborted) {
-    const link = cluster.pick(avoid);
+    const link = (task && !last && cluster.leaderOf(task)) || cluster.pick(avoid);
     if (!link) {
       last = cluster.trouble() ?? last;
       if (last?.code === "denied") break;
@@ -49,7 +54,10 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
       if (++failures.links > 3) await backoff(failures.links - 3, signal);
       continue;
     }
-    if (result.response.case !== "error") return result;
+    if (result.response.case !== "error") {
+      if (task) cluster.served(task, result.servedBy, link);
+      return result;
+    }
     const { code, message, refusal } = result.response.value;
     if (PASSING.includes(code)) {
       last = new LedgerError("unavailable", message);
@@ -67,20 +75,20 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
   return last;
 }
 
-/** Encodes the operation once by itself, so that a bad one fails alone. */
-function measure(op: Op): number | LedgerError {
-  if (op.request.case === "setTask" && Object.keys(op.request.value.budgets).length > MAX_BUDGETS) {
-    return invalid("budgets has far more entries than the limit");
-  }
-  try {
-    const size = toBinary(OpSchema, op).length;
-    return size > MAX_OP_BYTES ? invalid(`the request is ${size} bytes, and the limit is ${MAX_OP_BYTES}`) : size;
-  } catch (error) {
-    return invalid(messageOf(error));
-  }
+function taskOf({ request: { value } }: Op): string | undefined {
+  if (value && "task" in value) return value.task;
+  return value && "attempt" in value ? value.attempt?.task : undefined;
+}
+
+/** At least the encoded size. It costs far less than encoding a large request twice. */
+function sizeOf(value: unknown): number {
+  if (value instanceof Uint8Array) return FIELD_BYTES + value.length;
+  if (typeof value === "string") return FIELD_BYTES + Buffer.byteLength(value);
+  if (typeof value !== "object" || value === null) return FIELD_BYTES;
+  return Object.entries(value).reduce((sum, [key, field]) => sum + Buffer.byteLength(key) + sizeOf(field), FIELD_BYTES);
 }
 
 /** Pauses after the n-th failure in a row. The node has already waited for an election, so the first pause is nothing. */
-async function backoff(n: number, signal: AbortSignal): Promise<void> {
+async function backoff(n: number, signal: Signal): Promise<void> {
   if (n > 0) await sleep((Math.min(10 * 2 ** n, 400) * (1 + Math.random())) / 2, signal);
 }

@@ -2,7 +2,7 @@ import { create } from "@bufbuild/protobuf";
 import { LedgerError } from "../errors.js";
 import type { Attempt } from "../gen/intentledger/v1/ledger_pb.js";
 import { OpSchema } from "../gen/intentledger/v1/stream_pb.js";
-import { now, sleep, within } from "../signals.js";
+import { now, type Signal, sleep, within } from "../signals.js";
 import type { Cluster } from "./cluster.js";
 import { type Link, TICK_MS } from "./link.js";
 import { freshUntil, type LeaseOrder } from "./messages.js";
@@ -44,7 +44,7 @@ export class Renewer {
   }
 
   /** Waits until the lease is fresh, and says until when. It returns nothing if the signal aborts first. */
-  async confirm(id: number, signal: AbortSignal): Promise<number | undefined> {
+  async confirm(id: number, signal: Signal): Promise<number | undefined> {
     while (!signal.aborted) {
       const lease = this.#leases.get(id);
       const until = lease ? freshUntil(lease.confirmedAt, lease.ms) : 0;
