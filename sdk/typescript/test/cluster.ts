@@ -19,7 +19,7 @@ export interface Cluster {
 }
 
 /** A port below the range that the system hands out, so that it and its neighbours are probably free. */
-function quietPort(): number {
+export function quietPort(): number {
   return randomInt(10_000, 30_000);
 }
 

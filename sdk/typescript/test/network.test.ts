@@ -9,19 +9,23 @@ import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { Ledger, type LedgerOptions } from "intentledger";
-import { binary, eventually } from "./cluster.js";
+import { binary, eventually, quietPort } from "./cluster.js";
 import { fixture } from "./hotel.js";
 
 const { cluster, ledger, trip } = await fixture(3);
 
-async function listen(server: net.Server): Promise<string> {
-  await once(server.listen(0, "127.0.0.1"), "listening");
+async function listen(server: net.Server, port = 0): Promise<string> {
+  await once(server.listen(port, "127.0.0.1"), "listening");
   return `127.0.0.1:${(server.address() as net.AddressInfo).port}`;
 }
 
+/** An address for a node, which needs the next port too. */
 async function freeAddr(): Promise<string> {
-  const server = net.createServer();
-  return listen(server).finally(() => server.close());
+  const port = quietPort();
+  const servers = [net.createServer(), net.createServer()];
+  const tries = await Promise.allSettled(servers.map((server, i) => listen(server, port + i)));
+  for (const server of servers) server.close();
+  return tries.every(({ status }) => status === "fulfilled") ? `127.0.0.1:${port}` : freeAddr();
 }
 
 /** Stands before the first node. It can swallow answers, as a lost rack does. */
@@ -78,7 +82,8 @@ test("keys and certificates", async (t) => {
   const cli = (...args: string[]) => promisify(execFile)(binary, args, { cwd: dir });
   await Promise.all([cli("certs", "--dir", "ours", "127.0.0.1"), cli("certs", "--dir", "theirs", "127.0.0.1")]);
   const [addrs, caFile, key] = [await freeAddr(), join(dir, "ours/ca.crt"), readFileSync(join(dir, "ours/first.key"), "utf8")];
-  const node = spawn(binary, ["node", "--data", "n0", "--listen", addrs, "--certs", "ours/nodes/127.0.0.1"], { cwd: dir, stdio: "ignore" });
+  const args = ["node", "--data", "n0", "--listen", addrs, "--certs", "ours/nodes/127.0.0.1", "--log-level", "error"];
+  const node = spawn(binary, args, { cwd: dir, stdio: ["ignore", "ignore", "inherit"] });
   t.after(async () => {
     if (node.kill("SIGKILL")) await once(node, "exit");
     rmSync(dir, { recursive: true });
