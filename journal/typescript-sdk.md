@@ -62,4 +62,5 @@ iterators, garbage collection, and JSON, which the Go side does not pay for.
   that was paid. Only `isStoredDecline` bars.
 - **A `Date` is refused as a calendar date.** `new Date("2030-05-03")` is 2 May in New York, and
   `new Date(2030, 4, 3)` is 2 May in UTC when made in Tokyo. Either rule is wrong for half the callers.
-- **No package.json at the repository's root.** npm 11 installs a subfolder of a git URL.
+- **There is a package.json at the repository's root.** I hoped to do without, since npm 11 parses
+  `#path:sdk/typescript` in a git URL. In 11.19 it then drops the path, and fails to find the package.

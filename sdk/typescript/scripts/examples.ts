@@ -43,6 +43,12 @@ async function tryInstall(name: string, spec: string): Promise<void> {
   }
 }
 
+const [root, own] = [checkout, sdk].map((dir) => {
+  const { version, engines, dependencies } = JSON.parse(readFileSync(join(dir, "package.json"), "utf8")) as Record<string, unknown>;
+  return { version, engines, dependencies };
+});
+assert.deepEqual(root, own, "the root's package.json, which serves installs from git, has fallen behind the SDK's");
+
 const tarball = (await run(sdk, "npm", ["pack", "--silent", "--pack-destination", scratch])).trim();
 await tryInstall("tarball", join(scratch, tarball));
-await tryInstall("repository", `git+${pathToFileURL(checkout).href}#path:sdk/typescript`);
+await tryInstall("repository", `git+${pathToFileURL(checkout).href}`);
