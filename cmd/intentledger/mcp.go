@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"time"
-
-	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"intentledger/client"
 	"intentledger/internal/certs"
@@ -68,8 +67,10 @@ func runMCP(ctx context.Context, args []string) error {
 		return usageError{err}
 	}
 	defer ledger.Close()
+	// The live heap is a few megabytes, so by default every large call would start a collection.
+	debug.SetGCPercent(600)
 	if *choresOnly {
 		return proxy.Run(ctx, ledger, nil)
 	}
-	return proxy.Run(ctx, ledger, &mcp.StdioTransport{})
+	return proxy.Run(ctx, ledger, mcpproxy.Stdio{})
 }

@@ -54,7 +54,7 @@ func TestMistakesNameTheirKey(t *testing.T) {
 		{`"provider": "summit"`, `"provider": "summit", "task": "9"`, "tools.summit_reserve.task: may differ"},
 		{`"decimals": 2,`, ``, "tools.harbour_book.decimals: is needed"},
 		{`"token": "reference",`, ``, "tools.harbour_book.token: is needed"},
-		{`200000`, `"200000"`, "budgets.travel: must be of type int64, not string"},
+		{`200000`, `"200000"`, "budgets.travel: must be a whole number"},
 		{`"30m"`, `30`, "providers.harbour.late_call_bound: 30 is not a time"},
 		{`, "text": "^sold out"`, ``, "tools.harbour_book.declined[0]: needs text"},
 		{`^sold out`, `(`, "tools.harbour_book.declined[0].text: error parsing regexp"},

@@ -2,6 +2,7 @@ package mcpproxy
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -84,7 +85,8 @@ func decode(data json.RawMessage, into reflect.Value, key string) error {
 	}
 	err := json.Unmarshal(data, into.Addr().Interface())
 	if bad, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return wrong("must be of type %v, not %s", bad.Type, bad.Value)
+		wanted := map[reflect.Kind]string{reflect.Bool: "true or false", reflect.String: "text, in quotes", reflect.Struct: "text, in quotes", reflect.Pointer: "text, in quotes"}
+		return wrong("must be %s, not %s", cmp.Or(wanted[bad.Type.Kind()], "a whole number in range, with no point or quotes"), clip(string(data)))
 	} else if err != nil {
 		return wrong("%v", err)
 	}

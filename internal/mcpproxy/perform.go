@@ -44,7 +44,9 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 	if err != nil {
 		return notDone("%v. Correct that and call again.", err), nil
 	}
-	c.step, effect.Request = p.timed(step), encode(request{params.Name, c.args})
+	c.step = p.timed(step)
+	encoded := make(chan []byte, 1) // Large arguments take as long as Begin does.
+	go func() { encoded <- encode(request{params.Name, c.args}) }()
 
 	// The agent's cancellation counts only until the call is sent. After that, giving up
 	// would turn an answer that is on its way into a doubt.
@@ -66,6 +68,7 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 	}
 	// The agent need not wait for this write. Its next call at the step does, in the ledger.
 	defer p.releases.Go(func() { _ = attempt.Release(ctx); stop(nil) })
+	effect.Request = <-encoded
 	done, err := c.run(ctx, attempt, effect, known)
 	return c.outcome(ctx, done, err)
 }

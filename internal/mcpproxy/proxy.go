@@ -44,11 +44,11 @@ func Connect(ctx context.Context, c *Config, log *slog.Logger) (*Proxy, error) {
 	p := &Proxy{config: c, log: log, schemas: map[string]*jsonschema.Resolved{}, calls: make(chan struct{}, maxCalls), ready: make(chan struct{})}
 	var err error
 	if p.upstream, err = mcp.NewClient(identity, p.clientOptions()).Connect(ctx, c.Upstream.transport(), nil); err != nil {
-		return nil, fmt.Errorf("upstream: %w", err)
+		return nil, fmt.Errorf("upstream: %w", withoutURL(err))
 	}
 	tools, err := p.upstreamTools(ctx)
 	if err != nil {
-		err = fmt.Errorf("upstream: %w", err)
+		err = fmt.Errorf("upstream: %w", withoutURL(err))
 	} else {
 		err = c.fit(tools)
 	}
@@ -80,7 +80,9 @@ func (p *Proxy) Run(ctx context.Context, ledger *client.Client, agent mcp.Transp
 	}
 	serving, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	go func() { stop(errors.Join(errors.New("the upstream closed its connection"), p.upstream.Wait())) }()
+	go func() {
+		stop(errors.Join(errors.New("the upstream closed its connection"), withoutURL(p.upstream.Wait())))
+	}()
 
 	// Chores outlast ctx, since a call in progress may be waiting for its check.
 	working, stopWork := context.WithCancel(context.WithoutCancel(ctx))

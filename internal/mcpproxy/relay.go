@@ -88,7 +88,7 @@ func unwrapped(err error) error {
 	if wire := upstreamError(err); wire != nil {
 		return wire
 	}
-	return err
+	return withoutURL(err)
 }
 
 // clientOptions pass the upstream's notifications on. They announce no capabilities, and

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"slices"
@@ -49,7 +50,15 @@ func (p *Proxy) send(ctx context.Context, name string, args any, meta mcp.Meta) 
 	if err == nil && result.NeedsInput() {
 		err = errors.New("the tool asked for more input, which this proxy cannot pass on")
 	}
-	return answer{result, err}
+	return answer{result, withoutURL(err)}
+}
+
+// withoutURL keeps the upstream's address, which may hold a key, from models and logs.
+func withoutURL(err error) error {
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		return failed.Err
+	}
+	return err
 }
 
 // forwardable leaves out the metadata that describes the agent's session, and not the proxy's.

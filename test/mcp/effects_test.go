@@ -47,6 +47,12 @@ func TestProxy(t *testing.T) {
 		"bad arguments claim nothing":                   badArguments,
 		"only declared tools are offered":               onlyDeclaredTools,
 		"resources and prompts pass":                    passThrough,
+		"notifications pass":                            notifications,
+		"a fencing check bars the token":                fencing,
+		"chores run with no agent":                      choresOnly,
+		"a signal lets calls end":                       terminated,
+		"headers go upstream, and its URL nowhere":      headersAndURL,
+		"the proxy ends with its upstream":              upstreamEnds,
 		"a command as the upstream":                     commandUpstream,
 		"the file must fit the upstream":                misfit,
 	} {
@@ -160,6 +166,57 @@ func bar(w *world) {
 	a.expect(summit("Full"), `error: Not done: .*had no effect`)
 	a.expect(harbour("Quayside"), `ok`)
 	w.holds("Quayside")
+}
+
+func fencing(w *world) {
+	w.set("tools.harbour_book.declined", "")
+	w.set("providers.harbour.late_call_bound", "")
+	w.set("providers.harbour.check.absent", "")
+	w.set("providers.harbour.check.barred", `[{"path": "bookings", "equals": []}]`)
+	a := w.start()
+	a.expect(harbour("Full"), `error: Not done: .*had no effect`)
+	a.expect(summit("Alpine"), `ok`)
+	w.holds("Alpine")
+}
+
+func choresOnly(w *world) {
+	worker := w.command("--chores-only")
+	if err := worker.Start(); err != nil {
+		w.Fatal(err)
+	}
+	w.Cleanup(func() {
+		if err := errors.Join(worker.Process.Signal(syscall.SIGTERM), worker.Wait()); err != nil {
+			w.Error(err)
+		}
+	})
+	w.set("providers.harbour", `{}`)
+	w.AfterNextBooking(func() error { return errors.New("gateway timeout") })
+	w.start().expect(harbour("Quayside"), `ok: .*confirmed that it took effect`)
+}
+
+func terminated(w *world) {
+	w.set("providers.harbour", `{}`)
+	a := w.start()
+	w.AfterNextBooking(func() error {
+		defer time.Sleep(200 * time.Millisecond)
+		return a.proxy.Process.Signal(syscall.SIGTERM)
+	})
+	a.call(w.Context(), harbour("Quayside"))
+	_ = a.Wait()
+	w.start().expect(harbour("Quayside"), repeated)
+}
+
+func TestNothingIsSentWithoutTheLedger(t *testing.T) {
+	cluster := clustertest.Start(t, 1)
+	w := newWorld(t, cluster.Addrs())
+	w.set("wait", `"1s"`)
+	a := w.start()
+	if err := cluster.Nodes[0].Kill(); err != nil {
+		t.Fatal(err)
+	}
+	a.expect(harbour("Quayside"), `error: Not done: the ledger`)
+	a.expect(tool("search_hotels"), `ok`)
+	w.holds()
 }
 
 func abandonedCall(w *world) {

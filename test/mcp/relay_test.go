@@ -5,9 +5,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -73,6 +79,68 @@ func passThrough(w *world) {
 		if wire, ok := errors.AsType[*jsonrpc.Error](err); !ok || wire.Code != 4242 || wire.Message != "which city?" {
 			w.Errorf("the upstream's error became %v", err)
 		}
+	}
+}
+
+func notifications(w *world) {
+	heard := make(chan string, 8)
+	w.client = &mcp.ClientOptions{
+		ToolListChangedHandler:      func(context.Context, *mcp.ToolListChangedRequest) { heard <- "tools" },
+		ProgressNotificationHandler: func(_ context.Context, req *mcp.ProgressNotificationClientRequest) { heard <- req.Params.Message },
+	}
+	expect := func(want string) {
+		select {
+		case got := <-heard:
+			if got != want {
+				w.Errorf("the agent heard %q, want %q", got, want)
+			}
+		case <-time.After(20 * time.Second):
+			w.Errorf("the agent never heard %q", want)
+		}
+	}
+	w.Server.AddTool(&mcp.Tool{Name: "search_hotels", InputSchema: object{"type": "object"}}, func(ctx context.Context, req *mcp.CallToolRequest) (*mcp.CallToolResult, error) {
+		defer expect("halfway")
+		return nil, req.Session.NotifyProgress(ctx, &mcp.ProgressNotificationParams{ProgressToken: req.Params.GetProgressToken(), Message: "halfway"})
+	})
+	a, search := w.start(), tool("search_hotels")
+	search.SetProgressToken("p")
+	a.expect(search, `ok`)
+	w.Server.RemoveTools("harbour_find")
+	expect("tools")
+}
+
+func headersAndURL(w *world) {
+	var broken atomic.Bool
+	handler := w.Handler()
+	upstream := httptest.NewServer(http.HandlerFunc(func(res http.ResponseWriter, req *http.Request) {
+		if broken.Load() || req.Header.Get("Authorization") != "Bearer "+w.trip {
+			panic(http.ErrAbortHandler)
+		}
+		handler.ServeHTTP(res, req)
+	}))
+	w.Cleanup(upstream.Close)
+	w.url = upstream.URL + "?key=secret"
+	w.set("upstream.headers", `{"Authorization": "Bearer {env.TRIP_ID}"}`)
+	w.set("wait", `"1s"`)
+	a := w.start()
+	broken.Store(true)
+	if text := a.expect(harbour("Quayside"), unknown+".*"); strings.Contains(text, "secret") {
+		w.Error(text)
+	}
+}
+
+func upstreamEnds(w *world) {
+	pidFile := filepath.Join(w.TempDir(), "pid")
+	w.set("upstream", fmt.Sprintf(`{"command": ["sh", "-c", "echo $$ >\"$1\"; exec \"$0\" be-the-upstream", %q, %q]}`, os.Args[0], pidFile))
+	a := w.start()
+	text, _ := os.ReadFile(pidFile)
+	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err != nil || syscall.Kill(pid, syscall.SIGKILL) != nil {
+		w.Fatalf("the upstream's id is %q", text)
+	}
+	_ = a.Wait()
+	if _ = a.Close(); a.proxy.ProcessState.ExitCode() != 1 {
+		w.Errorf("the proxy ended with %v", a.proxy.ProcessState)
 	}
 }
 

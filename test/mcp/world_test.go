@@ -40,6 +40,7 @@ type world struct {
 	addrs     []string
 	url, trip string
 	config    object
+	client    *mcp.ClientOptions
 	protocol  string // The agent's; by default the newest.
 }
 
@@ -102,7 +103,7 @@ type agent struct {
 func (w *world) start() *agent {
 	cmd, log := w.command(), new(bytes.Buffer)
 	cmd.Stderr = log
-	session, err := mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).
+	session, err := mcp.NewClient(&mcp.Implementation{Name: "test"}, w.client).
 		Connect(w.Context(), &mcp.CommandTransport{Command: cmd}, &mcp.ClientSessionOptions{ProtocolVersion: w.protocol})
 	if err != nil {
 		w.Fatalf("%v\n%s", err, log)
