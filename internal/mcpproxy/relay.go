@@ -36,6 +36,7 @@ func (p *Proxy) relay(next mcp.MethodHandler) mcp.MethodHandler {
 	return func(ctx context.Context, method string, req mcp.Request) (mcp.Result, error) {
 		switch params := req.GetParams().(type) {
 		case *mcp.CallToolParamsRaw:
+			restoreArguments(params, req.GetExtra())
 			result, err := p.callTool(ctx, params)
 			return result, unwrapped(err)
 		case *mcp.ListToolsParams:

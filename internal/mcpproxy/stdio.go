@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
 	"os"
 	"sync"
 
@@ -67,6 +68,7 @@ func (c *stdioConn) decode(line []byte) (jsonrpc.Message, error) {
 	msg, err := jsonrpc.DecodeMessage(line)
 	if req, ok := msg.(*jsonrpc.Request); ok && req.IsCall() {
 		c.awaited.Store(req.ID, true)
+		setArgumentsAside(req)
 	} else if ok && req.Method == "notifications/cancelled" {
 		var params mcp.CancelledParams
 		_ = json.Unmarshal(req.Params, &params) // A malformed one names no call.
@@ -74,6 +76,25 @@ func (c *stdioConn) decode(line []byte) (jsonrpc.Message, error) {
 		c.awaited.Delete(id)
 	}
 	return msg, err
+}
+
+// argumentsAside is the header in which a tool call's arguments pass the SDK's server. That
+// has no use for them, but would scan them six times on its way to the other parameters.
+const argumentsAside = "Arguments"
+
+func setArgumentsAside(req *jsonrpc.Request) {
+	var params map[string]json.RawMessage
+	if req.Method == "tools/call" && parseJSON(req.Params, &params) == nil && params["arguments"] != nil {
+		req.Extra = &mcp.RequestExtra{Header: http.Header{argumentsAside: {string(params["arguments"])}}}
+		delete(params, "arguments")
+		req.Params = encode(params)
+	}
+}
+
+func restoreArguments(params *mcp.CallToolParamsRaw, extra *mcp.RequestExtra) {
+	if extra != nil && extra.Header[argumentsAside] != nil {
+		params.Arguments = json.RawMessage(extra.Header.Get(argumentsAside))
+	}
 }
 
 func (c *stdioConn) Write(_ context.Context, msg jsonrpc.Message) error {
