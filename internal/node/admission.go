@@ -24,7 +24,7 @@ const (
 
 	minRetryAfter = 50 * time.Millisecond
 	maxRetryAfter = 5 * time.Second
-	// Each task that was shed adds this to the wait of all, which bounds how often they ask.
+	// Each task in the line adds this to the wait of all, which bounds how often they ask.
 	retrySpacing = 100 * time.Microsecond
 )
 
@@ -89,7 +89,7 @@ func (n *Node) weighBacklog() {
 // admit lets a call through to a local leader, or refuses it.
 func (n *Node) admit(c *Call) bool {
 	op := c.Command.GetOp()
-	if n.overloadedAt != 0 && n.backlog > n.limit/4 && (op.GetBegin() != nil || op.GetSetTask() != nil) {
+	if n.overloadedAt != 0 && (op.GetBegin() != nil || op.GetSetTask() != nil) {
 		if wait := n.retryAfter(c); wait > 0 {
 			n.shedAt = n.now
 			c.finish(&wire.Reply{Result: wire.Failed(&v1.Error{
@@ -117,10 +117,18 @@ func (n *Node) retryAfter(c *Call) time.Duration {
 	place, fingerprint := &n.shed[hash%uint64(len(n.shed))], uint16(hash>>32)|1
 	switch {
 	case *place == fingerprint:
+		// A long line gets only the idle moments. A short one must not wait for those.
+		if n.backlog <= n.limit/16 || n.backlog <= n.limit && n.shedTasks < n.limit {
+			*place = 0
+			n.shedTasks = max(n.shedTasks-1, 0)
+			return 0
+		}
 		return min(minRetryAfter+time.Duration(n.shedTasks)*retrySpacing, maxRetryAfter)
 	case n.backlog > n.limit:
+		if *place == 0 {
+			n.shedTasks++
+		}
 		*place = fingerprint
-		n.shedTasks++
 		return minRetryAfter
 	}
 	return 0

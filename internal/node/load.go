@@ -11,7 +11,7 @@ import (
 const (
 	weighEvery = time.Second
 	// slightLoad, in requests a second, is too little to move a leader for.
-	slightLoad = 4000
+	slightLoad = 6000
 	// A peer must have been much less busy for this many weighings in a row.
 	patientWeighings = 3
 
