@@ -162,6 +162,16 @@ func (n *Node) Flush() (more bool) {
 			g.replica.Flush(n.writing == nil)
 		}
 	}
+	n.writeLog()
+	n.sendEnvelopes()
+	// Clients wait for what leaders apply, and nobody waits for followers.
+	for _, leading := range [...]bool{true, false} {
+		for _, g := range awake {
+			if g.replica != nil && g.replica.Serving() == leading {
+				g.replica.Apply()
+			}
+		}
+	}
 	n.weighBacklog()
 	n.writeLog()
 	n.sendEnvelopes()

@@ -102,6 +102,9 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 	default:
 		return
 	}
+	if t := m.GetType(); t == pb.MsgApp || t == pb.MsgHeartbeat {
+		r.delayCommit(m)
+	}
 	r.step(m)
 }
 

@@ -73,7 +73,7 @@ func (r *Replica) startRaft() {
 
 // Flush carries out what Raft has decided since the last call. It proposes the queued
 // requests only if propose is true: while the log is busy they would wait anyway, and
-// meanwhile the batch grows.
+// meanwhile the batch grows. Apply must follow in the same pass.
 func (r *Replica) Flush(propose bool) {
 	if !r.running() {
 		return
@@ -99,8 +99,7 @@ func (r *Replica) Flush(propose bool) {
 		switch m.GetType() {
 		case pb.MsgStorageAppend:
 		case pb.MsgStorageApply:
-			r.apply(m.Entries)
-			r.deliver(m.Responses)
+			r.committed = m
 		case pb.MsgVote:
 			// A candidate that could forget its term could also tell a restarted voter that
 			// the term never began, and be given a second vote in it.
@@ -110,6 +109,17 @@ func (r *Replica) Flush(propose bool) {
 		}
 	}
 	r.serveReads(rd.ReadStates)
+}
+
+// Apply runs the entries that Flush found committed. It is the slow part of a pass, so the
+// node first gives the disk and its peers their work.
+func (r *Replica) Apply() {
+	m := r.committed
+	if r.committed = nil; m != nil && !r.closed {
+		r.apply(m.Entries)
+		r.deliver(m.Responses)
+		r.serveReads(nil)
+	}
 }
 
 func (r *Replica) afterSync(f func()) {

@@ -117,9 +117,11 @@ type Replica struct {
 	serving bool
 	closed  bool
 
-	synced  storage.Point // the end of the durable log
-	applied storage.Point
+	synced    storage.Point // the end of the durable log
+	applied   storage.Point
+	committed *pb.Message // from Flush to Apply
 
+	lag
 	membership
 	standing
 	election

@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A busy follower applies its entries in runs. A task's commands come a few milliseconds
+// apart, so within a run all but the first find the task in the processor's cache. A run is
+// also the most that this adds to the work of a new leader, about a millisecond.
+const (
+	runEvery = 40 * time.Millisecond
+	runBytes = 192 << 10
+)
+
+type lag struct {
+	runAt    time.Duration
+	gathered int // bytes of entries since the last run
+}
+
+// delayCommit hides a leader's commit index until the next run is due. To Raft that is a
+// leader that has yet to learn of the commit, and every append and heartbeat repeats it.
+func (r *Replica) delayCommit(m *pb.Message) {
+	for _, e := range m.Entries {
+		r.gathered += len(e.Data)
+	}
+	switch now := r.host.Now(); {
+	case m.GetCommit() <= r.applied.Index || len(r.unapplied) > 0:
+	case now < r.runAt && r.gathered < runBytes:
+		m.Commit = nil
+	default:
+		r.runAt, r.gathered = now+r.jitter(runEvery), 0
+	}
+}
