@@ -130,7 +130,7 @@ func (n *Node) tickDisk() {
 // saveDirectory keeps the node's copy, so that it can serve after a restart while the
 // directory has no majority.
 func (n *Node) saveDirectory() {
-	if m := n.dir; m != n.stored && !n.savingOwn && n.now >= n.saveOwnAt {
+	if m := n.dir; m != n.stored && !n.savingOwn && n.now >= n.saveOwnAt && n.retire() {
 		n.storeOwn(m.Directory, n.id, func() {
 			n.stored = m
 			n.place(replica.Unknown)

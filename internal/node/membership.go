@@ -49,6 +49,20 @@ func (n *Node) enter(d *wire.Directory, id uint64, trust replica.Trust) {
 
 func (n *Node) holds(group uint32) bool { return slices.Contains(n.stored.Replicas(group), n.id) }
 
+// retire silences the replicas that will be erased once the node's directory is stored. It
+// returns false if that directory is too old to store: a later plan has brought one of them
+// back into its group, which may count on it already.
+func (n *Node) retire() bool {
+	unwanted := slices.DeleteFunc(n.Replicas(), func(r *replica.Replica) bool { return slices.Contains(n.dir.Replicas(r.Group()), n.id) })
+	if slices.ContainsFunc(unwanted, func(r *replica.Replica) bool { return r.Plan() > n.dir.Placements[r.Group()].Plan }) {
+		return false
+	}
+	for _, r := range unwanted {
+		r.Close()
+	}
+	return true
+}
+
 // place opens and erases replicas until they match the stored directory.
 func (n *Node) place(trust replica.Trust) {
 	for _, p := range n.all {

@@ -32,6 +32,14 @@ type membership struct {
 // Place tells the replica what the directory now wants.
 func (r *Replica) Place(p *wire.Placement) { r.placement = p }
 
+// Plan is the latest of the directory's plans that the replica's log has heard of.
+func (r *Replica) Plan() uint64 {
+	if n := len(r.unapplied); n > 0 {
+		return r.unapplied[n-1].Plan
+	}
+	return r.config.Plan
+}
+
 func decodeConfig(data []byte) *wire.Config {
 	c := &wire.Config{}
 	if err := c.UnmarshalVT(data); err != nil {
@@ -164,7 +172,11 @@ func (r *Replica) reconcile() {
 			return
 		}
 	}
-	switch ready := func(id uint64) bool { return slices.Contains(learners, id) && r.caughtUp(id) }; {
+	// A learner that holds this Config knows the plan, and so will not be erased under an earlier one.
+	ready := func(id uint64) bool {
+		return slices.Contains(learners, id) && r.caughtUp(id) && r.progress(id).Match >= now.Index
+	}
+	switch {
 	case len(missing) == 0:
 		next.Settled = true
 		r.proposeConfig(next, pb.ConfChangeTransitionAuto, changes(pb.ConfChangeUpdateNode, r.self))
