@@ -124,13 +124,13 @@ func (h *history) renewViews(p *process, replicas []*replica.Replica) (views []*
 		if i := slices.IndexFunc(p.views, func(v *view) bool { return v.Replica == r }); i >= 0 {
 			views = append(views, p.views[i])
 		} else {
-			views = append(views, &view{Replica: r, history: h.group(r.Group()), log: p.store.Log.Group(r.Group())})
+			v := &view{Replica: r, history: h.group(r.Group()), log: p.store.Log.Group(r.Group())}
+			h.judgeOpening(p, v)
+			views = append(views, v)
 		}
 	}
 	return views
 }
-
-func (p *process) id() uint64 { return p.dir.Named(p.member.Name).GetId() }
 
 // view returns nil if the process has no replica of the group.
 func (p *process) view(group uint32) *view {
@@ -162,7 +162,7 @@ func (p *process) inGoodStanding() bool {
 func (h *history) watchLeader(p *process, v *view) {
 	g := v.history
 	term, _, _ := v.log.HardState()
-	if v.Leader() != 0 && v.Leader() == p.id() {
+	if v.Leader() == p.id && p.id != 0 {
 		switch known := g.reigns[term].leader; known {
 		case p:
 		case nil:

@@ -48,3 +48,12 @@ func (h *history) onMajority(g *groupHistory, entry storage.Point, configs []*wi
 	}
 	return slices.ContainsFunc(configs, func(c *wire.Config) bool { return holds(c.Voters) && holds(c.Outgoing) })
 }
+
+// judgeOpening demands that only a fault, or an operator's word, leaves a voter without its data.
+func (h *history) judgeOpening(p *process, v *view) {
+	g := v.history
+	config := g.configs[len(g.configs)-1]
+	if v.log.Last().Index == 0 && !p.suspect && g.givenUp == nil && slices.Contains(slices.Concat(config.Voters, config.Outgoing), p.id) {
+		h.fail(checkDurable, "%v has erased group %d, in which it votes: %v", p, v.Group(), config)
+	}
+}

@@ -13,9 +13,14 @@ import (
 // maxNewcomers bounds the nodes that join in one run.
 const maxNewcomers = 3
 
-func (a *actor) addNode(via *machine) {
-	if len(a.machines) < a.nodes+maxNewcomers && a.history.present(via) {
-		a.addMachine(via.member.PeerAddr, nodeName(0))
+// addNode gives it every member to join through, because any of them may be removed meanwhile.
+func (a *actor) addNode(*machine) {
+	var join []string
+	for _, m := range a.history.dir.Present() {
+		join = append(join, m.PeerAddr)
+	}
+	if len(a.machines) < a.nodes+maxNewcomers {
+		a.addMachine(join...)
 	}
 }
 

@@ -24,6 +24,7 @@ type process struct {
 	node  *node.Node
 	store *storage.Disk
 	dir   *directory.Map // nil while the node is outside any cluster
+	id    uint64
 
 	clock    time.Duration
 	passedAt time.Duration
@@ -138,5 +139,6 @@ func (p *process) Send(addr string, e *wire.Envelope) { p.w.send(p, addr, e) }
 // Publish implements node.Env.
 func (p *process) Publish(d *wire.Directory) {
 	p.dir = directory.NewMap(d)
+	p.id = cmp.Or(p.id, p.dir.Named(p.member.Name).GetId())
 	p.w.history.published(p, d)
 }
