@@ -64,3 +64,11 @@ iterators, garbage collection, and JSON, which the Go side does not pay for.
   `new Date(2030, 4, 3)` is 2 May in UTC when made in Tokyo. Either rule is wrong for half the callers.
 - **There is a package.json at the repository's root.** I hoped to do without, since npm 11 parses
   `#path:sdk/typescript` in a git URL. In 11.19 it then drops the path, and fails to find the package.
+
+## Under load
+
+A throwaway script ran 100 callers from one address, with 2 s leases and 5% of calls losing their answer. It froze
+the nodes in turn, twelve times for 3 s, and then killed one. All 133,562 steps succeeded, each with one booking and
+one commit. The slowest step around a freeze usually took under 0.5 s. Eleven took 4 to 10.5 s, and each of those had
+lost its answer and was waiting for its first check to be handed out. That is about one or two chore timeouts, so I
+suspect chores sent through the frozen node. I did not confirm it.
