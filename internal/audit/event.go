@@ -68,7 +68,7 @@ const (
 	Cancel
 	Finish
 	Inherited // a claim that came with Begin
-	Saw       // a claim in any other answer
+	Saw       // a claim in any other answer; with no Epoch, a worker's
 	read      // Seq: the length of the list
 
 	// From a provider's own records: Provider.

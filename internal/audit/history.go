@@ -66,7 +66,7 @@ func (h *history) writeEvent(task uint32, e *Event, list []Entry) {
 		Seq: e.Seq, Amount: e.Amount, Booking: e.Booking, Sum: e.Sum, Zombie: e.Zombie,
 	}
 	asks := e.What == Claim || e.What == Wanted
-	if e.What <= Inherited || e.What == Called {
+	if e.What <= Inherited || e.Epoch > 0 {
 		l.Step = new(e.Step)
 	}
 	if e.What >= Begin && e.What <= Finish || e.What == Called {

@@ -78,6 +78,9 @@ func (o *Options) describe(e *Event) string {
 	case Parked:
 		return fmt.Sprintf("%s parked behind %s", who, e.Token)
 	case Inherited, Saw:
+		if e.Epoch == 0 {
+			who = "a worker"
+		}
 		return fmt.Sprintf("%s %s %s: %s", who, e.What, e.Token, e.State)
 	case read:
 		return fmt.Sprintf("a read begun at %s lists %d", clock(e.Since), e.Seq)

@@ -25,9 +25,10 @@ const (
 
 // prober times linearizable reads of one empty task in each partition.
 type prober struct {
-	client  *client.Client
-	tasks   []string
-	running sync.WaitGroup
+	client *client.Client
+	tasks  []string
+	// A probe is waiting until its partition first answers.
+	waiting, running sync.WaitGroup
 }
 
 func newProber(ctx context.Context, cluster *nodes.Cluster, o client.Options) (*prober, error) {
@@ -53,6 +54,7 @@ func (p *prober) watch(ctx context.Context, began time.Time, length time.Duratio
 	s, gap := new(report.Service), max(minProbeGap, probeGap*time.Duration(len(p.tasks)))
 	var mu sync.Mutex
 	for _, task := range p.tasks {
+		p.waiting.Add(1)
 		p.running.Go(func() {
 			serving, longest := p.probe(ctx, task, began, length+probeAfter, gap)
 			mu.Lock()
@@ -65,6 +67,8 @@ func (p *prober) watch(ctx context.Context, began time.Time, length time.Duratio
 }
 
 func (p *prober) probe(ctx context.Context, task string, began time.Time, length, gap time.Duration) (serving, longest time.Duration) {
+	answered := sync.OnceFunc(p.waiting.Done)
+	defer answered()
 	for serving = report.Forever; serving == report.Forever || time.Since(began) < length; time.Sleep(gap) {
 		sent := time.Now()
 		_, err := p.client.GetTask(ctx, task)
@@ -72,6 +76,7 @@ func (p *prober) probe(ctx context.Context, task string, began time.Time, length
 			break
 		}
 		serving = min(serving, time.Since(began))
+		answered()
 	}
 	return serving, longest
 }

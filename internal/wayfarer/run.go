@@ -120,8 +120,10 @@ func (r *run) startNodes(ctx context.Context) (stop func(), err error) {
 		}
 	}
 	if r.cluster, err = nodes.Start(ctx, o, r.fail); err != nil {
-		tidy()
-		return nil, errors.Join(err, r.failures())
+		if os.Remove(o.Dir) != nil { // It is not empty.
+			err = fmt.Errorf("%w\nthe nodes' logs are in %s", err, o.Dir)
+		}
+		return nil, errors.Join(fmt.Errorf("start the nodes: %w", err), r.failures())
 	}
 	fmt.Fprintf(r.Progress, "%d nodes serve at %s\n", o.Nodes, strings.Join(r.cluster.ClientOptions().Addrs, ","))
 	return func() { r.cluster.Stop(); tidy() }, nil
@@ -152,7 +154,9 @@ func (r *run) play(ctx context.Context) {
 		faults.Go(func() { r.playRandomFaults(working) })
 	}
 	r.sleepUntil(working, r.w.Duration)
-	faults.Wait()
+	if faults.Wait(); r.prober != nil {
+		r.prober.waiting.Wait()
+	}
 	r.firm.Drain(working)
 	r.report.DrainedS = report.In(time.Second, r.firm.Now()-r.w.Duration)
 	timeUp()
