@@ -6,7 +6,7 @@ import socket
 import subprocess
 import time
 import uuid
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -44,18 +44,23 @@ def binary(tmp_path_factory):
     return folder / "intentledger"
 
 
-@pytest.fixture(scope="session", autouse=True)
-def cluster(binary, tmp_path_factory):
-    folder, base = tmp_path_factory.mktemp("cluster"), free_ports(6)
-    addresses = [f"127.0.0.1:{base + 2 * i}" for i in range(3)]
-    os.environ.update(INTENTLEDGER_ADDR=",".join(addresses), INTENTLEDGER_KEY="", INTENTLEDGER_CA="")
-    os.environ.update(LANGSMITH_TRACING="false", no_proxy="127.0.0.1")
-    with subprocess.Popen([binary, "dev", "--dir", folder, "--base-port", str(base)]) as dev:
+@contextmanager
+def dev_cluster(binary, folder, nodes):
+    base = free_ports(2 * nodes)
+    with subprocess.Popen([binary, "dev", "--dir", folder, "--nodes", str(nodes), "--base-port", str(base)]) as dev:
         try:
             eventually((folder / "cluster.json").exists)
-            yield addresses
+            yield [f"127.0.0.1:{base + 2 * i}" for i in range(nodes)]
         finally:
             dev.terminate()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def cluster(binary, tmp_path_factory):
+    os.environ.update(INTENTLEDGER_KEY="", INTENTLEDGER_CA="", LANGSMITH_TRACING="false", no_proxy="127.0.0.1")
+    with dev_cluster(binary, tmp_path_factory.mktemp("cluster"), 3) as addresses:
+        os.environ["INTENTLEDGER_ADDR"] = ",".join(addresses)
+        yield addresses
 
 
 @pytest.fixture

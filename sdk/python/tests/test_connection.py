@@ -4,7 +4,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import eventually, free_ports
+from conftest import dev_cluster, eventually, free_ports
 
 from intentledger import Denied, Intent, Invalid, Ledger, Unavailable
 from intentledger._core.link import Link
@@ -116,3 +116,14 @@ def test_the_largest_payloads_share_a_connection(cluster, task, hotel):
 
     with Ledger(cluster[0]) as ledger, ThreadPoolExecutor(12) as pool:
         assert all(pool.map(step, range(12)))
+
+
+def test_addresses_of_two_clusters_are_refused(binary, cluster, tmp_path):
+    def refused():
+        try:
+            ledger.get_task("trip")
+        except Invalid as e:
+            return "different clusters" in str(e)
+
+    with dev_cluster(binary, tmp_path, 1) as other, Ledger([cluster[0], *other]) as ledger:
+        eventually(refused)

@@ -1,11 +1,13 @@
 import asyncio
 import dataclasses
+import json
+import urllib.request
 from datetime import timedelta
 
 import pytest
 from temporalio import activity, workflow
 from temporalio.common import RetryPolicy
-from temporalio.exceptions import ActivityError
+from temporalio.exceptions import ActivityError, ApplicationError
 from temporalio.testing import ActivityEnvironment
 from temporalio.worker import UnsandboxedWorkflowRunner, Worker
 
@@ -90,3 +92,11 @@ def test_a_later_try_takes_over_and_an_earlier_one_cannot(ledger, task):
     with pytest.raises(il.Fenced):
         tried(1)
     assert tried(4) == 3
+
+
+def test_a_closed_task_is_not_retried(cluster, ledger, task):
+    url, body = f"http://{cluster[0]}/intentledger.v1.Review/CloseTask", json.dumps({"task": task}).encode()
+    urllib.request.urlopen(urllib.request.Request(url, body, {"Content-Type": "application/json"})).close()
+    with pytest.raises(ApplicationError) as failure:
+        ActivityEnvironment().run(as_step(ledger, task=task, step="plan")(lambda: pytest.fail("it ran")))
+    assert failure.value.non_retryable and isinstance(failure.value.__cause__, il.TaskClosed)

@@ -27,6 +27,7 @@ from .errors import (
     Overloaded,
     Parked,
     Refused,
+    TaskClosed,
     Unavailable,
     Unresolved,
 )
@@ -67,6 +68,7 @@ __all__ = [
     "Span",
     "StepOptions",
     "Task",
+    "TaskClosed",
     "Unavailable",
     "Unresolved",
     "Worker",

@@ -45,6 +45,10 @@ class Fenced(LedgerError):
     """The attempt was superseded or lost its lease. Stop: a retry is the orchestrator's decision."""
 
 
+class TaskClosed(LedgerError):
+    """The task has ended for good. Do not retry."""
+
+
 class Finished(LedgerError):
     """`begin` found the step already done."""
 

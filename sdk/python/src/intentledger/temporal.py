@@ -2,7 +2,8 @@
 
 import functools
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any, ParamSpec, TypeVar, cast
 
 from temporalio import activity
@@ -13,6 +14,7 @@ from ._base import StepOptions
 from ._blocking import Ledger
 from ._input import whole
 from ._protect import arguments_of, from_arguments
+from .errors import TaskClosed
 
 __all__ = ["Pause", "as_step", "is_pause"]
 
@@ -36,6 +38,14 @@ class Pause(ApplicationError):
 def is_pause(error: BaseException) -> bool:
     """Whether the ActivityError that a workflow caught is a Pause."""
     return isinstance(error.__cause__, ApplicationError) and error.__cause__.type == _PAUSE
+
+
+@contextmanager
+def _no_retry_if_closed() -> Iterator[None]:
+    try:
+        yield
+    except TaskClosed as e:
+        raise ApplicationError(str(e), type="TaskClosed", non_retryable=True) from e
 
 
 def as_step(
@@ -75,10 +85,12 @@ def as_step(
                 deadline=limit.total_seconds() if limit and limit.days < 30 else None,  # Unset can show as years.
             )
             work: Any = lambda _: function(*args, **kwargs)  # noqa: E731
-            return ledger.run(task_of(arguments), step_of(arguments), work, **options)
+            with _no_retry_if_closed():
+                return ledger.run(task_of(arguments), step_of(arguments), work, **options)
 
         async def arun(*args: Any, **kwargs: Any) -> Any:
-            return await run(*args, **kwargs)
+            with _no_retry_if_closed():
+                return await run(*args, **kwargs)
 
         return cast(Callable[P, R], functools.wraps(function)(arun if is_async else run))
 

@@ -14,7 +14,7 @@ from protobuf import Message
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._input import millis, whole
 from .._model import Claim
-from ..errors import Ended, Fenced, Invalid, Unavailable
+from ..errors import Ended, Fenced, Invalid, TaskClosed, Unavailable
 from .cluster import Cluster, R
 from .leases import Lease
 from .scope import GRACE, Scope
@@ -105,7 +105,7 @@ class AttemptState:
             scope.check()
         try:
             return await scope.wait(self.cluster.do(request, response), linger)
-        except Fenced as e:
+        except (Fenced, TaskClosed) as e:
             self.end(e)
             raise
 

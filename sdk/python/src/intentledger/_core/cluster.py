@@ -23,6 +23,7 @@ _FIELDS = {field.value.message.name: field.name for field in wire.Op.desc().fiel
 # By gRPC status code.
 _TRANSIENT, _EXHAUSTED = (1, 4, 14), 8
 _FAILURES = {3: errors.Invalid, 5: errors.NotFound, 7: errors.Denied, 8: errors.Overloaded, 16: errors.Denied}
+_ENDINGS = {pb.Reason.FENCED: errors.Fenced, pb.Reason.CLOSED: errors.TaskClosed}
 _REFUSALS = {
     pb.Reason.BUSY: errors.Busy,
     pb.Reason.UNRESOLVED: errors.Unresolved,
@@ -46,8 +47,8 @@ def wrap(request: Message[Any]) -> tuple[wire.Op, int]:
 
 
 def _final(e: wire.Error) -> errors.LedgerError:
-    if e.refusal is not None and e.refusal.reason == pb.Reason.FENCED:
-        return errors.Fenced(e.message)
+    if e.refusal is not None and e.refusal.reason in _ENDINGS:
+        return _ENDINGS[e.refusal.reason](e.message)
     if e.refusal is not None and e.refusal.reason in _REFUSALS:
         return _REFUSALS[e.refusal.reason](e.message, [Claim(c) for c in e.refusal.claims])
     return _FAILURES.get(e.code, errors.LedgerError)(e.message)
@@ -119,6 +120,9 @@ class Cluster:
                     if isinstance(failure, errors.Denied):
                         raise errors.Denied(str(failure))
             await self._changed.wait()
+        for link in links:
+            if link.cluster != links[0].cluster:  # Each would grant the same slot.
+                raise errors.Invalid(f"{links[0].address} and {link.address} belong to different clusters")
         leader = self._routes.leader(task)
         return next((link for link in links if str(link.address) == leader), links[0])
 

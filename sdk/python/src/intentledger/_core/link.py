@@ -36,6 +36,7 @@ class Link:
         self._silent = 0  # Ticks; below zero while a large operation is excused.
         self._cut: asyncio.Timeout | None = None
         self.failure: LedgerError | None = None
+        self.cluster = ""
 
     async def run(self, on_up: Callable[["Link", wire.GetRoutesResponse], None]) -> LedgerError:
         """Connects and serves until the link fails, and returns why it did."""
@@ -71,6 +72,7 @@ class Link:
             client = StreamClient(url, http_client=Client(http), accept_compression=(), send_compression=None)
             async with asyncio.timeout(_DIAL_TIMEOUT):
                 routes = await client.get_routes(wire.GetRoutesRequest(), headers=headers)
+            self.cluster = routes.cluster
             async with asyncio.timeout(None) as self._cut:
                 on_up(self, routes)
                 async for message in client.exchange(self._outgoing(), headers=headers):
