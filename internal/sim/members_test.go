@@ -97,6 +97,7 @@ func TestAReplicaThatIsBroughtBackIsNotErased(t *testing.T) {
 		s.drain(spare, false)
 		s.sleep(3 * time.Second)
 		victim.unhang(node.StateLane)
+		s.sleep(2 * time.Second)
 		s.settle()
 		s.expect(slices.Contains(victim.groups(), 1), "it was not brought back")
 	})
