@@ -21,12 +21,17 @@ type lag struct {
 
 // delayCommit hides a leader's commit index until the next run is due. To Raft that is a
 // leader that has yet to learn of the commit, and every append and heartbeat repeats it.
+//
+// It never hides one beside a Config. Whoever holds a Config must know that the one before is
+// committed, or it could be elected by voters who have long since left.
 func (r *Replica) delayCommit(m *pb.Message) {
+	changing := len(r.unapplied) > 0
 	for _, e := range m.Entries {
 		r.gathered += len(e.Data)
+		changing = changing || e.GetType() == pb.EntryConfChangeV2
 	}
 	switch now := r.host.Now(); {
-	case m.GetCommit() <= r.applied.Index || len(r.unapplied) > 0:
+	case m.GetCommit() <= r.applied.Index || changing:
 	case now < r.runAt && r.gathered < runBytes:
 		m.Commit = nil
 	default:
