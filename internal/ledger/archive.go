@@ -32,7 +32,7 @@ func newArchive() *archive {
 
 // findStep returns nil if the step has never begun.
 func (t *Task) findStep(name string) *step {
-	if s := t.steps[name]; s != nil || t.archive == nil || !t.mayHave(stepMark(name)) {
+	if s := t.steps.get(name); s != nil || t.archive == nil || !t.mayHave(stepMark(name)) {
 		return s
 	}
 	record := t.env.Store.Get(t.stepKey(name))
@@ -61,7 +61,7 @@ func (t *Task) stepOf(attempt offset) *step {
 
 // findClaim returns nil if the token is unknown.
 func (t *Task) findClaim(k token) *claim {
-	if c := t.claims[k]; c != nil || t.archive == nil || t.archive.end == 0 {
+	if c := t.claims.get(k); c != nil || t.archive == nil || t.archive.end == 0 {
 		return c
 	}
 	record := t.env.Store.Get(t.claimKey(k))
@@ -83,7 +83,7 @@ func (t *Task) findClaimByText(text string) *claim {
 
 // findRepeat is findClaim for a token of the step's live attempt, which is nearly always new.
 func (t *Task) findRepeat(s *step, k token) *claim {
-	if len(s.claims) == 0 || t.claims[k] == nil && !t.mayHave(tokenMark(k)) {
+	if len(s.claims) == 0 || t.claims.get(k) == nil && !t.mayHave(tokenMark(k)) {
 		return nil
 	}
 	return t.findClaim(k)

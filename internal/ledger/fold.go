@@ -164,7 +164,7 @@ func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
 		c.step.last = f.at
 	}
 	if c.commitSeq != was.commitSeq || c.commitSeq != 0 && c.state == compensated && was.state != compensated {
-		t.effects = append(t.effects, f.at)
+		t.effects = append(roomy(t.effects), f.at)
 		t.lastEffect++
 	}
 	if o != nil && (c.state != was.state || c.flags.has(flagWatched) != was.flags.has(flagWatched)) {
@@ -174,11 +174,7 @@ func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
 
 // keepStep makes a step resident, if it is not. No other copy of it may be.
 func (t *Task) keepStep(s *step) *step {
-	if t.steps == nil {
-		t.steps = map[string]*step{}
-	}
-	n := len(t.steps)
-	if t.steps[s.name] = s; len(t.steps) > n {
+	if t.steps.add(s.name, s) {
 		t.weight += s.weight()
 	}
 	return s
@@ -186,10 +182,7 @@ func (t *Task) keepStep(s *step) *step {
 
 // keepClaim makes a claim resident, and with it the steps that it concerns.
 func (t *Task) keepClaim(c *claim) {
-	if t.claims == nil {
-		t.claims = map[token]*claim{}
-	}
-	t.claims[c.token] = c
+	t.claims.add(c.token, c)
 	t.weight += claimWeight
 	if c.step == nil {
 		c.step = t.keepStep(t.mustFindStep(c.stepName))

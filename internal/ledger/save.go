@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 )
 
@@ -133,7 +132,7 @@ func (t *Task) spill(w Writer) {
 		put(t.stepKey(s.name), s.code)
 		marks = append(marks, stepMark(s.name))
 	}
-	for _, c := range slices.SortedFunc(maps.Values(t.claims), byAge) {
+	for _, c := range slices.SortedFunc(t.claims.values(), byAge) {
 		if c.active() {
 			continue
 		}
@@ -166,18 +165,18 @@ func (t *Task) spill(w Writer) {
 	t.archive.next, t.facts = next, 0
 }
 
-// evict drops what the archive now holds. It builds the maps anew, since maps never shrink.
+// evict drops what the archive now holds. It builds the tables anew, since they never shrink.
 // The order in which it does so shows in no answer.
 func (t *Task) evict() {
 	steps, claims, end := t.steps, t.claims, t.archive.end
-	t.steps, t.claims, t.slots, t.active, t.unresolved, t.weight = nil, nil, nil, nil, 0, 0
-	for _, s := range steps {
+	t.residents = residents{}
+	for s := range steps.values() {
 		s.pending, s.unresolved = 0, 0
 		if s.live() || s.last >= end {
 			t.keepStep(s)
 		}
 	}
-	for _, c := range claims {
+	for c := range claims.values() {
 		if c.active() || c.last >= end {
 			t.keepStep(c.step)
 			if c.canceller != nil {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/tidwall/btree"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -78,23 +77,20 @@ func (c *claim) entries(list []slotEntry) []slotEntry {
 	return append(list, entry(subjects), entry(subject))
 }
 
-func entryLess(a, b slotEntry) bool {
+func byPlace(a, b slotEntry) int {
 	if a.bucket != b.bucket {
-		return a.bucket < b.bucket
+		return cmp.Compare(a.bucket, b.bucket)
 	}
-	return a.from < b.from || a.from == b.from && a.at < b.at
+	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.at, b.at))
 }
 
 // indexSlot adds a resident claim to the index, or removes it if it holds no slot.
 func (t *Task) indexSlot(c *claim) {
-	if t.slots == nil {
-		t.slots = btree.NewBTreeGOptions(entryLess, btree.Options{NoLocks: true})
-	}
 	for _, e := range c.entries(make([]slotEntry, 0, 2)) {
 		if c.state.holds() {
-			t.slots.Set(e)
+			t.slots.add(e)
 		} else {
-			t.slots.Delete(e)
+			t.slots.remove(e)
 		}
 	}
 }
@@ -113,17 +109,15 @@ func (t *Task) holders(s *slot) []*claim {
 			class := bits.TrailingZeros16(classes)
 			reach := min(uint64(math.MaxUint64)>>(60-4*class), uint64(s.from)^signBit)
 			first := slotEntry{bucket: bucket(g.group, class), from: s.from - int64(reach)}
-			if t.slots != nil {
-				t.slots.Ascend(first, func(e slotEntry) bool {
-					if e.bucket != first.bucket || e.from >= s.to {
-						return false
-					}
-					if e.claim.overlaps(s) {
-						resident = append(resident, e.claim)
-					}
-					return true
-				})
-			}
+			t.slots.ascend(first, func(e slotEntry) bool {
+				if e.bucket != first.bucket || e.from >= s.to {
+					return false
+				}
+				if e.claim.overlaps(s) {
+					resident = append(resident, e.claim)
+				}
+				return true
+			})
 			archived = t.archivedHolders(archived, s, first)
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/wire"
 )
@@ -26,16 +24,19 @@ type Task struct {
 	tomb     *tombstone // Nil until the task has shrunk.
 	upkeepMs int64      // Under which the store lists it for upkeep, or 0.
 
-	steps   map[string]*step
-	claims  map[token]*claim
-	slots   *btree.BTreeG[slotEntry] // The resident claims that hold a slot.
-	active  []*claim                 // In no particular order.
-	effects []offset                 // The facts of the newest effects, up to lastEffect.
+	residents
+	effects  []offset // The facts of the newest effects, up to lastEffect.
+	attempts int      // Live ones.
+	facts    int      // Since the last summary.
+}
 
-	attempts   int // Live ones.
+type residents struct {
+	steps      table[string, step]
+	claims     table[token, claim]
+	slots      slotIndex // Of the claims that hold a slot.
+	active     []*claim  // In no particular order.
 	unresolved int
-	facts      int // Since the last summary.
-	weight     int // Bytes of resident steps and claims, roughly.
+	weight     int // Bytes, roughly.
 }
 
 // totals are the results of the whole history, which a summary therefore stores.
@@ -164,7 +165,7 @@ func (t *Task) Replay(o Observer) {
 // then by name.
 func (t *Task) stepsWhere(wanted func(*step) bool) []*step {
 	var steps []*step
-	for _, s := range t.steps {
+	for s := range t.steps.values() {
 		if wanted(s) {
 			steps = append(steps, s)
 		}

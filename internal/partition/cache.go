@@ -18,6 +18,7 @@ import (
 type cache struct {
 	env       *ledger.Env
 	entries   map[ledger.Key]*entry
+	namespace string // of the last task to come in, which the next most likely shares
 	busy      chain.List[entry, *entry]
 	idle      chain.List[entry, *entry]
 	idleBytes int
@@ -72,7 +73,10 @@ func (c *cache) fetch(key ledger.Key, unstored bool) *entry {
 	e := c.entries[key]
 	switch {
 	case e == nil:
-		key = ledger.Key{Namespace: strings.Clone(key.Namespace), Name: strings.Clone(key.Name)}
+		if key.Namespace != c.namespace {
+			c.namespace = strings.Clone(key.Namespace)
+		}
+		key = ledger.Key{Namespace: c.namespace, Name: strings.Clone(key.Name)}
 		open := ledger.Open
 		if unstored {
 			open = ledger.New
