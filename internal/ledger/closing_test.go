@@ -119,7 +119,7 @@ func TestCancellationPassesSettledEffectsAFewAtATime(t *testing.T) {
 	}
 	r.must(&v1.CloseTaskRequest{Task: key.Name, Cancel: true})
 	rounds := 0
-	for r.reopen(); len(r.due()) > 0; r.reopen() {
+	for r.reopen(); len(r.due()) > 0 && rounds < 100; r.reopen() {
 		reads := r.store.reads
 		if r.must(upkeep); r.store.reads-reads > 500 {
 			t.Fatalf("one upkeep made %d reads", r.store.reads-reads)
@@ -144,7 +144,7 @@ func TestBigTaskShrinksToOneRecordAFewAtATime(t *testing.T) {
 	}
 	r.nowMs++
 	rounds := 0
-	for ; len(r.due()) > 0; rounds++ {
+	for ; len(r.due()) > 0 && rounds < 100; rounds++ {
 		r.must(upkeep)
 		r.reopen()
 		if got := verdict(r.run(&v1.BeginRequest{Task: key.Name, Step: "s1", AttemptId: "late"})); got != "CLOSED" {
