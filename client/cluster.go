@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"connectrpc.com/connect/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 )
 
@@ -15,6 +17,9 @@ type cluster struct {
 	dialer *dialer
 	seeds  []*node
 	table  atomic.Pointer[table] // nil until a seed has answered.
+	// mixed is set for good once the user's addresses have led to two clusters. Each would
+	// grant the same slot, and other processes may have settled on the other.
+	mixed atomic.Pointer[error]
 
 	mu      sync.Mutex
 	nodes   map[string]*node // By HOST:PORT.
@@ -61,6 +66,9 @@ func (c *cluster) await(ctx context.Context, name string, avoid *node) (*route, 
 	var changed chan struct{}
 	var failure error
 	for {
+		if err := c.mixed.Load(); err != nil {
+			return nil, nil, *err
+		}
 		if t := c.table.Load(); t != nil {
 			r := t.find(name)
 			if l := r.pick(avoid); l != nil {
@@ -116,7 +124,11 @@ func (c *cluster) install(from *node, source *v1.GetRoutesResponse) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := c.table.Load()
-	if !from.named && source.Cluster != t.source.Cluster {
+	if t != nil && source.Cluster != t.source.Cluster {
+		if from.named {
+			c.mixed.CompareAndSwap(nil, new(error(errorf(connect.CodePermissionDenied,
+				"%s belongs to another cluster than this client has been using; check its addresses, and start it again", from.addr))))
+		}
 		return false
 	}
 	if t == nil || !t.describes(source) {

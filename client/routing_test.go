@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -258,4 +260,14 @@ func TestCloseFailsWhatIsWaiting(t *testing.T) {
 	wantErr(t, <-result, client.ErrClosed)
 	_, err := c.GetTask(t.Context(), "t")
 	wantErr(t, err, client.ErrClosed)
+}
+
+func TestAddressesOfTwoClustersAreRefused(t *testing.T) {
+	t.Parallel()
+	one, other := fakeCluster(t, whoAmI, "r0"), fakeCluster(t, whoAmI, "r0")
+	c := connectTo(t, client.Options{Addrs: addrsOf(append(one, other...))})
+	eventually(t, "the client refuses to work", func() bool {
+		_, err := c.GetTask(t.Context(), "trip")
+		return errors.Is(err, client.ErrDenied) && strings.Contains(err.Error(), "another cluster")
+	})
 }

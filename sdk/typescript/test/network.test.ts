@@ -9,7 +9,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { Ledger, type LedgerOptions } from "intentledger";
-import { binary, eventually, quietPort } from "./cluster.js";
+import { binary, eventually, quietPort, startCluster } from "./cluster.js";
 import { fixture } from "./hotel.js";
 
 const { cluster, ledger, trip } = await fixture(3);
@@ -106,4 +106,12 @@ test("keys and certificates", async (t) => {
   Object.assign(process.env, { INTENTLEDGER_CA: join(dir, "saved.crt"), INTENTLEDGER_KEY: `${key}\r\n` });
   t.after(() => Object.assign(process.env, { INTENTLEDGER_CA: "", INTENTLEDGER_KEY: "" }));
   assert.equal(await connect(t, { addrs }).run({ task: "t", step: "s" }, () => "done"), "done");
+});
+
+test("addresses of two clusters are refused", async (t) => {
+  const other = await startCluster(1);
+  t.after(() => other.stop());
+  const own = connect(t, { addrs: [...cluster.addrs, ...other.addrs] });
+  await eventually(() => own.getTask("t").then(() => false, () => true));
+  await assert.rejects(own.getTask("t"), { code: "denied", message: /another cluster/ });
 });

@@ -1,4 +1,4 @@
-import type { LedgerError } from "../errors.js";
+import { LedgerError } from "../errors.js";
 import type { Member } from "../gen/intentledger/v1/stream_pb.js";
 import { ignore, now, onAbort, type Signal, sleep } from "../signals.js";
 import { Link, TICK_MS } from "./link.js";
@@ -34,6 +34,9 @@ export class Cluster {
   readonly #leaders = new Map<string, Link>();
   #members: Member[] = [];
   #current: Link | undefined;
+  #id: string | undefined;
+  /** Set for good once the user's addresses have led to two clusters. Each would grant the same slot. */
+  #mixed: LedgerError | undefined;
 
   constructor(private readonly settings: Settings) {
     for (const addr of shuffled(settings.seeds)) this.#add(addr, true);
@@ -47,6 +50,7 @@ export class Cluster {
 
   /** Returns the usual link, or another if that is `avoid` and there is a choice. */
   pick(avoid?: Link): Link | undefined {
+    if (this.#mixed) return undefined;
     if (!this.#current || this.#current.failed.aborted) this.#current = this.#other(this.#current) ?? this.#current;
     if (!this.#current || this.#current.failed.aborted) return undefined;
     return this.#current === avoid ? (this.#other(avoid) ?? avoid) : this.#current;
@@ -55,7 +59,7 @@ export class Cluster {
   /** The link to the node that last served the task, if it is up. */
   leaderOf(task: string): Link | undefined {
     const link = this.#leaders.get(task);
-    return link?.failed.aborted ? undefined : link;
+    return this.#mixed || link?.failed.aborted ? undefined : link;
   }
 
   /** Notes who served a result, which saves the task's next operations a hop. */
@@ -74,7 +78,7 @@ export class Cluster {
   trouble(): LedgerError | undefined {
     const failures = [...this.#nodes.values()].filter((node) => node.seed).map((node) => node.failure);
     const denial = failures.every(Boolean) ? failures.find((failure) => failure?.code === "denied") : undefined;
-    return denial ?? failures.find((failure) => failure && failure.code !== "denied");
+    return this.#mixed ?? denial ?? failures.find((failure) => failure && failure.code !== "denied");
   }
 
   /** Waits until a dial ends or the signal aborts. */
@@ -143,11 +147,15 @@ export class Cluster {
   }
 
   async #open(node: Node, link: Link): Promise<void> {
-    const { members, routes } = await link.open();
+    const { cluster, members, routes } = await link.open();
     if (routes.length === 0) throw link.fail(new Error("it has no partitions; has the cluster been created with init?"));
     // A member's address, seen from here, may lead to some other cluster: loopback behind a tunnel does.
-    const isExpected = (m: Member) => m.addr === node.addr && this.#members.some((k) => k.id === m.id && k.name === m.name && k.addr === m.addr);
-    if (!node.seed && !members.some(isExpected)) throw link.fail(new Error("it belongs to another cluster"));
+    this.#id ??= cluster;
+    if (cluster !== this.#id) {
+      const message = `${node.addr} belongs to another cluster than this client has been using; check its addresses, and start it again`;
+      if (node.seed) this.#mixed ??= new LedgerError("denied", message);
+      throw link.fail(new Error("it belongs to another cluster"));
+    }
     this.#learn(members);
   }
 
