@@ -37,7 +37,11 @@ func runNode(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.logLevel}))
+	level := &slog.HandlerOptions{Level: o.logLevel}
+	log := slog.New(slog.NewTextHandler(os.Stderr, level))
+	if o.logFormat == "json" {
+		log = slog.New(slog.NewJSONHandler(os.Stderr, level))
+	}
 	o.host.Log = log
 	defer prepareHeap()()
 

@@ -23,6 +23,7 @@ type nodeOptions struct {
 	listen, pprof string
 	certs         *certs.Node // Nil if keyless.
 	logLevel      slog.Level
+	logFormat     string
 }
 
 func parseNode(args []string) (*nodeOptions, error) {
@@ -43,8 +44,12 @@ func parseNode(args []string) (*nodeOptions, error) {
 	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
 	f.StringVar(&o.pprof, "pprof", "", "serve Go's profiles at this loopback `HOST:PORT`")
 	f.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
+	f.StringVar(&o.logFormat, "log-format", "text", "`FORMAT` of the log: text or json")
 	if err := f.parse(args, "data", "listen"); err != nil {
 		return nil, err
+	}
+	if o.logFormat != "text" && o.logFormat != "json" {
+		return nil, f.mistake("--log-format must be text or json")
 	}
 	if err := o.resolve(join, joinPeer); err != nil {
 		return nil, f.mistake("%w", err)

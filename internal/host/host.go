@@ -16,6 +16,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/node"
 	"intentledger/internal/storage"
+	"intentledger/internal/tally"
 	"intentledger/internal/transport"
 	"intentledger/internal/wire"
 )
@@ -193,6 +194,15 @@ func (h *Host) Abandon(c *node.Call) { h.post(func(l *life) { l.node.Abandon(c) 
 
 // Directory is the node's copy, which must not be changed. It is nil before Init.
 func (h *Host) Directory() *wire.Directory { return h.directory.Load() }
+
+// Vitals calls done on the loop, so done must not block. A host that has stopped never calls it.
+func (h *Host) Vitals(done func(*tally.Vitals)) {
+	h.post(func(l *life) {
+		v := l.node.Vitals()
+		v.LogSyncs = l.syncs
+		done(v)
+	})
+}
 
 // Failed delivers the error of a disk that cannot be written. The process must then exit.
 func (h *Host) Failed() <-chan error { return h.failed }

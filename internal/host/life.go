@@ -9,6 +9,7 @@ import (
 
 	"intentledger/internal/node"
 	"intentledger/internal/storage"
+	"intentledger/internal/tally"
 	"intentledger/internal/wire"
 )
 
@@ -22,6 +23,7 @@ type life struct {
 	lanes [node.Lanes]lane
 	batch []event // taken from the inbox, and not yet handled
 	err   error
+	syncs tally.Histogram
 }
 
 func newLife(h *Host) (*life, error) {
@@ -120,13 +122,18 @@ func (l *life) Publish(d *wire.Directory) { l.directory.Store(d) }
 // Run implements node.Env.
 func (l *life) Run(which node.Lane, work func() error, done func()) {
 	l.lanes[which].add(func() error {
+		began := time.Now()
 		err := catchDamage(work)
+		took := time.Since(began)
 		l.post(func(current *life) {
 			switch {
 			case current != l || l.err != nil:
 			case err != nil:
 				l.err = err
 			default:
+				if which == node.LogLane {
+					l.syncs.Observe(took)
+				}
 				done()
 			}
 		})

@@ -92,6 +92,7 @@ func (n *Node) admit(c *Call) bool {
 	if n.overloadedAt != 0 && (op.GetBegin() != nil || op.GetSetTask() != nil) {
 		if wait := n.retryAfter(c); wait > 0 {
 			n.shedAt = n.now
+			n.counts.Shed++
 			c.finish(&wire.Reply{Result: wire.Failed(&v1.Error{
 				Code:    uint32(connect.CodeResourceExhausted),
 				Message: "the node is overloaded, and begins no new attempts for now",

@@ -32,6 +32,8 @@ type Call struct {
 	deadline time.Duration
 	finished bool
 
+	submittedAt time.Duration // on the host's clock, which skips no pause
+
 	// While another node has it:
 	id     uint64
 	target *peer
@@ -57,7 +59,7 @@ func (n *Node) prepare(c *Call, waitMs uint32) {
 // Submit starts a call. An op in it must have been through ledger.Prepare.
 func (n *Node) Submit(c *Call) {
 	n.prepare(c, c.Command.GetOp().WaitMs())
-	c.listed = true
+	c.listed, c.submittedAt = true, n.lastPass
 	n.submitted.Push(c)
 	n.route(c)
 }
@@ -115,6 +117,7 @@ func (c *Call) finish(reply *wire.Reply) {
 	}
 	if c.listed {
 		c.node.submitted.Remove(c)
+		c.node.count(c, reply)
 	}
 	if reply.Directory != nil {
 		c.node.learn(reply.Directory)

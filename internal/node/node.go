@@ -22,6 +22,7 @@ import (
 	"intentledger/internal/ledger"
 	"intentledger/internal/replica"
 	"intentledger/internal/storage"
+	"intentledger/internal/tally"
 	"intentledger/internal/wire"
 )
 
@@ -96,6 +97,8 @@ type Node struct {
 	peers
 	router
 	bootstrap
+
+	counts tally.Counts
 }
 
 // group is what a node knows about a Raft group, whether or not it holds a replica.

@@ -92,6 +92,9 @@ func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
 func (h replicaHost) LeaderChanged(r *replica.Replica) {
 	g := &h.n.groups[r.Group()]
 	g.hint = r.Leader()
+	if r.Serving() {
+		h.n.counts.Elections++
+	}
 	h.n.deferred = append(h.n.deferred, g.waiting...)
 	g.waiting = nil
 }

@@ -70,6 +70,7 @@ func (l *leadership) expireLeases(now time.Duration) {
 			l.expiries.add(held, held.until)
 			continue
 		}
+		l.host.LeaseExpired()
 		key := held.task.Key()
 		expiry := &wire.Expiry{Attempt: &v1.Attempt{Task: key.Name, Step: held.step, Epoch: held.epoch}, Term: l.term}
 		l.replica.Propose(&replica.Request{

@@ -23,6 +23,8 @@ type Host interface {
 	Send(command *wire.Command, done func(*wire.Reply))
 	// IdleBytes is how much memory a partition may spend on tasks with no work under way.
 	IdleBytes() int
+	// LeaseExpired reports that a lease ran out at this leader.
+	LeaseExpired()
 }
 
 // wideTask is how many live attempts make a task one that could crowd others out.

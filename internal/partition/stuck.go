@@ -11,6 +11,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/chores"
 	"intentledger/internal/ledger"
+	"intentledger/internal/tally"
 	"intentledger/internal/wire"
 )
 
@@ -22,6 +23,7 @@ type stuck struct {
 	lists    map[chores.Provider]*btree.BTreeG[*stuckClaim]
 	polledAt map[chores.Provider]time.Duration // when a poll last ended
 	began    time.Duration
+	counts   tally.ClaimCounts
 }
 
 // stuckClaim can hold the task by address, because a live task stays in memory.
@@ -31,6 +33,7 @@ type stuckClaim struct {
 	sinceMs         int64
 	learntAt        time.Duration // The late-call bound runs from here.
 	last            v1.Outcome
+	state           v1.ClaimState
 }
 
 func newStuck(now time.Duration) stuck {
@@ -57,6 +60,7 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 	}
 	if old := s.byToken[view.Token]; old != nil {
 		delete(s.byToken, old.token)
+		s.counts[old.state]--
 		for _, name := range old.listNames() {
 			s.lists[name].Delete(old)
 		}
@@ -65,7 +69,8 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 	case v1.ClaimState_CLAIM_STATE_COMMITTED, v1.ClaimState_CLAIM_STATE_COMPENSATED, v1.ClaimState_CLAIM_STATE_VOID:
 		return
 	}
-	c := &stuckClaim{task: t, token: view.Token, provider: view.Provider, sinceMs: view.MovedAtMs, learntAt: now}
+	c := &stuckClaim{task: t, token: view.Token, provider: view.Provider, sinceMs: view.MovedAtMs, learntAt: now, state: view.State}
+	s.counts[c.state]++
 	s.byToken[c.token] = c
 	for _, name := range c.listNames() {
 		if s.lists[name] == nil {

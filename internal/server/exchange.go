@@ -162,7 +162,7 @@ func (x *exchange) submit(message *v1.ExchangeRequest) (err error) {
 		op.Id = 0 // It means nothing beyond this stream, and would take room in the log.
 		if call, refused := x.accept(id, op); refused == nil {
 			calls = append(calls, call)
-		} else if err = x.refuse(id, refused); err != nil {
+		} else if err = x.refuse(id, op, refused); err != nil {
 			break
 		}
 	}
@@ -209,7 +209,8 @@ func (x *exchange) accept(id uint64, op *v1.Op) (*node.Call, *v1.Error) {
 	return &p.call, nil
 }
 
-func (x *exchange) refuse(id uint64, refused *v1.Error) error {
+func (x *exchange) refuse(id uint64, op *v1.Op, refused *v1.Error) error {
+	x.metrics.TurnedAway(op, refused)
 	result := wire.Failed(refused)
 	result.Id = id
 	c := cost{costRefusals: 1}

@@ -24,6 +24,7 @@ import (
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/certs"
 	"intentledger/internal/node"
+	"intentledger/internal/tally"
 	"intentledger/internal/wire"
 )
 
@@ -39,6 +40,8 @@ type fakeHost struct {
 }
 
 func (h *fakeHost) Directory() *wire.Directory { return h.directory.Load() }
+
+func (h *fakeHost) Vitals(done func(*tally.Vitals)) { done(&tally.Vitals{}) }
 
 func (h *fakeHost) Submit(calls ...*node.Call) {
 	h.submits.Add(1)

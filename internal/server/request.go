@@ -39,7 +39,7 @@ func (s *Server) door(next http.Handler) http.Handler {
 			err = connectError(s.requests.take(1, requestPriority(r.URL.Path)))
 		}
 		if err != nil {
-			refuse(w, r, err)
+			s.refuseAtDoor(w, r, err)
 			return
 		}
 		req := &request{who: who, body: meteredBody{ReadCloser: r.Body, quota: s.arriving}, control: http.NewResponseController(w)}
@@ -52,6 +52,11 @@ func (s *Server) door(next http.Handler) http.Handler {
 		r.Body = &req.body
 		next.ServeHTTP(w, r)
 	})
+}
+
+func (s *Server) refuseAtDoor(w http.ResponseWriter, r *http.Request, err error) {
+	s.metrics.Refused(connect.CodeOf(err))
+	refuse(w, r, err)
 }
 
 // checkEnvelope explains the mistakes that would otherwise get a bare HTTP status.

@@ -8,7 +8,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log"
 	"log/slog"
 	"net"
@@ -22,8 +21,10 @@ import (
 
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/certs"
+	"intentledger/internal/metrics"
 	"intentledger/internal/netaddr"
 	"intentledger/internal/node"
+	"intentledger/internal/tally"
 	"intentledger/internal/wire"
 )
 
@@ -32,6 +33,7 @@ type Host interface {
 	Submit(calls ...*node.Call)
 	Abandon(c *node.Call)
 	Directory() *wire.Directory
+	Vitals(done func(*tally.Vitals))
 }
 
 // Config describes a server.
@@ -45,11 +47,12 @@ type Config struct {
 
 // A Server serves one node's clients.
 type Server struct {
-	host   Host
-	log    *slog.Logger
-	tls    *tls.Config
-	keys   *keyring // Nil if keyless.
-	limits limits
+	host    Host
+	log     *slog.Logger
+	tls     *tls.Config
+	keys    *keyring // Nil if keyless.
+	limits  limits
+	metrics *metrics.Metrics
 
 	connections, requests, streams, arriving *quota
 	room                                     *allowance
@@ -69,6 +72,7 @@ func newServer(c Config, l limits) *Server {
 		host:        c.Host,
 		log:         c.Log,
 		limits:      l,
+		metrics:     metrics.New(c.Host.Vitals),
 		connections: newQuota("node", l.connections, "connections"),
 		requests:    newQuota("node", l.requests, "open requests"),
 		streams:     newQuota("node", l.streams, "streams"),
@@ -93,7 +97,7 @@ func newServer(c Config, l limits) *Server {
 
 	mux := http.NewServeMux()
 	mux.Handle("/", s.door(rpc))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
+	s.mountPages(mux)
 	handler := sameOrigin(mux)
 	if c.Certs == nil {
 		handler = LocalOnly(handler)

@@ -54,6 +54,7 @@ func operate[Response any](ctx context.Context, s *Server, op *v1.Op, pick func(
 	cmd, c, refused := admit(req.who, op, s.room)
 	req.body.arrived()
 	if refused != nil {
+		s.metrics.TurnedAway(op, refused)
 		return nil, connectError(refused)
 	}
 	if wait := time.Duration(op.WaitMs()) * time.Millisecond; wait > 0 {

@@ -1,0 +1,34 @@
+package server
+
+import (
+	"io"
+	"net/http"
+)
+
+// mountPages adds all that is fetched with GET.
+func (s *Server) mountPages(mux *http.ServeMux) {
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
+	mux.HandleFunc("GET /readyz", s.metrics.Ready)
+	// Any key may scrape, so that a monitoring system need hold no more than a reader's.
+	mux.Handle("GET /metrics", s.keyed(func(w http.ResponseWriter, r *http.Request, who *identity) {
+		s.metrics.Scrape(w, r, who.key.Namespace, who.sees)
+	}))
+}
+
+// keyed is the door for pages that need a key. They count as urgent: it is under overload that
+// operators look.
+func (s *Server) keyed(serve func(http.ResponseWriter, *http.Request, *identity)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		who, err := s.keys.authenticate(r)
+		if err == nil {
+			err = connectError(s.requests.take(1, urgent))
+		}
+		if err != nil {
+			s.refuseAtDoor(w, r, err)
+			return
+		}
+		defer s.requests.give(1)
+		w.Header().Set("Cache-Control", "no-store")
+		serve(w, r, who)
+	}
+}
