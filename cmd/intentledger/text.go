@@ -25,8 +25,11 @@ func plain(text string) string {
 	return b.String()
 }
 
-// excerpt is the start of a payload, in quotes.
+// excerpt is the start of a payload, in quotes, or just the size of one that is not text.
 func excerpt(payload []byte, limit int) string {
+	if !utf8.Valid(payload) {
+		return fmt.Sprintf("(%d bytes)", len(payload))
+	}
 	if len(payload) <= limit {
 		return strconv.Quote(string(payload))
 	}
