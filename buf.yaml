@@ -7,4 +7,4 @@ lint:
     - MINIMAL
   ignore_only:
     PACKAGE_DIRECTORY_MATCH:
-      - internal
+      - internal/wire

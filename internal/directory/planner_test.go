@@ -13,12 +13,12 @@ func member(i, racks int) *v1.Member {
 	return &v1.Member{Name: fmt.Sprintf("n%04d", i), Rack: fmt.Sprint("r", i%racks), PeerAddr: fmt.Sprint(i)}
 }
 
-func create(nodes, racks, partitions, replicas int) *wire.Directory {
+func create(nodes, racks, replicas int) *wire.Directory {
 	var members []*v1.Member
 	for i := range nodes {
 		members = append(members, member(i, racks))
 	}
-	return Create("c", members, partitions, replicas)
+	return Create("c", members, 0, replicas)
 }
 
 // converge carries out plans until there are none, and returns how many replicas moved.
@@ -80,7 +80,7 @@ func TestANewClusterNeedsNoMoves(t *testing.T) {
 	for _, c := range []struct{ nodes, racks, replicas, peers int }{
 		{3, 3, 3, 2}, {5, 5, 5, 4}, {12, 3, 3, 4}, {30, 5, 5, 8}, {300, 8, 3, 6}, {1000, 8, 3, 4},
 	} {
-		d := create(c.nodes, c.racks, 0, c.replicas)
+		d := create(c.nodes, c.racks, c.replicas)
 		if moved := converge(t, d); moved > 0 {
 			t.Errorf("%+v: %d moves", c, moved)
 		}
@@ -89,7 +89,7 @@ func TestANewClusterNeedsNoMoves(t *testing.T) {
 }
 
 func TestALostRackIsRebuiltWithFewMoves(t *testing.T) {
-	d := create(300, 8, 0, 3)
+	d := create(300, 8, 3)
 	held := 0
 	for _, m := range d.Members {
 		if m.Lost = m.Rack == "r3"; m.Lost {
@@ -103,7 +103,7 @@ func TestALostRackIsRebuiltWithFewMoves(t *testing.T) {
 }
 
 func TestGrowingAndShrinking(t *testing.T) {
-	d := create(3, 3, 0, 3)
+	d := create(3, 3, 3)
 	for i := 3; i < 12; i++ {
 		join(d, member(i, 3))
 		converge(t, d)
@@ -128,7 +128,7 @@ func TestGrowingAndShrinking(t *testing.T) {
 }
 
 func TestANewRackEndsCrowding(t *testing.T) {
-	d := create(4, 2, 0, 3)
+	d := create(4, 2, 3)
 	if converge(t, d); len(NewMap(d).Warnings()) != 1 {
 		t.Fatal("no warning with two racks")
 	}

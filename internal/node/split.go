@@ -5,6 +5,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/chores"
+	"intentledger/internal/ledger"
 	"intentledger/internal/wire"
 )
 
@@ -76,6 +77,12 @@ func (n *Node) settle(c *Call, request *v1.SettleRequest) {
 				return
 			}
 			response.Claims = append(response.Claims, result.GetSettle().GetClaims()...)
+		}
+		size := 0
+		for _, claim := range response.Claims {
+			if size += len(claim.Request) + len(claim.Receipt); size > ledger.MaxListedPayloadBytes {
+				claim.Request, claim.Receipt = nil, nil
+			}
 		}
 		c.finish(&wire.Reply{Result: &v1.Result{Response: &v1.Result_Settle{Settle: response}}})
 	})

@@ -47,13 +47,13 @@ type election struct {
 
 // observe follows Raft's changes of term and role.
 func (r *Replica) observe(rd raft.Ready) {
-	newTerm := rd.HardState != nil && rd.HardState.GetTerm() != r.term
+	newTerm := rd.HardState != nil && rd.GetTerm() != r.term
 	if !newTerm && rd.SoftState == nil {
 		return
 	}
 	led, previous := r.role == raft.StateLeader, r.leader
 	if newTerm {
-		r.term = rd.HardState.GetTerm()
+		r.term = rd.GetTerm()
 	}
 	if rd.SoftState != nil {
 		r.role, r.leader = rd.RaftState, rd.Lead

@@ -25,7 +25,7 @@ def check_page(page, python, folder):
     assert run(python, "page.py", cwd=folder) == output
 
 
-@pytest.mark.parametrize("page", ["sdk/python/README.md", "docs/python-sdk.md", "docs/frameworks.md"])
+@pytest.mark.parametrize("page", ["README.md", "sdk/python/README.md", "docs/python-sdk.md", "docs/frameworks.md"])
 def test_page(page, tmp_path):
     check_page(page, sys.executable, tmp_path)
 

@@ -24,6 +24,8 @@ export function advise(error: LedgerError): string | undefined {
       return `Not done: ${quote(error.message)}. Choose something cheaper, or ask the user for more budget.`;
     case "kept":
       return `Not cancelled: the provider will not undo ${held}. It stands, so plan around it.`;
+    case "task_closed":
+      return "This task has been closed. Do nothing more for it.";
     case "busy":
       return "Not done: another worker is on this step. Repeat this same request later.";
     case "not_performed": {

@@ -137,7 +137,8 @@ export class Bridge {
   }
 
   #errorOf({ code, message, refusal }: WireError): LedgerError {
-    const reason = refusal?.reason ? (Reason[refusal.reason] as string | undefined)?.toLowerCase() : undefined;
+    const name = refusal?.reason ? (Reason[refusal.reason] as string | undefined)?.toLowerCase() : undefined;
+    const reason = name === "closed" ? "task_closed" : name; // "closed" is the client's own.
     const claims = refusal?.claims.map((claim) => claimOf(this.codec, claim));
     return new LedgerError((reason as ErrorCode | undefined) ?? CODES[code] ?? "internal", message, { claims });
   }

@@ -11,6 +11,7 @@ export type ErrorCode =
   | "drift"
   | "over_budget"
   | "kept"
+  | "task_closed"
   // Other failures of a request.
   | "invalid"
   | "not_found"
