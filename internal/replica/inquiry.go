@@ -115,11 +115,14 @@ func (r *Replica) receiveReport(from uint64, report *wire.Report) {
 	r.vouchIfAllReported()
 }
 
-// vouchIfAllReported distrusts a Config from before the last plan that the directory has
+// knownVoter distrusts a Config from before the last plan that the directory has
 // seen settled: its voters may have erased their replicas since, and have new ones now.
+func (r *Replica) knownVoter() bool {
+	return r.newest.GetPlan() >= r.placement.Settled && slices.Contains(r.required(), r.self)
+}
+
 func (r *Replica) vouchIfAllReported() {
-	current := r.newest.GetPlan() >= r.placement.Settled
-	if !r.vouched && current && slices.Contains(r.required(), r.self) && len(r.unreported()) == 0 {
+	if !r.vouched && r.knownVoter() && len(r.unreported()) == 0 {
 		r.vouch(r.topTerm)
 	}
 }

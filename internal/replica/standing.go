@@ -183,6 +183,11 @@ func (r *Replica) contradictsCommitted(m *wire.RaftMessage) bool {
 // Vouch lets the replica take part without the peers that do not answer. Whatever only
 // they and this replica's lost past held is gone.
 func (r *Replica) Vouch() {
+	// A newcomer has lost nothing, and needs nobody's word but its leader's. It may have erased
+	// an earlier replica, whose vote a peer with an old Config would still count.
+	if r.blank && r.placement.Moving() && !r.knownVoter() {
+		return
+	}
 	for id := range r.floors {
 		if at, ok := r.reportedAt[id]; !ok || r.host.Now()-at > 10*askEvery {
 			delete(r.floors, id)
