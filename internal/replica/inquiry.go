@@ -117,8 +117,11 @@ func (r *Replica) receiveReport(from uint64, report *wire.Report) {
 
 // knownVoter distrusts a Config from before the last plan that the directory has
 // seen settled: its voters may have erased their replicas since, and have new ones now.
+// That includes the plan's own Configs, up to the one that settled it.
 func (r *Replica) knownVoter() bool {
-	return r.newest.GetPlan() >= r.placement.Settled && slices.Contains(r.required(), r.self)
+	settles := func(c *wire.Config) bool { return c.GetPlan() == r.placement.Settled && c.GetSettled() }
+	current := r.newest.GetPlan() > r.placement.Settled || settles(r.newest) || slices.ContainsFunc(r.pending, settles)
+	return current && slices.Contains(r.required(), r.self)
 }
 
 func (r *Replica) vouchIfAllReported() {
