@@ -148,6 +148,9 @@ func (r *Replica) store(m *pb.Message) {
 	if len(m.Responses) == 0 {
 		return
 	}
+	if r.blank || len(r.floors) > 0 {
+		r.storeStanding()
+	}
 	last := r.log.Last()
 	r.afterSync(func() {
 		r.synced = last

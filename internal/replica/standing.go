@@ -72,11 +72,16 @@ func (r *Replica) recoverStanding(trust Trust) {
 	}
 }
 
+// storeStanding stages what will hold once the staged log is durable. The two share a frame,
+// so no crash leaves a replica that has acknowledged its data and yet counts as blank.
 func (r *Replica) storeStanding() {
-	s := wire.Standing{Vouched: r.vouched, Blank: r.blank}
+	s, last := wire.Standing{Vouched: r.vouched}, r.log.Last()
 	for _, id := range r.floorPeers() {
-		s.Floors = append(s.Floors, &wire.Floor{Peer: id, Last: position(r.floors[id])})
+		if behind(last, r.floors[id]) {
+			s.Floors = append(s.Floors, &wire.Floor{Peer: id, Last: position(r.floors[id])})
+		}
 	}
+	s.Blank = r.blank && (len(s.Floors) > 0 || !r.vouched || last.Index == 0)
 	r.log.SetStanding(wire.Encode(&s))
 }
 
