@@ -130,6 +130,9 @@ func (n *Node) tell(e *wire.Envelope, version uint64) {
 // welcome answers a node with an empty disk. The directory shows it whether it is a member.
 // If it is not, and was told to join this node, it is proposed as one.
 func (n *Node) welcome(from string, g *wire.Greeting) {
+	if n.removed() {
+		return // its directory has stood still since
+	}
 	n.post(from, &wire.Envelope{Directory: n.dir.Directory})
 	self := g.GetSelf()
 	if !g.GetJoins() || self.GetPeerAddr() != from || n.joining[self.Name] || directory.CheckNewcomer(n.dir.Directory, self) != nil {
