@@ -272,7 +272,7 @@ func TestAnchor10AWipedNodeStartsNoSecondHistory(t *testing.T) {
 func TestAnchor11ARackIsLostWithFiveThousandOrphans(t *testing.T) {
 	t.Parallel()
 	shape := set(6, 3, 6)
-	shape.tiny, shape.logOptions = false, storage.Options{Retention: 4 << 20}
+	shape.wary, shape.tiny, shape.logOptions = true, false, storage.Options{Retention: 4 << 20}
 	take(t, 1, shape, func(s scene) {
 		const orphans, maxChecks = 5000, 3
 		p := s.provider("fencing")
@@ -298,7 +298,7 @@ func TestAnchor11ARackIsLostWithFiveThousandOrphans(t *testing.T) {
 		s.sleep(time.Second)
 
 		busiest := uint64(0)
-		s.within(time.Minute, "the backlog drains", func() bool {
+		s.within(20*time.Second, "the backlog drains", func() bool {
 			s.expect(s.writes(survivors[0], 1+s.Uint32N(6), 200*ms), "new work waits")
 			for _, status := range s.try(survivors[1], statusCommand(), 3*patience).GetStatus().GetProviders() {
 				busiest = max(busiest, status.BatchesOut)
@@ -386,9 +386,16 @@ func TestAnchor16ANodeCrashesAtEachStepOfASnapshot(t *testing.T) {
 		token := s.do(claim).GetClaim().Claim.Token
 		victim, _, _ := s.trio()
 		victim.kill()
-		tokens := s.bookSeveral(trip, 6)
-		s.sleep(2 * time.Second)
-		tokens = append(tokens, s.book(trip))
+		var tokens []string
+		needed := s.history.group(1).last()
+		s.within(time.Minute, "its peers have dropped the entries that it needs", func() bool {
+			tokens = append(tokens, s.book(trip))
+			s.sleep(300 * ms)
+			return !slices.ContainsFunc(s.others(victim), func(m *machine) bool {
+				first, _ := m.process.view(1).log.FirstIndex()
+				return first <= needed+1
+			})
+		})
 
 		for step := 0; ; step++ {
 			victim.start()

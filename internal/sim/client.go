@@ -106,13 +106,21 @@ func (a *actor) insist(command *wire.Command) *wire.Reply {
 	for tries := 0; ; tries++ {
 		// Some give up early, and some outlast the node's own search for a leader.
 		timeout := wait + pick(a.dice, patience/4, patience, patience, 4*patience)
-		if reply := a.try(pick(a.dice, a.machines...), command, timeout); definite(reply) {
+		if reply := a.try(a.anyServer(), command, timeout); definite(reply) {
 			return reply
 		}
 		a.count("client: outcome unknown")
 		a.sleep(a.around(min(10*ms<<min(tries, 5), 200*ms)))
 		if a.healed && a.now-a.healedAt > 2*healWithin {
 			a.fail(checkProgress, "%s gets no answer to %v\n%s", a.name, command, a.describeReplicas())
+		}
+	}
+}
+
+func (w *world) anyServer() *machine {
+	for {
+		if m := pick(w.dice, w.machines...); !m.dark || !w.wary {
+			return m
 		}
 	}
 }

@@ -27,6 +27,7 @@ type shape struct {
 	repairAfter time.Duration // a silent node's replicas are rebuilt elsewhere; 0 for the default
 	roughStart  bool          // faults strike while the cluster is being created
 
+	wary      bool          // clients keep away from machines without power, as an SDK soon does
 	desks     int           // tasks under way at once
 	thinkTime time.Duration // of an agent, between two requests
 	// The chances that an agent crashes or pauses at each turn, and that a step is delivered twice.
