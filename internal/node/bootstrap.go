@@ -107,6 +107,9 @@ func (n *Node) receiveOutside(from string, e *wire.Envelope) {
 		}
 	case g.GetSelf() == nil:
 		n.meet(from) // a member, which will answer a greeting with the directory
+		for _, addr := range g.GetMet() {
+			n.meet(addr)
+		}
 	case g.Answers == "":
 		n.heard(from, e)
 		reply := &wire.Greeting{Self: n.Self, Answers: g.Dialed}

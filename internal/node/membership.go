@@ -131,7 +131,13 @@ func (n *Node) tell(e *wire.Envelope, version uint64) {
 // If it is not, and was told to join this node, it is proposed as one.
 func (n *Node) welcome(from string, g *wire.Greeting) {
 	if n.removed() {
-		return // its directory has stood still since
+		// Its directory has stood still since, and could give the node an id that it no longer has.
+		met := &wire.Greeting{}
+		for _, id := range n.dir.Replicas(directory.Group) {
+			met.Met = append(met.Met, n.dir.Member(id).PeerAddr)
+		}
+		n.post(from, &wire.Envelope{Greeting: met})
+		return
 	}
 	n.post(from, &wire.Envelope{Directory: n.dir.Directory})
 	self := g.GetSelf()
