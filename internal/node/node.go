@@ -87,9 +87,10 @@ type Node struct {
 	unixMs   int64
 	tickAt   time.Duration
 
-	groups   []group // by id
-	replicas []*replica.Replica
-	awake    []*group
+	groups    []group // by id
+	replicas  []*replica.Replica
+	awake     []*group
+	applyTurn int
 
 	membership
 	loads
@@ -167,18 +168,31 @@ func (n *Node) Flush() (more bool) {
 	}
 	n.writeLog()
 	n.sendEnvelopes()
-	// Clients wait for what leaders apply, and nobody waits for followers.
-	for _, leading := range [...]bool{true, false} {
-		for _, g := range awake {
-			if g.replica != nil && g.replica.Serving() == leading {
-				g.replica.Apply()
-			}
-		}
-	}
+	behind := n.apply()
 	n.weighBacklog()
 	n.writeLog()
 	n.sendEnvelopes()
-	return len(n.awake)+len(n.deferred) > 0
+	return behind || len(n.awake)+len(n.deferred) > 0
+}
+
+// apply runs a slice of the committed entries, and reports whether more wait. Without the
+// bound, requests bunch into one convoy that is at the loop, the disk or the client in turn,
+// and keeps only one of them busy.
+func (n *Node) apply() (behind bool) {
+	// Clients wait for what leaders apply, so they go first. Followers get a slice of their
+	// own, since they must stay ready to lead.
+	replicas := n.replicas
+	n.applyTurn++
+	for _, leading := range [...]bool{true, false} {
+		budget := cmp.Or(n.Replica.MessageBytes, replica.SliceBytes)
+		for i := range replicas {
+			if r := replicas[(n.applyTurn+i)%len(replicas)]; r.Behind() && r.Serving() == leading {
+				budget = r.Apply(budget)
+				behind = behind || r.Behind()
+			}
+		}
+	}
+	return behind
 }
 
 func (n *Node) tick() {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -14,8 +16,8 @@ import (
 )
 
 const (
-	// maxMessageBytes bounds an append, and what one pass of the loop applies for a group, so
-	// that a replica that catches up holds no other up. One entry may be larger.
+	// maxMessageBytes bounds an append, so that a replica that catches up holds no other up.
+	// One entry may be larger.
 	maxMessageBytes = 256 << 10
 	// A follower is sent at most this much that it has not acknowledged.
 	maxInflightBytes    = 4 << 20
@@ -73,7 +75,7 @@ func (r *Replica) startRaft() {
 
 // Flush carries out what Raft has decided since the last call. It proposes the queued
 // requests only if propose is true: while the log is busy they would wait anyway, and
-// meanwhile the batch grows. Apply must follow in the same pass.
+// meanwhile the batch grows. What is committed waits for Apply.
 func (r *Replica) Flush(propose bool) {
 	r.Apply() // snapshots flush in the middle of a pass
 	if !r.running() {
@@ -100,7 +102,7 @@ func (r *Replica) Flush(propose bool) {
 		switch m.GetType() {
 		case pb.MsgStorageAppend:
 		case pb.MsgStorageApply:
-			r.committed = m
+			r.committed = append(r.committed, m)
 		case pb.MsgVote:
 			// A candidate that could forget its term could also tell a restarted voter that
 			// the term never began, and be given a second vote in it.
@@ -112,15 +114,22 @@ func (r *Replica) Flush(propose bool) {
 	r.serveReads(rd.ReadStates)
 }
 
-// Apply runs the entries that Flush found committed. It is the slow part of a pass, so the
-// node first gives the disk and its peers their work.
-func (r *Replica) Apply() {
-	m := r.committed
-	if r.committed = nil; m != nil && !r.closed {
-		r.apply(m.Entries)
-		r.deliver(m.Responses)
+// Behind reports whether committed entries wait for Apply.
+func (r *Replica) Behind() bool { return len(r.committed) > 0 && r.running() }
+
+// Apply runs committed entries until it has used a budget of bytes, and returns what is left.
+func (r *Replica) Apply(budget int) int {
+	for budget > 0 && r.Behind() {
+		m := r.committed[0]
+		budget -= len(m.Entries[0].Data)
+		r.apply(m.Entries[0])
+		if m.Entries = m.Entries[1:]; len(m.Entries) == 0 {
+			r.committed = slices.Delete(r.committed, 0, 1)
+			r.deliver(m.Responses)
+		}
 		r.serveReads(nil)
 	}
+	return budget
 }
 
 func (r *Replica) afterSync(f func()) {
@@ -135,6 +144,7 @@ func (r *Replica) afterSync(f func()) {
 func (r *Replica) store(m *pb.Message) {
 	if m.Snapshot != nil {
 		m.Snapshot = nil
+		r.Apply(math.MaxInt) // Raft counts on hearing that what it handed out was applied
 		r.install(func() { r.store(m) })
 		return
 	}
@@ -170,28 +180,26 @@ func (r *Replica) deliver(responses []*pb.Message) {
 	}
 }
 
-func (r *Replica) apply(entries []*pb.Entry) {
-	for _, e := range entries {
-		r.applied = storage.Point{Index: e.GetIndex(), Term: e.GetTerm()}
-		r.unsaved += len(e.Data)
-		mine := r.role == raft.StateLeader && e.GetTerm() == r.term
-		switch {
-		case e.GetType() == pb.EntryConfChangeV2:
-			r.applyConfig(e)
-		case len(e.Data) == 0: // a leader's first entry
-		case mine:
-			p := r.takeProposal(len(e.Data))
-			r.machine.Apply(e.GetTerm(), p.batch, p.requests)
-		default:
-			var batch wire.Batch
-			if err := batch.UnmarshalVTUnsafe(e.Data); err != nil {
-				panic(fmt.Errorf("group %d, entry %d: %w: %w", r.group, e.GetIndex(), storage.ErrDamaged, err))
-			}
-			r.machine.Apply(e.GetTerm(), &batch, nil)
+func (r *Replica) apply(e *pb.Entry) {
+	r.applied = storage.Point{Index: e.GetIndex(), Term: e.GetTerm()}
+	r.unsaved += len(e.Data)
+	mine := r.role == raft.StateLeader && e.GetTerm() == r.term
+	switch {
+	case e.GetType() == pb.EntryConfChangeV2:
+		r.applyConfig(e)
+	case len(e.Data) == 0: // a leader's first entry
+	case mine:
+		p := r.takeProposal(len(e.Data))
+		r.machine.Apply(e.GetTerm(), p.batch, p.requests)
+	default:
+		var batch wire.Batch
+		if err := batch.UnmarshalVTUnsafe(e.Data); err != nil {
+			panic(fmt.Errorf("group %d, entry %d: %w: %w", r.group, e.GetIndex(), storage.ErrDamaged, err))
 		}
-		if mine && !r.serving && len(r.proposals) == 0 {
-			r.startServing()
-		}
+		r.machine.Apply(e.GetTerm(), &batch, nil)
+	}
+	if mine && !r.serving && len(r.proposals) == 0 {
+		r.startServing()
 	}
 	if r.role != raft.StateLeader {
 		// One that lags far behind reads its entries back, rather than hold them all.

@@ -119,7 +119,7 @@ type Replica struct {
 
 	synced    storage.Point // the end of the durable log
 	applied   storage.Point
-	committed *pb.Message // from Flush to Apply
+	committed []*pb.Message // for Apply; Raft bounds their bytes
 
 	lag
 	membership

@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// An entry is closed once it holds this much.
-	maxBatchBytes = 256 << 10
+	// SliceBytes of commands take about half a millisecond to apply. An entry is closed once it
+	// holds this much.
+	SliceBytes = 48 << 10
 	// With this many entries uncommitted, requests queue and the next entry grows.
-	maxProposals = 8
+	maxProposals = 32
 	// A leader that hears its followers yet commits nothing for this long, because their
 	// disks hang or they are being rebuilt, stops serving until its entries land.
 	stuckAfter = 2 * time.Second
@@ -103,7 +104,7 @@ func (r *Replica) Backlog() int { return len(r.queued) + r.proposed }
 func (r *Replica) proposeQueued() {
 	for len(r.queued) > 0 && len(r.proposals) < maxProposals {
 		batch := &wire.Batch{UnixMs: r.host.UnixMs(), Commands: make([]*wire.Command, 0, len(r.queued))}
-		for size := 0; size < maxBatchBytes && len(batch.Commands) < len(r.queued); {
+		for size := 0; size < SliceBytes && len(batch.Commands) < len(r.queued); {
 			command := r.queued[len(batch.Commands)].Command
 			batch.Commands = append(batch.Commands, command)
 			size += command.SizeVT()

@@ -152,6 +152,7 @@ func (r *Replica) pullSnapshot(offer *pb.Message) {
 	at := storage.Mark{Point: storage.Point{Index: offer.GetIndex(), Term: offer.GetLogTerm()}, Config: bytes.Clone(offer.Context)}
 	offer.Snapshot = snapshotAt(at)
 	r.Flush(false) // so that the log shows all that Raft holds
+	r.Apply(math.MaxInt)
 	if term, err := r.log.Term(at.Index); at.Index < r.applied.Index || err == nil && term == at.Term {
 		r.heardLeader(offer.GetTerm())
 		r.step(offer) // Raft only acknowledges it
