@@ -77,7 +77,6 @@ func (r *Replica) startRaft() {
 // requests only if propose is true: while the log is busy they would wait anyway, and
 // meanwhile the batch grows. What is committed waits for Apply.
 func (r *Replica) Flush(propose bool) {
-	r.Apply() // snapshots flush in the middle of a pass
 	if !r.running() {
 		return
 	}
