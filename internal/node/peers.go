@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"intentledger/internal/directory"
+	"intentledger/internal/replica"
 	"intentledger/internal/wire"
 )
 
@@ -182,8 +183,12 @@ func (n *Node) Receive(from string, e *wire.Envelope) {
 		if m.GetReport() != nil && e.DirectoryVersion > n.dir.Version {
 			continue
 		}
-		if m.Group < n.dir.Groups() && n.groups[m.Group].replica != nil {
+		switch {
+		case m.Group >= n.dir.Groups() || n.groups[m.Group].erasing:
+		case n.groups[m.Group].replica != nil:
 			n.groups[m.Group].replica.Receive(e.From, m)
+		case m.GetAsk() != nil:
+			replicaHost{n}.Send(e.From, replica.ReportNothing(m))
 		}
 	}
 	n.receiveCalls(p, e)

@@ -79,6 +79,13 @@ func (r *Replica) answerAsk(from uint64, ask *wire.Ask) {
 	r.afterSync(func() { r.send(from, &wire.GroupMessage{Kind: &wire.GroupMessage_Report{Report: report}}) })
 }
 
+// ReportNothing answers an Ask for a node that has no replica of the group. One that lost its
+// disk may be a voter, and be unable to learn so until the asker has been vouched for.
+func ReportNothing(ask *wire.GroupMessage) *wire.GroupMessage {
+	report := &wire.Report{Nonce: ask.GetAsk().Nonce, Blank: true}
+	return &wire.GroupMessage{Group: ask.Group, Kind: &wire.GroupMessage_Report{Report: report}}
+}
+
 func (r *Replica) receiveReport(from uint64, report *wire.Report) {
 	if report.Nonce != r.nonce {
 		return
