@@ -1,0 +1,183 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// Few names, so that agents keep running into each other.
+var (
+	stepNames    = [...]string{"a", "b", "c"}
+	decisionKeys = [...]string{"hotel", "seat"}
+	// spellings gives, for each way that agents write a name, the name that it stands for.
+	spellings = map[string]string{
+		"lodging": "lodging", " Lodging\t": "lodging", "ＬＯＤＧＩＮＧ": "lodging", "car": "car",
+		"": "", "ann": "ann", "ANN ": "ann", "strasse": "strasse", "Straße": "strasse",
+	}
+)
+
+const (
+	budgetName = "usd"
+	longLease  = 3_600_000 // In ms. No run is that long, so the model never lets it expire.
+)
+
+// An agent makes attempts at the steps of one task. It tells the truth about providers, and keeps
+// no other rule: it goes on after it was fenced, and cancels what others booked.
+type agent struct {
+	*run
+	rng  dice
+	task string
+
+	// Of the current attempt.
+	me     attempt
+	seen   []claim
+	serial int
+}
+
+func (a *agent) ask(ctx context.Context, method string, req request) event {
+	e := a.client.askBadly(ctx, a.rng, a.task, method, req)
+	for _, c := range e.Reply.everyClaim() {
+		a.seen = append(a.seen, *c)
+	}
+	return e
+}
+
+func (a *agent) try(ctx context.Context) {
+	a.seen, a.serial = nil, 0
+	begun := a.ask(ctx, "Begin", request{
+		Task: a.task, Step: pick(a.rng, stepNames[:]...), AttemptID: fmt.Sprintf("%x", a.rng.Uint64()),
+		LeaseMs: pick(a.rng, longLease, longLease, 300), Takeover: a.rng.chance(0.6),
+		WaitMs: pick(a.rng, 0, 200), Rank: pick(a.rng, 0, 0, 0, 1, 2, 3),
+	})
+	if a.me = begun.Reply.Attempt; a.me.Epoch == 0 {
+		a.read(ctx)
+		return
+	}
+	for range 2 + a.rng.IntN(7) {
+		sleep(ctx, a.rng.upTo(30*time.Millisecond))
+		var e event
+		switch n := a.rng.IntN(100); {
+		case n < 50:
+			e = a.book(ctx)
+		case n < 75:
+			e = a.resolve(ctx)
+		case n < 83:
+			e = a.ask(ctx, "Decide", request{Attempt: a.me, Decision: a.decision(), Revise: a.rng.chance(0.5)})
+		case n < 87:
+			a.configure(ctx)
+		case n < 89:
+			a.ask(ctx, "Decide", request{Attempt: attempt{a.task, a.me.Step, pick(a.rng, 0, 1000)}, Decision: a.decision()})
+		default:
+			a.read(ctx)
+		}
+		if e.Outcome == "FENCED" && a.rng.chance(0.7) {
+			return
+		}
+	}
+	switch a.rng.IntN(3) {
+	case 0:
+		a.ask(ctx, "Finish", request{Attempt: a.me, Result: a.result()})
+	case 1:
+		a.ask(ctx, "Release", request{Attempt: a.me})
+	}
+}
+
+func (a *agent) result() []byte { return fmt.Appendf(nil, "%s by %d", a.me.Step, a.me.Epoch) }
+
+func (a *agent) decision() decision {
+	return decision{Key: pick(a.rng, decisionKeys[:]...), Value: fmt.Append(nil, a.rng.IntN(1000))}
+}
+
+func (a *agent) configure(ctx context.Context) {
+	a.ask(ctx, "SetTask", request{
+		Task: a.task, Budgets: map[string]int{budgetName: pick(a.rng, 60, 250)},
+		Gate: pick(a.rng, "GATE_TASK", "GATE_STEP"), SettingsVersion: pick(a.rng, 0, 0, 0, 1, 2),
+	})
+}
+
+func (a *agent) read(ctx context.Context) {
+	if a.rng.chance(0.5) {
+		a.ask(ctx, "GetTask", request{Task: a.task})
+		return
+	}
+	a.ask(ctx, "ListEffects", request{Task: a.task, AfterSeq: pick(a.rng, 0, 0, 0, 1), Limit: pick(a.rng, 0, 0, 0, 2)})
+}
+
+// book claims a slot and, if that is granted, calls the provider and says what happened, or dies.
+func (a *agent) book(ctx context.Context) event {
+	a.serial++
+	from := a.rng.IntN(12)
+	req := request{
+		Attempt: a.me, ClaimID: fmt.Sprintf("%x", a.rng.Uint64()), WaitMs: pick(a.rng, 0, 300),
+		Intent: intent{
+			Kind:    pick(a.rng, "lodging", " Lodging\t", "ＬＯＤＧＩＮＧ", "car", "car"),
+			Subject: pick(a.rng, "", "ann", "ANN ", "strasse", "Straße"),
+			Span:    span{from, from + 1 + a.rng.IntN(3)},
+		},
+		Provider: a.name + "." + pick(a.rng, providerKinds...),
+		Request:  fmt.Append(nil, "call ", a.serial), // With the attempt, this tells the claim from all others.
+		Budget:   pick(a.rng, "", budgetName), Amount: pick(a.rng, 20, 50),
+	}
+	if a.rng.chance(0.08) {
+		req.Intent.Span = span{}
+	}
+	if len(a.seen) > 0 && a.rng.chance(0.3) {
+		old := pick(a.rng, a.seen...)
+		req.Intent, req.Provider, req.Amount = old.Intent, old.Provider, old.Amount
+	}
+	if a.rng.chance(0.2) {
+		req.Decisions = []decision{a.decision()}
+	}
+	e := a.ask(ctx, "Claim", req)
+	if !e.Reply.Granted || a.rng.chance(0.05) {
+		return e
+	}
+	c := e.Reply.Claim
+	a.doze(ctx)
+	if a.rng.chance(0.1) {
+		a.providers.bar(c)
+	}
+	b := a.providers.call(c)
+	a.doze(ctx)
+	if a.rng.chance(0.15) {
+		e = a.ask(ctx, "Fail", request{Attempt: a.me, Token: c.Token})
+		if !b.acted || a.rng.chance(0.5) {
+			return e
+		}
+	}
+	if !b.acted {
+		return a.ask(ctx, "Fail", request{Attempt: a.me, Token: c.Token, Declined: true})
+	}
+	if a.rng.chance(0.05) {
+		return e
+	}
+	commit := request{Attempt: a.me, Token: c.Token, Receipt: receiptFor(c.Token), Amount: b.charge}
+	if a.rng.chance(0.1) {
+		commit.Finish, commit.Result = true, a.result()
+	}
+	return a.ask(ctx, "Commit", commit)
+}
+
+// doze sometimes sleeps past a short lease and the lookup provider's bound.
+func (a *agent) doze(ctx context.Context) {
+	if a.rng.chance(0.12) {
+		sleep(ctx, a.rng.upTo(4*lateCallBound))
+	}
+}
+
+func (a *agent) resolve(ctx context.Context) event {
+	if len(a.seen) == 0 || a.rng.chance(0.2) {
+		a.ask(ctx, "GetTask", request{Task: a.task})
+	}
+	if len(a.seen) == 0 {
+		return event{}
+	}
+	a.serial++
+	req := request{
+		Attempt: a.me, Token: pick(a.rng, a.seen...).Token, Seq: a.serial,
+		Resolution: pick(a.rng, adopt, adopt, cancel), WaitMs: pick(a.rng, 0, 300),
+	}
+	req.Provisional = req.Resolution == adopt && a.rng.chance(0.3)
+	return a.ask(ctx, "Resolve", req)
+}

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"runtime"
+	"slices"
+)
+
+// check returns everything in a history that breaks a promise.
+func check(history []event) (violations []error) {
+	byTask := map[string][]event{}
+	for _, e := range history {
+		byTask[e.Task] = append(byTask[e.Task], e)
+	}
+	byToken, violations := checkTokens(history)
+	tasks := slices.Sorted(maps.Keys(byTask))
+	results := make([][]error, len(tasks))
+	cores := runtime.GOMAXPROCS(0)
+	inLanes(cores, func(lane int) {
+		for i := lane; i < len(tasks); i += cores {
+			events := byTask[tasks[i]]
+			slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Sent, b.Sent) })
+			results[i] = []error{checkOrder(events, byToken), checkBookings(events), checkEnd(events)}
+		}
+	})
+	for i, errs := range results {
+		for _, err := range errs {
+			if err != nil {
+				violations = append(violations, fmt.Errorf("task %s: %w", tasks[i], err))
+			}
+		}
+	}
+	return violations
+}
+
+var tokenForm = regexp.MustCompile(`^[A-Z2-7]{20}$`)
+
+// checkTokens demands that claims, tokens and a task's fences match one to one.
+func checkTokens(history []event) (byToken map[string]claim, violations []error) {
+	byToken = map[string]claim{}
+	tokenOf, reported := map[string]string{}, map[string]bool{}
+	for _, e := range history {
+		for _, c := range e.Reply.everyClaim() {
+			name, fence := nameOf(*c), fmt.Sprint(c.Task, " fence ", c.Fence)
+			first, seen := byToken[c.Token]
+			if !seen && tokenOf[name] == "" && tokenOf[fence] == "" && tokenForm.MatchString(c.Token) {
+				byToken[c.Token], tokenOf[name], tokenOf[fence] = *c, c.Token, c.Token
+			} else if (nameOf(first) != name || first.Fence != c.Fence) && !reported[c.Token] {
+				reported[c.Token] = true
+				violations = append(violations, fmt.Errorf("bad token: %q with %s for %s, at %v", c.Token, fence, name, e.Answered))
+			}
+		}
+	}
+	return byToken, violations
+}
+
+// checkBookings looks in the providers' own records for two effects in one slot at once. The one
+// excuse is a call that acts at the lookup provider after a check has reported it absent.
+func checkBookings(events []event) error {
+	standing, missed := map[string]claim{}, map[string]bool{}
+	for _, e := range events {
+		switch c := e.Reply.Claim; e.Method {
+		case "Settle":
+			if f := e.Request.Findings[0]; f.Outcome == absent {
+				missed[f.Token] = true
+			}
+		case providerUndid:
+			delete(standing, c.Token)
+		case providerActed:
+			late := func(c claim) bool { return missed[c.Token] && kindOf(c.Provider) == lookup }
+			for _, other := range standing {
+				if overlap(c.Intent, other.Intent) && !late(c) && !late(other) {
+					return fmt.Errorf("double booking: %s and %s both stand at %v", other.Token, c.Token, e.Sent)
+				}
+			}
+			standing[c.Token] = c
+		}
+	}
+	return nil
+}
+
+// checkEnd compares the last reads of a task with what stands at the providers.
+func checkEnd(events []event) error {
+	standing, last := map[string]bool{}, map[string]reply{}
+	for _, e := range events {
+		switch {
+		case e.Method == taskNeverEnded:
+			return errors.New("never ended: steps or claims were still open when the time ran out")
+		case e.Method == providerActed || e.Method == providerUndid:
+			standing[e.Reply.Claim.Token] = e.Method == providerActed
+		case e.Outcome == ok:
+			last[e.Method] = e.Reply
+		}
+	}
+	listed := inForce(last["GetTask"], last["ListEffects"])
+	for _, token := range slices.Concat(slices.Collect(maps.Keys(standing)), slices.Collect(maps.Keys(listed))) {
+		if standing[token] != listed[token] {
+			return fmt.Errorf("wrong at the end: %s stands at its provider: %t; by the ledger: %t", token, standing[token], listed[token])
+		}
+	}
+	return nil
+}
+
+// tally counts answers by kind and claims by the states in which they were seen, to show what a run covered.
+func tally(history []event) map[string]int {
+	counts, seen := map[string]int{}, map[string]bool{}
+	for _, e := range history {
+		counts[e.Method+" "+e.Outcome]++
+		for _, c := range e.Reply.everyClaim() {
+			if key := c.Token + c.State; !seen[key] {
+				seen[key] = true
+				counts[c.State]++
+			}
+		}
+	}
+	return counts
+}

@@ -1,0 +1,241 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// This file and model_claims.go are one task, served one request at a time, as docs/protocol.md
+// describes it. They were written from the documents, without reading the ledger.
+
+type choice struct {
+	value string
+	epoch int
+}
+
+type stepState struct {
+	epoch, rank int
+	live, done  bool
+	attemptID   string
+	result      string
+	choices     [len(decisionKeys)]choice
+}
+
+type settings struct {
+	version, limit int
+	stepGate       bool
+}
+
+// A task is the model's state. Requests change only a clone.
+type task struct {
+	settings
+	steps   [len(stepNames)]stepState
+	begun   []string // Attempt ids.
+	slots   []slot   // In the order of their grants.
+	effects []slot
+	over    bool // The history has ended: requests that never took effect are placed here.
+
+	latest time.Duration // The last sending of an answered request so far. It only guides the search.
+}
+
+func (t *task) clone() *task {
+	c := *t
+	c.begun, c.slots, c.effects = slices.Clip(t.begun), slices.Clone(t.slots), slices.Clip(t.effects)
+	return &c
+}
+
+func (t *task) equal(u *task) bool {
+	return t.settings == u.settings && t.steps == u.steps && t.over == u.over &&
+		slices.Equal(t.begun, u.begun) && slices.Equal(t.slots, u.slots) && slices.Equal(t.effects, u.effects)
+}
+
+func stepIndex(name string) int { return slices.Index(stepNames[:], name) }
+
+func (t *task) step(name string) *stepState { return &t.steps[stepIndex(name)] }
+
+func (t *task) live(a attempt) bool { return t.step(a.Step).live && t.step(a.Step).epoch == a.Epoch }
+
+// serve performs a request, and returns the outcome and reply that it must get.
+func (t *task) serve(in *input) (string, reply) {
+	req := in.Request
+	switch in.Method {
+	case "Begin":
+		return t.begin(req)
+	case leaseEnds:
+		if t.step(req.Step).attemptID == req.AttemptID {
+			t.fence(req.Step)
+		}
+		return ok, reply{}
+	case "Commit":
+		return t.commit(in)
+	case "Fail":
+		return t.fail(in)
+	case "Finish":
+		return t.finish(req), reply{}
+	case "Settle":
+		return t.settle(in)
+	case "SetTask":
+		return t.configure(req)
+	case "GetTask":
+		return ok, t.summary()
+	case "ListEffects":
+		return ok, t.list(req)
+	}
+	if !t.live(req.Attempt) {
+		return "FENCED", reply{}
+	}
+	switch in.Method {
+	case "Claim":
+		return t.claim(in)
+	case "Resolve":
+		return t.resolve(in)
+	case "Decide":
+		return ok, reply{Decision: t.decide(req.Attempt, req.Decision, req.Revise)}
+	case "Release":
+		t.fence(req.Attempt.Step)
+		return ok, reply{}
+	}
+	panic("the model has no " + in.Method)
+}
+
+func (t *task) begin(req request) (string, reply) {
+	s := t.step(req.Step)
+	switch {
+	case s.done:
+		return ok, reply{Done: true, Result: []byte(s.result)}
+	case s.live && s.attemptID == req.AttemptID:
+	case slices.Contains(t.begun, req.AttemptID), req.Rank != 0 && req.Rank < s.rank:
+		return "FENCED", reply{}
+	case s.live && !req.Takeover:
+		return "BUSY", reply{}
+	default:
+		t.fence(req.Step)
+		s.epoch, s.live, s.attemptID, s.rank = s.epoch+1, true, req.AttemptID, max(s.rank, req.Rank)
+		t.begun = append(t.begun, req.AttemptID)
+	}
+	r := reply{Attempt: attempt{req.Task, req.Step, s.epoch}}
+	for i, c := range s.choices {
+		if c.epoch != 0 {
+			r.Decisions = append(r.Decisions, decision{decisionKeys[i], []byte(c.value), c.epoch})
+		}
+	}
+	for _, c := range t.slots {
+		if c.owner.Step == req.Step && c.owner.Epoch < s.epoch && c.holds() {
+			r.Inherited = append(r.Inherited, c.shown())
+		}
+	}
+	return ok, r
+}
+
+func (t *task) fence(step string) {
+	t.step(step).live = false
+	for i, c := range t.slots {
+		if c.owner.Step == step && c.state == claimed {
+			t.slots[i].state = inDoubt
+		}
+	}
+}
+
+func (t *task) decide(by attempt, d decision, revise bool) decision {
+	c := &t.step(by.Step).choices[slices.Index(decisionKeys[:], d.Key)]
+	if c.epoch == 0 || revise && c.epoch < by.Epoch {
+		*c = choice{string(d.Value), by.Epoch}
+	}
+	return decision{d.Key, []byte(c.value), c.epoch}
+}
+
+func (t *task) finishedBy(a attempt) bool {
+	return t.step(a.Step).done && t.step(a.Step).epoch == a.Epoch
+}
+
+func (t *task) finish(req request) string {
+	by := req.Attempt
+	switch {
+	case t.finishedBy(by):
+	case !t.live(by):
+		return "FENCED"
+	case t.any(func(c slot) bool { return c.concerns(by.Step) && (c.state == claimed || c.unresolved()) }):
+		return "UNRESOLVED"
+	case t.any(func(c slot) bool { return c.ignoredBy(by) }):
+		return "DRIFT"
+	default:
+		s := t.step(by.Step)
+		s.live, s.done, s.result = false, true, string(req.Result)
+	}
+	return ok
+}
+
+func (t *task) configure(req request) (string, reply) {
+	want := settings{t.version, req.Budgets[budgetName], req.Gate == "GATE_STEP"}
+	switch {
+	case req.SettingsVersion == t.version:
+		t.settings = want
+		t.version++
+	case want != t.settings:
+		return "CONFLICT", reply{}
+	}
+	return ok, reply{SettingsVersion: t.version}
+}
+
+func (t *task) budget() budget {
+	b := budget{Name: budgetName, Limit: t.limit}
+	for _, c := range t.slots {
+		switch {
+		case c.budget == "":
+		case !c.holds():
+			b.Spent += c.fee
+		case c.commitSeq == 0:
+			b.Reserved += c.amount
+		default:
+			b.Spent += c.amount
+		}
+	}
+	return b
+}
+
+func (t *task) summary() reply {
+	r := reply{SettingsVersion: t.version}
+	if t.version > 0 {
+		r.Budgets = []budget{t.budget()}
+	}
+	for _, c := range t.slots {
+		if c.holds() && c.state != committed {
+			r.Open = append(r.Open, c.shown())
+		}
+	}
+	return r
+}
+
+func (t *task) list(req request) (r reply) {
+	for i := req.AfterSeq; i < len(t.effects); i++ {
+		if r.More = req.Limit > 0 && len(r.Effects) == req.Limit; r.More {
+			break
+		}
+		r.Effects = append(r.Effects, effect{i + 1, t.effects[i].shown()})
+	}
+	return r
+}
+
+// describe puts an answer in the form in which answers are compared. It leaves out what the
+// model cannot know, which checkTokens covers, and the order of decisions.
+func describe(outcome string, r reply) string {
+	var b bytes.Buffer
+	b.WriteString(outcome)
+	decisions := append([]decision{r.Decision}, r.Decisions...)
+	slices.SortFunc(decisions, func(a, b decision) int { return bytes.Compare([]byte(a.Key), []byte(b.Key)) })
+	fmt.Fprintf(&b, " %v done=%t %q granted=%t differs=%t finished=%t more=%t version=%d budgets=%v",
+		r.Attempt, r.Done, r.Result, r.Granted, r.Differs, r.Finished, r.More, r.SettingsVersion, r.Budgets)
+	for _, d := range decisions[1:] {
+		fmt.Fprintf(&b, " %s=%s@%d", d.Key, d.Value, d.Epoch)
+	}
+	for _, e := range r.Effects {
+		fmt.Fprintf(&b, " #%d", e.Seq)
+	}
+	for _, c := range r.everyClaim() {
+		fmt.Fprintf(&b, " [%s %s %v %s %d%s %q commit %d by %d]",
+			nameOf(*c), c.State, c.Intent, c.Provider, c.Amount, c.Budget, c.Receipt, c.CommitSeq, c.CommitEpoch)
+	}
+	return b.String()
+}

@@ -1,0 +1,241 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"intentledger/internal/localcluster"
+	"intentledger/internal/localcluster/clustertest"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func clientOf(t *testing.T, cluster *localcluster.Cluster) *client {
+	c, err := newClient(cluster.Addrs(), "", "")
+	must(t, err)
+	t.Cleanup(c.http.CloseIdleConnections)
+	return c
+}
+
+func TestPromisesHoldWhileNodesFail(t *testing.T) {
+	cluster := clustertest.Start(t, 3)
+	c := clientOf(t, cluster)
+	var history []event
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		history, err = generate(t.Context(), c, 1, 16, 8*time.Second)
+		done <- err
+	}()
+	each := func(do func(*localcluster.Node) error, nodes ...int) {
+		for _, i := range nodes {
+			must(t, do(cluster.Nodes[i]))
+		}
+		time.Sleep(900 * time.Millisecond)
+	}
+	time.Sleep(time.Second)
+	each((*localcluster.Node).Kill, 0)
+	each((*localcluster.Node).Start, 0)
+	each((*localcluster.Node).Pause, 1)
+	each((*localcluster.Node).Resume, 1)
+	each((*localcluster.Node).Kill, 0, 1, 2)
+	each((*localcluster.Node).Start, 1, 2)
+	each((*localcluster.Node).Start, 0)
+	must(t, <-done)
+
+	for _, v := range check(history) {
+		t.Error(v)
+	}
+	counts := tally(history)
+	for _, what := range []string{"Commit ok", "Claim FENCED", "Claim CONFLICT", "Claim UNRESOLVED", "Begin unknown", inDoubt} {
+		if counts[what] == 0 {
+			t.Errorf("the run had no %q, so it shows too little", what)
+		}
+	}
+}
+
+func TestNothingIsAnsweredWithoutAMajority(t *testing.T) {
+	cluster := clustertest.Start(t, 3)
+	c := clientOf(t, cluster)
+	c.ask(t.Context(), "", "SetProvider", request{Name: "p"})
+	var claims []request // Enough tasks that the survivor leads some.
+	for i := range 24 {
+		begun := c.ask(t.Context(), "", "Begin", request{Task: fmt.Sprint(i), Step: "a", AttemptID: "1", LeaseMs: longLease})
+		claims = append(claims, request{Attempt: begun.Reply.Attempt, ClaimID: "1", Intent: intent{Kind: "car"}, Provider: "p"})
+	}
+	must(t, cluster.Nodes[1].Kill())
+	must(t, cluster.Nodes[2].Kill())
+	c.urls = c.urls[:1]
+	inLanes(2*len(claims), func(i int) {
+		method, req := "Claim", claims[i/2]
+		if i%2 == 1 {
+			method, req = "ListEffects", request{Task: req.Attempt.Task}
+		}
+		if e := c.send(t.Context(), "", method, req); e.Outcome != unknown {
+			t.Errorf("one node of three answered %s: %s", method, describe(e.Outcome, e.Reply))
+		}
+	})
+
+	must(t, cluster.Nodes[1].Start())
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	for _, req := range claims {
+		if e := c.ask(ctx, "", "Claim", req); !e.Reply.Granted {
+			t.Fatalf("two nodes of three answered %s %s", e.Outcome, e.Message)
+		}
+	}
+}
+
+// The events of retriedTrip, by position.
+const (
+	firstBegin = iota
+	firstClaim
+	takeover
+	gatedClaim
+	checkHandedOut
+	firstBarred
+	secondClaim
+	secondCall
+	secondCommit
+	staleFinish
+	_
+	lastList
+)
+
+// retriedTrip is a correct history: an attempt is superseded with a claim open, and its retry books.
+func retriedTrip() []event {
+	one, two := attempt{"t", "a", 1}, attempt{"t", "a", 2}
+	slot := func(by attempt, state string) claim {
+		return claim{
+			Token: strings.Repeat(string(rune('A'+by.Epoch)), 20), Task: "t", Step: "a", Epoch: by.Epoch, Fence: by.Epoch,
+			Intent: intent{Kind: "car"}, Provider: "p." + opaque, Request: []byte("r"), State: state,
+		}
+	}
+	ask := func(by attempt) request {
+		return request{Attempt: by, Intent: intent{Kind: "car"}, Provider: "p." + opaque, Request: []byte("r")}
+	}
+	booked := slot(two, committed)
+	booked.CommitSeq, booked.CommitEpoch = 1, 2
+	history := []event{
+		{Method: "Begin", Request: request{Task: "t", Step: "a", AttemptID: "1", LeaseMs: longLease}, Reply: reply{Attempt: one}},
+		{Method: "Claim", Request: ask(one), Reply: reply{Granted: true, Claim: slot(one, claimed)}},
+		{
+			Method: "Begin", Request: request{Task: "t", Step: "a", AttemptID: "2", LeaseMs: longLease, Takeover: true},
+			Reply: reply{Attempt: two, Inherited: []claim{slot(one, inDoubt)}},
+		},
+		{Method: "Claim", Request: ask(two), Outcome: "UNRESOLVED"},
+		{Method: "PollChores", Reply: reply{Chores: []chore{{ID: "c", Claim: slot(one, inDoubt)}}}},
+		{
+			Method: "Settle", Request: request{Findings: []finding{{Token: slot(one, "").Token, ChoreID: "c", Outcome: barred}}},
+			Reply: reply{Claims: []claim{slot(one, void)}},
+		},
+		{Method: "Claim", Request: ask(two), Reply: reply{Granted: true, Claim: slot(two, claimed)}},
+		{Method: providerActed, Reply: reply{Claim: slot(two, claimed)}},
+		{Method: "Commit", Request: request{Attempt: two, Token: booked.Token}, Reply: reply{Claim: booked}},
+		{Method: "Finish", Request: request{Attempt: one}, Outcome: "FENCED"},
+		{Method: "GetTask"},
+		{Method: "ListEffects", Reply: reply{Effects: []effect{{1, booked}}}},
+	}
+	for i := range history {
+		e := &history[i]
+		e.Task, e.Sent, e.Answered = "t", time.Duration(2*i)*time.Second, time.Duration(2*i+1)*time.Second
+		if e.Outcome == "" {
+			e.Outcome = ok
+		}
+	}
+	return history
+}
+
+// after returns h with a copy of one event that has been changed, and comes just after another.
+func after(h []event, position, copyOf int, change func(*event)) []event {
+	e := h[copyOf]
+	e.Sent, e.Answered = h[position].Answered+1, h[position].Answered+2
+	change(&e)
+	return append(h, e)
+}
+
+func TestDoctoredHistoriesAreCaught(t *testing.T) {
+	const order = "not linearizable"
+	noReply := func(e *event) { e.Reply = reply{} }
+	for _, c := range []struct {
+		name, want string
+		doctor     func(h []event) []event
+	}{
+		{"untouched", "", func(h []event) []event { return h }},
+		{"a commit whose answer was lost", "", func(h []event) []event {
+			h[secondCommit].Outcome, h[secondCommit].Reply = unknown, reply{}
+			return h
+		}},
+		{"an acknowledged commit is lost", "wrong at the end", func(h []event) []event {
+			noReply(&h[lastList])
+			return h
+		}},
+		{"a stale read", order, func(h []event) []event { return after(h, secondCommit, lastList, noReply) }},
+		{"a read from the future", order, func(h []event) []event { return after(h, secondClaim, lastList, func(*event) {}) }},
+		{"a slot is granted twice", order, func(h []event) []event {
+			return after(h, secondClaim, secondClaim, func(e *event) {
+				c := &e.Reply.Claim
+				e.Request.Request, c.Request, c.Token, c.Fence = []byte("x"), []byte("x"), strings.Repeat("X", 20), 3
+			})
+		}},
+		{"two calls act", "double booking", func(h []event) []event {
+			return after(h, secondCall, secondCall, func(e *event) { e.Reply = h[firstClaim].Reply })
+		}},
+		{"a superseded attempt commits", order, func(h []event) []event {
+			return after(h[:gatedClaim], takeover, firstClaim, func(e *event) {
+				c := &e.Reply.Claim
+				e.Method, e.Request.Token, e.Reply.Granted = "Commit", c.Token, false
+				c.State, c.CommitSeq, c.CommitEpoch = committed, 1, 1
+			})
+		}},
+		{"a superseded attempt finishes", order, func(h []event) []event {
+			h[staleFinish].Outcome = ok
+			return h
+		}},
+		{"a step is done with a claim in doubt", order, func(h []event) []event {
+			return after(h[:checkHandedOut], gatedClaim, gatedClaim, func(e *event) { e.Method, e.Outcome = "Finish", ok })
+		}},
+		{"a grant passes the gate", order, func(h []event) []event {
+			h[gatedClaim].Outcome, h[gatedClaim].Reply = ok, h[secondClaim].Reply
+			return h
+		}},
+		{"absent voids with no bound", order, func(h []event) []event {
+			h[firstBarred].Request.Findings[0].Outcome = absent
+			return h
+		}},
+		{"a lease ends early", order, func(h []event) []event {
+			return after(h, firstClaim, staleFinish, func(*event) {})
+		}},
+		{"a release is refused because of itself", errServedTwice.Error(), func(h []event) []event {
+			return after(h, firstClaim, staleFinish, func(e *event) { e.Method = "Release" })
+		}},
+		{"an unanswered copy excuses no stale read", order, func(h []event) []event {
+			h = after(h, secondCall, secondCommit, func(e *event) { e.Outcome, e.Reply = unknown, reply{} })
+			return after(h, secondCommit, lastList, noReply)
+		}},
+		{"a token is used again", "bad token", func(h []event) []event {
+			h[secondClaim].Reply.Claim.Token = h[firstClaim].Reply.Claim.Token
+			return h
+		}},
+		{"a task never ends", "never ended", func(h []event) []event {
+			return after(h, lastList, firstBegin, func(e *event) { e.Method = taskNeverEnded })
+		}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			got := check(c.doctor(retriedTrip()))
+			caught := slices.ContainsFunc(got, func(err error) bool { return strings.Contains(err.Error(), c.want) })
+			if caught != (c.want != "") {
+				t.Errorf("want %q, got %v", c.want, got)
+			}
+		})
+	}
+}

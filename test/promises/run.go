@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	agentsPerTask    = 3
+	attemptsPerAgent = 3
+	workersPerKind   = 4
+	// grace is how long the cluster has, once the load has stopped, to let every task end.
+	grace = 2 * time.Minute
+)
+
+// A run is one use of a cluster. Its tasks and providers have names that no other run has.
+type run struct {
+	name      string
+	client    *client
+	providers *providers
+}
+
+// generate keeps `width` tasks under way for `length`, ends them all, and returns what happened.
+func generate(ctx context.Context, c *client, seed uint64, width int, length time.Duration) ([]event, error) {
+	c.start = time.Now()
+	ctx, stop := context.WithTimeout(ctx, length+grace)
+	defer stop()
+	r := &run{name: "promises-" + rand.Text()[:8], client: c, providers: &providers{client: c, tasks: map[string]map[string]*booking{}}}
+	rng := newDice(seed, 0)
+	for _, kind := range providerKinds {
+		req := request{Name: r.name + "." + kind, ChoreTimeoutMs: 500, Capacity: 1000}
+		if kind == lookup {
+			req.LateCallBoundMs = int(lateCallBound.Milliseconds())
+		}
+		if e := c.ask(ctx, "", "SetProvider", req); e.Outcome != ok {
+			return nil, fmt.Errorf("SetProvider at %s: %s: %s", e.Node, e.Outcome, e.Message)
+		}
+	}
+	var workers sync.WaitGroup
+	for i := range workersPerKind * len(providerKinds) {
+		rng := rng.fork()
+		workers.Go(func() { r.providers.work(ctx, rng, r.name+"."+providerKinds[i%len(providerKinds)]) })
+	}
+
+	lanes := make([][]string, width)
+	inLanes(width, func(lane int) {
+		rng := newDice(seed, uint64(lane)+1)
+		for c.now() < length {
+			task := fmt.Sprintf("%s.%d.%d", r.name, lane, len(lanes[lane]))
+			lanes[lane] = append(lanes[lane], task)
+			r.contend(ctx, rng, task)
+		}
+	})
+	inLanes(4*width, func(i int) {
+		for n, task := range lanes[i/4] {
+			if n%4 == i%4 {
+				r.end(ctx, task)
+			}
+		}
+	})
+	stop()
+	workers.Wait()
+	c.late.Wait()
+	return c.history, nil
+}
+
+func inLanes(n int, do func(int)) {
+	var lanes sync.WaitGroup
+	for i := range n {
+		lanes.Go(func() { do(i) })
+	}
+	lanes.Wait()
+}
+
+func (r *run) contend(ctx context.Context, rng dice, task string) {
+	var agents [agentsPerTask]agent
+	for i := range agents {
+		agents[i] = agent{run: r, rng: rng.fork(), task: task}
+	}
+	agents[0].configure(ctx)
+	inLanes(len(agents), func(i int) {
+		for range attemptsPerAgent {
+			agents[i].try(ctx)
+		}
+	})
+}
+
+// end finishes every step, and reads the task once more. It runs after all the faults that the
+// task's writes had to survive, so these reads are the test of durability.
+func (r *run) end(ctx context.Context, task string) {
+	for !r.tryToEnd(ctx, task) {
+		if !sleep(ctx, 300*time.Millisecond) {
+			now := r.client.now()
+			r.client.record(event{Task: task, Method: taskNeverEnded, Sent: now, Answered: now})
+			return
+		}
+	}
+}
+
+func (r *run) tryToEnd(ctx context.Context, task string) bool {
+	ask := func(method string, req request) event { return r.client.ask(ctx, task, method, req) }
+	done := true
+	for _, step := range stepNames {
+		begun := ask("Begin", request{Task: task, Step: step, AttemptID: rand.Text(), LeaseMs: longLease, Takeover: true})
+		if begun.Reply.Done {
+			continue
+		}
+		for _, c := range begun.Reply.Inherited {
+			ask("Resolve", request{Attempt: begun.Reply.Attempt, Token: c.Token, Resolution: adopt, WaitMs: 1000})
+		}
+		done = ask("Finish", request{Attempt: begun.Reply.Attempt, Result: []byte("at last")}).Outcome == ok && done
+	}
+	state, list := ask("GetTask", request{Task: task}), ask("ListEffects", request{Task: task})
+	listed := inForce(state.Reply, list.Reply)
+	busy := slices.ContainsFunc(state.Reply.Open, func(c claim) bool { return c.State != duplicate })
+	unheardOf := slices.ContainsFunc(r.providers.standing(task), func(token string) bool { return !listed[token] })
+	return done && state.Outcome == ok && list.Outcome == ok && !busy && !unheardOf
+}
+
+// inForce returns the tokens of the effects that stand, by the ledger's account.
+func inForce(state, list reply) map[string]bool {
+	tokens := map[string]bool{}
+	for _, e := range list.Effects {
+		tokens[e.Claim.Token] = e.Claim.State == committed
+	}
+	for _, c := range state.Open {
+		tokens[c.Token] = true
+	}
+	return tokens
+}

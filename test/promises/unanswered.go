@@ -1,0 +1,62 @@
+package main
+
+import "encoding/json"
+
+// A request with no answer may take effect at any later time. Left at that, each one doubles
+// porcupine's search. But most are soon spent: some answer proves that from then on, by the
+// model's own rules, the request can change nothing. This file finds that answer.
+
+// timesEffective says how many copies of one request can each change something, if more than one.
+// A Claim can account for an effect, and be granted later. A Resolve can note its seq, and act later.
+var timesEffective = map[string]int{"Claim": 2, "Resolve": 2}
+
+func sameRequestKey(e *event) string {
+	body, _ := json.Marshal(e.Request)
+	return e.Method + string(body)
+}
+
+// spentBy returns the earliest answer after which request e can change nothing, or nil.
+func spentBy(e *event, events []event) (first *event) {
+	key, by := sameRequestKey(e), e.Request.Attempt
+	if e.Method == leaseEnds {
+		for i := range events {
+			if a := &events[i]; a.Request.AttemptID == e.Request.AttemptID && a.Reply.Attempt.Epoch != 0 {
+				by = a.Reply.Attempt
+			}
+		}
+	}
+	for i := range events {
+		a := &events[i]
+		if a.Outcome == unknown || first != nil && first.Answered < a.Answered {
+			continue
+		}
+		needsLiveAttempt := by.Step != "" && e.Method != "Commit"
+		if needsLiveAttempt && showsEnded(a, by) || a.Method == e.Method && isFinal(a) && sameRequestKey(a) == key {
+			first = a
+		}
+	}
+	return first
+}
+
+func showsEnded(a *event, by attempt) bool {
+	if a.Method == "Begin" && a.Request.Step == by.Step {
+		return a.Reply.Done || a.Reply.Attempt.Epoch > by.Epoch
+	}
+	return a.Request.Attempt == by &&
+		(a.Outcome == "FENCED" || a.Outcome == ok && (a.Method == "Release" || a.Method == "Finish"))
+}
+
+// isFinal reports whether, after this answer, no copy of its request can change anything.
+func isFinal(a *event) bool {
+	switch a.Method {
+	case "Begin":
+		return a.Outcome != "BUSY"
+	case "Claim":
+		return a.Reply.Granted
+	case "SetTask":
+		return a.Reply.SettingsVersion > a.Request.SettingsVersion
+	case "Commit", "Fail", "Decide", "Settle":
+		return true
+	}
+	return false
+}
