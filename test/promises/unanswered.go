@@ -55,7 +55,9 @@ func isFinal(a *event) bool {
 		return a.Reply.Granted
 	case "SetTask":
 		return a.Reply.SettingsVersion > a.Request.SettingsVersion
-	case "Commit", "Fail", "Decide", "Settle":
+	case "Settle": // The model leaves it open whether an ABSENT voids, so it cannot rule out that a copy does.
+		return len(a.Reply.Claims) == 1 && a.Reply.Claims[0].State != inDoubt
+	case "Commit", "Fail", "Decide":
 		return true
 	}
 	return false
