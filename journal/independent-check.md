@@ -1,0 +1,63 @@
+# Checking the promises from outside
+
+The simulator and the audit come from the same hands as the ledger, and could share its mistakes. So
+`test/promises` was written by a model that wrote none of the product. Its sequential model comes from the
+design, protocol.md and ledger.proto. The ledger's code was not read; the router's was, afterwards, to
+explain a result.
+
+## Thirty minutes on five machines
+
+Commit aec2e13. Five 2-core VMs in five racks and an 8-core generator, with TLS and keys. The VMs' speeds
+vary, and their network is tunnelled. `wayfarer` asked for 2,000 effects/s with bursts, crashes, zombies and
+reads (seed 825402459), and `test/promises` ran beside it for the last 23 minutes.
+
+| fault | times |
+| --- | --: |
+| Power loss, dropping unsynced writes: one node, several, all five | 18, 3, 12 |
+| Partitions: two-way, one-way | 18, 12 |
+| Pauses of 1 to 20 s | 24 |
+| Packet loss or delay; a slow disk | 7; 9 |
+| Clock settings from 10 minutes behind to 25 hours ahead | 38 |
+| SIGKILL; SIGTERM | 18; 18 |
+| A machine destroyed and replaced | 1 |
+
+The witness was removed before 57 of 93 starts. Counts of signals, clocks and starts include a one-minute trial.
+
+The audit of 3,595,932 effects (1,990 a second) had 0 in every item. Two late effects at the lookup provider
+were cancelled within 0.6 s. No node panicked or exited by itself. New work waited 19 ms at the median and
+4.7 s at p99. One healthy attempt was fenced.
+
+The run still exited with 1: three requests ended in a way that `wayfarer` does not allow. It shows only the
+first, a bare `context deadline exceeded` from the Go SDK during a one-way partition. Every step finished. Also, when a node woke from a 20 s pause,
+two others each dropped an envelope for it, of 94 and 118 MB, as past the limit.
+
+## What the outside check found
+
+Of 1,398,185 events on those machines, 49,351 were requests with no answer. There was no lost write, stale read,
+double booking or commit by a superseded epoch. But 19 tasks were not linearizable, and one cause explains
+them all: a node sends a forwarded request again when its answer is late or its leader changes, and the
+client gets the answer of just one copy.
+
+- A Claim sent once was refused as UNRESOLVED, and was granted.
+- A Finish sent once was refused as UNRESOLVED, and the step was done.
+- A Begin was refused as BUSY or FENCED, and took an epoch. A Release was FENCED by itself.
+
+The protocol is safe against repeats, so none of the five promises broke. But protocol.md says that every answer
+is linearizable, refusals included, and a client that sent one copy would take a refusal to mean that nothing
+happened. The check still counts these, and marks them apart.
+
+Two local runs, at be798e1 and 9b2a5f1, had 500 s of kills and pauses, with 19 emptied disks, 31 rolled-back
+ones, 19 joins and 18 removals. In 427,441 events they had two such tasks, and nothing else. As a control, all
+three disks were rolled back at once, which nothing can survive. The check reported 12 tasks as not
+linearizable, none of them explained by a repeat.
+
+## Where the check itself was wrong
+
+- I guessed that a step stops being concerned with a claim once the provider answers KEPT to its cancellation.
+  The documents say no such thing, and the ledger follows them. That gave 15 false alarms in the first record.
+- At first a request with no answer stayed open to the end of the history. Each then doubles the search on a
+  failing task: the first record from the machines took minutes and 7.8 GB. Closing each at the answer that
+  proves it spent brought that to 10 s on two cores.
+- That shortcut forced an unanswered ABSENT to void its claim, which gave one false alarm.
+
+Every record was checked again after these corrections.
