@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"math"
+	"os"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -127,6 +128,10 @@ func (r *Replica) Apply(budget int) int {
 			r.deliver(m.Responses)
 		}
 		r.serveReads(nil)
+		if writeThrough {
+			r.checkpointAt = 0
+			r.tickCheckpoint(r.host.Now())
+		}
 	}
 	return budget
 }
@@ -214,3 +219,5 @@ func (r *Replica) progress(peer uint64) (found tracker.Progress) {
 	})
 	return found
 }
+
+var writeThrough = os.Getenv("TRY") == "write-through"
