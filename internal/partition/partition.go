@@ -3,7 +3,6 @@
 package partition
 
 import (
-	"os"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -100,7 +99,7 @@ func (p *Partition) Apply(term uint64, batch *wire.Batch, requests []*replica.Re
 	// A replica that has saved no further than the leader had applied has nothing of a new task
 	// in its store either. Whatever came since is still in its memory.
 	newTasks := batch.NewTasks
-	if noHint || batch.NewAsOf < p.replica.Checkpointed() {
+	if batch.NewAsOf < p.replica.Checkpointed() {
 		newTasks = nil
 	}
 	for i, command := range batch.Commands {
@@ -254,5 +253,3 @@ func (o observer) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
 		lead.stuck.moved(o.p.host.Now(), t, c)
 	}
 }
-
-var noHint = os.Getenv("TRY") == "no-hint"

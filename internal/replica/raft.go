@@ -5,7 +5,6 @@ import (
 	"io"
 	"log"
 	"math"
-	"os"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -128,10 +127,6 @@ func (r *Replica) Apply(budget int) int {
 			r.deliver(m.Responses)
 		}
 		r.serveReads(nil)
-		if writeThrough {
-			r.checkpointAt = 0
-			r.tickCheckpoint(r.host.Now())
-		}
 	}
 	return budget
 }
@@ -219,5 +214,3 @@ func (r *Replica) progress(peer uint64) (found tracker.Progress) {
 	})
 	return found
 }
-
-var writeThrough = os.Getenv("TRY") == "write-through"
