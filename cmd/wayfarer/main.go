@@ -17,6 +17,7 @@ const usage = `wayfarer is a simulated travel firm that loads and audits an inte
 
   wayfarer demo                 show double bookings without the ledger, and none with it
   wayfarer run WORKLOAD.json    run a workload and audit it
+  wayfarer merge REPORT.json... join the reports of a run's generators
   wayfarer plot REPORT.json     draw a run's waits and orphans over time
   wayfarer providers            serve simulated providers over HTTP
 
@@ -26,6 +27,7 @@ const usage = `wayfarer is a simulated travel firm that loads and audits an inte
 var commands = map[string]func(ctx context.Context, args []string) error{
 	"demo":      demoCommand,
 	"run":       runCommand,
+	"merge":     mergeCommand,
 	"plot":      plotCommand,
 	"providers": providersCommand,
 }

@@ -26,15 +26,11 @@ func plotCommand(_ context.Context, args []string) error {
 	if len(files) != 1 {
 		return usagef("want one report file, got %q", files)
 	}
-	text, err := os.ReadFile(files[0])
+	r, err := readReport(files[0])
 	if err != nil {
 		return err
 	}
-	var r report.Report
-	var svg []byte
-	if err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &r); err == nil {
-		svg, err = r.Plot()
-	}
+	svg, err := r.Plot()
 	if err != nil {
 		return fmt.Errorf("%s is not a report of wayfarer run: %w", files[0], err)
 	}
@@ -43,4 +39,16 @@ func plotCommand(_ context.Context, args []string) error {
 	}
 	_, err = os.Stdout.Write(svg)
 	return err
+}
+
+func readReport(path string) (*report.Report, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	r := new(report.Report)
+	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), r); err != nil {
+		return nil, fmt.Errorf("%s is not a report of wayfarer run: %w", path, err)
+	}
+	return r, nil
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"intentledger/internal/wayfarer"
+	"intentledger/internal/wayfarer/report"
 	"intentledger/internal/wayfarer/workload"
 )
 
@@ -66,11 +67,16 @@ func runCommand(ctx context.Context, args []string) error {
 	}
 	r.Workload, r.Scale = filepath.Base(o.workload), o.scale
 	fmt.Println()
+	return present(r, o.report)
+}
+
+// present prints a report, saves it if path is set, and fails if the run did.
+func present(r *report.Report, path string) error {
 	r.Print(os.Stdout)
-	if o.report != "" {
+	if path != "" {
 		text, err := json.MarshalIndent(r, "", " ")
 		if err == nil {
-			err = os.WriteFile(o.report, append(text, '\n'), 0o644)
+			err = os.WriteFile(path, append(text, '\n'), 0o644)
 		}
 		if err != nil {
 			return err

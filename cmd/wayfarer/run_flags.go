@@ -55,6 +55,7 @@ func parseRun(args []string) (*runOptions, error) {
 		o.Addrs = strings.Split(text, ",")
 		return nil
 	})
+	o.addShardFlags(f)
 
 	f.BoolVar(&o.Firm.Unprotected, "unprotected", false, "run the same agents with no ledger, only request hashes as idempotency keys")
 	oneOf(f, &o.Firm.GateTask, "gate", "the `GATE` of tasks that several agents share: step (default) or task", map[string]bool{"step": false, "task": true})
@@ -121,6 +122,8 @@ func (o *runOptions) checkRanges() error {
 	switch c := o.Cluster; {
 	case !(o.scale > 0) || math.IsInf(o.scale, 0):
 		return usagef("--scale is %v: want a number above 0", o.scale)
+	case o.Shard.Of > 0 && (o.Addrs == nil || o.StartAt.IsZero()):
+		return usagef("--shard needs --addr and --start-at, the same for every generator")
 	case c.Nodes < 1 || c.Racks < 1:
 		return usagef("--nodes is %d and --racks is %d: want at least 1 of each", c.Nodes, c.Racks)
 	case o.NodeCPUs < 0 || c.Partitions < 0 || o.RandomFaults < 0:

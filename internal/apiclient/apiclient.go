@@ -32,6 +32,7 @@ type Client struct {
 	Admin  ledgerv1connect.AdminClient
 	Ledger ledgerv1connect.LedgerClient
 	Review ledgerv1connect.ReviewClient
+	Stream ledgerv1connect.StreamClient
 	http   *http.Transport
 }
 
@@ -68,6 +69,7 @@ func New(addr string, creds Credentials) (*Client, error) {
 		Admin:  ledgerv1connect.NewAdminClient(client),
 		Ledger: ledgerv1connect.NewLedgerClient(client),
 		Review: ledgerv1connect.NewReviewClient(client),
+		Stream: ledgerv1connect.NewStreamClient(client),
 		http:   transport,
 	}, nil
 }

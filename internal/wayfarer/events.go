@@ -92,7 +92,9 @@ func (r *run) carryOut(ctx context.Context, e workload.Event, snapshot string) {
 	case e.Do == workload.Outage:
 		r.firm.Outage(e.Provider, e.For)
 	case r.cluster == nil:
-		out.Nodes = e.Nodes
+		if out.Nodes = e.Nodes; r.prober != nil {
+			out.Service = r.prober.watchForGaps(ctx, e.For)
+		}
 	default:
 		out.Nodes, _ = r.targets(e)
 		began := time.Now()

@@ -3,13 +3,11 @@ package wayfarer
 import (
 	"context"
 	"fmt"
-	"math"
 	"strconv"
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/internal/wayfarer/nodes"
 	"intentledger/internal/wayfarer/report"
@@ -18,6 +16,8 @@ import (
 const (
 	// All partitions together get one probe in each probeGap, and none more than one in minProbeGap.
 	probeGap, minProbeGap = 4 * time.Millisecond, 50 * time.Millisecond
+	// blindProbeGap is between the probes of each partition when the moment of an event is not known.
+	blindProbeGap = 100 * time.Millisecond
 	// probeAfter is how long probes go on after an event has ended: long enough to see a
 	// returning node take its leaderships back.
 	probeAfter = 10 * time.Second
@@ -31,32 +31,47 @@ type prober struct {
 	waiting, running sync.WaitGroup
 }
 
-func newProber(ctx context.Context, cluster *nodes.Cluster, o client.Options) (*prober, error) {
-	partitions, err := cluster.Partitions(ctx)
+// newProber takes a shard's share of the partitions, and connects to their leaders.
+func newProber(ctx context.Context, o client.Options, shard report.Shard) (*prober, error) {
+	routes, err := nodes.Routes(ctx, o)
 	if err != nil {
-		return nil, fmt.Errorf("count the partitions: %w", err)
+		return nil, fmt.Errorf("list the partitions: %w", err)
 	}
-	// A new cluster's partitions are equal ranges of the hash.
-	p := &prober{tasks: make([]string, partitions)}
-	for n, missing := 0, partitions; missing > 0; n++ {
+	p := new(prober)
+	if p.client, err = client.New(o); err != nil {
+		return nil, err
+	}
+	for n, found := 0, map[int]bool{}; len(found) < len(routes); n++ {
 		name := "probe-" + strconv.Itoa(n)
-		if i := min(int(xxhash.Sum64String(name)/(math.MaxUint64/uint64(partitions))), partitions-1); p.tasks[i] == "" {
-			p.tasks[i], missing = name, missing-1
+		i := v1.FindRoute(routes, name)
+		if !found[i] && i%max(shard.Of, 1) == shard.Index {
+			p.tasks = append(p.tasks, name)
+			p.running.Go(func() { _, _ = p.client.GetTask(ctx, name) }) // A failure shows in the probes.
 		}
+		found[i] = true
 	}
-	p.client, err = client.New(o)
-	return p, err
+	p.running.Wait()
+	return p, nil
 }
 
 // watch probes after an event that began at began, has just struck, and lasts for length.
 // The result is complete once p.running is.
 func (p *prober) watch(ctx context.Context, began time.Time, length time.Duration) *report.Service {
-	s, gap := new(report.Service), max(minProbeGap, probeGap*time.Duration(len(p.tasks)))
+	return p.watchAll(ctx, began, length, max(minProbeGap, probeGap*time.Duration(len(p.tasks))), false)
+}
+
+// watchForGaps is watch for an event that an operator carries out, now or a little later.
+// It gives the longest time between two answers of one partition, which no outage exceeds.
+func (p *prober) watchForGaps(ctx context.Context, length time.Duration) *report.Service {
+	return p.watchAll(ctx, time.Now(), length, blindProbeGap, true)
+}
+
+func (p *prober) watchAll(ctx context.Context, began time.Time, length, gap time.Duration, blind bool) *report.Service {
+	s := new(report.Service)
 	var mu sync.Mutex
 	for _, task := range p.tasks {
-		p.waiting.Add(1)
 		p.running.Go(func() {
-			serving, longest := p.probe(ctx, task, began, length+probeAfter, gap)
+			serving, longest := p.probe(ctx, task, began, length+probeAfter, gap, blind)
 			mu.Lock()
 			defer mu.Unlock()
 			s.ServingAgainMs = max(s.ServingAgainMs, report.In(time.Millisecond, serving))
@@ -66,17 +81,19 @@ func (p *prober) watch(ctx context.Context, began time.Time, length time.Duratio
 	return s
 }
 
-func (p *prober) probe(ctx context.Context, task string, began time.Time, length, gap time.Duration) (serving, longest time.Duration) {
-	answered := sync.OnceFunc(p.waiting.Done)
-	defer answered()
-	for serving = report.Forever; serving == report.Forever || time.Since(began) < length; time.Sleep(gap) {
+func (p *prober) probe(ctx context.Context, task string, began time.Time, length, gap time.Duration, blind bool) (serving, longest time.Duration) {
+	for answered := began; serving == 0 || time.Since(began) < length; time.Sleep(gap) {
 		sent := time.Now()
 		_, err := p.client.GetTask(ctx, task)
-		if longest = max(longest, time.Since(sent)); err != nil {
+		longest = max(longest, time.Since(sent))
+		if serving == 0 || blind {
+			if serving = max(serving, time.Since(answered)); err != nil {
+				serving = report.Forever
+			}
+		}
+		if answered = time.Now(); err != nil {
 			break
 		}
-		serving = min(serving, time.Since(began))
-		answered()
 	}
 	return serving, longest
 }

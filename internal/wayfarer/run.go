@@ -32,6 +32,9 @@ type Config struct {
 	// RandomFaults, if not 0, is the mean time between seeded faults.
 	RandomFaults time.Duration
 	Progress     io.Writer
+	// Shard is this generator's part, if several share the run. They all start at StartAt.
+	Shard   report.Shard
+	StartAt time.Time
 }
 
 const (
@@ -56,7 +59,8 @@ type run struct {
 
 // Run returns an error if there is no run to report on. The report says whether it passed.
 func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, error) {
-	r := &run{Config: c, w: w, report: report.Report{
+	r := &run{Config: c, w: shareOf(w, c.Shard), report: report.Report{
+		Shard: c.Shard, StartedAt: c.StartAt,
 		Seed: w.Seed, Unprotected: c.Firm.Unprotected, WarmupS: w.Warmup.Seconds(), DurationS: w.Duration.Seconds(),
 		Failures: []string{}, Notes: []string{}, Violations: []string{},
 	}}
@@ -77,7 +81,7 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 		prefix = strings.ToLower(rand.Text()[:10]) + "."
 		r.note("this run's tasks and providers are named %s*; the nodes' CPU and memory are not measured", prefix)
 	}
-	r.firm = firm.New(w, c.Firm, prefix, abort)
+	r.firm = firm.New(r.w, c.Firm, prefix, abort)
 	defer r.firm.Close()
 	if !c.Firm.Unprotected {
 		if err := r.connect(ctx, options); err != nil {
@@ -86,6 +90,9 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 	}
 	if r.prober != nil {
 		defer r.prober.client.Close()
+	}
+	if err := r.awaitStart(ctx); err != nil {
+		return nil, err
 	}
 	r.play(ctx)
 	if ctx.Err() != nil {
@@ -136,8 +143,8 @@ func (r *run) connect(ctx context.Context, o client.Options) (err error) {
 	if err := r.firm.Connect(ctx, o); err != nil {
 		return fmt.Errorf("prepare the cluster at %s: %w", strings.Join(o.Addrs, ","), err)
 	}
-	if r.cluster != nil && (r.RandomFaults > 0 || r.has(workload.Action.OnNodes)) {
-		r.prober, err = newProber(ctx, r.cluster, o)
+	if r.RandomFaults > 0 || r.has(workload.Action.OnNodes) {
+		r.prober, err = newProber(ctx, o, r.Shard)
 	}
 	return err
 }

@@ -171,6 +171,7 @@ func (r *recovery) fill(providers []string) {
 		return
 	}
 	slices.Sort(resolved)
+	e.Resolved = report.WaitsOf(resolved)
 	e.ResolvedP99S, e.ResolvedAllS = report.In(time.Second, resolved[(99*len(resolved)+99)/100-1]), report.In(time.Second, resolved[len(resolved)-1])
 	for name, n := range checks {
 		allChecks, checks[name] = allChecks+n, n/claims[name]

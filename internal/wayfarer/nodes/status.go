@@ -1,12 +1,15 @@
 package nodes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
 	"intentledger/internal/apiclient"
 )
 
@@ -23,10 +26,17 @@ func (c *Cluster) status(ctx context.Context) (*v1.StatusResponse, error) {
 	return api.Admin.Status(ctx, &v1.StatusRequest{})
 }
 
-// Partitions asks a cluster whose nodes are all up how many it has.
-func (c *Cluster) Partitions(ctx context.Context) (int, error) {
-	status, err := c.status(ctx)
-	return len(status.GetPartitions()), err
+// Routes asks the first node of any cluster for the partitions.
+func Routes(ctx context.Context, o client.Options) ([]*v1.Route, error) {
+	api, err := apiclient.New(o.Addrs[0], apiclient.Credentials{
+		Key: cmp.Or(o.Key, os.Getenv("INTENTLEDGER_KEY")), CAFile: cmp.Or(o.CAFile, os.Getenv("INTENTLEDGER_CA")),
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer api.Close()
+	response, err := api.Stream.GetRoutes(ctx, &v1.GetRoutesRequest{})
+	return response.GetRoutes(), err
 }
 
 // WaitWhole returns once every replica takes full part, so that one more disk may be lost.

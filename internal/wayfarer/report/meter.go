@@ -1,7 +1,6 @@
 package report
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -43,7 +42,7 @@ func (h histogram) waits() Waits {
 		return Waits{}
 	}
 	ms := func(us int64) float64 { return In(time.Millisecond, time.Duration(us)*time.Microsecond) }
-	return Waits{ms(h.ValueAtPercentile(50)), ms(h.ValueAtPercentile(99)), ms(h.ValueAtPercentile(99.9)), ms(h.Max()), n}
+	return Waits{ms(h.ValueAtPercentile(50)), ms(h.ValueAtPercentile(99)), ms(h.ValueAtPercentile(99.9)), ms(h.Max()), n, h}
 }
 
 // WaitsOf summarizes a list of durations.
@@ -180,23 +179,15 @@ func (m *Meter) merge(where, first, last int) Waits {
 func (m *Meter) Fill(r *Report, shapeNames, gates []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	r.Shapes, r.Histograms, r.Events = map[string]Shape{}, map[string]string{}, []*Event{}
-	summarize := func(name string, h histogram) Waits {
-		text, err := h.EncodeV2()
-		if err != nil {
-			panic(err)
-		}
-		r.Histograms[name] = string(text)
-		return h.waits()
-	}
+	r.Shapes, r.Events = map[string]Shape{}, []*Event{}
 	all := newPair(3)
 	for i, p := range m.shapes {
 		all[atLedger].Merge(p[atLedger].Histogram)
 		all[atProvider].Merge(p[atProvider].Histogram)
-		r.Shapes[shapeNames[i]] = Shape{gates[i], summarize("shapes."+shapeNames[i]+".ledger_wait", p[atLedger]), p[atProvider].waits()}
+		r.Shapes[shapeNames[i]] = Shape{gates[i], p[atLedger].waits(), p[atProvider].waits()}
 	}
-	r.LedgerWait, r.ProviderWait = summarize("ledger_wait", all[atLedger]), summarize("provider_wait", all[atProvider])
-	r.RetryLedgerWait, r.ReadWait = summarize("retry_ledger_wait", m.retries), summarize("read_wait", m.reads)
+	r.LedgerWait, r.ProviderWait = all[atLedger].waits(), all[atProvider].waits()
+	r.RetryLedgerWait, r.ReadWait = m.retries.waits(), m.reads.waits()
 	r.Generator.Lateness = m.lateness.waits()
 	for i := range r.Series {
 		r.Series[i].LedgerWait, r.Series[i].ProviderWait = m.second(i)[atLedger].waits(), m.second(i)[atProvider].waits()
@@ -204,12 +195,9 @@ func (m *Meter) Fill(r *Report, shapeNames, gates []string) {
 	for _, w := range m.windows {
 		e, first, last := w.event, int((w.from-windowLength)/time.Second), int(w.from/time.Second)
 		e.LedgerWaitPrior, e.ProviderWaitPrior = m.merge(atLedger, first, last), m.merge(atProvider, first, last)
-		e.LedgerWaitNext = summarize(windowName(len(r.Events), "ledger"), w.pair[atLedger])
-		e.ProviderWaitNext = summarize(windowName(len(r.Events), "provider"), w.pair[atProvider])
+		e.LedgerWaitNext = w.pair[atLedger].waits()
+		e.ProviderWaitNext = w.pair[atProvider].waits()
 		r.Events = append(r.Events, e)
 	}
-}
-
-func windowName(event int, where string) string {
-	return fmt.Sprintf("events.%d.%s_wait_next_30s", event, where)
+	r.encodeHistograms()
 }

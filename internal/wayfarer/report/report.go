@@ -2,6 +2,8 @@
 // docs/wayfarer.md explains the keys.
 package report
 
+import "time"
+
 // Report is the outcome of a run.
 type Report struct {
 	Workload    string   `json:"workload"`
@@ -14,6 +16,9 @@ type Report struct {
 	Passed      bool     `json:"passed"`
 	Failures    []string `json:"failures"`
 	Notes       []string `json:"notes"`
+
+	Shard     Shard     `json:"shard,omitzero"`
+	StartedAt time.Time `json:"started_at,omitzero"` // if it was set beforehand
 
 	EffectsPerS               float64 `json:"effects_per_s"`
 	LiveAttemptsMean          float64 `json:"live_attempts_mean"`
@@ -52,6 +57,8 @@ type Waits struct {
 	P999  float64 `json:"p999"`
 	Max   float64 `json:"max"`
 	Count int64   `json:"count"`
+
+	source histogram
 }
 
 // Shape is the new work of one shape of trip.
@@ -84,6 +91,7 @@ type Recovery struct {
 	Claims                   int                `json:"claims"`
 	ResolvedP99S             float64            `json:"resolved_p99_s"`
 	ResolvedAllS             float64            `json:"resolved_all_s"`
+	Resolved                 Waits              `json:"resolved,omitzero"`
 	StepsDoneS               float64            `json:"steps_done_s"`
 	ChecksPerClaim           float64            `json:"checks_per_claim"`
 	ChecksPerClaimByProvider map[string]float64 `json:"checks_per_claim_by_provider,omitzero"`
