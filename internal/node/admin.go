@@ -102,6 +102,7 @@ func (n *Node) inspect(c *Call) {
 func (n *Node) status(c *Call) {
 	if n.dir == nil || n.removed() {
 		status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{{Member: n.Self, Up: true}}, Warnings: []string{n.whyOutside()}}
+		n.survey()
 		for _, a := range n.acquaintances() {
 			status.Nodes = append(status.Nodes, &v1.NodeStatus{Member: a.member, Up: true})
 		}

@@ -15,9 +15,9 @@ import (
 	"intentledger/internal/wire"
 )
 
-// A node with an empty disk cannot tell a first start from a lost disk. It greets the
-// addresses that it knows, and waits either for Init or for a member to show it the
-// directory.
+// A node with an empty disk cannot tell a first start from a lost disk. It greets its --join
+// addresses, and waits either for Init or for a member to show it the directory. It surveys the
+// rest by following everyone's acquaintances: in a crowd, only while asked for Init or Status.
 const (
 	greetEvery = 100 * time.Millisecond
 	// Init counts on the nodes heard within this time.
@@ -27,14 +27,17 @@ const (
 	// Init waits this long for every member to have stored the directory.
 	initWithin       = 10 * time.Second
 	maxAcquaintances = 2000
+	crowd            = 16
 )
 
 type bootstrap struct {
-	met       map[string]*acquaintance // by peer address
-	metLastAt time.Duration
-	greetAt   time.Duration
-	outsider  error // why a cluster that this node has found does not count it as a member
-	adopting  bool
+	met         map[string]*acquaintance // by peer address
+	metLastAt   time.Duration
+	greetAt     time.Duration
+	surveyUntil time.Duration
+	crowded     bool
+	outsider    error // why a cluster that this node has found does not count it as a member
+	adopting    bool
 
 	initCall  *Call
 	initReply *v1.InitResponse
@@ -42,9 +45,11 @@ type bootstrap struct {
 
 // acquaintance is an address to greet, and the node without a cluster that answers there.
 type acquaintance struct {
-	member  *v1.Member
-	run     uint64
-	heardAt time.Duration
+	member   *v1.Member
+	run      uint64
+	heardAt  time.Duration
+	surveyed bool // it has named its own acquaintances in this survey
+	inside   bool // it has spoken as a member, and will answer a greeting with the directory
 }
 
 func (n *Node) meet(addr string) *acquaintance {
@@ -77,18 +82,38 @@ func (n *Node) tickBootstrap() {
 	if n.now < n.greetAt || n.adopting {
 		return
 	}
-	// Everyone greets everyone, so a large crowd greets less often.
-	n.greetAt = n.now + min(greetEvery*time.Duration(1+len(n.met)/20), metFor/2)
+	// A node that has waited long greets less often, and so does one that surveys a crowd.
+	n.crowded = n.crowded || len(n.met) > crowd
+	surveys := n.surveying()
+	gap := n.now / 50
+	if surveys {
+		gap = greetEvery * time.Duration(len(n.met)/20)
+	}
+	n.greetAt = n.now + min(max(gap, greetEvery), metFor/4)
 	for _, addr := range n.Join {
 		n.meet(addr)
 	}
 	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
-		if n.now-n.met[addr].heardAt > 2*metFor && !slices.Contains(n.Join, addr) {
+		switch a, joins := n.met[addr], slices.Contains(n.Join, addr); {
+		case !joins && n.now-a.heardAt > 2*metFor:
 			delete(n.met, addr)
-		} else {
-			n.post(addr, &wire.Envelope{Greeting: &wire.Greeting{Self: n.Self, Dialed: addr, Joins: slices.Contains(n.Join, addr)}})
+		case joins || surveys || a.inside:
+			n.post(addr, &wire.Envelope{Greeting: &wire.Greeting{Self: n.Self, Dialed: addr, Joins: joins, Surveys: surveys}})
 		}
 	}
+}
+
+func (n *Node) surveying() bool { return !n.crowded || n.now < n.surveyUntil }
+
+// survey starts or prolongs the search for every node that is waiting for a cluster.
+func (n *Node) survey() {
+	if !n.surveying() {
+		n.greetAt = n.now
+		for _, a := range n.met {
+			a.surveyed = false
+		}
+	}
+	n.surveyUntil = n.now + metFor
 }
 
 // receiveOutside handles an envelope while this node belongs to no cluster.
@@ -106,14 +131,14 @@ func (n *Node) receiveOutside(from string, e *wire.Envelope) {
 			n.outsider = fmt.Errorf("this node is not yet a member of cluster %s, which it can join through --join", e.Directory.Cluster)
 		}
 	case g.GetSelf() == nil:
-		n.meet(from) // a member, which will answer a greeting with the directory
+		n.meet(from).inside = true
 		for _, addr := range g.GetMet() {
-			n.meet(addr)
+			n.meet(addr).inside = true
 		}
 	case g.Answers == "":
 		n.heard(from, e)
-		reply := &wire.Greeting{Self: n.Self, Answers: g.Dialed}
-		if g.Joins {
+		reply := &wire.Greeting{Self: n.Self, Answers: g.Dialed, Surveys: g.Surveys}
+		if g.Surveys {
 			for _, a := range n.acquaintances() {
 				reply.Met = append(reply.Met, a.member.PeerAddr)
 			}
@@ -131,7 +156,8 @@ func (n *Node) receiveOutside(from string, e *wire.Envelope) {
 }
 
 func (n *Node) heard(addr string, e *wire.Envelope) {
-	*n.meet(addr) = acquaintance{member: e.Greeting.Self, run: e.Run, heardAt: n.now}
+	a, g := n.meet(addr), e.Greeting
+	*a = acquaintance{member: g.Self, run: e.Run, heardAt: n.now, surveyed: a.surveyed || g.Surveys && g.Answers != ""}
 }
 
 // adopt stores the directory, and then enters its cluster. The node's own record is
@@ -172,9 +198,10 @@ func (n *Node) create(c *Call, request *v1.InitRequest) {
 		c.fail(connect.CodeAlreadyExists, "the cluster has been created already")
 		return
 	}
+	n.survey()
 	// A silent address may be a member of the very cluster whose data this node has lost.
 	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
-		if !n.fresh(n.met[addr]) {
+		if a := n.met[addr]; !n.fresh(a) || !a.surveyed {
 			c.fail(connect.CodeUnavailable, "the node with peer address %s has not answered yet", addr)
 			return
 		}
@@ -212,7 +239,7 @@ func (n *Node) tickInit() {
 	var missing []string
 	for _, m := range n.dir.Present() {
 		if m.Id != n.id && !n.peer(m.Id).heard {
-			n.peer(m.Id).usedAt = n.now
+			n.probe(m.Id)
 			missing = append(missing, m.Name)
 		}
 	}

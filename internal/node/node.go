@@ -80,7 +80,8 @@ type Tuning struct {
 // Node is one member of a cluster.
 type Node struct {
 	Config
-	run uint64 // tells this start from all others
+	run     uint64 // tells this start from all others
+	leaving bool
 
 	now      time.Duration
 	lastPass time.Duration // on the caller's clock
@@ -215,6 +216,7 @@ func (n *Node) tick() {
 // Leave starts or continues handing this node's leaderships over, and reports whether that
 // is done.
 func (n *Node) Leave() bool {
+	n.leaving = true
 	done := true
 	for _, r := range n.replicas {
 		done = r.Leave() && done

@@ -12,7 +12,8 @@ const (
 	pingEvery = 100 * time.Millisecond
 	// A peer that leaves a ping unanswered this long is passed over.
 	silentAfter = 300 * time.Millisecond
-	// A peer with which this node shares no group is watched only this long after its last use.
+	// A peer with which this node shares no group is watched only while calls are out, and
+	// for this long after one if it is silent. Otherwise pings would grow with the cluster.
 	watchFor = 2 * time.Second
 	// A node asks a keeper of the directory for news this often. Its neighbours tell it sooner.
 	gossipEvery = time.Second
@@ -30,16 +31,18 @@ type peers struct {
 }
 
 type peer struct {
-	id        uint64
-	neighbour bool // it shares a Raft group with this node
-	heard     bool // ever
-	usedAt    time.Duration
-	heardAt   time.Duration
-	pingedAt  time.Duration
-	owesSince time.Duration // the first unanswered ping, or 0
-	down      bool          // its port refused a connection
-	toldAt    time.Duration // when the two last compared their directories
-	load      int
+	id         uint64
+	neighbour  bool // it shares a Raft group with this node
+	heard      bool // ever
+	leaving    bool
+	usedAt     time.Duration
+	probeUntil time.Duration // it is watched until then, used or not
+	heardAt    time.Duration
+	pingedAt   time.Duration
+	owesSince  time.Duration // the first unanswered ping, or 0
+	down       bool          // its port refused a connection
+	toldAt     time.Duration // when the two last compared their directories
+	load       int
 
 	out      *wire.Envelope
 	outBytes int // of its forwards and answers; Raft bounds its own
@@ -64,6 +67,8 @@ func (n *Node) silent(id uint64) bool {
 	p := n.byID[id]
 	return p != nil && (p.down || p.owesSince != 0 && n.now-p.owesSince > silentAfter-pingEvery)
 }
+
+func (n *Node) probe(id uint64) { n.peer(id).probeUntil = n.now + watchFor }
 
 // envelope returns what will be sent to p at the end of this pass.
 func (n *Node) envelope(p *peer) *wire.Envelope {
@@ -93,7 +98,7 @@ func (n *Node) send(p *peer) {
 }
 
 func (n *Node) post(addr string, e *wire.Envelope) {
-	e.From, e.Run, e.Load = n.id, n.run, uint32(n.load)
+	e.From, e.Run, e.Load, e.Leaving = n.id, n.run, uint32(n.load), n.leaving
 	if n.dir != nil {
 		e.Cluster, e.DirectoryVersion = n.dir.Cluster, n.dir.Version
 	}
@@ -102,7 +107,8 @@ func (n *Node) post(addr string, e *wire.Envelope) {
 
 func (n *Node) tickPeers() {
 	for _, p := range n.all {
-		watched := p.neighbour || p.forwards+len(p.inbound) > 0 || n.now-p.usedAt < watchFor && p.usedAt != 0
+		watched := p.neighbour || p.forwards+len(p.inbound) > 0 || n.now < p.probeUntil ||
+			(p.owesSince != 0 || p.down) && n.now-p.usedAt < watchFor
 		switch {
 		case !watched:
 			p.owesSince, p.down = 0, false
@@ -169,6 +175,7 @@ func (n *Node) Receive(from string, e *wire.Envelope) {
 	}
 	p := n.peer(e.From)
 	p.heard, p.heardAt, p.owesSince, p.down, p.load = true, n.now, 0, false, int(e.Load)
+	p.leaving = e.Leaving
 	if e.Ping {
 		n.envelope(p)
 	}

@@ -113,6 +113,8 @@ func (h replicaHost) CatchingUp() bool {
 	return slices.ContainsFunc(h.n.replicas, (*replica.Replica).CatchingUp)
 }
 
+func (h replicaHost) Leaving(member uint64) bool { return h.n.peer(member).leaving }
+
 func (h replicaHost) Diverged(r *replica.Replica) {
 	h.n.Log.Error("this replica holds entries that its group gave up; erasing it to be rebuilt", "group", r.Group())
 	h.n.erase(r.Group())
@@ -129,7 +131,7 @@ func (h directoryHost) Learn(d *wire.Directory) { h.n.learn(d) }
 
 func (h directoryHost) Probe(member uint64) bool {
 	if member != h.n.id {
-		h.n.peer(member).usedAt = h.n.now
+		h.n.probe(member)
 	}
 	return h.n.silent(member)
 }

@@ -213,7 +213,7 @@ func (r *Replica) Leave() (done bool) {
 // mayHandTo reports whether a member could win at once. One that has not applied the
 // group's last Config would not even campaign, and the group would wait for it in vain.
 func (r *Replica) mayHandTo(id uint64) bool {
-	return id != r.self && slices.Contains(r.config.Voters, id) && r.caughtUp(id) &&
+	return id != r.self && slices.Contains(r.config.Voters, id) && r.caughtUp(id) && !r.host.Leaving(id) &&
 		len(r.unapplied) == 0 && r.config.Index <= r.appliedAtBeat
 }
 

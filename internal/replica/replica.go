@@ -42,6 +42,8 @@ type Host interface {
 	Copied(size int)
 	// CatchingUp reports whether any of the node's replicas is.
 	CatchingUp() bool
+	// Leaving reports that a member has said that it is stopping.
+	Leaving(member uint64) bool
 	// Diverged reports that the replica holds a history that the group has given up, which
 	// only an operator's Vouch can cause. It must be closed and rebuilt.
 	Diverged(r *Replica)

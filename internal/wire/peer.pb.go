@@ -41,6 +41,7 @@ type Envelope struct {
 	Abandoned        []uint64               `protobuf:"varint,11,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"` // Ids of forwards.
 	Delta            *Delta                 `protobuf:"bytes,12,opt,name=delta,proto3" json:"delta,omitempty"`                 // In place of directory, for a node that is only a little behind.
 	Load             uint32                 `protobuf:"varint,13,opt,name=load,proto3" json:"load,omitempty"`                  // Requests a second at the sender's leaders.
+	Leaving          bool                   `protobuf:"varint,20,opt,name=leaving,proto3" json:"leaving,omitempty"`            // The sender is stopping, and will lead nothing.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -166,14 +167,22 @@ func (x *Envelope) GetLoad() uint32 {
 	return 0
 }
 
+func (x *Envelope) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
 // From a node that belongs to no cluster.
 type Greeting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Self          *v1.Member             `protobuf:"bytes,1,opt,name=self,proto3" json:"self,omitempty"`
-	Met           []string               `protobuf:"bytes,2,rep,name=met,proto3" json:"met,omitempty"`         // Peer addresses of other such nodes.
-	Dialed        string                 `protobuf:"bytes,3,opt,name=dialed,proto3" json:"dialed,omitempty"`   // The address that this was sent to, which may not be the advertised one.
-	Answers       string                 `protobuf:"bytes,4,opt,name=answers,proto3" json:"answers,omitempty"` // In a reply: the greeting's dialed.
-	Joins         bool                   `protobuf:"varint,5,opt,name=joins,proto3" json:"joins,omitempty"`    // The sender was given this address, and wants met in the reply.
+	Met           []string               `protobuf:"bytes,2,rep,name=met,proto3" json:"met,omitempty"`          // Peer addresses of other such nodes.
+	Dialed        string                 `protobuf:"bytes,3,opt,name=dialed,proto3" json:"dialed,omitempty"`    // The address that this was sent to, which may not be the advertised one.
+	Answers       string                 `protobuf:"bytes,4,opt,name=answers,proto3" json:"answers,omitempty"`  // In a reply: the greeting's dialed.
+	Joins         bool                   `protobuf:"varint,5,opt,name=joins,proto3" json:"joins,omitempty"`     // The sender was given this address.
+	Surveys       bool                   `protobuf:"varint,6,opt,name=surveys,proto3" json:"surveys,omitempty"` // The sender wants met in the reply. The reply repeats this.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +248,13 @@ func (x *Greeting) GetAnswers() string {
 func (x *Greeting) GetJoins() bool {
 	if x != nil {
 		return x.Joins
+	}
+	return false
+}
+
+func (x *Greeting) GetSurveys() bool {
+	if x != nil {
+		return x.Surveys
 	}
 	return false
 }
@@ -1254,7 +1270,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\"\x8c\x04\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\"\xa6\x04\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x10\n" +
@@ -1269,13 +1285,15 @@ const file_wire_peer_proto_rawDesc = "" +
 	" \x03(\v2\x19.intentledger.wire.AnswerR\aanswers\x12\x1c\n" +
 	"\tabandoned\x18\v \x03(\x04R\tabandoned\x12.\n" +
 	"\x05delta\x18\f \x01(\v2\x18.intentledger.wire.DeltaR\x05delta\x12\x12\n" +
-	"\x04load\x18\r \x01(\rR\x04load\"\x91\x01\n" +
+	"\x04load\x18\r \x01(\rR\x04load\x12\x18\n" +
+	"\aleaving\x18\x14 \x01(\bR\aleaving\"\xab\x01\n" +
 	"\bGreeting\x12+\n" +
 	"\x04self\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x04self\x12\x10\n" +
 	"\x03met\x18\x02 \x03(\tR\x03met\x12\x16\n" +
 	"\x06dialed\x18\x03 \x01(\tR\x06dialed\x12\x18\n" +
 	"\aanswers\x18\x04 \x01(\tR\aanswers\x12\x14\n" +
-	"\x05joins\x18\x05 \x01(\bR\x05joins\"\x8d\x01\n" +
+	"\x05joins\x18\x05 \x01(\bR\x05joins\x12\x18\n" +
+	"\asurveys\x18\x06 \x01(\bR\asurveys\"\x8d\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x124\n" +

@@ -36,6 +36,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Greeting = m.Greeting.CloneVT()
 	r.Delta = m.Delta.CloneVT()
 	r.Load = m.Load
+	r.Leaving = m.Leaving
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*GroupMessage, len(rhs))
 		for k, v := range rhs {
@@ -81,6 +82,7 @@ func (m *Greeting) CloneVT() *Greeting {
 	r.Dialed = m.Dialed
 	r.Answers = m.Answers
 	r.Joins = m.Joins
+	r.Surveys = m.Surveys
 	if rhs := m.Self; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Member }); ok {
 			r.Self = vtpb.CloneVT()
@@ -574,6 +576,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	if this.Load != that.Load {
 		return false
 	}
+	if this.Leaving != that.Leaving {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -613,6 +618,9 @@ func (this *Greeting) EqualVT(that *Greeting) bool {
 		return false
 	}
 	if this.Joins != that.Joins {
+		return false
+	}
+	if this.Surveys != that.Surveys {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1234,6 +1242,18 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Leaving {
+		i--
+		if m.Leaving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Load != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Load))
 		i--
@@ -1390,6 +1410,16 @@ func (m *Greeting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Surveys {
+		i--
+		if m.Surveys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Joins {
 		i--
@@ -2474,6 +2504,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Load != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Load))
 	}
+	if m.Leaving {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2509,6 +2542,9 @@ func (m *Greeting) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Joins {
+		n += 2
+	}
+	if m.Surveys {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3343,6 +3379,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leaving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Leaving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3554,6 +3610,26 @@ func (m *Greeting) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Joins = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Surveys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Surveys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6204,6 +6280,26 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leaving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Leaving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6427,6 +6523,26 @@ func (m *Greeting) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Joins = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Surveys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Surveys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
