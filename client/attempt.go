@@ -82,7 +82,7 @@ func (a *Attempt) do(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 func (a *Attempt) report(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 	res, err := a.do(ctx, op)
 	if _, cut := errors.AsType[*interrupted](err); cut {
-		late, cancel := context.WithTimeout(context.WithoutCancel(ctx), grace)
+		late, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), grace, context.Cause(ctx))
 		defer cancel()
 		res, err = a.do(late, op)
 	}

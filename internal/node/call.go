@@ -111,6 +111,11 @@ func (n *Node) Abandon(c *Call) {
 // sends that node elsewhere.
 func (c *Call) finish(reply *wire.Reply) {
 	c.finished = true
+	// A refusal must leave no trace, and the client never sent a repeat. So once another copy
+	// may land, only the answer of a copy that took effect is the truth.
+	if err := reply.GetResult().GetError(); c.request.Loose && (reply.GetUnchanged() || err != nil && definite(err)) {
+		reply = &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "the leader changed, or a message was lost; a write may or may not have landed")}
+	}
 	if c.origin != nil {
 		c.node.answer(c, reply)
 		return
@@ -123,6 +128,10 @@ func (c *Call) finish(reply *wire.Reply) {
 		c.node.learn(reply.Directory)
 	}
 	c.Done(reply)
+}
+
+func definite(err *v1.Error) bool {
+	return connect.Code(err.Code) != connect.CodeUnavailable && connect.Code(err.Code) != connect.CodeCanceled
 }
 
 func (c *Call) fail(code connect.Code, format string, args ...any) {

@@ -13,8 +13,7 @@ import (
 
 const (
 	checkForwardsEvery = 30 * time.Millisecond
-	// A forward is sent again this often, in case it or its answer was lost. The other node
-	// ignores one that it is still serving.
+	// The other node is reminded of a forward this often, in case it or its answer was lost.
 	resendEvery = 500 * time.Millisecond
 	// holdFor is how long a replica keeps another node's call while it knows no leader.
 	holdFor = 600 * time.Millisecond
@@ -49,6 +48,17 @@ func (n *Node) transmit(c *Call) {
 	c.sentAt, c.target.usedAt = n.now, n.now
 }
 
+// remind asks whether the other node still has a call. A call for the node itself, which
+// leaves no doubt behind, is simply sent again.
+func (n *Node) remind(c *Call) {
+	if c.group == nil {
+		n.transmit(c)
+		return
+	}
+	out := n.envelope(c.target)
+	out.Forwards, c.sentAt = append(out.Forwards, &wire.Forward{Id: c.id}), n.now
+}
+
 func (n *Node) unforward(c *Call) {
 	delete(n.forwarded, c.id)
 	c.target.forwards--
@@ -77,11 +87,12 @@ func (n *Node) checkForwards() {
 			n.giveUp(c)
 		case c.group != nil && (n.silent(c.target.id) || n.deposed(c.group, c.target.id)):
 			n.recall(c)
+			c.request.Loose = true
 			n.deferred = append(n.deferred, c)
 		default:
 			n.forwardOrder = append(n.forwardOrder, id)
 			if n.now-c.sentAt >= resendEvery {
-				n.transmit(c)
+				n.remind(c)
 			}
 		}
 	}
@@ -109,7 +120,12 @@ func (n *Node) receiveCalls(from *peer, e *wire.Envelope) {
 }
 
 func (n *Node) receiveForward(from *peer, key inboundKey, f *wire.Forward) {
-	if from.inbound[key] != nil || f.Command == nil || f.GetGroup() >= n.dir.Groups() {
+	if from.inbound[key] != nil || f.GetGroup() >= n.dir.Groups() {
+		return
+	}
+	if f.Command == nil {
+		out := n.envelope(from)
+		out.Answers = append(out.Answers, &wire.Answer{Id: key.id, Run: key.run, Loose: true})
 		return
 	}
 	c := &Call{Command: f.Command, origin: from, key: key}
@@ -141,7 +157,7 @@ func (n *Node) answer(c *Call, reply *wire.Reply) {
 	}
 	a := &wire.Answer{Id: c.key.id, Run: c.key.run, Reply: reply}
 	if reply == nil && c.group != nil {
-		a.Leader = c.group.hint
+		a.Leader, a.Loose = c.group.hint, c.request.Loose
 	}
 	out := n.envelope(c.origin)
 	out.Answers = append(out.Answers, a)
@@ -163,6 +179,7 @@ func (n *Node) receiveAnswer(from *peer, c *Call, a *wire.Answer) {
 	case g == nil:
 		n.giveUp(c)
 	default:
+		c.request.Loose = c.request.Loose || a.Loose
 		// Two nodes may each point at the other for a moment, so the call waits a tick.
 		replicas := n.dir.Replicas(g.id)
 		g.hint, g.turn = 0, slices.Index(replicas, from.id)+1

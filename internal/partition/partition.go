@@ -136,7 +136,7 @@ func (p *Partition) Apply(term uint64, batch *wire.Batch, requests []*replica.Re
 		case command.GetReview() != nil:
 			requests[i].Answer(&wire.Reply{Result: outcome.Result, Review: &wire.ReviewReply{Task: e.task.Describe()}})
 		default:
-			requests[i].Answer(&wire.Reply{Result: outcome.Result})
+			requests[i].Answer(&wire.Reply{Result: outcome.Result, Unchanged: !outcome.Changed})
 		}
 	}
 	if p.lead != nil {

@@ -30,6 +30,8 @@ type Request struct {
 	// Unpark is set by the machine while it has the request parked. It takes the request out
 	// unanswered.
 	Unpark func()
+	// Loose says that a copy of the command may land, or have landed, unanswered.
+	Loose bool
 }
 
 // Owner hears once what became of a Request.
@@ -182,7 +184,10 @@ func (r *Replica) stopServing() {
 	r.logger.Info("no longer leading", "term", r.term)
 	r.machine.Follow()
 	for i := range r.proposals {
-		bounceAll(r.proposals[i].requests)
+		for _, q := range r.proposals[i].requests {
+			q.Loose = true
+			q.Bounce()
+		}
 		r.proposals[i].requests = nil
 	}
 	bounceAll(r.queued)

@@ -409,6 +409,7 @@ type Reply struct {
 	Vouch         *v1.VouchResponse      `protobuf:"bytes,6,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	Routes        *v1.GetRoutesResponse  `protobuf:"bytes,7,opt,name=routes,proto3" json:"routes,omitempty"`
 	Review        *ReviewReply           `protobuf:"bytes,15,opt,name=review,proto3" json:"review,omitempty"`
+	Unchanged     bool                   `protobuf:"varint,20,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // A write that changed nothing, as a repeat does.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +498,13 @@ func (x *Reply) GetReview() *ReviewReply {
 		return x.Review
 	}
 	return nil
+}
+
+func (x *Reply) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
+	}
+	return false
 }
 
 // The data of a Raft entry: all the commands that queued.
@@ -1000,7 +1008,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06routes\x18\f \x01(\v2!.intentledger.v1.GetRoutesRequestH\x00R\x06routes\x126\n" +
 	"\ainspect\x18\r \x01(\v2\x1a.intentledger.wire.InspectH\x00R\ainspect\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actorB\x06\n" +
-	"\x04kind\"\xc0\x03\n" +
+	"\x04kind\"\xde\x03\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -1009,7 +1017,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2\x1f.intentledger.v1.StatusResponseR\x06status\x124\n" +
 	"\x05vouch\x18\x06 \x01(\v2\x1e.intentledger.v1.VouchResponseR\x05vouch\x12:\n" +
 	"\x06routes\x18\a \x01(\v2\".intentledger.v1.GetRoutesResponseR\x06routes\x126\n" +
-	"\x06review\x18\x0f \x01(\v2\x1e.intentledger.wire.ReviewReplyR\x06review\"\x91\x01\n" +
+	"\x06review\x18\x0f \x01(\v2\x1e.intentledger.wire.ReviewReplyR\x06review\x12\x1c\n" +
+	"\tunchanged\x18\x14 \x01(\bR\tunchanged\"\x91\x01\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x126\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1a.intentledger.wire.CommandR\bcommands\x12\x1b\n" +

@@ -269,6 +269,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Ack = m.Ack.CloneVT()
 	r.Directory = m.Directory.CloneVT()
 	r.Review = m.Review.CloneVT()
+	r.Unchanged = m.Unchanged
 	if rhs := m.Result; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Result }); ok {
 			r.Result = vtpb.CloneVT()
@@ -1091,6 +1092,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if !this.Review.EqualVT(that.Review) {
+		return false
+	}
+	if this.Unchanged != that.Unchanged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1979,6 +1983,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unchanged {
+		i--
+		if m.Unchanged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Review != nil {
 		size, err := m.Review.MarshalToSizedBufferVT(dAtA[:i])
@@ -2996,6 +3012,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Review != nil {
 		l = m.Review.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unchanged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4540,6 +4559,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unchanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unchanged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6923,6 +6962,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unchanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unchanged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

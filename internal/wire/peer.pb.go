@@ -262,8 +262,8 @@ func (x *Greeting) GetSurveys() bool {
 type Forward struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Group         *uint32                `protobuf:"varint,2,opt,name=group,proto3,oneof" json:"group,omitempty"` // Absent: for the node itself.
-	Command       *Command               `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	Group         *uint32                `protobuf:"varint,2,opt,name=group,proto3,oneof" json:"group,omitempty"`           // Absent: for the node itself.
+	Command       *Command               `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`              // Absent in a reminder of an earlier Forward.
 	WaitMs        uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"` // What is left of the command's own.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -333,6 +333,7 @@ type Answer struct {
 	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`      // The run that asked.
 	Reply         *Reply                 `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`    // Absent: the node does not lead that group.
 	Leader        uint64                 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"` // Then, who it believes does.
+	Loose         bool                   `protobuf:"varint,5,opt,name=loose,proto3" json:"loose,omitempty"`   // And whether the command may land all the same.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +394,13 @@ func (x *Answer) GetLeader() uint64 {
 		return x.Leader
 	}
 	return 0
+}
+
+func (x *Answer) GetLoose() bool {
+	if x != nil {
+		return x.Loose
+	}
+	return false
 }
 
 // Between two replicas of a Raft group.
@@ -1299,12 +1307,13 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x124\n" +
 	"\acommand\x18\x03 \x01(\v2\x1a.intentledger.wire.CommandR\acommand\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMsB\b\n" +
-	"\x06_group\"r\n" +
+	"\x06_group\"\x88\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12.\n" +
 	"\x05reply\x18\x03 \x01(\v2\x18.intentledger.wire.ReplyR\x05reply\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\x04R\x06leader\"\xb7\x02\n" +
+	"\x06leader\x18\x04 \x01(\x04R\x06leader\x12\x14\n" +
+	"\x05loose\x18\x05 \x01(\bR\x05loose\"\xb7\x02\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
 	"\x04raft\x18\x02 \x01(\v2\x1e.intentledger.wire.RaftMessageH\x00R\x04raft\x12*\n" +
