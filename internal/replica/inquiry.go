@@ -128,7 +128,8 @@ func (r *Replica) receiveReport(from uint64, report *wire.Report) {
 func (r *Replica) knownVoter() bool {
 	settles := func(c *wire.Config) bool { return c.GetPlan() == r.placement.Settled && c.GetSettled() }
 	current := r.newest.GetPlan() > r.placement.Settled || settles(r.newest) || slices.ContainsFunc(r.pending, settles)
-	return current && slices.Contains(r.required(), r.self)
+	// One that has just left counts too: voters that have not heard so may need its vote.
+	return current && (slices.Contains(r.required(), r.self) || !r.blank)
 }
 
 func (r *Replica) vouchIfAllReported() {
