@@ -29,7 +29,7 @@ func main() {
 	var o sim.Options
 	first := flag.Uint64("seed", 1, "the first seed")
 	count := flag.Uint64("seeds", 1, "how many seeds to run")
-	flag.DurationVar(&o.Length, "length", 0, "virtual time under faults (default 3s to 9s, by seed)")
+	flag.DurationVar(&o.Length, "length", 0, "virtual time under faults (default 2s to 16s, by seed)")
 	trace := flag.Bool("trace", false, "print the faults, requests, replies and commits of one seed")
 	flag.BoolVar(&o.Envelopes, "envelopes", false, "add the traffic between nodes to the trace")
 	most := flag.Int("failures", 1, "stop after this many seeds have failed")

@@ -19,6 +19,12 @@ type fault struct {
 	strike func(a *actor, m *machine)
 }
 
+var (
+	drain         = fault{"a node is drained", (*actor).drainNode}
+	falseMajority = fault{"a false majority is staged", (*actor).stageFalseMajority}
+	churn         = []fault{drain, drain, falseMajority, falseMajority}
+)
+
 var allFaults = []fault{
 	{"nodes lose messages", storm(false, weather{loss: 0.4})},
 	{"nodes repeat messages", storm(false, weather{repeat: 0.4})},
@@ -69,10 +75,10 @@ var allFaults = []fault{
 	{"a disk is wiped", (*actor).wipeDisk},
 	{"a disk is rolled back", (*actor).rollDiskBack},
 	{"a disk is corrupted", (*actor).corruptDisk},
-	{"a false majority is staged", (*actor).stageFalseMajority},
+	falseMajority,
 
 	{"a node joins", (*actor).addNode},
-	{"a node is drained", (*actor).drainNode},
+	drain,
 	{"an operator vouches for an intact disk", (*actor).vouchNeedlessly},
 }
 

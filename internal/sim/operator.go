@@ -44,7 +44,7 @@ func (a *actor) drainNode(m *machine) {
 			}
 		}
 		until(drainCommand(m, false))
-		if a.chance(0.4) {
+		if a.chance(0.7) {
 			a.sleep(a.between(0, 2*time.Second))
 			a.insist(drainCommand(m, true))
 		} else {

@@ -47,7 +47,7 @@ func drawShape(d dice) shape {
 		diskTime:    pick(d, 200*us, 2*ms, 5*ms, 20*ms),
 		loopTime:    pick(d, 20*us, 200*us, 2*ms),
 		tiny:        d.chance(0.8),
-		length:      d.between(3*time.Second, 9*time.Second),
+		length:      d.between(2*time.Second, 8*time.Second),
 		faultEvery:  pick(d, 200*ms, 500*ms, 500*ms, 1200*ms),
 		repairAfter: pick(d, 0, 0, 0, 700*ms),
 		roughStart:  d.chance(0.1),
@@ -72,6 +72,12 @@ func drawShape(d dice) shape {
 		if d.chance(share) && (f.name != clockJump || !s.lateCalls) {
 			s.faults = append(s.faults, f)
 		}
+	}
+	if d.chance(0.15) {
+		// Replicas that move to and fro while disks go back in time: the bugs there need both.
+		s.faults = append(s.faults, churn...)
+		s.repairAfter, s.length = pick(d, 0, 700*ms), 2*s.length
+		s.faultEvery, s.thinkTime = pick(d, 200*ms, 500*ms), 2*s.thinkTime
 	}
 	return s
 }

@@ -45,6 +45,14 @@ var bugs = []bug{
 		{"replica/standing.go", "return beat.Match > 0 &&", "return false &&"},
 	}},
 
+	// Members.
+	{"a Config appended without the commit index beside it", []edit{
+		{"replica/lag.go", "changing = changing || e.GetType() == pb.EntryConfChangeV2", ""},
+	}},
+	{"a Config taken for current before its plan is settled", []edit{
+		{"replica/inquiry.go", " && c.GetSettled()", ""},
+	}},
+
 	// Leaders and routing.
 	{"a stale leader's read", []edit{
 		{"partition/partition.go", "*v1.Op_ListEffects:\n\t\tp.replica.Read(q)", "*v1.Op_ListEffects:\n\t\tp.Read(q)"},

@@ -21,7 +21,7 @@ import (
 var failedSeed = regexp.MustCompile(`(?m)^seed (\d+) fails ([^:]+):`)
 
 func main() {
-	seeds := flag.Uint64("seeds", 5000, "give up on a bug after this many seeds")
+	seeds := flag.Uint64("seeds", 20000, "give up on a bug after this many seeds")
 	flag.Parse()
 	if err := run(*seeds, flag.Arg(0)); err != nil {
 		fmt.Fprintln(os.Stderr, "planted:", err)
