@@ -19,11 +19,14 @@ type network struct {
 
 // link is one direction between two machines. In fair weather it keeps order, as TCP does.
 type link struct {
-	cuts   int
-	lastAt time.Duration
-	second time.Duration
-	bytes  int // sent in that second
+	cuts    int
+	lastAt  time.Duration
+	second  time.Duration
+	bytes   int     // sent in that second
+	carried traffic // ever
 }
+
+type traffic struct{ envelopes, bytes int }
 
 // weather is the chance that a message is lost, that it is repeated, and that it is held up.
 type weather struct{ loss, repeat, delay float64 }
@@ -72,6 +75,7 @@ func (w *world) send(from *process, addr string, e *wire.Envelope) {
 	}
 	data, audited := wire.Encode(e), w.chance(0.05)
 	w.fingerprint(data)
+	l.carried = traffic{l.carried.envelopes + 1, l.carried.bytes + len(data)}
 	if second := w.now.Truncate(time.Second); second != l.second {
 		l.second, l.bytes = second, 0
 	}
