@@ -1,8 +1,11 @@
 package server
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
+
+	"intentledger/internal/console"
 )
 
 // mountPages adds all that is fetched with GET.
@@ -13,6 +16,16 @@ func (s *Server) mountPages(mux *http.ServeMux) {
 	mux.Handle("GET /metrics", s.keyed(func(w http.ResponseWriter, r *http.Request, who *identity) {
 		s.metrics.Scrape(w, r, who.key.Namespace, who.sees)
 	}))
+	console.Mount(mux)
+	mux.Handle("GET /console/whoami", s.keyed(whoami))
+}
+
+// whoami lets the console offer only what the key may do. Each call is checked all the same.
+func whoami(w http.ResponseWriter, _ *http.Request, who *identity) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(map[string]any{ // It fails only if the client has gone.
+		"name": who.key.Name, "role": RoleName(who.key.Role), "namespace": who.ledgerNamespace(), "keyless": who == keyless,
+	})
 }
 
 // keyed is the door for pages that need a key. They count as urgent: it is under overload that

@@ -1,0 +1,101 @@
+# Example Prometheus alerts for one cluster, whose nodes are all in the job "intentledger".
+# docs/monitoring.md describes the metrics.
+groups:
+  - name: intentledger-claims
+    rules:
+      # Claims are counted at no node while their partition changes leader, so these two look back a little.
+      - alert: IntentledgerDuplicateEffect
+        expr: max(max_over_time(intentledger_claims_waiting{state="duplicate"}[2m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: An effect turned up after its claim was voided, and its provider will not undo it.
+          action: Get it undone some other way, then settle it as CANCELLED in the console.
+
+      - alert: IntentledgerClaimParked
+        expr: max by (ledger_namespace, provider) (max_over_time(intentledger_provider_oldest_claim_seconds[2m])) > 600
+        labels: { severity: ticket }
+        annotations:
+          summary: 'A claim at {{ or $labels.provider "an unnamed provider" }} has waited for {{ $value | humanizeDuration }}.'
+          action: The console's review queue, or intentledger claims --min-age 10m, says why.
+
+      - alert: IntentledgerChoresUnclaimed
+        expr: >
+          sum by (ledger_namespace, provider) (intentledger_provider_chores_queued) > 0
+          and sum by (ledger_namespace, provider) (max_over_time(intentledger_provider_batches_out[2m])) == 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: 'Chores of {{ or $labels.provider "an unnamed provider" }} are due, and no worker takes them.'
+          action: Start the provider's worker. Until then the affected tasks make no new claims.
+
+      - alert: IntentledgerLeasesExpire
+        expr: >
+          sum(rate(intentledger_lease_expiries_total[5m]))
+          > 0.05 * sum(rate(intentledger_operations_total{method="Begin", outcome="ok"}[5m]))
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: More than one attempt in twenty loses its lease.
+          action: Look for agents that crash, stall or cannot reach the ledger.
+
+  - name: intentledger-cluster
+    rules:
+      - alert: IntentledgerPartitionsDown
+        expr: max(intentledger_partitions) - sum(intentledger_partitions_led) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} partitions have no leader that can be scraped."
+          action: intentledger status says what each waits for.
+
+      - alert: IntentledgerDirectoryDown
+        expr: sum(intentledger_directory_led) == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The directory has no leader, so providers, keys and members cannot change.
+
+      - alert: IntentledgerNodeDown
+        expr: up{job="intentledger"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down, or refuses the scraper's key."
+
+      - alert: IntentledgerAllNodesDown
+        expr: absent(up{job="intentledger"} == 1)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No node can be scraped, so no other alert can fire.
+
+      - alert: IntentledgerReplicasWait
+        expr: intentledger_replicas_waiting > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Replicas on {{ $labels.instance }} have not taken full part for 15 minutes."
+          action: intentledger status says what each waits for. See docs/recovery.md.
+
+      - alert: IntentledgerLeadersFlap
+        expr: sum(increase(intentledger_elections_won_total[10m])) > 3 * max(intentledger_partitions)
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Leaders keep changing. Look for a starved node, a slow disk or a lossy network.
+
+      - alert: IntentledgerSlowDisk
+        expr: >
+          histogram_quantile(0.99, rate(intentledger_log_sync_seconds_bucket[5m])) > 0.1
+          or intentledger_disk_stalled == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} hangs, or takes over 100 ms to sync."
+
+      - alert: IntentledgerSheddingAttempts
+        expr: rate(intentledger_attempts_shed_total[2m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is overloaded, and turns new attempts away."

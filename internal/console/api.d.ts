@@ -1,0 +1,70 @@
+// The parts of api/intentledger/v1 that the console reads, as JSON has them: 64-bit numbers are
+// strings, bytes are base64, and zero values are left out.
+
+type Identity = { name: string; role: "reader" | "agent" | "operator"; namespace: string; keyless: boolean };
+
+type Claim = {
+  token: string;
+  task: string;
+  step: string;
+  epoch: string;
+  intent: { kind: string; subject?: string; span?: { from?: string; to?: string } };
+  state: string;
+  provider: string;
+  request?: string;
+  budget?: string;
+  amount?: string;
+};
+type WaitingClaim = { claim: Claim; wait: string; why: string; remedy: string; ageMs?: string };
+type TaskEvent = {
+  id: string;
+  atMs: string;
+  kind: string;
+  cause?: string;
+  step?: string;
+  epoch?: string;
+  claim?: Claim;
+  payload?: string;
+  leaseMs?: number;
+  manual?: boolean;
+  text: string;
+};
+type Closure = {
+  cancel?: boolean;
+  closedAtMs: string;
+  actor?: string;
+  note?: string;
+  settled?: boolean;
+  waiting?: string;
+  effectsLeft?: string;
+  shrunkAtMs?: string;
+};
+type TaskSummary = { known?: boolean; createdAtMs?: string; liveAttempts?: string; claims?: string; effects?: string; closure?: Closure };
+type Budget = { name: string; limit?: string; reserved?: string; spent?: string };
+type Provider = { name: string; lateCallBoundMs?: number };
+type ProviderStatus = { namespace: string; name: string; queued?: string; batchesOut?: string; limit?: string };
+type NodeStatus = { member: { id?: string; name: string; rack?: string; addr: string; draining?: boolean; lost?: boolean }; up?: boolean };
+type ReplicaStatus = { node: string; role: string; term?: string; lastIndex?: string; appliedIndex?: string; waitsFor?: string; liveAttempts?: string };
+type PartitionStatus = { partition?: number; serving?: boolean; leader?: string; replicas: ReplicaStatus[]; movingTo?: string[] };
+type ClusterStatus = {
+  cluster?: string;
+  nodes?: NodeStatus[];
+  partitions?: PartitionStatus[];
+  directory?: PartitionStatus;
+  providers?: ProviderStatus[];
+  warnings?: string[];
+};
+
+type Responses = {
+  "Admin/Status": ClusterStatus;
+  "Ledger/GetTask": { budgets?: Budget[]; open?: Claim[] };
+  "Ledger/Settle": { claims: [Claim] };
+  "Review/DescribeTask": TaskSummary;
+  "Review/GetHistory": { events?: TaskEvent[]; nextCursor?: string };
+  "Review/ListProviders": { providers?: Provider[] };
+  "Review/ListWaiting": { claims?: WaitingClaim[]; nextCursor?: string; unreached?: number[]; total?: string };
+};
+
+type Child = Node | string | number | false | null | undefined | Child[];
+/** What a page is drawn from. `settled` reports the end of a settling, and draws the page again. */
+type Context = { params: URLSearchParams; who: Identity; settled: (notice: Node) => void };

@@ -1,0 +1,132 @@
+// Settling a claim by hand. docs/protocol.md has the table of what each outcome moves.
+
+import { call } from "./api.js";
+import { field, form, h, line, link, muted, name, nodes, notice } from "./dom.js";
+import { effect, payload, stateBadge, stateMeaning, stateOf, timelineOf, token } from "./words.js";
+
+/**
+ * `from` has the states that an outcome moves, and `agrees` those in which it holds afterwards.
+ * @typedef {{outcome: string, from: string[], agrees: string[], title: string, means: string, risk: string, amount?: string}} Choice
+ * @type {Choice[]}
+ */
+const choices = [
+  {
+    outcome: "EXISTS", from: ["IN_DOUBT"], agrees: ["FOUND", "COMMITTED", "CANCELLING", "STRAY"],
+    title: "It happened",
+    means: "The provider has this effect. The slot stays taken, and a retry of the step, or closing the task, keeps or cancels it.",
+    risk: "If you are wrong, a retry counts on an effect that does not exist.",
+    amount: "Actual amount",
+  },
+  {
+    outcome: "BARRED", from: ["IN_DOUBT"], agrees: ["VOID"],
+    title: "It did not happen, and never will",
+    means: "The slot is freed, and a retry may make the effect afresh. First make sure that the process which claimed can no longer make its call.",
+    risk: "If you are wrong, or its call still lands, the effect is made twice.",
+  },
+  {
+    outcome: "CANCELLED", from: ["CANCELLING", "STRAY", "DUPLICATE"], agrees: ["COMPENSATED"],
+    title: "It has been undone",
+    means: "The effect is gone at the provider, for good. The ledger stops trying to cancel it, and it holds no slot.",
+    risk: "If you are wrong, the effect stays at the provider, and nobody looks for it again.",
+    amount: "Fee that the provider kept",
+  },
+  {
+    outcome: "KEPT", from: ["CANCELLING", "STRAY"], agrees: ["FOUND", "COMMITTED", "DUPLICATE"],
+    title: "It cannot be undone",
+    means: "The effect exists, and the provider will never undo it. The ledger stops trying to cancel it. A STRAY becomes a DUPLICATE.",
+    risk: "If you are wrong, an effect stays that could have been cancelled.",
+  },
+];
+
+/** @param {Claim} claim */
+const choicesFor = (claim) => choices.filter((choice) => choice.from.includes(stateOf(claim)));
+
+/** Nothing, unless the key may settle and some outcome would move the claim. @param {Claim} claim @param {Context} context */
+export function settleButton(claim, context) {
+  return context.who.role === "operator" && choicesFor(claim).length > 0 && h("button", { onclick: () => openDialog(claim, context) }, "Settle…");
+}
+
+/** @param {Claim} claim @param {Context} context */
+function openDialog(claim, { who, settled }) {
+  /** @type {Choice | undefined} */
+  let chosen;
+  const note = h("textarea", { required: true, rows: 2, placeholder: "How do you know?", oninput: () => note.setCustomValidity(note.value.trim() ? "" : "Say how you know.") });
+  const receipt = h("input", {});
+  const amount = h("input", { inputMode: "numeric", pattern: "[0-9]{1,18}", title: "A whole number of minor units, such as cents" });
+  const extras = h("div", { className: "pair" });
+  const problem = line();
+  const confirm = h("button", { className: "primary" }, "Settle");
+
+  /** @param {Choice} choice */
+  function option(choice) {
+    const onchange = () => {
+      chosen = choice;
+      confirm.textContent = `Settle as ${choice.outcome}`;
+      amount.value = "";
+      extras.replaceChildren(...nodes(choice.amount && [field("Receipt (optional)", receipt), field(`${choice.amount}, in minor units (optional)`, amount)]));
+    };
+    return h("label", { className: "choice" }, h("input", { type: "radio", name: "outcome", required: true, onchange }),
+      line(h("strong", {}, choice.title), " ", muted(choice.outcome), line(choice.means), h("div", { className: "risk" }, choice.risk)));
+  }
+
+  async function submit() {
+    if (!chosen) return;
+    const choice = chosen;
+    const extra = choice.amount && { receipt: base64(receipt.value), amount: amount.value || undefined };
+    const finding = { task: claim.task, token: claim.token, outcome: `OUTCOME_${choice.outcome}`, manual: true, note: note.value.trim(), ...extra };
+    confirm.disabled = true;
+    try {
+      const [now] = (await call("Ledger/Settle", { findings: [finding] })).claims;
+      dialog.close();
+      settled(report(now, choice));
+    } catch (error) {
+      const failed = notice("bad", "The ledger did not confirm this, and it is safe to send it again. ", /** @type {Error} */ (error).message);
+      if (dialog.open) problem.replaceChildren(failed);
+      else settled(failed);
+      confirm.disabled = false;
+    }
+  }
+
+  const dialog = h("dialog", { ariaLabel: "Settle a claim by hand", onclose: () => dialog.remove() },
+    h("h2", {}, "Settle a claim by hand"),
+    facts(claim),
+    form(() => void submit(),
+      h("fieldset", {}, h("legend", {}, "What became of it at ", name(claim.provider), "?"), choicesFor(claim).map(option)),
+      extras,
+      field(`Note (required; the history keeps it, under the name ${who.name})`, note),
+      problem,
+      h("div", { className: "actions" }, muted("This cannot be taken back."), h("button", { type: "button", onclick: () => dialog.close() }, "Cancel"), confirm)));
+  document.body.append(dialog);
+  dialog.showModal();
+}
+
+/** What a person needs in order to look the call up. The queue has no requests, so that is fetched. @param {Claim} claim */
+function facts(claim) {
+  const request = line(muted("loading…"));
+  call("Ledger/GetTask", { task: claim.task }).then(
+    ({ open = [] }) => {
+      const sent = open.find((other) => other.token === claim.token);
+      request.replaceChildren(sent?.request ? payload(sent.request) : muted(sent ? "none" : "unknown: the claim may have been settled meanwhile"));
+    },
+    (error) => request.replaceChildren(muted(error.message)),
+  );
+  /** @type {[string, Child][]} */
+  const rows = [
+    ["Task", [name(claim.task), ", attempt ", name(claim.step), `/${claim.epoch}`]],
+    ["Effect", effect(claim)],
+    ["Token", token(claim)],
+    ["Request", request],
+    ["State", [stateBadge(claim), " ", stateMeaning(claim)]],
+  ];
+  return h("dl", { className: "facts" }, rows.map(([label, value]) => [h("dt", {}, label), h("dd", {}, value)]));
+}
+
+/** The ledger ignores a finding that comes too late, and answers with the claim as it is. @param {Claim} claim @param {Choice} choice */
+function report(claim, choice) {
+  const state = [token(claim), " is now ", stateBadge(claim), " ", stateMeaning(claim), " ", link(timelineOf(claim), "See its timeline.")];
+  if (choice.agrees.includes(stateOf(claim))) return notice("good", state);
+  return notice("bad", h("strong", {}, `Not settled as ${choice.outcome}. `), "The claim had moved meanwhile, so your note was not recorded. ", state);
+}
+
+/** @param {string} text */
+const base64 = (text) => btoa(Array.from(new TextEncoder().encode(text), (byte) => String.fromCharCode(byte)).join(""));

@@ -1,0 +1,100 @@
+// One task: its totals, its open claims, and a page of its history.
+
+import { call } from "./api.js";
+import { empty, h, href, line, link, muted, name, notice, pager, table, tiles } from "./dom.js";
+import { settleButton } from "./settle.js";
+import { timeline } from "./timeline.js";
+import { count, counted, effect, moment, stateBadge, stateMeaning, timelineOf, token } from "./words.js";
+
+const pageSize = 100;
+// Looking for one step's events reads this many of the API's largest pages before it shows what it has.
+const searchPages = 10;
+const largestPage = 1000;
+const shownClaims = 10;
+
+/** @param {Context} context */
+export async function taskPage(context) {
+  const { params, who } = context;
+  const task = params.get("name") ?? "";
+  const summary = await call("Review/DescribeTask", { task });
+  if (!summary.known) return empty("Nothing is recorded under this name", `The namespace ${who.namespace} has no such task. Names must match exactly.`);
+  if (summary.closure?.shrunkAtMs) {
+    return [totals(summary, []), closure(summary.closure), empty("Only a tombstone is left", `Its history was dropped on ${moment(summary.closure.shrunkAtMs).full}, after its retention period.`)];
+  }
+  const step = params.get("step") ?? "";
+  const focus = params.get("claim") ?? "";
+  const [{ open = [], budgets = [] }, page] = await Promise.all([call("Ledger/GetTask", { task }), history(task, step, params)]);
+  const here = { name: task, step, claim: focus };
+  const elsewhere = !step && !page.events.some((e) => e.claim?.token === focus) && open.find((claim) => claim.token === focus);
+  const paging = () => pager(
+    page.earlier && [link(href("task", { ...here, after: 0 }), "⇤ First"), link(href("task", { ...here, before: page.earlier }), "← Earlier")],
+    page.later && [link(href("task", { ...here, after: page.later }), "Later →"), link(href("task", here), "Latest ⇥")],
+  );
+  return [
+    totals(summary, budgets),
+    summary.closure && closure(summary.closure),
+    open.length > 0 && openClaims(open, focus, context),
+    h("h2", {}, "Timeline", step && [" of the step ", name(step), " ", link(href("task", { ...here, step: "" }), "Show all steps")]),
+    elsewhere && notice("info", token(elsewhere), " is not on this page. ", link(href("task", { ...here, step: elsewhere.step }), "Show the events of its step.")),
+    paging(),
+    page.events.length > 0 ? timeline(task, page.events, focus) : empty("No events on this page", (page.earlier || page.later) && "There is more history beyond it."),
+    paging(),
+  ];
+}
+
+/** Reads a page, oldest first, and the cursors of its neighbours. With no cursor it is the latest.
+ * @param {string} task @param {string} step @param {URLSearchParams} params */
+async function history(task, step, params) {
+  const newestFirst = !params.has("after");
+  const start = params.get("after") ?? params.get("before") ?? "0";
+  /** @type {TaskEvent[]} */
+  const events = [];
+  /** @type {string | undefined} */
+  let cursor = start;
+  /** @type {string | undefined} */
+  let back;
+  for (let reads = 0; cursor && events.length < pageSize && reads < (step ? searchPages : 1); reads++) {
+    /** @type {Responses["Review/GetHistory"]} */
+    const read = await call("Review/GetHistory", { task, cursor, newestFirst, limit: step ? largestPage : pageSize });
+    back ??= read.events?.[0]?.id;
+    events.push(...(read.events ?? []).filter((e) => !step || e.step === step || e.claim?.step === step));
+    cursor = read.nextCursor;
+  }
+  if (events.splice(pageSize).length > 0) cursor = events.at(-1)?.id;
+  back = start === "0" ? undefined : (back ?? start);
+  return newestFirst ? { events: events.reverse(), earlier: cursor, later: back } : { events, earlier: back, later: cursor };
+}
+
+/** @param {TaskSummary} summary @param {Budget[]} budgets */
+function totals(summary, budgets) {
+  return [
+    h("p", { className: "totals muted" }, `Created ${moment(summary.createdAtMs).full} · ${counted(summary.liveAttempts, "live attempt")} · `,
+      `${counted(summary.claims, "claim")} · ${count(summary.effects)} in its list of effects`),
+    budgets.length > 0 && tiles(budgets.map((b) => [`Budget ${b.name}`, [`${count(b.spent)} of ${count(b.limit)} `, muted(`spent, ${count(b.reserved)} reserved`)]])),
+  ];
+}
+
+/** @param {Closure} c */
+function closure(c) {
+  return notice(c.settled ? "info" : "warn", `Closed on ${moment(c.closedAtMs).full}`, c.actor && ` by ${c.actor}`,
+    c.cancel ? ", cancelling its effects" : ", keeping its effects", c.note && [" (", name(c.note), ")"], ". ",
+    !c.settled && `Still to settle: ${counted(c.waiting, "waiting claim")}, and ${counted(c.effectsLeft, "effect")} to cancel.`);
+}
+
+/** @param {Claim[]} open @param {string} focus @param {Context} context */
+function openClaims(open, focus, context) {
+  /** @param {Claim} c */
+  const rank = (c) => (c.token === focus ? 0 : c.state === "CLAIM_STATE_CLAIMED" ? 2 : 1);
+  const rows = open.toSorted((a, b) => rank(a) - rank(b)).slice(0, shownClaims).map((claim) => [
+    stateBadge(claim),
+    [line(effect(claim)), link(timelineOf(claim), token(claim))],
+    link(href("task", { name: claim.task, step: claim.step, claim: claim.token }), name(claim.step), `/${claim.epoch}`),
+    stateMeaning(claim),
+    settleButton(claim, context),
+  ]);
+  return [
+    h("h2", {}, "Open claims"),
+    table(["State", "Claim", "Attempt", "Meaning", ""], rows),
+    open.length > rows.length && h("p", {}, muted(`${count(open.length - rows.length)} more are open. Those that wait are in the `, link(href("queue"), "review queue"), ".")),
+  ];
+}

@@ -1,0 +1,113 @@
+// A page of history, with time running down and the attempts of a step side by side. The last
+// lane is for what no attempt did: providers' findings, people's, the settings and the close.
+
+import { h, href, line, link, muted, name } from "./dom.js";
+import { duration, effect, moment, payload, stateBadge, stateOf, token } from "./words.js";
+
+// Beyond this, attempts share lanes, and each event says whose it is.
+const maxLanes = 4;
+
+/** Rows are indexes of events. @typedef {{first: number, last: number, lane: number, shared: boolean}} Span */
+
+/** @param {TaskEvent} e */
+const attemptOf = (e) => `${e.step}/${e.epoch}`;
+
+/**
+ * A step holds a lane for each of its attempts, from its first event to its last. So a retry stands
+ * beside the attempt that it follows, while steps that follow each other need no more width.
+ * @param {TaskEvent[]} events
+ */
+function layOut(events) {
+  /** @type {Map<string, Span>} */
+  const attempts = new Map();
+  /** @type {Map<string, Span[]>} */
+  const steps = new Map();
+  events.forEach((e, row) => {
+    if (!e.step) return;
+    const span = attempts.get(attemptOf(e));
+    if (span) return void (span.last = row);
+    const fresh = { first: row, last: row, lane: 0, shared: false };
+    attempts.set(attemptOf(e), fresh);
+    steps.set(e.step, [...(steps.get(e.step) ?? []), fresh]);
+  });
+  /** @type {number[]} */
+  const heldUntil = [];
+  for (const spans of steps.values()) {
+    const first = Math.min(...spans.map((s) => s.first));
+    const last = Math.max(...spans.map((s) => s.last));
+    let lane = 0;
+    for (const span of spans) {
+      while ((heldUntil[lane] ?? -1) >= first) lane++;
+      heldUntil[lane] = last;
+      span.lane = lane % maxLanes;
+    }
+  }
+  const all = [...attempts.values()];
+  for (const span of all) span.shared = all.some((o) => o !== span && o.lane === span.lane && o.first < span.last && span.first < o.last);
+  return { attempts, lanes: Math.max(1, Math.min(heldUntil.length, maxLanes)) };
+}
+
+/** @param {HTMLElement} element @param {number} lane @param {number} first @param {number} [last] */
+function place(element, lane, first, last = first) {
+  element.style.gridArea = `${first + 2} / ${lane + 2} / ${last + 3} / span 1`;
+  return element;
+}
+
+/** @param {string} task @param {TaskEvent[]} events @param {string} focus The token of a claim to mark. */
+export function timeline(task, events, focus) {
+  const { attempts, lanes } = layOut(events);
+  const attemptsHeading = h("div", { className: "heading" }, "Attempts");
+  attemptsHeading.style.gridArea = `1 / 2 / 2 / span ${lanes}`;
+  const grid = h("div", { className: "timeline" },
+    place(h("div", { className: "heading" }, "UTC"), -1, -1),
+    attemptsHeading,
+    place(h("div", { className: "heading" }, "Providers and people"), lanes, -1),
+    [...attempts.values()].map((s) => !s.shared && place(h("div", { className: "attempt" }), s.lane, s.first, s.last)),
+    events.map((e, row) => {
+      const span = e.step ? attempts.get(attemptOf(e)) : undefined;
+      const { day, time } = moment(e.atMs);
+      const newDay = row === 0 || moment(events[row - 1]?.atMs).day !== day;
+      const owner = span && (span.first === row || span.shared) &&
+        Object.assign(link(href("task", { name: task, step: e.step }), name(e.step ?? ""), `/${e.epoch}`), { className: "owner", title: "Show only this step" });
+      const className = ["event", tone(e), (!span || span.shared) && "alone", focus && e.claim?.token === focus && "focus"].filter(Boolean).join(" ");
+      return [
+        place(h("time", {}, newDay && line(day), time), -1, row),
+        place(h("div", { className }, owner, words(e)), span?.lane ?? lanes, row),
+      ];
+    }));
+  grid.style.setProperty("--lanes", String(lanes + 1));
+  return h("div", { className: "sheet" }, grid);
+}
+
+/** @param {TaskEvent} e */
+function tone(e) {
+  if (e.cause === "CAUSE_REFUSED_COMMIT") return "bad";
+  if (e.manual) return "info";
+  return e.kind === "EVENT_KIND_ENDED" && e.cause !== "CAUSE_FINISHED" && "warn";
+}
+
+/** @type {Record<string, string>} */
+const payloadNames = { EVENT_KIND_DECIDED: "value", EVENT_KIND_GRANTED: "request", EVENT_KIND_MOVED: "receipt", EVENT_KIND_ENDED: "result" };
+
+// An attempt's end has an event of its own, just after those of its claims.
+const endings = ["CAUSE_FINISHED", "CAUSE_RELEASED", "CAUSE_EXPIRED", "CAUSE_TAKEN_OVER", "CAUSE_CLOSED"];
+
+/** The server's sentence, less the token and the state, which get a line of their own. @param {TaskEvent} e @returns {Child} */
+function sentence({ kind, cause = "", claim, text, leaseMs }) {
+  if (kind === "EVENT_KIND_BEGAN") return `began, with a lease of ${duration(leaseMs)}`;
+  if (!claim) return text;
+  if (kind === "EVENT_KIND_GRANTED") return ["claimed ", effect(claim)];
+  if (kind === "EVENT_KIND_ACCOUNTED") return `kept the effect that epoch ${claim.epoch} had claimed`;
+  if (endings.includes(cause) && stateOf(claim) === "IN_DOUBT") return "left its call unconfirmed";
+  const ending = text.lastIndexOf(`: ${claim.token} is `);
+  return ending > 0 ? text.slice(0, ending) : text;
+}
+
+/** @param {TaskEvent} e */
+function words(e) {
+  return [
+    h("span", { className: "text" }, sentence(e)),
+    e.claim && line(token(e.claim), muted(" is "), stateBadge(e.claim), e.kind === "EVENT_KIND_MOVED" && e.text.endsWith(", and watched") && muted(" and watched")),
+    e.payload && line(muted(payloadNames[e.kind], " "), payload(e.payload)),
+  ];
+}

@@ -1,0 +1,93 @@
+// How the ledger's values are shown.
+
+import { badge, commas, h, href, link, name, notice } from "./dom.js";
+
+const numbers = new Intl.NumberFormat("en");
+
+/** @param {string | number | undefined} n */
+export const count = (n) => numbers.format(BigInt(n ?? 0));
+
+/** @param {string | number | undefined} n @param {string} noun */
+export const counted = (n, noun) => `${count(n)} ${noun}${Number(n) === 1 ? "" : "s"}`;
+
+/** @param {string | number | undefined} ms */
+export function duration(ms) {
+  const s = Math.floor(Number(ms ?? 0) / 1000);
+  if (s < 1) return `${ms ?? 0} ms`;
+  if (s < 60) return `${s < 10 ? Math.floor(Number(ms) / 100) / 10 : s} s`;
+  if (s < 3600) return `${Math.floor(s / 60)} min${s % 60 ? ` ${s % 60} s` : ""}`;
+  if (s < 86400) return `${Math.floor(s / 3600)} h ${Math.floor(s / 60) % 60} min`;
+  return `${Math.floor(s / 86400)} d ${Math.floor(s / 3600) % 24} h`;
+}
+
+/** In UTC, like the command line. @param {string | undefined} ms */
+export function moment(ms) {
+  const iso = new Date(Number(ms ?? 0)).toISOString();
+  return { day: iso.slice(0, 10), time: iso.slice(11, 23), full: `${iso.slice(0, 10)} ${iso.slice(11, 19)} UTC` };
+}
+
+/** @type {Record<string, [Parameters<typeof badge>[0], string]>} */
+const states = {
+  CLAIMED: ["info", "A live attempt holds it, and its call may be under way."],
+  IN_DOUBT: ["warn", "Nobody knows whether the provider acted."],
+  FOUND: ["warn", "The provider acted. A retry of its step, or closing its task, keeps or cancels the effect."],
+  COMMITTED: ["good", "The effect stands."],
+  CANCELLING: ["warn", "The effect is being cancelled."],
+  COMPENSATED: ["plain", "The effect was undone, and the slot is free."],
+  VOID: ["plain", "The effect never happened, and the slot is free."],
+  STRAY: ["bad", "The effect turned up after its claim was voided, and is being cancelled."],
+  DUPLICATE: ["bad", "The effect turned up after its claim was voided, and the provider will not undo it."],
+};
+
+/** @param {Claim} claim */
+export const stateOf = (claim) => claim.state.replace("CLAIM_STATE_", "");
+
+/** @param {Claim} claim */
+export const stateMeaning = (claim) => states[stateOf(claim)]?.[1];
+
+/** @param {Claim} claim */
+export const stateBadge = (claim) => Object.assign(badge(states[stateOf(claim)]?.[0] ?? "plain", stateOf(claim)), { title: stateMeaning(claim) ?? "" });
+
+/** @param {Claim} claim */
+export const token = (claim) => h("code", { className: "token" }, claim.token);
+
+/** @param {Claim} claim */
+export function effect({ intent: { kind, subject, span }, provider, amount }) {
+  return [name(kind), subject && [" for ", name(subject)], span && ` [${span.from ?? 0}, ${span.to ?? 0})`, " at ", name(provider), amount && `, amount ${count(amount)}`];
+}
+
+/** @param {Claim} claim */
+export const timelineOf = (claim) => href("task", { name: claim.task, claim: claim.token });
+
+/** @param {number} partition */
+export const partitionLink = (partition) => link(href("cluster", { partition }), partition || "directory");
+
+const namedPartitions = 40;
+
+/** @param {number[]} partitions */
+export function unreached(partitions) {
+  if (partitions.length === 0) return null;
+  const links = partitions.toSorted((a, b) => a - b).map(partitionLink);
+  const rest = links.splice(namedPartitions);
+  return notice("bad", h("strong", {}, "This list is incomplete. "), `${counted(partitions.length, "partition")} could not answer, and claims there are missing: `,
+    commas(links), rest.length > 0 && h("details", {}, h("summary", {}, `and ${count(rest.length)} more`), commas(rest)));
+}
+
+const shortPayload = 160;
+
+/** Text if it is UTF-8, and otherwise base64. A long one is drawn in full only when asked for. @param {string} base64 */
+export function payload(base64) {
+  const bytes = Uint8Array.from(atob(base64), (c) => c.charCodeAt(0));
+  let text = `base64 ${base64}`;
+  try {
+    text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
+  } catch {
+    // It stays as base64.
+  }
+  const shown = h("code", { className: "payload" }, text.slice(0, shortPayload));
+  if (text.length > shortPayload) {
+    const onclick = () => shown.replaceWith(h("code", { className: "payload", tabIndex: 0 }, text));
+    shown.append("… ", h("button", { type: "button", className: "quiet", onclick }, `all ${count(bytes.length)} bytes`));
+  }
+  return shown;
+}

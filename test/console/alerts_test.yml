@@ -1,0 +1,32 @@
+# For promtool test rules: a healthy cluster is quiet, and each fault fires its own alert.
+rule_files: [../../deploy/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      # All is well for 30 minutes. Then b dies with its partitions, and the rest goes wrong at a.
+      - { series: 'up{job="intentledger", instance="a"}', values: 1x60 0x10 }
+      - { series: 'up{job="intentledger", instance="b"}', values: 1x30 0x40 }
+      - { series: 'intentledger_partitions{instance="a"}', values: 8x60 }
+      - { series: 'intentledger_partitions_led{instance="a"}', values: 4x60 }
+      - { series: 'intentledger_partitions_led{instance="b"}', values: 4x30 stale }
+      - { series: 'intentledger_directory_led{instance="a"}', values: 1x30 0x30 }
+      - { series: 'intentledger_claims_waiting{state="duplicate"}', values: 0x30 1x30 }
+      - { series: 'intentledger_provider_oldest_claim_seconds{provider="p"}', values: 2x30 60+60x30 }
+      - { series: 'intentledger_provider_chores_queued{provider="p"}', values: 5x60 }
+      - { series: 'intentledger_provider_batches_out{provider="p"}', values: 1x30 0x30 }
+      - { series: 'intentledger_operations_total{method="Begin", outcome="ok"}', values: 0+100x60 }
+      - { series: intentledger_lease_expiries_total, values: 0+1x30 40+10x30 }
+      - { series: intentledger_replicas_waiting, values: 0x30 2x30 }
+      - { series: intentledger_elections_won_total, values: 4x30 10+10x30 }
+      - { series: 'intentledger_log_sync_seconds_bucket{le="0.004"}', values: 0+100x30 3000x30 }
+      - { series: 'intentledger_log_sync_seconds_bucket{le="0.256"}', values: 0+100x60 }
+      - { series: 'intentledger_log_sync_seconds_bucket{le="+Inf"}', values: 0+100x60 }
+      - { series: intentledger_attempts_shed_total, values: 0x30 9+9x30 }
+    promql_expr_test:
+      - { expr: "count_over_time(ALERTS[30m])", eval_time: 30m, exp_samples: [] }
+      - expr: count(ALERTS{alertstate="firing", alertname!="IntentledgerAllNodesDown"})
+        eval_time: 60m
+        exp_samples: [{ value: 11 }]
+      - expr: count(ALERTS{alertstate="firing", alertname="IntentledgerAllNodesDown"})
+        eval_time: 65m
+        exp_samples: [{ value: 1 }]

@@ -1,0 +1,76 @@
+// The cluster's page, and every page while nodes fail.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Caller, cluster, open, sees, shoot } from "./harness.js";
+
+/** A made-up Status of 300 nodes. n17 is down, n30 drains, and partition 7 cannot serve. */
+function largeStatus() {
+  const nodes = Array.from({ length: 300 }, (_, i) => ({
+    member: { id: `${i + 1}`, name: `n${i + 1}`, rack: `rack-${i % 6}`, addr: `node${i + 1}:7400`, draining: i === 29 },
+    up: i !== 16,
+  }));
+  const [directory, ...partitions] = Array.from({ length: 1201 }, (_, partition) => {
+    const ids = [0, 1, 2].map((i) => `${((partition + i) % 300) + 1}`);
+    const leader = partition === 7 ? undefined : ids.find((id) => id !== "17");
+    const replicas = ids.map((node) => (leader ? { node, role: node === "17" ? "unreachable" : node === leader ? "leader" : "follower" }
+      : { node, role: "waiting", waitsFor: "word from n17, in case its disk is old or empty" }));
+    return { partition, leader, replicas, serving: partition !== 7, movingTo: ids.includes("30") ? ids.map((id) => (id === "30" ? "36" : id)) : undefined };
+  });
+  return { cluster: "c", nodes, directory, partitions };
+}
+
+test("racks, nodes and partitions are shown, with a link for each", async (t) => {
+  const page = await open(t, "#/cluster");
+  await sees(page, "12 of 12");
+  assert.equal(await page.locator(".racks section").count(), 3);
+  await page.getByRole("link", { name: "Partition 5:" }).click();
+  await page.getByRole("cell", { name: "leader", exact: true }).waitFor();
+  await shoot(page, "cluster");
+  await page.locator(".nodes a").first().click();
+  await page.getByRole("heading", { name: /^Node / }).waitFor();
+  assert.equal(await page.locator("tbody tr").count(), 13);
+});
+
+test("in a large cluster the worst comes first", async (t) => {
+  const page = await open(t, "");
+  await page.route("**/*Admin/Status", (route) => route.fulfill({ json: largeStatus() }));
+  await page.getByRole("link", { name: "Cluster" }).click();
+  await sees(page, "1,199 of 1,200");
+  assert.match(await page.locator("tbody tr").first().innerText(), /^7\s+cannot serve.*n8 waits for word from n17/s);
+  await shoot(page, "large");
+  await page.getByLabel("Partition", { exact: true }).fill("29");
+  await page.keyboard.press("Enter");
+  await page.getByRole("heading", { name: "Partition 29 moving Moving to n36, n31, n32" }).waitFor();
+});
+
+test("partitions that cannot answer are named, and the queue is not called empty", async (t) => {
+  await new Caller().park("trip-1", "hotels");
+  const [own, ...others] = cluster.pids;
+  const page = await open(t, "#/cluster");
+  /** @param {number[]} pids @param {NodeJS.Signals} signal */
+  const signalAll = (pids, signal) => pids.forEach((pid) => process.kill(pid, signal));
+  t.after(() => signalAll(others, "SIGCONT"));
+  signalAll(others, "SIGSTOP");
+  await sees(page, "0 of 12"); // It refreshes by itself.
+  await sees(page, "1 of 3");
+  await shoot(page, "no-majority");
+  await page.getByRole("link", { name: "Review queue" }).click();
+  await sees(page, "12 partitions could not answer, and claims there are missing: 1, 2, 3,");
+  assert.equal(await page.getByText("Nothing waits").count(), 0);
+  await shoot(page, "unreached");
+  await page.getByLabel("Open a task by name").fill("trip-1");
+  await page.keyboard.press("Enter");
+  await sees(page, "no majority of partition");
+
+  signalAll(others, "SIGCONT");
+  for (let tries = 0; !(await page.getByText("Open claims").count()); tries++) {
+    assert.ok(tries < 100);
+    await page.waitForTimeout(200);
+    await page.getByRole("button", { name: "Try again" }).click();
+    await page.locator("main[aria-busy=false]").waitFor();
+  }
+  signalAll([own], "SIGKILL");
+  await page.keyboard.press("r");
+  await sees(page, "This node does not answer");
+});

@@ -1,0 +1,75 @@
+// Keys and roles, on a cluster with TLS.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Caller, open, origin, sees, shoot, taskHash } from "./harness.js";
+
+const root = new Caller();
+/** @param {string} name @param {string} role @returns {Promise<string>} */
+const newKey = async (name, role, namespace = "travel") => (await root.call("Admin/CreateKey", { name, role, namespace })).secret;
+const operator = new Caller(await newKey("on-call", "ROLE_OPERATOR"));
+await operator.park("trip-1", "hotels");
+
+/** @param {import("./harness.js").Page} page @param {string} key */
+async function signIn(page, key) {
+  await page.getByLabel("API key").fill(key);
+  await page.keyboard.press("Enter");
+}
+
+test("a key is asked for, and stays in its tab", async (t) => {
+  const page = await open(t, taskHash("trip-1"));
+  await signIn(page, "ilk_wrong");
+  await sees(page, "the API key is unknown");
+  await shoot(page, "sign-in");
+  await signIn(page, operator.key);
+  await sees(page, "Open claims");
+  await page.reload();
+  await sees(page, "on-call, operator in travel");
+  assert.ok(!(JSON.stringify(await page.context().storageState()) + page.url() + (await page.content())).includes(operator.key));
+
+  const other = await page.context().newPage();
+  await other.goto(origin);
+  await sees(other, "This cluster needs a key");
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await sees(page, "This cluster needs a key");
+  assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+});
+
+test("a reader and an agent see no way to settle, and nothing once revoked", async (t) => {
+  for (const role of ["reader", "agent"]) {
+    const page = await open(t, "");
+    await signIn(page, await newKey(role, `ROLE_${role.toUpperCase()}`));
+    await sees(page, `This key has the ${role} role`);
+    assert.equal(await page.getByRole("button", { name: "Settle" }).count(), 0);
+    await page.getByRole("link", { name: "trip-1" }).click();
+    await sees(page, "Open claims");
+    assert.equal(await page.getByRole("button", { name: "Settle" }).count(), 0);
+    await root.call("Admin/RevokeKey", { name: role });
+    await page.keyboard.press("r");
+    await sees(page, "the API key has been revoked");
+    assert.equal(await page.getByText("hotels").count(), 0);
+  }
+});
+
+test("another namespace sees nothing", async (t) => {
+  const page = await open(t, "");
+  await signIn(page, await newKey("neighbour", "ROLE_OPERATOR", "billing"));
+  await sees(page, "Nothing waits");
+  await page.getByRole("link", { name: "Providers" }).click();
+  await sees(page, "No provider is set");
+  assert.equal(await page.getByText("hotels").count(), 0);
+});
+
+test("an operator settles under the key's name", async (t) => {
+  const page = await open(t, "", { colorScheme: "dark" });
+  await signIn(page, operator.key);
+  await page.getByRole("button", { name: "Settle…" }).waitFor();
+  await shoot(page, "queue-dark");
+  await page.getByRole("button", { name: "Settle…" }).click();
+  await page.getByLabel("It happened").check();
+  await page.getByLabel("Note").fill("the front desk confirms it");
+  await shoot(page, "settle-dark");
+  await page.getByRole("button", { name: "Settle as EXISTS" }).click();
+  await sees(page, "is now FOUND");
+  assert.equal((await operator.lastEvent("trip-1")).actor, "on-call");
+});

@@ -1,0 +1,195 @@
+package console
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/apiclient"
+	"intentledger/internal/certs"
+	"intentledger/internal/localcluster"
+	"intentledger/internal/localcluster/clustertest"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+type watched struct {
+	*localcluster.Cluster
+	t *testing.T
+}
+
+func (c watched) get(node int, path, key string) (*http.Response, string) {
+	scheme, transport := "http://", &http.Transport{DisableKeepAlives: true}
+	if c.Credentials.CAFile != "" {
+		scheme, transport.TLSClientConfig = "https://", &tls.Config{RootCAs: must(certs.LoadPool(c.Credentials.CAFile))}
+	}
+	req := must(http.NewRequest(http.MethodGet, scheme+c.Nodes[node].Addr+path, nil))
+	req.Header.Set("Authorization", "Bearer "+key)
+	res := must(transport.RoundTrip(req))
+	defer res.Body.Close()
+	return res, string(must(io.ReadAll(res.Body)))
+}
+
+// sum adds up the series that begin so, over the running nodes.
+func (c watched) sum(series string) (sum float64) {
+	for i, n := range c.Nodes {
+		if !n.Running() {
+			continue
+		}
+		_, text := c.get(i, "/metrics", c.Credentials.Key)
+		for line := range strings.SplitSeq(text, "\n") {
+			if strings.HasPrefix(line, "intentledger_"+series) {
+				sum += must(strconv.ParseFloat(line[strings.LastIndex(line, " ")+1:], 64))
+			}
+		}
+	}
+	return sum
+}
+
+// await polls, because a leader's series are at no node while its partition changes hands.
+func (c watched) await(series string, holds func(float64) bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(c.sum(series)); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("%s stays at %v", series, c.sum(series))
+		}
+	}
+}
+
+func (c watched) reaches(series string, want float64) {
+	c.t.Helper()
+	c.await(series, func(sum float64) bool { return sum == want })
+}
+
+// claim has the task's first attempt claim at a provider, and returns the token.
+func claim(t *testing.T, api *apiclient.Client, task, provider string, leaseMs uint32) string {
+	must(api.Ledger.SetProvider(t.Context(), &v1.SetProviderRequest{Name: provider}))
+	began := must(api.Ledger.Begin(t.Context(), &v1.BeginRequest{Task: task, Step: "s", AttemptId: "a", LeaseMs: leaseMs}))
+	request := &v1.ClaimRequest{Attempt: began.Attempt, ClaimId: "c", Provider: provider, Intent: &v1.Intent{Kind: "lodging"}}
+	return must(api.Ledger.Claim(t.Context(), request)).Claim.Token
+}
+
+func TestMetricsFollowAClaimAndTheLossOfNodes(t *testing.T) {
+	t.Parallel()
+	c := watched{clustertest.StartWith(t, localcluster.Options{ExtraArgs: []string{"--log-format", "json"}}), t}
+	api := must(apiclient.New(c.Nodes[0].Addr, c.Credentials))
+	defer api.Close()
+	const provider, label = "ho\"tels\n\\", `{ledger_namespace="default",provider="ho\"tels\n\\"}`
+	claim(t, api, "private-live", provider, 600_000)
+	token := claim(t, api, "private-lost", provider, 3000)
+	for _, refused := range []string{"private-live", ""} {
+		if _, err := api.Ledger.Begin(t.Context(), &v1.BeginRequest{Task: refused, Step: "s", AttemptId: "b"}); err == nil {
+			t.Fatalf("%q began", refused)
+		}
+	}
+	for series, want := range map[string]float64{
+		`operations_total{method="Begin",outcome="ok"}`:               2,
+		`operations_total{method="Begin",outcome="busy"}`:             1,
+		`operations_total{method="Begin",outcome="invalid_argument"}`: 1,
+		`operation_seconds_count{method="Claim"}`:                     2,
+		`claims_waiting{state="in_doubt"}`:                            1,
+		"provider_claims_waiting" + label:                             1,
+		"provider_chores_queued" + label:                              1,
+		"attempts_live":                                               1,
+		"lease_expiries_total":                                        1,
+		"partitions_led":                                              12,
+		"directory_led":                                               1,
+	} {
+		c.reaches(series, want)
+	}
+	for _, series := range []string{"oldest_claim_seconds", "log_sync_seconds_sum", "elections_won_total", "operation_seconds_sum"} {
+		c.await(series, func(sum float64) bool { return sum > 0 && sum < 600 })
+	}
+	for _, outcome := range []v1.Outcome{v1.Outcome_OUTCOME_BARRED, v1.Outcome_OUTCOME_EXISTS, v1.Outcome_OUTCOME_KEPT} {
+		finding := &v1.Finding{Task: "private-lost", Token: token, Outcome: outcome, Manual: true, Note: "why"}
+		must(api.Ledger.Settle(t.Context(), &v1.SettleRequest{Findings: []*v1.Finding{finding}}))
+	}
+	_, text := c.get(0, "/metrics", "")
+	checkNames(t, text)
+
+	if err := c.Nodes[2].Kill(); err != nil {
+		t.Fatal(err)
+	}
+	c.reaches("peers_silent", 2)
+	c.reaches("partitions_led", 12)
+	c.reaches(`claims_waiting{state="duplicate"}`, 1)
+	c.reaches("claims_waiting", 1)
+	if res, why := c.get(0, "/readyz", ""); res.StatusCode != http.StatusOK {
+		t.Errorf("with a majority: %s", why)
+	}
+	if err := c.Nodes[1].Kill(); err != nil {
+		t.Fatal(err)
+	}
+	c.reaches("partitions_leaderless", 12)
+	if res, _ := c.get(0, "/readyz", ""); res.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("with no majority: %s", res.Status)
+	}
+	for line := range strings.Lines(string(must(os.ReadFile(c.Nodes[2].LogFile)))) {
+		if !json.Valid([]byte(line)) {
+			t.Errorf("the log has %q", line)
+		}
+	}
+}
+
+// checkNames holds a scrape to Prometheus's conventions, and the alerts and the manual to the scrape.
+func checkNames(t *testing.T, text string) {
+	if problems := must(promlint.New(strings.NewReader(text)).Lint()); len(problems) > 0 {
+		t.Error(problems)
+	}
+	if strings.Contains(text, "private") {
+		t.Error("a task is named")
+	}
+	manual := string(must(os.ReadFile("../../docs/monitoring.md")))
+	for _, family := range regexp.MustCompile(`# TYPE (\S+)`).FindAllStringSubmatch(text, -1) {
+		name, ours := strings.CutPrefix(family[1], "intentledger_")
+		if !ours || !strings.HasPrefix(name, "go_") && !strings.HasPrefix(name, "process_") && !strings.Contains(manual, "`"+name+"`") {
+			t.Errorf("%s lacks the prefix, or is not in the manual", family[1])
+		}
+	}
+	for _, name := range regexp.MustCompile(`intentledger_\w+`).FindAllString(string(must(os.ReadFile("../../deploy/alerts.yml"))), -1) {
+		if !strings.Contains(text, "\n"+name+" ") && !strings.Contains(text, "\n"+name+"{") {
+			t.Errorf("an alert uses %s, which is not served", name)
+		}
+	}
+}
+
+func TestWhoMaySeeWhat(t *testing.T) {
+	t.Parallel()
+	c := watched{clustertest.StartWith(t, localcluster.Options{Nodes: 1, Secure: true}), t}
+	api := must(apiclient.New(c.Nodes[0].Addr, c.Credentials))
+	defer api.Close()
+	claim(t, api, "trip", "hotels", 3000)
+	c.reaches("claims_waiting", 1)
+	for path, want := range map[string]int{
+		"/metrics": 401, "/console/whoami": 401, "/readyz": 200, "/": 200, "/console/main.js": 200, "/console/..%2fconsole.go": 400,
+	} {
+		if res, _ := c.get(0, path, ""); res.StatusCode != want {
+			t.Errorf("a stranger gets %s from %s", res.Status, path)
+		}
+	}
+	c.reaches(`requests_refused_total{code="unauthenticated"}`, 2)
+	if res, _ := c.get(0, "/", ""); !strings.HasPrefix(res.Header.Get("Content-Security-Policy"), "default-src 'none'; script-src 'self';") {
+		t.Errorf("the console's headers are %v", res.Header)
+	}
+	for namespace, label := range map[string]string{"default": `provider="hotels"} 1`, "other": `provider=""} 1`} {
+		key := must(api.Admin.CreateKey(t.Context(), &v1.CreateKeyRequest{Name: namespace, Namespace: namespace, Role: v1.Role_ROLE_READER}))
+		if _, text := c.get(0, "/metrics", key.Secret); !strings.Contains(text, label) || namespace == "other" && strings.Contains(text, "hotels") {
+			t.Errorf("a reader in %s gets the wrong providers", namespace)
+		}
+	}
+}
