@@ -23,6 +23,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/apiclient"
 	"intentledger/internal/certs"
+	"intentledger/internal/storage"
 )
 
 const (
@@ -206,7 +207,11 @@ func (c *Cluster) ask(n *Node, do func(*apiclient.Client) error) error {
 func (c *Cluster) Stop() {
 	var stopping sync.WaitGroup
 	for _, n := range c.Nodes {
-		stopping.Go(func() { _ = n.Terminate() }) // However it ends, it has ended.
+		stopping.Go(func() {
+			_ = n.Terminate() // However it ends, it has ended.
+			// Nodes that start together vouch for one another, and witnesses would pile up.
+			_ = storage.ForgetWitness(n.peerAddr)
+		})
 	}
 	stopping.Wait()
 	closeAll(c.ports)

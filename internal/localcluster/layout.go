@@ -79,13 +79,13 @@ func (l layout) nodes(o Options) []*Node {
 	addrs, peers := make([]string, l.Nodes), make([]string, l.Nodes)
 	for i := range addrs {
 		addrs[i] = addrOf(l.BasePort + 2*i)
-		if o.PeerAddr != nil {
-			peers[i] = o.PeerAddr(i, addrOf(l.BasePort+2*i+1))
+		if peers[i] = addrOf(l.BasePort + 2*i + 1); o.PeerAddr != nil {
+			peers[i] = o.PeerAddr(i, peers[i])
 		}
 	}
 	nodes := make([]*Node, l.Nodes)
 	for i := range nodes {
-		n := &Node{Name: fmt.Sprint("n", i), Rack: fmt.Sprint("r", i%l.Racks), Addr: addrs[i]}
+		n := &Node{Name: fmt.Sprint("n", i), Rack: fmt.Sprint("r", i%l.Racks), Addr: addrs[i], peerAddr: peers[i]}
 		n.Data = filepath.Join(o.Dir, n.Name)
 		n.LogFile = n.Data + ".log"
 		n.Argv = []string{o.Binary, "node", "--data", n.Data, "--listen", n.Addr, "--name", n.Name, "--rack", n.Rack}

@@ -28,6 +28,7 @@ type Node struct {
 	LogFile          string // The output of all its runs.
 	Argv             []string
 
+	peerAddr string
 	cpus     []int
 	starting sync.Mutex
 	last     atomic.Pointer[run]
