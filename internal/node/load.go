@@ -1,6 +1,8 @@
 package node
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"intentledger/internal/replica"
@@ -15,6 +17,9 @@ const (
 	// A peer must have been much less busy for this many weighings in a row.
 	patientWeighings = 3
 
+	// A node that has caught up is left this long to write it all out before it leads.
+	restFor = 2 * time.Second
+
 	// Followers that are behind get this much a second, besides twice what the node's leaders
 	// write, so that they always gain.
 	copyBytesPerS = 24 << 20
@@ -24,6 +29,7 @@ type loads struct {
 	weighAt                 time.Duration
 	load                    int // requests a second at this node's leaders
 	copyCredit, landedBytes int
+	restUntil               time.Duration
 }
 
 // overloaded is the test for giving a partition away. Taking one back must leave a margin
@@ -33,7 +39,20 @@ func overloaded(load, other int) bool { return load > 2*other+2*slightLoad }
 func (h replicaHost) MayCopy() bool   { return h.n.copyCredit > 0 }
 func (h replicaHost) Copied(size int) { h.n.copyCredit -= size }
 
+func (h replicaHost) CatchingUp() bool { return h.n.now < h.n.restUntil }
+
+// shownLoad is what peers are told. A node that is catching up wants no leaderships.
+func (n *Node) shownLoad() uint32 {
+	if n.now < n.restUntil {
+		return math.MaxInt32
+	}
+	return uint32(n.load)
+}
+
 func (n *Node) tickLoad() {
+	if slices.ContainsFunc(n.replicas, (*replica.Replica).CatchingUp) {
+		n.restUntil = n.now + restFor
+	}
 	const perTick = copyBytesPerS / int(time.Second/TickEvery)
 	n.copyCredit = min(n.copyCredit, 0) + perTick + 2*n.landedBytes
 	n.landedBytes = 0

@@ -98,7 +98,7 @@ func (n *Node) send(p *peer) {
 }
 
 func (n *Node) post(addr string, e *wire.Envelope) {
-	e.From, e.Run, e.Load, e.Leaving = n.id, n.run, uint32(n.load), n.leaving
+	e.From, e.Run, e.Load, e.Leaving = n.id, n.run, n.shownLoad(), n.leaving
 	if n.dir != nil {
 		e.Cluster, e.DirectoryVersion = n.dir.Cluster, n.dir.Version
 	}

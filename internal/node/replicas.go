@@ -109,10 +109,6 @@ func (h replicaHost) MayPull() bool {
 	return pulls < maxPulls
 }
 
-func (h replicaHost) CatchingUp() bool {
-	return slices.ContainsFunc(h.n.replicas, (*replica.Replica).CatchingUp)
-}
-
 func (h replicaHost) Leaving(member uint64) bool { return h.n.peer(member).leaving }
 
 func (h replicaHost) Diverged(r *replica.Replica) {

@@ -40,7 +40,7 @@ type Host interface {
 	// MayCopy reports whether old entries may be sent now, and Copied how many bytes were.
 	MayCopy() bool
 	Copied(size int)
-	// CatchingUp reports whether any of the node's replicas is.
+	// CatchingUp reports whether any of the node's replicas is, or was just now.
 	CatchingUp() bool
 	// Leaving reports that a member has said that it is stopping.
 	Leaving(member uint64) bool
