@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/node"
+	"intentledger/internal/wire"
+)
+
+func TestOverloadShedsNewTasksAndNothingElse(t *testing.T) {
+	t.Parallel()
+	take(t, 1, set(3, 3, 1), func(s scene) {
+		trip := s.tripIn(1)
+		agent := s.begin(trip, "hotel", time.Minute)
+		commit := s.claim(agent, "fencing", night(1)).send()
+
+		leader, b, c := s.trio()
+		results := map[string]*v1.Result{}
+		ask := func(name string, request any) {
+			s.request("crowd", leader, s.command(request), 5*time.Second, func(r *wire.Reply) { results[name] = r.GetResult() })
+		}
+		open := func(task, step string) *v1.BeginRequest {
+			return &v1.BeginRequest{Task: task, Step: step, AttemptId: "a", LeaseMs: 1000}
+		}
+		b.hang(node.LogLane)
+		c.hang(node.LogLane)
+		for i := range 1500 {
+			ask(fmt.Sprint(i), open(fmt.Sprint("crowd", i), "s"))
+		}
+		s.sleep(300 * ms)
+		s.expect(len(results) == 0, "a burst was shed")
+		ask("new task", open("late", "s"))
+		ask("next step", open(commit.Attempt.Task, "flight"))
+		ask("commit", commit)
+		s.sleep(200 * ms)
+		b.unhang(node.LogLane)
+		c.unhang(node.LogLane)
+		s.within(5*time.Second, "all are answered", func() bool { return len(results) == 1503 })
+
+		shed := results["new task"].GetError()
+		s.expect(shed.GetCode() == uint32(connect.CodeResourceExhausted) && shed.Refusal.GetRetryAfterMs() > 0, "a new task got %v", results["new task"])
+		s.expect(results["next step"].GetBegin() != nil, "a task under way got %v", results["next step"])
+		s.expect(results["commit"].GetCommit() != nil, "a commit got %v", results["commit"])
+		s.expect(s.via(leader, patience, open("late", "s")).GetBegin() != nil, "the task that was shed is not let in afterwards")
+		agent.finish()
+	})
+}
