@@ -57,6 +57,7 @@ test("partitions that cannot answer are named, and the queue is not called empty
   await shoot(page, "no-majority");
   await page.getByRole("link", { name: "Review queue" }).click();
   await sees(page, "12 partitions could not answer, and claims there are missing: 1, 2, 3,");
+  await sees(page, "0 claims waiting in the partitions that answered");
   assert.equal(await page.getByText("Nothing waits").count(), 0);
   await shoot(page, "unreached");
   await page.getByLabel("Open a task by name").fill("trip-1");

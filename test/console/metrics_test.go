@@ -3,6 +3,7 @@ package console
 import (
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -33,16 +34,25 @@ type watched struct {
 	t *testing.T
 }
 
-func (c watched) get(node int, path, key string) (*http.Response, string) {
+// A head has the status 0 if there was no response.
+type head struct {
+	status int
+	header http.Header
+}
+
+func (c watched) get(node int, path, key string) (head, string) {
 	scheme, transport := "http://", &http.Transport{DisableKeepAlives: true}
 	if c.Credentials.CAFile != "" {
 		scheme, transport.TLSClientConfig = "https://", &tls.Config{RootCAs: must(certs.LoadPool(c.Credentials.CAFile))}
 	}
 	req := must(http.NewRequest(http.MethodGet, scheme+c.Nodes[node].Addr+path, nil))
 	req.Header.Set("Authorization", "Bearer "+key)
-	res := must(transport.RoundTrip(req))
+	res, err := transport.RoundTrip(req)
+	if err != nil {
+		return head{}, err.Error()
+	}
 	defer res.Body.Close()
-	return res, string(must(io.ReadAll(res.Body)))
+	return head{res.StatusCode, res.Header}, string(must(io.ReadAll(res.Body)))
 }
 
 // sum adds up the series that begin so, over the running nodes.
@@ -129,21 +139,27 @@ func TestMetricsFollowAClaimAndTheLossOfNodes(t *testing.T) {
 	c.reaches("partitions_led", 12)
 	c.reaches(`claims_waiting{state="duplicate"}`, 1)
 	c.reaches("claims_waiting", 1)
-	if res, why := c.get(0, "/readyz", ""); res.StatusCode != http.StatusOK {
+	if res, why := c.get(0, "/readyz", ""); res.status != http.StatusOK {
 		t.Errorf("with a majority: %s", why)
 	}
 	if err := c.Nodes[1].Kill(); err != nil {
 		t.Fatal(err)
 	}
 	c.reaches("partitions_leaderless", 12)
-	if res, _ := c.get(0, "/readyz", ""); res.StatusCode != http.StatusServiceUnavailable {
-		t.Errorf("with no majority: %s", res.Status)
+	if res, _ := c.get(0, "/readyz", ""); res.status != http.StatusServiceUnavailable {
+		t.Errorf("with no majority: %d", res.status)
 	}
 	for line := range strings.Lines(string(must(os.ReadFile(c.Nodes[2].LogFile)))) {
 		if !json.Valid([]byte(line)) {
 			t.Errorf("the log has %q", line)
 		}
 	}
+
+	// An emptied disk waits for word from the node that is still down.
+	if err := errors.Join(os.RemoveAll(c.Nodes[2].Data), c.Nodes[2].Start()); err != nil {
+		t.Fatal(err)
+	}
+	c.reaches("replicas_waiting", 13)
 }
 
 // checkNames holds a scrape to Prometheus's conventions, and the alerts and the manual to the scrape.
@@ -178,13 +194,13 @@ func TestWhoMaySeeWhat(t *testing.T) {
 	for path, want := range map[string]int{
 		"/metrics": 401, "/console/whoami": 401, "/readyz": 200, "/": 200, "/console/main.js": 200, "/console/..%2fconsole.go": 400,
 	} {
-		if res, _ := c.get(0, path, ""); res.StatusCode != want {
-			t.Errorf("a stranger gets %s from %s", res.Status, path)
+		if res, _ := c.get(0, path, ""); res.status != want {
+			t.Errorf("a stranger gets %d from %s", res.status, path)
 		}
 	}
 	c.reaches(`requests_refused_total{code="unauthenticated"}`, 2)
-	if res, _ := c.get(0, "/", ""); !strings.HasPrefix(res.Header.Get("Content-Security-Policy"), "default-src 'none'; script-src 'self';") {
-		t.Errorf("the console's headers are %v", res.Header)
+	if res, _ := c.get(0, "/", ""); !strings.HasPrefix(res.header.Get("Content-Security-Policy"), "default-src 'none'; script-src 'self';") {
+		t.Errorf("the console's headers are %v", res.header)
 	}
 	for namespace, label := range map[string]string{"default": `provider="hotels"} 1`, "other": `provider=""} 1`} {
 		key := must(api.Admin.CreateKey(t.Context(), &v1.CreateKeyRequest{Name: namespace, Namespace: namespace, Role: v1.Role_ROLE_READER}))
@@ -192,4 +208,14 @@ func TestWhoMaySeeWhat(t *testing.T) {
 			t.Errorf("a reader in %s gets the wrong providers", namespace)
 		}
 	}
+}
+
+func TestMovesShowUntilTheyEnd(t *testing.T) {
+	t.Parallel()
+	c := watched{clustertest.StartWith(t, localcluster.Options{Nodes: 4, Racks: 4}), t}
+	api := must(apiclient.New(c.Nodes[0].Addr, c.Credentials))
+	defer api.Close()
+	must(api.Admin.Drain(t.Context(), &v1.DrainRequest{Node: c.Nodes[3].Name}))
+	c.await("replicas_moving", func(sum float64) bool { return sum > 0 })
+	c.reaches("replicas_moving", 0)
 }

@@ -90,13 +90,13 @@ function signIn(refusal) {
 }
 
 function identity() {
-  if (!who) return null;
-  if (who.keyless) return muted("keyless: everyone is an operator");
+  if (who?.keyless) return muted("keyless: everyone is an operator");
+  if (!hasKey()) return null;
   const onclick = () => {
     forgetKey();
     location.reload();
   };
-  return [muted(`${who.name}, ${who.role} in ${who.namespace} `), h("button", { onclick }, "Sign out")];
+  return [who && muted(`${who.name}, ${who.role} in ${who.namespace} `), h("button", { onclick }, "Sign out")];
 }
 
 addEventListener("hashchange", () => {

@@ -17,7 +17,7 @@ export async function queuePage(context) {
   const claims = page.claims ?? [];
   const rows = claims.map((waiting) => row(waiting, context));
   return [
-    filters(filter, page.total),
+    filters(filter, `${counted(page.total, "claim")} waiting${page.unreached ? " in the partitions that answered." : ". Most leave by themselves within seconds."}`),
     unreached(page.unreached ?? []),
     rows.length > 0 && who.role !== "operator" && notice("info", `This key has the ${who.role} role. Settling by hand needs an operator's.`),
     rows.length > 0 && h("div", { className: "queue" }, table(["Waiting", "Claim", "Why it waits", "What would free it", ""], rows)),
@@ -32,7 +32,7 @@ function nothing(total, provider) {
   return empty("Nothing waits", "No claim ", provider && ["at ", name(provider), " "], "is unresolved or a duplicate. Every partition answered.");
 }
 
-/** @param {{provider: string, age: string}} filter @param {string | undefined} total */
+/** @param {{provider: string, age: string}} filter @param {string} total */
 function filters(filter, total) {
   const provider = h("input", { value: filter.provider, placeholder: "all", spellcheck: false });
   const choices = ages.has(filter.age) ? [...ages] : [...ages, [filter.age, duration(filter.age)]];
@@ -40,7 +40,7 @@ function filters(filter, total) {
   const apply = () => (location.hash = href("queue", { provider: provider.value, age: age.value }));
   return h("div", { className: "filters" },
     form(apply, field("Provider", provider), field("Waiting for at least", age), h("button", {}, "Filter")),
-    muted(`${counted(total, "claim")} waiting. Most leave by themselves within seconds.`));
+    muted(total));
 }
 
 /** @param {WaitingClaim} waiting @param {Context} context */
