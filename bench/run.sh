@@ -58,9 +58,9 @@ for name; do
   large) run large large-payloads . ;;
   idle) run idle idle-steps . ;;
   history) # Ten minutes at full rate. Then, at 6,000/s, a node restarts and another is wiped.
-    run history throughput ".duration_s = 700 | .trips[0].old_reads = 0.005
-      | .bursts = [{at_s: 0, for_s: 600, times: ${HISTORY_SCALE:-6}}]
-      | .events = [{at_s: 610, do: \"restart\", nodes: [1]}, {at_s: 625, do: \"wipe\", nodes: [2]}]" ;;
+    run history throughput ".duration_s = 660 | .trips[0] += {reads: 0, old_reads: 0.005}
+      | .bursts = [{at_s: 0, for_s: 600, times: ${HISTORY_SCALE:-5}}]
+      | .events = [{at_s: 603, do: \"restart\", nodes: [1]}, {at_s: 615, do: \"wipe\", nodes: [2]}]" ;;
   micro) go test -run '^$' -bench . ./... | grep -E '^(Benchmark|FAIL|pkg:)' || status=1 ;;
   esac
 done
