@@ -12,6 +12,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/ledger"
+	"intentledger/internal/wire"
 )
 
 // validOps has every operation, with every string and payload set.
@@ -145,12 +146,12 @@ func TestPrepareRefuses(t *testing.T) {
 	for i := range ledger.MaxBudgets + 1 {
 		budgets[fmt.Sprint(i)] = 0
 	}
-	requireInvalid(t, opOf(&v1.SetTaskRequest{Task: "t", Budgets: budgets}), "budgets has")
+	requireInvalid(t, wire.OpOf(&v1.SetTaskRequest{Task: "t", Budgets: budgets}), "budgets has")
 	for _, absent := range []any{
 		(*v1.BeginRequest)(nil), (*v1.ClaimRequest)(nil), (*v1.SetTaskRequest)(nil), (*v1.ListEffectsRequest)(nil),
 		(*v1.SetProviderRequest)(nil), &v1.SettleRequest{Findings: []*v1.Finding{nil}}, &v1.RenewRequest{Attempts: []*v1.Attempt{nil}},
 	} {
-		requireInvalid(t, opOf(absent), "")
+		requireInvalid(t, wire.OpOf(absent), "")
 	}
 }
 

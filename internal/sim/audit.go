@@ -49,7 +49,7 @@ func (w *world) unsettledClaim() string {
 	}
 	for _, t := range w.trips {
 		task := w.model.task(t.task)
-		for _, c := range task.Read(opOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask().Open {
+		for _, c := range task.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask().Open {
 			if c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE {
 				return sprintf("%v is not settled", c)
 			}
