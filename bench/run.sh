@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Reruns the figures in docs/performance.md, and prints a line for each run.
+# Reruns the figures in docs/performance.md and docs/failures.md, and prints a line for each run.
 #
-#   bench/run.sh                  every case, in about 45 minutes
+#   bench/run.sh                  every case, in about 75 minutes
 #   bench/run.sh json reads       some cases
 #
 # It needs Linux, jq, 12 cores, and for "history" 70 GB of disk. BIN names a folder with another
@@ -10,7 +10,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-cases=(throughput tls peak peak5 caller json reads large idle history micro)
+cases=(throughput tls peak peak5 caller json reads large idle history micro
+  down kill silent unchecked hot neighbours gates zombies overload)
 for name; do
   [[ " ${cases[*]} " == *" $name "* ]] || { echo "no case \"$name\"; there are: ${cases[*]}" >&2; exit 2; }
 done
@@ -37,7 +38,12 @@ run() {
     [ "\($name): \(.effects_per_s | round) effects/s", (.ledger_wait | wait),
       "\(.server_cpu_s_per_1000_effects * 1000 | round) us CPU", "\(.node_rss_mib_max | round) MiB",
       (select(.read_wait.count > 0) | "\(.read_wait.count / (.duration_s - .warmup_s) | round) reads/s \(.read_wait | wait)"),
-      (.shapes.small // empty | "small \(.ledger_wait | wait)"),
+      (.shapes | to_entries | select(length > 1)[] | "\(.key) \(.value.ledger_wait | wait)"),
+      "\(.healthy_attempts_fenced) fenced, \(.parked_steps) parked, \(.late_effects) late",
+      (.events[]? | "\(.do): next 30 s \(.ledger_wait_next_30s | wait)" + if .do == "orphan" then
+        " provider p99 \(.provider_wait_prior_30s.p99 | ms) to \(.provider_wait_next_30s.p99 | ms) ms" +
+        " resolved \(.resolved_p99_s | ms) and \(.resolved_all_s | ms) s with \(.checks_per_claim | ms) checks"
+      else " serving in \(.serving_again_ms // 0 | ms) ms" end),
       (if .passed then "audit clean" else "FAILED: \(.failures | join("; "))" end)
     ] | join(", ")' "$file.json"
 }
@@ -61,6 +67,21 @@ for name; do
     run history throughput ".duration_s = 660 | .trips[0] += {reads: 0, old_reads: 0.005}
       | .bursts = [{at_s: 0, for_s: 600, times: ${HISTORY_SCALE:-5}}]
       | .events = [{at_s: 603, do: \"restart\", nodes: [1]}, {at_s: 615, do: \"wipe\", nodes: [2]}]" ;;
+  down) run down peak-one-down . ;;
+  kill) run kill rack-loss . ;;
+  silent) run silent rack-silent . ;;
+  unchecked) run unchecked rack-loss . --no-storm-control ;;
+  hot) run hot hot-trip . ;;
+  neighbours)
+    run neighbours hot-neighbours .
+    run calm hot-neighbours '.trips[1].weight = 0 | .effects_per_s = 2000'
+    ;;
+  gates) for gate in step task; do run "gate-$gate" corporate-fanout . --gate "$gate"; done ;;
+  zombies) # Then with pauses that outlast the lookup provider's bound.
+    run zombies zombies .
+    run late zombies '.pause.ms = 20000'
+    ;;
+  overload) run overload overload . --scale 2 ;;
   micro) go test -run '^$' -bench . ./... | grep -E '^(Benchmark|FAIL|pkg:)' || status=1 ;;
   esac
 done
