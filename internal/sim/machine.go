@@ -45,7 +45,7 @@ type span struct{ from, to time.Duration }
 func (m *machine) String() string { return m.member.Name }
 
 // addMachine starts a node on an empty disk.
-func (w *world) addMachine(join ...string) *machine {
+func (w *world) addMachine(join ...string) {
 	i := len(w.machines)
 	m := &machine{
 		w: w, join: join, disk: memdisk.New(w.Uint64()), tuning: w.drawTuning(), rate: 1, wallMs: w.Int64N(100),
@@ -54,7 +54,6 @@ func (w *world) addMachine(join ...string) *machine {
 	w.machines = append(w.machines, m)
 	w.byAddr[m.member.PeerAddr] = m
 	m.start()
-	return m
 }
 
 func nodeName(i int) string { return fmt.Sprint("n", i+1) }

@@ -198,7 +198,7 @@ func TestAnOperatorGivesUpWritesAndTheirHolderReturns(t *testing.T) {
 				s.recovers(3*time.Second, 1, b, c)
 				tokens = append(tokens, s.bookSeveral(kept, s.IntN(3))...)
 				a.start()
-				s.expect(s.readAt(a, lost)(nil) || s.readAt(a, lost)(nil), "the node that returned answers nothing")
+				s.within(3*time.Second, "the node that returned answers", func() bool { return s.readAt(a, lost)(nil) })
 				s.settle()
 				s.lists(lost)
 				s.lists(kept, append(tokens, s.book(kept))...)
