@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"intentledger/internal/directory"
 	"intentledger/internal/storage/memdisk"
 )
 
@@ -12,6 +13,7 @@ import (
 type backup struct {
 	disk    *memdisk.Disk
 	spoiled bool
+	id      uint64
 }
 
 func (w *world) mayLoseData(m *machine) bool {
@@ -20,21 +22,27 @@ func (w *world) mayLoseData(m *machine) bool {
 		!slices.ContainsFunc(w.machines, func(other *machine) bool { return other != m && other.suspect })
 }
 
-func (m *machine) takeBackup() { m.backup = &backup{m.disk.Clone(), m.spoiled} }
+func (m *machine) takeBackup() { m.backup = &backup{m.disk.Clone(), m.spoiled, m.storedID} }
 
 // wipe and restore are for a machine on which no process runs.
 func (m *machine) wipe() {
 	m.w.tracef(m, "has an empty disk")
 	m.w.count("disk: wiped")
 	m.disk.Wipe()
-	m.suspect, m.spoiled = true, false
+	m.suspect, m.spoiled, m.storedID = true, false, 0
 }
 
 func (m *machine) restore() {
+	if id := m.backup.id; id != 0 && id != directory.Predecessor(m.w.history.dir.Directory, m.member.Name) {
+		// The node was removed and has joined again. That is another member's disk, on which it
+		// rightly asks for an operator.
+		m.wipe()
+		return
+	}
 	m.w.tracef(m, "has an old disk")
 	m.w.count("disk: rolled back")
 	m.disk.Restore(m.backup.disk)
-	m.suspect, m.spoiled = true, m.backup.spoiled
+	m.suspect, m.spoiled, m.storedID = true, m.backup.spoiled, m.backup.id
 }
 
 func (m *machine) corrupt() {

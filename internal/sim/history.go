@@ -235,6 +235,10 @@ func (h *history) commit(p *process, v *view, upTo storage.Point) {
 			h.model.apply(g.reigns[e.GetTerm()], e.GetTerm(), batch)
 		}
 	}
+	// A restarted replica takes the leader's report to cover all that is committed.
+	if leader := g.reigns[g.topTerm].leader; upTo.Term == g.topTerm && behind(g.durable[leader.machine], upTo) {
+		h.fail(checkDurable, "%v applied entry %d of group %d before its leader had synced it", p, upTo.Index, v.Group())
+	}
 	if !h.onMajority(g, upTo, g.configs[inForce:]) {
 		h.fail(checkDurable, "%v applied entry %d of group %d before a majority of %v had synced it", p, upTo.Index, v.Group(), g.configs[len(g.configs)-1])
 	}

@@ -34,10 +34,11 @@ type machine struct {
 	paused, full int
 	hung, slow   [node.Lanes]int
 
-	suspect bool // it lost data, and has not been in good standing since
-	spoiled bool // its disk has damage that may not have been noticed yet
-	backup  *backup
-	stalls  []span // in which its loop did not run
+	suspect  bool // it lost data, and has not been in good standing since
+	spoiled  bool // its disk has damage that may not have been noticed yet
+	backup   *backup
+	storedID uint64 // the member that its disk belongs to, or 0
+	stalls   []span // in which its loop did not run
 }
 
 type span struct{ from, to time.Duration }

@@ -140,5 +140,6 @@ func (p *process) Send(addr string, e *wire.Envelope) { p.w.send(p, addr, e) }
 func (p *process) Publish(d *wire.Directory) {
 	p.dir = directory.NewMap(d)
 	p.id = cmp.Or(p.id, p.dir.Named(p.member.Name).GetId())
+	p.storedID = cmp.Or(p.id, p.storedID)
 	p.w.history.published(p, d)
 }

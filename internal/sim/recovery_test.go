@@ -56,6 +56,31 @@ func TestAFalseMajorityRefusesToServe(t *testing.T) {
 	}
 }
 
+func TestReportsToAnEarlierStartVouchForNothing(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		trip := s.tripIn(1)
+		a, b, c := s.trio()
+		s.peerWeather = weather{repeat: 1} // so that copies of A's reports are on their way for seconds
+		for range 20 {
+			b.cutPower()
+			b.start()
+			s.sleep(20 * ms)
+		}
+		s.peerWeather = weather{}
+		b.takeBackup()
+		mend := s.part(c)
+		token := s.book(trip)
+		a.pause()
+		b.cutPower()
+		b.restore()
+		b.start()
+		mend()
+		s.refuses(5*time.Second, trip, b, c)
+		a.resume()
+		s.lists(trip, token)
+	})
+}
+
 func TestTwoOfThreeAreKilledAndOneReturns(t *testing.T) {
 	play(t, set(3, 3, 1), func(s scene) {
 		trip := s.tripIn(1)

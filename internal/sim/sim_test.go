@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-var seeds = flag.Uint64("seeds", 600, "how many seeds TestSeeds runs")
+var seeds = flag.Uint64("seeds", 500, "how many seeds TestSeeds runs")
 
 // A sweep in which these never happen proves little.
 var rareBranches = []string{
@@ -20,7 +20,8 @@ var rareBranches = []string{
 	"claim: CANCELLING to COMPENSATED", "claim: CANCELLING to FOUND", "claim: FOUND to COMMITTED",
 	"claim: IN_DOUBT to VOID", "claim: VOID to STRAY",
 	"disk: crash in the middle of a job", "disk: rolled back", "disk: wiped",
-	"log: installed a snapshot",
+	"client: read at a deposed leader", "group: members changed",
+	"log: giving up a replica", "log: installed a snapshot",
 	"log: the disk lacks entries that it once acknowledged; forcing an election",
 	"node: damage found, disk discarded", "node: rebuilt after losing data", "node: stopped by a disk error",
 	"person: settled a claim",

@@ -41,6 +41,9 @@ var bugs = []bug{
 	{"a witness that vouches for a replica that was waiting", []edit{
 		{"replica/standing.go", "trust == Witnessed && stored.Vouched", "trust == Witnessed"},
 	}},
+	{"committing before the leader's own sync", []edit{
+		{"replica/standing.go", "hold := r.role ==", "hold := false && r.role =="},
+	}},
 	{"a leader that counts on entries that were lost", []edit{
 		{"replica/standing.go", "return beat.Match > 0 &&", "return false &&"},
 	}},
