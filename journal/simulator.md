@@ -16,10 +16,9 @@ planted bugs in the protocol are caught by that one.
 **Clients are coroutines** (`iter.Pull`), so an agent or a scenario reads from top to bottom. They cost 6% of a run.
 The profile is flat: a seed takes 23 ms alone, and 29 to 33 ms in a sweep on a busy machine.
 
-**Direct checks beat waiting for the damage.** Three bugs needed a second fault before any client could see them. A
-check that a voter never opens empty, one that the leader has synced what is applied, and one on a link's bytes
-each find theirs with no second fault. With the leader's sync removed, 20,000 seeds had found nothing; the direct
-check fails seed 11.
+**Direct checks beat waiting for the damage.** Some bugs need a second fault before any client can see them. So
+the simulator also checks that a voter never opens empty, and that the leader has synced what is applied. With the
+wait for the leader's sync removed, 20,000 seeds had found nothing; the direct check fails seed 11.
 
 **Aimed faults.** A stale leader's read was first caught at seed 285, and a paused leader's expiries at 410. After
 reads were sent to leaders known to be deposed, and pauses were made more common, it was seeds 1 and 19.
@@ -41,7 +40,7 @@ Each has its own commit. They are in the order of their finding.
 | The first change to the directory erased its founders, so one that heard late started blank. | A new partition never elected. | 8 in 10,000 |
 | A delayed greeting brought a removed member back. | Replicas moved to a member that no process stood for. | 1 in 10,000 |
 | A node erased a replica by a directory that a later plan had overtaken, after the group had made it a voter again. | With one lost disk, a group stopped for good. | 1 in 40,000 |
-| Followers were not shown the commit index of an append that carried Configs, an hour-old optimization. One campaigned under a Config that was long over. | **Acknowledged writes overwritten, with no disk lost.** | runs of a minute |
+| Followers were not shown the commit index of an append that carried Configs, a new optimization. One campaigned under a Config that was long over. | **Acknowledged writes overwritten, with no disk lost.** | runs of a minute |
 | `vouch` for an intact disk also gave a vote to a replica that had been erased and was joining again. | **Acknowledged writes overwritten.** | runs of a minute |
 | A Flush in the middle of a pass left entries to be applied, and the next Flush replaced them. | **A replica skipped entries.** | runs of a minute |
 | An old disk took a Config for current if it was of the last settled plan, even from before that plan's voters had changed. One of its reporters had rightly erased its replica. | **Acknowledged writes overwritten, with one old disk.** | runs of a minute |
