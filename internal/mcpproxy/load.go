@@ -6,41 +6,21 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"reflect"
 	"regexp"
 	"strings"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"intentledger/internal/jsonfile"
 )
 
 // Load reads and checks a configuration file. Its errors name the key at fault.
-func Load(path string) (*Config, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	c, err := parse(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return c, nil
-}
+func Load(path string) (*Config, error) { return jsonfile.Load(path, parse) }
 
 func parse(data []byte) (*Config, error) {
-	data, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
+	whole, err := jsonfile.Value(data)
 	if err != nil {
 		return nil, err
-	}
-	line := func(offset int) int { return 1 + bytes.Count(data[:offset], []byte("\n")) }
-	if at := bytes.IndexAny(data, "\ufffd\x00"); at >= 0 {
-		return nil, fmt.Errorf("line %d is not UTF-8; save the file as UTF-8", line(at))
-	}
-	var whole json.RawMessage
-	if bad, ok := errors.AsType[*json.SyntaxError](json.Unmarshal(data, &whole)); ok {
-		return nil, fmt.Errorf("line %d is not valid JSON: %w", line(int(bad.Offset)), bad)
 	}
 	// Agents' hosts commonly give a tool call a minute, so a refusal must come well within it.
 	c := &Config{Wait: duration{20 * time.Second}, Timeout: duration{2 * time.Minute}, Lease: duration{5 * time.Second}}

@@ -1,16 +1,16 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"intentledger/internal/jsonfile"
 )
 
 const (
@@ -21,24 +21,13 @@ const (
 )
 
 // Load reads and checks a workload file.
-func Load(path string) (*Workload, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	w, err := Parse(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return w, nil
-}
+func Load(path string) (*Workload, error) { return jsonfile.Load(path, Parse) }
 
 // Parse checks a workload. Its error names the key and value of every mistake.
 func Parse(data []byte) (*Workload, error) {
-	data = bytes.TrimPrefix(data, []byte("\ufeff"))
-	var raw json.RawMessage
-	if syntax, ok := errors.AsType[*json.SyntaxError](json.Unmarshal(data, &raw)); ok {
-		return nil, fmt.Errorf("line %d: %w", 1+bytes.Count(data[:syntax.Offset], []byte("\n")), syntax)
+	raw, err := jsonfile.Value(data)
+	if err != nil {
+		return nil, err
 	}
 	if raw[0] != '{' {
 		return nil, fmt.Errorf("the workload is %s: want an object", excerpt(raw))
