@@ -102,7 +102,7 @@ var (
 func (e *Error) Error() string {
 	switch {
 	case errors.Is(e.also, ErrParked):
-		return "parked: " + e.Message
+		return "parked: " + e.Message + ". If no check can decide it, a person must: see intentledger claims"
 	case e.Code == connect.CodeFailedPrecondition:
 		return e.Message // It starts with the reason.
 	}

@@ -73,7 +73,7 @@ func runDev(ctx context.Context, args []string) error {
 	for _, n := range cluster.Nodes {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", n.Name, n.Rack, n.Addr, n.Pid(), n.LogFile)
 	}
-	fmt.Fprintf(w, "\nEvery partition can serve. Try: intentledger status --addr %s\nCtrl-C stops the nodes.\n", cluster.Nodes[0].Addr)
+	fmt.Fprintf(w, "\nEvery partition can serve. Try: intentledger status --addr %s\nThe console is at http://%[1]s/. Ctrl-C stops the nodes.\n", cluster.Nodes[0].Addr)
 	if err := w.Flush(); err != nil {
 		return err
 	}

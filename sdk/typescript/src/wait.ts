@@ -49,7 +49,8 @@ export class Wait {
     if (this.#elapsed >= this.#limit) {
       const { code, message, claims } = refusal;
       const parked = this.#patient && code === "unresolved" && claims.some((claim) => claim.state === "in_doubt");
-      throw parked ? new LedgerError(code, `parked: ${message}`, { claims, parked }) : refusal;
+      const hint = "If no check can decide it, a person must: see intentledger claims";
+      throw parked ? new LedgerError(code, `parked: ${message}. ${hint}`, { claims, parked }) : refusal;
     }
     const pause = Math.min(this.#roundBegan + MIN_ROUND_MS, this.#limit) - this.#elapsed;
     if (pause > 0) await sleep(pause, this.signal);

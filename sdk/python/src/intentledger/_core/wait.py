@@ -37,7 +37,8 @@ class Wait:
         """Returns when it is time for another request. Raises the refusal if patience has run out."""
         if (elapsed := self._elapsed()) >= self._limit:
             if self._limit and isinstance(refusal, Unresolved) and any(c.state == "in_doubt" for c in refusal.claims):
-                raise Parked(f"parked: {refusal}", refusal.claims) from None
+                hint = "If no check can decide it, a person must: see intentledger claims"
+                raise Parked(f"parked: {refusal}. {hint}", refusal.claims) from None
             raise refusal
         await self.scope.wait(asyncio.sleep(min(self._round + MIN_ROUND, self._limit) - elapsed))
         self._round = self._elapsed()
