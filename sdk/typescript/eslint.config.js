@@ -3,7 +3,7 @@ import js from "@eslint/js";
 import { defineConfig } from "eslint/config";
 import tseslint from "typescript-eslint";
 
-export default defineConfig({ ignores: ["**/console", "**/dist", "**/build", "**/src/gen"] }, js.configs.recommended, {
+export default defineConfig({ ignores: ["**/.venv", "**/.temporal", "**/console", "**/dist", "**/build", "**/src/gen"] }, js.configs.recommended, {
   files: ["**/*.ts", "**/*.mts"],
   extends: [tseslint.configs.strictTypeChecked],
   languageOptions: {
