@@ -22,6 +22,7 @@ type planner struct {
 	joining []int  // groups on the move
 	peers   []map[uint64]int
 	usable  []uint64
+	filling bool // a node far below the mean is on its way up
 }
 
 // Plan returns the next targets to set, most urgent first: replicas leave nodes that are
@@ -30,7 +31,9 @@ type planner struct {
 func Plan(d *wire.Directory) []*wire.Target {
 	p := newPlanner(d)
 	p.repair()
-	p.balance()
+	if p.fill(); !p.filling {
+		p.balance()
+	}
 	if !slices.Contains(p.busy, true) {
 		for p.balanceLeaders() {
 		}
@@ -93,17 +96,22 @@ func (p *planner) replacement(group int, old uint64, maxLoad int) (best uint64, 
 		if shared > crowd || p.load[id] > maxLoad || best != 0 && p.load[id] > p.load[best] || p.joining[id] >= maxMoves {
 			continue
 		}
-		strangers := 0
-		for _, other := range rest {
-			if p.peers[id][other] == 0 {
-				strangers++
-			}
-		}
+		strangers := p.strangers(id, rest)
 		if best == 0 || cmp.Or(cmp.Compare(p.load[id], p.load[best]), cmp.Compare(strangers, bestStrangers)) < 0 {
 			best, bestStrangers = id, strangers
 		}
 	}
 	return best, crowd
+}
+
+// strangers counts the new peers that a node would have beside others.
+func (p *planner) strangers(id uint64, others []uint64) (count int) {
+	for _, other := range others {
+		if p.peers[id][other] == 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // move puts the newcomer last, so that a member with the data leads meanwhile.

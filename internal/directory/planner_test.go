@@ -102,6 +102,21 @@ func TestALostRackIsRebuiltWithFewMoves(t *testing.T) {
 	wantInOrder(t, d, 14)
 }
 
+func TestARackThatReturnsTakesBackOnlyItsShare(t *testing.T) {
+	d := create(300, 8, 3)
+	var moved []int
+	for _, lost := range []bool{true, false} {
+		for _, m := range d.Members {
+			m.Lost = lost && m.Rack == "r1"
+		}
+		moved = append(moved, converge(t, d))
+	}
+	if moved[1] > moved[0] {
+		t.Errorf("%d replicas left the rack, and %d moved when it returned", moved[0], moved[1])
+	}
+	wantInOrder(t, d, 16)
+}
+
 func TestGrowingAndShrinking(t *testing.T) {
 	d := create(3, 3, 3)
 	for i := 3; i < 12; i++ {
