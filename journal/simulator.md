@@ -49,6 +49,7 @@ Each has its own commit. They are in the order of their finding.
 | A wiped voter of the directory did not know that it was one, and so did not answer its rebooted peers. | The directory stopped for good. | runs of a minute |
 | A leader that applied its own removal kept leading. | A group stopped for good. | 1 in 20,000 |
 | An outgoing voter that alone knew that it had left could not be vouched for, and its vote was still needed. | With one lost disk, a group stopped for good. | 2 in 20,000 |
+| A newcomer that was removed while it joined asked to succeed that member, and then took its id from an older directory. | A member that no process stood for. | 1 in 100,000 |
 
 It found nothing in the ledger, the chores or the storage.
 

@@ -120,6 +120,7 @@ func (n *Node) survey() {
 func (n *Node) receiveOutside(from string, e *wire.Envelope) {
 	switch g := e.Greeting; {
 	case n.adopting:
+	case e.Directory != nil && n.outdated(e.Directory):
 	case e.Directory != nil:
 		if m := directory.NewMap(e.Directory).Named(n.Self.Name); m.GetPeerAddr() == n.Self.PeerAddr {
 			n.adopt(e.Directory, m.Id)
@@ -153,6 +154,13 @@ func (n *Node) receiveOutside(from string, e *wire.Envelope) {
 			}
 		}
 	}
+}
+
+// outdated reports whether a directory is from before a removal that this node has seen. By
+// then it has asked to succeed that member, and must not take its id.
+func (n *Node) outdated(d *wire.Directory) bool {
+	id := directory.Predecessor(d, n.Self.Name)
+	return id < n.Self.Id || id != 0 && id == n.Self.Id && !d.Members[id-1].Removed
 }
 
 func (n *Node) heard(addr string, e *wire.Envelope) {
