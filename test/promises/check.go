@@ -14,7 +14,9 @@ import (
 func check(history []event) (violations []error) {
 	byTask := map[string][]event{}
 	for _, e := range history {
-		byTask[e.Task] = append(byTask[e.Task], e)
+		if e.Outcome != shed {
+			byTask[e.Task] = append(byTask[e.Task], e)
+		}
 	}
 	byToken, violations := checkTokens(history)
 	tasks := slices.Sorted(maps.Keys(byTask))

@@ -54,6 +54,9 @@ func (c *client) send(ctx context.Context, task, method string, req request) eve
 	if !neverLeft && e.Task != "" {
 		c.record(e)
 	}
+	if e.Outcome == shed {
+		e.Outcome = unknown
+	}
 	return e
 }
 
@@ -88,7 +91,7 @@ func (c *client) exchange(ctx context.Context, e *event) error {
 		e.Outcome, failure.Message = "malformed", string(body)
 	case failure.Code == "failed_precondition":
 		e.Outcome, _, _ = strings.Cut(failure.Message, ":")
-	case failure.Code == "unavailable" || failure.Code == "resource_exhausted":
+	case failure.Code == "unavailable":
 		e.Outcome = unknown
 	default:
 		e.Outcome = failure.Code

@@ -218,6 +218,17 @@ func TestDoctoredHistoriesAreCaught(t *testing.T) {
 		{"a release is refused because of itself", errServedTwice.Error(), func(h []event) []event {
 			return after(h, firstClaim, staleFinish, func(e *event) { e.Method = "Release" })
 		}},
+		{"a refused claim is granted", errServedTwice.Error(), func(h []event) []event {
+			h[secondClaim].Sent, h[secondClaim].Outcome, h[secondClaim].Reply = h[gatedClaim].Sent, "UNRESOLVED", reply{}
+			return h
+		}},
+		{"a shed request leaves no trace", "", func(h []event) []event {
+			return after(h, firstClaim, takeover, func(e *event) { e.Outcome, e.Reply = shed, reply{} })
+		}},
+		{"a shed request takes an epoch", order, func(h []event) []event {
+			h[takeover].Outcome, h[takeover].Reply = shed, reply{}
+			return h
+		}},
 		{"an unanswered copy excuses no stale read", order, func(h []event) []event {
 			h = after(h, secondCall, secondCommit, func(e *event) { e.Outcome, e.Reply = unknown, reply{} })
 			return after(h, secondCommit, lastList, noReply)

@@ -166,7 +166,8 @@ type event struct {
 
 const (
 	ok      = "ok"
-	unknown = "unknown" // The request may take effect at any time after it was sent, or never.
+	unknown = "unknown"            // The request may take effect at any time after it was sent, or never.
+	shed    = "resource_exhausted" // It is sent again like an unknown one, but this copy must have no effect.
 
 	// Methods of events that are not requests. Reply.Claim says which call they are about.
 	providerActed  = "ProviderActed"
