@@ -61,3 +61,21 @@ linearizable, none of them explained by a repeat.
 - That shortcut forced an unanswered ABSENT to void its claim, which gave one false alarm.
 
 Every record was checked again after these corrections.
+
+## Tests that were changed after they failed
+
+A second model, which wrote neither the product nor those tests, read each change.
+
+| Change | Verdict |
+| --- | --- |
+| The storm (`TestAnchor11`): workers avoid machines without power, and the limit falls from 60 s to 20 | The test was wrong. With the old workers it drains in 59 to 60 s, with only their findings kept from dead machines in 28 s, and now in 3.7 to 3.9 s (five seeds). But 20 s would let recovery get five times slower, and no worker loses a batch to a dead machine any more. |
+| A node that was removed and has joined again is wiped, not rolled back to its former self | Safe. Staged by hand for 100 seeds, the node refused everything, the others served, and an empty folder healed it. But no test now covers the case, and it is an old disk that needs an operator. |
+| The snapshot scenario waits for compaction; a majority follows the Configs | Stricter. |
+| The error of a deleted log file; the restart after healing; a newcomer's addresses | The simulator was wrong. The error is excused only on a disk that was damaged on purpose. |
+| The next lost disk waits for a sync | Right, though `status` may show that nothing waits one sync earlier. |
+| A replica that is brought back gets 2 s more before the last check | It passes 40 seeds without them too. They give a wrong erasure time to happen. |
+| The paused MCP proxy; the TypeScript test's second port | The tests were wrong, and their assertions are unchanged. |
+| A leader's gauges are polled | The gap between two leaders is real. The same values are demanded, but a gauge that flickered would now pass. |
+| The three corrections above | Right. The first follows protocol.md's gate, and the other two hide no doctored history. |
+
+The outside check had one more hole: it let a request that was shed act later, like one with no answer. It no longer does.
