@@ -122,6 +122,19 @@ func (r *Replica) configs() (committed *wire.Config, pending []*wire.Config) {
 	return committed, pending
 }
 
+// learnCommitted takes a peer's word that an entry is committed, if that ends a Config. The peer
+// may have left by it, and so neither vote for a shorter log than its own nor campaign. Raft
+// hears of commits only from a leader, so it is shown one for a moment.
+func (r *Replica) learnCommitted(from uint64, entry storage.Point) {
+	if r.role != raft.StatePreCandidate || len(r.unapplied) == 0 || entry.Index < r.unapplied[0].Index {
+		return
+	}
+	if term, err := r.log.Term(entry.Index); err == nil && term == entry.Term {
+		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &from, Term: new(r.term), Commit: &entry.Index})
+		r.forgetLeader()
+	}
+}
+
 func (r *Replica) noteNewcomer(id, nonce uint64) {
 	if r.role == raft.StateLeader && slices.Contains(r.placement.Target, id) && !slices.Contains(voters(r.config), id) {
 		if r.newcomers == nil {

@@ -35,6 +35,8 @@ func (r *Replica) sendRaft(m *pb.Message) {
 		if ack := (storage.Point{Term: out.Term, Index: out.Index}); !out.Reject && out.Index > 0 && behind(r.acked, ack) {
 			r.acked = ack
 		}
+	case pb.MsgPreVoteResp:
+		out.Index, out.LogTerm = r.applied.Index, r.applied.Term
 	case pb.MsgHeartbeat:
 		out.Match = max(out.Commit, r.progress(m.GetTo()).Match)
 	case pb.MsgSnap:
@@ -98,7 +100,11 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 		if r.role != raft.StateLeader || !r.mayHandTo(from) || !r.host.MayHandBack(r, from) {
 			return
 		}
-	case pb.MsgPreVoteResp, pb.MsgVoteResp:
+	case pb.MsgPreVoteResp:
+		if in.Reject {
+			r.learnCommitted(from, storage.Point{Index: in.Index, Term: in.LogTerm})
+		}
+	case pb.MsgVoteResp:
 	default:
 		return
 	}
