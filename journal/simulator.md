@@ -51,6 +51,7 @@ Each has its own commit. They are in the order of their finding.
 | An outgoing voter that alone knew that it had left could not be vouched for, and its vote was still needed. | With one lost disk, a group stopped for good. | 2 in 20,000 |
 | A newcomer that was removed while it joined asked to succeed that member, and then took its id from an older directory. | A member that no process stood for. | 1 in 100,000 |
 | A replica that had left held the longest log, so it gave no vote, and could not campaign. The voters had not heard that it had left. | With one lost disk, a group stopped for good. | 1 in 8,000 runs of a minute |
+| The reverse: a learner held the longest log, and had not heard that it had become a voter. | With one lost disk, a group stopped for good. | 1 in 100,000 |
 
 It found nothing in the ledger, the chores or the storage.
 

@@ -122,11 +122,12 @@ func (r *Replica) configs() (committed *wire.Config, pending []*wire.Config) {
 	return committed, pending
 }
 
-// learnCommitted takes a peer's word that an entry is committed, if that ends a Config. The peer
-// may have left by it, and so neither vote for a shorter log than its own nor campaign. Raft
-// hears of commits only from a leader, so it is shown one for a moment.
-func (r *Replica) learnCommitted(from uint64, entry storage.Point) {
-	if r.role != raft.StatePreCandidate || len(r.unapplied) == 0 || entry.Index < r.unapplied[0].Index {
+// learnCommitted takes a peer's word that a Config is committed, while there is no leader. The
+// replica with the longest log votes for no other, so the group would be stuck if it did not
+// know that it has become a voter, or if the others did not know that it has left. Raft hears
+// of commits only from a leader, so it is shown one for a moment.
+func (r *Replica) learnCommitted(from uint64, entry *wire.Position) {
+	if r.leader != 0 || r.role == raft.StateCandidate || len(r.unapplied) == 0 || entry.Index < r.unapplied[0].Index {
 		return
 	}
 	if term, err := r.log.Term(entry.Index); err == nil && term == entry.Term {

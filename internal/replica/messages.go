@@ -35,8 +35,8 @@ func (r *Replica) sendRaft(m *pb.Message) {
 		if ack := (storage.Point{Term: out.Term, Index: out.Index}); !out.Reject && out.Index > 0 && behind(r.acked, ack) {
 			r.acked = ack
 		}
-	case pb.MsgPreVoteResp:
-		out.Index, out.LogTerm = r.applied.Index, r.applied.Term
+	case pb.MsgPreVote, pb.MsgPreVoteResp:
+		out.Applied = position(r.applied)
 	case pb.MsgHeartbeat:
 		out.Match = max(out.Commit, r.progress(m.GetTo()).Match)
 	case pb.MsgSnap:
@@ -61,6 +61,9 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 	if t := m.GetType(); (t == pb.MsgApp || t == pb.MsgSnap) && current && r.contradictsCommitted(in) {
 		r.host.Diverged(r)
 		return
+	}
+	if in.Applied != nil {
+		r.learnCommitted(from, in.Applied)
 	}
 	switch m.GetType() {
 	case pb.MsgApp:
@@ -100,11 +103,7 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 		if r.role != raft.StateLeader || !r.mayHandTo(from) || !r.host.MayHandBack(r, from) {
 			return
 		}
-	case pb.MsgPreVoteResp:
-		if in.Reject {
-			r.learnCommitted(from, storage.Point{Index: in.Index, Term: in.LogTerm})
-		}
-	case pb.MsgVoteResp:
+	case pb.MsgPreVoteResp, pb.MsgVoteResp:
 	default:
 		return
 	}

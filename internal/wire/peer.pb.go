@@ -553,8 +553,9 @@ type RaftMessage struct {
 	Reject        bool                   `protobuf:"varint,6,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint    uint64                 `protobuf:"varint,7,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context       []byte                 `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*RaftEntry           `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"` // They follow index, one by one.
-	Match         uint64                 `protobuf:"varint,10,opt,name=match,proto3" json:"match,omitempty"`   // In a heartbeat: how much the leader counts on the follower to hold.
+	Entries       []*RaftEntry           `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`  // They follow index, one by one.
+	Match         uint64                 `protobuf:"varint,10,opt,name=match,proto3" json:"match,omitempty"`    // In a heartbeat: how much the leader counts on the follower to hold.
+	Applied       *Position              `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"` // In a pre-vote and its answer: the sender's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +658,13 @@ func (x *RaftMessage) GetMatch() uint64 {
 		return x.Match
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetApplied() *Position {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
 }
 
 type RaftEntry struct {
@@ -1321,7 +1329,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06report\x18\x04 \x01(\v2\x19.intentledger.wire.ReportH\x00R\x06report\x12C\n" +
 	"\fpage_request\x18\x05 \x01(\v2\x1e.intentledger.wire.PageRequestH\x00R\vpageRequest\x12-\n" +
 	"\x04page\x18\x06 \x01(\v2\x17.intentledger.wire.PageH\x00R\x04pageB\x06\n" +
-	"\x04kind\"\x9f\x02\n" +
+	"\x04kind\"\xd6\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1334,7 +1342,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\acontext\x18\b \x01(\fR\acontext\x126\n" +
 	"\aentries\x18\t \x03(\v2\x1c.intentledger.wire.RaftEntryR\aentries\x12\x14\n" +
 	"\x05match\x18\n" +
-	" \x01(\x04R\x05match\"G\n" +
+	" \x01(\x04R\x05match\x125\n" +
+	"\aapplied\x18\v \x01(\v2\x1b.intentledger.wire.PositionR\aapplied\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1429,18 +1438,19 @@ var file_wire_peer_proto_depIdxs = []int32{
 	14, // 12: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
 	15, // 13: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
 	6,  // 14: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
-	7,  // 15: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
-	10, // 16: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
-	10, // 17: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
-	11, // 18: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
-	13, // 19: intentledger.wire.Standing.floors:type_name -> intentledger.wire.Floor
-	7,  // 20: intentledger.wire.Floor.last:type_name -> intentledger.wire.Position
-	14, // 21: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 15: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
+	7,  // 16: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
+	10, // 17: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
+	10, // 18: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
+	11, // 19: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
+	13, // 20: intentledger.wire.Standing.floors:type_name -> intentledger.wire.Floor
+	7,  // 21: intentledger.wire.Floor.last:type_name -> intentledger.wire.Position
+	14, // 22: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
