@@ -95,5 +95,6 @@ and that ended a healthy stream. They have their own now.
 
 It was not enough. Three more runs peaked at 2,218, 957 and 1,400 MiB, and renewals were slow or came back
 unreached. A heap profile put 65% of the live memory in frames read from peers: the answers to
-operations that had been forwarded before the first result was dropped. Nothing bounds the bytes of
-those answers, and they share a connection with Raft. That has to be fixed where calls are forwarded.
+operations that had been forwarded before the first result was dropped. Nothing bounded the bytes of
+those answers, and they share a connection with Raft. Since 36367fa a node sends each peer at most 64 MiB a second
+of large answers, and `unavailable` past that. This attack was not run again afterwards.

@@ -1,0 +1,62 @@
+# Losing a rack, and getting it back
+
+## The problem
+
+The number that matters most is new work's p99 wait in the 30 s after a rack is lost at the peak. On three nodes a
+third of the partitions lose their leader. An outage of 0.45 s then touches about 0.5% of those 30 s's effects, and
+one of 1.3 s, which is etcd's, 1.4%. So the p99 is a cliff: under about 0.9 s it hardly moves.
+
+## Failover
+
+Followers forget a silent leader at 340 ms and campaign from 400 ms, 50 ms apart in the order of the placement. A
+killed process is found sooner, because the transport redials at once and a refused connection counts as proof.
+We did not try shorter timers: a busy machine already gave gaps of over 100 ms between two passes of the loop, and the
+p99 had nothing left to gain. Measured: every partition served within 405 to 463 ms of a freeze, and 33 to 70 ms of a kill.
+
+The loss itself needed no tuning. The first run, on a machine with a load of 65, had a p99 of 241 ms.
+
+## The return was the hard part
+
+In that first run the frozen node woke, and the whole cluster stopped for two seconds: 122 and 3 commits in
+consecutive seconds, a p99 of 4.3 s, and 2.4 GiB on a node. The logs had envelopes of up to 721 MB being dropped.
+
+Every round of reads had sent the frozen node a heartbeat. On waking it answered them all, and the library answers each
+such reply from a probed follower with a full append. We had assumed that its limit on bytes in flight covered that.
+It applies only to a follower that is already replicating.
+
+| Change | Why | After |
+| --- | --- | --- |
+| Send nothing but pings to a silent peer | No pile of heartbeats to answer | Together with the next: the worst second of the return had a p99 of 84 ms |
+| Pay for old entries from a budget: 24 MiB/s plus twice the write rate, and eight times that if commits wait for the follower | Reading them back took the leaders' loops | |
+| No leaderships until 2 s after the whole node has caught up | A node that had just caught up looked idle, was handed partitions, and took 580 ms to win one | See docs/failures.md |
+
+The budget works by returning no entries from `Storage.Entries`, which the library takes as "nothing to send". The
+independent check on five machines met the same flood, at 94 and 118 MB, on a build from before the fix.
+
+## Overload
+
+Without admission control, 54,000 effects/s offered gave 18,000 done, where 30,000 offered gave 28,000. Once waits
+were long, tasks fell out of memory between their steps, and each reload cost over 100 µs on every replica. So the
+node must keep its queue short, and must shed tasks that have not begun before those that have.
+
+| Rule | Done of 42,000/s offered |
+| --- | --- |
+| Limit the queue to the *average* rate times 12 ms, and lengthen the retry time with the age of the overload | 25,000, on half-idle cores: each hiccup lowered the rate, and so the limit |
+| The recent *peak* rate times 30 ms; the retry time grows with the number of tasks refused | 30,000 on the same busy machine, and 37,000 to 42,000 on a quiet one |
+
+Then a surge of 120,000/s for 15 s. Refused tasks come back, so the backlog competes with fresh work long after the surge.
+
+| A refused task is let in when the queue is under | Median wait while the backlog drains (8 ms when calm) |
+| --- | --- |
+| A quarter of the limit | 74 to 180 ms |
+| A sixteenth, or the whole limit if few are waiting | 21 to 78 ms |
+
+We kept the second. It does not bring waits back to normal within 5 s, and no rule can for the backlog itself: 1.2 million
+effects take half a minute at this capacity. The losing rules were settings of one design, and the first two were never committed.
+
+## One copy, one answer
+
+The independent check found requests that were refused and yet took effect, because nodes resent writes across a
+failover and passed on one copy's answer. The protocol tolerates repeats, so we had thought resending free. It is not free to a
+client that sent one copy. Failing every write that is in flight at a failover would be simplest, but would show
+each hand-over to clients without an SDK. So a node still resends, and passes the answer on only if that copy took effect.
