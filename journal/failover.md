@@ -11,7 +11,7 @@ one of 1.3 s, which is etcd's, 1.4%. So the p99 is a cliff: under about 0.9 s it
 Followers forget a silent leader at 340 ms and campaign from 400 ms, 50 ms apart in the order of the placement. A
 killed process is found sooner, because the transport redials at once and a refused connection counts as proof.
 We did not try shorter timers: a busy machine already gave gaps of over 100 ms between two passes of the loop, and the
-p99 had nothing left to gain. Measured: every partition served within 405 to 463 ms of a freeze, and 33 to 70 ms of a kill.
+p99 had nothing left to gain. Measured: every partition served within 405 to 567 ms of a freeze, and 33 to 87 ms of a kill.
 
 The loss itself needed no tuning. The first run, on a machine with a load of 65, had a p99 of 241 ms.
 
