@@ -62,6 +62,43 @@ linearizable, none of them explained by a repeat.
 
 Every record was checked again after these corrections.
 
+## Again, after the fixes
+
+Commit 2afa1ea made a node answer `unavailable` while another copy of a write may land. The second run used
+seven 2-core VMs, four to six of them members at a time, and an 8-core generator, with TLS and keys,
+`--repair-after 20s` and the same traffic. A change to Raft's membership landed during it, so the same
+cluster was then restarted on that commit and run again.
+
+| | 23d430c, 880 s | 6552e6b, 180 s |
+| --- | --: | --: |
+| Power loss: one node, two, all | 7, 1, 5 | 2, 0, 2 |
+| Partitions: two-way, one-way | 7, 4 | 1, 1 |
+| Pauses of 1 to 21 s | 17 | 4 |
+| Packet loss or delay; a slow disk | 2; 2 | 0; 1 |
+| Clock settings, up to 25 hours off | 20 | 4 |
+| SIGKILL; SIGTERM | 23; 10 | 7; 3 |
+| Disks emptied; old copies put back | 2; 3 | 1; 1 |
+| Joins; nodes drained and removed; destroyed and repaired away | 3; 1; 1 | 1; 1; 0 |
+| Starts without the witness, of all starts | 27 of 81 | 14 of 32 |
+| `wayfarer`'s seed | 962028006 | 34914899 |
+| Effects audited | 1,797,665 | 344,584 |
+| The audit's items, and the exit code | all 0 | all 0 |
+| New work's wait: median, p99 | 43 ms, 4.8 s | 36 ms, 4.1 s |
+| Healthy attempts fenced | 0 | 3 |
+| Events in the outside check | 1,000,406 | 209,095 |
+| Its violations | 0 | 0 |
+
+A disk was lost only after `status` had shown that nothing waited, and each time a partition, pause or power cut
+came with it or soon after. The destroyed node's replicas were whole again after 30 s. No node panicked. In each run one
+exited with "address already in use", because my script started it before the killed process had gone.
+
+The median wait was twice that of the first run. The four busiest nodes were at 88 to 100% of their cores in the
+one reading that I took, tunnels included. The VMs' speeds vary, and I did not find out whether they or the code made the
+difference. No request was shed, so only a doctored history has tested that rule.
+
+A local run at 9158ea2 had 6 emptied disks, 14 old ones, 13 joins and 14 removals in 270 s, and no violation in
+226,124 events.
+
 ## Tests that were changed after they failed
 
 A second model, which wrote neither the product nor those tests, read each change.
