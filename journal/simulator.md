@@ -65,7 +65,7 @@ It found nothing in the ledger, the chores or the storage.
 - It rolled a node that had been removed and had joined again back to the disk of its former self. That node says
   that it was removed and asks for an empty folder, which is safe, but needs an operator.
 - The storm scenario measured its own workers, which were throttled at random and then waited on dead machines.
-  Without that it drains within 20 s, where it had been allowed 60.
+  Without that it drains in 4 s and is allowed 6, where it had been allowed 60.
 - The snapshot scenario assumed, and did not check, that the peers had compacted their logs.
 
 ## What it is slow to see

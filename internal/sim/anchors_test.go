@@ -298,7 +298,7 @@ func TestAnchor11ARackIsLostWithFiveThousandOrphans(t *testing.T) {
 		s.sleep(time.Second)
 
 		busiest := uint64(0)
-		s.within(20*time.Second, "the backlog drains", func() bool {
+		s.within(6*time.Second, "the backlog drains", func() bool {
 			s.expect(s.writes(survivors[0], 1+s.Uint32N(6), 200*ms), "new work waits")
 			for _, status := range s.try(survivors[1], statusCommand(), 3*patience).GetStatus().GetProviders() {
 				busiest = max(busiest, status.BatchesOut)
