@@ -55,6 +55,11 @@ Each has its own commit. They are in the order of their finding.
 
 It found nothing in the ledger, the chores or the storage.
 
+One is open, and was seen once in 12,000 runs of a minute. A newcomer is removed while it joins, asks to succeed that
+member, and then still ends up with the removed id, probably by a restart and an older directory. No answer is wrong,
+but its successor is a member that no process stands for, and moves to it wait for repair. A removed node that finds
+a successor of its own name and address could discard its disk, which would also cover the former self below.
+
 ## Where the simulator itself was wrong
 
 - It counted as a panic the error of a node whose log file had been deleted under it. Stopping is right.

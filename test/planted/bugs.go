@@ -51,6 +51,7 @@ var bugs = []bug{
 	// Members.
 	{"a Config appended without the commit index beside it", []edit{
 		{"replica/lag.go", "changing = changing || e.GetType() == pb.EntryConfChangeV2", ""},
+		{"replica/messages.go", "r.learnCommitted(from, in.Applied)", ""}, // which would mostly hide it
 	}},
 	{"a Config taken for current before its plan is settled", []edit{
 		{"replica/inquiry.go", " && c.GetSettled()", ""},
