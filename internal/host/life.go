@@ -34,7 +34,7 @@ func newLife(h *Host) (*life, error) {
 	l := &life{Host: h, disk: disk, began: time.Now()}
 	var seed [32]byte
 	crand.Read(seed[:])
-	err = catchDamage(func() (err error) {
+	err = storage.CatchDamage(func() (err error) {
 		l.node, err = node.New(node.Config{
 			Self: h.self(), Join: h.config.Join, RepairAfter: h.config.RepairAfter, Disk: disk, Env: l,
 			Rand: rand.New(rand.NewChaCha8(seed)), Log: h.config.Log,
@@ -47,21 +47,9 @@ func newLife(h *Host) (*life, error) {
 	return l, nil
 }
 
-// catchDamage turns the panic of a read that found damage into an error.
-func catchDamage(f func() error) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			if err, _ = cause.(error); !errors.Is(err, storage.ErrDamaged) {
-				panic(cause)
-			}
-		}
-	}()
-	return f()
-}
-
 // run is the node's loop. It returns nil once the node has been stopped.
 func (l *life) run() error {
-	err := catchDamage(l.loop)
+	err := storage.CatchDamage(l.loop)
 	l.node.Close()
 	l.mu.Lock()
 	l.inbox = append(l.batch, l.inbox...)
@@ -123,7 +111,7 @@ func (l *life) Publish(d *wire.Directory) { l.directory.Store(d) }
 func (l *life) Run(which node.Lane, work func() error, done func()) {
 	l.lanes[which].add(func() error {
 		began := time.Now()
-		err := catchDamage(work)
+		err := storage.CatchDamage(work)
 		took := time.Since(began)
 		l.post(func(current *life) {
 			switch {

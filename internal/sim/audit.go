@@ -9,6 +9,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/directory"
 	"intentledger/internal/ledger"
+	"intentledger/internal/storage"
 	"intentledger/internal/wire"
 )
 
@@ -98,7 +99,7 @@ func (w *world) laggingReplica() string {
 	}
 	for _, m := range members {
 		for _, v := range m.process.views {
-			if err := catchDamage(func() error { w.history.compare(m.process, v); return nil }); err != nil {
+			if err := storage.CatchDamage(func() error { w.history.compare(m.process, v); return nil }); err != nil {
 				m.died(err)
 				return fmt.Sprintf("%v is damaged", m)
 			}

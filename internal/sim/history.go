@@ -96,7 +96,7 @@ func (h *history) observe(p *process) error {
 	if !h.member(p) {
 		return nil
 	}
-	return catchDamage(func() error {
+	return storage.CatchDamage(func() error {
 		replicas := p.node.Replicas()
 		if !slices.EqualFunc(p.views, replicas, func(v *view, r *replica.Replica) bool { return v.Replica == r }) {
 			p.views = h.renewViews(p, replicas)

@@ -66,7 +66,7 @@ func (p *process) work(l *lane) {
 		return
 	}
 	j.ran = true
-	if l.failed = catchDamage(j.work); l.failed == nil {
+	if l.failed = storage.CatchDamage(j.work); l.failed == nil {
 		p.w.history.synced(p.machine, j.ends)
 	}
 }

@@ -71,7 +71,7 @@ func (m *machine) start() {
 	w.tracef(m, "starts")
 	p := &process{machine: m, passedAt: w.now}
 	m.process = p
-	err := catchDamage(func() (err error) {
+	err := storage.CatchDamage(func() (err error) {
 		if p.store, err = m.disk.Open(w.logOptions); err != nil {
 			return err
 		}
@@ -166,16 +166,4 @@ func (m *machine) awake(since time.Duration) time.Duration {
 		total -= max(0, s.to-max(s.from, since)-unnoticedStall)
 	}
 	return total
-}
-
-// catchDamage turns the panic of a read that found damage into an error.
-func catchDamage(f func() error) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			if err, _ = cause.(error); !errors.Is(err, storage.ErrDamaged) {
-				panic(cause)
-			}
-		}
-	}()
-	return f()
 }

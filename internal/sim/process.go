@@ -81,7 +81,7 @@ func (p *process) pass() {
 	p.passedAt = w.now
 
 	var more, left bool
-	damage := catchDamage(func() error {
+	damage := storage.CatchDamage(func() error {
 		p.node.Advance(p.clock, p.unixMs())
 		for _, do := range p.inbox {
 			do()

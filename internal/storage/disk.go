@@ -108,3 +108,15 @@ func (d *Disk) Close() error {
 	}
 	return err
 }
+
+// CatchDamage turns the panic of a read that found damage into an error.
+func CatchDamage(f func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			if err, _ = cause.(error); !errors.Is(err, ErrDamaged) {
+				panic(cause)
+			}
+		}
+	}()
+	return f()
+}
