@@ -42,6 +42,11 @@ test allows 10% more moves than replicas lost, and 14 peers a node.
 **Neighbours report a lost node.** The directory watches nobody until it is told, and then checks for itself. So an idle
 node's traffic does not depend on the size of the cluster, and one broken link moves no data.
 
+**A move gives up on a silent node after 10 s.** It used to wait until the node was lost, two minutes in which the
+group could make no other move, even if the operator drained that node. Calling it lost sooner would rebuild all its
+other replicas for a reboot. So the group's leader reports it, and the directory's leader passes it over for as long
+as its own pings go unanswered. That is kept in memory only: a new leader costs another 10 s at worst.
+
 ## Wrong guesses
 
 - The planner counted the directory's replica as load. Growing to 12 nodes with 12 partitions then left one node leading

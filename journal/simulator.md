@@ -55,10 +55,11 @@ Each has its own commit. They are in the order of their finding.
 
 It found nothing in the ledger, the chores or the storage.
 
-One is open, and was seen once in 12,000 runs of a minute. A newcomer is removed while it joins, asks to succeed that
-member, and then still ends up with the removed id, probably by a restart and an older directory. No answer is wrong,
-but its successor is a member that no process stands for, and moves to it wait for repair. A removed node that finds
-a successor of its own name and address could discard its disk, which would also cover the former self below.
+One more was seen once in 12,000 runs of a minute. A newcomer was removed while it joined, and asked to succeed that
+member. It then restarted, which made it forget that, and took the removed id from an older directory. No answer was
+wrong, but its successor was a member that no process stood for, and moves to it waited. An empty disk can always be
+shown an old directory, so the cure comes afterwards: a removed node keeps asking for news, and sets its data aside
+when it finds a successor of its own name and address. That also covers the former self below.
 
 ## Where the simulator itself was wrong
 
@@ -67,8 +68,9 @@ a successor of its own name and address could discard its disk, which would also
 - It counted a majority among all holders, learners included. It now follows the Configs in the log.
 - It dealt the next lost disk once a node was in good standing in memory. It now waits for the sync.
 - It gave a newcomer one address to join through, and then removed that node.
-- It rolled a node that had been removed and had joined again back to the disk of its former self. That node says
-  that it was removed and asks for an empty folder, which is safe, but needs an operator.
+- It rolled a node that had been removed and had joined again back to the disk of its former self. That node said
+  that it was removed and asked for an empty folder, which was safe, but needed an operator. The fault was taken out,
+  and put back once the node could recover by itself.
 - The storm scenario measured its own workers, which were throttled at random and then waited on dead machines.
   Without that it drains in 4 s and is allowed 6, where it had been allowed 60.
 - The snapshot scenario assumed, and did not check, that the peers had compacted their logs.

@@ -68,6 +68,9 @@ type Machine struct {
 
 	planAt  time.Duration
 	planned uint64 // the version
+	// absent lists the members that have held up a move, for as long as they stay silent and
+	// are not lost. Only the leader knows them. Its successor is told again.
+	absent []uint64
 }
 
 // NewMachine returns the machine of a replica whose records are in store.
@@ -187,6 +190,11 @@ func (m *Machine) Serve(q *replica.Request) {
 		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "every copy of the directory was lost")})
 	case q.Command.GetReadDirectory() != nil || q.Command.GetInspect() != nil:
 		m.replica.Read(q)
+	case q.Command.GetSighting().GetStalls():
+		if id := q.Command.GetSighting().Member; m.host.Probe(id) && !slices.Contains(m.absent, id) {
+			m.absent, m.planned = append(m.absent, id), 0
+		}
+		q.Answer(&wire.Reply{})
 	case q.Command.GetSighting().GetLost() && !m.host.Probe(q.Command.GetSighting().Member):
 		q.Answer(&wire.Reply{}) // one broken link is no reason to move data
 	default:
@@ -201,15 +209,22 @@ func (m *Machine) Read(q *replica.Request) { q.Answer(&wire.Reply{Directory: m.s
 func (m *Machine) Saved() {}
 
 // Lead implements replica.Machine.
-func (m *Machine) Lead(uint64) { m.planned = 0 }
+func (m *Machine) Lead(uint64) { m.planned, m.absent = 0, nil }
 
 // Tick implements replica.Machine.
 func (m *Machine) Tick() {
+	m.absent = slices.DeleteFunc(m.absent, func(id uint64) bool {
+		over := !m.host.Probe(id) || !usable(m.state.Members[id-1])
+		if over {
+			m.planned = 0
+		}
+		return over
+	})
 	if m.state == nil || m.planned == m.state.Version || m.host.Now() < m.planAt {
 		return
 	}
 	m.planned, m.planAt = m.state.Version, m.host.Now()+planEvery
-	if targets := Plan(m.state); len(targets) > 0 {
+	if targets := Plan(m.state, m.absent...); len(targets) > 0 {
 		plan := &wire.Replan{Version: m.state.Version, Targets: targets}
 		m.replica.Propose(&replica.Request{Command: &wire.Command{Kind: &wire.Command_Replan{Replan: plan}}})
 	}

@@ -21,15 +21,16 @@ type planner struct {
 	load    []int  // replicas of partitions; the directory weighs little
 	joining []int  // groups on the move
 	peers   []map[uint64]int
-	usable  []uint64
+	usable  []uint64 // may be given replicas
 	filling bool // a node far below the mean is on its way up
 }
 
 // Plan returns the next targets to set, most urgent first: replicas leave nodes that are
 // lost or draining; then racks that hold too many of a group; then the fullest nodes. Once
 // nothing moves, leaders are evened out. It returns none when the cluster is in order.
-func Plan(d *wire.Directory) []*wire.Target {
-	p := newPlanner(d)
+// Absent members keep what they hold, but are given nothing, and moves to them go elsewhere.
+func Plan(d *wire.Directory, absent ...uint64) []*wire.Target {
+	p := newPlanner(d, absent...)
 	p.repair()
 	if p.fill(); !p.filling {
 		p.balance()
@@ -47,12 +48,12 @@ func Plan(d *wire.Directory) []*wire.Target {
 	return changed
 }
 
-func newPlanner(d *wire.Directory) *planner {
+func newPlanner(d *wire.Directory, absent ...uint64) *planner {
 	size := len(d.Members) + 1
 	p := &planner{d: d, load: make([]int, size), joining: make([]int, size), peers: make([]map[uint64]int, size)}
 	for _, m := range d.Members {
 		p.peers[m.Id] = map[uint64]int{}
-		if usable(m) {
+		if usable(m) && !slices.Contains(absent, m.Id) {
 			p.usable = append(p.usable, m.Id)
 		}
 	}
@@ -125,9 +126,12 @@ func (p *planner) move(group int, old, fresh uint64) {
 
 func (p *planner) repair() {
 	for group, target := range p.targets {
-		// A group that is moving waits, unless the move needs a member that is lost.
+		// A group that is moving waits, unless it moves to a member that should be given nothing.
 		i := slices.IndexFunc(target, func(id uint64) bool {
-			return p.member(id).Lost && (!p.busy[group] || id == p.d.Placements[group].Joining)
+			if p.busy[group] {
+				return id == p.d.Placements[group].Joining && !slices.Contains(p.usable, id)
+			}
+			return p.member(id).Lost
 		})
 		if i < 0 && !p.busy[group] {
 			i = slices.IndexFunc(target, func(id uint64) bool { return !usable(p.member(id)) })

@@ -7,16 +7,23 @@ import (
 
 	"intentledger/internal/directory"
 	"intentledger/internal/replica"
+	"intentledger/internal/storage"
 	"intentledger/internal/wire"
 )
 
 const (
 	// DefaultRepairAfter outlasts a restart or a quick reboot.
 	DefaultRepairAfter = 2 * time.Minute
-	sightEvery         = time.Second
+	// A move to a node that is silent for this long goes elsewhere. It outlasts a restart.
+	moveStallsAfter = 10 * time.Second
+	sightEvery      = time.Second
 	// A node can send a delta to one that is at most this many versions behind.
 	versionsKept = 32
 )
+
+// ErrFormerMember ends a node whose data is that of a removed member, when another member has
+// its name and address. It is handled as damage: on an empty disk the node is that successor.
+var ErrFormerMember = fmt.Errorf("%w: it is from before this node was removed and joined again", storage.ErrDamaged)
 
 // membership follows the directory.
 type membership struct {
@@ -28,6 +35,7 @@ type membership struct {
 	earlier []*wire.Directory
 	sightAt time.Duration
 	joining map[string]bool // the names that this node is asking the directory to admit
+	ending  bool            // with ErrFormerMember
 }
 
 // enter makes the node a member of the cluster that d describes, and opens its replicas.
@@ -131,7 +139,7 @@ func (n *Node) tell(e *wire.Envelope, version uint64) {
 // If it is not, and was told to join this node, it is proposed as one.
 func (n *Node) welcome(from string, g *wire.Greeting) {
 	if n.removed() {
-		// Its directory has stood still since, and could give the node an id that it no longer has.
+		// Its directory may be old, and could give the node an id that it no longer has.
 		met := &wire.Greeting{}
 		for _, id := range n.dir.Replicas(directory.Group) {
 			met.Met = append(met.Met, n.dir.Member(id).PeerAddr)
@@ -155,22 +163,29 @@ func (n *Node) tellDirectory(command *wire.Command) {
 	n.deferred = append(n.deferred, c)
 }
 
-// tickMembership reports neighbours that are lost, and this node's own return.
+// tickMembership reports neighbours that are lost or hold up a move, and this node's own return.
 func (n *Node) tickMembership() {
+	if n.removed() && !n.ending && n.dir.Named(n.Self.Name).GetPeerAddr() == n.Self.PeerAddr {
+		n.ending = true
+		n.work(func() error { return ErrFormerMember }, func() {})
+	}
 	n.saveDirectory()
 	if n.now < n.sightAt || n.removed() {
 		return
 	}
 	n.sightAt = n.now + sightEvery
-	sight := func(id uint64, lost bool) {
-		n.tellDirectory(&wire.Command{Kind: &wire.Command_Sighting{Sighting: &wire.Sighting{Member: id, Lost: lost}}})
-	}
+	sight := func(s *wire.Sighting) { n.tellDirectory(&wire.Command{Kind: &wire.Command_Sighting{Sighting: s}}) }
 	if n.dir.Member(n.id).Lost {
-		sight(n.id, false)
+		sight(&wire.Sighting{Member: n.id})
 	}
 	for _, p := range n.all {
-		if p.neighbour && p.owesSince != 0 && n.now-p.owesSince > n.RepairAfter && !n.dir.Member(p.id).Lost {
-			sight(p.id, true)
+		awaited := func(r *replica.Replica) bool { return r.Serving() && n.dir.Placements[r.Group()].Joining == p.id }
+		switch silence := n.now - p.owesSince; {
+		case !p.neighbour || p.owesSince == 0 || n.dir.Member(p.id).Lost:
+		case silence > n.RepairAfter:
+			sight(&wire.Sighting{Member: p.id, Lost: true})
+		case silence > moveStallsAfter && slices.ContainsFunc(n.replicas, awaited):
+			sight(&wire.Sighting{Member: p.id, Stalls: true})
 		}
 	}
 }

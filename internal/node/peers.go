@@ -122,7 +122,8 @@ func (n *Node) tickPeers() {
 			n.abandonInbound(p)
 		}
 	}
-	if n.now >= n.gossipAt && !n.removed() {
+	// A removed node asks too, since it may have a successor to become.
+	if n.now >= n.gossipAt {
 		n.gossipAt = n.now + gossipEvery
 		n.gossip()
 	}

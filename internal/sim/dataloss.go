@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 
-	"intentledger/internal/directory"
 	"intentledger/internal/storage/memdisk"
 )
 
@@ -33,12 +32,6 @@ func (m *machine) wipe() {
 }
 
 func (m *machine) restore() {
-	if id := m.backup.id; id != 0 && id != directory.Predecessor(m.w.history.dir.Directory, m.member.Name) {
-		// The node was removed and has joined again. That is another member's disk, on which it
-		// rightly asks for an operator.
-		m.wipe()
-		return
-	}
 	m.w.tracef(m, "has an old disk")
 	m.w.count("disk: rolled back")
 	m.disk.Restore(m.backup.disk)

@@ -111,7 +111,7 @@ func (h *history) observe(p *process) error {
 			}
 		}
 		// Standing that is not synced yet would not survive a crash.
-		if p.suspect && !p.spoiled && p.inGoodStanding() && !p.store.Log.Staged() && len(p.lanes[node.LogLane].jobs) == 0 {
+		if p.suspect && !p.spoiled && !p.former() && p.inGoodStanding() && !p.store.Log.Staged() && len(p.lanes[node.LogLane].jobs) == 0 {
 			p.suspect = false
 			h.count("node: rebuilt after losing data")
 		}
@@ -150,6 +150,11 @@ func (m *machine) groups() (groups []uint32) {
 		}
 	}
 	return groups
+}
+
+// former reports whether the process runs as a member that has been removed and has a successor.
+func (p *process) former() bool {
+	return p.id != directory.Predecessor(p.w.history.dir.Directory, p.member.Name)
 }
 
 func (p *process) inGoodStanding() bool {

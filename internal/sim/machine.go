@@ -98,6 +98,13 @@ func (m *machine) died(err error) {
 	w.tracef(m, "stops: %v", err)
 	m.end(m.disk.Kill)
 	switch {
+	case errors.Is(err, node.ErrFormerMember):
+		if now := w.history.dir.Named(m.member.Name).GetId(); m.storedID == now {
+			w.fail(checkDurable, "%v gives up the disk of member %d, which it still is", m, now)
+		}
+		w.count("node: a former member's disk discarded")
+		m.wipe()
+		m.start()
 	case errors.Is(err, storage.ErrDamaged):
 		if !m.spoiled {
 			w.fail(checkDurable, "%v gives up a disk that nobody damaged: %v", m, err)

@@ -127,3 +127,35 @@ func TestFoundersThatHearLateStillFoundTheirPartitions(t *testing.T) {
 		}
 	}
 }
+
+// stallMove drains a holder of the only partition, and silences the node that is to replace it.
+func (s scene) stallMove() (drained, silent *machine) {
+	drained, before := pick(s.dice, s.holders(1)...), s.holders(1)
+	mend := s.part(s.others(before...)...)
+	s.drain(drained, false)
+	s.within(2*time.Second, "a move has begun", func() bool { return s.history.dir.Placements[1].Moving() })
+	silent = s.byAddr[s.history.dir.Member(s.history.dir.Placements[1].Joining).PeerAddr]
+	silent.cutPower()
+	mend()
+	return drained, silent
+}
+
+func TestAMoveToASilentNodeIsGivenUp(t *testing.T) {
+	play(t, set(5, 3, 1), func(s scene) {
+		drained, silent := s.stallMove()
+		s.within(15*time.Second, "the move has gone elsewhere", func() bool { return len(drained.groups())+len(silent.groups()) == 0 })
+		s.expect(!s.history.dir.Named(silent.member.Name).Lost, "it is called lost before its time")
+		silent.start()
+		s.drain(s.holders(1)[0], false) // now there is no other node to move to
+		s.settle()
+		s.expect(slices.Contains(silent.groups(), 1), "it is still passed over")
+	})
+}
+
+func TestAMoveToANodeThatIsThenDrainedIsGivenUpAtOnce(t *testing.T) {
+	play(t, set(5, 3, 1), func(s scene) {
+		_, silent := s.stallMove()
+		s.drain(silent, false)
+		s.within(3*time.Second, "it holds nothing", func() bool { return len(silent.groups()) == 0 })
+	})
+}

@@ -139,7 +139,7 @@ func (p *process) Send(addr string, e *wire.Envelope) { p.w.send(p, addr, e) }
 // Publish implements node.Env.
 func (p *process) Publish(d *wire.Directory) {
 	p.dir = directory.NewMap(d)
-	p.id = cmp.Or(p.id, p.dir.Named(p.member.Name).GetId())
-	p.storedID = cmp.Or(p.id, p.storedID)
+	p.id = cmp.Or(p.id, directory.Predecessor(d, p.member.Name))
+	p.storedID = p.id
 	p.w.history.published(p, d)
 }

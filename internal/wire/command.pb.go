@@ -771,6 +771,7 @@ type Sighting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
 	Lost          bool                   `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	Stalls        bool                   `protobuf:"varint,3,opt,name=stalls,proto3" json:"stalls,omitempty"` // It is not lost yet, but a move waits for it. This is never logged.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +816,13 @@ func (x *Sighting) GetMember() uint64 {
 func (x *Sighting) GetLost() bool {
 	if x != nil {
 		return x.Lost
+	}
+	return false
+}
+
+func (x *Sighting) GetStalls() bool {
+	if x != nil {
+		return x.Stalls
 	}
 	return false
 }
@@ -1034,10 +1042,11 @@ const file_wire_command_proto_rawDesc = "" +
 	"past_bound\x18\x02 \x01(\bR\tpastBound\x12!\n" +
 	"\flast_recheck\x18\x03 \x01(\bR\vlastRecheck\"\x0f\n" +
 	"\rReadDirectory\"\t\n" +
-	"\aInspect\"6\n" +
+	"\aInspect\"N\n" +
 	"\bSighting\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"W\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x16\n" +
+	"\x06stalls\x18\x03 \x01(\bR\x06stalls\"W\n" +
 	"\x06Replan\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\atargets\x18\x02 \x03(\v2\x19.intentledger.wire.TargetR\atargets\"8\n" +

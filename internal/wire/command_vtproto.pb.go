@@ -434,6 +434,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r := new(Sighting)
 	r.Member = m.Member
 	r.Lost = m.Lost
+	r.Stalls = m.Stalls
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1252,6 +1253,9 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 		return false
 	}
 	if this.Lost != that.Lost {
+		return false
+	}
+	if this.Stalls != that.Stalls {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2445,6 +2449,16 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stalls {
+		i--
+		if m.Stalls {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Lost {
 		i--
 		if m.Lost {
@@ -3128,6 +3142,9 @@ func (m *Sighting) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Member))
 	}
 	if m.Lost {
+		n += 2
+	}
+	if m.Stalls {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5219,6 +5236,26 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lost = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalls", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalls = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7622,6 +7659,26 @@ func (m *Sighting) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Lost = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalls", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalls = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
