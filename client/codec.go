@@ -8,11 +8,6 @@ import (
 	"connectrpc.com/connect/v2"
 )
 
-// frame is an ExchangeRequest that is already encoded.
-type frame []byte
-
-func (f *frame) MarshalVT() ([]byte, error) { return *f, nil }
-
 // codec is binary protobuf through the generated vtprotobuf methods.
 type codec struct{}
 
@@ -26,8 +21,6 @@ func (codec) MarshalWrite(_ context.Context, dst io.Writer, msg any) error {
 	return err
 }
 
-// UnmarshalRead copies what it keeps. Aliasing the message would let one long-lived claim
-// pin a whole batch of other callers' results.
 func (codec) UnmarshalRead(_ context.Context, src io.Reader, msg any) error {
 	buf, ok := src.(*bytes.Buffer)
 	if !ok {

@@ -47,9 +47,10 @@ func (d *dialer) open(n *node) (*link, error) {
 		IdleConnTimeout:     time.Minute,
 		Protocols:           new(http.Protocols),
 	}
-	base := "http://" + n.addr
+	l.http.Protocols.SetHTTP1(true)
+	l.base = "http://" + n.addr
 	if d.tls != nil {
-		base = "https://" + n.addr
+		l.base = "https://" + n.addr
 	}
 	// An answer has no useful bound: Begin returns every decision and claim of its step.
 	options := []connecthttp.Option{connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(0)}
@@ -58,13 +59,10 @@ func (d *dialer) open(n *node) (*link, error) {
 	} else {
 		options = append(options, connecthttp.WithProtoJSON())
 	}
-	l.rpc = connect.NewClient(connecthttp.NewTransport(l, base, options...))
+	l.rpc = connect.NewClient(connecthttp.NewTransport(l, l.base, options...))
 	if d.transport == Stream {
-		l.http.Protocols.SetHTTP2(d.tls != nil)
-		l.http.Protocols.SetUnencryptedHTTP2(d.tls == nil)
 		l.carrier, l.namesLeader = newStream(l), true
 	} else {
-		l.http.Protocols.SetHTTP1(true)
 		l.http.Proxy = http.ProxyFromEnvironment
 		l.carrier = newUnary(l)
 	}

@@ -16,6 +16,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/client"
+	"intentledger/internal/duplex"
 )
 
 // fakeNode speaks the Stream service with scripted answers, for what a real cluster
@@ -40,10 +41,7 @@ func fakeCluster(t testing.TB, answer func(node int, ctx context.Context, op *v1
 		rpc, mux := connect.NewServer(), http.NewServeMux()
 		ledgerv1connect.RegisterStreamHandler(rpc, n)
 		connecthttp.Mount(mux, rpc, connecthttp.WithReadMaxBytes(0))
-		server := httptest.NewUnstartedServer(mux)
-		server.Config.Protocols = new(http.Protocols)
-		server.Config.Protocols.SetUnencryptedHTTP2(true)
-		server.Start()
+		server := httptest.NewServer(duplex.Serve(mux))
 		t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
 		n.addr = server.Listener.Addr().String()
 		nodes = append(nodes, n)

@@ -27,6 +27,7 @@ type link struct {
 	node        *node
 	ctx         context.Context // Its cause is why the link failed.
 	fail        context.CancelCauseFunc
+	base        string // The node's URL.
 	http        *http.Transport
 	rpc         *connect.Client
 	carrier     carrier
@@ -101,12 +102,17 @@ func (l *link) probe() error {
 	return nil
 }
 
-// Do implements connecthttp.HTTPClient. It follows no redirects, so the key goes nowhere else.
-func (l *link) Do(req *http.Request) (*http.Response, error) {
+// roundTrip follows no redirects, so the key goes nowhere else.
+func (l *link) roundTrip(req *http.Request) (*http.Response, error) {
 	if key := l.node.cluster.dialer.key; key != "" {
 		req.Header.Set("Authorization", "Bearer "+key)
 	}
-	res, err := l.http.RoundTrip(req)
+	return l.http.RoundTrip(req)
+}
+
+// Do implements connecthttp.HTTPClient.
+func (l *link) Do(req *http.Request) (*http.Response, error) {
+	res, err := l.roundTrip(req)
 	if err == nil {
 		res.Body = &heardBody{res.Body, &l.heard}
 	}

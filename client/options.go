@@ -48,7 +48,7 @@ type Options struct {
 type Transport int
 
 const (
-	// Stream batches all operations for a node on one HTTP/2 stream. It is the default.
+	// Stream batches all operations for a node on one connection. It is the default.
 	Stream Transport = iota
 	// UnaryProto sends one HTTP/1.1 request for each operation, in protobuf.
 	UnaryProto

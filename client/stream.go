@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"io"
 	"runtime"
 	"slices"
 	"sync"
@@ -13,6 +11,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
+	"intentledger/internal/duplex"
 )
 
 const (
@@ -43,6 +42,9 @@ type stream struct {
 	lastOps int // Operations in its last frame.
 }
 
+// frame is an encoded ExchangeRequest, after room for its header.
+type frame []byte
+
 // call is one caller's place to wait.
 type call struct {
 	done    chan *v1.Result // nil if the link failed.
@@ -51,7 +53,7 @@ type call struct {
 
 var (
 	calls  = sync.Pool{New: func() any { return &call{done: make(chan *v1.Result, 1)} }}
-	frames = sync.Pool{New: func() any { return new(frame) }}
+	frames = sync.Pool{New: func() any { return new(make(frame, duplex.HeaderBytes)) }}
 )
 
 func newStream(l *link) *stream {
@@ -60,16 +62,16 @@ func newStream(l *link) *stream {
 
 func (s *stream) start() {
 	context.AfterFunc(s.link.ctx, s.failAll)
-	rpc, err := s.link.rpc.CallClientStream(s.link.ctx, connect.Spec{
-		StreamType: connect.StreamTypeBidi,
-		Procedure:  ledgerv1connect.StreamExchangeProcedure,
-	})
-	if err != nil {
-		s.link.broke(err)
-		return
-	}
-	go s.send(rpc)
-	go s.receive(rpc)
+	go func() {
+		l := s.link
+		rpc, err := duplex.Open(l.ctx, l.roundTrip, l.base+ledgerv1connect.StreamExchangeProcedure, func() { l.heard.Store(true) })
+		if err != nil {
+			l.broke(err)
+			return
+		}
+		go s.send(rpc)
+		s.receive(rpc)
+	}()
 }
 
 func (s *stream) exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result, error) {
@@ -155,7 +157,7 @@ func (s *stream) frameFor(size int) *frame {
 }
 
 // send writes whatever has queued, with no timer.
-func (s *stream) send(rpc connect.ClientStream) {
+func (s *stream) send(rpc *duplex.Stream) {
 	var taken []*frame
 	for {
 		select {
@@ -169,13 +171,10 @@ func (s *stream) send(rpc connect.ClientStream) {
 		taken, s.queue, s.queued = s.queue, taken[:0], 0
 		s.mu.Unlock()
 		for _, f := range taken {
-			if err := rpc.Send(f); err != nil {
-				if !errors.Is(err, io.EOF) { // Otherwise Receive has the reason.
-					s.link.broke(err)
-				}
-				return
+			if rpc.Send(*f) != nil {
+				return // Receive has the reason.
 			}
-			if *f = (*f)[:0]; cap(*f) <= 2*frameBytes {
+			if *f = (*f)[:duplex.HeaderBytes]; cap(*f) <= 2*frameBytes {
 				frames.Put(f)
 			}
 		}
@@ -183,11 +182,16 @@ func (s *stream) send(rpc connect.ClientStream) {
 	}
 }
 
-func (s *stream) receive(rpc connect.ClientStream) {
+func (s *stream) receive(rpc *duplex.Stream) {
 	var msg v1.ExchangeResponse
 	var answered []*call
 	for {
-		if err := rpc.Receive(&msg); err != nil {
+		data, err := rpc.Receive()
+		if err == nil {
+			// It copies, or one long-lived claim would pin a whole batch of other callers' results.
+			err = msg.UnmarshalVT(data)
+		}
+		if err != nil {
 			s.link.broke(err)
 			return
 		}

@@ -14,6 +14,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
+	"intentledger/internal/duplex"
 )
 
 // A request is an HTTP request that got past the door: one unary call, or one stream.
@@ -63,7 +64,7 @@ func (s *Server) refuseAtDoor(w http.ResponseWriter, r *http.Request, err error)
 func checkEnvelope(r *http.Request) error {
 	stream := r.URL.Path == ledgerv1connect.StreamExchangeProcedure
 	if stream && r.ProtoMajor < 2 {
-		return connect.NewError(connect.CodeUnimplemented, "Exchange needs HTTP/2")
+		return connect.NewError(connect.CodeUnimplemented, "Exchange needs HTTP/2, or the header Upgrade: "+duplex.Protocol)
 	}
 	if !stream && r.ContentLength > maxMessageBytes+envelopeBytes {
 		return errTooLarge

@@ -21,6 +21,7 @@ import (
 
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/certs"
+	"intentledger/internal/duplex"
 	"intentledger/internal/metrics"
 	"intentledger/internal/netaddr"
 	"intentledger/internal/node"
@@ -96,7 +97,7 @@ func newServer(c Config, l limits) *Server {
 		connecthttp.WithReadMaxBytes(maxMessageBytes))
 
 	mux := http.NewServeMux()
-	mux.Handle("/", s.door(rpc))
+	mux.Handle("/", duplex.Serve(s.door(rpc)))
 	s.mountPages(mux)
 	handler := sameOrigin(mux)
 	if c.Certs == nil {

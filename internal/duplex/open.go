@@ -1,0 +1,104 @@
+package duplex
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+)
+
+const (
+	// HeaderBytes come before each message: flags, and its length in four bytes, big-endian.
+	HeaderBytes = 5
+	flagLast    = 2
+	// maxIdleBytes bounds the buffer that is kept between messages.
+	maxIdleBytes = 1 << 20
+)
+
+// Stream is a client's end. One goroutine may send while another receives.
+type Stream struct {
+	conn    io.Writer
+	in      *bufio.Reader
+	message []byte
+}
+
+// Open starts the streaming procedure at url. do must use HTTP/1.1, and it is for the caller to
+// close the connection. heard is called whenever bytes arrive.
+func Open(ctx context.Context, do func(*http.Request) (*http.Response, error), url string, heard func()) (*Stream, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}, "Content-Type": {"application/connect+proto"}}
+	res, err := do(req)
+	if err != nil {
+		return nil, err
+	}
+	conn, upgraded := res.Body.(io.ReadWriter)
+	if !upgraded {
+		_ = res.Body.Close()
+		return nil, fmt.Errorf("it answered %q to an upgrade of the connection; is a proxy in between?", res.Status)
+	}
+	return &Stream{conn: conn, in: bufio.NewReaderSize(listener{conn, heard}, bufferBytes)}, nil
+}
+
+type listener struct {
+	io.Reader
+	heard func()
+}
+
+func (l listener) Read(p []byte) (int, error) {
+	n, err := l.Reader.Read(p)
+	if n > 0 {
+		l.heard()
+	}
+	return n, err
+}
+
+// Send writes a message, which follows HeaderBytes of room in frame.
+func (s *Stream) Send(frame []byte) error {
+	frame[0] = 0
+	binary.BigEndian.PutUint32(frame[1:], uint32(len(frame)-HeaderBytes))
+	_, err := s.conn.Write(frame)
+	return err
+}
+
+// Receive returns the next message, which is valid until the next call. The error with which the
+// server ends the stream is a *connect.Error.
+func (s *Stream) Receive() ([]byte, error) {
+	if cap(s.message) > maxIdleBytes {
+		s.message = nil
+	}
+	header, err := s.in.Peek(HeaderBytes)
+	if err != nil {
+		return nil, err
+	}
+	flags, size := header[0], int(binary.BigEndian.Uint32(header[1:]))
+	_, _ = s.in.Discard(HeaderBytes)
+	s.message = slices.Grow(s.message[:0], size)[:size]
+	if _, err := io.ReadFull(s.in, s.message); err != nil {
+		return nil, err
+	}
+	if flags&flagLast == 0 {
+		return s.message, nil
+	}
+	var last struct {
+		Error struct {
+			Code    connect.Code
+			Message string
+		}
+	}
+	if err := json.Unmarshal(s.message, &last); err != nil {
+		return nil, fmt.Errorf("the stream's last message: %w", err)
+	}
+	if last.Error.Code == 0 {
+		return nil, io.EOF
+	}
+	return nil, connect.NewError(last.Error.Code, last.Error.Message)
+}
