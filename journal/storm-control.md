@@ -139,6 +139,33 @@ Where it loses:
 - **That believing small rises of latency more slowly would cure `95-full`.** Its worst seed went from 510 ms to
   500 ms, and `slowed` from 53 s to 77 s. Dropped.
 
+## When the ledger has faults of its own
+
+On five machines under continuous faults, one provider's limit sat at 5 and 1,000 orphans took 42 s. The guess was
+that failovers and pauses were read as a queue at the provider. The model did not bear that out: they cost a second
+or two. The run's log did show 30 s without progress on a healthy cluster, from a restart until the next fault, while
+two nodes' wall clocks were 1 and 25 hours ahead.
+
+A new leader takes an inherited call's age from the wall clock, so it reported latencies of a day. If the limit was at its
+floor, part of that became the usual latency, and a round lasts as long as that. If it came before a storm, it
+made the limit useless instead. Now a call that seems older than the horizon, and than 10 s, counts as load but is not timed.
+
+`brisk` has 800 calls/s of 100 to 800 ms, room to spare, and 1,000 orphans. Seeds 101 to 110, capacity not stated:
+
+| | 99% resolved (all, worst seed), s: before | after | Rise in ms (worst seed): before | after |
+| --- | --- | --- | --- | --- |
+| brisk | 9.4 (10.0) | the same | 0 | 0 |
+| brisk, with a crash, pause or stall every 1 to 4 s | 11.2 (15.8) | the same | 0 | 0 |
+| brisk, a third of the partitions stalled for 5 s | 10.7 (11.3) | the same | 0 | 0 |
+| brisk, two failovers to clocks 25 hours ahead | 19.3 (25.2) | 10.2 (11.3) | 0 | 0 |
+| brisk, the same with 8 s | 11.7 (12.8) | 11.0 (12.5) | 0 | 0 |
+| air, two failovers to clocks an hour ahead | 24.0 (34.1) | 15.2 (18.7) | 478 (594) | 198 (464) |
+| air, with a fault every 1 to 4 s | 16.6 (26.8) | the same | 197 (558) | the same |
+
+On seeds 1 to 6 the older scenarios are unchanged, except for `noisy`, whose rise went from 85 (198) to 112 (200).
+I also tried a bound on how much of a rise one round may believe. It changed no figure, and was dropped.
+The run on machines has not been repeated.
+
 ## Smaller decisions
 
 - **One way to recover.** After any failed announcement a Tracker sends all its offers afresh, instead of

@@ -28,7 +28,7 @@ const (
 
 // calls measures one partition's calls to one provider, from grant to commit.
 type calls struct {
-	startOf map[string]time.Duration // by token
+	startOf map[string]callStart // by token
 	// A call older than this is taken for a dead attempt's, which is no load on the provider.
 	horizon time.Duration
 
@@ -41,14 +41,25 @@ type calls struct {
 	reported  uint32 // in flight, in the last report
 }
 
+type callStart struct {
+	at    time.Duration
+	known bool // or else at is when the call was first seen
+}
+
 func newCalls(now time.Duration) calls {
-	c := calls{startOf: map[string]time.Duration{}, measuredAt: now}
+	c := calls{startOf: map[string]callStart{}, measuredAt: now}
 	c.rate.seconds = ratePrior.Seconds()
 	return c
 }
 
 func (c *calls) began(now time.Duration, token string, age time.Duration) {
-	c.startOf[token] = now - age
+	// An inherited call's age is the difference of two wall clocks. If they are far apart, its
+	// latency would outweigh thousands of true ones, so it counts only as load.
+	if age > max(c.horizon, defaultHorizon) {
+		c.startOf[token] = callStart{at: now}
+		return
+	}
+	c.startOf[token] = callStart{at: now - age, known: true}
 	if age < freshGrant {
 		c.grants++
 	}
@@ -62,7 +73,9 @@ func (c *calls) ended(now time.Duration, token string, state v1.ClaimState) {
 	delete(c.startOf, token)
 	switch state {
 	case v1.ClaimState_CLAIM_STATE_COMMITTED:
-		c.committed.observe((now - start).Seconds())
+		if start.known {
+			c.committed.observe((now - start.at).Seconds())
+		}
 	case v1.ClaimState_CLAIM_STATE_VOID:
 		c.grants-- // declined, which proves no capacity
 	}
@@ -85,7 +98,7 @@ func (c *calls) report(now time.Duration) *wire.CallLoad {
 	c.reported = 0
 	oldest := now - cmp.Or(c.horizon, defaultHorizon)
 	for _, start := range c.startOf {
-		if start >= oldest {
+		if start.at >= oldest {
 			c.reported++
 		}
 	}

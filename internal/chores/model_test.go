@@ -23,6 +23,9 @@ type scenario struct {
 	trips          bool          // calls come from five-step trips, which stall while orphaned
 	early          time.Duration // leases were renewed up to this long before the crash
 	outage, slowed time.Duration // from 4 s after the crash it fails everything, or takes twice as long
+	churn          bool          // the ledger's nodes have one fault after another, throughout
+	skewed         time.Duration // early in the storm, leaders twice move to a node whose wall clock is this much later
+	halted         time.Duration // just before the storm, a third of the partitions stop committing for this long
 }
 
 const (
@@ -60,6 +63,8 @@ type model struct {
 	acted    map[string]bool
 	calling  map[*claim]func() // what its trip does next
 	orphaned map[string]bool
+	// Until then, a third of the clients wait for a node that does not answer.
+	misledUntil time.Duration
 
 	resolved, waitsBefore, waitsAfter []time.Duration
 	checks, choresInOutage            int
@@ -74,8 +79,20 @@ func (s scenario) play(tb testing.TB, seed uint64, settings *v1.SetProviderReque
 	if s.callsPerS > 0 {
 		m.arrive()
 	}
+	if s.churn {
+		m.after(5*time.Second, m.trouble)
+	}
 	m.run(crashAt)
 	m.crash()
+	if s.halted > 0 {
+		m.after(lease-time.Second, func() { m.stall(1, 3, s.halted) })
+	}
+	for node := 1; node <= 2 && s.skewed > 0; node++ {
+		m.after(lease+time.Duration(node)*m.between(400*ms, 1000*ms), func() {
+			m.skew += s.skewed
+			m.failOver(node)
+		})
+	}
 	m.run(observed + 10*time.Second)
 	for len(m.resolved) < len(m.orphaned) {
 		if m.run(time.Second); m.now > crashAt+10*time.Minute {
@@ -172,7 +189,7 @@ func (m *model) book(newWork bool, refusedFor time.Duration, next func()) {
 			} else if newWork && began >= crashAt-observed*2/3 && began < crashAt {
 				m.waitsBefore = append(m.waitsBefore, refusedFor+waited)
 			}
-			m.write(partition, func() {
+			m.writeAsClient(partition, func() {
 				if m.calling[c] == nil {
 					return
 				}
@@ -250,11 +267,51 @@ func (m *model) crash() {
 		m.after(expiry, func() { m.move(c, inDoubt) })
 		m.after(max(expiry, m.between(5000*ms, 5500*ms)), func() { m.resolve(c, 0.25, next) })
 	}
-	m.queue = nil
-	m.after(failover, m.newOwner)
-	for p := 0; p < len(m.trackers); p += 3 {
-		m.trackers[p] = nil
-		m.after(failover, func() { m.newLeader(p) })
+	m.failOver(0)
+}
+
+// failOver replaces the leaders on one of three nodes. The first has the provider's owner.
+func (m *model) failOver(node int) {
+	if node == 0 && m.queue != nil {
+		m.queue = nil
+		m.after(failover, m.newOwner)
+	}
+	for p := node; p < len(m.trackers); p += 3 {
+		if m.trackers[p] != nil {
+			m.trackers[p] = nil
+			m.after(failover, func() { m.newLeader(p) })
+		}
+	}
+}
+
+func (m *model) stall(first, stride int, d time.Duration) {
+	for p := first; p < len(m.trackers); p += stride {
+		m.stalledUntil[p] = max(m.stalledUntil[p], m.now+d)
+	}
+}
+
+// trouble is one of the ledger's own faults, none of which the provider notices.
+func (m *model) trouble() {
+	node, lasts := m.rng.IntN(3), m.between(200*ms, 3000*ms)
+	switch m.rng.IntN(4) {
+	case 0: // a crash
+		m.failOver(node)
+	case 1: // a pause
+		m.failOver(node)
+		m.misledUntil = m.now + lasts
+	case 2: // a slow disk
+		m.stall(node, 3, lasts/2)
+	case 3: // no majority
+		m.stall(0, 1, lasts/2)
+	}
+	m.after(m.between(time.Second, 4*time.Second), m.trouble)
+}
+
+func (m *model) writeAsClient(partition int, do func()) {
+	if m.now < m.misledUntil && m.chance(1.0/3) {
+		m.after(m.misledUntil-m.now, func() { m.write(partition, do) })
+	} else {
+		m.write(partition, do)
 	}
 }
 

@@ -43,6 +43,19 @@ var scenarios = []scenario{
 	air("rate-limited", func(s *scenario) { s.capacity, s.perSecond = 0, 2070 }),
 	air("outage", func(s *scenario) { s.outage = 5 * time.Second; s.trips = true }),
 	air("slowed", func(s *scenario) { s.capacity, s.slowed = 10_000, time.Hour }),
+	air("air-churn", func(s *scenario) { s.churn = true }),
+	air("brisk", (*scenario).brisk),
+	air("brisk-churn", func(s *scenario) { s.brisk(); s.churn = true }),
+	air("brisk-halted", func(s *scenario) { s.brisk(); s.halted = 5 * time.Second }),
+	air("air-clocks", func(s *scenario) { s.skewed = time.Hour }),
+	air("brisk-clocks", func(s *scenario) { s.brisk(); s.skewed = 25 * time.Hour }),
+	air("brisk-near-clocks", func(s *scenario) { s.brisk(); s.skewed = 8 * time.Second }),
+}
+
+// brisk is a provider with short calls and room to spare.
+func (s *scenario) brisk() {
+	s.callsPerS, s.orphans, s.capacity = 800, 1000, 10_000
+	s.call, s.check = uniform(100*ms, 800*ms), uniform(300*ms, 1000*ms)
 }
 
 // BenchmarkStorm reports the median and the worst of each figure, over one seed an iteration.
@@ -97,6 +110,19 @@ func TestAStormEndsInTimeAndSparesNewWork(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestLeadersWhoseClocksDisagreeNeitherStallAStormNorUnleashIt(t *testing.T) {
+	for seed := range uint64(3) {
+		s := named("brisk-clocks")
+		if o := s.play(t, seed, s.settings("inferred")); o.resolvedAll > 15*time.Second {
+			t.Errorf("seed %d, with room to spare: %+v", seed, o)
+		}
+	}
+	s := named("air-clocks")
+	if o := s.play(t, 1, s.settings("inferred")); o.resolvedP99 > 20*time.Second || o.rise > 350*ms {
+		t.Errorf("nearly full: %+v", o)
 	}
 }
 

@@ -58,6 +58,8 @@ type world struct {
 	parked   []func()          // polls the next owner
 	flaky    float64           // the chance of each fault of an announcement
 
+	stalledUntil map[int]time.Duration // by partition: its leader commits nothing
+
 	announcements, largest int
 }
 
@@ -80,7 +82,7 @@ func (c *claim) task() ledger.Key { return ledger.Key{Namespace: "ns", Name: c.T
 func newWorld(tb testing.TB, seed uint64, partitions int, settings *v1.SetProviderRequest) *world {
 	w := &world{
 		TB: tb, rng: rand.New(rand.NewPCG(seed, 1)), tick: 10 * ms, settings: settings,
-		claims: map[string]*claim{}, trackers: make([]*chores.Tracker, partitions),
+		stalledUntil: map[int]time.Duration{}, claims: map[string]*claim{}, trackers: make([]*chores.Tracker, partitions),
 		events: btree.NewG(16, func(a, b event) bool { return a.at < b.at || a.at == b.at && a.serial < b.serial }),
 	}
 	for p := range partitions {
@@ -229,9 +231,9 @@ func (w *world) doubt(n int) (claims []*claim) {
 
 func (w *world) await(c *claim) { w.trackers[c.partition].Awaited(w.now, c.task()) }
 
-// write does something once the partition has a leader.
+// write does something once the partition has a leader that can commit.
 func (w *world) write(partition int, do func()) {
-	if w.trackers[partition] == nil {
+	if w.trackers[partition] == nil || w.now < w.stalledUntil[partition] {
 		w.after(10*ms, func() { w.write(partition, do) })
 		return
 	}
