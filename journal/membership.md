@@ -47,6 +47,11 @@ group could make no other move, even if the operator drained that node. Calling 
 other replicas for a reboot. So the group's leader reports it, and the directory's leader passes it over for as long
 as its own pings go unanswered. That is kept in memory only: a new leader costs another 10 s at worst.
 
+**A round of planning stays under 10 ms at 1,000 nodes.** It took 37 ms when a rack was lost and 156 ms when it returned.
+Two thirds went to each empty node's search of every group, which now looks at its peers' groups first. Most of the rest
+evened out leaders, which now stops after 24 chains, so the return takes 27 rounds instead of 6. The longest rounds are
+9 and 7 ms, and in six shapes of cluster the final placements are the same as before.
+
 ## Wrong guesses
 
 - The planner counted the directory's replica as load. Growing to 12 nodes with 12 partitions then left one node leading

@@ -9,9 +9,15 @@ func (p *planner) fill() {
 		return // The moves that end the crowding come first, and fill nodes as well.
 	}
 	mean := (len(p.targets) - 1) * len(p.targets[Group]) / max(len(p.usable), 1)
+	held := make([][]int, len(p.load)) // by member: its groups, as they were before these moves
+	for group, target := range p.targets {
+		for _, id := range target {
+			held[id] = append(held[id], group)
+		}
+	}
 	for _, id := range p.usable {
 		for p.load[id] < mean-1 {
-			group, old := p.nearestSurplus(id, mean)
+			group, old := p.nearestSurplus(id, mean, held)
 			if group == 0 {
 				break
 			}
@@ -23,32 +29,49 @@ func (p *planner) fill() {
 	}
 }
 
-// nearestSurplus finds a partition in which a node could replace one that is above the mean,
-// and share its rack with no other replica. It returns 0 if there is none.
-func (p *planner) nearestSurplus(id uint64, mean int) (best int, old uint64) {
-	fewest := 0
-	for group, target := range p.targets {
-		if group == 0 || p.busy[group] {
-			continue
-		}
-		for _, from := range slices.Backward(target) {
-			if p.load[from] <= mean {
-				continue
-			}
-			var room [4]uint64
-			rest, fits := room[:0], true
-			for _, other := range target {
-				if other != from {
-					rest, fits = append(rest, other), fits && usable(p.member(other)) && p.member(other).Rack != p.member(id).Rack
-				}
-			}
-			if !fits {
-				continue
-			}
-			if strangers := p.strangers(id, rest); best == 0 || strangers < fewest {
+// nearestSurplus finds the first of the partitions that would bring a node the fewest new
+// peers, and the member to replace there. It returns 0 if there is none.
+func (p *planner) nearestSurplus(id uint64, mean int, held [][]int) (best int, old uint64) {
+	// Only a peer's groups can do better than all strangers.
+	fewest := len(p.targets[Group]) - 1
+	for peer := range p.peers[id] {
+		for _, group := range held[peer] {
+			if from, strangers := p.surplus(group, id, mean); from != 0 && (strangers < fewest || strangers == fewest && group < best) {
 				best, old, fewest = group, from, strangers
 			}
 		}
 	}
+	for group := 1; old == 0 && group < len(p.targets); group++ {
+		if old, _ = p.surplus(group, id, mean); old != 0 {
+			best = group
+		}
+	}
 	return best, old
+}
+
+// surplus finds a member above the mean that a node could replace in a partition, and share its
+// rack with no other replica. It returns 0 if there is none.
+func (p *planner) surplus(group int, id uint64, mean int) (old uint64, fewest int) {
+	if group == 0 || p.busy[group] {
+		return 0, 0
+	}
+	for _, from := range slices.Backward(p.targets[group]) {
+		if p.load[from] <= mean {
+			continue
+		}
+		var room [4]uint64
+		rest, fits := room[:0], true
+		for _, other := range p.targets[group] {
+			if other != from {
+				rest, fits = append(rest, other), fits && p.rack[other] != p.rack[id] && usable(p.member(other))
+			}
+		}
+		if !fits {
+			continue
+		}
+		if strangers := p.strangers(id, rest); old == 0 || strangers < fewest {
+			old, fewest = from, strangers
+		}
+	}
+	return old, fewest
 }

@@ -8,8 +8,12 @@ import (
 	"intentledger/internal/wire"
 )
 
-// maxMoves is how many groups that are on the move a node may be asked to join.
-const maxMoves = 3
+const (
+	// maxMoves is how many groups that are on the move a node may be asked to join.
+	maxMoves = 3
+	// maxChains bounds a round's hand-overs of leaderships. Each chain costs a pass over all groups.
+	maxChains = 24
+)
 
 func usable(m *v1.Member) bool { return !m.Draining && !m.Lost && !m.Removed }
 
@@ -21,8 +25,9 @@ type planner struct {
 	load    []int  // replicas of partitions; the directory weighs little
 	joining []int  // groups on the move
 	peers   []map[uint64]int
+	rack    []int    // numbered, since the inner loops compare racks
 	usable  []uint64 // may be given replicas
-	filling bool // a node far below the mean is on its way up
+	filling bool     // a node far below the mean is on its way up
 }
 
 // Plan returns the next targets to set, most urgent first: replicas leave nodes that are
@@ -36,7 +41,7 @@ func Plan(d *wire.Directory, absent ...uint64) []*wire.Target {
 		p.balance()
 	}
 	if !slices.Contains(p.busy, true) {
-		for p.balanceLeaders() {
+		for chains := 0; chains < maxChains && p.balanceLeaders(); chains++ {
 		}
 	}
 	var changed []*wire.Target
@@ -51,8 +56,11 @@ func Plan(d *wire.Directory, absent ...uint64) []*wire.Target {
 func newPlanner(d *wire.Directory, absent ...uint64) *planner {
 	size := len(d.Members) + 1
 	p := &planner{d: d, load: make([]int, size), joining: make([]int, size), peers: make([]map[uint64]int, size)}
+	p.rack = make([]int, size)
+	racks := map[string]int{}
 	for _, m := range d.Members {
-		p.peers[m.Id] = map[uint64]int{}
+		racks[m.Rack] = cmp.Or(racks[m.Rack], len(racks)+1)
+		p.peers[m.Id], p.rack[m.Id] = map[uint64]int{}, racks[m.Rack]
 		if usable(m) && !slices.Contains(absent, m.Id) {
 			p.usable = append(p.usable, m.Id)
 		}
@@ -85,24 +93,37 @@ func (p *planner) member(id uint64) *v1.Member { return p.d.Members[id-1] }
 func (p *planner) replacement(group int, old uint64, maxLoad int) (best uint64, crowd int) {
 	rest := slices.DeleteFunc(slices.Clone(p.targets[group]), func(id uint64) bool { return id == old })
 	minority := max(len(p.targets[group])/2, 1)
-	crowd, bestStrangers := len(rest)+2, 0
+	friends := make([]uint8, len(p.load)) // how many of the rest a node has as peers
+	for _, other := range rest {
+		for id, groups := range p.peers[other] {
+			friends[id] += uint8(min(groups, 1))
+		}
+	}
+	crowd = len(rest) + 2
 	for _, id := range p.usable {
-		if id == old || slices.Contains(rest, id) {
+		free := p.load[id] <= maxLoad && p.joining[id] < maxMoves
+		better := free && (best == 0 || p.load[id] < p.load[best] || p.load[id] == p.load[best] && friends[id] > friends[best])
+		if !better && crowd == minority || id == old || slices.Contains(rest, id) {
 			continue
 		}
-		shared := max(inRack(p.d, rest, p.member(id).Rack)+1, minority)
-		if shared < crowd {
+		switch shared := max(p.rackmates(id, rest)+1, minority); {
+		case shared == crowd && better, shared < crowd && free:
+			best, crowd = id, shared
+		case shared < crowd:
 			best, crowd = 0, shared
-		}
-		if shared > crowd || p.load[id] > maxLoad || best != 0 && p.load[id] > p.load[best] || p.joining[id] >= maxMoves {
-			continue
-		}
-		strangers := p.strangers(id, rest)
-		if best == 0 || cmp.Or(cmp.Compare(p.load[id], p.load[best]), cmp.Compare(strangers, bestStrangers)) < 0 {
-			best, bestStrangers = id, strangers
 		}
 	}
 	return best, crowd
+}
+
+// rackmates counts those of a set that are in a node's rack.
+func (p *planner) rackmates(id uint64, set []uint64) (count int) {
+	for _, other := range set {
+		if p.rack[other] == p.rack[id] {
+			count++
+		}
+	}
+	return count
 }
 
 // strangers counts the new peers that a node would have beside others.
@@ -160,7 +181,7 @@ func (p *planner) balance() {
 		slices.Reverse(fullest)
 		slices.SortStableFunc(fullest, func(a, b uint64) int { return cmp.Compare(p.load[b], p.load[a]) })
 		for _, old := range fullest {
-			shared := max(inRack(p.d, target, p.member(old).Rack), len(target)/2)
+			shared := max(p.rackmates(old, target), len(target)/2)
 			var fresh uint64
 			if shared > max(len(target)/2, 1) {
 				if id, crowd := p.replacement(group, old, len(p.targets)); crowd < shared {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/wire"
@@ -33,13 +34,7 @@ func converge(t *testing.T, d *wire.Directory) (moved int) {
 			t.Fatal("the planner does not come to rest")
 		}
 		before := d.CloneVT()
-		for _, target := range targets {
-			p := d.Placements[target.Group]
-			if retarget(p, target.Members); p.Moving() {
-				moved++
-			}
-			settle(p, p.Plan)
-		}
+		moved += carryOut(d, targets)
 		d.Version++
 		d.Founders = nil
 		if !Patch(before, Diff(before, d)).EqualVT(d) {
@@ -154,4 +149,40 @@ func TestANewRackEndsCrowding(t *testing.T) {
 	}
 	converge(t, d)
 	wantInOrder(t, d, 5)
+}
+
+// BenchmarkPlan reports the longest round, for which the directory's leader does nothing else.
+func BenchmarkPlan(b *testing.B) {
+	for _, nodes := range []int{300, 1000} {
+		b.Run(fmt.Sprint(nodes), func(b *testing.B) {
+			longest := map[bool]time.Duration{}
+			for b.Loop() {
+				d := create(nodes, 8, 3)
+				for _, lost := range []bool{true, false} {
+					for _, m := range d.Members {
+						m.Lost = lost && m.Rack == "r1"
+					}
+					for more := true; more; {
+						began := time.Now()
+						targets := Plan(d)
+						longest[lost], more = max(longest[lost], time.Since(began)), len(targets) > 0
+						carryOut(d, targets)
+					}
+				}
+			}
+			b.ReportMetric(1000*longest[true].Seconds(), "ms-lost")
+			b.ReportMetric(1000*longest[false].Seconds(), "ms-back")
+		})
+	}
+}
+
+func carryOut(d *wire.Directory, targets []*wire.Target) (moved int) {
+	for _, target := range targets {
+		p := d.Placements[target.Group]
+		if retarget(p, target.Members); p.Moving() {
+			moved++
+		}
+		settle(p, p.Plan)
+	}
+	return moved
 }
