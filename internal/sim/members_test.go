@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/directory"
 	"intentledger/internal/node"
 )
@@ -157,5 +158,33 @@ func TestAMoveToANodeThatIsThenDrainedIsGivenUpAtOnce(t *testing.T) {
 		_, silent := s.stallMove()
 		s.drain(silent, false)
 		s.within(3*time.Second, "it holds nothing", func() bool { return len(silent.groups()) == 0 })
+	})
+}
+
+func TestStatusIsSteadyWhileLeadershipsMove(t *testing.T) {
+	shape := set(5, 3, 6)
+	shape.netTime = 2 * ms
+	play(t, shape, func(s scene) {
+		asked := true
+		for _, m := range s.machines {
+			s.spawn("watcher", func(a *actor) {
+				for asked {
+					status := a.try(m, statusCommand(), 3*patience).GetStatus()
+					for _, p := range append(status.GetPartitions(), status.GetDirectory()) {
+						leaders := slices.DeleteFunc(slices.Clone(p.GetReplicas()), func(r *v1.ReplicaStatus) bool { return r.Role != "leader" })
+						s.expect(status.GetServing() && p.Serving && len(leaders) == 1 && leaders[0].Node == p.Leader, "%v shows %v", m, p)
+						s.expect(!slices.ContainsFunc(p.Replicas, func(r *v1.ReplicaStatus) bool { return r.Role == "unreachable" }), "%v shows %v", m, p)
+					}
+				}
+			})
+		}
+		for _, m := range s.machines[:2] {
+			for _, undo := range []bool{false, true} {
+				s.drain(m, undo)
+				s.sleep(time.Second)
+				s.settle()
+			}
+		}
+		asked = false
 	})
 }

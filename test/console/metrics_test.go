@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -55,21 +56,28 @@ func (c watched) get(node int, path, key string) (head, string) {
 	return head{res.StatusCode, res.Header}, string(must(io.ReadAll(res.Body)))
 }
 
-// sum adds up the series that begin so, over the running nodes.
-func (c watched) sum(series string) (sum float64) {
+// scrape joins the metrics of the running nodes.
+func (c watched) scrape() (all string) {
 	for i, n := range c.Nodes {
-		if !n.Running() {
-			continue
+		if n.Running() {
+			_, text := c.get(i, "/metrics", c.Credentials.Key)
+			all += text + "\n"
 		}
-		_, text := c.get(i, "/metrics", c.Credentials.Key)
-		for line := range strings.SplitSeq(text, "\n") {
-			if strings.HasPrefix(line, "intentledger_"+series) {
-				sum += must(strconv.ParseFloat(line[strings.LastIndex(line, " ")+1:], 64))
-			}
+	}
+	return all
+}
+
+// sumIn adds up the series that begin so.
+func sumIn(text, series string) (sum float64) {
+	for line := range strings.SplitSeq(text, "\n") {
+		if strings.HasPrefix(line, "intentledger_"+series) {
+			sum += must(strconv.ParseFloat(line[strings.LastIndex(line, " ")+1:], 64))
 		}
 	}
 	return sum
 }
+
+func (c watched) sum(series string) float64 { return sumIn(c.scrape(), series) }
 
 // await polls, because a leader's series are at no node while its partition changes hands.
 func (c watched) await(series string, holds func(float64) bool) {
@@ -84,6 +92,41 @@ func (c watched) await(series string, holds func(float64) bool) {
 func (c watched) reaches(series string, want float64) {
 	c.t.Helper()
 	c.await(series, func(sum float64) bool { return sum == want })
+}
+
+// stays demands that series keep their values, except across a change of leader.
+func (c watched) stays(want map[string]float64) {
+	c.t.Helper()
+	reachAll := func() {
+		for series, value := range want {
+			c.reaches(series, value)
+		}
+	}
+	for {
+		elections := c.sum("elections_won_total")
+		reachAll()
+		flicker := c.firstChange(want)
+		if flicker == "" {
+			return
+		}
+		// A hand-over is counted once it has ended, which is when the series are back.
+		if reachAll(); c.sum("elections_won_total") == elections {
+			c.t.Fatalf("%s, though no leader changed", flicker)
+		}
+	}
+}
+
+func (c watched) firstChange(want map[string]float64) string {
+	for range 25 {
+		text := c.scrape()
+		for series, value := range want {
+			if got := sumIn(text, series); got != value {
+				return fmt.Sprintf("%s went from %v to %v", series, value, got)
+			}
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	return ""
 }
 
 // claim has the task's first attempt claim at a provider, and returns the token.
@@ -107,7 +150,7 @@ func TestMetricsFollowAClaimAndTheLossOfNodes(t *testing.T) {
 			t.Fatalf("%q began", refused)
 		}
 	}
-	for series, want := range map[string]float64{
+	c.stays(map[string]float64{
 		`operations_total{method="Begin",outcome="ok"}`:               2,
 		`operations_total{method="Begin",outcome="busy"}`:             1,
 		`operations_total{method="Begin",outcome="invalid_argument"}`: 1,
@@ -119,9 +162,7 @@ func TestMetricsFollowAClaimAndTheLossOfNodes(t *testing.T) {
 		"lease_expiries_total":                                        1,
 		"partitions_led":                                              12,
 		"directory_led":                                               1,
-	} {
-		c.reaches(series, want)
-	}
+	})
 	for _, series := range []string{"oldest_claim_seconds", "log_sync_seconds_sum", "elections_won_total", "operation_seconds_sum"} {
 		c.await(series, func(sum float64) bool { return sum > 0 && sum < 600 })
 	}
@@ -135,10 +176,7 @@ func TestMetricsFollowAClaimAndTheLossOfNodes(t *testing.T) {
 	if err := c.Nodes[2].Kill(); err != nil {
 		t.Fatal(err)
 	}
-	c.reaches("peers_silent", 2)
-	c.reaches("partitions_led", 12)
-	c.reaches(`claims_waiting{state="duplicate"}`, 1)
-	c.reaches("claims_waiting", 1)
+	c.stays(map[string]float64{"peers_silent": 2, "partitions_led": 12, `claims_waiting{state="duplicate"}`: 1, "claims_waiting": 1})
 	if res, why := c.get(0, "/readyz", ""); res.status != http.StatusOK {
 		t.Errorf("with a majority: %s", why)
 	}
