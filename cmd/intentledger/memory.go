@@ -15,7 +15,7 @@ const (
 	// collect many times a second.
 	heapSlack = 192 << 20
 	// heapTarget leaves room in a GiB for the store's caches, which lie outside the heap.
-	heapTarget = 768 << 20
+	heapTarget = 704 << 20
 )
 
 // prepareHeap returns a function that gives the slack up. Its memory is never touched, so
@@ -24,7 +24,7 @@ func prepareHeap() (release func()) {
 	ballast := make([]byte, heapSlack)
 	adviseHugePages()
 	ctx, cancel := context.WithCancel(context.Background())
-	if os.Getenv("GOMEMLIMIT") == "" {
+	if os.Getenv("GOGC") == "" {
 		go limitHeap(ctx)
 	}
 	return func() {
@@ -33,16 +33,18 @@ func prepareHeap() (release func()) {
 	}
 }
 
-// limitHeap trades the slack for memory as the heap nears its target. The limit rises with
-// what is live, since a fixed one would have a node with more work collect without pause.
+// limitHeap trades the slack for memory as the heap nears its target. A fixed limit would have a
+// node with more work, or with a heap full of gaps, collect without pause.
 func limitHeap(ctx context.Context) {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for set := int64(0); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+	for set := int64(100); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		metrics.Read(sample)
-		live := int64(sample[0].Value.Uint64()) - heapSlack
-		if limit := heapSlack + max(heapTarget, live*7/4); limit != set {
-			set = limit
-			debug.SetMemoryLimit(limit) // It stops the world.
+		marked := max(int64(sample[0].Value.Uint64()), heapSlack)
+		live := marked - heapSlack
+		garbage := min(max(heapTarget-live, live), marked)
+		if percent := 100 * garbage / marked; percent != set {
+			set = percent
+			debug.SetGCPercent(int(percent)) // It stops the world.
 		}
 	}
 }

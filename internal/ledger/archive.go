@@ -32,14 +32,17 @@ func newArchive() *archive {
 
 // findStep returns nil if the step has never begun.
 func (t *Task) findStep(name string) *step {
-	if s := t.steps.get(name); s != nil || t.archive == nil || !t.mayHave(stepMark(name)) {
+	if s := t.steps.get(name); s != nil {
 		return s
+	}
+	if t.archive == nil || !t.mayHave(stepMark(name)) {
+		return t.shelvedStep(name)
 	}
 	record := t.env.Store.Get(t.stepKey(name))
 	if record == nil {
 		return nil
 	}
-	s, c := newStep(name), decoder(record)
+	s, c := t.env.newStep(name), decoder(record)
 	s.code(&c)
 	return s
 }
@@ -61,8 +64,11 @@ func (t *Task) stepOf(attempt offset) *step {
 
 // findClaim returns nil if the token is unknown.
 func (t *Task) findClaim(k token) *claim {
-	if c := t.claims.get(k); c != nil || t.archive == nil || t.archive.end == 0 {
+	if c := t.claims.get(k); c != nil {
 		return c
+	}
+	if t.summarized() == 0 {
+		return t.shelvedClaim(k)
 	}
 	record := t.env.Store.Get(t.claimKey(k))
 	if record == nil {
@@ -115,7 +121,7 @@ func (t *Task) claimAsOf(at offset) *claim {
 	}
 	t.readKind(at, factGranted, &granted)
 	t.readKind(granted.attempt, factBegan, &began)
-	c := newClaim(&granted, strings.Clone(began.name), began.epoch)
+	c := t.env.newClaim(&granted, strings.Clone(began.name), began.epoch)
 	if latest.kind == factMoved {
 		c.status, c.last = latest.status, latest.at
 	}
@@ -124,20 +130,21 @@ func (t *Task) claimAsOf(at offset) *claim {
 
 // archivedHolders appends the archive's claims that overlap s and are not resident, from an
 // entry to the end of its bucket, until there are MaxRefusalClaims.
-func (t *Task) archivedHolders(holders []*claim, s *slot, next slotEntry) []*claim {
-	if t.archive == nil || s.from >= t.archive.horizon[next.bucket%spanClasses] || !t.mayHave(markOf(next.bucket)) {
+func (t *Task) archivedHolders(holders []*claim, s *slot, first slotEntry) []*claim {
+	if t.archive == nil || s.from >= t.archive.horizon[first.bucket%spanClasses] || !t.mayHave(markOf(first.bucket)) {
 		return holders
 	}
-	end := t.slotKey(slotEntry{bucket: next.bucket, from: s.to})
+	next, from, end := first, s.from, t.slotKey(slotEntry{bucket: first.bucket, from: s.to})
 	for more := true; more && len(holders) < MaxRefusalClaims; {
 		var hits []offset
+		room := MaxRefusalClaims - len(holders)
 		more = false
 		t.env.Store.Scan(t.slotKey(next), end, func(key, value []byte) bool {
 			next = parseSlotKey(next.bucket, key)
-			if more = len(holders)+len(hits) == MaxRefusalClaims; more {
+			if more = len(hits) == room; more {
 				return false
 			}
-			if c := decoder(value); next.from+int64(codeLength(&c, 0)) > s.from {
+			if c := decoder(value); next.from+int64(codeLength(&c, 0)) > from {
 				hits = append(hits, next.at)
 			}
 			return true

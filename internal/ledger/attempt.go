@@ -61,7 +61,7 @@ func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 			s.epoch, x.key.Name, s.name)
 	case beginGranted:
 		if s == nil {
-			s = newStep(r.Step)
+			s = x.env.newStep(r.Step)
 		} else if s.live() {
 			x.end(s, causeTakenOver, nil)
 		}
@@ -82,6 +82,7 @@ func (x *call) end(s *step, why cause, result []byte) {
 		}
 	}
 	x.record(&fact{kind: factEnded, attempt: s.began, cause: why, payload: result}, s, nil)
+	x.finished = x.finished || s.done()
 }
 
 func (x *call) release(a *v1.Attempt, why cause) *v1.Result {

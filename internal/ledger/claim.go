@@ -143,9 +143,10 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	case claimNoRoom:
 		return x.noRoom("decisions", s)
 	}
-	granted := c.state == claimed
-	response := &v1.ClaimResponse{Granted: granted, Claim: x.show(c), Differs: !granted && x.differs(c, r)}
-	return &v1.Result{Response: &v1.Result_Claim{Claim: response}}
+	a, granted := new(answer[v1.Result_Claim, v1.ClaimResponse, shownClaim]), c.state == claimed
+	a.result.Response, a.kind.Claim = &a.kind, &a.response
+	a.response.Granted, a.response.Claim, a.response.Differs = granted, x.showWhole(&a.part, c), !granted && x.differs(c, r)
+	return &a.result
 }
 
 func (t *Task) differs(c *claim, r *v1.ClaimRequest) bool {

@@ -33,7 +33,7 @@ func (t *Task) refold(f *fact) {
 	case factBorn, factSet, factClosed, factPassed:
 	case factBegan:
 		if f.epoch == 1 {
-			s = newStep(f.name)
+			s = t.env.newStep(f.name)
 		} else {
 			s = t.mustFindStep(f.name)
 		}
@@ -126,7 +126,7 @@ func (t *Task) foldEnded(f *fact, s *step, o Observer) {
 }
 
 func (t *Task) foldGranted(f *fact, s *step, o Observer) {
-	c := newClaim(f, s.name, s.epoch)
+	c := t.env.newClaim(f, s.name, s.epoch)
 	c.step = s
 	t.lastFence = c.fence
 	if c.subject == "" {
@@ -164,7 +164,7 @@ func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
 		c.step.last = f.at
 	}
 	if c.commitSeq != was.commitSeq || c.commitSeq != 0 && c.state == compensated && was.state != compensated {
-		t.effects = append(roomy(t.effects), f.at)
+		t.effects = append(t.effects, f.at)
 		t.lastEffect++
 	}
 	if o != nil && (c.state != was.state || c.flags.has(flagWatched) != was.flags.has(flagWatched)) {

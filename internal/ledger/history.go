@@ -40,7 +40,10 @@ func search(blocks []block, at offset) (int, bool) {
 }
 
 func (h *history) add(b block) {
-	h.blocks = append(h.blocks, b)
+	old := h.blocks
+	if h.blocks = append(old, b); len(old) == cap(old) {
+		clear(old) // The task's room must not keep them in memory.
+	}
 	h.resident += cap(b.data)
 	h.end = b.end()
 }
@@ -165,5 +168,6 @@ func (t *Task) trimHistory() {
 			h.resident += cap(b.data)
 		}
 	}
+	clear(h.blocks)
 	h.blocks = kept
 }

@@ -52,6 +52,9 @@ type Env struct {
 	Tuning   *Tuning  // Nil for the defaults.
 
 	scratch []byte // Reused for encoding. Nothing refers to it between two encodings.
+
+	spareSteps  spares[step]
+	spareClaims spares[claim]
 }
 
 // Tuning says how much of a task stays in memory. It changes no answer, so replicas may

@@ -57,8 +57,10 @@ func (x *call) commit(r *v1.CommitRequest) *v1.Result {
 	if !x.answer {
 		return nil
 	}
-	response := &v1.CommitResponse{Claim: x.show(c), Finished: r.Finish && s.finishedBy(a.Epoch)}
-	return &v1.Result{Response: &v1.Result_Commit{Commit: response}}
+	out := new(answer[v1.Result_Commit, v1.CommitResponse, shownClaim])
+	out.result.Response, out.kind.Commit = &out.kind, &out.response
+	out.response.Claim, out.response.Finished = x.showWhole(&out.part, c), r.Finish && s.finishedBy(a.Epoch)
+	return &out.result
 }
 
 // takeAsEvidence uses a Commit that is being refused. Even if it teaches nothing, the history

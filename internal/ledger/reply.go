@@ -74,9 +74,12 @@ func (x *call) beginResult(s *step) *v1.Result {
 	if !x.answer {
 		return nil
 	}
-	r := &v1.BeginResponse{Done: s.done(), Result: x.payload(s.result)}
-	if !r.Done {
-		r.Attempt = &v1.Attempt{Task: x.key.Name, Step: s.name, Epoch: s.epoch}
+	a := new(answer[v1.Result_Begin, v1.BeginResponse, v1.Attempt])
+	r := &a.response
+	a.result.Response, a.kind.Begin = &a.kind, r
+	if r.Done, r.Result = s.done(), x.payload(s.result); !r.Done {
+		r.Attempt = &a.part
+		a.part.Task, a.part.Step, a.part.Epoch = x.key.Name, s.name, s.epoch
 	}
 	decisions := slices.Clone(s.decisions)
 	slices.SortFunc(decisions, func(a, b decision) int { return cmp.Compare(a.at, b.at) })
@@ -90,7 +93,7 @@ func (x *call) beginResult(s *step) *v1.Result {
 		}
 	}
 	r.Inherited = x.showList(inherited, MaxListedClaims, MaxListedPayloadBytes)
-	return &v1.Result{Response: &v1.Result_Begin{Begin: r}}
+	return &a.result
 }
 
 func (t *Task) showDecision(at offset) *v1.Decision {
@@ -107,24 +110,44 @@ func (t *Task) brief(c *claim) ClaimView {
 	}
 }
 
-func (t *Task) show(c *claim) *v1.Claim {
-	shown := t.showBare(c)
+func (t *Task) show(c *claim) *v1.Claim { return t.showWhole(new(shownClaim), c) }
+
+func (t *Task) showWhole(s *shownClaim, c *claim) *v1.Claim {
+	shown := t.showIn(s, c)
 	shown.Request, shown.Receipt = t.payload(c.at), t.payload(c.receipt)
 	return shown
 }
 
+// An answer is the parts of a v1.Result, in one allocation.
+type answer[Kind, Response, Part any] struct {
+	result   v1.Result
+	kind     Kind
+	response Response
+	part     Part
+}
+
 // showBare leaves out the payloads.
 func (t *Task) showBare(c *claim) *v1.Claim {
-	shown := &v1.Claim{
-		Token: c.tokenText, Task: t.key.Name, Step: c.stepName, Epoch: c.epoch,
-		Intent: &v1.Intent{Kind: c.kind, Subject: c.subject},
-		Fence:  c.fence, State: v1.ClaimState(c.state), Provider: c.provider, Budget: c.budget, Amount: c.amount,
+	return t.showIn(new(shownClaim), c)
+}
+
+// A shownClaim is the parts of a v1.Claim, in one allocation.
+type shownClaim struct {
+	claim  v1.Claim
+	intent v1.Intent
+}
+
+func (t *Task) showIn(s *shownClaim, c *claim) *v1.Claim {
+	s.intent.Kind, s.intent.Subject = c.kind, c.subject
+	if c.spanned {
+		s.intent.Span = &v1.Span{From: c.from, To: c.to}
+	}
+	s.claim = v1.Claim{
+		Token: c.tokenText, Task: t.key.Name, Step: c.stepName, Epoch: c.epoch, Intent: &s.intent,
+		Fence: c.fence, State: v1.ClaimState(c.state), Provider: c.provider, Budget: c.budget, Amount: c.amount,
 		CommitSeq: c.commitSeq, CommitEpoch: c.commitEpoch, ClaimedAtMs: t.bornMs + c.claimedMs,
 	}
-	if c.spanned {
-		shown.Intent.Span = &v1.Span{From: c.from, To: c.to}
-	}
-	return shown
+	return &s.claim
 }
 
 // showList shows at most limit claims, with payloads for as long as they fit in room.

@@ -38,6 +38,7 @@ func Open(env *Env, key Key) *Task {
 		t.refold(&f)
 	}
 	h.saved = h.end
+	t.shelve()
 	t.trimHistory()
 	return t
 }
@@ -117,6 +118,7 @@ const effectsPerPage = 1024
 // spill archives what has changed since the last summary, unless the new summary holds it.
 func (t *Task) spill(w Writer) {
 	if t.archive == nil {
+		t.clearShelf()
 		t.archive = newArchive()
 	}
 	since := t.archive.end

@@ -46,7 +46,7 @@ type slotEntry struct {
 	bucket uint64
 	from   int64
 	at     offset
-	claim  *claim // In memory only.
+	to     int64 // In memory only.
 }
 
 const spanClasses = 16
@@ -69,7 +69,7 @@ func kindHash(kind string) uint32 { return uint32(xxhash.Sum64String(kind)) }
 
 // entries appends the claim's one or two index entries.
 func (c *claim) entries(list []slotEntry) []slotEntry {
-	entry := func(group uint64) slotEntry { return slotEntry{bucket(group, c.class()), c.from, c.at, c} }
+	entry := func(group uint64) slotEntry { return slotEntry{bucket(group, c.class()), c.from, c.at, c.to} }
 	bare, subjects, subject := c.groups()
 	if c.subject == "" {
 		return append(list, entry(bare))
@@ -95,7 +95,7 @@ func (t *Task) indexSlot(c *claim) {
 	}
 }
 
-// holders returns the claims that hold a slot which overlaps s: all the resident ones, and the
+// holders returns the claims that hold a slot which overlaps s: all that are in memory, and the
 // first MaxRefusalClaims of the archive's, which are all COMMITTED. The order is that of the
 // search, so the first MaxRefusalClaims of the result do not depend on what is resident.
 func (t *Task) holders(s *slot) []*claim {
@@ -109,15 +109,11 @@ func (t *Task) holders(s *slot) []*claim {
 			class := bits.TrailingZeros16(classes)
 			reach := min(uint64(math.MaxUint64)>>(60-4*class), uint64(s.from)^signBit)
 			first := slotEntry{bucket: bucket(g.group, class), from: s.from - int64(reach)}
-			t.slots.ascend(first, func(e slotEntry) bool {
-				if e.bucket != first.bucket || e.from >= s.to {
-					return false
+			for _, at := range t.slots.reaching(first, s.from, s.to) {
+				if c := t.claimAt(at); c.overlaps(s) {
+					resident = append(resident, c)
 				}
-				if e.claim.overlaps(s) {
-					resident = append(resident, e.claim)
-				}
-				return true
-			})
+			}
 			archived = t.archivedHolders(archived, s, first)
 		}
 	}

@@ -42,7 +42,7 @@ func (t *table[K, V]) add(key K, value *V) bool {
 	case t.big != nil:
 		t.big[key] = value
 	case len(t.flat) < flatEntries:
-		t.flat = append(roomy(t.flat), cell[K, V]{key, value})
+		t.flat = append(t.flat, cell[K, V]{key, value})
 	default:
 		t.big = map[K]*V{key: value}
 		for _, c := range t.flat {
@@ -51,6 +51,11 @@ func (t *table[K, V]) add(key K, value *V) bool {
 		t.flat = nil
 	}
 	return true
+}
+
+// drop removes the values of a flat table for which gone returns true.
+func (t *table[K, V]) drop(gone func(*V) bool) {
+	t.flat = slices.DeleteFunc(t.flat, func(c cell[K, V]) bool { return gone(c.value) })
 }
 
 // values come in no particular order.
@@ -67,14 +72,6 @@ func (t *table[K, V]) values() iter.Seq[*V] {
 			}
 		}
 	}
-}
-
-// roomy saves a slice the first few steps of its growth.
-func roomy[T any](s []T) []T {
-	if s == nil {
-		return make([]T, 0, 8)
-	}
-	return s
 }
 
 // A slotIndex is an ordered set. Its zero value is empty.
@@ -94,7 +91,7 @@ func (x *slotIndex) add(e slotEntry) {
 	if x.big != nil {
 		x.big.Set(e)
 	} else if i, there := slices.BinarySearchFunc(x.flat, e, byPlace); !there {
-		x.flat = slices.Insert(roomy(x.flat), i, e)
+		x.flat = slices.Insert(x.flat, i, e)
 	}
 }
 
@@ -106,14 +103,23 @@ func (x *slotIndex) remove(e slotEntry) {
 	}
 }
 
-// ascend visits the entries from first on, until visit returns false.
-func (x *slotIndex) ascend(first slotEntry, visit func(slotEntry) bool) {
+// reaching returns the claims of first's bucket, from first on, whose spans overlap [from, to).
+func (x *slotIndex) reaching(first slotEntry, from, to int64) []offset {
+	var hits []offset
+	visit := func(e slotEntry) bool {
+		more := e.bucket == first.bucket && e.from < to
+		if more && e.to > from {
+			hits = append(hits, e.at)
+		}
+		return more
+	}
 	if x.big != nil {
 		x.big.Ascend(first, visit)
-		return
+		return hits
 	}
 	i, _ := slices.BinarySearchFunc(x.flat, first, byPlace)
 	for i < len(x.flat) && visit(x.flat[i]) {
 		i++
 	}
+	return hits
 }

@@ -88,8 +88,9 @@ type claim struct {
 }
 
 // newClaim copies the terms out of a granted fact, in one allocation for all the names.
-func newClaim(f *fact, stepName string, epoch uint64) *claim {
-	c := &claim{at: f.at, last: f.at, terms: f.terms, stepName: stepName, epoch: epoch, claimedMs: f.ms}
+func (e *Env) newClaim(f *fact, stepName string, epoch uint64) *claim {
+	c := e.spareClaims.take()
+	c.at, c.last, c.terms, c.stepName, c.epoch, c.claimedMs = f.at, f.at, f.terms, stepName, epoch, f.ms
 	c.status = status{state: claimed, amount: f.status.amount, movedMs: f.ms}
 	text := c.token.text()
 	names := string(text[:]) + c.kind + c.subject + c.provider + c.budget
@@ -136,8 +137,9 @@ type step struct {
 	firstClaim     [1]stepClaim
 }
 
-func newStep(name string) *step {
-	s := &step{name: strings.Clone(name)}
+func (e *Env) newStep(name string) *step {
+	s := e.spareSteps.take()
+	s.name = strings.Clone(name)
 	s.attemptIDs, s.decisions, s.claims = s.firstAttemptID[:0], s.firstDecision[:0], s.firstClaim[:0]
 	return s
 }

@@ -12,10 +12,13 @@ import (
 // Task is the state of one task.
 //
 // A step or claim is resident, which means held in steps or claims, if it is live or active
-// or has changed since the last summary. Any other is in the archive. A lookup tries memory
-// first and may return a copy from the archive, which only fold makes resident. So the
-// archive's record of something resident is never read, and may be stale.
+// or has changed since the last summary, unless it is on the shelf. Any other is in the archive.
+// A lookup tries the residents first, and may return a copy from the shelf or the archive, which
+// only fold makes resident. So their record of something resident is never read, and may be stale.
 type Task struct {
+	// Keeper is for whoever holds the task, to find its own record from an Observer.
+	Keeper any
+
 	env     *Env
 	key     Key
 	history history
@@ -28,6 +31,20 @@ type Task struct {
 	effects  []offset // The facts of the newest effects, up to lastEffect.
 	attempts int      // Live ones.
 	facts    int      // Since the last summary.
+	shelf    []shelved
+
+	room room
+}
+
+// room is where a task's lists start out, so that an ordinary one is a single object.
+type room struct {
+	steps   [1]cell[string, step]
+	claims  [1]cell[token, claim]
+	active  [1]*claim
+	blocks  [3]block
+	slots   [6]slotEntry
+	effects [6]offset
+	shelf   [12]shelved
 }
 
 type residents struct {
@@ -54,7 +71,13 @@ type totals struct {
 
 // New returns a task that is known to have no records. It does not read the store until it
 // has been saved.
-func New(env *Env, key Key) *Task { return &Task{env: env, key: key} }
+func New(env *Env, key Key) *Task {
+	t := &Task{env: env, key: key}
+	r := &t.room
+	t.steps.flat, t.claims.flat, t.active, t.history.blocks = r.steps[:0], r.claims[:0], r.active[:0], r.blocks[:0]
+	t.slots.flat, t.effects, t.shelf = r.slots[:0], r.effects[:0], r.shelf[:0]
+	return t
+}
 
 // Key names the task.
 func (t *Task) Key() Key { return t.key }
@@ -71,7 +94,7 @@ func (t *Task) Attempts() int { return t.attempts }
 
 // Footprint is roughly the task's bytes of memory.
 func (t *Task) Footprint() int {
-	n := taskWeight + t.weight + t.history.resident + 8*cap(t.effects)
+	n := taskWeight + t.weight + t.history.resident + 8*len(t.effects) + 32*len(t.shelf)
 	if t.closure != nil {
 		n += len(t.closure.note)
 	}
@@ -87,6 +110,7 @@ type call struct {
 	unixMs   int64
 	answer   bool
 	waitable bool // It was refused for a reason that may pass.
+	finished bool // A step did.
 }
 
 // Apply performs a prepared writing operation, an Expiry, a Settlement, a close or an upkeep.
@@ -98,6 +122,9 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	before := t.history.end
 	x := call{Task: t, unixMs: unixMs, answer: answer}
 	result := x.perform(cmd)
+	if x.finished {
+		t.shelve()
+	}
 	return Outcome{Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: t.history.end != before}
 }
 

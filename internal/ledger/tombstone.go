@@ -49,7 +49,7 @@ func (t *Task) shrinksAtMs() int64 {
 func (x *call) shrink() {
 	x.closure.note = ""
 	*x.Task = Task{
-		env: x.env, key: x.key, upkeepMs: x.upkeepMs,
+		Keeper: x.Keeper, env: x.env, key: x.key, upkeepMs: x.upkeepMs,
 		tomb:   &tombstone{shrunkAtMs: x.unixMs, leftovers: true},
 		totals: totals{bornMs: x.bornMs, lastFence: x.lastFence, lastEffect: x.lastEffect, closure: x.closure},
 	}

@@ -29,7 +29,8 @@ type cache struct {
 type entry struct {
 	chain.Link[entry]
 	task      *ledger.Task
-	idleBytes int // its part of the cache's, or 0 while it is busy
+	lease     *lease // of one of its attempts; see leadership.findLease
+	idleBytes int    // its part of the cache's, or 0 while it is busy
 	dirty     bool
 	listed    bool // as live, in the store
 	stirred   bool // the leader has yet to look at its parked requests
@@ -60,10 +61,16 @@ func (c *cache) load() {
 		return true
 	})
 	for _, key := range live {
-		e := &entry{task: ledger.Open(c.env, key), listed: true}
-		c.entries[key] = e
+		e := c.add(ledger.Open(c.env, key))
+		e.listed = true
 		c.busy.Push(e)
 	}
+}
+
+func (c *cache) add(task *ledger.Task) *entry {
+	e := &entry{task: task}
+	task.Keeper, c.entries[task.Key()] = e, e
+	return e
 }
 
 func (c *cache) get(key ledger.Key) *entry { return c.fetch(key, false) }
@@ -81,8 +88,7 @@ func (c *cache) fetch(key ledger.Key, unstored bool) *entry {
 		if unstored {
 			open = ledger.New
 		}
-		e = &entry{task: open(c.env, key)}
-		c.entries[key] = e
+		e = c.add(open(c.env, key))
 		c.rest(e)
 	case e.idleBytes > 0:
 		c.rouse(e)

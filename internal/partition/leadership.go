@@ -19,8 +19,7 @@ type leadership struct {
 	// leadership of the partition.
 	reign uint64
 
-	leases   map[leaseKey]*lease
-	expiries timers[*lease]
+	leases
 
 	waiting  map[ledger.Key][]*waiter
 	timeouts timers[*waiter]
@@ -39,7 +38,7 @@ func newLeadership(p *Partition, term uint64) *leadership {
 		Partition: p,
 		term:      term,
 		reign:     p.replica.Applied().Index,
-		leases:    map[leaseKey]*lease{},
+		leases:    leases{moreLeases: map[leaseKey]*lease{}, turnedTo: p.host.Now() / leaseTick},
 		waiting:   map[ledger.Key][]*waiter{},
 		queues:    map[chores.Provider]*chores.Queue{},
 		stuck:     newStuck(p.host.Now()),
@@ -100,7 +99,7 @@ func (l *leadership) tickChores(now time.Duration) {
 
 func (l *leadership) status() *v1.StatusResponse {
 	status := &v1.StatusResponse{Partitions: []*v1.PartitionStatus{{
-		Replicas: []*v1.ReplicaStatus{{LiveAttempts: uint64(len(l.leases))}},
+		Replicas: []*v1.ReplicaStatus{{LiveAttempts: uint64(l.liveAttempts)}},
 	}}}
 	for _, p := range l.providers {
 		if queued, out, limit := l.queues[p].Status(); queued+out > 0 {

@@ -9,32 +9,75 @@ import (
 	"intentledger/internal/wire"
 )
 
+const (
+	leaseTick = 10 * time.Millisecond
+	// A lease is looked at at least once in this many ticks, so an ended one is soon let go.
+	wheelSlots = 512
+)
+
+// leases keeps the leader's attempts alive. Every running lease is in one slot of a wheel. A
+// renewal or an end only changes the lease, and is noticed when its slot comes up.
+type leases struct {
+	liveAttempts int
+	moreLeases   map[leaseKey]*lease // those that are not the one in their task's entry
+	wheel        [wheelSlots][]*lease
+	turnedTo     time.Duration // in ticks
+}
+
 // leaseKey can hold the task by address, because a live task stays in memory.
 type leaseKey struct {
-	task  *ledger.Task
+	entry *entry // nil once the attempt has ended
 	step  string
 	epoch uint64
 }
 
-// lease keeps an attempt alive. A renewal only moves until; the timer finds out when it
-// fires. A lease with no timer has run out, and its expiry is on its way through the log.
 type lease struct {
-	timer
 	leaseKey
-	length time.Duration
-	until  time.Duration
+	reign   uint64
+	length  time.Duration
+	until   time.Duration
+	expired bool // and its expiry is on its way through the log
 }
 
-func (l *leadership) grantLease(t *ledger.Task, step string, epoch uint64, length time.Duration) {
-	granted := &lease{leaseKey: leaseKey{t, step, epoch}, length: length, until: l.host.Now() + length}
-	l.leases[granted.leaseKey] = granted
-	l.expiries.add(granted, granted.until)
+// ownLease ignores one that an earlier leadership has left in the entry.
+func (l *leadership) ownLease(e *entry) *lease {
+	if e.lease == nil || e.lease.reign != l.reign {
+		return nil
+	}
+	return e.lease
 }
 
-func (l *leadership) endLease(t *ledger.Task, step string, epoch uint64) {
-	key := leaseKey{t, step, epoch}
-	l.expiries.remove(l.leases[key])
-	delete(l.leases, key)
+func (l *leadership) findLease(key leaseKey) *lease {
+	if held := l.ownLease(key.entry); held != nil && held.leaseKey == key {
+		return held
+	}
+	return l.moreLeases[key]
+}
+
+func (l *leadership) grantLease(e *entry, step string, epoch uint64, length time.Duration) {
+	granted := &lease{leaseKey: leaseKey{e, step, epoch}, reign: l.reign, length: length, until: l.host.Now() + length}
+	if l.liveAttempts++; l.ownLease(e) == nil {
+		e.lease = granted
+	} else {
+		l.moreLeases[granted.leaseKey] = granted
+	}
+	l.watchLease(granted)
+}
+
+func (l *leadership) watchLease(held *lease) {
+	tick := min((held.until+leaseTick-1)/leaseTick, l.turnedTo+wheelSlots-1)
+	slot := &l.wheel[max(tick, l.turnedTo+1)%wheelSlots]
+	*slot = append(*slot, held)
+}
+
+func (l *leadership) endLease(key leaseKey) {
+	held := l.findLease(key)
+	if l.liveAttempts--; held == key.entry.lease {
+		key.entry.lease = nil
+	} else {
+		delete(l.moreLeases, key)
+	}
+	held.leaseKey = leaseKey{}
 }
 
 func (l *leadership) renew(namespace string, request *v1.RenewRequest) *v1.RenewResponse {
@@ -43,12 +86,12 @@ func (l *leadership) renew(namespace string, request *v1.RenewRequest) *v1.Renew
 	for _, a := range request.Attempts {
 		var held *lease
 		if e := l.tasks.entries[ledger.Key{Namespace: namespace, Name: a.Task}]; e != nil {
-			held = l.leases[leaseKey{e.task, a.Step, a.Epoch}]
+			held = l.findLease(leaseKey{e, a.Step, a.Epoch})
 		}
 		switch {
 		case held == nil:
 			response.Fenced = append(response.Fenced, a)
-		case held.place == 0:
+		case held.expired:
 			response.Unreached = append(response.Unreached, a)
 		default:
 			held.until = now + held.length
@@ -58,23 +101,36 @@ func (l *leadership) renew(namespace string, request *v1.RenewRequest) *v1.Renew
 }
 
 func (l *leadership) extendLeases(now time.Duration) {
-	for _, held := range l.expiries {
-		held.until = now + held.length
+	for _, slot := range &l.wheel {
+		for _, held := range slot {
+			held.until = now + held.length
+		}
 	}
 }
 
 func (l *leadership) expireLeases(now time.Duration) {
-	for held, ok := l.expiries.next(now); ok; held, ok = l.expiries.next(now) {
-		l.expiries.remove(held)
-		if held.until > now {
-			l.expiries.add(held, held.until)
-			continue
+	for l.turnedTo < now/leaseTick {
+		l.turnedTo++
+		slot := &l.wheel[l.turnedTo%wheelSlots]
+		for _, held := range *slot {
+			switch {
+			case held.entry == nil:
+			case held.until > now:
+				l.watchLease(held)
+			default:
+				l.expire(held)
+			}
 		}
-		l.host.LeaseExpired()
-		key := held.task.Key()
-		expiry := &wire.Expiry{Attempt: &v1.Attempt{Task: key.Name, Step: held.step, Epoch: held.epoch}, Term: l.term}
-		l.replica.Propose(&replica.Request{
-			Command: &wire.Command{Namespace: key.Namespace, Kind: &wire.Command_Expiry{Expiry: expiry}},
-		})
+		*slot = nil
 	}
+}
+
+func (l *leadership) expire(held *lease) {
+	held.expired = true
+	l.host.LeaseExpired()
+	key := held.entry.task.Key()
+	expiry := &wire.Expiry{Attempt: &v1.Attempt{Task: key.Name, Step: held.step, Epoch: held.epoch}, Term: l.term}
+	l.replica.Propose(&replica.Request{
+		Command: &wire.Command{Namespace: key.Namespace, Kind: &wire.Command_Expiry{Expiry: expiry}},
+	})
 }

@@ -237,13 +237,13 @@ type observer struct{ p *Partition }
 
 func (o observer) AttemptBegan(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
 	if lead := o.p.lead; lead != nil {
-		lead.grantLease(t, step, epoch, time.Duration(leaseMs)*time.Millisecond)
+		lead.grantLease(t.Keeper.(*entry), step, epoch, time.Duration(leaseMs)*time.Millisecond)
 	}
 }
 
 func (o observer) AttemptEnded(t *ledger.Task, step string, epoch uint64) {
 	if lead := o.p.lead; lead != nil {
-		lead.endLease(t, step, epoch)
+		lead.endLease(leaseKey{t.Keeper.(*entry), step, epoch})
 	}
 }
 

@@ -14,7 +14,7 @@ func (p *Partition) AddVitals(v *tally.Vitals) {
 		return
 	}
 	v.Led++
-	v.LiveAttempts += len(l.leases)
+	v.LiveAttempts += l.liveAttempts
 	for state, count := range l.stuck.counts {
 		v.Claims[state] += count
 	}

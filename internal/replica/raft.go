@@ -6,6 +6,7 @@ import (
 	"log"
 	"math"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -180,6 +181,8 @@ func (r *Replica) deliver(responses []*pb.Message) {
 	}
 }
 
+var decoders = sync.Pool{New: func() any { return new(wire.BatchDecoder) }}
+
 func (r *Replica) apply(e *pb.Entry) {
 	r.applied = storage.Point{Index: e.GetIndex(), Term: e.GetTerm()}
 	r.unsaved += len(e.Data)
@@ -192,11 +195,14 @@ func (r *Replica) apply(e *pb.Entry) {
 		p := r.takeProposal(len(e.Data))
 		r.machine.Apply(e.GetTerm(), p.batch, p.requests)
 	default:
-		var batch wire.Batch
-		if err := batch.UnmarshalVTUnsafe(e.Data); err != nil {
+		decoder := decoders.Get().(*wire.BatchDecoder)
+		batch, err := decoder.Decode(e.Data)
+		if err != nil {
 			panic(fmt.Errorf("group %d, entry %d: %w: %w", r.group, e.GetIndex(), storage.ErrDamaged, err))
 		}
-		r.machine.Apply(e.GetTerm(), &batch, nil)
+		r.machine.Apply(e.GetTerm(), batch, nil)
+		decoder.Release()
+		decoders.Put(decoder)
 	}
 	if mine && !r.serving && len(r.proposals) == 0 {
 		r.startServing()

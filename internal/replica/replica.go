@@ -60,6 +60,7 @@ type Machine interface {
 	// Load replaces what is in memory with what is in the store.
 	Load()
 	// Apply runs a committed entry. requests is nil, or parallel to the batch's commands.
+	// It keeps neither the batch nor a Begin, Claim or Commit.
 	Apply(term uint64, batch *wire.Batch, requests []*Request)
 	// Save adds all changes since the last Save to b. Saved follows once they are readable.
 	Save(b *storage.Batch)

@@ -14,6 +14,9 @@ import (
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/wire"
 )
 
 // Both codecs rely on Connect handing them a *bytes.Buffer, which it reuses afterwards.
@@ -45,15 +48,17 @@ func (binaryCodec) MarshalWrite(ctx context.Context, dst io.Writer, msg any) err
 	return err
 }
 
-// UnmarshalRead copies every field. Pointing into one copy of the message would be faster,
-// but a single parked operation would then hold its whole batch in memory, uncounted.
 func (binaryCodec) UnmarshalRead(_ context.Context, src io.Reader, msg any) error {
 	m, data := msg.(vtMessage), src.(*bytes.Buffer).Bytes()
 	var found census
 	if err := found.add(data, shapeOf(m.ProtoReflect().Descriptor())); err != nil {
 		return err
 	}
-	if err := decode(data, found.parts, m.UnmarshalVT); err != nil || !found.unknownFields {
+	unmarshal := m.UnmarshalVT
+	if batch, ok := m.(*v1.ExchangeRequest); ok {
+		unmarshal = func(data []byte) error { return wire.DecodeExchange(data, batch) }
+	}
+	if err := decode(data, found.parts, unmarshal); err != nil || !found.unknownFields {
 		return err
 	}
 	// A newer client's fields must not reach the log: this version would ignore them, and a

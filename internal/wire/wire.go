@@ -22,7 +22,9 @@ func Failed(err *v1.Error) *v1.Result {
 
 // ForOp wraps a client's operation as a command.
 func ForOp(namespace string, op *v1.Op) *Command {
-	return &Command{Namespace: namespace, Kind: &Command_Op{Op: op}}
+	command := new(commandParts).wrap(op)
+	command.Namespace = namespace
+	return command
 }
 
 // Encode marshals a message. Generated code cannot fail at that.
