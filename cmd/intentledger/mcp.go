@@ -58,6 +58,10 @@ func runMCP(ctx context.Context, args []string) error {
 		if key, err = certs.ReadText(*keyFile); err != nil {
 			return err
 		}
+		// The SDK would fall back on the environment's key, whose namespace may hold other tasks.
+		if len(key) == 0 {
+			return usagef("--key-file: %s is empty", *keyFile)
+		}
 	}
 	if len(addrs) == 0 {
 		addrs = list{"127.0.0.1:7400"}

@@ -24,10 +24,14 @@ import (
 // TestMain lets this program be an upstream on standard input and output.
 func TestMain(m *testing.M) {
 	if slices.Contains(os.Args, "be-the-upstream") {
+		if os.Getenv("INTENTLEDGER_KEY") != "" {
+			panic("the upstream was given the ledger's key")
+		}
 		_ = hotels.New().Server.Run(context.Background(), &mcp.StdioTransport{})
 		return
 	}
 	os.Unsetenv("INTENTLEDGER_CA")
+	os.Unsetenv("INTENTLEDGER_KEY")
 	m.Run()
 }
 
@@ -42,6 +46,8 @@ type world struct {
 	config    object
 	client    *mcp.ClientOptions
 	protocol  string // The agent's; by default the newest.
+	// The proxy gets these as well.
+	flags, env []string
 }
 
 // newWorld starts from the configuration that the guide shows. Providers get names of their
@@ -87,9 +93,10 @@ func (w *world) command(flags ...string) *exec.Cmd {
 	if err := os.WriteFile(file, config, 0o600); err != nil {
 		w.Fatal(err)
 	}
-	args := append([]string{"mcp", "--config", file, "--addr", strings.Join(w.addrs, ",")}, flags...)
+	args := slices.Concat([]string{"mcp", "--config", file, "--addr", strings.Join(w.addrs, ",")}, w.flags, flags)
 	cmd := exec.Command(clustertest.Binary(w, "intentledger"), args...)
 	cmd.Env = append(os.Environ(), "HOTELS_URL="+w.url, "TRIP_ID="+w.trip, "GORACE=atexit_sleep_ms=0")
+	cmd.Env = append(cmd.Env, w.env...)
 	return cmd
 }
 
@@ -110,7 +117,7 @@ func (w *world) start() *agent {
 	}
 	w.Cleanup(func() {
 		session.Close()
-		if w.Failed() || strings.Contains(log.String(), "DATA RACE") || strings.Contains(log.String(), "panic") {
+		if w.Failed() || strings.Contains(log.String(), "DATA RACE") || strings.Contains(log.String(), "panic") || strings.Contains(log.String(), "ilk_") {
 			w.Errorf("the proxy logged:\n%s", log)
 		}
 	})
