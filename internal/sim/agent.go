@@ -57,8 +57,9 @@ func (g *agent) run(rank uint64) {
 // begin returns nil if there is no attempt to run.
 func (g *agent) begin(r *v1.BeginRequest) *v1.BeginResponse {
 	r.Task, r.Step, r.AttemptId = g.task, g.step, g.unique("a")
-	began := g.do(r).GetBegin()
-	if g.done = g.done || began.GetDone(); began.GetAttempt() == nil {
+	result := g.do(r)
+	began := result.GetBegin()
+	if g.done = g.done || began.GetDone() || refusedAsClosed(result); began.GetAttempt() == nil {
 		return nil
 	}
 	g.attempt = began.Attempt

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -25,6 +26,7 @@ func (a *actor) audit() {
 	a.demand(healWithin+a.now, a.unsettledClaim)
 	for _, t := range a.trips {
 		a.auditTrip(t)
+		a.auditClosure(t)
 	}
 	a.closed = true
 	a.demand(healWithin, a.unansweredCall)
@@ -50,10 +52,13 @@ func (w *world) unsettledClaim() string {
 	}
 	for _, t := range w.trips {
 		task := w.model.task(t.task)
-		for _, c := range task.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask().Open {
+		for _, c := range task.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask().GetOpen() {
 			if c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE {
 				return sprintf("%v is not settled", c)
 			}
+		}
+		if what := w.unfinishedClosure(task); what != "" {
+			return what
 		}
 		for _, b := range t.bookings {
 			if c := task.Claim(b.token); b.late && c.GetState() == v1.ClaimState_CLAIM_STATE_VOID {
@@ -108,10 +113,12 @@ func (w *world) laggingReplica() string {
 	return ""
 }
 
-// auditTrip reads a task as a client, and holds it to the providers' books.
+// auditTrip reads a task as a client, and holds it to the providers' books. A tombstone is
+// held to them by what it had just before it shrank.
 func (a *actor) auditTrip(t *trip) {
 	var held []*booking
-	for _, e := range a.do(&v1.ListEffectsRequest{Task: t.task, Limit: ledger.MaxListLimit}).GetListEffects().Effects {
+	effects := a.do(&v1.ListEffectsRequest{Task: t.task, Limit: ledger.MaxListLimit}).GetListEffects()
+	for _, e := range cmp.Or(effects, a.model.task(t.task).lastEffects).Effects {
 		c := e.Claim
 		b := a.orderOf(c).provider.books[c.Token]
 		switch {
@@ -126,6 +133,7 @@ func (a *actor) auditTrip(t *trip) {
 		}
 	}
 	task := a.do(&v1.GetTaskRequest{Task: t.task}).GetGetTask()
+	task = cmp.Or(task, a.model.task(t.task).lastState)
 	var spent, reserved int64
 	for _, b := range t.bookings {
 		listed := slices.Contains(held, b)

@@ -30,7 +30,7 @@ type trip struct {
 	bookings []*booking
 }
 
-// stepRun is a step, which the orchestrator delivers until some agent reports it done.
+// stepRun is a step, which the orchestrator delivers until some agent reports it done, or its task closed.
 type stepRun struct {
 	*trip
 	step       string
@@ -57,6 +57,9 @@ func (w *world) startClients() {
 	}
 	w.employ("sitter", (*actor).sit)
 	w.spawn("reader", (*actor).read)
+	if w.closes {
+		w.spawn("reviewer", (*actor).review)
+	}
 }
 
 // employ starts an actor that must end once the world is healed.
@@ -75,7 +78,9 @@ func (a *actor) planTrips() {
 		if len(a.trips) > 0 && a.chance(0.3) {
 			t = pick(a.dice, a.trips...)
 		} else {
-			t = a.setUpTrip()
+			if t = a.setUpTrip(); a.closes && a.chance(0.7) {
+				a.employ("closer", func(a *actor) { a.closeLater(t) })
+			}
 		}
 		var steps []*stepRun
 		for range 1 + a.IntN(2) {

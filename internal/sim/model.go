@@ -27,14 +27,17 @@ type model struct {
 type modelTask struct {
 	*ledger.Task
 	open []*window
+	// What a tombstone last held.
+	lastEffects *v1.ListEffectsResponse
+	lastState   *v1.GetTaskResponse
 }
 
 // window collects the answers that an open call may be given.
 type window struct {
 	task    *modelTask
-	read    *v1.Op
+	read    *wire.Command
 	matches func(*wire.Command) bool // for a write: is this a copy of it?
-	answers []*v1.Result
+	answers []*wire.Reply
 }
 
 type claimLife struct {
@@ -61,7 +64,7 @@ func (m *model) task(name string) *modelTask {
 
 func (m *model) apply(by reign, term uint64, batch *wire.Batch) {
 	for _, c := range batch.Commands {
-		name := c.GetOp().Task() + c.GetSettlement().GetFinding().GetTask()
+		name := c.GetOp().Task() + c.GetSettlement().GetFinding().GetTask() + c.GetReview().Task()
 		if expiry := c.GetExpiry(); expiry != nil {
 			if name = expiry.Attempt.Task; expiry.Term != term {
 				continue
@@ -69,29 +72,56 @@ func (m *model) apply(by reign, term uint64, batch *wire.Batch) {
 			m.judgeExpiry(by, expiry.Attempt)
 		}
 		t := m.task(name)
+		if c.GetReview().GetUpkeep() != "" && !t.shrunk() {
+			t.lastEffects = t.Read(wire.OpOf(&v1.ListEffectsRequest{Task: name, Limit: ledger.MaxListLimit})).GetListEffects()
+			t.lastState = t.Read(wire.OpOf(&v1.GetTaskRequest{Task: name})).GetGetTask()
+		}
 		outcome := t.Apply(c, batch.UnixMs, true)
 		for _, w := range t.open {
 			if w.read == nil && w.matches(c) {
-				w.answers = append(w.answers, outcome.Result)
+				w.answers = append(w.answers, t.written(c, outcome.Result))
 			} else if w.read != nil && outcome.Changed {
-				w.answers = append(w.answers, t.Read(w.read))
+				w.answers = append(w.answers, t.answer(w.read))
 			}
 		}
 	}
 }
 
+func (t *modelTask) shrunk() bool { return t.Describe().Closure.GetShrunkAtMs() != 0 }
+
+// written is the reply to a write that has just been applied.
+func (t *modelTask) written(c *wire.Command, result *v1.Result) *wire.Reply {
+	if c.GetReview() != nil {
+		return &wire.Reply{Result: result, Review: &wire.ReviewReply{Task: t.Describe()}}
+	}
+	return &wire.Reply{Result: result}
+}
+
+// answer is the reply to a read.
+func (t *modelTask) answer(c *wire.Command) *wire.Reply {
+	switch r := c.GetReview(); {
+	case r.GetHistory() != nil:
+		page, refusal := t.History(r.GetHistory())
+		return &wire.Reply{Result: refusal, Review: &wire.ReviewReply{History: page}}
+	case r != nil:
+		return t.written(c, nil)
+	}
+	return &wire.Reply{Result: t.Read(c.GetOp())}
+}
+
 // expect is called when a call reaches a node, and returns what judges its reply.
 func (m *model) expect(c *wire.Command) func(*process, *wire.Reply) {
-	op := c.GetOp()
+	op, review := c.GetOp(), c.GetReview()
+	name := op.Task() + review.Task()
 	var windows []*window
 	switch {
 	case op.GetRenew() != nil:
 		return m.expectRenewal(op.GetRenew())
-	case op.GetGetTask() != nil || op.GetListEffects() != nil:
-		t := m.task(op.Task())
-		windows = []*window{{task: t, read: op, answers: []*v1.Result{t.Read(op)}}}
-	case op.Task() != "":
-		windows = []*window{{task: m.task(op.Task()), matches: c.CloneVT().EqualVT}}
+	case op.GetGetTask() != nil || op.GetListEffects() != nil || review.GetDescribe() != nil || review.GetHistory() != nil:
+		t := m.task(name)
+		windows = []*window{{task: t, read: c, answers: []*wire.Reply{t.answer(c)}}}
+	case name != "":
+		windows = []*window{{task: m.task(name), matches: c.CloneVT().EqualVT}}
 	}
 	for _, f := range op.GetSettle().GetFindings() {
 		windows = append(windows, &window{task: m.task(f.Task), matches: func(logged *wire.Command) bool {
@@ -117,7 +147,7 @@ func (m *model) expect(c *wire.Command) func(*process, *wire.Reply) {
 		case op.GetSettle() != nil:
 			m.judgeSettle(p, c, windows, reply.Result)
 		case len(windows) > 0:
-			m.judge(p, c, windows[0], reply.Result)
+			m.judge(p, c, windows[0], reply)
 		}
 	}
 }
@@ -126,13 +156,15 @@ func unknownProvider(r *v1.Result) bool {
 	return r.GetError().GetCode() == uint32(connect.CodeNotFound) && strings.HasPrefix(r.GetError().Message, "provider ")
 }
 
-func (m *model) judge(p *process, c *wire.Command, w *window, got *v1.Result) {
-	got = &v1.Result{Response: got.Response}
-	if !slices.ContainsFunc(w.answers, got.EqualVT) {
+func (m *model) judge(p *process, c *wire.Command, w *window, got *wire.Reply) {
+	result := &v1.Result{Response: got.Result.GetResponse()}
+	if !slices.ContainsFunc(w.answers, func(allowed *wire.Reply) bool {
+		return result.EqualVT(&v1.Result{Response: allowed.Result.GetResponse()}) && got.Review.EqualVT(allowed.Review)
+	}) {
 		m.fail(checkLinearizable, "%v answers %v\nwith %v\nbut while that call was open the log allowed only %v", p, c, got, w.answers)
 	}
 	m.count("check: answer linearized")
-	if reason := reasonOf(got); reason != 0 {
+	if reason := reasonOf(result); reason != 0 {
 		m.count("answer: " + short(reason))
 	}
 	if w.read == nil {
@@ -141,12 +173,19 @@ func (m *model) judge(p *process, c *wire.Command, w *window, got *v1.Result) {
 }
 
 func (m *model) judgeSettle(p *process, c *wire.Command, windows []*window, got *v1.Result) {
+	// A finding for a tombstone fails the call, whatever became of the others.
+	if i := slices.IndexFunc(windows, func(w *window) bool {
+		return slices.ContainsFunc(w.answers, func(allowed *wire.Reply) bool { return allowed.Result.GetError().EqualVT(got.GetError()) })
+	}); i >= 0 && got.GetError() != nil && windows[i].task.shrunk() {
+		m.count("answer: a finding for a tombstone")
+		return
+	}
 	claims := got.GetSettle().GetClaims()
 	if len(claims) != len(windows) {
 		m.fail(checkLinearizable, "%v answers %v\nwith %v", p, c, got)
 	}
 	for i, w := range windows {
-		m.judge(p, c, w, &v1.Result{Response: &v1.Result_Settle{Settle: &v1.SettleResponse{Claims: claims[i : i+1]}}})
+		m.judge(p, c, w, &wire.Reply{Result: &v1.Result{Response: &v1.Result_Settle{Settle: &v1.SettleResponse{Claims: claims[i : i+1]}}}})
 	}
 }
 

@@ -21,6 +21,7 @@ type taskRecord struct {
 	commits map[uint64]string       // acknowledged: the token at each seq
 	lastSeq uint64                  // the highest that anyone has heard of
 	effects map[uint64]*v1.Effect   // as they were read
+	closing
 }
 
 type stepRecord struct {
@@ -88,8 +89,11 @@ func (p *promises) sending(op *v1.Op) func(*v1.Result) {
 			c.reported = c.reported || f.Outcome != v1.Outcome_OUTCOME_UNKNOWN && f.Outcome != v1.Outcome_OUTCOME_THROTTLED
 		}
 	}
-	write := p.writing(op)
+	write, closed := p.writing(op), p.meetingClosure(op)
 	return func(result *v1.Result) {
+		if closed(result) {
+			return
+		}
 		judge(result)
 		write(result)
 		for _, c := range claimsIn(result) {
@@ -131,7 +135,7 @@ func (p *promises) writing(op *v1.Op) func(*v1.Result) {
 	}
 	s := p.step(a.Task, a.Step)
 	// A Finish may be a repeat of the very one that ended the attempt.
-	over := a.Epoch < s.topEpoch || a.Epoch <= s.ended && op.GetFinish() == nil
+	over := a.Epoch < s.topEpoch || (a.Epoch <= s.ended || p.task(a.Task).known) && op.GetFinish() == nil
 	return func(result *v1.Result) {
 		switch {
 		case over && result.GetError() == nil:
@@ -249,6 +253,9 @@ func (p *promises) made(b *booking) {
 	}
 	if t.limit != 0 && total > t.limit {
 		p.fail(checkBudget, "with %s, the effects of %s cost %d of %d", b.token, t.task, total, t.limit)
+	}
+	if p.task(t.task).settled {
+		p.fail(checkClosing, "%s lands at %v after %s was closed and settled", b.token, b.provider, t.task)
 	}
 	if p.step(t.task, b.step).done {
 		p.fail(checkFencing, "%s lands at %v after %s/%s was done", b.token, b.provider, t.task, b.step)

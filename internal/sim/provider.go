@@ -138,8 +138,9 @@ func (p *provider) cancel(c *v1.Claim) *v1.Finding {
 	case b == nil || !b.made:
 		p.fail(checkNoGuess, "%v is asked to cancel %v, which it never made", p, c)
 	case !b.late && !p.promises.token(c.Task, c.Token).cancelAsked:
-		p.fail(checkNoGuess, "%v is asked to cancel %v, which no agent wanted", p, c)
-	case b.firm:
+		p.promises.cancelledByClose(b, c)
+	}
+	if b.firm {
 		return &v1.Finding{Outcome: v1.Outcome_OUTCOME_KEPT}
 	}
 	p.tracef(p, "cancels %s", c.Token)

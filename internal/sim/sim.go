@@ -45,6 +45,7 @@ const (
 	checkFencing      = "promise 3"
 	checkReads        = "promise 4"
 	checkNoGuess      = "promise 5"
+	checkClosing      = "closing"
 	checkBudget       = "budget"
 	checkLinearizable = "linearizability"
 	checkAgreement    = "agreement"

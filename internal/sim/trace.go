@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/wire"
 )
 
 func (w *world) tracef(who any, format string, args ...any) {
@@ -27,7 +28,7 @@ func sprintf(format string, args ...any) string {
 		switch arg := arg.(type) {
 		case proto.Message:
 			shown[i] = describe(arg.ProtoReflect())
-		case []*v1.Result:
+		case []*wire.Reply:
 			var each []string
 			for _, r := range arg {
 				each = append(each, describe(r.ProtoReflect()))

@@ -108,4 +108,19 @@ var bugs = []bug{
 	{"a budget that forgets reservations", []edit{
 		{"ledger/budget.go", "total := b.reserved\n", "var total sum\n"},
 	}},
+	{"a close that leaves attempts running", []edit{
+		{"ledger/closing.go", "x.end(s, causeClosed, nil)", "_ = s"},
+	}},
+	{"a close that skips an effect", []edit{
+		{"ledger/closing.go", "t.closure.cursor = t.lastEffect", "t.closure.cursor = max(t.lastEffect, 1) - 1"},
+	}},
+	{"a close that cancels the oldest effect first", []edit{
+		{"ledger/closing.go", "next = c\n\t\t\t\tbreak\n\t\t\t}", "next = c\n}\nif next != nil {\ncontinue\n}"},
+	}},
+	{"a tombstone with a claim still open", []edit{
+		{"ledger/tombstone.go", " || len(t.active) > 0", ""},
+	}},
+	{"a tombstone that is lost when it leaves memory", []edit{
+		{"ledger/tombstone.go", "w.Put(own, c.buf)", "w.Delete(own)"},
+	}},
 }
