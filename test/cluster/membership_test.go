@@ -142,13 +142,20 @@ func TestALostNodeIsReplacedAndDoesNoHarmWhenItReturns(t *testing.T) {
 	l.awaitProgress()
 
 	must(t, lost.Terminate())
-	must(t, os.RemoveAll(lost.Data))
+	former := lost.Data + "-former"
+	must(t, os.Rename(lost.Data, former))
 	must(t, lost.Start())
-	until(t, "it has joined anew", func() bool {
+	takesPart := func() bool {
 		v := look(t, other)
 		holds, _ := v.count(lost)
 		return holds > 0 && v.whole()
-	})
+	}
+	until(t, "it has joined anew", takesPart)
+
+	must(t, lost.Kill())
+	must(t, errors.Join(os.RemoveAll(lost.Data), os.Rename(former, lost.Data), lost.Start()))
+	until(t, "it is rebuilt from its former self's disk", func() bool { return takesPart() && look(t, lost).whole() })
+	l.awaitProgress()
 	l.audit()
 }
 
