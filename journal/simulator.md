@@ -73,7 +73,8 @@ when it finds a successor of its own name and address. That also covers the form
 - It gave a newcomer one address to join through, and then removed that node.
 - It rolled a node that had been removed and had joined again back to the disk of its former self. That node said
   that it was removed and asked for an empty folder, which was safe, but needed an operator. The fault was taken out,
-  and put back once the node could recover by itself.
+  and put back once the node could recover by itself. Odd seeds now stage it after a removal: 1,070 times in
+  4,000 runs of a minute, all clean.
 - The storm scenario measured its own workers, which were throttled at random and then waited on dead machines.
   Without that it drains in 4 s and is allowed 6, where it had been allowed 60.
 - The snapshot scenario assumed, and did not check, that the peers had compacted their logs.

@@ -21,7 +21,9 @@ func (w *world) mayLoseData(m *machine) bool {
 		!slices.ContainsFunc(w.machines, func(other *machine) bool { return other != m && other.suspect })
 }
 
-func (m *machine) takeBackup() { m.backup = &backup{m.disk.Clone(), m.spoiled, m.storedID} }
+func (m *machine) copyDisk() *backup { return &backup{m.disk.Clone(), m.spoiled, m.storedID} }
+
+func (m *machine) takeBackup() { m.backup = m.copyDisk() }
 
 // wipe and restore are for a machine on which no process runs.
 func (m *machine) wipe() {

@@ -48,9 +48,28 @@ func (a *actor) drainNode(m *machine) {
 			a.sleep(a.between(0, 2*time.Second))
 			a.insist(drainCommand(m, true))
 		} else {
-			until(removeCommand(m))
+			former := m.copyDisk()
+			if until(removeCommand(m)); a.rejoins {
+				a.bringBack(m, former)
+			}
 		}
 	})
+}
+
+// bringBack starts a removed node on an empty disk, and later on one from before its removal.
+func (a *actor) bringBack(m *machine, former *backup) {
+	if a.sleep(a.between(0, time.Second)); a.healed || !a.history.removed(m) {
+		return
+	}
+	anyEnd(m)
+	m.wipe()
+	m.start()
+	if a.sleep(a.between(0, 3*time.Second)); a.mayLoseData(m) {
+		anyEnd(m)
+		m.backup = former
+		m.restore()
+		a.forAWhile(m.start)
+	}
 }
 
 // vouchNeedlessly speaks for a disk that has in fact lost nothing, which must do no harm.

@@ -36,6 +36,7 @@ type shape struct {
 	declines, firmness, flakiness float64
 	// lateCalls lets calls reach the lookup provider past its stated bound.
 	lateCalls bool
+	rejoins   bool // removed nodes join again
 	closes    bool // tasks are closed, at any point of their work
 }
 

@@ -24,7 +24,7 @@ var rareBranches = []string{
 	"log: giving up a replica", "log: installed a snapshot",
 	"log: the disk lacks entries that it once acknowledged; forcing an election",
 	"node: damage found, disk discarded", "node: rebuilt after losing data", "node: stopped by a disk error",
-	"person: settled a claim",
+	"node: a former member's disk discarded", "person: settled a claim",
 	"answer: CLOSED", "closed: keeping", "closed: cancelling", "closed: an effect cancelled", "closed: an effect kept", "closed: tombstone",
 }
 

@@ -41,6 +41,7 @@ func newWorld(seed uint64, o Options) *world {
 	w := &world{Options: o, dice: dice{rand.New(rand.NewPCG(seed, 0x51b))}, result: Result{Seed: seed, Counts: map[string]int{}}}
 	w.shape = drawShape(w.dice)
 	w.closes = seed%3 == 0 // A closed task stops early, so most runs leave theirs open.
+	w.rejoins = seed%2 == 1
 	if o.Length != 0 {
 		w.length = o.Length
 	}
