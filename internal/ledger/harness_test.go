@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/tidwall/btree"
@@ -33,6 +34,8 @@ func (s *memStore) Put(key, value []byte) {
 	s.puts++
 	s.pending = append(s.pending, func() { s.records.Set(k, v) })
 }
+
+func (s *memStore) PutLasting(key []byte, parts [][]byte) { s.Put(key, slices.Concat(parts...)) }
 
 func (s *memStore) Delete(key []byte) {
 	k := string(key)

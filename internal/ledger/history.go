@@ -129,21 +129,13 @@ func (t *Task) saveHistory(w Writer) {
 	h := &t.history
 	for i, _ := search(h.blocks, h.saved); h.saved < h.end; {
 		key := t.numberedKey(familyChunk, uint64(h.saved))
-		chunk := h.blocks[i].data[h.saved-h.blocks[i].at:]
-		first := i
-		for i++; i < len(h.blocks) && h.blocks[i].end()-h.saved <= offset(t.env.tuning().ChunkBytes); {
-			i++
+		parts := append(t.env.parts[:0], h.blocks[i].data[h.saved-h.blocks[i].at:])
+		for i++; i < len(h.blocks) && h.blocks[i].end()-h.saved <= offset(t.env.tuning().ChunkBytes); i++ {
+			parts = append(parts, h.blocks[i].data)
 		}
-		if i > first+1 {
-			c := t.env.encoder()
-			c.fixed(chunk)
-			for _, b := range h.blocks[first+1 : i] {
-				c.fixed(b.data)
-			}
-			chunk = t.env.encoded(c)
-		}
-		w.Put(key, chunk)
-		h.saved += offset(len(chunk))
+		w.PutLasting(key, parts)
+		clear(parts)
+		t.env.parts, h.saved = parts, h.blocks[i-1].end()
 	}
 }
 

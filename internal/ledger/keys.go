@@ -43,9 +43,6 @@ func (t *Task) familyKey(f family) []byte {
 	return append(c.buf, byte(f))
 }
 
-// familyEnd returns a key above all of a family's.
-func (t *Task) familyEnd(f family) []byte { return t.familyKey(f + 1) }
-
 func (t *Task) numberedKey(f family, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(t.familyKey(f), n)
 }

@@ -32,6 +32,8 @@ type Store interface {
 // Writer collects records that reach the Store atomically. It copies its arguments.
 type Writer interface {
 	Put(key, value []byte)
+	// PutLasting is Put for a value in parts whose bytes never change, and so need no copy yet.
+	PutLasting(key []byte, parts [][]byte)
 	Delete(key []byte)
 }
 
@@ -53,6 +55,7 @@ type Env struct {
 
 	scratch []byte // Reused for encoding. Nothing refers to it between two encodings.
 
+	parts       [][]byte // Reused for saving.
 	spareSteps  spares[step]
 	spareClaims spares[claim]
 }

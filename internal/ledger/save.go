@@ -5,33 +5,41 @@ import (
 	"slices"
 )
 
-// Open loads a task from the store: its summary, if it has one, and the facts after that. An
-// unknown task is empty, and costs one Get.
+// Open returns a task as the store has it.
 func Open(env *Env, key Key) *Task {
 	t := New(env, key)
+	t.Load()
+	return t
+}
+
+// Load reads a new task from the store: its summary, if it has one, and the facts after that. An
+// unknown task stays empty, and costs one Get.
+func (t *Task) Load() {
+	env := t.env
 	h := &t.history
 	defer h.release()
 	first := env.Store.Get(t.numberedKey(familyChunk, 0))
 	if first == nil {
-		return t
+		return
 	}
 	defer func() { t.upkeepMs = t.nextUpkeepMs() }()
 	if bytes.HasPrefix(first, []byte{tombstoneTag}) {
 		t.restoreTombstone(first)
-		return t
+		return
 	}
 	if record := env.Store.Get(t.familyKey(familySummary)); record != nil {
 		t.restore(record)
 	} else {
 		h.add(block{0, first})
 	}
-	env.Store.Scan(t.numberedKey(familyChunk, uint64(h.end)), t.familyEnd(familyChunk), func(key, value []byte) bool {
-		if offset(keyNumber(key)) != h.end {
-			panic(corrupt("the chunk at %d is missing", h.end))
+	// A scan would read a block of every table, where Bloom filters lead a Get to the right one.
+	for {
+		chunk := env.Store.Get(t.numberedKey(familyChunk, uint64(h.end)))
+		if len(chunk) == 0 {
+			break
 		}
-		h.add(block{h.end, bytes.Clone(value)})
-		return true
-	})
+		h.add(block{h.end, chunk})
+	}
 	for at := t.summarized(); at < h.end; {
 		var f fact
 		at = t.read(at, &f)
@@ -40,7 +48,6 @@ func Open(env *Env, key Key) *Task {
 	h.saved = h.end
 	t.shelve()
 	t.trimHistory()
-	return t
 }
 
 func (t *Task) restore(record []byte) {

@@ -72,11 +72,17 @@ type totals struct {
 // New returns a task that is known to have no records. It does not read the store until it
 // has been saved.
 func New(env *Env, key Key) *Task {
-	t := &Task{env: env, key: key}
+	t := &Task{}
+	t.Init(env, key)
+	return t
+}
+
+// Init is New for a zero task within something else, which must not be copied afterwards.
+func (t *Task) Init(env *Env, key Key) {
+	t.env, t.key = env, key
 	r := &t.room
 	t.steps.flat, t.claims.flat, t.active, t.history.blocks = r.steps[:0], r.claims[:0], r.active[:0], r.blocks[:0]
 	t.slots.flat, t.effects, t.shelf = r.slots[:0], r.effects[:0], r.shelf[:0]
-	return t
 }
 
 // Key names the task.

@@ -3,6 +3,7 @@ package partition
 import (
 	"encoding/binary"
 	"strings"
+	"unsafe"
 
 	"intentledger/internal/chain"
 	"intentledger/internal/ledger"
@@ -16,8 +17,8 @@ import (
 //
 //	'l' | uvarint length of namespace | namespace | task  ->  empty
 type cache struct {
-	env       *ledger.Env
-	entries   map[ledger.Key]*entry
+	env *ledger.Env
+	index
 	namespace string // of the last task to come in, which the next most likely shares
 	busy      chain.List[entry, *entry]
 	idle      chain.List[entry, *entry]
@@ -28,7 +29,9 @@ type cache struct {
 
 type entry struct {
 	chain.Link[entry]
-	task      *ledger.Task
+	task      ledger.Task
+	name      [32]byte // holds the task's, if that fits
+	sameHash  *entry
 	lease     *lease // of one of its attempts; see leadership.findLease
 	idleBytes int    // its part of the cache's, or 0 while it is busy
 	dirty     bool
@@ -54,22 +57,31 @@ func parseLiveKey(key []byte) ledger.Key {
 }
 
 func (c *cache) load() {
-	*c = cache{env: c.env, entries: map[ledger.Key]*entry{}}
+	*c = cache{env: c.env, index: index{byHash: map[uint64]*entry{}}}
 	var live []ledger.Key
 	c.env.Store.Scan([]byte{livePrefix}, []byte{livePrefix + 1}, func(key, _ []byte) bool {
 		live = append(live, parseLiveKey(key))
 		return true
 	})
 	for _, key := range live {
-		e := c.add(ledger.Open(c.env, key))
+		e := c.open(key, false)
 		e.listed = true
 		c.busy.Push(e)
 	}
 }
 
-func (c *cache) add(task *ledger.Task) *entry {
-	e := &entry{task: task}
-	task.Keeper, c.entries[task.Key()] = e, e
+// open copies the key.
+func (c *cache) open(key ledger.Key, unstored bool) *entry {
+	if key.Namespace != c.namespace {
+		c.namespace = strings.Clone(key.Namespace)
+	}
+	e := &entry{}
+	name := append(e.name[:0], key.Name...)
+	e.task.Init(c.env, ledger.Key{Namespace: c.namespace, Name: unsafe.String(unsafe.SliceData(name), len(name))})
+	if e.task.Keeper = e; !unstored {
+		e.task.Load()
+	}
+	c.add(e)
 	return e
 }
 
@@ -77,18 +89,10 @@ func (c *cache) get(key ledger.Key) *entry { return c.fetch(key, false) }
 
 // fetch does not read the store for a task that is known not to be stored.
 func (c *cache) fetch(key ledger.Key, unstored bool) *entry {
-	e := c.entries[key]
+	e := c.find(key)
 	switch {
 	case e == nil:
-		if key.Namespace != c.namespace {
-			c.namespace = strings.Clone(key.Namespace)
-		}
-		key = ledger.Key{Namespace: c.namespace, Name: strings.Clone(key.Name)}
-		open := ledger.Open
-		if unstored {
-			open = ledger.New
-		}
-		e = c.add(open(c.env, key))
+		e = c.open(key, unstored)
 		c.rest(e)
 	case e.idleBytes > 0:
 		c.rouse(e)
@@ -122,7 +126,8 @@ func (c *cache) changed(e *entry) {
 
 func (c *cache) save(w ledger.Writer) {
 	c.saving, c.dirty = c.dirty, c.saving
-	for _, e := range c.saving {
+	for i, e := range c.saving {
+		c.warmAhead(i)
 		e.dirty = false
 		e.task.Save(w)
 		switch live := e.task.Live(); {
@@ -136,7 +141,8 @@ func (c *cache) save(w ledger.Writer) {
 }
 
 func (c *cache) saved() {
-	for _, e := range c.saving {
+	for i, e := range c.saving {
+		c.warmAhead(i)
 		if e.task.Saved(); e.task.Purging() {
 			c.changed(e)
 		}
@@ -149,10 +155,18 @@ func (c *cache) saved() {
 	c.saving = c.saving[:0]
 }
 
+func (c *cache) warmAhead(i int) {
+	if i%warmAtOnce == 0 {
+		for _, e := range c.saving[i:min(i+warmAtOnce, len(c.saving))] {
+			c.sum += ledger.Touch(e)
+		}
+	}
+}
+
 func (c *cache) evict(limit int) {
 	for c.idleBytes > limit {
 		e := c.idle.First()
 		c.rouse(e)
-		delete(c.entries, e.task.Key())
+		c.remove(e)
 	}
 }

@@ -83,9 +83,13 @@ func (l *leadership) endLease(key leaseKey) {
 func (l *leadership) renew(namespace string, request *v1.RenewRequest) *v1.RenewResponse {
 	now := l.host.Now()
 	response := &v1.RenewResponse{}
-	for _, a := range request.Attempts {
+	key := func(a *v1.Attempt) ledger.Key { return ledger.Key{Namespace: namespace, Name: a.Task} }
+	for i, a := range request.Attempts {
+		if i%warmAtOnce == 0 {
+			warm(&l.tasks.index, request.Attempts[i:], key, func(e *entry) byte { return ledger.Touch(e.lease) })
+		}
 		var held *lease
-		if e := l.tasks.entries[ledger.Key{Namespace: namespace, Name: a.Task}]; e != nil {
+		if e := l.tasks.find(key(a)); e != nil {
 			held = l.findLease(leaseKey{e, a.Step, a.Epoch})
 		}
 		switch {

@@ -59,7 +59,7 @@ func (p *Partition) Saved() {
 
 // Digest summarizes a task, for comparing replicas.
 func (p *Partition) Digest(task ledger.Key) uint64 {
-	if e := p.tasks.entries[task]; e != nil {
+	if e := p.tasks.find(task); e != nil {
 		return e.task.Digest()
 	}
 	return ledger.Open(p.tasks.env, task).Digest()
@@ -103,6 +103,9 @@ func (p *Partition) Apply(term uint64, batch *wire.Batch, requests []*replica.Re
 		newTasks = nil
 	}
 	for i, command := range batch.Commands {
+		if i%warmAtOnce == 0 {
+			warm(&p.tasks.index, batch.Commands[i:], taskKey, func(e *entry) byte { return e.task.Warm() })
+		}
 		unstored := len(newTasks) > 0 && int(newTasks[0]) == i
 		if unstored {
 			newTasks = newTasks[1:]
@@ -127,7 +130,7 @@ func (p *Partition) Apply(term uint64, batch *wire.Batch, requests []*replica.Re
 		}
 		if settlement := command.GetSettlement(); settlement != nil {
 			p.lead.tracker.Found(p.host.Now(), e.task.Key(), settlement.Finding)
-			p.lead.stuck.found(e.task, settlement.Finding)
+			p.lead.stuck.found(&e.task, settlement.Finding)
 		}
 		switch {
 		case !answer:
@@ -178,7 +181,7 @@ func (p *Partition) Serve(q *replica.Request) {
 
 // Underway reports whether a command is for a task that is at work, in a few steps at once.
 func (p *Partition) Underway(c *wire.Command) bool {
-	e := p.tasks.entries[taskKey(c)]
+	e := p.tasks.find(taskKey(c))
 	return e != nil && !e.task.Empty() && e.task.Attempts() < wideTask
 }
 

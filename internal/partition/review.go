@@ -21,7 +21,7 @@ func (p *Partition) readReview(c *wire.Command) *wire.Reply {
 	if query := r.GetWaiting(); query != nil {
 		return &wire.Reply{Review: &wire.ReviewReply{Waiting: p.lead.listStuck(c.Namespace, query)}}
 	}
-	task := p.tasks.get(taskKey(c)).task
+	task := &p.tasks.get(taskKey(c)).task
 	if request := r.GetHistory(); request != nil {
 		page, refusal := task.History(request)
 		return &wire.Reply{Result: refusal, Review: &wire.ReviewReply{History: page}}

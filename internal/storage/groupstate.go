@@ -75,44 +75,15 @@ func (g *GroupState) must(err error) {
 	}
 }
 
-// Batch is a set of changes to one group. It copies its arguments, and is written at most once.
-type Batch struct {
-	kv    KVBatch
-	space uint32
-	key   []byte // Scratch.
-	size  int
-}
-
-// NewBatch returns an empty batch, which must not be written after an Install or a Drop.
-func (g *GroupState) NewBatch() *Batch { return g.state.newBatch(g.space()) }
-
-func (s *State) newBatch(space uint32) *Batch { return &Batch{kv: s.kv.NewBatch(), space: space} }
-
-// Put sets a record.
-func (b *Batch) Put(key, value []byte) {
-	b.key = appendKey(b.key[:0], spacePrefix, b.space, key)
-	b.kv.Put(b.key, value)
-	b.size += len(key) + len(value)
-}
-
-// Delete removes a record.
-func (b *Batch) Delete(key []byte) {
-	b.key = appendKey(b.key[:0], spacePrefix, b.space, key)
-	b.kv.Delete(b.key)
-	b.size += len(key)
-}
-
-// Size returns the bytes of all keys and values so far.
-func (b *Batch) Size() int { return b.size }
-
 // Write applies b and moves the mark, atomically. It is durable after the next Flush. LANE.
 func (g *GroupState) Write(b *Batch, m Mark) error {
 	if b.space != g.space() {
 		panic(fmt.Sprintf("storage: group %d is given a batch from before its last Install or Drop", g.id))
 	}
 	v := storedVersion(b.space, m)
-	b.kv.Put(groupKey(g.id), v.encode())
-	if err := b.kv.Commit(); err != nil {
+	changes := b.build(g.state.kv)
+	changes.Put(groupKey(g.id), v.encode())
+	if err := changes.Commit(); err != nil {
 		return fmt.Errorf("write the state of group %d: %w", g.id, err)
 	}
 	g.version.Store(v)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ type pebbleKV struct {
 	dirty     atomic.Bool // There were commits since the last Flush.
 	snapshots sync.Map    // Its keys are the open ones.
 	reclaimer reclaimer
+	finder    finder
 
 	failed    context.Context // Its cause is the first failure.
 	fail      context.CancelCauseFunc
@@ -72,7 +74,7 @@ func openPebble(f folder) (*pebbleKV, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
-	p.pebbleReader = pebbleReader{p.db}
+	p.pebbleReader, p.finder.reader = pebbleReader{p.db}, p.db
 	p.reclaimer.ctx, p.reclaimer.cancel = context.WithCancel(p.failed)
 	return p, nil
 }
@@ -113,6 +115,8 @@ func (p *pebbleKV) await(until context.Context, call func() error) error {
 
 func (p *pebbleKV) guard(call func() error) error { return p.await(p.failed, call) }
 
+func (p *pebbleKV) Get(key []byte) ([]byte, error) { return p.finder.get(key) }
+
 func (p *pebbleKV) Flush() error {
 	if !p.dirty.Swap(false) {
 		return context.Cause(p.failed)
@@ -130,7 +134,7 @@ func (p *pebbleKV) Close() error {
 		for s := range p.snapshots.Range {
 			_ = s.(pebbleSnapshot).Close()
 		}
-		return p.db.Close()
+		return errors.Join(p.finder.outdate(), p.db.Close())
 	})
 }
 
@@ -158,20 +162,10 @@ func (s pebbleSnapshot) Close() error {
 
 type pebbleReader struct{ reader pebble.Reader }
 
-// Get goes through an iterator, because Pebble's own Get ignores the Bloom filters of the last
-// level, where most keys are.
 func (r pebbleReader) Get(key []byte) ([]byte, error) {
-	it, err := r.reader.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return nil, classify(err)
-	}
-	var value []byte
-	if it.SeekPrefixGE(key) {
-		if value, err = it.ValueAndErr(); err == nil {
-			value = append([]byte{}, value...)
-		}
-	}
-	return value, closeIterator(it, err)
+	f := finder{reader: r.reader}
+	value, err := f.get(key)
+	return value, cmp.Or(err, f.outdate())
 }
 
 func (r pebbleReader) Scan(lo, hi []byte, backward bool, visit func(key, value []byte) bool) (err error) {

@@ -9,7 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-func (p *pebbleKV) NewBatch() KVBatch { return &pebbleBatch{batch: p.db.NewBatch(), kv: p} }
+func (p *pebbleKV) NewBatch() KVBatch {
+	return &pebbleBatch{batch: p.db.NewBatch(pebble.WithMaxRetainedSizeBytes(4 << 20)), kv: p}
+}
 
 // pebbleBatch drops the errors of its changes: only an indexed batch returns any.
 type pebbleBatch struct {
@@ -28,7 +30,9 @@ func (b *pebbleBatch) DeleteRange(lo, hi []byte) {
 
 func (b *pebbleBatch) Commit() error {
 	b.kv.dirty.Store(true)
-	if err := b.kv.guard(func() error { return errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close()) }); err != nil {
+	if err := b.kv.guard(func() error {
+		return errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close(), b.kv.finder.outdate())
+	}); err != nil {
 		return err
 	}
 	for _, r := range b.cleared {

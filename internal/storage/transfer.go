@@ -123,11 +123,11 @@ func (im *Import) Add(data []byte) error {
 	case im.ended || im.begun && len(im.next) == 0 || !bytes.Equal(p.cursor, im.next):
 		return fmt.Errorf("%w: it is not the next one", ErrBadPage)
 	}
-	b := im.group.state.newBatch(im.space)
+	b := &Batch{space: im.space}
 	for i := 0; i < len(p.records); i += 2 {
-		b.Put(p.records[i], p.records[i+1])
+		b.PutLasting(p.records[i], p.records[i+1:i+2])
 	}
-	if err := b.kv.Commit(); err != nil {
+	if err := b.build(im.group.state.kv).Commit(); err != nil {
 		return fmt.Errorf("store a snapshot page of group %d: %w", im.group.id, err)
 	}
 	im.begun, im.origin, im.next = true, p.origin, bytes.Clone(p.next)

@@ -1,0 +1,46 @@
+package ledger
+
+import "unsafe"
+
+// A task that has waited seconds for its agent is in none of the processor's caches, and a
+// command would wait for each of its parts in turn. Misses that do not depend on each other
+// overlap, though. So a caller with many commands first warms all their tasks, a layer at a time.
+//
+// The functions here change nothing. Their results only keep the compiler from dropping the loads.
+
+const cacheLine = 64
+
+// Touch reads a byte of each cache line of a value, which may be nil.
+func Touch[T any](value *T) byte {
+	if value == nil {
+		return 0
+	}
+	return touchBytes(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
+}
+
+func touchBytes(b []byte) (sum byte) {
+	for i := 0; i < len(b); i += cacheLine {
+		sum += b[i]
+	}
+	return sum
+}
+
+// Warm touches what the task's next command will most likely use: its newest step and claim, and
+// the history around its end. The task itself should have been touched.
+func (t *Task) Warm() (sum byte) {
+	if steps := t.steps.flat; len(steps) > 0 {
+		newest := steps[len(steps)-1]
+		sum += Touch(newest.value) + newest.key[0]
+	}
+	if claims := t.claims.flat; len(claims) > 0 {
+		sum += Touch(claims[len(claims)-1].value)
+	} else if slots := t.slots.flat; len(slots) > 0 {
+		sum += Touch(&slots[0]) + Touch(&slots[len(slots)/2]) + Touch(&slots[len(slots)-1])
+	}
+	if blocks := t.history.blocks; len(blocks) > 0 {
+		const reach = 6 * cacheLine
+		data := blocks[len(blocks)-1].data
+		sum += touchBytes(data[max(len(data)-reach, 0):min(len(data)+reach, cap(data))])
+	}
+	return sum
+}

@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
+// Batch is a set of changes to one group, which is written at most once. It is filled on the loop,
+// so it leaves the copying of large values, and all that the KV does, to the lane.
+type Batch struct {
+	space   uint32
+	changes []change
+	parts   [][]byte // Of all values.
+	copies  []byte   // Room for the next key or small value.
+	size    int
+}
+
+type change struct {
+	key        []byte
+	first, end int // Its value's parts.
+	deletes    bool
+}
+
+const copiesBytes = 4 << 10
+
+// NewBatch returns an empty batch, which must not be written after an Install or a Drop.
+func (g *GroupState) NewBatch() *Batch { return &Batch{space: g.space()} }
+
+func (b *Batch) copyOf(data []byte) []byte {
+	if len(data) > cap(b.copies) {
+		b.copies = make([]byte, 0, max(len(data), copiesBytes))
+	}
+	data = append(b.copies, data...)
+	b.copies = data[len(data):]
+	return data
+}
+
+// Put sets a record. It copies its arguments.
+func (b *Batch) Put(key, value []byte) { b.PutLasting(key, [][]byte{b.copyOf(value)}) }
+
+// PutLasting sets a record to the concatenation of parts, whose bytes must never change.
+func (b *Batch) PutLasting(key []byte, parts [][]byte) {
+	b.changes = append(b.changes, change{key: b.copyOf(key), first: len(b.parts), end: len(b.parts) + len(parts)})
+	b.parts = append(b.parts, parts...)
+	b.size += len(key)
+	for _, part := range parts {
+		b.size += len(part)
+	}
+}
+
+// Delete removes a record.
+func (b *Batch) Delete(key []byte) {
+	b.PutLasting(key, nil)
+	b.changes[len(b.changes)-1].deletes = true
+}
+
+// Size returns the bytes of all keys and values so far.
+func (b *Batch) Size() int { return b.size }
+
+// build goes in the order of the keys, in which the KV finds their places faster.
+func (b *Batch) build(kv KV) KVBatch {
+	order := make([]int, len(b.changes))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(i, j int) int { return cmp.Or(bytes.Compare(b.changes[i].key, b.changes[j].key), i-j) })
+	out := kv.NewBatch()
+	var key, joined []byte
+	for _, i := range order {
+		c := b.changes[i]
+		key = appendKey(key[:0], spacePrefix, b.space, c.key)
+		switch parts := b.parts[c.first:c.end]; {
+		case c.deletes:
+			out.Delete(key)
+		case len(parts) == 1:
+			out.Put(key, parts[0])
+		default:
+			joined = joined[:0]
+			for _, part := range parts {
+				joined = append(joined, part...)
+			}
+			out.Put(key, joined)
+		}
+	}
+	return out
+}
