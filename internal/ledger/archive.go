@@ -42,7 +42,7 @@ func (t *Task) findStep(name string) *step {
 	if record == nil {
 		return nil
 	}
-	s, c := t.env.newStep(name), decoder(record)
+	s, c := new(step).init(strings.Clone(name)), decoder(record)
 	s.code(&c)
 	return s
 }
@@ -121,7 +121,7 @@ func (t *Task) claimAsOf(at offset) *claim {
 	}
 	t.readKind(at, factGranted, &granted)
 	t.readKind(granted.attempt, factBegan, &began)
-	c := t.env.newClaim(&granted, strings.Clone(began.name), began.epoch)
+	c := t.initClaim(new(claim), &granted, t.keepText(began.name), began.epoch)
 	if latest.kind == factMoved {
 		c.status, c.last = latest.status, latest.at
 	}

@@ -61,7 +61,7 @@ func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 			s.epoch, x.key.Name, s.name)
 	case beginGranted:
 		if s == nil {
-			s = x.env.newStep(r.Step)
+			s = x.newStep(r.Step)
 		} else if s.live() {
 			x.end(s, causeTakenOver, nil)
 		}

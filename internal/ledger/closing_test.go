@@ -151,7 +151,7 @@ func TestBigTaskShrinksToOneRecordAFewAtATime(t *testing.T) {
 			t.Fatalf("in round %d a late retry got %s", rounds, got)
 		}
 	}
-	if n := r.store.records.Len(); rounds < 3 || n != 2 || r.Footprint() > 1000 || ledger.Open(r.env, other.Key()).Digest() != other.Digest() {
+	if n := r.store.records.Len(); rounds < 3 || n != 2 || r.Footprint() > 1500 || ledger.Open(r.env, other.Key()).Digest() != other.Digest() {
 		t.Fatalf("after %d rounds there are %d records and %d bytes in memory, or the neighbour is hurt", rounds, n, r.Footprint())
 	}
 }

@@ -101,7 +101,7 @@ func (t *Task) event(at offset) *v1.Event {
 	case factGranted:
 		c := t.claimAsOf(at)
 		e.Kind, e.Claim = v1.EventKind_EVENT_KIND_GRANTED, t.showBare(c)
-		e.Text = fmt.Sprintf("was granted %s: %s at %s", c.tokenText, c.what(), c.provider)
+		e.Text = fmt.Sprintf("was granted %s: %s at %s", c.tokenText(), c.what(), c.provider)
 	case factMoved:
 		t.showMove(&f, e)
 	case factAccounted:
@@ -111,7 +111,7 @@ func (t *Task) event(at offset) *v1.Event {
 		// and these fields never change after a commit.
 		now := t.findClaim(c.token)
 		e.Claim.State, e.Claim.CommitSeq, e.Claim.CommitEpoch, e.Claim.Amount = v1.ClaimState(committed), now.commitSeq, now.commitEpoch, now.amount
-		e.Text = fmt.Sprintf("kept %s, which epoch %d had claimed", c.tokenText, c.epoch)
+		e.Text = fmt.Sprintf("kept %s, which epoch %d had claimed", c.tokenText(), c.epoch)
 	case factClosed:
 		e.Kind, e.Text = v1.EventKind_EVENT_KIND_CLOSED, fmt.Sprintf("closed by %s, %s%s", f.actor, closingWords(f.cancel), noteWords(f.note))
 	default:
@@ -158,7 +158,7 @@ func (t *Task) showMove(f *fact, e *v1.Event) {
 	case f.cause == causeFail && c.state == void:
 		why = "reported a declined call"
 	}
-	e.Text = fmt.Sprintf("%s: %s is %v", why, c.tokenText, c.state)
+	e.Text = fmt.Sprintf("%s: %s is %v", why, c.tokenText(), c.state)
 	if c.flags.has(flagWatched) {
 		e.Text += ", and watched"
 	}

@@ -7,7 +7,7 @@ import (
 
 // Rough bytes of memory, with the maps and indexes that refer to each.
 const (
-	taskWeight  = 900
+	taskWeight  = 1400
 	stepWeight  = 300
 	claimWeight = 400
 )
@@ -21,9 +21,22 @@ func (x *call) record(f *fact, s *step, c *claim) {
 		x.fold(&born, nil, nil, nil)
 	}
 	f.ms = x.unixMs - x.bornMs
-	x.write(f)
+	if x.write(f); f.kind == factBegan || f.kind == factDecided || f.kind == factGranted {
+		x.read(f.at, f) // Now its names are the history's.
+	}
 	x.fold(f, s, c, x.env.Observer)
 }
+
+// keepText makes a name from the history fit to keep. A small task drops none of its history, so
+// its names need no memory of their own.
+func (t *Task) keepText(name string) string {
+	if t.history.end < smallHistoryBytes {
+		return name
+	}
+	return strings.Clone(name)
+}
+
+const smallHistoryBytes = 64 << 10
 
 // refold applies a fact that was read back.
 func (t *Task) refold(f *fact) {
@@ -33,7 +46,7 @@ func (t *Task) refold(f *fact) {
 	case factBorn, factSet, factClosed, factPassed:
 	case factBegan:
 		if f.epoch == 1 {
-			s = t.env.newStep(f.name)
+			s = t.newStep(f.name)
 		} else {
 			s = t.mustFindStep(f.name)
 		}
@@ -48,7 +61,7 @@ func (t *Task) refold(f *fact) {
 }
 
 // Except for shrink, only fold changes what a task would answer. It judges nothing, so a
-// history means the same under the rules of any release. It copies the names that it keeps.
+// history means the same under the rules of any release. The names in f must be the history's own.
 func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 	t.facts++
 	if t.closure != nil || f.kind == factClosed {
@@ -72,7 +85,7 @@ func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 	case factEnded:
 		t.foldEnded(f, s, o)
 	case factDecided:
-		s.setDecision(decision{key: strings.Clone(f.name), at: f.at, size: len(f.name) + len(f.payload)})
+		s.setDecision(decision{key: t.keepText(f.name), at: f.at, size: len(f.name) + len(f.payload)})
 	case factGranted:
 		t.foldGranted(f, s, o)
 	case factMoved:
@@ -101,6 +114,9 @@ func (s *step) weight() int {
 }
 
 func (t *Task) foldBegan(f *fact, s *step, o Observer) {
+	if s.epoch == 0 {
+		s.name = t.keepText(f.name)
+	}
 	t.keepStep(s)
 	t.attempts++
 	s.began, s.epoch, s.leaseMs, s.rank = f.at, f.epoch, f.leaseMs, max(s.rank, f.number)
@@ -126,7 +142,11 @@ func (t *Task) foldEnded(f *fact, s *step, o Observer) {
 }
 
 func (t *Task) foldGranted(f *fact, s *step, o Observer) {
-	c := t.env.newClaim(f, s.name, s.epoch)
+	c := &t.room.claim
+	if c.at != 0 {
+		c = new(claim)
+	}
+	t.initClaim(c, f, s.name, s.epoch)
 	c.step = s
 	t.lastFence = c.fence
 	if c.subject == "" {

@@ -98,7 +98,7 @@ func (t *Task) blockAt(at offset) block {
 	return h.fetched[i]
 }
 
-// read decodes the fact at an offset into f, which must be zero, and returns the offset of
+// read decodes the fact at an offset into f, which must be zero or that same fact, and returns the offset of
 // the next. The fact's names and payload share the history's memory.
 func (t *Task) read(at offset, f *fact) offset {
 	data := t.bytesAt(at)

@@ -55,9 +55,7 @@ type Env struct {
 
 	scratch []byte // Reused for encoding. Nothing refers to it between two encodings.
 
-	parts       [][]byte // Reused for saving.
-	spareSteps  spares[step]
-	spareClaims spares[claim]
+	parts [][]byte // Reused for saving.
 }
 
 // Tuning says how much of a task stays in memory. It changes no answer, so replicas may

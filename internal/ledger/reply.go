@@ -55,7 +55,7 @@ func (x *call) unknownToken(token string) *v1.Result {
 
 // String is a clause for a refusal's message.
 func (c *claim) String() string {
-	return fmt.Sprintf("claim %s (%s; step %s, epoch %d) is %v", c.tokenText, c.what(), c.stepName, c.epoch, c.state)
+	return fmt.Sprintf("claim %s (%s; step %s, epoch %d) is %v", c.tokenText(), c.what(), c.stepName, c.epoch, c.state)
 }
 
 // what is the claim's intent in words.
@@ -104,7 +104,7 @@ func (t *Task) showDecision(at offset) *v1.Decision {
 
 func (t *Task) brief(c *claim) ClaimView {
 	return ClaimView{
-		Token: c.tokenText, Provider: c.provider, Step: c.stepName,
+		Token: c.tokenText(), Provider: c.provider, Step: c.stepName,
 		State: v1.ClaimState(c.state), Watched: c.flags.has(flagWatched),
 		ClaimedAtMs: t.bornMs + c.claimedMs, MovedAtMs: t.bornMs + c.movedMs,
 	}
@@ -143,7 +143,7 @@ func (t *Task) showIn(s *shownClaim, c *claim) *v1.Claim {
 		s.intent.Span = &v1.Span{From: c.from, To: c.to}
 	}
 	s.claim = v1.Claim{
-		Token: c.tokenText, Task: t.key.Name, Step: c.stepName, Epoch: c.epoch, Intent: &s.intent,
+		Token: c.tokenText(), Task: t.key.Name, Step: c.stepName, Epoch: c.epoch, Intent: &s.intent,
 		Fence: c.fence, State: v1.ClaimState(c.state), Provider: c.provider, Budget: c.budget, Amount: c.amount,
 		CommitSeq: c.commitSeq, CommitEpoch: c.commitEpoch, ClaimedAtMs: t.bornMs + c.claimedMs,
 	}

@@ -51,7 +51,7 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 	}
 	if seen := s.seq(c); r.Seq < seen {
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "seq %d is below %d, which this attempt has sent for claim %s",
-			r.Seq, seen, c.tokenText)
+			r.Seq, seen, c.tokenText())
 	} else if r.Seq > seen {
 		x.record(&fact{kind: factSequenced, attempt: s.began, claim: c.at, number: r.Seq}, s, nil)
 	}

@@ -17,30 +17,7 @@ type shelved struct {
 	at   uint32 // The fact that finished the step, or the claim's latest.
 }
 
-const (
-	maxShelved = 64
-	maxSpares  = 256
-)
-
-// spares are objects that no task refers to any more.
-type spares[T any] []*T
-
-func (s *spares[T]) take() *T {
-	last := len(*s) - 1
-	if last < 0 {
-		return new(T)
-	}
-	spare := (*s)[last]
-	*s = (*s)[:last]
-	return spare
-}
-
-func (s *spares[T]) give(spare *T) {
-	if len(*s) < maxSpares {
-		*spare = *new(T)
-		*s = append(*s, spare)
-	}
-}
+const maxShelved = 64
 
 // shelve puts away the steps that are done and their settled claims. No call may be under way.
 func (t *Task) shelve() {
@@ -52,7 +29,7 @@ func (t *Task) shelve() {
 			return false
 		}
 		t.shelf, t.weight = append(t.shelf, shelved{tokenMark(c.token), uint32(c.last)}), t.weight-claimWeight
-		t.env.spareClaims.give(c)
+		*c = claim{} // It may be the room's.
 		return true
 	})
 	t.steps.drop(func(s *step) bool {
@@ -60,7 +37,7 @@ func (t *Task) shelve() {
 			return false
 		}
 		t.shelf, t.weight = append(t.shelf, shelved{stepMark(s.name), uint32(s.result)}), t.weight-s.weight()
-		t.env.spareSteps.give(s)
+		*s = step{}
 		return true
 	})
 }
@@ -72,7 +49,7 @@ func (t *Task) takeDown(r shelved) (*step, *claim) {
 		return nil, t.claimAsOf(last.at)
 	}
 	t.readKind(last.attempt, factBegan, &began)
-	s := t.env.newStep(began.name)
+	s := new(step).init(t.keepText(began.name))
 	s.epoch, s.result, s.last = began.epoch, last.at, last.at
 	return s, nil
 }

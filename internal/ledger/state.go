@@ -77,7 +77,7 @@ type claim struct {
 	last offset // Its latest fact.
 	terms
 	status
-	tokenText string
+	text      string // See tokenText.
 	stepName  string
 	epoch     uint64
 	claimedMs int64
@@ -87,18 +87,23 @@ type claim struct {
 	activeIndex     int
 }
 
-// newClaim copies the terms out of a granted fact, in one allocation for all the names.
-func (e *Env) newClaim(f *fact, stepName string, epoch uint64) *claim {
-	c := e.spareClaims.take()
+// initClaim takes the terms from a granted fact that was read from the history.
+func (t *Task) initClaim(c *claim, f *fact, stepName string, epoch uint64) *claim {
 	c.at, c.last, c.terms, c.stepName, c.epoch, c.claimedMs = f.at, f.at, f.terms, stepName, epoch, f.ms
 	c.status = status{state: claimed, amount: f.status.amount, movedMs: f.ms}
-	text := c.token.text()
-	names := string(text[:]) + c.kind + c.subject + c.provider + c.budget
-	c.tokenText, names = names[:len(text)], names[len(text):]
 	for _, name := range [...]*string{&c.kind, &c.subject, &c.provider, &c.budget} {
-		*name, names = names[:len(*name)], names[len(*name):]
+		*name = t.keepText(*name)
 	}
 	return c
+}
+
+// tokenText is made when first needed, which on a follower is never.
+func (c *claim) tokenText() string {
+	if c.text == "" {
+		text := c.token.text()
+		c.text = string(text[:])
+	}
+	return c.text
 }
 
 // active claims may have work ahead of them, and never leave memory.
@@ -137,9 +142,16 @@ type step struct {
 	firstClaim     [1]stepClaim
 }
 
-func (e *Env) newStep(name string) *step {
-	s := e.spareSteps.take()
-	s.name = strings.Clone(name)
+// newStep is for a step that is about to begin, and then gets a name that it may keep.
+func (t *Task) newStep(name string) *step {
+	if s := &t.room.step; s.epoch == 0 {
+		return s.init(name)
+	}
+	return new(step).init(name)
+}
+
+func (s *step) init(name string) *step {
+	s.name = name
 	s.attemptIDs, s.decisions, s.claims = s.firstAttemptID[:0], s.firstDecision[:0], s.firstClaim[:0]
 	return s
 }

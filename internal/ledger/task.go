@@ -36,8 +36,10 @@ type Task struct {
 	room room
 }
 
-// room is where a task's lists start out, so that an ordinary one is a single object.
+// room is where a task's parts start out, so that an ordinary one is a single object.
 type room struct {
+	step    step  // Free while its epoch is 0.
+	claim   claim // Free while it has no offset.
 	steps   [1]cell[string, step]
 	claims  [1]cell[token, claim]
 	active  [1]*claim

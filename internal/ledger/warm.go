@@ -25,16 +25,10 @@ func touchBytes(b []byte) (sum byte) {
 	return sum
 }
 
-// Warm touches what the task's next command will most likely use: its newest step and claim, and
+// Warm touches what the task's next command will most likely use beyond its room: its slots, and
 // the history around its end. The task itself should have been touched.
 func (t *Task) Warm() (sum byte) {
-	if steps := t.steps.flat; len(steps) > 0 {
-		newest := steps[len(steps)-1]
-		sum += Touch(newest.value) + newest.key[0]
-	}
-	if claims := t.claims.flat; len(claims) > 0 {
-		sum += Touch(claims[len(claims)-1].value)
-	} else if slots := t.slots.flat; len(slots) > 0 {
+	if slots := t.slots.flat; len(slots) > len(t.room.slots) {
 		sum += Touch(&slots[0]) + Touch(&slots[len(slots)/2]) + Touch(&slots[len(slots)-1])
 	}
 	if blocks := t.history.blocks; len(blocks) > 0 {

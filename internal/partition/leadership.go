@@ -55,6 +55,12 @@ func (l *leadership) Claim(task ledger.Key, token string) *v1.Claim {
 	return l.tasks.get(task).task.Claim(token)
 }
 
+// ClaimMoved implements ledger.Observer.
+func (l *leadership) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
+	l.tracker.Moved(l.host.Now(), l.host.UnixMs(), t.Key(), c)
+	l.stuck.moved(l.host.Now(), t, c)
+}
+
 // queue returns the chores of a provider that the node has checked to exist.
 func (l *leadership) queue(namespace, name string) *chores.Queue {
 	queue := l.queues[chores.Provider{Namespace: namespace, Name: name}]

@@ -54,7 +54,9 @@ func (l *leadership) findLease(key leaseKey) *lease {
 	return l.moreLeases[key]
 }
 
-func (l *leadership) grantLease(e *entry, step string, epoch uint64, length time.Duration) {
+// AttemptBegan implements ledger.Observer.
+func (l *leadership) AttemptBegan(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
+	e, length := t.Keeper.(*entry), time.Duration(leaseMs)*time.Millisecond
 	granted := &lease{leaseKey: leaseKey{e, step, epoch}, reign: l.reign, length: length, until: l.host.Now() + length}
 	if l.liveAttempts++; l.ownLease(e) == nil {
 		e.lease = granted
@@ -70,7 +72,9 @@ func (l *leadership) watchLease(held *lease) {
 	*slot = append(*slot, held)
 }
 
-func (l *leadership) endLease(key leaseKey) {
+// AttemptEnded implements ledger.Observer.
+func (l *leadership) AttemptEnded(t *ledger.Task, step string, epoch uint64) {
+	key := leaseKey{t.Keeper.(*entry), step, epoch}
 	held := l.findLease(key)
 	if l.liveAttempts--; held == key.entry.lease {
 		key.entry.lease = nil

@@ -41,7 +41,7 @@ type Partition struct {
 // New returns the machine of a replica whose records are in store.
 func New(cluster string, r *replica.Replica, store ledger.Store, tuning *ledger.Tuning, host Host) *Partition {
 	p := &Partition{host: host, replica: r}
-	p.tasks.env = &ledger.Env{Cluster: cluster, Store: store, Observer: observer{p}, Tuning: tuning}
+	p.tasks.env = &ledger.Env{Cluster: cluster, Store: store, Tuning: tuning}
 	return p
 }
 
@@ -206,14 +206,16 @@ func renewed(response *v1.RenewResponse) *wire.Reply {
 // Lead implements replica.Machine.
 func (p *Partition) Lead(term uint64) {
 	p.lead = newLeadership(p, term)
+	p.tasks.env.Observer = p.lead
 	for e := range p.tasks.busy.All() {
-		e.task.Replay(observer{p})
+		e.task.Replay(p.lead)
 	}
 }
 
 // Follow implements replica.Machine.
 func (p *Partition) Follow() {
 	lead := p.lead
+	p.tasks.env.Observer = nil
 	p.lead = nil
 	lead.bounceParked()
 }
@@ -232,27 +234,5 @@ func (p *Partition) Tick() {
 func (p *Partition) Resumed() {
 	if p.lead != nil {
 		p.lead.extendLeases(p.host.Now())
-	}
-}
-
-// observer passes the ledger's news to the leader's soft state.
-type observer struct{ p *Partition }
-
-func (o observer) AttemptBegan(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
-	if lead := o.p.lead; lead != nil {
-		lead.grantLease(t.Keeper.(*entry), step, epoch, time.Duration(leaseMs)*time.Millisecond)
-	}
-}
-
-func (o observer) AttemptEnded(t *ledger.Task, step string, epoch uint64) {
-	if lead := o.p.lead; lead != nil {
-		lead.endLease(leaseKey{t.Keeper.(*entry), step, epoch})
-	}
-}
-
-func (o observer) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
-	if lead := o.p.lead; lead != nil {
-		lead.tracker.Moved(o.p.host.Now(), o.p.host.UnixMs(), t.Key(), c)
-		lead.stuck.moved(o.p.host.Now(), t, c)
 	}
 }
