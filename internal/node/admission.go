@@ -16,8 +16,11 @@ const (
 	targetDelay = 30 * time.Millisecond
 	// minBacklog is a queue that is never too long, however slow the node has been of late.
 	minBacklog = 1024
-	// A queue that drains within this time was a burst, such as follows an election.
-	overloadAfter = 150 * time.Millisecond
+	// A queue that drains within this time was a burst, such as follows an election or a collection
+	// of garbage. Waiting it out costs new work less than being sent away.
+	overloadAfter = time.Second
+	// A queue of more than the node cleared in the last two gauges gets only this long.
+	floodAfter = 150 * time.Millisecond
 	// The overload is over once nothing has been shed for this long.
 	calmAfter  = time.Second
 	gaugeEvery = 100 * time.Millisecond
@@ -41,6 +44,7 @@ type admission struct {
 
 	gaugeAt   time.Duration
 	landed    int           // writes since the last gauge
+	lately    [2]int        // in the two gauges before
 	perGauge  int           // the most of late, which is what the node can do
 	idleDelay time.Duration // how long a write takes with no queue
 
@@ -68,6 +72,7 @@ func (n *Node) weighBacklog() {
 	}
 	if n.now >= n.gaugeAt {
 		n.gaugeAt = n.now + gaugeEvery
+		n.lately = [2]int{n.landed, n.lately[0]}
 		n.perGauge, n.landed = max(n.perGauge*99/100, (n.perGauge+n.landed)/2), 0
 		n.idleDelay += n.idleDelay / 500 // so that it follows a disk or a network that has become slower
 		n.limit = max(minBacklog, int(time.Duration(n.perGauge)*(2*n.idleDelay+targetDelay)/gaugeEvery))
@@ -80,7 +85,7 @@ func (n *Node) weighBacklog() {
 		}
 	case n.backlog <= n.limit:
 		n.underLimitAt = n.now
-	case n.now-n.underLimitAt > overloadAfter:
+	case n.now-n.underLimitAt > overloadAfter || n.now-n.underLimitAt > floodAfter && n.backlog > n.lately[0]+n.lately[1]:
 		n.overloadedAt, n.shedAt, n.shedTasks, n.shed = n.now, n.now, 0, new([1 << 20]uint16)
 		n.Log.Warn("overloaded: shedding new attempts", "queued_writes", n.backlog)
 	}
