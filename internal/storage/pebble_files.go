@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -113,7 +114,11 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 			fs.rewriting = ""
 		}
 	}
-	return fs.FS.Create(name, category)
+	file, err := fs.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, blobSuffix) && !strings.HasSuffix(name, tableSuffix) {
+		return file, err
+	}
+	return &pacedFile{File: file, restedAt: time.Now()}, nil
 }
 
 func (fs *guardedFS) checkBlocks(name string) error {
