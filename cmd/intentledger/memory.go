@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"intentledger/internal/knob"
 )
 
 const (
@@ -22,7 +24,9 @@ const (
 // it costs address space only.
 func prepareHeap() (release func()) {
 	ballast := make([]byte, heapSlack)
-	adviseHugePages()
+	if !knob.SmallPages {
+		adviseHugePages()
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	if os.Getenv("GOGC") == "" {
 		go limitHeap(ctx)

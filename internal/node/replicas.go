@@ -85,8 +85,7 @@ func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
 	if h.n.silent(to) {
 		return // it would only pile up, to flood a peer that was paused; pings tell when it is back
 	}
-	out := h.n.envelope(h.n.peer(to))
-	out.Messages = append(out.Messages, m)
+	h.n.sendGroup(h.n.peer(to), m)
 }
 
 func (h replicaHost) LeaderChanged(r *replica.Replica) {

@@ -78,7 +78,7 @@ func (r *Replica) startRaft() {
 // Flush carries out what Raft has decided since the last call. It proposes the queued
 // requests only if propose is true: while the log is busy they would wait anyway, and
 // meanwhile the batch grows. What is committed waits for Apply.
-func (r *Replica) Flush(propose bool) {
+func (r *Replica) Flush(propose, confirm bool) {
 	if !r.running() {
 		return
 	}
@@ -86,7 +86,9 @@ func (r *Replica) Flush(propose bool) {
 		if propose {
 			r.proposeQueued()
 		}
-		r.confirmReads()
+		if confirm {
+			r.confirmReads()
+		}
 	}
 	if !r.raft.HasReady() {
 		return

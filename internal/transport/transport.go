@@ -70,6 +70,7 @@ type Transport struct {
 	cut     context.CancelFunc
 	senders sync.WaitGroup
 
+	backs sync.Map // Of inbound connections, by their senders' addresses.
 	mu    sync.Mutex
 	peers map[string]*peer // Nil after Close.
 }
