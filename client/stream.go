@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -13,8 +12,6 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/duplex"
-
-	"intentledger/internal/knob"
 )
 
 const (
@@ -162,7 +159,6 @@ func (s *stream) frameFor(size int) *frame {
 // send writes whatever has queued, with no timer.
 func (s *stream) send(rpc *duplex.Stream) {
 	var taken []*frame
-	var last time.Time
 	for {
 		select {
 		case <-s.wake:
@@ -170,9 +166,7 @@ func (s *stream) send(rpc *duplex.Stream) {
 			return
 		}
 		// Callers that are about to run join this message. With none, it costs nothing.
-		time.Sleep(knob.Gap - time.Since(last))
 		runtime.Gosched()
-		last = time.Now()
 		s.mu.Lock()
 		taken, s.queue, s.queued = s.queue, taken[:0], 0
 		s.mu.Unlock()

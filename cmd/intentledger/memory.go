@@ -7,8 +7,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-
-	"intentledger/internal/knob"
 )
 
 const (
@@ -24,9 +22,7 @@ const (
 // it costs address space only.
 func prepareHeap() (release func()) {
 	ballast := make([]byte, heapSlack)
-	if !knob.SmallPages {
-		adviseHugePages()
-	}
+	adviseHugePages()
 	ctx, cancel := context.WithCancel(context.Background())
 	if os.Getenv("GOGC") == "" {
 		go limitHeap(ctx)

@@ -8,8 +8,6 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/wire"
-
-	"intentledger/internal/knob"
 )
 
 const (
@@ -36,12 +34,6 @@ func Create(cluster string, members []*v1.Member, partitions, replicas int) *wir
 		// leader, so a lost node's work is spread over all its peers.
 		round := p / len(ring)
 		set := copyset(ring, p%len(ring), replicas)
-		if knob.Triples {
-			set = copyset(ring, p%len(ring)/replicas*replicas, replicas)
-			k := p % len(ring) % replicas
-			set = append(set[k:], set[:k]...)
-			round *= replicas
-		}
 		set = append(set[round%replicas:], set[:round%replicas]...)
 		if round%2 == 1 {
 			slices.Reverse(set[1:])

@@ -47,7 +47,6 @@ type Host struct {
 	transport *transport.Transport
 	directory atomic.Pointer[wire.Directory]
 
-	pacer pacer
 	mu    sync.Mutex
 	inbox []event
 	ended bool
@@ -173,7 +172,7 @@ func (h *Host) wake() {
 
 // Submit starts calls, and never blocks: the server bounds how many are open. Their ops
 // must have been through ledger.Prepare.
-func (h *Host) submit(calls ...*node.Call) {
+func (h *Host) Submit(calls ...*node.Call) {
 	h.mu.Lock()
 	ended := h.ended
 	if !ended {
@@ -191,7 +190,7 @@ func (h *Host) submit(calls ...*node.Call) {
 }
 
 // Abandon stops a call's waiting. Its Done still runs.
-func (h *Host) Abandon(c *node.Call) { h.release(); h.post(func(l *life) { l.node.Abandon(c) }) }
+func (h *Host) Abandon(c *node.Call) { h.post(func(l *life) { l.node.Abandon(c) }) }
 
 // Directory is the node's copy, which must not be changed. It is nil before Init.
 func (h *Host) Directory() *wire.Directory { return h.directory.Load() }

@@ -11,8 +11,6 @@ import (
 	"intentledger/internal/storage"
 	"intentledger/internal/tally"
 	"intentledger/internal/wire"
-
-	"intentledger/internal/knob"
 )
 
 // life is one node on one disk. A process has a second only if the first finds damage.
@@ -63,10 +61,9 @@ func (l *life) loop() error {
 	ticker := time.NewTicker(node.TickEvery)
 	defer ticker.Stop()
 	var spare []event
-	var stopBy, last time.Time
+	var stopBy time.Time
 	for stop, more := l.stop, true; l.err == nil; more = l.node.Flush() {
 		if !more {
-			time.Sleep(knob.Loop - time.Since(last))
 			select {
 			case <-l.kick:
 			case <-ticker.C:
@@ -79,7 +76,6 @@ func (l *life) loop() error {
 		l.inbox = spare
 		l.mu.Unlock()
 		now := time.Now()
-		last = now
 		l.node.Advance(now.Sub(l.began), now.UnixMilli())
 		for l.batch = taken; len(l.batch) > 0; {
 			e := l.batch[0]

@@ -24,8 +24,6 @@ import (
 	"intentledger/internal/storage"
 	"intentledger/internal/tally"
 	"intentledger/internal/wire"
-
-	"intentledger/internal/knob"
 )
 
 const (
@@ -94,7 +92,6 @@ type Node struct {
 	replicas  []*replica.Replica
 	awake     []*group
 	applyTurn int
-	paced     bool
 
 	membership
 	loads
@@ -162,13 +159,12 @@ func (n *Node) Flush() (more bool) {
 		n.tick()
 	}
 	n.dispatchDeferred()
-	n.pace()
 	awake := n.awake
 	n.awake = nil
 	for _, g := range awake {
 		g.awake = false
 		if g.replica != nil {
-			g.replica.Flush(!n.paced && (n.writing == nil || knob.Eager), !n.paced)
+			g.replica.Flush(n.writing == nil)
 		}
 	}
 	n.writeLog()
@@ -177,7 +173,6 @@ func (n *Node) Flush() (more bool) {
 	n.weighBacklog()
 	n.writeLog()
 	n.sendEnvelopes()
-	n.pace()
 	return behind || len(n.awake)+len(n.deferred) > 0
 }
 

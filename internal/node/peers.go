@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"intentledger/internal/directory"
@@ -45,12 +44,8 @@ type peer struct {
 	toldAt     time.Duration // when the two last compared their directories
 	load       int
 
-	out              *wire.Envelope
-	shared           int
-	dueAt, awaitedAt time.Duration
-	backs            *peer
-	onWrite          bool
-	outBytes         int // of its forwards and answers; Raft bounds its own
+	out      *wire.Envelope
+	outBytes int // of its forwards and answers; Raft bounds its own
 
 	outweighed int                  // weighings in a row at which it had much less load than this node
 	answerDebt time.Duration        // when the large answers sent to it will have been paid for
@@ -77,30 +72,21 @@ func (n *Node) probe(id uint64) { n.peer(id).probeUntil = n.now + watchFor }
 
 // envelope returns what will be sent to p at the end of this pass.
 func (n *Node) envelope(p *peer) *wire.Envelope {
-	out := n.lazyEnvelope(p, 0)
-	p.dueAt = 0
-	return out
-}
-
-func (n *Node) lazyEnvelope(p *peer, wait time.Duration) *wire.Envelope {
 	if p.outBytes > fullEnvelopeBytes {
 		n.send(p)
 	}
 	if p.out == nil {
-		p.out, p.dueAt = &wire.Envelope{}, n.now+max(wait, TickEvery)
+		p.out = &wire.Envelope{}
 		n.toSend = append(n.toSend, p)
 	}
 	return p.out
 }
 
 func (n *Node) sendEnvelopes() {
-	n.toSend = slices.DeleteFunc(n.toSend, func(p *peer) bool {
-		due := p.out == nil || n.due(p)
-		if due {
-			n.send(p)
-		}
-		return due
-	})
+	for _, p := range n.toSend {
+		n.send(p)
+	}
+	n.toSend = n.toSend[:0]
 }
 
 func (n *Node) send(p *peer) {
@@ -108,7 +94,7 @@ func (n *Node) send(p *peer) {
 	if member := n.dir.Member(p.id); p.out != nil && member != nil {
 		n.post(member.PeerAddr, p.out)
 	}
-	p.out, p.outBytes, p.backs, p.onWrite = nil, 0, nil, false
+	p.out, p.outBytes = nil, 0
 }
 
 func (n *Node) post(addr string, e *wire.Envelope) {
@@ -201,9 +187,6 @@ func (n *Node) Receive(from string, e *wire.Envelope) {
 		} // otherwise the envelope shows the peer that this node is behind
 	}
 	for _, m := range e.Messages {
-		if t := m.GetRaft().GetType(); t == 4 || t == 9 {
-			p.awaitedAt = 0
-		}
 		// A report is judged against the plans that its sender has seen settled.
 		if m.GetReport() != nil && e.DirectoryVersion > n.dir.Version {
 			continue

@@ -85,7 +85,8 @@ func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
 	if h.n.silent(to) {
 		return // it would only pile up, to flood a peer that was paused; pings tell when it is back
 	}
-	h.n.sendGroup(h.n.peer(to), m)
+	out := h.n.envelope(h.n.peer(to))
+	out.Messages = append(out.Messages, m)
 }
 
 func (h replicaHost) LeaderChanged(r *replica.Replica) {

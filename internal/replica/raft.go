@@ -78,7 +78,7 @@ func (r *Replica) startRaft() {
 // Flush carries out what Raft has decided since the last call. It proposes the queued
 // requests only if propose is true: while the log is busy they would wait anyway, and
 // meanwhile the batch grows. What is committed waits for Apply.
-func (r *Replica) Flush(propose, confirm bool) {
+func (r *Replica) Flush(propose bool) {
 	if !r.running() {
 		return
 	}
@@ -86,9 +86,7 @@ func (r *Replica) Flush(propose, confirm bool) {
 		if propose {
 			r.proposeQueued()
 		}
-		if confirm {
-			r.confirmReads()
-		}
+		r.confirmReads()
 	}
 	if !r.raft.HasReady() {
 		return

@@ -151,7 +151,7 @@ func (r *Replica) tickTransfer(now time.Duration) {
 func (r *Replica) pullSnapshot(offer *pb.Message) {
 	at := storage.Mark{Point: storage.Point{Index: offer.GetIndex(), Term: offer.GetLogTerm()}, Config: bytes.Clone(offer.Context)}
 	offer.Snapshot = snapshotAt(at)
-	r.Flush(false, true) // so that the log shows all that Raft holds
+	r.Flush(false) // so that the log shows all that Raft holds
 	r.Apply(math.MaxInt)
 	if term, err := r.log.Term(at.Index); at.Index < r.applied.Index || err == nil && term == at.Term {
 		r.heardLeader(offer.GetTerm())
@@ -203,7 +203,7 @@ func (r *Replica) receivePage(from uint64, page *wire.Page) {
 			p.complete = true
 			r.heardLeader(p.request.Term)
 			r.step(p.offer)
-			r.Flush(false, true)
+			r.Flush(false)
 			r.abandonPull() // unless Raft has begun to install it
 		}
 	})

@@ -3,11 +3,8 @@ package server
 import (
 	"context"
 	"sync"
-	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-
-	"intentledger/internal/knob"
 )
 
 // An outgoing is a result on its way to a stream's client.
@@ -74,7 +71,6 @@ func (x *exchange) write(ctx context.Context) error {
 	x.sending.stop()
 	var (
 		batch []outgoing
-		last  time.Time
 		sent  bool // Since the last tick.
 	)
 	for {
@@ -89,8 +85,6 @@ func (x *exchange) write(ctx context.Context) error {
 			}
 			sent = false
 		case <-x.outbox.wake:
-			time.Sleep(knob.Reply - time.Since(last))
-			last = time.Now()
 			var drained bool
 			batch, drained = x.take(batch)
 			if err := x.sendAll(batch); err != nil {

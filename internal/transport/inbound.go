@@ -8,10 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"syscall"
 	"time"
-
-	"intentledger/internal/knob"
 )
 
 const readBufferSize = 64 << 10
@@ -50,10 +47,9 @@ func (t *Transport) accept() {
 func (t *Transport) serve(raw net.Conn) error {
 	_ = raw.SetDeadline(time.Now().Add(t.limits.handshake))
 	socket := &inboundConn{Conn: raw}
-	cork := &corkedConn{Conn: socket, buffer: bufio.NewWriterSize(socket, tlsWriteSize)}
-	var stream net.Conn = cork
+	var stream io.Reader = socket
 	if t.config.TLS != nil {
-		stream = tls.Server(cork, t.config.TLS)
+		stream = tls.Server(socket, t.config.TLS)
 	}
 	r := bufio.NewReaderSize(stream, len(greeting)+maxAddressSize+1)
 	from, err := readGreeting(r)
@@ -63,12 +59,6 @@ func (t *Transport) serve(raw net.Conn) error {
 		return err
 	}
 	socket.admit(t.limits.idle * 3 / 2)
-	if knob.Both && from < t.config.Advertise {
-		_ = raw.SetWriteDeadline(time.Time{})
-		cork.corked = true
-		t.backs.Store(from, &link{stream: stream, cork: cork})
-		defer t.backs.Delete(from)
-	}
 	for t.closed.Err() == nil {
 		e, err := readFrame(r)
 		if errors.Is(err, errProtocol) {
@@ -106,9 +96,5 @@ type idleReader struct {
 
 func (r idleReader) Read(b []byte) (int, error) {
 	_ = r.conn.SetReadDeadline(time.Now().Add(r.idle))
-	if knob.DelAck {
-		raw, _ := r.conn.(*net.TCPConn).SyscallConn()
-		_ = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, 12, 0) })
-	}
 	return r.conn.Read(b)
 }

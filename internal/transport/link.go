@@ -44,11 +44,7 @@ func (t *Transport) dial(addr string) (*link, error) {
 	go func() {
 		// The peer sends nothing, so a read returns only when the connection is over.
 		defer cancel()
-		r := bufio.NewReaderSize(l.stream, readBufferSize)
-		e, err := readFrame(r)
-		for ; err == nil; e, err = readFrame(r) {
-			t.config.Receive(addr, e)
-		}
+		_, err := l.stream.Read(make([]byte, 1))
 		if op := (*net.OpError)(nil); errors.As(err, &op) && op.Op == "remote error" {
 			t.warn("a peer rejected this node's TLS handshake", addr, err)
 		}

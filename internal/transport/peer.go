@@ -181,9 +181,6 @@ func (p *peer) flush(l *link) bool {
 	if dropped {
 		p.broken(false)
 	}
-	if back, ok := p.transport.backs.Load(p.addr); ok {
-		l = back.(*link)
-	}
 	return len(b) == 0 || l.write(b) == nil
 }
 

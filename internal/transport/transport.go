@@ -70,7 +70,6 @@ type Transport struct {
 	cut     context.CancelFunc
 	senders sync.WaitGroup
 
-	backs sync.Map // Of inbound connections, by their senders' addresses.
 	mu    sync.Mutex
 	peers map[string]*peer // Nil after Close.
 }
