@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -79,7 +80,8 @@ type inboundConn struct {
 }
 
 func (c *inboundConn) admit(idle time.Duration) {
-	c.buffer = bufio.NewReaderSize(idleReader{c.Conn, idle}, readBufferSize)
+	socket, _ := c.Conn.(syscall.Conn).SyscallConn() // It fails only on a nil connection.
+	c.buffer = bufio.NewReaderSize(idleReader{c.Conn, socket, idle}, readBufferSize)
 }
 
 func (c *inboundConn) Read(b []byte) (int, error) {
@@ -90,11 +92,13 @@ func (c *inboundConn) Read(b []byte) (int, error) {
 }
 
 type idleReader struct {
-	conn net.Conn
-	idle time.Duration
+	conn   net.Conn
+	socket syscall.RawConn
+	idle   time.Duration
 }
 
 func (r idleReader) Read(b []byte) (int, error) {
 	_ = r.conn.SetReadDeadline(time.Now().Add(r.idle))
+	_ = r.socket.Control(delayAcks)
 	return r.conn.Read(b)
 }
