@@ -29,11 +29,12 @@ func Create(cluster string, members []*v1.Member, partitions, replicas int) *wir
 	ring := interleave(members)
 	d := &wire.Directory{Cluster: cluster, Version: 1, Members: members}
 	d.Placements = []*wire.Placement{{Target: copyset(ring, 0, replicas), Plan: 1, Settled: 1}}
+	sets := copysets(ring, replicas)
 	for p := range partitions {
 		// Each round over the ring has another of a copyset's nodes lead, or succeed the
 		// leader, so a lost node's work is spread over all its peers.
 		round := p / len(ring)
-		set := copyset(ring, p%len(ring), replicas)
+		set := slices.Clone(sets[p%len(ring)])
 		set = append(set[round%replicas:], set[:round%replicas]...)
 		if round%2 == 1 {
 			slices.Reverse(set[1:])
@@ -81,6 +82,31 @@ func interleave(members []*v1.Member) []*v1.Member {
 	return slices.SortedStableFunc(slices.Values(members), func(a, b *v1.Member) int {
 		return cmp.Or(cmp.Compare(place[a.Id], place[b.Id]), cmp.Compare(a.Rack, b.Rack))
 	})
+}
+
+// copysets returns a copyset that starts at each member. If the racks allow, the ring is cut into
+// rings as small as a group, and the last takes what is left over. A node then shares all its
+// groups, and so its packets and syncs, with the same few peers.
+func copysets(ring []*v1.Member, n int) (sets [][]uint64) {
+	rings := slices.Collect(slices.Chunk(ring, n))[:len(ring)/n]
+	rings[len(rings)-1] = ring[(len(rings)-1)*n:]
+	if slices.ContainsFunc(rings, sharesRack) {
+		rings = [][]*v1.Member{ring}
+	}
+	for _, ring := range rings {
+		for start := range ring {
+			sets = append(sets, copyset(ring, start, n))
+		}
+	}
+	return sets
+}
+
+func sharesRack(members []*v1.Member) bool {
+	racks := map[string]bool{}
+	for _, m := range members {
+		racks[m.Rack] = true
+	}
+	return len(racks) < len(members)
 }
 
 // copyset takes the nearest n members from a place on the ring, with as few in one rack as

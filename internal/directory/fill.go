@@ -2,7 +2,7 @@ package directory
 
 import "slices"
 
-// fill lets each node that is well below the mean choose its groups, from nodes above it, so
+// fill lets each node that is below the mean choose its groups, from nodes above it, so
 // that it settles in one neighbourhood. Groups that chose nodes would scatter its peers.
 func (p *planner) fill() {
 	if slices.ContainsFunc(p.targets, func(target []uint64) bool { return crowding(p.d, target) > max(len(target)/2, 1) }) {
@@ -16,7 +16,7 @@ func (p *planner) fill() {
 		}
 	}
 	for _, id := range p.usable {
-		for p.load[id] < mean-1 {
+		for p.load[id] < mean {
 			group, old := p.nearestSurplus(id, mean, held)
 			if group == 0 {
 				break

@@ -27,7 +27,7 @@ type planner struct {
 	peers   []map[uint64]int
 	rack    []int    // numbered, since the inner loops compare racks
 	usable  []uint64 // may be given replicas
-	filling bool     // a node far below the mean is on its way up
+	filling bool     // a node below the mean is on its way up
 }
 
 // Plan returns the next targets to set, most urgent first: replicas leave nodes that are
