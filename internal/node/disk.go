@@ -71,11 +71,6 @@ func (n *Node) writeLog() {
 		}
 		clear(n.afterWriting)
 		n.writing, n.afterWriting, n.lastWriteTook = nil, n.afterWriting[:0], n.now-n.writeBegan
-		for _, r := range n.replicas {
-			if r.Queued() {
-				n.wake(&n.groups[r.Group()])
-			}
-		}
 	})
 }
 

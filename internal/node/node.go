@@ -92,6 +92,7 @@ type Node struct {
 	replicas  []*replica.Replica
 	awake     []*group
 	applyTurn int
+	inRound   bool
 
 	membership
 	loads
@@ -159,12 +160,13 @@ func (n *Node) Flush() (more bool) {
 		n.tick()
 	}
 	n.dispatchDeferred()
+	n.pace()
 	awake := n.awake
 	n.awake = nil
 	for _, g := range awake {
 		g.awake = false
 		if g.replica != nil {
-			g.replica.Flush(n.writing == nil)
+			g.replica.Flush(!n.inRound)
 		}
 	}
 	n.writeLog()
@@ -173,6 +175,7 @@ func (n *Node) Flush() (more bool) {
 	n.weighBacklog()
 	n.writeLog()
 	n.sendEnvelopes()
+	n.pace()
 	return behind || len(n.awake)+len(n.deferred) > 0
 }
 

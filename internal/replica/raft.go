@@ -75,17 +75,14 @@ func (r *Replica) startRaft() {
 	r.host.Wake(r)
 }
 
-// Flush carries out what Raft has decided since the last call. It proposes the queued
-// requests only if propose is true: while the log is busy they would wait anyway, and
-// meanwhile the batch grows. What is committed waits for Apply.
+// Flush carries out what Raft has decided since the last call. It starts the queued
+// writes and reads only if propose is true. What is committed waits for Apply.
 func (r *Replica) Flush(propose bool) {
 	if !r.running() {
 		return
 	}
-	if r.serving {
-		if propose {
-			r.proposeQueued()
-		}
+	if r.serving && propose {
+		r.proposeQueued()
 		r.confirmReads()
 	}
 	if !r.raft.HasReady() {

@@ -97,8 +97,13 @@ func (r *Replica) Read(q *Request) {
 	r.host.Wake(r)
 }
 
-// Queued reports whether requests wait for the log.
-func (r *Replica) Queued() bool { return len(r.queued) > 0 }
+// Queued reports whether requests wait for a Flush that may propose.
+func (r *Replica) Queued() bool { return len(r.queued)+len(r.newReads) > 0 }
+
+// ProposedWithin reports whether an entry that is younger than d has yet to be applied.
+func (r *Replica) ProposedWithin(d time.Duration) bool {
+	return len(r.proposals) > 0 && r.host.Now()-r.proposals[len(r.proposals)-1].at < d
+}
 
 // Backlog counts the commands that are queued, or proposed and not yet applied.
 func (r *Replica) Backlog() int { return len(r.queued) + r.proposed }

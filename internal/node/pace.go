@@ -1,0 +1,26 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"intentledger/internal/replica"
+)
+
+// A node's leaders propose in rounds: while one round's entries are out, requests gather for the
+// next, and then share its packets and syncs. A lone caller never finds a round under way. After
+// roundAtMost the next begins anyway, so a slow group or a long link holds up no other for longer.
+const roundAtMost = 3 * time.Millisecond
+
+// pace needs no timer: acknowledgements and new requests bring passes, and so does every tick.
+func (n *Node) pace() {
+	was := n.inRound
+	n.inRound = slices.ContainsFunc(n.replicas, func(r *replica.Replica) bool { return r.ProposedWithin(roundAtMost) })
+	if was && !n.inRound {
+		for _, r := range n.replicas {
+			if r.Queued() {
+				n.wake(&n.groups[r.Group()])
+			}
+		}
+	}
+}
