@@ -61,6 +61,10 @@ wrong, but its successor was a member that no process stood for, and moves to it
 shown an old directory, so the cure comes afterwards: a removed node keeps asking for news, and sets its data aside
 when it finds a successor of its own name and address. That also covers the former self below.
 
+Once removed nodes could join again, 1 in 12,000 runs of a minute left a member outside for good: it held nothing, had
+an empty disk, and its `--join` named no member. Nobody had a reason to call it. The directory's leader now pings one
+such member each second.
+
 **Closing came later,** in every third seed, so that the others replay as they did. It found nothing in the first
 24,000 seeds, which closed 29,000 tasks and shrank 16,000. Five bugs planted in closing and tombstones all fail seed 3.
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/directory"
 	"intentledger/internal/replica"
 	"intentledger/internal/storage"
@@ -178,6 +179,9 @@ func (n *Node) tickMembership() {
 	if n.dir.Member(n.id).Lost {
 		sight(&wire.Sighting{Member: n.id})
 	}
+	if r := n.groups[directory.Group].replica; r != nil && r.Serving() {
+		n.hailIdleMember()
+	}
 	for _, p := range n.all {
 		awaited := func(r *replica.Replica) bool { return r.Serving() && n.dir.Placements[r.Group()].Joining == p.id }
 		switch silence := n.now - p.owesSince; {
@@ -187,6 +191,20 @@ func (n *Node) tickMembership() {
 		case silence > moveStallsAfter && slices.ContainsFunc(n.replicas, awaited):
 			sight(&wire.Sighting{Member: p.id, Stalls: true})
 		}
+	}
+}
+
+// hailIdleMember pings one of the members that hold nothing, and so have no neighbour. One that
+// has lost its disk may know no address of the cluster.
+func (n *Node) hailIdleMember() {
+	holds := make([]bool, len(n.dir.Members)+1)
+	for group := range n.dir.Groups() {
+		for _, id := range n.dir.Replicas(group) {
+			holds[id] = true
+		}
+	}
+	if idle := slices.DeleteFunc(n.dir.Present(), func(m *v1.Member) bool { return holds[m.Id] || m.Id == n.id }); len(idle) > 0 {
+		n.envelope(n.peer(idle[int(n.now/sightEvery)%len(idle)].Id)).Ping = true
 	}
 }
 

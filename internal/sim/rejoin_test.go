@@ -83,3 +83,17 @@ func TestANodeThatRejoinedIsGivenItsFormerIDByAnOldDirectory(t *testing.T) {
 		s.settle()
 	})
 }
+
+func TestAMemberThatHoldsNothingAndKnowsNoAddressIsFoundAgain(t *testing.T) {
+	shape := set(4, 3, 2)
+	shape.repairAfter = 2 * time.Second
+	play(t, shape, func(s scene) {
+		gone := pick(s.dice, s.holders(1)...)
+		gone.cutPower()
+		s.within(15*time.Second, "its replicas are elsewhere", func() bool { return len(gone.groups()) == 0 })
+		s.sleep(5 * time.Second) // until its former neighbours have stopped calling
+		gone.join = nil
+		s.startEmpty(gone)
+		s.settle()
+	})
+}
