@@ -14,6 +14,8 @@ import (
 const (
 	// A node aims to keep writes queueing for no longer than this.
 	targetDelay = 30 * time.Millisecond
+	// Tasks that were shed come back no faster than keeps writes within this.
+	calmDelay = 3 * time.Millisecond
 	// minBacklog is a queue that is never too long, however slow the node has been of late.
 	minBacklog = 1024
 	// A queue that drains within this time was a burst, such as follows an election or a collection
@@ -52,6 +54,7 @@ type admission struct {
 	overloadedAt time.Duration // 0 while calm
 	shedAt       time.Duration
 	shedTasks    int
+	line         line
 	shed         *[1 << 20]uint16 // fingerprints of the tasks that were shed in this overload
 }
 
@@ -66,12 +69,14 @@ func (h replicaHost) Landed(writes, size int, took time.Duration) {
 
 // weighBacklog runs at the end of each pass.
 func (n *Node) weighBacklog() {
+	n.line.weigh(n.now, n.backlog)
 	n.backlog = 0
 	for _, r := range n.replicas {
 		n.backlog += r.Backlog()
 	}
 	if n.now >= n.gaugeAt {
 		n.gaugeAt = n.now + gaugeEvery
+		n.line.gauge(n.landed, 2*n.idleDelay+calmDelay)
 		n.lately = [2]int{n.landed, n.lately[0]}
 		n.perGauge, n.landed = max(n.perGauge*99/100, (n.perGauge+n.landed)/2), 0
 		n.idleDelay += n.idleDelay / 500 // so that it follows a disk or a network that has become slower
@@ -123,8 +128,8 @@ func (n *Node) retryAfter(c *Call) time.Duration {
 	place, fingerprint := &n.shed[hash%uint64(len(n.shed))], uint16(hash>>32)|1
 	switch {
 	case *place == fingerprint:
-		// A long line gets only the idle moments. A short one must not wait for those.
-		if n.backlog <= n.limit/16 || n.backlog <= n.limit && n.shedTasks < n.limit {
+		// A long line gets only what fresh work leaves. A short one must not wait for that.
+		if n.backlog <= n.limit && (n.shedTasks < n.limit || n.line.admit(n.now)) {
 			*place = 0
 			n.shedTasks = max(n.shedTasks-1, 0)
 			return 0

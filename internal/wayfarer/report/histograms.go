@@ -34,6 +34,7 @@ func (r *Report) eachWaits(seconds bool, visit func(name string, w *Waits)) {
 	for i := 0; seconds && i < len(r.Series); i++ {
 		visit(fmt.Sprintf("series.%d.ledger_wait", i), &r.Series[i].LedgerWait)
 		visit(fmt.Sprintf("series.%d.provider_wait", i), &r.Series[i].ProviderWait)
+		visit(fmt.Sprintf("series.%d.ledger_wait_begun", i), &r.Series[i].BegunWait)
 	}
 }
 

@@ -80,6 +80,7 @@ type Meter struct {
 	mu                       sync.Mutex
 	warmup                   time.Duration
 	shapes, seconds          []pair
+	begun                    []histogram // the ledger's wait, by the second in which it began
 	retries, reads, lateness histogram
 	windows                  []window // by time
 }
@@ -111,6 +112,7 @@ func (m *Meter) Attempt(shape int, first bool, due time.Duration, samples []Samp
 			continue
 		}
 		m.newWork(atLedger, shape, due, s.Ledger)
+		m.begunIn(int(s.Ledger.From / time.Second)).add(s.Ledger.For)
 		if s.Called {
 			m.newWork(atProvider, shape, due, s.Provider)
 		}
@@ -137,6 +139,13 @@ func (m *Meter) second(i int) pair {
 		m.seconds = append(m.seconds, newPair(2))
 	}
 	return m.seconds[i]
+}
+
+func (m *Meter) begunIn(second int) histogram {
+	for len(m.begun) <= second {
+		m.begun = append(m.begun, newHistogram(2))
+	}
+	return m.begun[second]
 }
 
 // Read adds the wait of a read.
@@ -191,6 +200,7 @@ func (m *Meter) Fill(r *Report, shapeNames, gates []string) {
 	r.Generator.Lateness = m.lateness.waits()
 	for i := range r.Series {
 		r.Series[i].LedgerWait, r.Series[i].ProviderWait = m.second(i)[atLedger].waits(), m.second(i)[atProvider].waits()
+		r.Series[i].BegunWait = m.begunIn(i).waits()
 	}
 	for _, w := range m.windows {
 		e, first, last := w.event, int((w.from-windowLength)/time.Second), int(w.from/time.Second)

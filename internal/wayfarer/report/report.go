@@ -132,4 +132,6 @@ type Second struct {
 	NodeRSSMiB   float64 `json:"node_rss_mib"`
 	LedgerWait   Waits   `json:"ledger_wait"`
 	ProviderWait Waits   `json:"provider_wait"`
+	// BegunWait is of the ledger waits that began in this second, where the others ended in it.
+	BegunWait Waits `json:"ledger_wait_begun"`
 }
