@@ -16,6 +16,8 @@ const (
 	heapSlack = 192 << 20
 	// heapTarget leaves room in a GiB for the store's caches, which lie outside the heap.
 	heapTarget = 704 << 20
+	// Requests wait longer during a collection, which takes some 50 ms on a busy node.
+	collectEvery = 5 * time.Second
 )
 
 // prepareHeap returns a function that gives the slack up. Its memory is never touched, so
@@ -25,7 +27,7 @@ func prepareHeap() (release func()) {
 	adviseHugePages()
 	ctx, cancel := context.WithCancel(context.Background())
 	if os.Getenv("GOGC") == "" {
-		go limitHeap(ctx)
+		go paceCollections(ctx)
 	}
 	return func() {
 		cancel()
@@ -33,18 +35,23 @@ func prepareHeap() (release func()) {
 	}
 }
 
-// limitHeap trades the slack for memory as the heap nears its target. A fixed limit would have a
-// node with more work, or with a heap full of gaps, collect without pause.
-func limitHeap(ctx context.Context) {
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for set := int64(100); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		metrics.Read(sample)
-		marked := max(int64(sample[0].Value.Uint64()), heapSlack)
-		live := marked - heapSlack
-		garbage := min(max(heapTarget-live, live), marked)
-		if percent := 100 * garbage / marked; percent != set {
-			set = percent
-			debug.SetGCPercent(int(percent)) // It stops the world.
+// paceCollections allows as much garbage as keeps collections collectEvery apart, within the
+// heap's target. That gives way to twice what is live: a fixed limit would have a node with more
+// work, or with a heap full of gaps, collect without pause.
+func paceCollections(ctx context.Context) {
+	const every = 100 * time.Millisecond
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	allocated, cycle, since := samples[1].Value.Uint64(), samples[2].Value.Uint64(), time.Now()
+	for ; ctx.Err() == nil; time.Sleep(every) {
+		if metrics.Read(samples); samples[2].Value.Uint64() == cycle {
+			continue
 		}
+		wanted := float64(samples[1].Value.Uint64()-allocated) * float64(collectEvery) / float64(time.Since(since))
+		allocated, cycle, since = samples[1].Value.Uint64(), samples[2].Value.Uint64(), time.Now()
+		marked := max(float64(samples[0].Value.Uint64()), heapSlack)
+		live := marked - heapSlack
+		garbage := min(max(wanted, marked), max(heapTarget-live, live))
+		debug.SetGCPercent(int(100 * garbage / marked))
 	}
 }
