@@ -15,7 +15,7 @@ const (
 	// collect many times a second.
 	heapSlack = 192 << 20
 	// heapTarget leaves room in a GiB for the store's caches, which lie outside the heap.
-	heapTarget = 704 << 20
+	heapTarget = 640 << 20
 	// Requests wait longer during a collection, which takes some 50 ms on a busy node.
 	collectEvery = 5 * time.Second
 )

@@ -1,11 +1,5 @@
 package storage
 
-import (
-	"bytes"
-	"cmp"
-	"slices"
-)
-
 // Batch is a set of changes to one group, which is written at most once. It is filled on the loop,
 // so it leaves the copying of large values, and all that the KV does, to the lane.
 type Batch struct {
@@ -58,17 +52,10 @@ func (b *Batch) Delete(key []byte) {
 // Size returns the bytes of all keys and values so far.
 func (b *Batch) Size() int { return b.size }
 
-// build goes in the order of the keys, in which the KV finds their places faster.
 func (b *Batch) build(kv KV) KVBatch {
-	order := make([]int, len(b.changes))
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortFunc(order, func(i, j int) int { return cmp.Or(bytes.Compare(b.changes[i].key, b.changes[j].key), i-j) })
 	out := kv.NewBatch()
 	var key, joined []byte
-	for _, i := range order {
-		c := b.changes[i]
+	for _, c := range b.changes {
 		key = appendKey(key[:0], spacePrefix, b.space, c.key)
 		switch parts := b.parts[c.first:c.end]; {
 		case c.deletes:
