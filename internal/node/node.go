@@ -91,9 +91,9 @@ type Node struct {
 	groups    []group // by id
 	replicas  []*replica.Replica
 	awake     []*group
-	applyTurn int
 	inRound   bool
 
+	applier
 	membership
 	loads
 	disk
@@ -177,26 +177,6 @@ func (n *Node) Flush() (more bool) {
 	n.sendEnvelopes()
 	n.pace()
 	return behind || len(n.awake)+len(n.deferred) > 0
-}
-
-// apply runs a slice of the committed entries, and reports whether more wait. Without the
-// bound, requests bunch into one convoy that is at the loop, the disk or the client in turn,
-// and keeps only one of them busy.
-func (n *Node) apply() (behind bool) {
-	// Clients wait for what leaders apply, so they go first. Followers get a slice of their
-	// own, since they must stay ready to lead.
-	replicas := n.replicas
-	n.applyTurn++
-	for _, leading := range [...]bool{true, false} {
-		budget := cmp.Or(n.Replica.MessageBytes, replica.SliceBytes)
-		for i := range replicas {
-			if r := replicas[(n.applyTurn+i)%len(replicas)]; r.Behind() && r.Serving() == leading {
-				budget = r.Apply(budget)
-				behind = behind || r.Behind()
-			}
-		}
-	}
-	return behind
 }
 
 func (n *Node) tick() {
