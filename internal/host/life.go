@@ -58,11 +58,20 @@ func (l *life) run() error {
 }
 
 func (l *life) loop() error {
+	breather, err := newBreather()
+	if err != nil {
+		return err
+	}
+	defer breather.close()
 	ticker := time.NewTicker(node.TickEvery)
 	defer ticker.Stop()
 	var spare []event
 	var stopBy time.Time
 	for stop, more := l.stop, true; l.err == nil; more = l.node.Flush() {
+		busy := more || len(l.kick) > 0
+		if busy {
+			breather.breathe()
+		}
 		if !more {
 			select {
 			case <-l.kick:
@@ -76,6 +85,9 @@ func (l *life) loop() error {
 		l.inbox = spare
 		l.mu.Unlock()
 		now := time.Now()
+		if !busy {
+			breather.lastAt = now
+		}
 		l.node.Advance(now.Sub(l.began), now.UnixMilli())
 		for l.batch = taken; len(l.batch) > 0; {
 			e := l.batch[0]
