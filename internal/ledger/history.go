@@ -29,8 +29,10 @@ type block struct {
 func (b block) end() offset { return b.at + offset(len(b.data)) }
 
 const (
-	minBlockBytes   = 2 << 10 // Two effects with ordinary payloads.
-	maxFetchedBytes = 8 << 20
+	// The first holds two effects with ordinary payloads. Each block costs the collector a few
+	// cache misses, so the second holds the rest of an ordinary task.
+	firstBlockBytes, nextBlockBytes = 2 << 10, 4 << 10
+	maxFetchedBytes                 = 8 << 20
 )
 
 // search returns the position of the block that holds at, or else where that block belongs.
@@ -60,8 +62,11 @@ func (t *Task) write(f *fact) {
 	head := t.env.encoded(c)
 	size := len(head) + len(f.payload)
 	if n := len(h.blocks) - 1; n < 0 || h.blocks[n].end() != h.end || cap(h.blocks[n].data)-len(h.blocks[n].data) < size {
-		room := min(max(int(h.end/4), minBlockBytes), t.env.tuning().ChunkBytes)
-		h.add(block{h.end, make([]byte, 0, max(size, room))})
+		room := firstBlockBytes
+		if h.end > 0 {
+			room = max(int(h.end/4), nextBlockBytes)
+		}
+		h.add(block{h.end, make([]byte, 0, max(size, min(room, t.env.tuning().ChunkBytes)))})
 	}
 	b := &h.blocks[len(h.blocks)-1]
 	b.data = append(append(b.data, head...), f.payload...)
