@@ -11,7 +11,7 @@ import (
 
 const (
 	// roomPerScannedByte keeps marking below 1% of the time, and so out of a p99.
-	roomPerScannedByte = 24
+	roomPerScannedByte = 64
 	leastRoom          = 128 << 20
 )
 
