@@ -97,7 +97,9 @@ func newServer(c Config, l limits) *Server {
 		connecthttp.WithReadMaxBytes(maxMessageBytes))
 
 	mux := http.NewServeMux()
-	mux.Handle("/", duplex.Serve(s.door(rpc)))
+	mux.Handle("/", s.door(rpc))
+	// An upgrade clears the connection's deadlines, and only Exchange keeps time by itself.
+	mux.Handle(ledgerv1connect.StreamExchangeProcedure, duplex.Serve(s.door(rpc)))
 	s.mountPages(mux)
 	handler := sameOrigin(mux)
 	if c.Certs == nil {
