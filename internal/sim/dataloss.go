@@ -3,7 +3,9 @@ package sim
 import (
 	"slices"
 
+	"intentledger/internal/directory"
 	"intentledger/internal/storage/memdisk"
+	"intentledger/internal/wire"
 )
 
 // These faults make a disk lose what it had synced. The design promises to survive one such
@@ -16,9 +18,17 @@ type backup struct {
 }
 
 func (w *world) mayLoseData(m *machine) bool {
-	// Replicas move, so any two machines may come to share a group.
 	return !w.healed && w.history.present(m) &&
-		!slices.ContainsFunc(w.machines, func(other *machine) bool { return other != m && other.suspect })
+		!slices.ContainsFunc(w.machines, func(other *machine) bool { return other != m && other.suspect && w.mayShareGroup(m, other) })
+}
+
+// mayShareGroup is true of any two machines while replicas move, or may yet.
+func (w *world) mayShareGroup(a, b *machine) bool {
+	moves := func(f fault) bool { return f.name == nodeJoins || f.name == nodeIsDrained }
+	dir := w.history.dir.Directory
+	return w.repairAfter != 0 || slices.ContainsFunc(w.faults, moves) ||
+		slices.ContainsFunc(dir.Placements, (*wire.Placement).Moving) || len(directory.Plan(dir)) > 0 ||
+		slices.ContainsFunc(a.groups(), func(group uint32) bool { return slices.Contains(b.groups(), group) })
 }
 
 func (m *machine) copyDisk() *backup { return &backup{m.disk.Clone(), m.spoiled, m.storedID} }

@@ -12,7 +12,11 @@ import (
 // maxDrift is how much faster than true time a monotonic clock may run.
 const maxDrift = 1.2
 
-const clockJump = "a wall clock jumps"
+const (
+	clockJump     = "a wall clock jumps"
+	nodeJoins     = "a node joins"
+	nodeIsDrained = "a node is drained"
+)
 
 type fault struct {
 	name   string
@@ -20,7 +24,7 @@ type fault struct {
 }
 
 var (
-	drain         = fault{"a node is drained", (*actor).drainNode}
+	drain         = fault{nodeIsDrained, (*actor).drainNode}
 	falseMajority = fault{"a false majority is staged", (*actor).stageFalseMajority}
 	churn         = []fault{drain, drain, falseMajority, falseMajority}
 )
@@ -77,7 +81,7 @@ var allFaults = []fault{
 	{"a disk is corrupted", (*actor).corruptDisk},
 	falseMajority,
 
-	{"a node joins", (*actor).addNode},
+	{nodeJoins, (*actor).addNode},
 	drain,
 	{"an operator vouches for an intact disk", (*actor).vouchNeedlessly},
 }

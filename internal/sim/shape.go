@@ -49,7 +49,7 @@ func drawShape(d dice) shape {
 		diskTime:    pick(d, 200*us, 2*ms, 5*ms, 20*ms),
 		loopTime:    pick(d, 20*us, 200*us, 2*ms),
 		tiny:        d.chance(0.8),
-		length:      d.between(2*time.Second, 8*time.Second),
+		length:      d.between(3*time.Second, 9*time.Second),
 		faultEvery:  pick(d, 200*ms, 500*ms, 500*ms, 1200*ms),
 		repairAfter: pick(d, 0, 0, 0, 700*ms),
 		roughStart:  d.chance(0.1),

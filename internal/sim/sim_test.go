@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-var seeds = flag.Uint64("seeds", 500, "how many seeds TestSeeds runs")
+// A third of the seeds close their tasks early, which leaves 500 whose tasks run to the end.
+var seeds = flag.Uint64("seeds", 750, "how many seeds TestSeeds runs")
 
 // A sweep in which these never happen proves little.
 var rareBranches = []string{
