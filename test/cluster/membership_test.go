@@ -106,9 +106,26 @@ func TestGrowingToTwelveNodesAndBackFailsNoCall(t *testing.T) {
 
 func TestARollingRestartFailsNoCallAndMovesNoData(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, 6)
+	// Five nodes make racks of unequal size, and six of equal.
+	for _, nodes := range []int{5, 6} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) { restartInTurn(t, clustertest.Start(t, nodes)) })
+	}
+}
+
+func restartInTurn(t *testing.T, c *localcluster.Cluster) {
 	l := startLoad(t, c.Addrs())
-	before := look(t, c.Nodes[0])
+	var before view
+	// With unequal racks, a new cluster makes a few moves of its own accord.
+	until(t, "the nodes of each rack hold equal shares", func() bool {
+		before = look(t, c.Nodes[0])
+		return before.whole() && !slices.ContainsFunc(c.Nodes, func(a *localcluster.Node) bool {
+			return slices.ContainsFunc(c.Nodes, func(b *localcluster.Node) bool {
+				more, _ := before.count(a)
+				fewer, _ := before.count(b)
+				return a.Rack == b.Rack && more > fewer+1
+			})
+		})
+	})
 	for _, n := range c.Nodes {
 		must(t, n.Terminate())
 		l.awaitProgress()
