@@ -88,10 +88,10 @@ type Node struct {
 	unixMs   int64
 	tickAt   time.Duration
 
-	groups    []group // by id
-	replicas  []*replica.Replica
-	awake     []*group
-	inRound   bool
+	groups   []group // by id
+	replicas []*replica.Replica
+	awake    []*group
+	inRound  bool
 
 	applier
 	membership
