@@ -36,7 +36,7 @@ func (b *pebbleBatch) Commit() error {
 		return err
 	}
 	for _, r := range b.cleared {
-		b.kv.reclaimer.add(b.kv.db, r)
+		b.kv.reclaimer.add(b.kv, r)
 	}
 	return nil
 }
@@ -50,12 +50,14 @@ type reclaimer struct {
 	running sync.WaitGroup // One goroutine for each replica that was just dropped or replaced.
 }
 
-func (r *reclaimer) add(db *pebble.DB, keys pebble.KeyRange) {
+func (r *reclaimer) add(kv *pebbleKV, keys pebble.KeyRange) {
 	r.running.Go(func() {
 		r.turn.Lock()
 		defer r.turn.Unlock()
 		if r.ctx.Err() == nil {
-			_ = db.Compact(r.ctx, keys.Start, keys.End, false) // A failure also reaches backgroundError.
+			_ = kv.db.Compact(r.ctx, keys.Start, keys.End, false) // A failure also reaches backgroundError.
+			// A kept iterator holds the old files. It has had no error, or it would not be kept.
+			_ = kv.finder.outdate()
 		}
 	})
 }
