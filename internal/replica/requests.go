@@ -100,6 +100,9 @@ func (r *Replica) Read(q *Request) {
 // Queued reports whether requests wait for a Flush that may propose.
 func (r *Replica) Queued() bool { return len(r.queued)+len(r.newReads) > 0 }
 
+// Gathered counts the writes among those.
+func (r *Replica) Gathered() int { return len(r.queued) }
+
 // ProposedWithin reports whether an entry that is younger than d has yet to be applied.
 func (r *Replica) ProposedWithin(d time.Duration) bool {
 	return len(r.proposals) > 0 && r.host.Now()-r.proposals[len(r.proposals)-1].at < d
