@@ -26,7 +26,7 @@ func (n *Node) apply() (behind bool) {
 	behind = n.applySlice(true, slice)
 	switch {
 	case n.now-n.followedAt > followersYieldFor:
-		slice *= 2 // A node follows two groups for each that it leads.
+		slice *= 4 // With five replicas, a node follows four groups for each that it leads.
 	case behind || len(n.awake) > 0:
 		slice = 0
 	default:
