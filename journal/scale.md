@@ -41,8 +41,8 @@ it waits until no group is crowded. It has run on 12 separate machines, not on 3
 ## Throughput did not scale as hoped
 
 I expected the 3-node rate per node to hold. It fell from 4,600 effects/s to 400 at 300 nodes, because batches
-vanish and every packet crosses a tunnel on the node's own cores. Two ideas were not tried: holding a pass of the
-loop for a millisecond, and one connection for both directions, so that acknowledgements ride on data.
+vanish and every packet crosses a tunnel on the node's own cores. On 30 nodes the rate within 50 ms was about
+30,000, and 301,000 on 300 had a p99 of 123 ms. [packets.md](packets.md) goes on from there.
 
 A second set of machines gave twice the waits, and I suspected the newer build. The older build was as slow there.
 

@@ -1,0 +1,87 @@
+# Fewer packets for each effect
+
+The rate within 50 ms had grown only 2 times from 3 nodes to 30. The final figures are in docs/scale.md. These
+experiments ran on one set of virtual machines with a round trip of 1 ms, for 11 s each, on fresh nodes.
+
+## Where the time went
+
+On 30 nodes a machine was about equally busy at 30,000, 60,000 and 95,000 effects/s: 1.34 to 1.43 of its 2 cores,
+with 0.2 more withheld by its host. Batches grew only because queues did. One node's segments a second, at 60,000:
+
+| | With data | Bare TCP acknowledgements |
+| --- | --- | --- |
+| From clients | 4,500 | 700 |
+| To clients | 2,700 | 1,100 |
+| To and from peers | 5,750 | 4,200 |
+
+That is nearly 10 an effect. In a profile of the whole machine, the node's own code was a third of the busy time. The rest
+was the kernel and the network's tunnel, with 56,000 context switches a second. Generators were not the limit: the
+tunnel's thread on one was half busy. Nor were the shared tasks, which waited as long as ordinary trips. Leaders
+already sent no message for the commit index alone.
+
+## What I tried
+
+Commit 891a15f has all but the last of these behind switches. Each row is one comparison on 30 nodes.
+
+| Design | Thousand effects/s | p99 without, ms | With | Kept |
+| --- | --- | --- | --- | --- |
+| Delayed TCP acknowledgements between nodes | 60 | 86 | 78 | yes |
+| Disjoint copysets, so 2 peers and not 4 | 60, and 84 | 68, and 61 | 57, and 54 | yes |
+| Calls are let in every 2 ms | 60 | 78 | 67 | no |
+| The next round waits for the last, 3 ms at most | 90 | 80, 58 | 52, 57 | yes |
+| The client sends every 0.4 ms at most | 90 | 52, 57 | 56, 58 | no |
+| The whole loop runs once a millisecond | 60 | 78 | 74 | no |
+| One follower at once, the other every 20 ms or when the first is late | 84 | 55 | 54 | no |
+| One connection for both directions | 84 | 59 | 54 | no |
+| Holding back HTTP/2's window updates | 72 | 79 | 80 | no |
+
+**The noise is as large as most effects.** A build failed once without my noticing, and four runs of one
+configuration gave 57, 58, 58 and 70 ms on 30 nodes, and 42 to 61 on 3. So I trusted counts of packets, and of withheld
+CPU, more than one p99. The kept changes took a node's packets to and from peers from about 13,800 a second to 6,000.
+
+I expected pacing to be the main gain. It mostly trades waiting in a queue for waiting on a clock. Rounds won over a
+fixed beat because they need no timer, and a lone caller never waits. They are not free. Three nodes on one machine, three runs each:
+
+| | Before | With rounds |
+| --- | --- | --- |
+| One caller's p50, ms | 1.9, 2.0, 1.9 | 1.8, 2.0, 1.5 |
+| One hot task, thousand effects/s | 26, 34, 32 | 28, 34, 32 |
+| p99 at 6,000 effects/s | 22, 10, 9 | 21, 15, 15 |
+| p99 at 24,000 | 72, 48, 59 | 29, 24, 91 |
+
+The lazy follower had helped before there were rounds (73 ms to 66), and not after. It would also have left one
+successor behind at every failover.
+
+One connection saved a fifth of the packets between nodes, and I dropped it for safety. Today only the process that
+listens at a member's address is sent that member's traffic. With answers on the caller's connection, a former
+machine that came back under its successor's name could be sent votes and acknowledgements.
+
+Window updates were a third of the packets to clients, and went away when the Go SDK left HTTP/2.
+
+## The price of disjoint copysets
+
+A lost node's leaderships go to two peers, and its replicas are copied from two, where it was four. Repair also
+scatters more. With the planner alone, on 300 nodes in 8 racks, a node's peers (median, 90%, most):
+
+| | New | A rack lost | The rack back |
+| --- | --- | --- | --- |
+| A ring | 4 | 4, 6, 7 | 6, 11, 14 |
+| Disjoint | 2 | 4, 9, 12 | 5, 9, 12 |
+
+Only `init` makes this layout, so a cluster that has grown or been repaired has more peers, and less of the gain. The
+new layout failed the test that a returning rack takes back no more than it lost, by 2 moves of 457. So did the old one, for another
+rack. Empty nodes now choose groups until they reach the mean, and not one short of it.
+
+## What is left
+
+The tail now follows the worst machine. At 84,000 effects/s on 30 nodes, the p99 was 52, 58 and 84 ms when the most
+that a host withheld was 0.28, 0.35 and 0.72 cores. Among 300 there is always such a machine, and not the same one from
+minute to minute. Leaders move away from load, but not from a node that is merely slow. That is what I would try next.
+
+The peak's p99 on 300 nodes was 19 ms before this work and 40 after, on other machines. To see whether rounds were to
+blame I ran both builds in turn on a third set. On 30 lightly loaded nodes the old one gave a p50 of 17.6 and 18.5 ms and a p99
+of 34 and 54; the new one 18.5 and 19.2, and 43 and 42. So rounds explain about a millisecond of the median, and I put the
+rest down to the machines. One caller's p50 there was 15.6 and 16.4 ms before, and 15.6 and 19.3 after.
+
+Allowing a node one move at a time, instead of three, changed neither the time nor the p99 of shrinking.
+The generator takes 70 µs an effect on loopback, its audit included, and its profile is flat. I left it alone.
