@@ -51,8 +51,23 @@ Then a surge of 120,000/s for 15 s. Refused tasks come back, so the backlog comp
 | A quarter of the limit | 74 to 180 ms |
 | A sixteenth, or the whole limit if few are waiting | 21 to 78 ms |
 
-We kept the second. It does not bring waits back to normal within 5 s, and no rule can for the backlog itself: 1.2 million
-effects take half a minute at this capacity. The losing rules were settings of one design, and the first two were never committed.
+We kept the second for a while. The losing rules were settings of one design, and the first two were never committed.
+
+Any rule on the queue's length keeps the node at its limit, because a task that is let in brings some fifteen writes along
+later. So 29a6785 sets a *rate* instead, from the mean time that writes spend at the node. With nodes of one core, which the
+generator can overload three times over without running late:
+
+| A refused task is let in | Median wait while the backlog drains (6 ms when calm) | Drains at |
+| --- | --- | --- |
+| When the queue is under a sixteenth of the limit | 17 to 82 ms | 35,000 to 48,000/s |
+| At a rate that keeps writes within about 3 ms | 11 to 33 ms | 23,000 to 33,000/s |
+
+No rule can make the backlog's own wait normal: a million effects take half a minute. Our report hid the difference at
+first, because it counted each wait in the second in which it *ended*.
+
+Shedding also began too soon. At five times the peak, one collection of garbage queued a fifth of a second's writes, and the
+attempts that were sent away then waited 10 s: a p99 of 2,228 ms. Waiting a second before shedding made that 210 ms. A queue
+that hardly moves is still shed after 150 ms (7d7db73).
 
 ## One copy, one answer
 

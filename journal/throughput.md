@@ -1,8 +1,8 @@
 # Throughput
 
 The goal was 60,000 effects/s on three nodes of two cores with a p99 of 50 ms, or seven times the best
-peer. We reached about 30,000, which is 3.9 times etcd; the baseline reached 18,000. The results are in
-docs/performance.md, which also describes machines A and B.
+peer. This entry took the baseline's 18,000 to about 30,000 on machine A. [scheduling.md](scheduling.md) and
+[heap.md](heap.md) go on from there. The results are in docs/performance.md, which also describes machines A and B.
 
 Both were noisy. One build at 42,000/s had a p50 of 203 ms and, a minute or two later with tracing on, of 83.
 Most comparisons below are single runs, so trust only the large differences.
@@ -73,11 +73,9 @@ there was no time to trust a second way of applying.
 The slack took a node at Wayfarer's peak to 1,138 MiB, from the baseline's 946. A soft limit that rises with the live heap brought
 it to 881 MiB. The p99 was 25 ms without the limit and 38 ms with it.
 
-## What is left
+## What was left
 
-- The peak at scale 5 overloads the nodes, without the limit (17,000/s, on A) and with it (10,000/s, on B). The limit makes a
-  large heap collect more often, and may be part of that gap. I did not run both on one machine for long enough to tell.
+- The peak at scale 5 overloaded the nodes, without the limit (17,000/s, on A) and with it (10,000/s, on B). The limit
+  turned out to be part of that: see [heap.md](heap.md).
 - In ten minutes at 30,000/s, the first 210 s were far worse than the rest, with waits of up to 55 s for shed work. The host kept
   that run's cores waiting for 120 s in all, against 2 s in the short runs, so I cannot say how much was ours.
-- Old tasks are read on the loop, with two lookups and a scan that no Bloom filter helps.
-- One caller waits 2.2 times as long as three bare replicated syncs on A, and 3.1 times on B. I suspect the hand-offs between goroutines.
