@@ -59,7 +59,7 @@ generator can overload three times over without running late:
 
 | A refused task is let in | Median wait while the backlog drains (6 ms when calm) | Drains at |
 | --- | --- | --- |
-| When the queue is under a sixteenth of the limit | 17 to 82 ms | 35,000 to 48,000/s |
+| When the queue is under a sixteenth of the limit | 17 to 82 ms | 30,000 to 48,000/s |
 | At a rate that keeps writes within about 3 ms | 11 to 33 ms | 23,000 to 33,000/s |
 
 No rule can make the backlog's own wait normal: a million effects take half a minute. Our report hid the difference at

@@ -48,7 +48,7 @@ since the caller stays runnable. A sleep does, but an idle processor rounds it u
 a pipe that a new goroutine writes to: only a poll can end that wait, and it ends at once (6d40e4c).
 
 With that, followers apply only in the loop's spare moments, for up to a second (a513bb6). Ranges are of five-second periods,
-from the 35th second on:
+from the 40th second on:
 
 | Five times the peak | p50 ms | p99 ms |
 | --- | --- | --- |
@@ -56,7 +56,7 @@ from the 35th second on:
 | Followers yield | 31 to 42 | 104 to 233 |
 | Followers yield, and the loop lets the network be polled | 17 to 24 | 43 to 54, and 190 once |
 
-The 190 was the generator's own collection. At 66,000/s with few live attempts, neither change shows above the noise.
+A later run showed a collection in the generator itself at the time of the 190. At 66,000/s with few live attempts, neither change shows above the noise.
 
 ## Rounds
 
