@@ -79,6 +79,9 @@ type keyring struct {
 	host  Host
 	first *wire.StoredKey
 	index atomic.Pointer[keyIndex]
+	// informed is false from a start on an empty disk until a lookup has succeeded. The directory
+	// that such a node is first shown may be a peer's from before a key was revoked.
+	informed atomic.Bool
 
 	waiting *quota
 	turn    sync.Mutex // Held for a lookup and the pause after it.
@@ -105,13 +108,24 @@ var (
 )
 
 func newKeyring(host Host, first apikey.Hash) *keyring {
-	return &keyring{
+	k := &keyring{
 		host: host,
 		first: &wire.StoredKey{
 			Key:  &v1.Key{Name: apikey.FirstName(first), Namespace: ClusterNamespace, Role: v1.Role_ROLE_OPERATOR},
 			Hash: first[:],
 		},
 		waiting: newQuota("node", maxKeyLookups, "requests with keys that it has to look up"),
+	}
+	k.informed.Store(host.Directory() != nil)
+	return k
+}
+
+// getInformed does not wait for a request, by when the directory might have no majority.
+func (k *keyring) getInformed(ctx context.Context) {
+	for ; !k.informed.Load() && ctx.Err() == nil; time.Sleep(keyLookupEvery) {
+		if k.host.Directory() != nil {
+			_ = k.refresh(ctx)
+		}
 	}
 }
 
@@ -128,11 +142,12 @@ func (k *keyring) authenticate(r *http.Request) (*identity, error) {
 		return nil, errUnknownKey
 	}
 	// Without a directory, as on an emptied disk, nothing says whether the first key was revoked.
-	if k.host.Directory() == nil && r.URL.Path != ledgerv1connect.AdminInitProcedure && r.URL.Path != ledgerv1connect.AdminStatusProcedure {
+	forOutsiders := r.URL.Path == ledgerv1connect.AdminInitProcedure || r.URL.Path == ledgerv1connect.AdminStatusProcedure
+	if k.host.Directory() == nil && !forOutsiders {
 		return nil, errNoCluster
 	}
 	who := &identity{hash: apikey.HashOf(secret)}
-	if who.key = k.find(who.hash); who.key == nil {
+	if who.key = k.find(who.hash); who.key == nil || !k.informed.Load() && !forOutsiders {
 		// The key may have been made a moment ago, through another node.
 		if err := k.refresh(r.Context()); err != nil {
 			return nil, err
@@ -188,7 +203,7 @@ func (k *keyring) refresh(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	if l.failed != nil {
-		return connect.NewError(connect.CodeUnavailable, "this node does not know the API key, and cannot ask the directory at present")
+		return connect.NewError(connect.CodeUnavailable, "this node cannot tell whether the API key is good, and cannot ask the directory at present")
 	}
 	return nil
 }
@@ -199,7 +214,9 @@ func (k *keyring) look(l *lookup) {
 	k.next = nil
 	k.mu.Unlock()
 	k.host.Submit(&node.Call{Command: readDirectory(), Done: func(reply *wire.Reply) {
-		l.failed = reply.GetResult().GetError()
+		if l.failed = reply.GetResult().GetError(); l.failed == nil {
+			k.informed.Store(true)
+		}
 		close(l.done)
 		time.AfterFunc(keyLookupEvery, k.turn.Unlock)
 	}})

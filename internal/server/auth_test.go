@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,6 +17,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/apikey"
+	"intentledger/internal/node"
 	"intentledger/internal/wire"
 )
 
@@ -126,5 +129,29 @@ func TestManualFindingCarriesItsActor(t *testing.T) {
 		`{"findings":[{"task":"t","token":"T","outcome":"OUTCOME_BARRED","manual":true,"note":"phoned"}]}`)
 	if actor.Load() != "on-call" {
 		t.Fatalf("the actor is %v", actor.Load())
+	}
+}
+
+func TestNodeThatStartedEmptyTrustsNoKeyBeforeALookup(t *testing.T) {
+	secret := apikey.New()
+	hash := apikey.HashOf(secret)
+	host := &fakeHost{held: map[*node.Call]bool{}}
+	keys := newKeyring(host, hash)
+	host.directory.Store(&wire.Directory{}) // A peer's, from before the key was revoked.
+	r := httptest.NewRequest(http.MethodPost, getTask, nil)
+	r.Header.Set("Authorization", "Bearer "+secret)
+
+	host.answer = func(*wire.Command) *wire.Reply {
+		return &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "no majority")}
+	}
+	if _, err := keys.authenticate(r); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("without the directory it got %v", err)
+	}
+	host.answer = func(*wire.Command) *wire.Reply {
+		host.directory.Store(&wire.Directory{Keys: []*wire.StoredKey{{Key: &v1.Key{Revoked: true}, Hash: hash[:]}}})
+		return &wire.Reply{}
+	}
+	if _, err := keys.authenticate(r); !errors.Is(err, errRevokedKey) {
+		t.Errorf("with the directory it got %v", err)
 	}
 }

@@ -112,6 +112,9 @@ func newServer(c Config, l limits) *Server {
 	protocols.SetUnencryptedHTTP2(c.Certs == nil)
 	var life context.Context
 	life, s.cut = context.WithCancelCause(context.Background())
+	if s.keys != nil {
+		go s.keys.getInformed(life)
+	}
 	s.http = &http.Server{
 		Handler:           handler,
 		Protocols:         &protocols,
