@@ -159,7 +159,10 @@ func (s *scenario) do(l line) (problem string) {
 			break
 		}
 		signals := map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP, "resume": syscall.SIGCONT}
-		err = s.driver(l.args.text("on")).cmd.Process.Signal(signals[l.args.text("do")])
+		process := s.driver(l.args.text("on")).cmd.Process
+		if err = process.Signal(signals[l.args.text("do")]); err == nil && l.args.text("do") == "pause" {
+			_, err = syscall.Wait4(process.Pid, nil, syscall.WUNTRACED, nil) // Its threads run on until they meet the signal.
+		}
 	case "node":
 		n := s.cluster.Nodes[l.args.number("n")]
 		err = map[string]func() error{"kill": n.Kill, "start": n.Start, "pause": n.Pause, "resume": n.Resume}[l.args.text("do")]()
