@@ -8,7 +8,7 @@ import (
 
 // Few names, so that agents keep running into each other.
 var (
-	stepNames    = [...]string{"a", "b", "c"}
+	stepNames    = [...]string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m", "n"}
 	decisionKeys = [...]string{"hotel", "seat"}
 	// spellings gives, for each way that agents write a name, the name that it stands for.
 	spellings = map[string]string{
@@ -18,6 +18,7 @@ var (
 )
 
 const (
+	shortTask  = 3 // Steps, which agents try in any order. A long task has them all, and goes through them in turn.
 	budgetName = "usd"
 	longLease  = 3_600_000 // In ms. No run is that long, so the model never lets it expire.
 )
@@ -26,12 +27,16 @@ const (
 // no other rule: it goes on after it was fenced, and cancels what others booked.
 type agent struct {
 	*run
-	rng  dice
-	task string
+	rng   dice
+	task  string
+	steps []string
+
+	next int // In a long task, the first step that it has not seen done.
+	seen []claim
+	past []event
 
 	// Of the current attempt.
 	me     attempt
-	seen   []claim
 	serial int
 }
 
@@ -40,17 +45,42 @@ func (a *agent) ask(ctx context.Context, method string, req request) event {
 	for _, c := range e.Reply.everyClaim() {
 		a.seen = append(a.seen, *c)
 	}
+	a.past = append(a.past, e)
 	return e
 }
 
+func (a *agent) long() bool { return len(a.steps) > shortTask }
+
+func (a *agent) chooseStep() string {
+	if !a.long() || a.next == len(a.steps) || a.rng.chance(0.15) {
+		return pick(a.rng, a.steps...)
+	}
+	return a.steps[a.next]
+}
+
+// repeat sends one of its requests again, which may be from a step that finished long ago.
+func (a *agent) repeat(ctx context.Context) {
+	if len(a.past) > 0 {
+		old := pick(a.rng, a.past...)
+		a.client.send(ctx, a.task, old.Method, old.Request)
+	}
+}
+
 func (a *agent) try(ctx context.Context) {
-	a.seen, a.serial = nil, 0
+	if a.serial = 0; !a.long() {
+		a.seen = nil
+	}
+	a.repeat(ctx)
+	step := a.chooseStep()
 	begun := a.ask(ctx, "Begin", request{
-		Task: a.task, Step: pick(a.rng, stepNames[:]...), AttemptID: fmt.Sprintf("%x", a.rng.Uint64()),
-		LeaseMs: pick(a.rng, longLease, longLease, 300), Takeover: a.rng.chance(0.6),
+		Task: a.task, Step: step, AttemptID: fmt.Sprintf("%x", a.rng.Uint64()),
+		LeaseMs: pick(a.rng, longLease, longLease, 300, 1+a.rng.IntN(2500)), Takeover: a.rng.chance(0.6),
 		WaitMs: pick(a.rng, 0, 200), Rank: pick(a.rng, 0, 0, 0, 1, 2, 3),
 	})
 	if a.me = begun.Reply.Attempt; a.me.Epoch == 0 {
+		if begun.Reply.Done && stepIndex(step) == a.next {
+			a.next++
+		}
 		a.read(ctx)
 		return
 	}
@@ -68,6 +98,8 @@ func (a *agent) try(ctx context.Context) {
 			a.configure(ctx)
 		case n < 89:
 			a.ask(ctx, "Decide", request{Attempt: attempt{a.task, a.me.Step, pick(a.rng, 0, 1000)}, Decision: a.decision()})
+		case n < 93:
+			a.repeat(ctx)
 		default:
 			a.read(ctx)
 		}
@@ -75,10 +107,16 @@ func (a *agent) try(ctx context.Context) {
 			return
 		}
 	}
-	switch a.rng.IntN(3) {
-	case 0:
+	switch n := a.rng.IntN(3); {
+	case a.long() && a.rng.chance(0.8):
+		for _, c := range begun.Reply.Inherited {
+			a.serial++
+			a.ask(ctx, "Resolve", request{Attempt: a.me, Token: c.Token, Seq: a.serial, Resolution: adopt, WaitMs: 300})
+		}
+		fallthrough
+	case n == 0:
 		a.ask(ctx, "Finish", request{Attempt: a.me, Result: a.result()})
-	case 1:
+	case n == 1:
 		a.ask(ctx, "Release", request{Attempt: a.me})
 	}
 }
@@ -94,6 +132,10 @@ func (a *agent) configure(ctx context.Context) {
 		Task: a.task, Budgets: map[string]int{budgetName: pick(a.rng, 60, 250)},
 		Gate: pick(a.rng, "GATE_TASK", "GATE_STEP"), SettingsVersion: pick(a.rng, 0, 0, 0, 1, 2),
 	})
+}
+
+func (a *agent) close(ctx context.Context) {
+	a.ask(ctx, "CloseTask", request{Task: a.task, Cancel: a.rng.chance(0.5), Note: "the trip is off"})
 }
 
 func (a *agent) read(ctx context.Context) {

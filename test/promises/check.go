@@ -107,11 +107,31 @@ func checkEnd(events []event) error {
 	return nil
 }
 
+const (
+	onAStream       = "answers on a stream"
+	atAFinishedStep = "answers at a finished step"
+	withAnOldClaim  = "answers with the claim of another step that had finished"
+)
+
 // tally counts answers by kind and claims by the states in which they were seen, to show what a run covered.
 func tally(history []event) map[string]int {
 	counts, seen := map[string]int{}, map[string]bool{}
+	finished := map[attempt]bool{} // With no epoch.
 	for _, e := range history {
 		counts[e.Method+" "+e.Outcome]++
+		if e.Streamed && e.Outcome != unknown {
+			counts[onAStream]++
+		}
+		step := attempt{Task: e.Task, Step: cmp.Or(e.Request.Step, e.Request.Attempt.Step)}
+		if finished[step] && e.Outcome != unknown {
+			counts[atAFinishedStep]++
+		}
+		if e.Method == "Finish" && e.Outcome == ok {
+			finished[step] = true
+		}
+		if c := e.Reply.Claim; c.Step != step.Step && finished[attempt{Task: c.Task, Step: c.Step}] && e.Node != "" {
+			counts[withAnOldClaim]++
+		}
 		for _, c := range e.Reply.everyClaim() {
 			if key := c.Token + c.State; !seen[key] {
 				seen[key] = true

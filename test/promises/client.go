@@ -17,14 +17,15 @@ import (
 // patience is how long a request may take, beyond its wait_ms, before its outcome is unknown.
 const patience = 2 * time.Second
 
-// A client sends each request to a random node, and records it.
+// A client sends each request to a random node, by itself or on a stream, and records it.
 type client struct {
 	http  *http.Client
 	urls  []string
 	key   string
 	start time.Time
 
-	late sync.WaitGroup // Copies of requests that are still to be sent.
+	late    sync.WaitGroup // Copies of requests that are still to be sent.
+	streams sync.Map       // By URL.
 
 	mu      sync.Mutex
 	history []event
@@ -67,13 +68,16 @@ func (c *client) exchange(ctx context.Context, e *event) error {
 	if err != nil {
 		panic(err)
 	}
-	post, err := http.NewRequestWithContext(ctx, "POST", e.Node+"/intentledger.v1.Ledger/"+e.Method, bytes.NewReader(body))
+	service := "Ledger"
+	if e.Method == "CloseTask" {
+		service = "Review"
+	} else if s := c.streamTo(e.Node); s != nil && rand.N(2) == 0 {
+		e.Streamed = true
+		return s.exchange(ctx, e, body)
+	}
+	post, err := c.post(ctx, e.Node+"/intentledger.v1."+service+"/"+e.Method, "application/json", body)
 	if err != nil {
 		return err
-	}
-	post.Header.Set("Content-Type", "application/json")
-	if c.key != "" {
-		post.Header.Set("Authorization", "Bearer "+c.key)
 	}
 	res, err := c.http.Do(post)
 	if err != nil {
@@ -88,16 +92,32 @@ func (c *client) exchange(ctx context.Context, e *event) error {
 	case res.StatusCode == http.StatusOK && json.Unmarshal(body, &e.Reply) == nil:
 		e.Outcome = ok
 	case json.Unmarshal(body, &failure) != nil || failure.Code == "":
-		e.Outcome, failure.Message = "malformed", string(body)
-	case failure.Code == "failed_precondition":
-		e.Outcome, _, _ = strings.Cut(failure.Message, ":")
-	case failure.Code == "unavailable":
-		e.Outcome = unknown
+		e.Outcome, e.Message = malformed, string(body)
 	default:
-		e.Outcome = failure.Code
+		e.failed(failure.Code, failure.Message)
 	}
-	e.Message = failure.Message
 	return nil
+}
+
+func (c *client) post(ctx context.Context, url, contentType string, body []byte) (*http.Request, error) {
+	post, err := http.NewRequestWithContext(ctx, "POST", url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	post.Header.Set("Content-Type", contentType)
+	if c.key != "" {
+		post.Header.Set("Authorization", "Bearer "+c.key)
+	}
+	return post, nil
+}
+
+func (e *event) failed(code, message string) {
+	switch e.Outcome, e.Message = code, message; code {
+	case "failed_precondition":
+		e.Outcome, _, _ = strings.Cut(message, ":")
+	case "unavailable":
+		e.Outcome = unknown
+	}
 }
 
 // ask repeats a request until it has an answer, or ctx ends.

@@ -1,6 +1,6 @@
 // Promises checks a running cluster against the promises in docs/promises.md, from outside.
 //
-// Its clients speak JSON to random nodes, fight over a few steps and slots, and record all that
+// Its clients call random nodes, with JSON or on a stream, fight over a few steps and slots, and record all that
 // they send and get. It then checks the record. It causes no faults: those are the caller's part.
 package main
 

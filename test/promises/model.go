@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// This file and model_claims.go are one task, served one request at a time, as docs/protocol.md
+// The model files are one task, served one request at a time, as docs/protocol.md
 // describes it. They were written from the documents, without reading the ledger.
 
 type choice struct {
@@ -31,6 +31,7 @@ type settings struct {
 // A task is the model's state. Requests change only a clone.
 type task struct {
 	settings
+	closure
 	steps   [len(stepNames)]stepState
 	begun   []string // Attempt ids.
 	slots   []slot   // In the order of their grants.
@@ -47,7 +48,7 @@ func (t *task) clone() *task {
 }
 
 func (t *task) equal(u *task) bool {
-	return t.settings == u.settings && t.steps == u.steps && t.over == u.over &&
+	return t.settings == u.settings && t.closure == u.closure && t.steps == u.steps && t.over == u.over &&
 		slices.Equal(t.begun, u.begun) && slices.Equal(t.slots, u.slots) && slices.Equal(t.effects, u.effects)
 }
 
@@ -59,8 +60,21 @@ func (t *task) live(a attempt) bool { return t.step(a.Step).live && t.step(a.Ste
 
 // serve performs a request, and returns the outcome and reply that it must get.
 func (t *task) serve(in *input) (string, reply) {
+	outcome, r := t.judge(in)
+	if t.closed {
+		t.windUp()
+		for i := range r.Claims { // A finding's answer shows the claim as it is now.
+			r.Claims[i] = t.named(in).shown()
+		}
+	}
+	return outcome, r
+}
+
+func (t *task) judge(in *input) (string, reply) {
 	req := in.Request
 	switch in.Method {
+	case "CloseTask":
+		return t.close(req), reply{}
 	case "Begin":
 		return t.begin(req)
 	case leaseEnds:
@@ -103,6 +117,8 @@ func (t *task) serve(in *input) (string, reply) {
 func (t *task) begin(req request) (string, reply) {
 	s := t.step(req.Step)
 	switch {
+	case t.closed:
+		return "CLOSED", reply{}
 	case s.done:
 		return ok, reply{Done: true, Result: []byte(s.result)}
 	case s.live && s.attemptID == req.AttemptID:
@@ -170,6 +186,8 @@ func (t *task) finish(req request) string {
 func (t *task) configure(req request) (string, reply) {
 	want := settings{t.version, req.Budgets[budgetName], req.Gate == "GATE_STEP"}
 	switch {
+	case t.closed:
+		return "CLOSED", reply{}
 	case req.SettingsVersion == t.version:
 		t.settings = want
 		t.version++

@@ -56,7 +56,10 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 		t.Error(v)
 	}
 	counts := tally(history)
-	for _, what := range []string{"Commit ok", "Claim FENCED", "Claim CONFLICT", "Claim UNRESOLVED", "Begin unknown", inDoubt} {
+	for _, what := range []string{
+		"Commit ok", "Claim FENCED", "Claim CONFLICT", "Claim UNRESOLVED", "Begin unknown", inDoubt,
+		"CloseTask ok", onAStream, atAFinishedStep, withAnOldClaim,
+	} {
 		if counts[what] == 0 {
 			t.Errorf("the run had no %q, so it shows too little", what)
 		}
@@ -165,6 +168,11 @@ func after(h []event, position, copyOf int, change func(*event)) []event {
 
 func TestDoctoredHistoriesAreCaught(t *testing.T) {
 	const order = "not linearizable"
+	closing := func(cancel bool) func(*event) {
+		return func(e *event) {
+			e.Method, e.Request, e.Reply = "CloseTask", request{Task: "t", Cancel: cancel}, reply{}
+		}
+	}
 	noReply := func(e *event) { e.Reply = reply{} }
 	for _, c := range []struct {
 		name, want string
@@ -233,6 +241,15 @@ func TestDoctoredHistoriesAreCaught(t *testing.T) {
 			h = after(h, secondCall, secondCommit, func(e *event) { e.Outcome, e.Reply = unknown, reply{} })
 			return after(h, secondCommit, lastList, noReply)
 		}},
+		{"a finished step runs again", order, func(h []event) []event {
+			h[staleFinish].Request.Attempt.Epoch, h[staleFinish].Outcome = 2, ok
+			return after(h, lastList, takeover, func(e *event) {
+				e.Request.AttemptID, e.Reply = "3", reply{Attempt: attempt{"t", "a", 1}}
+			})
+		}},
+		{"a close keeps a commit", "", func(h []event) []event { return after(h, secondCommit, firstBegin, closing(false)) }},
+		{"a close cancels nothing", order, func(h []event) []event { return after(h, secondCommit, firstBegin, closing(true)) }},
+		{"an attempt commits after a close", order, func(h []event) []event { return after(h, secondCall, firstBegin, closing(false)) }},
 		{"a token is used again", "bad token", func(h []event) []event {
 			h[secondClaim].Reply.Claim.Token = h[firstClaim].Reply.Claim.Token
 			return h

@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	agentsPerTask    = 3
-	attemptsPerAgent = 3
-	workersPerKind   = 4
+	agentsPerTask  = 3
+	workersPerKind = 4
 	// grace is how long the cluster has, once the load has stopped, to let every task end.
 	grace = 2 * time.Minute
 )
@@ -46,19 +45,18 @@ func generate(ctx context.Context, c *client, seed uint64, width int, length tim
 		workers.Go(func() { r.providers.work(ctx, rng, r.name+"."+providerKinds[i%len(providerKinds)]) })
 	}
 
-	lanes := make([][]string, width)
+	lanes := make([][]*agent, width)
 	inLanes(width, func(lane int) {
 		rng := newDice(seed, uint64(lane)+1)
 		for c.now() < length {
 			task := fmt.Sprintf("%s.%d.%d", r.name, lane, len(lanes[lane]))
-			lanes[lane] = append(lanes[lane], task)
-			r.contend(ctx, rng, task)
+			lanes[lane] = append(lanes[lane], r.contend(ctx, rng, task, length))
 		}
 	})
 	inLanes(4*width, func(i int) {
-		for n, task := range lanes[i/4] {
+		for n, a := range lanes[i/4] {
 			if n%4 == i%4 {
-				r.end(ctx, task)
+				a.end(ctx)
 			}
 		}
 	})
@@ -76,37 +74,49 @@ func inLanes(n int, do func(int)) {
 	lanes.Wait()
 }
 
-func (r *run) contend(ctx context.Context, rng dice, task string) {
-	var agents [agentsPerTask]agent
+// contend sets agents on a task, and returns one of them to end it.
+func (r *run) contend(ctx context.Context, rng dice, task string, until time.Duration) *agent {
+	steps, attempts, closes := stepNames[:shortTask], shortTask, rng.chance(0.2)
+	if rng.chance(0.2) {
+		steps, attempts = stepNames[:], 2*len(stepNames)
+	}
+	var agents [agentsPerTask]*agent
 	for i := range agents {
-		agents[i] = agent{run: r, rng: rng.fork(), task: task}
+		agents[i] = &agent{run: r, rng: rng.fork(), task: task, steps: steps}
 	}
 	agents[0].configure(ctx)
 	inLanes(len(agents), func(i int) {
-		for range attemptsPerAgent {
-			agents[i].try(ctx)
+		for n := 0; n < attempts && r.client.now() < until; n++ {
+			if agents[i].try(ctx); closes && n >= attempts-2 && agents[i].rng.chance(0.5) {
+				agents[i].close(ctx)
+			}
 		}
 	})
+	return agents[0]
 }
 
 // end finishes every step, and reads the task once more. It runs after all the faults that the
 // task's writes had to survive, so these reads are the test of durability.
-func (r *run) end(ctx context.Context, task string) {
-	for !r.tryToEnd(ctx, task) {
+func (a *agent) end(ctx context.Context) {
+	for range a.steps {
+		a.repeat(ctx)
+	}
+	for !a.tryToEnd(ctx) {
 		if !sleep(ctx, 300*time.Millisecond) {
-			now := r.client.now()
-			r.client.record(event{Task: task, Method: taskNeverEnded, Sent: now, Answered: now})
+			now := a.client.now()
+			a.client.record(event{Task: a.task, Method: taskNeverEnded, Sent: now, Answered: now})
 			return
 		}
 	}
 }
 
-func (r *run) tryToEnd(ctx context.Context, task string) bool {
-	ask := func(method string, req request) event { return r.client.ask(ctx, task, method, req) }
+func (a *agent) tryToEnd(ctx context.Context) bool {
+	task := a.task
+	ask := func(method string, req request) event { return a.client.ask(ctx, task, method, req) }
 	done := true
-	for _, step := range stepNames {
+	for _, step := range a.steps {
 		begun := ask("Begin", request{Task: task, Step: step, AttemptID: rand.Text(), LeaseMs: longLease, Takeover: true})
-		if begun.Reply.Done {
+		if begun.Reply.Done || begun.Outcome == "CLOSED" {
 			continue
 		}
 		for _, c := range begun.Reply.Inherited {
@@ -117,7 +127,7 @@ func (r *run) tryToEnd(ctx context.Context, task string) bool {
 	state, list := ask("GetTask", request{Task: task}), ask("ListEffects", request{Task: task})
 	listed := inForce(state.Reply, list.Reply)
 	busy := slices.ContainsFunc(state.Reply.Open, func(c claim) bool { return c.State != duplicate })
-	unheardOf := slices.ContainsFunc(r.providers.standing(task), func(token string) bool { return !listed[token] })
+	unheardOf := slices.ContainsFunc(a.providers.standing(task), func(token string) bool { return !listed[token] })
 	return done && state.Outcome == ok && list.Outcome == ok && !busy && !unheardOf
 }
 

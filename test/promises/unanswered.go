@@ -39,6 +39,9 @@ func spentBy(e *event, events []event) (first *event) {
 }
 
 func showsEnded(a *event, by attempt) bool {
+	if a.Outcome == "CLOSED" || a.Method == "CloseTask" && a.Outcome == ok {
+		return true
+	}
 	if a.Method == "Begin" && a.Request.Step == by.Step {
 		return a.Reply.Done || a.Reply.Attempt.Epoch > by.Epoch
 	}
@@ -57,7 +60,7 @@ func isFinal(a *event) bool {
 		return a.Reply.SettingsVersion > a.Request.SettingsVersion
 	case "Settle": // The model leaves it open whether an ABSENT voids, so it cannot rule out that a copy does.
 		return len(a.Reply.Claims) == 1 && a.Reply.Claims[0].State != inDoubt
-	case "Commit", "Fail", "Decide":
+	case "Commit", "Fail", "Decide", "CloseTask":
 		return true
 	}
 	return false

@@ -2,7 +2,7 @@ package main
 
 import "time"
 
-// The JSON of the API, written out here so that the check depends on no code of the product.
+// The JSON of the API, written out here so that the check depends on no logic of the product.
 // One request type and one reply type have the fields of every method.
 
 type attempt struct {
@@ -75,6 +75,8 @@ type request struct {
 	LateCallBoundMs int            `json:"lateCallBoundMs,omitempty"`
 	ChoreTimeoutMs  int            `json:"choreTimeoutMs,omitempty"`
 	Capacity        int            `json:"capacity,omitempty"`
+	Cancel          bool           `json:"cancel,omitempty"`
+	Note            string         `json:"note,omitempty"`
 }
 
 type claim struct {
@@ -151,11 +153,12 @@ func (r *reply) everyClaim() (all []*claim) {
 	return all
 }
 
-// An event is one line of the history: one HTTP exchange, or one action of a provider.
+// An event is one line of the history: one request with its answer, or one action of a provider.
 type event struct {
 	Task     string        `json:"task"`
 	Method   string        `json:"method"`
 	Node     string        `json:"node,omitempty"`
+	Streamed bool          `json:"streamed,omitempty"`
 	Sent     time.Duration `json:"sent"` // Since the start, on this process's monotonic clock.
 	Answered time.Duration `json:"answered"`
 	Request  request       `json:"request,omitzero"`
@@ -168,6 +171,8 @@ const (
 	ok      = "ok"
 	unknown = "unknown"            // The request may take effect at any time after it was sent, or never.
 	shed    = "resource_exhausted" // It is sent again like an unknown one, but this copy must have no effect.
+
+	malformed = "malformed"
 
 	// Methods of events that are not requests. Reply.Claim says which call they are about.
 	providerActed  = "ProviderActed"

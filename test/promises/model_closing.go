@@ -1,0 +1,50 @@
+package main
+
+import "slices"
+
+// How a task was closed. The agents give no retention, so none becomes a tombstone.
+type closure struct{ closed, cancels bool }
+
+func (t *task) close(req request) string {
+	want := closure{true, req.Cancel}
+	if t.closed && t.closure != want {
+		return "CONFLICT"
+	}
+	t.closure = want
+	for _, step := range stepNames {
+		t.fence(step)
+	}
+	return ok
+}
+
+// windUp does for a closed task what no attempt is left to do.
+func (t *task) windUp() {
+	if !t.cancels {
+		for i := range t.slots {
+			if t.slots[i].state == found {
+				t.enter(&t.slots[i], attempt{})
+			}
+		}
+		return
+	}
+	if t.any(func(c slot) bool { return c.state == cancelling }) {
+		return
+	}
+	for i, c := range slices.Backward(t.slots) {
+		switch {
+		case c.state == inDoubt:
+			return
+		case c.state == found && c.providerKeeps:
+			t.enter(&t.slots[i], attempt{})
+		case c.state == found:
+			t.slots[i].state = cancelling
+			return
+		}
+	}
+	for _, e := range slices.Backward(t.effects) {
+		if c := t.first(func(c slot) bool { return c.commitSeq == e.commitSeq }); c.state == committed && !c.providerKeeps {
+			c.state = cancelling
+			return
+		}
+	}
+}
