@@ -27,7 +27,8 @@ type input struct {
 	voids  bool   // This ABSENT may have come past the bound, and the reply does not deny it.
 	answer string // As describe puts it.
 
-	idleFrom time.Duration // With no answer: when the request that shows it spent was sent.
+	hindsight *hindsight    // With no answer.
+	idleFrom  time.Duration // With no answer: when the request that shows it spent was sent.
 }
 
 var model = porcupine.Model{
@@ -45,7 +46,10 @@ var model = porcupine.Model{
 		outcome, r := after.serve(in)
 		if in.Outcome == unknown {
 			// Where it would change nothing, it may as well come later. That keeps the search small.
-			return !after.equal(before) || before.latest >= in.idleFrom, after
+			if after.equal(before) {
+				return before.latest >= in.idleFrom, after
+			}
+			return !in.hindsight.rulesOut(in.Task, before, after), after
 		}
 		after.latest = max(after.latest, in.Sent)
 		return outcome == in.Outcome && describe(outcome, r) == in.answer, after
@@ -55,10 +59,10 @@ var model = porcupine.Model{
 // operations turns one task's events, in the order of sending, into porcupine's input.
 func operations(events []event, byToken map[string]claim) (ops []porcupine.Operation) {
 	const end = math.MaxInt64 - 2
-	copies := map[string]int{}
+	copies, known := map[string]int{}, lookBack(events)
 	mayAct := func(in input, spent *event) {
 		op := porcupine.Operation{Input: &in, Call: int64(in.Sent), Return: end + 2}
-		in.Outcome, in.idleFrom = unknown, end
+		in.Outcome, in.idleFrom, in.hindsight = unknown, end, known
 		if spent != nil {
 			op.Return, in.idleFrom = int64(spent.Answered), spent.Sent
 		}
@@ -91,7 +95,7 @@ func operations(events []event, byToken map[string]claim) (ops []porcupine.Opera
 		case "Begin":
 			if req.LeaseMs != longLease {
 				maybe(input{event: event{
-					Method: leaseEnds, Sent: e.Sent + time.Duration(req.LeaseMs)*time.Millisecond,
+					Task: e.Task, Method: leaseEnds, Sent: e.Sent + time.Duration(req.LeaseMs)*time.Millisecond,
 					Request: request{Step: req.Step, AttemptID: req.AttemptID},
 				}})
 			}

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -56,10 +55,10 @@ func (c *client) holdStream(node string) {
 		return
 	}
 	defer res.Body.Close()
-	if res.StatusCode == http.StatusSwitchingProtocols {
+	if conn, upgraded := res.Body.(io.ReadWriter); upgraded {
 		c.streams.Store(node, s)
-		go func() { s.end(s.write(res.Body.(io.Writer))) }()
-		go func() { s.end(s.read(bufio.NewReader(res.Body))) }()
+		go func() { s.end(s.write(conn)) }()
+		go func() { s.end(s.read(bufio.NewReader(conn))) }()
 		<-s.life.Done()
 	}
 }

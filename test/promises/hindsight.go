@@ -1,0 +1,50 @@
+package main
+
+import "time"
+
+// The search would try each request with no answer, and each lease's end, at every place, and
+// learn only much later that it was wrong. Hindsight rules such places out at once. It only takes
+// orders away, so a mistake here gives a false alarm and hides nothing.
+type hindsight struct {
+	granted  map[string]bool           // Claims that some answer shows, by name.
+	begunBy  map[attempt]string        // Attempt ids.
+	liveAt   map[attempt]time.Duration // The last sending of a request whose answer needs it live.
+	finished map[attempt]bool
+}
+
+func lookBack(events []event) *hindsight {
+	h := &hindsight{map[string]bool{}, map[attempt]string{}, map[attempt]time.Duration{}, map[attempt]bool{}}
+	for _, e := range events {
+		for _, c := range e.Reply.everyClaim() {
+			h.granted[nameOf(*c)] = true
+		}
+		switch by := e.Request.Attempt; {
+		case e.Outcome == unknown || e.Outcome == "FENCED":
+		case e.Reply.Attempt.Epoch != 0:
+			h.begunBy[e.Reply.Attempt], h.liveAt[e.Reply.Attempt] = e.Request.AttemptID, e.Sent
+		case e.Reply.Finished || e.Method == "Finish" && e.Outcome == ok:
+			h.finished[by] = true
+		case e.Method == "Claim" || e.Method == "Resolve" || e.Method == "Decide" || e.Method == "Finish" || e.Method == "Release":
+			h.liveAt[by] = e.Sent
+		}
+	}
+	return h
+}
+
+// rulesOut reports whether some answer contradicts this change by a request with no answer.
+func (h *hindsight) rulesOut(name string, before, after *task) bool {
+	if n := len(before.slots); len(after.slots) > n && !h.granted[nameOf(after.slots[n].shown())] {
+		return true // It would have fallen in doubt, and come up as a chore.
+	}
+	for i, was := range before.steps {
+		is, by := after.steps[i], attempt{name, stepNames[i], was.epoch}
+		if id, known := h.begunBy[attempt{name, by.Step, is.epoch}]; known && id != is.attemptID {
+			return true
+		}
+		ended := was.live && (!is.live || is.epoch != was.epoch)
+		if ended && (before.latest < h.liveAt[by] || h.finished[by] && !is.done) {
+			return true
+		}
+	}
+	return false
+}
