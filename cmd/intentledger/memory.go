@@ -23,7 +23,7 @@ const (
 // prepareHeap returns a function that gives the slack up. Its memory is never touched, so
 // it costs address space only.
 func prepareHeap() (release func()) {
-	ballast := make([]byte, heapSlack)
+	ballast := untouched(heapSlack)
 	adviseHugePages()
 	ctx, cancel := context.WithCancel(context.Background())
 	if os.Getenv("GOGC") == "" {
@@ -33,6 +33,16 @@ func prepareHeap() (release func()) {
 		cancel()
 		runtime.KeepAlive(ballast)
 	}
+}
+
+// untouched allocates in pieces. The runtime clears the whole of an object that overlaps memory it
+// has used before, which would make all of it resident.
+func untouched(size int) (pieces [][]byte) {
+	const pieceBytes = 16 << 20
+	for range size / pieceBytes {
+		pieces = append(pieces, make([]byte, pieceBytes))
+	}
+	return pieces
 }
 
 // paceCollections allows as much garbage as keeps collections collectEvery apart, within the

@@ -10,6 +10,8 @@ import (
 // A node's reads are scattered, and in a virtual machine each miss of the TLB is dear. The
 // runtime leaves huge pages to the system, where many distributions give them only on request.
 func adviseHugePages() {
-	_ = unix.Madvise(make([]byte, 1<<30), unix.MADV_HUGEPAGE) // A kernel without them refuses.
+	for _, piece := range untouched(1 << 30) {
+		_ = unix.Madvise(piece, unix.MADV_HUGEPAGE) // A kernel without them refuses.
+	}
 	debug.FreeOSMemory()
 }
