@@ -6,6 +6,11 @@ const (
 	// The line moves at least this fast, in tasks a second, and speeds up by at least as much in a gauge.
 	leastLineRate = 100
 	lineBurst     = 5 * time.Millisecond
+	// Fresh work alone may keep a node from ever being calm. While the line crawls, writes may
+	// therefore take a step longer in each gauge, up to mostSlack.
+	crawlRate = 500
+	slackStep = 250 * time.Microsecond
+	mostSlack = targetDelay / 2
 )
 
 // line paces the return of the tasks that were shed. Letting one in whenever the queue is short
@@ -13,6 +18,7 @@ const (
 // the mean time that writes spend here: up while that is calm, and down when it is not.
 type line struct {
 	rate    int
+	slack   time.Duration
 	nextAt  time.Duration
 	refused bool // since the last gauge
 
@@ -27,8 +33,14 @@ func (l *line) weigh(now time.Duration, backlog int) {
 }
 
 func (l *line) gauge(landed int, calm time.Duration) {
+	delay := l.waited / time.Duration(max(landed, 1))
+	if l.refused && l.rate < crawlRate && delay < calm+mostSlack {
+		l.slack = min(l.slack+slackStep, mostSlack)
+	} else if !l.refused || l.rate > 2*crawlRate {
+		l.slack = max(l.slack-slackStep, 0)
+	}
 	switch {
-	case l.waited > time.Duration(landed)*calm:
+	case delay > calm+l.slack:
 		l.rate = l.rate * 7 / 8
 	case l.refused:
 		l.rate += max(l.rate/16, leastLineRate)
