@@ -33,6 +33,9 @@ func tree(t *testing.T, dir string) map[string]string {
 			return err
 		}
 		b, err := os.ReadFile(filepath.Join(dir, path))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // A store that has just opened deletes its obsolete files meanwhile.
+		}
 		files[path] = string(b)
 		return err
 	}))

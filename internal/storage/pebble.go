@@ -103,7 +103,16 @@ func classify(err error) error {
 func (p *pebbleKV) await(until context.Context, call func() error) error {
 	if until.Err() == nil {
 		done := make(chan error, 1)
-		go func() { done <- call() }()
+		go func() {
+			defer func() {
+				// A failure lets the caller go on to Close, perhaps before this has begun.
+				cause := recover()
+				if err, _ := cause.(error); cause != nil && (until.Err() == nil || !errors.Is(err, pebble.ErrClosed)) {
+					panic(cause)
+				}
+			}()
+			done <- call()
+		}()
 		select {
 		case err := <-done:
 			return classify(err)

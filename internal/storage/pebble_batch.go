@@ -55,7 +55,8 @@ func (r *reclaimer) add(kv *pebbleKV, keys pebble.KeyRange) {
 		r.turn.Lock()
 		defer r.turn.Unlock()
 		if r.ctx.Err() == nil {
-			_ = kv.db.Compact(r.ctx, keys.Start, keys.End, false) // A failure also reaches backgroundError.
+			// Pebble v2.1 panics if a compaction is cancelled between being picked and being run.
+			_ = kv.db.Compact(context.WithoutCancel(r.ctx), keys.Start, keys.End, false) // A failure also reaches backgroundError.
 			// A kept iterator holds the old files. It has had no error, or it would not be kept.
 			_ = kv.finder.outdate()
 		}
