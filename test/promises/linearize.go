@@ -107,6 +107,11 @@ func operations(events []event, byToken map[string]claim) (ops []porcupine.Opera
 		case "Resolve":
 			if req.WaitMs > 0 && e.Outcome != unknown { // It was judged on arrival too, not only at its answer.
 				mayAct(in, &e)
+				if req.Resolution == cancel { // And in between, when it could begin the cancellation.
+					mayAct(in, &e)
+				}
+			} else if req.WaitMs > 0 && req.Resolution == cancel {
+				maybe(in)
 			}
 		case "Settle":
 			f := req.Findings[0]

@@ -166,6 +166,26 @@ func after(h []event, position, copyOf int, change func(*event)) []event {
 	return append(h, e)
 }
 
+// keptDuringACancel has one cancel note its seq, begin once the effect is found, and end as KEPT.
+func keptDuringACancel(h []event, waitMs int) []event {
+	h = h[:firstBarred+1]
+	token := h[firstClaim].Reply.Claim.Token
+	settles := func(outcome string) func(*event) {
+		return func(e *event) {
+			c := h[firstClaim].Reply.Claim
+			c.State = found
+			e.Request.Findings, e.Reply.Claims = []finding{{Token: token, Outcome: outcome}}, []claim{c}
+		}
+	}
+	settles(exists)(&h[firstBarred])
+	h = after(h, firstBarred, firstBarred, settles(kept))
+	h[gatedClaim].Method, h[gatedClaim].Outcome = "Resolve", "CONFLICT"
+	h[gatedClaim].Request = request{Attempt: h[takeover].Reply.Attempt, Token: token, Resolution: cancel, Seq: 1}
+	return after(h, takeover, gatedClaim, func(e *event) {
+		e.Request.Seq, e.Request.WaitMs, e.Outcome, e.Answered = 2, waitMs, "KEPT", time.Minute
+	})
+}
+
 func TestDoctoredHistoriesAreCaught(t *testing.T) {
 	const order = "not linearizable"
 	closing := func(cancel bool) func(*event) {
@@ -250,6 +270,8 @@ func TestDoctoredHistoriesAreCaught(t *testing.T) {
 		{"a close keeps a commit", "", func(h []event) []event { return after(h, secondCommit, firstBegin, closing(false)) }},
 		{"a close cancels nothing", order, func(h []event) []event { return after(h, secondCommit, firstBegin, closing(true)) }},
 		{"an attempt commits after a close", order, func(h []event) []event { return after(h, secondCall, firstBegin, closing(false)) }},
+		{"a waiting cancel is judged three times", "", func(h []event) []event { return keptDuringACancel(h, 60_000) }},
+		{"a cancel that does not wait is judged three times", order, func(h []event) []event { return keptDuringACancel(h, 0) }},
 		{"a token is used again", "bad token", func(h []event) []event {
 			h[secondClaim].Reply.Claim.Token = h[firstClaim].Reply.Claim.Token
 			return h
