@@ -116,3 +116,46 @@ A second model, which wrote neither the product nor those tests, read each chang
 | The three corrections above | Right. The first follows protocol.md's gate, and the other two hide no doctored history. |
 
 The outside check had one more hole: it let a request that was shed act later, like one with no answer. It no longer does.
+
+## A third time, after the speed work
+
+The stream had moved to an upgraded connection, and finished steps to a shelf. The check reached little of either, so a third
+model gave it the stream, tasks of 14 steps, repeats of old requests, leases of random length and `CloseTask`. Two bugs
+planted in the shelf's lookups each made nodes panic under this traffic.
+
+Four runs of 300 s followed on one cluster: seven 4-core VMs, five to seven of them members, with TLS and keys. `wayfarer` and
+the check each had an 8-core VM. The first three runs had the product of ea06f10, and the last that of 6fd3c5b.
+
+| fault | times |
+| --- | --: |
+| Power loss: one node, two, all | 13, 1, 8 |
+| Partitions: two-way, one-way | 9, 9 |
+| Pauses of 1 to 14 s; clock settings | 34; 50 |
+| Packet loss or delay; a slow disk | 4; 4 |
+| SIGKILL; SIGTERM, besides one of each for all nodes at once | 51; 29 |
+| Disks emptied; old copies put back, two of them from before a removal | 4; 6 |
+| Joins; removals; removed nodes that joined again | 2; 5; 4 |
+
+Counts of signals, pauses and clocks include the minutes between runs.
+
+| `wayfarer`'s seed | effects audited | the audit's items | healthy attempts fenced | new work's wait: median, p99 | events in the outside check |
+| --- | --: | --- | --: | --- | --: |
+| 329970474 | 976,071 | all 0 | 0 | 20 ms, 4.2 s | 676,685 |
+| 1066582256 | 977,389 | all 0 | 0 | 45 ms, 5.3 s | 714,293 |
+| 788886892 | 978,420 | all 0 | 0 | 24 ms, 4.9 s | 783,084 |
+| 471767745 | 975,902 | all 0 | 37 | 23 ms, 4.5 s | 900,018 |
+
+I did not find out which fault fenced the 37. No node panicked. One exited with "address already in use", because my script
+started it too soon. Of the events, 1,329,120 were answers on a stream, 336,018 answers at a finished step, and 294,200 requests
+with no answer.
+
+The check first reported four tasks, and each time the fault was its own. With both corrections, all records have no violation.
+
+- Three long tasks were undecided after 20 s. The search now skips orders that a later answer contradicts, which can hide nothing.
+- One was not linearizable. A waiting cancel had been judged three times: it noted its `seq`, began once the effect was found,
+  and ended as KEPT. protocol.md says so, but the model allowed two. A cancel that does not wait is still judged once.
+
+| Changed test | Verdict |
+| --- | --- |
+| 5b1d284, the simulator | Stricter in all four parts: longer runs, more seeds, lost disks in several groups at once, and both two reads and 3 s for the node that returns. |
+| c450d0c, the rolling restart | Stricter: five nodes are new, and the assertions are the same. Six now wait for even shares too, so moves that a new cluster of six made before the first restart would pass. |
