@@ -49,7 +49,7 @@ run() {
 }
 
 sweep() {
-  for scale in ${SCALES:-4 5 6 7 8 9 10}; do run "$1-$scale" throughput . --scale "$scale" "${@:2}"; done
+  for scale in ${SCALES:-6 7 8 9 10 11}; do run "$1-$scale" throughput . --scale "$scale" "${@:2}"; done
 }
 
 for name; do
@@ -65,7 +65,7 @@ for name; do
   idle) run idle idle-steps . ;;
   history) # Ten minutes at full rate. Then, at 6,000/s, a node restarts and another is wiped.
     run history throughput ".duration_s = 660 | .trips[0] += {reads: 0, old_reads: 0.005}
-      | .bursts = [{at_s: 0, for_s: 600, times: ${HISTORY_SCALE:-5}}]
+      | .bursts = [{at_s: 0, for_s: 600, times: ${HISTORY_SCALE:-6}}]
       | .events = [{at_s: 603, do: \"restart\", nodes: [1]}, {at_s: 615, do: \"wipe\", nodes: [2]}]" ;;
   down) run down peak-one-down . ;;
   kill) run kill rack-loss . ;;
@@ -81,7 +81,7 @@ for name; do
     run zombies zombies .
     run late zombies '.pause.ms = 20000'
     ;;
-  overload) run overload overload . --scale 2 ;;
+  overload) run overload overload . --scale 2 --node-cpus 1 ;; # so that one generator can offer thrice the capacity
   micro) go test -run '^$' -bench . ./... | grep -E '^(Benchmark|FAIL|pkg:)' || status=1 ;;
   esac
 done
