@@ -73,7 +73,7 @@ func wantInOrder(t *testing.T, d *wire.Directory, maxPeers int) {
 
 func TestANewClusterNeedsNoMoves(t *testing.T) {
 	for _, c := range []struct{ nodes, racks, replicas, peers int }{
-		{3, 3, 3, 2}, {5, 5, 5, 4}, {10, 8, 3, 3}, {11, 8, 3, 4}, {12, 3, 3, 2}, {30, 5, 5, 4}, {30, 8, 3, 2},
+		{3, 3, 3, 2}, {5, 5, 5, 4}, {6, 3, 3, 2}, {10, 8, 3, 3}, {11, 8, 3, 4}, {12, 3, 3, 2}, {30, 5, 5, 4}, {30, 8, 3, 2},
 		{300, 8, 3, 2}, {1000, 8, 3, 3},
 	} {
 		d := create(c.nodes, c.racks, c.replicas)
