@@ -62,6 +62,10 @@ generator can overload three times over without running late:
 | When the queue is under a sixteenth of the limit | 17 to 82 ms | 30,000 to 48,000/s |
 | At a rate that keeps writes within about 3 ms | 11 to 33 ms | 23,000 to 33,000/s |
 
+That rule starved the line on a node whose fresh work alone keeps writes above 3 ms: at five times the peak, tasks that one stall
+had shed waited 57 s. While the line crawls, the allowed delay now creeps up, to 15 ms more (503b03a). The longest wait at that
+load was then about 40 s, so little is proven by that: the nodes were overloaded.
+
 No rule can make the backlog's own wait normal: a million effects take half a minute. Our report hid the difference at
 first, because it counted each wait in the second in which it *ended*.
 

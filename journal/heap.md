@@ -21,7 +21,10 @@ Each row includes those above it. They are single runs on machine B; the last co
 | Room for the current step in the task; shedding later (b851bd9, 7d7db73) | 27,700 | 33 | 210 | 67 to 70 |
 | [Scheduling](scheduling.md) | 29,400 | 24 | 155 | |
 
-The first three runs ended while trips were still building up, which is why they are short of 30,000.
+The first three runs ended while trips were still building up, which is why they are short of 30,000. They flatter, too:
+two later runs of 100 s held a p99 of 35 to 110 ms for the first minute, and then shed work. That is about when
+compactions reach their steady cost, with some ten small chunks for each task. So the goal of 50 ms is missed, and
+the nodes have no room to spare at this load. Writing fewer, larger chunks is what I would try next.
 
 **The shelf.** A live task was about 28 objects, most of them finished steps and claims that nothing would ask for again. They are now
 eight bytes each, a hash and an offset, and are rebuilt from the history if a retry does ask. The archive already worked with copies
