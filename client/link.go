@@ -102,21 +102,27 @@ func (l *link) probe() error {
 	return nil
 }
 
-// roundTrip follows no redirects, so the key goes nowhere else.
-func (l *link) roundTrip(req *http.Request) (*http.Response, error) {
+// Do implements connecthttp.HTTPClient. It follows no redirects, so the key goes nowhere else.
+func (l *link) Do(req *http.Request) (*http.Response, error) {
 	if key := l.node.cluster.dialer.key; key != "" {
 		req.Header.Set("Authorization", "Bearer "+key)
 	}
-	return l.http.RoundTrip(req)
+	res, err := l.http.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	conn, upgraded := res.Body.(io.Writer)
+	res.Body = &heardBody{res.Body, &l.heard}
+	if upgraded {
+		res.Body = upgradedBody{res.Body, conn}
+	}
+	return res, nil
 }
 
-// Do implements connecthttp.HTTPClient.
-func (l *link) Do(req *http.Request) (*http.Response, error) {
-	res, err := l.roundTrip(req)
-	if err == nil {
-		res.Body = &heardBody{res.Body, &l.heard}
-	}
-	return res, err
+// upgradedBody is both directions of a connection.
+type upgradedBody struct {
+	io.ReadCloser
+	io.Writer
 }
 
 // heardBody counts bytes as signs of life, so that a large message in transit is not silence.

@@ -64,7 +64,7 @@ func (s *stream) start() {
 	context.AfterFunc(s.link.ctx, s.failAll)
 	go func() {
 		l := s.link
-		rpc, err := duplex.Open(l.ctx, l.roundTrip, l.base+ledgerv1connect.StreamExchangeProcedure, func() { l.heard.Store(true) })
+		rpc, err := duplex.Open(l.ctx, l.Do, l.base+ledgerv1connect.StreamExchangeProcedure)
 		if err != nil {
 			l.broke(err)
 			return

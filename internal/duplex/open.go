@@ -29,8 +29,8 @@ type Stream struct {
 }
 
 // Open starts the streaming procedure at url. do must use HTTP/1.1, and it is for the caller to
-// close the connection. heard is called whenever bytes arrive.
-func Open(ctx context.Context, do func(*http.Request) (*http.Response, error), url string, heard func()) (*Stream, error) {
+// close the connection.
+func Open(ctx context.Context, do func(*http.Request) (*http.Response, error), url string) (*Stream, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
 	if err != nil {
 		return nil, err
@@ -45,20 +45,7 @@ func Open(ctx context.Context, do func(*http.Request) (*http.Response, error), u
 		_ = res.Body.Close()
 		return nil, fmt.Errorf("it answered %q to an upgrade of the connection; is a proxy in between?", res.Status)
 	}
-	return &Stream{conn: conn, in: bufio.NewReaderSize(listener{conn, heard}, bufferBytes)}, nil
-}
-
-type listener struct {
-	io.Reader
-	heard func()
-}
-
-func (l listener) Read(p []byte) (int, error) {
-	n, err := l.Reader.Read(p)
-	if n > 0 {
-		l.heard()
-	}
-	return n, err
+	return &Stream{conn: conn, in: bufio.NewReaderSize(conn, bufferBytes)}, nil
 }
 
 // Send writes a message, which follows HeaderBytes of room in frame.

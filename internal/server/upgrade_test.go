@@ -31,7 +31,7 @@ func (f *fixture) upgradeWith(key string) (*duplex.Stream, net.Conn) {
 		r.Header.Set("Authorization", "Bearer "+key)
 		return transport.RoundTrip(r)
 	}
-	return must(duplex.Open(f.t.Context(), do, url+ledgerv1connect.StreamExchangeProcedure, func() {})), conn
+	return must(duplex.Open(f.t.Context(), do, url+ledgerv1connect.StreamExchangeProcedure)), conn
 }
 
 func frameOf(ops ...*v1.Op) []byte {
