@@ -36,6 +36,10 @@ costs 0.7.
 
 **Followers** decode an entry into memory that they reuse. That was a tenth of all allocation.
 
+**Old tasks** are loaded by one lookup for each chunk, each at the end of the last, instead of by a scan. That gives up a check:
+the scan would have noticed a chunk missing from the middle of a history. A task's chunks are written in order, in atomic batches,
+under the store's checksums, so only a bug could leave such a gap. I did not measure this change alone.
+
 ## Wrong guesses
 
 - I expected the count of objects to set the time of a mark, and folded a task's current step, claim and names into one. The mark
