@@ -166,6 +166,21 @@ On seeds 1 to 6 the older scenarios are unchanged, except for `noisy`, whose ris
 I also tried a bound on how much of a rise one round may believe. It changed no figure, and was dropped.
 The run on machines has not been repeated.
 
+## When the owner hands over
+
+The conformance scenario "a live worker keeps a slow chore" failed once in CI, with two checks for one claim. No node had
+failed. One had started a tenth of a second late, and took its four leaderships back while the check ran. A new owner knew
+what was out only from the Trackers, which hear of it up to 250 ms late, and forget it when their own leader changes.
+
+| Option | Verdict |
+| --- | --- |
+| A new owner holds back every chore that may be out, until workers have had time to name it | It covers crashes too. But a worker need only speak once in a timeout, so each change of owner would stop a storm's queue for 5 s. Not built. |
+| Each SDK drops a chore that it already has | Three copies of the logic, and no help with two workers. Not built. |
+| The order to campaign carries what is out, and the old owner hands out no more once it is sent | Chosen. It adds no round trip and no wait. |
+
+`TestLiveWorkersKeepTheirChoresWhileLeadershipIsHandedOver` fails on its first seed without either half, and passes 300 with both.
+After a crash a chore can still go out twice, which costs one check.
+
 ## Smaller decisions
 
 - **One way to recover.** After any failed announcement a Tracker sends all its offers afresh, instead of

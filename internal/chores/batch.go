@@ -104,6 +104,27 @@ func (q *Queue) inherit(now time.Duration, c *chore, id choreID) {
 	q.join(c, q.batches[id.batch], until)
 }
 
+// Yield returns ids for the chores that are out, which the next owner should Inherit. The Queue
+// hands out no more until a time by which that owner has taken over, or never will.
+func (q *Queue) Yield(until time.Duration) (out []string) {
+	q.yieldsUntil = until
+	for _, timeout := range q.timeouts.heap {
+		c := timeout.value
+		out = append(out, choreID{token: c.token, mark: markNone, batch: c.batch.stamp}.String())
+	}
+	return out
+}
+
+// Inherit leaves with their workers the chores that the last owner's Yield named. The Queue must be new.
+func (q *Queue) Inherit(out []string) {
+	for _, text := range out {
+		id := parseID(text)
+		c := q.choreOf(id.token)
+		q.inherit(q.born, c, id)
+		q.place(c)
+	}
+}
+
 // outAs returns the chore that is out under an id, if one is.
 func (q *Queue) outAs(id choreID) *chore {
 	if c := q.chores[id.token]; c != nil && c.batch != nil && c.batch.stamp == id.batch {

@@ -27,7 +27,9 @@ type Queue struct {
 
 	batches  map[stamp]*batch
 	serial   uint64
-	timeouts agenda[*chore]
+	timeouts agenda[*chore] // of all chores that are out
+
+	yieldsUntil time.Duration
 
 	polls    list.List // of *poll, oldest first
 	waits    agenda[*poll]
@@ -141,7 +143,7 @@ func (q *Queue) queued() (n int) {
 
 // dispatch hands out batches while there are chores, polls and room at the provider.
 func (q *Queue) dispatch(now time.Duration) {
-	for q.polls.Len() > 0 && q.queued() > 0 {
+	for q.polls.Len() > 0 && q.queued() > 0 && now >= q.yieldsUntil {
 		s := q.settings()
 		_, out, limit := q.Status()
 		if limit > 0 && out >= limit {
@@ -156,6 +158,14 @@ func (q *Queue) dispatch(now time.Duration) {
 		// The newest poll is the likeliest to have a live worker behind it.
 		q.answer(q.polls.Back().Value.(*poll), q.nextBatch(now, s))
 	}
+}
+
+// choreOf finds or adds a token's chore, which must then be placed.
+func (q *Queue) choreOf(token string) *chore {
+	if q.chores[token] == nil {
+		q.chores[token] = &chore{token: token}
+	}
+	return q.chores[token]
 }
 
 // place restores a chore's invariant after its offer or batch has changed.

@@ -86,11 +86,7 @@ func (q *Queue) Announce(now time.Duration, a *wire.Announcement) *wire.Announce
 func (q *Queue) accept(now time.Duration, s *session, o *wire.Offer) {
 	if o.Claim != nil {
 		q.withdraw(q.chores[o.Token])
-		c := q.chores[o.Token]
-		if c == nil {
-			c = &chore{token: o.Token}
-			q.chores[o.Token] = c
-		}
+		c := q.choreOf(o.Token)
 		c.from, c.offer, c.claim, c.paidBy, c.cost = s, o, o.Claim, lane(o.Lane), cost(o.Claim)
 		q.charged[c.paidBy] += c.cost
 		s.offers[o.Token] = c

@@ -209,7 +209,10 @@ func (m *Machine) Read(q *replica.Request) { q.Answer(&wire.Reply{Directory: m.s
 func (m *Machine) Saved() {}
 
 // Lead implements replica.Machine.
-func (m *Machine) Lead(uint64) { m.planned, m.absent = 0, nil }
+func (m *Machine) Lead(uint64, *wire.Bequest) { m.planned, m.absent = 0, nil }
+
+// Bequeath implements replica.Machine.
+func (m *Machine) Bequeath(time.Duration) *wire.Bequest { return nil }
 
 // Tick implements replica.Machine.
 func (m *Machine) Tick() {

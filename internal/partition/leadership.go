@@ -28,6 +28,8 @@ type leadership struct {
 	tracker   *chores.Tracker
 	queues    map[chores.Provider]*chores.Queue
 	providers []chores.Provider // the queues' keys, in a fixed order
+	// yieldsUntil is when a hand-over that has not ended this leadership has failed.
+	yieldsUntil time.Duration
 
 	stuck stuck
 	sweep sweep
@@ -67,10 +69,30 @@ func (l *leadership) queue(namespace, name string) *chores.Queue {
 	if queue == nil {
 		p := chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(name)}
 		queue = chores.NewQueue(l.reign, l.host.Now(), func() *v1.SetProviderRequest { return l.host.Settings(p) })
+		queue.Yield(l.yieldsUntil)
 		l.queues[p] = queue
 		l.providers = append(l.providers, p)
 	}
 	return queue
+}
+
+func (l *leadership) bequeath(by time.Duration) *wire.Bequest {
+	l.yieldsUntil = by
+	bequest := &wire.Bequest{}
+	for _, p := range l.providers {
+		if out := l.queues[p].Yield(by); len(out) > 0 {
+			bequest.Providers = append(bequest.Providers, &wire.ChoresOut{Namespace: p.Namespace, Provider: p.Name, Ids: out})
+		}
+	}
+	return bequest
+}
+
+func (l *leadership) inherit(bequest *wire.Bequest) {
+	for _, out := range bequest.GetProviders() {
+		if l.Settings(chores.Provider{Namespace: out.Namespace, Name: out.Provider}) != nil {
+			l.queue(out.Namespace, out.Provider).Inherit(out.Ids)
+		}
+	}
 }
 
 func (l *leadership) poll(q *replica.Request, asked *v1.PollChoresRequest) {

@@ -204,13 +204,17 @@ func renewed(response *v1.RenewResponse) *wire.Reply {
 }
 
 // Lead implements replica.Machine.
-func (p *Partition) Lead(term uint64) {
+func (p *Partition) Lead(term uint64, inherited *wire.Bequest) {
 	p.lead = newLeadership(p, term)
+	p.lead.inherit(inherited)
 	p.tasks.env.Observer = p.lead
 	for e := range p.tasks.busy.All() {
 		e.task.Replay(p.lead)
 	}
 }
+
+// Bequeath implements replica.Machine.
+func (p *Partition) Bequeath(by time.Duration) *wire.Bequest { return p.lead.bequeath(by) }
 
 // Follow implements replica.Machine.
 func (p *Partition) Follow() {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -198,30 +197,4 @@ func (r *Replica) resign() {
 
 func (r *Replica) caughtUp(peer uint64) bool {
 	return r.progress(peer).Match >= r.appliedAtBeat && r.host.Now()-r.followerHeard[peer] < 2*heartbeatEvery
-}
-
-// Leave hands leadership to a follower and ends this replica's campaigns. Call it until
-// it reports that nothing is left to hand over.
-func (r *Replica) Leave() (done bool) {
-	r.leaving = true
-	if !r.running() || r.role != raft.StateLeader {
-		return true
-	}
-	return !slices.ContainsFunc(r.placement.Holders(), r.HandTo)
-}
-
-// mayHandTo reports whether a member could win at once. One that has not applied the
-// group's last Config would not even campaign, and the group would wait for it in vain.
-func (r *Replica) mayHandTo(id uint64) bool {
-	return id != r.self && slices.Contains(r.config.Voters, id) && r.caughtUp(id) && !r.host.Leaving(id) &&
-		len(r.unapplied) == 0 && r.config.Index <= r.appliedAtBeat
-}
-
-// HandTo starts to hand leadership to a member, and reports whether it could.
-func (r *Replica) HandTo(id uint64) bool {
-	may := r.running() && r.role == raft.StateLeader && r.mayHandTo(id)
-	if may {
-		r.step(&pb.Message{Type: pb.MsgTransferLeader.Enum(), From: &id})
-	}
-	return may
 }

@@ -39,6 +39,8 @@ func (r *Replica) sendRaft(m *pb.Message) {
 		out.Applied = position(r.applied)
 	case pb.MsgHeartbeat:
 		out.Match = max(out.Commit, r.progress(m.GetTo()).Match)
+	case pb.MsgTimeoutNow:
+		out.Bequest = r.bequeath()
 	case pb.MsgSnap:
 		at := m.Snapshot.Metadata
 		out.Index, out.LogTerm, out.Context = at.GetIndex(), at.GetTerm(), m.Snapshot.Data
@@ -98,6 +100,9 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 	case pb.MsgTimeoutNow:
 		if !r.mayCampaign() {
 			return
+		}
+		if current {
+			r.bequest, r.bequeathedIn = in.Bequest, in.Term
 		}
 	case pb.MsgTransferLeader:
 		if r.role != raft.StateLeader || !r.mayHandTo(from) || !r.host.MayHandBack(r, from) {

@@ -67,9 +67,10 @@ type Machine interface {
 	Saved()
 
 	// Lead is called when this replica leads and has applied every entry of its log. It may
-	// come more than once in a term, but never twice at one applied index.
+	// come more than once in a term, but never twice at one applied index. inherited is nil
+	// unless the last leader handed over to this one.
 	// The methods below are called only between Lead and Follow.
-	Lead(term uint64)
+	Lead(term uint64, inherited *wire.Bequest)
 	// Serve takes a request. It answers it, or passes it to Propose or to Read.
 	Serve(q *Request)
 	// Annotate may add hints to a batch that is about to be proposed.
@@ -77,6 +78,8 @@ type Machine interface {
 	// Read answers a request that was passed to the replica's Read.
 	Read(q *Request)
 	Tick()
+	// Bequeath returns soft state for the successor, who takes over by the given time or not at all.
+	Bequeath(by time.Duration) *wire.Bequest
 	// Follow ends Lead. The machine bounces every request that it holds.
 	Follow()
 }
@@ -128,6 +131,7 @@ type Replica struct {
 	membership
 	standing
 	election
+	handOver
 	requests
 	checkpoint
 	transfer

@@ -180,7 +180,7 @@ func (r *Replica) tickRequests(now time.Duration) {
 func (r *Replica) startServing() {
 	r.serving = true
 	r.logger.Info("leading", "term", r.term)
-	r.machine.Lead(r.term)
+	r.machine.Lead(r.term, r.takeBequest())
 	r.host.LeaderChanged(r)
 }
 

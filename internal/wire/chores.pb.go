@@ -493,6 +493,112 @@ func (x *AnnouncementAck) GetHorizonMs() uint32 {
 	return 0
 }
 
+// What a leader that hands over tells its successor.
+type Bequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Providers     []*ChoresOut           `protobuf:"bytes,1,rep,name=providers,proto3" json:"providers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bequest) Reset() {
+	*x = Bequest{}
+	mi := &file_wire_chores_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bequest) ProtoMessage() {}
+
+func (x *Bequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_chores_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
+func (*Bequest) Descriptor() ([]byte, []int) {
+	return file_wire_chores_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Bequest) GetProviders() []*ChoresOut {
+	if x != nil {
+		return x.Providers
+	}
+	return nil
+}
+
+// One provider's chores that are with workers.
+type ChoresOut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Provider      string                 `protobuf:"bytes,2,opt,name=provider,proto3" json:"provider,omitempty"`
+	Ids           []string               `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChoresOut) Reset() {
+	*x = ChoresOut{}
+	mi := &file_wire_chores_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChoresOut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChoresOut) ProtoMessage() {}
+
+func (x *ChoresOut) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_chores_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChoresOut.ProtoReflect.Descriptor instead.
+func (*ChoresOut) Descriptor() ([]byte, []int) {
+	return file_wire_chores_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ChoresOut) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *ChoresOut) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *ChoresOut) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 var File_wire_chores_proto protoreflect.FileDescriptor
 
 const file_wire_chores_proto_rawDesc = "" +
@@ -541,7 +647,13 @@ const file_wire_chores_proto_rawDesc = "" +
 	"\vinterval_ms\x18\x04 \x01(\rR\n" +
 	"intervalMs\x12\x1d\n" +
 	"\n" +
-	"horizon_ms\x18\x05 \x01(\rR\thorizonMsB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
+	"horizon_ms\x18\x05 \x01(\rR\thorizonMs\"E\n" +
+	"\aBequest\x12:\n" +
+	"\tproviders\x18\x01 \x03(\v2\x1c.intentledger.wire.ChoresOutR\tproviders\"W\n" +
+	"\tChoresOut\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
+	"\bprovider\x18\x02 \x01(\tR\bprovider\x12\x10\n" +
+	"\x03ids\x18\x03 \x03(\tR\x03idsB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
 
 var (
 	file_wire_chores_proto_rawDescOnce sync.Once
@@ -555,7 +667,7 @@ func file_wire_chores_proto_rawDescGZIP() []byte {
 	return file_wire_chores_proto_rawDescData
 }
 
-var file_wire_chores_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_wire_chores_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_chores_proto_goTypes = []any{
 	(*Announcement)(nil),    // 0: intentledger.wire.Announcement
 	(*Offer)(nil),           // 1: intentledger.wire.Offer
@@ -563,22 +675,25 @@ var file_wire_chores_proto_goTypes = []any{
 	(*CallLoad)(nil),        // 3: intentledger.wire.CallLoad
 	(*Latencies)(nil),       // 4: intentledger.wire.Latencies
 	(*AnnouncementAck)(nil), // 5: intentledger.wire.AnnouncementAck
-	(*v1.Claim)(nil),        // 6: intentledger.v1.Claim
-	(v1.Outcome)(0),         // 7: intentledger.v1.Outcome
+	(*Bequest)(nil),         // 6: intentledger.wire.Bequest
+	(*ChoresOut)(nil),       // 7: intentledger.wire.ChoresOut
+	(*v1.Claim)(nil),        // 8: intentledger.v1.Claim
+	(v1.Outcome)(0),         // 9: intentledger.v1.Outcome
 }
 var file_wire_chores_proto_depIdxs = []int32{
 	1, // 0: intentledger.wire.Announcement.offers:type_name -> intentledger.wire.Offer
 	2, // 1: intentledger.wire.Announcement.results:type_name -> intentledger.wire.ChoreResult
 	3, // 2: intentledger.wire.Announcement.load:type_name -> intentledger.wire.CallLoad
-	6, // 3: intentledger.wire.Offer.claim:type_name -> intentledger.v1.Claim
-	7, // 4: intentledger.wire.ChoreResult.outcome:type_name -> intentledger.v1.Outcome
+	8, // 3: intentledger.wire.Offer.claim:type_name -> intentledger.v1.Claim
+	9, // 4: intentledger.wire.ChoreResult.outcome:type_name -> intentledger.v1.Outcome
 	4, // 5: intentledger.wire.CallLoad.recent:type_name -> intentledger.wire.Latencies
 	4, // 6: intentledger.wire.CallLoad.usual:type_name -> intentledger.wire.Latencies
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 7: intentledger.wire.Bequest.providers:type_name -> intentledger.wire.ChoresOut
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_chores_proto_init() }
@@ -593,7 +708,7 @@ func file_wire_chores_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_chores_proto_rawDesc), len(file_wire_chores_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

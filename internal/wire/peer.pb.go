@@ -556,6 +556,7 @@ type RaftMessage struct {
 	Entries       []*RaftEntry           `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`  // They follow index, one by one.
 	Match         uint64                 `protobuf:"varint,10,opt,name=match,proto3" json:"match,omitempty"`    // In a heartbeat: how much the leader counts on the follower to hold.
 	Applied       *Position              `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"` // In a pre-vote and its answer: the sender's.
+	Bequest       *Bequest               `protobuf:"bytes,12,opt,name=bequest,proto3" json:"bequest,omitempty"` // In the order to campaign that hands leadership over.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +664,13 @@ func (x *RaftMessage) GetMatch() uint64 {
 func (x *RaftMessage) GetApplied() *Position {
 	if x != nil {
 		return x.Applied
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetBequest() *Bequest {
+	if x != nil {
+		return x.Bequest
 	}
 	return nil
 }
@@ -1286,7 +1294,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\"\xa6\x04\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\"\xa6\x04\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x10\n" +
@@ -1329,7 +1337,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06report\x18\x04 \x01(\v2\x19.intentledger.wire.ReportH\x00R\x06report\x12C\n" +
 	"\fpage_request\x18\x05 \x01(\v2\x1e.intentledger.wire.PageRequestH\x00R\vpageRequest\x12-\n" +
 	"\x04page\x18\x06 \x01(\v2\x17.intentledger.wire.PageH\x00R\x04pageB\x06\n" +
-	"\x04kind\"\xd6\x02\n" +
+	"\x04kind\"\x8c\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1343,7 +1351,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\aentries\x18\t \x03(\v2\x1c.intentledger.wire.RaftEntryR\aentries\x12\x14\n" +
 	"\x05match\x18\n" +
 	" \x01(\x04R\x05match\x125\n" +
-	"\aapplied\x18\v \x01(\v2\x1b.intentledger.wire.PositionR\aapplied\"G\n" +
+	"\aapplied\x18\v \x01(\v2\x1b.intentledger.wire.PositionR\aapplied\x124\n" +
+	"\abequest\x18\f \x01(\v2\x1a.intentledger.wire.BequestR\abequest\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1421,6 +1430,7 @@ var file_wire_peer_proto_goTypes = []any{
 	(*v1.Member)(nil),    // 18: intentledger.v1.Member
 	(*Command)(nil),      // 19: intentledger.wire.Command
 	(*Reply)(nil),        // 20: intentledger.wire.Reply
+	(*Bequest)(nil),      // 21: intentledger.wire.Bequest
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	16, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
@@ -1439,18 +1449,19 @@ var file_wire_peer_proto_depIdxs = []int32{
 	15, // 13: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
 	6,  // 14: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
 	7,  // 15: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
-	7,  // 16: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
-	10, // 17: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
-	10, // 18: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
-	11, // 19: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
-	13, // 20: intentledger.wire.Standing.floors:type_name -> intentledger.wire.Floor
-	7,  // 21: intentledger.wire.Floor.last:type_name -> intentledger.wire.Position
-	14, // 22: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	21, // 16: intentledger.wire.RaftMessage.bequest:type_name -> intentledger.wire.Bequest
+	7,  // 17: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
+	10, // 18: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
+	10, // 19: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
+	11, // 20: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
+	13, // 21: intentledger.wire.Standing.floors:type_name -> intentledger.wire.Floor
+	7,  // 22: intentledger.wire.Floor.last:type_name -> intentledger.wire.Position
+	14, // 23: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1458,6 +1469,7 @@ func file_wire_peer_proto_init() {
 	if File_wire_peer_proto != nil {
 		return
 	}
+	file_wire_chores_proto_init()
 	file_wire_command_proto_init()
 	file_wire_directory_proto_init()
 	file_wire_peer_proto_msgTypes[2].OneofWrappers = []any{}
