@@ -62,7 +62,8 @@ type requests struct {
 	// proposals are this term's unapplied entries, in log order. Proposals are never
 	// forwarded, so every entry of the term with data in it is the first of these.
 	proposals []proposal
-	proposed  int // commands in them
+	proposed  int           // commands in them
+	landedAt  time.Duration // when the last was applied
 
 	newReads  []*Request
 	reads     []readBatch
@@ -136,7 +137,8 @@ func (r *Replica) takeProposal(size int) proposal {
 	p := r.proposals[0]
 	r.proposals[0] = proposal{}
 	r.proposals, r.proposed = r.proposals[1:], r.proposed-len(p.batch.Commands)
-	r.host.Landed(len(p.batch.Commands), size, r.host.Now()-p.at)
+	r.landedAt = r.host.Now()
+	r.host.Landed(len(p.batch.Commands), size, r.landedAt-p.at)
 	return p
 }
 
@@ -171,8 +173,9 @@ func (r *Replica) serveReads(confirmed []raft.ReadState) {
 	}
 }
 
+// tickRequests leaves a leader alone that is only slow. Its callers would come back with the same work.
 func (r *Replica) tickRequests(now time.Duration) {
-	if len(r.proposals) > 0 && now-r.proposals[0].at > stuckAfter {
+	if len(r.proposals) > 0 && !r.Behind() && now-max(r.proposals[0].at, r.landedAt) > stuckAfter {
 		r.stopServing()
 	}
 }

@@ -50,3 +50,33 @@ func TestOverloadShedsNewTasksAndNothingElse(t *testing.T) {
 		agent.finish()
 	})
 }
+
+func TestALeaderThatIsSlowButGetsWritesThroughKeepsServing(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		leader, b, c := s.trio()
+		asked, answered := 0, 0
+		b.hang(node.LogLane)
+		c.hang(node.LogLane)
+		// Each sync of the followers takes 1.5 s, so a write that just misses one takes 3.
+		for range 4 {
+			for range 15 {
+				asked++
+				s.request("crowd", leader, s.command(&v1.SetTaskRequest{Task: s.tripIn(1).task}), 10*time.Second, func(r *wire.Reply) {
+					s.expect(r.GetResult().GetSetTask() != nil, "a write got %v", r)
+					answered++
+				})
+				s.sleep(100 * ms)
+			}
+			for _, m := range []*machine{b, c} {
+				m.unhang(node.LogLane)
+				for log := &m.process.lanes[node.LogLane]; len(log.jobs) > 0 && !log.jobs[0].ran; {
+					s.sleep(10 * us)
+				}
+				m.hang(node.LogLane)
+			}
+		}
+		b.unhang(node.LogLane)
+		c.unhang(node.LogLane)
+		s.within(time.Second, "all are answered", func() bool { return answered == asked })
+	})
+}
