@@ -34,6 +34,8 @@ const (
 	longestGap = 100 * time.Millisecond
 	// defaultIdleBytes is the memory that a node spends on tasks with no work under way.
 	defaultIdleBytes = 48 << 20
+	// idleTasks is about how many ordinary ones fit in it.
+	idleTasks = 6 << 10
 )
 
 // Lane is a queue of slow work, done in order beside the loop.

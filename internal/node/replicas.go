@@ -135,7 +135,9 @@ func (h directoryHost) Probe(member uint64) bool {
 // partitionHost implements partition.Host.
 type partitionHost struct{ replicaHost }
 
-func (h partitionHost) IdleBytes() int { return h.n.IdleBytes / max(len(h.n.replicas), 1) }
+func (h partitionHost) IdleBytes(more int) int {
+	return h.n.IdleBytes/max(len(h.n.replicas), 1) + more*(h.n.IdleBytes/idleTasks)
+}
 
 func (h partitionHost) Settings(p chores.Provider) *v1.SetProviderRequest { return h.n.dir.Settings(p) }
 

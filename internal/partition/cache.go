@@ -3,6 +3,7 @@ package partition
 import (
 	"encoding/binary"
 	"strings"
+	"time"
 	"unsafe"
 
 	"intentledger/internal/chain"
@@ -23,8 +24,12 @@ type cache struct {
 	busy      chain.List[entry, *entry]
 	idle      chain.List[entry, *entry]
 	idleBytes int
+	idleTasks int
 	dirty     []*entry
 	saving    []*entry
+
+	mostBusy int // tasks at once, fading
+	fadesAt  time.Duration
 }
 
 type entry struct {
@@ -104,12 +109,14 @@ func (c *cache) fetch(key ledger.Key, unstored bool) *entry {
 func (c *cache) rest(e *entry) {
 	e.idleBytes = entryBytes + e.task.Footprint()
 	c.idleBytes += e.idleBytes
+	c.idleTasks++
 	c.idle.Push(e)
 }
 
 func (c *cache) rouse(e *entry) {
 	c.idleBytes -= e.idleBytes
 	e.idleBytes = 0
+	c.idleTasks--
 	c.idle.Remove(e)
 }
 
@@ -161,6 +168,16 @@ func (c *cache) warmAhead(i int) {
 			c.sum += ledger.Touch(e)
 		}
 	}
+}
+
+// fewerBusy counts how many fewer tasks are busy than have been in about the last minute.
+func (c *cache) fewerBusy(now time.Duration) int {
+	busy := len(c.byHash) - c.idleTasks
+	if now >= c.fadesAt {
+		c.mostBusy, c.fadesAt = c.mostBusy*63/64, now+time.Second
+	}
+	c.mostBusy = max(c.mostBusy, busy)
+	return max(c.mostBusy-busy, 0)
 }
 
 func (c *cache) evict(limit int) {

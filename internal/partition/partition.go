@@ -21,8 +21,9 @@ type Host interface {
 	Settings(p chores.Provider) *v1.SetProviderRequest
 	// Send takes a command to whichever leader it is for. done is never called at once.
 	Send(command *wire.Command, done func(*wire.Reply))
-	// IdleBytes is how much memory a partition may spend on tasks with no work under way.
-	IdleBytes() int
+	// IdleBytes is how much memory a partition may spend on tasks with no work under way, with
+	// room for so many ordinary ones more.
+	IdleBytes(more int) int
 	// LeaseExpired reports that a lease ran out at this leader.
 	LeaseExpired()
 }
@@ -54,8 +55,12 @@ func (p *Partition) Save(b *storage.Batch) { p.tasks.save(b) }
 // Saved implements replica.Machine.
 func (p *Partition) Saved() {
 	p.tasks.saved()
-	p.tasks.evict(p.host.IdleBytes())
+	p.evict()
 }
+
+// evict lets idle tasks have the memory that busy ones had lately. Under overload many tasks wait
+// between two steps, and reading one back costs every replica more than several effects do.
+func (p *Partition) evict() { p.tasks.evict(p.host.IdleBytes(p.tasks.fewerBusy(p.host.Now()))) }
 
 // Digest summarizes a task, for comparing replicas.
 func (p *Partition) Digest(task ledger.Key) uint64 {
@@ -231,7 +236,7 @@ func (p *Partition) Tick() {
 	p.lead.expireWaits(now)
 	p.lead.tickChores(now)
 	p.lead.sweepClosed(now)
-	p.tasks.evict(p.host.IdleBytes())
+	p.evict()
 }
 
 // Resumed gives every lease a full term: the node was paused, and heard no renewals.
