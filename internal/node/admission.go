@@ -54,6 +54,7 @@ type admission struct {
 	overloadedAt time.Duration // 0 while calm
 	shedAt       time.Duration
 	shedTasks    int
+	mostPerGauge int // in this overload
 	line         line
 	shed         *[1 << 20]uint16 // fingerprints of the tasks that were shed in this overload
 }
@@ -76,9 +77,10 @@ func (n *Node) weighBacklog() {
 	}
 	if n.now >= n.gaugeAt {
 		n.gaugeAt = n.now + gaugeEvery
-		n.line.gauge(n.landed, 2*n.idleDelay+calmDelay)
+		n.line.gauge(n.landed, n.mostPerGauge, 2*n.idleDelay+calmDelay)
 		n.lately = [2]int{n.landed, n.lately[0]}
 		n.perGauge, n.landed = max(n.perGauge*99/100, (n.perGauge+n.landed)/2), 0
+		n.mostPerGauge = max(n.mostPerGauge, n.perGauge)
 		n.idleDelay += n.idleDelay / 500 // so that it follows a disk or a network that has become slower
 		n.limit = max(minBacklog, int(time.Duration(n.perGauge)*(2*n.idleDelay+targetDelay)/gaugeEvery))
 	}
@@ -92,6 +94,7 @@ func (n *Node) weighBacklog() {
 		n.underLimitAt = n.now
 	case n.now-n.underLimitAt > overloadAfter || n.now-n.underLimitAt > floodAfter && n.backlog > n.lately[0]+n.lately[1]:
 		n.overloadedAt, n.shedAt, n.shedTasks, n.shed = n.now, n.now, 0, new([1 << 20]uint16)
+		n.mostPerGauge = n.perGauge
 		n.Log.Warn("overloaded: shedding new attempts", "queued_writes", n.backlog)
 	}
 }

@@ -6,8 +6,8 @@ const (
 	// The line moves at least this fast, in tasks a second, and speeds up by at least as much in a gauge.
 	leastLineRate = 100
 	lineBurst     = 5 * time.Millisecond
-	// Fresh work alone may keep a node from ever being calm. While the line crawls, writes may
-	// therefore take a step longer in each gauge, up to mostSlack.
+	// Fresh work alone, or a backlog of compactions, may keep a node from being calm. While the line
+	// crawls or the node is half idle, writes may therefore take a step longer in each gauge, up to mostSlack.
 	crawlRate = 500
 	slackStep = 250 * time.Microsecond
 	mostSlack = targetDelay / 2
@@ -32,9 +32,10 @@ func (l *line) weigh(now time.Duration, backlog int) {
 	l.weighedAt = now
 }
 
-func (l *line) gauge(landed int, calm time.Duration) {
+// gauge takes the writes since the last gauge, and how many the node has shown that it can do.
+func (l *line) gauge(landed, able int, calm time.Duration) {
 	delay := l.waited / time.Duration(max(landed, 1))
-	if l.refused && l.rate < crawlRate && delay < calm+mostSlack {
+	if l.refused && (l.rate < crawlRate || landed < able/2) && delay < calm+mostSlack {
 		l.slack = min(l.slack+slackStep, mostSlack)
 	} else if !l.refused || l.rate > 2*crawlRate {
 		l.slack = max(l.slack-slackStep, 0)
