@@ -19,7 +19,10 @@ type change struct {
 const copiesBytes = 4 << 10
 
 // NewBatch returns an empty batch, which must not be written after an Install or a Drop.
-func (g *GroupState) NewBatch() *Batch { return &Batch{space: g.space()} }
+func (g *GroupState) NewBatch() *Batch {
+	room := g.lastChanges.Load() * 9 / 8
+	return &Batch{space: g.space(), changes: make([]change, 0, room), parts: make([][]byte, 0, room)}
+}
 
 func (b *Batch) copyOf(data []byte) []byte {
 	if len(data) > cap(b.copies) {
