@@ -61,7 +61,7 @@ func runRemove(ctx context.Context, args []string) error {
 		if err := drain(ctx, client, name); err != nil {
 			return err
 		}
-		_, err := client.Admin.Remove(ctx, &v1.RemoveRequest{Node: name})
+		err := client.Remove(ctx, name)
 		if err == nil {
 			fmt.Printf("Removed %s. Its process can be stopped.\n", name)
 		}

@@ -117,6 +117,14 @@ func (c *Client) WaitServing(ctx context.Context) error {
 	})
 }
 
+// Remove ends the membership of a node that has been drained. Until ctx ends it waits for an answer.
+func (c *Client) Remove(ctx context.Context, node string) error {
+	return retry(ctx, func() error {
+		_, err := c.Admin.Remove(ctx, &v1.RemoveRequest{Node: node})
+		return err
+	})
+}
+
 // retry repeats try while the node is unavailable. If ctx ends first it returns the last
 // such error, which says more than the deadline does.
 func retry(ctx context.Context, try func() error) error {
