@@ -71,6 +71,7 @@ func (n *Node) writeLog() {
 		}
 		clear(n.afterWriting)
 		n.writing, n.afterWriting, n.lastWriteTook = nil, n.afterWriting[:0], n.now-n.writeBegan
+		n.writes, n.writesTook = n.writes+1, n.writesTook+n.lastWriteTook
 	})
 }
 

@@ -43,11 +43,13 @@ type peer struct {
 	down       bool          // its port refused a connection
 	toldAt     time.Duration // when the two last compared their directories
 	load       int
+	writeTime  time.Duration
 
 	out      *wire.Envelope
 	outBytes int // of its forwards and answers; Raft bounds its own
 
 	outweighed int                  // weighings in a row at which it had much less load than this node
+	outrun     int                  // those at which its writes were much faster
 	answerDebt time.Duration        // when the large answers sent to it will have been paid for
 	forwards   int                  // calls that wait for its answer
 	inbound    map[inboundKey]*Call // its calls, being served here
@@ -99,6 +101,7 @@ func (n *Node) send(p *peer) {
 
 func (n *Node) post(addr string, e *wire.Envelope) {
 	e.From, e.Run, e.Load, e.Leaving = n.id, n.run, n.shownLoad(), n.leaving
+	e.WriteUs = uint32(n.writeTime.Microseconds())
 	if n.dir != nil {
 		e.Cluster, e.DirectoryVersion = n.dir.Cluster, n.dir.Version
 	}
@@ -176,7 +179,7 @@ func (n *Node) Receive(from string, e *wire.Envelope) {
 	}
 	p := n.peer(e.From)
 	p.heard, p.heardAt, p.owesSince, p.down, p.load = true, n.now, 0, false, int(e.Load)
-	p.leaving = e.Leaving
+	p.leaving, p.writeTime = e.Leaving, time.Duration(e.WriteUs)*time.Microsecond
 	if e.Ping {
 		n.envelope(p)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/node"
 )
 
 func TestLiveWorkersKeepTheirChoresWhileLeadershipIsHandedOver(t *testing.T) {
@@ -54,5 +55,46 @@ func TestLiveWorkersKeepTheirChoresWhileLeadershipIsHandedOver(t *testing.T) {
 		working = false
 		s.sleep(time.Second)
 		s.openOffice()
+	})
+}
+
+func TestASlowNodeLeadsNothingUntilItRecovers(t *testing.T) {
+	play(t, set(3, 3, 6), func(s scene) {
+		writing := true
+		for group := range uint32(6) {
+			s.spawn("writer", func(a *actor) {
+				for ; writing; a.sleep(20 * ms) {
+					a.do(&v1.SetTaskRequest{Task: s.tripIn(1 + group).task})
+				}
+			})
+		}
+		leaders := func() (all []*machine) {
+			for group := range uint32(6) {
+				all = append(all, s.history.leader(1+group))
+			}
+			return all
+		}
+		stay := func(d time.Duration) {
+			for before, until := leaders(), s.now+d; s.now < until; s.sleep(10 * ms) {
+				s.expect(slices.Equal(leaders(), before), "the leaders were %v, and are %v", before, leaders())
+			}
+		}
+
+		victim, preferred := pick(s.dice, s.machines...), leaders()
+		victim.slow[node.LogLane]++
+		s.within(15*time.Second, "it leads nothing", func() bool {
+			return !slices.Contains(leaders(), victim) && !slices.Contains(leaders(), nil)
+		})
+		stay(10 * time.Second)
+		for group := range uint32(6) {
+			s.expect(s.writes(victim, 1+group, 50*ms), "partition %d is still slow", 1+group)
+		}
+		victim.slow[node.LogLane]--
+		s.within(10*time.Second, "it leads again", func() bool { return slices.Equal(leaders(), preferred) })
+
+		s.diskTime = 30 * ms // When all are slow, a move gains nothing.
+		stay(10 * time.Second)
+		writing = false
+		s.sleep(time.Second)
 	})
 }

@@ -37,6 +37,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Delta = m.Delta.CloneVT()
 	r.Load = m.Load
 	r.Leaving = m.Leaving
+	r.WriteUs = m.WriteUs
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*GroupMessage, len(rhs))
 		for k, v := range rhs {
@@ -580,6 +581,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.Leaving != that.Leaving {
+		return false
+	}
+	if this.WriteUs != that.WriteUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1253,6 +1257,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WriteUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Leaving {
 		i--
@@ -2549,6 +2560,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Leaving {
 		n += 3
 	}
+	if m.WriteUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3452,6 +3466,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Leaving = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteUs", wireType)
+			}
+			m.WriteUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6445,6 +6478,25 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Leaving = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteUs", wireType)
+			}
+			m.WriteUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
