@@ -23,7 +23,7 @@ const (
 	overloadAfter = time.Second
 	// A queue of more than the node cleared in the last two gauges gets only this long.
 	floodAfter = 150 * time.Millisecond
-	// The overload is over once nothing has been shed for this long.
+	// The overload is over once the queue is short, and nothing has been shed for this long.
 	calmAfter  = time.Second
 	gaugeEvery = 100 * time.Millisecond
 
@@ -86,7 +86,7 @@ func (n *Node) weighBacklog() {
 	}
 	switch {
 	case n.overloadedAt != 0:
-		if n.now-n.shedAt > calmAfter {
+		if n.now-n.shedAt > calmAfter && n.backlog <= n.limit {
 			n.overloadedAt, n.underLimitAt, n.shed = 0, n.now, nil
 			n.Log.Info("no longer overloaded")
 		}

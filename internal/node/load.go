@@ -21,6 +21,9 @@ const (
 	slightDelay = 2 * time.Millisecond
 	// A peer must have been much less busy, or much faster, for this many weighings in a row.
 	patientWeighings = 3
+	// A node that sheds work looks less busy than it is, and one that has lost its leaderships looks
+	// fast. So it is offered none until this long after an overload, or they would go round and round.
+	strainedFor = 30 * time.Second
 
 	// A node that has caught up is left this long to write it all out before it leads.
 	restFor = 2 * time.Second
@@ -67,6 +70,8 @@ func (n *Node) shownLoad() uint32 {
 	return uint32(n.load)
 }
 
+func (n *Node) strained() bool { return n.shedAt != 0 && n.now-n.shedAt < strainedFor }
+
 func (n *Node) tickLoad() {
 	if slices.ContainsFunc(n.replicas, (*replica.Replica).CatchingUp) {
 		n.restUntil = n.now + restFor
@@ -107,7 +112,7 @@ func (n *Node) shedLeaders() {
 		// In the placement's order, which spreads a node's partitions over its peers.
 		for _, id := range n.dir.Placements[r.Group()].Target {
 			p := n.byID[id]
-			if p == nil || !r.Serving() || slower(p.writeTime, n.writeTime, slowerToStayAway) {
+			if p == nil || p.strained || !r.Serving() || slower(p.writeTime, n.writeTime, slowerToStayAway) {
 				continue
 			}
 			if p.outrun >= patientWeighings && r.HandTo(id) {

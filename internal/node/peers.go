@@ -35,6 +35,7 @@ type peer struct {
 	neighbour  bool // it shares a Raft group with this node
 	heard      bool // ever
 	leaving    bool
+	strained   bool
 	usedAt     time.Duration
 	probeUntil time.Duration // it is watched until then, used or not
 	heardAt    time.Duration
@@ -101,7 +102,7 @@ func (n *Node) send(p *peer) {
 
 func (n *Node) post(addr string, e *wire.Envelope) {
 	e.From, e.Run, e.Load, e.Leaving = n.id, n.run, n.shownLoad(), n.leaving
-	e.WriteUs = uint32(n.writeTime.Microseconds())
+	e.WriteUs, e.Strained = uint32(n.writeTime.Microseconds()), n.strained()
 	if n.dir != nil {
 		e.Cluster, e.DirectoryVersion = n.dir.Cluster, n.dir.Version
 	}
@@ -179,7 +180,7 @@ func (n *Node) Receive(from string, e *wire.Envelope) {
 	}
 	p := n.peer(e.From)
 	p.heard, p.heardAt, p.owesSince, p.down, p.load = true, n.now, 0, false, int(e.Load)
-	p.leaving, p.writeTime = e.Leaving, time.Duration(e.WriteUs)*time.Microsecond
+	p.leaving, p.strained, p.writeTime = e.Leaving, e.Strained, time.Duration(e.WriteUs)*time.Microsecond
 	if e.Ping {
 		n.envelope(p)
 	}

@@ -8,6 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/node"
+	"intentledger/internal/wire"
 )
 
 func TestLiveWorkersKeepTheirChoresWhileLeadershipIsHandedOver(t *testing.T) {
@@ -58,43 +59,88 @@ func TestLiveWorkersKeepTheirChoresWhileLeadershipIsHandedOver(t *testing.T) {
 	})
 }
 
+// steady is a cluster with a trickle of writes to each of its partitions.
+type steady struct {
+	scene
+	partitions uint32
+	stopped    bool
+}
+
+func writeSteadily(s scene, partitions uint32) *steady {
+	w := &steady{scene: s, partitions: partitions}
+	for group := range partitions {
+		s.spawn("writer", func(a *actor) {
+			for ; !w.stopped; a.sleep(20 * ms) {
+				a.do(&v1.SetTaskRequest{Task: s.tripIn(1 + group).task})
+			}
+		})
+	}
+	return w
+}
+
+func (w *steady) leaders() (all []*machine) {
+	for group := range w.partitions {
+		all = append(all, w.history.leader(1+group))
+	}
+	return all
+}
+
+func (w *steady) leadersStay(d time.Duration) {
+	for before, until := w.leaders(), w.now+d; w.now < until; w.sleep(10 * ms) {
+		w.expect(slices.Equal(w.leaders(), before), "the leaders were %v, and are %v", before, w.leaders())
+	}
+}
+
+func (w *steady) leadersLeave(m *machine, d time.Duration) {
+	w.within(d, "it leads nothing", func() bool {
+		return !slices.Contains(w.leaders(), m) && !slices.Contains(w.leaders(), nil)
+	})
+}
+
+func (w *steady) stop() {
+	w.stopped = true
+	w.sleep(time.Second)
+}
+
 func TestASlowNodeLeadsNothingUntilItRecovers(t *testing.T) {
 	play(t, set(3, 3, 6), func(s scene) {
-		writing := true
-		for group := range uint32(6) {
-			s.spawn("writer", func(a *actor) {
-				for ; writing; a.sleep(20 * ms) {
-					a.do(&v1.SetTaskRequest{Task: s.tripIn(1 + group).task})
-				}
-			})
-		}
-		leaders := func() (all []*machine) {
-			for group := range uint32(6) {
-				all = append(all, s.history.leader(1+group))
-			}
-			return all
-		}
-		stay := func(d time.Duration) {
-			for before, until := leaders(), s.now+d; s.now < until; s.sleep(10 * ms) {
-				s.expect(slices.Equal(leaders(), before), "the leaders were %v, and are %v", before, leaders())
-			}
-		}
-
-		victim, preferred := pick(s.dice, s.machines...), leaders()
+		w := writeSteadily(s, 6)
+		victim, preferred := pick(s.dice, s.machines...), w.leaders()
 		victim.slow[node.LogLane]++
-		s.within(15*time.Second, "it leads nothing", func() bool {
-			return !slices.Contains(leaders(), victim) && !slices.Contains(leaders(), nil)
-		})
-		stay(10 * time.Second)
+		w.leadersLeave(victim, 15*time.Second)
+		w.leadersStay(10 * time.Second)
 		for group := range uint32(6) {
 			s.expect(s.writes(victim, 1+group, 50*ms), "partition %d is still slow", 1+group)
 		}
 		victim.slow[node.LogLane]--
-		s.within(10*time.Second, "it leads again", func() bool { return slices.Equal(leaders(), preferred) })
+		s.within(10*time.Second, "it leads again", func() bool { return slices.Equal(w.leaders(), preferred) })
 
 		s.diskTime = 30 * ms // When all are slow, a move gains nothing.
-		stay(10 * time.Second)
-		writing = false
-		s.sleep(time.Second)
+		w.leadersStay(10 * time.Second)
+		w.stop()
+	})
+}
+
+func TestNodesThatWereJustOverloadedAreOfferedNoLeaderships(t *testing.T) {
+	t.Parallel()
+	take(t, 1, set(3, 3, 3), func(s scene) {
+		w := writeSteadily(s, 3)
+		for i, leader := range w.leaders() {
+			leader.hang(node.LogLane)
+			write := &v1.SetTaskRequest{Task: s.tripIn(uint32(1 + i)).task}
+			for range 1500 {
+				s.request("crowd", leader, s.command(write), 5*time.Second, func(*wire.Reply) {})
+			}
+		}
+		s.sleep(400 * ms)
+		for _, m := range s.machines {
+			m.unhang(node.LogLane)
+		}
+		victim := pick(s.dice, s.machines...)
+		victim.slow[node.LogLane]++
+		w.leadersStay(20 * time.Second)
+		w.leadersLeave(victim, 30*time.Second)
+		victim.slow[node.LogLane]--
+		w.stop()
 	})
 }
