@@ -22,11 +22,13 @@ import (
 // fakeNode speaks the Stream service with scripted answers, for what a real cluster
 // cannot be made to do on cue.
 type fakeNode struct {
+	ledgerv1connect.UnimplementedLedgerHandler
 	addr        string
 	routes      atomic.Pointer[v1.GetRoutesResponse]
 	answer      func(context.Context, *v1.Op) *v1.Result // The context ends if the op is abandoned.
 	silent      atomic.Bool                              // It takes requests and says nothing.
 	noHeartbeat atomic.Bool
+	stalled     atomic.Bool // It reads no further in its streams.
 	ops         atomic.Int64
 	streams     atomic.Int64
 }
@@ -40,6 +42,7 @@ func fakeCluster(t testing.TB, answer func(node int, ctx context.Context, op *v1
 		n := &fakeNode{answer: func(ctx context.Context, op *v1.Op) *v1.Result { return answer(i, ctx, op) }}
 		rpc, mux := connect.NewServer(), http.NewServeMux()
 		ledgerv1connect.RegisterStreamHandler(rpc, n)
+		ledgerv1connect.RegisterLedgerHandler(rpc, n)
 		connecthttp.Mount(mux, rpc, connecthttp.WithReadMaxBytes(0))
 		server := httptest.NewServer(duplex.Serve(mux))
 		t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
@@ -65,6 +68,10 @@ func (n *fakeNode) GetRoutes(ctx context.Context, _ *v1.GetRoutesRequest) (*v1.G
 		time.Sleep(5 * time.Millisecond)
 	}
 	return n.routes.Load(), nil
+}
+
+func (n *fakeNode) Renew(ctx context.Context, r *v1.RenewRequest) (*v1.RenewResponse, error) {
+	return n.answer(ctx, &v1.Op{Request: &v1.Op_Renew{Renew: r}}).GetRenew(), nil
 }
 
 func (n *fakeNode) Exchange(ctx context.Context, stream ledgerv1connect.StreamExchangeServerStream) error {
@@ -96,6 +103,9 @@ func (n *fakeNode) Exchange(ctx context.Context, stream ledgerv1connect.StreamEx
 		msg, err := stream.Receive()
 		if err != nil {
 			return nil
+		}
+		for n.stalled.Load() && ctx.Err() == nil {
+			time.Sleep(5 * time.Millisecond)
 		}
 		for _, op := range msg.Ops {
 			n.ops.Add(1)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -81,6 +82,54 @@ func TestARenewalGoesElsewhereBeforeTheNodeIsKnownToBeDead(t *testing.T) {
 	nodes[0].silent.Store(true)
 	renewedAt[1].Store(false)
 	eventually(t, "the other node gets one", renewedAt[1].Load)
+}
+
+func TestRenewalsPassACrowdThatTheNodeHasYetToRead(t *testing.T) {
+	t.Parallel()
+	var renewals atomic.Int64
+	nodes := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
+		renewals.Add(int64(len(op.GetRenew().GetAttempts())))
+		return granting(op)
+	}, "r0")
+	c := connectTo(t, client.Options{Addrs: addrsOf(nodes), Silence: time.Hour})
+	_, err := c.Begin(t.Context(), client.Step{Task: "t", Name: "s", Lease: 600 * time.Millisecond})
+	must(t, err)
+	nodes[0].stalled.Store(true)
+	defer nodes[0].stalled.Store(false)
+	for range 3000 {
+		go func() { _, _ = c.GetTask(t.Context(), "other") }()
+	}
+	eventually(t, "the lease is renewed again and again", func() bool { return renewals.Load() > 5 })
+}
+
+func TestAFinishingAttemptIsRenewedApart(t *testing.T) {
+	t.Parallel()
+	var finishing atomic.Bool
+	var renewals, mixed atomic.Int64
+	nodes := fakeCluster(t, func(_ int, ctx context.Context, op *v1.Op) *v1.Result {
+		attempts := op.GetRenew().GetAttempts()
+		switch {
+		case op.GetFinish() != nil:
+			finishing.Store(true)
+			<-ctx.Done()
+		case finishing.Load() && slices.ContainsFunc(attempts, func(a *v1.Attempt) bool { return a.Task == "0" }):
+			// The first two may have left before the Finish did.
+			if renewals.Add(1) > 2 {
+				mixed.Add(int64(len(attempts) - 1))
+			}
+		}
+		return granting(op)
+	}, "r0")
+	c := connectTo(t, client.Options{Addrs: addrsOf(nodes)})
+	for i := range 20 {
+		a, err := c.Begin(t.Context(), client.Step{Task: strconv.Itoa(i), Name: "s", Lease: 600 * time.Millisecond})
+		must(t, err)
+		if i == 0 {
+			go func() { _ = a.Finish(t.Context(), nil) }()
+		}
+	}
+	eventually(t, "it is still renewed", func() bool { return renewals.Load() > 4 })
+	equal(t, "others in its batches", mixed.Load(), 0)
 }
 
 func TestNoCallIsMadeOnALeaseThatMayHaveRunOut(t *testing.T) {

@@ -79,10 +79,18 @@ func (r *renewer) run() {
 	}
 }
 
-// visit renews those of the attempts that need it, in one batch for each node.
+// lot is what the renewals of one batch have in common. A node reports an ended attempt only
+// once a majority has confirmed it, which takes long under overload. So attempts that may have
+// just finished go apart, and do not hold up the answer for the rest.
+type lot struct {
+	link      *link
+	finishing bool
+}
+
+// visit renews those of the attempts that need it, in batches.
 func (r *renewer) visit(due []*Attempt, now time.Duration) {
 	routes := r.core.cluster.table.Load() // Not nil: these attempts have begun.
-	batches := map[*link][]*Attempt{}
+	batches := map[lot][]*Attempt{}
 	for _, a := range due {
 		if a.over.Load() {
 			continue
@@ -95,11 +103,12 @@ func (r *renewer) visit(due []*Attempt, now time.Duration) {
 		if left := renewEvery(a.step.Lease) - a.lease.since(now); left > renewTick {
 			a.lease.tries, next = 0, now+left
 		} else if !a.halted.Load() {
-			if l := renewalLink(routes.find(a.ref.Task), a.lease.tries); l == nil {
+			k := lot{renewalLink(routes.find(a.ref.Task), a.lease.tries), a.finishing.Load() > 0}
+			if k.link == nil {
 				next = now
-			} else if batches[l] = append(batches[l], a); len(batches[l]) == renewBatch {
-				go r.renew(l, batches[l])
-				delete(batches, l)
+			} else if batches[k] = append(batches[k], a); len(batches[k]) == renewBatch {
+				go r.renew(k.link, batches[k])
+				delete(batches, k)
 			}
 			a.lease.tries++
 		}
@@ -107,8 +116,8 @@ func (r *renewer) visit(due []*Attempt, now time.Duration) {
 		r.schedule(a, next)
 		r.mu.Unlock()
 	}
-	for l, batch := range batches {
-		go r.renew(l, batch)
+	for k, batch := range batches {
+		go r.renew(k.link, batch)
 	}
 }
 

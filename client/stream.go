@@ -21,6 +21,9 @@ const (
 	// maxQueuedBytes bounds what waits for a node that reads too slowly. Past it,
 	// operations are refused here as the node would refuse them.
 	maxQueuedBytes = 64 << 20
+	// An overloaded node may be seconds behind in reading a stream. So with this many operations
+	// unanswered, renewals go round them on connections of their own.
+	crowdedOps = 2048
 
 	// Field numbers in ExchangeRequest and Op.
 	fieldOps, fieldAbandon, fieldID = 1, 2, 1
@@ -31,8 +34,9 @@ const (
 // Callers encode their own operations. That spreads the work over their goroutines, and
 // means that nothing refers to an operation once its caller has stopped waiting.
 type stream struct {
-	link *link
-	wake chan struct{}
+	link   *link
+	bypass *unary
+	wake   chan struct{}
 
 	mu      sync.Mutex
 	nextID  uint64
@@ -57,7 +61,7 @@ var (
 )
 
 func newStream(l *link) *stream {
-	return &stream{link: l, wake: make(chan struct{}, 1), waiting: map[uint64]*call{}}
+	return &stream{link: l, bypass: newUnary(l), wake: make(chan struct{}, 1), waiting: map[uint64]*call{}}
 }
 
 func (s *stream) start() {
@@ -75,6 +79,9 @@ func (s *stream) start() {
 }
 
 func (s *stream) exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result, error) {
+	if op.GetRenew() != nil && s.link.owed.Load() > crowdedOps {
+		return s.bypass.exchange(ctx, op, size)
+	}
 	c := calls.Get().(*call)
 	defer calls.Put(c)
 	body := slices.Grow(c.scratch[:0], size)[:size]
