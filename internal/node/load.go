@@ -27,6 +27,9 @@ const (
 
 	// A node that has caught up is left this long to write it all out before it leads.
 	restFor = 2 * time.Second
+	// A node that is short of CPU looks well once it leads nothing. So it stays away four times as
+	// long whenever it proves slow again within mostAway of its return.
+	leastAway, mostAway = 5 * time.Second, 3 * time.Minute
 
 	// Followers that are behind get this much a second, besides twice what the node's leaders
 	// write, so that they always gain.
@@ -38,6 +41,7 @@ type loads struct {
 	load                    int // requests a second at this node's leaders
 	copyCredit, landedBytes int
 	restUntil               time.Duration
+	awayUntil, awayFor      time.Duration // after it was last too slow to lead
 
 	// Writes to the log are timed on the loop, so a node that is short of CPU shows too.
 	writes     int // since the last weighing
@@ -60,11 +64,25 @@ const slowerToLeave, slowerToStayAway = 3, 2
 func (h replicaHost) MayCopy() bool   { return h.n.copyCredit > 0 }
 func (h replicaHost) Copied(size int) { h.n.copyCredit -= size }
 
-func (h replicaHost) CatchingUp() bool { return h.n.now < h.n.restUntil }
+func (h replicaHost) Resting() bool { return h.n.resting() }
 
-// shownLoad is what peers are told. A node that is catching up wants no leaderships.
+func (n *Node) resting() bool { return n.now < max(n.restUntil, n.awayUntil) }
+
+func (n *Node) stayAway() {
+	if n.now < n.awayUntil {
+		return
+	}
+	if n.now-n.awayUntil > mostAway {
+		n.awayFor = 0
+	}
+	n.awayFor = min(max(4*n.awayFor, leastAway), mostAway)
+	n.awayUntil = n.now + n.awayFor
+	n.Log.Warn("much slower than its peers: handing leaderships over", "write_time", n.writeTime, "for_at_least", n.awayFor)
+}
+
+// shownLoad is what peers are told. A node that is resting wants no leaderships.
 func (n *Node) shownLoad() uint32 {
-	if n.now < n.restUntil {
+	if n.resting() {
 		return math.MaxInt32
 	}
 	return uint32(n.load)
@@ -116,6 +134,7 @@ func (n *Node) shedLeaders() {
 				continue
 			}
 			if p.outrun >= patientWeighings && r.HandTo(id) {
+				n.stayAway()
 				break
 			}
 			if moved > 0 && p.outweighed >= patientWeighings && p.load+moved < n.load-moved && r.HandTo(id) {

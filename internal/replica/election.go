@@ -156,7 +156,7 @@ func (r *Replica) tickFollower(now time.Duration) {
 		r.host.Wake(r)
 	case r.leader != 0 && r.placement.Target[0] == r.self && now >= r.reclaimAt:
 		r.reclaimAt = now + r.jitter(reclaimAfter/2)
-		if _, _, commit := r.log.HardState(); r.applied.Index >= min(commit, r.synced.Index) && !r.host.CatchingUp() {
+		if _, _, commit := r.log.HardState(); r.applied.Index >= min(commit, r.synced.Index) && !r.host.Resting() {
 			r.step(&pb.Message{Type: pb.MsgTransferLeader.Enum(), From: &r.self})
 		}
 	}

@@ -40,8 +40,8 @@ type Host interface {
 	// MayCopy reports whether old entries may be sent now, and Copied how many bytes were.
 	MayCopy() bool
 	Copied(size int)
-	// CatchingUp reports whether any of the node's replicas is, or was just now.
-	CatchingUp() bool
+	// Resting reports whether the node wants no leaderships: it has just caught up, or been slow.
+	Resting() bool
 	// Leaving reports that a member has said that it is stopping.
 	Leaving(member uint64) bool
 	// Diverged reports that the replica holds a history that the group has given up, which

@@ -121,6 +121,25 @@ func TestASlowNodeLeadsNothingUntilItRecovers(t *testing.T) {
 	})
 }
 
+func TestANodeThatIsSlowOnlyWhileItLeadsTriesEverLessOften(t *testing.T) {
+	t.Parallel()
+	take(t, 1, set(3, 3, 3), func(s scene) {
+		w := writeSteadily(s, 3)
+		victim, tries := pick(s.dice, s.machines...), 0
+		for until := s.now + 100*time.Second; s.now < until; s.sleep(10 * ms) {
+			if slices.Contains(w.leaders(), victim) {
+				tries++
+				victim.slow[node.LogLane]++
+				w.leadersLeave(victim, 15*time.Second)
+				victim.slow[node.LogLane]--
+			}
+		}
+		s.expect(tries == 3, "it led %d times", tries)
+		s.within(time.Minute, "it leads again", func() bool { return slices.Contains(w.leaders(), victim) })
+		w.stop()
+	})
+}
+
 func TestNodesThatWereJustOverloadedAreOfferedNoLeaderships(t *testing.T) {
 	t.Parallel()
 	take(t, 1, set(3, 3, 3), func(s scene) {
