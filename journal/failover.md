@@ -73,6 +73,41 @@ Shedding also began too soon. At five times the peak, one collection of garbage 
 attempts that were sent away then waited 10 s: a p99 of 2,228 ms. Waiting a second before shedding made that 210 ms. A queue
 that hardly moves is still shed after 150 ms (7d7db73).
 
+## Overload by work that is under way
+
+`overload.json` has short trips, so shedding new ones relieves a node at once. With Wayfarer's long trips at nine times the peak, the
+nodes collapsed instead: 15,100 and 2,500 effects/s done, at times none. The profile had three causes.
+
+- A leader whose oldest write was 2 s old took its group for hung, and sent every caller away. They came back with the same work, and routing
+  the stranded calls again at each tick took 30% of the CPU. The test is now that *nothing* has landed for 2 s (942cc9c).
+- Tasks that waited between two steps counted as idle, were dropped, and were read back by every replica. Idle tasks may now keep
+  the memory that busy ones had in the last minute (06b15b8).
+- The line then drained at 1,000 to 5,000 tasks a second on nodes that were half idle, since compactions kept writes above 3 ms (da8a27d).
+
+With the first two mended, one run did 42,900 a second.
+
+## A sudden shortage of CPU
+
+A benchmark of five times the peak happened on a host that withheld up to 1,500 s of CPU in a run of 220. No build came near the rate, and all
+but one run fenced healthy attempts by the ten thousand, though overload is meant to make no orphans. The generator was starved too, so I staged
+the nodes' part alone: at 200,000 live attempts, two busy loops on each of their cores for 25 to 30 s. Each row is one run.
+
+| | Done meanwhile, a second | Healthy attempts fenced |
+| --- | --: | --: |
+| ca1042b | 10,800 | 312 |
+| Leaders leave a slow node (c71b71a) | 5,400 | 1,724 |
+| But not for one that was just overloaded (c7068b7) | 8,900 | 302 |
+| That, and attempts that are finishing are renewed apart | 6,500 | 63 |
+| That, and renewals go round a crowded stream | 9,400 | 0 |
+| Both (ae902f3) | 9,000 | 0 |
+
+Renewals took up to 5 s, for two reasons. A node never sheds a renewal, but it cannot favour one that it has not read, and it was
+seconds behind in its streams. And one attempt that had just finished made its whole batch wait for a majority's word, so the client sent all of it
+again every 500 ms. I had expected to need a lease clock that stops under overload. That would have delayed real orphans, and
+the loop cannot see a queue that is still in a socket.
+
+Only the Go SDK goes round. A Python or TypeScript process sends too little to crowd its own connection.
+
 ## One copy, one answer
 
 The independent check found requests that were refused and yet took effect, because nodes resent writes across a

@@ -23,8 +23,8 @@ Each row includes those above it. They are single runs on machine B; the last co
 
 The first three runs ended while trips were still building up, which is why they are short of 30,000. They flatter, too:
 two later runs of 100 s held a p99 of 35 to 110 ms for the first minute, and then shed work. That is about when
-compactions reach their steady cost, with some ten small chunks for each task. So the goal of 50 ms is missed, and
-the nodes have no room to spare at this load. Writing fewer, larger chunks is what I would try next.
+compactions reach their steady cost, with some ten small chunks for each task. So the goal of 50 ms was missed, and
+the nodes had no room to spare at this load, until they got [more huge pages](#huge-pages-for-all-of-it).
 
 **The shelf.** A live task was about 28 objects, most of them finished steps and claims that nothing would ask for again. They are now
 eight bytes each, a hash and an offset, and are rebuilt from the history if a retry does ask. The archive already worked with copies
@@ -54,6 +54,17 @@ under the store's checksums, so only a bug could leave such a gap. I did not mea
 
 At 60,000/s a node collected every 0.85 s for 45 ms, so a twentieth of all requests met one. It now allows as much garbage as spaces
 them 5 s apart, up to a heap of 640 MiB. In two pairs of runs the mean five-second p99 went from 47 to 39 ms, for 300 MiB more.
+
+## Huge pages for all of it
+
+A node asked for huge pages for the first GiB of its heap, which covers Wayfarer's peak. At five times the peak the heap is 2.7 GiB,
+so most tasks lay beyond it. I had been looking at chunks and compactions, and found this only in the kernel's count of the process's huge pages. On machine A, runs of
+100 to 130 s without the burst had a p99 of 126 and 233 ms before, and 51 and 61 ms with 4 GiB advised (835c1a3).
+
+Three alternating pairs on a starved host decided nothing about the tail, because both builds were overloaded: the old did 160, 790
+and 6,600 effects/s, and the new 260, 12,400 and 15,300. They led to [other fixes](failover.md#a-sudden-shortage-of-cpu).
+
+What remains of the tail is a mark of 0.7 s every 5 s, and compactions. Three or four threads on the two cores were tried while the host was busy, and showed nothing.
 
 ## Considered and not built
 

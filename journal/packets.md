@@ -76,7 +76,7 @@ rack. Empty nodes now choose groups until they reach the mean, and not one short
 
 The tail now follows the worst machine. At 84,000 effects/s on 30 nodes, the p99 was 52, 58 and 84 ms when the most
 that a host withheld was 0.28, 0.35 and 0.72 cores. Among 300 there is always such a machine, and not the same one from
-minute to minute. Leaders move away from load, but not from a node that is merely slow. That is what I would try next.
+minute to minute. Leaders then moved away from load, but not from a node that was merely slow. [slow-nodes.md](slow-nodes.md) goes on from there.
 
 The peak's p99 on 300 nodes was 19 ms before this work and 40 after, on other machines. To see whether rounds were to
 blame I ran both builds in turn on a third set. On 30 lightly loaded nodes the old one gave a p50 of 17.6 and 18.5 ms and a p99
