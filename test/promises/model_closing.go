@@ -19,24 +19,19 @@ func (t *task) close(req request) string {
 
 // windUp does for a closed task what no attempt is left to do.
 func (t *task) windUp() {
-	if !t.cancels {
-		for i := range t.slots {
-			if t.slots[i].state == found {
-				t.enter(&t.slots[i], attempt{})
-			}
+	for i, c := range t.slots { // Only cancellations take turns.
+		if c.state == found && (!t.cancels || c.providerKeeps) {
+			t.enter(&t.slots[i], attempt{})
 		}
-		return
 	}
-	if t.any(func(c slot) bool { return c.state == cancelling }) {
+	if !t.cancels || t.any(func(c slot) bool { return c.state == cancelling }) {
 		return
 	}
 	for i, c := range slices.Backward(t.slots) {
-		switch {
-		case c.state == inDoubt:
+		switch c.state {
+		case inDoubt:
 			return
-		case c.state == found && c.providerKeeps:
-			t.enter(&t.slots[i], attempt{})
-		case c.state == found:
+		case found:
 			t.slots[i].state = cancelling
 			return
 		}

@@ -186,6 +186,29 @@ func keptDuringACancel(h []event, waitMs int) []event {
 	})
 }
 
+// keptBeforeAClose has a close that cancels meet a kept effect, and a later claim that is in doubt.
+func keptBeforeAClose(h []event, listed bool) []event {
+	list, kept := h[lastList], h[firstClaim].Reply.Claim
+	kept.State, kept.CommitSeq = committed, 1
+	if list.Reply = (reply{}); listed {
+		list.Reply.Effects = []effect{{1, kept}}
+	}
+	h = keptDuringACancel(h, 60_000)
+	h = after(h, firstClaim, firstClaim, func(e *event) {
+		c := &e.Reply.Claim
+		c.Request, c.Intent.Kind, c.Token, c.Fence = []byte("x"), "lodging", strings.Repeat("X", 20), 2
+		e.Request.Request, e.Request.Intent = c.Request, c.Intent
+	})
+	later := h[len(h)-1].Reply.Claim
+	later.State = inDoubt
+	h[takeover].Reply.Inherited = append(h[takeover].Reply.Inherited, later)
+	h = after(h, firstClaim, firstClaim, func(e *event) { e.Method = providerActed })
+	list.Sent, list.Answered = 3*time.Minute, 4*time.Minute
+	return append(h, list, event{
+		Task: "t", Method: "CloseTask", Request: request{Task: "t", Cancel: true}, Outcome: ok, Sent: 2 * time.Minute, Answered: 2*time.Minute + 1,
+	})
+}
+
 func TestDoctoredHistoriesAreCaught(t *testing.T) {
 	const order = "not linearizable"
 	closing := func(cancel bool) func(*event) {
@@ -272,6 +295,8 @@ func TestDoctoredHistoriesAreCaught(t *testing.T) {
 		{"an attempt commits after a close", order, func(h []event) []event { return after(h, secondCall, firstBegin, closing(false)) }},
 		{"a waiting cancel is judged three times", "", func(h []event) []event { return keptDuringACancel(h, 60_000) }},
 		{"a cancel that does not wait is judged three times", order, func(h []event) []event { return keptDuringACancel(h, 0) }},
+		{"a close commits a kept effect at once", "", func(h []event) []event { return keptBeforeAClose(h, true) }},
+		{"a kept effect waits for a turn", order, func(h []event) []event { return keptBeforeAClose(h, false) }},
 		{"a token is used again", "bad token", func(h []event) []event {
 			h[secondClaim].Reply.Claim.Token = h[firstClaim].Reply.Claim.Token
 			return h
