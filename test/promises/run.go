@@ -119,6 +119,9 @@ func (a *agent) tryToEnd(ctx context.Context) bool {
 		if begun.Reply.Done || begun.Outcome == "CLOSED" {
 			continue
 		}
+		if begun.Outcome != ok {
+			return false
+		}
 		for _, c := range begun.Reply.Inherited {
 			ask("Resolve", request{Attempt: begun.Reply.Attempt, Token: c.Token, Resolution: adopt, WaitMs: 1000})
 		}
