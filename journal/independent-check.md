@@ -159,3 +159,53 @@ The check first reported four tasks, and each time the fault was its own. With b
 | --- | --- |
 | 5b1d284, the simulator | Stricter in all four parts: longer runs, more seeds, lost disks in several groups at once, and both two reads and 3 s for the node that returns. |
 | c450d0c, the rolling restart | Stricter: five nodes are new, and the assertions are the same. Six now wait for even shares too, so moves that a new cluster of six made before the first restart would pass. |
+
+## A fourth time, with slow nodes and overload
+
+Commit 482616f, checked by a fourth model. Each of six runs of 300 s had a new cluster on seven 2-core VMs, four to seven of them
+members, with TLS and keys, and four 8-core VMs for clients. `wayfarer` asked for 2,800 effects/s with bursts. In runs 2 to 4, two more
+generators offered 102,000 a second for 12 s, about twice what was committed. Run 2 had only SIGTERM, joins, removals, slow nodes
+and wrong clocks. Run 6 had one fault at a time, to find which ones fence healthy attempts.
+
+| fault | times |
+| --- | --: |
+| Power loss: one node, two, all | 12, 4, 14 |
+| Partitions: two-way, one-way | 19, 13 |
+| Pauses of 0.2 to 14 s; clock settings, from 2 hours behind to 25 ahead | 50; 124 |
+| Slow disks; 3 to 48 busy loops; packet loss, delay or a narrow link | 34; 37; 8 |
+| SIGKILL; SIGTERM | 34; 36 |
+| Disks emptied; old copies put back, one of them from before a removal | 7; 8 |
+| Joins; removals, each while the node that the command called restarted; removed nodes that joined again | 6; 6; 4 |
+
+| run | `wayfarer`'s first seed | effects audited | the audit's items | healthy attempts fenced | events in the outside check | its verdict |
+| --- | --- | --: | --- | --: | --: | --- |
+| 1 | 412766075 | 957,139 | all 0 | 0 | 501,180 | clean |
+| 2 | 926963954 | 2,070,820 | all 0 | 236 | 600,338 | clean, after a correction |
+| 3 | 418279206 | 2,264,137 | all 0 | 4 | 536,700 | clean |
+| 4 | 687589610 | 2,202,960 | all 0 | 31 | 582,095 | **never ended** |
+| 5 | 1043867957 | 999,167 | all 0 | 0 | 673,951 | **never ended** |
+| 6 | 494108261 | 1,011,573 | all 0 | 7,491 | 398,295 | clean |
+
+There was no wrong answer or lost write, and no node panicked or exited by itself. While every node was cut off from every other,
+28,250 requests got no answer, one was shed, and none was served. Twice a surge's generator exited with 1, for starting trips late.
+
+**A wrong clock puts off rechecks.** In runs 4 and 5 a leader whose clock was two hours behind voided a claim, the late call landed, and
+leadership moved before the first recheck. The next leaders took the watch for hours old and skipped its early rechecks, so the
+effect still stood, unknown to the ledger, three and six minutes later. providers.md says that rechecks go on by the wall clock, but not
+that a stray can then wait an hour or more. One task in each run was stuck, and 22 more never got their last reads behind those two.
+
+**Healthy attempts are fenced when their `Begin` is slow.** A lease runs from the grant, and the SDK cannot renew it until it has an answer. In runs 2 to 4 each
+fenced attempt's `Begin` had taken over 5 s, during overload. A repeat of a `Begin` that was granted can be shed, and does not renew the lease.
+In run 6 the same befell 31 attempts when one node's packets were lost and delayed, and 26 when they were delayed by 350 ms. None of these 328 had made a claim.
+recovery.md says that neither overload nor a node's failure makes orphans, and has no exception for this. The rest of run 6's came from cutting the clients off with one node
+for 8 s, which it allows. The third check's 37 may be of the first kind, but their record is gone.
+
+A small program also held 600 attempts at a time, and served slow checks from three workers. In run 2, two of 7,378 checks were with two workers at once, both
+while a node was starved of CPU and overloaded. Its 12 restarts by SIGTERM doubled none. In the other runs, with their crashes, up to 8% were doubled.
+
+The check itself had two faults. No second model has read the corrections yet.
+
+- It made a FOUND effect that its provider keeps wait for a turn in a close. In protocol.md only cancellations take turns. The model now demands the commit at once.
+- Once its time had run out it recorded a `Finish` with no attempt, and panicked on that. Run 4's record was checked without those 12 lines.
+
+Not checked: a machine lost for good, a full or corrupt disk, `vouch`, tombstones, `max_checks`, and the Python and TypeScript SDKs.
