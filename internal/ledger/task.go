@@ -186,6 +186,11 @@ func (t *Task) Blocked(cmd *wire.Command) bool {
 	return false
 }
 
+// Repeats reports whether r has been granted, and its attempt is live. It reads no store.
+func (t *Task) Repeats(r *v1.BeginRequest) bool {
+	return judgeBegin(t.steps.get(r.Step), r) == beginRepeated
+}
+
 // Replay tells a new leader's observer of all that makes the task Live, oldest first.
 func (t *Task) Replay(o Observer) {
 	for _, s := range t.stepsWhere((*step).live) {

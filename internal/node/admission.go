@@ -121,7 +121,10 @@ func (n *Node) admit(c *Call) bool {
 
 // retryAfter is 0 for a call that may pass.
 func (n *Node) retryAfter(c *Call) time.Duration {
-	if c.group.replica.Machine().(*partition.Partition).Underway(c.Command) {
+	switch p := c.group.replica.Machine().(*partition.Partition); {
+	case p.Repeats(c.Command):
+		return 0
+	case p.Underway(c.Command):
 		if n.backlog > 3*n.limit {
 			return minRetryAfter
 		}

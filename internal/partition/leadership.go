@@ -59,8 +59,9 @@ func (l *leadership) Claim(task ledger.Key, token string) *v1.Claim {
 
 // ClaimMoved implements ledger.Observer.
 func (l *leadership) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
-	l.tracker.Moved(l.host.Now(), l.host.UnixMs(), t.Key(), c)
-	l.stuck.moved(l.host.Now(), t, c)
+	now := l.host.Now()
+	l.tracker.Moved(now, l.voids.unixMs(now, c.MovedAtMs, l.host.UnixMs()), t.Key(), c)
+	l.stuck.moved(now, t, c)
 }
 
 // queue returns the chores of a provider that the node has checked to exist.

@@ -36,6 +36,7 @@ type Partition struct {
 	host    Host
 	replica *replica.Replica
 	tasks   cache
+	voids   voids
 	lead    *leadership // nil on a follower
 }
 
@@ -123,6 +124,9 @@ func (p *Partition) Apply(term uint64, batch *wire.Batch, requests []*replica.Re
 		outcome := e.task.Apply(command, batch.UnixMs, answer)
 		if outcome.Changed {
 			p.tasks.changed(e)
+			if command.GetSettlement().GetFinding().GetOutcome() == v1.Outcome_OUTCOME_ABSENT {
+				p.voids.note(p.host.Now(), batch.UnixMs)
+			}
 		}
 		if e.task.Closed() {
 			p.keepUp(e, outcome)
@@ -132,6 +136,9 @@ func (p *Partition) Apply(term uint64, batch *wire.Batch, requests []*replica.Re
 		}
 		if outcome.Changed {
 			p.lead.changed(e)
+		} else if repeated := outcome.Result.GetBegin().GetAttempt(); repeated != nil {
+			// The first answer was lost, so the client starts renewing only now.
+			p.lead.renew(command.Namespace, &v1.RenewRequest{Attempts: []*v1.Attempt{repeated}})
 		}
 		if settlement := command.GetSettlement(); settlement != nil {
 			p.lead.tracker.Found(p.host.Now(), e.task.Key(), settlement.Finding)
@@ -188,6 +195,12 @@ func (p *Partition) Serve(q *replica.Request) {
 func (p *Partition) Underway(c *wire.Command) bool {
 	e := p.tasks.find(taskKey(c))
 	return e != nil && !e.task.Empty() && e.task.Attempts() < wideTask
+}
+
+// Repeats reports whether a command is the Begin of an attempt that is live already.
+func (p *Partition) Repeats(c *wire.Command) bool {
+	e, begin := p.tasks.find(taskKey(c)), c.GetOp().GetBegin()
+	return e != nil && begin != nil && e.task.Repeats(begin)
 }
 
 // Read implements replica.Machine.

@@ -80,3 +80,32 @@ func TestALeaderThatIsSlowButGetsWritesThroughKeepsServing(t *testing.T) {
 		s.within(time.Second, "all are answered", func() bool { return answered == asked })
 	})
 }
+
+func TestAnAttemptWhoseGrantWasLostIsNeitherShedNorLeftToExpire(t *testing.T) {
+	t.Parallel()
+	take(t, 1, set(3, 3, 1), func(s scene) {
+		begin := &v1.BeginRequest{Task: "lost", Step: "s", AttemptId: "a", LeaseMs: 2000}
+		attempt := &v1.Attempt{Task: "lost", Step: "s", Epoch: 1}
+		leader, b, c := s.trio()
+		s.request("agent", leader, s.command(begin), ms, func(*wire.Reply) {})
+		s.sleep(time.Second)
+
+		b.hang(node.LogLane)
+		c.hang(node.LogLane)
+		crowd := &v1.SetTaskRequest{Task: s.tripIn(1).task}
+		for range 4000 {
+			s.request("crowd", leader, s.command(crowd), 5*time.Second, func(*wire.Reply) {})
+		}
+		s.sleep(300 * ms)
+		var repeat *v1.Result
+		s.post(leader, s.command(begin), 5*time.Second, func(r *v1.Result) { repeat = r })
+		s.sleep(100 * ms)
+		b.unhang(node.LogLane)
+		c.unhang(node.LogLane)
+		s.within(time.Second, "the repeat is answered", func() bool { return repeat != nil })
+		s.expect(repeat.GetBegin().GetAttempt().EqualVT(attempt), "the repeat got %v", repeat)
+		s.sleep(1500 * ms)
+		finished := s.do(&v1.FinishRequest{Attempt: attempt})
+		s.expect(finished.GetFinish() != nil, "within a lease of the repeat, Finish got %v", finished)
+	})
+}
