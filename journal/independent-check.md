@@ -203,9 +203,41 @@ for 8 s, which it allows. The third check's 37 may be of the first kind, but the
 A small program also held 600 attempts at a time, and served slow checks from three workers. In run 2, two of 7,378 checks were with two workers at once, both
 while a node was starved of CPU and overloaded. Its 12 restarts by SIGTERM doubled none. In the other runs, with their crashes, up to 8% were doubled.
 
-The check itself had two faults. No second model has read the corrections yet.
+The check itself had two faults. The next section has a second model's verdict on the corrections.
 
 - It made a FOUND effect that its provider keeps wait for a turn in a close. In protocol.md only cancellations take turns. The model now demands the commit at once.
 - Once its time had run out it recorded a `Finish` with no attempt, and panicked on that. Run 4's record was checked without those 12 lines.
 
 Not checked: a machine lost for good, a full or corrupt disk, `vouch`, tombstones, `max_checks`, and the Python and TypeScript SDKs.
+
+## A fifth time, after those fixes
+
+Commit b2df170, checked by a fifth model on VMs of the same sizes, two clusters at a time. Runs 2, 4 and 5 repeat the timetables and seeds above.
+Runs 7 and 8 are new draws of mixed faults with a surge, but run 7 lost no disk and neither put an old one back. In run 10, five nodes' clocks swung
+between right and two hours behind while 70 pauses forced elections, with no restart.
+
+| run | `wayfarer`'s first seed | effects audited | the audit's items | healthy attempts fenced | events in the outside check | its verdict |
+| --- | --- | --: | --- | --: | --: | --- |
+| 2 | 926963954 | 2,142,139 | all 0 | 0 | 633,878 | clean |
+| 4 | 687589610 | 2,207,156 | all 0 | 4 | 600,340 | clean |
+| 5 | 1043867957 | 999,185 | all 0 | 0 | 673,695 | clean |
+| 7 | 864092334 | 2,187,029 | all 0 | 0 | 577,817 | clean |
+| 8 | 203244271 | 2,031,789 | all 0 | 20 | 504,463 | clean, but **a node panicked** |
+| 10 | 1062079633 | 998,338 | all 0 | 0 | 403,551 | clean |
+
+There was no wrong answer or lost write, and every task ended.
+
+**A node panicked as it campaigned.** In run 8, 7 s after a power loss and while it was being paused again and again, a node died of Raft's "error scanning unapplied
+entries". It restarted and served. From the code: Raft reads its unapplied entries before it campaigns, and the pacing of catch-up answered that read with none.
+
+**A few healthy attempts are still fenced before their `Begin` is answered.** All 24, and 3 of the small program's in run 4, came during a surge as a leader was changing.
+Their `Begin` took 7 to 21 s and ended as FENCED. Probably the repeat was shed before the leader had applied the grant, but the records do not show each sending.
+
+I stopped at the panic, about two minutes into three more runs: a ninth of mixed faults, run 10 on 482616f, and run 10 with restarts. So nothing shows
+that run 10 would catch the old fault, and a restart under a wrong clock was not tried on purpose.
+
+| Changed test | Verdict |
+| --- | --- |
+| 9149dd3, a kept effect in a close | Right, and as strict: the model still allows one answer, and a doctored history has the other. protocol.md's "one in doubt holds up the rest" can be read the old way. |
+| 695c906, no `Finish` without an attempt | Right, and as strict. The `Begin` is still judged, and a task that stays open is still reported. |
+| c7068b7, the slow node's test | The same seeds, load, limits and assertions, moved into helpers. |
