@@ -233,7 +233,7 @@ entries". It restarted and served. From the code: Raft reads its unapplied entri
 **A few healthy attempts are still fenced before their `Begin` is answered.** All 24, and 3 of the small program's in run 4, came during a surge as a leader was changing.
 Their `Begin` took 7 to 21 s and ended as FENCED. Probably the repeat was shed before the leader had applied the grant, but the records do not show each sending.
 
-I stopped at the panic, about two minutes into three more runs: a ninth of mixed faults, run 10 on 482616f, and run 10 with restarts. So nothing shows
+I stopped at the panic, about a minute into three more runs: a ninth of mixed faults, run 10 on 482616f, and run 10 with restarts. So nothing shows
 that run 10 would catch the old fault, and a restart under a wrong clock was not tried on purpose.
 
 | Changed test | Verdict |
