@@ -22,11 +22,11 @@ type catchUp struct {
 	leaderCommit uint64 // as of the last append
 }
 
-// Entries serves both the applying of entries and the sending. Only the sending can ask for
-// old ones, and it takes none as "not now".
+// Entries serves applying, campaigning and sending. Only the sending takes none as "not now", and
+// only it asks for what Raft counts as applied. That count trails the replica's within a batch.
 func (s raftStorage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	r := s.r
-	if lo > min(r.appliedAtBeat, r.applied.Index) {
+	if lo > r.appliedAtBeat || lo > r.raft.BasicStatus().Applied {
 		return s.GroupLog.Entries(lo, hi, maxSize)
 	}
 	if !r.host.MayCopy() {
