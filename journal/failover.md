@@ -84,7 +84,17 @@ nodes collapsed instead: 15,100 and 2,500 effects/s done, at times none. The pro
   the memory that busy ones had in the last minute (06b15b8).
 - The line then drained at 1,000 to 5,000 tasks a second on nodes that were half idle, since compactions kept writes above 3 ms (da8a27d).
 
-With the first two mended, one run did 42,900 a second.
+With the first two mended, one run did 42,900 a second. `overload.json` could collapse too, as three alternating pairs showed:
+
+| | 684cb97 | b2df170 |
+| --- | --- | --- |
+| Done during the surge, a second | 13,700; 37,800; 38,900 | 32,700; 34,200; 37,900 |
+| Healthy attempts fenced | 430,246; 0; 0 | none |
+| Fresh work's p99 in the median second afterwards, ms | 129,499; 67; 71 | 106; 109; 130 |
+| The longest wait, s | 166; 57; 58 | 47; 47; 48 |
+
+So the faster line has a price: fresh work waits some 40 ms more at p99, for a backlog that is gone 10 s sooner. I kept it, since the
+backlog is new work too, and waits far longer. Neither meets the goal of normal waits within 5 s.
 
 ## A sudden shortage of CPU
 

@@ -85,3 +85,26 @@ rest down to the machines. One caller's p50 there was 15.6 and 16.4 ms before, a
 
 Allowing a node one move at a time, instead of three, changed neither the time nor the p99 of shrinking.
 The generator takes 70 µs an effect on loopback, its audit included, and its profile is flat. I left it alone.
+
+## The highest rate on two earlier sets of machines
+
+Each cell is thousands of effects/s, then each run's p99 in ms, by the method of docs/scale.md. A had a round trip of 1 ms and commit 5875214; D had
+2 ms and c15610c; B is the 300, and C a slower set still.
+
+| Machines | Nodes | Generators | | | | | |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A | 3 | 1 | 9: 34, 66, 151 | **12: 40, 42, 119** | 15: 42, 63, 71 | 18: 63, 65, 90 | |
+| A | 30 | 4 | **72: 45, 46, 47** | 84: 52, 58, 84 | 96: 54, 57, 70 | 108: 63, 70, 78 | |
+| B | 300 | 60 | 120: 39 | **162: 46** | 210: 59 | 303: 69, 135 | |
+| D | 3 | 1 | 6: 28, 30, 30 | 9: 32, 52, 84 | **12: 39, 43, 48** | 15: 38, 53, 69 | 18: 40, 62, 65 |
+| D | 10 | 2, one starved | 6: 51, 59, 61 | 12: 52, 79, 95 | 21: 69, 83, 582 | 30: 105, 125, 1,280 | 39: 113, 171, 815 |
+| D | 10 | 2 | 12: 47, 48 | **21: 43, 46, 53** | 30: 47, 52, 67 | | |
+| D | 30 | 4 | **18: 34, 37, 46** | 36: 50, 77, 79 | 54: 52, 64, 70 | 72: 70, 79, 80 | 90: 83, 84, 131 |
+
+On D, 30 nodes kept no more within 50 ms than 10 did, though no rate between 18,000 and 36,000 was tried. Their median p99
+was 64 to 84 ms from 36,000 to 90,000, and followed the load little. In most of those runs some node's machine was denied half a core or more.
+D and A differ in both machines and commit, so these runs cannot tell the two effects apart. On C no rate tried was within 50 ms.
+
+On D a host withheld 2 to 5 cores from one of the 10 nodes' generators, so those nodes ran again with that generator changed. One
+of the repeats at 12,000 never started, because its generators were not ready in time. The generator ran late in the runs that gave 1,280 and
+815, which therefore failed, and in A's that gave 66.

@@ -54,3 +54,10 @@ that finds its applied entries contradicted erases itself.
 - The first draft let a leader that could not commit keep its leases running while it turned renewals away,
   which would have fenced every healthy attempt. Such a leader now stops serving altogether, and starts
   again with full leases.
+
+## A pace for copying that a campaign tripped over
+
+To pace a follower's catch-up, the log answers Raft with no entries when old ones are asked for and the node has no credit. I took "old" to mean
+applied by the replica. But Raft hears of a batch only at its end, and before a campaign it scans from *its* count. A former leader in the middle of a batch
+then panicked, once in twelve runs of the outside check. The simulator charges no time for applying, and 8,000 seeds with scarce credit did not reach it.
+The boundary is now Raft's own count (27b1834), and a unit test stages the state.

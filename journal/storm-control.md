@@ -189,3 +189,13 @@ After a crash a chore can still go out twice, which costs one check.
 - **The end of a watch.** Frequent elections call for the wall clock, and jumps of it for the monotonic one. A
   fixed least hold in each term fails one or the other, so the hold is drawn from 30 s to an hour for each claim and term.
 - **The cost of watching calls** is 154 ns an effect with no allocation (`-bench Effect`, one Xeon core).
+
+## Rechecks under a wrong clock
+
+A watch's age came from the log's wall-clock time, and I had written off a wrong clock as costing only time. The outside check showed
+how much: a leader whose clock was two hours behind voided a claim, its successor skipped the first 13 rechecks, and a late call stood unfound
+for the rest of the run. A duplicate could have stood for an hour.
+
+Starting every watch afresh at each election would need no clock, but a rack's loss would then bring a storm of rechecks for a day's voids. Logging each
+recheck's number would change the stored format. Instead every replica notes, on its own monotonic clock, when it applied each void of the last
+hour or two (b2df170). A replica that has restarted since the void was checkpointed still has only the wall clock.

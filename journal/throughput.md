@@ -79,3 +79,9 @@ it to 881 MiB. The p99 was 25 ms without the limit and 38 ms with it.
   turned out to be part of that: see [heap.md](heap.md).
 - In ten minutes at 30,000/s, the first 210 s were far worse than the rest, with waits of up to 55 s for shed work. The host kept
   that run's cores waiting for 120 s in all, against 2 s in the short runs, so I cannot say how much was ours.
+
+## The multiple of etcd depends on the machine
+
+On a Xeon, 66,000 effects/s against etcd's 8,946 was 7.4 times (6d40e4c to 6fd3c5b). On a faster EPYC, 72,000 against 11,380 is 6.3 (482616f), and 78,000 had a p99 of
+75 ms. etcd gains more from that machine than we do. With etcd's 300 bytes of payload in place of our 768, 84,000 had a p99 of 26 ms, which is 6.6 to 7.5 times the
+etcd run that followed each, with room to spare. So near the limit the cost is in payload bytes, not in the count of operations.
