@@ -241,3 +241,26 @@ that run 10 would catch the old fault, and a restart under a wrong clock was not
 | 9149dd3, a kept effect in a close | Right, and as strict: the model still allows one answer, and a doctored history has the other. protocol.md's "one in doubt holds up the rest" can be read the old way. |
 | 695c906, no `Finish` without an attempt | Right, and as strict. The `Begin` is still judged, and a task that stays open is still reported. |
 | c7068b7, the slow node's test | The same seeds, load, limits and assertions, moved into helpers. |
+
+## A sixth time, after the panic's fix
+
+Commit 27b1834, checked by a sixth model in the same way. Run 8 has the timetable and seeds above. Runs 9 and 12 are mixed faults with a surge, and between
+them had four old disks, an emptied one, three joins and three removals. Run 11 is run 10 with all five nodes killed every 20 s.
+
+| run | `wayfarer`'s first seed | effects audited | the audit's items | healthy attempts fenced | events in the outside check | its verdict |
+| --- | --- | --: | --- | --: | --: | --- |
+| 8 | 203244271 | 1,930,837 | all 0 | **9,282** | 480,216 | clean |
+| 9 | 1005181719 | 2,095,648 | all 0 | 26 | 608,734 | clean |
+| 11 | 1062079633 | 998,014 | all 0 | 0 | 372,160 | clean |
+| 12 | 563084627 | 2,040,370 | all 0 | 1 | 484,963 | clean, but **a stop timed out** |
+
+There was no wrong answer, lost write or panic, and every task ended. The panic hung on timing, so one replay says little about its fix.
+In run 9 a surge's generator exited with 1, for starting trips late.
+
+**Thousands of attempts can be fenced before their `Begin` is answered.** In run 8 nearly all came within 6 s. A partition of every node from every other
+had just healed, with a surge still waiting, and one node ran 12 busy loops and synced its log once in 4.5 s. The leases ran out at two other nodes,
+which shed almost nothing then. Probably the answers were held up in the starved node, but the records do not show each sending. I read 5,328
+of these attempts, and none had made a claim. recovery.md allows this in a failover under overload. The same timetable had fenced 20 before.
+
+**A node exited with 1 on SIGTERM.** In run 12, during the surge and with three busy loops for the first 4 s, it did not stop within its 10 s, and said only
+"context deadline exceeded". It had won an election 8 s after the signal. cli.md promises 0 unless the disk fails. It restarted and served.
