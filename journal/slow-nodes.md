@@ -27,7 +27,8 @@ the highest rate did not change: at 105,000 effects/s the p99 was 51, 54 and 56 
 ## Wrong guesses
 
 **That a node's speed can be seen while it leads nothing.** A starved node is quick enough as a follower, so it took its partitions
-back every 7 s, and each return cost a few seconds of 100 to 440 ms. It now stays away for 5 s, then 20, 80 and 180 (482616f).
+back every 7 s, and each return cost a few seconds of 100 to 440 ms. It now stays away for 5 s, then 20, 80 and 180 (482616f). In one pair of
+70 s runs on one machine, with 16 loops, the p99 was 80 ms before that and 46 after.
 
 **That the faster peer has room.** With all three nodes short of CPU, the one with the fewest leaderships looks fastest, is given
 more, and becomes the slowest. In the [test of a sudden shortage](failover.md#a-sudden-shortage-of-cpu) that halved the work done:
