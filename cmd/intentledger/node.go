@@ -76,7 +76,8 @@ func runNode(ctx context.Context, args []string) error {
 	log.Info("stopping")
 	// Clients move to other nodes first, which forward to this one until it has handed over.
 	api.Close()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
+	ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), stopTimeout,
+		errors.New("the node took over "+stopTimeout.String()+" to stop, so it exits without closing its data folder; nothing acknowledged is lost"))
 	defer cancel()
 	return errors.Join(err, h.Stop(ctx))
 }

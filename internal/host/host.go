@@ -213,7 +213,7 @@ func (h *Host) Stop(ctx context.Context) error {
 	select {
 	case <-h.done:
 	case <-ctx.Done():
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
 	select {
 	case err := <-h.failed:
