@@ -62,7 +62,8 @@ so most tasks lay beyond it. I had been looking at chunks and compactions, and f
 100 to 130 s without the burst had a p99 of 126 and 233 ms before, and 51 and 61 ms with 4 GiB advised (835c1a3).
 
 Three alternating pairs on a starved host decided nothing about the tail, because both builds were overloaded: the old did 160, 790
-and 6,600 effects/s, and the new 260, 12,400 and 15,300. They led to [other fixes](failover.md#a-sudden-shortage-of-cpu).
+and 6,600 effects/s, and the new 260, 12,400 and 15,300. All three old runs and the first new one failed their audits: they ended with 376,000 to 595,000
+steps unfinished, and 9,500 to 21,100 effects not yet committed or cancelled. None had a duplicate or a lost write. They led to [other fixes](failover.md#a-sudden-shortage-of-cpu).
 
 What remains of the tail is a mark of 0.7 s every 5 s, and compactions. Three or four threads on the two cores were tried while the host was busy, and showed nothing.
 
