@@ -41,6 +41,8 @@ func parseNode(args []string) (*nodeOptions, error) {
 	f.Var(&join, "join", "other nodes' advertised addresses, `ADDR,...`; its own may be among them")
 	f.Var(&joinPeer, "join-peer", "as --join, for nodes with --advertise-peer: those addresses, `ADDR,...`")
 	f.DurationVar(&o.host.RepairAfter, "repair-after", node.DefaultRepairAfter, "rebuild a silent neighbour's replicas elsewhere after this `TIME`")
+	f.DurationVar(&o.host.ScrubEvery, "scrub-every", node.DefaultScrubEvery, "read all files once in this `TIME`, to find damage")
+	f.DurationVar(&o.host.EraseWithin, "erase-within", node.DefaultEraseWithin, "leave a tombstoned task's payloads in no file after this `TIME`")
 	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
 	f.StringVar(&o.pprof, "pprof", "", "serve Go's profiles at this loopback `HOST:PORT`")
 	f.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
@@ -74,8 +76,8 @@ func parseNode(args []string) (*nodeOptions, error) {
 // resolve checks the addresses and names, and fills in those that follow from others.
 func (o *nodeOptions) resolve(join, joinPeer []string) (err error) {
 	h := &o.host
-	if h.RepairAfter < time.Second {
-		return errors.New("--repair-after: must be at least 1s")
+	if min(h.RepairAfter, h.ScrubEvery, h.EraseWithin) < time.Second {
+		return errors.New("--repair-after, --scrub-every and --erase-within: must be at least 1s")
 	}
 	if h.PeerListen, err = netaddr.Peer(o.listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)

@@ -30,15 +30,16 @@ const (
 
 // Config describes a node's process.
 type Config struct {
-	Dir         string
-	Name, Rack  string
-	Addr        string // advertised to clients
-	PeerListen  string
-	PeerAddr    string        // advertised to other nodes
-	Join        []string      // peer addresses
-	RepairAfter time.Duration // 0 for the default
-	PeerTLS     *tls.Config
-	Log         *slog.Logger
+	Dir                     string
+	Name, Rack              string
+	Addr                    string // advertised to clients
+	PeerListen              string
+	PeerAddr                string        // advertised to other nodes
+	Join                    []string      // peer addresses
+	RepairAfter             time.Duration // 0 for the default
+	ScrubEvery, EraseWithin time.Duration // 0 for the defaults
+	PeerTLS                 *tls.Config
+	Log                     *slog.Logger
 }
 
 // Host is a running node. Its methods may be called from any goroutine.

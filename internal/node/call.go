@@ -72,6 +72,10 @@ func (n *Node) route(c *Call) {
 		n.review(c, r)
 		return
 	}
+	if c.Command.GetBackup() != nil {
+		n.backup(c)
+		return
+	}
 	switch request := c.Command.GetOp().GetRequest().(type) {
 	case *v1.Op_Renew:
 		n.renew(c, request.Renew)

@@ -64,10 +64,12 @@ type Config struct {
 	Join []string   // peer addresses
 	// RepairAfter is how long a neighbour may be silent before its replicas are rebuilt elsewhere.
 	RepairAfter time.Duration
-	Disk        *storage.Disk
-	Env         Env
-	Rand        *rand.Rand
-	Log         *slog.Logger
+	// ScrubEvery is how often all files are read. A tombstoned task's payloads are in no file after EraseWithin.
+	ScrubEvery, EraseWithin time.Duration
+	Disk                    *storage.Disk
+	Env                     Env
+	Rand                    *rand.Rand
+	Log                     *slog.Logger
 	Tuning
 }
 
@@ -99,6 +101,8 @@ type Node struct {
 	membership
 	loads
 	disk
+	scrub   scrub
+	erasure erasure
 	peers
 	router
 	bootstrap
@@ -122,6 +126,7 @@ type group struct {
 // New starts a node on what its disk holds. now is the clock that Advance will be given.
 func New(c Config, now time.Duration, unixMs int64) (*Node, error) {
 	c.IdleBytes, c.RepairAfter = cmp.Or(c.IdleBytes, defaultIdleBytes), cmp.Or(c.RepairAfter, DefaultRepairAfter)
+	c.ScrubEvery, c.EraseWithin = cmp.Or(c.ScrubEvery, DefaultScrubEvery), cmp.Or(c.EraseWithin, DefaultEraseWithin)
 	n := &Node{Config: c, run: c.Rand.Uint64(), lastPass: now, unixMs: unixMs}
 	n.byID, n.forwarded, n.met = map[uint64]*peer{}, map[uint64]*Call{}, map[string]*acquaintance{}
 	n.joining = map[string]bool{}
@@ -194,6 +199,8 @@ func (n *Node) tick() {
 	}
 	n.tickRouter()
 	n.tickDisk()
+	n.tickScrub()
+	n.tickErasure()
 	n.tickMembership()
 	n.tickInit()
 }

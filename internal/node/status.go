@@ -6,6 +6,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/directory"
+	"intentledger/internal/release"
 	"intentledger/internal/wire"
 )
 
@@ -25,7 +26,7 @@ func inspection() *wire.Command {
 // inspect describes this node's replicas. A leader counts as serving only once a majority
 // has confirmed it, as for any read.
 func (n *Node) inspect(c *Call) {
-	status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{{}}}
+	status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{{Version: release.Version(), Level: release.Level, Scrub: n.scrubStatus()}}}
 	for _, p := range n.all {
 		if p.neighbour {
 			status.Nodes[0].Peers++
@@ -82,7 +83,7 @@ func (n *Node) status(c *Call) {
 		status.Nodes = append(status.Nodes, node)
 		part := n.part(all, inspection(), func(reply *wire.Reply) {
 			for _, own := range reply.Status.GetNodes() {
-				node.Up, node.Peers = true, own.Peers
+				node.Up, node.Peers, node.Version, node.Level, node.Scrub = true, own.Peers, own.Version, own.Level, own.Scrub
 			}
 			status.Providers = append(status.Providers, reply.Status.GetProviders()...)
 			for _, p := range reply.Status.GetPartitions() {

@@ -169,6 +169,9 @@ func (p *Partition) Serve(q *replica.Request) {
 	case *wire.Command_Review:
 		p.serveReview(q)
 		return
+	case *wire.Command_Backup:
+		p.serveBackup(q)
+		return
 	case *wire.Command_Inspect:
 		p.replica.Read(q)
 		return
@@ -208,6 +211,8 @@ func (p *Partition) Read(q *replica.Request) {
 	switch op := q.Command.GetOp(); {
 	case q.Command.GetReview() != nil:
 		q.Answer(p.readReview(q.Command))
+	case q.Command.GetBackup() != nil:
+		p.readBackup(q)
 	case op == nil:
 		q.Answer(&wire.Reply{Status: p.lead.status()})
 	case op.GetRenew() != nil:

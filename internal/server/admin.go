@@ -54,6 +54,18 @@ func (a adminService) Vouch(ctx context.Context, r *v1.VouchRequest) (*v1.VouchR
 	return reply.GetVouch(), err
 }
 
+func (a adminService) ReleaseHold(ctx context.Context, r *v1.ReleaseHoldRequest) (*v1.ReleaseHoldResponse, error) {
+	who := requestOf(ctx).who
+	if err := who.needOperator(ClusterNamespace); err != nil {
+		return nil, err
+	}
+	reply, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_ReleaseHold{ReleaseHold: r}})
+	if err == nil && r.AcceptDataLoss {
+		a.s.log.Warn("released the hold, accepting the loss of data", "by", who.key.Name)
+	}
+	return reply.GetReleaseHold(), err
+}
+
 func (a adminService) Drain(ctx context.Context, r *v1.DrainRequest) (*v1.DrainResponse, error) {
 	if _, err := a.onNode(ctx, r.Node, &wire.Command{Kind: &wire.Command_Drain{Drain: r}}); err != nil {
 		return nil, err

@@ -60,6 +60,11 @@ func (v reviewService) CloseTask(ctx context.Context, r *v1.CloseTaskRequest) (*
 	return &v1.CloseTaskResponse{Closure: reply.GetTask().GetClosure()}, nil
 }
 
+func (v reviewService) Import(ctx context.Context, r *v1.ImportRequest) (*v1.ImportResponse, error) {
+	reply, err := v.ask(ctx, v1.Role_ROLE_OPERATOR, &wire.Review{Kind: &wire.Review_Import{Import: r}})
+	return reply.GetImport(), err
+}
+
 func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error) {
 	nowMs := time.Now().UnixMilli()
 	query := &wire.WaitingQuery{Provider: r.Provider, Limit: r.Limit, UntilMs: math.MaxInt64}

@@ -36,6 +36,9 @@ type Directory struct {
 	// The runs of the processes that Init counted on. Only they may start a replica with
 	// no history; any other node without data has lost it.
 	Founders      []uint64 `protobuf:"fixed64,8,rep,packed,name=founders,proto3" json:"founders,omitempty"`
+	Level         uint32   `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"` // Every member knows it. It is 0 in a directory of format 1.
+	FoundingLevel uint32   `protobuf:"varint,10,opt,name=founding_level,json=foundingLevel,proto3" json:"founding_level,omitempty"`
+	Restored      bool     `protobuf:"varint,11,opt,name=restored,proto3" json:"restored,omitempty"` // The cluster was made to take a backup.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,7 +122,29 @@ func (x *Directory) GetFounders() []uint64 {
 	return nil
 }
 
+func (x *Directory) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Directory) GetFoundingLevel() uint32 {
+	if x != nil {
+		return x.FoundingLevel
+	}
+	return 0
+}
+
+func (x *Directory) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
 // What changed between two versions: the new elements of each list, and their places.
+// Every other field of changed is as in the new version.
 type Delta struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Base          uint64                 `protobuf:"varint,1,opt,name=base,proto3" json:"base,omitempty"`
@@ -399,7 +424,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\"\xb9\x02\n" +
+	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\"\x92\x03\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -409,7 +434,11 @@ const file_wire_directory_proto_rawDesc = "" +
 	"placements\x129\n" +
 	"\tproviders\x18\x06 \x03(\v2\x1b.intentledger.wire.ProviderR\tproviders\x120\n" +
 	"\x04keys\x18\a \x03(\v2\x1c.intentledger.wire.StoredKeyR\x04keys\x12\x1a\n" +
-	"\bfounders\x18\b \x03(\x06R\bfounders\"\xbf\x01\n" +
+	"\bfounders\x18\b \x03(\x06R\bfounders\x12\x14\n" +
+	"\x05level\x18\t \x01(\rR\x05level\x12%\n" +
+	"\x0efounding_level\x18\n" +
+	" \x01(\rR\rfoundingLevel\x12\x1a\n" +
+	"\brestored\x18\v \x01(\bR\brestored\"\xbf\x01\n" +
 	"\x05Delta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x126\n" +
 	"\achanged\x18\x02 \x01(\v2\x1c.intentledger.wire.DirectoryR\achanged\x12\x18\n" +

@@ -194,11 +194,13 @@ func (x *Envelope) GetStrained() bool {
 type Greeting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Self          *v1.Member             `protobuf:"bytes,1,opt,name=self,proto3" json:"self,omitempty"`
-	Met           []string               `protobuf:"bytes,2,rep,name=met,proto3" json:"met,omitempty"`          // Peer addresses of other such nodes.
-	Dialed        string                 `protobuf:"bytes,3,opt,name=dialed,proto3" json:"dialed,omitempty"`    // The address that this was sent to, which may not be the advertised one.
-	Answers       string                 `protobuf:"bytes,4,opt,name=answers,proto3" json:"answers,omitempty"`  // In a reply: the greeting's dialed.
-	Joins         bool                   `protobuf:"varint,5,opt,name=joins,proto3" json:"joins,omitempty"`     // The sender was given this address.
-	Surveys       bool                   `protobuf:"varint,6,opt,name=surveys,proto3" json:"surveys,omitempty"` // The sender wants met in the reply. The reply repeats this.
+	Met           []string               `protobuf:"bytes,2,rep,name=met,proto3" json:"met,omitempty"`                               // Peer addresses of other such nodes.
+	Dialed        string                 `protobuf:"bytes,3,opt,name=dialed,proto3" json:"dialed,omitempty"`                         // The address that this was sent to, which may not be the advertised one.
+	Answers       string                 `protobuf:"bytes,4,opt,name=answers,proto3" json:"answers,omitempty"`                       // In a reply: the greeting's dialed.
+	Joins         bool                   `protobuf:"varint,5,opt,name=joins,proto3" json:"joins,omitempty"`                          // The sender was given this address.
+	Surveys       bool                   `protobuf:"varint,6,opt,name=surveys,proto3" json:"surveys,omitempty"`                      // The sender wants met in the reply. The reply repeats this.
+	Level         uint32                 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`                          // The highest that the sender knows.
+	HoldsData     bool                   `protobuf:"varint,8,opt,name=holds_data,json=holdsData,proto3" json:"holds_data,omitempty"` // The sender's folder holds a cluster's data, perhaps set aside.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,20 @@ func (x *Greeting) GetJoins() bool {
 func (x *Greeting) GetSurveys() bool {
 	if x != nil {
 		return x.Surveys
+	}
+	return false
+}
+
+func (x *Greeting) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Greeting) GetHoldsData() bool {
+	if x != nil {
+		return x.HoldsData
 	}
 	return false
 }
@@ -431,6 +447,7 @@ type GroupMessage struct {
 	//	*GroupMessage_PageRequest
 	//	*GroupMessage_Page
 	Kind          isGroupMessage_Kind `protobuf_oneof:"kind"`
+	OwedHolds     []uint64            `protobuf:"fixed64,15,rep,packed,name=owed_holds,json=owedHolds,proto3" json:"owed_holds,omitempty"` // As in Standing.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +537,13 @@ func (x *GroupMessage) GetPage() *Page {
 		if x, ok := x.Kind.(*GroupMessage_Page); ok {
 			return x.Page
 		}
+	}
+	return nil
+}
+
+func (x *GroupMessage) GetOwedHolds() []uint64 {
+	if x != nil {
+		return x.OwedHolds
 	}
 	return nil
 }
@@ -1073,10 +1097,13 @@ func (x *Learner) GetNonce() uint64 {
 
 // What a replica stores about its right to take part.
 type Standing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vouched       bool                   `protobuf:"varint,1,opt,name=vouched,proto3" json:"vouched,omitempty"`
-	Blank         bool                   `protobuf:"varint,2,opt,name=blank,proto3" json:"blank,omitempty"` // It lost its data and has not been rebuilt yet.
-	Floors        []*Floor               `protobuf:"bytes,3,rep,name=floors,proto3" json:"floors,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Vouched bool                   `protobuf:"varint,1,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Blank   bool                   `protobuf:"varint,2,opt,name=blank,proto3" json:"blank,omitempty"` // It lost its data and has not been rebuilt yet.
+	Floors  []*Floor               `protobuf:"bytes,3,rep,name=floors,proto3" json:"floors,omitempty"`
+	// A random number for each time that an operator said that the group may have lost writes, until
+	// this replica has stored a hold for it.
+	OwedHolds     []uint64 `protobuf:"fixed64,4,rep,packed,name=owed_holds,json=owedHolds,proto3" json:"owed_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1155,13 @@ func (x *Standing) GetBlank() bool {
 func (x *Standing) GetFloors() []*Floor {
 	if x != nil {
 		return x.Floors
+	}
+	return nil
+}
+
+func (x *Standing) GetOwedHolds() []uint64 {
+	if x != nil {
+		return x.OwedHolds
 	}
 	return nil
 }
@@ -1328,14 +1362,17 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04load\x18\r \x01(\rR\x04load\x12\x18\n" +
 	"\aleaving\x18\x14 \x01(\bR\aleaving\x12\x19\n" +
 	"\bwrite_us\x18\x15 \x01(\rR\awriteUs\x12\x1a\n" +
-	"\bstrained\x18\x16 \x01(\bR\bstrained\"\xab\x01\n" +
+	"\bstrained\x18\x16 \x01(\bR\bstrained\"\xe0\x01\n" +
 	"\bGreeting\x12+\n" +
 	"\x04self\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x04self\x12\x10\n" +
 	"\x03met\x18\x02 \x03(\tR\x03met\x12\x16\n" +
 	"\x06dialed\x18\x03 \x01(\tR\x06dialed\x12\x18\n" +
 	"\aanswers\x18\x04 \x01(\tR\aanswers\x12\x14\n" +
 	"\x05joins\x18\x05 \x01(\bR\x05joins\x12\x18\n" +
-	"\asurveys\x18\x06 \x01(\bR\asurveys\"\x8d\x01\n" +
+	"\asurveys\x18\x06 \x01(\bR\asurveys\x12\x14\n" +
+	"\x05level\x18\a \x01(\rR\x05level\x12\x1d\n" +
+	"\n" +
+	"holds_data\x18\b \x01(\bR\tholdsData\"\x8d\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x124\n" +
@@ -1347,14 +1384,16 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12.\n" +
 	"\x05reply\x18\x03 \x01(\v2\x18.intentledger.wire.ReplyR\x05reply\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\x04R\x06leader\x12\x14\n" +
-	"\x05loose\x18\x05 \x01(\bR\x05loose\"\xb7\x02\n" +
+	"\x05loose\x18\x05 \x01(\bR\x05loose\"\xd6\x02\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
 	"\x04raft\x18\x02 \x01(\v2\x1e.intentledger.wire.RaftMessageH\x00R\x04raft\x12*\n" +
 	"\x03ask\x18\x03 \x01(\v2\x16.intentledger.wire.AskH\x00R\x03ask\x123\n" +
 	"\x06report\x18\x04 \x01(\v2\x19.intentledger.wire.ReportH\x00R\x06report\x12C\n" +
 	"\fpage_request\x18\x05 \x01(\v2\x1e.intentledger.wire.PageRequestH\x00R\vpageRequest\x12-\n" +
-	"\x04page\x18\x06 \x01(\v2\x17.intentledger.wire.PageH\x00R\x04pageB\x06\n" +
+	"\x04page\x18\x06 \x01(\v2\x17.intentledger.wire.PageH\x00R\x04page\x12\x1d\n" +
+	"\n" +
+	"owed_holds\x18\x0f \x03(\x06R\towedHoldsB\x06\n" +
 	"\x04kind\"\x8c\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
@@ -1396,11 +1435,13 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\blearners\x18\x06 \x03(\v2\x1a.intentledger.wire.LearnerR\blearners\"/\n" +
 	"\aLearner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"l\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x8b\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\avouched\x18\x01 \x01(\bR\avouched\x12\x14\n" +
 	"\x05blank\x18\x02 \x01(\bR\x05blank\x120\n" +
-	"\x06floors\x18\x03 \x03(\v2\x18.intentledger.wire.FloorR\x06floors\"L\n" +
+	"\x06floors\x18\x03 \x03(\v2\x18.intentledger.wire.FloorR\x06floors\x12\x1d\n" +
+	"\n" +
+	"owed_holds\x18\x04 \x03(\x06R\towedHolds\"L\n" +
 	"\x05Floor\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\x04R\x04peer\x12/\n" +
 	"\x04last\x18\x02 \x01(\v2\x1b.intentledger.wire.PositionR\x04last\"O\n" +

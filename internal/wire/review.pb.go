@@ -30,6 +30,7 @@ type Review struct {
 	//
 	//	*Review_Close
 	//	*Review_Upkeep
+	//	*Review_Import
 	//	*Review_Describe
 	//	*Review_History
 	//	*Review_Waiting
@@ -93,6 +94,15 @@ func (x *Review) GetUpkeep() string {
 	return ""
 }
 
+func (x *Review) GetImport() *v1.ImportRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Review_Import); ok {
+			return x.Import
+		}
+	}
+	return nil
+}
+
 func (x *Review) GetDescribe() *v1.DescribeTaskRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Review_Describe); ok {
@@ -134,6 +144,10 @@ type Review_Upkeep struct {
 	Upkeep string `protobuf:"bytes,2,opt,name=upkeep,proto3,oneof"`
 }
 
+type Review_Import struct {
+	Import *v1.ImportRequest `protobuf:"bytes,6,opt,name=import,proto3,oneof"`
+}
+
 type Review_Describe struct {
 	// Reads.
 	Describe *v1.DescribeTaskRequest `protobuf:"bytes,3,opt,name=describe,proto3,oneof"`
@@ -151,6 +165,8 @@ func (*Review_Close) isReview_Kind() {}
 
 func (*Review_Upkeep) isReview_Kind() {}
 
+func (*Review_Import) isReview_Kind() {}
+
 func (*Review_Describe) isReview_Kind() {}
 
 func (*Review_History) isReview_Kind() {}
@@ -162,6 +178,7 @@ type ReviewReply struct {
 	Task          *v1.DescribeTaskResponse `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"` // Also after a close.
 	History       *v1.GetHistoryResponse   `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
 	Waiting       *WaitingPage             `protobuf:"bytes,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Import        *v1.ImportResponse       `protobuf:"bytes,4,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +230,13 @@ func (x *ReviewReply) GetHistory() *v1.GetHistoryResponse {
 func (x *ReviewReply) GetWaiting() *WaitingPage {
 	if x != nil {
 		return x.Waiting
+	}
+	return nil
+}
+
+func (x *ReviewReply) GetImport() *v1.ImportResponse {
+	if x != nil {
+		return x.Import
 	}
 	return nil
 }
@@ -431,6 +455,8 @@ type Waiter struct {
 	BoundLeftMs   uint32                 `protobuf:"varint,3,opt,name=bound_left_ms,json=boundLeftMs,proto3" json:"bound_left_ms,omitempty"` // and how much of it has yet to pass.
 	Closed        bool                   `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`                                // Its task is.
 	NoWorker      bool                   `protobuf:"varint,5,opt,name=no_worker,json=noWorker,proto3" json:"no_worker,omitempty"`            // Set by the node.
+	Restored      bool                   `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`                            // It was granted before its partition's latest hold.
+	Held          bool                   `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`                                    // Its partition is.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,22 +526,38 @@ func (x *Waiter) GetNoWorker() bool {
 	return false
 }
 
+func (x *Waiter) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
+func (x *Waiter) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 var File_wire_review_proto protoreflect.FileDescriptor
 
 const file_wire_review_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/review.proto\"\xa6\x02\n" +
+	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/review.proto\"\xe0\x02\n" +
 	"\x06Review\x129\n" +
 	"\x05close\x18\x01 \x01(\v2!.intentledger.v1.CloseTaskRequestH\x00R\x05close\x12\x18\n" +
-	"\x06upkeep\x18\x02 \x01(\tH\x00R\x06upkeep\x12B\n" +
+	"\x06upkeep\x18\x02 \x01(\tH\x00R\x06upkeep\x128\n" +
+	"\x06import\x18\x06 \x01(\v2\x1e.intentledger.v1.ImportRequestH\x00R\x06import\x12B\n" +
 	"\bdescribe\x18\x03 \x01(\v2$.intentledger.v1.DescribeTaskRequestH\x00R\bdescribe\x12>\n" +
 	"\ahistory\x18\x04 \x01(\v2\".intentledger.v1.GetHistoryRequestH\x00R\ahistory\x12;\n" +
 	"\awaiting\x18\x05 \x01(\v2\x1f.intentledger.wire.WaitingQueryH\x00R\awaitingB\x06\n" +
-	"\x04kind\"\xc1\x01\n" +
+	"\x04kind\"\xfa\x01\n" +
 	"\vReviewReply\x129\n" +
 	"\x04task\x18\x01 \x01(\v2%.intentledger.v1.DescribeTaskResponseR\x04task\x12=\n" +
 	"\ahistory\x18\x02 \x01(\v2#.intentledger.v1.GetHistoryResponseR\ahistory\x128\n" +
-	"\awaiting\x18\x03 \x01(\v2\x1e.intentledger.wire.WaitingPageR\awaiting\"\x92\x01\n" +
+	"\awaiting\x18\x03 \x01(\v2\x1e.intentledger.wire.WaitingPageR\awaiting\x127\n" +
+	"\x06import\x18\x04 \x01(\v2\x1f.intentledger.v1.ImportResponseR\x06import\"\x92\x01\n" +
 	"\fWaitingQuery\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x125\n" +
@@ -530,13 +572,15 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x16\n" +
 	"\x06polled\x18\x04 \x03(\tR\x06polled\x12\x1b\n" +
 	"\tnewly_led\x18\x05 \x01(\bR\bnewlyLed\x12\x1c\n" +
-	"\tunreached\x18\x06 \x03(\rR\tunreached\"\xc3\x01\n" +
+	"\tunreached\x18\x06 \x03(\rR\tunreached\"\xf3\x01\n" +
 	"\x06Waiter\x123\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1d.intentledger.v1.WaitingClaimR\x05claim\x12\x1e\n" +
 	"\bbound_ms\x18\x02 \x01(\rH\x00R\aboundMs\x88\x01\x01\x12\"\n" +
 	"\rbound_left_ms\x18\x03 \x01(\rR\vboundLeftMs\x12\x16\n" +
 	"\x06closed\x18\x04 \x01(\bR\x06closed\x12\x1b\n" +
-	"\tno_worker\x18\x05 \x01(\bR\bnoWorkerB\v\n" +
+	"\tno_worker\x18\x05 \x01(\bR\bnoWorker\x12\x1a\n" +
+	"\brestored\x18\x06 \x01(\bR\brestored\x12\x12\n" +
+	"\x04held\x18\a \x01(\bR\x04heldB\v\n" +
 	"\t_bound_msB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
 
 var (
@@ -560,28 +604,32 @@ var file_wire_review_proto_goTypes = []any{
 	(*WaitingPage)(nil),             // 4: intentledger.wire.WaitingPage
 	(*Waiter)(nil),                  // 5: intentledger.wire.Waiter
 	(*v1.CloseTaskRequest)(nil),     // 6: intentledger.v1.CloseTaskRequest
-	(*v1.DescribeTaskRequest)(nil),  // 7: intentledger.v1.DescribeTaskRequest
-	(*v1.GetHistoryRequest)(nil),    // 8: intentledger.v1.GetHistoryRequest
-	(*v1.DescribeTaskResponse)(nil), // 9: intentledger.v1.DescribeTaskResponse
-	(*v1.GetHistoryResponse)(nil),   // 10: intentledger.v1.GetHistoryResponse
-	(*v1.WaitingClaim)(nil),         // 11: intentledger.v1.WaitingClaim
+	(*v1.ImportRequest)(nil),        // 7: intentledger.v1.ImportRequest
+	(*v1.DescribeTaskRequest)(nil),  // 8: intentledger.v1.DescribeTaskRequest
+	(*v1.GetHistoryRequest)(nil),    // 9: intentledger.v1.GetHistoryRequest
+	(*v1.DescribeTaskResponse)(nil), // 10: intentledger.v1.DescribeTaskResponse
+	(*v1.GetHistoryResponse)(nil),   // 11: intentledger.v1.GetHistoryResponse
+	(*v1.ImportResponse)(nil),       // 12: intentledger.v1.ImportResponse
+	(*v1.WaitingClaim)(nil),         // 13: intentledger.v1.WaitingClaim
 }
 var file_wire_review_proto_depIdxs = []int32{
 	6,  // 0: intentledger.wire.Review.close:type_name -> intentledger.v1.CloseTaskRequest
-	7,  // 1: intentledger.wire.Review.describe:type_name -> intentledger.v1.DescribeTaskRequest
-	8,  // 2: intentledger.wire.Review.history:type_name -> intentledger.v1.GetHistoryRequest
-	2,  // 3: intentledger.wire.Review.waiting:type_name -> intentledger.wire.WaitingQuery
-	9,  // 4: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
-	10, // 5: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
-	4,  // 6: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
-	3,  // 7: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
-	5,  // 8: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
-	11, // 9: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 1: intentledger.wire.Review.import:type_name -> intentledger.v1.ImportRequest
+	8,  // 2: intentledger.wire.Review.describe:type_name -> intentledger.v1.DescribeTaskRequest
+	9,  // 3: intentledger.wire.Review.history:type_name -> intentledger.v1.GetHistoryRequest
+	2,  // 4: intentledger.wire.Review.waiting:type_name -> intentledger.wire.WaitingQuery
+	10, // 5: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
+	11, // 6: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
+	4,  // 7: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
+	12, // 8: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
+	3,  // 9: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
+	5,  // 10: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
+	13, // 11: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wire_review_proto_init() }
@@ -592,6 +640,7 @@ func file_wire_review_proto_init() {
 	file_wire_review_proto_msgTypes[0].OneofWrappers = []any{
 		(*Review_Close)(nil),
 		(*Review_Upkeep)(nil),
+		(*Review_Import)(nil),
 		(*Review_Describe)(nil),
 		(*Review_History)(nil),
 		(*Review_Waiting)(nil),

@@ -23,6 +23,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type HoldState int32
+
+const (
+	HoldState_HOLD_STATE_UNSPECIFIED HoldState = 0 // Not held.
+	HoldState_HOLD_STATE_RESTORING   HoldState = 1 // A backup is being loaded into it.
+	HoldState_HOLD_STATE_HELD        HoldState = 2 // It may have forgotten effects that exist, so it grants nothing.
+)
+
+// Enum value maps for HoldState.
+var (
+	HoldState_name = map[int32]string{
+		0: "HOLD_STATE_UNSPECIFIED",
+		1: "HOLD_STATE_RESTORING",
+		2: "HOLD_STATE_HELD",
+	}
+	HoldState_value = map[string]int32{
+		"HOLD_STATE_UNSPECIFIED": 0,
+		"HOLD_STATE_RESTORING":   1,
+		"HOLD_STATE_HELD":        2,
+	}
+)
+
+func (x HoldState) Enum() *HoldState {
+	p := new(HoldState)
+	*p = x
+	return p
+}
+
+func (x HoldState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HoldState) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (HoldState) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_admin_proto_enumTypes[0]
+}
+
+func (x HoldState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HoldState.Descriptor instead.
+func (HoldState) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
 type Role int32
 
 const (
@@ -59,11 +108,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_admin_proto_enumTypes[0].Descriptor()
+	return file_intentledger_v1_admin_proto_enumTypes[1].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_admin_proto_enumTypes[0]
+	return &file_intentledger_v1_admin_proto_enumTypes[1]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -72,13 +121,14 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
 type InitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partitions    uint32                 `protobuf:"varint,1,opt,name=partitions,proto3" json:"partitions,omitempty"` // Default: 4 for each node.
 	Replicas      uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`     // 1, 3 or 5. Default 3.
+	Restore       bool                   `protobuf:"varint,3,opt,name=restore,proto3" json:"restore,omitempty"`       // The partitions serve nothing until a backup has been loaded into them.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +175,13 @@ func (x *InitRequest) GetReplicas() uint32 {
 		return x.Replicas
 	}
 	return 0
+}
+
+func (x *InitRequest) GetRestore() bool {
+	if x != nil {
+		return x.Restore
+	}
+	return false
 }
 
 type InitResponse struct {
@@ -240,6 +297,8 @@ type StatusResponse struct {
 	Directory     *PartitionStatus       `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
 	Providers     []*ProviderStatus      `protobuf:"bytes,6,rep,name=providers,proto3" json:"providers,omitempty"` // Those with chores.
 	Warnings      []string               `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Level         uint32                 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"` // The cluster's. It rises once every member knows a higher one.
+	Held          bool                   `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`   // Some partition is held, or is being restored.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,11 +382,28 @@ func (x *StatusResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	Up            bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`       // It answered this request.
 	Peers         uint32                 `protobuf:"varint,3,opt,name=peers,proto3" json:"peers,omitempty"` // The nodes with which it shares a Raft group.
+	Version       string                 `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	Level         uint32                 `protobuf:"varint,5,opt,name=level,proto3" json:"level,omitempty"` // The highest that it knows.
+	Scrub         *ScrubStatus           `protobuf:"bytes,6,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +459,88 @@ func (x *NodeStatus) GetPeers() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetScrub() *ScrubStatus {
+	if x != nil {
+		return x.Scrub
+	}
+	return nil
+}
+
+// A node reads all its files again and again, to find damage before a client does.
+type ScrubStatus struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Progress         float64                `protobuf:"fixed64,1,opt,name=progress,proto3" json:"progress,omitempty"`                                            // Of the present round, from 0 to 1.
+	LastFinishedAtMs int64                  `protobuf:"varint,2,opt,name=last_finished_at_ms,json=lastFinishedAtMs,proto3" json:"last_finished_at_ms,omitempty"` // Unix time, or 0.
+	Finds            uint64                 `protobuf:"varint,3,opt,name=finds,proto3" json:"finds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ScrubStatus) Reset() {
+	*x = ScrubStatus{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubStatus) ProtoMessage() {}
+
+func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubStatus.ProtoReflect.Descriptor instead.
+func (*ScrubStatus) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ScrubStatus) GetProgress() float64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetLastFinishedAtMs() int64 {
+	if x != nil {
+		return x.LastFinishedAtMs
+	}
+	return 0
+}
+
+func (x *ScrubStatus) GetFinds() uint64 {
+	if x != nil {
+		return x.Finds
+	}
+	return 0
+}
+
 type PartitionStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -390,13 +548,14 @@ type PartitionStatus struct {
 	Leader        uint64                 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	MovingTo      []uint64               `protobuf:"varint,5,rep,packed,name=moving_to,json=movingTo,proto3" json:"moving_to,omitempty"` // The members that will hold it, while replicas move.
+	Hold          HoldState              `protobuf:"varint,6,opt,name=hold,proto3,enum=intentledger.v1.HoldState" json:"hold,omitempty"` // Known only while it is serving.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[5]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +567,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[5]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +580,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionStatus) GetPartition() uint32 {
@@ -459,6 +618,13 @@ func (x *PartitionStatus) GetMovingTo() []uint64 {
 	return nil
 }
 
+func (x *PartitionStatus) GetHold() HoldState {
+	if x != nil {
+		return x.Hold
+	}
+	return HoldState_HOLD_STATE_UNSPECIFIED
+}
+
 type ReplicaStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -474,7 +640,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[6]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +652,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[6]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +665,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaStatus) GetNode() uint64 {
@@ -564,7 +730,7 @@ type ProviderStatus struct {
 
 func (x *ProviderStatus) Reset() {
 	*x = ProviderStatus{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[7]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +742,7 @@ func (x *ProviderStatus) String() string {
 func (*ProviderStatus) ProtoMessage() {}
 
 func (x *ProviderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[7]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +755,7 @@ func (x *ProviderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderStatus.ProtoReflect.Descriptor instead.
 func (*ProviderStatus) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProviderStatus) GetNamespace() string {
@@ -637,7 +803,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[8]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +815,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[8]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +828,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -688,7 +854,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[9]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +866,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[9]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,12 +879,100 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VouchResponse) GetRisks() []string {
 	if x != nil {
 		return x.Risks
+	}
+	return nil
+}
+
+type ReleaseHoldRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AcceptDataLoss bool                   `protobuf:"varint,1,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"` // Without it, nothing changes and the held partitions are listed.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReleaseHoldRequest) Reset() {
+	*x = ReleaseHoldRequest{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseHoldRequest) ProtoMessage() {}
+
+func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseHoldRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseHoldRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReleaseHoldRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
+type ReleaseHoldResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partitions    []uint32               `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"` // Those that are held, or were.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseHoldResponse) Reset() {
+	*x = ReleaseHoldResponse{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseHoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseHoldResponse) ProtoMessage() {}
+
+func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseHoldResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseHoldResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReleaseHoldResponse) GetPartitions() []uint32 {
+	if x != nil {
+		return x.Partitions
 	}
 	return nil
 }
@@ -733,7 +987,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[10]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +999,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[10]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +1012,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -783,7 +1037,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[11]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +1049,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[11]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +1062,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type RemoveRequest struct {
@@ -820,7 +1074,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[12]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1086,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[12]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1099,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveRequest) GetNode() string {
@@ -863,7 +1117,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +1129,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +1142,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type Key struct {
@@ -903,7 +1157,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1169,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1182,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Key) GetName() string {
@@ -970,7 +1224,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1236,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1249,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -1029,7 +1283,7 @@ type CreateKeyResponse struct {
 
 func (x *CreateKeyResponse) Reset() {
 	*x = CreateKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1295,7 @@ func (x *CreateKeyResponse) String() string {
 func (*CreateKeyResponse) ProtoMessage() {}
 
 func (x *CreateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1308,7 @@ func (x *CreateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyResponse.ProtoReflect.Descriptor instead.
 func (*CreateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateKeyResponse) GetKey() *Key {
@@ -1080,7 +1334,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1346,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1359,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -1123,7 +1377,7 @@ type RevokeKeyResponse struct {
 
 func (x *RevokeKeyResponse) Reset() {
 	*x = RevokeKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1389,7 @@ func (x *RevokeKeyResponse) String() string {
 func (*RevokeKeyResponse) ProtoMessage() {}
 
 func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1402,7 @@ func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyResponse.ProtoReflect.Descriptor instead.
 func (*RevokeKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type ListKeysRequest struct {
@@ -1159,7 +1413,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1425,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1438,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type ListKeysResponse struct {
@@ -1196,7 +1450,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1462,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1475,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -1235,12 +1489,13 @@ var File_intentledger_v1_admin_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bintentledger/v1/admin.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/stream.proto\"I\n" +
+	"\x1bintentledger/v1/admin.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/stream.proto\"c\n" +
 	"\vInitRequest\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x01(\rR\n" +
 	"partitions\x12\x1a\n" +
-	"\breplicas\x18\x02 \x01(\rR\breplicas\"\x97\x01\n" +
+	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x18\n" +
+	"\arestore\x18\x03 \x01(\bR\arestore\"\x97\x01\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.intentledger.v1.MemberR\amembers\x12\x1e\n" +
@@ -1248,7 +1503,7 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"partitions\x18\x03 \x01(\rR\n" +
 	"partitions\x12\x1a\n" +
 	"\bwarnings\x18\x04 \x03(\tR\bwarnings\"\x0f\n" +
-	"\rStatusRequest\"\xd4\x02\n" +
+	"\rStatusRequest\"\xfe\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x121\n" +
@@ -1258,18 +1513,28 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"partitions\x12>\n" +
 	"\tdirectory\x18\x05 \x01(\v2 .intentledger.v1.PartitionStatusR\tdirectory\x12=\n" +
 	"\tproviders\x18\x06 \x03(\v2\x1f.intentledger.v1.ProviderStatusR\tproviders\x12\x1a\n" +
-	"\bwarnings\x18\a \x03(\tR\bwarnings\"c\n" +
+	"\bwarnings\x18\a \x03(\tR\bwarnings\x12\x14\n" +
+	"\x05level\x18\b \x01(\rR\x05level\x12\x12\n" +
+	"\x04held\x18\t \x01(\bR\x04held\"\xc7\x01\n" +
 	"\n" +
 	"NodeStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x06member\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
-	"\x05peers\x18\x03 \x01(\rR\x05peers\"\xba\x01\n" +
+	"\x05peers\x18\x03 \x01(\rR\x05peers\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\x12\x14\n" +
+	"\x05level\x18\x05 \x01(\rR\x05level\x122\n" +
+	"\x05scrub\x18\x06 \x01(\v2\x1c.intentledger.v1.ScrubStatusR\x05scrub\"n\n" +
+	"\vScrubStatus\x12\x1a\n" +
+	"\bprogress\x18\x01 \x01(\x01R\bprogress\x12-\n" +
+	"\x13last_finished_at_ms\x18\x02 \x01(\x03R\x10lastFinishedAtMs\x12\x14\n" +
+	"\x05finds\x18\x03 \x01(\x04R\x05finds\"\xea\x01\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x04R\x06leader\x12:\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1e.intentledger.v1.ReplicaStatusR\breplicas\x12\x1b\n" +
-	"\tmoving_to\x18\x05 \x03(\x04R\bmovingTo\"\xd1\x01\n" +
+	"\tmoving_to\x18\x05 \x03(\x04R\bmovingTo\x12.\n" +
+	"\x04hold\x18\x06 \x01(\x0e2\x1a.intentledger.v1.HoldStateR\x04hold\"\xd1\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1290,7 +1555,13 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"%\n" +
 	"\rVouchResponse\x12\x14\n" +
-	"\x05risks\x18\x01 \x03(\tR\x05risks\"6\n" +
+	"\x05risks\x18\x01 \x03(\tR\x05risks\">\n" +
+	"\x12ReleaseHoldRequest\x12(\n" +
+	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\"5\n" +
+	"\x13ReleaseHoldResponse\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\rR\n" +
+	"partitions\"6\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\"\x0f\n" +
@@ -1315,17 +1586,22 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x11RevokeKeyResponse\"\x11\n" +
 	"\x0fListKeysRequest\"<\n" +
 	"\x10ListKeysResponse\x12(\n" +
-	"\x04keys\x18\x01 \x03(\v2\x14.intentledger.v1.KeyR\x04keys*P\n" +
+	"\x04keys\x18\x01 \x03(\v2\x14.intentledger.v1.KeyR\x04keys*V\n" +
+	"\tHoldState\x12\x1a\n" +
+	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14HOLD_STATE_RESTORING\x10\x01\x12\x13\n" +
+	"\x0fHOLD_STATE_HELD\x10\x02*P\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_READER\x10\x01\x12\x0e\n" +
 	"\n" +
 	"ROLE_AGENT\x10\x02\x12\x11\n" +
-	"\rROLE_OPERATOR\x10\x032\xeb\x04\n" +
+	"\rROLE_OPERATOR\x10\x032\xc5\x05\n" +
 	"\x05Admin\x12C\n" +
 	"\x04Init\x12\x1c.intentledger.v1.InitRequest\x1a\x1d.intentledger.v1.InitResponse\x12I\n" +
 	"\x06Status\x12\x1e.intentledger.v1.StatusRequest\x1a\x1f.intentledger.v1.StatusResponse\x12F\n" +
-	"\x05Vouch\x12\x1d.intentledger.v1.VouchRequest\x1a\x1e.intentledger.v1.VouchResponse\x12F\n" +
+	"\x05Vouch\x12\x1d.intentledger.v1.VouchRequest\x1a\x1e.intentledger.v1.VouchResponse\x12X\n" +
+	"\vReleaseHold\x12#.intentledger.v1.ReleaseHoldRequest\x1a$.intentledger.v1.ReleaseHoldResponse\x12F\n" +
 	"\x05Drain\x12\x1d.intentledger.v1.DrainRequest\x1a\x1e.intentledger.v1.DrainResponse\x12I\n" +
 	"\x06Remove\x12\x1e.intentledger.v1.RemoveRequest\x1a\x1f.intentledger.v1.RemoveResponse\x12R\n" +
 	"\tCreateKey\x12!.intentledger.v1.CreateKeyRequest\x1a\".intentledger.v1.CreateKeyResponse\x12R\n" +
@@ -1344,66 +1620,74 @@ func file_intentledger_v1_admin_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_admin_proto_rawDescData
 }
 
-var file_intentledger_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_intentledger_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_intentledger_v1_admin_proto_goTypes = []any{
-	(Role)(0),                 // 0: intentledger.v1.Role
-	(*InitRequest)(nil),       // 1: intentledger.v1.InitRequest
-	(*InitResponse)(nil),      // 2: intentledger.v1.InitResponse
-	(*StatusRequest)(nil),     // 3: intentledger.v1.StatusRequest
-	(*StatusResponse)(nil),    // 4: intentledger.v1.StatusResponse
-	(*NodeStatus)(nil),        // 5: intentledger.v1.NodeStatus
-	(*PartitionStatus)(nil),   // 6: intentledger.v1.PartitionStatus
-	(*ReplicaStatus)(nil),     // 7: intentledger.v1.ReplicaStatus
-	(*ProviderStatus)(nil),    // 8: intentledger.v1.ProviderStatus
-	(*VouchRequest)(nil),      // 9: intentledger.v1.VouchRequest
-	(*VouchResponse)(nil),     // 10: intentledger.v1.VouchResponse
-	(*DrainRequest)(nil),      // 11: intentledger.v1.DrainRequest
-	(*DrainResponse)(nil),     // 12: intentledger.v1.DrainResponse
-	(*RemoveRequest)(nil),     // 13: intentledger.v1.RemoveRequest
-	(*RemoveResponse)(nil),    // 14: intentledger.v1.RemoveResponse
-	(*Key)(nil),               // 15: intentledger.v1.Key
-	(*CreateKeyRequest)(nil),  // 16: intentledger.v1.CreateKeyRequest
-	(*CreateKeyResponse)(nil), // 17: intentledger.v1.CreateKeyResponse
-	(*RevokeKeyRequest)(nil),  // 18: intentledger.v1.RevokeKeyRequest
-	(*RevokeKeyResponse)(nil), // 19: intentledger.v1.RevokeKeyResponse
-	(*ListKeysRequest)(nil),   // 20: intentledger.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),  // 21: intentledger.v1.ListKeysResponse
-	(*Member)(nil),            // 22: intentledger.v1.Member
+	(HoldState)(0),              // 0: intentledger.v1.HoldState
+	(Role)(0),                   // 1: intentledger.v1.Role
+	(*InitRequest)(nil),         // 2: intentledger.v1.InitRequest
+	(*InitResponse)(nil),        // 3: intentledger.v1.InitResponse
+	(*StatusRequest)(nil),       // 4: intentledger.v1.StatusRequest
+	(*StatusResponse)(nil),      // 5: intentledger.v1.StatusResponse
+	(*NodeStatus)(nil),          // 6: intentledger.v1.NodeStatus
+	(*ScrubStatus)(nil),         // 7: intentledger.v1.ScrubStatus
+	(*PartitionStatus)(nil),     // 8: intentledger.v1.PartitionStatus
+	(*ReplicaStatus)(nil),       // 9: intentledger.v1.ReplicaStatus
+	(*ProviderStatus)(nil),      // 10: intentledger.v1.ProviderStatus
+	(*VouchRequest)(nil),        // 11: intentledger.v1.VouchRequest
+	(*VouchResponse)(nil),       // 12: intentledger.v1.VouchResponse
+	(*ReleaseHoldRequest)(nil),  // 13: intentledger.v1.ReleaseHoldRequest
+	(*ReleaseHoldResponse)(nil), // 14: intentledger.v1.ReleaseHoldResponse
+	(*DrainRequest)(nil),        // 15: intentledger.v1.DrainRequest
+	(*DrainResponse)(nil),       // 16: intentledger.v1.DrainResponse
+	(*RemoveRequest)(nil),       // 17: intentledger.v1.RemoveRequest
+	(*RemoveResponse)(nil),      // 18: intentledger.v1.RemoveResponse
+	(*Key)(nil),                 // 19: intentledger.v1.Key
+	(*CreateKeyRequest)(nil),    // 20: intentledger.v1.CreateKeyRequest
+	(*CreateKeyResponse)(nil),   // 21: intentledger.v1.CreateKeyResponse
+	(*RevokeKeyRequest)(nil),    // 22: intentledger.v1.RevokeKeyRequest
+	(*RevokeKeyResponse)(nil),   // 23: intentledger.v1.RevokeKeyResponse
+	(*ListKeysRequest)(nil),     // 24: intentledger.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),    // 25: intentledger.v1.ListKeysResponse
+	(*Member)(nil),              // 26: intentledger.v1.Member
 }
 var file_intentledger_v1_admin_proto_depIdxs = []int32{
-	22, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
-	5,  // 1: intentledger.v1.StatusResponse.nodes:type_name -> intentledger.v1.NodeStatus
-	6,  // 2: intentledger.v1.StatusResponse.partitions:type_name -> intentledger.v1.PartitionStatus
-	6,  // 3: intentledger.v1.StatusResponse.directory:type_name -> intentledger.v1.PartitionStatus
-	8,  // 4: intentledger.v1.StatusResponse.providers:type_name -> intentledger.v1.ProviderStatus
-	22, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
-	7,  // 6: intentledger.v1.PartitionStatus.replicas:type_name -> intentledger.v1.ReplicaStatus
-	0,  // 7: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
-	0,  // 8: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
-	15, // 9: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
-	15, // 10: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
-	1,  // 11: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
-	3,  // 12: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
-	9,  // 13: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
-	11, // 14: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
-	13, // 15: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
-	16, // 16: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
-	18, // 17: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
-	20, // 18: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
-	2,  // 19: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
-	4,  // 20: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
-	10, // 21: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
-	12, // 22: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
-	14, // 23: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
-	17, // 24: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
-	19, // 25: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
-	21, // 26: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	26, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
+	6,  // 1: intentledger.v1.StatusResponse.nodes:type_name -> intentledger.v1.NodeStatus
+	8,  // 2: intentledger.v1.StatusResponse.partitions:type_name -> intentledger.v1.PartitionStatus
+	8,  // 3: intentledger.v1.StatusResponse.directory:type_name -> intentledger.v1.PartitionStatus
+	10, // 4: intentledger.v1.StatusResponse.providers:type_name -> intentledger.v1.ProviderStatus
+	26, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
+	7,  // 6: intentledger.v1.NodeStatus.scrub:type_name -> intentledger.v1.ScrubStatus
+	9,  // 7: intentledger.v1.PartitionStatus.replicas:type_name -> intentledger.v1.ReplicaStatus
+	0,  // 8: intentledger.v1.PartitionStatus.hold:type_name -> intentledger.v1.HoldState
+	1,  // 9: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
+	1,  // 10: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
+	19, // 11: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
+	19, // 12: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
+	2,  // 13: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
+	4,  // 14: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
+	11, // 15: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
+	13, // 16: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
+	15, // 17: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
+	17, // 18: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
+	20, // 19: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
+	22, // 20: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
+	24, // 21: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
+	3,  // 22: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
+	5,  // 23: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
+	12, // 24: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
+	14, // 25: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
+	16, // 26: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
+	18, // 27: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
+	21, // 28: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
+	23, // 29: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
+	25, // 30: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_admin_proto_init() }
@@ -1417,8 +1701,8 @@ func file_intentledger_v1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_admin_proto_rawDesc), len(file_intentledger_v1_admin_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   21,
+			NumEnums:      2,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -107,6 +107,8 @@ const (
 	Cause_CAUSE_REFUSED_COMMIT Cause = 9 // A zombie's, as a rule.
 	Cause_CAUSE_CLOSED         Cause = 10
 	Cause_CAUSE_FINDING        Cause = 11
+	Cause_CAUSE_HELD           Cause = 12 // The partition was restored, or may have lost writes.
+	Cause_CAUSE_IMPORTED       Cause = 13
 )
 
 // Enum value maps for Cause.
@@ -124,6 +126,8 @@ var (
 		9:  "CAUSE_REFUSED_COMMIT",
 		10: "CAUSE_CLOSED",
 		11: "CAUSE_FINDING",
+		12: "CAUSE_HELD",
+		13: "CAUSE_IMPORTED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":    0,
@@ -138,6 +142,8 @@ var (
 		"CAUSE_REFUSED_COMMIT": 9,
 		"CAUSE_CLOSED":         10,
 		"CAUSE_FINDING":        11,
+		"CAUSE_HELD":           12,
+		"CAUSE_IMPORTED":       13,
 	}
 )
 
@@ -182,6 +188,8 @@ const (
 	Wait_WAIT_CANCELLATION_PENDING Wait = 8
 	Wait_WAIT_DUPLICATE            Wait = 9
 	Wait_WAIT_TURN_TO_CANCEL       Wait = 10 // FOUND, in a closed task that cancels another claim first.
+	Wait_WAIT_RESTORED             Wait = 11 // It was open at a restore, so no check repeats its call, and ABSENT voids nothing.
+	Wait_WAIT_HELD                 Wait = 12 // No cancellation goes out until the hold is released.
 )
 
 // Enum value maps for Wait.
@@ -198,6 +206,8 @@ var (
 		8:  "WAIT_CANCELLATION_PENDING",
 		9:  "WAIT_DUPLICATE",
 		10: "WAIT_TURN_TO_CANCEL",
+		11: "WAIT_RESTORED",
+		12: "WAIT_HELD",
 	}
 	Wait_value = map[string]int32{
 		"WAIT_UNSPECIFIED":          0,
@@ -211,6 +221,8 @@ var (
 		"WAIT_CANCELLATION_PENDING": 8,
 		"WAIT_DUPLICATE":            9,
 		"WAIT_TURN_TO_CANCEL":       10,
+		"WAIT_RESTORED":             11,
+		"WAIT_HELD":                 12,
 	}
 )
 
@@ -1241,6 +1253,180 @@ func (x *Closure) GetShrunkAtMs() int64 {
 	return 0
 }
 
+// The effect becomes COMMITTED, unless another claim holds its slot: that is CONFLICT. It is
+// recorded even past its budget, and while the partition is held. A repeat changes nothing.
+type ImportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Task  string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	// The step that made it, whose retry then inherits it. It must be neither live nor finished.
+	// Default: "imported".
+	Step     string  `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"`
+	Intent   *Intent `protobuf:"bytes,3,opt,name=intent,proto3" json:"intent,omitempty"`
+	Provider string  `protobuf:"bytes,4,opt,name=provider,proto3" json:"provider,omitempty"`
+	// The token that the call carried, if this ledger granted one and then lost it. Cancellations
+	// carry it. Default: one made from the intent, the provider and the receipt.
+	Token         string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	Request       []byte `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
+	Receipt       []byte `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Budget        string `protobuf:"bytes,8,opt,name=budget,proto3" json:"budget,omitempty"`
+	Amount        int64  `protobuf:"varint,9,opt,name=amount,proto3" json:"amount,omitempty"`
+	Note          string `protobuf:"bytes,10,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRequest) Reset() {
+	*x = ImportRequest{}
+	mi := &file_intentledger_v1_review_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRequest) ProtoMessage() {}
+
+func (x *ImportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_review_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
+func (*ImportRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ImportRequest) GetTask() string {
+	if x != nil {
+		return x.Task
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetStep() string {
+	if x != nil {
+		return x.Step
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetIntent() *Intent {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetBudget() string {
+	if x != nil {
+		return x.Budget
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *ImportRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+type ImportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`        // As it is now.
+	Imported      bool                   `protobuf:"varint,2,opt,name=imported,proto3" json:"imported,omitempty"` // False if the ledger had it already.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportResponse) Reset() {
+	*x = ImportResponse{}
+	mi := &file_intentledger_v1_review_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportResponse) ProtoMessage() {}
+
+func (x *ImportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_review_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
+func (*ImportResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ImportResponse) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *ImportResponse) GetImported() bool {
+	if x != nil {
+		return x.Imported
+	}
+	return false
+}
+
 var File_intentledger_v1_review_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_review_proto_rawDesc = "" +
@@ -1330,7 +1516,22 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x04kept\x18\v \x01(\x04R\x04kept\x12\"\n" +
 	"\rshrinks_at_ms\x18\f \x01(\x03R\vshrinksAtMs\x12 \n" +
 	"\fshrunk_at_ms\x18\r \x01(\x03R\n" +
-	"shrunkAtMs*\xde\x01\n" +
+	"shrunkAtMs\"\x92\x02\n" +
+	"\rImportRequest\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\tR\x04step\x12/\n" +
+	"\x06intent\x18\x03 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n" +
+	"\bprovider\x18\x04 \x01(\tR\bprovider\x12\x14\n" +
+	"\x05token\x18\x05 \x01(\tR\x05token\x12\x18\n" +
+	"\arequest\x18\x06 \x01(\fR\arequest\x12\x18\n" +
+	"\areceipt\x18\a \x01(\fR\areceipt\x12\x16\n" +
+	"\x06budget\x18\b \x01(\tR\x06budget\x12\x16\n" +
+	"\x06amount\x18\t \x01(\x03R\x06amount\x12\x12\n" +
+	"\x04note\x18\n" +
+	" \x01(\tR\x04note\"Z\n" +
+	"\x0eImportResponse\x12,\n" +
+	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +
+	"\bimported\x18\x02 \x01(\bR\bimported*\xde\x01\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eEVENT_KIND_SET\x10\x01\x12\x14\n" +
@@ -1340,7 +1541,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x12EVENT_KIND_GRANTED\x10\x05\x12\x14\n" +
 	"\x10EVENT_KIND_MOVED\x10\x06\x12\x18\n" +
 	"\x14EVENT_KIND_ACCOUNTED\x10\a\x12\x15\n" +
-	"\x11EVENT_KIND_CLOSED\x10\b*\xf3\x01\n" +
+	"\x11EVENT_KIND_CLOSED\x10\b*\x97\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_FINISHED\x10\x01\x12\x12\n" +
@@ -1355,7 +1556,10 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x14CAUSE_REFUSED_COMMIT\x10\t\x12\x10\n" +
 	"\fCAUSE_CLOSED\x10\n" +
 	"\x12\x11\n" +
-	"\rCAUSE_FINDING\x10\v*\x8f\x02\n" +
+	"\rCAUSE_FINDING\x10\v\x12\x0e\n" +
+	"\n" +
+	"CAUSE_HELD\x10\f\x12\x12\n" +
+	"\x0eCAUSE_IMPORTED\x10\r*\xb1\x02\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x10WAIT_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12WAIT_CHECK_PENDING\x10\x01\x12\x12\n" +
@@ -1368,14 +1572,17 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x19WAIT_CANCELLATION_PENDING\x10\b\x12\x12\n" +
 	"\x0eWAIT_DUPLICATE\x10\t\x12\x17\n" +
 	"\x13WAIT_TURN_TO_CANCEL\x10\n" +
-	"2\xca\x03\n" +
+	"\x12\x11\n" +
+	"\rWAIT_RESTORED\x10\v\x12\r\n" +
+	"\tWAIT_HELD\x10\f2\x95\x04\n" +
 	"\x06Review\x12[\n" +
 	"\fDescribeTask\x12$.intentledger.v1.DescribeTaskRequest\x1a%.intentledger.v1.DescribeTaskResponse\x12U\n" +
 	"\n" +
 	"GetHistory\x12\".intentledger.v1.GetHistoryRequest\x1a#.intentledger.v1.GetHistoryResponse\x12X\n" +
 	"\vListWaiting\x12#.intentledger.v1.ListWaitingRequest\x1a$.intentledger.v1.ListWaitingResponse\x12^\n" +
 	"\rListProviders\x12%.intentledger.v1.ListProvidersRequest\x1a&.intentledger.v1.ListProvidersResponse\x12R\n" +
-	"\tCloseTask\x12!.intentledger.v1.CloseTaskRequest\x1a\".intentledger.v1.CloseTaskResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
+	"\tCloseTask\x12!.intentledger.v1.CloseTaskRequest\x1a\".intentledger.v1.CloseTaskResponse\x12I\n" +
+	"\x06Import\x12\x1e.intentledger.v1.ImportRequest\x1a\x1f.intentledger.v1.ImportResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_intentledger_v1_review_proto_rawDescOnce sync.Once
@@ -1390,7 +1597,7 @@ func file_intentledger_v1_review_proto_rawDescGZIP() []byte {
 }
 
 var file_intentledger_v1_review_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_intentledger_v1_review_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_intentledger_v1_review_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_intentledger_v1_review_proto_goTypes = []any{
 	(EventKind)(0),                // 0: intentledger.v1.EventKind
 	(Cause)(0),                    // 1: intentledger.v1.Cause
@@ -1408,40 +1615,47 @@ var file_intentledger_v1_review_proto_goTypes = []any{
 	(*CloseTaskRequest)(nil),      // 13: intentledger.v1.CloseTaskRequest
 	(*CloseTaskResponse)(nil),     // 14: intentledger.v1.CloseTaskResponse
 	(*Closure)(nil),               // 15: intentledger.v1.Closure
-	(*Claim)(nil),                 // 16: intentledger.v1.Claim
-	(Outcome)(0),                  // 17: intentledger.v1.Outcome
-	(*SetTaskRequest)(nil),        // 18: intentledger.v1.SetTaskRequest
-	(*SetProviderRequest)(nil),    // 19: intentledger.v1.SetProviderRequest
+	(*ImportRequest)(nil),         // 16: intentledger.v1.ImportRequest
+	(*ImportResponse)(nil),        // 17: intentledger.v1.ImportResponse
+	(*Claim)(nil),                 // 18: intentledger.v1.Claim
+	(Outcome)(0),                  // 19: intentledger.v1.Outcome
+	(*SetTaskRequest)(nil),        // 20: intentledger.v1.SetTaskRequest
+	(*SetProviderRequest)(nil),    // 21: intentledger.v1.SetProviderRequest
+	(*Intent)(nil),                // 22: intentledger.v1.Intent
 }
 var file_intentledger_v1_review_proto_depIdxs = []int32{
 	15, // 0: intentledger.v1.DescribeTaskResponse.closure:type_name -> intentledger.v1.Closure
 	7,  // 1: intentledger.v1.GetHistoryResponse.events:type_name -> intentledger.v1.Event
 	0,  // 2: intentledger.v1.Event.kind:type_name -> intentledger.v1.EventKind
 	1,  // 3: intentledger.v1.Event.cause:type_name -> intentledger.v1.Cause
-	16, // 4: intentledger.v1.Event.claim:type_name -> intentledger.v1.Claim
-	17, // 5: intentledger.v1.Event.outcome:type_name -> intentledger.v1.Outcome
-	18, // 6: intentledger.v1.Event.settings:type_name -> intentledger.v1.SetTaskRequest
+	18, // 4: intentledger.v1.Event.claim:type_name -> intentledger.v1.Claim
+	19, // 5: intentledger.v1.Event.outcome:type_name -> intentledger.v1.Outcome
+	20, // 6: intentledger.v1.Event.settings:type_name -> intentledger.v1.SetTaskRequest
 	10, // 7: intentledger.v1.ListWaitingResponse.claims:type_name -> intentledger.v1.WaitingClaim
-	16, // 8: intentledger.v1.WaitingClaim.claim:type_name -> intentledger.v1.Claim
+	18, // 8: intentledger.v1.WaitingClaim.claim:type_name -> intentledger.v1.Claim
 	2,  // 9: intentledger.v1.WaitingClaim.wait:type_name -> intentledger.v1.Wait
-	17, // 10: intentledger.v1.WaitingClaim.last_outcome:type_name -> intentledger.v1.Outcome
-	19, // 11: intentledger.v1.ListProvidersResponse.providers:type_name -> intentledger.v1.SetProviderRequest
+	19, // 10: intentledger.v1.WaitingClaim.last_outcome:type_name -> intentledger.v1.Outcome
+	21, // 11: intentledger.v1.ListProvidersResponse.providers:type_name -> intentledger.v1.SetProviderRequest
 	15, // 12: intentledger.v1.CloseTaskResponse.closure:type_name -> intentledger.v1.Closure
-	3,  // 13: intentledger.v1.Review.DescribeTask:input_type -> intentledger.v1.DescribeTaskRequest
-	5,  // 14: intentledger.v1.Review.GetHistory:input_type -> intentledger.v1.GetHistoryRequest
-	8,  // 15: intentledger.v1.Review.ListWaiting:input_type -> intentledger.v1.ListWaitingRequest
-	11, // 16: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
-	13, // 17: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
-	4,  // 18: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
-	6,  // 19: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
-	9,  // 20: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
-	12, // 21: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
-	14, // 22: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	22, // 13: intentledger.v1.ImportRequest.intent:type_name -> intentledger.v1.Intent
+	18, // 14: intentledger.v1.ImportResponse.claim:type_name -> intentledger.v1.Claim
+	3,  // 15: intentledger.v1.Review.DescribeTask:input_type -> intentledger.v1.DescribeTaskRequest
+	5,  // 16: intentledger.v1.Review.GetHistory:input_type -> intentledger.v1.GetHistoryRequest
+	8,  // 17: intentledger.v1.Review.ListWaiting:input_type -> intentledger.v1.ListWaitingRequest
+	11, // 18: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
+	13, // 19: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
+	16, // 20: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
+	4,  // 21: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
+	6,  // 22: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
+	9,  // 23: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
+	12, // 24: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
+	14, // 25: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
+	17, // 26: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_review_proto_init() }
@@ -1456,7 +1670,7 @@ func file_intentledger_v1_review_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_review_proto_rawDesc), len(file_intentledger_v1_review_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,8 @@ const (
 	AdminStatusProcedure = "/intentledger.v1.Admin/Status"
 	// AdminVouchProcedure is the procedure name of the Admin's Vouch RPC.
 	AdminVouchProcedure = "/intentledger.v1.Admin/Vouch"
+	// AdminReleaseHoldProcedure is the procedure name of the Admin's ReleaseHold RPC.
+	AdminReleaseHoldProcedure = "/intentledger.v1.Admin/ReleaseHold"
 	// AdminDrainProcedure is the procedure name of the Admin's Drain RPC.
 	AdminDrainProcedure = "/intentledger.v1.Admin/Drain"
 	// AdminRemoveProcedure is the procedure name of the Admin's Remove RPC.
@@ -64,6 +66,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_intentledger_v1_admin_proto.Services().ByName("Admin").Methods().ByName("Vouch"),
 			Procedure:  AdminVouchProcedure,
+		}
+	})
+	adminReleaseHoldSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_admin_proto.Services().ByName("Admin").Methods().ByName("ReleaseHold"),
+			Procedure:  AdminReleaseHoldProcedure,
 		}
 	})
 	adminDrainSpec = sync.OnceValue(func() connect.Spec {
@@ -110,6 +119,8 @@ type AdminClient interface {
 	Status(context.Context, *v1.StatusRequest) (*v1.StatusResponse, error)
 	// Lets a node's waiting replicas take part without their peers' word.
 	Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error)
+	// Lets the partitions that are held after a restore grant claims again.
+	ReleaseHold(context.Context, *v1.ReleaseHoldRequest) (*v1.ReleaseHoldResponse, error)
 	// Moves a node's replicas to the others. Status shows the progress.
 	Drain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error)
 	// Ends the membership of a node that holds no replicas.
@@ -132,6 +143,8 @@ type AdminHandler interface {
 	Status(context.Context, *v1.StatusRequest) (*v1.StatusResponse, error)
 	// Lets a node's waiting replicas take part without their peers' word.
 	Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error)
+	// Lets the partitions that are held after a restore grant claims again.
+	ReleaseHold(context.Context, *v1.ReleaseHoldRequest) (*v1.ReleaseHoldResponse, error)
 	// Moves a node's replicas to the others. Status shows the progress.
 	Drain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error)
 	// Ends the membership of a node that holds no replicas.
@@ -148,6 +161,7 @@ func RegisterAdminHandler(server *connect.Server, svc AdminHandler) {
 		connect.Method{Spec: adminInitSpec(), Handler: adapter.init},
 		connect.Method{Spec: adminStatusSpec(), Handler: adapter.status},
 		connect.Method{Spec: adminVouchSpec(), Handler: adapter.vouch},
+		connect.Method{Spec: adminReleaseHoldSpec(), Handler: adapter.releaseHold},
 		connect.Method{Spec: adminDrainSpec(), Handler: adapter.drain},
 		connect.Method{Spec: adminRemoveSpec(), Handler: adapter.remove},
 		connect.Method{Spec: adminCreateKeySpec(), Handler: adapter.createKey},
@@ -169,6 +183,10 @@ func (UnimplementedAdminHandler) Status(context.Context, *v1.StatusRequest) (*v1
 
 func (UnimplementedAdminHandler) Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.Vouch is not implemented")
+}
+
+func (UnimplementedAdminHandler) ReleaseHold(context.Context, *v1.ReleaseHoldRequest) (*v1.ReleaseHoldResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.ReleaseHold is not implemented")
 }
 
 func (UnimplementedAdminHandler) Drain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error) {
@@ -214,6 +232,14 @@ func (c *adminClient) Status(ctx context.Context, req *v1.StatusRequest) (*v1.St
 func (c *adminClient) Vouch(ctx context.Context, req *v1.VouchRequest) (*v1.VouchResponse, error) {
 	var res v1.VouchResponse
 	if err := c.client.CallUnary(ctx, adminVouchSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminClient) ReleaseHold(ctx context.Context, req *v1.ReleaseHoldRequest) (*v1.ReleaseHoldResponse, error) {
+	var res v1.ReleaseHoldResponse
+	if err := c.client.CallUnary(ctx, adminReleaseHoldSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -291,6 +317,18 @@ func (h adminHandler) vouch(ctx context.Context, _ connect.Spec, stream connect.
 		return err
 	}
 	res, err := h.svc.Vouch(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminHandler) releaseHold(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ReleaseHoldRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReleaseHold(ctx, &req)
 	if err != nil {
 		return err
 	}

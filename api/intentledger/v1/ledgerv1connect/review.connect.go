@@ -38,6 +38,8 @@ const (
 	ReviewListProvidersProcedure = "/intentledger.v1.Review/ListProviders"
 	// ReviewCloseTaskProcedure is the procedure name of the Review's CloseTask RPC.
 	ReviewCloseTaskProcedure = "/intentledger.v1.Review/CloseTask"
+	// ReviewImportProcedure is the procedure name of the Review's Import RPC.
+	ReviewImportProcedure = "/intentledger.v1.Review/Import"
 )
 
 var (
@@ -76,6 +78,13 @@ var (
 			Procedure:  ReviewCloseTaskProcedure,
 		}
 	})
+	reviewImportSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("Import"),
+			Procedure:  ReviewImportProcedure,
+		}
+	})
 )
 
 // ReviewClient is a client for the intentledger.v1.Review service.
@@ -89,6 +98,8 @@ type ReviewClient interface {
 	ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error)
 	// Answers once the task is closed. DescribeTask shows how far it has settled.
 	CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error)
+	// Records an effect that was made outside the ledger. Needs an operator.
+	Import(context.Context, *v1.ImportRequest) (*v1.ImportResponse, error)
 }
 
 // NewReviewClient constructs a client for the intentledger.v1.Review service. Multiple service
@@ -108,6 +119,8 @@ type ReviewHandler interface {
 	ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error)
 	// Answers once the task is closed. DescribeTask shows how far it has settled.
 	CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error)
+	// Records an effect that was made outside the ledger. Needs an operator.
+	Import(context.Context, *v1.ImportRequest) (*v1.ImportResponse, error)
 }
 
 // RegisterReviewHandler registers svc as the intentledger.v1.Review implementation on server.
@@ -119,6 +132,7 @@ func RegisterReviewHandler(server *connect.Server, svc ReviewHandler) {
 		connect.Method{Spec: reviewListWaitingSpec(), Handler: adapter.listWaiting},
 		connect.Method{Spec: reviewListProvidersSpec(), Handler: adapter.listProviders},
 		connect.Method{Spec: reviewCloseTaskSpec(), Handler: adapter.closeTask},
+		connect.Method{Spec: reviewImportSpec(), Handler: adapter._import},
 	)
 }
 
@@ -143,6 +157,10 @@ func (UnimplementedReviewHandler) ListProviders(context.Context, *v1.ListProvide
 
 func (UnimplementedReviewHandler) CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.CloseTask is not implemented")
+}
+
+func (UnimplementedReviewHandler) Import(context.Context, *v1.ImportRequest) (*v1.ImportResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.Import is not implemented")
 }
 
 type reviewClient struct {
@@ -184,6 +202,14 @@ func (c *reviewClient) ListProviders(ctx context.Context, req *v1.ListProvidersR
 func (c *reviewClient) CloseTask(ctx context.Context, req *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error) {
 	var res v1.CloseTaskResponse
 	if err := c.client.CallUnary(ctx, reviewCloseTaskSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) Import(ctx context.Context, req *v1.ImportRequest) (*v1.ImportResponse, error) {
+	var res v1.ImportResponse
+	if err := c.client.CallUnary(ctx, reviewImportSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -245,6 +271,18 @@ func (h reviewHandler) closeTask(ctx context.Context, _ connect.Spec, stream con
 		return err
 	}
 	res, err := h.svc.CloseTask(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) _import(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ImportRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Import(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,127 @@
+// Package facts is the format of a Raft entry. An entry holds what its leader decided, never what
+// the leader was asked, so it means the same to replicas of every release.
+//
+//	0 | level: uint | item...
+//
+//	item  1 | namespace: bytes | task: bytes | offset: uint | facts: bytes    a Change
+//	      2 | record: bytes                                                   the group's own record
+//
+// A uint is a varint, and bytes are a uint length and then that many. An entry of format 1 is a
+// protocol buffer, which never starts with 0.
+package facts
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+const (
+	entryTag   = 0
+	itemChange = 1
+	itemRecord = 2
+)
+
+// A Change is what one task's history gains.
+type Change struct {
+	Namespace, Task string
+	Offset          uint64 // Where the history ended before.
+	// Facts are whole facts, or else the record of the tombstone that the task becomes.
+	Facts []byte
+}
+
+// Entry is the decoded form.
+type Entry struct {
+	Level   uint32 // The cluster's, when the entry was judged.
+	Changes []Change
+	// Record is a partition's new wire.Hold, or the directory's wire.Delta. It is nil in most entries.
+	Record []byte
+}
+
+// IsFormat1 reports whether an entry holds commands, which only package format1 can read.
+func IsFormat1(data []byte) bool { return len(data) > 0 && data[0] != entryTag }
+
+// Encode returns the entry's bytes, which share no memory with it.
+func (e *Entry) Encode() []byte {
+	const overhead = 3 * binary.MaxVarintLen32 // Of an item, nearly always.
+	size := overhead + len(e.Record)
+	for _, c := range e.Changes {
+		size += overhead + len(c.Namespace) + len(c.Task) + len(c.Facts)
+	}
+	data := append(make([]byte, 0, size), entryTag)
+	data = protowire.AppendVarint(data, uint64(e.Level))
+	for _, c := range e.Changes {
+		data = append(data, itemChange)
+		data = protowire.AppendString(data, c.Namespace)
+		data = protowire.AppendString(data, c.Task)
+		data = protowire.AppendVarint(data, c.Offset)
+		data = protowire.AppendBytes(data, c.Facts)
+	}
+	if e.Record != nil {
+		data = protowire.AppendBytes(append(data, itemRecord), e.Record)
+	}
+	return data
+}
+
+// LevelOf reads only the level. The rest of an entry of a later level may not be readable.
+func LevelOf(data []byte) uint32 {
+	level, _ := protowire.ConsumeVarint(data[1:])
+	return uint32(level)
+}
+
+// Decode replaces e, and reuses its list. The result points into data, which must not change.
+func (e *Entry) Decode(data []byte) error {
+	if len(data) == 0 || IsFormat1(data) {
+		return errors.New("the entry holds no facts")
+	}
+	r := reader{rest: data[1:]}
+	*e = Entry{Level: uint32(r.uint()), Changes: e.Changes[:0]}
+	for len(r.rest) > 0 {
+		switch item := r.uint(); item {
+		case itemChange:
+			e.Changes = append(e.Changes, Change{Namespace: r.text(), Task: r.text(), Offset: r.uint(), Facts: r.bytes()})
+		case itemRecord:
+			e.Record = r.bytes()
+		default:
+			return fmt.Errorf("the entry has an item of the unknown kind %d", item)
+		}
+	}
+	if r.short {
+		return errors.New("the entry ends early")
+	}
+	return nil
+}
+
+// A reader returns zeros once its input has proved too short.
+type reader struct {
+	rest  []byte
+	short bool
+}
+
+func (r *reader) skip(size int) {
+	if size < 0 {
+		r.rest, r.short = nil, true
+		return
+	}
+	r.rest = r.rest[size:]
+}
+
+func (r *reader) uint() uint64 {
+	value, size := protowire.ConsumeVarint(r.rest)
+	r.skip(size)
+	return value
+}
+
+func (r *reader) bytes() []byte {
+	value, size := protowire.ConsumeBytes(r.rest)
+	r.skip(size)
+	return value
+}
+
+func (r *reader) text() string {
+	value := r.bytes()
+	return unsafe.String(unsafe.SliceData(value), len(value))
+}

@@ -1,0 +1,5 @@
+package node
+
+import "connectrpc.com/connect/v2"
+
+func (n *Node) backup(c *Call) { c.fail(connect.CodeUnimplemented, "this node makes no backups") }
