@@ -121,7 +121,7 @@ func (c *checker) intent(in *v1.Intent) {
 		c.fail("intent.span", "must have from < to, but has from %d and to %d", span.From, span.To)
 	}
 	if c.ok() {
-		in.Kind, in.Subject = normalize(in.Kind), normalize(in.Subject)
+		in.Kind, in.Subject = Normalize(in.Kind), Normalize(in.Subject)
 		c.name("intent.kind, once trimmed and normalized,", in.Kind)
 		c.text("intent.subject, once normalized,", in.Subject, MaxNameBytes)
 	}
