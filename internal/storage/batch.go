@@ -5,6 +5,8 @@ package storage
 type Batch struct {
 	space   uint32
 	changes []change
+	mends   []KeyRange
+	purges  []KeyRange
 	parts   [][]byte // Of all values.
 	copies  []byte   // Room for the next key or small value.
 	size    int
@@ -52,14 +54,28 @@ func (b *Batch) Delete(key []byte) {
 	b.changes[len(b.changes)-1].deletes = true
 }
 
+// Mend deletes the records in r, and closes that part of any hole. All of the batch's Puts and
+// Deletes take effect after its Mends, whatever the order of the calls.
+func (b *Batch) Mend(r KeyRange) {
+	b.mends = append(b.mends, r.clone())
+	b.size += len(r.Lo) + len(r.Hi)
+}
+
+// Purge is Mend for a range of very many records. It reads none of them, and starts a compaction
+// that frees their space.
+func (b *Batch) Purge(r KeyRange) {
+	if !r.Empty() {
+		b.purges = append(b.purges, r.clone())
+	}
+}
+
 // Size returns the bytes of all keys and values so far.
 func (b *Batch) Size() int { return b.size }
 
-func (b *Batch) build(kv KV) KVBatch {
-	out := kv.NewBatch()
+func (b *Batch) addTo(out KVBatch, prefix byte, number uint32) {
 	var key, joined []byte
 	for _, c := range b.changes {
-		key = appendKey(key[:0], spacePrefix, b.space, c.key)
+		key = appendKey(key[:0], prefix, number, c.key)
 		switch parts := b.parts[c.first:c.end]; {
 		case c.deletes:
 			out.Delete(key)
@@ -73,5 +89,4 @@ func (b *Batch) build(kv KV) KVBatch {
 			out.Put(key, joined)
 		}
 	}
-	return out
 }

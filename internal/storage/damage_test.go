@@ -177,7 +177,9 @@ func TestRandomCorruptionIsNeverAWrongAnswer(t *testing.T) {
 	found := 0
 	for seed := range 500 {
 		c := m.Clone()
-		if c.Corrupt(newRand(seed)); outcome(t, c, want) == -1 {
+		c.Corrupt(newRand(seed))
+		spoiled := c.Spoiled()
+		if outcome(t, c, want) == -1 || c.Spoiled() < spoiled {
 			found++
 		}
 	}

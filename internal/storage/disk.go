@@ -23,6 +23,13 @@ func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %w", ErrDamaged, fmt.Errorf(format, args...))
 }
 
+// ErrBeyondRepair is damage that Open cannot isolate. It wraps ErrDamaged. Only Discard helps.
+var ErrBeyondRepair = fmt.Errorf("%w beyond repair", ErrDamaged)
+
+func beyondRepair(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrBeyondRepair, fmt.Errorf(format, args...))
+}
+
 // Point is the position of an entry in a group's log.
 type Point struct{ Index, Term uint64 }
 
@@ -47,6 +54,7 @@ type Disk struct {
 	Log   *Log
 	State *State
 
+	folder  *folder      // Nil after Mount alone.
 	release func() error // What Open took beyond the Parts.
 }
 
@@ -63,6 +71,10 @@ func Mount(p Parts, o Options) (*Disk, error) {
 // recover pairs the log with the state. The log is created first and its id is then stored in
 // the state, so only a log that was never written to may lack a state.
 func (d *Disk) recover() error {
+	lost, err := d.State.lost()
+	if err != nil {
+		return err
+	}
 	owner, err := d.State.owner()
 	if err != nil {
 		return err
@@ -72,11 +84,11 @@ func (d *Disk) recover() error {
 	case err != nil:
 		return err
 	case owner == 0 && frames > 1:
-		return damaged("there is a log, but its state is missing")
+		return beyondRepair("there is a log, but its state is missing")
 	case owner != 0 && frames == 0:
-		return damaged("there is a state, but its log is missing")
+		return beyondRepair("there is a state, but its log is missing")
 	case owner != 0 && owner != d.Log.id:
-		return damaged("the state belongs to another log")
+		return beyondRepair("the state belongs to another log")
 	case frames == 0:
 		if err := d.Log.create(); err != nil {
 			return err
@@ -87,12 +99,12 @@ func (d *Disk) recover() error {
 			return err
 		}
 	}
-	if err := d.State.recover(); err != nil {
+	if err := d.State.recover(lost); err != nil {
 		return err
 	}
 	for _, id := range d.Log.Groups() {
 		if have, need := d.State.Group(id).Mark().Index, d.Log.Group(id).base.Index; have < need {
-			return damaged("group %d has state up to index %d, but its log starts after %d", id, have, need)
+			return beyondRepair("group %d has state up to index %d, but its log starts after %d", id, have, need)
 		}
 	}
 	d.Log.consultWitness()

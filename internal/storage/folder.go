@@ -167,7 +167,12 @@ func (f folder) mount(witness *Witness, o Options) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Mount(Parts{Dir: f.sub(logDir), KV: kv, Witness: witness, Random: random}, o)
+	d, err := Mount(Parts{Dir: f.sub(logDir), KV: kv, Witness: witness, Random: random}, o)
+	if err != nil {
+		return nil, err
+	}
+	d.folder = &f
+	return d, nil
 }
 
 func random() uint64 {

@@ -2,11 +2,12 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 )
 
 // GroupState is one group's part of the State. Its reads are safe beside the lane, and each sees
-// the group at one instant. They panic with an error if the disk fails them.
+// the group at one instant. They panic with an error if the disk fails them, or if they reach a hole.
 type GroupState struct {
 	state   *State
 	id      uint32
@@ -22,13 +23,16 @@ func (g *GroupState) Mark() Mark { return g.version.Load().mark }
 // a read is good if the group is still there once the read has begun.
 func (g *GroupState) space() uint32 { return g.version.Load().space }
 
+// StoredKey returns the key under which the KV now holds a record.
+func (g *GroupState) StoredKey(key []byte) []byte { return spaceKey(g.space(), key) }
+
 // Get returns a copy of a record, or nil if there is none.
 func (g *GroupState) Get(key []byte) []byte {
 	for {
-		space := g.space()
-		value, err := g.state.kv.Get(spaceKey(space, key))
+		v := g.version.Load()
+		value, err := v.get(g.state.kv, key)
 		g.must(err)
-		if value != nil || g.space() == space {
+		if value != nil || g.space() == v.space {
 			return value
 		}
 	}
@@ -47,26 +51,31 @@ func (g *GroupState) ScanBack(lo, hi []byte, visit func(key, value []byte) bool)
 
 func (g *GroupState) scan(lo, hi []byte, backward bool, visit func(key, value []byte) bool) {
 	for {
-		space, found := g.space(), false
-		g.must(scanSpace(g.state.kv, space, lo, hi, backward, func(key, value []byte) bool {
+		v, found := g.version.Load(), false
+		g.must(v.scan(g.state.kv, KeyRange{lo, hi}, backward, func(key, value []byte) bool {
 			found = true
 			return visit(key, value)
 		}))
-		if found || g.space() == space {
+		if found || g.space() == v.space {
 			return
 		}
 	}
 }
 
-func scanSpace(r Reader, space uint32, lo, hi []byte, backward bool, visit func(key, value []byte) bool) error {
-	end := spaceKey(space+1, nil)
-	if hi != nil {
-		if string(lo) >= string(hi) {
-			return nil
-		}
-		end = spaceKey(space, hi)
+// storedRange returns the KV's keys for a range of records.
+func storedRange(space uint32, r KeyRange) KeyRange {
+	if r.Hi == nil {
+		return KeyRange{spaceKey(space, r.Lo), spaceKey(space+1, nil)}
 	}
-	return r.Scan(spaceKey(space, lo), end, backward, func(key, value []byte) bool {
+	return KeyRange{spaceKey(space, r.Lo), spaceKey(space, r.Hi)}
+}
+
+func scanSpace(r Reader, space uint32, lo, hi []byte, backward bool, visit func(key, value []byte) bool) error {
+	keys := storedRange(space, KeyRange{lo, hi})
+	if keys.Empty() {
+		return nil
+	}
+	return r.Scan(keys.Lo, keys.Hi, backward, func(key, value []byte) bool {
 		return visit(key[prefixSize:], value)
 	})
 }
@@ -84,11 +93,42 @@ func (g *GroupState) Write(b *Batch, m Mark) error {
 	}
 	g.lastChanges.Store(int64(len(b.changes)))
 	v := storedVersion(b.space, m)
-	changes := b.build(g.state.kv)
+	v.holes = g.Holes()
+	changes := g.state.kv.NewBatch()
+	if len(b.mends)+len(b.purges) > 0 {
+		if err := g.deleteRecords(changes, b); err != nil {
+			return fmt.Errorf("mend the state of group %d: %w", g.id, err)
+		}
+		v.holes = v.holes.without(union(slices.Concat(b.mends, b.purges)))
+		g.putHoles(changes, g.Holes(), v.holes)
+	}
+	b.addTo(changes, spacePrefix, b.space)
+	if g.id == OwnGroup {
+		b.addTo(changes, ownCopyPrefix, 0)
+	}
 	changes.Put(groupKey(g.id), v.encode())
 	if err := changes.Commit(); err != nil {
 		return fmt.Errorf("write the state of group %d: %w", g.id, err)
 	}
 	g.version.Store(v)
+	return nil
+}
+
+// deleteRecords names each key of a Mend, because many deleted ranges would slow every read.
+func (g *GroupState) deleteRecords(changes KVBatch, b *Batch) error {
+	space := b.space
+	for _, r := range b.purges {
+		stored := storedRange(space, r)
+		changes.DeleteRange(stored.Lo, stored.Hi)
+	}
+	for _, r := range b.mends {
+		err := scanSpace(g.state.kv, space, r.Lo, r.Hi, false, func(key, _ []byte) bool {
+			changes.Delete(spaceKey(space, key))
+			return true
+		})
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }

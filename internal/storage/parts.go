@@ -38,6 +38,11 @@ type KV interface {
 	Snapshot() (Snapshot, error)
 	Flush() error
 	Close() error
+
+	// Lost returns the keys that may be missing or stale because of damage that opening has cut
+	// out. Every opening reports them, until ForgetLost.
+	Lost() ([]KeyRange, error)
+	ForgetLost() error
 }
 
 // Reader reads a KV. Each call sees it as it was at one instant.

@@ -218,3 +218,6 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 	}
 	l.halt(fmt.Errorf(format, args...))
 }
+
+func (p *pebbleKV) Lost() ([]KeyRange, error) { return nil, nil }
+func (p *pebbleKV) ForgetLost() error         { return nil }

@@ -12,18 +12,26 @@ import (
 
 // The state's keys in the KV, with numbers big-endian:
 //
-//	'o'                  the id of the log that this state belongs to
 //	'g' group            space, index, term, config
+//	'h' group  lo        the end of a hole
+//	'n' 0      key       a second copy of a record of OwnGroup
+//	'o'                  the id of the log that this state belongs to
 //	's' space  key       a record
 //
 // A group's records lie in one numbered space. An import fills another, so that one write to the
 // group's key installs it. A space that no group names is garbage.
 const (
-	ownerKey    = "o"
-	groupPrefix = 'g'
-	spacePrefix = 's'
-	prefixSize  = 5
+	ownerKey      = "o"
+	groupPrefix   = 'g'
+	holePrefix    = 'h'
+	ownCopyPrefix = 'n'
+	spacePrefix   = 's'
+	prefixSize    = 5
 )
+
+// Vital is the KV's keys that are not records. No peer can supply them, so a KV must take more
+// care of them: if one is lost, so is the whole state.
+var Vital = KeyRange{Hi: []byte{spacePrefix}}
 
 func appendKey(b []byte, prefix byte, number uint32, key []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(b, prefix), number), key...)
@@ -41,10 +49,11 @@ type Mark struct {
 	Config []byte // Opaque.
 }
 
-// version is what a group's key holds. It is immutable.
+// version is what a group's key holds, and its holes. It is immutable.
 type version struct {
 	space  uint32
 	mark   Mark
+	holes  rangeSet
 	stored bool // The group has a key.
 }
 
@@ -75,6 +84,16 @@ func newState(p Parts) *State {
 	return &State{kv: p.KV, run: p.Random(), groups: map[uint32]*GroupState{}}
 }
 
+// lost returns the KV's keys that damage has taken since the last Open.
+func (s *State) lost() (rangeSet, error) {
+	ranges, err := s.kv.Lost()
+	lost := union(ranges)
+	if err == nil && len(lost.overlapping(Vital)) > 0 {
+		err = beyondRepair("the marks of the state's groups are lost")
+	}
+	return lost, err
+}
+
 // owner returns 0 for a new state.
 func (s *State) owner() (uint64, error) {
 	b, err := s.kv.Get([]byte(ownerKey))
@@ -95,7 +114,7 @@ func (s *State) commitDurably(b KVBatch) error {
 	return s.kv.Flush()
 }
 
-func (s *State) recover() error {
+func (s *State) recover(lost rangeSet) error {
 	var bad error
 	live := map[uint32]bool{}
 	err := s.kv.Scan([]byte{groupPrefix}, []byte{groupPrefix + 1}, false, func(key, value []byte) bool {
@@ -104,15 +123,20 @@ func (s *State) recover() error {
 			bad = damaged("the mark under key %x is malformed", key)
 			return false
 		}
-		s.addGroup(binary.BigEndian.Uint32(key[1:]), v)
+		id := binary.BigEndian.Uint32(key[1:])
+		v.holes, bad = readHoles(s.kv, id)
+		s.addGroup(id, v)
 		live[v.space], s.nextSpace = true, max(s.nextSpace, v.space+1)
-		return true
+		return bad == nil
 	})
 	if err != nil {
 		return err
 	}
 	if bad != nil {
 		return bad
+	}
+	if err := s.isolate(lost); err != nil {
+		return err
 	}
 	return s.sweep(live)
 }
@@ -196,6 +220,10 @@ func (g *GroupState) replace(v *version) error {
 		b.Put(groupKey(g.id), v.encode())
 	} else {
 		b.Delete(groupKey(g.id))
+	}
+	g.putHoles(b, g.Holes(), nil)
+	if g.id == OwnGroup {
+		b.DeleteRange([]byte{ownCopyPrefix}, []byte{ownCopyPrefix + 1})
 	}
 	if err := g.state.commitDurably(b); err != nil {
 		return fmt.Errorf("replace the state of group %d: %w", g.id, err)

@@ -63,6 +63,9 @@ func (g *GroupState) Export() *Export {
 	if b != nil {
 		e.version, err = parseVersion(b)
 	}
+	if err == nil {
+		e.version.holes, err = readHoles(snapshot, g.id)
+	}
 	if err != nil {
 		g.must(errors.Join(err, e.Close()))
 	}
@@ -72,22 +75,40 @@ func (g *GroupState) Export() *Export {
 // Mark returns how far the frozen state had come.
 func (e *Export) Mark() Mark { return e.version.mark }
 
+// Holes returns the holes that the frozen state had, in order. They must not be changed.
+func (e *Export) Holes() []KeyRange { return e.version.holes }
+
+// Get is GroupState.Get on the frozen state. LANE.
+func (e *Export) Get(key []byte) ([]byte, error) {
+	if !e.version.stored {
+		return nil, nil
+	}
+	return e.version.get(e.snapshot, key)
+}
+
+// Scan is GroupState.Scan on the frozen state. LANE.
+func (e *Export) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
+	if !e.version.stored {
+		return nil
+	}
+	return e.version.scan(e.snapshot, KeyRange{lo, hi}, false, visit)
+}
+
 // Page returns the records from cursor on: about maxBytes of them, and at least one if any is
-// left. The first cursor is empty, and so is next after the last page. LANE.
+// left. The first cursor is empty, and so is next after the last page. A page that reaches a
+// hole fails with ErrHole. LANE.
 func (e *Export) Page(cursor []byte, maxBytes int) (data, next []byte, err error) {
 	m := e.version.mark
 	data = appendBytes(appendNumbers(nil, e.run, m.Index, m.Term), cursor)
-	if e.version.stored {
-		start := len(data)
-		err = scanSpace(e.snapshot, e.version.space, cursor[min(1, len(cursor)):], nil, false, func(key, value []byte) bool {
-			if len(data) > start && len(data)+len(key)+len(value) > maxBytes {
-				next = append([]byte{1}, key...)
-				return false
-			}
-			data = appendBytes(appendBytes(data, key), value)
-			return true
-		})
-	}
+	start := len(data)
+	err = e.Scan(cursor[min(1, len(cursor)):], nil, func(key, value []byte) bool {
+		if len(data) > start && len(data)+len(key)+len(value) > maxBytes {
+			next = append([]byte{1}, key...)
+			return false
+		}
+		data = appendBytes(appendBytes(data, key), value)
+		return true
+	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("read a snapshot page: %w", err)
 	}
@@ -127,7 +148,9 @@ func (im *Import) Add(data []byte) error {
 	for i := 0; i < len(p.records); i += 2 {
 		b.PutLasting(p.records[i], p.records[i+1:i+2])
 	}
-	if err := b.build(im.group.state.kv).Commit(); err != nil {
+	changes := im.group.state.kv.NewBatch()
+	b.addTo(changes, spacePrefix, im.space)
+	if err := changes.Commit(); err != nil {
 		return fmt.Errorf("store a snapshot page of group %d: %w", im.group.id, err)
 	}
 	im.begun, im.origin, im.next = true, p.origin, bytes.Clone(p.next)

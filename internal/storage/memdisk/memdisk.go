@@ -44,6 +44,7 @@ func (d *Disk) Open(o storage.Options) (*storage.Disk, error) {
 	}
 	p := &process{d}
 	d.process = p
+	d.store.open()
 	return storage.Mount(storage.Parts{Dir: openDir{p}, KV: openStore{p}, Witness: &d.witness, Random: d.random.Uint64}, o)
 }
 

@@ -3,6 +3,7 @@ package memdisk
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -28,6 +29,7 @@ type store struct {
 	now       *tree
 	flushed   *tree
 	unflushed [][]change
+	lost      []storage.KeyRange
 }
 
 func newStore() store {
@@ -62,18 +64,66 @@ func (s *store) rewind(n int) {
 	s.now, s.unflushed = s.flushed.Copy(), nil
 }
 
-func (s *store) clone() store { return store{now: s.flushed.Copy(), flushed: s.flushed.Copy()} }
+func (s *store) clone() store {
+	return store{now: s.flushed.Copy(), flushed: s.flushed.Copy(), lost: s.lost}
+}
 
 func (s *store) corrupt(rng *rand.Rand) {
 	if s.flushed.Len() == 0 {
 		return
 	}
-	key, r, _ := s.flushed.GetAt(rng.IntN(s.flushed.Len()))
-	s.flushed.Set(key, record{spoiled: true})
-	if current, ok := s.now.Get(key); ok && current == r {
-		s.now.Set(key, record{spoiled: true})
-	}
+	key, _, _ := s.flushed.GetAt(rng.IntN(s.flushed.Len()))
+	s.spoil(key)
 }
+
+func (s *store) spoil(key string) bool {
+	r, ok := s.flushed.Get(key)
+	if !ok {
+		return false
+	}
+	spoiled := record{value: r.value, spoiled: true}
+	s.flushed.Set(key, spoiled)
+	current, ok := s.now.Get(key)
+	if ok && current == r {
+		s.now.Set(key, spoiled)
+	}
+	return true
+}
+
+// Spoil damages the flushed record under a GroupState's StoredKey, and reports whether there is one.
+// A read of it fails, and at the next Open it becomes a hole of that one key.
+func (d *Disk) Spoil(storedKey []byte) bool { return d.store.spoil(string(storedKey)) }
+
+// Spoiled counts the damaged records that no Open has dealt with yet.
+func (d *Disk) Spoiled() int { return len(spoiledKeys(d.store.flushed)) }
+
+func spoiledKeys(t *tree) (keys []string) {
+	t.Scan(func(key string, r record) bool {
+		if r.spoiled {
+			keys = append(keys, key)
+		}
+		return true
+	})
+	return keys
+}
+
+// open mends the vital keys, as the real store does from their copies, and cuts out the other
+// spoiled ones. Nothing is unflushed, since no process has the store open.
+func (s *store) open() {
+	for _, key := range spoiledKeys(s.flushed) {
+		r, _ := s.flushed.Delete(key)
+		if storage.Vital.Contains([]byte(key)) {
+			s.flushed.Set(key, record{value: r.value})
+		} else {
+			s.lost = append(slices.Clip(s.lost), storage.OneKey([]byte(key)))
+		}
+	}
+	s.now = s.flushed.Copy()
+}
+
+func (o openStore) Lost() ([]storage.KeyRange, error) { return o.disk.store.lost, o.alive() }
+
+func (o openStore) ForgetLost() error { return o.do(func() { o.disk.store.lost = nil }) }
 
 // Records counts the keys in the store, the state's own and any garbage included.
 func (d *Disk) Records() int { return d.store.now.Len() }
