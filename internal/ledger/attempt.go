@@ -133,7 +133,7 @@ func (t *Task) owedClaims(s *step, kind string) []*claim {
 	hash := kindHash(kind)
 	for i := 0; i < len(s.claims) && len(owed) < MaxRefusalClaims; i++ {
 		if e := &s.claims[i]; e.owed() && (kind == "" || e.kind == hash) {
-			if c := t.claimOf(e); kind == "" || c.kind == kind {
+			if c := t.claimOf(e); kind == "" || c.heldSlot().kind == kind {
 				owed = append(owed, c)
 			}
 		}

@@ -30,7 +30,7 @@ type claimVerdict struct {
 	slot   slot
 	token  token
 	claim  *claim   // The one that was repeated, or that exists.
-	others []*claim // Those that overlap, or are owed.
+	others []*claim // Those that overlap, that exist, or that are owed.
 }
 
 // judgeClaim changes nothing. The order of its tests is part of the protocol.
@@ -53,15 +53,11 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 		return claimGated
 	}
 	v.others = t.holders(&v.slot)
-	for _, c := range v.others {
-		if c.state.unresolved() {
-			return claimGated
-		}
-		if c.state == committed && c.slot == v.slot {
-			v.claim = c
-		}
+	if slices.ContainsFunc(v.others, func(c *claim) bool { return c.state.unresolved() }) {
+		return claimGated
 	}
-	if v.claim != nil {
+	if effects := effectsIn(&v.slot, v.others); len(effects) > 0 {
+		v.claim, v.others = t.closestEffect(effects, s, r), effects
 		return claimExists
 	}
 	if len(v.others) > 0 {
@@ -81,6 +77,30 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 		return claimNoRoom
 	}
 	return claimGranted
+}
+
+// effectsIn returns the COMMITTED claims that hold exactly a slot, oldest first. There are several
+// only if format 1 took their spellings for different slots.
+func effectsIn(s *slot, holders []*claim) []*claim {
+	var effects []*claim
+	seen := 0
+	for _, c := range holders {
+		seen += count(c.state == committed)
+		if seen > MaxRefusalClaims {
+			break // The rest depend on what is resident, which must show in no answer.
+		}
+		if c.state == committed && c.heldSlot() == *s {
+			effects = append(effects, c)
+		}
+	}
+	return effects
+}
+
+// closestEffect picks the effect to hand to a retry: its own step's before another's, then one
+// that does not differ from the request, then the oldest.
+func (t *Task) closestEffect(effects []*claim, s *step, r *v1.ClaimRequest) *claim {
+	distance := func(c *claim) int { return 2*count(c.stepName != s.name) + count(t.differs(c, r)) }
+	return slices.MinFunc(effects, func(a, b *claim) int { return distance(a) - distance(b) })
 }
 
 // waitable is false if a settled claim overlaps as well, since waiting could not help.
@@ -103,7 +123,9 @@ func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 		}, s, nil)
 		v.claim = s.claims[len(s.claims)-1].resident
 	case claimExists:
-		x.accountFor(s, v.claim)
+		for _, c := range v.others {
+			x.accountFor(s, c)
+		}
 	}
 	if !x.answer {
 		return nil
@@ -118,7 +140,7 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		return x.fenced(s, r.Attempt.Step, r.Attempt.Epoch)
 	case claimRepeated:
 		// A grant for a changed request would cover a call that the ledger has no record of.
-		if c.slot != v.slot || c.state == claimed && (c.budget != r.Budget || x.differs(c, r)) {
+		if c.heldSlot() != v.slot || c.state == claimed && (c.budget != r.Budget || x.differs(c, r)) {
 			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "this claim_id was used for another request: %v", c)
 		}
 		if c.state != claimed && c.state != committed {

@@ -76,7 +76,7 @@ func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 		if f.number != formatVersion {
 			panic(corrupt("their format is %d, and this release reads %d", f.number, formatVersion))
 		}
-		t.bornMs = f.ms
+		t.bornMs, t.version = f.ms, uint8(f.number)
 	case factSet:
 		t.settingsVersion, t.stepGate = f.number, f.stepGate
 		t.setLimits(f.limits)
@@ -149,12 +149,13 @@ func (t *Task) foldGranted(f *fact, s *step, o Observer) {
 	t.initClaim(c, f, s.name, s.epoch)
 	c.step = s
 	t.lastFence = c.fence
-	if c.subject == "" {
+	held := c.heldSlot()
+	if held.subject == "" {
 		t.bareClasses |= 1 << c.class()
 	} else {
 		t.subjectClasses |= 1 << c.class()
 	}
-	s.claims = append(s.claims, stepClaim{at: c.at, kind: kindHash(c.kind), state: claimed, accounted: true})
+	s.claims = append(s.claims, stepClaim{at: c.at, kind: kindHash(held.kind), state: claimed, accounted: true})
 	t.keepClaim(c)
 	t.charge(c, +1)
 	if o != nil {

@@ -28,7 +28,7 @@ func (t *Task) Load() {
 		return
 	}
 	if record := env.Store.Get(t.familyKey(familySummary)); record != nil {
-		t.restore(record)
+		t.restore(record, first)
 	} else {
 		h.add(block{0, first})
 	}
@@ -50,11 +50,14 @@ func (t *Task) Load() {
 	t.trimHistory()
 }
 
-func (t *Task) restore(record []byte) {
+func (t *Task) restore(record, firstChunk []byte) {
 	var s summary
 	c := decoder(record)
 	s.code(&c)
-	s.size = len(record)
+	var born fact
+	c = decoder(firstChunk)
+	born.code(&c)
+	s.size, s.version = len(record), uint8(born.number)
 	t.totals, t.archive, t.history.end, t.attempts = s.totals, &archive{extent: s.extent}, s.end, len(s.live)
 	for _, step := range s.live {
 		t.keepStep(step)

@@ -30,6 +30,21 @@ func (s *slot) overlaps(o *slot) bool {
 		(s.subject == o.subject || s.subject == "" || o.subject == "")
 }
 
+// heldSlot returns the slot by which the claim is indexed and compared.
+func (c *claim) heldSlot() slot {
+	held := c.slot
+	if c.oldSpelling {
+		held.kind, held.subject = Normalize(c.kind), Normalize(c.subject)
+	}
+	return held
+}
+
+// overlaps hides the stored slot's method, which would miss an old spelling.
+func (c *claim) overlaps(s *slot) bool {
+	held := c.heldSlot()
+	return held.overlaps(s)
+}
+
 func (s *slot) length() uint64 { return uint64(s.to - s.from) }
 
 // Holders of slots are indexed in the same way in memory and in the archive: by bucket, then
@@ -70,8 +85,9 @@ func kindHash(kind string) uint32 { return uint32(xxhash.Sum64String(kind)) }
 // entries appends the claim's one or two index entries.
 func (c *claim) entries(list []slotEntry) []slotEntry {
 	entry := func(group uint64) slotEntry { return slotEntry{bucket(group, c.class()), c.from, c.at, c.to} }
-	bare, subjects, subject := c.groups()
-	if c.subject == "" {
+	held := c.heldSlot()
+	bare, subjects, subject := held.groups()
+	if held.subject == "" {
 		return append(list, entry(bare))
 	}
 	return append(list, entry(subjects), entry(subject))
@@ -118,8 +134,9 @@ func (t *Task) holders(s *slot) []*claim {
 		}
 	}
 	all := append(resident, archived...)
+	hasSubject := func(c *claim) int { return count(c.heldSlot().subject != "") }
 	slices.SortFunc(all, func(a, b *claim) int {
-		return cmp.Or(count(a.subject != "")-count(b.subject != ""), a.class()-b.class(), cmp.Compare(a.from, b.from), byAge(a, b))
+		return cmp.Or(hasSubject(a)-hasSubject(b), a.class()-b.class(), cmp.Compare(a.from, b.from), byAge(a, b))
 	})
 	return all
 }

@@ -55,8 +55,10 @@ func (f flags) has(flag flags) bool { return f&flag != 0 }
 // terms are the part of a claim that its grant fixes.
 type terms struct {
 	token token
-	fence uint64
-	slot
+	// Format 1 stored the kind or subject in a form that Normalize changes. This is worked out, not stored.
+	oldSpelling      bool
+	fence            uint64
+	slot             // As stored and shown. Compare heldSlot, or a retry would miss an old spelling.
 	provider, budget string
 }
 
@@ -93,6 +95,9 @@ func (t *Task) initClaim(c *claim, f *fact, stepName string, epoch uint64) *clai
 	c.status = status{state: claimed, amount: f.status.amount, movedMs: f.ms}
 	for _, name := range [...]*string{&c.kind, &c.subject, &c.provider, &c.budget} {
 		*name = t.keepText(*name)
+	}
+	if t.version == 1 {
+		c.oldSpelling = Normalize(c.kind) != c.kind || Normalize(c.subject) != c.subject
 	}
 	return c
 }

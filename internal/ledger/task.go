@@ -69,6 +69,7 @@ type totals struct {
 	closure         *closure // Nil while the task is open.
 	// A bit for each span class that was ever claimed without a subject, and with one.
 	bareClasses, subjectClasses uint16
+	version                     uint8 // Of the first fact, which is read for it: no summary has it.
 }
 
 // New returns a task that is known to have no records. It does not read the store until it
