@@ -55,7 +55,7 @@ func newAttempt(ctx context.Context, c *Client, s Step, res *v1.BeginResponse, s
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.journal.standing = slices.Clone(res.GetDecisions())
 	for _, claim := range a.earlier {
-		a.tokens.inherited = append(a.tokens.inherited, inheritance{claim, claim.State == committed})
+		a.tokens.inherited = append(a.tokens.inherited, inheritance{claim: claim, settled: claim.State == committed})
 	}
 	c.leases.add(a, sent)
 	return a

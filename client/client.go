@@ -8,7 +8,13 @@
 //			Intent:    &client.Intent{Kind: "lodging", Span: client.Nights(checkIn, checkOut)},
 //			Provider:  hotel.Provider,
 //			IfDiffers: client.Keep,
-//			Call:      func(ctx context.Context, g *client.Grant) ([]byte, error) { return hotel.Book(ctx, g.Token) },
+//			Call: func(ctx context.Context, g *client.Grant) ([]byte, error) {
+//				token, err := g.ReadToken()
+//				if err != nil {
+//					return nil, err
+//				}
+//				return hotel.Book(ctx, token)
+//			},
 //		})
 //		return stay.GetReceipt(), err
 //	})
@@ -49,6 +55,8 @@ type core struct {
 	leases  *renewer
 	trace   func(context.Context, TraceEvent)
 	log     *slog.Logger
+
+	tokenProviders sync.Map // The names of the providers that are known to need the token.
 
 	open  context.Context // Ends at Close.
 	close context.CancelCauseFunc

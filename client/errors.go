@@ -59,6 +59,10 @@ var (
 	// ErrNotPerformed means that a provider call failed and is proven to have had no
 	// effect. The slot is free, so it is safe to try again, at any provider.
 	ErrNotPerformed = errors.New("the effect did not happen")
+	// ErrSealed is Grant.ReadToken's error once the claim has been declined. Send nothing.
+	ErrSealed = errors.New("the grant is sealed: its claim was declined, so no call may be sent")
+	// ErrUnmet means that no effect stands for one of Step.Requires, so the step did not finish.
+	ErrUnmet = errors.New("the step's need is unmet")
 	// ErrEnded means that the attempt has finished or was released.
 	ErrEnded = errors.New("the attempt has ended")
 	// ErrCrashed follows Attempt.Crash.
@@ -134,6 +138,13 @@ func errorOf(e *v1.Error) *Error {
 
 func errorf(code connect.Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// refusef makes a refusal that the SDK gives in the ledger's place.
+func refusef(reason v1.Reason, claims []*Claim, format string, args ...any) error {
+	e := errorf(connect.CodeFailedPrecondition, format, args...)
+	e.Reason, e.Claims = reason, claims
+	return e
 }
 
 func invalidf(format string, args ...any) error {

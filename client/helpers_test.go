@@ -137,14 +137,18 @@ func newHotel(name string) *hotel {
 var errTimeout = errors.New("the hotel timed out")
 
 func (h *hotel) book(_ context.Context, g *client.Grant) ([]byte, error) {
+	token, err := g.ReadToken()
+	if err != nil {
+		return nil, err
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.calls++
-	if h.barred[g.Token] {
+	if h.barred[token] {
 		return nil, client.Declined(errors.New("barred"))
 	}
-	h.standing[g.Token] = true
-	return []byte("room " + g.Token), nil
+	h.standing[token] = true
+	return []byte("room " + token), nil
 }
 
 func (h *hotel) provider() client.Provider {
@@ -244,7 +248,8 @@ func (tr *trip) crash(s client.Step, e client.Effect, acted bool) (token string)
 	tr.Helper()
 	a, call := tr.begin(s), e.Call
 	e.Call = func(ctx context.Context, g *client.Grant) (receipt []byte, err error) {
-		if token = g.Token; acted {
+		token, _ = g.ReadToken()
+		if acted {
 			receipt, err = call(ctx, g)
 		}
 		a.Crash()

@@ -25,9 +25,13 @@ type Effect struct {
 	// IfDiffers says what to do if the slot already holds an effect with another
 	// provider, request or amount.
 	IfDiffers Policy
+	// Before, if set, runs before anything is claimed or cancelled. Perform returns its error as
+	// it is. It is the place for approvals and other guards.
+	Before func(context.Context) error
 	// Call sends the request once, carrying the grant's token, and returns the provider's
 	// receipt. Its context ends if the attempt is fenced. Any error or panic means that the
-	// provider may have acted, unless the error comes from Declined.
+	// provider may have acted, unless the error comes from Declined, or the provider needs
+	// the token and Call has not read it.
 	Call func(context.Context, *Grant) (receipt []byte, err error)
 	// Finish marks the step's last effect, and gives the step's result. The commit then
 	// also finishes the step if it can, which saves a write. If it cannot, or the effect
@@ -43,22 +47,10 @@ const (
 	Refuse Policy = iota
 	// Keep returns the existing effect.
 	Keep
-	// Replace cancels the existing effect, then makes the call.
+	// Replace cancels the existing effect, then makes the call. It cancels nothing if the new
+	// claim can be seen to be refused. An error after the cancellation is a *NotReplaced.
 	Replace
 )
-
-// Grant is the right to make one provider call.
-type Grant struct {
-	// Token goes with the call, as its idempotency key or reference.
-	Token string
-	// Fence grows with every claim in the task.
-	Fence uint64
-
-	charged *int64
-}
-
-// Charged records the actual amount, if it is not the one that was claimed.
-func (g *Grant) Charged(amount int64) { g.charged = &amount }
 
 // Performed is the committed effect in a slot.
 type Performed struct {
@@ -68,7 +60,8 @@ type Performed struct {
 }
 
 // Declined marks a Call's error as a definite refusal: no send under this token has acted
-// or ever can. A timeout or a server error is never that.
+// or ever can. A timeout or a server error is never that. Nor is a 429 or a 401, if the HTTP
+// client may have sent the request twice, as net/http does: see package sendonce.
 func Declined(err error) error {
 	if err == nil {
 		err = errors.New("declined")
@@ -87,6 +80,7 @@ func (d *declined) Unwrap() error { return d.error }
 //
 // If the call fails unclearly, Perform waits for the provider's Check. It then returns the
 // effect if it happened after all, and otherwise ErrNotPerformed, wrapping the call's error.
+// At a provider that needs the token, an error from before ReadToken is returned as it is.
 // After a refusal (an *Error) from before the call, nothing was sent. After any other
 // error the effect may exist, and performing it again is still safe.
 //
@@ -103,21 +97,41 @@ func (a *Attempt) Perform(ctx context.Context, e Effect) (Performed, error) {
 	if err := a.adoptInherited(f.ctx); err != nil {
 		return Performed{}, err
 	}
+	if e.Before != nil {
+		if err := e.Before(f.ctx); err != nil {
+			return Performed{}, err
+		}
+	}
+	return a.fill(f, &e)
+}
+
+// fill makes the effect, or returns the one that is in its slot.
+func (a *Attempt) fill(f *flight, e *Effect) (done Performed, err error) {
+	var cancelled *Claim
+	defer func() {
+		if err != nil && cancelled != nil {
+			err = &NotReplaced{Cancelled: cancelled, Err: err}
+		}
+	}()
 	for {
-		res, err := a.claim(f, &e)
+		res, err := a.claim(f, e)
 		if err != nil {
 			return Performed{}, err
 		}
 		if res.Granted {
-			claim, err := a.call(f, &e, res.Claim)
+			claim, err := a.call(f, e, res.Claim)
 			return Performed{Claim: claim}, err
 		}
-		held, err := a.existing(f.ctx, &e, res)
+		a.accountFor(res.Claim.Token)
+		held, err := a.existing(f.ctx, e, res)
 		if err != nil {
 			return Performed{}, err
 		}
 		if held.State == committed {
 			return Performed{Claim: held, Existed: true, Differs: res.Differs}, nil
+		}
+		if res.Differs && e.IfDiffers == Replace {
+			cancelled = held
 		}
 	}
 }
@@ -128,6 +142,9 @@ func (a *Attempt) existing(ctx context.Context, e *Effect, res *v1.ClaimResponse
 	w := newWait(ctx, &a.step)
 	switch held := res.Claim; {
 	case res.Differs && e.IfDiffers == Replace:
+		if err := a.judgeReplacement(ctx, e, held); err != nil {
+			return nil, err
+		}
 		return a.resolve(ctx, &w, held.Token, cancelIt)
 	case res.Differs && e.IfDiffers != Keep:
 		return nil, &Error{
@@ -141,71 +158,4 @@ func (a *Attempt) existing(ctx context.Context, e *Effect, res *v1.ClaimResponse
 	default:
 		return held, nil
 	}
-}
-
-// call makes the one send that a grant allows, and sees the claim to its end.
-func (a *Attempt) call(f *flight, e *Effect, claim *Claim) (*Claim, error) {
-	ctx, token := f.ctx, claim.Token
-	if err := a.checkLease(ctx); err != nil {
-		if !a.over.Load() { // Otherwise the ledger would ignore it.
-			_ = a.fail(ctx, token, true)
-		}
-		return nil, err
-	}
-	reported := false
-	defer func() {
-		if !reported { // The caller's code panicked, or the commit was bad input.
-			a.loose.Store(true)
-			_ = a.fail(ctx, token, false)
-		}
-	}()
-	grant := &Grant{Token: token, Fence: claim.Fence}
-	receipt, callErr := e.Call(ctx, grant)
-	if callErr == nil {
-		claim, err := a.commit(ctx, e, &v1.CommitRequest{Attempt: a.ref, Token: token, Receipt: receipt, Amount: grant.charged})
-		reported = !errors.Is(err, ErrInvalid)
-		return claim, err
-	}
-	reported = true
-	no, isDeclined := errors.AsType[*declined](callErr)
-	if isDeclined {
-		callErr = no.error
-	}
-	err := a.fail(ctx, token, isDeclined)
-	a.called(f)
-	if err == nil && !isDeclined {
-		w := newWait(ctx, &a.step)
-		if claim, err = a.resolve(ctx, &w, token, keepIt); claim.GetState() == committed {
-			return claim, nil
-		}
-	}
-	if err != nil {
-		// The call's error is text here: it must not make the ledger's look like another.
-		return nil, fmt.Errorf("%w (the call failed: %s)", err, callErr.Error())
-	}
-	return nil, fmt.Errorf("%w: %w", ErrNotPerformed, callErr)
-}
-
-// commit is sent even by an attempt that knows it is fenced: the receipt saves a check.
-func (a *Attempt) commit(ctx context.Context, e *Effect, req *v1.CommitRequest) (*Claim, error) {
-	if e.Finish != nil && a.lastWord() {
-		// An oversized result must not cost the commit; Finish will refuse it.
-		if result := e.Finish(req.Receipt); len(result) <= maxPayload {
-			req.Finish, req.Result = true, result
-			a.finishing.Add(1)
-			defer a.finishing.Add(-1)
-		}
-	}
-	res, err := a.report(ctx, &v1.Op{Request: &v1.Op_Commit{Commit: req}})
-	if res.GetCommit().GetFinished() {
-		a.markFinished(req.Result)
-	}
-	return res.GetCommit().GetClaim(), err
-}
-
-// lastWord reports whether finishing now would cut off none of the attempt's other work.
-func (a *Attempt) lastWord() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return len(a.flights) == 1 && len(a.journal.notes) == 0 && !a.closing
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client/internal/ready"
 )
 
 // What a Check or Cancel function can find.
@@ -40,6 +41,11 @@ func (f Finding) about(task, token string) *v1.Finding {
 // settings to the cluster, and Serve runs its functions.
 type Provider struct {
 	Name string
+	// NeedsToken says that the provider is idempotent or fencing: no call goes without its token.
+	// A Call that fails with its token unread is then declined, and no check makes the call that
+	// it refused. It is implied if Check is checks.Idempotent's or checks.Fencing's; set it if you
+	// wrap those or write your own.
+	NeedsToken bool
 
 	// MaxChecks is the most batches out at once over the whole cluster. 0: adaptive only.
 	MaxChecks uint32
@@ -86,12 +92,26 @@ func (p *Provider) validate() error {
 	return nil
 }
 
+// Declare tells this client whether a provider needs the token, and sends nothing. SetProvider and
+// Serve do the same, so it is only for a process that makes calls and does neither.
+func (c *Client) Declare(p Provider) {
+	if p.NeedsToken || ready.NeedsToken(p.Check) {
+		c.tokenProviders.Store(p.Name, true)
+	}
+}
+
+func (c *core) needsToken(provider string) bool {
+	_, needs := c.tokenProviders.Load(provider)
+	return needs
+}
+
 // SetProvider creates a provider or replaces its settings. A claim must name one that has
 // been set.
 func (c *Client) SetProvider(ctx context.Context, p Provider) error {
 	if err := p.validate(); err != nil {
 		return err
 	}
+	c.Declare(p)
 	req := &v1.SetProviderRequest{
 		Name: p.Name, MaxChecks: p.MaxChecks, MaxChecksPerS: p.MaxChecksPerSecond,
 		Capacity: p.Capacity, StormControlOff: p.StormControlOff,

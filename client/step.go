@@ -33,6 +33,9 @@ type Step struct {
 	// Patience bounds each wait for a live attempt, a closed gate, a slot being booked, a
 	// check or a cancellation; the refusal is then returned. Default one minute.
 	Patience time.Duration
+	// Requires are the needs without which the step is not done. Finish is ErrUnmet unless the
+	// task's standing effects cover each, so that an apology cannot become the result for good.
+	Requires []*Intent
 }
 
 // Finished is Begin's error for a step that is already done.
@@ -77,6 +80,9 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 	if s.Lease < 0 || s.Lease > maxDuration {
 		return nil, invalidf("Step.Lease %v is out of range", s.Lease)
 	}
+	if err := s.validateRequires(); err != nil {
+		return nil, err
+	}
 	s.Lease, s.Patience = cmp.Or(s.Lease, defaultLease), cmp.Or(s.Patience, defaultPatience)
 	id, w := rand.Text(), newWait(ctx, &s)
 	for {
@@ -98,7 +104,8 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 }
 
 // Finish stores the step's result, once the attempt's other calls have returned. It is
-// ErrDrift while an inherited effect has been neither claimed again, kept nor cancelled.
+// ErrDrift while an inherited effect has been neither claimed again, kept nor cancelled,
+// and ErrUnmet while one of Step.Requires has no effect. The attempt is then still alive.
 // If an Effect has already finished the step, Finish changes nothing.
 func (a *Attempt) Finish(ctx context.Context, result []byte) error {
 	if err := a.idle(ctx); err != nil {
@@ -121,6 +128,9 @@ func (a *Attempt) finish(ctx context.Context, result []byte) error {
 	defer a.leave(f)
 	ctx = f.ctx
 	if err := a.adoptInherited(ctx); err != nil {
+		return err
+	}
+	if err := a.checkRequires(ctx); err != nil {
 		return err
 	}
 	if err := a.sendNotes(ctx, 0, 0); err != nil {

@@ -54,20 +54,3 @@ func (c *Client) Effects(ctx context.Context, task string, after uint64) ([]*v1.
 		after = all[len(all)-1].Seq
 	}
 }
-
-// Settle states by hand what became of a claim that no check can decide, and returns the
-// claim as it then is. Stop the process that made the call first. The note says how the
-// outcome is known.
-func (c *Client) Settle(ctx context.Context, task, token string, f Finding, note string) (*Claim, error) {
-	finding := f.about(task, token)
-	finding.Manual, finding.Note = true, note
-	res, err := c.Do(ctx, settleOp([]*v1.Finding{finding}))
-	if err != nil {
-		return nil, err
-	}
-	return res.GetSettle().GetClaims()[0], nil
-}
-
-func settleOp(findings []*v1.Finding) *v1.Op {
-	return &v1.Op{Request: &v1.Op_Settle{Settle: &v1.SettleRequest{Findings: findings}}}
-}

@@ -29,8 +29,32 @@ type tokens struct {
 }
 
 type inheritance struct {
-	claim   *Claim // As last seen.
-	settled bool   // It needs no more waiting or adopting.
+	claim     *Claim // As last seen.
+	settled   bool   // It needs no more waiting or adopting.
+	accounted bool   // It was kept or claimed again, so the drift guard has had its word.
+}
+
+// accountFor notes that a claim has met the committed effect with this token in exactly its slot.
+func (a *Attempt) accountFor(token string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i, in := range a.tokens.inherited {
+		if in.claim.Token == token {
+			a.tokens.inherited[i].accounted = true
+		}
+	}
+}
+
+// unaccounted returns the inherited effects over which a new claim of a normalized kind would be DRIFT.
+func (a *Attempt) unaccounted(kind string) (owed []*Claim) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, in := range a.tokens.inherited {
+		if !in.accounted && in.claim.State == committed && in.claim.GetIntent().GetKind() == kind {
+			owed = append(owed, in.claim)
+		}
+	}
+	return owed
 }
 
 // take reserves a granted token for f's call, unless it has been disowned.
@@ -107,9 +131,9 @@ func (a *Attempt) endResolve(token string, how resolution, claim *Claim) {
 		return
 	}
 	delete(t.unsure, token)
-	for i := range t.inherited {
-		if t.inherited[i].claim.Token == token {
-			t.inherited[i] = inheritance{claim, true}
+	for i, in := range t.inherited {
+		if in.claim.Token == token {
+			t.inherited[i] = inheritance{claim: claim, settled: true, accounted: in.accounted || how == keepIt}
 		}
 	}
 }

@@ -52,6 +52,7 @@ func (c *Client) Serve(ctx context.Context, p Provider) error {
 	if err := p.validate(); err != nil {
 		return err
 	}
+	c.Declare(p)
 	p.MaxBatches = cmp.Or(p.MaxBatches, defaultMaxBatches)
 	p.ChoreTimeout = cmp.Or(p.ChoreTimeout, defaultChoreTimeout)
 	p.Timeout = cmp.Or(p.Timeout, defaultFunctionTimeout)

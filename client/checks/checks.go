@@ -17,6 +17,7 @@ import (
 	"errors"
 
 	"intentledger/client"
+	"intentledger/client/internal/ready"
 )
 
 var (
@@ -39,8 +40,15 @@ type Search func(context.Context, *client.Claim) (receipt []byte, found bool, er
 
 // Fencing checks a provider that, in one transaction, finds the token's effect or else
 // refuses the token for good. A miss frees the slot at once.
-func Fencing(findOrBar Search) Func {
-	return findOrBar.check(client.Finding{Outcome: client.Barred})
+func Fencing(findOrBar Search) Func { return findOrBar.checkFencing }
+
+func (s Search) checkFencing(ctx context.Context, c *client.Claim) (client.Finding, error) {
+	return s.check(client.Finding{Outcome: client.Barred})(ctx, c)
+}
+
+func init() {
+	ready.MarkNeedsToken(Fencing(nil))
+	ready.MarkNeedsToken(Idempotent{}.Check)
 }
 
 // Lookup checks a provider that can only be searched. A miss frees the slot once the

@@ -10,6 +10,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/client/checks"
+	"intentledger/client/internal/ready"
 )
 
 var errDown = errors.New("503")
@@ -55,15 +56,18 @@ func TestRepeatsStopBeforeTheKeyExpires(t *testing.T) {
 		repeats       bool
 		want          v1.Outcome
 	}{
-		"fresh":             {day, time.Minute, nil, nil, true, client.Exists},
-		"stored refusal":    {day, time.Minute, checks.ErrBarred, nil, true, client.Barred},
-		"stored error":      {day, time.Minute, errDown, nil, true, client.Unknown},
-		"before the margin": {day, 21 * time.Hour, nil, nil, true, client.Exists},
-		"in the margin":     {day, 22 * time.Hour, nil, nil, false, client.Unknown},
-		"old and found":     {day, 2 * day, nil, searching(true, nil), false, client.Exists},
-		"old and not found": {day, 2 * day, nil, searching(false, nil), false, client.Unknown},
-		"from the future":   {day, -day, nil, nil, false, client.Unknown},
-		"no lifetime":       {0, -time.Minute, nil, nil, false, client.Unknown},
+		"fresh":                       {day, time.Minute, nil, nil, true, client.Exists},
+		"stored refusal":              {day, time.Minute, checks.ErrBarred, nil, true, client.Barred},
+		"stored error":                {day, time.Minute, errDown, nil, true, client.Unknown},
+		"stored error, and found":     {day, time.Minute, errDown, searching(true, nil), true, client.Exists},
+		"stored error, and not found": {day, time.Minute, errDown, searching(false, nil), true, client.Unknown},
+		"throttled":                   {day, time.Minute, checks.ErrThrottled, searching(true, nil), true, client.Throttled},
+		"before the margin":           {day, 21 * time.Hour, nil, nil, true, client.Exists},
+		"in the margin":               {day, 22 * time.Hour, nil, nil, false, client.Unknown},
+		"old and found":               {day, 2 * day, nil, searching(true, nil), false, client.Exists},
+		"old and not found":           {day, 2 * day, nil, searching(false, nil), false, client.Unknown},
+		"from the future":             {day, -day, nil, nil, false, client.Unknown},
+		"no lifetime":                 {0, -time.Minute, nil, nil, false, client.Unknown},
 	} {
 		claimed, repeated := time.Now().Add(-c.age), false
 		p := checks.Idempotent{KeyLifetime: c.lifetime, Search: c.search, Repeat: func(ctx context.Context, _ *client.Claim) ([]byte, error) {
@@ -75,6 +79,36 @@ func TestRepeatsStopBeforeTheKeyExpires(t *testing.T) {
 		}}
 		if f, _ := p.Check(t.Context(), &client.Claim{ClaimedAtMs: claimed.UnixMilli()}); f.Outcome != c.want || repeated != c.repeats {
 			t.Errorf("%s: got %v, repeated %v; want %v, %v", name, f.Outcome, repeated, c.want, c.repeats)
+		}
+	}
+}
+
+func TestAVoidClaimIsNeverRepeated(t *testing.T) {
+	p := checks.Idempotent{KeyLifetime: time.Hour, Repeat: func(context.Context, *client.Claim) ([]byte, error) {
+		t.Error("the recheck made the call")
+		return nil, nil
+	}}
+	claim := &client.Claim{State: v1.ClaimState_CLAIM_STATE_VOID, ClaimedAtMs: time.Now().UnixMilli()}
+	if f, _ := p.Check(t.Context(), claim); f.Outcome != client.Unknown {
+		t.Errorf("got %v", f.Outcome)
+	}
+}
+
+func TestReadyChecksGiveTheKind(t *testing.T) {
+	search := searching(true, nil)
+	for name, c := range map[string]struct {
+		check checks.Func
+		needs bool
+	}{
+		"idempotent":           {checks.Idempotent{KeyLifetime: time.Hour}.Check, true},
+		"idempotent's pointer": {new(checks.Idempotent).Check, true},
+		"fencing":              {checks.Fencing(search), true},
+		"lookup":               {checks.Lookup(search), false},
+		"opaque":               {checks.Opaque, false},
+		"none":                 {nil, false},
+	} {
+		if got := ready.NeedsToken(c.check); got != c.needs {
+			t.Errorf("%s: needs the token: got %v", name, got)
 		}
 	}
 }

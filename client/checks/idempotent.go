@@ -6,11 +6,14 @@ import (
 	"errors"
 	"time"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 )
 
 // ErrKeyTooOld is why an [Idempotent] check no longer repeats a call, and has no answer.
 var ErrKeyTooOld = errors.New("the provider may have forgotten the key, so the call is not repeated; settle the claim by hand")
+
+var errVoided = errors.New("the claim is void, so the call is not repeated")
 
 // Idempotent describes a provider that replays its answer to a key it has seen. Its Check
 // method sends the journaled request again, which makes the effect if the first call never
@@ -26,8 +29,9 @@ type Idempotent struct {
 	// Repeat sends the claim's Request under its Token. Only an error that wraps ErrBarred
 	// frees the slot; a stored server error does not. Its context ends where Margin begins.
 	Repeat func(context.Context, *client.Claim) (receipt []byte, err error)
-	// Search, if set, takes over from Repeat. Its miss frees nothing, since a LateCallBound
-	// counts from the first call, and a repeat may have been sent long after that.
+	// Search, if set, is asked when a repeat fails unclearly, as with a stored server error, and
+	// takes over once repeats have ended. Its miss frees nothing, since a LateCallBound counts from
+	// the first call, and a repeat may have been sent long after that.
 	Search Search
 }
 
@@ -37,27 +41,40 @@ func (p Idempotent) Check(ctx context.Context, c *client.Claim) (client.Finding,
 	claimed := time.UnixMilli(c.ClaimedAtMs)
 	margin := cmp.Or(max(p.Margin, 0), max(p.KeyLifetime/10, 5*time.Minute))
 	last := claimed.Add(p.KeyLifetime - margin)
+	now := time.Now()
+	keyMayBeGone := p.KeyLifetime <= margin || !now.Before(last)
 	// A claim from the future shows that the clocks are too far apart to tell its age.
-	if now := time.Now(); p.KeyLifetime <= margin || !now.Before(last) || claimed.Sub(now) > margin {
-		return p.search(ctx, c)
+	fromTheFuture := claimed.Sub(now) > margin
+	// A voided claim's slot may have been booked again, so its recheck must not bring the effect about.
+	voided := c.State == v1.ClaimState_CLAIM_STATE_VOID
+	switch {
+	case voided:
+		return p.search(ctx, c, errVoided)
+	case keyMayBeGone, fromTheFuture:
+		return p.search(ctx, c, ErrKeyTooOld)
 	}
-	ctx, cancel := context.WithDeadline(ctx, last)
+	repeating, cancel := context.WithDeadline(ctx, last)
 	defer cancel()
-	switch receipt, err := p.Repeat(ctx, c); {
+	switch receipt, err := p.Repeat(repeating, c); {
 	case errors.Is(err, ErrBarred):
 		return client.Finding{Outcome: client.Barred}, nil
-	case err != nil:
+	case errors.Is(err, ErrThrottled):
 		return failed(err)
+	case err != nil:
+		return p.search(ctx, c, err)
 	default:
 		return client.Finding{Outcome: client.Exists, Receipt: receipt}, nil
 	}
 }
 
-func (p Idempotent) search(ctx context.Context, c *client.Claim) (client.Finding, error) {
-	if p.Search != nil {
-		if f, err := Lookup(p.Search)(ctx, c); f.Outcome != client.Absent {
-			return f, err
-		}
+// search fails with the reason why no repeat has answered, unless it finds the effect.
+func (p Idempotent) search(ctx context.Context, c *client.Claim, noRepeat error) (client.Finding, error) {
+	if p.Search == nil {
+		return failed(noRepeat)
 	}
-	return failed(ErrKeyTooOld)
+	finding, err := Lookup(p.Search)(ctx, c)
+	if finding.Outcome == client.Absent {
+		return failed(noRepeat)
+	}
+	return finding, err
 }

@@ -59,7 +59,11 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 			return nil, client.Declined(errNoAnswer)
 		}
 		defer deadline.Reset(c.step.Patience + slack)
-		return c.sendOnce(ctx, g.Token)
+		token, err := g.ReadToken()
+		if err != nil {
+			return nil, err
+		}
+		return c.sendOnce(ctx, token)
 	}
 	attempt, err := p.ledger.Begin(ctx, c.step)
 	if err != nil {

@@ -89,9 +89,13 @@ func TestClosingUnderLoadAndFailover(t *testing.T) {
 				_, err := sdk.Run(ctx, client.Step{Task: name(i), Name: kind, Takeover: true}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 					_, err := a.Perform(ctx, client.Effect{Intent: &client.Intent{Kind: kind}, Provider: "hotels",
 						Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
+							token, err := g.ReadToken()
+							if err != nil {
+								return nil, err
+							}
 							time.Sleep(10 * time.Millisecond)
 							defer time.Sleep(20 * time.Millisecond)
-							return nil, d.book(name(i), g.Token)
+							return nil, d.book(name(i), token)
 						}})
 					return nil, err
 				})

@@ -62,7 +62,10 @@ func (l *load) book(ctx context.Context, task string) {
 		stay, err := a.Perform(ctx, client.Effect{
 			Intent:   &client.Intent{Kind: "lodging"},
 			Provider: "hotel",
-			Call:     func(_ context.Context, g *client.Grant) ([]byte, error) { return []byte(g.Token), nil },
+			Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
+				token, err := g.ReadToken()
+				return []byte(token), err
+			},
 		})
 		return stay.GetReceipt(), err
 	})

@@ -76,7 +76,11 @@ func performDirectly(ctx context.Context, a *client.Attempt, upstream *mcp.Clien
 		Intent: &client.Intent{Kind: "lodging"}, Provider: provider, Request: request,
 		Finish: func([]byte) []byte { return nil },
 		Call: func(ctx context.Context, g *client.Grant) ([]byte, error) {
-			result, err := upstream.CallTool(ctx, tool(call.Name, call.Arguments.(object), object{"reference": g.Token}))
+			token, err := g.ReadToken()
+			if err != nil {
+				return nil, err
+			}
+			result, err := upstream.CallTool(ctx, tool(call.Name, call.Arguments.(object), object{"reference": token}))
 			if err != nil {
 				return nil, err
 			}

@@ -86,9 +86,13 @@ func (j job) run(ctx context.Context) error {
 			Intent:   &client.Intent{Kind: "lodging", Span: &client.Span{From: 3, To: 6}},
 			Provider: j.Provider, Request: request, IfDiffers: client.Keep,
 			Call: func(ctx context.Context, g *client.Grant) ([]byte, error) {
+				token, err := g.ReadToken()
+				if err != nil {
+					return nil, err
+				}
 				j.stopAt(beforeCall)
 				// The worst case: the request leaves before the worker hears that it is fenced.
-				id, err := j.call(context.WithoutCancel(ctx), g.Token, request)
+				id, err := j.call(context.WithoutCancel(ctx), token, request)
 				j.stopAt(afterCall)
 				return id, err
 			},

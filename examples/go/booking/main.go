@@ -40,7 +40,7 @@ func run(out io.Writer, addrs []string) error {
 	// Some process must serve each provider's checks and cancellations.
 	harbour, station := newHotel("example-harbour"), newHotel("example-station")
 	for _, h := range []*hotel{harbour, station} {
-		p := client.Provider{Name: h.name, Check: h.check, Cancel: h.cancel}
+		p := client.Provider{Name: h.name, NeedsToken: true, Check: h.check, Cancel: h.cancel}
 		if err := ledger.SetProvider(ctx, p); err != nil {
 			return err
 		}
@@ -75,7 +75,11 @@ func bookStay(ctx context.Context, ledger *client.Client, trip string, h *hotel,
 				if crash {
 					defer a.Crash()
 				}
-				return h.book(g.Token)
+				token, err := g.ReadToken()
+				if err != nil {
+					return nil, err
+				}
+				return h.book(token)
 			},
 		})
 		return stay.GetReceipt(), err

@@ -206,14 +206,18 @@ func (a *attempt) effect(w plan.Want, at *spot, sample *report.Sample) client.Ef
 	e := client.Effect{
 		Intent: intentMessage(w.Intent), Provider: a.f.names[w.Provider], Request: request, Amount: w.Amount, IfDiffers: client.Keep,
 		Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
+			token, err := g.ReadToken()
+			if err != nil {
+				return nil, err
+			}
 			began := a.f.Now()
-			receipt, err := a.call(w.Provider, g.Token, request, *at, sample)
+			receipt, err := a.call(w.Provider, token, request, *at, sample)
 			a.excused += a.f.Now() - began
 			at.call++
 			if errors.Is(err, provider.ErrBusy) || errors.Is(err, provider.ErrBarred) {
 				return nil, client.Declined(err)
 			} else if err != nil {
-				a.failed = g.Token
+				a.failed = token
 			}
 			return receipt, err
 		},

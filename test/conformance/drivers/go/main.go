@@ -15,13 +15,14 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
+	"intentledger/client/checks"
 )
 
 type command struct {
 	ID, N, Target, Ms, Limit                       int64
 	Op, Attempt, Task, Step, Kind, Subject, Budget string
 	Provider, Request, Receipt, Result, Key, Value string
-	Token, Outcome, Error                          string
+	Token, Outcome, Error, Fail, Requires          string
 	Takeover, Revise, Declined                     bool
 	Rank                                           uint64
 	Amount                                         *int64
@@ -32,6 +33,9 @@ type command struct {
 	ChoreTimeoutMs                                 int64  `json:"chore_timeout_ms"`
 	CheckIn                                        string `json:"check_in"`
 	CheckOut                                       string `json:"check_out"`
+	RequiresSubject                                string `json:"requires_subject"`
+	RequiresIn                                     string `json:"requires_in"`
+	RequiresOut                                    string `json:"requires_out"`
 	IfDiffers                                      string `json:"if_differs"`
 }
 
@@ -42,7 +46,11 @@ type driver struct {
 	out                       sync.Mutex
 	asked                     atomic.Int64
 	attempts, answers, aborts sync.Map
+	unread                    atomic.Pointer[client.Grant] // The last grant whose call did not read its token.
 }
+
+// errOwn is a tool's or a guard's own refusal.
+var errOwn = errors.New("that needs a manager")
 
 func main() {
 	ledger, err := client.New(client.Options{Addrs: strings.Split(os.Getenv("INTENTLEDGER_ADDR"), ",")})
@@ -69,6 +77,9 @@ func main() {
 			reply, err := d.do(ctx, c)
 			if err != nil {
 				reply = object{"error": nameOf(err), "message": err.Error()}
+			}
+			if failed, ok := errors.AsType[*client.NotReplaced](err); ok {
+				reply["cancelled"] = string(failed.Cancelled.Receipt)
 			}
 			reply["id"] = c.ID
 			d.write(reply)
@@ -100,6 +111,9 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	found, _ := d.attempts.Load(c.Attempt)
 	a, _ := found.(*client.Attempt)
 	step := client.Step{Task: c.Task, Name: c.Step, Lease: ms(c.LeaseMs), Takeover: c.Takeover, Rank: c.Rank, Patience: ms(c.PatienceMs)}
+	if c.Requires != "" {
+		step.Requires = []*client.Intent{{Kind: c.Requires, Subject: c.RequiresSubject, Span: span(c.RequiresIn, c.RequiresOut)}}
+	}
 	var err error
 	switch c.Op {
 	case "begin":
@@ -146,7 +160,14 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 		}
 		return object{"states": states}, err
 	case "span":
-		return object{"from": span(c).From, "to": span(c).To}, nil
+		nights := span(c.CheckIn, c.CheckOut)
+		return object{"from": nights.From, "to": nights.To}, nil
+	case "late_read":
+		_, err := d.unread.Load().ReadToken()
+		return object{"sealed": errors.Is(err, client.ErrSealed)}, nil
+	case "settle":
+		finding := client.Finding{Outcome: outcomeOf(c.Outcome), Receipt: []byte(c.Receipt), Amount: c.Amount}
+		_, err = d.ledger.Settle(ctx, c.Task, c.Token, finding, "rang the desk")
 	case "finish":
 		err = a.Finish(ctx, []byte(c.Result))
 	case "release":
@@ -160,7 +181,7 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	case "serve":
 		p := client.Provider{
 			Name: c.Provider, LateCallBound: ms(c.LateCallBoundMs), ChoreTimeout: ms(c.ChoreTimeoutMs),
-			Check: d.chore("check"), Cancel: d.chore("cancel"),
+			Check: d.check(c.Kind), Cancel: d.chore("cancel"),
 		}
 		if err = d.ledger.SetProvider(ctx, p); err == nil {
 			go func() { log.Fatal(d.ledger.Serve(ctx, p)) }()
@@ -176,23 +197,31 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	return object{}, err
 }
 
-func span(c command) *client.Span {
-	if c.CheckIn == "" {
+func span(checkIn, checkOut string) *client.Span {
+	if checkIn == "" {
 		return nil
 	}
-	in, _ := time.Parse(time.DateOnly, c.CheckIn)
-	out, _ := time.Parse(time.DateOnly, c.CheckOut)
+	in, _ := time.Parse(time.DateOnly, checkIn)
+	out, _ := time.Parse(time.DateOnly, checkOut)
 	return client.Nights(in, out)
 }
 
 func (d *driver) effect(c command) client.Effect {
 	e := client.Effect{
-		Intent:   &client.Intent{Kind: c.Kind, Subject: c.Subject, Span: span(c)},
+		Intent:   &client.Intent{Kind: c.Kind, Subject: c.Subject, Span: span(c.CheckIn, c.CheckOut)},
 		Provider: c.Provider, Request: []byte(c.Request), Budget: c.Budget,
 		IfDiffers: map[string]client.Policy{"keep": client.Keep, "replace": client.Replace}[c.IfDiffers],
 		Call: func(ctx context.Context, g *client.Grant) ([]byte, error) {
+			if c.Fail == "unread" {
+				d.unread.Store(g)
+				return nil, errOwn
+			}
+			token, err := g.ReadToken()
+			if err != nil {
+				return nil, err
+			}
 			defer context.AfterFunc(ctx, func() { d.write(object{"ask": "interrupted", "id": c.ID}) })()
-			answer, err := d.ask(object{"ask": "call", "id": c.ID, "token": g.Token})
+			answer, err := d.ask(object{"ask": "call", "id": c.ID, "token": token})
 			if answer.Declined {
 				return nil, client.Declined(nil)
 			}
@@ -201,6 +230,9 @@ func (d *driver) effect(c command) client.Effect {
 			}
 			return []byte(answer.Receipt), err
 		},
+	}
+	if c.Fail == "guard" {
+		e.Before = func(context.Context) error { return errOwn }
 	}
 	if c.Amount != nil {
 		e.Amount = *c.Amount
@@ -211,12 +243,37 @@ func (d *driver) effect(c command) client.Effect {
 func (d *driver) chore(kind string) func(context.Context, *client.Claim) (client.Finding, error) {
 	return func(_ context.Context, c *client.Claim) (client.Finding, error) {
 		answer, err := d.ask(object{"ask": kind, "provider": c.Provider, "token": c.Token, "request": string(c.Request)})
-		outcome := v1.Outcome(v1.Outcome_value["OUTCOME_"+strings.ToUpper(answer.Outcome)])
-		return client.Finding{Outcome: outcome, Receipt: []byte(answer.Receipt)}, err
+		return client.Finding{Outcome: outcomeOf(answer.Outcome), Receipt: []byte(answer.Receipt)}, err
 	}
 }
 
+// check returns the SDK's ready check for a kind of provider, or with no kind, a plain function.
+func (d *driver) check(kind string) checks.Func {
+	search := func(ctx context.Context, c *client.Claim) ([]byte, bool, error) {
+		finding, err := d.chore("check")(ctx, c)
+		return finding.Receipt, finding.Outcome == client.Exists, err
+	}
+	repeat := func(ctx context.Context, c *client.Claim) ([]byte, error) {
+		finding, err := d.chore("repeat")(ctx, c)
+		return finding.Receipt, err
+	}
+	switch kind {
+	case "fencing":
+		return checks.Fencing(search)
+	case "idempotent":
+		return checks.Idempotent{KeyLifetime: 24 * time.Hour, Repeat: repeat, Search: search}.Check
+	}
+	return d.chore("check")
+}
+
+func outcomeOf(word string) v1.Outcome {
+	return v1.Outcome(v1.Outcome_value["OUTCOME_"+strings.ToUpper(word)])
+}
+
 func nameOf(err error) string {
+	if errors.Is(err, errOwn) && !errors.Is(err, client.ErrNotPerformed) {
+		return "own"
+	}
 	for _, e := range []struct {
 		name string
 		err  error
@@ -225,7 +282,7 @@ func nameOf(err error) string {
 		{"unresolved", client.ErrUnresolved}, {"conflict", client.ErrConflict}, {"drift", client.ErrDrift},
 		{"over_budget", client.ErrOverBudget}, {"kept", client.ErrKept}, {"differs", client.ErrDiffers},
 		{"not_performed", client.ErrNotPerformed}, {"invalid", client.ErrInvalid}, {"not_found", client.ErrNotFound},
-		{"denied", client.ErrDenied}, {"ended", client.ErrEnded}, {"aborted", context.Canceled},
+		{"denied", client.ErrDenied}, {"ended", client.ErrEnded}, {"unmet", client.ErrUnmet}, {"aborted", context.Canceled},
 	} {
 		if errors.Is(err, e.err) {
 			return e.name

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+func (s *Step) validateRequires() error {
+	for i, need := range s.Requires {
+		emptySpan := need.GetSpan() != nil && need.Span.From >= need.Span.To
+		if foldName(need.GetKind()) == "" || emptySpan {
+			return invalidf("Step.Requires[%d] needs a kind, and a span that is absent or not empty", i)
+		}
+	}
+	return nil
+}
+
+// checkRequires returns ErrUnmet unless the task's effects meet all that the step requires.
+func (a *Attempt) checkRequires(ctx context.Context) error {
+	if len(a.step.Requires) == 0 {
+		return nil
+	}
+	standing, err := a.client.standing(ctx, a.ref.Task)
+	if err != nil {
+		return err
+	}
+	for _, need := range a.step.Requires {
+		if !met(need, standing) {
+			return fmt.Errorf("%w: %s/%s requires %s", ErrUnmet, a.ref.Task, a.ref.Step, describeIntent(need))
+		}
+	}
+	return nil
+}
+
+// standing returns the task's effects that are committed, and neither undone nor being undone.
+func (c *Client) standing(ctx context.Context, task string) ([]*Claim, error) {
+	// In this order, a cancellation that ends between the two reads is in both and not in neither.
+	state, err := c.GetTask(ctx, task)
+	if err != nil {
+		return nil, err
+	}
+	effects, err := c.Effects(ctx, task, 0)
+	if err != nil {
+		return nil, err
+	}
+	byToken := map[string]*Claim{}
+	for _, effect := range effects {
+		byToken[effect.Claim.Token] = effect.Claim
+	}
+	for _, open := range state.GetOpen() {
+		if open.State == v1.ClaimState_CLAIM_STATE_CANCELLING {
+			delete(byToken, open.Token)
+		}
+	}
+	var standing []*Claim
+	for _, claim := range byToken {
+		if claim.State == committed {
+			standing = append(standing, claim)
+		}
+	}
+	return standing, nil
+}
+
+// met reports whether effects of the need's kind and subject together cover its span.
+func met(need *Intent, standing []*Claim) bool {
+	kind, subject := foldName(need.Kind), foldName(need.Subject)
+	fitting := slices.DeleteFunc(slices.Clone(standing), func(c *Claim) bool {
+		theirs := foldName(c.GetIntent().GetSubject())
+		otherSubject := subject != "" && theirs != "" && theirs != subject
+		return otherSubject || foldName(c.GetIntent().GetKind()) != kind
+	})
+	if need.Span == nil {
+		return len(fitting) > 0
+	}
+	return len(Free(need.Span, fitting)) == 0
+}
+
+// foldName makes a kind or subject comparable with one that the ledger has normalized. Both go
+// through it, so it need only erase the differences that the ledger erases.
+func foldName(name string) string {
+	folded := norm.NFKC.String(cases.Fold().String(norm.NFKC.String(name)))
+	plain := strings.Map(func(r rune) rune {
+		switch {
+		case unicode.IsSpace(r):
+			return ' '
+		case unicode.In(r, unicode.Cc, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point):
+			return -1
+		case unicode.Is(unicode.Dash, r):
+			return '-'
+		case strings.ContainsRune("‘’‛ʼ", r):
+			return '\''
+		}
+		return r
+	}, folded)
+	return strings.Join(strings.Fields(plain), " ")
+}
+
+func describeIntent(intent *Intent) string {
+	text := fmt.Sprintf("%q", intent.Kind)
+	if intent.Subject != "" {
+		text += fmt.Sprintf(" for %q", intent.Subject)
+	}
+	if intent.Span != nil {
+		text += fmt.Sprintf(" over [%d, %d)", intent.Span.From, intent.Span.To)
+	}
+	return text
+}
