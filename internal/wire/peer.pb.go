@@ -446,6 +446,10 @@ type GroupMessage struct {
 	//	*GroupMessage_Report
 	//	*GroupMessage_PageRequest
 	//	*GroupMessage_Page
+	//	*GroupMessage_SalvageRequest
+	//	*GroupMessage_Salvage
+	//	*GroupMessage_EntryRequest
+	//	*GroupMessage_EntryReply
 	Kind          isGroupMessage_Kind `protobuf_oneof:"kind"`
 	OwedHolds     []uint64            `protobuf:"fixed64,15,rep,packed,name=owed_holds,json=owedHolds,proto3" json:"owed_holds,omitempty"` // As in Standing.
 	unknownFields protoimpl.UnknownFields
@@ -541,6 +545,42 @@ func (x *GroupMessage) GetPage() *Page {
 	return nil
 }
 
+func (x *GroupMessage) GetSalvageRequest() *SalvageRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*GroupMessage_SalvageRequest); ok {
+			return x.SalvageRequest
+		}
+	}
+	return nil
+}
+
+func (x *GroupMessage) GetSalvage() *Salvage {
+	if x != nil {
+		if x, ok := x.Kind.(*GroupMessage_Salvage); ok {
+			return x.Salvage
+		}
+	}
+	return nil
+}
+
+func (x *GroupMessage) GetEntryRequest() *EntryRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*GroupMessage_EntryRequest); ok {
+			return x.EntryRequest
+		}
+	}
+	return nil
+}
+
+func (x *GroupMessage) GetEntryReply() *EntryReply {
+	if x != nil {
+		if x, ok := x.Kind.(*GroupMessage_EntryReply); ok {
+			return x.EntryReply
+		}
+	}
+	return nil
+}
+
 func (x *GroupMessage) GetOwedHolds() []uint64 {
 	if x != nil {
 		return x.OwedHolds
@@ -572,6 +612,22 @@ type GroupMessage_Page struct {
 	Page *Page `protobuf:"bytes,6,opt,name=page,proto3,oneof"`
 }
 
+type GroupMessage_SalvageRequest struct {
+	SalvageRequest *SalvageRequest `protobuf:"bytes,7,opt,name=salvage_request,json=salvageRequest,proto3,oneof"`
+}
+
+type GroupMessage_Salvage struct {
+	Salvage *Salvage `protobuf:"bytes,8,opt,name=salvage,proto3,oneof"`
+}
+
+type GroupMessage_EntryRequest struct {
+	EntryRequest *EntryRequest `protobuf:"bytes,9,opt,name=entry_request,json=entryRequest,proto3,oneof"`
+}
+
+type GroupMessage_EntryReply struct {
+	EntryReply *EntryReply `protobuf:"bytes,10,opt,name=entry_reply,json=entryReply,proto3,oneof"`
+}
+
 func (*GroupMessage_Raft) isGroupMessage_Kind() {}
 
 func (*GroupMessage_Ask) isGroupMessage_Kind() {}
@@ -581,6 +637,14 @@ func (*GroupMessage_Report) isGroupMessage_Kind() {}
 func (*GroupMessage_PageRequest) isGroupMessage_Kind() {}
 
 func (*GroupMessage_Page) isGroupMessage_Kind() {}
+
+func (*GroupMessage_SalvageRequest) isGroupMessage_Kind() {}
+
+func (*GroupMessage_Salvage) isGroupMessage_Kind() {}
+
+func (*GroupMessage_EntryRequest) isGroupMessage_Kind() {}
+
+func (*GroupMessage_EntryReply) isGroupMessage_Kind() {}
 
 // A raftpb.Message, without what the envelope already says.
 type RaftMessage struct {
@@ -593,10 +657,11 @@ type RaftMessage struct {
 	Reject        bool                   `protobuf:"varint,6,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint    uint64                 `protobuf:"varint,7,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context       []byte                 `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*RaftEntry           `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`  // They follow index, one by one.
-	Match         uint64                 `protobuf:"varint,10,opt,name=match,proto3" json:"match,omitempty"`    // In a heartbeat: how much the leader counts on the follower to hold.
-	Applied       *Position              `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"` // In a pre-vote and its answer: the sender's.
-	Bequest       *Bequest               `protobuf:"bytes,12,opt,name=bequest,proto3" json:"bequest,omitempty"` // In the order to campaign that hands leadership over.
+	Entries       []*RaftEntry           `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`   // They follow index, one by one.
+	Match         uint64                 `protobuf:"varint,10,opt,name=match,proto3" json:"match,omitempty"`     // In a heartbeat: how much the leader counts on the follower to hold.
+	Applied       *Position              `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"`  // In a pre-vote and its answer: the sender's.
+	Bequest       *Bequest               `protobuf:"bytes,12,opt,name=bequest,proto3" json:"bequest,omitempty"`  // In the order to campaign that hands leadership over.
+	Damaged       bool                   `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"` // The sender's state has holes, so it could not serve.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +778,13 @@ func (x *RaftMessage) GetBequest() *Bequest {
 		return x.Bequest
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
 }
 
 type RaftEntry struct {
@@ -960,13 +1032,16 @@ func (x *Report) GetPending() []*Config {
 // Who belongs to a Raft group. The entry that changes that holds the result, and so do
 // the stored state and a snapshot's offer.
 type Config struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`     // Of that entry.
-	Plan          uint64                 `protobuf:"varint,2,opt,name=plan,proto3" json:"plan,omitempty"`       // The directory's plan that it serves. No leader acts on an earlier one.
-	Settled       bool                   `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"` // The plan is carried out, and a majority knows.
-	Voters        []uint64               `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Outgoing      []uint64               `protobuf:"varint,5,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"` // The earlier voters, while both sets must agree.
-	Learners      []*Learner             `protobuf:"bytes,6,rep,name=learners,proto3" json:"learners,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`     // Of that entry.
+	Plan     uint64                 `protobuf:"varint,2,opt,name=plan,proto3" json:"plan,omitempty"`       // The directory's plan that it serves. No leader acts on an earlier one.
+	Settled  bool                   `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"` // The plan is carried out, and a majority knows.
+	Voters   []uint64               `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Outgoing []uint64               `protobuf:"varint,5,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"` // The earlier voters, while both sets must agree.
+	Learners []*Learner             `protobuf:"bytes,6,rep,name=learners,proto3" json:"learners,omitempty"`
+	// Only in a stored state and a snapshot's offer: records that were mended from a peer may show
+	// the entries up to this index already.
+	AheadUntil    uint64 `protobuf:"varint,15,opt,name=ahead_until,json=aheadUntil,proto3" json:"ahead_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1116,13 @@ func (x *Config) GetLearners() []*Learner {
 		return x.Learners
 	}
 	return nil
+}
+
+func (x *Config) GetAheadUntil() uint64 {
+	if x != nil {
+		return x.AheadUntil
+	}
+	return 0
 }
 
 type Learner struct {
@@ -1340,11 +1422,186 @@ func (x *Page) GetNext() []byte {
 	return nil
 }
 
+// Asks for entries whose place the sender's log knows, but whose data it has lost.
+type EntryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Entries       []*Position            `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryRequest) Reset() {
+	*x = EntryRequest{}
+	mi := &file_wire_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryRequest) ProtoMessage() {}
+
+func (x *EntryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryRequest.ProtoReflect.Descriptor instead.
+func (*EntryRequest) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *EntryRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *EntryRequest) GetEntries() []*Position {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type EntryReply struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"` // With the request's nonce.
+	Found  []*FoundEntry          `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
+	Saved  uint64                 `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"` // The index of the sender's stored state.
+	// The first entry that was asked for, if the sender's log does not lead through it, and the
+	// sender knows of nothing that it has lost.
+	Absent        *Position `protobuf:"bytes,4,opt,name=absent,proto3" json:"absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryReply) Reset() {
+	*x = EntryReply{}
+	mi := &file_wire_peer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryReply) ProtoMessage() {}
+
+func (x *EntryReply) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryReply.ProtoReflect.Descriptor instead.
+func (*EntryReply) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *EntryReply) GetReport() *Report {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *EntryReply) GetFound() []*FoundEntry {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *EntryReply) GetSaved() uint64 {
+	if x != nil {
+		return x.Saved
+	}
+	return 0
+}
+
+func (x *EntryReply) GetAbsent() *Position {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
+type FoundEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Entry         *RaftEntry             `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundEntry) Reset() {
+	*x = FoundEntry{}
+	mi := &file_wire_peer_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundEntry) ProtoMessage() {}
+
+func (x *FoundEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundEntry.ProtoReflect.Descriptor instead.
+func (*FoundEntry) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FoundEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *FoundEntry) GetEntry() *RaftEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\"\xdd\x04\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xdd\x04\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x10\n" +
@@ -1384,17 +1641,23 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12.\n" +
 	"\x05reply\x18\x03 \x01(\v2\x18.intentledger.wire.ReplyR\x05reply\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\x04R\x06leader\x12\x14\n" +
-	"\x05loose\x18\x05 \x01(\bR\x05loose\"\xd6\x02\n" +
+	"\x05loose\x18\x05 \x01(\bR\x05loose\"\xe6\x04\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
 	"\x04raft\x18\x02 \x01(\v2\x1e.intentledger.wire.RaftMessageH\x00R\x04raft\x12*\n" +
 	"\x03ask\x18\x03 \x01(\v2\x16.intentledger.wire.AskH\x00R\x03ask\x123\n" +
 	"\x06report\x18\x04 \x01(\v2\x19.intentledger.wire.ReportH\x00R\x06report\x12C\n" +
 	"\fpage_request\x18\x05 \x01(\v2\x1e.intentledger.wire.PageRequestH\x00R\vpageRequest\x12-\n" +
-	"\x04page\x18\x06 \x01(\v2\x17.intentledger.wire.PageH\x00R\x04page\x12\x1d\n" +
+	"\x04page\x18\x06 \x01(\v2\x17.intentledger.wire.PageH\x00R\x04page\x12L\n" +
+	"\x0fsalvage_request\x18\a \x01(\v2!.intentledger.wire.SalvageRequestH\x00R\x0esalvageRequest\x126\n" +
+	"\asalvage\x18\b \x01(\v2\x1a.intentledger.wire.SalvageH\x00R\asalvage\x12F\n" +
+	"\rentry_request\x18\t \x01(\v2\x1f.intentledger.wire.EntryRequestH\x00R\fentryRequest\x12@\n" +
+	"\ventry_reply\x18\n" +
+	" \x01(\v2\x1d.intentledger.wire.EntryReplyH\x00R\n" +
+	"entryReply\x12\x1d\n" +
 	"\n" +
 	"owed_holds\x18\x0f \x03(\x06R\towedHoldsB\x06\n" +
-	"\x04kind\"\x8c\x03\n" +
+	"\x04kind\"\xa6\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1409,7 +1672,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05match\x18\n" +
 	" \x01(\x04R\x05match\x125\n" +
 	"\aapplied\x18\v \x01(\v2\x1b.intentledger.wire.PositionR\aapplied\x124\n" +
-	"\abequest\x18\f \x01(\v2\x1a.intentledger.wire.BequestR\abequest\"G\n" +
+	"\abequest\x18\f \x01(\v2\x1a.intentledger.wire.BequestR\abequest\x12\x18\n" +
+	"\adamaged\x18\x14 \x01(\bR\adamaged\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1425,14 +1689,16 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04last\x18\x03 \x01(\v2\x1b.intentledger.wire.PositionR\x04last\x12\x14\n" +
 	"\x05blank\x18\x04 \x01(\bR\x05blank\x121\n" +
 	"\x06config\x18\x05 \x01(\v2\x19.intentledger.wire.ConfigR\x06config\x123\n" +
-	"\apending\x18\x06 \x03(\v2\x19.intentledger.wire.ConfigR\apending\"\xb8\x01\n" +
+	"\apending\x18\x06 \x03(\v2\x19.intentledger.wire.ConfigR\apending\"\xd9\x01\n" +
 	"\x06Config\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12\x1a\n" +
 	"\boutgoing\x18\x05 \x03(\x04R\boutgoing\x126\n" +
-	"\blearners\x18\x06 \x03(\v2\x1a.intentledger.wire.LearnerR\blearners\"/\n" +
+	"\blearners\x18\x06 \x03(\v2\x1a.intentledger.wire.LearnerR\blearners\x12\x1f\n" +
+	"\vahead_until\x18\x0f \x01(\x04R\n" +
+	"aheadUntil\"/\n" +
 	"\aLearner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x8b\x01\n" +
@@ -1452,7 +1718,20 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04Page\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.intentledger.wire.PageRequestR\arequest\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04nextB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
+	"\x04next\x18\x03 \x01(\fR\x04next\"[\n" +
+	"\fEntryRequest\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x125\n" +
+	"\aentries\x18\x02 \x03(\v2\x1b.intentledger.wire.PositionR\aentries\"\xbf\x01\n" +
+	"\n" +
+	"EntryReply\x121\n" +
+	"\x06report\x18\x01 \x01(\v2\x19.intentledger.wire.ReportR\x06report\x123\n" +
+	"\x05found\x18\x02 \x03(\v2\x1d.intentledger.wire.FoundEntryR\x05found\x12\x14\n" +
+	"\x05saved\x18\x03 \x01(\x04R\x05saved\x123\n" +
+	"\x06absent\x18\x04 \x01(\v2\x1b.intentledger.wire.PositionR\x06absent\"V\n" +
+	"\n" +
+	"FoundEntry\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x122\n" +
+	"\x05entry\x18\x02 \x01(\v2\x1c.intentledger.wire.RaftEntryR\x05entryB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
 
 var (
 	file_wire_peer_proto_rawDescOnce sync.Once
@@ -1466,61 +1745,75 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_wire_peer_proto_goTypes = []any{
-	(*Envelope)(nil),     // 0: intentledger.wire.Envelope
-	(*Greeting)(nil),     // 1: intentledger.wire.Greeting
-	(*Forward)(nil),      // 2: intentledger.wire.Forward
-	(*Answer)(nil),       // 3: intentledger.wire.Answer
-	(*GroupMessage)(nil), // 4: intentledger.wire.GroupMessage
-	(*RaftMessage)(nil),  // 5: intentledger.wire.RaftMessage
-	(*RaftEntry)(nil),    // 6: intentledger.wire.RaftEntry
-	(*Position)(nil),     // 7: intentledger.wire.Position
-	(*Ask)(nil),          // 8: intentledger.wire.Ask
-	(*Report)(nil),       // 9: intentledger.wire.Report
-	(*Config)(nil),       // 10: intentledger.wire.Config
-	(*Learner)(nil),      // 11: intentledger.wire.Learner
-	(*Standing)(nil),     // 12: intentledger.wire.Standing
-	(*Floor)(nil),        // 13: intentledger.wire.Floor
-	(*PageRequest)(nil),  // 14: intentledger.wire.PageRequest
-	(*Page)(nil),         // 15: intentledger.wire.Page
-	(*Directory)(nil),    // 16: intentledger.wire.Directory
-	(*Delta)(nil),        // 17: intentledger.wire.Delta
-	(*v1.Member)(nil),    // 18: intentledger.v1.Member
-	(*Command)(nil),      // 19: intentledger.wire.Command
-	(*Reply)(nil),        // 20: intentledger.wire.Reply
-	(*Bequest)(nil),      // 21: intentledger.wire.Bequest
+	(*Envelope)(nil),       // 0: intentledger.wire.Envelope
+	(*Greeting)(nil),       // 1: intentledger.wire.Greeting
+	(*Forward)(nil),        // 2: intentledger.wire.Forward
+	(*Answer)(nil),         // 3: intentledger.wire.Answer
+	(*GroupMessage)(nil),   // 4: intentledger.wire.GroupMessage
+	(*RaftMessage)(nil),    // 5: intentledger.wire.RaftMessage
+	(*RaftEntry)(nil),      // 6: intentledger.wire.RaftEntry
+	(*Position)(nil),       // 7: intentledger.wire.Position
+	(*Ask)(nil),            // 8: intentledger.wire.Ask
+	(*Report)(nil),         // 9: intentledger.wire.Report
+	(*Config)(nil),         // 10: intentledger.wire.Config
+	(*Learner)(nil),        // 11: intentledger.wire.Learner
+	(*Standing)(nil),       // 12: intentledger.wire.Standing
+	(*Floor)(nil),          // 13: intentledger.wire.Floor
+	(*PageRequest)(nil),    // 14: intentledger.wire.PageRequest
+	(*Page)(nil),           // 15: intentledger.wire.Page
+	(*EntryRequest)(nil),   // 16: intentledger.wire.EntryRequest
+	(*EntryReply)(nil),     // 17: intentledger.wire.EntryReply
+	(*FoundEntry)(nil),     // 18: intentledger.wire.FoundEntry
+	(*Directory)(nil),      // 19: intentledger.wire.Directory
+	(*Delta)(nil),          // 20: intentledger.wire.Delta
+	(*v1.Member)(nil),      // 21: intentledger.v1.Member
+	(*Command)(nil),        // 22: intentledger.wire.Command
+	(*Reply)(nil),          // 23: intentledger.wire.Reply
+	(*SalvageRequest)(nil), // 24: intentledger.wire.SalvageRequest
+	(*Salvage)(nil),        // 25: intentledger.wire.Salvage
+	(*Bequest)(nil),        // 26: intentledger.wire.Bequest
 }
 var file_wire_peer_proto_depIdxs = []int32{
-	16, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
+	19, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
 	1,  // 1: intentledger.wire.Envelope.greeting:type_name -> intentledger.wire.Greeting
 	4,  // 2: intentledger.wire.Envelope.messages:type_name -> intentledger.wire.GroupMessage
 	2,  // 3: intentledger.wire.Envelope.forwards:type_name -> intentledger.wire.Forward
 	3,  // 4: intentledger.wire.Envelope.answers:type_name -> intentledger.wire.Answer
-	17, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
-	18, // 6: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
-	19, // 7: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
-	20, // 8: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
+	20, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
+	21, // 6: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
+	22, // 7: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
+	23, // 8: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
 	5,  // 9: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
 	8,  // 10: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
 	9,  // 11: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
 	14, // 12: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
 	15, // 13: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
-	6,  // 14: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
-	7,  // 15: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
-	21, // 16: intentledger.wire.RaftMessage.bequest:type_name -> intentledger.wire.Bequest
-	7,  // 17: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
-	10, // 18: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
-	10, // 19: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
-	11, // 20: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
-	13, // 21: intentledger.wire.Standing.floors:type_name -> intentledger.wire.Floor
-	7,  // 22: intentledger.wire.Floor.last:type_name -> intentledger.wire.Position
-	14, // 23: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	24, // 14: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
+	25, // 15: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
+	16, // 16: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
+	17, // 17: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
+	6,  // 18: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
+	7,  // 19: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
+	26, // 20: intentledger.wire.RaftMessage.bequest:type_name -> intentledger.wire.Bequest
+	7,  // 21: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
+	10, // 22: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
+	10, // 23: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
+	11, // 24: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
+	13, // 25: intentledger.wire.Standing.floors:type_name -> intentledger.wire.Floor
+	7,  // 26: intentledger.wire.Floor.last:type_name -> intentledger.wire.Position
+	14, // 27: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
+	7,  // 28: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
+	9,  // 29: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
+	18, // 30: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
+	7,  // 31: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
+	6,  // 32: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1531,6 +1824,7 @@ func file_wire_peer_proto_init() {
 	file_wire_chores_proto_init()
 	file_wire_command_proto_init()
 	file_wire_directory_proto_init()
+	file_wire_repair_proto_init()
 	file_wire_peer_proto_msgTypes[2].OneofWrappers = []any{}
 	file_wire_peer_proto_msgTypes[4].OneofWrappers = []any{
 		(*GroupMessage_Raft)(nil),
@@ -1538,6 +1832,10 @@ func file_wire_peer_proto_init() {
 		(*GroupMessage_Report)(nil),
 		(*GroupMessage_PageRequest)(nil),
 		(*GroupMessage_Page)(nil),
+		(*GroupMessage_SalvageRequest)(nil),
+		(*GroupMessage_Salvage)(nil),
+		(*GroupMessage_EntryRequest)(nil),
+		(*GroupMessage_EntryReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1545,7 +1843,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
