@@ -171,6 +171,10 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	return &a.result
 }
 
+// differs compares with what was claimed. The actual amount may be another, and would make an
+// identical retry cancel a good effect.
 func (t *Task) differs(c *claim, r *v1.ClaimRequest) bool {
-	return c.provider != r.Provider || c.amount != r.Amount || !bytes.Equal(t.payload(c.at), r.Request)
+	var granted fact
+	t.readKind(c.at, factGranted, &granted)
+	return c.provider != r.Provider || granted.status.amount != r.Amount || !bytes.Equal(granted.payload, r.Request)
 }

@@ -10,7 +10,7 @@ type slot struct {
 	owner                              attempt
 	intent                             intent
 	provider, request, budget, receipt string
-	amount, fee                        int
+	claimedAmount, amount, fee         int
 	state                              string
 	commitSeq, commitEpoch             int
 
@@ -89,7 +89,7 @@ func (t *task) claim(in *input) (string, reply) {
 	want := intent{spellings[req.Intent.Kind], spellings[req.Intent.Subject], req.Intent.Span}
 	existing := func(c *slot) (string, reply) {
 		c.accountFor(by)
-		differs := c.provider != req.Provider || c.request != string(req.Request) || c.amount != req.Amount
+		differs := c.provider != req.Provider || c.request != string(req.Request) || c.claimedAmount != req.Amount
 		return ok, reply{Claim: c.shown(), Differs: differs}
 	}
 	if c := t.first(func(c slot) bool { return c.owner == by && c.request == string(req.Request) }); c != nil {
@@ -124,7 +124,7 @@ func (t *task) claim(in *input) (string, reply) {
 	}
 	c := slot{
 		owner: by, intent: want, provider: req.Provider, request: string(req.Request),
-		budget: req.Budget, amount: req.Amount, state: claimed,
+		budget: req.Budget, claimedAmount: req.Amount, amount: req.Amount, state: claimed,
 	}
 	t.slots = append(t.slots, c)
 	return ok, reply{Granted: true, Claim: c.shown()}
