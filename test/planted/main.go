@@ -6,16 +6,15 @@
 package main
 
 import (
-	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
+
+	"intentledger/test/overlay"
 )
 
 var failedSeed = regexp.MustCompile(`(?m)^seed (\d+) fails ([^:]+):`)
@@ -30,10 +29,6 @@ func main() {
 }
 
 func run(seeds uint64, filter string) error {
-	root, err := moduleRoot()
-	if err != nil {
-		return err
-	}
 	scratch, err := os.MkdirTemp("", "planted")
 	if err != nil {
 		return err
@@ -47,7 +42,7 @@ func run(seeds uint64, filter string) error {
 			continue
 		}
 		tried++
-		seed, check, err := b.hunt(root, scratch, seeds)
+		seed, check, err := b.hunt(scratch, seeds)
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: %w", b.name, err)
@@ -65,7 +60,7 @@ func run(seeds uint64, filter string) error {
 	case missed > 0:
 		return fmt.Errorf("%d of %d bugs were not caught", missed, tried)
 	}
-	seed, check, err := bug{}.hunt(root, scratch, last)
+	seed, check, err := bug{}.hunt(scratch, last)
 	if err != nil {
 		return err
 	}
@@ -76,61 +71,17 @@ func run(seeds uint64, filter string) error {
 	return nil
 }
 
-func moduleRoot() (string, error) {
-	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "intentledger").Output()
-	if err != nil {
-		return "", fmt.Errorf("find the module, which must hold the working directory: %w", err)
-	}
-	return strings.TrimSpace(string(out)), nil
-}
-
-// plant returns the changed files, by path.
-func (b bug) plant(root string) (map[string]string, error) {
-	files := map[string]string{}
+func (b bug) overlay() []overlay.Edit {
+	var edits []overlay.Edit
 	for _, e := range b.edits {
-		path := filepath.Join(root, "internal", e.file)
-		if files[path] == "" {
-			source, err := os.ReadFile(path)
-			if err != nil {
-				return nil, err
-			}
-			files[path] = string(source)
-		}
-		if n := strings.Count(files[path], e.old); n != 1 {
-			return nil, fmt.Errorf("internal/%s has %q %d times, not once; update test/planted/bugs.go", e.file, e.old, n)
-		}
-		files[path] = strings.Replace(files[path], e.old, e.new, 1)
+		edits = append(edits, overlay.Edit{File: "internal/" + e.file, Old: e.old, New: e.new})
 	}
-	return files, nil
-}
-
-// build returns a simulator that has the bug.
-func (b bug) build(root, scratch string) (binary string, err error) {
-	files, err := b.plant(root)
-	if err != nil {
-		return "", err
-	}
-	replace := map[string]string{}
-	for path, source := range files {
-		replace[path] = filepath.Join(scratch, fmt.Sprint(len(replace), ".go"))
-		if err := os.WriteFile(replace[path], []byte(source), 0o600); err != nil {
-			return "", err
-		}
-	}
-	overlay, binary := filepath.Join(scratch, "overlay.json"), filepath.Join(scratch, "simulate")
-	data, err := json.Marshal(map[string]any{"Replace": replace})
-	if err = errors.Join(err, os.WriteFile(overlay, data, 0o600)); err != nil {
-		return "", err
-	}
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "intentledger/cmd/simulate").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build: %w\n%s", err, out)
-	}
-	return binary, nil
+	return edits
 }
 
 // hunt returns the first seed that fails and the check that it breaks, or no check if none does.
-func (b bug) hunt(root, scratch string, seeds uint64) (seed uint64, check string, err error) {
-	binary, err := b.build(root, scratch)
+func (b bug) hunt(scratch string, seeds uint64) (seed uint64, check string, err error) {
+	binary, err := overlay.Build("simulate", scratch, b.overlay())
 	if err != nil {
 		return 0, "", err
 	}
