@@ -43,6 +43,7 @@ func parseNode(args []string) (*nodeOptions, error) {
 	f.DurationVar(&o.host.RepairAfter, "repair-after", node.DefaultRepairAfter, "rebuild a silent neighbour's replicas elsewhere after this `TIME`")
 	f.DurationVar(&o.host.ScrubEvery, "scrub-every", node.DefaultScrubEvery, "read all files once in this `TIME`, to find damage")
 	f.DurationVar(&o.host.EraseWithin, "erase-within", node.DefaultEraseWithin, "leave a tombstoned task's payloads in no file after this `TIME`")
+	f.BoolVar(&o.host.Restored, "restored", false, "the data folder was put back from a copy: hold its partitions until release-hold")
 	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
 	f.StringVar(&o.pprof, "pprof", "", "serve Go's profiles at this loopback `HOST:PORT`")
 	f.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")

@@ -27,6 +27,9 @@ type Source interface {
 	Settings(p Provider) *v1.SetProviderRequest
 	// Claim is nil if the token is unknown. The caller keeps the result.
 	Claim(task ledger.Key, token string) *v1.Claim
+	// Moving reports whether a claim has changed in a way that is not committed yet. No worker may
+	// see it until then.
+	Moving(task ledger.Key, token string) bool
 }
 
 // A lane holds the due chores of one urgency, oldest first. The numbers are on the wire.

@@ -166,6 +166,9 @@ func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 	for i := range l.ready {
 		for l.ready[i].Len() > 0 {
 			d := l.ready[i].Front().Value.(*duty)
+			if t.src.Moving(d.task, d.token) {
+				break // The next announcement follows within a tick.
+			}
 			claim := t.src.Claim(d.task, d.token)
 			if claim == nil {
 				panic("chores: a tracked claim is not in the ledger")

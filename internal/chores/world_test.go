@@ -107,6 +107,8 @@ func (w *world) Claim(task ledger.Key, token string) *v1.Claim {
 	return nil
 }
 
+func (w *world) Moving(ledger.Key, string) bool { return false }
+
 func (w *world) after(d time.Duration, do func()) {
 	w.serial++
 	w.events.ReplaceOrInsert(event{w.now + d, w.serial, do})

@@ -54,7 +54,8 @@ func First(d *wire.Directory) *wire.Directory {
 		founders = append(founders, &v1.Member{Name: m.Name, Rack: m.Rack, Addr: m.Addr, PeerAddr: m.PeerAddr})
 	}
 	first := Create(d.Cluster, founders, len(d.Placements)-1, len(d.Placements[Group].Target))
-	first.Founders = d.Founders
+	first.Founders, first.RestoredFrom = d.Founders, d.RestoredFrom
+	first.Level, first.FoundingLevel = d.FoundingLevel, d.FoundingLevel
 	return first
 }
 

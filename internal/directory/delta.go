@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"reflect"
 	"slices"
 
 	"intentledger/internal/wire"
@@ -8,7 +9,8 @@ import (
 
 // Diff returns what a node that has old needs in order to have d.
 func Diff(old, d *wire.Directory) *wire.Delta {
-	delta := &wire.Delta{Base: old.Version, Changed: &wire.Directory{Cluster: d.Cluster, Version: d.Version}}
+	delta := &wire.Delta{Base: old.Version, Changed: shallowCopy(d)}
+	delta.Changed.Founders = nil // They never change.
 	delta.Changed.Members, delta.Members = diff(old.Members, d.Members)
 	delta.Changed.Placements, delta.Placements = diff(old.Placements, d.Placements)
 	delta.Changed.Providers, delta.Providers = diff(old.Providers, d.Providers)
@@ -18,15 +20,20 @@ func Diff(old, d *wire.Directory) *wire.Delta {
 
 // Patch applies a delta to its base, with which the result shares all that is unchanged.
 func Patch(old *wire.Directory, delta *wire.Delta) *wire.Directory {
-	return &wire.Directory{
-		Cluster:    old.Cluster,
-		Founders:   old.Founders,
-		Version:    delta.Changed.Version,
-		Members:    patch(old.Members, delta.Changed.Members, delta.Members),
-		Placements: patch(old.Placements, delta.Changed.Placements, delta.Placements),
-		Providers:  patch(old.Providers, delta.Changed.Providers, delta.Providers),
-		Keys:       patch(old.Keys, delta.Changed.Keys, delta.Keys),
-	}
+	d := shallowCopy(delta.Changed)
+	d.Founders = old.Founders
+	d.Members = patch(old.Members, d.Members, delta.Members)
+	d.Placements = patch(old.Placements, d.Placements, delta.Placements)
+	d.Providers = patch(old.Providers, d.Providers, delta.Providers)
+	d.Keys = patch(old.Keys, d.Keys, delta.Keys)
+	return d
+}
+
+// shallowCopy names no field, so that a new one cannot be forgotten, and keeps those of later releases.
+func shallowCopy(d *wire.Directory) *wire.Directory {
+	duplicate := &wire.Directory{}
+	reflect.ValueOf(duplicate).Elem().Set(reflect.ValueOf(d).Elem())
+	return duplicate
 }
 
 func diff[T interface{ EqualVT(T) bool }](old, list []T) (changed []T, places []uint32) {

@@ -12,6 +12,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/facts"
+	"intentledger/internal/format1"
 	"intentledger/internal/ledger"
 	"intentledger/internal/replica"
 	"intentledger/internal/storage"
@@ -65,6 +67,9 @@ type Machine struct {
 	host    Host
 	// state is never changed once the host has learned it. It is nil on a replica without data.
 	state *wire.Directory
+	// judged is state with the changes that this leader has proposed.
+	judged *wire.Directory
+	known  map[uint64]knownLevel // by member; see level.go
 
 	planAt  time.Duration
 	planned uint64 // the version
@@ -80,46 +85,92 @@ func NewMachine(r *replica.Replica, store ledger.Store, host Host) *Machine {
 
 // Load implements replica.Machine.
 func (m *Machine) Load() {
-	if m.state = Get(m.store); m.state != nil {
-		m.host.Learn(m.state)
+	m.judged = Get(m.store)
+	m.commit(m.judged)
+}
+
+// Forget implements replica.Machine.
+func (m *Machine) Forget() { m.Load() }
+
+func (m *Machine) commit(d *wire.Directory) {
+	m.state = d
+	if d != nil {
+		m.host.Learn(d)
 	}
 }
 
 // Save implements replica.Machine.
 func (m *Machine) Save(b *storage.Batch) {
-	if m.state != nil {
-		Put(b, m.state)
+	if m.judged != nil {
+		Put(b, m.judged)
 	}
 }
 
-// Apply implements replica.Machine.
-func (m *Machine) Apply(_ uint64, batch *wire.Batch, requests []*replica.Request) {
-	next := m.state.CloneVT()
-	results := make([]*v1.Result, len(batch.Commands))
-	for i, command := range batch.Commands {
-		// The command is copied through its encoding, because its strings may alias the log.
+// Judge implements replica.Machine. The entry holds the difference that the commands made.
+func (m *Machine) Judge(requests []*replica.Request) ([]byte, func(answer bool)) {
+	base, next := m.judged, m.judged.CloneVT()
+	results := make([]*v1.Result, len(requests))
+	for i, q := range requests {
+		// The command is copied through its encoding, because its strings may alias a large buffer.
 		var own wire.Command
-		if err := own.UnmarshalVT(wire.Encode(command)); err != nil {
+		if err := own.UnmarshalVT(wire.Encode(q.Command)); err != nil {
 			panic(err)
 		}
 		// A plan holds only for the very state that it was made for.
-		if plan := own.GetReplan(); plan == nil || plan.Version == next.Version && next.EqualVT(m.state) {
+		if plan := own.GetReplan(); plan == nil || plan.Version == next.Version && next.EqualVT(base) {
 			results[i] = change(next, &own)
 		}
 	}
-	if !next.EqualVT(m.state) {
+	m.raiseLevel(next)
+	// The entry that raises the level is of that level, so a node that was rolled back stops at it.
+	entry := facts.Entry{Level: LevelOf(next)}
+	if !next.EqualVT(base) {
 		next.Version++
-		m.state = next
-		m.host.Learn(next)
+		m.judged, entry.Record = next, wire.Encode(Diff(base, next))
 	}
-	for i, q := range requests {
-		reply := &wire.Reply{Result: results[i]}
-		if q.Command.GetSettled() == nil && q.Command.GetSighting() == nil { // their senders can wait for gossip
-			reply.Directory = m.state
+	judged := m.judged
+	return entry.Encode(), func(answer bool) {
+		m.commit(judged)
+		for i := 0; answer && i < len(requests); i++ {
+			q, reply := requests[i], &wire.Reply{Result: results[i]}
+			if c := q.Command; c.GetSettled() == nil && c.GetSighting() == nil && c.GetKnownLevel() == nil { // their senders can wait for gossip
+				reply.Directory = judged
+			}
+			q.Answer(reply)
 		}
-		q.Answer(reply)
 	}
 }
+
+// Fold implements replica.Machine.
+func (m *Machine) Fold(_ uint64, data []byte) error {
+	next, err := fold(m.state, data)
+	if err == nil {
+		m.judged = next
+		m.commit(next)
+	}
+	return err
+}
+
+func fold(d *wire.Directory, data []byte) (*wire.Directory, error) {
+	if facts.IsFormat1(data) {
+		return format1.Directory(d, data)
+	}
+	var entry facts.Entry
+	if err := entry.Decode(data); err != nil || entry.Record == nil {
+		return d, err
+	}
+	var delta wire.Delta
+	if err := delta.UnmarshalVT(entry.Record); err != nil {
+		return nil, err
+	}
+	if delta.Base != d.GetVersion() {
+		return nil, fmt.Errorf("a change to version %d of the directory, which is at %d", delta.Base, d.GetVersion())
+	}
+	return Patch(d, &delta), nil
+}
+
+// Honours implements replica.Machine. The directory grants nothing, so it needs no hold.
+func (m *Machine) Honours(uint64) bool { return true }
 
 func change(d *wire.Directory, c *wire.Command) *v1.Result {
 	switch kind := c.Kind.(type) {
@@ -190,6 +241,8 @@ func (m *Machine) Serve(q *replica.Request) {
 		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "every copy of the directory was lost")})
 	case q.Command.GetReadDirectory() != nil || q.Command.GetInspect() != nil:
 		m.replica.Read(q)
+	case q.Command.GetKnownLevel() != nil:
+		m.noteLevel(q)
 	case q.Command.GetSighting().GetStalls():
 		if id := q.Command.GetSighting().Member; m.host.Probe(id) && !slices.Contains(m.absent, id) {
 			m.absent, m.planned = append(m.absent, id), 0
@@ -209,7 +262,9 @@ func (m *Machine) Read(q *replica.Request) { q.Answer(&wire.Reply{Directory: m.s
 func (m *Machine) Saved() {}
 
 // Lead implements replica.Machine.
-func (m *Machine) Lead(uint64, *wire.Bequest) { m.planned, m.absent = 0, nil }
+func (m *Machine) Lead(uint64, *wire.Bequest) {
+	m.planned, m.absent, m.known = 0, nil, map[uint64]knownLevel{}
+}
 
 // Bequeath implements replica.Machine.
 func (m *Machine) Bequeath(time.Duration) *wire.Bequest { return nil }
@@ -235,6 +290,3 @@ func (m *Machine) Tick() {
 
 // Follow implements replica.Machine.
 func (m *Machine) Follow() {}
-
-// Annotate implements replica.Machine.
-func (m *Machine) Annotate(*wire.Batch) {}

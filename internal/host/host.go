@@ -38,6 +38,7 @@ type Config struct {
 	Join                    []string      // peer addresses
 	RepairAfter             time.Duration // 0 for the default
 	ScrubEvery, EraseWithin time.Duration // 0 for the defaults
+	Restored                bool          // the data folder was put back from a copy
 	PeerTLS                 *tls.Config
 	Log                     *slog.Logger
 }

@@ -37,7 +37,7 @@ func newLife(h *Host) (*life, error) {
 	err = storage.CatchDamage(func() (err error) {
 		l.node, err = node.New(node.Config{
 			Self: h.self(), Join: h.config.Join, RepairAfter: h.config.RepairAfter, Disk: disk, Env: l,
-			ScrubEvery: h.config.ScrubEvery, EraseWithin: h.config.EraseWithin,
+			ScrubEvery: h.config.ScrubEvery, EraseWithin: h.config.EraseWithin, Restored: h.config.Restored,
 			Rand: rand.New(rand.NewChaCha8(seed)), Log: h.config.Log,
 		}, 0, l.began.UnixMilli())
 		return err

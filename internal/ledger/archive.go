@@ -55,8 +55,28 @@ func (t *Task) mustFindStep(name string) *step {
 	return s
 }
 
+// indexLiveStep spares a big task's followers a read from the store for each fact of an attempt
+// that began long ago.
+func (t *Task) indexLiveStep(s *step) {
+	if t.history.end < smallHistoryBytes {
+		return
+	}
+	if t.liveSteps == nil {
+		t.liveSteps = map[offset]*step{}
+	}
+	t.liveSteps[s.began] = s
+}
+
 // stepOf returns the step of an attempt.
 func (t *Task) stepOf(attempt offset) *step {
+	for _, resident := range t.steps.flat {
+		if resident.value.began == attempt && attempt != 0 {
+			return resident.value
+		}
+	}
+	if s := t.liveSteps[attempt]; s != nil {
+		return s
+	}
 	var began fact
 	t.readKind(attempt, factBegan, &began)
 	return t.mustFindStep(began.name)
@@ -97,6 +117,11 @@ func (t *Task) findRepeat(s *step, k token) *claim {
 
 // claimAt returns the claim that was granted at an offset, as it is now.
 func (t *Task) claimAt(at offset) *claim {
+	for _, resident := range t.claims.flat {
+		if resident.value.at == at {
+			return resident.value
+		}
+	}
 	var granted fact
 	t.readKind(at, factGranted, &granted)
 	c := t.findClaim(granted.terms.token)

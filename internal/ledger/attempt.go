@@ -24,12 +24,12 @@ func judgeBegin(s *step, r *v1.BeginRequest) beginVerdict {
 	if s == nil {
 		return beginGranted
 	}
-	switch epoch := s.epochOf(r.AttemptId); {
+	switch place := s.placeOf(r.AttemptId); {
 	case s.done():
 		return beginDone
-	case s.runs(epoch):
+	case s.live() && place == len(s.attemptIDs):
 		return beginRepeated
-	case epoch != 0:
+	case place != 0:
 		return beginFenced
 	case r.Rank != 0 && r.Rank < s.rank:
 		return beginOutranked
@@ -39,9 +39,9 @@ func judgeBegin(s *step, r *v1.BeginRequest) beginVerdict {
 	return beginGranted
 }
 
-// epochOf returns the epoch that an attempt id was granted, or 0.
-func (s *step) epochOf(attemptID string) uint64 {
-	return uint64(slices.Index(s.attemptIDs, xxhash.Sum64String(attemptID)) + 1)
+// placeOf counts the step's attempts up to the one with that id, or is 0.
+func (s *step) placeOf(attemptID string) int {
+	return slices.Index(s.attemptIDs, xxhash.Sum64String(attemptID)) + 1
 }
 
 func (x *call) begin(r *v1.BeginRequest) *v1.Result {
@@ -51,7 +51,10 @@ func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 	s := x.findStep(r.Step)
 	switch judgeBegin(s, r) {
 	case beginFenced:
-		return x.fenced(s, s.name, s.epochOf(r.AttemptId))
+		if s.epoch != uint64(len(s.attemptIDs)) { // A restore made its epochs jump, so a place is no epoch.
+			return x.refuse(v1.Reason_REASON_FENCED, nil, "this attempt at %s/%s has ended", x.key.Name, s.name)
+		}
+		return x.fenced(s, s.name, uint64(s.placeOf(r.AttemptId)))
 	case beginOutranked:
 		return x.refuse(v1.Reason_REASON_FENCED, nil, "rank %d of %s/%s is below rank %d, which was granted",
 			r.Rank, x.key.Name, s.name, s.rank)
@@ -66,7 +69,7 @@ func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 			x.end(s, causeTakenOver, nil)
 		}
 		x.record(&fact{
-			kind: factBegan, name: s.name, epoch: s.epoch + 1,
+			kind: factBegan, name: s.name, epoch: x.nextEpoch(s),
 			attemptID: xxhash.Sum64String(r.AttemptId), leaseMs: r.LeaseMs, number: r.Rank,
 		}, s, nil)
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -45,8 +46,10 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if !s.runs(r.Attempt.Epoch) {
 		return claimFenced
 	}
-	v.token = t.mint(r.Attempt, r.ClaimId)
-	if v.claim = t.findRepeat(s, v.token); v.claim != nil {
+	tokenInFormat1 := t.hashClaim(r.Attempt, r.ClaimId)
+	v.token = t.routed(tokenInFormat1)
+	v.claim = cmp.Or(t.findRepeat(s, v.token), t.findRepeat(s, tokenInFormat1))
+	if v.claim != nil {
 		return claimRepeated
 	}
 	if s.unresolved > 0 || t.unresolved > 0 && !t.stepGate {
@@ -119,7 +122,7 @@ func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 		}
 		x.record(&fact{
 			kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: r.Amount},
-			terms: terms{token: v.token, fence: x.lastFence + 1, slot: v.slot, provider: r.Provider, budget: r.Budget},
+			terms: terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget},
 		}, s, nil)
 		v.claim = s.claims[len(s.claims)-1].resident
 	case claimExists:

@@ -65,6 +65,9 @@ func (x *call) review(r *wire.Review, actor string) *v1.Result {
 	if request := r.GetClose(); request != nil {
 		return x.close(request, actor)
 	}
+	if request := r.GetImport(); request != nil {
+		return x.importEffect(request, actor)
+	}
 	if x.closure != nil && x.tomb == nil {
 		x.unwind()
 		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due {

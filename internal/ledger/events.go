@@ -132,6 +132,8 @@ var causeWords = map[cause]string{
 	causeCancel:        "asked for a cancellation",
 	causeRefusedCommit: "was refused a commit",
 	causeClosed:        "was fenced by the close",
+	causeHeld:          "was fenced by a restore",
+	causeImported:      "imported an effect",
 }
 
 func (t *Task) showMove(f *fact, e *v1.Event) {

@@ -7,8 +7,9 @@ import "math"
 type offset uint64
 
 // formatVersion is in every task's first fact. Stored data must open in all later releases:
-// a kind's fields and the numbers in this file never change. A new field needs a new kind.
-const formatVersion = 1
+// a kind's fields and the numbers in this file never change. A new field needs a new kind, and
+// a new kind needs a new level; see package release.
+const formatVersion = 2
 
 // A history is a series of facts. Each is
 //
@@ -98,6 +99,9 @@ const (
 	causeCancel
 	causeRefusedCommit
 	causeClosed
+	_ // v1.Cause has this number for findings.
+	causeHeld
+	causeImported
 
 	causeFinding cause = 32 // Plus the finding's v1.Outcome.
 )

@@ -25,6 +25,13 @@ func (x *call) record(f *fact, s *step, c *claim) {
 		x.read(f.at, f) // Now its names are the history's.
 	}
 	x.fold(f, s, c, x.env.Observer)
+	x.noteWatch(f)
+}
+
+func (t *Task) noteWatch(f *fact) {
+	if t.env.WatchBegan != nil && f.kind == factMoved && f.status.flags.has(flagWatched) && f.cause >= causeFinding {
+		t.env.WatchBegan(t.bornMs + f.ms)
+	}
 }
 
 // keepText makes a name from the history fit to keep. A small task drops none of its history, so
@@ -38,17 +45,18 @@ func (t *Task) keepText(name string) string {
 
 const smallHistoryBytes = 64 << 10
 
-// refold applies a fact that was read back.
-func (t *Task) refold(f *fact) {
+// refold applies a fact that was read back, or that another replica recorded.
+func (t *Task) refold(f *fact, o Observer) {
 	var s *step
 	var c *claim
 	switch f.kind {
 	case factBorn, factSet, factClosed, factPassed:
 	case factBegan:
-		if f.epoch == 1 {
+		if f.epoch > 1 { // After a restore, even a step's first epoch is.
+			s = t.findStep(f.name)
+		}
+		if s == nil {
 			s = t.newStep(f.name)
-		} else {
-			s = t.mustFindStep(f.name)
 		}
 	case factMoved:
 		c = t.claimAt(f.claim)
@@ -57,7 +65,7 @@ func (t *Task) refold(f *fact) {
 			panic(corrupt("the fact at %d is by an attempt that had ended", f.at))
 		}
 	}
-	t.fold(f, s, c, nil)
+	t.fold(f, s, c, o)
 }
 
 // Except for shrink, only fold changes what a task would answer. It judges nothing, so a
@@ -73,7 +81,7 @@ func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 	}
 	switch f.kind {
 	case factBorn:
-		if f.number != formatVersion {
+		if f.number > formatVersion {
 			panic(corrupt("their format is %d, and this release reads %d", f.number, formatVersion))
 		}
 		t.bornMs, t.version = f.ms, uint8(f.number)
@@ -121,6 +129,7 @@ func (t *Task) foldBegan(f *fact, s *step, o Observer) {
 	t.attempts++
 	s.began, s.epoch, s.leaseMs, s.rank = f.at, f.epoch, f.leaseMs, max(s.rank, f.number)
 	s.attemptIDs = append(s.attemptIDs, f.attemptID)
+	t.indexLiveStep(s)
 	for i := range s.claims {
 		s.claims[i].accounted = false
 	}
@@ -132,6 +141,7 @@ func (t *Task) foldBegan(f *fact, s *step, o Observer) {
 
 func (t *Task) foldEnded(f *fact, s *step, o Observer) {
 	t.attempts--
+	delete(t.liveSteps, s.began)
 	s.began, s.seqs = 0, nil
 	if f.cause == causeFinished {
 		*s = step{name: s.name, epoch: s.epoch, result: f.at, last: f.at, pending: s.pending, unresolved: s.unresolved}

@@ -28,7 +28,7 @@ type memStore struct {
 
 func (s *memStore) Put(key, value []byte) {
 	k, v := string(key), bytes.Clone(value)
-	if k[0] != 't' && k[0] != 'u' {
+	if k[0] != 'T' && k[0] != 'u' {
 		panic("a key does not start with t or u")
 	}
 	s.puts++

@@ -55,12 +55,16 @@ func (h *history) release() { h.fetched, h.fetchedBytes = nil, 0 }
 
 // write appends a fact to the history, and sets its offset.
 func (t *Task) write(f *fact) {
-	h := &t.history
-	f.at = h.end
+	f.at = t.history.end
 	c := t.env.encoder()
 	f.code(&c)
-	head := t.env.encoded(c)
-	size := len(head) + len(f.payload)
+	t.extend(t.env.encoded(c), f.payload)
+}
+
+// extend copies whole facts, given in two parts, to the end of the history.
+func (t *Task) extend(head, payload []byte) {
+	h := &t.history
+	size := len(head) + len(payload)
 	if n := len(h.blocks) - 1; n < 0 || h.blocks[n].end() != h.end || cap(h.blocks[n].data)-len(h.blocks[n].data) < size {
 		room := firstBlockBytes
 		if h.end > 0 {
@@ -69,7 +73,7 @@ func (t *Task) write(f *fact) {
 		h.add(block{h.end, make([]byte, 0, max(size, min(room, t.env.tuning().ChunkBytes)))})
 	}
 	b := &h.blocks[len(h.blocks)-1]
-	b.data = append(append(b.data, head...), f.payload...)
+	b.data = append(append(b.data, head...), payload...)
 	h.end = b.end()
 }
 

@@ -1,13 +1,18 @@
 package ledger
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // Every key of a task is
 //
-//	't' | namespace: text | name: text | family: byte | the rest
+//	'T' | routing hash: 8 bytes | namespace: text | name: text | family: byte | the rest
 //
 // with the types of codec.go. A number in a key is 8 bytes, big-endian, so that keys sort by
-// it. Like facts, these layouts and the hashes in them never change.
+// it. Like facts, these layouts and the hashes in them never change. The routing hash is the one that
+// picks the task's partition, so any range of partitions' hashes is one range of keys.
 //
 //	family       the rest               value
 //	'h' chunk    offset                 whole facts, from that offset on
@@ -35,13 +40,36 @@ const (
 	familyMarks   family = 'm'
 )
 
-// familyKey returns the start of a family's keys, with room to append three numbers.
-func (t *Task) familyKey(f family) []byte {
-	c := codec{buf: append(make([]byte, 0, len(t.key.Namespace)+len(t.key.Name)+32), 't')}
-	c.alias(&t.key.Namespace)
-	c.alias(&t.key.Name)
-	return append(c.buf, byte(f))
+// TaskTag begins the keys of all tasks.
+const TaskTag = 'T'
+
+func routingHash(name string) uint64 { return xxhash.Sum64String(name) }
+
+// TaskPrefix returns what all keys of a task start with, with room for a family and three numbers.
+func TaskPrefix(task Key) []byte {
+	c := codec{buf: append(make([]byte, 0, len(task.Namespace)+len(task.Name)+40), TaskTag)}
+	c.buf = binary.BigEndian.AppendUint64(c.buf, routingHash(task.Name))
+	c.alias(&task.Namespace)
+	c.alias(&task.Name)
+	return c.buf
 }
+
+// ParseTaskKey returns the task that a key belongs to, if it belongs to one.
+func ParseTaskKey(key []byte) (task Key, ok bool) {
+	const nameAt = 1 + 8
+	if len(key) < nameAt || key[0] != TaskTag {
+		return task, false
+	}
+	err := CatchCorruption(func() error {
+		c := decoder(key[nameAt:])
+		c.text(&task.Namespace)
+		c.text(&task.Name)
+		return nil
+	})
+	return task, err == nil
+}
+
+func (t *Task) familyKey(f family) []byte { return append(TaskPrefix(t.key), byte(f)) }
 
 func (t *Task) numberedKey(f family, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(t.familyKey(f), n)

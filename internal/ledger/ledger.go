@@ -1,6 +1,6 @@
 // Package ledger is the protocol of docs/protocol.md as a pure state machine, one Task at
-// a time. It has no I/O, clock, randomness or goroutine, so replicas that apply the same
-// commands give the same answers.
+// a time. It has no I/O, clock, randomness or goroutine, so a simulation can replay it.
+// A leader judges each command once, with Apply, and its followers take the facts with Follow.
 //
 // The rules (attempt.go, decision.go, claim.go, outcome.go, resolve.go, budget.go, closing.go)
 // read a task's state and record facts. Only fold changes that state, one fact at a time, whether
@@ -37,7 +37,7 @@ type Writer interface {
 	Delete(key []byte)
 }
 
-// Observer hears of what a leader must time. It is called during Apply, and may call no
+// Observer hears of what a leader must time. It is called during Apply and Follow, and may call no
 // method of the task but Key.
 type Observer interface {
 	AttemptBegan(t *Task, step string, epoch uint64, leaseMs uint32)
@@ -52,6 +52,14 @@ type Env struct {
 	Store    Store
 	Observer Observer // May be nil.
 	Tuning   *Tuning  // Nil for the defaults.
+	// WatchBegan, which may be nil, hears the logged time of each finding that voids a claim by ABSENT.
+	WatchBegan func(unixMs int64)
+
+	// The rest is read only by the rules.
+
+	Level uint32 // The cluster's. A rule may record a kind of fact only from that kind's level on.
+	Floor uint64 // See hold.go. It is 0 if the partition was never held.
+	Held  bool
 
 	scratch []byte // Reused for encoding. Nothing refers to it between two encodings.
 

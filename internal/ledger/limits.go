@@ -27,10 +27,10 @@ const (
 	DefaultWaitingLimit   = 100
 	DefaultBatchSize      = 1
 	DefaultChoreTimeoutMs = 5_000
+	DefaultImportStep     = "imported"
 )
 
-// Limits on the decisions that stand in one step, all of which Begin returns. They decide
-// what a logged command does, so replicas must agree on them.
+// Limits on the decisions that stand in one step, all of which Begin returns.
 const (
 	MaxStepDecisions     = 10_000
 	MaxStepDecisionBytes = 16 << 20 // Keys and values.

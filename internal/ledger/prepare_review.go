@@ -21,6 +21,8 @@ func PrepareReview(r *wire.Review) *v1.Error {
 		if k.Close.RetentionMs > MaxRetentionMs {
 			c.fail("retention_ms", "is %d; the limit is %d", k.Close.RetentionMs, uint64(MaxRetentionMs))
 		}
+	case *wire.Review_Import:
+		c.importRequest(k.Import)
 	case *wire.Review_Describe:
 		c.name("task", k.Describe.Task)
 	case *wire.Review_History:
@@ -31,4 +33,18 @@ func PrepareReview(r *wire.Review) *v1.Error {
 		k.Waiting.Limit = min(cmp.Or(k.Waiting.Limit, DefaultWaitingLimit), MaxWaitingLimit)
 	}
 	return c.err()
+}
+
+func (c *checker) importRequest(r *v1.ImportRequest) {
+	r.Step = cmp.Or(r.Step, DefaultImportStep)
+	c.name("task", r.Task)
+	c.name("step", r.Step)
+	c.intent(r.Intent)
+	c.name("provider", r.Provider)
+	c.text("token", r.Token, MaxNameBytes)
+	c.payload("request", r.Request)
+	c.payload("receipt", r.Receipt)
+	c.text("budget", r.Budget, MaxNameBytes)
+	c.amount("amount", r.Amount)
+	c.text("note", r.Note, MaxNoteBytes)
 }

@@ -32,6 +32,13 @@ func (t *Task) Claim(token string) *v1.Claim {
 	return nil
 }
 
+// ClaimMovedFrom reports whether a fact at or past an offset has moved the claim.
+func (t *Task) ClaimMovedFrom(token string, from uint64) bool {
+	defer t.history.release()
+	c := t.findClaimByText(token)
+	return c == nil || c.last >= offset(from)
+}
+
 // ActiveClaim is Claim without the payloads, for one that makes the task Live. It reads nothing.
 func (t *Task) ActiveClaim(token string) *v1.Claim { return t.showBare(t.findClaimByText(token)) }
 

@@ -85,6 +85,9 @@ func (x *call) settle(s *wire.Settlement, actor string) *v1.Result {
 		return x.unknownToken(finding.Token)
 	}
 	to, flags := c.settled(s)
+	if x.env.Restored(c.fence) {
+		to, flags = x.settledAfterRestore(c, finding, to, flags)
+	}
 	if to != c.state || flags != c.flags {
 		f := x.move(c, to, causeFinding+cause(finding.Outcome))
 		f.status.flags = flags

@@ -43,7 +43,7 @@ func (t *Task) Load() {
 	for at := t.summarized(); at < h.end; {
 		var f fact
 		at = t.read(at, &f)
-		t.refold(&f)
+		t.refold(&f, nil)
 	}
 	h.saved = h.end
 	t.shelve()
@@ -60,7 +60,7 @@ func (t *Task) restore(record, firstChunk []byte) {
 	s.size, s.version = len(record), uint8(born.number)
 	t.totals, t.archive, t.history.end, t.attempts = s.totals, &archive{extent: s.extent}, s.end, len(s.live)
 	for _, step := range s.live {
-		t.keepStep(step)
+		t.indexLiveStep(t.keepStep(step))
 	}
 	for _, last := range s.active {
 		t.keepClaim(t.claimAsOf(last))
@@ -75,7 +75,7 @@ func (t *Task) summarized() offset {
 	return t.archive.end
 }
 
-// Save writes all that changed since the last Save. Every key starts with 't' or 'u'. Saved must
+// Save writes all that changed since the last Save. Every key starts with 'T' or 'u'. Saved must
 // be called before the next Save.
 func (t *Task) Save(w Writer) {
 	if t.Purging() {

@@ -28,10 +28,11 @@ type Task struct {
 	upkeepMs int64      // Under which the store lists it for upkeep, or 0.
 
 	residents
-	effects  []offset // The facts of the newest effects, up to lastEffect.
-	attempts int      // Live ones.
-	facts    int      // Since the last summary.
-	shelf    []shelved
+	effects   []offset // The facts of the newest effects, up to lastEffect.
+	attempts  int      // Live ones.
+	facts     int      // Since the last summary.
+	shelf     []shelved
+	liveSteps map[offset]*step // By their attempts. Only those that began once the task was big.
 
 	room room
 }
@@ -122,10 +123,10 @@ type call struct {
 	finished bool // A step did.
 }
 
-// Apply performs a prepared writing operation, an Expiry, a Settlement, a close or an upkeep.
+// Apply judges a prepared writing operation, an Expiry, a Settlement, an import, a close or an upkeep.
 // The last two succeed with an empty Result. Apply keeps no reference into cmd. The caller
-// has checked an Expiry's term, and that a Claim's provider exists. An Expiry is answered like
-// a Release, and a Settlement like a Settle of one finding.
+// has checked that a Claim's provider exists. An Expiry is answered like a Release, an import
+// like a Resolve, and a Settlement like a Settle of one finding.
 func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	defer t.history.release()
 	before := t.history.end

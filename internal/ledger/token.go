@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/base32"
+	"encoding/binary"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -15,9 +16,9 @@ type token [13]byte
 
 var tokenEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
 
-// mint derives a claim's token from all that names it. A repeated Claim is recognized by
-// its token, so the derivation must never change.
-func (t *Task) mint(a *v1.Attempt, claimID string) token {
+// hashClaim derives a token from all that names a claim. A repeated Claim is recognized by its
+// token, so the derivation must never change. Format 1 used the result as it is.
+func (t *Task) hashClaim(a *v1.Attempt, claimID string) token {
 	c := t.env.encoder()
 	for _, name := range [...]string{t.env.Cluster, t.key.Namespace, t.key.Name, a.Step, claimID} {
 		c.alias(&name)
@@ -26,6 +27,19 @@ func (t *Task) mint(a *v1.Attempt, claimID string) token {
 	hash := sha256.Sum256(t.env.encoded(c))
 	hash[len(token{})-1] &= 0xf0
 	return token(hash[:])
+}
+
+// routeBits of a token, its last six characters, are the top of its task's routing hash. So a
+// token alone leads to its partition, and to a few keys there, without an index.
+const routeBits = 30
+
+// routed puts the task's route in a token.
+func (t *Task) routed(k token) token {
+	const padding = 4
+	tail := k[len(k)-8:]
+	random := binary.BigEndian.Uint64(tail) >> (routeBits + padding) << (routeBits + padding)
+	binary.BigEndian.PutUint64(tail, random|routingHash(t.key.Name)>>(64-routeBits)<<padding)
+	return k
 }
 
 func (k token) text() [tokenLength]byte {

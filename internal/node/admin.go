@@ -31,6 +31,8 @@ func (n *Node) serveOwn(c *Call) (taken bool) {
 		c.finish(&wire.Reply{Routes: n.routes()})
 	case *wire.Command_Inspect:
 		n.inspect(c)
+	case *wire.Command_ReleaseHold:
+		n.releaseHold(c, kind.ReleaseHold)
 	case *wire.Command_Vouch:
 		n.vouch(c, kind.Vouch)
 	default:
@@ -86,6 +88,6 @@ func (n *Node) vouch(c *Call, request *v1.VouchRequest) {
 
 func (n *Node) risk(r *replica.Replica) string {
 	return fmt.Sprintf("%s waits for %s. If this disk is old or empty, acknowledged writes that no running replica holds "+
-		"are lost for good, and their effects can be made a second time",
+		"are lost for good, and their effects can be made a second time. So a partition is then held, until intentledger release-hold",
 		directory.GroupName(r.Group()), r.WaitsFor(n.dir.Name))
 }

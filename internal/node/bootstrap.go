@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -47,6 +48,7 @@ type bootstrap struct {
 type acquaintance struct {
 	member   *v1.Member
 	run      uint64
+	level    uint32
 	heardAt  time.Duration
 	surveyed bool // it has named its own acquaintances in this survey
 	inside   bool // it has spoken as a member, and will answer a greeting with the directory
@@ -98,7 +100,7 @@ func (n *Node) tickBootstrap() {
 		case !joins && n.now-a.heardAt > 2*metFor:
 			delete(n.met, addr)
 		case joins || surveys || a.inside:
-			n.post(addr, &wire.Envelope{Greeting: &wire.Greeting{Self: n.Self, Dialed: addr, Joins: joins, Surveys: surveys}})
+			n.post(addr, &wire.Envelope{Greeting: &wire.Greeting{Self: n.Self, Dialed: addr, Joins: joins, Surveys: surveys, Level: n.Level}})
 		}
 	}
 }
@@ -120,7 +122,7 @@ func (n *Node) survey() {
 func (n *Node) receiveOutside(from string, e *wire.Envelope) {
 	switch g := e.Greeting; {
 	case n.adopting:
-	case e.Directory != nil && n.outdated(e.Directory):
+	case e.Directory != nil && (n.outdated(e.Directory) || !n.knows(directory.LevelOf(e.Directory))):
 	case e.Directory != nil:
 		if m := directory.NewMap(e.Directory).Named(n.Self.Name); m.GetPeerAddr() == n.Self.PeerAddr {
 			n.adopt(e.Directory, m.Id)
@@ -138,7 +140,7 @@ func (n *Node) receiveOutside(from string, e *wire.Envelope) {
 		}
 	case g.Answers == "":
 		n.heard(from, e)
-		reply := &wire.Greeting{Self: n.Self, Answers: g.Dialed, Surveys: g.Surveys}
+		reply := &wire.Greeting{Self: n.Self, Answers: g.Dialed, Surveys: g.Surveys, Level: n.Level}
 		if g.Surveys {
 			for _, a := range n.acquaintances() {
 				reply.Met = append(reply.Met, a.member.PeerAddr)
@@ -165,7 +167,7 @@ func (n *Node) outdated(d *wire.Directory) bool {
 
 func (n *Node) heard(addr string, e *wire.Envelope) {
 	a, g := n.meet(addr), e.Greeting
-	*a = acquaintance{member: g.Self, run: e.Run, heardAt: n.now, surveyed: a.surveyed || g.Surveys && g.Answers != ""}
+	*a = acquaintance{member: g.Self, run: e.Run, level: g.Level, heardAt: n.now, surveyed: a.surveyed || g.Surveys && g.Answers != ""}
 }
 
 // adopt stores the directory, and then enters its cluster. The node's own record is
@@ -218,20 +220,21 @@ func (n *Node) create(c *Call, request *v1.InitRequest) {
 		c.fail(connect.CodeUnavailable, "nodes are still meeting")
 		return
 	}
-	members, runs := []*v1.Member{n.Self.CloneVT()}, []uint64{n.run}
+	members, runs, level := []*v1.Member{n.Self.CloneVT()}, []uint64{n.run}, n.Level
 	for _, a := range n.acquaintances() {
 		if slices.ContainsFunc(members, func(m *v1.Member) bool { return m.Name == a.member.Name }) {
 			c.fail(connect.CodeFailedPrecondition, "two nodes are named %q", a.member.Name)
 			return
 		}
-		members, runs = append(members, a.member.CloneVT()), append(runs, a.run)
+		members, runs, level = append(members, a.member.CloneVT()), append(runs, a.run), min(level, a.level)
 	}
 	if len(members) < int(replicas) {
 		c.fail(connect.CodeFailedPrecondition, "%d replicas need as many nodes, and only %d have met; start the others with --join", replicas, len(members))
 		return
 	}
 	d := directory.Create(fmt.Sprintf("%016x%016x", n.Rand.Uint64(), n.Rand.Uint64()), members, int(request.Partitions), int(replicas))
-	d.Founders = runs
+	d.Founders, d.RestoredFrom = runs, strings.Clone(request.Restore)
+	d.Level, d.FoundingLevel = level, level
 	c.deadline = n.now + initWithin
 	n.initCall = c
 	n.initReply = &v1.InitResponse{Cluster: d.Cluster, Members: d.Members, Partitions: uint32(len(d.Placements) - 1), Warnings: directory.NewMap(d).Warnings()}

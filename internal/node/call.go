@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -65,7 +66,11 @@ func (n *Node) Submit(c *Call) {
 }
 
 func (n *Node) route(c *Call) {
-	if n.serveOwn(c) {
+	if n.serveOwn(c) || n.refuseAboveLevel(c, n.level()) {
+		return
+	}
+	if r := c.Command.GetRestore(); r != nil {
+		n.restore(c, r)
 		return
 	}
 	if r := c.Command.GetReview(); r != nil {
@@ -161,7 +166,7 @@ func provider(c *wire.Command) (chores.Provider, bool) {
 	case *v1.Op_PollChores:
 		p.Name = request.PollChores.Provider
 	case nil:
-		p.Name = c.GetAnnouncement().GetProvider()
+		p.Name = cmp.Or(c.GetAnnouncement().GetProvider(), c.GetReview().GetImport().GetProvider())
 	}
 	return p, p.Name != ""
 }

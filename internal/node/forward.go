@@ -131,6 +131,10 @@ func (n *Node) receiveForward(from *peer, key inboundKey, f *wire.Forward) {
 	c := &Call{Command: f.Command, origin: from, key: key}
 	from.inbound[key] = c
 	n.prepare(c, f.WaitMs)
+	// The sender has tested the cluster's level, of which it may know more than this node.
+	if n.refuseAboveLevel(c, n.Level) {
+		return
+	}
 	if f.Group == nil {
 		if !n.serveOwn(c) {
 			c.fail(connect.CodeUnimplemented, "this node does not know that command")

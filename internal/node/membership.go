@@ -99,7 +99,7 @@ func (n *Node) place(trust replica.Trust) {
 // learn takes a version of the directory, from wherever it came.
 func (n *Node) learn(d *wire.Directory) {
 	old := n.dir.Directory
-	if d.Cluster != old.Cluster || d.Version <= old.Version {
+	if d.Cluster != old.Cluster || d.Version <= old.Version || !n.knows(directory.LevelOf(d)) {
 		return
 	}
 	// Through a delta, so that the versions kept share their memory.
@@ -152,6 +152,9 @@ func (n *Node) welcome(from string, g *wire.Greeting) {
 	self := g.GetSelf()
 	if !g.GetJoins() || self.GetPeerAddr() != from || n.joining[self.Name] || directory.CheckNewcomer(n.dir.Directory, self) != nil {
 		return
+	}
+	if g.Level < directory.LevelOf(n.dir.Directory) {
+		return // It stops once it sees the directory.
 	}
 	n.joining[self.Name] = true
 	n.route(n.newCall(&wire.Command{Kind: &wire.Command_Join{Join: self}}, func(*wire.Reply) { delete(n.joining, self.Name) }))

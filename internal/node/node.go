@@ -20,6 +20,8 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/directory"
 	"intentledger/internal/ledger"
+	"intentledger/internal/partition"
+	"intentledger/internal/release"
 	"intentledger/internal/replica"
 	"intentledger/internal/storage"
 	"intentledger/internal/tally"
@@ -66,10 +68,15 @@ type Config struct {
 	RepairAfter time.Duration
 	// ScrubEvery is how often all files are read. A tombstoned task's payloads are in no file after EraseWithin.
 	ScrubEvery, EraseWithin time.Duration
-	Disk                    *storage.Disk
-	Env                     Env
-	Rand                    *rand.Rand
-	Log                     *slog.Logger
+	// Restored says that the disk was put back from a copy, so its partitions must be held.
+	Restored bool
+	// Level is the highest that the node knows. Only a simulation sets it, or Probe.
+	Level uint32
+	Probe partition.Probe
+	Disk  *storage.Disk
+	Env   Env
+	Rand  *rand.Rand
+	Log   *slog.Logger
 	Tuning
 }
 
@@ -99,6 +106,7 @@ type Node struct {
 
 	applier
 	membership
+	levels
 	loads
 	disk
 	scrub   scrub
@@ -127,6 +135,7 @@ type group struct {
 func New(c Config, now time.Duration, unixMs int64) (*Node, error) {
 	c.IdleBytes, c.RepairAfter = cmp.Or(c.IdleBytes, defaultIdleBytes), cmp.Or(c.RepairAfter, DefaultRepairAfter)
 	c.ScrubEvery, c.EraseWithin = cmp.Or(c.ScrubEvery, DefaultScrubEvery), cmp.Or(c.EraseWithin, DefaultEraseWithin)
+	c.Level = cmp.Or(c.Level, release.Level)
 	n := &Node{Config: c, run: c.Rand.Uint64(), lastPass: now, unixMs: unixMs}
 	n.byID, n.forwarded, n.met = map[uint64]*peer{}, map[uint64]*Call{}, map[string]*acquaintance{}
 	n.joining = map[string]bool{}
@@ -144,6 +153,12 @@ func New(c Config, now time.Duration, unixMs int64) (*Node, error) {
 	trust := replica.Unknown
 	if c.Disk.Log.Witnessed() {
 		trust = replica.Witnessed
+	}
+	if c.Restored {
+		trust = replica.Restored
+	}
+	if level := directory.LevelOf(d); level > c.Level {
+		return nil, n.unknownLevel(level)
 	}
 	n.enter(d, id, trust)
 	return n, nil
@@ -202,6 +217,7 @@ func (n *Node) tick() {
 	n.tickScrub()
 	n.tickErasure()
 	n.tickMembership()
+	n.tickLevel()
 	n.tickInit()
 }
 

@@ -25,7 +25,7 @@ func (n *Node) open(id uint32, trust replica.Trust) {
 		if id == directory.Group {
 			return directory.NewMachine(r, store, directoryHost{replicaHost{n}})
 		}
-		return partition.New(n.dir.Cluster, r, store, n.Ledger, partitionHost{replicaHost{n}})
+		return partition.New(n.dir.Cluster, r, store, n.Ledger, n.Probe, partitionHost{replicaHost{n}})
 	})
 	n.groups[id].replica = r
 	n.replicas = append(n.replicas, r)
@@ -138,6 +138,10 @@ type partitionHost struct{ replicaHost }
 func (h partitionHost) IdleBytes(more int) int {
 	return h.n.IdleBytes/max(len(h.n.replicas), 1) + more*(h.n.IdleBytes/idleTasks)
 }
+
+func (h partitionHost) MadeForRestore() bool { return h.n.dir.RestoredFrom != "" }
+
+func (h partitionHost) Holds(group uint32, task string) bool { return h.n.dir.Partition(task) == group }
 
 func (h partitionHost) Settings(p chores.Provider) *v1.SetProviderRequest { return h.n.dir.Settings(p) }
 

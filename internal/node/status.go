@@ -26,7 +26,7 @@ func inspection() *wire.Command {
 // inspect describes this node's replicas. A leader counts as serving only once a majority
 // has confirmed it, as for any read.
 func (n *Node) inspect(c *Call) {
-	status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{{Version: release.Version(), Level: release.Level, Scrub: n.scrubStatus()}}}
+	status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{{Version: release.Version(), Level: n.Level, Scrub: n.scrubStatus()}}}
 	for _, p := range n.all {
 		if p.neighbour {
 			status.Nodes[0].Peers++
@@ -42,7 +42,7 @@ func (n *Node) inspect(c *Call) {
 		}
 		part := n.part(all, inspection(), func(reply *wire.Reply) {
 			entry.Serving = reply.Result.GetError() == nil
-			addLeadersView(status, own, reply)
+			addLeadersView(status, entry, own, reply)
 		})
 		part.group, part.deadline = &n.groups[r.Group()], 0 // so a bounce ends it
 		r.Serve(&part.request)
@@ -60,7 +60,7 @@ func (n *Node) status(c *Call) {
 		c.finish(&wire.Reply{Status: status})
 		return
 	}
-	status := &v1.StatusResponse{Cluster: n.dir.Cluster, Warnings: n.dir.Warnings()}
+	status := &v1.StatusResponse{Cluster: n.dir.Cluster, Level: n.level(), Warnings: n.dir.Warnings()}
 	groups := make([]*v1.PartitionStatus, n.dir.Groups())
 	for id := range n.dir.Groups() {
 		groups[id] = &v1.PartitionStatus{Partition: id}
@@ -75,6 +75,8 @@ func (n *Node) status(c *Call) {
 	all := newGather(func() {
 		n.confirmLeaders(status, groups, func() {
 			tidy(status, groups)
+			warnOfHold(status)
+			warnOfLevels(status)
 			c.finish(&wire.Reply{Status: status})
 		})
 	})
@@ -109,7 +111,7 @@ func mergeReplica(into, from *v1.PartitionStatus) {
 		into.Replicas[i] = own
 	}
 	if from.Serving && own.Term > replicaAt(into, into.Leader).GetTerm() {
-		into.Serving, into.Leader = true, own.Node
+		into.Serving, into.Leader, into.Hold = true, own.Node, from.Hold
 	}
 }
 
@@ -129,7 +131,7 @@ func (n *Node) confirmLeaders(status *v1.StatusResponse, groups []*v1.PartitionS
 			if p.Serving, p.Leader = true, g.hint; g.replica != nil && g.replica.Serving() {
 				p.Leader = n.id
 			}
-			addLeadersView(status, replicaAt(p, p.Leader), reply)
+			addLeadersView(status, p, replicaAt(p, p.Leader), reply)
 		})
 		part.group, part.deadline = g, n.now+confirmWithin
 		n.dispatch(part)
@@ -138,9 +140,12 @@ func (n *Node) confirmLeaders(status *v1.StatusResponse, groups []*v1.PartitionS
 }
 
 // addLeadersView adds what only a leader knows. own may be nil.
-func addLeadersView(status *v1.StatusResponse, own *v1.ReplicaStatus, reply *wire.Reply) {
-	if led := reply.Status.GetPartitions(); len(led) > 0 && own != nil {
-		own.LiveAttempts = led[0].Replicas[0].LiveAttempts
+func addLeadersView(status *v1.StatusResponse, p *v1.PartitionStatus, own *v1.ReplicaStatus, reply *wire.Reply) {
+	for _, led := range reply.Status.GetPartitions() {
+		p.Hold = led.Hold
+		if own != nil {
+			own.LiveAttempts = led.Replicas[0].LiveAttempts
+		}
 	}
 	status.Providers = append(status.Providers, reply.Status.GetProviders()...)
 }

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 	"unsafe"
@@ -39,9 +40,12 @@ type entry struct {
 	sameHash  *entry
 	lease     *lease // of one of its attempts; see leadership.findLease
 	idleBytes int    // its part of the cache's, or 0 while it is busy
-	dirty     bool
-	listed    bool // as live, in the store
-	stirred   bool // the leader has yet to look at its parked requests
+	// On a leader: how many of its changes are not committed, and where the history ends without them.
+	uncommitted  int
+	committedEnd uint64
+	dirty        bool
+	listed       bool // as live, in the store
+	stirred      bool // the leader has yet to look at its parked requests
 }
 
 const (
@@ -69,10 +73,32 @@ func (c *cache) load() {
 		return true
 	})
 	for _, key := range live {
-		e := c.open(key, false)
-		e.listed = true
-		c.busy.Push(e)
+		c.openLive(key)
 	}
+}
+
+// forget reads again the tasks that differ from the store, whose index of live tasks says which
+// of them must stay in memory.
+func (c *cache) forget() {
+	unsaved := slices.Concat(c.saving, c.dirty)
+	c.saving, c.dirty = nil, nil
+	for _, old := range unsaved {
+		key := old.task.Key()
+		if c.find(key) != old {
+			continue // It was in both lists.
+		}
+		c.busy.Remove(old)
+		c.remove(old)
+		if c.env.Store.Get(liveKey(key)) != nil {
+			c.openLive(key)
+		}
+	}
+}
+
+func (c *cache) openLive(key ledger.Key) {
+	e := c.open(key, false)
+	e.listed = true
+	c.busy.Push(e)
 }
 
 // open copies the key.

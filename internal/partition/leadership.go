@@ -19,6 +19,8 @@ type leadership struct {
 	// leadership of the partition.
 	reign uint64
 
+	judging *judgement // during Judge
+
 	leases
 
 	waiting  map[ledger.Key][]*waiter
@@ -54,14 +56,18 @@ func (l *leadership) Settings(p chores.Provider) *v1.SetProviderRequest { return
 
 // Claim implements chores.Source.
 func (l *leadership) Claim(task ledger.Key, token string) *v1.Claim {
-	return l.tasks.get(task).task.Claim(token)
+	c := l.tasks.get(task).task.Claim(token)
+	if c != nil && c.State != v1.ClaimState_CLAIM_STATE_CANCELLING && l.tasks.env.Restored(c.Fence) {
+		// Every SDK takes the key of so old a claim for forgotten, and does not repeat the call.
+		c.ClaimedAtMs = 0
+	}
+	return c
 }
 
-// ClaimMoved implements ledger.Observer.
-func (l *leadership) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
-	now := l.host.Now()
-	l.tracker.Moved(now, l.voids.unixMs(now, c.MovedAtMs, l.host.UnixMs()), t.Key(), c)
-	l.stuck.moved(now, t, c)
+// Moving implements chores.Source.
+func (l *leadership) Moving(task ledger.Key, token string) bool {
+	e := l.tasks.get(task)
+	return e.uncommitted > 0 && e.task.ClaimMovedFrom(token, e.committedEnd)
 }
 
 // queue returns the chores of a provider that the node has checked to exist.
@@ -129,6 +135,7 @@ func (l *leadership) tickChores(now time.Duration) {
 func (l *leadership) status() *v1.StatusResponse {
 	status := &v1.StatusResponse{Partitions: []*v1.PartitionStatus{{
 		Replicas: []*v1.ReplicaStatus{{LiveAttempts: uint64(l.liveAttempts)}},
+		Hold:     l.shownHold(),
 	}}}
 	for _, p := range l.providers {
 		if queued, out, limit := l.queues[p].Status(); queued+out > 0 {

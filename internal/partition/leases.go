@@ -54,8 +54,7 @@ func (l *leadership) findLease(key leaseKey) *lease {
 	return l.moreLeases[key]
 }
 
-// AttemptBegan implements ledger.Observer.
-func (l *leadership) AttemptBegan(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
+func (l *leadership) startLease(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
 	e, length := t.Keeper.(*entry), time.Duration(leaseMs)*time.Millisecond
 	granted := &lease{leaseKey: leaseKey{e, step, epoch}, reign: l.reign, length: length, until: l.host.Now() + length}
 	if l.liveAttempts++; l.ownLease(e) == nil {
@@ -72,8 +71,7 @@ func (l *leadership) watchLease(held *lease) {
 	*slot = append(*slot, held)
 }
 
-// AttemptEnded implements ledger.Observer.
-func (l *leadership) AttemptEnded(t *ledger.Task, step string, epoch uint64) {
+func (l *leadership) endLease(t *ledger.Task, step string, epoch uint64) {
 	key := leaseKey{t.Keeper.(*entry), step, epoch}
 	held := l.findLease(key)
 	if l.liveAttempts--; held == key.entry.lease {
@@ -137,7 +135,7 @@ func (l *leadership) expire(held *lease) {
 	held.expired = true
 	l.host.LeaseExpired()
 	key := held.entry.task.Key()
-	expiry := &wire.Expiry{Attempt: &v1.Attempt{Task: key.Name, Step: held.step, Epoch: held.epoch}, Term: l.term}
+	expiry := &wire.Expiry{Attempt: &v1.Attempt{Task: key.Name, Step: held.step, Epoch: held.epoch}}
 	l.replica.Propose(&replica.Request{
 		Command: &wire.Command{Namespace: key.Namespace, Kind: &wire.Command_Expiry{Expiry: expiry}},
 	})

@@ -1,12 +1,16 @@
-// Package partition is the replicated state of one range of tasks. Every replica runs the
-// ledger. The leader also keeps what is never logged: leases, parked requests and chores.
+// Package partition is the replicated state of one range of tasks. The leader judges commands by
+// the ledger's rules, and the followers fold the facts that it logs. The leader also keeps what is never logged: leases, parked requests and chores.
 package partition
 
 import (
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/chores"
+	"intentledger/internal/facts"
+	"intentledger/internal/format1"
 	"intentledger/internal/ledger"
 	"intentledger/internal/replica"
 	"intentledger/internal/storage"
@@ -26,6 +30,12 @@ type Host interface {
 	IdleBytes(more int) int
 	// LeaseExpired reports that a lease ran out at this leader.
 	LeaseExpired()
+	// Level is the cluster's.
+	Level() uint32
+	// MadeForRestore reports whether the cluster began as the target of a restore.
+	MadeForRestore() bool
+	// Holds reports whether a task belongs to a partition.
+	Holds(partition uint32, task string) bool
 }
 
 // wideTask is how many live attempts make a task one that could crowd others out.
@@ -37,21 +47,43 @@ type Partition struct {
 	replica *replica.Replica
 	tasks   cache
 	voids   voids
-	lead    *leadership // nil on a follower
+	holds
+	lead  *leadership // nil on a follower
+	probe Probe       // nil outside a simulation
+
+	decoded facts.Entry    // reused by Fold
+	format1 *format1.Judge // nil once the log holds facts
 }
 
 // New returns the machine of a replica whose records are in store.
-func New(cluster string, r *replica.Replica, store ledger.Store, tuning *ledger.Tuning, host Host) *Partition {
-	p := &Partition{host: host, replica: r}
-	p.tasks.env = &ledger.Env{Cluster: cluster, Store: store, Tuning: tuning}
+func New(cluster string, r *replica.Replica, store ledger.Store, tuning *ledger.Tuning, probe Probe, host Host) *Partition {
+	p := &Partition{host: host, replica: r, probe: probe}
+	p.tasks.env = &ledger.Env{
+		Cluster: cluster, Store: store, Tuning: tuning,
+		WatchBegan: func(unixMs int64) { p.voids.note(host.Now(), unixMs) },
+	}
 	return p
 }
 
 // Load implements replica.Machine.
-func (p *Partition) Load() { p.tasks.load() }
+func (p *Partition) Load() {
+	p.format1 = nil
+	p.loadHold()
+	p.tasks.load()
+}
+
+// Forget implements replica.Machine.
+func (p *Partition) Forget() {
+	p.format1 = nil
+	p.loadHold()
+	p.tasks.forget()
+}
 
 // Save implements replica.Machine.
-func (p *Partition) Save(b *storage.Batch) { p.tasks.save(b) }
+func (p *Partition) Save(b *storage.Batch) {
+	p.saveHold(b)
+	p.tasks.save(b)
+}
 
 // Saved implements replica.Machine.
 func (p *Partition) Saved() {
@@ -90,77 +122,12 @@ func taskKey(c *wire.Command) ledger.Key {
 	return ledger.Key{Namespace: c.Namespace, Name: Task(c)}
 }
 
-// Annotate implements replica.Machine.
-func (p *Partition) Annotate(batch *wire.Batch) {
-	batch.NewAsOf = p.replica.Applied().Index
-	for i, c := range batch.Commands {
-		if op := c.GetOp(); (op.GetBegin() != nil || op.GetSetTask() != nil) && p.tasks.get(taskKey(c)).task.Empty() {
-			batch.NewTasks = append(batch.NewTasks, uint32(i))
-		}
-	}
-}
-
-// Apply implements replica.Machine.
-func (p *Partition) Apply(term uint64, batch *wire.Batch, requests []*replica.Request) {
-	// A replica that has saved no further than the leader had applied has nothing of a new task
-	// in its store either. Whatever came since is still in its memory.
-	newTasks := batch.NewTasks
-	if batch.NewAsOf < p.replica.Checkpointed() {
-		newTasks = nil
-	}
-	for i, command := range batch.Commands {
-		if i%warmAtOnce == 0 {
-			warm(&p.tasks.index, batch.Commands[i:], taskKey, func(e *entry) byte { return e.task.Warm() })
-		}
-		unstored := len(newTasks) > 0 && int(newTasks[0]) == i
-		if unstored {
-			newTasks = newTasks[1:]
-		}
-		if expiry := command.GetExpiry(); expiry != nil && expiry.Term != term {
-			continue // its leader was deposed, and the next gave the lease a new term
-		}
-		answer := requests != nil && requests[i].Owner != nil
-		e := p.tasks.fetch(taskKey(command), unstored)
-		outcome := e.task.Apply(command, batch.UnixMs, answer)
-		if outcome.Changed {
-			p.tasks.changed(e)
-			if command.GetSettlement().GetFinding().GetOutcome() == v1.Outcome_OUTCOME_ABSENT {
-				p.voids.note(p.host.Now(), batch.UnixMs)
-			}
-		}
-		if e.task.Closed() {
-			p.keepUp(e, outcome)
-		}
-		if p.lead == nil {
-			continue
-		}
-		if outcome.Changed {
-			p.lead.changed(e)
-		} else if repeated := outcome.Result.GetBegin().GetAttempt(); repeated != nil {
-			// The first answer was lost, so the client starts renewing only now.
-			p.lead.renew(command.Namespace, &v1.RenewRequest{Attempts: []*v1.Attempt{repeated}})
-		}
-		if settlement := command.GetSettlement(); settlement != nil {
-			p.lead.tracker.Found(p.host.Now(), e.task.Key(), settlement.Finding)
-			p.lead.stuck.found(&e.task, settlement.Finding)
-		}
-		switch {
-		case !answer:
-		case outcome.Blocked && p.host.Now() < requests[i].WaitUntil:
-			p.lead.park(e, requests[i])
-		case command.GetReview() != nil:
-			requests[i].Answer(&wire.Reply{Result: outcome.Result, Review: &wire.ReviewReply{Task: e.task.Describe()}})
-		default:
-			requests[i].Answer(&wire.Reply{Result: outcome.Result, Unchanged: !outcome.Changed})
-		}
-	}
-	if p.lead != nil {
-		p.lead.wake()
-	}
-}
-
 // Serve implements replica.Machine.
 func (p *Partition) Serve(q *replica.Request) {
+	if c := q.Command; p.restoring() && c.GetRestore() == nil && c.GetInspect() == nil {
+		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "the ledger is being restored from a backup")})
+		return
+	}
 	switch kind := q.Command.Kind.(type) {
 	case *wire.Command_Announcement:
 		queue := p.lead.queue(q.Command.Namespace, kind.Announcement.Provider)
@@ -210,16 +177,25 @@ func (p *Partition) Repeats(c *wire.Command) bool {
 func (p *Partition) Read(q *replica.Request) {
 	switch op := q.Command.GetOp(); {
 	case q.Command.GetReview() != nil:
-		q.Answer(p.readReview(q.Command))
+		p.answerRead(q, p.readReview(q.Command))
 	case q.Command.GetBackup() != nil:
 		p.readBackup(q)
 	case op == nil:
-		q.Answer(&wire.Reply{Status: p.lead.status()})
+		q.Answer(&wire.Reply{Status: p.lead.status(), HoldFloor: p.committedHold.Floor})
 	case op.GetRenew() != nil:
 		q.Answer(renewed(p.lead.renew(q.Command.Namespace, op.GetRenew())))
 	default:
-		q.Answer(&wire.Reply{Result: p.tasks.get(taskKey(q.Command)).task.Read(op)})
+		p.answerRead(q, &wire.Reply{Result: p.tasks.get(taskKey(q.Command)).task.Read(op)})
 	}
+}
+
+// answerRead holds back a reply that may show what is not committed yet.
+func (p *Partition) answerRead(q *replica.Request, reply *wire.Reply) {
+	if e := p.tasks.find(taskKey(q.Command)); e != nil && e.uncommitted == 0 {
+		q.Answer(reply)
+		return
+	}
+	p.replica.AnswerOnceCommitted(q, reply)
 }
 
 func renewed(response *v1.RenewResponse) *wire.Reply {
@@ -230,6 +206,9 @@ func renewed(response *v1.RenewResponse) *wire.Reply {
 func (p *Partition) Lead(term uint64, inherited *wire.Bequest) {
 	p.lead = newLeadership(p, term)
 	p.lead.inherit(inherited)
+	if p.restoring() {
+		return // Its tasks are not whole yet, so they get no leases or chores.
+	}
 	p.tasks.env.Observer = p.lead
 	for e := range p.tasks.busy.All() {
 		e.task.Replay(p.lead)
@@ -250,11 +229,15 @@ func (p *Partition) Follow() {
 // Tick implements replica.Machine.
 func (p *Partition) Tick() {
 	now := p.host.Now()
+	p.tickHold()
+	p.evict()
+	if p.restoring() || p.holdChanging() {
+		return
+	}
 	p.lead.expireLeases(now)
 	p.lead.expireWaits(now)
 	p.lead.tickChores(now)
 	p.lead.sweepClosed(now)
-	p.evict()
 }
 
 // Resumed gives every lease a full term: the node was paused, and heard no renewals.

@@ -9,7 +9,7 @@ import (
 )
 
 func (p *Partition) serveReview(q *replica.Request) {
-	if q.Command.GetReview().GetClose() != nil {
+	if r := q.Command.GetReview(); r.GetClose() != nil || r.GetImport() != nil {
 		p.replica.Propose(q)
 	} else {
 		p.replica.Read(q)
@@ -29,13 +29,10 @@ func (p *Partition) readReview(c *wire.Command) *wire.Reply {
 	return &wire.Reply{Review: &wire.ReviewReply{Task: task.Describe()}}
 }
 
-// keepUp follows each Apply to a closed task.
-func (p *Partition) keepUp(e *entry, outcome ledger.Outcome) {
-	if e.task.Purging() {
-		p.tasks.changed(e) // It may have been loaded with dead records still to delete.
-	}
-	if p.lead != nil && outcome.Changed && e.task.Stalled() {
-		p.lead.proposeUpkeep(e.task.Key())
+// continueClosing follows each committed change, so that a long cancellation takes one turn in a round.
+func (l *leadership) continueClosing(e *entry) {
+	if e.task.Stalled() {
+		l.proposeUpkeep(e.task.Key())
 	}
 }
 

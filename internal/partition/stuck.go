@@ -111,7 +111,9 @@ func (l *leadership) showStuck(now time.Duration, c *stuckClaim) *wire.Waiter {
 	w := &wire.Waiter{
 		Claim:  &v1.WaitingClaim{Claim: c.task.ActiveClaim(c.token), SinceMs: c.sinceMs, LastOutcome: c.last},
 		Closed: c.task.Closed(),
+		Held:   l.tasks.env.Held,
 	}
+	w.Restored = l.tasks.env.Restored(w.Claim.Claim.Fence)
 	if s := l.host.Settings(c.listNames()[1]); s != nil && s.LateCallBoundMs != nil {
 		w.BoundMs = s.LateCallBoundMs
 		w.BoundLeftMs = uint32(max(int64(*w.BoundMs)-(now-c.learntAt).Milliseconds(), 0))

@@ -18,13 +18,11 @@ const (
 type checkpoint struct {
 	checkpointAt time.Duration
 	unsaved      int // bytes of the entries applied since the last
-	saving       bool
-	// The indexes that the store is on its way to, shows, and has on disk.
-	saveBegan, saved, durable uint64
+	// A checkpoint is under way from the machine's Save to its Saved, and on the lane for the last part.
+	saving, writing bool
+	// The indexes that the store shows, and has on disk.
+	saved, durable uint64
 }
-
-// Checkpointed is an index beyond which the store shows nothing.
-func (r *Replica) Checkpointed() uint64 { return max(r.saved, r.saveBegan) }
 
 // Dispensable is the index up to which the log is no longer needed.
 func (r *Replica) Dispensable() uint64 { return min(r.durable, r.pinnedIndex()) }
@@ -42,15 +40,29 @@ func (r *Replica) AwaitFlush() func() {
 func (r *Replica) tickCheckpoint(now time.Duration) {
 	// A newcomer waits for a snapshot that shows it as a member.
 	due := now >= r.checkpointAt || r.unsaved >= checkpointBytes || r.saved < r.config.Index
-	if !due || r.saving || r.saved == r.applied.Index {
+	if !due || r.saving || r.stale || r.saved == r.applied.Index {
 		return
 	}
 	r.checkpointAt, r.unsaved = now+r.jitter(r.tuning.CheckpointEvery), 0
-	r.saving, r.saveBegan = true, r.applied.Index
-	batch, mark := r.state.NewBatch(), storage.Mark{Point: r.applied, Config: wire.Encode(r.config)}
+	r.saving = true
+	batch := r.state.NewBatch()
 	r.machine.Save(batch)
+	if len(r.proposals) == 0 {
+		r.writeCheckpoint(batch)
+	} else {
+		r.proposals[len(r.proposals)-1].checkpoint = batch
+	}
+}
+
+// writeCheckpoint stores a batch that holds the state as of the applied entry.
+func (r *Replica) writeCheckpoint(batch *storage.Batch) {
+	config := r.config.CloneVT()
+	config.Level = r.level
+	mark := storage.Mark{Point: r.applied, Config: wire.Encode(config)}
+	r.writing = true
 	r.host.Work(func() error { return r.state.Write(batch, mark) }, func() {
-		r.saving, r.saved = false, mark.Index
+		r.saving, r.writing, r.saved = false, false, mark.Index
 		r.machine.Saved()
+		r.refold()
 	})
 }

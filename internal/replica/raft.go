@@ -6,14 +6,12 @@ import (
 	"log"
 	"math"
 	"slices"
-	"sync"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"intentledger/internal/storage"
-	"intentledger/internal/wire"
 )
 
 const (
@@ -96,6 +94,9 @@ func (r *Replica) Flush(propose bool) {
 			r.store(m)
 		}
 	}
+	if r.closed {
+		return
+	}
 	for _, m := range rd.Messages {
 		switch m.GetType() {
 		case pb.MsgStorageAppend:
@@ -121,6 +122,9 @@ func (r *Replica) Apply(budget int) int {
 		m := r.committed[0]
 		budget -= len(m.Entries[0].Data)
 		r.apply(m.Entries[0])
+		if r.closed {
+			break
+		}
 		if m.Entries = m.Entries[1:]; len(m.Entries) == 0 {
 			r.committed = slices.Delete(r.committed, 0, 1)
 			r.deliver(m.Responses)
@@ -143,6 +147,9 @@ func (r *Replica) store(m *pb.Message) {
 	if m.Snapshot != nil {
 		m.Snapshot = nil
 		r.Apply(math.MaxInt) // Raft counts on hearing that what it handed out was applied
+		if r.closed {
+			return
+		}
 		r.install(func() { r.store(m) })
 		return
 	}
@@ -175,38 +182,6 @@ func (r *Replica) deliver(responses []*pb.Message) {
 		} else {
 			r.sendRaft(m)
 		}
-	}
-}
-
-var decoders = sync.Pool{New: func() any { return new(wire.BatchDecoder) }}
-
-func (r *Replica) apply(e *pb.Entry) {
-	r.applied = storage.Point{Index: e.GetIndex(), Term: e.GetTerm()}
-	r.unsaved += len(e.Data)
-	mine := r.role == raft.StateLeader && e.GetTerm() == r.term
-	switch {
-	case e.GetType() == pb.EntryConfChangeV2:
-		r.applyConfig(e)
-	case len(e.Data) == 0: // a leader's first entry
-	case mine:
-		p := r.takeProposal(len(e.Data))
-		r.machine.Apply(e.GetTerm(), p.batch, p.requests)
-	default:
-		decoder := decoders.Get().(*wire.BatchDecoder)
-		batch, err := decoder.Decode(e.Data)
-		if err != nil {
-			panic(fmt.Errorf("group %d, entry %d: %w: %w", r.group, e.GetIndex(), storage.ErrDamaged, err))
-		}
-		r.machine.Apply(e.GetTerm(), batch, nil)
-		decoder.Release()
-		decoders.Put(decoder)
-	}
-	if mine && !r.serving && len(r.proposals) == 0 {
-		r.startServing()
-	}
-	if r.role != raft.StateLeader {
-		// One that lags far behind reads its entries back, rather than hold them all.
-		r.log.Release(max(r.applied.Index, r.synced.Index-min(r.synced.Index, maxInflightMessages)))
 	}
 }
 

@@ -47,6 +47,8 @@ type Host interface {
 	// Diverged reports that the replica holds a history that the group has given up, which
 	// only an operator's Vouch can cause. It must be closed and rebuilt.
 	Diverged(r *Replica)
+	// Knows reports whether this release can read a level. If not, the node is about to stop.
+	Knows(level uint32) bool
 	// Landed reports an entry of this leader that has been applied.
 	Landed(writes, size int, took time.Duration)
 	// Settled tells the directory that the group has carried out a plan.
@@ -59,12 +61,16 @@ type Host interface {
 type Machine interface {
 	// Load replaces what is in memory with what is in the store.
 	Load()
-	// Apply runs a committed entry. requests is nil, or parallel to the batch's commands.
-	// It keeps neither the batch nor a Begin, Claim or Commit.
-	Apply(term uint64, batch *wire.Batch, requests []*Request)
-	// Save adds all changes since the last Save to b. Saved follows once they are readable.
+	// Forget is Load for a store that has not changed since the last Saved. A Save since then is void.
+	Forget()
+	// Fold applies a committed entry that is not in memory yet. After an error the machine is unusable.
+	Fold(term uint64, entry []byte) error
+	// Save adds all changes since the last Save to b, those of Judge too. Saved follows once they
+	// are committed and readable.
 	Save(b *storage.Batch)
 	Saved()
+	// Honours reports whether a hold for that cause is committed; see OweHold.
+	Honours(cause uint64) bool
 
 	// Lead is called when this replica leads and has applied every entry of its log. It may
 	// come more than once in a term, but never twice at one applied index. inherited is nil
@@ -73,8 +79,10 @@ type Machine interface {
 	Lead(term uint64, inherited *wire.Bequest)
 	// Serve takes a request. It answers it, or passes it to Propose or to Read.
 	Serve(q *Request)
-	// Annotate may add hints to a batch that is about to be proposed.
-	Annotate(batch *wire.Batch)
+	// Judge carries requests out in memory, ahead of the commit, and returns the entry that holds the
+	// result. Nobody may hear of that result before committed is called, which is then in place of
+	// Fold, and may be after Follow. It answers the requests, unless they have been bounced.
+	Judge(requests []*Request) (entry []byte, committed func(answer bool))
 	// Read answers a request that was passed to the replica's Read.
 	Read(q *Request)
 	Tick()
@@ -128,6 +136,7 @@ type Replica struct {
 	committed []*pb.Message // for Apply; Raft bounds their bytes
 
 	lag
+	folding
 	membership
 	standing
 	election
@@ -177,6 +186,9 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 	r.placement = c.Placement
 	r.recoverConfig()
 	r.machine = build(r)
+	if !r.meetLevel(r.config.Level) {
+		return r
+	}
 	r.machine.Load()
 	r.recoverStanding(c.Trust)
 	return r
@@ -212,6 +224,9 @@ func (r *Replica) Receive(from uint64, m *wire.GroupMessage) {
 	if r.closed {
 		return
 	}
+	for _, cause := range m.OwedHolds {
+		r.OweHold(cause)
+	}
 	switch kind := m.Kind.(type) {
 	case *wire.GroupMessage_Raft:
 		if r.running() {
@@ -235,6 +250,7 @@ func (r *Replica) Tick() {
 	}
 	now := r.host.Now()
 	r.tickStanding(now)
+	r.dropHonouredHolds()
 	if !r.running() {
 		return
 	}
@@ -257,7 +273,7 @@ func (r *Replica) Tick() {
 func (r *Replica) running() bool { return r.raft != nil && !r.installing }
 
 func (r *Replica) send(to uint64, m *wire.GroupMessage) {
-	m.Group = r.group
+	m.Group, m.OwedHolds = r.group, r.owedHolds
 	r.host.Send(to, m)
 }
 

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"intentledger/internal/storage"
 	"intentledger/internal/wire"
 )
 
@@ -59,8 +61,9 @@ func (q *Request) Bounce() {
 // requests is what a leader has been asked and has not answered yet.
 type requests struct {
 	queued []*Request
-	// proposals are this term's unapplied entries, in log order. Proposals are never
-	// forwarded, so every entry of the term with data in it is the first of these.
+	// proposals are the entries that the machine has judged and that are not applied yet, in log
+	// order. They outlast the leadership, since most still commit. Proposals are never forwarded,
+	// so every entry of their term with data in it is the first of these.
 	proposals []proposal
 	proposed  int           // commands in them
 	landedAt  time.Duration // when the last was applied
@@ -71,9 +74,19 @@ type requests struct {
 }
 
 type proposal struct {
-	at       time.Duration
-	batch    *wire.Batch
-	requests []*Request // nil once they have been bounced
+	at        time.Duration
+	term      uint64
+	committed func(answer bool)
+	writes    int        // its part of the backlog
+	requests  []*Request // nil once they have been bounced
+	reads     []heldRead // that have seen it
+	// checkpoint holds the state as of this entry, and must not be written unless that commits.
+	checkpoint *storage.Batch
+}
+
+type heldRead struct {
+	request *Request
+	reply   *wire.Reply
 }
 
 // readBatch is the reads that one round of heartbeats confirms.
@@ -86,7 +99,7 @@ type readBatch struct {
 // Serve gives the machine a request. The replica must be Serving.
 func (r *Replica) Serve(q *Request) { r.machine.Serve(q) }
 
-// Propose queues a request for the log. The machine's Apply gets it back.
+// Propose queues a request for the log. The machine's Judge gets it back.
 func (r *Replica) Propose(q *Request) {
 	r.queued = append(r.queued, q)
 	r.host.Wake(r)
@@ -112,34 +125,62 @@ func (r *Replica) ProposedWithin(d time.Duration) bool {
 // Backlog counts the commands that are queued, or proposed and not yet applied.
 func (r *Replica) Backlog() int { return len(r.queued) + r.proposed }
 
+// AnswerOnceCommitted answers a read when all that the machine has judged is committed.
+func (r *Replica) AnswerOnceCommitted(q *Request, reply *wire.Reply) {
+	if len(r.proposals) == 0 {
+		q.Answer(reply)
+		return
+	}
+	last := &r.proposals[len(r.proposals)-1]
+	last.reads = append(last.reads, heldRead{q, reply})
+}
+
 func (r *Replica) proposeQueued() {
+	if len(r.queued) == 0 || !r.mayPropose() {
+		return
+	}
 	for len(r.queued) > 0 && len(r.proposals) < maxProposals {
-		batch := &wire.Batch{UnixMs: r.host.UnixMs(), Commands: make([]*wire.Command, 0, len(r.queued))}
-		for size := 0; size < SliceBytes && len(batch.Commands) < len(r.queued); {
-			command := r.queued[len(batch.Commands)].Command
-			batch.Commands = append(batch.Commands, command)
-			size += command.SizeVT()
+		n := 0
+		for size := 0; size < SliceBytes && n < len(r.queued); n++ {
+			size += r.queued[n].Command.SizeVT()
 		}
-		r.machine.Annotate(batch)
-		if r.raft.Propose(wire.Encode(batch)) != nil {
-			return // leadership is being handed over
-		}
-		n := len(batch.Commands)
-		r.proposals = append(r.proposals, proposal{r.host.Now(), batch, r.queued[:n:n]})
+		requests := r.queued[:n:n]
 		r.queued, r.proposed = r.queued[n:], r.proposed+n
+		// A batch of refusals is logged too, with no facts: they need a majority's word as well.
+		entry, committed := r.machine.Judge(requests)
+		r.proposals = append(r.proposals, proposal{at: r.host.Now(), term: r.term, committed: committed, writes: n, requests: requests})
+		if err := r.raft.Propose(entry); err != nil {
+			panic(fmt.Errorf("group %d: Raft refused an entry that was judged already: %w", r.group, err))
+		}
 	}
 	if len(r.queued) == 0 {
 		r.queued = nil
 	}
 }
 
-func (r *Replica) takeProposal(size int) proposal {
+// mayPropose reports whether Raft would take an entry, and into the term that the replica knows.
+// It may have stepped down, or begun a hand-over, since the last Flush.
+func (r *Replica) mayPropose() bool {
+	status := r.raft.BasicStatus()
+	return status.RaftState == raft.StateLeader && status.GetTerm() == r.term && status.LeadTransferee == raft.None
+}
+
+// commitProposal lets out what was waiting for the oldest proposal, which has just been applied.
+func (r *Replica) commitProposal(size int) {
 	p := r.proposals[0]
 	r.proposals[0] = proposal{}
-	r.proposals, r.proposed = r.proposals[1:], r.proposed-len(p.batch.Commands)
-	r.landedAt = r.host.Now()
-	r.host.Landed(len(p.batch.Commands), size, r.landedAt-p.at)
-	return p
+	r.proposals, r.proposed = r.proposals[1:], r.proposed-p.writes
+	if p.writes > 0 {
+		r.landedAt = r.host.Now()
+		r.host.Landed(p.writes, size, r.landedAt-p.at)
+	}
+	p.committed(p.requests != nil)
+	for _, read := range p.reads {
+		read.request.Answer(read.reply)
+	}
+	if p.checkpoint != nil {
+		r.writeCheckpoint(p.checkpoint)
+	}
 }
 
 // confirmReads starts a round for the reads that came since the last. A read never joins
@@ -180,7 +221,16 @@ func (r *Replica) tickRequests(now time.Duration) {
 	}
 }
 
-func (r *Replica) startServing() {
+// LeadAfresh ends the machine's Lead. Another begins once all that it has judged is committed. It
+// may be called only from an entry's committed function.
+func (r *Replica) LeadAfresh() { r.stopServing() }
+
+// serveIfReady starts a leader that has applied an entry of its own term, and so all earlier ones.
+func (r *Replica) serveIfReady() {
+	ownTerm := r.role == raft.StateLeader && r.applied.Term == r.term
+	if r.serving || !ownTerm || r.stale || r.closed || len(r.proposals) > 0 {
+		return
+	}
 	r.serving = true
 	r.logger.Info("leading", "term", r.term)
 	r.machine.Lead(r.term, r.takeBequest())
@@ -199,7 +249,10 @@ func (r *Replica) stopServing() {
 			q.Loose = true
 			q.Bounce()
 		}
-		r.proposals[i].requests = nil
+		for _, read := range r.proposals[i].reads {
+			read.request.Bounce()
+		}
+		r.proposals[i].requests, r.proposals[i].reads = nil, nil
 	}
 	bounceAll(r.queued)
 	for _, batch := range r.reads {
@@ -211,7 +264,10 @@ func (r *Replica) stopServing() {
 
 func (r *Replica) stopLeading() {
 	r.stopServing()
-	r.proposals, r.proposed, r.heldAcks = nil, 0, nil
+	for i := range r.proposals {
+		r.proposals[i].writes = 0
+	}
+	r.proposed, r.heldAcks = 0, nil
 	r.EndOffers()
 }
 

@@ -153,6 +153,9 @@ func (r *Replica) pullSnapshot(offer *pb.Message) {
 	offer.Snapshot = snapshotAt(at)
 	r.Flush(false) // so that the log shows all that Raft holds
 	r.Apply(math.MaxInt)
+	if r.closed || !r.meetLevel(decodeConfig(at.Config).Level) {
+		return
+	}
 	if term, err := r.log.Term(at.Index); at.Index < r.applied.Index || err == nil && term == at.Term {
 		r.heardLeader(offer.GetTerm())
 		r.step(offer) // Raft only acknowledges it
@@ -230,6 +233,8 @@ func (r *Replica) install(then func()) {
 		r.log.Reset(p.at.Point)
 		r.applied, r.saved = p.at.Point, p.at.Index
 		r.config, r.unapplied = decodeConfig(p.at.Config), nil
+		r.dropUncommitted()
+		r.stale = false
 		r.machine.Load()
 		r.heardLeader(r.term)
 		then()

@@ -35,6 +35,8 @@ const (
 	Witnessed
 	// Founding: the cluster is being created, so there is no past to lose.
 	Founding
+	// Restored: an operator says that the disk is an old copy, as its peers' may be too.
+	Restored
 )
 
 type standing struct {
@@ -45,6 +47,7 @@ type standing struct {
 	floors map[uint64]storage.Point
 
 	inquiry
+	owedHolds []uint64 // Messages share it, so it is replaced and never changed.
 
 	acked    storage.Point // a leader's term, and how much of its log this replica holds
 	heldAcks []*pb.Message
@@ -57,6 +60,10 @@ func (r *Replica) recoverStanding(trust Trust) {
 	}
 	r.blank = stored.Blank || r.log.Last().Index == 0
 	r.vouched = trust == Founding || trust == Witnessed && stored.Vouched
+	r.owedHolds = stored.OwedHolds
+	if trust == Restored {
+		r.owedHolds = append(r.owedHolds, r.host.Rand().Uint64())
+	}
 	r.floors = map[uint64]storage.Point{}
 	for _, f := range stored.Floors {
 		r.floors[f.Peer] = storage.Point{Term: f.Last.GetTerm(), Index: f.Last.GetIndex()}
@@ -75,7 +82,7 @@ func (r *Replica) recoverStanding(trust Trust) {
 // storeStanding stages what will hold once the staged log is durable. The two share a frame,
 // so no crash leaves a replica that has acknowledged its data and yet counts as blank.
 func (r *Replica) storeStanding() {
-	s, last := wire.Standing{Vouched: r.vouched}, r.log.Last()
+	s, last := wire.Standing{Vouched: r.vouched, OwedHolds: r.owedHolds}, r.log.Last()
 	for _, id := range r.floorPeers() {
 		if behind(last, r.floors[id]) {
 			s.Floors = append(s.Floors, &wire.Floor{Peer: id, Last: position(r.floors[id])})
@@ -186,8 +193,11 @@ func (r *Replica) contradictsCommitted(m *wire.RaftMessage) bool {
 }
 
 // Vouch lets the replica take part without the peers that do not answer. Whatever only
-// they and this replica's lost past held is gone.
+// they and this replica's lost past held is gone, so the group is held.
 func (r *Replica) Vouch() {
+	if r.closed {
+		return
+	}
 	// A newcomer has lost nothing, and needs nobody's word but its leader's. It may have erased
 	// an earlier replica, whose vote a peer with an old Config would still count.
 	if r.blank && r.placement.Moving() && !r.knownVoter() {
@@ -199,6 +209,7 @@ func (r *Replica) Vouch() {
 		}
 	}
 	r.blank = false
+	r.OweHold(r.host.Rand().Uint64())
 	own, _, _ := r.log.HardState()
 	switch term := max(own, r.topTerm) + termsSkipped; {
 	case !r.vouched:
@@ -210,7 +221,9 @@ func (r *Replica) Vouch() {
 }
 
 // InGoodStanding reports whether the replica votes and campaigns like any other.
-func (r *Replica) InGoodStanding() bool { return r.vouched && !r.blank && len(r.floors) == 0 }
+func (r *Replica) InGoodStanding() bool {
+	return r.failure == nil && r.vouched && !r.blank && len(r.floors) == 0
+}
 
 // WaitsFor says in words what keeps the replica from taking full part, or is empty.
 func (r *Replica) WaitsFor(name func(uint64) string) string {
@@ -222,6 +235,8 @@ func (r *Replica) WaitsFor(name func(uint64) string) string {
 		return strings.Join(words, " and ")
 	}
 	switch {
+	case r.failure != nil:
+		return "an operator, because it has stopped: " + r.failure.Error()
 	case !r.vouched && len(r.unreported()) == 0:
 		return "word of who belongs to its group"
 	case !r.vouched:

@@ -97,7 +97,7 @@ func (w *world) laggingReplica() string {
 			return fmt.Sprintf("%v does not follow the newest directory", m)
 		}
 		for _, v := range p.views {
-			if v.applied != v.history.last() {
+			if v.applied != v.history.last() || !v.InStep() {
 				return fmt.Sprintf("%v has not caught up in group %d", m, v.Group())
 			}
 		}

@@ -31,6 +31,6 @@ func TestALongCancellationOutlivesItsLeaders(t *testing.T) {
 			m.cutPower()
 			m.start()
 		}
-		s.within(20*time.Second, "it is a tombstone", task.shrunk)
+		s.within(20*time.Second, "it is a tombstone", task.Shrunk)
 	})
 }

@@ -45,8 +45,9 @@ func TestLiveWorkersKeepTheirChoresWhileLeadershipIsHandedOver(t *testing.T) {
 
 		leader, _, _ := s.trio()
 		s.sleep(s.between(100*ms, 400*ms))
+		stopping := leader.process // Its successor may start between two looks at the machine.
 		leader.terminate()
-		s.within(3*time.Second, "it has stopped", func() bool { return leader.process == nil })
+		s.within(3*time.Second, "it has stopped", func() bool { return stopping.ended })
 		leader.start()
 		s.within(20*time.Second, "it leads again", func() bool { return s.history.leader(1) == leader })
 		s.sleep(300 * ms)

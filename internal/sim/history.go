@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"intentledger/internal/directory"
+	"intentledger/internal/facts"
 	"intentledger/internal/node"
 	"intentledger/internal/partition"
 	"intentledger/internal/replica"
@@ -30,6 +31,8 @@ type groupHistory struct {
 	// givenUp holds entries that an operator has agreed to lose.
 	givenUp map[storage.Point]bool
 	reigns  map[uint64]reign // by term
+	// judged holds, by term, what leaders were asked for the entries that are not committed.
+	judged  map[uint64][]judgedEntry
 	topTerm uint64
 	// rivalAt is when a leader of an earlier term than that last believed that it served.
 	rivalAt time.Duration
@@ -60,6 +63,7 @@ func (h *history) group(id uint32) *groupHistory {
 	g := h.groups[id]
 	if g == nil {
 		g = &groupHistory{terms: make([]uint64, replica.Origin.Index+1), reigns: map[uint64]reign{}}
+		g.judged = map[uint64][]judgedEntry{}
 		g.durable = map[*machine]storage.Point{}
 		g.terms[replica.Origin.Index] = replica.Origin.Term
 		h.groups[id] = g
@@ -210,7 +214,7 @@ func (h *history) watchLog(p *process, v *view) {
 		}
 	}
 	// On a spoiled disk this would find the damage before the node's own reads could.
-	if !v.compared && applied.Index == g.last() && !p.spoiled {
+	if !v.compared && applied.Index == g.last() && v.InStep() && !p.spoiled {
 		h.compare(p, v)
 	}
 }
@@ -234,11 +238,7 @@ func (h *history) commit(p *process, v *view, upTo storage.Point) {
 			h.tracef(p, "group %d commits entry %d of term %d: %v", v.Group(), e.GetIndex(), e.GetTerm(), configIn(e))
 			continue
 		}
-		batch := decode[wire.Batch](e.Data)
-		h.tracef(p, "group %d commits entry %d of term %d: %v", v.Group(), e.GetIndex(), e.GetTerm(), batch)
-		if v.Group() != directory.Group {
-			h.model.apply(g.reigns[e.GetTerm()], e.GetTerm(), batch)
-		}
+		h.commitFacts(p, v, e)
 	}
 	// A restarted replica takes the leader's report to cover all that is committed.
 	if leader := g.reigns[g.topTerm].leader; upTo.Term == g.topTerm && behind(g.durable[leader.machine], upTo) {
@@ -247,6 +247,22 @@ func (h *history) commit(p *process, v *view, upTo storage.Point) {
 	if !h.onMajority(g, upTo, g.configs[inForce:]) {
 		h.fail(checkDurable, "%v applied entry %d of group %d before a majority of %v had synced it", p, upTo.Index, v.Group(), g.configs[len(g.configs)-1])
 	}
+}
+
+func (h *history) commitFacts(p *process, v *view, e *pb.Entry) {
+	g, term := v.history, e.GetTerm()
+	if len(e.Data) == 0 || v.Group() == directory.Group {
+		h.tracef(p, "group %d commits entry %d of term %d", v.Group(), e.GetIndex(), term)
+		return
+	}
+	var entry facts.Entry
+	if err := entry.Decode(e.Data); err != nil || len(g.judged[term]) == 0 {
+		h.fail(checkAgreement, "entry %d of group %d was not judged in its term, %d: %v", e.GetIndex(), v.Group(), term, err)
+	}
+	asked := g.judged[term][0]
+	g.judged[term] = g.judged[term][1:]
+	h.tracef(p, "group %d commits entry %d of term %d: %v", v.Group(), e.GetIndex(), term, asked.commands)
+	h.model.apply(g.reigns[term], v.Group(), &entry, asked)
 }
 
 // compare holds a replica that has applied the whole history to the model.

@@ -24,6 +24,7 @@ type machine struct {
 	join    []string
 	disk    *memdisk.Disk
 	tuning  node.Tuning
+	release build    // what its next process runs
 	process *process // nil while none runs
 	dark    bool     // it has no power, so its port refuses nothing
 
@@ -78,6 +79,7 @@ func (m *machine) start() {
 		w.history.synced(m, logEnds(p.store.Log)) // recovery syncs what it finds
 		p.node, err = node.New(node.Config{
 			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Tuning: m.tuning, RepairAfter: w.repairAfter,
+			Level: m.release.level(), Probe: &probe{process: p, release: m.release},
 			Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: slog.New(&logHandler{m: m}),
 		}, 0, m.unixMs())
 		return err

@@ -8,11 +8,13 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/facts"
 	"intentledger/internal/ledger"
+	"intentledger/internal/partition"
 	"intentledger/internal/wire"
 )
 
-// model is one copy of the ledger that applies each entry as it is committed, and never saves,
+// model is one copy of the ledger that judges each entry's commands as it is committed, and never saves,
 // loads or forgets. An answer is linearizable if the model gave it at some moment between the
 // call's arrival and its reply. Knowing the log spares the search that a black box would need.
 type model struct {
@@ -22,6 +24,7 @@ type model struct {
 	order  []*modelTask
 	leases map[attemptKey]*lease // of live attempts
 	claims map[string]*claimLife // by token
+	holds  map[uint32]*wire.Hold
 }
 
 type modelTask struct {
@@ -47,7 +50,7 @@ type claimLife struct {
 }
 
 func newModel(w *world) *model {
-	m := &model{world: w, tasks: map[string]*modelTask{}, leases: map[attemptKey]*lease{}, claims: map[string]*claimLife{}}
+	m := &model{world: w, tasks: map[string]*modelTask{}, leases: map[attemptKey]*lease{}, claims: map[string]*claimLife{}, holds: map[uint32]*wire.Hold{}}
 	m.env.Observer = m
 	return m
 }
@@ -62,39 +65,68 @@ func (m *model) task(name string) *modelTask {
 	return t
 }
 
-func (m *model) apply(by reign, term uint64, batch *wire.Batch) {
-	for _, c := range batch.Commands {
-		name := c.GetOp().Task() + c.GetSettlement().GetFinding().GetTask() + c.GetReview().Task()
+// apply judges again, by the rules of its leader's release, the commands that made a committed entry.
+func (m *model) apply(by reign, group uint32, entry *facts.Entry, asked judgedEntry) {
+	if entry.Record != nil {
+		m.applyHold(group, decode[wire.Hold](entry.Record), asked.unixMs)
+	}
+	for _, judged := range asked.commands {
+		c := judged.command
+		name := partition.Task(c)
 		if expiry := c.GetExpiry(); expiry != nil {
-			if name = expiry.Attempt.Task; expiry.Term != term {
-				continue
-			}
 			m.judgeExpiry(by, expiry.Attempt)
 		}
 		t := m.task(name)
-		if c.GetReview().GetUpkeep() != "" && !t.shrunk() {
+		if c.GetReview().GetUpkeep() != "" && !t.Shrunk() {
 			t.lastEffects = t.Read(wire.OpOf(&v1.ListEffectsRequest{Task: name, Limit: ledger.MaxListLimit})).GetListEffects()
 			t.lastState = t.Read(wire.OpOf(&v1.GetTaskRequest{Task: name})).GetGetTask()
 		}
-		outcome := t.Apply(c, batch.UnixMs, true)
+		m.env.Floor, m.env.Held = judged.floor, judged.held
+		outcome := judged.release.apply(t.Task, c, asked.unixMs)
 		for _, w := range t.open {
 			if w.read == nil && w.matches(c) {
-				w.answers = append(w.answers, t.written(c, outcome.Result))
-			} else if w.read != nil && outcome.Changed {
-				w.answers = append(w.answers, t.answer(w.read))
+				w.answers = append(w.answers, t.written(c, outcome))
 			}
+		}
+		if outcome.Changed {
+			t.noteChange()
 		}
 	}
 }
 
-func (t *modelTask) shrunk() bool { return t.Describe().Closure.GetShrunkAtMs() != 0 }
+// noteChange lets the reads that are open see the task as it is now.
+func (t *modelTask) noteChange() {
+	for _, w := range t.open {
+		if w.read != nil {
+			w.answers = append(w.answers, t.answer(w.read))
+		}
+	}
+}
+
+func (m *model) applyHold(group uint32, hold *wire.Hold, unixMs int64) {
+	begins := hold.Floor != m.holds[group].GetFloor()
+	m.holds[group] = hold
+	if !begins {
+		return
+	}
+	m.count("hold: begun")
+	for _, t := range m.order {
+		if m.history.dir.Partition(t.Key().Name) == group {
+			t.Fence(unixMs)
+			t.noteChange()
+		}
+	}
+}
 
 // written is the reply to a write that has just been applied.
-func (t *modelTask) written(c *wire.Command, result *v1.Result) *wire.Reply {
-	if c.GetReview() != nil {
-		return &wire.Reply{Result: result, Review: &wire.ReviewReply{Task: t.Describe()}}
+func (t *modelTask) written(c *wire.Command, outcome ledger.Outcome) *wire.Reply {
+	switch r, result := c.GetReview(), outcome.Result; {
+	case r == nil, r.GetImport() != nil && result.GetError() != nil:
+		return &wire.Reply{Result: result}
+	case r.GetImport() != nil:
+		return &wire.Reply{Review: &wire.ReviewReply{Import: &v1.ImportResponse{Claim: result.GetResolve().Claim, Imported: outcome.Changed}}}
 	}
-	return &wire.Reply{Result: result}
+	return &wire.Reply{Result: outcome.Result, Review: &wire.ReviewReply{Task: t.Describe()}}
 }
 
 // answer is the reply to a read.
@@ -104,7 +136,7 @@ func (t *modelTask) answer(c *wire.Command) *wire.Reply {
 		page, refusal := t.History(r.GetHistory())
 		return &wire.Reply{Result: refusal, Review: &wire.ReviewReply{History: page}}
 	case r != nil:
-		return t.written(c, nil)
+		return t.written(c, ledger.Outcome{})
 	}
 	return &wire.Reply{Result: t.Read(c.GetOp())}
 }
@@ -176,7 +208,7 @@ func (m *model) judgeSettle(p *process, c *wire.Command, windows []*window, got 
 	// A finding for a tombstone fails the call, whatever became of the others.
 	if i := slices.IndexFunc(windows, func(w *window) bool {
 		return slices.ContainsFunc(w.answers, func(allowed *wire.Reply) bool { return allowed.Result.GetError().EqualVT(got.GetError()) })
-	}); i >= 0 && got.GetError() != nil && windows[i].task.shrunk() {
+	}); i >= 0 && got.GetError() != nil && windows[i].task.Shrunk() {
 		m.count("answer: a finding for a tombstone")
 		return
 	}

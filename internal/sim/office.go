@@ -12,7 +12,8 @@ import (
 
 // office is the people and services that keep the firm running.
 type office struct {
-	closed bool
+	closed    bool
+	releasing bool // an operator watches for holds
 }
 
 func statusCommand() *wire.Command {

@@ -72,7 +72,7 @@ func (a *actor) bringBack(m *machine, former *backup) {
 	}
 }
 
-// vouchNeedlessly speaks for a disk that has in fact lost nothing, which must do no harm.
+// vouchNeedlessly speaks for a disk that has in fact lost nothing, which must do no harm beyond a hold.
 func (a *actor) vouchNeedlessly(m *machine) {
 	m.cutPower()
 	m.start()
@@ -80,6 +80,7 @@ func (a *actor) vouchNeedlessly(m *machine) {
 	if m.process != nil && !slices.ContainsFunc(a.machines, func(m *machine) bool { return m.suspect }) {
 		// Past the network, because a late copy might meet a disk that has lost something.
 		m.process.submit(vouchCommand(m, true), func(*wire.Reply) {})
+		a.releaseHolds()
 	}
 }
 

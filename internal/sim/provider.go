@@ -109,7 +109,7 @@ func (p *provider) pastBound(token string) bool {
 func (p *provider) check(c *v1.Claim) *v1.Finding {
 	b := p.books[c.Token]
 	switch {
-	case p.kind == opaque:
+	case p.kind == opaque, p.kind == idempotent && restored(c):
 		return &v1.Finding{Outcome: v1.Outcome_OUTCOME_UNKNOWN}
 	case p.kind == lookup && (b == nil || !b.made):
 		return &v1.Finding{Outcome: v1.Outcome_OUTCOME_ABSENT}

@@ -203,6 +203,7 @@ func TestAnOperatorVouchesForARebootedNodeWhosePeerIsGone(t *testing.T) {
 
 		s.vouch(rebooted, true)
 		s.recovers(2*time.Second, 1, s.others(gone)...)
+		s.release(rebooted)
 		s.lists(trip, token, s.book(trip))
 	})
 }
@@ -221,6 +222,7 @@ func TestAnOperatorGivesUpWritesAndTheirHolderReturns(t *testing.T) {
 
 				s.vouch(b, true)
 				s.recovers(3*time.Second, 1, b, c)
+				s.release(b)
 				tokens = append(tokens, s.bookSeveral(kept, s.IntN(3))...)
 				a.start()
 				returnedAt, answers := s.now, s.readAt(a, lost)(nil)

@@ -219,3 +219,15 @@ func (s scene) vouch(m *machine, accept bool) (risks []string) {
 	s.expect(reply.GetVouch() != nil, "vouch is answered %v", reply)
 	return reply.Vouch.Risks
 }
+
+// release waits for the hold that follows a vouch, and ends it.
+func (s scene) release(through *machine) {
+	s.within(3*time.Second, "the partition is held", s.model.anyHeld)
+	s.expect(!s.begins(through, 1), "a held partition begins an attempt")
+	reply := s.try(through, releaseCommand(), patience)
+	s.expect(len(reply.GetReleaseHold().GetPartitions()) > 0, "the release is answered %v", reply)
+}
+
+func (s scene) begins(m *machine, group uint32) bool {
+	return s.via(m, patience, &v1.BeginRequest{Task: s.tripIn(group).task, Step: "probe", AttemptId: s.unique("a"), LeaseMs: 500}) != nil
+}

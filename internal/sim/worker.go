@@ -36,6 +36,7 @@ func (a *actor) doChores(p *provider, chores []*v1.Chore, passedOn map[string]bo
 		default:
 			f = p.check(c)
 			needsPerson := p.kind == opaque || f.Outcome == v1.Outcome_OUTCOME_ABSENT && p.settings.LateCallBoundMs == nil
+			needsPerson = needsPerson || restored(c) && p.kind != fencing
 			if needsPerson && !passedOn[c.Token] {
 				passedOn[c.Token] = true
 				a.spawn("person", func(person *actor) { person.settleByHand(p, c) })

@@ -29,8 +29,9 @@ const (
 	// buffer is at most four times what has arrived.
 	firstAllocation = 256 << 10
 
-	greeting       = "intentledger/1 "
-	maxAddressSize = 300
+	greeting          = "intentledger/2 "
+	greetingOfFormat1 = "intentledger/1 "
+	maxAddressSize    = 300
 )
 
 var (
@@ -49,6 +50,9 @@ func readGreeting(r *bufio.Reader) (string, error) {
 	line, err := r.ReadSlice('\n')
 	if len(line) == 0 {
 		return "", err
+	}
+	if strings.HasPrefix(string(line), greetingOfFormat1) {
+		return "", fmt.Errorf("%w: that node runs the first release, which cannot work beside later ones; upgrade it too", errProtocol)
 	}
 	addr, ok := strings.CutPrefix(string(line), greeting)
 	if addr = strings.TrimSuffix(addr, "\n"); err != nil || !ok || !validAddress(addr) {

@@ -140,7 +140,8 @@ func TestBadInputClosesOnlyItsConnection(t *testing.T) {
 	flipped[len(flipped)-1] ^= 1
 	for _, input := range []string{
 		"GET / HTTP/1.1\r\n\r\n",
-		"intentledger/2 127.0.0.1:1\n",
+		"intentledger/1 127.0.0.1:1\n",
+		"intentledger/3 127.0.0.1:1\n",
 		greeting + "no port\n",
 		greeting + "\x1b[2J:1\n",
 		greeting + strings.Repeat("x", 1000),

@@ -489,6 +489,7 @@ type Reply struct {
 	Vouch         *v1.VouchResponse       `protobuf:"bytes,6,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	Routes        *v1.GetRoutesResponse   `protobuf:"bytes,7,opt,name=routes,proto3" json:"routes,omitempty"`
 	ReleaseHold   *v1.ReleaseHoldResponse `protobuf:"bytes,8,opt,name=release_hold,json=releaseHold,proto3" json:"release_hold,omitempty"`
+	HoldFloor     uint64                  `protobuf:"varint,9,opt,name=hold_floor,json=holdFloor,proto3" json:"hold_floor,omitempty"` // With a partition's status.
 	Review        *ReviewReply            `protobuf:"bytes,15,opt,name=review,proto3" json:"review,omitempty"`
 	Backup        *BackupReply            `protobuf:"bytes,16,opt,name=backup,proto3" json:"backup,omitempty"`
 	Unchanged     bool                    `protobuf:"varint,20,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // A write that changed nothing, as a repeat does.
@@ -580,6 +581,13 @@ func (x *Reply) GetReleaseHold() *v1.ReleaseHoldResponse {
 		return x.ReleaseHold
 	}
 	return nil
+}
+
+func (x *Reply) GetHoldFloor() uint64 {
+	if x != nil {
+		return x.HoldFloor
+	}
+	return 0
 }
 
 func (x *Reply) GetReview() *ReviewReply {
@@ -678,7 +686,7 @@ func (x *Batch) GetNewAsOf() uint64 {
 type Expiry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       *v1.Attempt            `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"` // It counts only in an entry of this Raft term.
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"` // In format 1, it counts only in an entry of this Raft term.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,7 +1179,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\ainspect\x18\r \x01(\v2\x1a.intentledger.wire.InspectH\x00R\ainspect\x12H\n" +
 	"\frelease_hold\x18\x16 \x01(\v2#.intentledger.v1.ReleaseHoldRequestH\x00R\vreleaseHold\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actorB\x06\n" +
-	"\x04kind\"\xdf\x04\n" +
+	"\x04kind\"\xfe\x04\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -1180,7 +1188,9 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2\x1f.intentledger.v1.StatusResponseR\x06status\x124\n" +
 	"\x05vouch\x18\x06 \x01(\v2\x1e.intentledger.v1.VouchResponseR\x05vouch\x12:\n" +
 	"\x06routes\x18\a \x01(\v2\".intentledger.v1.GetRoutesResponseR\x06routes\x12G\n" +
-	"\frelease_hold\x18\b \x01(\v2$.intentledger.v1.ReleaseHoldResponseR\vreleaseHold\x126\n" +
+	"\frelease_hold\x18\b \x01(\v2$.intentledger.v1.ReleaseHoldResponseR\vreleaseHold\x12\x1d\n" +
+	"\n" +
+	"hold_floor\x18\t \x01(\x04R\tholdFloor\x126\n" +
 	"\x06review\x18\x0f \x01(\v2\x1e.intentledger.wire.ReviewReplyR\x06review\x126\n" +
 	"\x06backup\x18\x10 \x01(\v2\x1e.intentledger.wire.BackupReplyR\x06backup\x12\x1c\n" +
 	"\tunchanged\x18\x14 \x01(\bR\tunchanged\"\x91\x01\n" +

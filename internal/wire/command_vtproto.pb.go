@@ -319,6 +319,7 @@ func (m *Reply) CloneVT() *Reply {
 	r := new(Reply)
 	r.Ack = m.Ack.CloneVT()
 	r.Directory = m.Directory.CloneVT()
+	r.HoldFloor = m.HoldFloor
 	r.Review = m.Review.CloneVT()
 	r.Backup = m.Backup.CloneVT()
 	r.Unchanged = m.Unchanged
@@ -1309,6 +1310,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 			return false
 		}
 	} else if !proto.Equal(this.ReleaseHold, that.ReleaseHold) {
+		return false
+	}
+	if this.HoldFloor != that.HoldFloor {
 		return false
 	}
 	if !this.Review.EqualVT(that.Review) {
@@ -2412,6 +2416,11 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.HoldFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldFloor))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.ReleaseHold != nil {
 		if vtmsg, ok := interface{}(m.ReleaseHold).(interface {
@@ -3576,6 +3585,9 @@ func (m *Reply) SizeVT() (n int) {
 			l = proto.Size(m.ReleaseHold)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HoldFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldFloor))
 	}
 	if m.Review != nil {
 		l = m.Review.SizeVT()
@@ -5379,6 +5391,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldFloor", wireType)
+			}
+			m.HoldFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Review", wireType)
@@ -8192,6 +8223,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldFloor", wireType)
+			}
+			m.HoldFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Review", wireType)

@@ -12,10 +12,9 @@ import (
 // in place. So the three operations of every effect are decoded into parts that are laid out first.
 // The only difference that shows is that an attempt or an intent that is absent comes out empty.
 
-// Field numbers: of an ExchangeRequest's operations, a Batch's commands, a Command's operation,
-// and the kinds of Op.
+// Field numbers: of an ExchangeRequest's operations, and of the kinds of Op.
 const (
-	fieldOps, fieldCommands, fieldOp    = 1, 2, 2
+	fieldOps                            = 1
 	fieldBegin, fieldClaim, fieldCommit = 2, 7, 8
 )
 
@@ -51,52 +50,22 @@ func (p *commandParts) wrap(op *v1.Op) *Command {
 	return &p.command
 }
 
-// A stock hands out zeroed values, and takes them all back at once. A nil one only allocates.
-type stock[T any] struct {
-	values []*T
-	used   int
-}
-
-func (s *stock[T]) take() *T {
-	if s == nil {
-		return new(T)
-	}
-	if s.used++; s.used > len(s.values) {
-		s.values = append(s.values, new(T))
-	}
-	return s.values[s.used-1]
-}
-
-func (s *stock[T]) takeBack() {
-	for _, value := range s.values[:s.used] {
-		*value = *new(T)
-	}
-	s.used = 0
-}
-
-// opStocks is where the parts of operations come from.
-type opStocks struct {
-	begins  *stock[beginParts]
-	claims  *stock[claimParts]
-	commits *stock[commitParts]
-}
-
 // layOut returns an Op into which to decode data, or nil if it is not of a usual kind.
-func (s opStocks) layOut(data []byte) *v1.Op {
+func layOut(data []byte) *v1.Op {
 	for len(data) > 0 {
 		var number protowire.Number
 		switch number, _, data = nextField(data); number {
 		case fieldBegin:
-			p := s.begins.take()
+			p := new(beginParts)
 			p.op.Request, p.kind.Begin = &p.kind, &p.request
 			return &p.op
 		case fieldClaim:
-			p := s.claims.take()
+			p := new(claimParts)
 			p.op.Request, p.kind.Claim = &p.kind, &p.request
 			p.request.Attempt, p.request.Intent, p.request.Decisions = &p.attempt, &p.intent, p.decisions[:0]
 			return &p.op
 		case fieldCommit:
-			p := s.commits.take()
+			p := new(commitParts)
 			p.op.Request, p.kind.Commit, p.request.Attempt = &p.kind, &p.request, &p.attempt
 			return &p.op
 		}
@@ -139,52 +108,11 @@ func decodeList(data []byte, field protowire.Number, element, other func([]byte)
 // single parked operation would hold all the others in memory, uncounted.
 func DecodeExchange(data []byte, m *v1.ExchangeRequest) error {
 	return decodeList(data, fieldOps, func(body []byte) error {
-		op := opStocks{}.layOut(body)
+		op := layOut(body)
 		if op == nil {
 			op = &v1.Op{}
 		}
 		m.Ops = append(m.Ops, op)
 		return op.UnmarshalVTUnsafe(bytes.Clone(body))
 	}, m.UnmarshalVT)
-}
-
-// A BatchDecoder reuses the memory of the usual operations. Its zero value is ready.
-type BatchDecoder struct {
-	batch    Batch
-	commands stock[commandParts]
-	begins   stock[beginParts]
-	claims   stock[claimParts]
-	commits  stock[commitParts]
-}
-
-// Decode returns a batch that points into data. It and its Begin, Claim and Commit commands are
-// valid until Release, which must come before the next Decode.
-func (d *BatchDecoder) Decode(data []byte) (*Batch, error) {
-	return &d.batch, decodeList(data, fieldCommands, func(body []byte) error {
-		command := d.layOut(body)
-		d.batch.Commands = append(d.batch.Commands, command)
-		return command.UnmarshalVTUnsafe(body)
-	}, d.batch.UnmarshalVTUnsafe)
-}
-
-func (d *BatchDecoder) layOut(data []byte) *Command {
-	for len(data) > 0 {
-		number, body, rest := nextField(data)
-		if data = rest; number == fieldOp {
-			if op := (opStocks{&d.begins, &d.claims, &d.commits}).layOut(body); op != nil {
-				return d.commands.take().wrap(op)
-			}
-		}
-	}
-	return &Command{}
-}
-
-// Release ends the life of the last batch.
-func (d *BatchDecoder) Release() {
-	clear(d.batch.Commands)
-	d.batch = Batch{Commands: d.batch.Commands[:0]}
-	d.commands.takeBack()
-	d.begins.takeBack()
-	d.claims.takeBack()
-	d.commits.takeBack()
 }

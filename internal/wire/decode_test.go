@@ -22,20 +22,6 @@ var (
 	}
 )
 
-func TestBatchDecoderLeavesNothingOfTheLastBatch(t *testing.T) {
-	var d BatchDecoder
-	for first := range someOps {
-		want := &Batch{UnixMs: int64(first), NewTasks: make([]uint32, first%2), Commands: []*Command{{Kind: &Command_Expiry{Expiry: &Expiry{Term: 1}}}}}
-		for _, op := range someOps[first:] {
-			want.Commands = append(want.Commands, ForOp("ns"[first%3:], op))
-		}
-		if got, err := d.Decode(Encode(want)); err != nil || !got.EqualVT(want) {
-			t.Fatalf("got %v, %v; want %v", got, err, want)
-		}
-		d.Release()
-	}
-}
-
 func FuzzDecodeExchangeAgreesWithTheGeneratedDecoder(f *testing.F) {
 	whole := Encode(&v1.ExchangeRequest{Ops: someOps, Abandon: []uint64{1, 300}})
 	f.Add(whole)

@@ -38,7 +38,7 @@ type Directory struct {
 	Founders      []uint64 `protobuf:"fixed64,8,rep,packed,name=founders,proto3" json:"founders,omitempty"`
 	Level         uint32   `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"` // Every member knows it. It is 0 in a directory of format 1.
 	FoundingLevel uint32   `protobuf:"varint,10,opt,name=founding_level,json=foundingLevel,proto3" json:"founding_level,omitempty"`
-	Restored      bool     `protobuf:"varint,11,opt,name=restored,proto3" json:"restored,omitempty"` // The cluster was made to take a backup.
+	RestoredFrom  string   `protobuf:"bytes,11,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"` // The backup that the cluster was made to take, if any.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,11 +136,11 @@ func (x *Directory) GetFoundingLevel() uint32 {
 	return 0
 }
 
-func (x *Directory) GetRestored() bool {
+func (x *Directory) GetRestoredFrom() string {
 	if x != nil {
-		return x.Restored
+		return x.RestoredFrom
 	}
-	return false
+	return ""
 }
 
 // What changed between two versions: the new elements of each list, and their places.
@@ -424,7 +424,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\"\x92\x03\n" +
+	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\"\x9b\x03\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -437,8 +437,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\bfounders\x18\b \x03(\x06R\bfounders\x12\x14\n" +
 	"\x05level\x18\t \x01(\rR\x05level\x12%\n" +
 	"\x0efounding_level\x18\n" +
-	" \x01(\rR\rfoundingLevel\x12\x1a\n" +
-	"\brestored\x18\v \x01(\bR\brestored\"\xbf\x01\n" +
+	" \x01(\rR\rfoundingLevel\x12#\n" +
+	"\rrestored_from\x18\v \x01(\tR\frestoredFrom\"\xbf\x01\n" +
 	"\x05Delta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x126\n" +
 	"\achanged\x18\x02 \x01(\v2\x1c.intentledger.wire.DirectoryR\achanged\x12\x18\n" +

@@ -31,7 +31,7 @@ func (m *Directory) CloneVT() *Directory {
 	r.Version = m.Version
 	r.Level = m.Level
 	r.FoundingLevel = m.FoundingLevel
-	r.Restored = m.Restored
+	r.RestoredFrom = m.RestoredFrom
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*v1.Member, len(rhs))
 		for k, v := range rhs {
@@ -299,7 +299,7 @@ func (this *Directory) EqualVT(that *Directory) bool {
 	if this.FoundingLevel != that.FoundingLevel {
 		return false
 	}
-	if this.Restored != that.Restored {
+	if this.RestoredFrom != that.RestoredFrom {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -500,15 +500,12 @@ func (m *Directory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Restored {
+	if len(m.RestoredFrom) > 0 {
+		i -= len(m.RestoredFrom)
+		copy(dAtA[i:], m.RestoredFrom)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RestoredFrom)))
 		i--
-		if m.Restored {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
+		dAtA[i] = 0x5a
 	}
 	if m.FoundingLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FoundingLevel))
@@ -1002,8 +999,9 @@ func (m *Directory) SizeVT() (n int) {
 	if m.FoundingLevel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FoundingLevel))
 	}
-	if m.Restored {
-		n += 2
+	l = len(m.RestoredFrom)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1453,10 +1451,10 @@ func (m *Directory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredFrom", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1466,12 +1464,24 @@ func (m *Directory) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Restored = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoredFrom = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2749,10 +2759,10 @@ func (m *Directory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredFrom", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2762,12 +2772,28 @@ func (m *Directory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Restored = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RestoredFrom = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -89,7 +89,7 @@ func (x *Hold) GetCauses() []uint64 {
 // Ends a partition's hold.
 type ReleaseHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Floor         uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"` // Of the hold that is meant.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,9 +124,9 @@ func (*ReleaseHold) Descriptor() ([]byte, []int) {
 	return file_wire_hold_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ReleaseHold) GetPartition() uint32 {
+func (x *ReleaseHold) GetFloor() uint64 {
 	if x != nil {
-		return x.Partition
+		return x.Floor
 	}
 	return 0
 }
@@ -269,9 +269,9 @@ const file_wire_hold_proto_rawDesc = "" +
 	"\x04Hold\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.intentledger.v1.HoldStateR\x05state\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x16\n" +
-	"\x06causes\x18\x03 \x03(\x06R\x06causes\"+\n" +
-	"\vReleaseHold\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\rR\tpartition\"{\n" +
+	"\x06causes\x18\x03 \x03(\x06R\x06causes\"#\n" +
+	"\vReleaseHold\x12\x14\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\"{\n" +
 	"\aRestore\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12:\n" +
 	"\achanges\x18\x02 \x03(\v2 .intentledger.wire.RestoredFactsR\achanges\x12\x16\n" +

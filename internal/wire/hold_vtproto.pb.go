@@ -50,7 +50,7 @@ func (m *ReleaseHold) CloneVT() *ReleaseHold {
 		return (*ReleaseHold)(nil)
 	}
 	r := new(ReleaseHold)
-	r.Partition = m.Partition
+	r.Floor = m.Floor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -148,7 +148,7 @@ func (this *ReleaseHold) EqualVT(that *ReleaseHold) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Partition != that.Partition {
+	if this.Floor != that.Floor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -310,8 +310,8 @@ func (m *ReleaseHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Partition != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Partition))
+	if m.Floor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Floor))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -462,8 +462,8 @@ func (m *ReleaseHold) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Partition != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Partition))
+	if m.Floor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Floor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -688,9 +688,9 @@ func (m *ReleaseHold) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Partition", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
 			}
-			m.Partition = 0
+			m.Floor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -700,7 +700,7 @@ func (m *ReleaseHold) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Partition |= uint32(b&0x7F) << shift
+				m.Floor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1191,9 +1191,9 @@ func (m *ReleaseHold) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Partition", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
 			}
-			m.Partition = 0
+			m.Floor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1203,7 +1203,7 @@ func (m *ReleaseHold) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Partition |= uint32(b&0x7F) << shift
+				m.Floor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

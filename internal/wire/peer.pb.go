@@ -1042,6 +1042,7 @@ type Config struct {
 	// Only in a stored state and a snapshot's offer: records that were mended from a peer may show
 	// the entries up to this index already.
 	AheadUntil    uint64 `protobuf:"varint,15,opt,name=ahead_until,json=aheadUntil,proto3" json:"ahead_until,omitempty"`
+	Level         uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"` // Only with a state: the highest of the entries that led to it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1122,13 @@ func (x *Config) GetLearners() []*Learner {
 func (x *Config) GetAheadUntil() uint64 {
 	if x != nil {
 		return x.AheadUntil
+	}
+	return 0
+}
+
+func (x *Config) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -1689,7 +1697,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04last\x18\x03 \x01(\v2\x1b.intentledger.wire.PositionR\x04last\x12\x14\n" +
 	"\x05blank\x18\x04 \x01(\bR\x05blank\x121\n" +
 	"\x06config\x18\x05 \x01(\v2\x19.intentledger.wire.ConfigR\x06config\x123\n" +
-	"\apending\x18\x06 \x03(\v2\x19.intentledger.wire.ConfigR\apending\"\xd9\x01\n" +
+	"\apending\x18\x06 \x03(\v2\x19.intentledger.wire.ConfigR\apending\"\xef\x01\n" +
 	"\x06Config\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x18\n" +
@@ -1698,7 +1706,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\boutgoing\x18\x05 \x03(\x04R\boutgoing\x126\n" +
 	"\blearners\x18\x06 \x03(\v2\x1a.intentledger.wire.LearnerR\blearners\x12\x1f\n" +
 	"\vahead_until\x18\x0f \x01(\x04R\n" +
-	"aheadUntil\"/\n" +
+	"aheadUntil\x12\x14\n" +
+	"\x05level\x18\a \x01(\rR\x05level\"/\n" +
 	"\aLearner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x8b\x01\n" +

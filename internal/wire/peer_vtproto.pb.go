@@ -394,6 +394,7 @@ func (m *Config) CloneVT() *Config {
 	r.Plan = m.Plan
 	r.Settled = m.Settled
 	r.AheadUntil = m.AheadUntil
+	r.Level = m.Level
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1324,6 +1325,9 @@ func (this *Config) EqualVT(that *Config) bool {
 				return false
 			}
 		}
+	}
+	if this.Level != that.Level {
+		return false
 	}
 	if this.AheadUntil != that.AheadUntil {
 		return false
@@ -2653,6 +2657,11 @@ func (m *Config) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Learners) > 0 {
 		for iNdEx := len(m.Learners) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Learners[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3656,6 +3665,9 @@ func (m *Config) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Level != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
 	if m.AheadUntil != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadUntil))
@@ -6519,6 +6531,25 @@ func (m *Config) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AheadUntil", wireType)
@@ -10280,6 +10311,25 @@ func (m *Config) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AheadUntil", wireType)

@@ -68,9 +68,8 @@ var bugs = []bug{
 	{"an unknown outcome reported as a refusal", []edit{
 		{"node/router.go", "c.fail(connect.CodeUnavailable, \"no majority of", "c.fail(connect.CodeFailedPrecondition, \"no majority of"},
 	}},
-	{"an expiry from an old term", []edit{
-		{"partition/partition.go", "expiry != nil && expiry.Term != term {", "expiry != nil && false {"},
-		{"partition/partition.go", "lead    *leadership", "deposed, lead *leadership"},
+	{"an expiry by the leases of an old term", []edit{
+		{"partition/partition.go", "\tholds\n", "\tholds\ndeposed *leadership\n"},
 		{"partition/partition.go", "p.lead = nil\n", "p.lead, p.deposed = nil, lead\n"},
 		{"partition/partition.go", "p.lead.expireWaits(now)", "p.lead.expireWaits(now)\nif p.deposed != nil {\np.deposed.expireLeases(now)\n}"},
 	}},

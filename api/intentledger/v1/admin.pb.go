@@ -125,10 +125,11 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 }
 
 type InitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partitions    uint32                 `protobuf:"varint,1,opt,name=partitions,proto3" json:"partitions,omitempty"` // Default: 4 for each node.
-	Replicas      uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`     // 1, 3 or 5. Default 3.
-	Restore       bool                   `protobuf:"varint,3,opt,name=restore,proto3" json:"restore,omitempty"`       // The partitions serve nothing until a backup has been loaded into them.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Partitions uint32                 `protobuf:"varint,1,opt,name=partitions,proto3" json:"partitions,omitempty"` // Default: 4 for each node.
+	Replicas   uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`     // 1, 3 or 5. Default 3.
+	// Names a backup. The partitions then serve nothing until it has been loaded into them.
+	Restore       string `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,11 +178,11 @@ func (x *InitRequest) GetReplicas() uint32 {
 	return 0
 }
 
-func (x *InitRequest) GetRestore() bool {
+func (x *InitRequest) GetRestore() string {
 	if x != nil {
 		return x.Restore
 	}
-	return false
+	return ""
 }
 
 type InitResponse struct {
@@ -1495,7 +1496,7 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"partitions\x18\x01 \x01(\rR\n" +
 	"partitions\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x18\n" +
-	"\arestore\x18\x03 \x01(\bR\arestore\"\x97\x01\n" +
+	"\arestore\x18\x03 \x01(\tR\arestore\"\x97\x01\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.intentledger.v1.MemberR\amembers\x12\x1e\n" +

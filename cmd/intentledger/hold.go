@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/apiclient"
+)
+
+const releaseHoldHelp = `Usage: intentledger release-hold --addr ADDR [--accept-data-loss]
+
+After a restore, node --restored or vouch, the ledger may have forgotten effects that exist,
+and would grant them again. So it is held: it begins no attempt and sends no cancellation.
+
+First compare it with the providers. Record what they made since with intentledger import,
+and what they cancelled with intentledger settle. Then this command ends the hold. Whatever
+you missed can be booked or charged a second time.
+
+Without --accept-data-loss the command lists the held partitions and changes nothing.
+
+Example:
+  intentledger release-hold --addr 127.0.0.1:7400 --accept-data-loss`
+
+func runReleaseHold(ctx context.Context, args []string) error {
+	f := newFlags("release-hold", releaseHoldHelp)
+	node := addClientFlags(f, 15*time.Second)
+	accept := f.Bool("accept-data-loss", false, "release, instead of only listing the held partitions")
+	if err := f.parse(args); err != nil {
+		return err
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		held, err := client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{AcceptDataLoss: *accept})
+		switch {
+		case err != nil:
+			return err
+		case len(held.Partitions) == 0:
+			fmt.Println("No partition is held.")
+		case *accept:
+			fmt.Printf("Released the hold on partitions %v.\n", held.Partitions)
+		default:
+			fmt.Printf("Partitions %v are held. Effects that they have forgotten can be made again once they are released.\n", held.Partitions)
+			return errors.New("nothing was changed; to go ahead, add --accept-data-loss")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+)
+
+// End is the offset at which the task's next fact will lie. It is 0 for a tombstone.
+func (t *Task) End() uint64 { return uint64(t.history.end) }
+
+// Shrunk reports whether the task is a tombstone.
+func (t *Task) Shrunk() bool { return t.tomb != nil }
+
+// Export returns what Follow needs in order to bring a copy that ends at from up to date: the
+// facts from there on, or the record of the tombstone. The result must not be written to.
+func (t *Task) Export(from uint64) []byte {
+	if t.tomb != nil {
+		c := codec{buf: []byte{tombstoneTag}}
+		t.codeTombstone(&c)
+		return c.buf
+	}
+	defer t.history.release()
+	var facts []byte
+	for at := offset(from); at < t.history.end; at = offset(from) + offset(len(facts)) {
+		if run := t.bytesAt(at); facts == nil {
+			facts = run[:len(run):len(run)] // Usually the only one, which then needs no copy.
+		} else {
+			facts = append(facts, run...)
+		}
+	}
+	return facts
+}
+
+// Follow takes what another copy of the task has exported from an offset. It judges nothing, so
+// the result does not depend on this release's rules. It keeps no reference into facts.
+//
+// Facts that make no sense panic with ErrCorrupt, and leave the task unusable.
+func (t *Task) Follow(from uint64, facts []byte) error {
+	if t.tomb != nil {
+		return fmt.Errorf("facts for offset %d of %q, which is a tombstone", from, t.key.Name)
+	}
+	if from != t.End() {
+		return fmt.Errorf("facts for offset %d of %q, whose history ends at %d", from, t.key.Name, t.End())
+	}
+	defer t.history.release()
+	if IsTombstone(facts) {
+		t.followTombstone(facts)
+		return nil
+	}
+	finished := false
+	for len(facts) > 0 {
+		at, size := t.history.end, wholeFacts(facts, t.history.end, t.env.tuning().ChunkBytes)
+		t.extend(facts[:size], nil)
+		facts = facts[size:]
+		for at < t.history.end {
+			var f fact
+			at = t.read(at, &f)
+			t.refold(&f, t.env.Observer)
+			t.noteWatch(&f)
+			finished = finished || f.kind == factEnded && f.cause == causeFinished
+		}
+	}
+	if finished {
+		t.shelve()
+	}
+	return nil
+}
+
+// IsTombstone reports whether what was exported is a tombstone's record.
+func IsTombstone(exported []byte) bool { return len(exported) > 0 && exported[0] == tombstoneTag }
+
+func (t *Task) followTombstone(record []byte) {
+	t.tomb, t.closure = &tombstone{}, &closure{}
+	c := decoder(record[1:])
+	t.codeTombstone(&c)
+	x := call{Task: t, unixMs: t.tomb.shrunkAtMs}
+	x.shrink()
+}
+
+// wholeFacts returns the size of as many facts as fit in limit, and at least of the first.
+func wholeFacts(facts []byte, at offset, limit int) (size int) {
+	if len(facts) <= limit {
+		return len(facts)
+	}
+	for c := decoder(facts); len(c.buf) > 0; {
+		f := fact{at: at + offset(size)}
+		f.code(&c)
+		next := len(facts) - len(c.buf)
+		if next > limit && size > 0 {
+			break
+		}
+		size = next
+	}
+	return size
+}
+
+// CheckFacts says whether bytes from outside the cluster are whole facts of known kinds.
+func CheckFacts(from uint64, facts []byte) error {
+	return CatchCorruption(func() error {
+		if IsTombstone(facts) {
+			New(&Env{}, Key{}).followTombstone(facts)
+			return nil
+		}
+		for c := decoder(facts); len(c.buf) > 0; {
+			f := fact{at: offset(from) + offset(len(facts)-len(c.buf))}
+			f.code(&c)
+		}
+		return nil
+	})
+}
+
+// CatchCorruption turns a panic with ErrCorrupt into an error.
+func CatchCorruption(do func() error) (err error) {
+	defer func() {
+		cause := recover()
+		if cause == nil {
+			return
+		}
+		err, _ = cause.(error)
+		if !errors.Is(err, ErrCorrupt) {
+			panic(cause)
+		}
+	}()
+	return do()
+}

@@ -1,0 +1,39 @@
+package ledger
+
+import v1 "intentledger/api/intentledger/v1"
+
+// After a restore a task may have forgotten attempts and claims that the world still remembers.
+// Env.Floor divides its past from its future: what is issued from then on lies above the floor,
+// and so is new, and a claim below it may have moved on in the history that was lost.
+
+// Fence ends every live attempt, because the task's partition is being held.
+func (t *Task) Fence(unixMs int64) {
+	defer t.history.release()
+	x := call{Task: t, unixMs: unixMs}
+	for _, s := range t.stepsWhere((*step).live) {
+		x.end(s, causeHeld, nil)
+	}
+}
+
+// LastFence is that of the task's latest claim.
+func (t *Task) LastFence() uint64 { return t.lastFence }
+
+func (t *Task) nextFence() uint64        { return max(t.lastFence, t.env.Floor) + 1 }
+func (t *Task) nextEpoch(s *step) uint64 { return max(s.epoch, t.env.Floor) + 1 }
+
+// Restored reports whether the claim with that fence was granted before the latest hold.
+func (e *Env) Restored(fence uint64) bool { return fence <= e.Floor }
+
+// settledAfterRestore corrects the state table for a claim that was granted before a restore.
+func (x *call) settledAfterRestore(c *claim, finding *v1.Finding, to state, flags flags) (state, flags) {
+	ended := finding.Manual && finding.Outcome == v1.Outcome_OUTCOME_CANCELLED
+	switch {
+	case finding.Outcome == v1.Outcome_OUTCOME_ABSENT && c.state == inDoubt:
+		// Its checks are told no time of grant, so that none repeats the call. A search by time
+		// would then miss an effect that exists.
+		return c.state, c.flags
+	case ended && x.env.Held && (c.state == committed || c.state == found || c.state == inDoubt):
+		return compensated, c.flags // It was cancelled in the history that was lost.
+	}
+	return to, flags
+}

@@ -1,0 +1,56 @@
+package partition
+
+import (
+	"intentledger/internal/facts"
+	"intentledger/internal/format1"
+	"intentledger/internal/ledger"
+)
+
+// Fold implements replica.Machine.
+func (p *Partition) Fold(term uint64, data []byte) error {
+	return ledger.CatchCorruption(func() error {
+		if facts.IsFormat1(data) {
+			return p.foldFormat1(term, data)
+		}
+		p.format1 = nil
+		defer func() { clear(p.decoded.Changes) }() // They would keep the entry in memory.
+		if err := p.decoded.Decode(data); err != nil {
+			return err
+		}
+		if err := p.foldHold(p.decoded.Record); err != nil {
+			return err
+		}
+		return p.follow(p.decoded.Changes)
+	})
+}
+
+func (p *Partition) follow(changes []facts.Change) error {
+	for i, c := range changes {
+		if i%warmAtOnce == 0 {
+			warm(&p.tasks.index, changes[i:], changeKey, func(e *entry) byte { return e.task.Warm() })
+		}
+		// A task that the leader found new has no records here either.
+		e := p.tasks.fetch(changeKey(c), c.Offset == 0)
+		if err := e.task.Follow(c.Offset, c.Facts); err != nil {
+			return err
+		}
+		p.tasks.changed(e)
+	}
+	return nil
+}
+
+func changeKey(c facts.Change) ledger.Key { return ledger.Key{Namespace: c.Namespace, Name: c.Task} }
+
+// foldFormat1 has an entry from before the upgrade judged by the rules that it was written for.
+func (p *Partition) foldFormat1(term uint64, data []byte) error {
+	if p.format1 == nil {
+		p.format1 = format1.NewJudge(p.tasks.env.Cluster, func(namespace, task string) []byte {
+			return p.tasks.get(ledger.Key{Namespace: namespace, Name: task}).task.Export(0)
+		})
+	}
+	changes, err := p.format1.Convert(term, data)
+	if err != nil {
+		return err
+	}
+	return p.follow(changes)
+}
