@@ -25,6 +25,8 @@ var commands = []command{
 	{"drain", "move a node's replicas to the other nodes", runDrain},
 	{"remove", "drain a node, and end its membership", runRemove},
 	{"vouch", "let a node's replicas take part without their peers' word", runVouch},
+	{"release-hold", "let a restored ledger grant claims again", runReleaseHold},
+	{"version", "print the version and the level of this program", runVersion},
 	{"mcp", "protect an agent's calls to an MCP server", runMCP},
 }
 

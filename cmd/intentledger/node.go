@@ -25,6 +25,7 @@ a restart and an emptied disk. Nodes form a cluster only on intentledger init. A
 whose --join names a member of a cluster joins it, and is given a share of the replicas.
 
 Off loopback a node needs --certs, and then demands TLS and API keys; see intentledger certs.
+If the data folders were put back from copies, start each node once with --restored.
 On SIGTERM it hands over the partitions that it leads, and stops.
 
 Examples:

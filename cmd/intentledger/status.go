@@ -17,7 +17,7 @@ import (
 const statusHelp = `Usage: intentledger status --addr ADDR [--json]
 
 Shows the nodes, the partitions and their leaders, and what anything waits for. It exits
-with 0 only if every partition can serve.
+with 0 only if every partition can serve, and none is held after a restore.
 
 Examples:
   intentledger status --addr 127.0.0.1:7400
@@ -43,8 +43,12 @@ func runStatus(ctx context.Context, args []string) error {
 			err = w.Flush()
 		}
 		switch {
-		case err != nil || status.Serving:
+		case err != nil:
 			return err
+		case status.Held:
+			return errors.New("the ledger is held after a restore")
+		case status.Serving:
+			return nil
 		case status.Cluster == "":
 			return errors.New("this node is in no cluster yet; if there is none, run intentledger init")
 		}
@@ -67,15 +71,17 @@ func describeStatus(w io.Writer, status *v1.StatusResponse) {
 	if status.Cluster == "" {
 		fmt.Fprintln(w, "No cluster yet. These nodes have met:")
 	} else {
-		fmt.Fprintf(w, "Cluster %s: %d of %d partitions can serve.\n", status.Cluster, serving, len(status.Partitions))
+		fmt.Fprintf(w, "Cluster %s: %d of %d partitions can serve.%s Its level is %d.\n",
+			status.Cluster, serving, len(status.Partitions), either(status.Held, " It is HELD after a restore.", ""), status.Level)
 	}
 
-	fmt.Fprintln(w, "\nNODE\tRACK\tADDRESS\tSTATE\tHOLDS\tLEADS\tPEERS")
+	fmt.Fprintln(w, "\nNODE\tRACK\tADDRESS\tSTATE\tHOLDS\tLEADS\tPEERS\tVERSION\tLEVEL\tSCRUB")
 	for _, n := range status.Nodes {
 		m := n.Member
 		state := either(n.Up, "up", either(m.GetLost(), "lost", "down")) + either(m.GetDraining(), ", draining", "")
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%d\n", m.GetName(), cmp.Or(m.GetRack(), "-"), m.GetAddr(), state,
-			replicasOn(status, m.GetId()), leads[m.GetId()], n.Peers)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s\n", m.GetName(), cmp.Or(m.GetRack(), "-"), m.GetAddr(), state,
+			replicasOn(status, m.GetId()), leads[m.GetId()], n.Peers,
+			cmp.Or(n.Version, "-"), either(n.Level > 0, fmt.Sprint(n.Level), "-"), describeScrub(n.Scrub))
 	}
 
 	var notes []string
@@ -91,7 +97,7 @@ func describeStatus(w io.Writer, status *v1.StatusResponse) {
 			}
 		}
 		leader := either(p.Leader != 0, names[p.Leader], "-")
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", label, either(p.Serving, "yes", "NO"), leader, attempts, strings.Join(replicas, " "))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", label, describeService(p), leader, attempts, strings.Join(replicas, " "))
 	}
 	if status.Directory != nil {
 		fmt.Fprintln(w, "\nPARTITION\tSERVES\tLEADER\tATTEMPTS\tREPLICAS")
@@ -115,6 +121,27 @@ func describeStatus(w io.Writer, status *v1.StatusResponse) {
 	if len(notes) > 0 {
 		fmt.Fprintf(w, "\n%s\n", strings.Join(notes, "\n"))
 	}
+}
+
+func describeService(p *v1.PartitionStatus) string {
+	if p.Hold != v1.HoldState_HOLD_STATE_UNSPECIFIED {
+		return strings.TrimPrefix(p.Hold.String(), "HOLD_STATE_")
+	}
+	return either(p.Serving, "yes", "NO")
+}
+
+func describeScrub(scrub *v1.ScrubStatus) string {
+	if scrub == nil {
+		return "-"
+	}
+	text := fmt.Sprintf("%.0f%%", 100*scrub.Progress)
+	if scrub.LastFinishedAtMs != 0 {
+		text += fmt.Sprintf(", last whole %v ago", time.Since(time.UnixMilli(scrub.LastFinishedAtMs)).Round(time.Second))
+	}
+	if scrub.Finds > 0 {
+		text += fmt.Sprintf(", %d FOUND", scrub.Finds)
+	}
+	return text
 }
 
 // replicasOn counts a member's replicas, the directory's included.

@@ -16,6 +16,7 @@ After a reboot a node cannot tell its disk from an old copy, so its replicas wai
 from all their peers. If a peer is gone for good, this command lets them go on without it.
 
 If the disk is an old copy after all, acknowledged writes can be lost and effects repeated.
+So the partitions concerned are then held, until intentledger release-hold.
 Without --accept-data-loss the command lists what is at risk and changes nothing.
 
 Examples:

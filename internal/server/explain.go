@@ -30,6 +30,14 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 		return v1.Wait_WAIT_NOT_ADOPTED,
 			"The effect exists at " + p + ", and no attempt has adopted or cancelled it.",
 			"Retry the step " + c.Step + ", or close the task, which keeps or cancels it."
+	case w.Held && !doubt:
+		return v1.Wait_WAIT_HELD,
+			"The ledger is held after a restore, so no cancellation goes out.",
+			"Reconcile with the providers and run intentledger release-hold, or " + byHand + "."
+	case w.Restored && doubt && (last == v1.Outcome_OUTCOME_ABSENT || last == v1.Outcome_OUTCOME_UNKNOWN):
+		return v1.Wait_WAIT_RESTORED,
+			"It was open when the ledger was restored. Its call is never repeated, and no search at " + p + " has found it.",
+			"To free it, " + byHand + "."
 	case w.NoWorker:
 		return v1.Wait_WAIT_NO_WORKER,
 			fmt.Sprintf("It needs a %s, and no worker polls for the chores of %s.", chore, p),

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +24,8 @@ type client struct {
 	urls  []string
 	key   string
 	start time.Time
+	// interrupted ends the load before its time. The run still ends its tasks.
+	interrupted atomic.Bool
 
 	late    sync.WaitGroup // Copies of requests that are still to be sent.
 	streams sync.Map       // By URL.
@@ -32,6 +35,8 @@ type client struct {
 }
 
 func (c *client) now() time.Duration { return time.Since(c.start) }
+
+func (c *client) loading(until time.Duration) bool { return c.now() < until && !c.interrupted.Load() }
 
 func (c *client) record(e event) {
 	c.mu.Lock()

@@ -16,6 +16,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"os/signal"
 	"slices"
 	"strings"
 	"time"
@@ -24,7 +25,7 @@ import (
 var (
 	addrs    = flag.String("addr", "", "the nodes' `ADDR,...`; INTENTLEDGER_CA and INTENTLEDGER_KEY give TLS and an operator's key")
 	seed     = flag.Uint64("seed", 1, "seeds the clients' choices")
-	duration = flag.Duration("duration", 30*time.Second, "how long new tasks start, at most 45m")
+	duration = flag.Duration("duration", 30*time.Second, "how long new tasks start, at most 45m; an interrupt ends that early, and the record is still checked")
 	width    = flag.Int("tasks", 16, "tasks under way at once")
 	keep     = flag.String("history", "", "write the record to `FILE`, as lines of JSON")
 	recheck  = flag.String("check", "", "check the record in `FILE`, and call no cluster")
@@ -70,6 +71,11 @@ func obtainHistory() ([]event, error) {
 	if err != nil {
 		return nil, err
 	}
+	interrupt, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	context.AfterFunc(interrupt, func() {
+		c.interrupted.Store(true)
+		stop() // A second interrupt ends the program.
+	})
 	history, err := generate(context.Background(), c, *seed, *width, *duration)
 	if err == nil && *keep != "" {
 		err = save(*keep, history)

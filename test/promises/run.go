@@ -48,7 +48,7 @@ func generate(ctx context.Context, c *client, seed uint64, width int, length tim
 	lanes := make([][]*agent, width)
 	inLanes(width, func(lane int) {
 		rng := newDice(seed, uint64(lane)+1)
-		for c.now() < length {
+		for c.loading(length) {
 			task := fmt.Sprintf("%s.%d.%d", r.name, lane, len(lanes[lane]))
 			lanes[lane] = append(lanes[lane], r.contend(ctx, rng, task, length))
 		}
@@ -86,7 +86,7 @@ func (r *run) contend(ctx context.Context, rng dice, task string, until time.Dur
 	}
 	agents[0].configure(ctx)
 	inLanes(len(agents), func(i int) {
-		for n := 0; n < attempts && r.client.now() < until; n++ {
+		for n := 0; n < attempts && r.client.loading(until); n++ {
 			if agents[i].try(ctx); closes && n >= attempts-2 && agents[i].rng.chance(0.5) {
 				agents[i].close(ctx)
 			}

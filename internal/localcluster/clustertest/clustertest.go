@@ -19,7 +19,9 @@ func Start(t testing.TB, nodes int) *localcluster.Cluster {
 // fails if a node panicked.
 func StartWith(t testing.TB, o localcluster.Options) *localcluster.Cluster {
 	t.Helper()
-	o.Binary = Binary(t, "intentledger")
+	if o.Binary == "" {
+		o.Binary = Binary(t, "intentledger")
+	}
 	if o.Dir == "" {
 		o.Dir = t.TempDir()
 	}
