@@ -97,6 +97,7 @@ func (n *Node) tickDisk() {
 		return
 	}
 	n.compactAt = n.now + compactEvery
+	n.Disk.Log.Reinforce()
 	n.Disk.Log.Compact(func(id uint32) uint64 {
 		if r := n.groups[id].replica; r != nil {
 			return r.Dispensable()

@@ -79,6 +79,7 @@ func (d *Disk) recover() error {
 	if err != nil {
 		return err
 	}
+	d.Log.id = owner
 	frames, err := d.Log.recover()
 	switch {
 	case err != nil:

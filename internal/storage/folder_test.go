@@ -102,8 +102,15 @@ func TestAMissingOrForeignHalfIsDamage(t *testing.T) {
 		dir := usedDir(t, "a")
 		must(t, os.RemoveAll(filepath.Join(dir, half)))
 		for range 2 {
-			_, err := storage.Open(dir, dir)
-			wantError(t, err, storage.ErrDamaged)
+			d, err := storage.Open(dir, dir)
+			if half == "state" {
+				wantError(t, err, storage.ErrDamaged)
+				continue
+			}
+			// A state without its log is kept, as an old disk.
+			must(t, err)
+			same(t, []any{d.Log.Witnessed(), d.Log.LostRecords(), len(d.Log.Damage()), d.State.Groups()}, []any{false, true, 1, []uint32{1}})
+			must(t, d.Close())
 		}
 		must(t, os.RemoveAll(filepath.Join(dir, half)))
 		must(t, os.CopyFS(filepath.Join(dir, half), os.DirFS(filepath.Join(other, half))))

@@ -15,7 +15,8 @@ import (
 
 const firstSegment = "0000000001.log"
 
-// seedLog returns a closed disk with every kind of record, and its segment's frames.
+// seedLog returns a closed disk with every kind of record, and its segment's first
+// frame, that frame's outline, and the second frame.
 func seedLog(f *testing.F) (m *memdisk.Disk, frames [][]byte) {
 	m = memdisk.New(1)
 	d := openMem(f, m)
@@ -26,14 +27,14 @@ func seedLog(f *testing.F) (m *memdisk.Disk, frames [][]byte) {
 	d.Log.Drop(2)
 	d.Log.Group(1).SetHardState(2, 1, 5)
 	must(f, errors.Join(syncLog(d.Log), d.Close()))
-	for rest := m.Files()[firstSegment]; len(frames) < 2; {
+	for rest := m.Files()[firstSegment]; len(frames) < 3; {
 		size := 32 + binary.LittleEndian.Uint32(rest[20:])
 		frames, rest = append(frames, rest[:size:size]), rest[size:]
 	}
 	return m, frames
 }
 
-// exercise requires a segment to be found damaged, or to make a log that can be used and reopened.
+// exercise requires a segment to be refused, or to make a log that can be used and reopened.
 func exercise(t *testing.T, m *memdisk.Disk, segment []byte) {
 	m = m.Clone()
 	m.SetFile(firstSegment, segment)
@@ -42,7 +43,7 @@ func exercise(t *testing.T, m *memdisk.Disk, segment []byte) {
 		if err == nil {
 			err = errors.Join(caught(func() { payloads(d) }), syncLog(d.Log), d.Close())
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, storage.ErrMalformedLog) {
 			wantError(t, err, storage.ErrDamaged)
 		}
 	}
@@ -58,7 +59,8 @@ func FuzzSegment(f *testing.F) {
 func FuzzRecords(f *testing.F) {
 	m, frames := seedLog(f)
 	first := frames[0]
-	f.Add(frames[1][32:])
+	f.Add(frames[2][32:])
+	f.Add(first[32:])
 	f.Fuzz(func(t *testing.T, records []byte) {
 		sum, salt := binary.LittleEndian.Uint64(first), binary.LittleEndian.Uint64(first[8:])
 		exercise(t, m, append(first, storage.Frame(salt, uint32(len(first)), sum, records)...))

@@ -17,6 +17,7 @@ type GroupLog struct {
 	index
 	cached   []*raftpb.Entry // The last entries, among them all that are not yet written.
 	released uint64
+	copies
 
 	term, vote, commit uint64
 	standing           []byte
@@ -72,18 +73,35 @@ func (g *GroupLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 func (g *GroupLog) firstCached() uint64 { return g.lastIndex() + 1 - uint64(len(g.cached)) }
 
 func (g *GroupLog) entry(i uint64) *raftpb.Entry {
-	if first := g.firstCached(); i >= first {
-		return g.cached[i-first]
+	e, err := g.read(i)
+	if err != nil {
+		panic(err)
 	}
-	at := g.location(i)
+	return e
+}
+
+func (g *GroupLog) read(i uint64) (*raftpb.Entry, error) {
+	if first := g.firstCached(); i >= first {
+		return g.cached[i-first], nil
+	}
+	p, at := g.point(i), g.location(i)
+	if at.vacant() {
+		if e := g.unwritten[p]; e != nil {
+			return e, nil
+		}
+		at = g.elsewhere[p]
+	}
+	if at.vacant() {
+		return nil, damaged("entry %d of group %d is missing from the log", i, g.id)
+	}
 	b, err := g.log.read(at)
 	if err == nil {
-		if e := parseEntry(b, g.id, g.point(i)); e != nil {
-			return e
+		if e := parseEntry(b, g.id, p); e != nil {
+			return e, nil
 		}
 		err = damaged("wrong checksum")
 	}
-	panic(fmt.Errorf("read entry %d of group %d from %s: %w", i, g.id, segmentName(at.segment), err))
+	return nil, fmt.Errorf("read entry %d of group %d from %s: %w", i, g.id, segmentName(at.segment), err)
 }
 
 // Append adds consecutive entries, in place of any at the same or a later index. Those before
@@ -95,7 +113,10 @@ func (g *GroupLog) Append(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	after := min(entries[0].GetIndex()-1, g.lastIndex())
+	g.replaceAfter(min(entries[0].GetIndex()-1, g.lastIndex()), entries)
+}
+
+func (g *GroupLog) replaceAfter(after uint64, entries []*raftpb.Entry) {
 	l := g.touch(true)
 	keep := len(g.cached) - int(min(g.lastIndex()-after, uint64(len(g.cached))))
 	clear(g.cached[keep:])
@@ -107,12 +128,7 @@ func (g *GroupLog) Append(entries []*raftpb.Entry) {
 		if e.GetIndex() != g.lastIndex()+1 {
 			panic(fmt.Sprintf("storage: group %d appends entry %d after %d", g.id, e.GetIndex(), g.lastIndex()))
 		}
-		size := entryHeaderSize + len(e.GetData())
-		l.stage(e.GetTerm(), uint64(size))
-		at := l.next()
-		at.size = uint32(size)
-		l.frame = appendEntry(l.frame, g.id, e)
-		g.add(e.GetTerm(), at)
+		g.add(e.GetTerm(), l.stageEntry(g.id, e))
 	}
 }
 
@@ -134,6 +150,7 @@ func (g *GroupLog) evict() {
 		n++
 	}
 	g.uncache(n)
+	g.evictSupplied()
 }
 
 func (g *GroupLog) uncache(n int) {

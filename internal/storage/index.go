@@ -8,6 +8,10 @@ import (
 // location is where an entry's bytes lie. It holds no pointer, so the collector skips the index.
 type location struct{ segment, offset, size uint32 }
 
+// vacant reports that damage took the entry's bytes. The segment is then no later than the one
+// that held them, so that the log is not compacted past the entry before it is applied.
+func (a location) vacant() bool { return a.size == 0 }
+
 func (a location) before(b location) bool {
 	return a.segment < b.segment || a.segment == b.segment && a.offset < b.offset
 }
@@ -17,6 +21,7 @@ type index struct {
 	base      Point      // The entry before the first.
 	locations []location // Ascending, since an append replaces all that follows it.
 	terms     []Point    // The entries whose term differs from the one before.
+	vacancies bool       // Some location may be vacant.
 }
 
 func (x *index) lastIndex() uint64 { return x.base.Index + uint64(len(x.locations)) }
@@ -44,6 +49,12 @@ func (x *index) add(term uint64, at location) {
 		x.terms = append(x.terms, Point{last.Index + 1, term})
 	}
 	x.locations = append(x.locations, at)
+	x.vacancies = x.vacancies || at.vacant()
+}
+
+// spans reports whether p is the position of the base or of an entry.
+func (x *index) spans(p Point) bool {
+	return p.Index >= x.base.Index && p.Index <= x.lastIndex() && x.point(p.Index) == p
 }
 
 // cutAfter removes the entries that follow entry i.

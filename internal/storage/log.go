@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // maxIdleBuffer bounds each of the two frame buffers between uses.
@@ -15,7 +17,10 @@ type segment struct {
 	number uint32
 	salt   uint64
 	size   int64 // Of its sealed frames.
-	file   File  // Set by the Write of its first frame.
+	file   File  // Set by the Write of its first frame. Nil if the file was lost.
+
+	damaged bool
+	ended   bool // Open found an end mark in it.
 }
 
 // Log holds the Raft logs of all groups in one run of files, so that one write and one sync serve
@@ -27,16 +32,24 @@ type Log struct {
 	random    func() uint64
 	id        uint64
 	witnessed bool
-	groups    map[uint32]*GroupLog
-	segments  []*segment // Numbered consecutively. The staged frame goes into the last.
-	written   location   // Every entry before it can be read from its file.
+	// Damage took records that no summary made up for, so positions or hard states may be missing.
+	incomplete bool
+	groups     map[uint32]*GroupLog
+	segments   []*segment // Numbered consecutively. The staged frame goes into the last.
+	written    location   // Every entry before it can be read from its file.
 
-	frame    []byte      // Staged.
+	frame    []byte // Staged.
+	outline  outliner
 	mustSync bool        // The staged changes include one that needs a sync.
 	touched  []*GroupLog // The groups with staged changes.
 	dropped  []*segment  // Those that the staged frame leaves behind.
 	out      *Write
 	idle     []byte // The buffer for the frame after this one.
+
+	summaries summaries
+	expiry    expiry
+	damage    []error  // What Open found, and was not known before.
+	scrubbed  location // Where the next step of the scrub begins.
 
 	writer writer
 }
@@ -63,14 +76,20 @@ func (l *Log) create() error {
 // consultWitness narrows a witness that names this log to the frame that the log ends in: the node
 // may now act on that frame, so a copy without it must no longer pass.
 func (l *Log) consultWitness() {
-	if l.witnessed = l.writer.witness.names(l.writer.sum); l.witnessed {
+	l.witnessed = !l.incomplete && l.writer.witness.names(l.writer.sum)
+	if l.witnessed {
 		l.writer.witness.confirm(l.writer.sum)
 	}
 }
 
-// Witnessed reports whether, at Open, the witness proved that no acknowledged sync was missing.
+// Witnessed reports whether, at Open, every acknowledged hard state and every entry's position was
+// proved to be there. The data of some entries may still be missing.
 // If not, the first Write arms the witness again, and so must record whatever follows from that.
 func (l *Log) Witnessed() bool { return l.witnessed }
+
+// LostRecords reports that Open found damage that may have taken positions or hard states. The log
+// is then not witnessed. One that is not witnessed may also have lost its end without a trace.
+func (l *Log) LostRecords() bool { return l.incomplete }
 
 // Groups returns, in order, the groups that something was stored for.
 func (l *Log) Groups() []uint32 {
@@ -104,7 +123,20 @@ func (l *Log) Staged() bool { return l.mustSync }
 
 func (l *Log) stage(numbers ...uint64) { l.frame = appendNumbers(l.frame, numbers...) }
 
+// stageEntry stages an entry's part of a record, and returns where its bytes will lie.
+func (l *Log) stageEntry(group uint32, e *raftpb.Entry) location {
+	size := entryHeaderSize + len(e.GetData())
+	l.stage(e.GetTerm(), uint64(size))
+	at := l.next()
+	at.size = uint32(size)
+	l.frame = appendEntry(l.frame, group, e)
+	l.outline.skipLast(logBlock(l.frame).body(), size)
+	return at
+}
+
 func (l *Log) active() *segment { return l.segments[len(l.segments)-1] }
+
+func (l *Log) segment(number uint32) *segment { return l.segments[number-l.segments[0].number] }
 
 // next returns where the next staged byte will lie.
 func (l *Log) next() location {
@@ -124,21 +156,32 @@ func (l *Log) Seal() *Write {
 		}
 		g.touched, g.hardStateChanged = false, false
 	}
+	l.summarizeIfDue()
 	if len(l.frame) == frameHeaderSize {
-		l.stageOldest() // A frame with no records would be an end mark.
+		l.stage(recordOldest, uint64(l.segments[0].number)) // A frame with no records would be an end mark.
 	}
 	if len(l.frame) > maxFrameSize {
 		panic(fmt.Sprintf("storage: %d bytes were staged for one sync", len(l.frame)))
 	}
-	s := l.active()
-	l.out = &Write{writer: &l.writer, segment: s, offset: s.size, frame: l.frame, end: l.next(), touched: l.touched, dropped: l.dropped}
+	s, frameSize := l.active(), len(l.frame)
+	l.frame = l.outline.appendTo(l.frame)
+	l.out = &Write{
+		writer: &l.writer, segment: s, offset: s.size, blocks: l.frame, frameSize: frameSize, end: l.next(),
+		touched: l.touched, dropped: l.dropped, eraseThrough: l.expiry.eraseThrough, removesFile: l.expiry.removeFile,
+	}
 	s.size += int64(len(l.frame))
 	l.frame, l.idle = append(l.idle[:0], zeros[:frameHeaderSize]...), nil
-	l.mustSync, l.touched, l.dropped = false, nil, nil
-	if s.size >= l.options.SegmentSize {
+	l.mustSync, l.touched, l.dropped, l.expiry.removeFile = false, nil, nil, false
+	if l.activeIsDone() {
 		l.startSegment(s.number + 1)
 	}
 	return l.out
+}
+
+// activeIsDone reports whether the next frame must start a new segment.
+func (l *Log) activeIsDone() bool {
+	s := l.active()
+	return s.size >= l.options.SegmentSize || s.number <= l.expiry.eraseThrough
 }
 
 // Done tells the log that w has run without error.
@@ -147,8 +190,9 @@ func (l *Log) Done(w *Write) {
 		panic("storage: Done with a Write that is not out")
 	}
 	l.out, l.written = nil, w.end
-	if cap(w.frame) <= maxIdleBuffer {
-		l.idle = w.frame
+	l.expiry.unwantedFiles = w.unwantedFiles
+	if cap(w.blocks) <= maxIdleBuffer {
+		l.idle = w.blocks
 	}
 	for _, g := range w.touched {
 		g.evict()
@@ -157,18 +201,14 @@ func (l *Log) Done(w *Write) {
 
 // startSegment directs the staged frame, which must be empty, into a new segment.
 func (l *Log) startSegment(number uint32) {
-	l.segments = append(l.segments, &segment{number: number, salt: l.random()})
+	l.segments = append(l.segments, &segment{number: number, salt: segmentSalt(l.id, number)})
 	l.stage(recordSegment, l.id, uint64(number))
-	l.stageOldest()
 	for _, id := range l.Groups() {
-		g := l.groups[id]
-		last := g.Last()
+		last := l.groups[id].Last()
 		l.stage(recordResume, uint64(id), last.Index, last.Term)
-		g.stageHardState()
 	}
+	l.summaries.due = true
 }
-
-func (l *Log) stageOldest() { l.stage(recordOldest, uint64(l.segments[0].number)) }
 
 // Size returns how many bytes of frames the log holds.
 func (l *Log) Size() int64 {
@@ -179,11 +219,12 @@ func (l *Log) Size() int64 {
 	return size
 }
 
-// Needs reports whether the oldest segment is past the retention. If that is so after Compact,
-// only a newer durable state lets the log shrink.
+// Needs reports whether the oldest segment is past the retention, or has expired. If that is so
+// after Compact, only a newer durable state lets the log shrink.
 func (l *Log) Needs() bool {
 	oldest := l.segments[0]
-	return oldest.number < l.written.segment && l.Size()-oldest.size >= l.options.Retention
+	unwanted := oldest.number <= l.expiry.expireThrough || l.Size()-oldest.size >= l.options.Retention
+	return oldest.number < l.written.segment && unwanted
 }
 
 // Compact drops the segments past the retention whose entries are all at or below their group's
@@ -198,7 +239,6 @@ func (l *Log) Compact(durable func(group uint32) uint64) {
 			}
 		}
 		l.dropOldest()
-		l.stageOldest()
 	}
 }
 
@@ -206,7 +246,9 @@ func (l *Log) dropOldest() {
 	oldest := l.segments[0]
 	for _, g := range l.groups {
 		g.forget(g.countThrough(oldest.number))
+		g.forgetCopiesIn(oldest.number)
 	}
+	l.summaries.due = true // It names the oldest segment, so it must come before the file goes.
 	l.segments = l.segments[1:]
 	l.dropped = append(l.dropped, oldest)
 }
@@ -214,7 +256,7 @@ func (l *Log) dropOldest() {
 // read fetches an entry that is no longer in memory.
 func (l *Log) read(at location) ([]byte, error) {
 	b := make([]byte, at.size)
-	return b, readFull(l.segments[at.segment-l.segments[0].number].file, b, int64(at.offset))
+	return b, readFull(l.segment(at.segment).file, b, int64(at.offset))
 }
 
 func (l *Log) close() error {

@@ -104,6 +104,38 @@ type driver struct {
 	now, sealed, acked logModel
 	armed              bool // A Write has succeeded since the witness was lost.
 	compactions        int
+
+	// With uniquePositions, no two entries ever have the same index and term, as in Raft. Repair
+	// relies on that. term is then the last one that was given out.
+	uniquePositions bool
+	term            uint64
+	termAtStart     uint64
+	supplied        int
+}
+
+// termAfter returns the term of a new entry that follows one of the given term.
+func (d *driver) termAfter(term uint64, overwrites bool) uint64 {
+	step := d.rng.Uint64N(5) / 4
+	if !d.uniquePositions {
+		return term + step
+	}
+	if step == 0 && !overwrites && term > d.termAtStart {
+		return term
+	}
+	d.term++
+	return d.term
+}
+
+// supply puts back what the log is missing, as peers would.
+func (d *driver) supply() {
+	for _, id := range d.log.Groups() {
+		for _, p := range d.log.Group(id).Missing() {
+			entries, err := d.acked[id].Entries(p.Index, p.Index+1, math.MaxUint64)
+			must(d.t, err)
+			d.log.Group(id).Supply(entries[0])
+			d.supplied++
+		}
+	}
 }
 
 // start opens the disk, which must hold all that was acknowledged and all or none of the Write
@@ -114,7 +146,10 @@ func (d *driver) start() (*storage.Disk, error) {
 		return nil, err
 	}
 	must(d.t, err)
-	d.log, d.out = disk.Log, nil
+	d.log, d.out, d.termAtStart = disk.Log, nil, d.term
+	if d.uniquePositions {
+		d.supply()
+	}
 	if err := d.acked.differs(d.log, d.rng); err != nil {
 		if d.sealed == nil || d.sealed.differs(d.log, d.rng) != nil {
 			d.t.Fatalf("after a restart: %v", err)
@@ -122,6 +157,9 @@ func (d *driver) start() (*storage.Disk, error) {
 		d.acked = d.sealed
 	}
 	d.now, d.sealed = d.acked.clone(), nil
+	if damage := d.log.Damage(); len(damage) > 0 && !d.uniquePositions {
+		d.t.Fatalf("a crash was taken for damage: %v", damage)
+	}
 	if d.armed && !d.log.Witnessed() {
 		d.t.Fatal("the log lost nothing, but is not witnessed")
 	}
@@ -182,7 +220,7 @@ func (d *driver) change(real *storage.GroupLog, g *groupModel) {
 		term, _ := g.Term(from - 1)
 		var entries []*raftpb.Entry
 		for i := range 1 + rng.Uint64N(3) {
-			term += rng.Uint64N(5) / 4
+			term = d.termAfter(term, i == 0 && from <= last)
 			e := entry(from+i, term, nil)
 			if size := rng.IntN(60); size > 5 {
 				e.Data = randomBytes(rng, size)
@@ -201,6 +239,9 @@ func (d *driver) change(real *storage.GroupLog, g *groupModel) {
 		real.SetStanding([]byte(g.standing))
 	case roll < 70:
 		to := storage.Point{Index: g.durable + 1 + rng.Uint64N(20), Term: 1 + rng.Uint64N(9)}
+		if d.uniquePositions {
+			to.Term = d.termAfter(0, true)
+		}
 		real.Reset(to)
 		g.MemoryStorage, g.durable = resumeAt(to), to.Index
 	case roll < 80:
@@ -250,6 +291,52 @@ func TestLogAgreesWithMemoryStorageAcrossCrashes(t *testing.T) {
 	}
 	if compactions < 100 {
 		t.Errorf("only %d compactions ran", compactions)
+	}
+}
+
+// quiesce writes all that is staged, and then what a quiet node adds.
+func (d *driver) quiesce() {
+	if d.out != nil {
+		must(d.t, d.out.Run())
+		d.log.Done(d.out)
+	}
+	must(d.t, syncLog(d.log))
+	reinforce(d.t, d.log)
+	d.out, d.acked, d.sealed, d.armed = nil, d.now.clone(), nil, true
+}
+
+// Damage adds up here: a damaged segment stays until it is compacted, and supplied copies rot too.
+func TestLogAgreesWithMemoryStorageAcrossDamageAndRepair(t *testing.T) {
+	t.Parallel()
+	supplied := 0
+	for seed := range 150 {
+		d, m := memDriver(t, seed)
+		d.uniquePositions = true
+		for range 12 {
+			_, err := d.start()
+			must(t, errors.Join(err, d.run(40, true)))
+			d.quiesce()
+			d.end(m, d.rng.IntN(2))
+			names := segmentsOf(m)
+			older := names[:len(names)-1] // The loss of the log's end has tests of its own.
+			if len(older) == 0 {
+				continue
+			}
+			name := older[d.rng.IntN(len(older))]
+			file := m.Files()[name]
+			switch at := d.rng.IntN(len(file)); d.rng.IntN(3) {
+			case 0:
+				file[at] ^= 1 << d.rng.IntN(8)
+			case 1:
+				clear(file[at:min(at+d.rng.IntN(300), len(file))])
+			case 2:
+				m.SetFile(name, nil)
+			}
+		}
+		supplied += d.supplied
+	}
+	if supplied < 500 {
+		t.Errorf("only %d entries were supplied", supplied)
 	}
 }
 

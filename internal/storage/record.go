@@ -10,8 +10,9 @@ import (
 // A frame's records each begin with one of these kinds. Fields are uvarints, and "bytes" is a
 // uvarint length and then that many bytes.
 const (
-	// log id, segment number. It opens a segment, and is followed by a recordOldest and, for every
-	// group, a recordResume and a recordHardState. So no segment depends on an earlier one.
+	// log id, segment number. It opens a segment, and is followed by a recordResume for every group.
+	// The same frame has a summary, so no segment depends on an earlier one. In format 1 it has
+	// only a recordOldest and each group's recordHardState.
 	recordSegment = iota + 1
 	// segment number: the log no longer includes those before it.
 	recordOldest
@@ -26,7 +27,76 @@ const (
 	recordReset
 	// group.
 	recordDrop
+
+	// Format 1 has none of the following.
+
+	// As recordEntries, but they are peers' copies of missing entries, and replace nothing.
+	recordSupply
+	// segment number, as in recordOldest. It is followed by a recordShape and a recordHardState for
+	// every group that exists.
+	recordSummary
+	// group, index and term of its base, last index, count, and for each change of term: index, term.
+	recordShape
+	// segment number: it is known to be damaged.
+	recordDamaged
+	// 0, bytes that mean nothing.
+	recordFiller
 )
+
+// record is any kind of record, parsed. Its bytes are parts of the frame.
+type record struct {
+	kind    uint64
+	subject uint64 // The first field.
+
+	point              Point
+	number             uint64 // Of the segment, or of the last entry.
+	term, vote, commit uint64
+	standing           []byte
+	terms              []Point
+	entries            []storedEntry
+}
+
+// storedEntry is an entry within a record. Its checksum is not yet checked.
+type storedEntry struct {
+	Point
+	bytes   []byte
+	fromEnd int // How far before the frame's end its bytes begin.
+}
+
+// next parses a record into r, whose slices it reuses. It returns false at the end, and for a
+// malformed record, of which r then has the entries that could be parsed.
+func (d *decoder) next(r *record) bool {
+	r.terms, r.entries = r.terms[:0], r.entries[:0]
+	if len(d.rest) == 0 {
+		return false
+	}
+	r.kind, r.subject = d.number(), d.number()
+	switch r.kind {
+	case recordOldest, recordDrop, recordSummary, recordDamaged:
+	case recordSegment:
+		r.number = d.number()
+	case recordResume, recordReset:
+		r.point = d.point()
+	case recordHardState:
+		r.term, r.vote, r.commit, r.standing = d.number(), d.number(), d.number(), d.bytes()
+	case recordEntries, recordSupply:
+		r.point = d.point()
+		for i, count := uint64(1), d.number(); i <= count && !d.bad; i++ {
+			term, entry := d.number(), d.bytes()
+			r.entries = append(r.entries, storedEntry{Point{r.point.Index + i, term}, entry, len(entry) + len(d.rest)})
+		}
+	case recordShape:
+		r.point, r.number = d.point(), d.number()
+		for count := d.number(); count > 0 && !d.bad; count-- {
+			r.terms = append(r.terms, d.point())
+		}
+	case recordFiller:
+		d.bytes()
+	default:
+		d.fail()
+	}
+	return !d.bad
+}
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {
 	for _, n := range numbers {
@@ -95,9 +165,13 @@ func appendEntry(b []byte, group uint32, e *raftpb.Entry) []byte {
 	return b
 }
 
+func isEntry(b []byte, group uint32, at Point) bool {
+	return len(b) >= entryHeaderSize && le.Uint32(b) == entrySum(group, at, b[4:])
+}
+
 // parseEntry returns nil unless b is the entry of that group and point.
 func parseEntry(b []byte, group uint32, at Point) *raftpb.Entry {
-	if len(b) < entryHeaderSize || le.Uint32(b) != entrySum(group, at, b[4:]) {
+	if !isEntry(b, group, at) {
 		return nil
 	}
 	e := &raftpb.Entry{Index: &at.Index, Term: &at.Term}

@@ -1,89 +1,159 @@
 package storage
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 )
 
-// recovery rebuilds a Log from its files. frame.go says how it tells a torn tail from damage.
+// recovery rebuilds a Log from its files, and keeps all that damage did not touch. This file
+// decides which frames count, by the rules in frame.go. replay.go applies them.
 type recovery struct {
 	*Log
 	data   []byte // The segment being read.
 	frames int
-	last   []byte // The last frame replayed, within data.
-	oldest uint64 // By the latest recordOldest.
+	oldest uint64 // By the latest record that names it.
+
+	// Bad frames since the last intact one. Only what follows tells damage from a torn write.
+	suspects []suspect
+	// What resume writes again: the end of the newest segment.
+	last       []byte
+	lastOffset int64
+	found      map[uint32]error // The first damage in each segment.
+
+	record       record
+	unsummarized map[uint32]*GroupLog // Groups that the summary being replayed has not named yet.
+}
+
+// suspect is a copy of a frame whose sum is wrong.
+type suspect struct {
+	segment *segment
+	frame   logBlock
+	rebuilt bool // From its outline. Otherwise only entries with a good checksum mean anything.
 }
 
 // recover loads the log, makes all of it durable, and returns how many frames it has ever held, or
-// at least two.
+// at least two. l.id may be set to the id that the state expects, which helps with some damage.
 func (l *Log) recover() (frames int, err error) {
-	names, err := l.writer.dir.List()
+	numbers, err := l.listFiles()
 	if err != nil {
 		return 0, err
 	}
-	slices.Sort(names)
-	var numbers []uint32
-	for _, name := range names {
-		if n, ok := fileNumber(name, segmentSuffix); ok {
-			numbers = append(numbers, n)
-		} else if _, ok := fileNumber(name, spareSuffix); ok {
-			l.writer.spares = append(l.writer.spares, name)
-		}
-	}
-	if len(numbers) == 0 {
+	r := &recovery{Log: l, found: map[uint32]error{}}
+	switch {
+	case len(numbers) > 0:
+		err = r.run(numbers)
+	case l.id != 0:
+		// A spare may hold frames with the salt of its old number, so that must not come again.
+		l.startSegment(slices.Max(append([]uint32{0}, l.writer.spares...)) + 1)
+		l.damage, l.incomplete = []error{damaged("every log segment is missing")}, true
+	default:
 		return 0, nil
 	}
-	r := recovery{Log: l}
-	if err := r.run(numbers); err != nil {
+	switch {
+	case err != nil:
 		return 0, err
+	case len(r.found) > 0 || len(l.damage) > 0:
+		return 2, nil
 	}
 	return r.frames + int(l.segments[0].number) - 1, nil
+}
+
+// listFiles notes the spares, and returns the segments' numbers in order.
+func (l *Log) listFiles() (numbers []uint32, err error) {
+	names, err := l.writer.dir.List()
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		segment, isSegment := fileNumber(name, segmentSuffix)
+		spare, isSpare := fileNumber(name, spareSuffix)
+		switch {
+		case isSegment && segment != newFile:
+			numbers = append(numbers, segment)
+		case isSpare && spare == newFile: // The next new file must not inherit its bytes.
+			err = errors.Join(err, unlessGone(l.writer.dir.Remove(name)))
+		case isSpare:
+			l.writer.spares = append(l.writer.spares, spare)
+		}
+	}
+	return numbers, err
 }
 
 func (r *recovery) run(numbers []uint32) error {
 	// Only the newest segment knows which is the oldest. Any before that one are leftovers, which
 	// may have been partly recycled.
-	newest := numbers[len(numbers)-1]
-	if err := r.findOldest(newest); err != nil {
+	oldest, err := r.findOldest(numbers)
+	if err != nil {
 		return err
 	}
 	for _, n := range numbers {
-		if uint64(n) < r.oldest {
+		if n < oldest {
 			r.dropped = append(r.dropped, &segment{number: n})
 		}
 	}
-	for n := r.oldest; n <= uint64(newest); n++ {
-		if _, ok := slices.BinarySearch(numbers, uint32(n)); !ok {
-			return damaged("log segment %s is missing", segmentName(uint32(n)))
-		}
-		if err := r.replaySegment(uint32(n), uint32(n) == newest); err != nil {
+	for n := oldest; n <= numbers[len(numbers)-1]; n++ {
+		s := &segment{number: n}
+		r.segments = append(r.segments, s)
+		if _, exists := slices.BinarySearch(numbers, n); !exists {
+			r.note(s, "it is missing")
+		} else if err := r.readSegment(s); err != nil {
 			return err
 		}
+	}
+	if err := r.judgeEnd(); err != nil {
+		return err
 	}
 	return r.resume()
 }
 
-// findOldest replays the newest segment alone, into a log that it then throws away.
-func (r *recovery) findOldest(newest uint32) error {
-	probe := recovery{Log: newLog(Parts{Dir: r.writer.dir}, r.options)}
-	err := probe.replaySegment(newest, true)
-	r.data, r.oldest = probe.data, probe.oldest
-	return errors.Join(err, probe.close())
+// findOldest replays the newest readable segment alone, into a log that it then throws away. It
+// also learns the log's id.
+func (r *recovery) findOldest(numbers []uint32) (uint32, error) {
+	for _, n := range slices.Backward(numbers) {
+		probe := recovery{Log: newLog(Parts{Dir: r.writer.dir, Witness: r.writer.witness}, r.options), data: r.data, found: map[uint32]error{}}
+		probe.segments = []*segment{{number: n}}
+		err := probe.load(probe.active())
+		if err == nil {
+			probe.id, _ = openingOf(probe.data, n, r.id)
+			err = errors.Join(probe.readBlocks(probe.active()), probe.judgeEnd())
+		}
+		r.data = probe.data
+		if err := errors.Join(err, probe.close()); err != nil {
+			return 0, fmt.Errorf("log segment %s: %w", segmentName(n), err)
+		}
+		if probe.oldest > 0 {
+			r.id = probe.id
+			return uint32(probe.oldest), nil
+		}
+	}
+	return numbers[0], nil
 }
 
-func (r *recovery) replaySegment(number uint32, newest bool) error {
-	s := &segment{number: number}
-	r.segments = append(r.segments, s)
+// openingOf returns the id of the log that a segment belongs to, and its salt. If its first frame
+// does not tell, they are those of the expected log.
+func openingOf(segment []byte, number uint32, expected uint64) (id, salt uint64) {
+	if first := blockAt(segment); first.intact() && first.offset() == 0 {
+		var r record
+		d := decoder{rest: first.body()}
+		if d.next(&r) && r.kind == recordSegment && r.number == uint64(number) && r.subject != 0 {
+			return r.subject, first.salt()
+		}
+	}
+	return expected, segmentSalt(expected, number)
+}
+
+func (r *recovery) readSegment(s *segment) error {
 	err := r.load(s)
 	if err == nil {
-		err = r.replayFrames(s, newest)
+		err = r.readBlocks(s)
 	}
 	if err != nil {
-		return fmt.Errorf("log segment %s: %w", segmentName(number), err)
+		return fmt.Errorf("log segment %s: %w", segmentName(s.number), err)
 	}
 	return nil
 }
@@ -96,106 +166,175 @@ func (r *recovery) load(s *segment) (err error) {
 	if err != nil {
 		return err
 	}
-	if size > math.MaxUint32 {
-		return damaged("it has %d bytes", size)
-	}
-	r.data = slices.Grow(r.data[:0], int(size))[:size]
+	size = min(size, math.MaxUint32)
+	r.data, r.last = slices.Grow(r.data[:0], int(size))[:size], nil
 	return readFull(s.file, r.data, 0)
 }
 
-func (r *recovery) replayFrames(s *segment, newest bool) error {
-	for {
-		frame, h, sum := parseFrame(r.data[s.size:])
-		if s.size == 0 {
-			if frame == nil || h.offset != 0 || len(frame) == frameHeaderSize || frame[frameHeaderSize] != recordSegment {
-				return damaged("its first frame is bad")
-			}
-			s.salt = h.salt
-		}
-		if frame == nil || h.salt != s.salt || int64(h.offset) != s.size {
-			if newest && headerAfter(r.data, s.salt, int(s.size)) {
-				return damaged("the frame at offset %d is bad, and is not the last", s.size)
-			}
-			return nil
-		}
-		if r.frames > 0 && h.prev != r.writer.sum {
-			return damaged("what precedes its frame at offset %d is bad or missing", s.size)
-		}
-		if len(frame) == frameHeaderSize {
-			if newest {
-				return damaged("the next segment is missing")
-			}
-			return nil
-		}
-		if !r.replayRecords(s, frame) {
-			return damaged("the frame at offset %d does not fit the log", s.size)
-		}
-		r.frames++
-		r.last, r.writer.sum = frame, sum
-		s.size += int64(len(frame))
+// readBlocks goes through every block that was begun in the loaded segment.
+func (r *recovery) readBlocks(s *segment) error {
+	id, salt := openingOf(r.data, s.number, r.id)
+	if id != r.id || id == 0 {
+		r.note(s, "it is not a segment of this log")
+		return nil
 	}
+	s.salt = salt
+	var from, explained int64 // Blocks that are intact or rebuilt end at explained.
+	for b := findBlock(r.data, salt, 0); b != nil; b = findBlock(r.data, salt, from) {
+		isOutline, intact := b.salt() != salt, b.intact()
+		from = b.offset() + 1
+		if intact {
+			from = b.offset() + b.size()
+		}
+		switch {
+		case !intact && !isOutline:
+			r.suspects = append(r.suspects, suspect{segment: s, frame: slices.Clone(b)})
+		case !intact:
+		case !isOutline && len(b.body()) == 0:
+			return r.takeEndMark(s, b)
+		case !isOutline:
+			if err := r.takeFrame(s, b); err != nil {
+				return err
+			}
+			explained = from
+		case outlinedOffset(b) >= explained:
+			r.addRebuilt(s, rebuildFrame(r.data, b))
+			explained = from
+		case b.offset() == s.size && b.prev() == r.writer.sum:
+			s.size, explained = from, from
+			r.last = r.data[r.lastOffset:from]
+		}
+		// Any other outline is left over from a torn write.
+	}
+	if s.size == 0 {
+		r.note(s, "its first frame is bad")
+	}
+	return nil
 }
 
-// replayRecords applies the frame that follows those of s so far. It reports whether it made sense.
-func (r *recovery) replayRecords(s *segment, frame []byte) bool {
-	d := decoder{rest: frame[frameHeaderSize:]}
-	for len(d.rest) > 0 {
-		switch kind, subject := d.number(), d.number(); {
-		case kind == recordSegment:
-			if r.id = subject; d.number() != uint64(s.number) || subject == 0 {
-				return false
-			}
-		case kind == recordOldest:
-			if r.oldest = subject; subject > uint64(s.number) {
-				return false
-			}
-		case subject > math.MaxUint32:
-			return false
-		case kind == recordDrop:
-			delete(r.groups, uint32(subject))
-		default:
-			end := location{segment: s.number, offset: uint32(s.size) + uint32(len(frame))}
-			if !r.Group(uint32(subject)).replay(kind, &d, end) {
-				return false
-			}
-		}
-	}
-	return !d.bad && r.oldest > 0
+func (r *recovery) addRebuilt(s *segment, frame logBlock) {
+	r.suspects = slices.DeleteFunc(r.suspects, func(other suspect) bool {
+		return other.segment == s && other.frame.offset() == frame.offset()
+	})
+	r.suspects = append(r.suspects, suspect{s, frame, true})
 }
 
-// replay applies one record of a frame that ends at end.
-func (g *GroupLog) replay(kind uint64, d *decoder, end location) bool {
-	used := g.used
-	g.used = true
-	switch kind {
-	case recordResume:
-		last := d.point()
-		if !used {
-			g.base = last
-		}
-		return g.Last() == last
-	case recordHardState:
-		g.term, g.vote, g.commit = d.number(), d.number(), d.number()
-		g.standing = bytes.Clone(d.bytes())
-	case recordReset:
-		g.index = index{base: d.point()}
-	case recordEntries:
-		after, count := d.point(), d.number()
-		if after.Index < g.base.Index { // It replaced entries of a segment that is gone.
-			g.index = index{base: after}
-		}
-		if after.Index > g.lastIndex() || g.point(after.Index) != after || count > math.MaxUint64-after.Index {
-			return false
-		}
-		g.cutAfter(after.Index)
-		for ; count > 0 && !d.bad; count-- {
-			term, size := d.number(), len(d.bytes())
-			g.add(term, location{end.segment, end.offset - uint32(len(d.rest)+size), uint32(size)})
-		}
-	default:
-		return false
+func (r *recovery) takeFrame(s *segment, frame logBlock) error {
+	if err := r.takeSuspectsBefore(s, frame); err != nil {
+		return err
 	}
-	return true
+	r.last, r.lastOffset = frame, frame.offset()
+	return r.take(s, frame, r.replay)
+}
+
+func (r *recovery) takeEndMark(s *segment, mark logBlock) error {
+	if err := r.takeSuspectsBefore(s, mark); err != nil {
+		return err
+	}
+	r.checkChain(s, mark)
+	s.ended = true
+	return nil
+}
+
+// takeSuspectsBefore takes those that an intact block follows from. A frame that the log went on
+// without was torn.
+func (r *recovery) takeSuspectsBefore(s *segment, b logBlock) error {
+	if b.offset() != s.size {
+		r.note(s, "the block at offset %d is bad", s.size)
+	}
+	n := len(r.suspects)
+	if r.frames > 0 && b.prev() == r.writer.sum {
+		n = 0
+	} else if i := slices.IndexFunc(r.suspects, func(x suspect) bool { return x.frame.sum() == b.prev() }); i >= 0 {
+		n = i + 1
+	}
+	return r.takeSuspects(n)
+}
+
+// takeSuspects takes the first n as damaged frames, and forgets the others.
+func (r *recovery) takeSuspects(n int) error {
+	suspects := r.suspects[:n]
+	r.suspects = nil
+	for _, x := range suspects {
+		r.note(x.segment, "the frame at offset %d is bad", x.frame.offset())
+		apply := r.salvage
+		if x.rebuilt {
+			apply = r.replayRebuilt
+		}
+		if err := r.take(x.segment, x.frame, apply); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// take makes a frame the log's last.
+func (r *recovery) take(s *segment, frame logBlock, apply func(*segment, logBlock) error) error {
+	r.checkChain(s, frame)
+	r.frames++
+	r.writer.sum = frame.sum()
+	s.size = max(s.size, frame.offset()+int64(len(frame)))
+	return apply(s, frame)
+}
+
+// checkChain notices if frames are lost between the last one taken and b.
+func (r *recovery) checkChain(s *segment, b logBlock) {
+	opensLog := s == r.segments[0] && b.offset() == 0
+	if opensLog || r.frames > 0 && b.prev() == r.writer.sum {
+		return
+	}
+	r.incomplete = true
+	if b.offset() == 0 {
+		s = r.segment(s.number - 1)
+	}
+	r.note(s, "frames are lost after offset %d", s.size)
+}
+
+// judgeEnd decides whether the last of the suspects that nothing intact follows is damaged or torn.
+// A torn frame was never acknowledged, and no peer need have its entries, so it is dropped whole.
+func (r *recovery) judgeEnd() error {
+	n := len(r.suspects)
+	if n == 0 {
+		return nil
+	}
+	x := r.suspects[n-1]
+	isInActive := x.segment == r.active()
+	wasSynced := !isInActive || x.frame.offset() == 0 || r.writer.witness.synced.Load() == x.frame.sum()
+	if wasSynced {
+		r.note(x.segment, "the frame at offset %d is bad", x.frame.offset())
+	}
+	switch whole := x.corrected(); {
+	case whole != nil && isInActive: // Whichever it was, resume writes it again.
+		if err := r.takeSuspects(n - 1); err != nil {
+			return err
+		}
+		r.last, r.lastOffset = whole, whole.offset()
+		return r.take(x.segment, whole, r.replay)
+	case wasSynced:
+		return r.takeSuspects(n)
+	case x.frame.offset() != x.segment.size:
+		r.note(x.segment, "the block at offset %d is bad", x.segment.size)
+	}
+	return r.takeSuspects(n - 1)
+}
+
+// corrected returns the frame exactly as it was written, or nil if too much of it is wrong.
+func (x suspect) corrected() logBlock {
+	if !x.rebuilt {
+		return nil
+	}
+	frame := slices.Clone(x.frame)
+	correctFlippedBits(frame)
+	if !frame.intact() {
+		return nil
+	}
+	return frame
+}
+
+func (r *recovery) note(s *segment, format string, args ...any) {
+	if r.found[s.number] == nil {
+		r.found[s.number] = damaged("log segment %s: %s", segmentName(s.number), fmt.Sprintf(format, args...))
+	}
 }
 
 // resume makes the recovered log durable and ready for its next frame, which overwrites any torn
@@ -203,18 +342,44 @@ func (g *GroupLog) replay(kind uint64, d *decoder, end location) bool {
 // are not on the disk and that it no longer counts as dirty.
 func (r *recovery) resume() error {
 	s := r.active()
-	if _, err := s.file.WriteAt(r.last, s.size-int64(len(r.last))); err != nil {
-		return err
+	if len(r.last) > 0 {
+		if _, err := s.file.WriteAt(r.last, r.lastOffset); err != nil {
+			return err
+		}
 	}
 	if err := errors.Join(s.file.Sync(), r.writer.dir.Sync()); err != nil {
 		return err
 	}
-	r.writer.segment, r.writer.end, r.writer.fileSize = s, s.size, int64(len(r.data))
+	if s.ended {
+		r.note(s, "the next segment is missing")
+	}
+	r.incomplete = r.incomplete || s.ended || s.size == 0
+	r.reportDamage()
+	if r.incomplete {
+		r.makeHardStatesFit()
+	}
+	if !s.damaged { // An end mark could overwrite what was salvaged.
+		r.writer.segment, r.writer.end, r.writer.fileSize = s, s.size, int64(len(r.data))
+	}
 	r.written = location{segment: s.number, offset: uint32(s.size)}
-	if s.size >= r.options.SegmentSize {
+	r.summaries.due = true
+	if r.id == 0 {
+		r.id = r.random() | 1
+	}
+	if r.activeIsDone() {
 		r.startSegment(s.number + 1)
 	}
 	return nil
+}
+
+func (r *recovery) reportDamage() {
+	for _, number := range slices.Sorted(maps.Keys(r.found)) {
+		s := r.segment(number)
+		if !s.damaged {
+			r.damage = append(r.damage, r.found[number])
+		}
+		r.condemn(s)
+	}
 }
 
 func readFull(f File, b []byte, offset int64) error {

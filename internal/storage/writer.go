@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -20,11 +21,16 @@ const (
 
 	segmentSuffix = ".log"
 	spareSuffix   = ".spare"
+	// newFile numbers a spare that is created to become a segment. No segment has this number, so
+	// none retires onto it.
+	newFile = 0
 )
 
 var zeros [growth]byte
 
 func segmentName(number uint32) string { return fileName(number, segmentSuffix) }
+
+func spareName(number uint32) string { return fileName(number, spareSuffix) }
 
 func fileName(number uint32, suffix string) string { return fmt.Sprintf("%010d%s", number, suffix) }
 
@@ -36,13 +42,18 @@ func fileNumber(name, suffix string) (uint32, bool) {
 
 // Write is a sealed frame on its way to the disk.
 type Write struct {
-	writer  *writer
-	segment *segment
-	offset  int64
-	frame   []byte
-	end     location
-	touched []*GroupLog
-	dropped []*segment
+	writer    *writer
+	segment   *segment
+	offset    int64
+	blocks    []byte // The frame, and then its outline.
+	frameSize int
+	end       location
+	touched   []*GroupLog
+	dropped   []*segment
+
+	eraseThrough  uint32 // The files of segments up to this one must not be recycled.
+	removesFile   bool   // It removes one such file.
+	unwantedFiles int    // How many of them are left after Run.
 }
 
 // Run writes the frame, syncs it and tells the witness. After an error nothing is known about the
@@ -67,14 +78,18 @@ type writer struct {
 	end      int64    // where it ended,
 	sum      uint64   // and its sum.
 	fileSize int64
-	spares   []string
+	spares   []uint32 // By the number of the segment that each was.
+	unwanted []uint32 // Spares that wait to be removed.
 	err      error
 }
 
 func (wr *writer) write(w *Write, witness *Witness) error {
-	sum := finishFrame(w.frame, frameHeader{salt: w.segment.salt, offset: uint32(w.offset), prev: wr.sum})
+	frame := w.blocks[:w.frameSize]
+	sum := finishFrame(frame, frameHeader{salt: w.segment.salt, offset: uint32(w.offset), prev: wr.sum})
+	finishOutline(w.blocks[w.frameSize:], frame)
 	witness.expect(sum)
-	end := w.offset + int64(len(w.frame))
+	end := w.offset + int64(len(w.blocks))
+	wr.withdrawSpares(w.eraseThrough)
 	put := wr.put
 	if w.offset == 0 {
 		put = wr.roll
@@ -84,19 +99,25 @@ func (wr *writer) write(w *Write, witness *Witness) error {
 	}
 	witness.confirm(sum)
 	wr.segment, wr.end, wr.sum = w.segment, end, sum
-	return wr.retire(w.dropped)
+	if err := wr.retire(w.dropped); err != nil {
+		return err
+	}
+	return wr.removeSpare(w)
 }
+
+// pageFor returns pageSize, or less for the tiny segments of simulations.
+func pageFor(segmentSize int64) int64 { return min(pageSize, segmentSize/8+1) }
 
 // put writes and syncs a frame in its segment's file.
 func (wr *writer) put(w *Write) error {
-	end := w.offset + int64(len(w.frame))
-	page := min(pageSize, wr.segmentSize/8+1) // Simulations have tiny segments.
+	end := w.offset + int64(len(w.blocks))
+	page := pageFor(wr.segmentSize)
 	padded := (end + page - 1) / page * page
-	if padded > wr.fileSize && len(w.frame) < growth/8 {
+	if padded > wr.fileSize && len(w.blocks) < growth/8 {
 		padded = max(padded, min(padded+growth-pageSize, wr.segmentSize))
 	}
-	w.frame = append(w.frame, zeros[:padded-end]...)
-	if _, err := w.segment.file.WriteAt(w.frame, w.offset); err != nil {
+	w.blocks = append(w.blocks, zeros[:padded-end]...)
+	if _, err := w.segment.file.WriteAt(w.blocks, w.offset); err != nil {
 		return err
 	}
 	wr.fileSize = max(wr.fileSize, padded)
@@ -105,9 +126,9 @@ func (wr *writer) put(w *Write) error {
 
 // roll puts a segment's first frame into a spare file, and then gives the file its name.
 func (wr *writer) roll(w *Write) (err error) {
-	spare := fileName(0, spareSuffix) // No segment has this number, so none retires onto it.
+	spare := spareName(newFile)
 	if n := len(wr.spares); n > 0 {
-		spare, wr.spares = wr.spares[n-1], wr.spares[:n-1]
+		spare, wr.spares = spareName(wr.spares[n-1]), wr.spares[:n-1]
 	}
 	if w.segment.file, err = wr.dir.Open(spare); err != nil {
 		return err
@@ -138,18 +159,41 @@ func (wr *writer) retire(dropped []*segment) error {
 		if err := s.close(); err != nil {
 			return err
 		}
-		spare := fileName(s.number, spareSuffix)
-		if err := unlessGone(wr.dir.Rename(segmentName(s.number), spare)); err != nil {
+		if err := unlessGone(wr.dir.Rename(segmentName(s.number), spareName(s.number))); err != nil {
 			return err
 		}
-		wr.spares = append(wr.spares, spare)
+		wr.spares = append(wr.spares, s.number)
 	}
-	if len(wr.spares) <= maxSpares {
-		return nil
+	return nil
+}
+
+// withdrawSpares keeps the files of segments up to a number from being recycled, which would leave
+// their bytes beyond the end of a new segment.
+func (wr *writer) withdrawSpares(through uint32) {
+	wr.spares = slices.DeleteFunc(wr.spares, func(number uint32) bool {
+		if number <= through {
+			wr.unwanted = append(wr.unwanted, number)
+		}
+		return number <= through
+	})
+}
+
+// removeSpare removes at most one file, because that holds up the lane for some milliseconds.
+func (wr *writer) removeSpare(w *Write) (err error) {
+	wr.withdrawSpares(w.eraseThrough)
+	switch {
+	case len(wr.spares) > maxSpares:
+		err = unlessGone(wr.dir.Remove(spareName(wr.spares[0])))
+		wr.spares = wr.spares[1:]
+	case w.removesFile && len(wr.unwanted) > 0:
+		err = unlessGone(wr.dir.Remove(spareName(wr.unwanted[0])))
+		wr.unwanted = wr.unwanted[1:]
+		if err == nil && len(wr.unwanted) == 0 {
+			err = wr.dir.Sync()
+		}
 	}
-	surplus := wr.spares[0]
-	wr.spares = wr.spares[1:]
-	return unlessGone(wr.dir.Remove(surplus))
+	w.unwantedFiles = len(wr.unwanted)
+	return err
 }
 
 // unlessGone forgives the removal, by an operator short of space, of a file that nothing needs.

@@ -146,10 +146,17 @@ func (d *dir) corrupt(rng *rand.Rand) {
 		d.move(move{file: f})
 	case kind == 1:
 		f.data = f.data[:rng.IntN(used)]
+	case kind == 2:
+		size := sectorSize << rng.IntN(4)
+		start := rng.IntN(used) / size * size
+		clear(f.data[start:min(start+size, len(f.data))])
 	default:
 		f.data[rng.IntN(used)] ^= 1 << rng.IntN(8)
 	}
 }
+
+// CorruptLog is Corrupt for the log alone.
+func (d *Disk) CorruptLog(rng *rand.Rand) { d.dir.corrupt(rng) }
 
 // Files returns the log's files by name. A change to their bytes is a change to the disk.
 func (d *Disk) Files() map[string][]byte {
@@ -223,7 +230,7 @@ func (o openFile) WriteAt(b []byte, offset int64) (int, error) {
 	first, err := o.step()
 	switch {
 	case first:
-		b = b[:len(bytes.TrimRight(b, "\x00"))/2]
+		b = b[:len(bytes.TrimRight(b, "\x00"))/3] // Half could hold a whole frame, without its outline.
 	case err != nil:
 		return 0, err
 	}
