@@ -40,7 +40,14 @@ func blobFiles(t *testing.T, dir string) (paths []string, size int64) {
 
 // dropAndWait drops all groups but 0, and waits for done or an error.
 func dropAndWait(d *storage.Disk, done func() bool) error {
-	err := errors.Join(d.State.Drop(1), d.State.Drop(2), d.State.Drop(3))
+	if err := errors.Join(d.State.Drop(1), d.State.Drop(2), d.State.Drop(3)); err != nil {
+		return err
+	}
+	return waitFor(d, done)
+}
+
+// waitFor waits for done, or for the state to fail.
+func waitFor(d *storage.Disk, done func() bool) (err error) {
 	for deadline := time.Now().Add(time.Minute); err == nil && !done(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			return errors.New("nothing happened")

@@ -54,8 +54,10 @@ type Disk struct {
 	Log   *Log
 	State *State
 
-	folder  *folder      // Nil after Mount alone.
-	release func() error // What Open took beyond the Parts.
+	folder     *folder // Nil after Mount alone.
+	kept       Kept
+	hasFormat1 bool
+	release    func() error // What Open took beyond the Parts.
 }
 
 // Mount recovers the log and the state that p holds, or creates both. It takes over p.KV, and
@@ -82,6 +84,8 @@ func (d *Disk) recover() error {
 	d.Log.id = owner
 	frames, err := d.Log.recover()
 	switch {
+	case errors.Is(err, ErrDamaged):
+		return beyondRepair("%w", err)
 	case err != nil:
 		return err
 	case owner == 0 && frames > 1:
@@ -109,8 +113,11 @@ func (d *Disk) recover() error {
 		}
 	}
 	d.Log.consultWitness()
-	return nil
+	return d.State.loadScrubRecord(len(d.Damage()))
 }
+
+// Damage lists what Open found, and has mended or isolated.
+func (d *Disk) Damage() []error { return d.State.kv.Damage() }
 
 // Close flushes the state and releases the folder. What is staged in the log is lost. Both lanes
 // must be idle.

@@ -1,6 +1,10 @@
 package storage
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // OpenOn is Open on another file system, with no lock and no witness.
 func OpenOn(fs vfs.FS, dir string, o Options) (*Disk, error) {
@@ -25,4 +29,10 @@ func Frame(salt uint64, offset uint32, prev uint64, records []byte) []byte {
 	frame := append(make([]byte, frameHeaderSize), records...)
 	finishFrame(frame, frameHeader{salt, offset, prev})
 	return frame
+}
+
+// CompactAll moves all of Pebble's tables to its last level.
+func (d *Disk) CompactAll() error {
+	p := d.State.kv.(*pebbleKV)
+	return p.guard(func() error { return p.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false) })
 }

@@ -3,10 +3,8 @@ package storage_test
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -164,50 +162,6 @@ func TestAnIOErrorAtOpenIsNotDamage(t *testing.T) {
 	}
 }
 
-func TestDamageToAnyFileOfPebbleIsFoundOrHarmless(t *testing.T) {
-	t.Parallel()
-	original := realDir(t)
-	d := openReal(t, original)
-	want := fill(t, d.State.Group(1))
-	must(t, d.State.Flush())
-	d.Log.Group(1).Reset(mark(7).Point)
-	must(t, errors.Join(syncLog(d.Log), d.Close()))
-
-	files, found := tree(t, filepath.Join(original, "state")), map[string]int{}
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		contents := files[name]
-		changes := []func(path string) error{os.Remove}
-		for at := 0; at < len(contents); at += len(contents)/7 + 1 {
-			flipped := []byte(contents)
-			flipped[at] ^= 0x10
-			changes = append(changes,
-				func(path string) error { return os.WriteFile(path, flipped, 0o600) },
-				func(path string) error { return os.Truncate(path, int64(at)) })
-		}
-		for i, change := range changes {
-			dir := realDir(t)
-			must(t, errors.Join(os.CopyFS(dir, os.DirFS(original)), change(filepath.Join(dir, "state", name))))
-			d, err := storage.Open(dir, dir)
-			if err == nil {
-				err = caught(func() { same(t, records(d.State.Group(1)), want) })
-				_ = d.Close()
-			}
-			if err == nil {
-				continue
-			}
-			if !errors.Is(err, storage.ErrDamaged) {
-				t.Fatalf("%s, change %d: %v", name, i, err)
-			}
-			found[strings.Trim(name, "0123456789-")]++
-			must(t, storage.Discard(dir))
-			must(t, openReal(t, dir).Close())
-		}
-	}
-	if found[".sst"] == 0 || found[".blob"] == 0 || found["MANIFEST"] == 0 {
-		t.Errorf("damage found, by kind of file: %v", found)
-	}
-}
-
 func TestDamageThatACompactionFindsFailsTheNextWrite(t *testing.T) {
 	t.Parallel()
 	dir := usedDir(t, "a")
@@ -224,6 +178,7 @@ func TestDamageThatACompactionFindsFailsTheNextWrite(t *testing.T) {
 	}
 	wantError(t, err, storage.ErrDamaged)
 	_ = d.Close()
-	must(t, storage.Discard(dir))
-	must(t, openReal(t, dir).Close())
+	d = openReal(t, dir)
+	same(t, []int{len(d.Damage()), d.State.Holes()}, []int{1, 0})
+	must(t, errors.Join(d.CompactAll(), d.Close()))
 }

@@ -18,17 +18,19 @@ import (
 // What a data folder holds. The format's version is in the name of an empty file, where no torn
 // write or flipped bit can make it look like another.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	formatPrefix  = "intentledger-format-"
+	format1Marker = formatPrefix + "1"
 	logDir        = "log"
 	stateDir      = "state"
-	damagedDir    = "damaged"
-	discardMarker = "discarding"
 )
 
-// ourFile matches the names that the log and Pebble give their files. No others are moved or removed.
-var ourFile = regexp.MustCompile(`^(\d{6,}\.(log|spare|sst|blob)|(MANIFEST|OPTIONS)-\d+|LOCK|` +
-	`marker\.(manifest|format-version)\.\d+\..+|temporary\.\d+\.dbtmp)$`)
+// These match the names that we and Pebble give to files and folders. No others are moved or removed.
+var (
+	ourFile = regexp.MustCompile(`^(\d{6,}\.(log|spare|sst|blob)|(MANIFEST|OPTIONS)-\d+|LOCK|LOSSES|any|` +
+		`marker\.(manifest|format-version)\.\d+\..+|temporary\.\d+\.dbtmp)(\.(parity|suspect|new))*(~\d+)?$`)
+	ourFolder = regexp.MustCompile(`^(files|log|state|\d+)$`)
+)
 
 // Open opens a data folder with the default options.
 func Open(dir, identity string) (*Disk, error) { return Options{}.Open(dir, identity) }
@@ -57,16 +59,6 @@ func (o Options) Open(dir, identity string) (*Disk, error) {
 	unmap := d.release
 	d.release = func() error { return errors.Join(unmap(), unlock()) }
 	return d, nil
-}
-
-// Discard sets a closed folder's data aside, in place of any that was set aside before, so that
-// Open finds it empty. If a crash interrupts it, Open finds the data untouched or finishes the job.
-func Discard(dir string) error {
-	unlock, err := withLock(dir, folder.discard)
-	if err != nil {
-		return err
-	}
-	return unlock()
 }
 
 // withLock runs use on the locked folder, which stays locked unless there is an error.
@@ -156,70 +148,82 @@ func (f folder) makeDirs() error {
 	return errors.Join(f.fs.MkdirAll(f.join(logDir), 0o700), f.fs.MkdirAll(f.join(stateDir), 0o700), f.Sync())
 }
 
+// mount tries again for as long as each try repairs something, since a try may itself find damage.
 func (f folder) mount(witness *Witness, o Options) (*Disk, error) {
-	if err := f.makeDirs(); err != nil {
+	if err := f.prepare(); err != nil {
 		return nil, err
 	}
-	if err := f.finishDiscard(); err != nil {
-		return nil, err
+	var found []error
+	for try := 0; ; try++ {
+		kv := newPebble(f.sub(stateDir), found)
+		d, err := f.mountWith(kv, witness, o)
+		repairable := errors.Is(err, ErrDamaged) && !errors.Is(err, ErrBeyondRepair)
+		if !repairable {
+			return d, err
+		}
+		if try > 0 && len(kv.found) == len(found) {
+			return nil, beyondRepair("%w", err)
+		}
+		found = kv.found
 	}
-	kv, err := openPebble(f.sub(stateDir))
-	if err != nil {
-		return nil, err
+}
+
+func (f folder) prepare() error {
+	if err := checkFormat(f.sub(stateDir)); err != nil {
+		return err
+	}
+	// From here on the release that wrote format 1 refuses the folder.
+	current := formatPrefix + strconv.Itoa(formatVersion)
+	marked, err := f.has(current)
+	if err == nil && !marked {
+		err = f.mark(current)
+	}
+	if err == nil {
+		err = f.makeDirs()
+	}
+	if err == nil {
+		_, err = f.finishDiscard()
+	}
+	return err
+}
+
+func (f folder) mountWith(kv *pebbleKV, witness *Witness, o Options) (*Disk, error) {
+	if err := kv.open(f.sub(damagedDir).sub(originalsDir)); err != nil {
+		return nil, fmt.Errorf("open the state: %w", err)
 	}
 	d, err := Mount(Parts{Dir: f.sub(logDir), KV: kv, Witness: witness, Random: random}, o)
 	if err != nil {
 		return nil, err
 	}
 	d.folder = &f
+	if d.kept, err = f.findKept(); err == nil {
+		d.hasFormat1, err = f.has(format1Marker)
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
 	return d, nil
+}
+
+// HasFormat1 reports whether the folder may still hold data in format 1, which must be migrated.
+func (d *Disk) HasFormat1() bool { return d.hasFormat1 }
+
+// ForgetFormat1 makes the state durable, and then records that the migration has finished.
+func (d *Disk) ForgetFormat1() error {
+	if !d.hasFormat1 {
+		return nil
+	}
+	if err := d.State.Flush(); err != nil {
+		return err
+	}
+	d.hasFormat1 = false
+	return errors.Join(d.folder.Remove(format1Marker), d.folder.Sync())
 }
 
 func random() uint64 {
 	var b [8]byte
 	_, _ = rand.Read(b[:]) // It never fails.
 	return le.Uint64(b[:])
-}
-
-func (f folder) discard() error {
-	aside := f.sub(damagedDir)
-	if err := errors.Join(aside.makeDirs(), f.makeDirs()); err != nil {
-		return err
-	}
-	if _, err := f.fs.Stat(f.join(discardMarker)); errors.Is(err, os.ErrNotExist) {
-		for _, part := range []string{logDir, stateDir} {
-			if err := aside.sub(part).eachOfOurs(aside.sub(part).Remove); err != nil {
-				return err
-			}
-		}
-		if err := f.mark(discardMarker); err != nil {
-			return err
-		}
-	}
-	return f.finishDiscard()
-}
-
-// finishDiscard moves our files aside, if the marker says that they are void.
-func (f folder) finishDiscard() error {
-	if _, err := f.fs.Stat(f.join(discardMarker)); errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := f.sub(damagedDir).makeDirs(); err != nil {
-		return err
-	}
-	for _, part := range []string{logDir, stateDir} {
-		from, to := f.sub(part), f.sub(damagedDir).sub(part)
-		err := from.eachOfOurs(func(name string) error { return f.fs.Rename(from.join(name), to.join(name)) })
-		if err := errors.Join(err, to.Sync()); err != nil {
-			return err
-		}
-	}
-	if err := f.Remove(discardMarker); err != nil {
-		return err
-	}
-	return f.Sync()
 }
 
 // eachOfOurs changes each file that we made, and then syncs the folder.

@@ -64,8 +64,23 @@ func TestAFolderInUseIsRefused(t *testing.T) {
 
 func TestANewerFormatIsRefused(t *testing.T) {
 	dir := usedDir(t, "a")
-	must(t, os.Rename(filepath.Join(dir, "intentledger-format-1"), filepath.Join(dir, "intentledger-format-2")))
-	wantRefused(t, dir, "format 2")
+	must(t, os.Rename(filepath.Join(dir, "intentledger-format-2"), filepath.Join(dir, "intentledger-format-3")))
+	wantRefused(t, dir, "format 3")
+}
+
+func TestAFolderOfFormat1HasBothMarkersUntilItIsMigrated(t *testing.T) {
+	dir := usedDir(t, "a")
+	must(t, os.Rename(filepath.Join(dir, "intentledger-format-2"), filepath.Join(dir, "intentledger-format-1")))
+	for open, wantMarkers := range []int{2, 2, 1} {
+		d := openReal(t, dir)
+		markers, err := filepath.Glob(filepath.Join(dir, "intentledger-format-*"))
+		must(t, err)
+		same(t, []any{len(markers), d.HasFormat1()}, []any{wantMarkers, wantMarkers == 2})
+		if open == 1 {
+			must(t, d.ForgetFormat1())
+		}
+		must(t, d.Close())
+	}
 }
 
 func TestAFolderThatIsNotOursIsRefused(t *testing.T) {
@@ -82,7 +97,7 @@ func TestAFreshVolumeIsTakenAndMadePrivateAndStaysSmall(t *testing.T) {
 	must(t, err)
 	write(t, d, "a")
 	must(t, errors.Join(d.Close(), storage.Discard(dir)))
-	for _, sub := range []string{".", "log", "state", "damaged", "damaged/log", "damaged/state"} {
+	for _, sub := range []string{".", "log", "state", "damaged", "damaged/1", "damaged/1/log", "damaged/1/state"} {
 		info, err := os.Stat(filepath.Join(dir, sub))
 		must(t, err)
 		same(t, info.Mode().Perm(), fs.FileMode(0o700))
@@ -119,11 +134,11 @@ func TestAMissingOrForeignHalfIsDamage(t *testing.T) {
 	}
 }
 
-func TestDiscardKeepsTheLatestCopyAndEveryForeignFile(t *testing.T) {
+func TestDiscardKeepsEveryCopyAndEveryForeignFile(t *testing.T) {
 	dir := usedDir(t, "first")
 	must(t, storage.Discard(dir))
 	foreign := map[string]string{}
-	for _, path := range []string{"notes", "log/node.log", "state/backup.tar", "damaged/report", "damaged/log/why.txt"} {
+	for _, path := range []string{"notes", "log/node.log", "state/backup.tar", "damaged/report", "damaged/1/log/why.txt"} {
 		foreign[path] = "not ours"
 		must(t, os.WriteFile(filepath.Join(dir, path), []byte("not ours"), 0o600))
 	}
@@ -131,10 +146,10 @@ func TestDiscardKeepsTheLatestCopyAndEveryForeignFile(t *testing.T) {
 	want := map[string]string{}
 	for path, contents := range tree(t, dir) {
 		switch {
-		case foreign[path] != "" || !strings.Contains(path, "/"):
+		case foreign[path] != "" || !strings.Contains(path, "/") || strings.HasPrefix(path, "damaged/"):
 			want[path] = contents
-		case !strings.HasPrefix(path, "damaged/"):
-			want["damaged/"+path] = contents
+		default:
+			want["damaged/2/"+path] = contents
 		}
 	}
 	must(t, storage.Discard(dir))
@@ -144,5 +159,7 @@ func TestDiscardKeepsTheLatestCopyAndEveryForeignFile(t *testing.T) {
 	if len(d.Log.Groups())+len(d.State.Groups()) > 0 || d.Log.Witnessed() {
 		t.Error("the folder is not as new")
 	}
-	must(t, d.Close())
+	same(t, d.Kept(), storage.Kept{SetAside: true})
+	must(t, errors.Join(d.DeleteKept(), d.Close()))
+	same(t, tree(t, filepath.Join(dir, "damaged")), map[string]string{"report": "not ours", "1/log/why.txt": "not ours"})
 }

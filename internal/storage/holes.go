@@ -133,10 +133,8 @@ func (s *State) isolate(lost rangeSet) error {
 			}
 		}
 	}
-	if len(lost) > 0 {
-		if err := s.kv.ForgetLost(); err != nil {
-			return err
-		}
+	if err := s.kv.ForgetLost(); err != nil {
+		return err
 	}
 	return s.mendOwn()
 }

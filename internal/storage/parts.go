@@ -43,6 +43,10 @@ type KV interface {
 	// out. Every opening reports them, until ForgetLost.
 	Lost() ([]KeyRange, error)
 	ForgetLost() error
+	// Damage lists what this opening found.
+	Damage() []error
+	// Scrub is State.Scrub.
+	Scrub(cursor []byte, budget int64) (ScrubStep, error)
 }
 
 // Reader reads a KV. Each call sees it as it was at one instant.

@@ -1,14 +1,16 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,24 +32,35 @@ type pebbleKV struct {
 	reclaimer reclaimer
 	finder    finder
 
+	dir        folder
+	options    *pebble.Options
+	files      *parityFS
+	scrubber   scrubber
+	found      []error // By the repair.
+	losses     losses
+	hasSuspect atomic.Bool
+
 	failed    context.Context // Its cause is the first failure.
 	fail      context.CancelCauseFunc
 	halted    context.Context // Ends in halt, which may be holding Pebble's locks.
 	setHalted context.CancelFunc
 }
 
-func openPebble(f folder) (*pebbleKV, error) {
-	p := &pebbleKV{}
+// newPebble returns a store that is not open yet. found is what earlier tries have repaired.
+func newPebble(dir folder, found []error) *pebbleKV {
+	p := &pebbleKV{dir: dir, found: found, files: &parityFS{FS: dir.fs, dir: dir}}
 	p.failed, p.fail = context.WithCancelCause(context.Background())
 	p.halted, p.setHalted = context.WithCancel(context.Background())
 
 	o := pebbleOptions()
-	fs := &guardedFS{FS: f.fs, halt: p.halt}
+	fs := &guardedFS{FS: p.files, halt: p.halt, suspect: p.suspect}
 	o.FS, o.Logger = fs, pebbleLogger{p.halt}
 	o.EventListener = &pebble.EventListener{
-		DataCorruption: func(info pebble.DataCorruptionInfo) { p.fail(damaged("%s: %w", info.Path, info.Details)) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			_ = p.suspect(filepath.Base(info.Path), damaged("%s: %w", info.Path, info.Details))
+		},
 		BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) {
-			fs.setRewriting(f.join(info.Input.DiskFileNum.String() + blobSuffix))
+			fs.setRewriting(dir.join(info.Input.DiskFileNum.String() + blobSuffix))
 		},
 		BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) {
 			fs.setRewriting("")
@@ -55,45 +68,91 @@ func openPebble(f folder) (*pebbleKV, error) {
 		},
 		BackgroundError: p.backgroundError,
 	}
-	// A mistake in the options must not pass for damage below.
+	o.DisableConsistencyCheck = true // The repair makes its own, and changes the sizes of files.
+	o.MaxManifestFileSize = 64 << 10 // Its copy is written again at each change.
+	// Vital keys get tables of their own, which are small enough for a parity to be a full copy.
+	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare,
+		pebble.KeyRange{Start: Vital.Lo, End: Vital.Hi}, pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency})
 	o.EnsureDefaults()
-	if err := o.Validate(); err != nil {
-		return nil, err
+	p.options = o
+	return p
+}
+
+// open repairs the files, and then opens the store. It keeps the files that it replaces in originals.
+func (p *pebbleKV) open(originals folder) error {
+	r := &repair{dir: p.dir, originals: originals, options: p.options}
+	err := p.await(p.halted, r.run)
+	if p.halted.Err() == nil { // Otherwise the repair may still be running.
+		p.found, p.losses, p.files.finished = append(p.found, r.found...), r.losses, r.files()
 	}
-	err := p.await(p.halted, func() error {
-		err := checkFiles(f, o)
-		if err == nil {
-			p.db, err = pebble.Open(f.path, o)
+	if err != nil {
+		return err
+	}
+	if len(p.losses.Anchors) > 0 {
+		o := p.options.Clone()
+		o.DisableAutomaticCompactions, o.DisableTableStats = true, true
+		if err := p.openDB(o); err != nil {
+			return err
 		}
-		// Much that Pebble finds wrong with its files it does not label as corruption.
-		if errno := syscall.Errno(0); err != nil && !errors.Is(err, ErrDamaged) && !errors.As(err, &errno) {
-			return damaged("%w", err)
+		err := p.guard(func() error { return p.compactSalvaged() })
+		if err := errors.Join(p.noticed(err), p.Close()); err != nil {
+			return err
 		}
+	}
+	return p.openDB(p.options)
+}
+
+func (p *pebbleKV) openDB(o *pebble.Options) error {
+	err := p.await(p.halted, func() (err error) {
+		p.db, err = pebble.Open(p.dir.path, o)
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("open the state: %w", err)
+		return p.noticed(err)
 	}
-	p.pebbleReader, p.finder.reader = pebbleReader{p.db}, p.db
+	p.pebbleReader, p.finder.reader = pebbleReader{p.db, p}, p.db
 	p.reclaimer.ctx, p.reclaimer.cancel = context.WithCancel(p.failed)
-	return p, nil
+	return nil
+}
+
+// suspect fails the store with damage, and tells the next opening where to look.
+func (p *pebbleKV) suspect(name string, damage error) error {
+	p.hasSuspect.Store(true)
+	if err := p.dir.mark(name + suspectSuffix); err != nil {
+		damage = fmt.Errorf("record that %s: %w", damage.Error(), err)
+	}
+	p.fail(damage)
+	return damage
+}
+
+// noticed must see the error of each read, so that no damage goes without a suspect.
+func (p *pebbleKV) noticed(err error) error {
+	if err != nil && errors.Is(err, ErrDamaged) && !p.hasSuspect.Load() {
+		return p.suspect(anyFile, err)
+	}
+	return err
 }
 
 func (p *pebbleKV) backgroundError(err error) {
 	if err != nil && !errors.Is(err, pebble.ErrCancelledCompaction) {
-		p.fail(classify(err))
+		p.fail(p.noticed(classify(err)))
 	}
 }
 
 // halt stops the calling goroutine for good, where Pebble would otherwise end the process.
 func (p *pebbleKV) halt(err error) {
-	p.fail(classify(err))
+	p.fail(p.noticed(classify(err)))
 	p.setHalted()
 	select {}
 }
 
+// classify calls only a failed checksum, a missing file or a short one damage.
 func classify(err error) error {
-	if err != nil && !errors.Is(err, ErrDamaged) && (pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist)) {
+	if err == nil || errors.Is(err, ErrDamaged) {
+		return err
+	}
+	short := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || short {
 		return damaged("%w", err)
 	}
 	return err
@@ -124,7 +183,10 @@ func (p *pebbleKV) await(until context.Context, call func() error) error {
 
 func (p *pebbleKV) guard(call func() error) error { return p.await(p.failed, call) }
 
-func (p *pebbleKV) Get(key []byte) ([]byte, error) { return p.finder.get(key) }
+func (p *pebbleKV) Get(key []byte) ([]byte, error) {
+	value, err := p.finder.get(key)
+	return value, p.noticed(err)
+}
 
 func (p *pebbleKV) Flush() error {
 	if !p.dirty.Swap(false) {
@@ -140,6 +202,7 @@ func (p *pebbleKV) Close() error {
 	defer context.AfterFunc(p.failed, func() { time.AfterFunc(closePatience, cancel) })()
 	return p.await(until, func() error {
 		p.reclaimer.stop()
+		p.scrubber.closeFile()
 		for s := range p.snapshots.Range {
 			_ = s.(pebbleSnapshot).Close()
 		}
@@ -152,15 +215,12 @@ func (p *pebbleKV) Snapshot() (Snapshot, error) {
 	if err := p.guard(func() error { s = p.db.NewSnapshot(); return nil }); err != nil {
 		return nil, err
 	}
-	snapshot := pebbleSnapshot{pebbleReader{s}, p}
+	snapshot := pebbleSnapshot{pebbleReader{s, p}}
 	p.snapshots.Store(snapshot, nil)
 	return snapshot, nil
 }
 
-type pebbleSnapshot struct {
-	pebbleReader
-	kv *pebbleKV
-}
+type pebbleSnapshot struct{ pebbleReader }
 
 func (s pebbleSnapshot) Close() error {
 	if _, open := s.kv.snapshots.LoadAndDelete(s); !open {
@@ -169,12 +229,15 @@ func (s pebbleSnapshot) Close() error {
 	return s.kv.await(s.kv.halted, s.reader.Close)
 }
 
-type pebbleReader struct{ reader pebble.Reader }
+type pebbleReader struct {
+	reader pebble.Reader
+	kv     *pebbleKV
+}
 
 func (r pebbleReader) Get(key []byte) ([]byte, error) {
 	f := finder{reader: r.reader}
 	value, err := f.get(key)
-	return value, cmp.Or(err, f.outdate())
+	return value, r.kv.noticed(cmp.Or(err, f.outdate()))
 }
 
 func (r pebbleReader) Scan(lo, hi []byte, backward bool, visit func(key, value []byte) bool) (err error) {
@@ -182,7 +245,7 @@ func (r pebbleReader) Scan(lo, hi []byte, backward bool, visit func(key, value [
 	if err != nil {
 		return classify(err)
 	}
-	defer func() { err = closeIterator(it, err) }() // visit may panic.
+	defer func() { err = r.kv.noticed(closeIterator(it, err)) }() // visit may panic.
 	first, next := it.First, it.Next
 	if backward {
 		first, next = it.Last, it.Prev
@@ -218,6 +281,3 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 	}
 	l.halt(fmt.Errorf(format, args...))
 }
-
-func (p *pebbleKV) Lost() ([]KeyRange, error) { return nil, nil }
-func (p *pebbleKV) ForgetLost() error         { return nil }

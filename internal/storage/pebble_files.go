@@ -3,78 +3,54 @@ package storage
 import (
 	"context"
 	"errors"
-	"slices"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Pebble v2.1 panics, also on goroutines of its own, when a blob file that it needs is missing, has
 // a bad footer, or has a bad block that a rewrite reads. A node would then crash at every start,
-// and never be rebuilt. The checks here find such a file first.
+// and never be repaired. The checks here find such a file first.
 
 const (
-	blobSuffix  = ".blob"
-	tableSuffix = ".sst"
+	blobSuffix    = ".blob"
+	tableSuffix   = ".sst"
+	optionsPrefix = "OPTIONS-"
 )
-
-// checkFiles opens a store read-only, so that no compaction starts, and looks for its blob files.
-func checkFiles(f folder, o *pebble.Options) error {
-	o = o.Clone()
-	o.ReadOnly, o.DisableTableStats = true, true
-	db, err := pebble.Open(f.path, o)
-	if errors.Is(err, pebble.ErrDBDoesNotExist) {
-		// Pebble would begin anew, and delete them.
-		names, err := f.List()
-		if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) }) {
-			return damaged("its tables have no manifest")
-		}
-		return err
-	} else if err != nil {
-		return err
-	}
-	for b := range db.DebugCurrentVersion().BlobFiles.All() {
-		name := b.Physical.FileNum.String() + blobSuffix
-		info, err := f.fs.Stat(f.join(name))
-		if err == nil && uint64(info.Size()) != b.Physical.Size {
-			err = damaged("%s has %d bytes, not %d", name, info.Size(), b.Physical.Size)
-		}
-		if err != nil {
-			return errors.Join(err, db.Close())
-		}
-	}
-	return db.Close()
-}
 
 // guardedFS keeps from Pebble the errors that it would answer with a panic.
 type guardedFS struct {
 	vfs.FS
-	halt func(error)
+	halt    func(error)
+	suspect func(name string, damage error) error
 
 	mu        sync.Mutex // Held while the file below is checked.
 	rewriting string     // A blob file that Pebble is about to rewrite, until it is found intact.
 }
 
 // Open reads a blob file's footer before Pebble does.
-func (fs *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if !strings.HasSuffix(name, blobSuffix) {
-		return fs.FS.Open(name, options...)
+func (fs *guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	switch {
+	case strings.HasPrefix(filepath.Base(path), optionsPrefix):
+		// It has no checksum, and only repeats the options that are compiled in. Pebble reads it to
+		// compare them, and then writes a new one.
+		return vfs.NewMemFile(nil), nil
+	case isBlob(path):
+		file, _, err := openBlob(fs.FS, path, options...)
+		return file, fs.disguise(path, err)
 	}
-	file, _, err := fs.openBlob(name, options...)
-	return file, err
+	return fs.FS.Open(path, options...)
 }
 
-func (fs *guardedFS) openBlob(name string, options ...vfs.OpenOption) (vfs.File, *blob.FileReader, error) {
-	file, err := fs.FS.Open(name, options...)
+func openBlob(fs vfs.FS, path string, options ...vfs.OpenOption) (vfs.File, *blob.FileReader, error) {
+	file, err := fs.Open(path, options...)
 	if err != nil {
-		return nil, nil, disguise(name, err)
+		return nil, nil, err
 	}
 	var reader *blob.FileReader
 	readable, err := sstable.NewSimpleReadable(file)
@@ -82,15 +58,16 @@ func (fs *guardedFS) openBlob(name string, options ...vfs.OpenOption) (vfs.File,
 		reader, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
 	}
 	if err != nil {
-		return nil, nil, errors.Join(disguise(name, err), file.Close())
+		_ = file.Close() // It was only read.
+		return nil, nil, err
 	}
 	return file, reader, nil
 }
 
 // disguise turns corruption into an ErrDamaged in which Pebble cannot recognize it.
-func disguise(name string, err error) error {
+func (fs *guardedFS) disguise(path string, err error) error {
 	if errors.Is(classify(err), ErrDamaged) {
-		return damaged("%s: %s", name, err.Error())
+		return fs.suspect(filepath.Base(path), damaged("%s: %s", path, err.Error()))
 	}
 	return err
 }
@@ -104,7 +81,7 @@ func (fs *guardedFS) setRewriting(name string) {
 // Create is where a rewrite's input is checked: the rewrite creates its output before it reads,
 // and holds none of Pebble's locks by then.
 func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if strings.HasSuffix(name, blobSuffix) {
+	if isBlob(name) {
 		fs.mu.Lock()
 		defer fs.mu.Unlock()
 		if fs.rewriting != "" {
@@ -115,35 +92,19 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		}
 	}
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, blobSuffix) && !strings.HasSuffix(name, tableSuffix) {
+	if err != nil || !isBlob(name) && !isTable(name) {
 		return file, err
 	}
 	return &pacedFile{File: file, restedAt: time.Now()}, nil
 }
 
-func (fs *guardedFS) checkBlocks(name string) error {
-	file, reader, err := fs.openBlob(name)
+func (fs *guardedFS) checkBlocks(path string) error {
+	file, reader, err := openBlob(fs.FS, path)
 	if err != nil {
-		return err
+		return fs.disguise(path, err)
 	}
 	defer file.Close()
-	index, err := reader.ReadIndexBlock(context.Background(), block.NoReadEnv, nil)
-	if err != nil {
-		return disguise(name, err)
-	}
-	defer index.Release()
-	// The index has a header of 4 bytes, and its second column holds the blocks' bounds.
-	columns := colblk.DecodeBlock(index.BlockData(), 4)
-	bounds := colblk.DecodeColumn(&columns, 1, columns.Rows()+1, colblk.DataTypeUint, colblk.DecodeUnsafeUints)
-	for i := range columns.Rows() {
-		at := block.Handle{Offset: bounds.At(i), Length: bounds.At(i+1) - bounds.At(i) - block.TrailerLen}
-		values, err := reader.ReadValueBlock(context.Background(), block.NoReadEnv, nil, at)
-		if err != nil {
-			return disguise(name, err)
-		}
-		values.Release()
-	}
-	return nil
+	return fs.disguise(path, verifyBlobBlocks(reader))
 }
 
 // OpenDir returns a directory whose failed sync halts the store.

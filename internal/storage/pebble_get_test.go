@@ -18,8 +18,8 @@ func TestALookupDoesNotKeepTheSpaceOfADeletedRange(t *testing.T) {
 		}
 	}
 	dir := t.TempDir()
-	kv, err := openPebble(folder{vfs.Default, dir})
-	check(err)
+	kv := newPebble(folder{vfs.Default, dir}, nil)
+	check(kv.open(folder{}))
 	defer func() { check(kv.Close()) }()
 	b, value := kv.NewBatch(), make([]byte, 4<<10)
 	for i := range 1000 {
@@ -33,7 +33,7 @@ func TestALookupDoesNotKeepTheSpaceOfADeletedRange(t *testing.T) {
 	b = kv.NewBatch()
 	b.DeleteRange([]byte("k"), []byte("l"))
 	check(b.Commit())
-	_, err = kv.Get([]byte("other"))
+	_, err := kv.Get([]byte("other"))
 	kv.reclaimer.turn.Unlock()
 	check(err)
 

@@ -16,12 +16,14 @@ import (
 //	'h' group  lo        the end of a hole
 //	'n' 0      key       a second copy of a record of OwnGroup
 //	'o'                  the id of the log that this state belongs to
+//	'p'                  the ScrubRecord
 //	's' space  key       a record
 //
 // A group's records lie in one numbered space. An import fills another, so that one write to the
 // group's key installs it. A space that no group names is garbage.
 const (
 	ownerKey      = "o"
+	scrubKey      = "p"
 	groupPrefix   = 'g'
 	holePrefix    = 'h'
 	ownCopyPrefix = 'n'
@@ -74,6 +76,8 @@ func parseVersion(b []byte) (*version, error) {
 type State struct {
 	kv  KV
 	run uint64 // Random for each Open.
+
+	scrubRecord ScrubRecord
 
 	mu        sync.Mutex // Never held across I/O.
 	groups    map[uint32]*GroupState

@@ -30,6 +30,7 @@ type store struct {
 	flushed   *tree
 	unflushed [][]change
 	lost      []storage.KeyRange
+	found     []error // By the last open.
 }
 
 func newStore() store {
@@ -110,7 +111,9 @@ func spoiledKeys(t *tree) (keys []string) {
 // open mends the vital keys, as the real store does from their copies, and cuts out the other
 // spoiled ones. Nothing is unflushed, since no process has the store open.
 func (s *store) open() {
+	s.found = nil
 	for _, key := range spoiledKeys(s.flushed) {
+		s.found = append(s.found, errSpoiled)
 		r, _ := s.flushed.Delete(key)
 		if storage.Vital.Contains([]byte(key)) {
 			s.flushed.Set(key, record{value: r.value})
@@ -123,7 +126,37 @@ func (s *store) open() {
 
 func (o openStore) Lost() ([]storage.KeyRange, error) { return o.disk.store.lost, o.alive() }
 
-func (o openStore) ForgetLost() error { return o.do(func() { o.disk.store.lost = nil }) }
+func (o openStore) ForgetLost() error {
+	if len(o.disk.store.lost) == 0 {
+		return nil
+	}
+	return o.do(func() { o.disk.store.lost = nil })
+}
+
+func (o openStore) Damage() []error { return o.disk.store.found }
+
+// Scrub's cursor is the next key.
+func (o openStore) Scrub(cursor []byte, budget int64) (storage.ScrubStep, error) {
+	step, err := storage.ScrubStep{Finished: true}, o.alive()
+	o.disk.store.flushed.Scan(func(key string, r record) bool {
+		size := int64(len(key) + len(r.value))
+		step.Total += size
+		switch {
+		case key < string(cursor):
+		case step.Bytes < budget:
+			step.Bytes += size
+			if r.spoiled && err == nil {
+				err = errSpoiled
+			}
+		case step.Finished:
+			step.Cursor, step.Finished, step.Left = []byte(key), false, size
+		default:
+			step.Left += size
+		}
+		return true
+	})
+	return step, err
+}
 
 // Records counts the keys in the store, the state's own and any garbage included.
 func (d *Disk) Records() int { return d.store.now.Len() }

@@ -1,0 +1,110 @@
+package storage
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	manifestPrefix = "MANIFEST-"
+	flushCategory  = "pebble-memtable-flush"
+)
+
+// parityFS keeps a parity beside each of Pebble's tables, blob files and manifests.
+type parityFS struct {
+	vfs.FS
+	dir folder
+
+	// It is held while a parity is written or removed, so that none outlives its file: it may hold a
+	// copy of data that was erased.
+	mu       sync.Mutex
+	finished map[string]int64 // The sizes of the files that can be scrubbed, by name.
+}
+
+func isManifest(name string) bool {
+	return strings.HasPrefix(name, manifestPrefix) && filepath.Ext(name) == ""
+}
+
+func isTable(name string) bool { return strings.HasSuffix(name, tableSuffix) }
+func isBlob(name string) bool  { return strings.HasSuffix(name, blobSuffix) }
+
+func (fs *parityFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	name := filepath.Base(path)
+	file, err := fs.FS.Create(path, category)
+	if err != nil || !isTable(name) && !isBlob(name) && !isManifest(name) {
+		return file, err
+	}
+	f := &parityFile{File: file, fs: fs, name: name, parity: parity{width: usualWidth}}
+	// Both are small, and the loss of either would put every key in doubt: a flush's table holds keys
+	// from all over the store.
+	if isManifest(name) || isTable(name) && category == flushCategory {
+		f.parity.width = fullCopy
+	}
+	return f, nil
+}
+
+func (fs *parityFS) Remove(path string) error {
+	name := filepath.Base(path)
+	fs.mu.Lock()
+	delete(fs.finished, name)
+	err := fs.dir.removeIfThere(name + paritySuffix)
+	fs.mu.Unlock()
+	return errors.Join(err, fs.FS.Remove(path))
+}
+
+func (fs *parityFS) finish(name string, p *parity) error {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	fs.finished[name] = p.size
+	return fs.dir.writeParity(name, p)
+}
+
+// ifStillThere does something about a file, unless Pebble has removed it meanwhile.
+func (fs *parityFS) ifStillThere(name string, do func() error) error {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if _, there := fs.finished[name]; there {
+		return do()
+	}
+	return nil
+}
+
+// parityFile is a file that is being written.
+type parityFile struct {
+	vfs.File
+	fs     *parityFS
+	name   string
+	parity parity
+	synced bool // All that was written. Pebble closes a file unsynced only to abandon it.
+}
+
+func (f *parityFile) Write(p []byte) (int, error) {
+	f.parity.add(p)
+	f.synced = false
+	return f.File.Write(p)
+}
+
+func (f *parityFile) Sync() error     { return f.afterSync(f.File.Sync()) }
+func (f *parityFile) SyncData() error { return f.afterSync(f.File.SyncData()) }
+
+// afterSync keeps up with a manifest, which grows for as long as it is open. Its parity must never
+// be ahead of what is durable, or mending would bring back an edit whose tables are gone.
+func (f *parityFile) afterSync(err error) error {
+	f.synced = err == nil
+	if f.synced && isManifest(f.name) {
+		return f.fs.finish(f.name, &f.parity)
+	}
+	return err
+}
+
+func (f *parityFile) Close() error {
+	err := f.File.Close()
+	if err == nil && f.synced && !isManifest(f.name) {
+		return f.fs.finish(f.name, &f.parity)
+	}
+	return err
+}

@@ -1,0 +1,136 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+)
+
+// scrubber reads the files from the newest to the oldest, so a pass ends however fast new ones come.
+// Its cursor is the number of the last file that it finished. Only the lane uses it.
+type scrubber struct {
+	begun       bool
+	queue       []sizedFile
+	left, total int64
+
+	// Of the file at the head of the queue, once it is open.
+	file     *uncachedFile
+	stored   []byte  // Its parity file.
+	expected *parity // Nil if that is unusable.
+	seen     parity
+	whole    []byte // Without a parity, Pebble's checksums must vouch for it.
+}
+
+type sizedFile struct {
+	name string
+	size int64
+}
+
+func (p *pebbleKV) Scrub(cursor []byte, budget int64) (step ScrubStep, err error) {
+	s := &p.scrubber
+	if !s.begun {
+		s.begin(p.files, cursor)
+	}
+	for step.Cursor = cursor; len(s.queue) > 0 && step.Bytes < budget; {
+		head := s.queue[0]
+		finished, err := p.scrubChunk(head.name, &step)
+		if err != nil {
+			return step, err
+		}
+		if finished {
+			s.closeFile()
+			s.queue, s.left = s.queue[1:], s.left-head.size
+			step.Cursor = appendNumbers(nil, pebbleNumber(head.name))
+		}
+	}
+	step.Left, step.Total = max(0, s.left-s.seen.size), s.total
+	step.Finished = len(s.queue) == 0
+	s.begun = !step.Finished
+	return step, nil
+}
+
+func (s *scrubber) begin(files *parityFS, cursor []byte) {
+	files.mu.Lock()
+	sizes := maps.Clone(files.finished)
+	files.mu.Unlock()
+	*s = scrubber{begun: true}
+	d := decoder{rest: cursor}
+	last := d.number()
+	for name, size := range sizes {
+		s.total += size
+		if last == 0 || pebbleNumber(name) < last {
+			s.queue, s.left = append(s.queue, sizedFile{name, size}), s.left+size
+		}
+	}
+	slices.SortFunc(s.queue, func(a, b sizedFile) int { return cmp.Compare(pebbleNumber(b.name), pebbleNumber(a.name)) })
+}
+
+func (s *scrubber) closeFile() {
+	if s.file != nil {
+		_ = s.file.file.Close() // It was only read.
+	}
+	s.file, s.stored, s.expected, s.seen, s.whole = nil, nil, nil, parity{}, nil
+}
+
+// scrubChunk reads the next part of a file, and judges the file after the last.
+func (p *pebbleKV) scrubChunk(name string, step *ScrubStep) (finished bool, err error) {
+	s := &p.scrubber
+	if s.file == nil {
+		// The parity is read first, as a manifest may grow meanwhile.
+		if s.stored, err = p.dir.read(name + paritySuffix); err != nil {
+			return false, err
+		}
+		step.Bytes += int64(len(s.stored))
+		s.expected, s.seen = parseParity(s.stored), parity{width: usualWidth}
+		if s.expected != nil {
+			s.seen.width = s.expected.width
+		}
+		s.file, err = p.dir.openUncached(name)
+		if errors.Is(err, os.ErrNotExist) {
+			return true, p.files.ifStillThere(name, func() error { return p.suspect(name, damaged("%s is missing", name)) })
+		}
+		return false, err
+	}
+	chunk, err := s.file.next()
+	step.Bytes += int64(len(chunk))
+	switch {
+	case err != nil:
+		return false, err
+	case len(chunk) == 0:
+		return true, p.judge(name, step)
+	case s.expected == nil:
+		s.whole = append(s.whole, chunk...)
+	case isManifest(name):
+		chunk = chunk[:min(int64(len(chunk)), s.expected.size-s.seen.size)]
+	}
+	s.seen.add(chunk)
+	return false, nil
+}
+
+// judge fails the store if the file is damaged. If only its parity is, it writes a new one.
+func (p *pebbleKV) judge(name string, step *ScrubStep) error {
+	s := &p.scrubber
+	var damage error
+	switch {
+	case s.expected == nil && isManifest(name):
+		return nil // Nothing can vouch for it, and its next sync writes a parity.
+	case s.expected == nil:
+		damage = verify(name, s.whole, p.options)
+	case !slices.Equal(s.seen.hashes, s.expected.hashes):
+		damage = damaged("%s does not match its hashes", name)
+	case slices.EqualFunc(s.seen.stripes, s.expected.stripes, bytes.Equal):
+		return nil
+	}
+	return p.files.ifStillThere(name, func() error {
+		if damage != nil {
+			return p.suspect(name, damage)
+		}
+		if len(s.stored) > 0 { // A power cut may leave none, or an empty one.
+			step.Mended = append(step.Mended, damaged("the parity of %s was bad, and has been made again", name))
+		}
+		return p.dir.writeParity(name, &s.seen)
+	})
+}
