@@ -93,6 +93,29 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} hangs, or takes over 100 ms to sync."
 
+      - alert: IntentledgerDamageFound
+        expr: increase(intentledger_damage_found_total[6h]) > 0 or intentledger_data_set_aside == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} did not hold what was written to it."
+          action: The node mends itself, and its log names the files. Check the disk, and replace it if this happens again.
+
+      - alert: IntentledgerHolesStayOpen
+        expr: intentledger_holes > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "Records that {{ $labels.instance }} lost to damage have not been mended for 10 minutes."
+          action: Bring back any node that is down, since it may hold the last good copy. See docs/recovery.md.
+
+      # For the default --scrub-every of 24h. A node that has never finished a pass reports the time 0.
+      - alert: IntentledgerScrubBehind
+        expr: intentledger_member == 1 and time() - intentledger_scrub_finished_timestamp_seconds > 48 * 3600
+        for: 24h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has not finished a scrub for days, so damage could go unnoticed."
+
       - alert: IntentledgerSheddingAttempts
         expr: rate(intentledger_attempts_shed_total[2m]) > 0
         for: 5m

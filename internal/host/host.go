@@ -49,6 +49,12 @@ type Host struct {
 	transport *transport.Transport
 	directory atomic.Pointer[wire.Directory]
 
+	// Only the loop uses these.
+	reopenings reopenings
+	// The holds of Config.Restored are not yet in the log. Once they are, a later life must not
+	// hold again what an operator has released.
+	restored bool
+
 	mu    sync.Mutex
 	inbox []event
 	ended bool
@@ -70,12 +76,13 @@ type event struct {
 // Start opens the data folder and the peer port, and starts the loop.
 func Start(c Config) (*Host, error) {
 	h := &Host{
-		config: c,
-		kick:   make(chan struct{}, 1),
-		room:   make(chan struct{}, maxEnvelopes),
-		stop:   make(chan struct{}),
-		done:   make(chan struct{}),
-		failed: make(chan error, 1),
+		config:   c,
+		restored: c.Restored,
+		kick:     make(chan struct{}, 1),
+		room:     make(chan struct{}, maxEnvelopes),
+		stop:     make(chan struct{}),
+		done:     make(chan struct{}),
+		failed:   make(chan error, 1),
 	}
 	l, err := h.open()
 	if err != nil {
@@ -93,28 +100,11 @@ func Start(c Config) (*Host, error) {
 	return h, nil
 }
 
-// open starts a life on the data folder, or on an empty one if that is damaged.
-func (h *Host) open() (*life, error) {
-	l, err := newLife(h)
-	if errors.Is(err, storage.ErrDamaged) {
-		return h.replace(err)
-	}
-	return l, err
-}
-
-func (h *Host) replace(damage error) (*life, error) {
-	h.config.Log.Error("the data is damaged; setting it aside, to be rebuilt from the other replicas", "error", damage)
-	if err := storage.Discard(h.config.Dir); err != nil {
-		return nil, errors.Join(damage, err)
-	}
-	return newLife(h)
-}
-
 func (h *Host) supervise(l *life) {
 	err := l.run()
 	for errors.Is(err, storage.ErrDamaged) {
 		_ = l.close() // it may well complain of the same damage
-		if l, err = h.replace(err); err != nil {
+		if l, err = h.reopen(err); err != nil {
 			break
 		}
 		err = l.run()
@@ -206,7 +196,7 @@ func (h *Host) Vitals(done func(*tally.Vitals)) {
 	})
 }
 
-// Failed delivers the error of a disk that cannot be written. The process must then exit.
+// Failed delivers an error that the node cannot get over, such as a full disk. The process must then exit.
 func (h *Host) Failed() <-chan error { return h.failed }
 
 // Stop hands the node's leaderships over, answers its open calls and closes its disk.

@@ -52,7 +52,8 @@ func (c *cluster) add() {
 	listener.Close()
 	c.configs, c.hosts = append(c.configs, host.Config{
 		Dir: c.TempDir(), Name: name, Rack: name, Addr: name, PeerListen: addr, PeerAddr: addr, RepairAfter: 3 * time.Second,
-		Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
+		ScrubEvery: time.Second,
+		Log:        slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 	}), append(c.hosts, nil)
 	c.configs[i].Join = []string{c.configs[0].PeerAddr}
 	c.start(i)

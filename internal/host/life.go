@@ -2,7 +2,6 @@ package host
 
 import (
 	crand "crypto/rand"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -27,30 +26,31 @@ type life struct {
 }
 
 func newLife(h *Host) (*life, error) {
-	disk, err := storage.Open(h.config.Dir, h.config.PeerAddr)
+	disk, err := h.openDisk()
 	if err != nil {
 		return nil, err
 	}
 	l := &life{Host: h, disk: disk, began: time.Now()}
 	var seed [32]byte
 	crand.Read(seed[:])
-	err = storage.CatchDamage(func() (err error) {
+	err = catchFailure(func() (err error) {
 		l.node, err = node.New(node.Config{
 			Self: h.self(), Join: h.config.Join, RepairAfter: h.config.RepairAfter, Disk: disk, Env: l,
-			ScrubEvery: h.config.ScrubEvery, EraseWithin: h.config.EraseWithin, Restored: h.config.Restored,
+			ScrubEvery: h.config.ScrubEvery, EraseWithin: h.config.EraseWithin, Restored: h.restored,
 			Rand: rand.New(rand.NewChaCha8(seed)), Log: h.config.Log,
 		}, 0, l.began.UnixMilli())
 		return err
 	})
 	if err != nil {
-		return nil, errors.Join(err, l.close())
+		_ = l.close() // It may well complain of the same.
+		return nil, err
 	}
 	return l, nil
 }
 
 // run is the node's loop. It returns nil once the node has been stopped.
 func (l *life) run() error {
-	err := storage.CatchDamage(l.loop)
+	err := catchFailure(l.loop)
 	l.node.Close()
 	l.mu.Lock()
 	l.inbox = append(l.batch, l.inbox...)
@@ -124,7 +124,7 @@ func (l *life) Publish(d *wire.Directory) { l.directory.Store(d) }
 func (l *life) Run(which node.Lane, work func() error, done func()) {
 	l.lanes[which].add(func() error {
 		began := time.Now()
-		err := storage.CatchDamage(work)
+		err := catchFailure(work)
 		took := time.Since(began)
 		l.post(func(current *life) {
 			switch {
@@ -134,6 +134,7 @@ func (l *life) Run(which node.Lane, work func() error, done func()) {
 			default:
 				if which == node.LogLane {
 					l.syncs.Observe(took)
+					l.restored = false
 				}
 				done()
 			}

@@ -34,6 +34,7 @@ func (*scrape) Describe(chan<- *prometheus.Desc) {}
 func (s *scrape) Collect(out chan<- prometheus.Metric) {
 	s.collectOperations(out)
 	s.collectWaiting(out)
+	s.collectDamage(out)
 	out <- histogram(describe("log_sync_seconds", "Time to write a frame of the log and sync it."), &s.LogSyncs)
 
 	counter := func(name, help string, value uint64) {
@@ -92,6 +93,15 @@ func (s *scrape) collectWaiting(out chan<- prometheus.Metric) {
 		level("batches_limit", "Most batches out at once, at present.", float64(b.Limit))
 	}
 	out <- gauge(describe("oldest_claim_seconds", "How long the oldest waiting claim here has been in its state."), oldest.Seconds())
+}
+
+func (s *scrape) collectDamage(out chan<- prometheus.Metric) {
+	found := describe("damage_found_total", "Damaged files that the scrub, a read or a start has found in this data folder.")
+	out <- prometheus.MustNewConstMetric(found, prometheus.CounterValue, float64(s.DamageFound))
+	out <- gauge(describe("holes", "Ranges of keys here that wait to be mended from other replicas."), float64(s.Holes))
+	out <- gauge(describe("data_set_aside", "1 while this node keeps a log and a state that it could not use."), float64(bit(s.SetAside)))
+	out <- gauge(describe("scrub_progress_ratio", "How much of its present pass the scrub has read."), s.ScrubProgress)
+	out <- gauge(describe("scrub_finished_timestamp_seconds", "When the scrub last finished a pass, or 0."), float64(s.ScrubFinishedAtMs)/1e3)
 }
 
 func gauge(d *prometheus.Desc, value float64, labels ...string) prometheus.Metric {

@@ -13,6 +13,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/directory"
 	"intentledger/internal/replica"
+	"intentledger/internal/storage"
 	"intentledger/internal/wire"
 )
 
@@ -46,12 +47,13 @@ type bootstrap struct {
 
 // acquaintance is an address to greet, and the node without a cluster that answers there.
 type acquaintance struct {
-	member   *v1.Member
-	run      uint64
-	level    uint32
-	heardAt  time.Duration
-	surveyed bool // it has named its own acquaintances in this survey
-	inside   bool // it has spoken as a member, and will answer a greeting with the directory
+	member    *v1.Member
+	run       uint64
+	level     uint32
+	heardAt   time.Duration
+	holdsData bool
+	surveyed  bool // it has named its own acquaintances in this survey
+	inside    bool // it has spoken as a member, and will answer a greeting with the directory
 }
 
 func (n *Node) meet(addr string) *acquaintance {
@@ -100,9 +102,31 @@ func (n *Node) tickBootstrap() {
 		case !joins && n.now-a.heardAt > 2*metFor:
 			delete(n.met, addr)
 		case joins || surveys || a.inside:
-			n.post(addr, &wire.Envelope{Greeting: &wire.Greeting{Self: n.Self, Dialed: addr, Joins: joins, Surveys: surveys, Level: n.Level}})
+			greeting := n.greeting(surveys)
+			greeting.Dialed, greeting.Joins = addr, joins
+			n.post(addr, &wire.Envelope{Greeting: greeting})
 		}
 	}
+}
+
+func (n *Node) greeting(surveys bool) *wire.Greeting {
+	return &wire.Greeting{Self: n.Self, Surveys: surveys, Level: n.Level, HoldsData: n.holdsData()}
+}
+
+// holdsData reports whether this node, which is in no cluster, still has the files of one.
+func (n *Node) holdsData() bool { return n.keptFiles() != storage.Kept{} }
+
+// holdersOfData names the nodes on which a new cluster would book again what an old one has booked.
+func (n *Node) holdersOfData() (names []string) {
+	if n.holdsData() {
+		names = append(names, n.Self.Name)
+	}
+	for _, a := range n.acquaintances() {
+		if a.holdsData {
+			names = append(names, a.member.Name)
+		}
+	}
+	return names
 }
 
 func (n *Node) surveying() bool { return !n.crowded || n.now < n.surveyUntil }
@@ -140,7 +164,8 @@ func (n *Node) receiveOutside(from string, e *wire.Envelope) {
 		}
 	case g.Answers == "":
 		n.heard(from, e)
-		reply := &wire.Greeting{Self: n.Self, Answers: g.Dialed, Surveys: g.Surveys, Level: n.Level}
+		reply := n.greeting(g.Surveys)
+		reply.Answers = g.Dialed
 		if g.Surveys {
 			for _, a := range n.acquaintances() {
 				reply.Met = append(reply.Met, a.member.PeerAddr)
@@ -167,7 +192,10 @@ func (n *Node) outdated(d *wire.Directory) bool {
 
 func (n *Node) heard(addr string, e *wire.Envelope) {
 	a, g := n.meet(addr), e.Greeting
-	*a = acquaintance{member: g.Self, run: e.Run, level: g.Level, heardAt: n.now, surveyed: a.surveyed || g.Surveys && g.Answers != ""}
+	*a = acquaintance{
+		member: g.Self, run: e.Run, level: g.Level, holdsData: g.HoldsData, heardAt: n.now,
+		surveyed: a.surveyed || g.Surveys && g.Answers != "",
+	}
 }
 
 // adopt stores the directory, and then enters its cluster. The node's own record is
@@ -209,6 +237,10 @@ func (n *Node) create(c *Call, request *v1.InitRequest) {
 		return
 	}
 	n.survey()
+	if holders := n.holdersOfData(); len(holders) > 0 {
+		c.fail(connect.CodeFailedPrecondition, "%s", refusalOverData(holders))
+		return
+	}
 	// A silent address may be a member of the very cluster whose data this node has lost.
 	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
 		if a := n.met[addr]; !n.fresh(a) || !a.surveyed {
@@ -239,6 +271,11 @@ func (n *Node) create(c *Call, request *v1.InitRequest) {
 	n.initCall = c
 	n.initReply = &v1.InitResponse{Cluster: d.Cluster, Members: d.Members, Partitions: uint32(len(d.Placements) - 1), Warnings: directory.NewMap(d).Warnings()}
 	n.adopt(d, members[slices.IndexFunc(members, func(m *v1.Member) bool { return m.Name == n.Self.Name })].Id)
+}
+
+func refusalOverData(holders []string) string {
+	return fmt.Sprintf("the nodes %q still hold a cluster's data, set aside in the folder damaged/, and a new cluster would book its effects again. "+
+		"Start a member of that cluster. If it is gone for good, move damaged/ away and restart those nodes", holders)
 }
 
 // tickInit answers Init once every member has been heard from inside the cluster.

@@ -18,6 +18,9 @@ func (h partitionHost) LeaseExpired() { h.n.counts.LeaseExpiries++ }
 // Vitals describes the node from its memory. It asks no other node, and changes nothing.
 func (n *Node) Vitals() *tally.Vitals {
 	v := &tally.Vitals{Counts: n.counts, Providers: map[chores.Provider]tally.Backlog{}}
+	scrub := n.scrubStatus()
+	v.ScrubProgress, v.ScrubFinishedAtMs, v.DamageFound = scrub.Progress, scrub.LastFinishedAtMs, scrub.Finds
+	v.Holes, v.SetAside = n.Disk.State.Holes(), n.keptFiles().SetAside
 	if n.dir == nil {
 		return v
 	}

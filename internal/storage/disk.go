@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrDamaged means that the disk does not hold what was written to it. Reads that have no error
@@ -117,7 +118,7 @@ func (d *Disk) recover() error {
 }
 
 // Damage lists what Open found, and has mended or isolated.
-func (d *Disk) Damage() []error { return d.State.kv.Damage() }
+func (d *Disk) Damage() []error { return slices.Concat(d.State.kv.Damage(), d.Log.Damage()) }
 
 // Close flushes the state and releases the folder. What is staged in the log is lost. Both lanes
 // must be idle.

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/record"
+	pebblerecord "github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
@@ -159,7 +159,7 @@ func (r *repair) mendManifest() (whole bool, err error) {
 }
 
 func readsToItsEnd(manifest []byte) bool {
-	records := record.NewReader(bytes.NewReader(manifest), 0)
+	records := pebblerecord.NewReader(bytes.NewReader(manifest), 0)
 	for {
 		edit, err := records.Next()
 		if err == nil {

@@ -119,7 +119,7 @@ func hurt(t *testing.T, dir, name string, h harm, rng *rand.Rand) {
 	}
 }
 
-func scrub(d *storage.Disk) (mended []error, err error) {
+func scrubState(d *storage.Disk) (mended []error, err error) {
 	var step storage.ScrubStep
 	for err == nil && !step.Finished {
 		step, err = d.State.Scrub(step.Cursor, 100<<10)
@@ -149,7 +149,7 @@ func openScrubbed(t *testing.T, dir string) (*storage.Disk, int) {
 	t.Helper()
 	parities := 0
 	d, finds := reopenUntil(t, func() (*storage.Disk, error) { return tiny.Open(dir, dir) }, func(d *storage.Disk) error {
-		mended, err := scrub(d)
+		mended, err := scrubState(d)
 		parities += len(mended)
 		return err
 	})
@@ -346,7 +346,7 @@ func TestACrashAtEveryStepOfARepair(t *testing.T) {
 	must(t, errors.Join(err, root.Sync(), root.Close()))
 	repaired := func(fs vfs.FS) (inHoles int) {
 		d, _ := reopenUntil(t, func() (*storage.Disk, error) { return storage.OpenOn(fs, "/data", tiny) }, func(d *storage.Disk) error {
-			_, err := scrub(d)
+			_, err := scrubState(d)
 			return err
 		})
 		defer func() { must(t, d.Close()) }()
@@ -384,7 +384,7 @@ func TestLostMarksAreBeyondRepairAndNothingIsDeleted(t *testing.T) {
 			hurt(t, dir, name+".parity", remove, nil)
 			d, err := tiny.Open(dir, dir)
 			if err == nil {
-				_, err = scrub(d)
+				_, err = scrubState(d)
 				wantError(t, err, storage.ErrDamaged)
 				_ = d.Close()
 				_, err = tiny.Open(dir, dir)

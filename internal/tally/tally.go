@@ -19,6 +19,12 @@ type Vitals struct {
 	Member, DiskStalled, Overloaded bool
 	QueuedWrites, SilentPeers       int
 
+	ScrubProgress     float64 // From 0 to 1.
+	ScrubFinishedAtMs int64
+	DamageFound       uint64 // Since the data folder was made.
+	Holes             int
+	SetAside          bool
+
 	// Of the cluster's partitions: all, those with a replica here, and of these the ones that
 	// are led here and the ones whose replica knows no leader.
 	Partitions, Held, Led, Leaderless int

@@ -22,11 +22,24 @@ tests:
       - { series: 'intentledger_log_sync_seconds_bucket{le="0.256"}', values: 0+100x60 }
       - { series: 'intentledger_log_sync_seconds_bucket{le="+Inf"}', values: 0+100x60 }
       - { series: intentledger_attempts_shed_total, values: 0x30 9+9x30 }
+      - { series: intentledger_damage_found_total, values: 0x30 1x30 }
+      - { series: intentledger_holes, values: 0x30 3x30 }
     promql_expr_test:
       - { expr: "count_over_time(ALERTS[30m])", eval_time: 30m, exp_samples: [] }
       - expr: count(ALERTS{alertstate="firing", alertname!="IntentledgerAllNodesDown"})
         eval_time: 60m
-        exp_samples: [{ value: 11 }]
+        exp_samples: [{ value: 13 }]
       - expr: count(ALERTS{alertstate="firing", alertname="IntentledgerAllNodesDown"})
         eval_time: 65m
         exp_samples: [{ value: 1 }]
+  - interval: 1m
+    input_series:
+      # At a, the scrub keeps finishing. At b it never does.
+      - { series: 'intentledger_member{instance="a"}', values: 1x4400 }
+      - { series: 'intentledger_member{instance="b"}', values: 1x4400 }
+      - { series: 'intentledger_scrub_finished_timestamp_seconds{instance="a"}', values: 0+60x4400 }
+      - { series: 'intentledger_scrub_finished_timestamp_seconds{instance="b"}', values: 0x4400 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname="IntentledgerScrubBehind"})
+        eval_time: 73h
+        exp_samples: [{ labels: '{instance="b"}', value: 1 }]
