@@ -24,25 +24,21 @@ Examples:
 func runInit(ctx context.Context, args []string) error {
 	f := newFlags("init", initHelp)
 	node := addClientFlags(f, 30*time.Second)
-	partitions := f.Uint("partitions", 0, "number of partitions, `N` (default 4 for each node)")
-	replicas := f.Uint("replicas", 3, "`N` copies of each partition: 1, 3 or 5")
+	shape := addShapeFlags(f)
 	if err := f.parse(args); err != nil {
 		return err
 	}
-	if *replicas != 1 && *replicas != 3 && *replicas != 5 {
-		return f.mistake("--replicas must be 1, 3 or 5")
+	request, err := shape.request(f)
+	if err != nil {
+		return err
 	}
-	if f.given("partitions") && *partitions == 0 {
-		return f.mistake("--partitions must be at least 1")
-	}
-	request := &v1.InitRequest{Partitions: uint32(min(*partitions, math.MaxUint32)), Replicas: uint32(*replicas)}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		created, err := client.Init(ctx, request)
 		if err != nil {
 			return err
 		}
 		fmt.Printf("Created cluster %s: %d nodes, %d partitions, %d replicas of each.\n",
-			created.Cluster, len(created.Members), created.Partitions, *replicas)
+			created.Cluster, len(created.Members), created.Partitions, request.Replicas)
 		for _, warning := range created.Warnings {
 			fmt.Fprintln(os.Stderr, "Warning:", warning)
 		}
@@ -51,4 +47,24 @@ func runInit(ctx context.Context, args []string) error {
 		}
 		return nil
 	})
+}
+
+// shapeFlags say how a new cluster is laid out.
+type shapeFlags struct{ partitions, replicas *uint }
+
+func addShapeFlags(f flags) shapeFlags {
+	return shapeFlags{
+		partitions: f.Uint("partitions", 0, "number of partitions, `N` (default 4 for each node)"),
+		replicas:   f.Uint("replicas", 3, "`N` copies of each partition: 1, 3 or 5"),
+	}
+}
+
+func (s shapeFlags) request(f flags) (*v1.InitRequest, error) {
+	if *s.replicas != 1 && *s.replicas != 3 && *s.replicas != 5 {
+		return nil, f.mistake("--replicas must be 1, 3 or 5")
+	}
+	if f.given("partitions") && *s.partitions == 0 {
+		return nil, f.mistake("--partitions must be at least 1")
+	}
+	return &v1.InitRequest{Partitions: uint32(min(*s.partitions, math.MaxUint32)), Replicas: uint32(*s.replicas)}, nil
 }

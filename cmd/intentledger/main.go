@@ -27,6 +27,9 @@ var commands = []command{
 	{"vouch", "let a node's replicas take part without their peers' word", runVouch},
 	{"release-hold", "let a restored ledger grant claims again", runReleaseHold},
 	{"version", "print the version and the level of this program", runVersion},
+	{"backup", "copy the cluster into a folder, or keep the copy up to date", runBackup},
+	{"restore", "create the cluster from a backup, in place of init", runRestore},
+	{"import", "record effects that were made outside the ledger", runImport},
 	{"mcp", "protect an agent's calls to an MCP server", runMCP},
 }
 

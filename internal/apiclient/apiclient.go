@@ -30,21 +30,25 @@ type Credentials struct {
 // A Client calls one node.
 type Client struct {
 	Admin  ledgerv1connect.AdminClient
+	Backup ledgerv1connect.BackupClient
 	Ledger ledgerv1connect.LedgerClient
 	Review ledgerv1connect.ReviewClient
 	Stream ledgerv1connect.StreamClient
-	http   *http.Transport
+
+	addr, key string
+	secure    bool
+	http      *http.Transport
 }
+
+// maxConnections to one node are open at once, and further calls wait for one.
+const maxConnections = 64
 
 // New returns a client of the node at HOST:PORT. A CA, or https:// before the address,
 // means TLS.
 func New(addr string, creds Credentials) (*Client, error) {
 	addr, secure := strings.CutPrefix(strings.TrimSuffix(addr, "/"), "https://")
 	addr = strings.TrimPrefix(addr, "http://")
-	if _, _, err := netaddr.Split(addr); err != nil {
-		return nil, err
-	}
-	transport := &http.Transport{TLSClientConfig: &tls.Config{}}
+	transport := &http.Transport{TLSClientConfig: &tls.Config{}, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections}
 	if creds.CAFile != "" {
 		pool, err := certs.LoadPool(creds.CAFile)
 		if err != nil {
@@ -55,24 +59,42 @@ func New(addr string, creds Credentials) (*Client, error) {
 	if creds.Key != "" && !apikey.WellFormed(creds.Key) {
 		return nil, errors.New("the API key is malformed: a key is ilk_ and 64 hexadecimal digits")
 	}
+	return (&Client{key: creds.Key, secure: secure, http: transport}).At(addr)
+}
+
+// At returns a client of another node at HOST:PORT. The two share credentials and connections.
+func (c *Client) At(addr string) (*Client, error) {
+	if _, _, err := netaddr.Split(addr); err != nil {
+		return nil, err
+	}
 	url := "https://" + addr
-	if !secure {
+	if !c.secure {
 		if !netaddr.Loopback(addr) {
 			return nil, fmt.Errorf("%s is not on loopback, so it needs TLS: give the cluster's CA, or an https:// address", addr)
 		}
 		url = "http://" + addr
 	}
 	client := connect.NewClient(
-		connecthttp.NewTransport(&http.Client{Transport: transport}, url, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(0)),
-		bearer(creds.Key))
+		connecthttp.NewTransport(&http.Client{Transport: c.http}, url, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(0)),
+		bearer(c.key))
 	return &Client{
 		Admin:  ledgerv1connect.NewAdminClient(client),
+		Backup: ledgerv1connect.NewBackupClient(client),
 		Ledger: ledgerv1connect.NewLedgerClient(client),
 		Review: ledgerv1connect.NewReviewClient(client),
 		Stream: ledgerv1connect.NewStreamClient(client),
-		http:   transport,
+		addr:   addr,
+		key:    c.key,
+		secure: c.secure,
+		http:   c.http,
 	}, nil
 }
+
+// Addr is the node's HOST:PORT.
+func (c *Client) Addr() string { return c.addr }
+
+// Key is the API key, or empty.
+func (c *Client) Key() string { return c.key }
 
 func bearer(key string) connect.ClientInterceptor {
 	return func(next connect.ClientFunc) connect.ClientFunc {
@@ -96,7 +118,7 @@ const latecomers = 3 * time.Second
 // others.
 func (c *Client) Init(ctx context.Context, req *v1.InitRequest) (res *v1.InitResponse, err error) {
 	began := time.Now()
-	err = retry(ctx, func() (err error) {
+	err = Retry(ctx, func() (err error) {
 		res, err = c.Admin.Init(ctx, req)
 		if connect.CodeOf(err) == connect.CodeFailedPrecondition && time.Since(began) < latecomers {
 			return connect.NewError(connect.CodeUnavailable, err.Error())
@@ -108,7 +130,7 @@ func (c *Client) Init(ctx context.Context, req *v1.InitRequest) (res *v1.InitRes
 
 // WaitServing returns once the node says that every partition can serve.
 func (c *Client) WaitServing(ctx context.Context) error {
-	return retry(ctx, func() error {
+	return Retry(ctx, func() error {
 		status, err := c.Admin.Status(ctx, &v1.StatusRequest{})
 		if err == nil && !status.Serving {
 			return connect.NewError(connect.CodeUnavailable, "not every partition can serve")
@@ -119,15 +141,15 @@ func (c *Client) WaitServing(ctx context.Context) error {
 
 // Remove ends the membership of a node that has been drained. Until ctx ends it waits for an answer.
 func (c *Client) Remove(ctx context.Context, node string) error {
-	return retry(ctx, func() error {
+	return Retry(ctx, func() error {
 		_, err := c.Admin.Remove(ctx, &v1.RemoveRequest{Node: node})
 		return err
 	})
 }
 
-// retry repeats try while the node is unavailable. If ctx ends first it returns the last
+// Retry repeats try while the node is unavailable. If ctx ends first it returns the last
 // such error, which says more than the deadline does.
-func retry(ctx context.Context, try func() error) error {
+func Retry(ctx context.Context, try func() error) error {
 	var last error
 	for {
 		err := try()

@@ -1,5 +1,25 @@
 package node
 
-import "connectrpc.com/connect/v2"
+import (
+	"time"
 
-func (n *Node) backup(c *Call) { c.fail(connect.CodeUnimplemented, "this node makes no backups") }
+	"intentledger/internal/wire"
+)
+
+// backup takes a backup's request to a partition that exists.
+func (n *Node) backup(c *Call) {
+	done := c.Done
+	c.Done = func(reply *wire.Reply) {
+		if page := reply.GetBackup().GetTasks(); page != nil {
+			page.WritesPerS = n.writesPerS()
+		}
+		done(reply)
+	}
+	c.group = &n.groups[c.Command.GetBackup().Partition]
+	n.dispatch(c)
+}
+
+// writesPerS is the recent rate of writes at this node's leaders.
+func (n *Node) writesPerS() uint64 {
+	return uint64(max(n.lately[0], n.lately[1])) * uint64(time.Second/gaugeEvery)
+}

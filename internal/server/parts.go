@@ -22,8 +22,8 @@ type fieldShape struct {
 
 var shapes sync.Map // By protoreflect.MessageDescriptor.
 
-// shapeOf relies on the API having no recursive messages, and no fixed-width numbers in
-// requests.
+// shapeOf relies on the API having no recursive messages, and in requests no fixed-width
+// numbers but single ones of type fixed64.
 func shapeOf(kind protoreflect.MessageDescriptor) shape {
 	if s, ok := shapes.Load(kind); ok {
 		return s.(shape)
@@ -36,6 +36,8 @@ func shapeOf(kind protoreflect.MessageDescriptor) shape {
 		case protoreflect.MessageKind:
 			f.nested = shapeOf(field.Message())
 		case protoreflect.StringKind, protoreflect.BytesKind:
+		case protoreflect.Fixed64Kind:
+			f.wireType = protowire.Fixed64Type
 		default:
 			f.wireType = protowire.VarintType
 		}

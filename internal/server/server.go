@@ -1,5 +1,5 @@
-// Package server is a node's face to clients: the Ledger, Stream, Admin and Review services
-// over gRPC and JSON, on one port. It authenticates, checks and bounds requests, and hands them
+// Package server is a node's face to clients: the Ledger, Stream, Admin, Review and Backup
+// services over gRPC and JSON, on one port. It authenticates, checks and bounds requests, and hands them
 // to the host.
 package server
 
@@ -90,6 +90,7 @@ func newServer(c Config, l limits) *Server {
 	ledgerv1connect.RegisterStreamHandler(services, streamService{s})
 	ledgerv1connect.RegisterAdminHandler(services, adminService{s})
 	ledgerv1connect.RegisterReviewHandler(services, reviewService{s})
+	ledgerv1connect.RegisterBackupHandler(services, backupService{s})
 	rpc := http.NewServeMux()
 	connecthttp.Mount(rpc, services,
 		connecthttp.WithCodecs(binaryCodec{}, newJSONCodec()),

@@ -80,23 +80,28 @@ func (g *GroupLog) entry(i uint64) *raftpb.Entry {
 	return e
 }
 
-func (g *GroupLog) read(i uint64) (*raftpb.Entry, error) {
+// locate returns an entry if it is in memory, and otherwise where it lies.
+func (g *GroupLog) locate(i uint64) (*raftpb.Entry, location) {
 	if first := g.firstCached(); i >= first {
-		return g.cached[i-first], nil
+		return g.cached[i-first], location{}
 	}
-	p, at := g.point(i), g.location(i)
-	if at.vacant() {
-		if e := g.unwritten[p]; e != nil {
-			return e, nil
-		}
-		at = g.elsewhere[p]
+	if at := g.location(i); !at.vacant() {
+		return nil, at
+	}
+	return g.unwritten[g.point(i)], g.elsewhere[g.point(i)]
+}
+
+func (g *GroupLog) read(i uint64) (*raftpb.Entry, error) {
+	e, at := g.locate(i)
+	if e != nil {
+		return e, nil
 	}
 	if at.vacant() {
 		return nil, damaged("entry %d of group %d is missing from the log", i, g.id)
 	}
 	b, err := g.log.read(at)
 	if err == nil {
-		if e := parseEntry(b, g.id, p); e != nil {
+		if e := parseEntry(b, g.id, g.point(i)); e != nil {
 			return e, nil
 		}
 		err = damaged("wrong checksum")

@@ -11,6 +11,7 @@ package wire
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	v1 "intentledger/api/intentledger/v1"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -24,8 +25,13 @@ const (
 )
 
 type Backup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Backup_Tasks
+	//	*Backup_Log
+	Kind          isBackup_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,8 +73,51 @@ func (x *Backup) GetPartition() uint32 {
 	return 0
 }
 
+func (x *Backup) GetKind() isBackup_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Backup) GetTasks() *v1.ReadTasksRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Backup_Tasks); ok {
+			return x.Tasks
+		}
+	}
+	return nil
+}
+
+func (x *Backup) GetLog() *v1.ReadLogRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Backup_Log); ok {
+			return x.Log
+		}
+	}
+	return nil
+}
+
+type isBackup_Kind interface {
+	isBackup_Kind()
+}
+
+type Backup_Tasks struct {
+	Tasks *v1.ReadTasksRequest `protobuf:"bytes,2,opt,name=tasks,proto3,oneof"`
+}
+
+type Backup_Log struct {
+	Log *v1.ReadLogRequest `protobuf:"bytes,3,opt,name=log,proto3,oneof"`
+}
+
+func (*Backup_Tasks) isBackup_Kind() {}
+
+func (*Backup_Log) isBackup_Kind() {}
+
 type BackupReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tasks         *v1.ReadTasksResponse  `protobuf:"bytes,1,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	Log           *v1.ReadLogResponse    `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,14 +152,33 @@ func (*BackupReply) Descriptor() ([]byte, []int) {
 	return file_wire_backup_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *BackupReply) GetTasks() *v1.ReadTasksResponse {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+func (x *BackupReply) GetLog() *v1.ReadLogResponse {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
 var File_wire_backup_proto protoreflect.FileDescriptor
 
 const file_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/backup.proto\x12\x11intentledger.wire\"&\n" +
+	"\x11wire/backup.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/backup.proto\"\x9e\x01\n" +
 	"\x06Backup\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\rR\tpartition\"\r\n" +
-	"\vBackupReplyB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x129\n" +
+	"\x05tasks\x18\x02 \x01(\v2!.intentledger.v1.ReadTasksRequestH\x00R\x05tasks\x123\n" +
+	"\x03log\x18\x03 \x01(\v2\x1f.intentledger.v1.ReadLogRequestH\x00R\x03logB\x06\n" +
+	"\x04kind\"{\n" +
+	"\vBackupReply\x128\n" +
+	"\x05tasks\x18\x01 \x01(\v2\".intentledger.v1.ReadTasksResponseR\x05tasks\x122\n" +
+	"\x03log\x18\x02 \x01(\v2 .intentledger.v1.ReadLogResponseR\x03logB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
 
 var (
 	file_wire_backup_proto_rawDescOnce sync.Once
@@ -126,21 +194,33 @@ func file_wire_backup_proto_rawDescGZIP() []byte {
 
 var file_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_wire_backup_proto_goTypes = []any{
-	(*Backup)(nil),      // 0: intentledger.wire.Backup
-	(*BackupReply)(nil), // 1: intentledger.wire.BackupReply
+	(*Backup)(nil),               // 0: intentledger.wire.Backup
+	(*BackupReply)(nil),          // 1: intentledger.wire.BackupReply
+	(*v1.ReadTasksRequest)(nil),  // 2: intentledger.v1.ReadTasksRequest
+	(*v1.ReadLogRequest)(nil),    // 3: intentledger.v1.ReadLogRequest
+	(*v1.ReadTasksResponse)(nil), // 4: intentledger.v1.ReadTasksResponse
+	(*v1.ReadLogResponse)(nil),   // 5: intentledger.v1.ReadLogResponse
 }
 var file_wire_backup_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: intentledger.wire.Backup.tasks:type_name -> intentledger.v1.ReadTasksRequest
+	3, // 1: intentledger.wire.Backup.log:type_name -> intentledger.v1.ReadLogRequest
+	4, // 2: intentledger.wire.BackupReply.tasks:type_name -> intentledger.v1.ReadTasksResponse
+	5, // 3: intentledger.wire.BackupReply.log:type_name -> intentledger.v1.ReadLogResponse
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wire_backup_proto_init() }
 func file_wire_backup_proto_init() {
 	if File_wire_backup_proto != nil {
 		return
+	}
+	file_wire_backup_proto_msgTypes[0].OneofWrappers = []any{
+		(*Backup_Tasks)(nil),
+		(*Backup_Log)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

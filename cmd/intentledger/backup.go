@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"intentledger/internal/apiclient"
+	"intentledger/internal/backup"
+)
+
+const backupHelp = `Usage: intentledger backup --addr ADDR --to DIR [--follow]
+
+Copies a serving cluster into DIR: every namespace's tasks, its providers and its keys. It needs
+an operator of the whole cluster. The backup has all that was acknowledged before it began. Run
+again on the same folder, it adds only what is new. It may be stopped at any moment.
+
+With --follow it keeps the folder within seconds of the cluster, through any outage, until it
+is stopped.
+
+Examples:
+  intentledger backup --addr 127.0.0.1:7400 --to /backups/ledger
+  intentledger backup --addr 10.0.0.1:7400 --ca certs/ca.crt --key-file on-call.key --to /backups/ledger --follow`
+
+const (
+	// A backup that follows speaks up once it is this far behind, and otherwise only now and then.
+	noteworthyLag   = 5 * time.Second
+	reportCalmEvery = time.Minute
+)
+
+// addPatientFlags is addClientFlags for a command that takes as long as its data needs.
+func addPatientFlags(f flags) *clientFlags {
+	node := addClientFlags(f, time.Minute)
+	f.Lookup("timeout").Usage = "give up once the cluster has not answered for this `TIME`"
+	return node
+}
+
+// withOptions runs do under ctx itself, so that the timeout bounds each request and not the whole.
+func (c *clientFlags) withOptions(ctx context.Context, do func(backup.Options) error) error {
+	return c.with(ctx, func(_ context.Context, client *apiclient.Client) error {
+		return do(backup.Options{Client: client, Timeout: c.timeout, Progress: &backup.Progress{}})
+	})
+}
+
+func runBackup(ctx context.Context, args []string) error {
+	f := newFlags("backup", backupHelp)
+	node := addPatientFlags(f)
+	to := f.String("to", "", "`DIR` of the backup: a new or empty one, or this cluster's last")
+	follow := f.Bool("follow", false, "go on copying until stopped")
+	if err := f.parse(args, "to"); err != nil {
+		return err
+	}
+	folder, err := backup.Create(*to)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	var added int64
+	err = node.withOptions(ctx, func(o backup.Options) error {
+		report := &backupReport{folder: folder, progress: o.Progress, follow: *follow}
+		err := withProgress(func() error { return folder.Copy(ctx, o, *follow) }, report.line)
+		added = o.Progress.Bytes.Load()
+		return err
+	})
+	m := folder.Manifest()
+	switch stopped := ctx.Err() != nil; {
+	case stopped && m.Time.IsZero():
+		return errors.New("stopped before the first backup had finished; run it again to go on")
+	case stopped && !*follow:
+		return fmt.Errorf("stopped; %s has all that was acknowledged before %s", *to, clock(m.Time.UnixMilli()))
+	case err != nil && !stopped:
+		return err
+	}
+	fmt.Printf("Copied %s. The backup in %s is %s, and has all that cluster %s acknowledged before %s.\n",
+		byteSize(added), *to, byteSize(m.Size()), m.Cluster, clock(m.Time.UnixMilli()))
+	return nil
+}
+
+type backupReport struct {
+	folder   *backup.Folder
+	progress *backup.Progress
+	follow   bool
+	calmAt   time.Time // When it last said that all is well, unless it has said otherwise since.
+}
+
+func (r *backupReport) line() string {
+	m, trouble := r.folder.Manifest(), lastTrouble(r.progress)
+	reached := int(r.progress.Partitions.Load())
+	if len(m.Partitions) == 0 {
+		return "Waiting for the cluster."
+	}
+	if !r.follow || m.Time.IsZero() || reached < len(m.Partitions) {
+		return fmt.Sprintf("Copied %s; %d of %d partitions are up to date.%s", byteSize(r.progress.Bytes.Load()), reached, len(m.Partitions), trouble)
+	}
+	lag := time.Since(m.Time).Round(100 * time.Millisecond)
+	if lag > noteworthyLag {
+		r.calmAt = time.Time{}
+		return fmt.Sprintf("Warning: the backup is %s behind.%s", lag, trouble)
+	}
+	if time.Since(r.calmAt) < reportCalmEvery {
+		return ""
+	}
+	r.calmAt = time.Now()
+	return fmt.Sprintf("Following, %s behind. The backup is %s in %d files.", lag, byteSize(m.Size()), len(m.Files))
+}
+
+func lastTrouble(progress *backup.Progress) string {
+	if err := progress.Trouble.Swap(nil); err != nil {
+		return fmt.Sprintf(" Trying again after: %v", *err)
+	}
+	return ""
+}

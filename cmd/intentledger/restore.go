@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"intentledger/internal/backup"
+)
+
+const restoreHelp = `Usage: intentledger restore --from DIR --addr ADDR [--partitions N] [--replicas 3]
+       intentledger restore --from DIR --check
+
+Creates the cluster from a backup, in place of init. The nodes must have empty data folders, and
+may be more or fewer than the old cluster's. It first reads the whole backup, and exits with 1 if
+a file is damaged or missing, or if the cluster is in use. If it is interrupted, run it again.
+
+The new cluster is held: it grants no claim until you run intentledger release-hold.
+
+Examples:
+  intentledger restore --from /backups/ledger --check
+  intentledger restore --from /backups/ledger --addr 10.0.0.1:7400 --ca certs/ca.crt --key-file certs/first.key`
+
+const afterRestore = `The backup's time is %[1]s. Whatever the old cluster did after that is not on record.
+The cluster is held: it grants no claim, repeats no call and cancels nothing. Next:
+  1. Make sure that the old cluster stays stopped.
+  2. Ask each provider what was made since %[1]s, and record it:  intentledger import
+  3. Settle the claims that were open:  intentledger claims, intentledger settle
+  4. intentledger release-hold --addr %[2]s --accept-data-loss
+  5. Back the new cluster up to a new folder.
+`
+
+func runRestore(ctx context.Context, args []string) error {
+	f := newFlags("restore", restoreHelp)
+	node := addPatientFlags(f)
+	shape := addShapeFlags(f)
+	from := f.String("from", "", "`DIR` of the backup")
+	onlyCheck := f.Bool("check", false, "only check the backup; this needs no cluster")
+	if err := f.parse(args, "from"); err != nil {
+		return err
+	}
+	request, err := shape.request(f)
+	if err != nil {
+		return err
+	}
+	folder, err := backup.Open(*from)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	m, total := folder.Manifest(), &backup.Progress{}
+	err = withProgress(func() error { return folder.Check(ctx, total) }, func() string {
+		return fmt.Sprintf("Checked %s of about %s.", byteSize(total.Bytes.Load()), byteSize(m.Size()))
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", *from, err)
+	}
+	backupTime := clock(m.Time.UnixMilli())
+	fmt.Printf("The backup is whole: %d tasks and %s from cluster %s, as of %s.\n", total.Tasks.Load(), byteSize(total.Bytes.Load()), m.Cluster, backupTime)
+	if *onlyCheck {
+		return nil
+	}
+
+	var restored backup.Restored
+	err = node.withOptions(ctx, func(o backup.Options) error {
+		return withProgress(func() (err error) {
+			restored, err = folder.Restore(ctx, o, request)
+			return err
+		}, func() string {
+			return fmt.Sprintf("Loaded %s of %s.%s", byteSize(o.Progress.Bytes.Load()), byteSize(total.Bytes.Load()), lastTrouble(o.Progress))
+		})
+	})
+	for _, warning := range restored.Warnings {
+		fmt.Fprintln(os.Stderr, "Warning:", warning)
+	}
+	if err != nil && ctx.Err() != nil {
+		return errors.New("stopped before the restore had finished; run it again to go on")
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%s cluster %s: %d nodes, %d partitions.\n",
+		either(restored.Resumed, "Finished restoring", "Restored"), restored.Routes.Cluster, len(restored.Routes.Members), len(restored.Routes.Routes))
+	fmt.Printf(afterRestore, backupTime, node.addr)
+	return nil
+}

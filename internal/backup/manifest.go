@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	manifestName = "backup.json"
+	format       = 1
+)
+
+// A Manifest says what a backup is. Files that it does not list are no part of the backup.
+type Manifest struct {
+	Format  int    `json:"format"`
+	Cluster string `json:"cluster"`
+	Level   uint32 `json:"level"`
+	// Time is the earliest of the partitions' and the catalog's. Every write that was acknowledged
+	// before it is in the backup. It is zero until the first backup has finished.
+	Time    time.Time `json:"time,omitzero"`
+	Catalog File      `json:"catalog,omitzero"`
+	// CatalogVersion only rises, unless the cluster has lost writes.
+	CatalogVersion uint64      `json:"catalog_version"`
+	Partitions     []Partition `json:"partitions"`
+	Files          []File      `json:"files"`
+	Checksum       number      `json:"checksum"` // XXH64 of this file with 0 in its place.
+}
+
+// Partition says how far one has been copied. The files hold its log up to that entry, and
+// nothing later.
+type Partition struct {
+	ID uint32 `json:"partition"`
+	Range
+	Index    uint64    `json:"index"` // 0 until it has been copied once.
+	Term     uint64    `json:"term"`
+	Checksum number    `json:"checksum"`
+	Time     time.Time `json:"time,omitzero"`
+}
+
+// File is one of a backup's files.
+type File struct {
+	Name     string `json:"name"`
+	Size     int64  `json:"size"`
+	Checksum number `json:"checksum"`
+	Range           // It holds no other tasks.
+}
+
+// A number is a hash. It is written in hexadecimal, since many readers of JSON round large numbers.
+type number uint64
+
+func (n number) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%016x", uint64(n)), nil }
+
+func (n *number) UnmarshalText(text []byte) error {
+	parsed, err := strconv.ParseUint(string(text), 16, 64)
+	*n = number(parsed)
+	return err
+}
+
+// Name tells this backup from all others, and from itself at another time.
+func (m Manifest) Name() string { return m.Cluster + "@" + m.Time.Format(time.RFC3339Nano) }
+
+// Size is that of the files of facts.
+func (m Manifest) Size() int64 { return sizeOf(m.Files) }
+
+func sizeOf(files []File) (size int64) {
+	for _, file := range files {
+		size += file.Size
+	}
+	return size
+}
+
+func (m Manifest) clone() Manifest {
+	m.Partitions, m.Files = slices.Clone(m.Partitions), slices.Clone(m.Files)
+	return m
+}
+
+func (m Manifest) encode() ([]byte, error) {
+	m.Checksum = 0
+	unsummed, err := json.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	m.Checksum = number(xxhash.Sum64(unsummed))
+	return json.Marshal(m)
+}
+
+func parseManifest(data []byte) (Manifest, error) {
+	var m Manifest
+	if err := json.Unmarshal(data, &m); err != nil {
+		return m, damaged(manifestName, "%v", err)
+	}
+	if m.Format > format {
+		return m, fmt.Errorf("%s has format %d, and this intentledger reads format %d: it is damaged, or from a later release", manifestName, m.Format, format)
+	}
+	// JSON's readers forgive some changes, such as the case of a key. This comparison does not.
+	written, err := m.encode()
+	if err != nil || !bytes.Equal(written, data) {
+		return m, damaged(manifestName, "it has a wrong checksum")
+	}
+	return m, checkLevel(m.Level)
+}

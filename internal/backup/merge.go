@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"math/bits"
+	"slices"
+)
+
+// A backup that follows adds a file each second. Files of one range and of like size are merged
+// once there are enough, so their number grows with the logarithm of the data.
+const (
+	mergeAtLeast = 8
+	mergeAtMost  = 64
+	// Files below this size are all alike. Above it, each class is eight times the last.
+	smallFileBytes = 128 << 10
+)
+
+type fileClass struct {
+	Range
+	size int
+}
+
+func classOf(file File) fileClass {
+	return fileClass{file.Range, (bits.Len64(uint64(file.Size/smallFileBytes)) + 2) / 3}
+}
+
+// dueForMerge returns the smallest files that should be merged, or none.
+func dueForMerge(files []File) []File {
+	classes := map[fileClass][]File{}
+	for _, file := range files {
+		classes[classOf(file)] = append(classes[classOf(file)], file)
+	}
+	var due []File
+	for _, class := range classes {
+		if len(class) >= mergeAtLeast && (due == nil || class[0].Size < due[0].Size) {
+			due = class
+		}
+	}
+	return due[:min(len(due), mergeAtMost)]
+}
+
+// mergeDue merges files until none are due. Only one call may run at a time.
+func (f *Folder) mergeDue(ctx context.Context) error {
+	for {
+		due := dueForMerge(f.Manifest().Files)
+		if len(due) == 0 {
+			return nil
+		}
+		if err := f.merge(ctx, due); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *Folder) merge(ctx context.Context, files []File) error {
+	r, err := f.readFiles(files, files[0].Range)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	w, err := f.newFile(files[0].Range)
+	if err != nil {
+		return err
+	}
+	defer w.discard()
+	if err := r.each(func(c change) error { return cmp.Or(ctx.Err(), w.add(c.Change)) }); err != nil {
+		return err
+	}
+	merged, err := w.finish()
+	if err != nil {
+		return err
+	}
+	return f.update(func(m *Manifest) {
+		m.Files = slices.DeleteFunc(m.Files, func(file File) bool { return slices.Contains(files, file) })
+		m.Files = append(m.Files, merged...)
+	})
+}
