@@ -142,8 +142,8 @@ func (m *Machine) Judge(requests []*replica.Request) ([]byte, func(answer bool))
 }
 
 // Fold implements replica.Machine.
-func (m *Machine) Fold(_ uint64, data []byte) error {
-	next, err := fold(m.state, data)
+func (m *Machine) Fold(_ uint64, data []byte, mayRepeat bool) error {
+	next, err := fold(m.state, data, mayRepeat)
 	if err == nil {
 		m.judged = next
 		m.commit(next)
@@ -151,7 +151,7 @@ func (m *Machine) Fold(_ uint64, data []byte) error {
 	return err
 }
 
-func fold(d *wire.Directory, data []byte) (*wire.Directory, error) {
+func fold(d *wire.Directory, data []byte, mayRepeat bool) (*wire.Directory, error) {
 	if facts.IsFormat1(data) {
 		return format1.Directory(d, data)
 	}
@@ -162,6 +162,9 @@ func fold(d *wire.Directory, data []byte) (*wire.Directory, error) {
 	var delta wire.Delta
 	if err := delta.UnmarshalVT(entry.Record); err != nil {
 		return nil, err
+	}
+	if mayRepeat && delta.Base < d.GetVersion() {
+		return d, nil
 	}
 	if delta.Base != d.GetVersion() {
 		return nil, fmt.Errorf("a change to version %d of the directory, which is at %d", delta.Base, d.GetVersion())

@@ -8,6 +8,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/chores"
 	"intentledger/internal/directory"
+	"intentledger/internal/ledger"
 	"intentledger/internal/partition"
 	"intentledger/internal/replica"
 	"intentledger/internal/wire"
@@ -21,6 +22,7 @@ func (n *Node) open(id uint32, trust replica.Trust) {
 	r := replica.Open(replica.Config{
 		Group: id, Self: n.id, Placement: n.dir.Placements[id], Trust: trust,
 		Disk: n.Disk, Host: replicaHost{n}, Log: n.Log, Tuning: n.Replica,
+		Tasks: ledger.Env{Cluster: n.dir.Cluster, Tuning: n.Ledger},
 	}, func(r *replica.Replica) replica.Machine {
 		if id == directory.Group {
 			return directory.NewMachine(r, store, directoryHost{replicaHost{n}})
@@ -31,13 +33,33 @@ func (n *Node) open(id uint32, trust replica.Trust) {
 	n.replicas = append(n.replicas, r)
 }
 
+func (n *Node) forget(r *replica.Replica) {
+	n.groups[r.Group()].replica = nil
+	n.replicas = slices.DeleteFunc(slices.Clone(n.replicas), func(other *replica.Replica) bool { return other == r })
+}
+
+// reopen replaces a closed replica, as a restart of the process would.
+func (n *Node) reopen(r *replica.Replica) {
+	n.afterSync(func() {
+		n.work(n.Disk.State.Flush, func() {
+			switch {
+			case n.groups[r.Group()].replica != r: // It has been erased.
+			case n.savingOwn: // That directory may retire it, and it must then stay silent.
+				n.reopen(r)
+			default:
+				n.forget(r)
+				n.open(r.Group(), replica.Witnessed)
+			}
+		})
+	})
+}
+
 // erase closes a replica and removes its data, the log first: a state without its log is
 // only an old disk. If the node should hold the group, it then starts again from nothing.
 func (n *Node) erase(id uint32) {
 	g := &n.groups[id]
 	if r := g.replica; r != nil {
-		g.replica = nil
-		n.replicas = slices.DeleteFunc(slices.Clone(n.replicas), func(other *replica.Replica) bool { return other == r })
+		n.forget(r)
 		r.Close()
 	}
 	g.erasing = true
@@ -79,6 +101,7 @@ func (h replicaHost) Rand() *rand.Rand                    { return h.n.Rand }
 func (h replicaHost) AfterSync(f func())                  { h.n.afterSync(f) }
 func (h replicaHost) Work(work func() error, done func()) { h.n.work(work, done) }
 func (h replicaHost) DiskStalled() bool                   { return h.n.stalled() }
+func (h replicaHost) Reopen(r *replica.Replica)           { h.n.reopen(r) }
 func (h replicaHost) Wake(r *replica.Replica)             { h.n.wake(&h.n.groups[r.Group()]) }
 
 func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {

@@ -45,6 +45,7 @@ type entry struct {
 	committedEnd uint64
 	dirty        bool
 	listed       bool // as live, in the store
+	relist       bool // mending may have left it wrongly listed for upkeep
 	stirred      bool // the leader has yet to look at its parked requests
 }
 
@@ -163,6 +164,10 @@ func (c *cache) save(w ledger.Writer) {
 		c.warmAhead(i)
 		e.dirty = false
 		e.task.Save(w)
+		if e.relist {
+			e.task.Relist(w)
+			e.relist = false
+		}
 		switch live := e.task.Live(); {
 		case live && !e.listed:
 			w.Put(liveKey(e.task.Key()), nil)

@@ -7,7 +7,7 @@ import (
 )
 
 // Fold implements replica.Machine.
-func (p *Partition) Fold(term uint64, data []byte) error {
+func (p *Partition) Fold(term uint64, data []byte, mayRepeat bool) error {
 	return ledger.CatchCorruption(func() error {
 		if facts.IsFormat1(data) {
 			return p.foldFormat1(term, data)
@@ -19,6 +19,9 @@ func (p *Partition) Fold(term uint64, data []byte) error {
 		}
 		if err := p.foldHold(p.decoded.Record); err != nil {
 			return err
+		}
+		if mayRepeat {
+			return p.followMended(p.decoded.Changes)
 		}
 		return p.follow(p.decoded.Changes)
 	})
@@ -35,6 +38,23 @@ func (p *Partition) follow(changes []facts.Change) error {
 			return err
 		}
 		p.tasks.changed(e)
+	}
+	return nil
+}
+
+// followMended passes over what a task from a peer has already. The lists of live tasks and of
+// upkeep may be older or newer than a task, so each that an entry names is listed again.
+func (p *Partition) followMended(changes []facts.Change) error {
+	for _, c := range changes {
+		e := p.tasks.get(changeKey(c))
+		e.relist = true
+		p.tasks.changed(e)
+		if e.task.Shows(c.Offset, c.Facts) {
+			continue
+		}
+		if err := e.task.Follow(c.Offset, c.Facts); err != nil {
+			return err
+		}
 	}
 	return nil
 }

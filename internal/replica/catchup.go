@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -26,6 +27,10 @@ type catchUp struct {
 // only it asks for what Raft counts as applied. That count trails the replica's within a batch.
 func (s raftStorage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	r := s.r
+	hi = r.readableBefore(lo, hi)
+	if hi == lo {
+		return nil, raft.ErrCompacted // The state shows that entry, so Raft can offer a snapshot.
+	}
 	if lo > r.appliedAtBeat || lo > r.raft.BasicStatus().Applied {
 		return s.GroupLog.Entries(lo, hi, maxSize)
 	}

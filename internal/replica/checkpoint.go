@@ -24,8 +24,14 @@ type checkpoint struct {
 	saved, durable uint64
 }
 
-// Dispensable is the index up to which the log is no longer needed.
-func (r *Replica) Dispensable() uint64 { return min(r.durable, r.pinnedIndex()) }
+// Dispensable is the index up to which the log is no longer needed. A damaged replica can give no
+// snapshot, so it keeps its log for a peer that lags and may have the only good copy of a record.
+func (r *Replica) Dispensable() uint64 {
+	if r.Damaged() {
+		return 0
+	}
+	return min(r.durable, r.pinnedIndex())
+}
 
 // AwaitFlush returns what to call after a flush of the state that begins now, or nil if
 // that would free none of the log.
@@ -54,11 +60,19 @@ func (r *Replica) tickCheckpoint(now time.Duration) {
 	}
 }
 
+// markAt describes this replica's records, once they show the entries up to a point.
+func (r *Replica) markAt(at storage.Point, members *wire.Config) storage.Mark {
+	config := members.CloneVT()
+	config.Level, config.AheadUntil = r.level, 0
+	if r.aheadUntil > at.Index {
+		config.AheadUntil = r.aheadUntil
+	}
+	return storage.Mark{Point: at, Config: wire.Encode(config)}
+}
+
 // writeCheckpoint stores a batch that holds the state as of the applied entry.
 func (r *Replica) writeCheckpoint(batch *storage.Batch) {
-	config := r.config.CloneVT()
-	config.Level = r.level
-	mark := storage.Mark{Point: r.applied, Config: wire.Encode(config)}
+	mark := r.markAt(r.applied, r.config)
 	r.writing = true
 	r.host.Work(func() error { return r.state.Write(batch, mark) }, func() {
 		r.saving, r.writing, r.saved = false, false, mark.Index

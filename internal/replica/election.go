@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"intentledger/internal/storage"
+	"intentledger/internal/wire"
 )
 
 // The library ticks only leaders here. Followers keep their own time, which makes
@@ -38,10 +39,11 @@ type election struct {
 	failedTerms int // terms begun since there was last a leader
 	leaving     bool
 
-	heartbeatAt   time.Duration
-	followerHeard map[uint64]time.Duration
-	appliedAtBeat uint64 // a follower that holds this much is at most a heartbeat behind
-	lastAtBeat    uint64
+	heartbeatAt     time.Duration
+	followerHeard   map[uint64]time.Duration
+	followerDamaged map[uint64]bool
+	appliedAtBeat   uint64 // a follower that holds this much is at most a heartbeat behind
+	lastAtBeat      uint64
 }
 
 // observe follows Raft's changes of term and role.
@@ -65,7 +67,7 @@ func (r *Replica) observe(rd raft.Ready) {
 	case r.role == raft.StateLeader:
 		r.failedTerms = 0
 		r.heartbeatAt, r.appliedAtBeat = now+heartbeatEvery, r.applied.Index
-		r.followerHeard = map[uint64]time.Duration{}
+		r.followerHeard, r.followerDamaged = map[uint64]time.Duration{}, map[uint64]bool{}
 		for _, id := range voters(r.config) {
 			r.followerHeard[id] = now
 		}
@@ -88,7 +90,8 @@ func (r *Replica) jitter(d time.Duration) time.Duration {
 	return d + time.Duration(r.host.Rand().Int64N(int64(d)))
 }
 
-// campaignAfter sets this replica's turn, counted without the leader that may be lost.
+// campaignAfter sets this replica's turn, counted without the leader that may be lost. A damaged
+// replica comes last: it leads only so that its log reaches the others.
 func (r *Replica) campaignAfter(d time.Duration) {
 	turn := 0
 	for _, id := range r.placement.Target {
@@ -98,6 +101,9 @@ func (r *Replica) campaignAfter(d time.Duration) {
 		if id != r.leader {
 			turn++
 		}
+	}
+	if r.Damaged() {
+		turn += len(r.placement.Target)
 	}
 	r.campaignAt = r.host.Now() + d + time.Duration(turn)*stagger
 }
@@ -110,9 +116,9 @@ func (r *Replica) heardLeader(term uint64) {
 	r.campaignAfter(suspectAfter)
 }
 
-func (r *Replica) heardFollower(from, term uint64) {
-	if r.role == raft.StateLeader && term == r.term {
-		r.followerHeard[from] = r.host.Now()
+func (r *Replica) heardFollower(from uint64, m *wire.RaftMessage) {
+	if r.role == raft.StateLeader && m.Term == r.term {
+		r.followerHeard[from], r.followerDamaged[from] = r.host.Now(), m.Damaged
 	}
 }
 
@@ -154,7 +160,7 @@ func (r *Replica) tickFollower(now time.Duration) {
 		r.campaignAt = now + r.jitter(stagger)
 		_ = r.raft.Campaign() // it cannot fail
 		r.host.Wake(r)
-	case r.leader != 0 && r.placement.Target[0] == r.self && now >= r.reclaimAt:
+	case r.leader != 0 && r.placement.Target[0] == r.self && now >= r.reclaimAt && !r.Damaged():
 		r.reclaimAt = now + r.jitter(reclaimAfter/2)
 		if _, _, commit := r.log.HardState(); r.applied.Index >= min(commit, r.synced.Index) && !r.host.Resting() {
 			r.step(&pb.Message{Type: pb.MsgTransferLeader.Enum(), From: &r.self})
@@ -171,6 +177,9 @@ func (r *Replica) tickLeader(now time.Duration) {
 		r.heartbeatAt = now.Truncate(heartbeatEvery) + heartbeatEvery
 		r.raft.Tick()
 		r.reconcile()
+		if r.Damaged() {
+			r.handToAny()
+		}
 		r.host.Wake(r)
 		r.log.Release(r.appliedAtBeat)
 		r.appliedAtBeat, r.lastAtBeat = r.applied.Index, r.log.Last().Index

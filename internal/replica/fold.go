@@ -14,9 +14,13 @@ import (
 // its memory holds what never happened. The replica rewinds: the machine goes back to the store,
 // which only ever shows committed entries, and folds the log again from there.
 type folding struct {
-	// stale is set from the start of a rewind to its end. The replica goes on in Raft meanwhile, but
-	// its machine is given nothing, and is not saved.
-	stale   bool
+	// stale is set from the start of a rewind to its end, and while the replica is damaged. It goes on
+	// in Raft meanwhile, but its machine is given nothing, and is not saved.
+	stale bool
+	// aheadUntil is the last entry that records from a peer may show already. Beyond it, an entry
+	// that does not fit the state is an error.
+	aheadUntil uint64
+
 	level   uint32 // the highest that the machine has met
 	failure error  // why the replica has stopped for good
 }
@@ -57,7 +61,12 @@ func (r *Replica) fold(e *pb.Entry) {
 	if !facts.IsFormat1(e.Data) && !r.meetLevel(facts.LevelOf(e.Data)) {
 		return
 	}
-	if err := r.machine.Fold(e.GetTerm(), e.Data); err != nil {
+	mayRepeat := e.GetIndex() <= r.aheadUntil
+	if mayRepeat && facts.IsFormat1(e.Data) {
+		r.startRenewal(r.aheadUntil) // Commands mean something else in a later state.
+		return
+	}
+	if err := r.machine.Fold(e.GetTerm(), e.Data, mayRepeat); err != nil {
 		r.stop(fmt.Errorf("entry %d does not fit its state: %w", e.GetIndex(), err))
 	}
 }
@@ -95,18 +104,18 @@ func (r *Replica) dropUncommitted() {
 
 // refold ends a rewind, unless the store is about to change. It is then called again.
 func (r *Replica) refold() {
-	if !r.stale || r.writing || !r.running() {
+	if !r.stale || r.writing || !r.running() || r.Damaged() {
 		return
 	}
 	r.logger.Info("folding the log again", "from", r.saved+1, "to", r.applied.Index)
 	r.machine.Forget()
-	for next := r.saved + 1; next <= r.applied.Index && !r.closed; next++ {
+	for next := r.saved + 1; next <= r.applied.Index && !r.closed && !r.Damaged(); next++ {
 		entries, err := r.log.Entries(next, next+1, 0)
 		if err != nil {
 			panic(fmt.Errorf("group %d, entry %d: %w", r.group, next, err))
 		}
 		r.fold(entries[0])
 	}
-	r.stale = false
+	r.stale = r.Damaged()
 	r.serveIfReady()
 }

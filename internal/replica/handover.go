@@ -22,14 +22,16 @@ func (r *Replica) Leave() (done bool) {
 	if !r.running() || r.role != raft.StateLeader {
 		return true
 	}
-	return !slices.ContainsFunc(r.placement.Holders(), r.HandTo)
+	return !r.handToAny()
 }
 
-// mayHandTo reports whether a member could win at once. One that has not applied the
+func (r *Replica) handToAny() bool { return slices.ContainsFunc(r.placement.Holders(), r.HandTo) }
+
+// mayHandTo reports whether a member could win and serve at once. One that has not applied the
 // group's last Config would not even campaign, and the group would wait for it in vain.
 func (r *Replica) mayHandTo(id uint64) bool {
 	return id != r.self && slices.Contains(r.config.Voters, id) && r.caughtUp(id) && !r.host.Leaving(id) &&
-		len(r.unapplied) == 0 && r.config.Index <= r.appliedAtBeat
+		!r.followerDamaged[id] && len(r.unapplied) == 0 && r.config.Index <= r.appliedAtBeat
 }
 
 // HandTo starts to hand leadership to a member, and reports whether it could.

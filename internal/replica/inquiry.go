@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"intentledger/internal/storage"
 	"intentledger/internal/wire"
 )
 
@@ -70,12 +69,20 @@ func (r *Replica) tickStanding(now time.Duration) {
 	}
 }
 
-// answerAsk reports what is staged, which covers all that this replica has ever sent.
-func (r *Replica) answerAsk(from uint64, ask *wire.Ask) {
-	r.noteNewcomer(from, ask.Nonce)
+// report describes what is staged, which covers all that this replica has ever sent.
+func (r *Replica) report(nonce uint64) *wire.Report {
 	term, _, _ := r.log.HardState()
-	report := &wire.Report{Nonce: ask.Nonce, Term: term, Last: position(r.log.Last()), Blank: r.blank}
+	report := &wire.Report{Nonce: nonce, Term: term, Last: position(r.log.Last()), Blank: r.blank}
 	report.Config, report.Pending = r.configs()
+	return report
+}
+
+func (r *Replica) answerAsk(from uint64, ask *wire.Ask) {
+	if r.refetch.blocked {
+		return // A lost entry may be a Config that the asker must hear of.
+	}
+	r.noteNewcomer(from, ask.Nonce)
+	report := r.report(ask.Nonce)
 	r.afterSync(func() { r.send(from, &wire.GroupMessage{Kind: &wire.GroupMessage_Report{Report: report}}) })
 }
 
@@ -105,7 +112,7 @@ func (r *Replica) receiveReport(from uint64, report *wire.Report) {
 	// campaign sets one, or no log might ever reach it. A peer's log shrinks when a leader
 	// overwrites what was never committed, or when it loses its data, and the floor follows it
 	// down. Every peer that still holds a committed entry keeps its own floor up.
-	last := storage.Point{Term: report.Last.GetTerm(), Index: report.Last.GetIndex()}
+	last := point(report.Last)
 	floor := r.floors[from]
 	raise := !r.vouched && !repeated && slices.Contains(voters(report.Config), from)
 	if behind(last, floor) && report.Blank {

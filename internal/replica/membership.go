@@ -81,8 +81,9 @@ func without(a, b []uint64) (rest []uint64) {
 
 func (r *Replica) recoverConfig() {
 	r.config = decodeConfig(r.state.Mark().Config)
-	for next, last := r.applied.Index+1, r.log.Last().Index; next <= last; {
-		entries, err := r.log.Entries(next, last+1, maxInflightBytes)
+	next := r.applied.Index + 1
+	for end := r.readableBefore(next, r.log.Last().Index+1); next < end; {
+		entries, err := r.log.Entries(next, end, maxInflightBytes)
 		if err != nil {
 			panic(fmt.Errorf("group %d, entry %d: %w", r.group, next, err))
 		}

@@ -19,6 +19,7 @@ func (r *Replica) sendRaft(m *pb.Message) {
 		Reject:     m.GetReject(),
 		RejectHint: m.GetRejectHint(),
 		Context:    m.Context,
+		Damaged:    r.Damaged(),
 	}
 	switch m.GetType() {
 	case pb.MsgApp:
@@ -83,14 +84,14 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 		}
 		return
 	case pb.MsgAppResp:
-		r.heardFollower(from, in.Term)
+		r.heardFollower(from, in)
 		// A follower that rejects what it once acknowledged has lost it. Raft would send the
 		// same append again at once, for ever; the next heartbeat brings an election instead.
 		if r.holdAck(m) || in.Reject && in.Term == r.term && in.Index <= r.progress(from).Match {
 			return
 		}
 	case pb.MsgHeartbeatResp:
-		r.heardFollower(from, in.Term)
+		r.heardFollower(from, in)
 	case pb.MsgPreVote, pb.MsgVote:
 		candidate := storage.Point{Index: in.Index, Term: in.LogTerm}
 		r.heardCandidate(from, in.Term, candidate)

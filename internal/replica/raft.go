@@ -45,6 +45,9 @@ func (quietLogger) Infof(string, ...any)    {}
 func (quietLogger) Warningf(string, ...any) {}
 
 func (r *Replica) startRaft() {
+	if r.refetch.blocked {
+		return
+	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        r.self,
 		ElectionTick:              quorumCheckTicks,

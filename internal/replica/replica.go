@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"intentledger/internal/ledger"
 	"intentledger/internal/storage"
 	"intentledger/internal/wire"
 )
@@ -47,6 +48,8 @@ type Host interface {
 	// Diverged reports that the replica holds a history that the group has given up, which
 	// only an operator's Vouch can cause. It must be closed and rebuilt.
 	Diverged(r *Replica)
+	// Reopen opens the group again in place of a closed replica, once all that it wrote is durable.
+	Reopen(r *Replica)
 	// Knows reports whether this release can read a level. If not, the node is about to stop.
 	Knows(level uint32) bool
 	// Landed reports an entry of this leader that has been applied.
@@ -64,7 +67,8 @@ type Machine interface {
 	// Forget is Load for a store that has not changed since the last Saved. A Save since then is void.
 	Forget()
 	// Fold applies a committed entry that is not in memory yet. After an error the machine is unusable.
-	Fold(term uint64, entry []byte) error
+	// With mayRepeat, mended records may show the entry already, and those parts are passed over.
+	Fold(term uint64, entry []byte, mayRepeat bool) error
 	// Save adds all changes since the last Save to b, those of Judge too. Saved follows once they
 	// are committed and readable.
 	Save(b *storage.Batch)
@@ -102,6 +106,7 @@ type Config struct {
 	Host      Host
 	Log       *slog.Logger
 	Tuning    Tuning
+	Tasks     ledger.Env // for laying out the tasks that are mended; it needs no store
 }
 
 // Tuning sizes what a leader sends, and spaces checkpoints. Zero is the default.
@@ -123,6 +128,7 @@ type Replica struct {
 	state   *storage.GroupState
 	logger  *slog.Logger
 	tuning  Tuning
+	tasks   ledger.Env
 
 	raft    *raft.RawNode // nil until the replica is vouched for, and after Close
 	role    raft.StateType
@@ -145,6 +151,9 @@ type Replica struct {
 	checkpoint
 	transfer
 	catchUp
+
+	mending *mending // nil unless the state is being mended
+	refetch refetch
 }
 
 // Origin is where the log of a new cluster's replicas starts.
@@ -166,6 +175,7 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 		log:    c.Disk.Log.Group(c.Group),
 		state:  c.Disk.State.Group(c.Group),
 		logger: c.Log.With("group", c.Group),
+		tasks:  c.Tasks,
 		tuning: Tuning{
 			cmp.Or(c.Tuning.MessageBytes, maxMessageBytes), cmp.Or(c.Tuning.PageBytes, pageBytes),
 			cmp.Or(c.Tuning.CheckpointEvery, checkpointEvery),
@@ -184,13 +194,18 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 	r.synced = r.log.Last()
 
 	r.placement = c.Placement
+	r.startRefetch()
 	r.recoverConfig()
 	r.machine = build(r)
 	if !r.meetLevel(r.config.Level) {
 		return r
 	}
-	r.machine.Load()
-	r.recoverStanding(c.Trust)
+	r.startMending()
+	r.aheadUntil, r.stale = r.config.AheadUntil, r.Damaged()
+	if !r.stale {
+		r.machine.Load()
+	}
+	r.recoverStanding(c.Trust, c.Disk.Log.LostRecords())
 	return r
 }
 
@@ -240,6 +255,14 @@ func (r *Replica) Receive(from uint64, m *wire.GroupMessage) {
 		r.sendPage(from, kind.PageRequest)
 	case *wire.GroupMessage_Page:
 		r.receivePage(from, kind.Page)
+	case *wire.GroupMessage_SalvageRequest:
+		r.answerSalvage(from, kind.SalvageRequest)
+	case *wire.GroupMessage_Salvage:
+		r.receiveSalvage(kind.Salvage)
+	case *wire.GroupMessage_EntryRequest:
+		r.answerEntries(from, kind.EntryRequest)
+	case *wire.GroupMessage_EntryReply:
+		r.receiveEntries(from, kind.EntryReply)
 	}
 }
 
@@ -251,6 +274,8 @@ func (r *Replica) Tick() {
 	now := r.host.Now()
 	r.tickStanding(now)
 	r.dropHonouredHolds()
+	r.tickMending(now)
+	r.tickRefetch(now)
 	if !r.running() {
 		return
 	}
@@ -268,8 +293,8 @@ func (r *Replica) Tick() {
 	}
 }
 
-// running is false while Raft may not be stepped: before the replica is vouched for,
-// while a snapshot is being installed, and after Close.
+// running is false while Raft may not be stepped: before the replica is vouched for, while a lost
+// entry blocks it, while a snapshot is being installed, and after Close.
 func (r *Replica) running() bool { return r.raft != nil && !r.installing }
 
 func (r *Replica) send(to uint64, m *wire.GroupMessage) {

@@ -72,9 +72,9 @@ func (r *Replica) pinnedIndex() uint64 {
 func (r *Replica) Pulling() bool { return r.pull != nil }
 
 // offer returns a snapshot in which every member of the group appears, or Raft would
-// refuse it.
+// refuse it. A damaged leader has none to give, and hands over instead.
 func (r *Replica) offer() (*pb.Snapshot, error) {
-	if r.saved < r.config.Index {
+	if r.saved < r.config.Index || r.Damaged() {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	if r.export != nil && r.export.Mark().Index < r.config.Index {
@@ -234,7 +234,8 @@ func (r *Replica) install(then func()) {
 		r.applied, r.saved = p.at.Point, p.at.Index
 		r.config, r.unapplied = decodeConfig(p.at.Config), nil
 		r.dropUncommitted()
-		r.stale = false
+		r.stale, r.aheadUntil = false, r.config.AheadUntil
+		r.mending, r.refetch = nil, refetch{} // The snapshot was read whole, so it is a good copy of everything.
 		r.machine.Load()
 		r.heardLeader(r.term)
 		then()

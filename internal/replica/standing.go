@@ -42,6 +42,9 @@ const (
 type standing struct {
 	vouched bool
 	blank   bool // it lost its data, and gives no vote until it has been rebuilt
+	// lostRecords says that damage may have taken the end of its log. Until it has reached its floors,
+	// the absence of an entry there proves nothing.
+	lostRecords bool
 	// floors holds each peer's reported log end that this replica's own has not reached. It
 	// may have acknowledged that much, so it helps no shorter log to win.
 	floors map[uint64]storage.Point
@@ -53,20 +56,21 @@ type standing struct {
 	heldAcks []*pb.Message
 }
 
-func (r *Replica) recoverStanding(trust Trust) {
+func (r *Replica) recoverStanding(trust Trust, logLostRecords bool) {
 	var stored wire.Standing
 	if err := stored.UnmarshalVT(r.log.Standing()); err != nil {
 		panic(fmt.Errorf("standing of group %d: %w: %w", r.group, storage.ErrDamaged, err))
 	}
 	r.blank = stored.Blank || r.log.Last().Index == 0
 	r.vouched = trust == Founding || trust == Witnessed && stored.Vouched
+	r.lostRecords = stored.LostRecords || logLostRecords && !r.vouched
 	r.owedHolds = stored.OwedHolds
 	if trust == Restored {
 		r.owedHolds = append(r.owedHolds, r.host.Rand().Uint64())
 	}
 	r.floors = map[uint64]storage.Point{}
 	for _, f := range stored.Floors {
-		r.floors[f.Peer] = storage.Point{Term: f.Last.GetTerm(), Index: f.Last.GetIndex()}
+		r.floors[f.Peer] = point(f.Last)
 	}
 	r.inquiry = inquiry{nonce: r.host.Rand().Uint64(), reportedAt: map[uint64]time.Duration{}}
 	r.noteReported(r.configs())
@@ -89,6 +93,7 @@ func (r *Replica) storeStanding() {
 		}
 	}
 	s.Blank = r.blank && (len(s.Floors) > 0 || !r.vouched || last.Index == 0)
+	s.LostRecords = r.lostRecords && (len(s.Floors) > 0 || !r.vouched)
 	r.log.SetStanding(wire.Encode(&s))
 }
 
@@ -96,6 +101,10 @@ func (r *Replica) floorPeers() []uint64 { return slices.Sorted(maps.Keys(r.floor
 
 func position(p storage.Point) *wire.Position {
 	return &wire.Position{Term: p.Term, Index: p.Index}
+}
+
+func point(p *wire.Position) storage.Point {
+	return storage.Point{Term: p.GetTerm(), Index: p.GetIndex()}
 }
 
 // vouch starts Raft in term or a later one, with the vote in term spent: this replica may
@@ -212,6 +221,9 @@ func (r *Replica) Vouch() {
 	r.OweHold(r.host.Rand().Uint64())
 	own, _, _ := r.log.HardState()
 	switch term := max(own, r.topTerm) + termsSkipped; {
+	case r.refetch.blocked:
+		r.vouch(term)
+		r.cutLostEntries("gave up the lost entries")
 	case !r.vouched:
 		r.vouch(term)
 	case r.running():
@@ -222,7 +234,7 @@ func (r *Replica) Vouch() {
 
 // InGoodStanding reports whether the replica votes and campaigns like any other.
 func (r *Replica) InGoodStanding() bool {
-	return r.failure == nil && r.vouched && !r.blank && len(r.floors) == 0
+	return r.failure == nil && r.vouched && !r.blank && len(r.floors) == 0 && !r.refetch.blocked
 }
 
 // WaitsFor says in words what keeps the replica from taking full part, or is empty.
@@ -237,6 +249,8 @@ func (r *Replica) WaitsFor(name func(uint64) string) string {
 	switch {
 	case r.failure != nil:
 		return "an operator, because it has stopped: " + r.failure.Error()
+	case r.refetch.blocked || r.mending != nil && r.vouched:
+		return r.describeDamage()
 	case !r.vouched && len(r.unreported()) == 0:
 		return "word of who belongs to its group"
 	case !r.vouched:

@@ -187,7 +187,7 @@ func TestAnchor07ADamagedNodeIsPushedToLead(t *testing.T) {
 		trip := s.tripIn(1)
 		var tokens []string
 		leader, _, _ := s.trio()
-		for round := 0; round < 4 || s.counted("node: damage found, disk discarded") < 2; round++ {
+		for round := 0; round < 4 || s.counted("log: mended the state")+s.counted("log: fetched the lost entries") < 2; round++ {
 			tokens = append(tokens, s.bookSeveral(trip, 3)...)
 			s.sleep(time.Second)
 			leader.kill()

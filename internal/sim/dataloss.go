@@ -12,9 +12,9 @@ import (
 // disk in a group, until it is in good standing again, so no more are dealt.
 
 type backup struct {
-	disk    *memdisk.Disk
-	spoiled bool
-	id      uint64
+	disk            *memdisk.Disk
+	spoiled, ruined bool
+	id              uint64
 }
 
 func (w *world) mayLoseData(m *machine) bool {
@@ -31,7 +31,7 @@ func (w *world) mayShareGroup(a, b *machine) bool {
 		slices.ContainsFunc(a.groups(), func(group uint32) bool { return slices.Contains(b.groups(), group) })
 }
 
-func (m *machine) copyDisk() *backup { return &backup{m.disk.Clone(), m.spoiled, m.storedID} }
+func (m *machine) copyDisk() *backup { return &backup{m.disk.Clone(), m.spoiled, m.ruined, m.storedID} }
 
 func (m *machine) takeBackup() { m.backup = m.copyDisk() }
 
@@ -40,21 +40,22 @@ func (m *machine) wipe() {
 	m.w.tracef(m, "has an empty disk")
 	m.w.count("disk: wiped")
 	m.disk.Wipe()
-	m.suspect, m.spoiled, m.storedID = true, false, 0
+	m.suspect, m.spoiled, m.ruined, m.storedID = true, false, false, 0
 }
 
 func (m *machine) restore() {
 	m.w.tracef(m, "has an old disk")
 	m.w.count("disk: rolled back")
 	m.disk.Restore(m.backup.disk)
-	m.suspect, m.spoiled, m.storedID = true, m.backup.spoiled, m.backup.id
+	m.suspect, m.spoiled, m.ruined, m.storedID = true, m.backup.spoiled, m.backup.ruined, m.backup.id
 }
 
 func (m *machine) corrupt() {
 	m.w.tracef(m, "has a corrupted disk")
 	m.w.count("disk: corrupted")
 	m.disk.Corrupt(m.w.Rand)
-	m.suspect, m.spoiled = true, true
+	m.ruined = true
+	m.noteDamage()
 }
 
 func (a *actor) wipeDisk(m *machine) {

@@ -79,6 +79,7 @@ var allFaults = []fault{
 	{"a disk is wiped", (*actor).wipeDisk},
 	{"a disk is rolled back", (*actor).rollDiskBack},
 	{"a disk is corrupted", (*actor).corruptDisk},
+	{severalDisksDamaged, (*actor).damageSeveralDisks},
 	falseMajority,
 
 	{nodeJoins, (*actor).addNode},

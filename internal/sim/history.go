@@ -164,7 +164,7 @@ func (p *process) former() bool {
 func (p *process) inGoodStanding() bool {
 	return !slices.ContainsFunc(p.groups(), func(group uint32) bool {
 		v := p.view(group)
-		return v == nil || !v.InGoodStanding()
+		return v == nil || !v.InGoodStanding() || v.Damaged() || len(v.log.Missing()) > 0
 	})
 }
 

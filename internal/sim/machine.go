@@ -36,7 +36,8 @@ type machine struct {
 	hung, slow   [node.Lanes]int
 
 	suspect  bool // it lost data, and has not been in good standing since
-	spoiled  bool // its disk has damage that may not have been noticed yet
+	spoiled  bool // its disk has had damage since it was last opened
+	ruined   bool // it has had damage of any extent, which may be beyond repair
 	backup   *backup
 	storedID uint64 // the member that its disk belongs to, or 0
 	stalls   []span // in which its loop did not run
@@ -76,6 +77,7 @@ func (m *machine) start() {
 		if p.store, err = m.disk.Open(w.logOptions); err != nil {
 			return err
 		}
+		m.spoiled = false                         // Opening isolates all damage, so no later read may meet any.
 		w.history.synced(m, logEnds(p.store.Log)) // recovery syncs what it finds
 		p.node, err = node.New(node.Config{
 			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Tuning: m.tuning, RepairAfter: w.repairAfter,
@@ -107,12 +109,20 @@ func (m *machine) died(err error) {
 		w.count("node: a former member's disk discarded")
 		m.wipe()
 		m.start()
+	case errors.Is(err, storage.ErrHole):
+		w.fail(checkPanic, "%v reads what it knows to be damaged: %v", m, err)
+	case errors.Is(err, storage.ErrBeyondRepair):
+		if !m.ruined {
+			w.fail(checkDurable, "%v gives up a disk that could be mended: %v", m, err)
+		}
+		w.count("node: a disk beyond repair discarded")
+		m.wipe()
+		m.start()
 	case errors.Is(err, storage.ErrDamaged):
 		if !m.spoiled {
-			w.fail(checkDurable, "%v gives up a disk that nobody damaged: %v", m, err)
+			w.fail(checkDurable, "%v finds damage on a disk that nobody damaged: %v", m, err)
 		}
-		w.count("node: damage found, disk discarded")
-		m.wipe()
+		w.count("node: damage found, disk opened again")
 		m.start()
 	case errors.Is(err, memdisk.ErrInjected), m.spoiled && errors.Is(err, fs.ErrNotExist):
 		w.count("node: stopped by a disk error")

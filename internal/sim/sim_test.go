@@ -24,7 +24,9 @@ var rareBranches = []string{
 	"client: read at a deposed leader", "group: members changed",
 	"log: giving up a replica", "log: installed a snapshot",
 	"log: the disk lacks entries that it once acknowledged; forcing an election",
-	"node: damage found, disk discarded", "node: rebuilt after losing data", "node: stopped by a disk error",
+	"node: damage found, disk opened again", "disk: several damaged at once",
+	"log: mended the state", "log: fetched the lost entries", "log: dropped lost entries that no replica needs",
+	"node: rebuilt after losing data", "node: stopped by a disk error",
 	"node: a former member's disk discarded", "person: settled a claim",
 	"answer: CLOSED", "closed: keeping", "closed: cancelling", "closed: an effect cancelled", "closed: an effect kept", "closed: tombstone",
 }

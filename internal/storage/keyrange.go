@@ -98,3 +98,7 @@ func (s rangeSet) has(r KeyRange) bool {
 	found := s.overlapping(r)
 	return len(found) == 1 && bytes.Equal(found[0].Lo, r.Lo) && bytes.Equal(found[0].Hi, r.Hi)
 }
+
+// Subtract returns the keys that are in some range of from and in none of cut, as sorted ranges
+// that do not touch each other.
+func Subtract(from, cut []KeyRange) []KeyRange { return union(from).without(union(cut)) }

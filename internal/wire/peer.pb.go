@@ -1194,6 +1194,7 @@ type Standing struct {
 	// A random number for each time that an operator said that the group may have lost writes, until
 	// this replica has stored a hold for it.
 	OwedHolds     []uint64 `protobuf:"fixed64,4,rep,packed,name=owed_holds,json=owedHolds,proto3" json:"owed_holds,omitempty"`
+	LostRecords   bool     `protobuf:"varint,15,opt,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"` // Damage may have taken the end of its log, and it has not caught up since.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1254,6 +1255,13 @@ func (x *Standing) GetOwedHolds() []uint64 {
 		return x.OwedHolds
 	}
 	return nil
+}
+
+func (x *Standing) GetLostRecords() bool {
+	if x != nil {
+		return x.LostRecords
+	}
+	return false
 }
 
 // A peer's report that the replica's own log has not reached yet.
@@ -1710,13 +1718,14 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05level\x18\a \x01(\rR\x05level\"/\n" +
 	"\aLearner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x8b\x01\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xae\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\avouched\x18\x01 \x01(\bR\avouched\x12\x14\n" +
 	"\x05blank\x18\x02 \x01(\bR\x05blank\x120\n" +
 	"\x06floors\x18\x03 \x03(\v2\x18.intentledger.wire.FloorR\x06floors\x12\x1d\n" +
 	"\n" +
-	"owed_holds\x18\x04 \x03(\x06R\towedHolds\"L\n" +
+	"owed_holds\x18\x04 \x03(\x06R\towedHolds\x12!\n" +
+	"\flost_records\x18\x0f \x01(\bR\vlostRecords\"L\n" +
 	"\x05Floor\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\x04R\x04peer\x12/\n" +
 	"\x04last\x18\x02 \x01(\v2\x1b.intentledger.wire.PositionR\x04last\"O\n" +

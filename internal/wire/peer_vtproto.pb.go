@@ -448,6 +448,7 @@ func (m *Standing) CloneVT() *Standing {
 	r := new(Standing)
 	r.Vouched = m.Vouched
 	r.Blank = m.Blank
+	r.LostRecords = m.LostRecords
 	if rhs := m.Floors; rhs != nil {
 		tmpContainer := make([]*Floor, len(rhs))
 		for k, v := range rhs {
@@ -1401,6 +1402,9 @@ func (this *Standing) EqualVT(that *Standing) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LostRecords != that.LostRecords {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2811,6 +2815,16 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostRecords {
+		i--
+		if m.LostRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.OwedHolds) > 0 {
 		for iNdEx := len(m.OwedHolds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3712,6 +3726,9 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if len(m.OwedHolds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OwedHolds)*8)) + len(m.OwedHolds)*8
+	}
+	if m.LostRecords {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6826,6 +6843,26 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwedHolds", wireType)
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LostRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10606,6 +10643,26 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwedHolds", wireType)
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LostRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,72 @@
+package ledger
+
+import "bytes"
+
+// What package mend needs in order to take a damaged task apart, and put it together again.
+
+// TaskAround returns the task among whose keys a key lies. The key may be any bytes, such as the
+// bound of a hole.
+func TaskAround(key []byte) (task Key, ok bool) {
+	task, ok = ParseTaskKey(key)
+	return task, ok && bytes.HasPrefix(key, TaskPrefix(task))
+}
+
+// TaskBounds returns the range [lo, hi) of exactly the keys that start with the task's prefix.
+func TaskBounds(task Key) (lo, hi []byte) {
+	lo = TaskPrefix(task)
+	hi = bytes.Clone(lo)
+	for hi[len(hi)-1] == 0xff {
+		hi = hi[:len(hi)-1]
+	}
+	hi[len(hi)-1]++
+	return lo, hi
+}
+
+// ChunkKey returns the key of the chunk that starts at an offset, if one does.
+func ChunkKey(task Key, at uint64) []byte {
+	return (&Task{key: task}).numberedKey(familyChunk, at)
+}
+
+// ChunkOffset is the inverse of ChunkKey, for any key of the task.
+func ChunkOffset(task Key, key []byte) (at uint64, isChunk bool) {
+	at = keyNumber(key)
+	return at, bytes.Equal(key, ChunkKey(task, at))
+}
+
+// Rebuild writes all the records of a task from its whole history, or from its tombstone. It
+// reads no store, so it may run beside the loop, and the task's old records must be gone.
+func Rebuild(env Env, key Key, history []byte, w Writer) error {
+	return CatchCorruption(func() error {
+		t := New(&Env{Cluster: env.Cluster, Tuning: env.Tuning, Store: emptyStore{}}, key)
+		if err := t.Follow(0, history); err != nil {
+			return err
+		}
+		t.Save(w)
+		return nil
+	})
+}
+
+type emptyStore struct{}
+
+func (emptyStore) Get([]byte) []byte                              { return nil }
+func (emptyStore) Scan(_, _ []byte, _ func(_, _ []byte) bool)     {}
+func (emptyStore) ScanBack(_, _ []byte, _ func(_, _ []byte) bool) {}
+
+// Shows reports whether the task has what another copy exported from an offset.
+func (t *Task) Shows(from uint64, facts []byte) bool {
+	return t.tomb != nil || !IsTombstone(facts) && from+uint64(len(facts)) <= t.End()
+}
+
+// Relist follows a Save, when the store's list for upkeep may be from another time than the task.
+// A missing key there would keep the task from ever shrinking.
+func (t *Task) Relist(w Writer) {
+	if t.closure == nil {
+		return
+	}
+	const whileStalled = 1
+	w.Delete(upkeepKey(whileStalled, t.key))
+	w.Delete(upkeepKey(t.shrinksAtMs(), t.key))
+	if t.upkeepMs != 0 {
+		w.Put(upkeepKey(t.upkeepMs, t.key), nil)
+	}
+}
