@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"intentledger/internal/format1"
 	"intentledger/internal/node"
 	"intentledger/internal/storage"
 	"intentledger/internal/tally"
@@ -34,6 +35,9 @@ func newLife(h *Host) (*life, error) {
 	var seed [32]byte
 	crand.Read(seed[:])
 	err = catchFailure(func() (err error) {
+		if err := format1.Migrate(disk, h.config.Log); err != nil {
+			return err
+		}
 		l.node, err = node.New(node.Config{
 			Self: h.self(), Join: h.config.Join, RepairAfter: h.config.RepairAfter, Disk: disk, Env: l,
 			ScrubEvery: h.config.ScrubEvery, EraseWithin: h.config.EraseWithin, Restored: h.restored,
