@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect/v2"
+	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/ledger"
@@ -19,11 +20,7 @@ import (
 // holdKey is absent from a partition that was never held.
 var holdKey = []byte("hold")
 
-const (
-	heldMessage = "HELD: the ledger is held after a restore, and begins no attempt until an operator runs intentledger release-hold"
-	// floorStep keeps the floors of two holds apart even if the clock has gone back between them.
-	floorStep = 1 << 32
-)
+const heldMessage = "HELD: the ledger is held after a restore, and begins no attempt until an operator runs intentledger release-hold"
 
 // holds is a partition's wire.Hold, as judged and as committed. Neither is ever changed in place.
 type holds struct {
@@ -114,13 +111,20 @@ func (p *Partition) holdIfOwed(j *judgement) {
 	p.beginHold(j, hold)
 }
 
-// beginHold fences every attempt, and raises the floor.
-//
-// The floor is the time in microseconds. No step has had an attempt in each of those, nor a task a
+// nextFloor is the time in microseconds. No step has had an attempt in each of those, nor a task a
 // claim, so it is above all that the lost history issued. It also stays below 2^53, which
 // JavaScript's numbers can hold.
+func nextFloor(hold *wire.Hold, unixMs int64) uint64 {
+	if now := uint64(max(unixMs, 0)) * 1000; now > hold.Floor {
+		return now
+	}
+	// The clock has gone back. A fixed step would repeat a floor that only the lost history had.
+	return hold.Floor + 1 + xxhash.Sum64(wire.Encode(hold))>>28
+}
+
+// beginHold fences every attempt, and raises the floor.
 func (p *Partition) beginHold(j *judgement, hold *wire.Hold) {
-	hold.State, hold.Floor = v1.HoldState_HOLD_STATE_HELD, max(uint64(max(j.unixMs, 0))*1000, hold.Floor+floorStep)
+	hold.State, hold.Floor = v1.HoldState_HOLD_STATE_HELD, nextFloor(hold, j.unixMs)
 	for e := range p.tasks.busy.All() {
 		before := e.task.End()
 		e.task.Fence(j.unixMs)

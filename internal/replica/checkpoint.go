@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"intentledger/internal/storage"
 	"intentledger/internal/wire"
 )
@@ -44,9 +46,13 @@ func (r *Replica) AwaitFlush() func() {
 }
 
 func (r *Replica) tickCheckpoint(now time.Duration) {
-	// A newcomer waits for a snapshot that shows it as a member.
+	// A newcomer waits for a snapshot that shows it as a member, and so does any follower that is
+	// far behind. If the leader can commit nothing without them, it must checkpoint without its proposals.
+	if r.saved < r.config.Index && r.role == raft.StateLeader && !r.serving && len(r.proposals) > 0 {
+		r.rewind()
+	}
 	due := now >= r.checkpointAt || r.unsaved >= checkpointBytes || r.saved < r.config.Index
-	if !due || r.saving || r.stale || r.saved == r.applied.Index {
+	if !due || r.saving || r.stale || r.closed || r.saved == r.applied.Index {
 		return
 	}
 	r.checkpointAt, r.unsaved = now+r.jitter(r.tuning.CheckpointEvery), 0

@@ -21,8 +21,11 @@ type folding struct {
 	// that does not fit the state is an error.
 	aheadUntil uint64
 
-	level   uint32 // the highest that the machine has met
-	failure error  // why the replica has stopped for good
+	// forgotten is the end of the log at the last rewind. Entries of this leader's that are still on
+	// their way are no longer in memory, so it must not judge before they are applied.
+	forgotten storage.Point
+	level     uint32 // the highest that the machine has met
+	failure   error  // why the replica has stopped for good
 }
 
 // InStep reports whether the machine holds exactly the applied entries.
@@ -98,7 +101,7 @@ func (r *Replica) rewind() {
 // dropUncommitted gives up what the machine judged, and a checkpoint that waits for it.
 func (r *Replica) dropUncommitted() {
 	r.stopServing()
-	r.proposals, r.proposed = nil, 0
+	r.proposals, r.proposed, r.forgotten = nil, 0, r.log.Last()
 	r.saving = r.writing
 }
 

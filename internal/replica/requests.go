@@ -228,7 +228,7 @@ func (r *Replica) LeadAfresh() { r.stopServing() }
 // serveIfReady starts a leader that has applied an entry of its own term, and so all earlier ones.
 func (r *Replica) serveIfReady() {
 	ownTerm := r.role == raft.StateLeader && r.applied.Term == r.term
-	if r.serving || !ownTerm || r.stale || r.closed || len(r.proposals) > 0 {
+	if r.serving || !ownTerm || !r.InStep() || behind(r.applied, r.forgotten) {
 		return
 	}
 	r.serving = true

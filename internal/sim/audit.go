@@ -30,6 +30,7 @@ func (a *actor) audit() {
 	}
 	a.closed = true
 	a.demand(healWithin, a.unansweredCall)
+	a.demand(healWithin, a.levelToRise)
 	a.demand(healWithin, a.laggingReplica)
 	a.demand(healWithin, func() string {
 		if status := a.try(pick(a.dice, a.machines...), statusCommand(), 3*patience).GetStatus(); !status.GetServing() || !status.Directory.Serving {

@@ -82,6 +82,9 @@ var allFaults = []fault{
 	{severalDisksDamaged, (*actor).damageSeveralDisks},
 	falseMajority,
 
+	{"nodes change their release", (*actor).changeRelease},
+	{"a leader runs ahead and is deposed", (*actor).deposeLeaderAhead},
+
 	{nodeJoins, (*actor).addNode},
 	drain,
 	{"an operator vouches for an intact disk", (*actor).vouchNeedlessly},
@@ -127,6 +130,14 @@ func (a *actor) pauseReader(*machine) {
 		a.sleep(2 * a.loopTime)
 		m.pause()
 		a.mendAfter(a.between(600*ms, 2*time.Second), m.resume)
+	}
+}
+
+// deposeLeaderAhead lets a leader go on judging what none of its followers hears. It still hears
+// their last acknowledgements, and their successor's entries then overwrite its own.
+func (a *actor) deposeLeaderAhead(*machine) {
+	if m := a.history.leader(a.anyGroup()); m != nil {
+		a.mendAfter(a.between(450*ms, 1500*ms), a.cut([]*machine{m}, a.others(m)))
 	}
 }
 

@@ -74,6 +74,10 @@ func (h *history) group(id uint32) *groupHistory {
 func (g *groupHistory) last() uint64 { return uint64(len(g.terms) - 1) }
 
 func (h *history) published(p *process, d *wire.Directory) {
+	if h.restoring {
+		return
+	}
+	defer h.judgeLevel(p, d)
 	if h.cluster == "" {
 		h.cluster, h.model.env.Cluster = d.Cluster, d.Cluster
 		for id, first := range d.Placements {
@@ -97,7 +101,7 @@ func (h *history) member(p *process) bool {
 
 // observe looks at a node's replicas after a pass. Its reads may be the first to find damage.
 func (h *history) observe(p *process) error {
-	if !h.member(p) {
+	if !h.member(p) || h.restoring {
 		return nil
 	}
 	return storage.CatchDamage(func() error {

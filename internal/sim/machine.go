@@ -28,6 +28,9 @@ type machine struct {
 	process *process // nil while none runs
 	dark    bool     // it has no power, so its port refuses nothing
 
+	ranNextRelease bool
+	restored       bool // its next process is told that the disk was put back
+
 	rate   float64 // of its monotonic clock
 	wallMs int64   // how far its wall clock is off
 
@@ -71,7 +74,8 @@ func (m *machine) start() {
 		m.disk.Fail(w.IntN(4))
 	}
 	w.tracef(m, "starts")
-	p := &process{machine: m, passedAt: w.now}
+	p := &process{machine: m, runs: m.release, passedAt: w.now}
+	m.ranNextRelease = m.ranNextRelease || m.release == nextRelease
 	m.process = p
 	err := storage.CatchDamage(func() (err error) {
 		if p.store, err = m.disk.Open(w.logOptions); err != nil {
@@ -81,7 +85,7 @@ func (m *machine) start() {
 		w.history.synced(m, logEnds(p.store.Log)) // recovery syncs what it finds
 		p.node, err = node.New(node.Config{
 			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Tuning: m.tuning, RepairAfter: w.repairAfter,
-			Level: m.release.level(), Probe: &probe{process: p, release: m.release},
+			Level: m.release.level(), Probe: &probe{process: p}, Restored: m.restored,
 			Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: slog.New(&logHandler{m: m}),
 		}, 0, m.unixMs())
 		return err
@@ -102,6 +106,8 @@ func (m *machine) died(err error) {
 	w.tracef(m, "stops: %v", err)
 	m.end(m.disk.Kill)
 	switch {
+	case errors.Is(err, node.ErrUnknownLevel):
+		m.upgradeTooOld()
 	case errors.Is(err, node.ErrFormerMember):
 		if now := w.history.dir.Named(m.member.Name).GetId(); m.storedID == now {
 			w.fail(checkDurable, "%v gives up the disk of member %d, which it still is", m, now)

@@ -143,6 +143,9 @@ func (t *modelTask) answer(c *wire.Command) *wire.Reply {
 
 // expect is called when a call reaches a node, and returns what judges its reply.
 func (m *model) expect(c *wire.Command) func(*process, *wire.Reply) {
+	if m.restoring {
+		return func(*process, *wire.Reply) {}
+	}
 	op, review := c.GetOp(), c.GetReview()
 	name := op.Task() + review.Task()
 	var windows []*window

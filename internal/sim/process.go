@@ -21,6 +21,7 @@ const (
 // implements node.Env.
 type process struct {
 	*machine
+	runs  build
 	node  *node.Node
 	store *storage.Disk
 	dir   *directory.Map // nil while the node is outside any cluster

@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"slices"
+
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/directory"
 	"intentledger/internal/ledger"
 	"intentledger/internal/release"
 	"intentledger/internal/wire"
@@ -47,13 +50,15 @@ func (c judgedCommand) String() string { return sprintf("%v", c.command) }
 // probe implements partition.Probe.
 type probe struct {
 	process  *process
-	release  build
 	commands []judgedCommand
 }
 
 func (p *probe) Apply(env *ledger.Env, t *ledger.Task, c *wire.Command, unixMs int64) ledger.Outcome {
-	p.commands = append(p.commands, judgedCommand{c.CloneVT(), p.release, env.Floor, env.Held})
-	return p.release.apply(t, c, unixMs)
+	p.commands = append(p.commands, judgedCommand{c.CloneVT(), p.process.runs, env.Floor, env.Held})
+	if p.process.runs == nextRelease {
+		p.process.w.count("release: a command judged by the next")
+	}
+	return p.process.runs.apply(t, c, unixMs)
 }
 
 func (p *probe) Judged(group uint32, term uint64, unixMs int64) {
@@ -62,4 +67,63 @@ func (p *probe) Judged(group uint32, term uint64, unixMs int64) {
 		g.judged[term] = append(g.judged[term], judgedEntry{unixMs, p.commands})
 	}
 	p.commands = nil
+}
+
+// changeRelease is one step of a rolling upgrade, or of its rollback.
+func (a *actor) changeRelease(m *machine) {
+	for _, m := range a.some(m) {
+		m.release = pick(a.dice, nextRelease, nextRelease, nextRelease, thisRelease)
+		if a.chance(0.5) {
+			m.terminate()
+		} else {
+			anyEnd(m)
+			a.forAWhile(m.start)
+		}
+	}
+}
+
+// upgradeTooOld is the operator who reads why a node has stopped.
+func (m *machine) upgradeTooOld() {
+	m.w.count("release: a node too old for its cluster")
+	if !m.w.restoring && !m.w.history.allRanNextRelease() {
+		m.w.fail(checkLevel, "%v stops at a level that the cluster cannot have", m)
+	}
+	m.release = nextRelease
+	m.w.after(m.w.between(50*ms, 500*ms), m.start)
+}
+
+// allRanNextRelease reports whether, in some version of the directory, every member had.
+func (h *history) allRanNextRelease() bool {
+	for _, d := range h.directories {
+		neverRan := func(member *v1.Member) bool { return !member.Removed && !h.byAddr[member.PeerAddr].ranNextRelease }
+		if !slices.ContainsFunc(d.Members, neverRan) {
+			return true
+		}
+	}
+	return false
+}
+
+// judgeLevel holds a version of the directory that a node has taken to the rules for levels.
+func (h *history) judgeLevel(p *process, d *wire.Directory) {
+	switch level := directory.LevelOf(d); {
+	case level > p.runs.level():
+		h.fail(checkLevel, "%v goes on at level %d, which it does not know", p, level)
+	case level > release.Level && !h.allRanNextRelease():
+		h.fail(checkLevel, "the level is %d before every member has known it", level)
+	}
+}
+
+func (w *world) levelToRise() string {
+	isOld := func(member *v1.Member) bool {
+		p := w.byAddr[member.PeerAddr].process
+		return p == nil || p.runs == thisRelease
+	}
+	if slices.ContainsFunc(w.history.dir.Present(), isOld) {
+		return ""
+	}
+	if w.history.dir.Level < nextRelease.level() {
+		return "every member runs the next release, and the level has not risen"
+	}
+	w.count("release: the level rose")
+	return ""
 }

@@ -49,6 +49,8 @@ const (
 	checkBudget       = "budget"
 	checkLinearizable = "linearizability"
 	checkAgreement    = "agreement"
+	checkLevel        = "level"
+	checkRestore      = "restore"
 	checkOneLeader    = "one leader"
 	checkLease        = "lease"
 	checkOneReply     = "one reply"
@@ -64,6 +66,9 @@ func Run(seed uint64, o Options) Result {
 		a.createCluster()
 		a.startClients()
 		a.spawn("nemesis", (*actor).makeTrouble)
+		if seed%5 == 4 {
+			a.spawn("copier", (*actor).copyAllDisks)
+		}
 		a.sleep(a.length)
 	})
 }

@@ -121,6 +121,9 @@ func (h *logHandler) Handle(_ context.Context, r slog.Record) error {
 	if w.count("log: " + r.Message); strings.Contains(r.Message, "snapshot") {
 		w.moment(momentSnapshot, h.m)
 	}
+	if r.Message == "folding the log again" {
+		w.count("replica: rewound")
+	}
 	if w.Trace != nil {
 		attrs := slices.Clone(h.attrs)
 		r.Attrs(func(a slog.Attr) bool {

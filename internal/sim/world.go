@@ -32,6 +32,7 @@ type world struct {
 	promises  *promises
 	firm
 	office
+	restoration
 
 	result Result
 	ended  bool
@@ -70,6 +71,9 @@ func (w *world) play(story func(*actor)) (result Result) {
 		story(a)
 		a.heal()
 		a.audit()
+		if a.copies != nil {
+			a.restoreAllDisks()
+		}
 		w.ended = true
 	})
 	for !w.ended {

@@ -84,6 +84,48 @@ var bugs = []bug{
 		{"partition/waiters.go", "w.request.Bounce()", ""},
 	}},
 
+	// A leader that runs ahead.
+	{"a deposed leader that keeps what it judged", []edit{
+		{"replica/fold.go", "r.dropUncommitted()\n\tr.stale = true", "r.dropUncommitted()\n\tr.stale = false"},
+	}},
+	{"a read that shows what is not committed", []edit{
+		{"partition/partition.go", "e != nil && e.uncommitted == 0", "e != nil"},
+	}},
+	{"a checkpoint of what is not committed", []edit{
+		{"replica/checkpoint.go", "if len(r.proposals) == 0 {", "if true {"},
+	}},
+	{"a rewind beside a checkpoint that is being written", []edit{
+		{"replica/fold.go", "!r.stale || r.writing ||", "!r.stale ||"},
+	}},
+
+	// Releases.
+	{"a level that rises before every member knows it", []edit{
+		{"directory/level.go", "levelKnownFor:\n\t\t\treturn 0", "levelKnownFor || known.level == 0:\nif len(m.known) == 0 {\nreturn 0\n}"},
+	}},
+	{"a node that goes on at a level that it does not know", []edit{
+		{"node/level.go", "return level <= n.Level", "return true"},
+	}},
+	{"a follower that puts its own release's lease in a fact", []edit{
+		{"ledger/follow.go", "t.refold(&f, t.env.Observer)", "f.leaseMs = min(f.leaseMs, 2000)\nt.refold(&f, t.env.Observer)"},
+	}},
+
+	// Restores.
+	{"a held partition that begins attempts", []edit{
+		{"partition/judge.go", "GetBegin() != nil && p.tasks.env.Held:", "GetBegin() != nil && false:"},
+	}},
+	{"a hold that only the restored replica knows of", []edit{
+		{"replica/replica.go", "r.OweHold(cause)", "_ = cause"},
+	}},
+	{"a hold that leaves attempts running", []edit{
+		{"partition/hold.go", "e.task.Fence(j.unixMs)", ""},
+	}},
+	{"epochs that are issued again after a restore", []edit{
+		{"ledger/hold.go", "max(s.epoch, t.env.Floor) + 1", "s.epoch + 1"},
+	}},
+	{"a cancellation that goes out during a hold", []edit{
+		{"partition/events.go", "if cancels && l.committedHold", "if false && cancels && l.committedHold"},
+	}},
+
 	// The protocol. The simulator's model shares these bugs, so only the outside checks see them.
 	{"no epoch check", []edit{
 		{"ledger/outcome.go", "case own && s.runs(a.Epoch) && (c.state == claimed ||", "case own && (c.state == claimed ||"},
