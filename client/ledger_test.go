@@ -30,7 +30,8 @@ func TestOnACluster(t *testing.T) {
 		aTakeoverCancelsTheCall, aThawedZombieCallsAndCommits, aCrashedAttemptSaysNothing, aDuplicateWaitsForTheResult,
 		releaseLetsCallsEnd, aDeadlineEndsAHungAttempt, aCancelledCallerStillCommits, anAbandonedClaimHoldsNoSlot,
 		aLateGrantIsDeclined, aLateCancelIsDisarmed, anAbandonedStepDoesNotCloseTheGate, parallelCallsShareAnAttempt,
-		slowChecksAreNotRepeated)
+		slowChecksAreNotRepeated, aHungCallWithItsTokenUnreadIsDeclined, aPanicIsDeclinedOnlyWithTheTokenUnread,
+		aNestedGuardsDeclineVoidsNothing, aRequiredEffectIsNotSkippedByAnEarlyFinish, aChargeWaitsForTheHotelBesideIt)
 	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

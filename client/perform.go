@@ -98,7 +98,11 @@ func (a *Attempt) Perform(ctx context.Context, e Effect) (Performed, error) {
 		return Performed{}, err
 	}
 	if e.Before != nil {
-		if err := e.Before(f.ctx); err != nil {
+		err := e.Before(f.ctx)
+		if refusal, ok := errors.AsType[*declined](err); ok {
+			err = fmt.Errorf("%w: %w", ErrNotPerformed, refusal.error)
+		}
+		if err != nil {
 			return Performed{}, err
 		}
 	}
@@ -113,16 +117,26 @@ func (a *Attempt) fill(f *flight, e *Effect) (done Performed, err error) {
 			err = &NotReplaced{Cancelled: cancelled, Err: err}
 		}
 	}()
+	endTurn, err := a.admit(f.ctx, e.Intent)
+	defer endTurn()
+	if err != nil {
+		return Performed{}, err
+	}
 	for {
 		res, err := a.claim(f, e)
 		if err != nil {
+			a.dispute(err)
 			return Performed{}, err
 		}
 		if res.Granted {
+			endTurn()
 			claim, err := a.call(f, e, res.Claim)
 			return Performed{Claim: claim}, err
 		}
-		a.accountFor(res.Claim.Token)
+		accepted := !res.Differs || e.IfDiffers == Keep
+		a.markInherited(res.Claim.Token, func(in *inheritance) {
+			in.accounted, in.accepted, in.disputed = true, in.accepted || accepted, !accepted
+		})
 		held, err := a.existing(f.ctx, e, res)
 		if err != nil {
 			return Performed{}, err

@@ -28,7 +28,10 @@ func (e *NotReplaced) Unwrap() error { return e.Err }
 // be foreseen. The ledger has already judged e's fields and provider, and the gate. A cancellation
 // fee, or another step's claim, can still take the room in the budget.
 func (a *Attempt) judgeReplacement(ctx context.Context, e *Effect, held *Claim) error {
-	if owed := a.unaccounted(held.GetIntent().GetKind()); len(owed) > 0 {
+	owed := a.inheritedWhere(func(in inheritance) bool {
+		return in.open() && !in.accounted && in.claim.Intent.GetKind() == held.Intent.GetKind()
+	})
+	if len(owed) > 0 {
 		return refusef(v1.Reason_REASON_DRIFT, owed,
 			"DRIFT: an earlier attempt's effect %s must be kept or cancelled first; nothing was cancelled", owed[0].Token)
 	}

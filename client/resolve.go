@@ -96,6 +96,8 @@ func (a *Attempt) resolveNow(ctx context.Context, token string, how resolution) 
 		return nil, err
 	}
 	defer a.leave(f)
+	endTurn := a.takeTurn(accounting)
+	defer endTurn()
 	w := newWait(ctx, &a.step)
 	return a.resolve(f.ctx, &w, token, how)
 }

@@ -23,38 +23,10 @@ type tokens struct {
 	taken     []string // Handed to a Call, or about to be.
 	disowned  []string // Declined unused, or about to be.
 	inherited []inheritance
+	turns     []*turn
 	seq       uint64                   // Of the last Resolve.
 	resolving map[string]chan struct{} // Each is closed when that token's Resolve ends.
 	unsure    map[string]bool          // A cancel was given up, and a copy of it may yet land.
-}
-
-type inheritance struct {
-	claim     *Claim // As last seen.
-	settled   bool   // It needs no more waiting or adopting.
-	accounted bool   // It was kept or claimed again, so the drift guard has had its word.
-}
-
-// accountFor notes that a claim has met the committed effect with this token in exactly its slot.
-func (a *Attempt) accountFor(token string) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for i, in := range a.tokens.inherited {
-		if in.claim.Token == token {
-			a.tokens.inherited[i].accounted = true
-		}
-	}
-}
-
-// unaccounted returns the inherited effects over which a new claim of a normalized kind would be DRIFT.
-func (a *Attempt) unaccounted(kind string) (owed []*Claim) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, in := range a.tokens.inherited {
-		if !in.accounted && in.claim.State == committed && in.claim.GetIntent().GetKind() == kind {
-			owed = append(owed, in.claim)
-		}
-	}
-	return owed
 }
 
 // take reserves a granted token for f's call, unless it has been disowned.
@@ -133,7 +105,11 @@ func (a *Attempt) endResolve(token string, how resolution, claim *Claim) {
 	delete(t.unsure, token)
 	for i, in := range t.inherited {
 		if in.claim.Token == token {
-			t.inherited[i] = inheritance{claim: claim, settled: true, accounted: in.accounted || how == keepIt}
+			in.claim, in.settled = claim, true
+			if how == keepIt {
+				in.accounted, in.accepted = true, true
+			}
+			t.inherited[i] = in
 		}
 	}
 }

@@ -1,0 +1,94 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"intentledger/client"
+)
+
+func aHungCallWithItsTokenUnreadIsDeclined(t *trip) {
+	t.client.Declare(client.Provider{Name: t.opaque.name, NeedsToken: true})
+	ctx, giveUp := context.WithCancel(t.ctx)
+	e := t.opaque.stay(3, 6)
+	e.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
+		giveUp()
+		eventually(t, "the claim is declined while its call still waits", func() bool { return len(t.open()) == 0 })
+		return t.opaque.book(ctx, g)
+	}
+	_, err := t.client.Run(ctx, t.step("hotel"), func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+		_, err := a.Perform(ctx, e)
+		return nil, err
+	})
+	wantErr(t, err, client.ErrSealed)
+	equal(t, "calls", t.opaque.called(), 0)
+}
+
+func aPanicIsDeclinedOnlyWithTheTokenUnread(t *trip) {
+	t.client.Declare(client.Provider{Name: t.opaque.name, NeedsToken: true})
+	a, e := t.begin(t.step("hotel")), t.opaque.stay(3, 6)
+	for reads := range 2 {
+		e.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
+			for range reads {
+				_, _ = g.ReadToken()
+			}
+			panic("in the tool")
+		}
+		func() {
+			defer func() { equal(t, "panic", recover(), "in the tool") }()
+			_, _ = a.Perform(t.ctx, e)
+		}()
+		equal(t, "claims in doubt", len(t.open()), reads)
+	}
+}
+
+func aNestedGuardsDeclineVoidsNothing(t *trip) {
+	a, outer, inner := t.begin(t.step("hotel")), t.a.stay(3, 6), t.b.stay(8, 9)
+	inner.Before = func(context.Context) error { return client.Declined(errors.New("no")) }
+	outer.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
+		_, _ = t.a.book(ctx, g)
+		_, err := a.Perform(ctx, inner)
+		return nil, err
+	}
+	done := t.perform(a, outer)
+	equal(t, "receipt", string(done.Receipt), "room "+done.Token)
+}
+
+func aRequiredEffectIsNotSkippedByAnEarlyFinish(t *trip) {
+	s, e := t.step("hotel"), t.a.stay(3, 6)
+	s.Requires = []*client.Intent{{Kind: "payment"}}
+	e.Finish = func(receipt []byte) []byte { return receipt }
+	_, err := t.client.Run(t.ctx, s, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+		_, err := a.Perform(ctx, e)
+		return nil, err
+	})
+	wantErr(t, err, client.ErrUnmet)
+	equal(t, "the next epoch", t.begin(s).Epoch(), 2)
+}
+
+func aChargeWaitsForTheHotelBesideIt(t *trip) {
+	t.crash(t.step("hotel"), t.a.stay(3, 6), true)
+	// The hotel's answer is held back until the charge has been asked for.
+	asked, hotelAnswered := make(chan struct{}), make(chan struct{})
+	slow := connectTo(t, client.Options{Addrs: t.addrs, Trace: func(_ context.Context, e client.TraceEvent) {
+		if e.Op.GetClaim().GetIntent().GetKind() == "lodging" {
+			close(hotelAnswered)
+			<-asked
+		}
+	}})
+	a, err := slow.Begin(t.ctx, t.step("hotel"))
+	must(t, err)
+	var hotel sync.WaitGroup
+	var hotelErr error
+	hotel.Go(func() { _, hotelErr = a.Perform(t.ctx, t.b.stay(3, 6)) })
+	<-hotelAnswered
+	charge := t.b.stay(3, 6)
+	charge.Intent = &client.Intent{Kind: "payment"}
+	charge.Before = func(context.Context) error { close(asked); return nil }
+	_, err = a.Perform(t.ctx, charge)
+	hotel.Wait()
+	wantErr(t, hotelErr, client.ErrDiffers)
+	wantErr(t, err, client.ErrDrift)
+	equal(t, "calls", t.b.called(), 0)
+}
