@@ -7,6 +7,11 @@ const MAX_QUOTE = 120;
 
 /** Words a failure for a model. It never shows a request or a receipt. */
 export function advise(error: LedgerError): string | undefined {
+  const advice = adviseOnCode(error);
+  return advice && error.cancelled ? `The earlier ${describe(error.cancelled)} was cancelled, and is gone. ${advice}` : advice;
+}
+
+function adviseOnCode(error: LedgerError): string | undefined {
   const held = describeAll(error.claims);
   switch (error.code) {
     case "differs":

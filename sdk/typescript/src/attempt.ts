@@ -1,14 +1,16 @@
 import { type Claim, claimOf } from "./claim.js";
 import { Claimer } from "./claimer.js";
 import { type Codec, encode } from "./codec.js";
+import { DriftGuard } from "./drift.js";
 import type { Effect, Performed } from "./effect.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
 import { text } from "./inputs.js";
 import { Journal, type Note } from "./journal.js";
 import type { Life } from "./life.js";
+import { Needs } from "./needs.js";
 import { Performer } from "./performer.js";
-import type { AnyProvider } from "./provider.js";
+import type { AnyProvider, ProviderKind } from "./provider.js";
 import { Resolver } from "./resolver.js";
 import { ignore, type Signal } from "./signals.js";
 
@@ -16,6 +18,9 @@ export interface CallOptions {
   /** Stops the waiting. A write may still land. */
   signal?: AbortSignal;
 }
+
+/** Takes an effect's provider into use, and returns its kind if that is known. */
+type UseProvider = (provider: string | AnyProvider) => ProviderKind | undefined;
 
 /** One run of a step. Its lease is renewed until it ends, and its methods may run in parallel. */
 export class Attempt {
@@ -32,19 +37,23 @@ export class Attempt {
   readonly #resolver: Resolver;
   readonly #claimer: Claimer;
   readonly #performer: Performer;
-  readonly #serve: (provider: AnyProvider) => void;
+  readonly #drift: DriftGuard;
+  readonly #needs: Needs;
+  readonly #use: UseProvider;
 
   /** @internal */
-  constructor(life: Life, begun: BeginResponse, serve: (provider: AnyProvider) => void) {
+  constructor(life: Life, begun: BeginResponse, use: UseProvider) {
     this.#life = life;
     this.#codec = life.bridge.codec;
-    this.#serve = serve;
+    this.#use = use;
     this.epoch = Number(life.ref.epoch);
     this.earlier = begun.inherited.map((claim) => claimOf(this.#codec, claim));
     this.#journal = new Journal(life, begun.decisions);
     this.#resolver = new Resolver(life, this.earlier);
     this.#claimer = new Claimer(life, this.#journal, this.#resolver);
-    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer);
+    this.#drift = new DriftGuard(() => this.#resolver.standing());
+    this.#needs = new Needs(life);
+    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#drift, this.#needs);
   }
 
   /** Aborts when the attempt ends. If it was fenced, the reason is a LedgerError with that code. */
@@ -58,13 +67,11 @@ export class Attempt {
    *
    * If the call fails unclearly, this waits for the provider's check. It then returns the
    * effect if it happened after all, and otherwise throws `not_performed`. After any other
-   * failure the effect may exist, and performing it again is still safe.
+   * failure the effect may exist, and performing it again is still safe. At an idempotent or
+   * fencing provider, what the call throws before it reads its token is thrown as it is.
    */
   perform<Receipt>(effect: Effect<Receipt>): Promise<Performed<Receipt>> {
-    return this.#life.fly(effect.signal, (flight) => {
-      if (typeof effect.provider === "object") this.#serve(effect.provider);
-      return this.#performer.perform(flight, effect);
-    });
+    return this.#life.fly(effect.signal, (flight) => this.#performer.perform(flight, effect, this.#use(effect.provider)));
   }
 
   /**
@@ -111,7 +118,8 @@ export class Attempt {
 
   /**
    * Stores the step's result, once the attempt's other calls have returned, and returns it
-   * as stored. It throws `drift` while an inherited effect is not accounted for.
+   * as stored. It throws `drift` while an inherited effect is not accounted for, and `unmet` while
+   * one of the step's `requires` has no effect. The attempt is then still alive.
    */
   async finish<T = undefined>(result?: T): Promise<T> {
     const life = this.#life;
@@ -136,6 +144,7 @@ export class Attempt {
 
   async #finish(result: Uint8Array, signal: Signal): Promise<Uint8Array> {
     await this.#resolver.adoptInherited(signal);
+    await this.#needs.check(signal);
     await this.#journal.flush(signal);
     await this.#life.finishing(result, async () => {
       for (const wait = this.#life.wait(signal); ; ) {
@@ -149,7 +158,12 @@ export class Attempt {
   }
 
   #resolve(token: string, how: "keep" | "cancel", options?: CallOptions): Promise<Claim> {
-    return this.#life.fly(options?.signal, (signal) => this.#resolver.resolve(this.#life.wait(signal), text("token", token), how));
+    const resolve = async (signal: Signal) => {
+      const claim = await this.#resolver.resolve(this.#life.wait(signal), text("token", token), how);
+      if (how === "keep") this.#drift.met(token, true);
+      return claim;
+    };
+    return this.#life.fly(options?.signal, (signal) => this.#drift.accounting(() => resolve(signal)));
   }
 
   async #decide<T>(key: string, value: T, revise: boolean, options?: CallOptions): Promise<T> {

@@ -1,12 +1,17 @@
 // Ready checks for the four kinds of provider. Whatever their functions throw is "unknown",
 // or "throttled" for a Throttled: a failure never means that nothing happened.
 import type { Claim } from "./claim.js";
-import { invalid } from "./errors.js";
+import { invalid, Throttled } from "./errors.js";
 import { integer } from "./inputs.js";
-import type { CheckFinding, Chore } from "./provider.js";
+import { type CheckFinding, type Chore, kindsOfChecks, type ProviderKind } from "./provider.js";
 import { within } from "./signals.js";
 
 type Check<Request, Receipt> = (claim: Claim<Request>, signal: AbortSignal) => Promise<CheckFinding<Receipt>>;
+
+function ofKind<Request, Receipt>(kind: ProviderKind, check: Check<Request, Receipt>): Check<Request, Receipt> {
+  kindsOfChecks.set(check, kind);
+  return check;
+}
 
 /** Returns the receipts of all effects that carry the claim's token. */
 export type Search<Request, Receipt> = Chore<Claim<Request>, readonly Receipt[]>;
@@ -16,12 +21,15 @@ export type Search<Request, Receipt> = Chore<Claim<Request>, readonly Receipt[]>
  * transaction. `findOrBar` returns the receipt, or null once it has barred the token.
  */
 export function fencingCheck<Request = unknown, Receipt = unknown>(findOrBar: Chore<Claim<Request>, Receipt | null>): Check<Request, Receipt> {
-  return async (claim, signal) => {
+  return ofKind<Request, Receipt>("fencing", async (claim, signal) => {
     const receipt = await findOrBar(claim, signal);
     // A forgotten return must not free a slot.
     if (receipt === undefined) throw new Error("findOrBar returned undefined, instead of a receipt or null");
+    // Nor may a miss that is spelt another way pass for a receipt.
+    const spellsAMiss = receipt === false || (Array.isArray(receipt) && receipt.length === 0);
+    if (spellsAMiss) throw new Error(`findOrBar returned ${JSON.stringify(receipt)}, instead of a receipt or null`);
     return receipt === null ? { outcome: "barred" } : { outcome: "exists", receipt };
-  };
+  });
 }
 
 /** For a provider that can be searched by token. A miss frees the slot only after the provider's `lateCallBoundMs`. */
@@ -37,7 +45,7 @@ export function lookupCheck<Request = unknown, Receipt = unknown>(search: Search
 
 export interface IdempotencyKeys<Request, Receipt> {
   /** Sends the journaled request again, exactly, with the token as its key. */
-  repeat: (request: Request, call: { token: string; signal: AbortSignal }) => Receipt | Promise<Receipt>;
+  repeat: (request: Request, call: { readToken: () => string; token: string; signal: AbortSignal }) => Receipt | Promise<Receipt>;
   /** The least time for which the provider remembers a key, such as 24 hours at Stripe. */
   keyLifetimeMs: number;
   /**
@@ -50,7 +58,7 @@ export interface IdempotencyKeys<Request, Receipt> {
    * that it gives before looking at the key, such as a 401 or 429, says nothing about the first call.
    */
   isStoredDecline?: (error: unknown) => boolean;
-  /** Used once repeating is unsafe. A hit settles the claim; a miss leaves it to a person. */
+  /** Used when a repeat fails unclearly, as with a stored 500, and once repeating is unsafe. A hit settles the claim; a miss leaves it to a person. */
   search?: Search<Request, Receipt>;
 }
 
@@ -64,7 +72,7 @@ export function idempotentCheck<Request = unknown, Receipt = unknown>(keys: Idem
   const marginMs = keys.marginMs ?? lifetimeMs / 4;
   if (!(marginMs > 0 && marginMs < lifetimeMs)) throw invalid(`marginMs is ${marginMs}, and must be above 0 and below keyLifetimeMs`);
   const search = keys.search && lookupCheck(keys.search);
-  return async (claim, signal) => {
+  return ofKind("idempotent", async (claim, signal) => {
     // The key is no older than its claim. A claim from the future shows that the clocks cannot be compared.
     const ageMs = Date.now() - claim.claimedAtMs;
     // A recheck of a voided claim must not bring its effect about.
@@ -74,13 +82,16 @@ export function idempotentCheck<Request = unknown, Receipt = unknown>(keys: Idem
     }
     try {
       const limitMs = Math.min(marginMs / 2, 2 ** 31 - 1);
-      const receipt = await within(limitMs, signal, async (limited) => keys.repeat(claim.request, { token: claim.token, signal: limited.native }));
+      const { request, token } = claim;
+      const receipt = await within(limitMs, signal, async (limited) => keys.repeat(request, { readToken: () => token, token, signal: limited.native }));
       return { outcome: "exists", receipt };
     } catch (error) {
       if (keys.isStoredDecline?.(error) === true) return { outcome: "barred" };
+      const found = error instanceof Throttled ? undefined : await search?.(claim, signal);
+      if (found?.outcome === "exists") return found;
       throw error;
     }
-  };
+  });
 }
 
 const MAX_REMEMBERED = 10_000;

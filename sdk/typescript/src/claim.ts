@@ -1,4 +1,4 @@
-import type { Codec } from "./codec.js";
+import { type Codec, decodeReceipt } from "./codec.js";
 import { invalid } from "./errors.js";
 import * as v1 from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, text } from "./inputs.js";
@@ -62,7 +62,7 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
       return codec.decode(claim.request);
     },
     get receipt() {
-      return codec.decode(claim.receipt);
+      return decodeReceipt(codec, claim.receipt);
     },
     budget: claim.budget,
     amount: Number(claim.amount),

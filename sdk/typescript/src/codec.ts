@@ -1,3 +1,4 @@
+import { isUtf8 } from "node:buffer";
 import { invalid, messageOf } from "./errors.js";
 import { MAX_PAYLOAD } from "./inputs.js";
 
@@ -27,6 +28,26 @@ export const json: Codec = {
     }
   },
 };
+
+/**
+ * A receipt may have been typed by a person, so one that is not in the codec's form is text. So is
+ * a bare number that would not come back as it was typed, such as 12E45 or one of twenty digits.
+ */
+export function decodeReceipt(codec: Codec, bytes: Uint8Array): unknown {
+  let value: unknown;
+  try {
+    value = codec.decode(bytes);
+  } catch {
+    return asText(bytes);
+  }
+  if (codec !== json) return value;
+  const garbledNumber = typeof value === "number" && String(value) !== asText(bytes);
+  return garbledNumber || value instanceof Uint8Array ? asText(bytes) : value;
+}
+
+function asText(bytes: Uint8Array): string | Uint8Array {
+  return isUtf8(bytes) ? utf8.decode(bytes) : bytes.slice();
+}
 
 /** Sorts keys, and refuses what JSON would silently turn into null or {}. */
 function canonical(_key: string, value: unknown): unknown {

@@ -7,7 +7,13 @@ export type Policy = (typeof POLICIES)[number];
 
 /** The right to make one provider call. */
 export interface Grant {
-  /** Goes with the call, as its idempotency key or reference. */
+  /**
+   * Returns the token that goes with the call, as its idempotency key or reference. Call it just
+   * before sending. At an idempotent or fencing provider, a call that throws or is aborted before
+   * this has sent nothing, so its claim is declined. From then on this throws `sealed`.
+   */
+  readonly readToken: () => string;
+  /** @deprecated Use `readToken`. Destructuring hides when this is read, so at an idempotent provider it throws. */
   readonly token: string;
   /** Grows with every claim in the task. */
   readonly fence: number;
@@ -27,11 +33,14 @@ export interface Effect<Receipt> {
   budget?: string;
   /** In minor units. */
   amount?: number;
-  /** Default "refuse", which throws `differs`. "keep" returns the existing effect; "replace" cancels it first. */
+  /** Default "refuse", which throws `differs`. "keep" returns the existing effect; "replace" cancels it first, unless the new claim can be seen to be refused. */
   ifDiffers?: Policy;
+  /** Runs before anything is claimed or cancelled, and what it throws reaches the caller. It is the place for approvals and other guards. */
+  before?: () => unknown;
   /**
    * Sends the request once, carrying the grant's token, and returns the provider's receipt.
-   * Anything that it throws means that the provider may have acted, except a Declined.
+   * Anything that it throws means that the provider may have acted, except a Declined, and at an
+   * idempotent or fencing provider, anything from before `readToken`.
    */
   call: (grant: Grant) => Receipt | Promise<Receipt>;
   /**

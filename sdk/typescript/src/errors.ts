@@ -22,6 +22,8 @@ export type ErrorCode =
   // What the SDK finds by itself.
   | "differs"
   | "not_performed"
+  | "unmet"
+  | "sealed"
   | "deadline"
   | "ended"
   | "closed";
@@ -33,16 +35,19 @@ export class LedgerError extends Error {
   readonly claims: readonly Claim[];
   /** The code is `unresolved`, and a claim was still in doubt after the step's whole patience. */
   readonly parked: boolean;
+  /** The effect that was cancelled in order to be replaced, before this failure. It is gone. */
+  readonly cancelled: Claim | undefined;
 
   constructor(
     readonly code: ErrorCode,
     message: string,
-    details: ErrorOptions & { claims?: readonly Claim[]; parked?: boolean } = {},
+    details: ErrorOptions & { claims?: readonly Claim[]; parked?: boolean; cancelled?: Claim } = {},
   ) {
     super(message, details);
     this.claims = details.claims ?? [];
     this.parked = details.parked ?? false;
-    Object.defineProperty(this, "claims", { enumerable: false }); // Keeps payloads out of logs.
+    this.cancelled = details.cancelled;
+    Object.defineProperties(this, { claims: { enumerable: false }, cancelled: { enumerable: false } }); // Keeps payloads out of logs.
   }
 
   /**
@@ -56,7 +61,8 @@ export class LedgerError extends Error {
 
 /**
  * Thrown by an effect's `call` for a definite refusal: no send under this token has acted
- * or ever can. A timeout or a server error is never that.
+ * or ever can. A timeout or a server error is never that. Nor is a 429 or a 401, if the client
+ * may have sent the request twice, as stripe-node does by itself.
  */
 export class Declined extends Error {
   override readonly name = "Declined";
@@ -65,6 +71,14 @@ export class Declined extends Error {
 /** Thrown by a `check` or `cancel` to ask for the chore again later, and for fewer at once. */
 export class Throttled extends Error {
   override readonly name = "Throttled";
+}
+
+/** The names of the errors by which LangGraph and Temporal pause, hand over or cancel. */
+const CONTROL_FLOW = ["GraphInterrupt", "NodeInterrupt", "ParentCommand", "CancelledFailure", "CompleteAsyncError"];
+
+/** Whether an error is a framework's signal to itself, which neither a receipt nor another error may replace. */
+export function isControlFlow(error: unknown): boolean {
+  return error instanceof Error && (CONTROL_FLOW.includes(error.name) || Reflect.get(error, "is_bubble_up") === true);
 }
 
 export function isCode(value: unknown, ...codes: ErrorCode[]): value is LedgerError {

@@ -2,14 +2,16 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { Attempt, type CallOptions } from "./attempt.js";
 import { Bridge } from "./bridge.js";
 import { ChoreWorker } from "./chores.js";
-import { type Claim, claimOf } from "./claim.js";
+import type { Claim } from "./claim.js";
 import { json } from "./codec.js";
 import { invalid, isCode, must } from "./errors.js";
 import { Gate } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, oneOf, text } from "./inputs.js";
 import { Life } from "./life.js";
 import { type LedgerOptions, settingsOf } from "./options.js";
-import { type AnyProvider, type Finding, type Provider, wireFinding, wireSettings } from "./provider.js";
+import { type AnyProvider, type Finding, kindOf, type Provider, type ProviderKind, wireSettings } from "./provider.js";
+import { type Entry, readEffects, readTask, type Task } from "./reads.js";
+import { settleByHand } from "./settle.js";
 import { abortable } from "./signals.js";
 import { settingsOfStep, type Step } from "./step.js";
 import { effectOf, type Tool, valueFor } from "./tool.js";
@@ -29,25 +31,14 @@ export interface TaskSettings {
   version?: number;
 }
 
-export interface Task {
-  budgets: { name: string; limit: number; reserved: number; spent: number }[];
-  /** Claimed, unresolved and duplicate claims. */
-  open: Claim[];
-  version: number;
-}
-
-/** A commit, or the compensation of an earlier one, with the claim as it was then. */
-export interface Entry {
-  seq: number;
-  claim: Claim;
-}
-
 /** A client of one cluster. One is enough for a process, and it need not be closed for the process to exit. */
 export class Ledger {
   readonly #bridge: Bridge;
   readonly #warn: (message: string) => void;
   readonly #current = new AsyncLocalStorage<Attempt | undefined>();
   readonly #workers = new Map<string, ChoreWorker>();
+  /** Of the providers that this client has set, served or called, by name. */
+  readonly #kinds = new Map<string, ProviderKind>();
 
   /** Starts connecting in the background. It throws only for bad options; a wrong key fails the first request. */
   constructor(options: LedgerOptions = {}) {
@@ -93,6 +84,7 @@ export class Ledger {
 
   /** Creates a provider or replaces its settings. It needs an operator's key. */
   async setProvider(provider: AnyProvider, options?: CallOptions): Promise<void> {
+    this.#learnKind(provider);
     must(await this.#bridge.send("setProvider", wireSettings(provider), options));
   }
 
@@ -101,6 +93,7 @@ export class Ledger {
    * serves that name. Any number of processes may serve a provider.
    */
   serve(provider: AnyProvider): ChoreWorker {
+    this.#learnKind(provider);
     let worker = this.#workers.get(provider.name);
     if (!worker?.running) {
       worker = this.#current.run(undefined, () => new ChoreWorker(this.#bridge, provider as Provider, this.#warn));
@@ -123,33 +116,21 @@ export class Ledger {
 
   /** An unknown task is empty. */
   async getTask(task: string, options?: CallOptions): Promise<Task> {
-    const { budgets, open, settingsVersion } = must(await this.#bridge.send("getTask", { task: text("task", task) }, options));
-    return {
-      budgets: budgets.map(({ name, limit, reserved, spent }) => ({ name, limit: Number(limit), reserved: Number(reserved), spent: Number(spent) })),
-      open: open.map((claim) => claimOf(this.#bridge.codec, claim)),
-      version: Number(settingsVersion),
-    };
+    return readTask(this.#bridge, task, options?.signal);
   }
 
   /** All of a task's commits and compensations after the given seq, in order. The read is linearizable. */
   async effects(task: string, options?: CallOptions & { after?: number }): Promise<Entry[]> {
-    const all: Entry[] = [];
-    for (;;) {
-      const request = { task: text("task", task), afterSeq: integer("after", all.at(-1)?.seq ?? options?.after ?? 0, 0n) };
-      const { effects, more } = must(await this.#bridge.send("listEffects", request, options));
-      for (const { seq, claim } of effects) all.push({ seq: Number(seq), claim: claimOf(this.#bridge.codec, claim) });
-      if (!more) return all;
-    }
+    return readEffects(this.#bridge, task, options?.after ?? 0, options?.signal);
   }
 
   /**
    * States by hand what became of a claim that no check can decide, and returns the claim as
    * it then is. Stop the process that made the call first. The note says how the outcome is known.
+   * It throws `conflict` if the record then says something else, be it another receipt or amount.
    */
-  async settle({ task, token }: Pick<Claim, "task" | "token">, finding: Finding, note: string, options?: CallOptions): Promise<Claim> {
-    const stated = wireFinding(this.#bridge.codec, finding, ["exists", "barred", "absent", "cancelled", "kept"]);
-    const findings = [{ ...stated, task: text("task", task), token: text("token", token), manual: true, note: text("note", note) }];
-    return claimOf(this.#bridge.codec, must(await this.#bridge.send("settle", { findings }, options)).claims[0]);
+  async settle(claim: Pick<Claim, "task" | "token">, finding: Finding, note: string, options?: CallOptions): Promise<Claim> {
+    return settleByHand(this.#bridge, claim, finding, note, options?.signal);
   }
 
   /** Fails all requests with `closed`. Live attempts are not released: their leases run out. */
@@ -161,10 +142,23 @@ export class Ledger {
     return this.close();
   }
 
+  #learnKind(provider: AnyProvider): void {
+    const kind = kindOf(provider);
+    if (kind) this.#kinds.set(provider.name, kind);
+  }
+
+  /** Serves the provider of an effect if it has chores, and returns its kind if that is known. */
+  #use(provider: string | AnyProvider): ProviderKind | undefined {
+    if (typeof provider !== "object") return this.#kinds.get(provider);
+    this.#learnKind(provider);
+    if (provider.check ?? provider.checkBatch ?? provider.cancel) this.serve(provider);
+    return this.#kinds.get(provider.name);
+  }
+
   async #begin(life: Life): Promise<Attempt | Finished> {
     try {
       const begun = await life.begin();
-      if (!begun.done) return new Attempt(life, begun, (provider) => (provider.check ?? provider.checkBatch ?? provider.cancel) && this.serve(provider));
+      if (!begun.done) return new Attempt(life, begun, (provider) => this.#use(provider));
       life.dispose();
       return { done: true, result: this.#bridge.codec.decode(begun.result) };
     } catch (error) {

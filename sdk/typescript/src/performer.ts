@@ -1,13 +1,18 @@
 import { type Claim, claimOf, wireIntent } from "./claim.js";
 import type { Claimer, Slot } from "./claimer.js";
-import { encode } from "./codec.js";
-import { type Effect, type Grant, type Performed, POLICIES, type Policy } from "./effect.js";
-import { Declined, invalid, isCode, LedgerError, messageOf, must } from "./errors.js";
+import { decodeReceipt, encode } from "./codec.js";
+import type { DriftGuard } from "./drift.js";
+import { type Effect, type Performed, POLICIES, type Policy } from "./effect.js";
+import { Declined, invalid, isCode, isControlFlow, LedgerError, messageOf, must } from "./errors.js";
+import { GrantState } from "./grant.js";
 import { integer, oneOf, text } from "./inputs.js";
 import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
+import type { Needs } from "./needs.js";
+import type { ProviderKind } from "./provider.js";
+import { afterCancelling, judgeReplacement } from "./replace.js";
 import type { Resolver } from "./resolver.js";
-import { ignore, type Signal } from "./signals.js";
+import { abortable, ignore, onAbort, type Signal, Stop } from "./signals.js";
 
 /** Takes effects from claim, through one call, to their end. */
 export class Performer {
@@ -16,16 +21,41 @@ export class Performer {
     private readonly journal: Journal,
     private readonly resolver: Resolver,
     private readonly claimer: Claimer,
+    private readonly drift: DriftGuard,
+    private readonly needs: Needs,
   ) {}
 
-  async perform<R>(flight: Flight, effect: Effect<R>): Promise<Performed<R>> {
+  async perform<R>(flight: Flight, effect: Effect<R>, kind: ProviderKind | undefined): Promise<Performed<R>> {
     const slot = this.#slotOf(effect);
     const policy = oneOf("ifDiffers", effect.ifDiffers ?? "refuse", POLICIES);
-    await this.resolver.adoptInherited(flight);
-    for (;;) {
-      const { granted, differs, claim } = await this.claimer.claim(flight, slot);
-      const held = await (granted ? this.#call(flight, effect, slot, claim) : this.#existing(flight, claim, differs ? policy : "keep"));
-      if (held.state === "committed") return { receipt: held.receipt as R, claim: held as Claim<unknown, R>, existed: !granted, differs };
+    const cancelled: Claim[] = [];
+    try {
+      await this.resolver.adoptInherited(flight);
+      if (effect.before) await abortable(runGuard(effect), flight);
+      const { granted, differs, claim } = await this.drift.claiming(effect.intent, flight, () => this.#claim(flight, slot, policy, cancelled));
+      const held = granted ? await this.#call(flight, effect, slot, new GrantState(claim.token, claim.fence, kind, flight)) : claim;
+      return { receipt: held.receipt as R, claim: held as Claim<unknown, R>, existed: !granted, differs };
+    } catch (cause) {
+      const error = cancelled[0] ? afterCancelling(cancelled[0], cause) : cause;
+      this.needs.failed(effect.intent, error);
+      throw error;
+    }
+  }
+
+  /** Returns a grant, or the effect in the slot if the policy takes it. What it cancels on the way is added to `cancelled`. */
+  async #claim(flight: Flight, slot: Slot, policy: Policy, cancelled: Claim[]): Promise<{ granted: boolean; differs: boolean; claim: Claim }> {
+    try {
+      for (;;) {
+        const answer = await this.claimer.claim(flight, slot);
+        if (answer.granted) return answer;
+        const applied = answer.differs ? policy : "keep";
+        const held = await this.#existing(flight, slot, answer.claim, applied);
+        if (held.state === "committed") return { ...answer, claim: held };
+        if (applied === "replace") cancelled.push(held);
+      }
+    } catch (error) {
+      this.drift.refused(error);
+      throw error;
     }
   }
 
@@ -41,8 +71,10 @@ export class Performer {
   }
 
   /** Applies the caller's policy to the effect in the slot, and returns its claim as it then is. */
-  async #existing(flight: Flight, held: Claim, policy: Policy): Promise<Claim> {
+  async #existing(flight: Flight, slot: Slot, held: Claim, policy: Policy): Promise<Claim> {
     const { intent, provider, token } = held;
+    this.drift.met(token, policy === "keep");
+    if (policy === "replace") await judgeReplacement(this.life, slot, held, this.drift.owed(intent.kind), flight);
     if (policy === "refuse") {
       const what = `${JSON.stringify(intent.kind)} is already committed at ${JSON.stringify(provider)} under token ${token}`;
       throw new LedgerError("differs", `DIFFERS: ${what}, with another provider, request or amount; keep or replace it`, { claims: [held] });
@@ -53,29 +85,22 @@ export class Performer {
   }
 
   /** Makes the one send that a grant allows, and returns the committed claim. */
-  async #call<R>(flight: Flight, effect: Effect<R>, slot: Slot, { token, fence }: Claim): Promise<Claim> {
-    const progress: { sent?: true; charged?: number } = {};
-    const grant: Grant = {
-      token,
-      fence,
-      get signal() {
-        return flight.native;
-      },
-      charged: (amount) => void (progress.charged = amount),
-    };
+  async #call<R>(flight: Flight, effect: Effect<R>, slot: Slot, state: GrantState): Promise<Claim> {
+    const { token } = state;
+    const progress: { started?: true } = {};
     let receipt: R;
     try {
       receipt = await this.life.whenFresh(flight, () => {
-        progress.sent = true;
-        return effect.call(grant);
+        progress.started = true;
+        return runCall(flight, effect, state);
       });
     } catch (error) {
-      if (progress.sent) return this.#recover(flight, token, error);
+      if (progress.started) return this.#recover(flight, state, error);
       if (!this.life.signal.aborted) await this.life.report("fail", { token, declined: true }, flight).catch(ignore);
       throw error;
     }
     try {
-      const claim = await this.#commit(flight, effect, token, receipt, progress.charged);
+      const claim = await this.#commit(flight, effect, token, receipt, state.charged);
       return claimOf(this.life.bridge.codec, claim && { ...claim, request: slot.request });
     } catch (error) {
       if (isCode(error, "invalid")) {
@@ -101,29 +126,62 @@ export class Performer {
 
   /** The step's result, if the commit may also finish the step. */
   #lastWord<R>({ finish }: Effect<R>, receipt: Uint8Array): Uint8Array | undefined {
-    if (!finish || !this.life.alone || this.journal.unsent.length > 0) return undefined;
+    if (!finish || this.needs.any || !this.life.alone || this.journal.unsent.length > 0) return undefined;
     const { codec } = this.life.bridge;
     try {
-      return encode(codec, "result", finish(codec.decode(receipt) as R));
+      return encode(codec, "result", finish(decodeReceipt(codec, receipt) as R));
     } catch {
       return undefined; // A bad result must not cost the commit. The step finishes in the usual way.
     }
   }
 
-  /** Reports a failed call, and unless it was declined, waits for its check. */
-  async #recover(flight: Flight, token: string, cause: unknown): Promise<Claim> {
+  /** Reports a failed call, and waits for its check unless it is known that nothing happened. */
+  async #recover(flight: Flight, state: GrantState, cause: unknown): Promise<Claim> {
+    const { token } = state;
     // Only the call's own Declined counts: one from a nested effect arrives wrapped.
-    const declined = cause instanceof Declined;
+    const refused = cause instanceof Declined;
+    if (refused) state.seal();
+    const declined = state.sealIfUnused();
+    const unsent = declined && !refused;
+    const pauses = isControlFlow(cause);
     try {
       must(await this.life.report("fail", { token, declined }, flight));
       this.life.called(flight);
-      const claim = declined ? undefined : await this.resolver.resolve(this.life.wait(flight), token, "keep");
+      const claim = declined || pauses ? undefined : await this.resolver.resolve(this.life.wait(flight), token, "keep");
       if (claim?.state === "committed") return claim;
     } catch (error) {
+      if (pauses) throw cause;
       if (!(error instanceof LedgerError)) throw error;
       const { code, message, claims, parked } = error;
       throw new LedgerError(code, `${message} (the call failed: ${messageOf(cause)})`, { claims, parked, cause });
     }
+    if (pauses) this.resolver.loose = true; // Nobody waits for its check.
+    if (unsent || pauses) throw cause;
     throw new LedgerError("not_performed", `the effect did not happen: ${messageOf(cause)}`, { cause });
+  }
+}
+
+async function runGuard<R>(effect: Effect<R>): Promise<void> {
+  try {
+    await effect.before?.();
+  } catch (cause) {
+    // Bare, it could pass through an enclosing call and void that one's claim.
+    throw cause instanceof Declined ? new LedgerError("not_performed", `the effect did not happen: ${cause.message}`, { cause }) : cause;
+  }
+}
+
+/**
+ * Leaves a call behind if the flight is aborted while its grant is unused. One that ignores its signal
+ * would otherwise outlast the lease, and a check would make the call that it never made.
+ */
+async function runCall<R>(flight: Flight, effect: Effect<R>, state: GrantState): Promise<R> {
+  const leftBehind = new Stop();
+  const unwatch = onAbort(flight, () => {
+    if (state.sealIfUnused()) leftBehind.abort(flight.reason);
+  });
+  try {
+    return await abortable(Promise.resolve(effect.call(state.grant)), leftBehind);
+  } finally {
+    unwatch();
   }
 }

@@ -1,6 +1,7 @@
 import type { RequestOf } from "./bridge.js";
 import type { Claim } from "./claim.js";
 import { type Codec, encode } from "./codec.js";
+import { invalid } from "./errors.js";
 import * as v1 from "./gen/intentledger/v1/ledger_pb.js";
 import { count, integer, millis, oneOf, text } from "./inputs.js";
 
@@ -30,9 +31,25 @@ export type Finding = CheckFinding | CancelFinding;
 /** Asks a provider about a claim. The signal aborts at the provider's `timeoutMs`, or when the worker stops. */
 export type Chore<Subject, Answer> = (subject: Subject, signal: AbortSignal) => Answer | Promise<Answer>;
 
+/** The kinds of provider at which no call goes without its token. */
+const KINDS = ["idempotent", "fencing"] as const;
+export type ProviderKind = (typeof KINDS)[number];
+
+/** The ready checks that tell their provider's kind. */
+export const kindsOfChecks = new WeakMap<object, ProviderKind>();
+
+export function kindOf({ kind, check }: AnyProvider): ProviderKind | undefined {
+  return kind === undefined ? check && kindsOfChecks.get(check) : oneOf("the provider's kind", kind, KINDS);
+}
+
 /** An outside system at which effects are made. docs/providers.md explains the settings. */
 export interface Provider<Request = unknown, Receipt = unknown> {
   name: string;
+  /**
+   * With a kind, a call that throws with its token unread is declined, and no check makes the call that it
+   * refused. `idempotentCheck` and `fencingCheck` imply it; state it if you wrap those or write your own.
+   */
+  kind?: ProviderKind;
 
   /** Finds out whether the call under the claim's token acted. With no check, a claim in doubt waits for `Ledger.settle`. */
   check?: Chore<Claim<Request>, CheckFinding<Receipt>>;
@@ -65,10 +82,10 @@ export type AnyProvider = Provider<never, any>;
 
 export function wireSettings(provider: AnyProvider): RequestOf<"setProvider"> {
   const { lateCallBoundMs } = provider;
+  if (lateCallBoundMs === 0) throw invalid('lateCallBoundMs is 0, which would free a slot on the first "absent": give a real bound, or leave it out for none');
   return {
     name: text("the provider's name", provider.name),
-    // As in Go, 0 is no bound. A bound of 0 would free a slot on the first "absent".
-    lateCallBoundMs: millis("lateCallBoundMs", lateCallBoundMs ?? 0) || undefined,
+    lateCallBoundMs: lateCallBoundMs === undefined ? undefined : millis("lateCallBoundMs", lateCallBoundMs, 1),
     capacity: count("capacity", provider.capacity ?? 0),
     batchSize: count("batchSize", provider.batchSize ?? 0),
     maxChecks: count("maxChecks", provider.maxChecks ?? 0),

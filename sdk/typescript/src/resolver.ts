@@ -34,6 +34,11 @@ export class Resolver {
       await this.hold(wait, token);
       inheritance.settled = true;
     }
+    return this.standing();
+  }
+
+  /** The effects of earlier attempts that are known to stand. */
+  standing(): Claim[] {
     return [...this.#inherited.values()].map(({ claim }) => claim).filter((claim) => claim.state === "committed");
   }
 

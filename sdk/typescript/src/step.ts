@@ -1,3 +1,5 @@
+import { type Intent, wireIntent } from "./claim.js";
+import { invalid } from "./errors.js";
 import { integer, millis, text } from "./inputs.js";
 
 /**
@@ -20,6 +22,8 @@ export interface Step {
   patienceMs?: number;
   /** Ends the attempt this long after it was asked for, even if it hangs or blocks the event loop. */
   deadlineMs?: number;
+  /** The needs without which the step is not done. Finishing throws `unmet` unless the task's standing effects cover each. */
+  requires?: readonly Intent[];
   /** Ends the attempt. */
   signal?: AbortSignal;
 }
@@ -35,6 +39,13 @@ export function settingsOfStep(step: Step) {
     rank: integer("rank", step.rank ?? 0, 0n),
     patienceMs: millis("patienceMs", step.patienceMs ?? 60_000),
     deadlineMs: step.deadlineMs === undefined ? Infinity : millis("deadlineMs", step.deadlineMs, 1),
+    requires: Array.from(step.requires ?? [], checkedNeed),
     signal: step.signal,
   };
+}
+
+function checkedNeed(need: Intent): Intent {
+  const { kind, span } = wireIntent(need);
+  if (kind.trim() === "" || (span && span.from >= span.to)) throw invalid("each of requires needs a kind, and a span that is absent or not empty");
+  return need;
 }

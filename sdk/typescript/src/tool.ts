@@ -1,6 +1,7 @@
 import type { Intent } from "./claim.js";
 import type { Effect, Grant, Policy } from "./effect.js";
 import { LedgerError } from "./errors.js";
+import { advised } from "./needs.js";
 import type { AnyProvider } from "./provider.js";
 import type { Step } from "./step.js";
 
@@ -11,6 +12,8 @@ type From<Args, T> = T | ((args: Args) => T);
 export interface Tool<Args, Receipt> {
   intent: From<Args, Intent>;
   provider: From<Args, string | AnyProvider>;
+  /** Runs before anything is claimed, and what it throws reaches the caller. It is the place for approvals and other guards. */
+  before?: (args: Args) => unknown;
   /** The tool itself. */
   call: (args: Args, grant: Grant) => Receipt | Promise<Receipt>;
   /** What is journaled for the provider's check, and compared on a retry. Default: the arguments. */
@@ -35,20 +38,24 @@ export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, s
     // An argument that a model left out must not slip past the budget as 0.
     amount: tool.amount === undefined ? 0 : (valueFor<Args, number | undefined>(tool.amount, args) ?? NaN),
     ifDiffers: tool.ifDiffers,
+    before: tool.before && (() => tool.before?.(args)),
     call: (grant) => tool.call(args, grant),
     signal,
   };
 }
 
-/** Makes a tool return the advice for a refusal that a model can act on. All else, such as being fenced, is still thrown. */
+/**
+ * Makes a tool return the advice for a refusal that a model can act on. All else, such as being
+ * fenced, is still thrown. The step then cannot finish until some effect stands in that call's slot.
+ */
 export function advising<Args extends unknown[], Result>(tool: (...args: Args) => Promise<Result>): (...args: Args) => Promise<Result | string> {
   return async (...args) => {
     try {
       return await tool(...args);
     } catch (error) {
-      const advice = error instanceof LedgerError ? error.advice : undefined;
-      if (advice === undefined) throw error;
-      return advice;
+      if (!(error instanceof LedgerError) || error.advice === undefined) throw error;
+      advised(error);
+      return error.advice;
     }
   };
 }

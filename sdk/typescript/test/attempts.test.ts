@@ -74,7 +74,7 @@ test("a hung call is in doubt after the deadline", async () => {
 
 test("a person settles what no check can", async () => {
   const { hotel, step, stay, task } = await trip();
-  const opaque = { ...stay, provider: hotel.name, call: () => Promise.reject(new Error("timeout")) };
+  const opaque = { ...stay, provider: hotel.name, call: ({ readToken }: Grant) => Promise.reject(new Error(`${readToken()} timed out`)) };
   await assert.rejects(ledger.run({ ...step, patienceMs: 300 }, (attempt) => attempt.perform(opaque)), { parked: true, advice: /a person must check/ });
   const [open] = (await ledger.getTask(task)).open;
   assert.equal((await ledger.settle(open as Claim, { outcome: "exists", receipt: { room: 7 } }, "phoned them")).state, "found");

@@ -13,6 +13,7 @@ test("only an explicit null bars a token", async () => {
   assert.deepEqual(await fencingCheck(() => "")(claim(), signal), { outcome: "exists", receipt: "" });
   assert.deepEqual(await fencingCheck(() => null)(claim(), signal), { outcome: "barred" });
   await assert.rejects(fencingCheck(() => undefined)(claim(), signal), /returned undefined/);
+  for (const miss of [false, []]) await assert.rejects(fencingCheck(() => miss)(claim(), signal), /instead of a receipt or null/);
 });
 
 test("a lookup never bars, and hides no second hit", async () => {

@@ -10,7 +10,8 @@ export class Hotel implements Provider<unknown, string> {
   calls = 0;
   readonly #barred = new Set<string>();
 
-  book = ({ token }: Pick<Grant, "token">): string => {
+  book = ({ readToken }: Grant): string => {
+    const token = readToken();
     if (this.#barred.has(token)) throw new Error("barred");
     const receipt = `room-${++this.calls}`;
     this.rooms.set(token, receipt);

@@ -60,10 +60,11 @@ test("a model is told what is in the way, and no payload", async () => {
     assert.match(await book({ ...may, checkOut: "2030-05-09", cents: 10 }), /^Not done: it overlaps "lodging"/);
     assert.match(await book({ ...june, cents: 60 }), /something cheaper/);
     assert.match(await full(june), /declined \("sold\\nout"\)\. It is safe/);
+    await book({ ...june, cents: 10 });
     await assert.rejects(book(june), { code: "invalid", message: /amount/ });
     await assert.rejects(tool({ ...may, cents: 10 }), (error) => !inspect(error, { getters: true, depth: 9 }).includes("4242x"));
   });
-  assert.equal(hotel.calls, 1);
+  assert.equal(hotel.calls, 2);
 });
 
 test("being fenced is not the model's to handle", async () => {

@@ -1,10 +1,11 @@
 // The conformance driver of the TypeScript SDK. ../../README.md has the protocol.
 // `npm run conformance` in sdk/typescript builds and runs it.
 import { createInterface } from "node:readline";
-import { type Attempt, type Claim, Declined, type Effect, Ledger, LedgerError, nights, type Policy, type Step } from "intentledger";
+import { type Attempt, type Claim, Declined, type Effect, fencingCheck, type Finding, type Grant, idempotentCheck } from "intentledger";
+import { Ledger, LedgerError, nights, type Policy, type Provider, type Step } from "intentledger";
 
 type Text = "op" | "attempt" | "task" | "step" | "kind" | "provider" | "request" | "receipt" | "key" | "value" | "token" | "outcome";
-type OptionalText = "subject" | "budget" | "result" | "check_in" | "check_out" | "error";
+type OptionalText = "subject" | "budget" | "result" | "check_in" | "check_out" | "error" | "fail" | "requires" | "requires_subject" | "requires_in" | "requires_out";
 type OptionalNumber = "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms";
 type Command = Record<Text, string> &
   Record<"id" | "n" | "target" | "ms" | "limit", number> &
@@ -17,6 +18,11 @@ const attempts = new Map<string, Attempt>();
 const answers = new Map<number, (answer: Command) => void>();
 const aborts = new Map<number, AbortController>();
 let asked = 0;
+/** The last grant whose call did not read its token. */
+let unread: Grant | undefined;
+
+/** A tool's or a guard's own refusal. */
+class OwnError extends Error {}
 
 function write(line: object): void {
   console.log(JSON.stringify(line));
@@ -33,11 +39,12 @@ async function ask(question: object): Promise<Command> {
 
 function stepOf(c: Command): Step {
   const { task, step, takeover, rank } = c;
-  return { task, step, takeover, rank, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
+  const requires = c.requires ? [{ kind: c.requires, subject: c.requires_subject, span: spanOf(c.requires_in, c.requires_out) }] : [];
+  return { task, step, takeover, rank, requires, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
 }
 
-function spanOf(c: Command) {
-  return c.check_in && c.check_out ? nights(c.check_in, c.check_out) : undefined;
+function spanOf(checkIn?: string, checkOut?: string) {
+  return checkIn && checkOut ? nights(checkIn, checkOut) : undefined;
 }
 
 function effectOf(c: Command): Effect<string> {
@@ -46,10 +53,19 @@ function effectOf(c: Command): Effect<string> {
   aborts.set(id, abort);
   return {
     ...{ provider, request, budget, amount },
-    intent: { kind, subject, span: spanOf(c) },
+    intent: { kind, subject, span: spanOf(c.check_in, c.check_out) },
     ifDiffers: c.if_differs,
     signal: abort.signal,
-    async call({ token, signal, charged }) {
+    before() {
+      if (c.fail === "guard") throw new OwnError();
+    },
+    async call(grant) {
+      if (c.fail === "unread") {
+        unread = grant;
+        throw new OwnError();
+      }
+      const { signal, charged } = grant;
+      const token = grant.readToken();
       const interrupted = () => write({ ask: "interrupted", id });
       signal.addEventListener("abort", interrupted);
       const answer = await ask({ ask: "call", id, token }).finally(() => signal.removeEventListener("abort", interrupted));
@@ -66,6 +82,17 @@ function chore(kind: string) {
     const { outcome, receipt } = await ask({ ask: kind, provider, token, request });
     return { outcome, receipt } as never;
   };
+}
+
+/** The SDK's ready check for the command's kind of provider, or with no kind, a plain function. */
+function checkOf({ kind, provider }: Command): Provider["check"] {
+  const search = async ({ token, request }: Claim) => {
+    const { outcome, receipt } = await ask({ ask: "check", provider, token, request });
+    return outcome === "exists" ? [receipt] : [];
+  };
+  const repeat = async (request: unknown, { token }: { token: string }) => (await ask({ ask: "repeat", provider, token, request })).receipt;
+  if (kind === "fencing") return fencingCheck(async (claim) => (await search(claim))[0] ?? null);
+  return kind === "idempotent" ? idempotentCheck({ keyLifetimeMs: 24 * 3_600_000, repeat, search }) : chore("check");
 }
 
 async function onLedger(c: Command): Promise<object | undefined> {
@@ -91,11 +118,21 @@ async function onLedger(c: Command): Promise<object | undefined> {
     case "serve": {
       const settings = { name: c.provider, lateCallBoundMs: c.late_call_bound_ms, choreTimeoutMs: c.chore_timeout_ms };
       await ledger.setProvider(settings);
-      ledger.serve({ ...settings, check: chore("check"), cancel: chore("cancel") });
+      ledger.serve({ ...settings, check: checkOf(c), cancel: chore("cancel") });
       return;
     }
     case "span":
-      return spanOf(c);
+      return spanOf(c.check_in, c.check_out);
+    case "late_read":
+      try {
+        unread?.readToken();
+        return { sealed: false };
+      } catch (error) {
+        return { sealed: nameOf(error) === "sealed" };
+      }
+    case "settle":
+      await ledger.settle(c, { outcome: c.outcome, receipt: c.receipt, amount: c.amount } as Finding, "rang the desk");
+      return;
     case "block":
       Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, c.ms);
       return;
@@ -135,6 +172,7 @@ async function onAttempt(c: Command): Promise<object | undefined> {
 }
 
 function nameOf(error: unknown): string {
+  if (error instanceof OwnError) return "own";
   if (!(error instanceof LedgerError)) return error instanceof DOMException && error.name === "AbortError" ? "aborted" : "other";
   if (error.parked) return "parked";
   return error.code === "deadline" ? "aborted" : error.code;
@@ -148,7 +186,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   }
   onLedger(command).then(
     (reply) => write({ ...reply, id: command.id }),
-    (error: unknown) => write({ id: command.id, error: nameOf(error), message: String(error) }),
+    (error: unknown) => write({ id: command.id, error: nameOf(error), message: String(error), cancelled: (error as LedgerError).cancelled?.receipt }),
   );
 }
 await ledger.close();
