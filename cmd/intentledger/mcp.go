@@ -76,5 +76,5 @@ func runMCP(ctx context.Context, args []string) error {
 	if *choresOnly {
 		return proxy.Run(ctx, ledger, nil)
 	}
-	return proxy.Run(ctx, ledger, mcpproxy.Stdio{})
+	return proxy.Run(ctx, ledger, new(mcpproxy.Stdio))
 }

@@ -20,6 +20,8 @@ const maxPayload = 1 << 20
 type answer struct {
 	result *mcp.CallToolResult
 	err    error
+	// neverRan is set, along with err, if it is certain that the tool did nothing. It says why.
+	neverRan error
 }
 
 func (a answer) failed() bool { return a.err != nil || a.result.IsError }
@@ -114,6 +116,37 @@ func (ms matchers) validate(m *mistakes, key string) {
 		m.add(one.Text != nil && one.Text.String() == "", key+".text", "is empty")
 		m.add(one.Code != nil && (one.Path != "" || one.Equals != nil), key+".code", "an error with a code has no fields for path or equals")
 	}
+}
+
+// validateNegative is for matchers that conclude that a call did nothing.
+func (ms matchers) validateNegative(m *mistakes, key string) {
+	ms.validate(m, key)
+	for i, one := range ms {
+		anyInternalError := one.Code != nil && *one.Code == jsonrpc.CodeInternalError && one.Text == nil
+		m.add(anyInternalError, fmt.Sprintf("%s[%d].code", key, i), "-32603 is any failure, before or after the tool acted; add a text that proves which")
+	}
+}
+
+// The official TypeScript server gives code -32602 both to bad arguments and to bad output, after
+// the tool has run. Only the message tells them apart. Newer ones put the same text in a tool error.
+var (
+	badInput  = regexp.MustCompile(`(?i)input validation|invalid arguments|validating "arguments"|unknown tool|tool \S+ (not found|disabled)`)
+	badOutput = regexp.MustCompile(`(?i)output validation|output schema|structured content|validating tool output|invalid tools/call result`)
+)
+
+// ranWithBadOutput reports that the tool ran to its end, and its server then withheld the result.
+func (a answer) ranWithBadOutput() bool { return a.failed() && badOutput.MatchString(a.text()) }
+
+// matchNegative is match for an outcome that says that a call did nothing. However wide the
+// matchers are, they cannot make that of a call that has run.
+func (ms matchers) matchNegative(a answer) bool {
+	if a.ranWithBadOutput() {
+		return false
+	}
+	return slices.ContainsFunc(ms, func(m matcher) bool {
+		byCodeAlone := m.Code != nil && *m.Code == jsonrpc.CodeInvalidParams && m.Text == nil
+		return m.match(a) && (!byCodeAlone || badInput.MatchString(a.text()))
+	})
 }
 
 func (ms matchers) match(a answer) bool {

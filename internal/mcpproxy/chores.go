@@ -29,7 +29,7 @@ func (p *Proxy) setProviders(ctx context.Context) (served []client.Provider, err
 		}
 		d := duties{p, conf}
 		if conf.Check != nil {
-			provider.Check = d.check()
+			provider.Check = d.withCharge(d.check())
 		}
 		if conf.Cancel != nil {
 			provider.Cancel = checks.Cancel(d.undo)
@@ -60,6 +60,22 @@ func (d duties) check() checks.Func {
 	default:
 		return checks.Lookup(d.search(k.Absent))
 	}
+}
+
+// withCharge adds the actual amount to what a check finds.
+func (d duties) withCharge(check checks.Func) checks.Func {
+	return func(ctx context.Context, claim *client.Claim) (client.Finding, error) {
+		finding, err := check(ctx, claim)
+		req, _ := journaled(claim) // Another SDK's claim names no tool.
+		if t := d.config.Tools[req.Tool]; t != nil {
+			finding.Amount = d.charged(t, finding.Receipt)
+		}
+		return finding, err
+	}
+}
+
+func (d duties) throttled(a answer) bool {
+	return errors.Is(a.neverRan, errTooManyRequests) || d.Throttled.match(a)
 }
 
 func (d duties) search(miss matchers) checks.Search {
@@ -93,8 +109,8 @@ func (d duties) repeat(ctx context.Context, claim *client.Claim) ([]byte, error)
 	}
 	a := d.send(ctx, req.Tool, t.withToken(req.Arguments, claim.Token), nil)
 	// A decline alone is not enough: unless it is stored, the first call could still succeed.
-	switch barred := d.Check.Barred.match(a); {
-	case d.Throttled.match(a):
+	switch barred := d.Check.Barred.matchNegative(a); {
+	case d.throttled(a):
 		return nil, checks.ErrThrottled
 	case barred && !t.Done.match(a):
 		return nil, checks.ErrBarred
@@ -120,9 +136,9 @@ func (d duties) ask(ctx context.Context, claim *client.Claim, tool string, args 
 	}
 	a := d.send(ctx, tool, filled, nil)
 	switch {
-	case d.Throttled.match(a):
+	case d.throttled(a):
 		return a, false, checks.ErrThrottled
-	case yes.match(a) == no.match(a):
+	case yes.match(a) == no.matchNegative(a):
 		return a, false, unread(tool, a)
 	}
 	return a, yes.match(a), nil

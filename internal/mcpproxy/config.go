@@ -1,6 +1,7 @@
 package mcpproxy
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,6 +44,7 @@ type tool struct {
 	Through  template `json:"through"`
 	Budget   string   `json:"budget"`
 	Amount   template `json:"amount"`
+	Charged  template `json:"charged"`
 	Decimals *uint8   `json:"decimals"`
 	Token    string   `json:"token"`
 	Declined matchers `json:"declined"`
@@ -119,6 +121,7 @@ func (c *Config) validate() error {
 		c.Tools[name].validate(&m, "tools."+name, c)
 		m.add(slices.Contains(c.ReadOnly, name), "read_only", "%q is also under tools", name)
 	}
+	c.validateSteps(&m)
 	for _, name := range sorted(c.Providers) {
 		c.Providers[name].validate(&m, "providers."+name, c)
 	}
@@ -126,6 +129,19 @@ func (c *Config) validate() error {
 	m.add(c.Wait.Duration > time.Hour, "wait", "must be at most 1h")
 	m.add(c.Timeout.Duration > 24*time.Hour, "timeout", "must be at most 24h")
 	return errors.Join(m...)
+}
+
+// validateSteps wants one step for each kind. The drift guard works within a step, so a retry that
+// chose another tool and other dates would book a second time.
+func (c *Config) validateSteps(m *mistakes) {
+	firstOfKind := map[string]string{}
+	for _, name := range sorted(c.Tools) {
+		kind := strings.ToLower(strings.TrimSpace(c.Tools[name].Kind))
+		first := cmp.Or(firstOfKind[kind], name)
+		firstOfKind[kind] = first
+		m.add(c.Tools[name].Step.shape() != c.Tools[first].Step.shape(), "tools."+name+".step",
+			"must be that of tools.%s, which has the same kind, but for which arguments it reads", first)
+	}
 }
 
 func (u *upstreamConfig) validate(m *mistakes) {
@@ -164,8 +180,10 @@ func (t *tool) validate(m *mistakes, key string, c *Config) {
 	m.add(t.From == nil && (t.Until != nil || t.Through != nil), key+".from", "is needed with until or through")
 	m.add(t.Budget != "" && t.Amount == nil, key+".amount", "is needed with budget")
 	m.add(t.Amount != nil && t.Decimals == nil, key+".decimals", "is needed with amount: 2 if 12.50 means 1250 cents, 0 if it is in cents already")
+	m.add(t.Charged != nil && t.Amount == nil, key+".amount", "is needed with charged")
+	m.only(key+".charged", t.Charged, fromResult)
 	m.add(t.Decimals != nil && *t.Decimals > 18, key+".decimals", "must be at most 18")
-	t.Declined.validate(m, key+".declined")
+	t.Declined.validateNegative(m, key+".declined")
 	t.Done.validate(m, key+".done")
 	p := c.Providers[t.Provider]
 	m.add(p == nil, key+".provider", "%q is not under providers", t.Provider)
@@ -187,14 +205,14 @@ func (p *provider) validate(m *mistakes, key string, c *Config) {
 		m.add(!u.Arguments.uses(fromToken) && !u.Arguments.uses(fromResult), key+".arguments", "must name the effect, by {token} or {result.FIELD}")
 		m.add(u.Cancelled == nil, key+".cancelled", "is needed")
 		u.Cancelled.validate(m, key+".cancelled")
-		u.Kept.validate(m, key+".kept")
+		u.Kept.validateNegative(m, key+".kept")
 	}
 }
 
 func (k *check) validate(m *mistakes, key string) {
 	k.Exists.validate(m, key+".exists")
-	k.Absent.validate(m, key+".absent")
-	k.Barred.validate(m, key+".barred")
+	k.Absent.validateNegative(m, key+".absent")
+	k.Barred.validateNegative(m, key+".barred")
 	repeats := k.KeyLifetime.Duration > 0
 	m.add(repeats && k.KeyLifetime.Duration < 10*time.Minute, key+".key_lifetime", "must be at least 10m, since repeats stop 5m or more before its end")
 	if k.Tool == "" {

@@ -57,6 +57,9 @@ func TestMistakesNameTheirKey(t *testing.T) {
 		{`200000`, `"200000"`, "budgets.travel: must be a whole number"},
 		{`"30m"`, `30`, "providers.harbour.late_call_bound: 30 is not a time"},
 		{`, "text": "^sold out"`, ``, "tools.harbour_book.declined[0]: needs text"},
+		{`"error": true, "text": "^sold out"`, `"code": -32603`, "tools.harbour_book.declined[0].code: -32603 is any failure"},
+		{`"provider": "summit"`, `"provider": "summit", "step": "other"`, "tools.summit_reserve.step: must be that of tools.harbour_book"},
+		{`"decimals": 2,`, `"decimals": 2, "charged": "{args.price}",`, "tools.harbour_book.charged: {args.price} is not available"},
 		{`^sold out`, `(`, "tools.harbour_book.declined[0].text: error parsing regexp"},
 		{`["search_hotels"]`, `["harbour_cancel"]`, "providers.harbour.cancel.tool:"},
 		{`["search_hotels"]`, `["harbour_book"]`, `read_only: "harbour_book" is also under tools`},
@@ -113,5 +116,21 @@ func TestARequestIsJournaledInOneSpellingWithEveryDigit(t *testing.T) {
 	}
 	if got, want := string(encode(args)), `{"a":1,"z":{"a":"é","b":9007199254740993}}`; got != want {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestATokenBehindARefIsNotAskedOfTheModel(t *testing.T) {
+	var schema object
+	order := `{"properties":{"key":{},"size":{}},"required":["key","size"]}`
+	text := `{"$defs": {"Order": ` + order + `}, "properties": {"order": {"anyOf": [{"$ref": "#/$defs/Order"}]}, "loop": {"$ref": "#/properties/loop"}}}`
+	if err := parseJSON([]byte(text), &schema); err != nil {
+		t.Fatal(err)
+	}
+	shown := without(without(schema, "order.key"), "loop.key")
+	if got := string(encode(at(shown, "properties.order.anyOf.0"))); got != `{"properties":{"size":{}},"required":["size"]}` {
+		t.Errorf("the order is shown as %s", got)
+	}
+	if got := string(encode(at(shown, "$defs.Order"))); got != order {
+		t.Errorf("the shared definition became %s", got)
 	}
 }

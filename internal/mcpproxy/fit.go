@@ -2,6 +2,7 @@ package mcpproxy
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -54,6 +55,9 @@ func (c *Config) fit(tools map[string]*mcp.Tool) error {
 				takes(key+"."+field, name, ref.path)
 			}
 		}
+		for _, ref := range t.Charged.refs() {
+			m.add(!mayHave(tools[name].OutputSchema, ref.path), key+".charged", "the result of %s has no field %q", name, ref.path)
+		}
 		if t.Token != "" {
 			takes(key+".token", name, t.Token)
 		}
@@ -85,12 +89,39 @@ func mayHave(schema any, path string) bool {
 	return true
 }
 
+// maxSchemaDepth ends the descent into a schema that refers to itself.
+const maxSchemaDepth = 8
+
 // without returns a copy of a schema that neither offers nor requires the property at path.
-func without(schema object, path string) object {
+func without(schema object, path string) object { return withoutIn(schema, schema, path, 0) }
+
+// withoutIn copies what a $ref on the way points to, since other properties may share it.
+func withoutIn(root, schema object, path string, depth int) object {
+	if depth > maxSchemaDepth {
+		return schema
+	}
+	pointer, local := strings.CutPrefix(scalar(schema["$ref"]), "#/")
+	if target, ok := at(root, strings.ReplaceAll(pointer, "/", ".")).(object); local && ok {
+		inlined := maps.Clone(target)
+		maps.Copy(inlined, with(schema, "$ref", nil))
+		return withoutIn(root, inlined, path, depth+1)
+	}
+	for _, keyword := range []string{"allOf", "anyOf", "oneOf"} {
+		branches, _ := schema[keyword].([]any)
+		branches = slices.Clone(branches)
+		for i := range branches {
+			if branch, ok := branches[i].(object); ok {
+				branches[i] = withoutIn(root, branch, path, depth+1)
+			}
+		}
+		if branches != nil {
+			schema = with(schema, keyword, branches)
+		}
+	}
 	name, rest, nested := strings.Cut(path, ".")
 	if nested {
 		if child, ok := at(schema, "properties."+name).(object); ok {
-			return with(schema, "properties."+name, without(child, rest))
+			return with(schema, "properties."+name, withoutIn(root, child, rest, depth))
 		}
 		return schema
 	}

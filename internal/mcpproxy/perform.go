@@ -63,7 +63,11 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 		if err != nil {
 			return nil, err
 		}
-		return c.sendOnce(ctx, token)
+		receipt, err := c.sendOnce(ctx, token)
+		if amount := c.charged(c.tool, receipt); amount != nil {
+			g.Charged(*amount)
+		}
+		return receipt, err
 	}
 	attempt, err := p.ledger.Begin(ctx, c.step)
 	if err != nil {
@@ -137,6 +141,8 @@ func (c *call) sendOnce(ctx context.Context, token string) ([]byte, error) {
 	a := c.send(ctx, c.params.Name, c.tool.withToken(c.args, token), c.params.Meta)
 	c.answer = &a
 	switch {
+	case a.neverRan != nil:
+		return nil, client.Declined(a.neverRan)
 	case c.tool.succeeded(a):
 		return a.receipt(), nil
 	case c.tool.declined(a):
@@ -145,12 +151,29 @@ func (c *call) sendOnce(ctx context.Context, token string) ([]byte, error) {
 	return nil, errUnclear
 }
 
+// charged reads the actual amount from a receipt. Nil leaves the amount that was claimed on record.
+func (p *Proxy) charged(t *tool, receipt []byte) *int64 {
+	if t.Charged == nil || receipt == nil {
+		return nil
+	}
+	var amount int64
+	text, err := t.Charged.fill(scope{fromResult: stored(receipt).document()})
+	if err == nil {
+		amount, err = parseAmount(text, *t.Decimals)
+	}
+	if err != nil {
+		p.log.Warn("the amount charged could not be read, so the budget counts the call's own", "provider", t.Provider, "error", err)
+		return nil
+	}
+	return &amount
+}
+
 func (t *tool) succeeded(a answer) bool {
 	return !a.failed() && !t.Declined.match(a) && (t.Done == nil || t.Done.match(a))
 }
 
 // declined is false for an answer that is also done: the rules contradict each other there.
-func (t *tool) declined(a answer) bool { return t.Declined.match(a) && !t.Done.match(a) }
+func (t *tool) declined(a answer) bool { return t.Declined.matchNegative(a) && !t.Done.match(a) }
 
 // outcome is the upstream's own answer wherever that tells the whole story.
 func (c *call) outcome(ctx context.Context, done client.Performed, err error) (*mcp.CallToolResult, error) {
@@ -166,6 +189,8 @@ func (c *call) outcome(ctx context.Context, done client.Performed, err error) (*
 		return a.result, nil
 	case err == nil:
 		return replay(done.Claim, "The call had no clear answer, but the provider has confirmed that it took effect. Above is the provider's record."), nil
+	case errors.Is(err, client.ErrNotPerformed) && a.neverRan != nil:
+		return notDone("%s, so the call had no effect. Repeat it later, or tell the user.", clip(a.neverRan.Error())), nil
 	case errors.Is(err, client.ErrNotPerformed) && c.tool.declined(*a):
 		return a.result, a.err
 	case errors.Is(err, client.ErrNotPerformed):

@@ -72,7 +72,7 @@ func (p *Proxy) Close() { _ = p.upstream.Close() }
 // Run serves the providers' chores, and the agent unless that is nil. It returns when the
 // agent leaves or ctx ends, once the calls in progress are recorded. It is an error if the
 // upstream goes away, so that whatever started the proxy starts both again.
-func (p *Proxy) Run(ctx context.Context, ledger *client.Client, agent mcp.Transport) error {
+func (p *Proxy) Run(ctx context.Context, ledger *client.Client, agent *Stdio) error {
 	p.ledger = ledger
 	providers, err := p.setProviders(ctx)
 	if err != nil {
@@ -81,7 +81,11 @@ func (p *Proxy) Run(ctx context.Context, ledger *client.Client, agent mcp.Transp
 	serving, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go func() {
-		stop(errors.Join(errors.New("the upstream closed its connection"), withoutURL(p.upstream.Wait())))
+		why := withoutURL(p.upstream.Wait())
+		if agent != nil { // The call that met a 401, say, is still to be told that it had no effect.
+			agent.awaitToolCalls(slack)
+		}
+		stop(errors.Join(errors.New("the upstream closed its connection"), why))
 	}()
 
 	// Chores outlast ctx, since a call in progress may be waiting for its check.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -18,21 +19,40 @@ import (
 
 // Stdio is the agent's transport. It finds a message's end by its newline. The SDK's own
 // transport parses each message twice more, which costs 1.5 ms for every 100 KB.
-type Stdio struct{}
+type Stdio struct {
+	writing sync.Mutex // Held from when an answer is no longer awaited until it has been written.
+	awaited sync.Map   // By id, the methods of the calls that are neither answered nor cancelled.
+}
+
+// awaitToolCalls returns once the agent has had an answer to each of its tool calls, or after limit.
+func (s *Stdio) awaitToolCalls(limit time.Duration) {
+	deadline := time.Now().Add(limit)
+	for s.owesToolCall() && time.Now().Before(deadline) {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (s *Stdio) owesToolCall() (owes bool) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.awaited.Range(func(_, method any) bool {
+		owes = method == "tools/call"
+		return !owes
+	})
+	return owes
+}
 
 type stdioConn struct {
+	*Stdio
 	lines  chan []byte
 	err    error // Set before lines is closed.
 	closed chan struct{}
 	close  func()
-
-	writing sync.Mutex
-	awaited sync.Map // The ids of the calls that are neither answered nor cancelled.
 }
 
 // Connect implements mcp.Transport.
-func (Stdio) Connect(context.Context) (mcp.Connection, error) {
-	c := &stdioConn{lines: make(chan []byte), closed: make(chan struct{})}
+func (s *Stdio) Connect(context.Context) (mcp.Connection, error) {
+	c := &stdioConn{Stdio: s, lines: make(chan []byte), closed: make(chan struct{})}
 	c.close = sync.OnceFunc(func() { close(c.closed) })
 	go func() { // A read of standard input cannot be interrupted, so this may outlive Close.
 		defer close(c.lines)
@@ -47,27 +67,37 @@ func (Stdio) Connect(context.Context) (mcp.Connection, error) {
 	return c, nil
 }
 
+// Read answers a line that is no message with an error, and goes on. Failing would end the session,
+// and the agent would never hear how its other calls ended.
 func (c *stdioConn) Read(ctx context.Context) (jsonrpc.Message, error) {
-	select {
-	case line, ok := <-c.lines:
-		if !ok {
-			return nil, c.err
+	for {
+		select {
+		case line, ok := <-c.lines:
+			if !ok {
+				return nil, c.err
+			}
+			msg, err := c.decode(line)
+			if err == nil {
+				return msg, nil
+			}
+			if err := c.refuse(line, err); err != nil {
+				return nil, err
+			}
+		case <-c.closed:
+			return nil, io.EOF
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
-		return c.decode(line)
-	case <-c.closed:
-		return nil, io.EOF
-	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
 }
 
 func (c *stdioConn) decode(line []byte) (jsonrpc.Message, error) {
 	if line[0] == '[' {
-		return nil, errors.New("the agent sent a JSON-RPC batch, which is not supported")
+		return nil, errors.New("JSON-RPC batches are not supported, and none of this one was run")
 	}
 	msg, err := jsonrpc.DecodeMessage(line)
 	if req, ok := msg.(*jsonrpc.Request); ok && req.IsCall() {
-		c.awaited.Store(req.ID, true)
+		c.awaited.Store(req.ID, req.Method)
 		setArgumentsAside(req)
 	} else if ok && req.Method == "notifications/cancelled" {
 		var params mcp.CancelledParams
@@ -98,18 +128,31 @@ func restoreArguments(params *mcp.CallToolParamsRaw, extra *mcp.RequestExtra) {
 }
 
 func (c *stdioConn) Write(_ context.Context, msg jsonrpc.Message) error {
-	if res, ok := msg.(*jsonrpc.Response); ok {
-		if _, awaited := c.awaited.LoadAndDelete(res.ID); !awaited {
-			return nil // MCP forbids an answer to a cancelled call.
-		}
-	}
 	data, err := jsonrpc.EncodeMessage(msg)
 	if err != nil {
 		return err
 	}
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	if res, ok := msg.(*jsonrpc.Response); ok {
+		if _, awaited := c.awaited.LoadAndDelete(res.ID); !awaited {
+			return nil // MCP forbids an answer to a cancelled call.
+		}
+	}
 	_, err = os.Stdout.Write(append(data, '\n'))
+	return err
+}
+
+// refuse answers a line that is no message.
+func (c *stdioConn) refuse(line []byte, why error) error {
+	code := jsonrpc.CodeInvalidRequest
+	if !json.Valid(line) {
+		code = jsonrpc.CodeParseError
+	}
+	data := encode(object{"jsonrpc": "2.0", "id": nil, "error": object{"code": code, "message": clip(why.Error())}})
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	_, err := os.Stdout.Write(append(data, '\n'))
 	return err
 }
 

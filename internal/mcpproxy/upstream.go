@@ -11,12 +11,14 @@ import (
 	"strings"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"intentledger/client/sendonce"
 )
 
 func (u *upstreamConfig) transport() mcp.Transport {
 	if u.URL != nil {
 		return &mcp.StreamableClientTransport{Endpoint: u.URL.String(), HTTPClient: &http.Client{
-			Transport: headers(u.Headers),
+			Transport: httpTransport{headers: u.Headers, once: sendonce.NewTransport(nil)},
 			// A redirect would send the call again, and the headers to another host.
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}}
@@ -31,26 +33,28 @@ func (u *upstreamConfig) transport() mcp.Transport {
 	return &mcp.CommandTransport{Command: cmd}
 }
 
-// headers adds itself to each request.
-type headers map[string]template
-
-func (h headers) RoundTrip(req *http.Request) (*http.Response, error) {
-	req = req.Clone(req.Context())
-	for name, value := range h {
-		req.Header.Set(name, value.String())
-	}
-	return http.DefaultTransport.RoundTrip(req)
-}
+var errNeedsInput = errors.New("the tool asked for more input, which this proxy cannot pass on")
 
 // send calls an upstream tool once.
 func (p *Proxy) send(ctx context.Context, name string, args any, meta mcp.Meta) answer {
 	ctx, cancel := context.WithTimeout(ctx, p.config.Timeout.Duration)
 	defer cancel()
+	ctx, delivery := withDelivery(ctx)
 	result, err := p.upstream.CallTool(ctx, &mcp.CallToolParams{Meta: forwardable(meta), Name: name, Arguments: args})
-	if err == nil && result.NeedsInput() {
-		err = errors.New("the tool asked for more input, which this proxy cannot pass on")
+	a := answer{result: result, err: withoutURL(err)}
+	switch wire := upstreamError(err); {
+	case err == nil && result.NeedsInput():
+		a.err = errNeedsInput
+		// With no state to carry over, the protocol has the tool start afresh, so it has done nothing yet.
+		if result.RequestState == "" {
+			a.neverRan = errNeedsInput
+		}
+	case wire != nil && wire.Code == mcp.CodeURLElicitationRequired:
+		a.neverRan = errNeedsInput
+	case err != nil:
+		a.neverRan = delivery.neverRan()
 	}
-	return answer{result, withoutURL(err)}
+	return a
 }
 
 // withoutURL keeps the upstream's address, which may hold a key, from models and logs.

@@ -47,6 +47,20 @@ func TestProxy(t *testing.T) {
 		"bad arguments claim nothing":                   badArguments,
 		"only declared tools are offered":               onlyDeclaredTools,
 		"resources and prompts pass":                    passThrough,
+		"a refused connection leaves no doubt":          refusedConnection,
+		"a 429 leaves no doubt":                         turnedAwayWith(429),
+		"a 401 leaves no doubt":                         turnedAwayWith(401),
+		"an expired session leaves no doubt":            turnedAwayWith(404),
+		"a 502 is checked":                              gatewayError,
+		"-32602 for bad input is a decline":             badInput,
+		"-32602 for bad output is not":                  badOutput(`"error": {"code": -32602, "message": "Invalid structured content for tool harbour_book"}`),
+		"nor is -32602 with no reason":                  badOutput(`"error": {"code": -32602, "message": "Invalid params"}`),
+		"nor bad output as a tool error":                badOutput(`"result": {"isError": true, "content": [{"type": "text", "text": "MCP error -32602: Output validation error"}]}`),
+		"a question with no state leaves no doubt":      asksForInput,
+		"a question with state is checked":              asksForInputMidway,
+		"a stored server error is searched past":        storedServerError,
+		"the budget counts what was charged":            chargedAmount,
+		"a bad line does not end the session":           badLines,
 		"notifications pass":                            notifications,
 		"a fencing check bars the token":                fencing,
 		"chores run with no agent":                      choresOnly,
@@ -91,6 +105,7 @@ func oneMoreBooking(w *world) {
 
 func stepForEachGuest(w *world) {
 	w.set("tools.harbour_book.step", `"lodging/{args.guest}"`)
+	w.set("tools.summit_reserve.step", `"lodging/{args.traveller}"`)
 	a := w.start()
 	a.expect(harbour("Ann's"), `ok`)
 	a.expect(harbour("Bo's", object{"guest": "bo"}), `ok`)
@@ -267,8 +282,11 @@ func pausedProxy(w *world) {
 }
 
 func parallelCalls(w *world) {
+	first := w.start()
+	// The second proxy's calls race with the first's, in place of waiting for their turn at its step.
+	w.set("tools.harbour_book.step", `"another"`)
 	w.set("tools.summit_reserve.step", `"another"`)
-	agents, answers := []*agent{w.start(), w.start()}, make([]string, 24)
+	agents, answers := []*agent{first, w.start()}, make([]string, 24)
 	var calls sync.WaitGroup
 	for i := range answers {
 		book := []func(string, ...object) *mcp.CallToolParams{harbour, summit}[i/2%2]
