@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -53,6 +54,9 @@ func runProviderSet(ctx context.Context, args []string) error {
 		if text != "none" {
 			bound = new(uint32)
 			*bound, err = parseMillis(text)
+		}
+		if err == nil && bound != nil && *bound == 0 {
+			return errors.New("a bound of 0 would free a slot on the first ABSENT: give a real one, or none")
 		}
 		edits = append(edits, func(s *v1.SetProviderRequest) { s.LateCallBoundMs = bound })
 		return err

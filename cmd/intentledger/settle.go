@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -8,7 +9,6 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/apiclient"
-	"intentledger/internal/ledger"
 )
 
 const settleHelp = `Usage: intentledger settle TASK TOKEN --outcome OUTCOME --note TEXT [--json]
@@ -26,14 +26,7 @@ Examples:
   intentledger settle trip-9 7KSH32G7V4TH57TC4R2R --outcome exists --receipt H-1234 --note 'the front desk confirms it'
   intentledger settle trip-9 7KSH32G7V4TH57TC4R2R --outcome cancelled --amount 2500 --note 'refunded, less a fee'`
 
-// handOutcomes lists for each outcome the states that agree with it. A closed task moves a
-// FOUND claim on at once.
-var handOutcomes = map[string][]string{
-	"EXISTS":    {"FOUND", "COMMITTED", "CANCELLING", "STRAY"},
-	"BARRED":    {"VOID"},
-	"CANCELLED": {"COMPENSATED"},
-	"KEPT":      {"FOUND", "COMMITTED", "DUPLICATE"},
-}
+var handOutcomes = []string{"EXISTS", "BARRED", "CANCELLED", "KEPT"}
 
 func runSettle(ctx context.Context, args []string) error {
 	f := newFlags("settle", settleHelp)
@@ -52,7 +45,7 @@ func runSettle(ctx context.Context, args []string) error {
 		return f.mistake("name a task and a token")
 	}
 	stated := strings.ToUpper(*outcome)
-	if handOutcomes[stated] == nil {
+	if !slices.Contains(handOutcomes, stated) {
 		return f.mistake("--outcome must be exists, barred, cancelled or kept")
 	}
 	finding.Task, finding.Token, finding.Receipt = operands[0], operands[1], []byte(*receipt)
@@ -64,7 +57,7 @@ func runSettle(ctx context.Context, args []string) error {
 		finding.Amount = amount
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
-		before, err := client.Ledger.GetTask(ctx, &v1.GetTaskRequest{Task: finding.Task})
+		before, err := lastEventID(ctx, client, finding.Task)
 		if err != nil {
 			return err
 		}
@@ -73,8 +66,12 @@ func runSettle(ctx context.Context, args []string) error {
 			return err
 		}
 		c := settled.Claims[0]
-		if !slices.Contains(handOutcomes[stated], stateWord(c)) || !mayHaveMoved(before.Open, c, finding.Outcome) {
-			return fmt.Errorf("%s is %s, which %s does not change; the note was not recorded", c.Token, stateWord(c), stated)
+		recorded, err := isRecorded(ctx, client, finding, before)
+		if err != nil {
+			return fmt.Errorf("%s is %s, but it could not be confirmed that this finding was recorded: %w", c.Token, stateWord(c), err)
+		}
+		if !recorded {
+			return fmt.Errorf("%s is %s, which %s does not change; the note was not recorded, nor any receipt or amount", c.Token, stateWord(c), stated)
 		}
 		if *asJSON {
 			return printJSON(c)
@@ -85,11 +82,36 @@ func runSettle(ctx context.Context, args []string) error {
 	})
 }
 
-// mayHaveMoved compares a claim with the task's open claims before the finding. One that was not
-// open can only have been VOID, and then become STRAY or stopped being watched.
-func mayHaveMoved(open []*v1.Claim, c *v1.Claim, outcome v1.Outcome) bool {
-	if i := slices.IndexFunc(open, func(o *v1.Claim) bool { return o.Token == c.Token }); i >= 0 {
-		return open[i].State != c.State
+// lastEventID returns 0 for a task with no history.
+func lastEventID(ctx context.Context, client *apiclient.Client, task string) (uint64, error) {
+	page, err := client.Review.GetHistory(ctx, &v1.GetHistoryRequest{Task: task, NewestFirst: true, Limit: 1})
+	if len(page.GetEvents()) == 0 {
+		return 0, err
 	}
-	return len(open) == ledger.MaxListedClaims || c.State == v1.ClaimState_CLAIM_STATE_STRAY || outcome == v1.Outcome_OUTCOME_BARRED
+	return page.Events[0].Id, nil
+}
+
+// isRecorded looks for a finding in the history after an event. The ledger ignores one that comes
+// too late, and someone else's may have left the claim in the very state that this one asks for.
+func isRecorded(ctx context.Context, client *apiclient.Client, f *v1.Finding, after uint64) (bool, error) {
+	isOurs := func(e *v1.Event) bool {
+		amount := e.Fee
+		if f.Outcome == v1.Outcome_OUTCOME_EXISTS {
+			amount = e.GetClaim().GetAmount()
+		}
+		sameAmount := f.Amount == nil || *f.Amount == amount
+		sameWords := e.Manual && e.Note == f.Note && bytes.Equal(e.Payload, f.Receipt)
+		return e.GetClaim().GetToken() == f.Token && e.Outcome == f.Outcome && sameWords && sameAmount
+	}
+	for {
+		page, err := client.Review.GetHistory(ctx, &v1.GetHistoryRequest{Task: f.Task, Cursor: after})
+		if err != nil {
+			return false, err
+		}
+		found := slices.ContainsFunc(page.Events, isOurs)
+		if found || page.NextCursor == 0 {
+			return found, nil
+		}
+		after = page.NextCursor
+	}
 }
