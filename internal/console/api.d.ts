@@ -12,6 +12,7 @@ type Claim = {
   state: string;
   provider: string;
   request?: string;
+  receipt?: string;
   budget?: string;
   amount?: string;
 };
@@ -26,9 +27,14 @@ type TaskEvent = {
   claim?: Claim;
   payload?: string;
   leaseMs?: number;
+  outcome?: string;
+  fee?: string;
   manual?: boolean;
+  actor?: string;
+  note?: string;
   text: string;
 };
+type Finding = { task: string; token: string; outcome: string; manual: true; note: string; receipt?: string; amount?: string };
 type Closure = {
   cancel?: boolean;
   closedAtMs: string;
@@ -37,6 +43,7 @@ type Closure = {
   settled?: boolean;
   waiting?: string;
   effectsLeft?: string;
+  kept?: string;
   shrunkAtMs?: string;
 };
 type TaskSummary = { known?: boolean; createdAtMs?: string; liveAttempts?: string; claims?: string; effects?: string; closure?: Closure };
@@ -45,9 +52,10 @@ type Provider = { name: string; lateCallBoundMs?: number };
 type ProviderStatus = { namespace: string; name: string; queued?: string; batchesOut?: string; limit?: string };
 type NodeStatus = { member: { id?: string; name: string; rack?: string; addr: string; draining?: boolean; lost?: boolean }; up?: boolean };
 type ReplicaStatus = { node: string; role: string; term?: string; lastIndex?: string; appliedIndex?: string; waitsFor?: string; liveAttempts?: string };
-type PartitionStatus = { partition?: number; serving?: boolean; leader?: string; replicas: ReplicaStatus[]; movingTo?: string[] };
+type PartitionStatus = { partition?: number; serving?: boolean; hold?: string; leader?: string; replicas: ReplicaStatus[]; movingTo?: string[] };
 type ClusterStatus = {
   cluster?: string;
+  serving?: boolean;
   nodes?: NodeStatus[];
   partitions?: PartitionStatus[];
   directory?: PartitionStatus;
@@ -56,6 +64,7 @@ type ClusterStatus = {
 };
 
 type Responses = {
+  "Admin/ListKeys": { keys?: { namespace: string }[] };
   "Admin/Status": ClusterStatus;
   "Ledger/GetTask": { budgets?: Budget[]; open?: Claim[] };
   "Ledger/Settle": { claims: [Claim] };

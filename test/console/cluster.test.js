@@ -44,6 +44,22 @@ test("in a large cluster the worst comes first", async (t) => {
   await page.getByRole("heading", { name: "Partition 29 moving Moving to n36, n31, n32" }).waitFor();
 });
 
+test("a page in use is refreshed all the same, and stays as its user left it", async (t) => {
+  const page = await open(t, "");
+  const status = largeStatus();
+  await page.route("**/*Admin/Status", (route) => route.fulfill({ json: status }));
+  await page.getByRole("link", { name: "Cluster" }).click();
+  await page.getByLabel("Partition", { exact: true }).fill("29");
+  await page.locator("summary").click();
+  Object.assign(status.partitions[99] ?? {}, { serving: false });
+  Object.assign(status.partitions[100] ?? {}, { hold: "HOLD_STATE_HELD" });
+  await sees(page, "1,197 of 1,200");
+  await sees(page, "No claim is granted in 1 partition");
+  assert.equal(await page.locator("details[open] > summary:focus").count(), 1);
+  assert.equal(await page.getByLabel("Partition", { exact: true }).inputValue(), "29");
+  await shoot(page, "in-use");
+});
+
 test("partitions that cannot answer are named, and the queue is not called empty", async (t) => {
   await new Caller().park("trip-1", "hotels");
   const [own, ...others] = cluster.pids;

@@ -54,10 +54,18 @@ test("a reader and an agent see no way to settle, and nothing once revoked", asy
 test("another namespace sees nothing", async (t) => {
   const page = await open(t, "");
   await signIn(page, await newKey("neighbour", "ROLE_OPERATOR", "billing"));
-  await sees(page, "Nothing waits");
+  await sees(page, "Nothing waits in billing");
   await page.getByRole("link", { name: "Providers" }).click();
   await sees(page, "No provider is set");
   assert.equal(await page.getByText("hotels").count(), 0);
+});
+
+test("an operator of * is told that claims may wait in other namespaces", async (t) => {
+  const page = await open(t, "");
+  await signIn(page, root.key);
+  await sees(page, "Claims may wait in billing, travel.");
+  assert.equal(await page.getByText("Nothing waits").count(), 0);
+  await shoot(page, "all-namespaces");
 });
 
 test("an operator settles under the key's name", async (t) => {

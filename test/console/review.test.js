@@ -81,6 +81,76 @@ test("a settling that fails keeps its note, and one that comes too late says so"
   assert.equal(await page.getByRole("button", { name: "Settle…" }).count(), 0, "no outcome moves a FOUND claim");
 });
 
+test("the second of two operators who settle alike is told that the first one's word stands", async (t) => {
+  const { token } = await api.park("trip-6", "boats", { amount: 30000 });
+  const page = await open(t, "#/queue?provider=boats");
+  await page.getByRole("button", { name: "Settle…" }).click();
+  await page.getByLabel("It happened").check();
+  await page.getByLabel("Receipt").fill("HB-2");
+  await page.getByLabel("Actual amount").fill("33900");
+  await page.getByLabel("Note").fill("by phone");
+  await api.call("Ledger/Settle", { findings: [{ task: "trip-6", token, outcome: "OUTCOME_EXISTS", receipt: bytes("HB-1"), note: "by phone", manual: true }] });
+  await page.getByRole("button", { name: "Settle as EXISTS" }).click();
+  await sees(page, /Not settled as EXISTS.*were not recorded.*On record: amount 30,000, receipt HB-1/);
+  assert.equal(await page.locator(".notice.good").count(), 0);
+  await shoot(page, "second-operator");
+});
+
+test("a settling whose answer was lost is confirmed when it is sent again", async (t) => {
+  await api.park("trip-7", "trams");
+  const page = await open(t, taskHash("trip-7"));
+  await page.getByRole("button", { name: "Settle…" }).click();
+  await page.getByLabel("It happened").check();
+  await page.getByLabel("Note").fill("by phone");
+  await page.route("**/*Ledger/Settle", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await page.getByRole("button", { name: "Settle as EXISTS" }).click();
+  await sees(page, "The ledger did not confirm this");
+  await page.getByRole("button", { name: "Settle as EXISTS" }).click();
+  await page.locator(".notice.good", { hasText: "is now FOUND" }).waitFor();
+});
+
+test("a mistyped provider is not an empty queue", async (t) => {
+  await api.park("trip-8", "gondolas");
+  const page = await open(t, "#/queue?provider=gondola");
+  await sees(page, "There is no such provider");
+  assert.equal(await page.getByText(/Nothing waits|0 claims waiting/).count(), 0);
+  await shoot(page, "mistyped");
+});
+
+test("a queue that was empty shows a new claim unasked", async (t) => {
+  await api.call("Ledger/SetProvider", { name: "barges" });
+  const page = await open(t, "#/queue?provider=barges");
+  await sees(page, "No claim matches");
+  await api.park("trip-9", "barges");
+  await page.getByRole("link", { name: "trip-9" }).waitFor();
+});
+
+test("a task shows what was charged, and a cancelled booking is not green", async (t) => {
+  const task = "trip-10";
+  await api.call("Ledger/SetProvider", { name: "inns" });
+  await api.call("Ledger/SetTask", { task, budgets: { travel: 32000 } });
+  const attempt = await api.begin(task, "hotel");
+  const token = await api.claim(attempt, "inns", { budget: "travel", amount: 30000 });
+  await api.call("Ledger/Commit", { attempt, token, amount: 33900 });
+  const page = await open(t, taskHash(task));
+  await sees(page, "amount on record 33,900");
+  assert.deepEqual([await page.locator(".badge.good").count(), await page.locator(".tiles .bad").count()], [1, 1]);
+
+  await assert.rejects(api.call("Ledger/Resolve", { attempt, token, resolution: "RESOLUTION_CANCEL" }), /UNRESOLVED/);
+  await api.work("inns", "OUTCOME_CANCELLED", { amount: 2500 });
+  await page.keyboard.press("r");
+  await sees(page, "with a fee of 2500");
+  await sees(page, "was COMMITTED");
+  assert.equal(await page.locator(".badge.good").count(), 0);
+  await shoot(page, "cancelled");
+
+  await Promise.all(Array.from({ length: 100 }, (_, i) => api.call("Ledger/Decide", { attempt, decision: { key: `k${i}` } })));
+  const cancel = (await api.call("Review/GetHistory", { task })).events.find((/** @type {any} */ e) => e.cause === "CAUSE_CANCEL");
+  const earlier = await open(t, taskHash(task, { before: cancel.id }));
+  await sees(earlier, "was COMMITTED");
+  assert.equal(await earlier.locator(".badge.good").count(), 0, "the cancellation is on a later page");
+});
+
 test("a trip's attempts stand side by side", async (t) => {
   const task = "trip-lisbon-4821";
   for (const name of ["staybook", "carhire"]) await api.call("Ledger/SetProvider", { name });

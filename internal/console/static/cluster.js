@@ -3,7 +3,7 @@
 
 import { call } from "./api.js";
 import { badge, commas, empty, field, form, h, href, line, link, muted, name, notice, table, tiles, visible } from "./dom.js";
-import { count, partitionLink } from "./words.js";
+import { count, counted, partitionLink } from "./words.js";
 
 const shownTroubles = 6;
 
@@ -11,6 +11,8 @@ const shownTroubles = 6;
  * @type {{tone: "bad" | "warn" | "info", text: string, holds: (p: PartitionStatus) => boolean}[]} */
 const troubles = [
   { tone: "bad", text: "cannot serve", holds: (p) => !p.serving },
+  { tone: "bad", text: "being restored", holds: (p) => p.hold === "HOLD_STATE_RESTORING" },
+  { tone: "bad", text: "held after a restore", holds: (p) => p.hold === "HOLD_STATE_HELD" },
   { tone: "warn", text: "a replica is missing or waits", holds: (p) => p.replicas.some((r) => r.role === "unreachable" || (r.waitsFor && !p.movingTo)) },
   { tone: "info", text: "moving", holds: (p) => p.movingTo !== undefined },
 ];
@@ -36,7 +38,8 @@ export async function clusterPage({ params }) {
   const replicas = groups.flatMap((p) => p.replicas);
   const troubled = troubles.flatMap((t) => groups.filter((p) => condition(p) === t));
   const up = nodes.filter((n) => n.up).length;
-  const serving = partitions.filter((p) => p.serving).length;
+  const serving = partitions.filter((p) => p.serving && !p.hold).length;
+  const held = partitions.filter((p) => p.hold).length;
   const node = byId.get(params.get("node") ?? "");
   const partition = groups.find((p) => String(p.partition ?? 0) === params.get("partition"));
   const rest = troubled.slice(shownTroubles);
@@ -50,6 +53,8 @@ export async function clusterPage({ params }) {
       ["Live attempts", count(replicas.reduce((sum, r) => sum + Number(r.liveAttempts ?? 0), 0))],
     ]),
     notices,
+    held > 0 && notice("bad", `No claim is granted in ${counted(held, "partition")}, which may have forgotten effects that exist. `,
+      "Import those, then run ", h("code", {}, "intentledger release-hold"), "."),
     node && [
       h("h2", {}, "Node ", name(node.member.name), " ", nodeBadge(node) || badge("good", "up"), " ", muted(node.member.addr)),
       partitionTable(groups.filter((p) => p.replicas.some((r) => r.node === node.member.id)), nodeLink),

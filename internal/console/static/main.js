@@ -6,17 +6,15 @@ import { clusterPage } from "./cluster.js";
 import { empty, field, form, h, href, link, muted, name, nodes, notice, visible } from "./dom.js";
 import { providersPage } from "./providers.js";
 import { queuePage } from "./queue.js";
+import { redraw } from "./redraw.js";
 import { taskPage } from "./task.js";
 
-/**
- * Pages with a Settle button are not live: no row may move under the pointer.
- * @type {Map<string, {title: string, draw: (context: Context) => Promise<Child>, live?: boolean}>}
- */
+/** @type {Map<string, {title: string, draw: (context: Context) => Promise<Child>}>} */
 const pages = new Map([
   ["queue", { title: "Review queue", draw: queuePage }],
   ["task", { title: "Task", draw: taskPage }],
-  ["providers", { title: "Providers", draw: providersPage, live: true }],
-  ["cluster", { title: "Cluster", draw: clusterPage, live: true }],
+  ["providers", { title: "Providers", draw: providersPage }],
+  ["cluster", { title: "Cluster", draw: clusterPage }],
 ]);
 const liveEveryMs = 5000;
 
@@ -62,8 +60,9 @@ async function draw(unasked) {
   const { id, page, params } = address();
   document.title = `${visible(params.get("name") ?? page?.title ?? "Not found")} · intentledger`;
   for (const a of document.querySelectorAll("header nav a")) a.ariaCurrent = a.getAttribute("href") === href(id) ? "page" : null;
-  part("who").replaceChildren(...nodes(identity()));
-  main.replaceChildren(...nodes(result));
+  redraw(part("who"), nodes(identity()));
+  if (unasked) redraw(main, nodes(result));
+  else main.replaceChildren(...nodes(result));
   main.ariaBusy = "false";
   if (!unasked && document.activeElement !== search) (document.getElementById("key") ?? main).focus({ preventScroll: true });
 }
@@ -124,9 +123,17 @@ addEventListener("keydown", (event) => {
   }
 });
 
-setInterval(() => {
-  const inUse = main.querySelector(":focus, details[open]") !== null || getSelection()?.type === "Range";
-  if (who && address().page?.live && main.ariaBusy === "false" && !document.hidden && !inUse) void draw(true);
-}, liveEveryMs);
+/** The queue with claims in it, and a task, stay as they are: no Settle button may move under the pointer. */
+function isLive() {
+  const { id } = address();
+  return id === "cluster" || id === "providers" || (id === "queue" && !main.querySelector(".queue"));
+}
+
+function refreshIfLive() {
+  if (who && isLive() && main.ariaBusy === "false" && !document.hidden) void draw(true);
+}
+
+setInterval(refreshIfLive, liveEveryMs);
+document.addEventListener("visibilitychange", refreshIfLive);
 
 void draw();

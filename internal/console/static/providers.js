@@ -22,9 +22,9 @@ export async function providersPage({ params, who }) {
     const oldest = waiting.claims?.[0];
     return [
       link(href("queue", { provider: provider.name }), name(provider.name)),
-      waiting.total ? h("strong", {}, count(waiting.total)) : muted(0),
+      waiting.total ? h("strong", {}, count(waiting.total)) : muted(waiting.unreached ? "unknown" : 0),
       oldest ? [h("strong", {}, duration(oldest.ageMs)), " ", muted(oldest.why)] : muted("–"),
-      ...chores(own.get(provider.name)),
+      ...chores(own.get(provider.name), status.serving),
       provider.lateCallBoundMs === undefined ? muted("none") : duration(provider.lateCallBoundMs),
     ];
   });
@@ -42,5 +42,8 @@ export async function providersPage({ params, who }) {
   ];
 }
 
-/** @param {ProviderStatus | undefined} queue */
-const chores = (queue) => (queue ? [count(queue.queued), [count(queue.batchesOut), muted(` of ${count(queue.limit)}`)]] : [muted(0), muted(0)]);
+/** A provider with no queue has no chores only if every partition serves. @param {ProviderStatus | undefined} queue @param {boolean} [serving] */
+function chores(queue, serving) {
+  if (queue) return [count(queue.queued), [count(queue.batchesOut), muted(` of ${count(queue.limit)}`)]];
+  return [muted(serving ? 0 : "unknown"), muted(serving ? 0 : "unknown")];
+}

@@ -6,6 +6,7 @@ import { settleButton } from "./settle.js";
 import { count, counted, duration, effect, stateBadge, timelineOf, token, unreached } from "./words.js";
 
 const pageSize = 50;
+const namedNamespaces = 10;
 const ages = new Map([["", "any time"], ["10000", "10 seconds"], ["60000", "a minute"], ["3600000", "an hour"], ["86400000", "a day"]]);
 
 /** @param {Context} context */
@@ -13,23 +14,54 @@ export async function queuePage(context) {
   const { params, who } = context;
   const filter = { provider: params.get("provider") ?? "", age: params.get("age") ?? "" };
   const cursor = params.get("cursor") ?? "";
-  const page = await call("Review/ListWaiting", { provider: filter.provider, minAgeMs: filter.age || 0, cursor, limit: pageSize });
-  const claims = page.claims ?? [];
-  const rows = claims.map((waiting) => row(waiting, context));
+  const [page, unseen, unknownProvider] = await Promise.all([
+    call("Review/ListWaiting", { provider: filter.provider, minAgeMs: filter.age || 0, cursor, limit: pageSize }),
+    unseenNamespaces(who),
+    filter.provider !== "" && isUnknown(filter.provider),
+  ]);
+  if (unknownProvider) {
+    return [filters(filter, ""), empty("There is no such provider", `The namespace ${who.namespace} has none named `, name(filter.provider),
+      ". Names must match exactly. ", link(href("queue"), "Show all waiting claims."))];
+  }
+  const rows = (page.claims ?? []).map((waiting) => row(waiting, context));
+  const where = page.unreached ? " in the partitions that answered." : `${who.keyless ? "" : ` in ${who.namespace}`}. Most leave by themselves within seconds.`;
   return [
-    filters(filter, `${counted(page.total, "claim")} waiting${page.unreached ? " in the partitions that answered." : ". Most leave by themselves within seconds."}`),
+    filters(filter, `${counted(page.total, "claim")} waiting${where}`),
     unreached(page.unreached ?? []),
+    unseen && notice("warn", h("strong", {}, `This key shows only the namespace ${who.namespace}. `), `Claims may wait in ${unseen}. Sign in with a key of each to see them.`),
     rows.length > 0 && who.role !== "operator" && notice("info", `This key has the ${who.role} role. Settling by hand needs an operator's.`),
     rows.length > 0 && h("div", { className: "queue" }, table(["Waiting", "Claim", "Why it waits", "What would free it", ""], rows)),
-    rows.length === 0 && !page.unreached && nothing(page.total, filter.provider),
+    rows.length === 0 && !page.unreached && nothing(page.total, filter.provider, who, unseen !== ""),
     pager(cursor && link(href("queue", filter), "← Longest waiting"), page.nextCursor && link(href("queue", { ...filter, cursor: page.nextCursor }), "Next page →")),
   ];
 }
 
-/** @param {string | undefined} total @param {string} provider */
-function nothing(total, provider) {
+/** @param {string} provider */
+async function isUnknown(provider) {
+  const { providers = [] } = await call("Review/ListProviders");
+  return !providers.some((p) => p.name === provider);
+}
+
+/**
+ * An operator of * answers for the whole cluster, but reads only the namespace default. The keys that
+ * it can list name the others. Any other key lists none but its own namespace's.
+ * @param {Identity} who @returns {Promise<string>} Their names in words, or "" if there are none.
+ */
+async function unseenNamespaces(who) {
+  if (who.keyless || who.role !== "operator" || who.namespace !== "default") return "";
+  const listed = await call("Admin/ListKeys").catch(() => undefined);
+  if (!listed) return "other namespaces, which could not be listed";
+  const others = [...new Set(listed.keys?.map((key) => key.namespace))].filter((other) => other !== "*" && other !== who.namespace).sort();
+  const rest = others.splice(namedNamespaces);
+  return others.join(", ") + (rest.length > 0 ? ` and ${count(rest.length)} more` : "");
+}
+
+/** @param {string | undefined} total @param {string} provider @param {Identity} who @param {boolean} partial */
+function nothing(total, provider, who, partial) {
   if (total) return empty("No claim matches", `${count(total)} wait, but for less long, or on an earlier page.`);
-  return empty("Nothing waits", "No claim ", provider && ["at ", name(provider), " "], "is unresolved or a duplicate. Every partition answered.");
+  if (provider) return empty("No claim matches", "None at ", name(provider), " is unresolved or a duplicate. ", link(href("queue"), "Show all providers."));
+  if (partial) return empty(`No claim of ${who.namespace} waits`, "Other namespaces are not shown.");
+  return empty(who.keyless ? "Nothing waits" : `Nothing waits in ${who.namespace}`, "No claim is unresolved or a duplicate. Every partition answered.");
 }
 
 /** @param {{provider: string, age: string}} filter @param {string} total */

@@ -2,36 +2,36 @@
 
 import { call } from "./api.js";
 import { field, form, h, line, link, muted, name, nodes, notice } from "./dom.js";
-import { effect, payload, stateBadge, stateMeaning, stateOf, timelineOf, token } from "./words.js";
+import { count, effect, payload, stateBadge, stateMeaning, stateOf, timelineOf, token } from "./words.js";
 
 /**
- * `from` has the states that an outcome moves, and `agrees` those in which it holds afterwards.
- * @typedef {{outcome: string, from: string[], agrees: string[], title: string, means: string, risk: string, amount?: string}} Choice
+ * `from` has the states that an outcome moves.
+ * @typedef {{outcome: string, from: string[], title: string, means: string, risk: string, amount?: string}} Choice
  * @type {Choice[]}
  */
 const choices = [
   {
-    outcome: "EXISTS", from: ["IN_DOUBT"], agrees: ["FOUND", "COMMITTED", "CANCELLING", "STRAY"],
+    outcome: "EXISTS", from: ["IN_DOUBT"],
     title: "It happened",
     means: "The provider has this effect. The slot stays taken, and a retry of the step, or closing the task, keeps or cancels it.",
     risk: "If you are wrong, a retry counts on an effect that does not exist.",
     amount: "Actual amount",
   },
   {
-    outcome: "BARRED", from: ["IN_DOUBT"], agrees: ["VOID"],
+    outcome: "BARRED", from: ["IN_DOUBT"],
     title: "It did not happen, and never will",
     means: "The slot is freed, and a retry may make the effect afresh. First make sure that the process which claimed can no longer make its call.",
     risk: "If you are wrong, or its call still lands, the effect is made twice.",
   },
   {
-    outcome: "CANCELLED", from: ["CANCELLING", "STRAY", "DUPLICATE"], agrees: ["COMPENSATED"],
+    outcome: "CANCELLED", from: ["CANCELLING", "STRAY", "DUPLICATE"],
     title: "It has been undone",
     means: "The effect is gone at the provider, for good. The ledger stops trying to cancel it, and it holds no slot.",
     risk: "If you are wrong, the effect stays at the provider, and nobody looks for it again.",
     amount: "Fee that the provider kept",
   },
   {
-    outcome: "KEPT", from: ["CANCELLING", "STRAY"], agrees: ["FOUND", "COMMITTED", "DUPLICATE"],
+    outcome: "KEPT", from: ["CANCELLING", "STRAY"],
     title: "It cannot be undone",
     means: "The effect exists, and the provider will never undo it. The ledger stops trying to cancel it. A STRAY becomes a DUPLICATE.",
     risk: "If you are wrong, an effect stays that could have been cancelled.",
@@ -50,8 +50,10 @@ export function settleButton(claim, context) {
 function openDialog(claim, { who, settled }) {
   /** @type {Choice | undefined} */
   let chosen;
+  /** The id of the task's last event before the first send. A send whose answer was lost may have landed after it. @type {string | undefined} */
+  let before;
   const note = h("textarea", { required: true, rows: 2, placeholder: "How do you know?", oninput: () => note.setCustomValidity(note.value.trim() ? "" : "Say how you know.") });
-  const receipt = h("input", {});
+  const receipt = h("input", { spellcheck: false, title: "Plain text, or JSON if the tool returns an object" });
   const amount = h("input", { inputMode: "numeric", pattern: "[0-9]{1,18}", title: "A whole number of minor units, such as cents" });
   const extras = h("div", { className: "pair" });
   const problem = line();
@@ -72,13 +74,16 @@ function openDialog(claim, { who, settled }) {
   async function submit() {
     if (!chosen) return;
     const choice = chosen;
-    const extra = choice.amount && { receipt: base64(receipt.value), amount: amount.value || undefined };
+    const extra = choice.amount && { receipt: base64(receipt.value.trim()), amount: amount.value || undefined };
+    /** @type {Finding} */
     const finding = { task: claim.task, token: claim.token, outcome: `OUTCOME_${choice.outcome}`, manual: true, note: note.value.trim(), ...extra };
     confirm.disabled = true;
     try {
+      before ??= await lastEventId(claim.task);
       const [now] = (await call("Ledger/Settle", { findings: [finding] })).claims;
+      const recorded = await isRecorded(finding, who.name, before);
       dialog.close();
-      settled(report(now, choice));
+      settled(report(now, choice, recorded));
     } catch (error) {
       const failed = notice("bad", "The ledger did not confirm this, and it is safe to send it again. ", /** @type {Error} */ (error).message);
       if (dialog.open) problem.replaceChildren(failed);
@@ -121,11 +126,43 @@ function facts(claim) {
   return h("dl", { className: "facts" }, rows.map(([label, value]) => [h("dt", {}, label), h("dd", {}, value)]));
 }
 
-/** The ledger ignores a finding that comes too late, and answers with the claim as it is. @param {Claim} claim @param {Choice} choice */
-function report(claim, choice) {
-  const state = [token(claim), " is now ", stateBadge(claim), " ", stateMeaning(claim), " ", link(timelineOf(claim), "See its timeline.")];
-  if (choice.agrees.includes(stateOf(claim))) return notice("good", state);
-  return notice("bad", h("strong", {}, `Not settled as ${choice.outcome}. `), "The claim had moved meanwhile, so your note was not recorded. ", state);
+/** @param {string} task */
+async function lastEventId(task) {
+  const { events } = await call("Review/GetHistory", { task, newestFirst: true, limit: 1 });
+  return events?.[0]?.id ?? "0";
+}
+
+/**
+ * The ledger ignores a finding that comes too late, and answers with the claim as it is. That may be
+ * the very state which the finding asked for, so only the history tells whose word stands.
+ * @param {Finding} finding @param {string} actor @param {string} after
+ */
+async function isRecorded(finding, actor, after) {
+  /** @param {TaskEvent} e */
+  function isOurs(e) {
+    const amount = finding.outcome === "OUTCOME_EXISTS" ? e.claim?.amount : e.fee;
+    const sameAmount = finding.amount === undefined || BigInt(finding.amount) === BigInt(amount ?? 0);
+    const sameWords = e.actor === actor && e.note === finding.note && (e.payload ?? "") === (finding.receipt ?? "");
+    return e.claim?.token === finding.token && e.outcome === finding.outcome && sameWords && sameAmount;
+  }
+  /** @type {string | undefined} */
+  let cursor = after;
+  while (cursor) {
+    /** @type {Responses["Review/GetHistory"]} */
+    const page = await call("Review/GetHistory", { task: finding.task, cursor, limit: 1000 });
+    if (page.events?.some(isOurs)) return true;
+    cursor = page.nextCursor;
+  }
+  return false;
+}
+
+/** @param {Claim} claim @param {Choice} choice @param {boolean} recorded */
+function report(claim, choice, recorded) {
+  const state = [stateBadge(claim), " ", stateMeaning(claim), " ", link(timelineOf(claim), "See its timeline.")];
+  if (recorded) return notice("good", token(claim), " is now ", state);
+  const stands = (claim.receipt || claim.amount) && [" On record: amount ", count(claim.amount), claim.receipt && [", receipt ", payload(claim.receipt)], "."];
+  return notice("bad", h("strong", {}, `Not settled as ${choice.outcome}. `),
+    "Someone else settled or moved the claim first, so your note, receipt and amount were not recorded. ", token(claim), " is ", state, stands);
 }
 
 /** @param {string} text */

@@ -37,7 +37,7 @@ export async function taskPage(context) {
     h("h2", {}, "Timeline", step && [" of the step ", name(step), " ", link(href("task", { ...here, step: "" }), "Show all steps")]),
     elsewhere && notice("info", token(elsewhere), " is not on this page. ", link(href("task", { ...here, step: elsewhere.step }), "Show the events of its step.")),
     paging(),
-    page.events.length > 0 ? timeline(task, page.events, focus) : empty("No events on this page", (page.earlier || page.later) && "There is more history beyond it."),
+    page.events.length > 0 ? timeline(task, page.events, focus, !page.later) : empty("No events on this page", (page.earlier || page.later) && "There is more history beyond it."),
     paging(),
   ];
 }
@@ -69,15 +69,19 @@ async function history(task, step, params) {
 function totals(summary, budgets) {
   return [
     h("p", { className: "totals muted" }, `Created ${moment(summary.createdAtMs).full} · ${counted(summary.liveAttempts, "live attempt")} · `,
-      `${counted(summary.claims, "claim")} · ${count(summary.effects)} in its list of effects`),
-    budgets.length > 0 && tiles(budgets.map((b) => [`Budget ${b.name}`, [`${count(b.spent)} of ${count(b.limit)} `, muted(`spent, ${count(b.reserved)} reserved`)]])),
+      `${counted(summary.claims, "claim")} · ${count(summary.effects)} in its log of commits and undoings`),
+    budgets.length > 0 && tiles(budgets.map((b) => [`Budget ${b.name}`, [`${count(b.spent)} of ${count(b.limit)} `, muted(`spent, ${count(b.reserved)} reserved`)], isOverspent(b)])),
   ];
 }
 
+/** An actual amount is recorded even past the limit. @param {Budget} budget */
+const isOverspent = ({ spent = "0", reserved = "0", limit = "0" }) => BigInt(spent) + BigInt(reserved) > BigInt(limit);
+
 /** @param {Closure} c */
 function closure(c) {
-  return notice(c.settled ? "info" : "warn", `Closed on ${moment(c.closedAtMs).full}`, c.actor && ` by ${c.actor}`,
+  return notice(c.settled && !c.kept ? "info" : "warn", `Closed on ${moment(c.closedAtMs).full}`, c.actor && ` by ${c.actor}`,
     c.cancel ? ", cancelling its effects" : ", keeping its effects", c.note && [" (", name(c.note), ")"], ". ",
+    c.kept && `${counted(c.kept, "effect")} could not be cancelled, and ${c.kept === "1" ? "stands" : "stand"}. `,
     !c.settled && `Still to settle: ${counted(c.waiting, "waiting claim")}, and ${counted(c.effectsLeft, "effect")} to cancel.`);
 }
 

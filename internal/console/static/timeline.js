@@ -1,8 +1,8 @@
 // A page of history, with time running down and the attempts of a step side by side. The last
 // lane is for what no attempt did: providers' findings, people's, the settings and the close.
 
-import { h, href, line, link, muted, name } from "./dom.js";
-import { duration, effect, moment, payload, stateBadge, stateOf, token } from "./words.js";
+import { badge, h, href, line, link, muted, name } from "./dom.js";
+import { count, duration, effect, moment, payload, stateBadge, stateOf, token } from "./words.js";
 
 // Beyond this, attempts share lanes, and each event says whose it is.
 const maxLanes = 4;
@@ -53,8 +53,12 @@ function place(element, lane, first, last = first) {
   return element;
 }
 
-/** @param {string} task @param {TaskEvent[]} events @param {string} focus The token of a claim to mark. */
-export function timeline(task, events, focus) {
+/**
+ * @param {string} task @param {TaskEvent[]} events @param {string} focus The token of a claim to mark.
+ * @param {boolean} latest No later page follows, so each claim is still as its last event here left it.
+ */
+export function timeline(task, events, focus, latest) {
+  const present = new Map(latest ? events.flatMap(({ claim }) => (claim ? [/** @type {const} */ ([claim.token, claim])] : [])) : []);
   const { attempts, lanes } = layOut(events);
   const attemptsHeading = h("div", { className: "heading" }, "Attempts");
   attemptsHeading.style.gridArea = `1 / 2 / 2 / span ${lanes}`;
@@ -72,7 +76,7 @@ export function timeline(task, events, focus) {
       const className = ["event", tone(e), (!span || span.shared) && "alone", focus && e.claim?.token === focus && "focus"].filter(Boolean).join(" ");
       return [
         place(h("time", {}, newDay && line(day), time), -1, row),
-        place(h("div", { className }, owner, words(e)), span?.lane ?? lanes, row),
+        place(h("div", { className }, owner, words(e, present)), span?.lane ?? lanes, row),
       ];
     }));
   grid.style.setProperty("--lanes", String(lanes + 1));
@@ -90,7 +94,7 @@ function tone(e) {
 const payloadNames = { EVENT_KIND_DECIDED: "value", EVENT_KIND_GRANTED: "request", EVENT_KIND_MOVED: "receipt", EVENT_KIND_ENDED: "result" };
 
 // An attempt's end has an event of its own, just after those of its claims.
-const endings = ["CAUSE_FINISHED", "CAUSE_RELEASED", "CAUSE_EXPIRED", "CAUSE_TAKEN_OVER", "CAUSE_CLOSED"];
+const endings = ["CAUSE_FINISHED", "CAUSE_RELEASED", "CAUSE_EXPIRED", "CAUSE_TAKEN_OVER", "CAUSE_CLOSED", "CAUSE_HELD"];
 
 /** The server's sentence, less the token and the state, which get a line of their own. @param {TaskEvent} e @returns {Child} */
 function sentence({ kind, cause = "", claim, text, leaseMs }) {
@@ -103,11 +107,24 @@ function sentence({ kind, cause = "", claim, text, leaseMs }) {
   return ending > 0 ? text.slice(0, ending) : text;
 }
 
-/** @param {TaskEvent} e */
-function words(e) {
+/** Only a state that still holds gets its colour. @param {Claim} claim @param {Claim | undefined} now */
+function stateThen(claim, now) {
+  return now?.state === claim.state ? [muted(" is "), stateBadge(claim)] : [muted(" was "), badge("plain", stateOf(claim))];
+}
+
+/** The amount that a commit or a finding left on record, which need not be the one claimed. @param {TaskEvent} e */
+function money({ kind, claim }) {
+  if (kind !== "EVENT_KIND_MOVED" || !claim) return null;
+  const exists = ["FOUND", "COMMITTED", "STRAY", "DUPLICATE"].includes(stateOf(claim));
+  return exists && claim.amount && line(muted("amount on record "), count(claim.amount));
+}
+
+/** @param {TaskEvent} e @param {Map<string, Claim>} present The claims as they are now, by token, where that is known. */
+function words(e, present) {
   return [
     h("span", { className: "text" }, sentence(e)),
-    e.claim && line(token(e.claim), muted(" is "), stateBadge(e.claim), e.kind === "EVENT_KIND_MOVED" && e.text.endsWith(", and watched") && muted(" and watched")),
+    e.claim && line(token(e.claim), stateThen(e.claim, present.get(e.claim.token)), e.kind === "EVENT_KIND_MOVED" && e.text.endsWith(", and watched") && muted(" and watched")),
+    money(e),
     e.payload && line(muted(payloadNames[e.kind], " "), payload(e.payload)),
   ];
 }

@@ -1,0 +1,41 @@
+// Refreshing a page under a user's hands. A page that paused while it was in use would go on
+// showing a healthy cluster after a node had died.
+
+const controls = "a, summary, input, select, button";
+
+/** Tells a control from the others on its page, before and after a refresh. @param {Element} control */
+const identityOf = (control) => `${control.tagName} ${control.getAttribute("href") ?? ""}`;
+
+/**
+ * Replaces the children of a page. What was unfolded, typed or focused stays so, and a part that
+ * has not changed is left alone, along with any selection in it.
+ * @param {HTMLElement} page @param {(Node | string)[]} children
+ */
+export function redraw(page, children) {
+  const fresh = document.createElement("div");
+  fresh.append(...children);
+  const unfolded = [...page.querySelectorAll("details")].map((details) => details.open);
+  fresh.querySelectorAll("details").forEach((details, i) => (details.open = unfolded[i] ?? false));
+  const typed = fieldsOf(page).map((field) => field.value);
+  fieldsOf(fresh).forEach((field, i) => (field.value = typed[i] ?? field.value));
+  const focused = page.querySelector(":focus");
+  const place = focused ? alike(page, focused).indexOf(focused) : -1;
+
+  const old = [...page.childNodes];
+  const parts = [...fresh.childNodes];
+  parts.forEach((part, i) => {
+    const before = old[i];
+    if (!before) page.append(part);
+    else if (!before.isEqualNode(part)) before.replaceWith(part);
+  });
+  for (const extra of old.slice(parts.length)) extra.remove();
+
+  const successor = focused && !focused.isConnected && alike(page, focused)[place];
+  if (successor instanceof HTMLElement) successor.focus({ preventScroll: true });
+}
+
+/** @param {HTMLElement} page */
+const fieldsOf = (page) => [...page.querySelectorAll("input"), ...page.querySelectorAll("select")];
+
+/** @param {HTMLElement} page @param {Element} control */
+const alike = (page, control) => [...page.querySelectorAll(controls)].filter((other) => identityOf(other) === identityOf(control));
