@@ -153,6 +153,10 @@ func (s *scenario) do(l line) (problem string) {
 			Attempt: &v1.Attempt{Task: s.task, Step: args.text("step"), Epoch: uint64(args.number("epoch"))},
 			ClaimId: rand.Text(), Intent: &v1.Intent{Kind: args.text("kind")}, Provider: args.text("provider"),
 		}}})
+	case "by_hand":
+		args := s.complete(l.args)
+		finding := client.Finding{Outcome: client.Exists, Receipt: []byte(args.text("receipt"))}
+		_, err = s.ledger.Settle(s.t.Context(), s.task, args.text("token"), finding, "rang the desk")
 	case "driver":
 		if l.args.text("do") == "start" {
 			s.start(l.args.text("on"), l.args.text("key"))

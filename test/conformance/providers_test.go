@@ -50,11 +50,11 @@ func (w *providers) asked(p *process, r *request, q fields) {
 		}
 		w.requests[token], w.lastToken[short(r.args.text("provider"))] = r.args.text("request"), token
 		w.call(r, q, r.args.text("call"))
-	case "check", "cancel":
+	case "check", "cancel", "repeat":
 		if sent, ok := w.requests[token]; ok && sent != q.text("request") {
 			w.t.Errorf("a chore has the request %q, and its call had %q", q.text("request"), sent)
 		}
-		answer := w.chore(q.text("ask"), token)
+		answer := w.chore(q.text("ask"), short(q.text("provider")), token)
 		if w.check == "slow" {
 			time.AfterFunc(slowCheck, func() { p.answer(q, answer) })
 		} else {
@@ -67,8 +67,8 @@ func (w *providers) asked(p *process, r *request, q fields) {
 func (w *providers) call(r *request, q fields, how string) {
 	token := q.text("token")
 	acts := how == "" || how == "ok" || how == "lost" || how == "act-hang"
-	if acts && !w.barred[token] && w.find(token) == nil {
-		w.bookings = append(w.bookings, &booking{token: token, receipt: fmt.Sprint(short(r.args.text("provider")), "-", len(w.bookings)+1)})
+	if acts {
+		w.book(short(r.args.text("provider")), token)
 	}
 	switch b := w.find(token); {
 	case how == "hang" || how == "act-hang":
@@ -84,8 +84,20 @@ func (w *providers) call(r *request, q fields, how string) {
 	}
 }
 
-func (w *providers) chore(kind, token string) fields {
+// book acts once under a token, unless it is barred.
+func (w *providers) book(provider, token string) {
+	if !w.barred[token] && w.find(token) == nil {
+		w.bookings = append(w.bookings, &booking{token: token, receipt: fmt.Sprint(provider, "-", len(w.bookings)+1)})
+	}
+}
+
+func (w *providers) chore(kind, provider, token string) fields {
+	if kind == "repeat" {
+		w.book(provider, token)
+	}
 	switch b := w.find(token); {
+	case kind == "repeat" && w.check == "stored-error":
+		return fields{"error": "500, as stored under the key"}
 	case kind == "cancel" && w.cancel == "keep":
 		return fields{"outcome": "kept"}
 	case kind == "cancel" && b == nil:
@@ -127,6 +139,6 @@ func (w *providers) facts() fields {
 	}
 	return fields{
 		"calls": w.counts["call"], "works": w.counts["work"], "checks": w.counts["check"],
-		"interrupted": w.counts["interrupted"], "standing": standing,
+		"repeats": w.counts["repeat"], "interrupted": w.counts["interrupted"], "standing": standing,
 	}
 }
