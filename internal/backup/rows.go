@@ -112,6 +112,10 @@ func checkColumns(columns []string) error {
 var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
 
 func parseRow(cells, columns []string, defaults map[string]string) (*v1.ImportRequest, error) {
+	// A spreadsheet writes the empty cells too. Where one is missing, the others may have shifted.
+	if len(cells) < len(columns) && strings.Join(columns[len(cells):], "") != "" {
+		return nil, fmt.Errorf("the row has %d cells, and the header %d", len(cells), len(columns))
+	}
 	given := map[string]string{}
 	for i, cell := range cells {
 		switch cell = strings.TrimSpace(cell); {

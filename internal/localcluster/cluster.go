@@ -44,6 +44,8 @@ type Options struct {
 	Partitions int // Default: the node's.
 	Replicas   int // Default 3, or 1 with fewer than 3 nodes.
 
+	// Empty leaves the nodes without a cluster, as intentledger restore needs them.
+	Empty bool
 	// Secure makes the nodes demand TLS and keys. See Cluster.Credentials.
 	Secure bool
 	// CPUs, if set, gives the CPUs to pin a node to. It needs Linux.
@@ -116,6 +118,9 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 
 // form creates the cluster, only ever once, and waits until every node sees it serve.
 func (c *Cluster) form(ctx context.Context, o Options, l layout) error {
+	if o.Empty {
+		return nil
+	}
 	if !l.Created {
 		if o.Replicas == 0 && l.Nodes < 3 {
 			o.Replicas = 1
