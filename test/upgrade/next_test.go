@@ -1,0 +1,44 @@
+package upgrade
+
+import (
+	"fmt"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/release"
+	"intentledger/test/overlay"
+)
+
+const (
+	nextLevel   = release.Level + 1
+	nextVersion = "99.0.0"
+	// resolutionFlag asks for the new operation, which marks a claim for review. It is a new value in an old
+	// request, so an old leader could decode it, and would answer as if it had done it.
+	resolutionFlag v1.Resolution = 99
+)
+
+// nextRelease is what a later release might change.
+var nextRelease = []overlay.Edit{
+	{File: "internal/release/release.go", Old: fmt.Sprint("const Level = ", release.Level), New: fmt.Sprint("const Level = ", nextLevel)},
+	{File: "internal/release/release.go", Old: fmt.Sprintf("%q", release.Version()), New: fmt.Sprintf("%q", nextVersion)},
+
+	// A changed ruling, which needs no level: a tip may go over its budget.
+	{File: "internal/ledger/claim.go", Old: "!b.allows(r.Amount) {", New: `!b.allows(r.Amount) && r.Intent.Kind != "tip" {`},
+
+	// A new kind of fact, which this release cannot decode.
+	{File: "internal/ledger/fact.go", Old: "\tcase factClosed:\n", New: "case 99:\nc.ref(&f.attempt, f.at)\nc.ref(&f.claim, f.at)\ncase factClosed:\n"},
+	{File: "internal/ledger/events.go", Old: "\tcase factClosed:\n", New: "case 99:\ne.Text = `flagged ` + t.claimAt(f.claim).tokenText()\ncase factClosed:\n"},
+
+	// The operation that writes it, and the level that it needs.
+	{
+		File: "internal/ledger/prepare.go", Old: "int32(r.Resolve.GetResolution()), v1.Resolution_name)",
+		New: "int32(r.Resolve.GetResolution()), map[int32]string{1: `adopt`, 2: `cancel`, 99: `flag`})",
+	},
+	{
+		File: "internal/ledger/resolve.go", Old: "\tif seen := s.seq(c);",
+		New: "if r.Resolution == 99 {\nx.record(&fact{kind: 99, attempt: s.began, claim: c.at}, s, nil)\n}\nif seen := s.seq(c);",
+	},
+	{
+		File: "internal/wire/level.go", Old: "\tswitch {\n",
+		New: fmt.Sprintf("switch {\ncase x.GetOp().GetResolve().GetResolution() == 99:\nreturn %d\n", nextLevel),
+	},
+}
