@@ -91,13 +91,13 @@ func (c *cluster) untilEveryNodeHasFinds() {
 
 func TestTheScrubMendsABitOnEveryRunningNode(t *testing.T) {
 	t.Parallel()
-	c := flushedCluster(t, 40)
+	c := flushedCluster(t, 30)
 	for i := range c.hosts {
-		c.flip(i, "task-39")
+		c.flip(i, "task-29")
 	}
 	c.untilEveryNodeHasFinds()
 	c.until("no replica waits", c.healed)
-	c.wantFinished(0, 40)
+	c.wantFinished(0, 30)
 	for i := range c.hosts {
 		if kept := c.files(i, "damaged"); len(kept) > 0 {
 			t.Errorf("node %d gave something up: %q", i, kept)

@@ -24,7 +24,7 @@ type parity struct {
 	width   int      // How many stripes there can be.
 	hashes  []uint64 // The last may be of a part of a sector.
 	stripes [][]byte
-	tail    []byte // What has been added of the last sector, until it is full.
+	last    xxhash.Digest // Of the last sector so far.
 }
 
 const (
@@ -44,18 +44,15 @@ func (p *parity) add(data []byte) {
 		piece := data[:min(len(data), sectorSize-offset)]
 		if offset == 0 {
 			p.hashes = append(p.hashes, 0)
+			p.last.Reset()
 			if sector < p.width {
 				p.stripes = append(p.stripes, make([]byte, sectorSize))
 			}
 		}
 		stripe := p.stripes[sector%p.width][offset:]
 		subtle.XORBytes(stripe, stripe[:len(piece)], piece)
-		if len(piece) == sectorSize {
-			p.hashes[sector] = xxhash.Sum64(piece)
-		} else {
-			p.tail = append(p.tail[:offset], piece...)
-			p.hashes[sector] = xxhash.Sum64(p.tail)
-		}
+		_, _ = p.last.Write(piece) // It never fails.
+		p.hashes[sector] = p.last.Sum64()
 		p.size, data = p.size+int64(len(piece)), data[len(piece):]
 	}
 }

@@ -69,3 +69,14 @@ func TestADamagedParityNeverHarmsAFile(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkParity(b *testing.B) {
+	block := make([]byte, 8<<10+5)
+	b.SetBytes(4096 * int64(len(block)))
+	for b.Loop() {
+		p := &parity{width: usualWidth}
+		for range 4096 {
+			p.add(block)
+		}
+	}
+}
