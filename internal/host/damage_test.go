@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/host"
 	"intentledger/internal/storage"
+	"intentledger/internal/tally"
 	"intentledger/internal/wire"
 )
 
@@ -30,9 +32,9 @@ func (c *cluster) files(i int, pattern string) []string {
 	return paths
 }
 
-// flip changes, in place, a bit of the first occurrence of text in each of a node's tables.
-func (c *cluster) flip(i int, text string) (flipped []string) {
-	for _, path := range c.files(i, "state/*.sst") {
+// flip changes, in place, a bit of the first occurrence of text in each of a node's files.
+func (c *cluster) flip(i int, pattern, text string) (flipped []string) {
+	for _, path := range c.files(i, pattern) {
 		data, err := os.ReadFile(path)
 		c.check(err)
 		at := bytes.Index(data, []byte(text))
@@ -46,30 +48,22 @@ func (c *cluster) flip(i int, text string) (flipped []string) {
 		flipped = append(flipped, path)
 	}
 	if len(flipped) == 0 {
-		c.Fatalf("no table of node %d holds %q", i, text)
+		c.Fatalf("no file of node %d holds %.40q", i, text)
 	}
 	return flipped
 }
 
-// flushedCluster has finished tasks, and they are in each node's tables.
-func flushedCluster(t *testing.T, tasks int) *cluster {
-	c := newCluster(t, 3)
-	c.finishTasks(tasks)
-	last := fmt.Sprint("task-", tasks-1)
-	for i := range c.hosts {
-		c.until("the tasks are in a table", func() bool {
-			c.stop(i)
-			c.start(i)
-			c.until("no replica waits", c.healed)
-			for _, path := range c.files(i, "state/*.sst") {
-				if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(last)) {
-					return true
-				}
-			}
-			return false
+// flushUntil restarts a node until some of its files hold text. A clean stop flushes the state.
+func (c *cluster) flushUntil(i int, pattern, text string) {
+	c.until("the text is in a file", func() bool {
+		c.stop(i)
+		c.start(i)
+		c.until("no replica waits", c.healed)
+		return slices.ContainsFunc(c.files(i, pattern), func(path string) bool {
+			data, _ := os.ReadFile(path) // It may just have been compacted.
+			return bytes.Contains(data, []byte(text))
 		})
-	}
-	return c
+	})
 }
 
 func (c *cluster) scrubs() (all []*v1.ScrubStatus) {
@@ -91,9 +85,13 @@ func (c *cluster) untilEveryNodeHasFinds() {
 
 func TestTheScrubMendsABitOnEveryRunningNode(t *testing.T) {
 	t.Parallel()
-	c := flushedCluster(t, 30)
+	c := newCluster(t, 3)
+	c.finishTasks(30)
 	for i := range c.hosts {
-		c.flip(i, "task-29")
+		c.flushUntil(i, "state/*.sst", "task-29")
+	}
+	for i := range c.hosts {
+		c.flip(i, "state/*.sst", "task-29")
 	}
 	c.untilEveryNodeHasFinds()
 	c.until("no replica waits", c.healed)
@@ -147,4 +145,46 @@ func TestInitRefusesWhileAnyNodeHoldsDataThatWasSetAside(t *testing.T) {
 	if reply := init(1); len(reply.Init.GetMembers()) != len(c.hosts) {
 		t.Fatalf("init: %v", reply)
 	}
+}
+
+func TestRecordsLostOnEveryNodeAreMendedFromTheOthers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	// Each result is larger than a block of a blob file, so a bad block costs no other task.
+	result := func(i int) string { return strings.Repeat(fmt.Sprintf("<result %d>", i), 1000) }
+	const tasks = 12
+	for i := range tasks {
+		attempt := c.begin(0, fmt.Sprint("task-", i)).Attempt
+		c.do(0, &v1.Op{Request: &v1.Op_Finish{Finish: &v1.FinishRequest{Attempt: attempt, Result: []byte(result(i))}}})
+	}
+	for i := range c.hosts {
+		c.flushUntil(i, "state/*.blob", result(i))
+	}
+	for i := range c.hosts {
+		c.stop(i)
+	}
+	for i := range c.hosts {
+		for _, path := range c.flip(i, "state/*.blob", result(i)) {
+			c.check(os.Remove(path + ".parity"))
+		}
+		c.start(i)
+	}
+	c.untilEveryNodeHasFinds()
+	for i := range c.hosts {
+		c.until("the node is whole, and has deleted the originals", func() bool { return len(c.files(i, "damaged")) == 0 })
+		if v := c.vitals(i); v.Holes > 0 || v.SetAside || v.DamageFound == 0 {
+			t.Errorf("node %d: %d holes, %d finds, set aside: %v", i, v.Holes, v.DamageFound, v.SetAside)
+		}
+	}
+	for i := range tasks {
+		if got := c.begin(i%3, fmt.Sprint("task-", i)); string(got.Result) != result(i) {
+			t.Errorf("task %d has the result %.40q", i, got.Result)
+		}
+	}
+}
+
+func (c *cluster) vitals(i int) *tally.Vitals {
+	vitals := make(chan *tally.Vitals, 1)
+	c.hosts[i].Vitals(func(v *tally.Vitals) { vitals <- v })
+	return <-vitals
 }

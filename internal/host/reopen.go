@@ -81,7 +81,6 @@ func (h *Host) openDisk() (*storage.Disk, error) {
 	}
 	if holes := disk.State.Holes(); holes > 0 {
 		h.config.Log.Warn("some records must be mended from other replicas", "holes", holes)
-		return nil, errors.Join(storage.ErrBeyondRepair, disk.Close())
 	}
 	return disk, nil
 }
