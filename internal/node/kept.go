@@ -51,7 +51,7 @@ func (n *Node) whole() bool {
 	}
 	for id := range n.dir.Groups() {
 		r := n.groups[id].replica
-		working := r != nil && r.InGoodStanding() && r.Leader() != 0
+		working := r != nil && r.InGoodStanding() && !r.Damaged() && r.Leader() != 0
 		if !working && slices.Contains(n.dir.Replicas(id), n.id) {
 			return false
 		}

@@ -217,6 +217,8 @@ func (n *Node) whyOutside() string {
 		return fmt.Sprintf("%q has been removed from the cluster; to join again, start it on an empty data folder", n.Self.Name)
 	case n.outsider != nil:
 		return n.outsider.Error()
+	case len(n.holdersOfData()) > 0:
+		return refusalOverData(n.holdersOfData())
 	}
 	return "this node belongs to no cluster yet: it waits for `intentledger init`, or for a member to reach it"
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -13,13 +12,11 @@ import (
 // Unlike the faults of dataloss.go, this one strikes all the disks of a group at once. It spoils
 // nothing on two of them, so the group must mend all of it with no operator.
 
-const severalDisksDamaged = "several disks are damaged at once"
-
 var errScrubbed = errors.Join(storage.ErrDamaged, errors.New("a scrub found it"))
 
 // A record is one of a group's stored records on one machine.
 type record struct {
-	key []byte
+	keys storage.KeyRange // Its one key, unless it stands for a run of records.
 	// For a chunk of a history: its task, and the part of the history that it holds.
 	task     ledger.Key
 	from, to uint64
@@ -27,7 +24,7 @@ type record struct {
 
 // shares reports whether two records hold some of the same information.
 func (r record) shares(other record) bool {
-	return bytes.Equal(r.key, other.key) || r.task == other.task && r.from < other.to && other.from < r.to
+	return r.keys.Overlaps(other.keys) || r.task == other.task && r.from < other.to && other.from < r.to
 }
 
 func (a *actor) damageSeveralDisks(*machine) {
@@ -40,42 +37,80 @@ func (a *actor) damageSeveralDisks(*machine) {
 		return
 	}
 	a.count("disk: several damaged at once")
-	inState, inLog := a.chance(0.7), a.chance(0.6)
-	// An entry that a peer has compacted is replaced from that peer's state, which must then be
-	// whole. So beside holes, only those entries are lost that two other logs hold.
-	otherCopies := 0
-	if inState {
-		otherCopies = 2
-	}
-	var records []record
-	var entries []storage.Point
-	for range 1 + a.IntN(4) {
-		for _, m := range holders {
-			if inState {
-				records = a.spoilAnotherRecord(m, group, records)
-			}
-			if inLog || !inState {
-				entries = a.spoilAnotherEntry(m, group, entries, otherCopies)
-			}
-		}
-	}
+	// The others run on, until they meet the damage.
 	together := a.chance(0.4)
+	stopping := slices.DeleteFunc(slices.Clone(holders), func(*machine) bool { return !together && a.chance(0.7) })
+	inState := a.chance(0.7)
+	if inState {
+		a.damageStates(group, holders, stopping)
+	}
+	if !inState || a.chance(0.5) {
+		a.damageLogs(group, holders, inState)
+	}
+	for _, m := range stopping {
+		anyEnd(m)
+		a.forAWhile(m.start)
+	}
+}
+
+func (w *world) damageStates(group uint32, holders, stopping []*machine) {
+	stored := map[*machine][]record{}
 	for _, m := range holders {
-		if together || a.chance(0.3) {
-			anyEnd(m)
-			a.forAWhile(m.start)
+		stored[m] = m.records(group)
+	}
+	var spoiled []record
+	for _, m := range stopping {
+		spoiled = w.loseBlock(m, group, stored[m], spoiled)
+	}
+	for range 1 + w.IntN(4) {
+		for _, m := range holders {
+			spoiled = w.spoilAnotherRecord(m, group, stored[m], spoiled)
 		}
 	}
 }
 
-func (w *world) spoilAnotherRecord(m *machine, group uint32, spoiled []record) []record {
-	free := slices.DeleteFunc(m.records(group), func(r record) bool { return slices.ContainsFunc(spoiled, r.shares) })
+func (w *world) damageLogs(group uint32, holders []*machine, besideHoles bool) {
+	// An entry that a peer has compacted is replaced from that peer's state, which must then be
+	// whole. So beside holes, only those entries are lost that two other logs hold.
+	otherCopies := 0
+	if besideHoles {
+		otherCopies = 2
+	}
+	var spoiled []storage.Point
+	for range 1 + w.IntN(4) {
+		for _, m := range holders {
+			spoiled = w.spoilAnotherEntry(m, group, spoiled, otherCopies)
+		}
+	}
+}
+
+func (w *world) spoilAnotherRecord(m *machine, group uint32, stored, spoiled []record) []record {
+	free := slices.DeleteFunc(slices.Clone(stored), func(r record) bool { return slices.ContainsFunc(spoiled, r.shares) })
 	if len(free) == 0 {
 		return spoiled
 	}
 	victim := pick(w.dice, free...)
-	m.spoilRecord(group, victim.key)
+	m.spoilRecord(group, victim.keys.Lo)
 	return append(spoiled, victim)
+}
+
+// loseBlock makes a hole of a run of records, with bounds that need not be keys, as Pebble's are
+// not. The process must then end.
+func (w *world) loseBlock(m *machine, group uint32, stored, spoiled []record) []record {
+	if len(stored) == 0 {
+		return spoiled
+	}
+	first := w.IntN(len(stored))
+	block := stored[first:min(first+1+w.IntN(pick(w.dice, 4, 30)), len(stored))]
+	lo := block[0].keys.Lo
+	hole := storage.KeyRange{Lo: lo[:len(lo)-w.IntN(min(len(lo), 20))], Hi: block[len(block)-1].keys.Hi}
+	lost := slices.DeleteFunc(slices.Clone(stored), func(r record) bool { return !r.keys.Overlaps(hole) })
+	lost = append(lost, record{keys: hole})
+	if slices.ContainsFunc(lost, func(r record) bool { return slices.ContainsFunc(spoiled, r.shares) }) {
+		return spoiled
+	}
+	m.loseKeys(group, hole)
+	return append(spoiled, lost...)
 }
 
 func (w *world) spoilAnotherEntry(m *machine, group uint32, spoiled []storage.Point, otherCopies int) []storage.Point {
@@ -118,7 +153,7 @@ func (m *machine) records(group uint32) (records []record) {
 			return err
 		}
 		state.Group(group).Scan(nil, nil, func(key, value []byte) bool {
-			r := record{key: bytes.Clone(key)}
+			r := record{keys: storage.OneKey(key)}
 			if task, ok := ledger.TaskAround(key); ok {
 				if at, ok := ledger.ChunkOffset(task, key); ok {
 					r.task, r.from, r.to = task, at, at+uint64(len(value))
@@ -128,11 +163,18 @@ func (m *machine) records(group uint32) (records []record) {
 			return true
 		})
 		return nil
-	}) // A disk that fails or is damaged already has fewer records to choose from.
+	}) // A disk that fails has fewer records to choose from.
 	return records
 }
 
-// spoilRecord and spoilEntry are for a machine on which a process runs.
+// loseKeys, spoilRecord and spoilEntry are for a machine on which a process runs.
+func (m *machine) loseKeys(group uint32, hole storage.KeyRange) {
+	m.w.tracef(m, "has a hole in group %d: %v", group, hole)
+	m.w.count("disk: a run of records lost")
+	_ = m.process.store.State.Group(group).MarkHole(hole) // On a disk that fails, there may be none.
+	m.noteDamage()
+}
+
 func (m *machine) spoilRecord(group uint32, key []byte) {
 	if m.disk.Spoil(m.process.store.State.Group(group).StoredKey(key)) {
 		m.w.tracef(m, "has a damaged record in group %d: %q", group, key)

@@ -26,6 +26,7 @@ type fault struct {
 var (
 	drain         = fault{nodeIsDrained, (*actor).drainNode}
 	falseMajority = fault{"a false majority is staged", (*actor).stageFalseMajority}
+	severalDisks  = fault{"several disks are damaged at once", (*actor).damageSeveralDisks}
 	churn         = []fault{drain, drain, falseMajority, falseMajority}
 )
 
@@ -79,7 +80,7 @@ var allFaults = []fault{
 	{"a disk is wiped", (*actor).wipeDisk},
 	{"a disk is rolled back", (*actor).rollDiskBack},
 	{"a disk is corrupted", (*actor).corruptDisk},
-	{severalDisksDamaged, (*actor).damageSeveralDisks},
+	severalDisks,
 	falseMajority,
 
 	{"nodes change their release", (*actor).changeRelease},

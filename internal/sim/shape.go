@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -80,6 +81,10 @@ func drawShape(d dice) shape {
 		s.faults = append(s.faults, churn...)
 		s.repairAfter, s.length = pick(d, 0, 700*ms), 2*s.length
 		s.faultEvery, s.thinkTime = pick(d, 200*ms, 500*ms), 2*s.thinkTime
+	}
+	if d.chance(0.1) {
+		// Damage is dealt only to a group that is whole, so among many faults it seldom strikes.
+		s.faults = append(s.faults, slices.Repeat([]fault{severalDisks}, 1+len(s.faults)/2)...)
 	}
 	return s
 }
