@@ -49,7 +49,8 @@ def book(reference: str, hotel: str, check_in: str, check_out: str) -> dict[str,
     try:
         booking = _request(f"/providers/{PROVIDER_OF[hotel]}/call", {"token": reference, "request": request})
     except urllib.error.HTTPError as e:
-        if e.code in (409, 429):
+        # A 409 holds for every send under the token. A 429 may answer a second send after a first that acted.
+        if e.code == 409:
             raise Declined("the hotel turned the booking down") from e
         raise
     if os.environ.get("DIE_AFTER_BOOKING"):

@@ -1,5 +1,10 @@
-"""Card payments on Stripe's official library, at most one for each intent. Copy it, and adapt `charge`."""
+"""Card payments on Stripe's official library, at most one for each intent. Copy it, and adapt `charge`.
 
+It is tested against local_stripe.py, which follows Stripe's documentation. It has never met Stripe itself.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import stripe
@@ -8,6 +13,9 @@ from intentledger import Attempt, Claim, Declined, Finding, Grant, Intent, Provi
 
 KEY_LIFE = 24 * 60 * 60
 Receipt = dict[str, str]
+
+# These depend on the parameters alone, so no send of the same request can have acted.
+_BAD_PARAMETERS = ("parameter_", "amount_too_small", "amount_too_large")
 
 
 class Payments:
@@ -23,55 +31,94 @@ class Payments:
         request = {"amount": amount, "currency": currency, "payment_method": payment_method}
 
         def call(grant: Grant) -> Receipt:
-            try:
-                return self._create(grant.token, request)
-            except (stripe.InvalidRequestError, stripe.AuthenticationError, stripe.RateLimitError) as e:
-                # Stripe did not act, and this was the token's only send. A check cannot say the same.
-                raise Declined(f"Stripe refused the request ({e.code or e.http_status})") from e
+            return self._receipt(self._create(grant.token, request))
 
         paid = attempt.perform(Intent("payment", invoice), call, provider=self.provider, request=request, amount=amount)
         receipt: Receipt = paid.receipt
         return receipt
 
-    def _create(self, token: str, request: dict[str, Any]) -> Receipt:
-        params: Any = {**request, "confirm": True, "error_on_requires_action": True, "metadata": {"slot_token": token}}
+    def _create(self, token: str, request: dict[str, Any]) -> stripe.PaymentIntent:
+        """Declines only on an answer that holds for every send under the token.
+
+        A 429 or a 401 does not: Stripe gives those before it looks at the key, so one may follow a send that
+        acted, if a library or a proxy sent twice. They leave the claim in doubt, and the check asks again.
+        """
+        params: Any = {
+            "payment_method_types": ["card"],  # Without a list, confirming needs a return URL.
+            **request,
+            "confirm": True,
+            "error_on_requires_action": True,
+            "metadata": {"slot_token": token},
+        }
         try:
-            # The library's own retries are off, because a decline must speak for every send.
-            payment = self._api.payment_intents.create(params, {"idempotency_key": token, "max_network_retries": 0})
+            return self._api.payment_intents.create(params, {"idempotency_key": token, "max_network_retries": 0})
         except stripe.CardError as e:  # Stripe stores this under the key.
             raise Declined(f"the card was declined ({e.code})") from e
+        except stripe.InvalidRequestError as e:
+            # Some 400s are stored and some are not. Only a replay, which the check will get, tells which.
+            stored = any(name.lower() == "idempotent-replayed" for name in e.headers or ())
+            if stored or (e.code or "").startswith(_BAD_PARAMETERS):
+                raise Declined(f"Stripe refused the request ({e.code or e.http_status})") from e
+            raise
+
+    def _receipt(self, payment: stripe.PaymentIntent) -> Receipt:
+        """A replay shows a payment as it first was, and a search lags, so one that has not succeeded is read afresh."""
         if payment.status != "succeeded":
-            raise RuntimeError(f"payment {payment.id} is {payment.status}")  # In doubt, until a search sees it end.
+            payment = self._api.payment_intents.retrieve(payment.id)
+        if payment.status == "requires_payment_method":  # It failed. Once it is cancelled, nothing can confirm it.
+            payment = self._api.payment_intents.cancel(payment.id)
+        if payment.status == "canceled":
+            raise Declined("the payment failed")
+        if payment.status != "succeeded":
+            raise RuntimeError(f"payment {payment.id} is {payment.status}")  # In doubt, until a check sees it end.
         return {"id": payment.id}
 
     def _repeat(self, claim: Claim) -> Receipt:
-        try:
-            return self._create(claim.token, claim.request)
-        except stripe.RateLimitError as e:
-            raise checks.Throttled from e
+        with _throttling():
+            return self._receipt(self._create(claim.token, claim.request))
 
-    def _search(self, claim: Claim) -> Receipt | None:
+    def _search(self, claim: Claim) -> Receipt | Finding | None:
         """The index lags, and a stored 500 may be completed at any time, so only a hit means anything."""
-        try:
-            hits = self._api.payment_intents.search({"query": f"metadata['slot_token']:'{claim.token}'"})
-        except stripe.RateLimitError as e:
-            raise checks.Throttled from e
-        return next(({"id": p.id} for p in hits.data if p.status == "succeeded"), None)
+        with _throttling():
+            hits = self._api.payment_intents.search({"query": f"metadata['slot_token']:'{claim.token}'"}).data
+            try:
+                return self._receipt(hits[0]) if hits else None
+            except Declined:
+                return Finding("barred")
 
     def _refund(self, claim: Claim) -> Finding:
-        """Looks first, since a replay would show a pending refund as pending for ever."""
-        payment, key = claim.receipt["id"], f"{claim.token}-refund"
         try:
-            ours = [r for r in self._api.refunds.list({"payment_intent": payment}).data if r.amount == claim.amount]
-            refund = (
-                ours[0] if ours else self._api.refunds.create({"payment_intent": payment}, {"idempotency_key": key})
-            )
+            return self._refund_the_rest(claim)
         except stripe.RateLimitError:
             return Finding("throttled")
         except stripe.InvalidRequestError as e:
             if e.code not in ("charge_already_refunded", "charge_disputed"):
                 raise
-            return Finding("cancelled" if e.code == "charge_already_refunded" else "kept")
-        if refund.status in ("failed", "canceled"):
+            # Someone else's refund may be pending, and the next look will show how it ends.
+            return Finding("kept" if e.code == "charge_disputed" else "unknown")
+
+    def _refund_the_rest(self, claim: Claim) -> Finding:
+        """Looks first, since part may have been refunded by hand, and a pending refund may yet fail."""
+        # A person who settles a claim may type the bare id.
+        payment = claim.receipt if isinstance(claim.receipt, str) else claim.receipt["id"]
+        refunds = list(self._api.refunds.list({"payment_intent": payment, "limit": 100}).auto_paging_iter())
+        returned = sum(r.amount for r in refunds if r.status == "succeeded")
+        if returned >= claim.amount:
+            return Finding("cancelled")
+        if any(r.status in ("pending", "requires_action") for r in refunds):
+            return Finding("unknown")
+        # With no amount Stripe refunds what is left, so this can never return too much.
+        key = f"{claim.token}-refund-{returned}"
+        refund = self._api.refunds.create({"payment_intent": payment}, {"idempotency_key": key})
+        status = next((r.status for r in refunds if r.id == refund.id), refund.status)  # A replay's is stale.
+        if status in ("failed", "canceled"):
             return Finding("kept")
-        return Finding("cancelled" if refund.status == "succeeded" else "unknown")
+        return Finding("cancelled" if status == "succeeded" and returned + refund.amount >= claim.amount else "unknown")
+
+
+@contextmanager
+def _throttling() -> Iterator[None]:
+    try:
+        yield
+    except stripe.RateLimitError as e:
+        raise checks.Throttled from e

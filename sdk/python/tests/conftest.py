@@ -99,3 +99,27 @@ def hotel(ledger, task):
     ledger.set_provider(hotel.provider)
     ledger.serve(hotel.provider)
     return hotel
+
+
+class Bank:
+    """An idempotent provider in memory. Its check makes the charge if the call did not."""
+
+    def __init__(self, name):
+        self.charges = {}
+        check = checks.idempotent(lambda c: self.charge(c.token, c.amount), key_life=86400)
+        self.provider = Provider(name, check=check)
+
+    def charge(self, token, cents):
+        self.charges.setdefault(token, cents)
+        return "charged"
+
+    def total(self):
+        return sum(self.charges.values())
+
+
+@pytest.fixture
+def bank(ledger, task):
+    bank = Bank(f"bank-of-{task}")
+    ledger.set_provider(bank.provider)
+    ledger.serve(bank.provider)
+    return bank

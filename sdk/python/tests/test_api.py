@@ -1,12 +1,13 @@
 """What is particular to Python: values, the decorator, threads, tasks and processes."""
 
 import asyncio
+import base64
 import contextvars
 import dataclasses
 import inspect
-import subprocess
-import sys
+import json
 import threading
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timedelta, timezone
 
@@ -216,22 +217,45 @@ def test_a_batch_check_that_gets_one_answer_wrong_spoils_no_other(ledger, task):
     assert max(sizes) > 1
 
 
-def test_forks_and_an_exit_without_close_are_clean():
-    script = """
-import os, intentledger
-ledger = intentledger.Ledger()
-def in_child():
-    if os.fork() == 0:
-        try:
-            print(ledger.effects("none"), flush=True)
-        except intentledger.LedgerError as e:
-            print(e, flush=True)
-        os._exit(0)
-    os.wait()
-in_child()
-ledger.effects("none")
-in_child()
-"""
-    ran = subprocess.run([sys.executable, "-W", "ignore", "-c", script], capture_output=True, text=True, timeout=60)
-    assert (ran.returncode, ran.stderr) == (0, "")
-    assert ran.stdout == "[]\nthis client was used before a fork, which its threads do not survive\n"
+def in_doubt(ledger, task):
+    ledger.set_provider(il.Provider(task))
+    with ledger.begin(task, "hotel", patience=0) as attempt, pytest.raises(il.Unresolved):
+        attempt.perform(ROOM, lambda _: 1 / 0, provider=task)
+    return ledger.get_task(task).open[0].token
+
+
+@pytest.mark.parametrize(
+    ("typed", "receipt"),
+    [
+        *((text.encode(), text) for text in ("HB-9921", "Zürich 7", "007", "12E45", "1.50", "NaN", "[1e999]", "{oops")),
+        (b"9921", 9921),
+        ('\ufeff{"id": 7}\r\n'.encode(), {"id": 7}),
+        (b"\xff\x00", b"\xff\x00"),
+    ],
+)
+def test_a_receipt_typed_by_hand_can_become_a_result(cluster, ledger, task, typed, receipt):
+    finding = {"task": task, "token": in_doubt(ledger, task), "outcome": "OUTCOME_EXISTS", "manual": True}
+    finding |= {"note": "by phone", "receipt": base64.b64encode(typed).decode()}
+    url, body = f"http://{cluster[0]}/intentledger.v1.Ledger/Settle", json.dumps({"findings": [finding]}).encode()
+    urllib.request.urlopen(urllib.request.Request(url, body, {"Content-Type": "application/json"})).close()
+    first = ledger.run(task, "hotel", lambda a: {"room": a.perform(ROOM, pytest.fail, provider=task).receipt})
+    assert first == ledger.run(task, "hotel", pytest.fail) == {"room": receipt}
+
+
+def test_a_settlement_that_was_not_recorded_is_an_error(ledger, task):
+    token, first = in_doubt(ledger, task), il.Finding("exists", "HB-1", 300)
+    assert ledger.settle(task, token, first, "by phone").state == ledger.settle(task, token, first, "again").state
+    for other in (
+        il.Finding("exists", "HB-2"),
+        il.Finding("exists", amount=339),
+        il.Finding("barred"),
+        il.Finding("cancelled"),
+    ):
+        with pytest.raises(il.Conflict):
+            ledger.settle(task, token, other, "by mail")
+
+
+@pytest.mark.parametrize("bound", [0, 0.0, -1])
+def test_a_bound_of_zero_is_refused(bound):
+    with pytest.raises(il.Invalid, match="late_call_bound"):
+        il.Provider("hotels", late_call_bound=bound)

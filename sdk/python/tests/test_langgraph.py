@@ -148,3 +148,11 @@ def test_bad_arguments_go_back_to_the_model_but_being_fenced_does_not(agent, hot
     with pytest.raises(il.Fenced):
         trip()
     assert "next Friday" in trip.heard[1] and hotel.standing() == []
+
+
+def test_a_graph_that_is_invoked_by_hand_cannot_finish_with_an_apology(ledger, task, hotel):
+    def run(graph, given, config):
+        return ledger.run(task, "plan", lambda _: graph.invoke(given, config)["messages"][-1].content)
+
+    with pytest.raises(il.Unmet):
+        Agent(run, hotel, [book("Harbour", MAY | {"start": "next Friday"})], "Sorry.")()

@@ -18,9 +18,19 @@ def server():
         server.shutdown()
 
 
+class Resending(stripe.RequestsClient):
+    """Sends again by itself when a reply is lost, as some libraries and proxies do."""
+
+    def request(self, *args, **kwargs):
+        try:
+            return super().request(*args, **kwargs)
+        except stripe.APIConnectionError:
+            return super().request(*args, **kwargs)
+
+
 class Shop:
-    def __init__(self, ledger, task, server, timeout=30):
-        http = stripe.RequestsClient(timeout=timeout)
+    def __init__(self, ledger, task, server, timeout=30, transport=stripe.RequestsClient):
+        http = transport(timeout=timeout)
         client = stripe.StripeClient(API_KEY, base_addresses={"api": server.url}, http_client=http)
         self.ledger, self.task, self.payments = ledger, task, Payments(client, task, server.key_life)
         ledger.set_provider(self.payments.provider)
@@ -43,7 +53,9 @@ def shop(ledger, task, server):
     return Shop(ledger, task, server).serve()
 
 
-@pytest.mark.parametrize("faults", [[], ["lost"], ["unsent"], ["lost", "429"], ["500-acted"], ["lost", "unsent"]])
+@pytest.mark.parametrize(
+    "faults", [[], ["lost"], ["unsent"], ["429"], ["401"], ["400"], ["lost", "429"], ["500-acted"], ["lost", "unsent"]]
+)
 def test_one_payment_whatever_goes_wrong(shop, server, faults):
     server.faults.extend(faults)
     assert shop.charge() == shop.charge() == {"id": "pi_1"}
@@ -63,7 +75,9 @@ def test_a_concurrent_duplicate_is_no_decline(ledger, task, server):
     [
         ([], {"card": "pm_card_chargeDeclined"}),
         (["lost"], {"card": "pm_card_chargeDeclined"}),
-        (["429"], {}),
+        ([], {"card": "pm_used"}),
+        (["lost"], {"card": "pm_used"}),
+        (["unsent"], {"amount": 1}),
         ([], {"amount": 1}),
     ],
 )
@@ -114,5 +128,74 @@ def test_a_pending_refund_frees_nothing_until_it_succeeds(shop, server):
 def test_a_failed_refund_keeps_the_payment(shop, server):
     server.refund_status = "failed"
     shop.charge()
+    with pytest.raises(Kept):
+        shop.refund()
+
+
+@pytest.mark.parametrize("answer", ["429", "401", "400"])
+def test_the_answer_to_a_hidden_resend_is_no_decline(ledger, task, server, answer):
+    server.faults.extend(["lost", answer])
+    shop = Shop(ledger, task, server, transport=Resending).serve()
+    assert shop.charge() == shop.charge() == {"id": "pi_1"}
+    assert len(server.payments) == 1 and server.answers[:2] == [200, int(answer)]
+
+
+def test_the_server_refuses_a_confirm_with_no_list_of_methods(server):
+    client = stripe.StripeClient(API_KEY, base_addresses={"api": server.url})
+    with pytest.raises(stripe.InvalidRequestError):
+        client.v1.payment_intents.create({"amount": 500, "currency": "eur", "confirm": True})
+
+
+@pytest.mark.parametrize("key_life", [86400, 0.01], ids=["by the key", "by a search"])
+@pytest.mark.parametrize(("end", "standing"), [("succeeded", "pi_1"), ("requires_payment_method", "pi_2")])
+def test_a_payment_that_is_processing_waits_and_then_ends(ledger, task, server, key_life, end, standing):
+    server.key_life = key_life
+    shop = Shop(ledger, task, server)
+    with pytest.raises(Unresolved):
+        shop.charge(card="pm_processing", patience=0)
+    time.sleep(0.01)
+    with pytest.raises(Parked):
+        shop.serve().charge(patience=0.3)
+    server.payments[0]["status"] = end
+    assert shop.charge(card="pm_processing" if end == "succeeded" else "pm_card_visa") == {"id": standing}
+    assert [p["id"] for p in server.payments if p["status"] != "canceled"] == [standing]
+
+
+@pytest.mark.parametrize("parts", [[200], [1] * 150, [1] * 150 + [350]], ids=["one", "two pages", "all of it"])
+def test_a_refund_returns_what_partial_ones_left(shop, server, parts):
+    shop.charge()
+    for amount in parts:
+        server.refund({"payment_intent": "pi_1", "amount": amount})
+    assert shop.refund() == "compensated"
+    assert sum(r["amount"] for r in server.refunds) == 500
+
+
+def test_a_pending_refund_by_hand_that_fails_is_made_up_for(shop, server):
+    shop.charge()
+    server.refund_status = "pending"
+    server.refund({"payment_intent": "pi_1"})
+    server.refund_status = "succeeded"
+    with pytest.raises(Unresolved):
+        shop.refund(patience=0.3)
+    server.refunds[0]["status"] = "failed"
+    assert shop.charge(600) == {"id": "pi_2"}
+    assert [(r["status"], r["amount"]) for r in server.refunds] == [("failed", 500), ("succeeded", 500)]
+
+
+def test_our_own_pending_refund_that_fails_keeps_the_payment(shop, server):
+    server.refund_status = "pending"
+    shop.charge()
+    with pytest.raises(Unresolved):
+        shop.refund(patience=0.2)
+    eventually(lambda: server.refunds)
+    server.refunds[0]["status"] = "failed"
+    with pytest.raises(Kept):
+        shop.refund()
+    assert len(server.refunds) == 1
+
+
+def test_a_disputed_payment_is_kept(shop, server):
+    shop.charge()
+    server.payments[0]["disputed"] = True
     with pytest.raises(Kept):
         shop.refund()

@@ -1,13 +1,17 @@
 import asyncio
 import dataclasses
 import json
+import threading
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import timedelta
 
 import pytest
+from conftest import eventually
 from temporalio import activity, workflow
 from temporalio.common import RetryPolicy
-from temporalio.exceptions import ActivityError, ApplicationError
+from temporalio.exceptions import ActivityError, ApplicationError, CancelledError
 from temporalio.testing import ActivityEnvironment
 from temporalio.worker import UnsandboxedWorkflowRunner, Worker
 
@@ -64,8 +68,10 @@ def test_a_pause_releases_the_step_and_the_next_round_outranks_earlier_tries(led
             async with Worker(temporal.client, task_queue=task, **options):
                 run = await temporal.client.start_workflow(Approved.run, task, id=task, task_queue=task)
                 await paused.wait()
-                async with await client.begin(task, "plan", rank=2, patience=20):  # Well within the lease.
+                async with await client.begin(task, "plan", patience=20):  # Well within the lease.
                     assert hotel.standing() == ["hotel 1"]
+                with pytest.raises(il.Fenced):
+                    await client.begin(task, "plan", rank=2)  # As an earlier release ranked the second try.
                 await run.signal(Approved.approve)
                 assert await run.result() == "hotel 1, a flight"
 
@@ -100,3 +106,110 @@ def test_a_closed_task_is_not_retried(cluster, ledger, task):
     with pytest.raises(ApplicationError) as failure:
         ActivityEnvironment().run(as_step(ledger, task=task, step="plan")(lambda: pytest.fail("it ran")))
     assert failure.value.non_retryable and isinstance(failure.value.__cause__, il.TaskClosed)
+
+
+@workflow.defn
+class Continued:
+    """Gives its activity two tries, and then starts again, as a reset or a workflow's retry would."""
+
+    @workflow.run
+    async def run(self, trip: str, last: bool) -> list:
+        retries = RetryPolicy(initial_interval=timedelta(milliseconds=10), maximum_attempts=1 if last else 2)
+        options = {"start_to_close_timeout": timedelta(seconds=30), "retry_policy": retries}
+        with suppress(ActivityError):
+            ticket = await workflow.execute_activity("plan", args=[trip, last], result_type=bytes, **options)
+            seats = await workflow.execute_activity("seats", trip, result_type=set[int], **options)
+            return [ticket.hex(), sorted(seats)]
+        return [] if last else workflow.continue_as_new(args=[trip, True])
+
+
+def test_a_new_run_is_not_fenced_and_any_result_that_temporal_can_carry_is_stored(ledger, task):
+    @activity.defn
+    @as_step(ledger, task=lambda trip: trip, step="plan")
+    def plan(trip: str, last: bool) -> bytes:
+        if not last:
+            raise ConnectionError("the model is down")
+        return b"%PDF\xff"
+
+    @activity.defn
+    @as_step(ledger, task=lambda trip: trip, step="seats")
+    def seats(trip: str) -> set[int]:
+        return {7, 8}
+
+    async def main():
+        async with await dev_server() as temporal:
+            options = {"activities": [plan, seats], "activity_executor": ThreadPoolExecutor(100)}
+            options |= {"workflows": [Continued], "workflow_runner": UnsandboxedWorkflowRunner()}
+            async with Worker(temporal.client, task_queue=task, **options):
+                return await temporal.client.execute_workflow(
+                    Continued.run, args=[task, False], id=task, task_queue=task
+                )
+
+    assert asyncio.run(main()) == ["25504446ff", [7, 8]]
+
+
+def environment():
+    env = ActivityEnvironment()
+    env.info = dataclasses.replace(env.info, start_to_close_timeout=timedelta(seconds=60))
+    return env
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_wait_sends_heartbeats_with_the_activitys_details_and_can_be_cancelled(ledger, task, is_async):
+    ledger.set_provider(il.Provider(task))  # Nothing checks, so a call that fails is waited for.
+    env, beats = environment(), []
+    env.on_heartbeat = beats.append
+
+    def plan():
+        activity.heartbeat("half way")
+        il.Attempt.current().perform(il.Intent("mail"), lambda _: 1 / 0, provider=task)
+
+    async def aplan():
+        activity.heartbeat("half way")
+        await il.AsyncAttempt.current().perform(il.Intent("mail"), lambda _: 1 / 0, provider=task)
+
+    async def main():
+        async with il.AsyncLedger() as client:
+            running = asyncio.create_task(env.run(as_step(client, task=task, step="plan")(aplan)))
+            await asyncio.to_thread(eventually, lambda: len(beats) >= 3)
+            env.cancel()
+            await running
+
+    with pytest.raises((CancelledError, asyncio.CancelledError)):
+        if is_async:
+            asyncio.run(main())
+        threading.Thread(target=lambda: (eventually(lambda: len(beats) >= 3), env.cancel())).start()
+        env.run(as_step(ledger, task=task, step="plan")(plan))
+    assert set(beats) == {"half way"}
+    ledger.begin(task, "plan", patience=0)
+
+
+def test_an_apology_is_no_result_and_a_tools_word_on_retries_stands(ledger, task, hotel):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    def book(grant):
+        raise ApplicationError(f"no such hotel for {grant.token}", non_retryable=True)
+
+    def apologise():
+        with suppress(il.Refused):
+            book()
+        return "I will try later."
+
+    with pytest.raises(il.Unmet):
+        environment().run(as_step(ledger, task=task, step="plan")(apologise))
+    with pytest.raises(ApplicationError) as failure:
+        environment().run(as_step(ledger, task=task, step="plan")(book))
+    assert failure.value.non_retryable
+    with pytest.raises(il.Unmet):
+        environment().run(
+            as_step(ledger, task=task, step="plan", requires=[il.Intent("car")])(lambda: "Nothing to do.")
+        )
+
+
+def test_a_pause_in_a_tool_is_a_pause_and_charges_nothing(ledger, task, bank):
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=5000)
+    def charge(grant):
+        raise Pause("may I?")
+
+    with pytest.raises(Pause):
+        environment().run(as_step(ledger, task=task, step="pay")(charge))
+    assert ledger.get_task(task).open == [] and bank.total() == 0

@@ -4,9 +4,11 @@ from . import checks
 from ._asyncio import AsyncAttempt, AsyncLedger, AsyncWorker
 from ._base import EffectOptions, StepOptions
 from ._blocking import Attempt, Ledger, Worker
-from ._model import Budget, Claim, Grant, Intent, Performed, Span, Task, day, free, nights
+from ._grant import Grant
+from ._model import Budget, Claim, Intent, Performed, Span, Task, day, free, nights
 from ._protect import protect
 from ._provider import Finding, Provider
+from ._signals import pass_through
 from .errors import (
     Busy,
     Conflict,
@@ -29,7 +31,9 @@ from .errors import (
     Refused,
     TaskClosed,
     Unavailable,
+    Unmet,
     Unresolved,
+    Withheld,
 )
 
 __all__ = [
@@ -70,11 +74,14 @@ __all__ = [
     "Task",
     "TaskClosed",
     "Unavailable",
+    "Unmet",
     "Unresolved",
+    "Withheld",
     "Worker",
     "checks",
     "day",
     "free",
     "nights",
+    "pass_through",
     "protect",
 ]

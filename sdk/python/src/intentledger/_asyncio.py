@@ -1,6 +1,7 @@
 """The asyncio API. Each method is as its twin in `_blocking`."""
 
 import asyncio
+import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager
 from typing import Any, Self, Unpack
@@ -12,8 +13,9 @@ from ._core import step as steps
 from ._core import task as tasks
 from ._core.worker import Server
 from ._engine import Engine, interrupted_by
+from ._grant import Grant
 from ._input import payload
-from ._model import Claim, Grant, Intent, Performed, Task
+from ._model import Claim, Intent, Performed, Task
 from ._provider import Finding, Provider
 from ._values import decode
 from .errors import Finished
@@ -42,7 +44,7 @@ class AsyncAttempt(BaseAttempt):
 
     async def keep(self, token: str) -> Claim:
         """As `Attempt.keep`."""
-        return await self._engine.arun(self._job(resolve.keep, token))
+        return await self._engine.arun(self._keep_job(token))
 
     async def cancel(self, token: str) -> Claim:
         """As `Attempt.cancel`."""
@@ -85,7 +87,7 @@ class AsyncWorker:
         self._engine, self._server = engine, server
 
     async def close(self) -> None:
-        if not self._engine.closed:
+        if not self._engine.closed and self._server.pid == os.getpid():
             await self._engine.arun(lambda _: self._server.stop())
 
 

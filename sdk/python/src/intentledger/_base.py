@@ -5,21 +5,25 @@ import os
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import Any, Required, Self, TypedDict, TypeVar, get_args
+from typing import Any, Never, Required, Self, TypedDict, TypeVar, get_args
 
+from ._core import outcomes, resolve
 from ._core import step as steps
 from ._core.attempt import AttemptState, Step
-from ._core.perform import Effect, perform
+from ._core.effect import Effect
+from ._core.perform import perform
 from ._core.scope import spawn
+from ._core.turn import Member
 from ._core.worker import Server
 from ._engine import Engine, Job, Work
 from ._gen.intentledger.v1 import ledger_pb as pb
-from ._input import payload, whole
-from ._model import IfDiffers, Intent, Performed
-from ._provider import Provider
+from ._input import checked_intent, payload, whole
+from ._model import Claim, IfDiffers, Intent, Performed
+from ._provider import Provider, needs_token
 from ._settings import Settings
+from ._tool_call import tool_call
 from ._values import decode
-from .errors import Invalid, LedgerError
+from .errors import Ended, Invalid, LedgerError
 
 T = TypeVar("T")
 
@@ -37,6 +41,14 @@ class StepOptions(TypedDict, total=False):
     """Bounds each wait for a live attempt, a gate, a slot, a check or a cancellation. Default 60."""
     deadline: float | None
     """Ends the attempt this long after `begin` was called, so that one that hangs gives up its step."""
+    requires: Sequence[Intent]
+    """The step finishes only if effects that stand in its task cover each of these. Otherwise it is Unmet."""
+    allow_undone: bool
+    """Whether it may finish though a protected call failed and nothing has filled that slot since.
+
+    The default is True, but False under an adapter or once a `tool_node` has run:
+    a model's apology must not become the result.
+    """
 
 
 class EffectOptions(TypedDict, total=False):
@@ -98,6 +110,14 @@ def serve_job(provider: Provider, user_loop: asyncio.AbstractEventLoop | None) -
     return start
 
 
+def _then_raise(work: Work[None], error: Exception) -> Work[Never]:
+    async def run(job: Job) -> Never:
+        await work(job)
+        raise error
+
+    return run
+
+
 class BaseAttempt:
     def __init__(self, engine: Engine, state: AttemptState) -> None:
         self._engine, self._state = engine, state
@@ -123,17 +143,23 @@ class BaseAttempt:
     @property
     def decisions(self) -> dict[str, Any]:
         """The step's journaled decisions, earlier attempts' included."""
-        return {key: decode(d.value) for key, d in self._state.decisions.copy().items()}
+        decisions = self._state.decisions.copy()
+        return {key: decode(d.value) for key, d in decisions.items() if not key.startswith(outcomes.KEY_PREFIX)}
 
     def check(self) -> None:
         """Raises the reason why the attempt is over, if it is. Long blocking work can call it to stop early."""
+        self._check_process()
         if self._state.ended is not None:
             raise self._state.ended
 
-    def _over(self) -> bool:
-        return self._state.result is not None or self._engine.closed
+    def _check_process(self) -> None:
+        if self._state.pid != os.getpid():
+            raise Ended("the attempt was begun before a fork, and stays with the parent: begin another here")
 
-    def _perform_job(self, intent: Intent, options: EffectOptions) -> Work[Performed]:
+    def _over(self) -> bool:
+        return self._state.result is not None or self._engine.closed or self._state.pid != os.getpid()
+
+    def _effect(self, intent: Intent, options: EffectOptions) -> Effect:
         if unknown := options.keys() - EffectOptions.__annotations__.keys():
             raise TypeError(f"perform() got unexpected keyword arguments {sorted(unknown)}")
         if "provider" not in options:
@@ -141,7 +167,8 @@ class BaseAttempt:
         provider, if_differs = options["provider"], options.get("if_differs", "refuse")
         if if_differs not in get_args(IfDiffers):
             raise Invalid(f"if_differs must be one of {get_args(IfDiffers)}, not {if_differs!r}")
-        span = None if intent.span is None else pb.Span(from_=intent.span[0], to=intent.span[1])
+        intent = checked_intent(intent)
+        span = None if intent.span is None else pb.Span(from_=intent.span.start, to=intent.span.end)
         request = pb.ClaimRequest(
             attempt=self._state.ref,
             intent=pb.Intent(kind=intent.kind, subject=intent.subject, span=span),
@@ -153,10 +180,33 @@ class BaseAttempt:
                 pb.Decision(key=k, value=payload("decision", v)) for k, v in options.get("decisions", {}).items()
             ],
         )
-        effect = Effect(request, if_differs, options.get("finish", False))
-        return lambda job: perform(self._state, job.scope, job.post, effect)
+        return Effect(intent, request, if_differs, options.get("finish", False), needs_token(provider))
+
+    def _perform_job(self, intent: Intent, options: EffectOptions) -> Work[Performed]:
+        self._check_process()
+        try:
+            effect = self._effect(intent, options)
+        except Invalid as error:
+            return _then_raise(self._turned_down_job(None, error), error)
+        member, place = self._member(), self._state.locate()
+        return lambda job: perform(self._state, job.scope, job.post, effect, member, place)
+
+    def _turned_down_job(self, intent: Intent | None, error: Exception) -> Work[None]:
+        """Notes that a protected call failed before its claim."""
+        if (member := self._member()) is not None:
+            member.failure = error
+        return self._job(steps.turned_down, intent, error, self._state.locate())
+
+    def _member(self) -> Member | None:
+        """This call's part in a model's turn. A step that a tool runs for itself has none."""
+        call = tool_call.get(None)
+        return call.member if call is not None and call.attempt is self._state else None
+
+    def _keep_job(self, token: str) -> Work[Claim]:
+        return self._job(resolve.keep, token, self._state.locate())
 
     def _job(self, action: Callable[..., Coroutine[Any, Any, T]], *args: object) -> Work[T]:
+        self._check_process()
         return lambda job: action(self._state, job.scope, *args)
 
     @contextmanager

@@ -1,6 +1,7 @@
 """The blocking API. `_asyncio` is its twin, and the docstrings here hold for both."""
 
 import inspect
+import os
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from typing import Any, Self, Unpack
@@ -12,8 +13,9 @@ from ._core import step as steps
 from ._core import task as tasks
 from ._core.worker import Server
 from ._engine import Engine
+from ._grant import Grant
 from ._input import payload
-from ._model import Claim, Grant, Intent, Performed, Task
+from ._model import Claim, Intent, Performed, Task
 from ._provider import Finding, Provider
 from ._values import decode
 from .errors import Finished, Invalid
@@ -32,6 +34,9 @@ class Attempt(BaseAttempt):
         If the slot already holds a committed effect there is no call. Any exception but Declined
         means that the provider may have acted: this then waits for the provider's check, and returns
         the effect if it happened after all, or else raises NotPerformed. It is always safe to repeat.
+
+        Two kinds of exception go on to the caller as they are: a framework's pause, retry or
+        cancellation, and one raised with the token unread at an idempotent or fencing provider.
         """
         if inspect.iscoroutinefunction(call):
             raise Invalid("the call is async, so it needs an attempt from an AsyncLedger")
@@ -54,14 +59,17 @@ class Attempt(BaseAttempt):
 
     def keep(self, token: str) -> Claim:
         """Adopts an effect for good. Raises NotPerformed if it never happened or was undone."""
-        return self._engine.run(self._job(resolve.keep, token))
+        return self._engine.run(self._keep_job(token))
 
     def cancel(self, token: str) -> Claim:
         """Has any effect of the task undone, and returns once its slot is free. Raises Kept if it stands."""
         return self._engine.run(self._job(resolve.cancel, token))
 
     def finish(self, result: Any = None) -> Any:
-        """Stores the step's result once the other calls have returned, and returns it as a retry would see it."""
+        """Stores the step's result once the other calls have returned, and returns it as a retry would see it.
+
+        Raises Unmet if something that the step needs does not stand.
+        """
         stored = self._state.result
         if stored is None:
             stored = self._engine.run(self._job(steps.finish, payload("result", result)))
@@ -89,7 +97,7 @@ class Worker:
         self._engine, self._server = engine, server
 
     def close(self) -> None:
-        if not self._engine.closed:
+        if not self._engine.closed and self._server.pid == os.getpid():
             self._engine.run(lambda _: self._server.stop())
 
 
@@ -140,7 +148,10 @@ class Ledger(BaseLedger):
         return self._engine.run(cluster_job(tasks.effects, task, after))
 
     def settle(self, task: str, token: str, finding: Finding, note: str) -> Claim:
-        """States by hand what became of a claim that no check can decide. Stop the process that made it first."""
+        """States by hand what became of a claim that no check can decide. Stop the process that made it first.
+
+        Raises Conflict if the record already says otherwise.
+        """
         return self._engine.run(cluster_job(tasks.settle, task, token, finding, note))
 
     def close(self) -> None:

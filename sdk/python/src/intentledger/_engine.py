@@ -9,20 +9,22 @@ import atexit
 import contextvars
 import os
 import queue
+import selectors
 import threading
+import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
 from concurrent.futures import Future
 from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
+from ._core.call import Abandoned, Call, Unsent
 from ._core.cluster import Cluster
 from ._core.leases import Renewer
-from ._core.perform import Call
 from ._core.scope import GRACE, Scope
-from ._model import Grant
+from ._grant import Grant
 from ._settings import Settings
-from .errors import Ended, LedgerError
+from .errors import Ended
 
 T = TypeVar("T")
 Mail = Call | asyncio.Task[Any]
@@ -41,29 +43,37 @@ class Job:
 Work = Callable[[Job], Coroutine[Any, Any, T]]
 
 
-class Engine:
-    """It starts at first use, so a client that is made at import time survives a server's fork."""
+class Pulse(NamedTuple):
+    every: float
+    beat: Callable[[], object]
+
+
+while_waiting: contextvars.ContextVar[Pulse] = contextvars.ContextVar("intentledger.while_waiting")
+"""Lets an adapter show its framework that a caller is alive while it waits for the core."""
+
+
+class _CoreThread:
+    """The core of one client in one process."""
 
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
-        self._lock = threading.Lock()  # Orders jobs before the close.
-        self._thread: threading.Thread | None = None
-        self.closed = False
         self._jobs: dict[asyncio.Task[Any], Scope] = {}
-
-    def _start(self) -> None:
-        ready = threading.Event()
-        self._pid = os.getpid()
-        self._thread = threading.Thread(target=lambda: asyncio.run(self._main(ready)), name="intentledger", daemon=True)
+        # A forked child would share an epoll instance, and its clean-up would unregister the parent's sockets.
+        self._selector = getattr(selectors, "PollSelector", selectors.SelectSelector)()
+        self.loop = asyncio.SelectorEventLoop(self._selector)
+        self._ready, self._closing = threading.Event(), asyncio.Event()
+        self._thread = threading.Thread(target=self._run, name="intentledger", daemon=True)
         self._thread.start()
-        ready.wait()
-        atexit.register(self.close)
+        self._ready.wait()
 
-    async def _main(self, ready: threading.Event) -> None:
-        self._loop, self._closing = asyncio.get_running_loop(), asyncio.Event()
+    def _run(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
+            runner.run(self._main())
+
+    async def _main(self) -> None:
         self._cluster = Cluster(self._settings)
         self._renewer = Renewer(self._cluster)
-        ready.set()
+        self._ready.set()
         await self._closing.wait()
         closed = Ended("the client is closed")
         self._renewer.close(closed)
@@ -72,34 +82,7 @@ class Engine:
         if self._jobs:
             await asyncio.wait(self._jobs, timeout=GRACE)
 
-    def close(self) -> None:
-        with self._lock:
-            was_closed, self.closed = self.closed, True
-        if not was_closed and self._thread is not None and self._pid == os.getpid():
-            atexit.unregister(self.close)
-            self._loop.call_soon_threadsafe(self._closing.set)
-            self._thread.join()
-
-    @contextmanager
-    def _submitted(self, work: Work[Any], post: Callable[[Mail], object]) -> Iterator[None]:
-        """If the body raises, the caller has stopped waiting, and the job is cancelled."""
-        scope = Scope()
-        with self._lock:
-            if self.closed:
-                raise Ended("the client is closed")
-            if self._thread is None:
-                self._start()
-            if self._pid != os.getpid():
-                raise LedgerError("this client was used before a fork, which its threads do not survive")
-            self._loop.call_soon_threadsafe(self._launch, work, scope, post, context=contextvars.Context())
-        try:
-            yield
-        except BaseException:
-            with suppress(RuntimeError):  # The client is closed.
-                self._loop.call_soon_threadsafe(scope.cancel, Ended("the caller stopped waiting"))
-            raise
-
-    def _launch(self, work: Work[Any], scope: Scope, post: Callable[[Mail], object]) -> None:
+    def launch(self, work: Work[Any], scope: Scope, post: Callable[[Mail], object]) -> None:
         def ended(task: asyncio.Task[Any]) -> None:
             del self._jobs[task]
             if not task.cancelled():
@@ -110,29 +93,134 @@ class Engine:
         self._jobs[task] = scope
         task.add_done_callback(ended)
 
+    def stop(self) -> None:
+        self.loop.call_soon_threadsafe(self._closing.set)
+        self._thread.join()
+
+    def drop_sockets(self) -> None:
+        """In a forked child, whose copies would keep the parent's connections open after its death.
+
+        The numbers stay taken, since the socket objects will close them at exit.
+        """
+        with open(os.devnull) as nothing:
+            for key in list((self._selector.get_map() or {}).values()):
+                os.dup2(nothing.fileno(), key.fd, inheritable=False)
+
+
+class Engine:
+    """It starts a core at first use, and another at first use in a forked child."""
+
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self.closed = False
+        self._core: _CoreThread | None = None
+        self._enter_process()
+        _engines.add(self)
+
+    def _enter_process(self) -> None:
+        if self._core is not None:
+            _parents_cores.append(self._core)
+        self._core = None
+        self._lock = threading.Lock()  # Orders jobs before the close.
+        self._pid = os.getpid()
+
+    def _locked(self) -> threading.Lock:
+        if self._pid != os.getpid():  # A server that forks in C may run none of Python's hooks.
+            self._enter_process()
+        return self._lock
+
+    def after_fork(self) -> None:
+        if self._core is not None:
+            self._core.drop_sockets()
+        self._enter_process()
+
+    def close(self) -> None:
+        with self._locked():
+            self.closed = True
+            core, self._core = self._core, None
+        if core is not None:
+            atexit.unregister(self.close)
+            core.stop()
+
+    @contextmanager
+    def _submitted(self, work: Work[Any], post: Callable[[Mail], object]) -> Iterator[None]:
+        """If the body raises, the caller has stopped waiting, and the job is cancelled."""
+        scope, core = Scope(), None
+        try:
+            with self._locked():
+                if self.closed:
+                    raise Ended("the client is closed")
+                if self._core is None:
+                    self._core = _CoreThread(self._settings)
+                    atexit.register(self.close)
+                core = self._core
+                core.loop.call_soon_threadsafe(core.launch, work, scope, post, context=contextvars.Context())
+            yield
+        except BaseException:
+            if core is not None:
+                _soon(core.loop, scope.cancel, Abandoned("the caller stopped waiting"))
+            raise
+
     def run(self, work: Work[T], send: Callable[[Grant], object] | None = None) -> T:
         box: queue.SimpleQueue[Mail] = queue.SimpleQueue()
+        call = None
         with self._submitted(work, box.put):
-            while isinstance(mail := box.get(), Call):
-                if send is not None and mail.start():
-                    with _reported(mail):
-                        mail.returned(send(mail.grant))
-        return _result(mail)  # type: ignore[no-any-return]
+            while isinstance(mail := _receive(box), Call):
+                call = mail
+                if send is not None and call.start():
+                    with _reported(call):
+                        call.returned(send(call.grant))
+        return _result(mail, call)  # type: ignore[no-any-return]
 
     async def arun(self, work: Work[T], send: Callable[[Grant], Awaitable[object]] | None = None) -> T:
         loop = asyncio.get_running_loop()
         box: asyncio.Queue[Mail] = asyncio.Queue()
+        call = None
         with self._submitted(work, lambda mail: _soon(loop, box.put_nowait, mail)):
-            while isinstance(mail := await box.get(), Call):
-                if send is not None and mail.start():
-                    with _reported(mail):
-                        async with interrupted_by(mail.grant._stop):
-                            mail.returned(await send(mail.grant))
-        return _result(mail)  # type: ignore[no-any-return]
+            while isinstance(mail := await _areceive(box), Call):
+                call = mail
+                if send is not None and call.start():
+                    with _reported(call):
+                        async with interrupted_by(call.grant._stop):
+                            call.returned(await send(call.grant))
+        return _result(mail, call)  # type: ignore[no-any-return]
+
+
+_engines: weakref.WeakSet[Engine] = weakref.WeakSet()
+_parents_cores: list[_CoreThread] = []
+"""Kept from the garbage collector, which would run the clean-up of the parent's attempts here."""
+
+
+def _after_fork() -> None:
+    for engine in list(_engines):
+        engine.after_fork()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_after_fork)
+
+
+def _receive(box: queue.SimpleQueue[Mail]) -> Mail:
+    if (pulse := while_waiting.get(None)) is None:
+        return box.get()
+    while True:
+        with suppress(queue.Empty):
+            return box.get(timeout=pulse.every)
+        pulse.beat()
+
+
+async def _areceive(box: asyncio.Queue[Mail]) -> Mail:
+    if (pulse := while_waiting.get(None)) is None:
+        return await box.get()
+    while True:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(pulse.every):
+                return await box.get()
+        pulse.beat()
 
 
 def _soon(loop: asyncio.AbstractEventLoop, function: Callable[..., object], *args: object) -> None:
-    with suppress(RuntimeError):  # The caller's loop is closed.
+    with suppress(RuntimeError):  # That loop is closed.
         loop.call_soon_threadsafe(function, *args)
 
 
@@ -147,9 +235,13 @@ def _reported(call: Call) -> Iterator[None]:
             raise
 
 
-def _result(task: asyncio.Task[T]) -> T:
+def _result(task: asyncio.Task[T], call: Call | None) -> T:
+    if call is not None and call.signal is not None:
+        raise call.signal
     if task.cancelled():
         raise Ended("the client is closed")
+    if isinstance(failure := task.exception(), Unsent):
+        raise failure.error
     return task.result()
 
 

@@ -3,6 +3,7 @@
 import math
 from typing import Any
 
+from ._model import Intent, Span
 from ._values import encode
 from .errors import Invalid
 
@@ -20,6 +21,17 @@ def whole(name: str, value: int, bits: int = 63) -> int:
     if not isinstance(value, int) or isinstance(value, bool) or not 0 <= value < 1 << bits:
         raise Invalid(f"{name} must be an integer from 0 to {(1 << bits) - 1}, not {value!r}")
     return value
+
+
+def checked_intent(intent: Intent) -> Intent:
+    """Returns it with its span as a Span."""
+    if not isinstance(intent, Intent) or not isinstance(intent.kind, str) or not isinstance(intent.subject, str):
+        raise Invalid(f"an intent must be an Intent whose kind and subject are str, not {intent!r}")
+    if (span := intent.span) is None:
+        return intent
+    if not isinstance(span, tuple | list) or len(span) != 2 or not all(isinstance(end, int) for end in span):
+        raise Invalid(f"a span must be two integers, as nights() gives, not {span!r}")
+    return Intent(intent.kind, intent.subject, Span(*span))
 
 
 def payload(name: str, value: Any) -> bytes:

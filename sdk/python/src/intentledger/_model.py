@@ -1,7 +1,6 @@
 """The values in the SDK's signatures."""
 
-from collections.abc import Callable, Iterable
-from concurrent.futures import Future
+from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import date
 from functools import cached_property
@@ -84,6 +83,7 @@ class Claim:
 
 def free(want: Span, holders: Iterable[Claim]) -> list[Span]:
     """The runs of `want` that none of the holders covers. They are usually the `claims` of a Conflict."""
+    want = Span(*want)
     runs, start = [], want.start
     for held in [*sorted(c.intent.span or want for c in holders), Span(want.end, want.end)]:
         if start < (end := min(held.start, want.end)):
@@ -105,29 +105,6 @@ class Performed:
     @property
     def receipt(self) -> Any:
         return self.claim.receipt
-
-
-class Grant:
-    """The right to make one provider call, which must carry `token` as its key or reference."""
-
-    def __init__(self, token: str, fence: int) -> None:
-        self.token = token
-        self.fence = fence
-        self.charged: int | None = None
-        """Set this to the actual amount, if it is not the one that was claimed."""
-        self._stop: Future[Exception] = Future()
-
-    @property
-    def cancelled(self) -> bool:
-        """The attempt is over, so a call that has not been sent should not be."""
-        return self._stop.done()
-
-    def on_cancel(self, stop: Callable[[], object]) -> None:
-        """Has `stop` called, on another thread, when the call should end. It must not block.
-
-        This is for blocking calls. A coroutine is cancelled without it.
-        """
-        self._stop.add_done_callback(lambda _: stop())
 
 
 class Budget(NamedTuple):

@@ -2,23 +2,26 @@
 
 import functools
 import inspect
-from collections.abc import Callable, Mapping
-from contextvars import ContextVar
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
 from ._asyncio import AsyncAttempt
 from ._base import EffectOptions
 from ._blocking import Attempt
-from ._model import Grant, IfDiffers, Intent, Performed
+from ._grant import Grant
+from ._injected import default_request
+from ._input import checked_intent
+from ._model import IfDiffers, Intent, Performed
 from ._provider import Provider
-from .errors import Invalid
+from ._tool_call import tool_call
+from .errors import Declined, Invalid, NotPerformed
 
 P = ParamSpec("P")
 R = TypeVar("R")
 T = TypeVar("T")
 
-observer: ContextVar[Callable[[Performed], object]] = ContextVar("intentledger.observer")
-"""Lets an adapter learn of the effects behind a tool's result."""
+Plan = Callable[[Mapping[str, Any]], tuple[Intent, EffectOptions]]
 
 
 def from_arguments(
@@ -49,54 +52,113 @@ def protect(
     amount: int | Callable[..., int] = 0,
     budget: str | Callable[..., str] = "",
     if_differs: IfDiffers = "refuse",
-    request: Callable[..., Any] = lambda **arguments: arguments,
+    request: Callable[..., Any] | None = None,
+    before: Callable[..., object] | None = None,
 ) -> Callable[[Callable[Concatenate[Grant, P], R]], Callable[P, R]]:
     """Makes each call of a tool a `perform` in the current attempt.
 
     The tool's first parameter is the Grant, which its callers do not pass and its schema does not
     show. It returns its receipt, which must be JSON, since a retry gets the stored one.
 
-    `intent`, `provider`, `amount`, `budget` and `request` may be functions of any of the tool's
-    arguments, which they ask for by name. The request is all of the arguments by default.
+    `intent`, `provider`, `amount`, `budget`, `request` and `before` may be functions of any of the tool's
+    arguments, which they ask for by name. The request is by default all of the arguments, less those that a
+    framework injects for one run.
+
+    `before` runs ahead of each claim, so it can wait for an approval while nothing is held. It refuses the
+    call by raising, or by returning False. It may be async if the tool is.
     """
 
     def decorate(tool: Callable[Concatenate[Grant, P], R]) -> Callable[P, R]:
-        full = inspect.signature(tool)
+        full, is_async = inspect.signature(tool), inspect.iscoroutinefunction(tool)
         parameters = list(full.parameters.values())
         if not parameters or parameters[0].name.lstrip("_") != "grant":
             raise TypeError(f"the first parameter of {tool.__name__} must be `grant`")
+        if before is not None and not callable(before):
+            raise TypeError(f"before must be a function, not {before!r}")
+        if inspect.iscoroutinefunction(before) and not is_async:
+            raise TypeError(f"before is async, so {tool.__name__} must be too")
         signature = full.replace(parameters=parameters[1:])
         intent_of = from_arguments("intent", intent, signature)
-        sources = {"provider": provider, "amount": amount, "budget": budget, "request": request}
+        guard = from_arguments("before", cast(Any, before), signature)
+        sources: dict[str, Any] = {"provider": provider, "amount": amount, "budget": budget, "request": request}
         options_of = {name: from_arguments(name, source, signature) for name, source in sources.items()}
+        if request is None:
+            options_of["request"] = default_request(tool, signature)
 
-        def prepare(args: Any, kwargs: Any) -> tuple[Intent, Any, EffectOptions]:
-            arguments = arguments_of(signature, args, kwargs)
+        def plan(arguments: Mapping[str, Any]) -> tuple[Intent, EffectOptions]:
             try:
                 options = {name: of(arguments) for name, of in options_of.items()}
                 wanted = intent_of(arguments)
             except ValueError as e:  # Such as a date that a model made up.
                 raise Invalid(f"the arguments of {tool.__name__}: {e}") from e
-            options["if_differs"] = if_differs
-            return wanted, lambda grant: tool(grant, *args, **kwargs), cast(EffectOptions, options)
+            return checked_intent(wanted), cast(EffectOptions, options | {"if_differs": if_differs})
 
         def blocking(*args: Any, **kwargs: Any) -> Any:
-            wanted, call, options = prepare(args, kwargs)
-            return observe(Attempt.current().perform(wanted, call, **options)).receipt
+            attempt, wanted = Attempt.current(), None
+            try:
+                arguments = arguments_of(signature, args, kwargs)
+                wanted, options = plan(arguments)
+                with _guarding():
+                    _heed(guard(arguments))
+            except Exception as error:
+                attempt._engine.run(attempt._turned_down_job(wanted, error))
+                raise
+            performed = attempt.perform(wanted, lambda grant: _receipt(tool(grant, *args, **kwargs)), **options)
+            return _answer(performed, plan)
 
         async def awaiting(*args: Any, **kwargs: Any) -> Any:
-            wanted, call, options = prepare(args, kwargs)
-            return observe(await AsyncAttempt.current().perform(wanted, call, **options)).receipt
+            async def call(grant: Grant) -> Any:
+                return _receipt(await cast(Any, tool(grant, *args, **kwargs)))
 
-        wrapper: Any = functools.wraps(tool)(awaiting if inspect.iscoroutinefunction(tool) else blocking)
+            attempt, wanted = AsyncAttempt.current(), None
+            try:
+                arguments = arguments_of(signature, args, kwargs)
+                wanted, options = plan(arguments)
+                with _guarding():
+                    answer = guard(arguments)
+                    _heed(await answer if inspect.isawaitable(answer) else answer)
+            except Exception as error:
+                await attempt._engine.arun(attempt._turned_down_job(wanted, error))
+                raise
+            return _answer(await attempt.perform(wanted, call, **options), plan)
+
+        wrapper: Any = functools.wraps(tool)(awaiting if is_async else blocking)
         wrapper.__signature__ = signature
         wrapper.__annotations__ = {k: v for k, v in tool.__annotations__.items() if k != parameters[0].name}
+        wrapper._intentledger_plan = plan
         return cast(Callable[P, R], wrapper)
 
     return decorate
 
 
-def observe(performed: Performed) -> Performed:
-    if (tell := observer.get(None)) is not None:
-        tell(performed)
-    return performed
+def plan_of(function: object) -> Plan | None:
+    """For a protected tool, what tells its effect from its arguments."""
+    return getattr(function, "_intentledger_plan", None)
+
+
+@contextmanager
+def _guarding() -> Iterator[None]:
+    """A guard's Declined must not go on, where it could pass for that of an enclosing call."""
+    try:
+        yield
+    except Declined as e:
+        raise NotPerformed(f"the call was not made: {e}") from e
+
+
+def _heed(answer: object) -> None:
+    if inspect.isawaitable(answer):
+        raise TypeError("before returned an awaitable, which a blocking tool cannot wait for")
+    if answer is False:
+        raise Declined("it was not approved")
+
+
+def _receipt(returned: Any) -> Any:
+    call = tool_call.get(None)
+    return returned if call is None else call.to_receipt(returned)
+
+
+def _answer(performed: Performed, plan: Plan) -> Any:
+    if (call := tool_call.get(None)) is None:
+        return performed.receipt
+    call.effects.append(performed)
+    return call.from_receipt(performed.receipt, plan)

@@ -58,6 +58,11 @@ class Provider:
     """Undoes the claim's effect. It must be safe to repeat."""
     check_batch: Callable[[list[Claim]], Sequence[Finding] | Awaitable[Sequence[Finding]]] | None = None
     """Replaces `check` where one request covers several claims. One finding for each, in order."""
+    needs_token: bool = False
+    """It is idempotent or fencing, so a tool that has not read its token has made no call.
+
+    `checks.idempotent` and `checks.fencing` imply this. Set it for a check that you wrote or wrapped yourself.
+    """
     late_call_bound: float | None = None
     """The longest that a call can take to show after its claim fell in doubt. With none, "absent" frees nothing."""
     batch_size: int = 1
@@ -74,6 +79,25 @@ class Provider:
         for name in ("late_call_bound", "chore_timeout", "timeout", "max_batches"):
             if (value := getattr(self, name)) is not None and millis(name, value) == 0:
                 raise Invalid(f"{name} must be above 0")
+        if getattr(self.check, "needs_token", False):
+            object.__setattr__(self, "needs_token", True)
+
+
+_needs_token: dict[str, bool] = {}
+"""By name, for the providers that any client of this process has set or served."""
+
+
+def remember(provider: Provider) -> None:
+    """Clients of two clusters may mean different things by a name, so it counts only while all agree."""
+    if provider.check or provider.check_batch or provider.needs_token:
+        _needs_token[provider.name] = _needs_token.get(provider.name, True) and provider.needs_token
+
+
+def needs_token(provider: str | Provider) -> bool:
+    if not isinstance(provider, Provider):
+        return _needs_token.get(provider, False)
+    has_check = provider.check or provider.check_batch
+    return provider.needs_token or (not has_check and needs_token(provider.name))
 
 
 def provider_message(p: Provider) -> pb.SetProviderRequest:

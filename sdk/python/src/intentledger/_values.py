@@ -1,14 +1,17 @@
 """Requests, receipts, decisions and results are stored as JSON."""
 
+import base64
 import dataclasses
 import datetime
 import decimal
 import enum
 import json
+import math
 import uuid
 from typing import Any
 
 MAX_PAYLOAD = 1 << 20
+_BYTES = "intentledger.bytes"  # The one key of an object that stands for bytes.
 
 
 def _plain(value: Any) -> Any:
@@ -16,6 +19,8 @@ def _plain(value: Any) -> Any:
         return value.isoformat()
     if isinstance(value, decimal.Decimal | uuid.UUID):
         return str(value)
+    if isinstance(value, bytes):
+        return {_BYTES: base64.b64encode(value).decode()}
     if isinstance(value, enum.Enum):
         return value.value
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
@@ -38,8 +43,33 @@ def encode(value: Any) -> bytes:
 
 
 def decode(data: bytes) -> Any:
-    """What another client stored in another format is returned as bytes."""
+    """What is not JSON, such as a receipt that a person typed, is returned as text, or failing that as bytes.
+
+    Whatever this returns can be stored again, as a step's result must be.
+    """
+    if not data:
+        return None
     try:
-        return json.loads(data) if data else None
-    except ValueError:
+        text = data.decode("utf-8-sig")
+    except UnicodeDecodeError:
         return data
+    try:
+        value = _decoder.decode(text)
+    except (ValueError, RecursionError):
+        return text
+    # A booking code such as 12E45 is also a number, which would not read as it was typed.
+    return text if isinstance(value, float) and repr(value) != text.strip() else value
+
+
+def _finite(text: str) -> float:
+    if not math.isfinite(number := float(text)):
+        raise ValueError(f"{text} is not a finite number")
+    return number
+
+
+def _restore(value: dict[str, Any]) -> Any:
+    is_bytes = len(value) == 1 and isinstance(value.get(_BYTES), str)
+    return base64.b64decode(value[_BYTES]) if is_bytes else value
+
+
+_decoder = json.JSONDecoder(object_hook=_restore, parse_float=_finite, parse_constant=_finite)

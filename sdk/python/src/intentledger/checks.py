@@ -27,7 +27,7 @@ def fencing(find_or_bar: Ask) -> Chore:
 
     `find_or_bar` returns the receipt, or None once it has barred the token.
     """
-    return lambda claim: _ask(find_or_bar, claim, if_none="barred")
+    return _needing_token(lambda claim: _ask(find_or_bar, claim, if_none="barred"))
 
 
 def lookup(search: Ask) -> Chore:
@@ -75,12 +75,17 @@ def idempotent(repeat: Ask, *, key_life: float, margin: float | None = None, sea
         """The age is judged where the request is sent, however long the loop kept this waiting."""
         return await _value(check(claim))
 
-    return check_on_loop if inspect.iscoroutinefunction(repeat) else check
+    return _needing_token(check_on_loop if inspect.iscoroutinefunction(repeat) else check)
 
 
 def opaque(_: Claim) -> Finding:
     """The check of a provider that cannot be asked: the claim waits for `Ledger.settle`."""
     return Finding("unknown")
+
+
+def _needing_token(check: Chore) -> Chore:
+    vars(check)["needs_token"] = True  # Provider reads this. `functools.wraps` copies it to a wrapper.
+    return check
 
 
 def _ask(ask: Ask, claim: Claim, if_none: Outcome) -> Any:

@@ -2,15 +2,22 @@
 
 import json
 from collections.abc import Sequence
-from typing import ClassVar
+from typing import Any, ClassVar
 
-from ._model import Claim
+from ._model import Claim, Intent
 
 _CLAIMS_SHOWN, _CHARACTERS_SHOWN = 5, 160
 
 
 class LedgerError(Exception):
     """The base of all that the SDK raises."""
+
+    cancelled: Sequence[Claim] = ()
+    """What `if_differs="replace"` had already cancelled when this happened."""
+
+    def __str__(self) -> str:
+        lost = (f"; {c.intent.kind!r} under token {c.token} was cancelled first" for c in self.cancelled)
+        return super().__str__() + "".join(lost)
 
 
 class Invalid(LedgerError, ValueError):
@@ -78,10 +85,14 @@ class Refused(LedgerError):
     @property
     def advice(self) -> str:
         """What happened and what to do next, in words for a model."""
-        lines = [self._advice, *(f"- {describe(c)}" for c in self.claims[:_CLAIMS_SHOWN])]
+        lines = [self._headline(), *(f"- {describe(c)}" for c in self.claims[:_CLAIMS_SHOWN])]
         if len(self.claims) > _CLAIMS_SHOWN:
             lines.append(f"- and {len(self.claims) - _CLAIMS_SHOWN} more")
+        lines += (f"This was cancelled to make room, and no longer stands: {describe(c)}" for c in self.cancelled)
         return "\n".join(lines)
+
+    def _headline(self) -> str:
+        return self._advice
 
 
 class Busy(Refused):
@@ -125,9 +136,8 @@ class OverBudget(Refused):
 
     _advice = "Not done: it is over the budget. Choose something cheaper, or cancel something else."
 
-    @property
-    def advice(self) -> str:
-        return f"{self._advice} {self}"  # The ledger's message has the figures.
+    def _headline(self) -> str:
+        return f"{self._advice} {self.args[0]}"  # The ledger's message has the figures.
 
 
 class Kept(Refused):
@@ -141,11 +151,46 @@ class NotPerformed(Refused):
 
     _advice = "Not done: the provider did not carry it out. It is safe to try again, here or elsewhere."
 
-    @property
-    def advice(self) -> str:
+    def _headline(self) -> str:
         # Only a decline's words were written to be shown. Other errors may hold URLs or keys.
         said = str(self.__cause__) if isinstance(self.__cause__, Declined) else ""
         return f"{self._advice} Its reason: {_quote(said)}" if said else self._advice
+
+
+class Withheld(Refused):
+    """A call was not sent, because another of the same turn of a model was refused."""
+
+    _advice = "Not done: another action of this turn was refused. Deal with that first, then ask again if need be."
+
+
+class Unmet(Refused):
+    """The step did not finish, because something that it needs does not stand. Run it again."""
+
+    _advice = "Not finished: this is still to be done:"
+
+    def __init__(self, intents: Sequence[Intent | None], result: Any = None) -> None:
+        self._missing = "; ".join(map(_describe_need, intents[:_CLAIMS_SHOWN]))
+        super().__init__(f"UNMET: the step cannot finish without {self._missing}")
+        self.intents = list(intents)
+        """What is missing. None stands for a call whose arguments made no intent."""
+        self.result = result
+        """What the step would have stored, such as a model's apology."""
+
+    def __reduce__(self) -> tuple[Any, ...]:  # Job queues pickle a task's exception.
+        return Unmet, (self.intents, self.result)
+
+    def _headline(self) -> str:
+        return f"{self._advice} {self._missing}"
+
+
+def _describe_need(intent: Intent | None) -> str:
+    if intent is None:
+        return "a call that was refused for its arguments"
+    return _describe_intent(intent) + ("" if intent.span is None else " from {} to {}".format(*intent.span))
+
+
+def _describe_intent(intent: Intent) -> str:
+    return _quote(intent.kind) + (f" for {_quote(intent.subject)}" if intent.subject else "")
 
 
 def _quote(value: object) -> str:
@@ -156,9 +201,7 @@ def _quote(value: object) -> str:
 
 def describe(claim: Claim) -> str:
     """One line about a claim, for a model."""
-    text = _quote(claim.intent.kind)
-    if claim.intent.subject:
-        text += f" for {_quote(claim.intent.subject)}"
+    text = _describe_intent(claim.intent)
     text += f" at {_quote(claim.provider)} ({claim.state.replace('_', ' ')}), token {claim.token}"
     for name, value in (("request", claim.request), ("receipt", claim.receipt)):
         if value is not None:

@@ -1,20 +1,27 @@
 """Temporal: one try of an activity is one attempt, and the tools that it calls are the effects."""
 
+import asyncio
+import contextvars
 import functools
 import inspect
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, ParamSpec, TypeVar, cast
 
 from temporalio import activity
+from temporalio.api.common.v1 import Payload
+from temporalio.common import RawValue
 from temporalio.exceptions import ApplicationError
 
 from ._asyncio import AsyncLedger
 from ._base import StepOptions
 from ._blocking import Ledger
+from ._engine import Pulse, while_waiting
 from ._input import whole
+from ._model import Intent
 from ._protect import arguments_of, from_arguments
-from .errors import TaskClosed
+from ._values import encode
+from .errors import NotPerformed, TaskClosed
 
 __all__ = ["Pause", "as_step", "is_pause"]
 
@@ -22,13 +29,15 @@ P = ParamSpec("P")
 R = TypeVar("R")
 
 _PAUSE = "intentledger.Pause"
+_PAYLOAD = "temporal.Payload"  # The one key of a stored result that only Temporal's converter could encode.
+_MAX_HEARTBEAT_GAP = 0.5  # A cancellation reaches a waiting thread only this often.
 
 
 class Pause(ApplicationError):
-    """Raise this from an activity, outside any protected tool, to wait for a person.
+    """Raise this from an activity, or from a tool's `before`, to wait for a person.
 
     The step is released, and Temporal does not retry. The workflow waits for its signal, and then
-    runs the activity again in the next `round`.
+    runs the activity again.
     """
 
     def __init__(self, message: str, *details: Any) -> None:
@@ -40,14 +49,6 @@ def is_pause(error: BaseException) -> bool:
     return isinstance(error.__cause__, ApplicationError) and error.__cause__.type == _PAUSE
 
 
-@contextmanager
-def _no_retry_if_closed() -> Iterator[None]:
-    try:
-        yield
-    except TaskClosed as e:
-        raise ApplicationError(str(e), type="TaskClosed", non_retryable=True) from e
-
-
 def as_step(
     ledger: Ledger | AsyncLedger,
     *,
@@ -56,15 +57,18 @@ def as_step(
     round: int | Callable[..., int] = 0,
     lease: float = 5,
     patience: float = 60,
+    requires: Sequence[Intent] | Callable[..., Sequence[Intent]] = (),
+    allow_undone: bool = False,
 ) -> Callable[[Callable[P, R]], Callable[P, R]]:
     """Runs each try of an activity as an attempt at a step. Put it below `@activity.defn`.
 
-    `task`, `step` and `round` may be functions of any of the activity's arguments, which they ask for by
-    name. Take the names from the business, never from a run or activity id.
+    `task`, `step`, `round` and `requires` may be functions of any of the activity's arguments, which they ask
+    for by name. Take the names from the business, never from a run or activity id.
 
-    A try takes the step over at once, and Temporal's attempt number is its rank, so a late earlier try
-    cannot take it back. That number starts again whenever the activity is scheduled anew, as after a Pause:
-    pass a higher `round` then, which outranks all tries of earlier rounds.
+    A try takes the step over at once, and one that Temporal scheduled earlier cannot take it back. `round` only
+    orders tries that were scheduled in the same millisecond, as all are in an ActivityEnvironment.
+
+    If a protected call was left undone and nothing has filled its slot since, the try fails as Unmet.
     """
 
     def decorate(function: Callable[P, R]) -> Callable[P, R]:
@@ -73,25 +77,99 @@ def as_step(
             raise TypeError(f"{function.__name__} needs {'an AsyncLedger' if is_async else 'a Ledger'}")
         task_of, step_of = from_arguments("task", task, signature), from_arguments("step", step, signature)
         round_of = from_arguments("round", round, signature)
+        requires_of = from_arguments("requires", requires, signature)
 
-        def run(*args: Any, **kwargs: Any) -> Any:
+        def attempt(work: Any, args: Any, kwargs: Any) -> Any:
             info, arguments = activity.info(), arguments_of(signature, args, kwargs)
             limit = info.start_to_close_timeout
             options = StepOptions(
                 lease=lease,
                 patience=patience,
                 takeover=True,
-                rank=whole("round", round_of(arguments), 32) << 32 | info.attempt,
+                rank=_rank(info, whole("round", round_of(arguments), 32)),
                 deadline=limit.total_seconds() if limit and limit.days < 30 else None,  # Unset can show as years.
+                requires=requires_of(arguments),
+                allow_undone=allow_undone,
             )
-            work: Any = lambda _: function(*args, **kwargs)  # noqa: E731
-            with _no_retry_if_closed():
-                return ledger.run(task_of(arguments), step_of(arguments), work, **options)
+            return ledger.run(task_of(arguments), step_of(arguments), work, **options)
+
+        def run(*args: Any, **kwargs: Any) -> Any:
+            with _retry_rules(), _heartbeats(None):
+                return _restored(attempt(lambda _: _storable(function(*args, **kwargs)), args, kwargs))
 
         async def arun(*args: Any, **kwargs: Any) -> Any:
-            with _no_retry_if_closed():
-                return await run(*args, **kwargs)
+            async def work(_: object) -> Any:
+                return _storable(await cast(Any, function(*args, **kwargs)))
+
+            with _retry_rules(), _heartbeats(asyncio.get_running_loop()):
+                return _restored(await attempt(work, args, kwargs))
 
         return cast(Callable[P, R], functools.wraps(function)(arun if is_async else run))
 
     return decorate
+
+
+def _rank(info: activity.Info, round: int) -> int:
+    """Attempt numbers start again with a reset, a workflow's retry or continue-as-new. The server's time does not."""
+    scheduled_ms = max(int(info.current_attempt_scheduled_time.timestamp() * 1000), 0)
+    return scheduled_ms << 20 | min(round, 0x3FF) << 10 | min(info.attempt, 0x3FF)
+
+
+@contextmanager
+def _retry_rules() -> Iterator[None]:
+    try:
+        yield
+    except TaskClosed as e:
+        raise ApplicationError(str(e), type="TaskClosed", non_retryable=True) from e
+    except NotPerformed as e:
+        if isinstance(e.__cause__, ApplicationError):  # The tool said whether and when to retry.
+            raise e.__cause__ from None
+        raise
+
+
+@contextmanager
+def _heartbeats(loop: asyncio.AbstractEventLoop | None) -> Iterator[None]:
+    """Sends heartbeats while the activity waits for the ledger. `loop` is an async activity's.
+
+    Each repeats the activity's own latest details, which an empty one would erase. Temporal has no public
+    way to read those, so they are noted as they pass.
+    """
+    context, info = activity._Context.current(), activity.info()
+    send, details = context.heartbeat, tuple(info.heartbeat_details)
+
+    def noting(*latest: Any) -> None:
+        nonlocal details
+        details = latest
+        if send is not None:
+            send(*latest)
+
+    def beat() -> None:
+        if loop is None:
+            noting(*details)
+        else:  # A blocking tool of an async activity waits on another thread.
+            loop.call_soon_threadsafe(lambda: noting(*details), context=contextvars.copy_context())
+
+    timeout = info.heartbeat_timeout
+    gap = min(timeout.total_seconds() / 4, _MAX_HEARTBEAT_GAP) if timeout else _MAX_HEARTBEAT_GAP
+    context.heartbeat = noting
+    mark = while_waiting.set(Pulse(gap, beat))
+    try:
+        yield
+    finally:
+        while_waiting.reset(mark)
+        context.heartbeat = send
+
+
+def _storable(result: Any) -> Any:
+    """A result that Temporal can carry must not fail the try after its bookings are made."""
+    try:
+        encode(result)
+    except (TypeError, ValueError):
+        (payload,) = activity.payload_converter().to_payloads([result])
+        return {_PAYLOAD: payload.SerializeToString()}
+    return result
+
+
+def _restored(stored: Any) -> Any:
+    is_payload = isinstance(stored, dict) and stored.keys() == {_PAYLOAD}
+    return RawValue(Payload.FromString(stored[_PAYLOAD])) if is_payload else stored

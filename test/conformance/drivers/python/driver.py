@@ -20,11 +20,16 @@ import intentledger as il
 BLOCKING = {"blocking": True, "asyncio": False}[sys.argv[1]]
 ledger = il.Ledger() if BLOCKING else il.AsyncLedger()
 attempts, answers, commands = {}, {}, {}
+kept_grants = []
 numbers, output = itertools.count(1), threading.Lock()
 
 
 class Abort(KeyboardInterrupt):
     """Stands for the Ctrl-C with which a blocking caller stops waiting."""
+
+
+class Own(Exception):
+    """A tool's own refusal."""
 
 
 def write(line):
@@ -90,15 +95,31 @@ def call_of(c):
     return blocking if BLOCKING else awaiting
 
 
-def chore(kind):
-    def finding(_, answer):
+def finding(_, answer):
+    if "error" in answer:
+        raise ConnectionError(answer["error"])
+    return il.Finding(answer["outcome"], answer.get("receipt"))
+
+
+def provider_of(c):
+    """With a kind, the questions go through the SDK's ready check."""
+
+    def about(kind):
+        return lambda claim: ask(ask=kind, provider=claim.provider, token=claim.token, request=claim.request)
+
+    def receipt(_, answer):
         if "error" in answer:
             raise ConnectionError(answer["error"])
-        return il.Finding(answer["outcome"], answer.get("receipt"))
+        return answer.get("receipt") if answer.get("outcome", "exists") == "exists" else None
 
-    return asking(
-        lambda claim: ask(ask=kind, provider=claim.provider, token=claim.token, request=claim.request), finding
-    )
+    search, repeat = asking(about("check"), receipt), asking(about("repeat"), receipt)
+    checks = {
+        "fencing": il.checks.fencing(search),
+        "idempotent": il.checks.idempotent(repeat, key_life=24 * 60 * 60, search=search),
+    }
+    check = checks.get(c.get("kind"), asking(about("check"), finding))
+    settings = options(c, "late_call_bound_ms", "chore_timeout_ms")
+    return il.Provider(c["provider"], check=check, cancel=asking(about("cancel"), finding), **settings)
 
 
 def options(c, *names):
@@ -108,10 +129,43 @@ def options(c, *names):
     }
 
 
+def intent_of(c, kind, subject, check_in, check_out):
+    return il.Intent(c[kind], c.get(subject, ""), il.nights(c[check_in], c[check_out]) if check_in in c else None)
+
+
+def refuse(grant=None):
+    kept_grants.append(grant)
+    raise Own
+
+
+async def arefuse(grant):
+    refuse(grant)
+
+
 def perform(attempt, c):
-    span = il.nights(c["check_in"], c["check_out"]) if "check_in" in c else None
-    intent = il.Intent(c["kind"], c.get("subject", ""), span)
-    return attempt.perform(intent, call_of(c), **options(c, "provider", "request", "budget", "amount", "if_differs"))
+    intent = intent_of(c, "kind", "subject", "check_in", "check_out")
+    if c.get("fail") == "guard":
+        return guarded(attempt, il.protect(provider=c["provider"], intent=intent, before=refuse)(call_of(c)))
+    call = (refuse if BLOCKING else arefuse) if c.get("fail") == "unread" else call_of(c)
+    return attempt.perform(intent, call, **options(c, "provider", "request", "budget", "amount", "if_differs"))
+
+
+def guarded(attempt, tool):
+    """Calls a protected tool in an attempt that outlives this command, which a `with` block would release."""
+
+    async def awaiting():
+        with attempt._current():
+            return await tool()
+
+    with attempt._current():
+        return tool() if BLOCKING else awaiting()
+
+
+def is_sealed(grant):
+    try:
+        return not grant.token
+    except il.Ended:
+        return True
 
 
 def work_of(c):
@@ -136,6 +190,8 @@ async def sdk(function, *args, **kwargs):
 async def do(c):
     a = attempts.get(c.get("attempt"))
     step = options(c, "lease_ms", "takeover", "rank", "patience_ms", "deadline_ms")
+    if "requires" in c:
+        step["requires"] = [intent_of(c, "requires", "requires_subject", "requires_in", "requires_out")]
     match c["op"]:
         case "begin":
             try:
@@ -157,6 +213,11 @@ async def do(c):
             return {"states": [claim.state for claim in await sdk(ledger.effects, c["task"])]}
         case "span":
             return dict(zip(("from", "to"), il.nights(c["check_in"], c["check_out"]), strict=True))
+        case "late_read":
+            return {"sealed": is_sealed(kept_grants[-1])}
+        case "settle":
+            found = il.Finding(c["outcome"], c.get("receipt"), c.get("amount"))
+            await sdk(ledger.settle, c["task"], c["token"], found, "by hand")
         case "finish":
             await sdk(a.finish, c.get("result"))
         case "release":
@@ -166,8 +227,7 @@ async def do(c):
         case "set_task":
             await sdk(ledger.set_task, c["task"], budgets={c["budget"]: c["limit"]})
         case "serve":
-            settings = options(c, "late_call_bound_ms", "chore_timeout_ms")
-            provider = il.Provider(c["provider"], check=chore("check"), cancel=chore("cancel"), **settings)
+            provider = provider_of(c)
             await sdk(ledger.set_provider, provider)
             await sdk(ledger.serve, provider)
         case "block":
@@ -183,6 +243,8 @@ async def do(c):
 
 
 def name_of(error):
+    if isinstance(error, Own):
+        return "own"
     if isinstance(error, asyncio.CancelledError | il.DeadlineExceeded):
         return "aborted"
     if isinstance(error, il.LedgerError) and not isinstance(error, il.Unavailable):
@@ -195,6 +257,8 @@ async def reply(c):
         line = await do(c)
     except (Exception, asyncio.CancelledError) as e:
         line = {"error": name_of(e), "message": repr(e)}
+        if cancelled := getattr(e, "cancelled", None):
+            line["cancelled"] = cancelled[0].receipt
     write({"id": c["id"], **line})
     del commands[c["id"]]
 

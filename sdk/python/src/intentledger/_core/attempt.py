@@ -2,8 +2,9 @@
 
 import asyncio
 import itertools
+import os
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -12,11 +13,13 @@ from typing import Any
 from protobuf import Message
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._input import millis, whole
-from .._model import Claim
+from .._input import checked_intent, millis, whole
+from .._model import Claim, Intent
 from ..errors import Ended, Fenced, Invalid, TaskClosed, Unavailable
 from .cluster import Cluster, R
+from .drift import DriftGuard
 from .leases import Lease
+from .needs import Needs
 from .scope import GRACE, Scope
 from .wait import Wait
 
@@ -33,6 +36,8 @@ class Step:
     rank: int = 0
     patience: float = 60
     deadline: float | None = None
+    requires: Sequence[Intent] = ()
+    allow_undone: bool | None = None
 
     def __post_init__(self) -> None:
         if millis("lease", self.lease) == 0:
@@ -40,6 +45,11 @@ class Step:
         millis("patience", self.patience)
         millis("deadline", self.deadline or 0)
         whole("rank", self.rank, 64)
+        if not isinstance(self.requires, Sequence):
+            raise Invalid(f"requires must be a list of intents, not {self.requires!r}")
+        for intent in map(checked_intent, self.requires):
+            if not intent.kind or (intent.span is not None and intent.span.start >= intent.span.end):
+                raise Invalid(f"requires has {intent}, which no effect can fill")
 
 
 class AttemptState:
@@ -51,6 +61,11 @@ class AttemptState:
         self.earlier = [Claim(c) for c in begun.inherited]
         self.inherited = {c.token: c for c in self.earlier}  # Each as last seen.
         self.unsettled = [c.token for c in self.inherited.values() if c.state != "committed"]
+        self.drift = DriftGuard(self.earlier)
+        self.needs = Needs([checked_intent(intent) for intent in step.requires], step.allow_undone)
+        self.pid = os.getpid()
+        self.locate: Callable[[], Any] = lambda: None
+        """An adapter's way to say where in a graph the calling thread is. See `outcomes`."""
 
         self.ended: Exception | None = None
         """Why no more work may start."""
@@ -109,20 +124,23 @@ class AttemptState:
             self.end(e)
             raise
 
-    async def report(self, scope: Scope, request: Message[Any], response: type[R]) -> R:
+    async def report(self, scope: Scope, request: Message[Any], response: type[R], linger: float = GRACE) -> R:
         """Sends a Commit or Fail. Only this process knows what they say, so they outlast the scope.
 
         If one still has no answer the attempt ends, so that the lease runs out and the claim is
         checked, rather than staying CLAIMED.
         """
         try:
-            return await self.do(scope, request, response, GRACE)
+            return await self.do(scope, request, response, linger)
         except UNANSWERED as e:
             self.end(e)
             raise
 
     async def fail(self, scope: Scope, token: str, *, declined: bool) -> None:
-        await self.report(scope, pb.FailRequest(attempt=self.ref, token=token, declined=declined), pb.FailResponse)
+        # A check can make up for any other report, but it would make the call that a lost decline had ruled out.
+        linger = max(GRACE, self.step.lease) if declined else GRACE
+        request = pb.FailRequest(attempt=self.ref, token=token, declined=declined)
+        await self.report(scope, request, pb.FailResponse, linger)
 
     def disown(self, token: str) -> bool:
         """Makes sure that nothing is ever sent under a token, unless it has been taken for a call."""

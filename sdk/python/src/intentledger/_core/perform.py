@@ -1,126 +1,122 @@
 """Claim, call and commit."""
 
 import asyncio
-import threading
 from collections.abc import Callable
-from contextlib import suppress
-from dataclasses import dataclass
+from typing import Any
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._input import payload, whole
-from .._model import Claim, Grant, IfDiffers, Performed
-from ..errors import Declined, Differs, Ended, Invalid, LedgerError, NotPerformed
+from .._grant import Grant
+from .._model import Claim, Performed
+from .._signals import is_signal
+from ..errors import Declined, Ended, Fenced, Invalid, LedgerError, NotPerformed, TaskClosed, Unresolved, describe
+from . import outcomes
 from .attempt import AttemptState
+from .call import Call, Unsent
 from .claim import claim
+from .effect import Effect, differs
+from .forecast import Forecast
 from .link import TICK
 from .resolve import adopt_inherited, resolve
 from .scope import Scope
-
-
-@dataclass(frozen=True)
-class Effect:
-    request: pb.ClaimRequest
-    if_differs: IfDiffers
-    finish: bool
-
-
-class Call:
-    """An offer to the caller's thread to make the one send that a grant allows.
-
-    Whoever takes `_once` decides: the caller, who then sends, or the core, so that nobody ever does.
-    """
-
-    def __init__(self, grant: Grant, allowed: Callable[[], bool]) -> None:
-        self.grant, self._allowed = grant, allowed
-        self._once = threading.Lock()
-        self._loop = asyncio.get_running_loop()
-        self.outcome: asyncio.Future[bytes | BaseException | None] = self._loop.create_future()
-        """The receipt, the call's error, or None if nothing was sent."""
-
-    def start(self) -> bool:
-        """On the caller's thread, just before the send. After True it must call `returned` or `raised`."""
-        if not self._once.acquire(blocking=False):
-            return False
-        allowed = self._allowed()
-        if not allowed:
-            self._end(None)
-        return allowed
-
-    def returned(self, receipt: object) -> None:
-        if self.grant.charged is not None:
-            whole("charged", self.grant.charged)
-        self._end(payload("receipt", receipt))
-
-    def raised(self, error: BaseException) -> None:
-        self._end(error)
-
-    def _end(self, outcome: bytes | BaseException | None) -> None:
-        with suppress(RuntimeError):  # The client is closed, and the caller is about to hear so.
-            self._loop.call_soon_threadsafe(lambda: None if self.outcome.done() else self.outcome.set_result(outcome))
-
-    def stop(self, cause: Exception | None) -> None:
-        assert cause is not None
-        if self._once.acquire(blocking=False):
-            self.outcome.set_result(None)
-        else:
-            self.grant._stop.set_result(cause)
-
+from .turn import Member
 
 Offer = Callable[[Call], object]
 
 
-async def perform(a: AttemptState, scope: Scope, offer: Offer, effect: Effect) -> Performed:
+async def perform(
+    a: AttemptState, scope: Scope, offer: Offer, effect: Effect, member: Member | None, place: Any
+) -> Performed:
+    """`member` is the call's part in a model's turn, and `place` is where in a graph it is made."""
     with a.flight(scope):
-        await adopt_inherited(a, scope)
-        while True:
-            answer = await claim(a, scope, effect.request)
-            held = Claim(answer.claim)
-            if answer.granted:
-                return Performed(await _call(a, scope, offer, effect, held))
-            if answer.differs and effect.if_differs == "replace":
-                await resolve(a, a.wait(scope), held.token, "cancel")
-                continue
-            if answer.differs and effect.if_differs != "keep":
-                raise Differs(
-                    f"DIFFERS: {held.intent.kind!r} is already committed at {held.provider!r} under token "
-                    f"{held.token}, with another provider, request or amount; keep or replace it",
-                    [held],
-                )
-            if held.token in a.unsure:  # Only a Resolve with a higher seq disarms a late copy of the cancel.
-                held = await resolve(a, a.wait(scope), held.token, "keep")
-            if held.state == "committed":
-                return Performed(held, existed=True, differs=answer.differs)
+        cancelled: list[Claim] = []
+        try:
+            await adopt_inherited(a, scope)
+            if member is not None:
+                await member.turn.admit(a, scope, member, effect)
+            async with a.drift.claiming(scope, effect.intent):
+                performed = await _obtain(a, scope, effect, cancelled)
+            if not performed.existed:
+                performed = Performed(await _call(a, scope, offer, effect, performed.claim))
+        except Exception as error:
+            _mention(cancelled, error.error if isinstance(error, Unsent) else error)
+            a.drift.refused(error)
+            await outcomes.left_undone(a, scope, effect.intent, error, place)
+            raise
+        a.needs.performed(performed.claim, existed=performed.existed)
+        await outcomes.obtained(a, scope, performed.claim, place)
+        return performed
+
+
+async def _obtain(a: AttemptState, scope: Scope, effect: Effect, cancelled: list[Claim]) -> Performed:
+    """Returns the effect that exists, or else a claim that is granted. Adds what it replaces to `cancelled`."""
+    while True:
+        answer = await claim(a, scope, effect.request)
+        held = Claim(answer.claim)
+        if answer.granted:
+            return Performed(held)
+        if answer.differs and effect.if_differs == "replace":
+            if refusal := (await Forecast.read(a, scope)).reserve(effect, replacing=held):
+                a.drift.dispute([held])
+                raise refusal
+            cancelled.append(await resolve(a, a.wait(scope), held.token, "cancel"))
+            continue
+        if answer.differs and effect.if_differs != "keep":
+            raise differs(held)
+        if held.token in a.unsure:  # Only a Resolve with a higher seq disarms a late copy of the cancel.
+            held = await resolve(a, a.wait(scope), held.token, "keep")
+        if held.state == "committed":
+            a.drift.accounted(held.token)
+            return Performed(held, existed=True, differs=answer.differs)
+
+
+def _mention(cancelled: list[Claim], error: BaseException) -> None:
+    if cancelled and isinstance(error, LedgerError):
+        error.cancelled = [*error.cancelled, *cancelled]
+    elif cancelled:
+        error.add_note(f"Before this failure, {describe(cancelled[0])} was cancelled to make room.")
 
 
 async def _call(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, granted: Claim) -> Claim:
     """Has the caller send once, and sees the claim to its end."""
     token, outcome = granted.token, None
     while outcome is None:
-        if scope.cause is not None:
-            if a.ended is None:  # Otherwise the ledger would ignore it.
+        # A parallel call may have been refused while this one waited for its grant.
+        if cause := scope.cause or a.drift.refusal(effect.intent):
+            if not isinstance(a.ended, Fenced | TaskClosed):  # Then the ledger would ignore it.
                 await a.fail(scope, token, declined=True)
-            raise scope.cause
+            raise cause
         if not a.lease.holds():  # The renewer is about to find out whether it has run out.
             await asyncio.sleep(TICK / 4)
             continue
-        call = Call(Grant(token, granted.fence), lambda: scope.cause is None and a.lease.holds())
-        outcome = await _offer(scope, offer, call)
+        grant = Grant(token, granted.fence, needs_token=effect.needs_token)
+        outcome = await _offer(scope, offer, Call(grant, lambda: scope.cause is None and a.lease.holds()))
     if isinstance(outcome, bytes):
-        return await _commit(a, scope, effect, call.grant, outcome)
-
-    declined = isinstance(outcome, Declined)
+        return await _commit(a, scope, effect, token, grant.charged, outcome)
     try:
-        await a.fail(scope, token, declined=declined)
-        a.calling.discard(scope)
-        if a.closing:
-            scope.cancel(Ended("the attempt was released"))
-        if not declined and (found := await resolve(a, a.wait(scope), token, "keep")).state == "committed":
-            return found
+        found = await _fail(a, scope, token, outcome, unsent=grant._seal())
     except LedgerError as e:
         if e is a.ended:  # It is shared with other calls.
             raise
         raise e from outcome
-    raise NotPerformed(f"the effect did not happen: {type(outcome).__name__}: {outcome}") from outcome
+    if found is None:
+        raise NotPerformed(f"the effect did not happen: {type(outcome).__name__}: {outcome}") from outcome
+    return found
+
+
+async def _fail(a: AttemptState, scope: Scope, token: str, error: BaseException, *, unsent: bool) -> Claim | None:
+    """Reports a call that raised. Returns its effect, if a check shows that it happened after all."""
+    await a.fail(scope, token, declined=unsent or isinstance(error, Declined))
+    a.calling.discard(scope)
+    if isinstance(error, Declined):
+        return None
+    if unsent:
+        raise Unsent(error)
+    if is_signal(error):
+        raise Unresolved(f"claim {token} is in doubt, since its call was interrupted")
+    if a.closing:
+        scope.cancel(Ended("the attempt was released"))
+    found = await resolve(a, a.wait(scope), token, "keep")
+    return found if found.state == "committed" else None
 
 
 async def _offer(scope: Scope, offer: Offer, call: Call) -> bytes | BaseException | None:
@@ -133,14 +129,16 @@ async def _offer(scope: Scope, offer: Offer, call: Call) -> bytes | BaseExceptio
         scope.on_cancel(None)
 
 
-async def _commit(a: AttemptState, scope: Scope, effect: Effect, grant: Grant, receipt: bytes) -> Claim:
-    # Finishing must cut off none of the attempt's other work.
-    finish = effect.finish and len(a.flights) == 1 and not a.closing
+async def _commit(
+    a: AttemptState, scope: Scope, effect: Effect, token: str, amount: int | None, receipt: bytes
+) -> Claim:
+    # Finishing must cut off none of the attempt's other work, and skip no test of its needs.
+    finish = effect.finish and len(a.flights) == 1 and not a.closing and not a.needs
     request = pb.CommitRequest(
         attempt=a.ref,
-        token=grant.token,
+        token=token,
         receipt=receipt,
-        amount=grant.charged,
+        amount=amount,
         finish=finish,
         result=receipt if finish else b"",
     )
@@ -149,7 +147,7 @@ async def _commit(a: AttemptState, scope: Scope, effect: Effect, grant: Grant, r
         answer = await a.report(scope, request, pb.CommitResponse)
     except Invalid:
         a.loose = True
-        await a.fail(scope, grant.token, declined=False)
+        await a.fail(scope, token, declined=False)
         raise
     finally:
         a.finishing -= finish

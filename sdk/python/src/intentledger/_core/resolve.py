@@ -2,11 +2,12 @@
 
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import Literal
+from typing import Any, Literal
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim
 from ..errors import Kept, NotPerformed, Unresolved
+from . import outcomes
 from .attempt import AttemptState
 from .scope import Scope
 from .wait import Wait
@@ -32,6 +33,8 @@ async def resolve(a: AttemptState, wait: Wait, token: str, how: How) -> Claim:
     a.unsure.discard(token)
     if token in a.inherited:
         a.inherited[token] = claim
+    if how != "hold" or claim.state != "committed":
+        a.drift.accounted(token)
     return claim
 
 
@@ -97,14 +100,21 @@ async def inherited(a: AttemptState, scope: Scope) -> list[Claim]:
         return [c for c in a.inherited.values() if c.state == "committed"]
 
 
-async def keep(a: AttemptState, scope: Scope, token: str) -> Claim:
-    with a.flight(scope):
+async def adopt(a: AttemptState, scope: Scope, token: str) -> Claim:
+    with a.drift.accounting():
         claim = await resolve(a, a.wait(scope), token, "keep")
     if claim.state != "committed":
         raise NotPerformed(f"claim {token} is {claim.state}", [claim])
     return claim
 
 
-async def cancel(a: AttemptState, scope: Scope, token: str) -> Claim:
+async def keep(a: AttemptState, scope: Scope, token: str, place: Any) -> Claim:
     with a.flight(scope):
+        claim = await adopt(a, scope, token)
+        await outcomes.obtained(a, scope, claim, place)
+        return claim
+
+
+async def cancel(a: AttemptState, scope: Scope, token: str) -> Claim:
+    with a.flight(scope), a.drift.accounting():
         return await resolve(a, a.wait(scope), token, "cancel")

@@ -3,12 +3,15 @@
 import asyncio
 import secrets
 from contextlib import suppress
+from typing import Any
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._input import millis
+from .._model import Intent
 from .._values import decode
-from ..errors import Busy, DeadlineExceeded, Ended, Fenced, Finished, LedgerError, Unresolved
-from . import leases
+from ..errors import Busy, DeadlineExceeded, Ended, Fenced, Finished, LedgerError, Unmet, Unresolved
+from . import leases, outcomes
+from . import task as tasks
 from .attempt import AttemptState, Step
 from .cluster import Cluster
 from .resolve import adopt_inherited, clear
@@ -76,12 +79,32 @@ async def finish(a: AttemptState, scope: Scope, result: bytes) -> bytes:
         wait = a.wait(scope)
         while True:
             try:
+                await _test_needs(a, scope, result)
                 await _finish(a, scope, result)
                 return result
             except Unresolved as refusal:
                 # Finish cannot be parked, but a Resolve of what is in its way can.
                 if not await clear(a, wait, refusal.claims, every=True):
                     await wait.again(refusal)
+
+
+async def _test_needs(a: AttemptState, scope: Scope, result: bytes) -> None:
+    if not a.needs:
+        return
+    standing, task = await scope.wait(tasks.standing(a.cluster, a.step.task))
+    if not (unmet := a.needs.unmet(standing)):
+        return
+    # A call of this step that is still in doubt may yet prove to have filled a slot.
+    if pending := [c for c in task.open if c.step == a.step.name and c.state in ("in_doubt", "found")]:
+        raise Unresolved(f"UNRESOLVED: claim {pending[0].token} is {pending[0].state}", pending)
+    raise Unmet(unmet, decode(result)) from a.needs.cause
+
+
+async def turned_down(a: AttemptState, scope: Scope, intent: Intent | None, error: Exception, place: Any) -> None:
+    """Notes a protected call that failed before it could claim."""
+    if a.ended is None and not a.closing:
+        with a.flight(scope):
+            await outcomes.left_undone(a, scope, intent, error, place)
 
 
 async def _finish(a: AttemptState, scope: Scope, result: bytes) -> None:

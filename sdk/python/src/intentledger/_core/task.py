@@ -6,11 +6,21 @@ from typing import Literal
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._input import whole
 from .._model import Budget, Claim, Task
-from .._provider import Finding, Provider, finding_message, provider_message
-from ..errors import Invalid
+from .._provider import Finding, Provider, finding_message, provider_message, remember
+from .._values import decode
+from ..errors import Conflict, Invalid
 from .cluster import Cluster
 
 Gate = Literal["task", "step"]
+
+# The states in which a claim agrees with what a person has said of it.
+_AGREES = {
+    "exists": ("found", "committed", "cancelling", "stray", "duplicate"),
+    "barred": ("void",),
+    "absent": ("void",),
+    "cancelled": ("compensated",),
+    "kept": ("found", "committed", "duplicate"),
+}
 
 
 async def set_task(cluster: Cluster, task: str, budgets: Mapping[str, int] | None, gate: Gate, version: int) -> int:
@@ -41,11 +51,29 @@ async def effects(cluster: Cluster, task: str, after: int) -> list[Claim]:
             return found
 
 
+async def standing(cluster: Cluster, task: str) -> tuple[list[Claim], Task]:
+    """The effects that are committed and not being cancelled, and the task."""
+    # In this order, a cancellation that moves on between the two reads shows in one of them.
+    state = await get_task(cluster, task)
+    latest = {c.token: c for c in await effects(cluster, task, 0)}
+    cancelling = {c.token for c in state.open if c.state == "cancelling"}
+    return [c for c in latest.values() if c.state == "committed" and c.token not in cancelling], state
+
+
 async def set_provider(cluster: Cluster, provider: Provider) -> None:
     await cluster.do(provider_message(provider), pb.SetProviderResponse)
+    remember(provider)
 
 
 async def settle(cluster: Cluster, task: str, token: str, finding: Finding, note: str) -> Claim:
     message = finding_message(task, token, finding)
     message.manual, message.note = True, note
-    return Claim((await cluster.do(pb.SettleRequest(findings=[message]), pb.SettleResponse)).claims[0])
+    claim = Claim((await cluster.do(pb.SettleRequest(findings=[message]), pb.SettleResponse)).claims[0])
+    # The ledger ignores a finding that does not fit the claim's state, and answers as for any other.
+    if claim.state not in _AGREES.get(finding.outcome, (claim.state,)):
+        raise Conflict(f"CONFLICT: claim {token} is {claim.state}, so {finding.outcome!r} was not recorded", [claim])
+    other_receipt = finding.receipt is not None and claim.receipt != decode(message.receipt)
+    other_amount = finding.amount is not None and claim.amount != finding.amount
+    if finding.outcome == "exists" and (other_receipt or other_amount):
+        raise Conflict(f"CONFLICT: claim {token} is already on record with another receipt or amount", [claim])
+    return claim

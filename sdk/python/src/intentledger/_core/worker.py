@@ -4,6 +4,7 @@ import asyncio
 import inspect
 import logging
 import math
+import os
 import threading
 import time
 from collections.abc import Awaitable, Callable
@@ -14,7 +15,7 @@ from typing import Any
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim
-from .._provider import Finding, Provider, finding_message
+from .._provider import Finding, Provider, finding_message, remember
 from .._values import MAX_PAYLOAD
 from ..errors import Invalid, LedgerError
 from .cluster import Cluster
@@ -47,6 +48,7 @@ class Server:
         self._cluster, self._provider, self._user_loop = cluster, provider, user_loop
         self._polls: set[asyncio.Task[None]] = set()
         self._batches: dict[_Batch, asyncio.Task[None]] = {}
+        self.pid = os.getpid()
         self._stopped = False
         self._warned = -math.inf
 
@@ -55,6 +57,7 @@ class Server:
         p = self._provider
         if self._user_loop is None and any(map(inspect.iscoroutinefunction, (p.check, p.cancel, p.check_batch))):
             raise Invalid(f"provider {p.name!r} has async functions, so serve it from an AsyncLedger")
+        remember(p)
         await self._poll(0)
         self._pulse = spawn(self._keep_working())
         self._top_up()

@@ -1,0 +1,96 @@
+"""An attempt's side of the drift guard: what it has yet to account for, and what that holds back."""
+
+import asyncio
+from collections import Counter
+from collections.abc import AsyncIterator, Iterable, Iterator
+from contextlib import asynccontextmanager, contextmanager
+
+from .._model import Claim, Intent
+from .._slots import slot_of
+from ..errors import Conflict, Differs, Drift
+from .scope import Scope
+
+_GATHER = 0.05
+"""Calls that a retry starts within this long of each other count as parallel."""
+_POLL = 0.005
+
+# The order in which a retry's parallel requests are answered. The first may account for an effect
+# that the second would be refused over, and that refusal holds back the third.
+_ACCOUNTS, _SAME_KIND, _OTHER_KIND = range(3)
+
+
+class DriftGuard:
+    def __init__(self, inherited: Iterable[Claim]) -> None:
+        self.owed = {c.token: c for c in inherited if c.state != "duplicate"}
+        """The inherited claims that are not accounted for."""
+        self._slots = Counter(slot_of(c.intent) for c in self.owed.values())
+        self._kinds = Counter(slot.kind for slot in self._slots.elements())
+        self._disputed: dict[str, Claim] = {}
+        """Those of `owed` that a call was refused over. While there are any, nothing new may start."""
+        self._asking: Counter[int] = Counter()
+
+    def accounted(self, token: str) -> None:
+        self._disputed.pop(token, None)
+        if (claim := self.owed.pop(token, None)) is not None:
+            slot = slot_of(claim.intent)
+            self._slots[slot] -= 1
+            self._kinds[slot.kind] -= 1
+
+    def dispute(self, claims: Iterable[Claim]) -> None:
+        self._disputed |= {c.token: c for c in claims if c.token in self.owed and c.state == "committed"}
+
+    def refused(self, error: Exception) -> None:
+        if isinstance(error, Conflict | Differs | Drift):
+            self.dispute(error.claims)
+
+    def refusal(self, intent: Intent) -> Drift | None:
+        """A retry that disagrees with the record may base its other calls on what it wanted, not on what stands."""
+        if not self._disputed or self._rank(intent) == _ACCOUNTS:
+            return None
+        return drift(list(self._disputed.values()))
+
+    def _rank(self, intent: Intent) -> int:
+        slot = slot_of(intent)
+        if self._slots[slot]:
+            return _ACCOUNTS
+        return _SAME_KIND if self._kinds[slot.kind] else _OTHER_KIND
+
+    @contextmanager
+    def accounting(self) -> Iterator[None]:
+        """Goes around a keep or a cancel, which parallel calls then wait for."""
+        with self._counted(_ACCOUNTS):
+            yield
+
+    @asynccontextmanager
+    async def claiming(self, scope: Scope, intent: Intent) -> AsyncIterator[None]:
+        """Goes around a claim, so that its answer does not depend on which parallel call came first."""
+        rank = self._rank(intent) if self.owed else _ACCOUNTS
+        with self._counted(rank):
+            if rank != _ACCOUNTS:
+                await scope.wait(asyncio.sleep(_GATHER))
+            while any(self._asking[earlier] for earlier in range(rank)):
+                await scope.wait(asyncio.sleep(_POLL))
+            if refusal := self.refusal(intent):
+                raise refusal
+            try:
+                yield
+            except Exception as error:
+                self.refused(error)
+                raise
+
+    @contextmanager
+    def _counted(self, rank: int) -> Iterator[None]:
+        self._asking[rank] += 1
+        try:
+            yield
+        finally:
+            self._asking[rank] -= 1
+
+
+def drift(owed: list[Claim]) -> Drift:
+    first = owed[0]
+    return Drift(
+        f"DRIFT: an earlier attempt left {first.intent.kind!r} at {first.provider!r} under token {first.token}; "
+        "keep it, cancel it or claim it again first",
+        owed,
+    )

@@ -1,0 +1,71 @@
+"""Keeps out of a request the arguments that a framework injects for one run.
+
+They are not JSON, or are new in every run, so that an identical retry would differ. Their types are known
+by name, so that no framework has to be imported.
+"""
+
+import inspect
+import typing
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
+from functools import cache
+from typing import Annotated, Any, get_args, get_origin
+
+from ._values import encode
+
+_OF_ONE_RUN = {
+    *("ToolRuntime", "Runtime", "RunnableConfig", "InjectedStore", "InjectedToolCallId"),  # LangGraph
+    *("BaseCallbackManager", "BaseRunManager"),  # LangChain
+    *("RunContext", "RunContextWrapper", "ToolContext"),  # Pydantic AI, OpenAI Agents
+}
+
+
+def default_request(tool: Callable[..., Any], signature: inspect.Signature) -> Callable[[Mapping[str, Any]], Any]:
+    @cache  # At first use, when the names in postponed annotations are defined.
+    def markers() -> dict[str, list[Any]]:
+        return {name: list(_markers(_resolved(tool, p.annotation))) for name, p in signature.parameters.items()}
+
+    def request(arguments: Mapping[str, Any]) -> dict[str, Any]:
+        wanted = {name: found for name, found in markers().items() if not any(map(_of_one_run, found))}
+        # An application may inject the user's id, which a check needs, or its database client.
+        injected = {name for name, found in wanted.items() if any("InjectedToolArg" in _names(m) for m in found)}
+        return {name: arguments[name] for name in wanted if name not in injected or _storable(arguments[name])}
+
+    return request
+
+
+def _resolved(tool: Callable[..., Any], annotation: Any) -> Any:
+    with suppress(NameError):  # A name that is imported only for type checkers.
+        holder = type("Holder", (), {"__annotations__": {"it": annotation}})
+        namespace = getattr(inspect.unwrap(tool), "__globals__", {})
+        return typing.get_type_hints(holder, namespace, namespace, include_extras=True)["it"]
+    return annotation
+
+
+def _markers(annotation: Any) -> Iterator[Any]:
+    """The classes and the metadata that an annotation names at its top, through unions and Annotated."""
+    origin = get_origin(annotation)
+    if origin is Annotated or getattr(origin, "__name__", "") in ("Union", "UnionType"):
+        for part in get_args(annotation):
+            yield from _markers(part)
+    else:
+        yield origin or annotation
+
+
+def _names(marker: Any) -> set[str]:
+    return {kind.__name__ for kind in (marker if isinstance(marker, type) else type(marker)).__mro__}
+
+
+def _of_one_run(marker: Any) -> bool:
+    names = _names(marker)
+    if "InjectedState" in names:  # A single field, other than the conversation, is the business's own.
+        return getattr(marker, "field", None) in (None, "messages")
+    return bool(names & _OF_ONE_RUN)
+
+
+def _storable(value: Any) -> bool:
+    try:
+        encode(value)
+    except TypeError:
+        return False
+    return True

@@ -1,0 +1,136 @@
+"""Runs an invocation of a graph as an attempt."""
+
+import asyncio
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Unpack
+
+from langchain_core.runnables import Runnable, RunnableConfig
+from langchain_core.runnables.config import ensure_config, merge_configs
+from langgraph.callbacks import GraphCallbackHandler, GraphInterruptEvent
+from langgraph.checkpoint.base import BaseCheckpointSaver, CheckpointTuple
+from langgraph.types import Interrupt
+
+from .._asyncio import AsyncLedger
+from .._base import StepOptions
+from .._blocking import Attempt, Ledger
+from ..errors import Finished
+from ._memory import akeep, current_task, keep, messages_of, recall, told
+
+
+@dataclass(frozen=True)
+class Run:
+    """How an invocation ended: with the step's result, or paused."""
+
+    result: Any = None
+    interrupts: Sequence[Interrupt] = ()
+    """If there are any, the step was released. Run it again with a Command(resume=...).
+
+    A breakpoint shows as one interrupt whose value is None. Resume it with None as the input.
+    """
+
+
+def _last_message(state: Any) -> Any:
+    messages = messages_of(state)
+    return getattr(messages[-1], "content", state) if messages else state
+
+
+def run_graph(
+    ledger: Ledger,
+    graph: Runnable[Any, Any],
+    input: Any,
+    config: RunnableConfig | None = None,
+    *,
+    task: str,
+    step: str,
+    result: Callable[[Any], Any] = _last_message,
+    **options: Unpack[StepOptions],
+) -> Run:
+    """Invokes a graph as one attempt at a step, unless the step is done.
+
+    `result` takes the step's result from the final state. Take `task` and `step` from the business,
+    never from a thread, run or tool-call id: a retry must use the same.
+
+    If a protected call was left undone and nothing has filled its slot since, this releases the step
+    and raises Unmet.
+    """
+    options.setdefault("allow_undone", False)
+    try:
+        attempt = ledger.begin(task, step, **options)
+    except Finished as done:
+        return Run(done.result)
+    with attempt:
+        if saver := _saver(graph):
+            recall(attempt, saver.get_tuple, input, _whole_config(graph, config))
+        pauses = _Pauses()
+        state = graph.invoke(input, pauses.added_to(config))
+        if interrupts := pauses.of(state):
+            return Run(interrupts=interrupts)
+        keep(attempt, told(state))
+        return Run(attempt.finish(result(state)))
+
+
+async def arun_graph(
+    ledger: AsyncLedger,
+    graph: Runnable[Any, Any],
+    input: Any,
+    config: RunnableConfig | None = None,
+    *,
+    task: str,
+    step: str,
+    result: Callable[[Any], Any] = _last_message,
+    **options: Unpack[StepOptions],
+) -> Run:
+    """`run_graph` for asyncio."""
+    options.setdefault("allow_undone", False)
+    try:
+        attempt = await ledger.begin(task, step, **options)
+    except Finished as done:
+        return Run(done.result)
+    async with attempt:
+        if saver := _saver(graph):
+            loop = asyncio.get_running_loop()
+
+            def read(address: RunnableConfig) -> CheckpointTuple | None:
+                return asyncio.run_coroutine_threadsafe(saver.aget_tuple(address), loop).result()
+
+            await asyncio.to_thread(recall, Attempt.current(), read, input, _whole_config(graph, config))
+        pauses = _Pauses()
+        state = await graph.ainvoke(input, pauses.added_to(config))
+        if interrupts := pauses.of(state):
+            return Run(interrupts=interrupts)
+        await akeep(attempt, told(state))
+        return Run(await attempt.finish(result(state)))
+
+
+def _saver(graph: Runnable[Any, Any]) -> BaseCheckpointSaver[Any] | None:
+    saver = getattr(graph, "checkpointer", None)
+    return saver if isinstance(saver, BaseCheckpointSaver) else None
+
+
+def _whole_config(graph: Runnable[Any, Any], config: RunnableConfig | None) -> RunnableConfig:
+    return merge_configs(getattr(graph, "config", None), config)
+
+
+class _Pauses(GraphCallbackHandler):
+    """Hears of every pause. The state that an invocation returns shows no sign of a breakpoint."""
+
+    run_inline = True
+
+    def __init__(self) -> None:
+        self._interrupts: Sequence[Interrupt] = ()
+        self._outside = current_task().get("checkpoint_ns")
+
+    def added_to(self, config: RunnableConfig | None) -> RunnableConfig:
+        callbacks = merge_configs({"callbacks": ensure_config(config)["callbacks"]}, {"callbacks": [self]})
+        return {**(config or {}), "callbacks": callbacks["callbacks"]}
+
+    def on_interrupt(self, event: GraphInterruptEvent) -> None:
+        # A graph that a node runs on a thread of its own pauses for that node to deal with.
+        if current_task().get("checkpoint_ns") == self._outside:
+            self._interrupts = list(event.interrupts) or [Interrupt(None, id=event.checkpoint_id)]
+
+    def of(self, state: Any) -> Sequence[Interrupt]:
+        shown = state.get("__interrupt__") if isinstance(state, Mapping) else None
+        # The calls that wait for a sibling's approval pause with that same interrupt.
+        return list({interrupt.id: interrupt for interrupt in shown or self._interrupts}.values())

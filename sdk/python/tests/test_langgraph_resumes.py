@@ -1,0 +1,192 @@
+"""Pauses of every kind, and what a resumed graph remembers."""
+
+import asyncio
+import operator
+from contextlib import suppress
+from typing import Annotated, TypedDict
+
+import pytest
+from langchain_core.callbacks import BaseCallbackHandler
+from langchain_core.messages import AIMessage
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.func import entrypoint
+from langgraph.func import task as graph_task
+from langgraph.graph import START, StateGraph
+from langgraph.graph.message import add_messages
+from langgraph.types import Command, interrupt
+
+import intentledger as il
+from intentledger.langgraph import arun_graph, run_graph, tool_node
+
+THREAD = {"configurable": {"thread_id": 1}}
+
+
+class State(TypedDict):
+    log: Annotated[list, operator.add]
+
+
+class Crash(Exception):
+    pass
+
+
+def chain(*nodes, **options):
+    """A graph that runs functions of no arguments, or other graphs, in turn."""
+    builder, previous = StateGraph(State), START
+    for i, node in enumerate(nodes):
+        builder.add_node(f"n{i}", node if hasattr(node, "invoke") else lambda _, node=node: {"log": [node()]})
+        builder.add_edge(previous, f"n{i}")
+        previous = f"n{i}"
+    return builder.compile(**options)
+
+
+def saved(*nodes, **options):
+    return chain(*nodes, checkpointer=InMemorySaver(), **options)
+
+
+def ask():
+    return interrupt("Go on?")
+
+
+@pytest.fixture(params=["blocking", "asyncio"])
+def run(request, ledger, task):
+    def run(graph, given, config=THREAD, **options):
+        async def arun():
+            async with il.AsyncLedger() as client:
+                return await arun_graph(client, graph, given, config, task=task, step="trip", **options)
+
+        if request.param == "asyncio":
+            return asyncio.run(arun())
+        return run_graph(ledger, graph, given, config, task=task, step="trip", **options)
+
+    return run
+
+
+@pytest.fixture
+def book(hotel):
+    @il.protect(provider=hotel.provider, intent=lambda name: il.Intent("lodging", name))
+    def book(grant, name: str = "Larch") -> str:
+        """Books a room."""
+        if name == "Full":
+            raise il.Declined("we are full")
+        return hotel.book(grant, name)
+
+    return book
+
+
+@pytest.mark.parametrize("where", ["before", "after", "subgraph", "wrapped"])
+def test_a_breakpoint_is_a_pause(run, book, hotel, where):
+    graph = {
+        "before": saved(str, book, interrupt_before=["n1"]),
+        "after": saved(str, book, interrupt_after=["n0"]),
+        "subgraph": saved(chain(str, book, interrupt_before=["n1"])),
+        "wrapped": saved(str, book, interrupt_before=["n1"]) | (lambda state: state["log"]),
+    }[where]
+    assert [i.value for i in run(graph, {"log": []}).interrupts] == [None] and hotel.standing() == []
+    assert not run(graph, None).interrupts and hotel.standing() == ["Larch"]
+
+
+def test_the_pause_of_a_graph_on_another_thread_is_not_this_ones(run):
+    inner = saved(ask)
+    graph = saved(lambda: len(inner.invoke({"log": []}, {"configurable": {"thread_id": "2"}})["__interrupt__"]))
+    assert run(graph, {"log": []}).result == {"log": [1]}
+
+
+def test_the_callers_callbacks_still_run(run):
+    class Counter(BaseCallbackHandler):
+        starts = 0
+
+        def on_chain_start(self, *_, **__):
+            self.starts += 1
+
+    own, bound = Counter(), Counter()
+    run(saved(str).with_config(callbacks=[bound]), {"log": []}, THREAD | {"callbacks": [own]})
+    assert own.starts == bound.starts == 2
+
+
+@pytest.mark.parametrize("shape", ["node", "subgraph before", "subgraph around", "@task"])
+def test_a_resume_remembers_what_its_checkpoints_hold(run, book, hotel, shape):
+    def second():
+        return book("Quay")
+
+    @entrypoint(checkpointer=InMemorySaver())
+    def flow(_):
+        graph_task(book)().result()
+        ask()
+        ask()
+        return second()
+
+    graph = {
+        "node": saved(book, ask, ask, second),
+        "subgraph before": saved(chain(book), ask, ask, second),
+        "subgraph around": saved(chain(book, ask, ask, second)),
+        "@task": flow,
+    }[shape]
+    assert run(graph, {"log": []}).interrupts and run(graph, Command(resume=1)).interrupts
+    assert not run(graph, Command(resume=1)).interrupts
+    assert hotel.standing() == ["Larch", "Quay"]
+
+
+def test_a_state_that_is_a_list(run, book, hotel):
+    builder = StateGraph(Annotated[list, add_messages])
+    builder.add_node("model", lambda _: AIMessage("", tool_calls=[{"id": "1", "name": "book", "args": {}}]))
+    builder.add_node("tools", tool_node([book])).add_node("ask", lambda _: AIMessage(ask()))
+    builder.add_edge(START, "model").add_edge("model", "tools").add_edge("tools", "ask")
+    graph = builder.compile(checkpointer=InMemorySaver())
+    assert [i.value for i in run(graph, [("user", "Go.")]).interrupts] == ["Go on?"]
+    assert run(graph, Command(resume="Done.")).result == "Done." and hotel.standing() == ["Larch"]
+
+
+@pytest.mark.parametrize("nest", [lambda node: node, chain], ids=["node", "subgraph"])
+def test_a_node_that_runs_again_and_chooses_otherwise_drifts(run, book, hotel, nest):
+    choices = iter(["Larch", "Quay"])
+    graph = saved(nest(lambda: (book(next(choices)), ask())))
+    assert run(graph, {"log": []}).interrupts
+    with pytest.raises(il.Drift):
+        run(graph, Command(resume=1))
+    assert hotel.standing() == ["Larch"]
+
+
+def test_an_effect_stays_forgotten_once_its_node_has_run_again_without_it(run, book, hotel):
+    def first():
+        if not hotel.standing():
+            raise Crash(book())
+
+    graph = saved(first, ask, lambda: book("Quay"))
+    with pytest.raises(Crash):
+        run(graph, {"log": []})
+    assert run(graph, None).interrupts
+    with pytest.raises(il.Drift):
+        run(graph, Command(resume=1))
+    assert hotel.standing() == ["Larch"]
+
+
+@pytest.mark.parametrize("how", ["new input", "replay", "fork"])
+def test_a_graph_that_goes_back_has_forgotten(run, book, hotel, how):
+    choices = iter(["Larch", "Quay"])
+    graph = saved(str, lambda: book(next(choices)), ask)
+    assert run(graph, {"log": []}).interrupts
+    before = next(state.config for state in graph.get_state_history(THREAD) if state.next == ("n1",))
+    if how == "fork":
+        graph.update_state(before, {"log": ["edited"]}, as_node="n0")
+    with pytest.raises(il.Drift):
+        run(graph, {"log": []} if how == "new input" else None, before if how == "replay" else THREAD)
+    assert hotel.standing() == ["Larch"]
+
+
+def test_a_call_that_was_left_undone_is_still_undone_after_a_pause(run, book):
+    def try_to_book():
+        with suppress(il.Refused):
+            book("Full")
+
+    graph = saved(try_to_book, ask)
+    assert run(graph, {"log": []}).interrupts
+    for given in (Command(resume=1), None):
+        with pytest.raises(il.Unmet, match="Full"):
+            run(graph, given)
+    assert run(graph, None, allow_undone=True).result == {"log": [None, 1]}
+
+
+def test_the_adapters_notes_are_no_decisions_of_the_step(run, book, ledger, task):
+    assert run(saved(book, ask), {"log": []}).interrupts
+    with ledger.begin(task, "trip") as attempt:
+        assert attempt.decisions == {}

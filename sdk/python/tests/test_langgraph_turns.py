@@ -1,0 +1,237 @@
+"""The protected calls of one turn, and the kinds of tool that LangGraph has."""
+
+import asyncio
+import time
+import uuid
+from typing import Annotated
+
+import pytest
+from langchain_core.messages import AIMessage, ToolMessage
+from langchain_core.runnables import RunnableConfig
+from langchain_core.tools import InjectedToolCallId, tool
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.graph import END, START, MessagesState, StateGraph
+from langgraph.prebuilt import InjectedState, ToolRuntime
+from langgraph.types import Command, Send, interrupt
+
+import intentledger as il
+from intentledger.langgraph import arun_graph, cancel_effect, run_graph, tool_node
+
+ROOM, PRICES = il.Intent("lodging"), {"Larch": 300, "Quay": 450, "Palace": 5000}
+
+
+class State(MessagesState):
+    guest: str
+    booked: str
+
+
+class Trip:
+    """Runs graphs of one turn. `mode` is how its calls are run."""
+
+    def __init__(self, ledger, task, mode):
+        self.ledger, self.task, self.mode = ledger, task, mode
+
+    def start(self, tools, *calls):
+        def model(state):
+            if len(state["messages"]) > 1:
+                self.answers = {m.name: m for m in state["messages"] if m.type == "tool"}
+                return {"messages": [AIMessage("Done.")]}
+            turn = [{"id": uuid.uuid4().hex, "name": name, "args": args} for name, args in calls]
+            return {"messages": [AIMessage("", tool_calls=turn)]}
+
+        def route(state):
+            turn = state["messages"][-1].tool_calls
+            if self.mode == "sends":
+                return [Send("tools", [call]) for call in turn]
+            return "tools" if turn else END
+
+        builder = StateGraph(State).add_node(model).add_node("tools", tool_node(tools))
+        builder.add_edge(START, "model").add_conditional_edges("model", route).add_edge("tools", "model")
+        self.graph = builder.compile(checkpointer=InMemorySaver())
+        self.config = {"configurable": {"thread_id": uuid.uuid4().hex}}
+        if self.mode == "serial":
+            self.config["max_concurrency"] = 1
+        return self.run({"messages": [("user", "Go.")], "guest": "guest-1"})
+
+    def run(self, given):
+        async def arun():
+            async with il.AsyncLedger() as client:
+                return await arun_graph(client, self.graph, given, self.config, task=self.task, step="trip")
+
+        if self.mode == "asyncio":
+            return asyncio.run(arun())
+        return run_graph(self.ledger, self.graph, given, self.config, task=self.task, step="trip")
+
+
+@pytest.fixture(params=["threads", "asyncio", "serial", "sends"])
+def trip(request, ledger, task):
+    ledger.set_task(task, budgets={"trip": 1000})
+    return Trip(ledger, task, request.param)
+
+
+@pytest.fixture
+def tools(hotel, bank):
+    def approve(name):
+        return interrupt("That is dear. Go on?") if name == "Grand" else None
+
+    @il.protect(
+        provider=hotel.provider,
+        intent=lambda guest, night: il.Intent("lodging", guest, il.Span(il.day(night), il.day(night) + 1)),
+        budget="trip",
+        amount=lambda name: PRICES.get(name, 0),
+        before=approve,
+    )
+    def book(grant, name: str, guest: str = "guest-1", night: str = "2030-05-03") -> str:
+        """Books a room."""
+        return hotel.book(grant, name)
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), budget="trip", amount=lambda cents: cents)
+    def charge(grant, cents: int) -> str:
+        """Charges the card."""
+        return bank.charge(grant.token, cents)
+
+    def look_up_and_book(name: str) -> str:
+        """Is slow, and is not itself protected."""
+        time.sleep(0.4)
+        return book(name)
+
+    return [book, charge, look_up_and_book, cancel_effect]
+
+
+def booked_before(trip, tools):
+    with trip.ledger.begin(trip.task, "trip"):
+        tools[0]("Larch")
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(
+    ("earlier", "room"),
+    [
+        (True, {"name": "Quay"}),
+        (True, {"name": "Larch", "night": "2030-06-03"}),
+        (False, {"name": "Palace"}),
+        (False, {"name": "Quay", "night": "next Friday"}),
+    ],
+    ids=["differs", "drifts", "over budget", "bad date"],
+)
+def test_no_call_of_a_turn_is_sent_if_one_would_be_refused(trip, tools, hotel, bank, earlier, room, order):
+    if earlier:
+        booked_before(trip, tools)
+    with pytest.raises(il.Unmet) as unmet:
+        trip.start(tools, *[("charge", {"cents": 450}), ("book", room)][::order])
+    assert unmet.value.result == "Done." and "another action" in trip.answers["charge"].content
+    assert (hotel.standing(), bank.total()) == (["Larch"] * earlier, 0)
+
+
+def test_calls_that_fit_the_budget_only_one_by_one_are_not_sent(trip, tools, hotel, bank):
+    with pytest.raises(il.Unmet):
+        trip.start(tools, ("book", {"name": "Quay"}), ("charge", {"cents": 600}))
+    assert (hotel.standing(), bank.total()) == ([], 0)
+
+
+def test_equal_intents_count_once(trip, tools, hotel, bank):
+    assert trip.start(tools, *[("book", {"name": "Quay"}), ("charge", {"cents": 450})] * 2).result == "Done."
+    assert (hotel.standing(), bank.total()) == (["Quay"], 450)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_drift_does_not_depend_on_the_order_of_a_turn(trip, tools, hotel, order):
+    booked_before(trip, tools)
+    calls = [("book", {"name": "Quay", "guest": "guest-2"}), ("book", {"name": "Larch"})]
+    assert trip.start(tools, *calls[::order]).result == "Done."
+    assert hotel.standing() == ["Larch", "Quay"]
+
+
+def test_arguments_that_do_not_fit_the_schema_leave_the_call_undone(trip, tools, bank):
+    with pytest.raises(il.Unmet):
+        trip.start(tools, ("book", {}), ("charge", {"cents": 450}))
+    assert bank.total() == 0
+
+
+parallel = pytest.mark.parametrize("trip", ["threads", "asyncio", "sends"], indirect=True)
+
+
+@parallel
+@pytest.mark.parametrize(("name", "paid"), [("Larch", 300), ("Quay", 0)])
+def test_a_retry_waits_to_see_what_a_slow_plain_tool_claims(trip, tools, bank, name, paid):
+    booked_before(trip, tools)
+    try:
+        trip.start(tools, ("charge", {"cents": PRICES[name]}), ("look_up_and_book", {"name": name}))
+    except il.Unmet:
+        assert not paid
+    assert bank.total() == paid
+
+
+@parallel
+def test_a_cancel_in_the_same_turn_goes_first(trip, tools, hotel):
+    booked_before(trip, tools)
+    assert trip.start(tools, ("book", {"name": "Quay"}), ("cancel_effect", {"token": next(iter(hotel.rooms))})).result
+    assert hotel.standing() == ["Quay"]
+
+
+@parallel
+@pytest.mark.parametrize("approved", [True, False])
+def test_a_turn_waits_for_the_approval_of_one_of_its_calls(trip, tools, hotel, bank, approved):
+    paused = trip.start(tools, ("charge", {"cents": 450}), ("book", {"name": "Grand"}))
+    assert [i.value for i in paused.interrupts] == ["That is dear. Go on?"]
+    assert (hotel.standing(), bank.total(), trip.ledger.get_task(trip.task).open) == ([], 0, [])
+    resume = Command(resume={paused.interrupts[0].id: approved})
+    if approved:
+        assert trip.run(resume).result == "Done."
+    else:
+        with pytest.raises(il.Unmet):
+            trip.run(resume)
+    assert (hotel.standing(), bank.total()) == (["Grand"] * approved, 450 * approved)
+
+
+def retried(trip, book):
+    """Runs a call of `book` in a graph that cannot finish, and then again on another thread."""
+    with pytest.raises(il.Unmet):
+        trip.run = lambda given: run_graph(
+            trip.ledger, trip.graph, given, trip.config, task=trip.task, step="trip", requires=[il.Intent("car")]
+        )
+        trip.start([book], ("book", {"name": "Larch"}))
+    del trip.run
+    assert trip.start([book], ("book", {"name": "Larch"})).result == "Done."
+    return trip.answers["book"]
+
+
+def test_injected_arguments_reach_the_tool_and_stay_out_of_the_request(trip, hotel):
+    @il.protect(provider=hotel.provider, intent=lambda guest: il.Intent("lodging", guest))
+    def book(
+        grant,
+        name: str,
+        runtime: ToolRuntime,
+        config: "RunnableConfig",
+        state: Annotated[dict, InjectedState],
+        guest: Annotated[str, InjectedState("guest")],
+        call_id: Annotated[str, InjectedToolCallId],
+    ) -> str:
+        """Books a room."""
+        assert runtime.tool_call_id == call_id and state["guest"] == guest and config["configurable"]["thread_id"]
+        return hotel.book(grant, name)
+
+    assert retried(trip, book).content == "Larch"
+    assert [c.request for c in trip.ledger.effects(trip.task)] == [{"name": "Larch", "guest": "guest-1"}]
+
+
+def test_a_command_updates_the_state_on_a_retry_too(trip, hotel):
+    @il.protect(provider=hotel.provider, intent=ROOM)
+    def book(grant, name: str, runtime: ToolRuntime) -> Command:
+        """Books a room."""
+        message = ToolMessage(hotel.book(grant, name), tool_call_id=runtime.tool_call_id)
+        return Command(update={"booked": name, "messages": [message]})
+
+    assert retried(trip, book).content == "Larch" == trip.graph.get_state(trip.config).values["booked"]
+    assert hotel.standing() == ["Larch"]
+
+
+def test_a_tool_with_an_artifact(trip, hotel):
+    @tool(response_format="content_and_artifact")
+    @il.protect(provider=hotel.provider, intent=ROOM)
+    def book(grant, name: str) -> tuple[str, bytes]:
+        """Books a room."""
+        return hotel.book(grant, name), b"%PDF\xff"
+
+    answer = retried(trip, book)
+    assert (answer.content, answer.artifact) == ("Larch", b"%PDF\xff")

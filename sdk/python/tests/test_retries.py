@@ -1,0 +1,183 @@
+"""A retry that is at odds with the record, a replacement, and a step with its need unmet."""
+
+import asyncio
+import pickle
+from contextlib import suppress
+
+import pytest
+
+import intentledger as il
+from intentledger import Intent, Span
+
+ROOM, CAR = Intent("lodging"), Intent("car")
+
+
+def declined(_):
+    raise il.Declined("we are full")
+
+
+@pytest.fixture
+def book(hotel):
+    def book(attempt, intent, name="a room", call=None, **options):
+        call = call or (lambda grant: hotel.book(grant, name))
+        return attempt.perform(intent, call, provider=hotel.provider, request=name, **options)
+
+    return book
+
+
+def stay(start, end, guest=""):
+    return Intent("lodging", guest, Span(start, end))
+
+
+@pytest.mark.parametrize(
+    ("asked", "refusal"), [(stay(3, 6), il.Differs), (stay(4, 7), il.Conflict), (stay(10, 12), il.Drift)]
+)
+@pytest.mark.parametrize("remedy", ["keep", "cancel", "ask again"])
+def test_a_retry_at_odds_with_the_record_starts_nothing_else(ledger, task, hotel, book, asked, refusal, remedy):
+    with ledger.begin(task, "trip") as attempt:
+        token = book(attempt, stay(3, 6), "Larch").claim.token
+    with ledger.begin(task, "trip") as attempt:
+        with pytest.raises(refusal):
+            book(attempt, asked, "Quay")
+        with pytest.raises(il.Drift) as drift:
+            book(attempt, CAR, "a car")
+        assert [c.token for c in drift.value.claims] == [token] and hotel.standing() == ["Larch"]
+        if remedy == "ask again":
+            book(attempt, Intent(" LODGING\u200b", span=Span(3, 6)), "Larch")
+        else:
+            getattr(attempt, remedy)(token)
+        assert book(attempt, CAR, "a car").receipt == "a car"
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(
+    ("again", "standing"), [("Larch", ["Larch", "a car", "a suite"]), ("Quay", ["Larch"])], ids=["same", "differs"]
+)
+def test_parallel_calls_of_a_retry_fare_alike_in_any_order(ledger, task, hotel, book, order, again, standing):
+    with ledger.begin(task, "trip") as attempt:
+        book(attempt, Intent("lodging", "guest-1"), "Larch")
+
+    async def main():
+        async def abook(intent, name):
+            async def call(grant):
+                return hotel.book(grant, name)
+
+            await book(attempt, intent, name, call)
+
+        calls = [(CAR, "a car"), (Intent("lodging", "guest-2"), "a suite"), (Intent("lodging", "guest-1"), again)]
+        async with il.AsyncLedger() as client, await client.begin(task, "trip") as attempt:
+            await asyncio.gather(*(abook(*call) for call in calls[::order]), return_exceptions=True)
+
+    asyncio.run(main())
+    assert hotel.standing() == standing
+
+
+@pytest.mark.parametrize(
+    ("options", "refusal"),
+    [
+        ({"budget": "trip", "amount": 101}, il.OverBudget),
+        ({"budget": "other", "amount": 11}, il.OverBudget),
+        ({"budget": "unset"}, il.NotFound),
+    ],
+)
+def test_a_replacement_that_would_be_refused_cancels_nothing(ledger, task, hotel, book, options, refusal):
+    ledger.set_task(task, budgets={"trip": 100, "other": 10})
+    with ledger.begin(task, "trip") as attempt:
+        book(attempt, ROOM, "Larch", budget="trip", amount=60)
+        with pytest.raises(refusal):
+            book(attempt, ROOM, "Palace", if_differs="replace", **options)
+        assert hotel.standing() == ["Larch"]
+        book(attempt, ROOM, "Quay", if_differs="replace", budget="trip", amount=100)
+    assert hotel.standing() == ["Quay"]
+
+
+def test_a_replacement_that_would_drift_cancels_nothing(ledger, task, hotel, book):
+    with ledger.begin(task, "trip") as attempt:
+        book(attempt, stay(1, 3), "Larch")
+        book(attempt, stay(3, 6), "Harbour")
+    with ledger.begin(task, "trip") as attempt, pytest.raises(il.Drift):
+        book(attempt, stay(1, 3), "Quay", if_differs="replace")
+    assert hotel.standing() == ["Harbour", "Larch"]
+
+
+def test_a_failure_after_the_cancel_says_what_was_cancelled(ledger, task, book):
+    with ledger.begin(task, "trip") as attempt:
+        token = book(attempt, ROOM, "Larch").claim.token
+        with pytest.raises(il.NotPerformed) as failure:
+            book(attempt, ROOM, "Quay", declined, if_differs="replace")
+        assert [(c.token, c.state) for c in failure.value.cancelled] == [(token, "compensated")]
+        assert token in str(failure.value) and token in failure.value.advice
+
+        token = book(attempt, ROOM, "Larch").claim.token
+        with pytest.raises(ZeroDivisionError) as failure:
+            book(attempt, ROOM, "Quay", lambda _: 1 / 0, if_differs="replace")
+        assert token in failure.value.__notes__[0]
+
+
+def test_a_step_finishes_only_once_what_it_requires_stands(ledger, task, book):
+    def run(*stays, then=lambda attempt: None, **options):
+        def work(attempt):
+            for intent in stays:
+                book(attempt, intent, **options)
+            then(attempt)
+            return "done"
+
+        return ledger.run(task, "trip", work, requires=[stay(1, 8, "Guest\u20111")], lease=60, patience=5)
+
+    first, rest = stay(1, 4, "guest-1"), stay(4, 8, "guest-1")
+    with pytest.raises(il.Unmet) as unmet:
+        run(first, finish=True)
+    copy = pickle.loads(pickle.dumps(unmet.value))
+    assert (copy.intents, copy.result, str(copy)) == ([stay(1, 8, "Guest\u20111")], "done", str(unmet.value))
+    with pytest.raises(il.Unmet):
+        run(first, stay(4, 8, "guest-2"), then=lambda a: a.cancel(ledger.effects(task)[-1].token))
+    with pytest.raises(il.Unmet):
+        run(first, rest, then=lambda a: a.cancel(ledger.effects(task)[-1].token))
+    assert run(first, rest) == "done"
+
+
+@pytest.mark.parametrize("requires", [ROOM, ["lodging"], [Intent("")], [stay(6, 3)]])
+def test_a_requirement_that_makes_no_sense_is_refused(ledger, task, requires):
+    with pytest.raises(il.Invalid):
+        ledger.run(task, "trip", pytest.fail, requires=requires)
+
+
+@pytest.mark.parametrize(
+    ("calls", "finishes"),
+    [
+        ([(stay(1, 8), declined)], False),
+        ([(stay(1, 8), declined), (CAR, None)], False),
+        ([(stay(1, 8), declined), (stay(2, 7), None)], True),
+        ([(stay(3, 6), None), (stay(1, 8), None)], False),
+        ([(stay(3, 6), None), (stay(1, 8), None), (stay(1, 3), None), (stay(6, 8), None)], True),
+        ([(stay(1, 8), None), (stay(3, 6), None)], True),
+        ([(stay(6, 3), None)], False),
+        ([(stay(6, 3), None), (stay(3, 6), None)], True),
+    ],
+)
+def test_a_call_that_was_left_undone_holds_the_finish_until_its_slot_is_filled(ledger, task, book, calls, finishes):
+    with ledger.begin(task, "trip", allow_undone=False) as attempt:
+        for intent, call in calls:
+            with suppress(il.Refused, il.Invalid):
+                book(attempt, intent, call=call)
+        if finishes:
+            assert attempt.finish("done") == "done"
+        else:
+            with pytest.raises(il.Unmet):
+                attempt.finish()
+
+
+def test_an_earlier_choice_that_is_kept_serves_in_place_of_the_refused_one(ledger, task, book):
+    with ledger.begin(task, "trip") as attempt:
+        token = book(attempt, stay(1, 3, "guest-1")).claim.token
+    with ledger.begin(task, "trip", allow_undone=False) as attempt:
+        with pytest.raises(il.Drift):
+            book(attempt, stay(1, 3, "guest-2"))
+        book(attempt, stay(1, 3, "guest-1"))  # So it wants both.
+        with pytest.raises(il.Unmet):
+            attempt.finish()
+    with ledger.begin(task, "trip", allow_undone=False) as attempt:
+        with pytest.raises(il.Drift):
+            book(attempt, stay(5, 7, "guest one"))
+        attempt.keep(token)
+        assert attempt.finish("done") == "done"

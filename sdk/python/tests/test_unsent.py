@@ -1,0 +1,193 @@
+"""A check may repeat only a call that was sent, and a framework's signals reach the caller."""
+
+import asyncio
+import concurrent.futures
+import copy
+import random
+import threading
+
+import pytest
+from conftest import eventually
+
+import intentledger as il
+
+PAYMENT = il.Intent("payment")
+
+
+def refuse(_):
+    raise PermissionError("that needs a manager")
+
+
+@pytest.mark.parametrize("named", [False, True], ids=["by its object", "by its name, in another client"])
+def test_a_tool_that_raises_with_its_token_unread_made_no_call(ledger, task, bank, named):
+    grants = []
+    with il.Ledger() as client, client.begin(task, "pay") as attempt:
+        provider = bank.provider.name if named else bank.provider
+        with pytest.raises(PermissionError):
+            attempt.perform(PAYMENT, lambda g: refuse(grants.append(copy.copy(g))), provider=provider, amount=5000)
+    assert ledger.get_task(task).open == [] and bank.total() == 0
+    for name in ("token", "fence"):
+        with pytest.raises(il.Ended, match="given up"):
+            getattr(grants[0], name)
+
+
+@pytest.mark.parametrize("name", ["token", "fence"])
+def test_after_a_read_the_check_decides(ledger, task, bank, name):
+    with ledger.begin(task, "pay") as attempt:
+        paid = attempt.perform(PAYMENT, lambda g: refuse(getattr(g, name)), provider=bank.provider, amount=20)
+    assert (paid.receipt, bank.total()) == ("charged", 20)
+
+
+@pytest.mark.parametrize("needs_token", [False, True])
+def test_at_another_provider_a_call_may_have_gone_without_the_token(ledger, task, needs_token):
+    provider = il.Provider(task, check=lambda _: il.Finding("unknown"), needs_token=needs_token)
+    ledger.set_provider(provider)
+    with ledger.begin(task, "pay", patience=0) as attempt, pytest.raises(Exception) as raised:
+        attempt.perform(PAYMENT, refuse, provider=task)
+    outcome = raised.type, [c.state for c in ledger.get_task(task).open]
+    assert outcome == ((PermissionError, []) if needs_token else (il.Unresolved, ["in_doubt"]))
+
+
+@pytest.mark.parametrize("ending", ["deadline", "close"])
+def test_an_attempt_that_ends_while_its_tool_waits_causes_no_call(ledger, task, bank, ending):
+    def wait_for_approval(grant):
+        if ending == "close":
+            client.close()
+        eventually(lambda: grant.cancelled and not ledger.get_task(task).open)
+        return bank.charge(grant.token, 5000)
+
+    with il.Ledger() as client, pytest.raises(il.Ended):
+        attempt = client.begin(task, "pay", deadline=3 if ending == "deadline" else None)
+        attempt.perform(PAYMENT, wait_for_approval, provider=bank.provider, amount=5000)
+    assert bank.total() == 0
+
+
+def test_a_coroutine_that_is_cancelled_while_it_waits_causes_no_call(ledger, task, bank):
+    async def main():
+        async def wait_for_approval(_):
+            asyncio.current_task().cancel()
+            await asyncio.sleep(600)
+
+        async with il.AsyncLedger() as client:
+            await client.run(task, "pay", lambda a: a.perform(PAYMENT, wait_for_approval, provider=bank.provider))
+
+    with pytest.raises(asyncio.CancelledError):
+        asyncio.run(main())
+    assert ledger.get_task(task).open == [] and bank.charges == {}
+
+
+def test_a_thread_that_races_the_seal_is_either_on_record_or_sends_nothing(ledger, task, bank):
+    def trip(i):
+        def send(grant):
+            threading.Event().wait(random.random() / 5000)
+            bank.charge(grant.token, 1)
+
+        def call(grant):
+            sends.append(senders.submit(send, grant))
+            threading.Event().wait(random.random() / 5000)
+            refuse(grant)
+
+        try:
+            ledger.run(f"{task}-{i}", "pay", lambda a: a.perform(PAYMENT, call, provider=bank.provider).receipt)
+        except PermissionError:
+            return 0
+        return 1
+
+    sends = []
+    with concurrent.futures.ThreadPoolExecutor(8) as senders, concurrent.futures.ThreadPoolExecutor(8) as pool:
+        recorded = sum(pool.map(trip, range(200)))
+    assert recorded == len(bank.charges) == sum(send.exception() is None for send in sends)
+
+
+class Retry(Exception):
+    """As Celery's, which is known by its name."""
+
+
+class Suspend(Exception):
+    pass
+
+
+il.pass_through(Suspend)
+
+
+@pytest.mark.parametrize(
+    "signal",
+    [Retry(), Suspend(), concurrent.futures.CancelledError(), ExceptionGroup("tasks", [OSError(), Retry()])],
+    ids=repr,
+)
+def test_a_signal_reaches_the_caller_though_the_call_acted(ledger, task, hotel, signal):
+    def call(grant):
+        hotel.book(grant)
+        raise signal
+
+    with pytest.raises(type(signal)):
+        ledger.run(task, "hotel", lambda a: a.perform(il.Intent("lodging"), call, provider=hotel.provider))
+    with ledger.begin(task, "hotel") as attempt:
+        assert [c.receipt for c in attempt.inherited()] == hotel.standing() == ["a room"]
+
+
+def test_a_signal_reaches_a_caller_that_was_fenced_meanwhile(ledger, task, hotel):
+    def call(grant):
+        ledger.begin(task, "hotel", takeover=True)
+        raise Retry(grant.token)
+
+    with pytest.raises(Retry):
+        ledger.run(task, "hotel", lambda a: a.perform(il.Intent("lodging"), call, provider=hotel.provider))
+
+
+def test_a_refusal_that_could_not_be_recorded_is_not_passed_off_as_one(ledger, task, hotel):
+    def call(grant):
+        ledger.begin(task, "hotel", takeover=True)
+        refuse(grant)
+
+    with pytest.raises(il.Fenced):
+        ledger.run(task, "hotel", lambda a: a.perform(il.Intent("lodging"), call, provider=hotel.provider))
+
+
+def decline():
+    raise il.Declined("not today")
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize(
+    ("guard", "error"),
+    [(lambda: refuse(0), PermissionError), (lambda: False, il.NotPerformed), (decline, il.NotPerformed)],
+)
+def test_a_guard_runs_before_the_claim(ledger, task, guard, error, is_async):
+    ledger.set_provider(il.Provider(task))
+
+    def before(cents):
+        assert ledger.get_task(task).open == []
+        return guard() if cents > 100 else None
+
+    async def abefore(cents):
+        return before(cents)
+
+    async def acharge(grant, cents):
+        return cents
+
+    async def arun(cents):
+        charge = il.protect(provider=task, intent=PAYMENT, before=abefore)(acharge)
+        async with il.AsyncLedger() as client:
+            return await client.run(task, "pay", lambda _: charge(cents))
+
+    def run(cents):
+        charge = il.protect(provider=task, intent=PAYMENT, before=before)(lambda grant, cents: cents)
+        return asyncio.run(arun(cents)) if is_async else ledger.run(task, "pay", lambda _: charge(cents))
+
+    with pytest.raises(error):
+        run(5000)
+    assert run(20) == 20
+
+
+def test_a_guard_that_could_not_be_heeded_is_an_error(ledger, task, bank):
+    async def guard():
+        return False
+
+    with pytest.raises(TypeError, match="must be too"):
+        il.protect(provider=bank.provider, intent=PAYMENT, before=guard)(lambda grant: None)
+    pending = guard()
+    charge = il.protect(provider=bank.provider, intent=PAYMENT, before=lambda: pending)(lambda grant: pytest.fail())
+    with ledger.begin(task, "pay"), pytest.raises(TypeError, match="awaitable"):
+        charge()
+    pending.close()
