@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Reruns the figures in docs/backup.md, and prints them last.
 #
-#   bench/backup.sh peak    new work's p99 at the peak: alone, during backups, and with --follow; 9 minutes
+#   bench/backup.sh peak    new work's p99 at the peak: alone, during backups, and with --follow; 11 minutes
 #   bench/backup.sh size    the times to back up and to restore EFFECTS effects; 13 minutes and 65 GB of disk
 #
 # It needs Linux, jq, curl and 16 cores. The variables below change the sizes. BIN names a folder
@@ -11,8 +11,8 @@ cd "$(dirname "$0")/.."
 
 : "${PORT:=7700}"            # The nodes use this and the next five.
 : "${PEAK_EFFECTS:=2000000}" # Loaded before the peak, so that a backup has something to copy.
-: "${WARMUP_S:=30}" "${MEASURE_S:=60}"
-: "${MODES:=alone backup follow}"
+: "${WARMUP_S:=45}" "${MEASURE_S:=60}"
+: "${MODES:=alone backup follow failover}" # The last leaves a node dead.
 : "${EFFECTS:=20000000}"
 : "${PAYLOAD_BYTES:=224}" # Of each decision, request and result. An effect is then about 800 bytes.
 : "${SIZE_CORES:=4}"      # For each node in "size". At the peak a node has 2.
@@ -30,6 +30,7 @@ figures=()
 
 stop() {
   kill "$@" 2>/dev/null || true
+  kill -CONT "$@" 2>/dev/null || true
   wait "$@" 2>/dev/null || true
 }
 
@@ -115,13 +116,22 @@ watch_lag_until() {
     END { printf "  --follow was %.2f s behind on average, and %.2f s at most; %d files", sum / NR, most, files }' "$work/lags")")
 }
 
+# fail_nodes freezes one node for a while, and then kills the one that the backup was given.
+fail_nodes() {
+  kill -STOP "${nodes[1]}"
+  sleep $((MEASURE_S / 8))
+  kill -CONT "${nodes[1]}"
+  sleep $((MEASURE_S / 2))
+  kill -KILL "${nodes[0]}"
+}
+
 peak() {
   start_nodes 2
   "${tool[@]}" init --addr "${addrs[0]}"
   fill "$PEAK_EFFECTS"
   jq ".warmup_s = $WARMUP_S | .duration_s = $((WARMUP_S + MEASURE_S)) | del(.bursts)" workloads/wayfarer-peak.json >"$work/peak.json"
   for mode in $MODES; do
-    if [[ $mode == follow ]]; then
+    if [[ $mode == follow || $mode == failover ]]; then
       "${tool[@]}" backup --addr "${addrs[0]}" --to "$work/backup" 2>/dev/null
       "${tool[@]}" backup --addr "${addrs[0]}" --to "$work/backup" --follow &
       local follower=$!
@@ -133,6 +143,10 @@ peak() {
     case $mode in
     backup) back_up_until $ends ;;
     follow) watch_lag_until $ends && stop $follower ;;
+    failover)
+      fail_nodes &
+      watch_lag_until $ends && stop $follower
+      ;;
     esac
     wait $generator || tail -n 5 "$work/$mode.log"
     figures[line]=$(jq -r --arg mode "$mode" 'def ms: . * 100 | round / 100;
