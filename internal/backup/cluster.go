@@ -162,12 +162,3 @@ func refused(err error) bool {
 	passing := []connect.Code{connect.CodeUnavailable, connect.CodeResourceExhausted, connect.CodeCanceled}
 	return ok && answer.IsRemote() && !slices.Contains(passing, answer.Code())
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
-}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	// What a backup that follows lacks is at most the sum of these two, and of the time to write it.
+	// A backup that follows lacks about twice saveEvery at most, and the time to write it.
 	readLogEvery = 200 * time.Millisecond
 	saveEvery    = 500 * time.Millisecond
 	// maxUnsavedBytes bounds the changes that wait in memory while the folder's disk is slow.
@@ -41,7 +42,10 @@ type copier struct {
 	unsaved    logBuffer
 	catalog    catalogCopy
 
-	saving sync.Mutex // Manifests must be written in the order in which their contents were taken.
+	// Manifests must be written in the order in which their contents were taken. After one save has
+	// failed none may follow, since it would claim the changes that the first one dropped.
+	saving  sync.Mutex
+	saveErr error
 }
 
 type catalogCopy struct {
@@ -105,34 +109,24 @@ func (c *copier) run(ctx context.Context, follow bool) error {
 	for i, p := range c.partitions {
 		group.Go(func() error { return c.copyPartition(ctx, i, p) })
 	}
-	group.Go(func() error { return every(ctx, readLogEvery, func() error { return c.readCatalog(ctx) }) })
+	group.Go(func() error { return every(ctx, saveEvery, func() error { return c.readCatalog(ctx) }) })
 
 	// To add to a damaged backup would give a false sense of safety. The check runs beside the
 	// copying, so that a backup that follows is current again soon after a restart.
-	checked := make(chan struct{})
-	old := c.folder.Manifest()
+	var checked atomic.Bool
 	group.Go(func() error {
-		if old.Catalog.Name != "" {
-			if err := c.folder.Check(ctx, &Progress{}); err != nil {
-				return err
-			}
+		if err := c.folder.Check(ctx, &Progress{}); err != nil {
+			return err
 		}
-		close(checked)
+		checked.Store(true)
 		return every(ctx, saveEvery, func() error { return c.folder.mergeDue(ctx) })
 	})
 	group.Go(func() error {
 		return every(ctx, saveEvery, func() error {
-			if err := c.save(); err != nil {
-				return err
+			if !follow && checked.Load() && c.allReached() {
+				return errFinished
 			}
-			select {
-			case <-checked:
-				if !follow && c.allReached() {
-					return errFinished
-				}
-			default:
-			}
-			return nil
+			return c.save()
 		})
 	})
 	if err := group.Wait(); !errors.Is(err, errFinished) {
@@ -143,19 +137,6 @@ func (c *copier) run(ctx context.Context, follow bool) error {
 
 // allReached reports whether every partition has been brought up to date since the copier began.
 func (c *copier) allReached() bool { return c.Progress.Partitions.Load() == int64(len(c.partitions)) }
-
-// every calls do again and again, each time a period after the last call began.
-func every(ctx context.Context, period time.Duration, do func() error) error {
-	for {
-		began := time.Now()
-		if err := do(); err != nil {
-			return err
-		}
-		if err := sleep(ctx, period-time.Since(began)); err != nil {
-			return err
-		}
-	}
-}
 
 // copyPartition keeps the i-th partition up to date until ctx ends.
 func (c *copier) copyPartition(ctx context.Context, i int, p Partition) error {
@@ -241,6 +222,13 @@ func stamp(t time.Time) time.Time { return t.UTC().Truncate(time.Millisecond) }
 func (c *copier) save() error {
 	c.saving.Lock()
 	defer c.saving.Unlock()
+	if c.saveErr == nil {
+		c.saveErr = c.writeUnsaved()
+	}
+	return c.saveErr
+}
+
+func (c *copier) writeUnsaved() error {
 	allReached := c.allReached()
 	c.mu.Lock()
 	unsaved, partitions, catalog := c.unsaved, slices.Clone(c.partitions), c.catalog

@@ -13,6 +13,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -270,13 +271,19 @@ func (f *Folder) readCatalog() (*v1.Catalog, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	listed, catalog := f.manifest.Catalog, &v1.Catalog{}
-	data, err := os.ReadFile(f.path(listed.Name))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, damaged(listed.Name, "it is missing")
-	case err != nil:
+	if listed.Name == "" { // The first backup has not finished.
+		return catalog, nil
+	}
+	file, err := openListed(f.path(listed.Name), listed)
+	if err != nil {
 		return nil, err
-	case number(xxhash.Sum64(data)) != listed.Checksum:
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	if number(xxhash.Sum64(data)) != listed.Checksum {
 		return nil, damaged(listed.Name, "it has a wrong checksum")
 	}
 	return catalog, catalog.UnmarshalVT(data)

@@ -28,6 +28,7 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 		if err != nil {
 			return err
 		}
+		took := time.Since(asked)
 		if page.Compacted {
 			return errCompacted
 		}
@@ -47,6 +48,9 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 			p.Time = stamp(asked)
 		}
 		if err := take(changes); err != nil || page.Current {
+			return err
+		}
+		if err := rest(ctx, took, page.WritesPerS); err != nil {
 			return err
 		}
 	}

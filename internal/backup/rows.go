@@ -45,6 +45,9 @@ func ParseRows(data []byte, defaults map[string]string) ([]Row, error) {
 	if at := bytes.IndexAny(data, "\ufffd\x00"); at >= 0 {
 		return nil, fmt.Errorf(`line %d is not UTF-8; save the file as "CSV UTF-8"`, 1+bytes.Count(data[:at], []byte("\n")))
 	}
+	if !bytes.Contains(data, []byte("\n")) { // Excel's "CSV (Macintosh)".
+		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
+	}
 	records, columns, err := findHeader(data)
 	if err != nil {
 		return nil, err
@@ -100,7 +103,7 @@ func checkColumns(columns []string) error {
 		switch {
 		case name == "":
 		case !slices.Contains(Fields, name):
-			return fmt.Errorf("the header has the unknown column %q; the columns are %s", name, strings.Join(Fields, ", "))
+			return fmt.Errorf("the header has the unknown column %q; rename or delete it: the columns are %s", name, strings.Join(Fields, ", "))
 		case slices.Contains(columns[:i], name):
 			return fmt.Errorf("the header has the column %q twice", name)
 		}
@@ -108,8 +111,13 @@ func checkColumns(columns []string) error {
 	return nil
 }
 
-// rounded matches what a spreadsheet makes of a long number, such as a booking's.
-var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
+var (
+	// rounded matches what a spreadsheet makes of a long number, such as a booking's.
+	rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
+	// serialDate matches a spreadsheet's number for a day from 2009 to 2064. As a span, it would take
+	// a slot 70 years from the one that an agent claims.
+	serialDate = regexp.MustCompile(`^[45]\d{4}$`)
+)
 
 func parseRow(cells, columns []string, defaults map[string]string) (*v1.ImportRequest, error) {
 	// A spreadsheet writes the empty cells too. Where one is missing, the others may have shifted.
@@ -124,6 +132,8 @@ func parseRow(cells, columns []string, defaults map[string]string) (*v1.ImportRe
 			return nil, fmt.Errorf("%q is in no named column; a value with a separator in it needs quotes", cell)
 		case rounded.MatchString(cell):
 			return nil, fmt.Errorf("%s: %q looks like a number that a spreadsheet has rounded; format the column as text", columns[i], cell)
+		case (columns[i] == "from" || columns[i] == "to") && serialDate.MatchString(cell):
+			return nil, fmt.Errorf("%s: %s may be a spreadsheet's number for a date; write the date as 2027-03-31, or the number as +%[2]s", columns[i], cell)
 		default:
 			given[columns[i]] = cell
 		}

@@ -23,6 +23,7 @@ func TestRowsAreReadAsSpreadsheetsSaveThem(t *testing.T) {
 	for name, file := range map[string]string{
 		"plain":            sampleRows,
 		"BOM and CRLF":     "\ufeff" + strings.ReplaceAll(sampleRows, "\n", "\r\n"),
+		"CR":               strings.ReplaceAll(sampleRows, "\n", "\r"),
 		"semicolons":       "sep=;\n" + strings.ReplaceAll(sampleRows, ",", ";"),
 		"tabs in UTF-16":   utf16,
 		"title and blanks": "Bookings of \"March\",,\n,,\n" + sampleRows + ",,,\n\n",
@@ -49,6 +50,7 @@ func TestWhatCouldBeMisreadIsRefused(t *testing.T) {
 		{"30000", "30,000", "in no named column"},
 		{",30000", "", "has 7 cells"},
 		{"2027-03-03", "03/03/2027", "from:"},
+		{"2027-03-03", "46449", "number for a date"},
 		{"2027-03-06", "", "needs both"},
 		{"trip-1", "1.23457E+11", "rounded"},
 		{"trip-1", "", "task: it is needed"},

@@ -19,12 +19,6 @@ const (
 	copiedPerPage = 256
 	// scanBufferBytes of the log wait in memory during a scan.
 	scanBufferBytes = 16 << 20
-
-	// After a page a scan rests for as long as the page took, once for each restPerWrites a second
-	// that the node serves. So an idle cluster is copied at full speed.
-	restPerWrites = 500
-	mostRests     = 6
-	longestRest   = 200 * time.Millisecond
 )
 
 // A scan copies what a partition's store holds and the folder lacks.
@@ -116,14 +110,10 @@ func (s *scan) readPages(ctx context.Context, minIndex uint64, copied *copiedTas
 				return err
 			}
 		}
-		if err := sleep(ctx, restAfter(took, page.WritesPerS)); err != nil {
+		if err := rest(ctx, took, page.WritesPerS); err != nil {
 			return err
 		}
 	}
-}
-
-func restAfter(took time.Duration, writesPerS uint64) time.Duration {
-	return min(took*time.Duration(min(writesPerS/restPerWrites, mostRests)), longestRest)
 }
 
 func (s *scan) readLog(ctx context.Context) error {

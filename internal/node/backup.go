@@ -6,11 +6,15 @@ import (
 	"intentledger/internal/wire"
 )
 
-// backup takes a backup's request to a partition that exists.
+// backup takes a backup's request to a partition that exists, and tells the backup how busy this
+// node is.
 func (n *Node) backup(c *Call) {
 	done := c.Done
 	c.Done = func(reply *wire.Reply) {
 		if page := reply.GetBackup().GetTasks(); page != nil {
+			page.WritesPerS = n.writesPerS()
+		}
+		if page := reply.GetBackup().GetLog(); page != nil {
 			page.WritesPerS = n.writesPerS()
 		}
 		done(reply)

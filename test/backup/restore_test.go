@@ -132,6 +132,8 @@ func TestARestoredClusterGrantsNothingUntilReleasedAndReusesNothing(t *testing.T
 	old, dir := newSite(t, oneNode), t.TempDir()
 	openAttempt, open, err := old.claim("open")
 	must(t, err)
+	refunded, err := old.book(t.Context(), "refunded", "hotel", nil)
+	must(t, err)
 	old.backUp(dir)
 	lostAttempt, lost, err := old.claim("lost")
 	must(t, err)
@@ -153,6 +155,9 @@ func TestARestoredClusterGrantsNothingUntilReleasedAndReusesNothing(t *testing.T
 	if len(task.Open) != 1 || task.Open[0].Token != open.Token || task.Open[0].State != v1.ClaimState_CLAIM_STATE_IN_DOUBT {
 		t.Fatalf("the claim that was open reads as %v", task.Open)
 	}
+
+	restored.start("settle", "open", open.Token, "--outcome", "barred", "--note", "no such charge").want(0, "VOID")
+	restored.start("settle", "refunded", refunded.token, "--outcome", "cancelled", "--note", "refunded since").want(0, "COMPENSATED")
 
 	restored.releaseHold()
 	attempt, again, err := restored.claim("lost")

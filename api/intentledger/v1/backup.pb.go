@@ -750,6 +750,7 @@ type ReadLogResponse struct {
 	Current       bool                   `protobuf:"varint,3,opt,name=current,proto3" json:"current,omitempty"`     // Every write that was acknowledged before the request is at or before last.
 	Compacted     bool                   `protobuf:"varint,4,opt,name=compacted,proto3" json:"compacted,omitempty"` // The entries are gone, and only ReadTasks can go on from here.
 	ServedBy      uint64                 `protobuf:"varint,5,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"`
+	WritesPerS    uint64                 `protobuf:"varint,6,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +816,13 @@ func (x *ReadLogResponse) GetCompacted() bool {
 func (x *ReadLogResponse) GetServedBy() uint64 {
 	if x != nil {
 		return x.ServedBy
+	}
+	return 0
+}
+
+func (x *ReadLogResponse) GetWritesPerS() uint64 {
+	if x != nil {
+		return x.WritesPerS
 	}
 	return 0
 }
@@ -1085,13 +1093,15 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\x0eReadLogRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x122\n" +
-	"\x05after\x18\x03 \x01(\v2\x1c.intentledger.v1.LogPositionR\x05after\"\xb2\x01\n" +
+	"\x05after\x18\x03 \x01(\v2\x1c.intentledger.v1.LogPositionR\x05after\"\xd4\x01\n" +
 	"\x0fReadLogResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x120\n" +
 	"\x04last\x18\x02 \x01(\v2\x1c.intentledger.v1.LogPositionR\x04last\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\bR\acurrent\x12\x1c\n" +
 	"\tcompacted\x18\x04 \x01(\bR\tcompacted\x12\x1b\n" +
-	"\tserved_by\x18\x05 \x01(\x04R\bservedBy\"e\n" +
+	"\tserved_by\x18\x05 \x01(\x04R\bservedBy\x12 \n" +
+	"\fwrites_per_s\x18\x06 \x01(\x04R\n" +
+	"writesPerS\"e\n" +
 	"\x15RestoreCatalogRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x122\n" +
 	"\acatalog\x18\x02 \x01(\v2\x18.intentledger.v1.CatalogR\acatalog\";\n" +

@@ -271,6 +271,7 @@ func (m *ReadLogResponse) CloneVT() *ReadLogResponse {
 	r.Current = m.Current
 	r.Compacted = m.Compacted
 	r.ServedBy = m.ServedBy
+	r.WritesPerS = m.WritesPerS
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -727,6 +728,9 @@ func (this *ReadLogResponse) EqualVT(that *ReadLogResponse) bool {
 		return false
 	}
 	if this.ServedBy != that.ServedBy {
+		return false
+	}
+	if this.WritesPerS != that.WritesPerS {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1510,6 +1514,11 @@ func (m *ReadLogResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WritesPerS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WritesPerS))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ServedBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedBy))
 		i--
@@ -2024,6 +2033,9 @@ func (m *ReadLogResponse) SizeVT() (n int) {
 	}
 	if m.ServedBy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServedBy))
+	}
+	if m.WritesPerS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WritesPerS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3863,6 +3875,25 @@ func (m *ReadLogResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ServedBy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesPerS", wireType)
+			}
+			m.WritesPerS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WritesPerS |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6099,6 +6130,25 @@ func (m *ReadLogResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ServedBy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesPerS", wireType)
+			}
+			m.WritesPerS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WritesPerS |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
