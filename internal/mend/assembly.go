@@ -18,6 +18,7 @@ import (
 type Assembly struct {
 	keys        storage.KeyRange
 	recentIndex uint64
+	ends        map[ledger.Key]uint64
 
 	readable  []storage.KeyRange // In some recent store.
 	histories map[ledger.Key]*history
@@ -25,9 +26,10 @@ type Assembly struct {
 	records   []*wire.Record
 }
 
-// NewAssembly starts on keys, whose bounds must lie between tasks.
-func NewAssembly(keys storage.KeyRange, recentIndex uint64) *Assembly {
-	return &Assembly{keys: keys, recentIndex: recentIndex, histories: map[ledger.Key]*history{}}
+// NewAssembly starts on keys, whose bounds must lie between tasks. ends, which may be nil, says where
+// some histories ended at recentIndex.
+func NewAssembly(keys storage.KeyRange, recentIndex uint64, ends map[ledger.Key]uint64) *Assembly {
+	return &Assembly{keys: keys, recentIndex: recentIndex, ends: ends, histories: map[ledger.Key]*history{}}
 }
 
 // Keys returns the range, which Add may have shortened.
@@ -63,7 +65,7 @@ func (a *Assembly) Add(from []byte, page *wire.Salvage) (next []byte) {
 func (a *Assembly) history(task ledger.Key) *history {
 	h := a.histories[task]
 	if h == nil {
-		h = &history{}
+		h = &history{ends: []uint64{a.ends[task]}}
 		a.histories[task] = h
 		a.tasks = append(a.tasks, task)
 	}

@@ -11,7 +11,7 @@ import (
 // history is what has been found of one task. Its pieces may overlap, and leave gaps.
 type history struct {
 	pieces    []*wire.HistoryPiece
-	ends      []uint64 // Where it ended in the stores that are recent enough to say.
+	ends      []uint64 // Where it ended at recent times. 0 says nothing.
 	tombstone []byte   // It is final, so it outranks any pieces.
 }
 

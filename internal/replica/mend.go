@@ -6,6 +6,10 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"intentledger/internal/facts"
+	"intentledger/internal/ledger"
 	"intentledger/internal/mend"
 	"intentledger/internal/storage"
 	"intentledger/internal/wire"
@@ -25,11 +29,15 @@ const (
 	// Peers may need a checkpoint or two before they are recent enough. After this many passes the
 	// status says that there is no good copy.
 	quietPasses = 6
+	// Reading the log holds the loop up, so it is a late resort, and reads only so much.
+	passesBeforeLog = 4
+	maxLogBytesRead = 16 << 20
 )
 
 // mending works through ranges of keys in passes, and through a pass one assembly at a time.
 type mending struct {
 	recentIndex uint64 // as in mend.Assembly
+	ends        map[ledger.Key]uint64
 	// renewal is set if all of the state is being replaced, because its next entry is lost. It is
 	// the lowest mark of the stores that were drawn on, and becomes this replica's.
 	renewal *storage.Mark
@@ -94,7 +102,7 @@ func (r *Replica) mendOnLane(m *mending, work func() error, done func()) {
 }
 
 func (r *Replica) beginAssembly(m *mending) {
-	m.assembly, m.lacking = mend.NewAssembly(m.todo[0], m.recentIndex), m.todo[:1]
+	m.assembly, m.lacking = mend.NewAssembly(m.todo[0], m.recentIndex, m.ends), m.todo[:1]
 	m.sources = slices.Concat([]uint64{r.self}, without(r.peers(), m.silent))
 	r.askSource(m, m.lacking[0].Lo)
 }
@@ -209,6 +217,9 @@ func (r *Replica) endAssembly(m *mending) {
 		m.resumeAt = r.host.Now() + m.backOff(mendAgainAfter)
 		m.todo, m.unmended, m.silent = storage.Subtract(m.unmended, nil), nil, nil
 		m.failedPasses++
+		if m.renewal == nil && m.failedPasses >= passesBeforeLog {
+			m.ends = r.endsAtMark()
+		}
 	case m.renewal != nil:
 		m.resumeAt = math.MaxInt64
 		mark := r.markAhead(*m.renewal)
@@ -216,6 +227,30 @@ func (r *Replica) endAssembly(m *mending) {
 	default:
 		r.reopen("mended the state")
 	}
+}
+
+// endsAtMark returns where the histories of some tasks ended at the mark: the next entry to name a
+// task says so. That is needed if every replica has lost the last piece of a history, though each
+// another one, because their marks differ.
+func (r *Replica) endsAtMark() map[ledger.Key]uint64 {
+	ends, first := map[ledger.Key]uint64{}, r.saved+1
+	entries, _ := r.log.Entries(first, r.readableBefore(first, r.log.Last().Index+1), maxLogBytesRead) // or none
+	for _, e := range entries {
+		if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
+			continue
+		}
+		var entry facts.Entry
+		if entry.Decode(e.Data) != nil {
+			break // It may have changed any task.
+		}
+		for _, c := range entry.Changes {
+			task := ledger.Key{Namespace: c.Namespace, Name: c.Task}
+			if _, named := ends[task]; !named {
+				ends[task] = c.Offset
+			}
+		}
+	}
+	return ends
 }
 
 // reopen replaces the replica with one that starts from what the disk holds now.
