@@ -118,7 +118,9 @@ func (r *Replica) answerEntries(to uint64, request *wire.EntryRequest) {
 func (r *Replica) neverHeld(entry storage.Point) bool {
 	first, _ := r.log.FirstIndex()
 	mayHaveLost := r.blank || r.lostRecords && (!r.vouched || len(r.floors) > 0)
-	return entry.Index >= first && !r.log.Has(entry) && !mayHaveLost
+	// With a later term after it, the entry was in the log of that term's leader.
+	torn := r.log.MayBeTorn(entry) && r.log.Last().Term == entry.Term
+	return entry.Index >= first && (!r.log.Has(entry) || torn) && !mayHaveLost
 }
 
 func (r *Replica) receiveEntries(from uint64, reply *wire.EntryReply) {
@@ -189,7 +191,8 @@ func (r *Replica) heldByNoOtherVoter() bool {
 	f := &r.refetch
 	_, _, commit := r.log.HardState()
 	others := without(r.required(), []uint64{r.self})
-	return commit < f.sought.Index && len(others) > 0 && len(without(others, f.absentAt)) == 0
+	canTell := len(others) > 0 || r.log.MayBeTorn(f.sought)
+	return commit < f.sought.Index && canTell && len(without(others, f.absentAt)) == 0
 }
 
 // cutLostEntries ends the log before the first lost entry that the state does not show.

@@ -20,7 +20,9 @@ type segment struct {
 	file   File  // Set by the Write of its first frame. Nil if the file was lost.
 
 	damaged bool
-	ended   bool // Open found an end mark in it.
+	// Its last frame begins here, is bad, and may never have been synced. Otherwise this is 0.
+	mayBeTornAt uint32
+	ended       bool // Open found an end mark in it.
 }
 
 // Log holds the Raft logs of all groups in one run of files, so that one write and one sync serve
@@ -34,6 +36,7 @@ type Log struct {
 	witnessed bool
 	// Damage took records that no summary made up for, so positions or hard states may be missing.
 	incomplete bool
+	droppedEnd bool // Open dropped a last frame that was not proved to be torn.
 	groups     map[uint32]*GroupLog
 	segments   []*segment // Numbered consecutively. The staged frame goes into the last.
 	written    location   // Every entry before it can be read from its file.
@@ -89,7 +92,7 @@ func (l *Log) Witnessed() bool { return l.witnessed }
 
 // LostRecords reports that Open found damage that may have taken positions or hard states. The log
 // is then not witnessed. One that is not witnessed may also have lost its end without a trace.
-func (l *Log) LostRecords() bool { return l.incomplete }
+func (l *Log) LostRecords() bool { return l.incomplete || l.droppedEnd }
 
 // Groups returns, in order, the groups that something was stored for.
 func (l *Log) Groups() []uint32 {

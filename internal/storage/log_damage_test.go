@@ -391,6 +391,11 @@ func garble(m *memdisk.Disk, e entryID) {
 }
 
 func TestThreeLogsDamagedInTheirLastFrameMendEachOther(t *testing.T) {
+	t.Run("killed", func(t *testing.T) { mendEachOther(t, false) })
+	t.Run("rebooted", func(t *testing.T) { mendEachOther(t, true) })
+}
+
+func mendEachOther(t *testing.T, rebooted bool) {
 	var logs []*storage.GroupLog
 	for node := range uint64(3) {
 		m := memdisk.New(node)
@@ -398,11 +403,17 @@ func TestThreeLogsDamagedInTheirLastFrameMendEachOther(t *testing.T) {
 		appendEntries(d.Log, 1, 0, 1, 3)
 		must(t, syncLog(d.Log))
 		m.Kill(newRand(1))
+		if rebooted {
+			m.Reboot(newRand(1))
+		}
 		lost := entryID{1, storage.Point{Index: 1 + node, Term: 1}}
 		garble(m, lost)
 		d = openMem(t, m)
+		same(t, d.Log.Witnessed(), !rebooted)
+		must(t, errors.Join(syncLog(d.Log), d.Close()))
+		d = openMem(t, m)
 		same(t, missingFrom(t, d.Log), []entryID{lost})
-		same(t, d.Log.Witnessed(), true)
+		same(t, d.Log.Group(1).MayBeTorn(lost.Point), rebooted)
 		wantError(t, caught(func() { payloads(d) }), storage.ErrDamaged)
 		logs = append(logs, d.Log.Group(1))
 	}
@@ -411,6 +422,30 @@ func TestThreeLogsDamagedInTheirLastFrameMendEachOther(t *testing.T) {
 		entries, err := g.Entries(1, 4, 1000)
 		if err != nil || len(entries) != 3 || g.Missing() != nil {
 			t.Errorf("node %d has %v, %v", node, entries, err)
+		}
+	}
+}
+
+func TestALastFrameThatIsLostWithItsOutlineIsAdmittedUnlessItWasTorn(t *testing.T) {
+	for _, synced := range []bool{false, true} {
+		for _, rebooted := range []bool{false, true} {
+			m := memdisk.New(1)
+			d := openMem(t, m)
+			write(t, d, "a")
+			d.Log.Group(1).Append([]*raftpb.Entry{entry(2, 1, []byte("<last>"))})
+			if !synced {
+				m.Fail(1)
+			}
+			same(t, syncLog(d.Log) == nil, synced)
+			m.Kill(newRand(1))
+			if rebooted {
+				m = m.Clone() // Unsynced bytes stay, so that they can be zeroed.
+				m.Reboot(newRand(1))
+			}
+			file := m.Files()[firstSegment]
+			clear(file[bytes.Index(file, []byte("<last>")):])
+			d = openMem(t, m)
+			same(t, []any{payloads(d), d.Log.LostRecords()}, []any{[]string{"a"}, synced || rebooted})
 		}
 	}
 }

@@ -8,8 +8,8 @@ import (
 )
 
 // A missing entry is one whose data was lost to damage. It keeps its place in the log, so that the
-// replica neither forgets that it acknowledged it nor loses the entries after it. It was synced
-// here, but it need not be committed, and no peer need have it.
+// replica neither forgets that it acknowledged it nor loses the entries after it. It need not be
+// committed, and no peer need have it.
 
 // copies has the data of entries whose location is vacant. A position stands for one entry on
 // every replica, so a copy is good whenever its position is in the log.
@@ -39,6 +39,22 @@ func (g *GroupLog) Missing() []Point {
 // Has reports whether the log has an entry at p, missing or not.
 func (g *GroupLog) Has(p Point) bool { return p.Index > g.base.Index && g.spans(p) }
 
+// MayBeTorn reports that the entry at p is missing from the last frame before a reboot. A power cut
+// can do that to a sound disk, and then the entry was never acknowledged. So if no peer has a copy,
+// it can be cut without an operator.
+func (g *GroupLog) MayBeTorn(p Point) bool {
+	if !g.isMissing(p) {
+		return false
+	}
+	at := g.location(p.Index)
+	from := g.log.segment(at.segment).mayBeTornAt
+	return from > 0 && at.offset > from
+}
+
+func (g *GroupLog) isMissing(p Point) bool {
+	return g.Has(p) && g.location(p.Index).vacant() && g.elsewhere[p].vacant()
+}
+
 // Entry returns the entry at p, or nil if the log has no such entry or no good copy of it. It
 // panics only with an I/O error.
 func (g *GroupLog) Entry(p Point) *raftpb.Entry {
@@ -66,8 +82,7 @@ func (g *GroupLog) Locate(index uint64) (file string, offset, size int64, ok boo
 // must not change.
 func (g *GroupLog) Supply(e *raftpb.Entry) {
 	p := Point{e.GetIndex(), e.GetTerm()}
-	missing := g.Has(p) && g.location(p.Index).vacant() && g.elsewhere[p].vacant()
-	if !missing {
+	if !g.isMissing(p) {
 		return
 	}
 	l := g.touch(true)

@@ -82,6 +82,9 @@ func (g *groupModel) differs(real *storage.GroupLog, rng *rand.Rand) error {
 			return fmt.Errorf("term of %d is %d (%w), want %d (%w)", i, got, gotErr, want, err)
 		}
 	}
+	if real.Missing() != nil {
+		return nil // The driver supplies them, and compares again.
+	}
 	lo := first - 1 + rng.Uint64N(last-first+3)
 	for _, q := range [][3]uint64{{first, last + 1, math.MaxUint64}, {lo, lo + rng.Uint64N(last+2-lo), rng.Uint64N(200)}} {
 		got, gotErr := real.Entries(q[0], q[1], q[2])
@@ -130,16 +133,20 @@ func (d *driver) termAfter(term uint64, overwrites bool) uint64 {
 func (d *driver) supply() {
 	for _, id := range d.log.Groups() {
 		for _, p := range d.log.Group(id).Missing() {
+			if !d.uniquePositions && !d.log.Group(id).MayBeTorn(p) {
+				d.t.Fatalf("entry %v of group %d is missing after a mere crash", p, id)
+			}
 			entries, err := d.acked[id].Entries(p.Index, p.Index+1, math.MaxUint64)
 			must(d.t, err)
 			d.log.Group(id).Supply(entries[0])
 			d.supplied++
 		}
+		same(d.t, d.log.Group(id).Missing(), []storage.Point(nil))
 	}
 }
 
 // start opens the disk, which must hold all that was acknowledged and all or none of the Write
-// that was out. It returns only an injected error.
+// that was out. Only entries of that Write may lack their data, after a reboot. It returns only an injected error.
 func (d *driver) start() (*storage.Disk, error) {
 	disk, err := d.open()
 	if errors.Is(err, memdisk.ErrInjected) {
@@ -147,15 +154,14 @@ func (d *driver) start() (*storage.Disk, error) {
 	}
 	must(d.t, err)
 	d.log, d.out, d.termAtStart = disk.Log, nil, d.term
-	if d.uniquePositions {
-		d.supply()
-	}
 	if err := d.acked.differs(d.log, d.rng); err != nil {
 		if d.sealed == nil || d.sealed.differs(d.log, d.rng) != nil {
 			d.t.Fatalf("after a restart: %v", err)
 		}
 		d.acked = d.sealed
 	}
+	d.supply()
+	must(d.t, d.acked.differs(d.log, d.rng))
 	d.now, d.sealed = d.acked.clone(), nil
 	if damage := d.log.Damage(); len(damage) > 0 && !d.uniquePositions {
 		d.t.Fatalf("a crash was taken for damage: %v", damage)

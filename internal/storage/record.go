@@ -37,7 +37,7 @@ const (
 	recordSummary
 	// group, index and term of its base, last index, count, and for each change of term: index, term.
 	recordShape
-	// segment number: it is known to be damaged.
+	// segment number, its mayBeTornAt: it is known to be damaged.
 	recordDamaged
 	// 0, bytes that mean nothing.
 	recordFiller
@@ -49,7 +49,7 @@ type record struct {
 	subject uint64 // The first field.
 
 	point              Point
-	number             uint64 // Of the segment, or of the last entry.
+	number             uint64 // A segment's number, an offset, or the last entry's index.
 	term, vote, commit uint64
 	standing           []byte
 	terms              []Point
@@ -72,8 +72,8 @@ func (d *decoder) next(r *record) bool {
 	}
 	r.kind, r.subject = d.number(), d.number()
 	switch r.kind {
-	case recordOldest, recordDrop, recordSummary, recordDamaged:
-	case recordSegment:
+	case recordOldest, recordDrop, recordSummary:
+	case recordSegment, recordDamaged:
 		r.number = d.number()
 	case recordResume, recordReset:
 		r.point = d.point()

@@ -22,7 +22,9 @@ type recovery struct {
 	// What resume writes again: the end of the newest segment.
 	last       []byte
 	lastOffset int64
-	found      map[uint32]error // The first damage in each segment.
+	// Where the outline of a torn frame lies, or 0. A later start must not take it for the log's end.
+	tornOutline int64
+	found       map[uint32]error // The first damage in each segment.
 
 	record       record
 	unsummarized map[uint32]*GroupLog // Groups that the summary being replayed has not named yet.
@@ -291,31 +293,40 @@ func (r *recovery) checkChain(s *segment, b logBlock) {
 }
 
 // judgeEnd decides whether the last of the suspects that nothing intact follows is damaged or torn.
-// A torn frame was never acknowledged, and no peer need have its entries, so it is dropped whole.
+// The witness can tell. Without it, the frame may hold the last good copy of a committed entry.
 func (r *recovery) judgeEnd() error {
 	n := len(r.suspects)
 	if n == 0 {
 		return nil
 	}
-	x := r.suspects[n-1]
+	x, witness := r.suspects[n-1], r.writer.witness
 	isInActive := x.segment == r.active()
-	wasSynced := !isInActive || x.frame.offset() == 0 || r.writer.witness.synced.Load() == x.frame.sum()
-	if wasSynced {
-		r.note(x.segment, "the frame at offset %d is bad", x.frame.offset())
-	}
-	switch whole := x.corrected(); {
-	case whole != nil && isInActive: // Whichever it was, resume writes it again.
-		if err := r.takeSuspects(n - 1); err != nil {
-			return err
-		}
-		r.last, r.lastOffset = whole, whole.offset()
-		return r.take(x.segment, whole, r.replay)
-	case wasSynced:
-		return r.takeSuspects(n)
-	case x.frame.offset() != x.segment.size:
+	wasSynced := !isInActive || x.frame.offset() == 0 || witness.synced.Load() == x.frame.sum()
+	wasTorn := witness.writing.Load() == x.frame.sum() || witness.names(x.frame.prev())
+	if wasSynced || n == 1 && x.frame.offset() != x.segment.size {
 		r.note(x.segment, "the block at offset %d is bad", x.segment.size)
 	}
-	return r.takeSuspects(n - 1)
+	whole := x.corrected()
+	if wasSynced && (whole == nil || !isInActive) {
+		return r.takeSuspects(n)
+	}
+	if err := r.takeSuspects(n - 1); err != nil {
+		return err
+	}
+	switch {
+	case whole != nil: // Whichever it was, resume writes it again.
+		r.last, r.lastOffset = whole, whole.offset()
+		return r.take(x.segment, whole, r.replay)
+	case x.rebuilt && !wasTorn:
+		r.condemn(x.segment)
+		x.segment.mayBeTornAt = uint32(x.frame.offset())
+		return r.take(x.segment, x.frame, r.replayRebuilt)
+	case x.rebuilt:
+		r.tornOutline = x.frame.offset() + x.frame.size()
+	default:
+		r.droppedEnd = !witness.names(r.writer.sum)
+	}
+	return nil
 }
 
 // corrected returns the frame exactly as it was written, or nil if too much of it is wrong.
@@ -344,6 +355,11 @@ func (r *recovery) resume() error {
 	s := r.active()
 	if len(r.last) > 0 {
 		if _, err := s.file.WriteAt(r.last, r.lastOffset); err != nil {
+			return err
+		}
+	}
+	if r.tornOutline > 0 {
+		if _, err := s.file.WriteAt(zeros[:frameHeaderSize], r.tornOutline); err != nil {
 			return err
 		}
 	}

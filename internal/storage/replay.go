@@ -65,6 +65,7 @@ func (r *recovery) replayRecord(s *segment, rec *record, locate func(storedEntry
 	case recordDamaged:
 		if subject >= r.segments[0].number && subject <= s.number {
 			r.condemn(r.segment(subject))
+			r.segment(subject).mayBeTornAt = uint32(rec.number)
 		}
 	case recordDrop:
 		delete(r.groups, subject)

@@ -42,7 +42,7 @@ func (l *Log) stageSummary() {
 	}
 	for _, s := range l.segments {
 		if s.damaged {
-			l.stage(recordDamaged, uint64(s.number))
+			l.stage(recordDamaged, uint64(s.number), uint64(s.mayBeTornAt))
 		}
 	}
 }
