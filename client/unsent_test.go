@@ -3,9 +3,12 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
+	"time"
 
 	"intentledger/client"
+	"intentledger/client/checks"
 )
 
 func aHungCallWithItsTokenUnreadIsDeclined(t *trip) {
@@ -91,4 +94,52 @@ func aChargeWaitsForTheHotelBesideIt(t *trip) {
 	wantErr(t, hotelErr, client.ErrDiffers)
 	wantErr(t, err, client.ErrDrift)
 	equal(t, "calls", t.b.called(), 0)
+}
+
+// Each call's context ends just as it reads its token. Whichever comes first, the provider's record
+// and the ledger's must agree, and the check must make no call that was not sent.
+func aReadThatRacesWithTheSealIsOneOrTheOther(t *trip) {
+	const calls = 400
+	var charged, handedOut sync.Map
+	bank := client.Provider{Name: t.task + "/bank", Check: checks.Idempotent{
+		KeyLifetime: time.Hour,
+		Repeat: func(_ context.Context, c *client.Claim) ([]byte, error) {
+			charged.Store(c.Task, true)
+			return nil, nil
+		},
+	}.Check}
+	must(t, t.client.SetProvider(t.ctx, bank))
+	serve(t, t.client, bank)
+	var all sync.WaitGroup
+	for i := range calls {
+		all.Go(func() {
+			step := client.Step{Task: fmt.Sprint(t.task, "/", i), Name: "pay"}
+			ctx, giveUp := context.WithCancel(t.ctx)
+			defer giveUp()
+			call := func(_ context.Context, g *client.Grant) ([]byte, error) {
+				giveUp()
+				time.Sleep(time.Duration(i%4) * 20 * time.Microsecond)
+				if _, err := g.ReadToken(); err != nil {
+					return nil, err
+				}
+				handedOut.Store(step.Task, true)
+				return nil, errTimeout
+			}
+			_, _ = t.client.Run(t.ctx, step, func(_ context.Context, a *client.Attempt) ([]byte, error) {
+				_, err := a.Perform(ctx, client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name, Call: call})
+				return nil, err
+			})
+		})
+	}
+	all.Wait()
+	for i := range calls {
+		task := fmt.Sprint(t.task, "/", i)
+		a := t.begin(client.Step{Task: task, Name: "pay", Takeover: true})
+		standing, err := a.Inherited(t.ctx)
+		must(t, err)
+		must(t, a.Release(t.ctx))
+		_, read := handedOut.Load(task)
+		_, paid := charged.Load(task)
+		equal(t, task+": charged, and on record", [2]bool{paid, len(standing) == 1}, [2]bool{read, read})
+	}
 }

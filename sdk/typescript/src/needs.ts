@@ -1,5 +1,5 @@
 import type { Intent } from "./claim.js";
-import { LedgerError } from "./errors.js";
+import { isControlFlow, LedgerError } from "./errors.js";
 import { covered, describeIntent, overlap } from "./intents.js";
 import type { Life } from "./life.js";
 import { readStanding } from "./reads.js";
@@ -15,7 +15,7 @@ export function advised(error: LedgerError): void {
 
 /** What must stand before an attempt may finish. Otherwise a model's apology would be the step's result for good. */
 export class Needs {
-  /** The intents of calls that failed, where only a model was told. */
+  /** The intents of calls that paused, or that failed where only a model was told. */
   readonly #undone: Intent[] = [];
 
   constructor(private readonly life: Life) {}
@@ -25,6 +25,8 @@ export class Needs {
   }
 
   failed(intent: Intent, error: unknown): void {
+    // A framework catches its own pause and returns, which would finish the step.
+    if (isControlFlow(error)) this.#undone.push(intent);
     if (error instanceof LedgerError) onAdvice.set(error, () => this.#undone.push(intent));
   }
 

@@ -44,6 +44,13 @@ test("a framework's pause reaches the caller, even after the call", async () => 
   assert.equal(hotel.calls, 1);
 });
 
+test("a pause that its framework catches does not finish the step", async () => {
+  const { step, stay } = await trip();
+  const before = () => Promise.reject(Object.assign(new Error("approve?"), { is_bubble_up: true }));
+  await assert.rejects(ledger.run(step, (attempt) => attempt.perform({ ...stay, before }).catch(() => "paused")), { code: "unmet" });
+  assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform(stay)).receipt), "room-1");
+});
+
 test("a nested guard's decline does not void the outer effect", async () => {
   const { hotel, step, stay } = await trip();
   const inner = ledger.protect({ ...stay, intent: { kind: "car" }, before: () => Promise.reject(new Declined()), call: () => "never" });
