@@ -116,7 +116,8 @@ func aReadThatRacesWithTheSealIsOneOrTheOther(t *trip) {
 			step := client.Step{Task: fmt.Sprint(t.task, "/", i), Name: "pay"}
 			ctx, giveUp := context.WithCancel(t.ctx)
 			defer giveUp()
-			call := func(_ context.Context, g *client.Grant) ([]byte, error) {
+			charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name}
+			charge.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
 				giveUp()
 				time.Sleep(time.Duration(i%4) * 20 * time.Microsecond)
 				if _, err := g.ReadToken(); err != nil {
@@ -126,7 +127,7 @@ func aReadThatRacesWithTheSealIsOneOrTheOther(t *trip) {
 				return nil, errTimeout
 			}
 			_, _ = t.client.Run(t.ctx, step, func(_ context.Context, a *client.Attempt) ([]byte, error) {
-				_, err := a.Perform(ctx, client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name, Call: call})
+				_, err := a.Perform(ctx, charge)
 				return nil, err
 			})
 		})
