@@ -27,7 +27,7 @@ type batch struct {
 	served  bool // the provider gave a real answer
 }
 
-func (q *Queue) nextBatch(now time.Duration, s *v1.SetProviderRequest) []*v1.Chore {
+func (q *Queue) nextBatch(now time.Duration, s *v1.SetProviderRequest, to *poll) []*v1.Chore {
 	q.serial++
 	b := &batch{stamp: stamp{q.term, q.serial}, started: now}
 	q.batches[b.stamp] = b
@@ -40,7 +40,7 @@ func (q *Queue) nextBatch(now time.Duration, s *v1.SetProviderRequest) []*v1.Cho
 		q.turn = 0
 	}
 	if lane(c.offer.Lane) == laneCancel {
-		return []*v1.Chore{q.handOut(now, c, b, s)}
+		return []*v1.Chore{q.handOut(now, c, b, s, to)}
 	}
 	var chores []*v1.Chore
 	size, own := int(max(s.BatchSize, 1)), lane(c.offer.Lane)
@@ -48,7 +48,7 @@ func (q *Queue) nextBatch(now time.Duration, s *v1.SetProviderRequest) []*v1.Cho
 		if bytes += c.cost; bytes > batchBytes && len(chores) > 0 {
 			break
 		}
-		chores = append(chores, q.handOut(now, c, b, s))
+		chores = append(chores, q.handOut(now, c, b, s, to))
 	}
 	b.full = len(chores) == size
 	return chores
@@ -63,7 +63,7 @@ func (q *Queue) first(order ...lane) *chore {
 	return nil
 }
 
-func (q *Queue) handOut(now time.Duration, c *chore, b *batch, s *v1.SetProviderRequest) *v1.Chore {
+func (q *Queue) handOut(now time.Duration, c *chore, b *batch, s *v1.SetProviderRequest, to *poll) *v1.Chore {
 	id := choreID{c.token, markNone, stamp{c.from.term, c.offer.Serial}, b.stamp}
 	// The Tracker's copy of the settings may be older than this one, so both must agree.
 	if passed := c.offer.PassedBoundMs; passed != nil && s.LateCallBoundMs != nil && *passed >= *s.LateCallBoundMs {
@@ -71,10 +71,20 @@ func (q *Queue) handOut(now time.Duration, c *chore, b *batch, s *v1.SetProvider
 	} else if c.offer.LastRecheck {
 		id.mark = markLastRecheck
 	}
-	out := &v1.Chore{Id: id.String(), Kind: v1.ChoreKind_CHORE_KIND_CHECK, Claim: c.claim}
-	if lane(c.offer.Lane) == laneCancel {
+	out := &v1.Chore{Kind: v1.ChoreKind_CHORE_KIND_CHECK, Claim: c.claim, AgeMs: c.ageMs + uint64((now - c.agedAt).Milliseconds())}
+	switch {
+	case lane(c.offer.Lane) == laneCancel:
 		out.Kind = v1.ChoreKind_CHORE_KIND_CANCEL
+	case c.claim.SearchOnly && !to.heedsSearchOnly:
+		// Such a worker takes the key of so old a claim for forgotten, and does not repeat the call.
+		// A search by time would now miss an effect that exists, so its miss must void nothing.
+		out.Claim = c.claim.CloneVT()
+		out.Claim.ClaimedAtMs = 0
+		if id.mark == markPastBound {
+			id.mark = markNone
+		}
 	}
+	out.Id = id.String()
 	c.from.taken = append(c.from.taken, out.Id)
 	q.join(c, b, now+q.timeout())
 	return out

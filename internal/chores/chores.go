@@ -7,7 +7,7 @@
 // from the ledger after any change of leader.
 //
 // Safety rests on one thing here: a chore's id carries the past-bound mark only if a Tracker
-// saw the bound pass on its own clock before the chore was handed out. Every other mistake
+// saw the bound pass, on its own monotonic clock and those of earlier leaders, before the chore was handed out. Every other mistake
 // costs a repeated or a late chore.
 package chores
 
@@ -30,6 +30,9 @@ type Source interface {
 	// Moving reports whether a claim has changed in a way that is not committed yet. No worker may
 	// see it until then.
 	Moving(task ledger.Key, token string) bool
+	// CannotCancel reports whether a provider's workers have no cancel function.
+	CannotCancel(p Provider) bool
+	UnixMs() int64
 }
 
 // A lane holds the due chores of one urgency, oldest first. The numbers are on the wire.

@@ -80,8 +80,18 @@ type duty struct {
 	marked  bool
 	takenAs string
 
-	alarm          alarm[*duty]
+	searchOnly bool
+	// grantedAt is the latest that the claim can have been granted, going by how long it has waited.
+	grantedAt time.Duration
+
+	alarm, note    alarm[*duty]
 	inLink, inTask *list.Element
+}
+
+// ageMs is the greatest age that the leader's wall clock, the claiming worker's and the monotonic
+// clocks give a claim.
+func (d *duty) ageMs(now time.Duration, unixMs int64, c *v1.Claim) uint64 {
+	return uint64(max(unixMs-c.ClaimedAtMs+int64(c.WorkerLagMs), (now - d.grantedAt).Milliseconds(), 0))
 }
 
 // markAt is when the chore earns its mark: past the bound for a check, the last for a watch.

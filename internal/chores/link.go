@@ -180,7 +180,9 @@ func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 			}
 			l.room[i] -= size
 			total += size
-			a.Offers = append(a.Offers, l.offer(d, claim))
+			offer := l.offer(d, claim)
+			offer.AgeMs = d.ageMs(now, t.src.UnixMs(), claim)
+			a.Offers = append(a.Offers, offer)
 		}
 	}
 	return &wire.Command{Namespace: l.provider.Namespace, Kind: &wire.Command_Announcement{Announcement: a}}

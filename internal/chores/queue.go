@@ -47,6 +47,8 @@ type chore struct {
 	from   *session // nil if it is not offered
 	offer  *wire.Offer
 	claim  *v1.Claim
+	ageMs  uint64 // of the claim, when the Queue's clock showed agedAt
+	agedAt time.Duration
 	paidBy lane // the lane that it was first offered in
 	cost   int
 	inLane *list.Element
@@ -56,9 +58,10 @@ type chore struct {
 }
 
 type poll struct {
-	deliver func(*v1.PollChoresResponse)
-	parked  *list.Element
-	wait    alarm[*poll]
+	heedsSearchOnly bool
+	deliver         func(*v1.PollChoresResponse)
+	parked          *list.Element
+	wait            alarm[*poll]
 }
 
 // NewQueue returns an empty Queue. settings is read at every use, and never returns nil.
@@ -86,7 +89,7 @@ func (q *Queue) Poll(now time.Duration, r *v1.PollChoresRequest, deliver func(*v
 		deliver(&v1.PollChoresResponse{})
 		return func() {}
 	}
-	p := &poll{deliver: deliver}
+	p := &poll{deliver: deliver, heedsSearchOnly: r.HeedsSearchOnly}
 	p.parked = q.polls.PushBack(p)
 	q.waits.set(&p.wait, now+millis(r.WaitMs), p)
 	q.dispatch(now)
@@ -156,7 +159,8 @@ func (q *Queue) dispatch(now time.Duration) {
 			return
 		}
 		// The newest poll is the likeliest to have a live worker behind it.
-		q.answer(q.polls.Back().Value.(*poll), q.nextBatch(now, s))
+		p := q.polls.Back().Value.(*poll)
+		q.answer(p, q.nextBatch(now, s, p))
 	}
 }
 

@@ -26,9 +26,9 @@ type Tracker struct {
 	src       Source
 	serial    uint64 // numbers duties, offers and announcements
 
-	duties map[claimKey]*duty
-	byTask map[ledger.Key]*list.List // of *duty
-	alarms agenda[*duty]
+	duties        map[claimKey]*duty
+	byTask        map[ledger.Key]*list.List // of *duty
+	alarms, notes agenda[*duty]
 
 	links     map[Provider]*link
 	linkOrder []*link
@@ -63,7 +63,7 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 
 	job := jobFor(c)
 	if d := t.duties[claimKey{task.Namespace, c.Token}]; d != nil {
-		if d.job == job {
+		if d.job == job && d.searchOnly == c.SearchOnly { // An offer that stands would not show it.
 			return
 		}
 		t.drop(d)
@@ -71,7 +71,9 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	if job == jobNone {
 		return
 	}
-	d := &duty{task: task, token: c.Token, job: job, link: l, born: t.next(), since: now}
+	d := &duty{task: task, token: c.Token, job: job, link: l, born: t.next(), searchOnly: c.SearchOnly}
+	d.since = now - time.Duration(c.WaitedMs)*time.Millisecond
+	d.grantedAt = d.since - elapsed(c.ClaimedAtMs, c.MovedAtMs)
 	t.duties[claimKey{task.Namespace, c.Token}] = d
 	if t.byTask[task] == nil {
 		t.byTask[task] = list.New()
@@ -83,6 +85,12 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 		t.sleep(d, d.nextRecheck(now))
 	} else {
 		t.wake(now, d)
+	}
+	switch job {
+	case jobCheck:
+		t.notes.set(&d.note, d.nextNote(now), d)
+	case jobCancel:
+		t.notes.set(&d.note, now, d)
 	}
 }
 
@@ -188,6 +196,7 @@ func (t *Tracker) drop(d *duty) {
 	d.link.take(d)
 	d.link.duties--
 	t.alarms.clear(&d.alarm)
+	t.notes.clear(&d.note)
 	delete(t.duties, claimKey{d.task.Namespace, d.token})
 	siblings := t.byTask[d.task]
 	if siblings.Remove(d.inTask); siblings.Len() == 0 {

@@ -109,6 +109,9 @@ func (w *world) Claim(task ledger.Key, token string) *v1.Claim {
 
 func (w *world) Moving(ledger.Key, string) bool { return false }
 
+func (w *world) CannotCancel(chores.Provider) bool { return false }
+func (w *world) UnixMs() int64                     { return w.now.Milliseconds() }
+
 func (w *world) after(d time.Duration, do func()) {
 	w.serial++
 	w.events.ReplaceOrInsert(event{w.now + d, w.serial, do})

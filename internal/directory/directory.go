@@ -186,7 +186,11 @@ func change(d *wire.Directory, c *wire.Command) *v1.Result {
 		}
 		d.Keys[i].Key.Revoked = true
 	case *wire.Command_Op:
-		return setProvider(d, &wire.Provider{Namespace: c.Namespace, Settings: kind.Op.GetSetProvider()})
+		return setProvider(d, c.Namespace, kind.Op.GetSetProvider())
+	case *wire.Command_WorkerSeen:
+		if p := findProvider(d, kind.WorkerSeen.Namespace, kind.WorkerSeen.Settings.Name); p != nil {
+			p.Cancels = kind.WorkerSeen.Cancels
+		}
 	case *wire.Command_Join:
 		join(d, kind.Join)
 	case *wire.Command_Drain:
@@ -220,21 +224,6 @@ func putKey(d *wire.Directory, key *wire.StoredKey) *v1.Result {
 		d.Keys = append(d.Keys, key)
 	}
 	return nil
-}
-
-func setProvider(d *wire.Directory, provider *wire.Provider) *v1.Result {
-	i := slices.IndexFunc(d.Providers, func(p *wire.Provider) bool {
-		return p.Namespace == provider.Namespace && p.Settings.Name == provider.Settings.Name
-	})
-	switch {
-	case i >= 0:
-		d.Providers[i] = provider
-	case len(d.Providers) >= MaxProviders:
-		return wire.Errorf(connect.CodeInvalidArgument, "name: the cluster already has its limit of %d providers", MaxProviders)
-	default:
-		d.Providers = append(d.Providers, provider)
-	}
-	return &v1.Result{Response: &v1.Result_SetProvider{SetProvider: &v1.SetProviderResponse{}}}
 }
 
 // Serve implements replica.Machine.

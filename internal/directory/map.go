@@ -13,17 +13,17 @@ import (
 type Map struct {
 	*wire.Directory
 	Routes    []*v1.Route
-	providers map[chores.Provider]*v1.SetProviderRequest
+	providers map[chores.Provider]*wire.Provider
 }
 
 // NewMap indexes d.
 func NewMap(d *wire.Directory) *Map {
-	m := &Map{Directory: d, providers: map[chores.Provider]*v1.SetProviderRequest{}}
+	m := &Map{Directory: d, providers: map[chores.Provider]*wire.Provider{}}
 	for i, p := range d.Placements[1:] {
 		m.Routes = append(m.Routes, &v1.Route{Partition: uint32(i) + 1, FirstHash: p.FirstHash, Replicas: p.Holders()})
 	}
 	for _, p := range d.Providers {
-		m.providers[chores.Provider{Namespace: p.Namespace, Name: p.Settings.Name}] = p.Settings
+		m.providers[chores.Provider{Namespace: p.Namespace, Name: p.Settings.Name}] = &wire.Provider{Settings: heeded(p.Settings), Cancels: p.Cancels}
 	}
 	return m
 }
@@ -55,7 +55,10 @@ func (m *Map) Present() []*v1.Member {
 func (m *Map) Name(id uint64) string { return m.Member(id).GetName() }
 
 // Settings is nil for an unknown provider.
-func (m *Map) Settings(p chores.Provider) *v1.SetProviderRequest { return m.providers[p] }
+func (m *Map) Settings(p chores.Provider) *v1.SetProviderRequest { return m.providers[p].GetSettings() }
+
+// Cancels says whether a provider's workers have a cancel function.
+func (m *Map) Cancels(p chores.Provider) wire.Cancels { return m.providers[p].GetCancels() }
 
 // Groups is the number of Raft groups, whose ids start at 0.
 func (m *Map) Groups() uint32 { return uint32(len(m.Placements)) }

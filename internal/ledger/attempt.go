@@ -50,8 +50,10 @@ func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 	}
 	s := x.findStep(r.Step)
 	switch judgeBegin(s, r) {
+	case beginDone:
+		return x.beginAtFinishedStep(s, r)
 	case beginFenced:
-		if s.epoch != uint64(len(s.attemptIDs)) { // A restore made its epochs jump, so a place is no epoch.
+		if s.epoch != uint64(len(s.attemptIDs)) { // It was restored or reopened, so a place is no epoch.
 			return x.refuse(v1.Reason_REASON_FENCED, nil, "this attempt at %s/%s has ended", x.key.Name, s.name)
 		}
 		return x.fenced(s, s.name, uint64(s.placeOf(r.AttemptId)))
@@ -68,21 +70,32 @@ func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 		} else if s.live() {
 			x.end(s, causeTakenOver, nil)
 		}
-		x.record(&fact{
-			kind: factBegan, name: s.name, epoch: x.nextEpoch(s),
-			attemptID: xxhash.Sum64String(r.AttemptId), leaseMs: r.LeaseMs, number: r.Rank,
-		}, s, nil)
+		x.grantAttempt(s, r)
 	}
 	return x.beginResult(s)
 }
 
-// end fences the step's live attempt, and puts its CLAIMED claims in doubt.
+func (x *call) grantAttempt(s *step, r *v1.BeginRequest) {
+	x.record(&fact{
+		kind: factBegan, name: s.name, epoch: x.nextEpoch(s),
+		attemptID: xxhash.Sum64String(r.AttemptId), leaseMs: r.LeaseMs, number: r.Rank,
+	}, s, nil)
+}
+
+// end fences the step's live attempt, and puts its CLAIMED claims in doubt, unless they made no call.
 func (x *call) end(s *step, why cause, result []byte) {
 	for i := 0; s.pending > 0 && i < len(s.claims); i++ {
-		if e := s.claims[i]; e.state == claimed {
-			f := x.moveBy(s, e.resident, inDoubt, why)
-			x.record(&f, nil, e.resident)
+		e := s.claims[i]
+		if e.state != claimed {
+			continue
 		}
+		to := inDoubt
+		// After a restore, the token may have been read in the history that was lost.
+		if e.resident.flags.has(flagUnread) && why != causeHeld {
+			to = void
+		}
+		f := x.moveBy(s, e.resident, to, why)
+		x.record(&f, nil, e.resident)
 	}
 	x.record(&fact{kind: factEnded, attempt: s.began, cause: why, payload: result}, s, nil)
 	x.finished = x.finished || s.done()
@@ -115,7 +128,7 @@ func (x *call) finish(r *v1.FinishRequest) *v1.Result {
 		pending := x.activeWhere(func(c *claim) bool { return c.state.pending() && c.concerns(s) })
 		return x.refuse(v1.Reason_REASON_UNRESOLVED, pending, "%s/%s cannot finish while %v", x.key.Name, s.name, pending[0])
 	default:
-		owed := x.owedClaims(s, "")
+		owed := x.owedClaims(s, "", &dryRun{})
 		return x.refuse(v1.Reason_REASON_DRIFT, owed, "%s/%s cannot finish: %v%s", x.key.Name, s.name, owed[0], driftAdvice)
 	}
 	if !x.answer {
@@ -128,7 +141,7 @@ const driftAdvice = " by an earlier attempt; claim exactly that slot, adopt it o
 
 // owedClaims returns the first effects that the step's attempt has yet to account for: those
 // of a kind, or all if kind is empty.
-func (t *Task) owedClaims(s *step, kind string) []*claim {
+func (t *Task) owedClaims(s *step, kind string, dry *dryRun) []*claim {
 	if s.owed == 0 {
 		return nil
 	}
@@ -136,7 +149,7 @@ func (t *Task) owedClaims(s *step, kind string) []*claim {
 	hash := kindHash(kind)
 	for i := 0; i < len(s.claims) && len(owed) < MaxRefusalClaims; i++ {
 		if e := &s.claims[i]; e.owed() && (kind == "" || e.kind == hash) {
-			if c := t.claimOf(e); kind == "" || c.heldSlot().kind == kind {
+			if c := t.claimOf(e); (kind == "" || c.heldSlot().kind == kind) && !dry.accountsFor(c) {
 				owed = append(owed, c)
 			}
 		}
@@ -144,9 +157,32 @@ func (t *Task) owedClaims(s *step, kind string) []*claim {
 	return owed
 }
 
-// accountFor satisfies the drift guard for a claim, if the step's attempt owes it.
+// claimsAtOdds returns the inherited effects over which a strict attempt was refused, and that it still owes.
+func (t *Task) claimsAtOdds(s *step, dry *dryRun) (owed []*claim) {
+	for _, at := range s.linked(linkAtOdds) {
+		if e := s.entry(at); e.owed() && !dry.cancels(t.claimOf(e)) {
+			owed = append(owed, t.claimOf(e))
+		}
+	}
+	return owed
+}
+
+// holdAtOdds makes the drift guard cover every kind, for those of some claims that the attempt owes.
+func (x *call) holdAtOdds(s *step, claims []*claim) {
+	for _, c := range claims[:min(len(claims), MaxRefusalClaims)] {
+		if e := s.entry(c.at); e != nil && e.owed() {
+			x.link(s, linkAtOdds, c)
+		}
+	}
+}
+
+// accountFor notes that the step's attempt keeps an effect. If that is the step's own, it satisfies
+// the drift guard. If it is another's, the step's result now counts on it.
 func (x *call) accountFor(s *step, c *claim) {
-	if e := s.entry(c.at); e != nil && e.owed() {
+	switch e := s.entry(c.at); {
+	case e != nil && e.owed():
 		x.record(&fact{kind: factAccounted, attempt: s.began, claim: c.at}, s, nil)
+	case e == nil && c.state == committed:
+		x.link(s, linkRelies, c)
 	}
 }

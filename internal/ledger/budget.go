@@ -26,8 +26,9 @@ type budget struct {
 
 func (b *budget) inUse() bool { return b.holders > 0 || b.spent != sum{} }
 
-func (b *budget) allows(amount int64) bool {
+func (b *budget) allows(amount int64, change sum) bool {
 	total := b.reserved
+	total.add(change)
 	total.add(b.spent)
 	total.add(sumOf(amount))
 	return total.hi == 0 && total.lo <= uint64(b.amount)

@@ -23,6 +23,11 @@ const (
 	claimUnknownBudget
 	claimOverBudget
 	claimNoRoom
+	claimSucceeded // Another step owns the succession of an effect that this one would replace.
+	// Only of a dry run:
+	claimOverlapsPlanned
+	claimCancelsUnknown
+	claimCancelsKept
 )
 
 type claimVerdict struct {
@@ -32,6 +37,9 @@ type claimVerdict struct {
 	token  token
 	claim  *claim   // The one that was repeated, or that exists.
 	others []*claim // Those that overlap, that exist, or that are owed.
+
+	dry          dryRun
+	unknownToken string
 }
 
 // judgeClaim changes nothing. The order of its tests is part of the protocol.
@@ -46,16 +54,21 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if !s.runs(r.Attempt.Epoch) {
 		return claimFenced
 	}
-	tokenInFormat1 := t.hashClaim(r.Attempt, r.ClaimId)
-	v.token = t.routed(tokenInFormat1)
-	v.claim = cmp.Or(t.findRepeat(s, v.token), t.findRepeat(s, tokenInFormat1))
+	if r.Dry == nil {
+		tokenInFormat1 := t.hashClaim(r.Attempt, r.ClaimId)
+		v.token = t.routed(tokenInFormat1)
+		v.claim = cmp.Or(t.findRepeat(s, v.token), t.findRepeat(s, tokenInFormat1))
+	} else if ruling := t.planDryRun(r.Dry, v); ruling != claimGranted {
+		return ruling
+	}
 	if v.claim != nil {
 		return claimRepeated
 	}
-	if s.unresolved > 0 || t.unresolved > 0 && !t.stepGate {
+	resolved, ownResolved := v.dry.resolves(s)
+	if s.unresolved > ownResolved || t.unresolved > resolved && !t.stepGate {
 		return claimGated
 	}
-	v.others = t.holders(&v.slot)
+	v.others = slices.DeleteFunc(t.holders(&v.slot), v.dry.cancels)
 	if slices.ContainsFunc(v.others, func(c *claim) bool { return c.state.unresolved() }) {
 		return claimGated
 	}
@@ -66,13 +79,24 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if len(v.others) > 0 {
 		return claimOverlaps
 	}
-	if v.others = t.owedClaims(s, v.slot.kind); len(v.others) > 0 {
+	if v.dry.overlaps(&v.slot) {
+		return claimOverlapsPlanned
+	}
+	v.others = t.lostSuccessions(s, v.slot.kind, &v.dry)
+	if len(v.others) > 0 {
+		return claimSucceeded
+	}
+	v.others = t.owedClaims(s, v.slot.kind, &v.dry)
+	if len(v.others) == 0 && r.Strict {
+		v.others = t.claimsAtOdds(s, &v.dry)
+	}
+	if len(v.others) > 0 {
 		return claimDrifts
 	}
 	if r.Budget != "" {
 		if b := t.findBudget(r.Budget); b == nil {
 			return claimUnknownBudget
-		} else if !b.allows(r.Amount) {
+		} else if !b.allows(r.Amount, t.budgetChange(&v.dry, r.Budget)) {
 			return claimOverBudget
 		}
 	}
@@ -115,8 +139,11 @@ func (v claimVerdict) waitable() bool {
 func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 	v := x.judgeClaim(r)
 	x.waitable = v.waitable()
-	switch s := v.step; v.ruling {
-	case claimGranted:
+	switch s := v.step; {
+	case r.Strict && x.atOdds(r, &v):
+		x.holdAtOdds(s, v.others)
+	case r.Dry != nil:
+	case v.ruling == claimGranted:
 		for _, d := range r.Decisions {
 			x.journal(s, d, true)
 		}
@@ -125,7 +152,8 @@ func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 			terms: terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget},
 		}, s, nil)
 		v.claim = s.claims[len(s.claims)-1].resident
-	case claimExists:
+		x.noteWorkerClock(v.claim, r.WorkerTimeMs)
+	case v.ruling == claimExists:
 		for _, c := range v.others {
 			x.accountFor(s, c)
 		}
@@ -134,6 +162,17 @@ func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 		return nil
 	}
 	return x.answerClaim(r, &v)
+}
+
+// atOdds reports whether a claim was refused over an effect that its attempt owes, or differs from one.
+func (t *Task) atOdds(r *v1.ClaimRequest, v *claimVerdict) bool {
+	if v.ruling != claimOverlaps && v.ruling != claimDrifts && (v.ruling != claimExists || !t.differs(v.claim, r)) {
+		return false
+	}
+	return slices.ContainsFunc(v.others[:min(len(v.others), MaxRefusalClaims)], func(c *claim) bool {
+		e := v.step.entry(c.at)
+		return e != nil && e.owed()
+	})
 }
 
 func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
@@ -152,7 +191,7 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	case claimGated:
 		asked := v.slot
 		unresolved := x.activeWhere(func(c *claim) bool {
-			return c.state.unresolved() && (!x.stepGate || c.concerns(s) || c.overlaps(&asked))
+			return c.state.unresolved() && !v.dry.cancels(c) && (!x.stepGate || c.concerns(s) || c.overlaps(&asked))
 		})
 		return x.refuse(v1.Reason_REASON_UNRESOLVED, unresolved, "%v; it must be resolved before this claim", unresolved[0])
 	case claimOverlaps:
@@ -167,6 +206,21 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 			r.Amount, b.name, x.key.Name, b.reserved.shown(), b.spent.shown(), b.amount)
 	case claimNoRoom:
 		return x.noRoom("decisions", s)
+	case claimSucceeded:
+		result := x.refuse(v1.Reason_REASON_CONFLICT, v.others, "%v, and step %s cancelled it first, so only that step may claim what follows it; "+
+			"to change the outcome, cancel what stands now, in a new step", v.others[0], x.cancellerOf(v.others[0]))
+		result.GetError().Refusal.Standing = x.showStanding(v.others)
+		return result
+	case claimOverlapsPlanned:
+		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "the slot overlaps that of a claim beside it")
+	case claimCancelsUnknown:
+		return x.unknownToken(v.unknownToken)
+	case claimCancelsKept:
+		return x.refuseKept(v.others[0])
+	case claimGranted:
+		if r.Dry != nil {
+			return &v1.Result{Response: &v1.Result_Claim{Claim: &v1.ClaimResponse{Granted: true}}}
+		}
 	}
 	a, granted := new(answer[v1.Result_Claim, v1.ClaimResponse, shownClaim]), c.state == claimed
 	a.result.Response, a.kind.Claim = &a.kind, &a.response

@@ -121,7 +121,7 @@ func (x *call) unwind() {
 		return
 	}
 	// An effect that stays belongs in the list of effects, although no attempt can adopt it now.
-	for _, c := range x.activeWhere(func(c *claim) bool { return c.state == found && (!cl.cancel || c.flags.has(flagKept)) }) {
+	for _, c := range x.activeWhere(func(c *claim) bool { return c.state == found && (!cl.cancel || x.kept(c)) }) {
 		f := x.move(c, committed, causeClosed)
 		f.status.commitSeq = x.lastEffect + 1
 		x.record(&f, nil, c)
@@ -166,7 +166,7 @@ func (x *call) nextCommitToCancel() (next *claim) {
 	for _, at := range slices.Backward(x.effectsAfter(cursor-n, int(n))) {
 		if then := x.claimAsOf(at); then.state == committed {
 			c := x.findClaim(then.token)
-			if c.state == committed && !c.flags.has(flagKept) {
+			if c.state == committed && !x.kept(c) {
 				next = c
 				break
 			}

@@ -81,6 +81,9 @@ func (t *Task) factsBeyond(at offset, backwards bool) func(yield func(offset) bo
 func (t *Task) event(at offset) *v1.Event {
 	var f fact
 	t.read(at, &f)
+	if f.cause == causeNoted {
+		return nil
+	}
 	e := &v1.Event{Id: uint64(at), AtMs: t.bornMs + f.ms, Payload: f.payload, Manual: f.manual, Actor: f.actor, Note: f.note}
 	if f.attempt != 0 {
 		var began fact
@@ -108,7 +111,7 @@ func (t *Task) event(at offset) *v1.Event {
 		c := t.claimAsOf(f.claim)
 		e.Kind, e.Claim = v1.EventKind_EVENT_KIND_ACCOUNTED, t.showBare(c)
 		// The fact does not hold the claim's status. Only a COMMITTED claim is accounted for,
-		// and these fields never change after a commit.
+		// and but for an operator's correction these fields never change after a commit.
 		now := t.findClaim(c.token)
 		e.Claim.State, e.Claim.CommitSeq, e.Claim.CommitEpoch, e.Claim.Amount = v1.ClaimState(committed), now.commitSeq, now.commitEpoch, now.amount
 		e.Text = fmt.Sprintf("kept %s, which epoch %d had claimed", c.tokenText(), c.epoch)
@@ -157,6 +160,8 @@ func (t *Task) showMove(f *fact, e *v1.Event) {
 		why = "the close kept it"
 	case f.cause == causeClosed && c.state == cancelling:
 		why = "the close cancels it"
+	case c.state == void && c.flags.has(flagUnread) && f.cause != causeFail:
+		why += ", with its token unread"
 	case f.cause == causeFail && c.state == void:
 		why = "reported a declined call"
 	}

@@ -28,9 +28,10 @@ const formatVersion = 2
 //	6 granted    attempt: ref, token: 13 bytes, fence: uint, kind: text,      request
 //	             subject: text, spanned: bool, [from: int, length: uint],
 //	             provider: text, budget: text, amount: int
-//	7 moved      claim: ref, cause: byte, state: byte, flags: byte,           receipt
+//	7 moved      claim: ref, cause: byte, state: byte, flags: uint,           receipt
 //	             amount: int, receipt: ref, commit seq: uint,
 //	             commit epoch: uint, cancelled by: ref, ms in this state: int,
+//	             with flagTimes: waited ms: uint, worker's lag ms: uint,
 //	             then, by cause:
 //	               a finding       fee: int, manual: bool, actor: text, note: text
 //	               refused Commit  step: text, epoch: uint
@@ -39,6 +40,7 @@ const formatVersion = 2
 //	9 sequenced  attempt: ref, claim: ref, seq of a Resolve: uint
 //	10 closed    cancel: bool, retention ms: uint, actor: text, note: text
 //	11 passed    the cancellation's cursor: uint, effects kept: uint
+//	12 linked    attempt: ref, claim: ref, kind of link: byte
 //
 // An attempt is named by its began fact, and a claim by its granted fact. A moved fact holds
 // the claim's whole status, so its offset is all that the archive needs to store: for the
@@ -67,6 +69,7 @@ type fact struct {
 	actor, note string
 	cancel      bool
 	kept        uint64
+	link        linkKind
 }
 
 type factKind uint8
@@ -83,6 +86,7 @@ const (
 	factSequenced
 	factClosed
 	factPassed
+	factLinked
 )
 
 // A cause says why an attempt ended or a claim moved.
@@ -102,6 +106,7 @@ const (
 	_ // v1.Cause has this number for findings.
 	causeHeld
 	causeImported
+	causeNoted // Bookkeeping, which is no event.
 
 	causeFinding cause = 32 // Plus the finding's v1.Outcome.
 )
@@ -145,6 +150,13 @@ func (f *fact) code(c *codec) {
 		if f.kind == factSequenced {
 			c.uint(&f.number)
 		}
+	case factLinked:
+		c.ref(&f.attempt, f.at)
+		c.ref(&f.claim, f.at)
+		c.byte((*uint8)(&f.link))
+		if f.link > linkInherits {
+			panic(corrupt("the fact at %d is a link of the unknown kind %d", f.at, f.link))
+		}
 	case factClosed:
 		c.bool(&f.cancel)
 		c.uint(&f.number)
@@ -167,7 +179,13 @@ func (f *fact) codeMove(c *codec) {
 	c.ref(&f.claim, f.at)
 	c.byte((*uint8)(&f.cause))
 	s.state.code(c)
-	c.byte((*uint8)(&s.flags))
+	// Format 1 stored a byte, which for its flags is the same as a uint.
+	stored := s.flags
+	if s.waitedMs+s.workerLagMs > 0 {
+		stored |= flagTimes
+	}
+	number(c, &stored)
+	s.flags = stored &^ flagTimes
 	c.int(&s.amount)
 	c.ref(&s.receipt, f.at)
 	c.uint(&s.commitSeq)
@@ -176,6 +194,10 @@ func (f *fact) codeMove(c *codec) {
 	age := f.ms - s.movedMs
 	c.int(&age)
 	s.movedMs = f.ms - age
+	if stored.has(flagTimes) {
+		c.uint(&s.waitedMs)
+		c.uint(&s.workerLagMs)
+	}
 	switch {
 	case f.cause >= causeFinding:
 		c.int(&f.fee)

@@ -29,7 +29,7 @@ func (x *call) record(f *fact, s *step, c *claim) {
 }
 
 func (t *Task) noteWatch(f *fact) {
-	if t.env.WatchBegan != nil && f.kind == factMoved && f.status.flags.has(flagWatched) && f.cause >= causeFinding {
+	if t.env.WatchBegan != nil && f.kind == factMoved && f.status.flags.has(flagWatched) && f.cause >= causeFinding && f.status.movedMs == f.ms {
 		t.env.WatchBegan(t.bornMs + f.ms)
 	}
 }
@@ -111,6 +111,8 @@ func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 			s.seqs = slices.Insert(s.seqs, i, resolveSeq{claim: f.claim})
 		}
 		s.seqs[i].seq = f.number
+	case factLinked:
+		t.foldLinked(f, s)
 	}
 	if s != nil {
 		t.weight += s.weight()
@@ -127,6 +129,8 @@ func (t *Task) foldBegan(f *fact, s *step, o Observer) {
 	}
 	t.keepStep(s)
 	t.attempts++
+	s.result = 0 // It may be reopened.
+	s.dropAttemptLinks()
 	s.began, s.epoch, s.leaseMs, s.rank = f.at, f.epoch, f.leaseMs, max(s.rank, f.number)
 	s.attemptIDs = append(s.attemptIDs, f.attemptID)
 	t.indexLiveStep(s)
@@ -144,7 +148,7 @@ func (t *Task) foldEnded(f *fact, s *step, o Observer) {
 	delete(t.liveSteps, s.began)
 	s.began, s.seqs = 0, nil
 	if f.cause == causeFinished {
-		*s = step{name: s.name, epoch: s.epoch, result: f.at, last: f.at, pending: s.pending, unresolved: s.unresolved}
+		*s = step{name: s.name, epoch: s.epoch, result: f.at, last: f.at, links: s.links, pending: s.pending, unresolved: s.unresolved}
 	}
 	if o != nil {
 		o.AttemptEnded(t, s.name, s.epoch)
@@ -181,7 +185,13 @@ func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
 	t.track(c, -1)
 	t.charge(c, -1)
 	c.status, c.last = f.status, f.at
+	if c.cancelledBy != was.cancelledBy {
+		c.canceller = nil
+	}
 	t.linkCanceller(c)
+	if was.state == committed && c.state != committed {
+		foldLostEffect(c)
+	}
 	t.track(c, +1)
 	t.charge(c, +1)
 	t.chargeFee(c, f.fee)
@@ -198,7 +208,7 @@ func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
 		t.effects = append(t.effects, f.at)
 		t.lastEffect++
 	}
-	if o != nil && (c.state != was.state || c.flags.has(flagWatched) != was.flags.has(flagWatched)) {
+	if o != nil && (c.state != was.state || (c.flags ^ was.flags).has(flagWatched|flagFuture)) {
 		o.ClaimMoved(t, t.brief(c))
 	}
 }

@@ -24,16 +24,9 @@ func (t *Task) nextEpoch(s *step) uint64 { return max(s.epoch, t.env.Floor) + 1 
 // Restored reports whether the claim with that fence was granted before the latest hold.
 func (e *Env) Restored(fence uint64) bool { return fence <= e.Floor }
 
-// settledAfterRestore corrects the state table for a claim that was granted before a restore.
-func (x *call) settledAfterRestore(c *claim, finding *v1.Finding, to state, flags flags) (state, flags) {
-	ended := finding.Manual && finding.Outcome == v1.Outcome_OUTCOME_CANCELLED
-	switch {
-	case finding.Outcome == v1.Outcome_OUTCOME_ABSENT && c.state == inDoubt:
-		// Its checks are told no time of grant, so that none repeats the call. A search by time
-		// would then miss an effect that exists.
-		return c.state, c.flags
-	case ended && x.env.Held && (c.state == committed || c.state == found || c.state == inDoubt):
-		return compensated, c.flags // It was cancelled in the history that was lost.
-	}
-	return to, flags
+// cancelledInLostHistory reports whether a finding is an operator's word, during a hold, that an
+// effect has been undone although the ledger remembers no cancellation.
+func (x *call) cancelledInLostHistory(c *claim, finding *v1.Finding) bool {
+	stands := c.state == committed || c.state == found || c.state == inDoubt
+	return x.env.Held && stands && finding.Manual && finding.Outcome == v1.Outcome_OUTCOME_CANCELLED
 }

@@ -42,7 +42,8 @@ type Writer interface {
 type Observer interface {
 	AttemptBegan(t *Task, step string, epoch uint64, leaseMs uint32)
 	AttemptEnded(t *Task, step string, epoch uint64)
-	// ClaimMoved is called at the grant, on every change of state, and when a watch ends.
+	// ClaimMoved is called at the grant, on every change of state, when a watch ends, and
+	// when the claim becomes SearchOnly.
 	ClaimMoved(t *Task, c ClaimView)
 }
 
@@ -60,6 +61,8 @@ type Env struct {
 	Level uint32 // The cluster's. A rule may record a kind of fact only from that kind's level on.
 	Floor uint64 // See hold.go. It is 0 if the partition was never held.
 	Held  bool
+	// CannotCancel, which may be nil, reports whether a provider's workers have no cancel function.
+	CannotCancel func(namespace, provider string) bool
 
 	scratch []byte // Reused for encoding. Nothing refers to it between two encodings.
 
@@ -108,5 +111,7 @@ type ClaimView struct {
 	Token, Provider, Step  string
 	State                  v1.ClaimState
 	Watched                bool // VOID on the word of ABSENT, and still to be rechecked.
+	SearchOnly             bool // It was once seen stamped in the future.
 	ClaimedAtMs, MovedAtMs int64
+	WaitedMs               uint64 // In doubt, as far as that is logged.
 }

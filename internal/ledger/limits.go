@@ -8,6 +8,7 @@ const (
 	MaxRequestBytes   = 8 << 20 // A whole operation, encoded.
 	MaxRenewAttempts  = 10_000
 	MaxClaimDecisions = 1_000
+	MaxDryRunClaims   = 256
 	MaxBudgets        = 1_000
 	MaxFindings       = 1_000
 	MaxWorkingChores  = 10_000

@@ -8,6 +8,10 @@ func (x *call) move(c *claim, to state, why cause) fact {
 	if to != c.state {
 		f.status.state, f.status.movedMs = to, x.unixMs-x.bornMs
 		f.status.flags &^= flagWatched
+		f.status.waitedMs = 0
+	}
+	if f.status.checkable() {
+		f.status.flags |= x.futureFlag(c)
 	}
 	return f
 }

@@ -62,6 +62,9 @@ func (c *checker) op(op *v1.Op) {
 		c.payload("receipt", r.Commit.GetReceipt())
 		c.amount("amount", r.Commit.GetAmount())
 		c.payload("result", r.Commit.GetResult())
+	case *v1.Op_Mark:
+		c.attempt(r.Mark.GetAttempt())
+		c.name("token", r.Mark.GetToken())
 	case *v1.Op_Fail:
 		c.attempt(r.Fail.GetAttempt())
 		c.name("token", r.Fail.GetToken())
@@ -103,7 +106,7 @@ func (c *checker) begin(r *v1.BeginRequest) {
 func (c *checker) claim(r *v1.ClaimRequest) {
 	c.attempt(r.GetAttempt())
 	c.name("claim_id", r.GetClaimId())
-	c.intent(r.GetIntent())
+	c.intent("", r.GetIntent())
 	c.name("provider", r.GetProvider())
 	c.payload("request", r.GetRequest())
 	c.text("budget", r.GetBudget(), MaxNameBytes)
@@ -112,18 +115,24 @@ func (c *checker) claim(r *v1.ClaimRequest) {
 		c.name(".key", d.GetKey())
 		c.payload(".value", d.GetValue())
 	})
+	each(c, "dry.cancelled", r.GetDry().GetCancelled(), MaxDryRunClaims, func(token string) { c.name("", token) })
+	each(c, "dry.beside", r.GetDry().GetBeside(), MaxDryRunClaims, func(planned *v1.PlannedClaim) {
+		c.text(".budget", planned.GetBudget(), MaxNameBytes)
+		c.amount(".amount", planned.GetAmount())
+		c.intent(".", planned.GetIntent())
+	})
 }
 
-func (c *checker) intent(in *v1.Intent) {
-	c.name("intent.kind", in.GetKind())
-	c.text("intent.subject", in.GetSubject(), MaxNameBytes)
+func (c *checker) intent(prefix string, in *v1.Intent) {
+	c.name(prefix+"intent.kind", in.GetKind())
+	c.text(prefix+"intent.subject", in.GetSubject(), MaxNameBytes)
 	if span := in.GetSpan(); span != nil && span.From >= span.To {
-		c.fail("intent.span", "must have from < to, but has from %d and to %d", span.From, span.To)
+		c.fail(prefix+"intent.span", "must have from < to, but has from %d and to %d", span.From, span.To)
 	}
 	if c.ok() {
 		in.Kind, in.Subject = Normalize(in.Kind), Normalize(in.Subject)
-		c.name("intent.kind, once trimmed and normalized,", in.Kind)
-		c.text("intent.subject, once normalized,", in.Subject, MaxNameBytes)
+		c.name(prefix+"intent.kind, once trimmed and normalized,", in.Kind)
+		c.text(prefix+"intent.subject, once normalized,", in.Subject, MaxNameBytes)
 	}
 }
 
@@ -143,6 +152,9 @@ func (c *checker) setTask(r *v1.SetTaskRequest) {
 
 func (c *checker) setProvider(r *v1.SetProviderRequest) {
 	c.name("name", r.GetName())
+	if r.GetLateCallBoundMs() == 0 && r != nil && r.LateCallBoundMs != nil {
+		c.fail("late_call_bound_ms", "is 0, with which one miss would free a slot; leave it out for no bound")
+	}
 	c.atMost("batch_size", r.GetBatchSize(), MaxBatchSize)
 	c.atMost("chore_timeout_ms", r.GetChoreTimeoutMs(), MaxChoreTimeoutMs)
 	if c.ok() {
@@ -162,6 +174,9 @@ func (c *checker) finding(f *v1.Finding) {
 	c.payload(".receipt", f.GetReceipt())
 	c.amount(".amount", f.GetAmount())
 	c.text(".note", f.GetNote(), MaxNoteBytes)
+	if f != nil && f.Corrects != nil && (!f.Manual || f.Outcome != v1.Outcome_OUTCOME_EXISTS) {
+		c.fail(".corrects", "needs a manual finding of EXISTS")
+	}
 	if f.GetManual() && strings.TrimSpace(f.Note) == "" {
 		c.fail(".note", "is needed in a manual finding")
 	}

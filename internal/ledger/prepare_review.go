@@ -39,7 +39,7 @@ func (c *checker) importRequest(r *v1.ImportRequest) {
 	r.Step = cmp.Or(r.Step, DefaultImportStep)
 	c.name("task", r.Task)
 	c.name("step", r.Step)
-	c.intent(r.Intent)
+	c.intent("", r.Intent)
 	c.name("provider", r.Provider)
 	c.text("token", r.Token, MaxNameBytes)
 	c.payload("request", r.Request)

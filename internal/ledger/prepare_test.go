@@ -25,6 +25,7 @@ var validOps = []string{
 	`{"claim": {"attempt": ATTEMPT, "claimId": "c", "intent": {"kind": "k", "subject": "s"}, "provider": "p",
 		"request": "eA==", "budget": "b", "amount": 1, "decisions": [{"key": "k", "value": "eA=="}]}}`,
 	`{"commit": {"attempt": ATTEMPT, "token": "T", "receipt": "eA==", "amount": 1, "result": "eA=="}}`,
+	`{"mark": {"attempt": ATTEMPT, "token": "T"}}`,
 	`{"fail": {"attempt": ATTEMPT, "token": "T"}}`,
 	`{"resolve": {"attempt": ATTEMPT, "token": "T", "resolution": 1}}`,
 	`{"setTask": {"task": "t", "gate": 2}}`,

@@ -51,6 +51,7 @@ type witness struct {
 	effects   []*v1.Effect
 	closed    *v1.CloseTaskRequest
 	kept      map[string]bool // By token.
+	rivals map[[2]string]bool // By step and token: it asked to cancel what another step had.
 }
 
 func (w *witness) require(ok bool, format string, args ...any) {
@@ -108,6 +109,10 @@ func (w *witness) expectClaim(r *v1.ClaimRequest) string {
 	case w.any(func(c *v1.Claim) bool { return in(c, "COMMITTED") && c.Intent.EqualVT(r.Intent) }):
 		return "exists"
 	case w.any(func(c *v1.Claim) bool { return holds(c) && overlap(c.Intent, r.Intent) }):
+		return "CONFLICT"
+	case w.any(func(c *v1.Claim) bool {
+		return w.rivals[[2]string{a.Step, c.Token}] && in(c, "CANCELLING", "COMPENSATED") && c.Intent.Kind == r.Intent.Kind
+	}):
 		return "CONFLICT"
 	case w.any(func(c *v1.Claim) bool { return w.owes(c, a) && c.Intent.Kind == r.Intent.Kind }):
 		return "DRIFT"
@@ -230,6 +235,12 @@ func (w *witness) learn(op *v1.Op, r *v1.Result, wasLive bool) {
 	if r.GetClaim().GetGranted() {
 		w.granted[claimKey(op.GetClaim())] = accounted.Token
 	}
+	if asked := op.GetResolve(); wasLive && asked.GetResolution() == v1.Resolution_RESOLUTION_CANCEL && verdict(r) != "CONFLICT" {
+		c, owner := w.Claim(asked.Token), w.canceller[asked.Token]
+		if in(c, "CANCELLING", "COMPENSATED") && c.CommitSeq != 0 && owner != "" && owner != a.Step {
+			w.rivals[[2]string{a.Step, c.Token}] = true
+		}
+	}
 	if r.GetResolve() != nil && !op.GetResolve().Provisional {
 		accounted = r.GetResolve().Claim
 	}
@@ -289,7 +300,7 @@ func TestPromisesHoldUnderRepeatedLateAndReorderedRequests(t *testing.T) {
 		w := &witness{
 			replica: newReplica(t, eager), seen: seen, live: map[string]uint64{}, done: map[string]bool{},
 			granted: map[string]string{}, canceller: map[string]string{}, accounted: map[string]uint64{}, fees: map[string]int64{},
-			kept: map[string]bool{},
+			kept: map[string]bool{}, rivals: map[[2]string]bool{},
 		}
 		w.heard = w.observe()
 		g.ends, g.closeFrom = w.replica, 800+g.rng.IntN(100)

@@ -107,7 +107,7 @@ func (t *Task) showDecision(at offset) *v1.Decision {
 func (t *Task) brief(c *claim) ClaimView {
 	return ClaimView{
 		Token: c.tokenText(), Provider: c.provider, Step: c.stepName,
-		State: v1.ClaimState(c.state), Watched: c.flags.has(flagWatched),
+		State: v1.ClaimState(c.state), Watched: c.flags.has(flagWatched), SearchOnly: c.flags.has(flagFuture), WaitedMs: c.waitedMs,
 		ClaimedAtMs: t.bornMs + c.claimedMs, MovedAtMs: t.bornMs + c.movedMs,
 	}
 }
@@ -148,6 +148,7 @@ func (t *Task) showIn(s *shownClaim, c *claim) *v1.Claim {
 		Token: c.tokenText(), Task: t.key.Name, Step: c.stepName, Epoch: c.epoch, Intent: &s.intent,
 		Fence: c.fence, State: v1.ClaimState(c.state), Provider: c.provider, Budget: c.budget, Amount: c.amount,
 		CommitSeq: c.commitSeq, CommitEpoch: c.commitEpoch, ClaimedAtMs: t.bornMs + c.claimedMs,
+		WorkerLagMs: c.workerLagMs, SearchOnly: c.flags.has(flagFuture),
 	}
 	return &s.claim
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -25,15 +26,32 @@ func (s *step) seq(c *claim) uint64 {
 	return 0
 }
 
+// kept reports whether an effect cannot be undone: its provider has said so, or has no cancel function.
+func (t *Task) kept(c *claim) bool {
+	return c.flags.has(flagKept) || t.env.CannotCancel != nil && t.env.CannotCancel(t.key.Namespace, c.provider)
+}
+
+func (x *call) refuseKept(c *claim) *v1.Result {
+	if !c.flags.has(flagKept) {
+		return x.refuse(v1.Reason_REASON_KEPT, []*claim{c}, "%v, and the workers of %s have no cancel function", c, c.provider)
+	}
+	return x.refuse(v1.Reason_REASON_KEPT, []*claim{c}, "%v, and %s will not undo it", c, c.provider)
+}
+
 // resolved returns the state that a resolution takes the claim to, which may be its present one.
-func (c *claim) resolved(how v1.Resolution) state {
+func (t *Task) resolved(c *claim, how v1.Resolution) state {
 	switch {
 	case how == v1.Resolution_RESOLUTION_ADOPT && c.state == found:
 		return committed
-	case how == v1.Resolution_RESOLUTION_CANCEL && (c.state == found || c.state == committed) && !c.flags.has(flagKept):
+	case how == v1.Resolution_RESOLUTION_CANCEL && (c.state == found || c.state == committed) && !t.kept(c):
 		return cancelling
 	}
 	return c.state
+}
+
+// becomesRival reports whether a request is the step's first to cancel what another step already has.
+func (t *Task) becomesRival(s *step, c *claim, r *v1.ResolveRequest) bool {
+	return r.Resolution == v1.Resolution_RESOLUTION_CANCEL && !s.hasLink(linkRival, c.at) && t.succeededByOther(c, s)
 }
 
 // awaitsFacts reports that only the claim's attempt or its provider can move it.
@@ -41,7 +59,7 @@ func (c *claim) awaitsFacts() bool { return c.state.pending() && c.state != foun
 
 func (t *Task) resolveWaits(r *v1.ResolveRequest) bool {
 	s, c := t.findStep(r.Attempt.Step), t.findClaimByText(r.Token)
-	return s.runs(r.Attempt.Epoch) && c != nil && r.Seq == s.seq(c) && c.awaitsFacts()
+	return s.runs(r.Attempt.Epoch) && c != nil && r.Seq == s.seq(c) && c.awaitsFacts() && !t.becomesRival(s, c, r)
 }
 
 func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
@@ -55,7 +73,10 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 	} else if r.Seq > seen {
 		x.record(&fact{kind: factSequenced, attempt: s.began, claim: c.at, number: r.Seq}, s, nil)
 	}
-	if to := c.resolved(r.Resolution); to != c.state {
+	if x.becomesRival(s, c, r) {
+		x.link(s, linkRival, c)
+	}
+	if to := x.resolved(c, r.Resolution); to != c.state {
 		f := x.moveBy(s, c, to, causeAdopt)
 		if to == cancelling {
 			f.cause, f.status.cancelledBy = causeCancel, s.began
@@ -67,7 +88,7 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 		x.waitable = true
 		return x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{c}, "%v; ask again once it has moved on", c)
 	case c.state == duplicate || c.state.holds() && r.Resolution == v1.Resolution_RESOLUTION_CANCEL:
-		return x.refuse(v1.Reason_REASON_KEPT, []*claim{c}, "%v, and %s will not undo it", c, c.provider)
+		return x.refuseKept(c)
 	case !r.Provisional:
 		x.accountFor(s, c)
 	}
@@ -84,27 +105,67 @@ func (x *call) settle(s *wire.Settlement, actor string) *v1.Result {
 	if c == nil {
 		return x.unknownToken(finding.Token)
 	}
-	to, flags := c.settled(s)
-	if x.env.Restored(c.fence) {
-		to, flags = x.settledAfterRestore(c, finding, to, flags)
-	}
-	if to != c.state || flags != c.flags {
-		f := x.move(c, to, causeFinding+cause(finding.Outcome))
-		f.status.flags = flags
-		f.payload, f.manual, f.actor, f.note = finding.Receipt, finding.Manual, actor, finding.Note
-		switch finding.Outcome {
-		case v1.Outcome_OUTCOME_EXISTS:
-			x.learn(&f, finding.Receipt, finding.Amount)
-		case v1.Outcome_OUTCOME_CANCELLED:
-			f.fee = finding.GetAmount()
+	if finding.Corrects != nil {
+		if refusal, refused := x.correct(c, finding, actor); refused {
+			return refusal
 		}
-		x.record(&f, nil, c)
-		x.unwind()
+	} else {
+		x.moveByFinding(c, s, actor)
+		x.noteClocks(c, s)
 	}
 	if !x.answer {
 		return nil
 	}
 	return &v1.Result{Response: &v1.Result_Settle{Settle: &v1.SettleResponse{Claims: []*v1.Claim{x.show(c)}}}}
+}
+
+func (x *call) moveByFinding(c *claim, s *wire.Settlement, actor string) {
+	finding := s.Finding
+	to, flags := c.settled(s)
+	if x.cancelledInLostHistory(c, finding) {
+		to = compensated
+	}
+	if to == c.state && flags == c.flags {
+		return
+	}
+	f := x.findingFact(c, to, finding, actor)
+	f.status.flags = flags
+	switch {
+	case finding.Outcome == v1.Outcome_OUTCOME_EXISTS:
+		x.learn(&f, finding.Receipt, finding.Amount)
+	case finding.Outcome == v1.Outcome_OUTCOME_CANCELLED:
+		f.fee = finding.GetAmount()
+	case s.NoCancel:
+		// Workers may gain a cancel function, and the effect can then be cancelled after all.
+		f.status.flags, f.status.cancelledBy, f.note = c.flags, 0, "its workers have no cancel function"
+	}
+	x.record(&f, nil, c)
+	x.unwind()
+}
+
+func (x *call) findingFact(c *claim, to state, finding *v1.Finding, actor string) fact {
+	f := x.move(c, to, causeFinding+cause(finding.Outcome))
+	f.payload, f.manual, f.actor, f.note = finding.Receipt, finding.Manual, actor, finding.Note
+	return f
+}
+
+// correct replaces a receipt or an amount that was wrong. The finding names the receipt that its
+// author saw, so neither a late copy nor a second operator undoes a correction unawares.
+func (x *call) correct(c *claim, finding *v1.Finding, actor string) (refusal *v1.Result, refused bool) {
+	receipt := x.payload(c.receipt)
+	sameReceipt := len(finding.Receipt) == 0 || bytes.Equal(receipt, finding.Receipt)
+	switch {
+	case c.state != found && c.state != committed:
+		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, so it has no receipt to correct", c), true
+	case sameReceipt && (finding.Amount == nil || *finding.Amount == c.amount):
+	case !bytes.Equal(receipt, finding.Corrects):
+		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, and its receipt is no longer the one to be corrected", c), true
+	default:
+		f := x.findingFact(c, c.state, finding, actor)
+		x.learn(&f, finding.Receipt, finding.Amount)
+		x.record(&f, nil, c)
+	}
+	return nil, false
 }
 
 // settled is the findings' half of the state table.

@@ -33,7 +33,7 @@ func (t *Task) shelve() {
 		return true
 	})
 	t.steps.drop(func(s *step) bool {
-		if !s.done() || slices.ContainsFunc(t.claims.flat, func(c cell[token, claim]) bool { return c.value.concerns(s) }) {
+		if !s.done() || s.links != nil || slices.ContainsFunc(t.claims.flat, func(c cell[token, claim]) bool { return c.value.concerns(s) }) {
 			return false
 		}
 		t.shelf, t.weight = append(t.shelf, shelved{stepMark(s.name), uint32(s.result)}), t.weight-s.weight()
@@ -59,7 +59,7 @@ func (t *Task) shelvedStep(name string) *step {
 		return nil
 	}
 	m := stepMark(name)
-	for _, r := range t.shelf {
+	for _, r := range slices.Backward(t.shelf) { // A step that was reopened has finished twice.
 		if r.mark == m {
 			if s, _ := t.takeDown(r); s != nil && s.name == name {
 				return s

@@ -71,8 +71,10 @@ func TestAClaimThatMovedOnTheShelfIsArchivedAsItIsNow(t *testing.T) {
 			r.finishStep("again", kinds[0]) // The slot is free while the archive is on its way.
 			r.store.land()
 			for _, next := range []func(){r.Saved, r.reopen} {
-				if next(); r.Claim(token).State != v1.ClaimState_CLAIM_STATE_COMPENSATED || !r.begin("book", "second").Done {
-					t.Fatalf("%d effects, shelved again %v: the step is not done, or the claim is %v", effects, shelvedAgain, r.Claim(token))
+				next()
+				retry := r.run(&v1.BeginRequest{Task: key.Name, Step: "book", AttemptId: "second"})
+				if r.Claim(token).State != v1.ClaimState_CLAIM_STATE_COMPENSATED || verdict(retry) != "UNDONE" {
+					t.Fatalf("%d effects, shelved again %v: the step is not UNDONE, or the claim is %v", effects, shelvedAgain, r.Claim(token))
 				}
 			}
 		}

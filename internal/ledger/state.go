@@ -39,7 +39,7 @@ func (s state) String() string {
 }
 
 // flags are what a claim remembers besides its state. They are stored.
-type flags uint8
+type flags uint16
 
 const (
 	flagWatched       flags = 1 << iota // VOID on the word of ABSENT, with rechecks to come.
@@ -48,6 +48,10 @@ const (
 	flagFailed                          // Its attempt's Fail landed,
 	flagDeclined                        // and said "declined".
 	flagCommitRefused                   // The history already shows its attempt's refused Commit.
+	flagUnread                          // Its tool has not been given the token,
+	flagRead                            // or has, for good.
+	flagFuture                          // It was once seen stamped in the future.
+	flagTimes                           // Only in a fact: its status has waitedMs and workerLagMs.
 )
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }
@@ -70,8 +74,10 @@ type status struct {
 	receipt     offset // The fact that carries it.
 	commitSeq   uint64
 	commitEpoch uint64
-	cancelledBy offset // The attempt that began to cancel it. There is never a second.
+	cancelledBy offset // The attempt that began to cancel it.
 	movedMs     int64  // When the state last changed.
+	waitedMs    uint64 // In doubt, as leaders have measured on their monotonic clocks.
+	workerLagMs uint64 // How much earlier its worker's clock put the grant.
 }
 
 type claim struct {
@@ -121,7 +127,7 @@ func (c *claim) concerns(s *step) bool { return c.step == s || c.canceller == s 
 
 func byAge(a, b *claim) int { return cmp.Compare(a.at, b.at) }
 
-// A step that is done keeps only its name, its last epoch and its result.
+// A step that is done keeps only its name, its last epoch, its result and its links.
 type step struct {
 	name    string
 	epoch   uint64 // The highest that was issued.
@@ -135,6 +141,8 @@ type step struct {
 	decisions  []decision // By key.
 	claims     []stepClaim
 	seqs       []resolveSeq // Of the live attempt, by claim.
+
+	links *links // Nil for most.
 
 	decisionBytes int
 	owed          int // Claims that the latest attempt has yet to account for.

@@ -67,6 +67,7 @@ func (s *summary) codeState(c *codec) {
 
 // code is the stored form of a step, without its name.
 func (s *step) code(c *codec) {
+	s.codeLinks(c)
 	c.uint(&s.epoch)
 	if number(c, &s.result); s.done() {
 		return

@@ -150,6 +150,8 @@ func (x *call) perform(cmd *wire.Command) *v1.Result {
 		return x.release(r.Release.Attempt, causeReleased)
 	case *v1.Op_Claim:
 		return x.claim(r.Claim)
+	case *v1.Op_Mark:
+		return x.mark(r.Mark)
 	case *v1.Op_Commit:
 		return x.commit(r.Commit)
 	case *v1.Op_Fail:
@@ -179,7 +181,9 @@ func (t *Task) Blocked(cmd *wire.Command) bool {
 	}
 	switch r := cmd.GetOp().Request.(type) {
 	case *v1.Op_Begin:
-		return judgeBegin(t.findStep(r.Begin.Step), r.Begin) == beginBusy
+		s := t.findStep(r.Begin.Step)
+		verdict := judgeBegin(s, r.Begin)
+		return verdict == beginBusy || verdict == beginDone && t.closure == nil && len(t.lostEffects(s, cancelling)) > 0
 	case *v1.Op_Claim:
 		return t.judgeClaim(r.Claim).waitable()
 	case *v1.Op_Resolve:

@@ -107,6 +107,7 @@ type Node struct {
 	applier
 	membership
 	levels
+	clock
 	loads
 	disk
 	scrub   scrub
@@ -139,6 +140,7 @@ func New(c Config, now time.Duration, unixMs int64) (*Node, error) {
 	n := &Node{Config: c, run: c.Rand.Uint64(), lastPass: now, unixMs: unixMs}
 	n.byID, n.forwarded, n.met = map[uint64]*peer{}, map[uint64]*Call{}, map[string]*acquaintance{}
 	n.joining = map[string]bool{}
+	n.wallMs, n.agreedOffset = unixMs, n.offsetOf(unixMs)
 	record := c.Disk.State.Group(ownRecords)
 	d := directory.Get(record)
 	if d == nil {
@@ -167,7 +169,8 @@ func New(c Config, now time.Duration, unixMs int64) (*Node, error) {
 // Advance begins a pass of the loop. now must be monotonic.
 func (n *Node) Advance(now time.Duration, unixMs int64) {
 	gap := now - n.lastPass
-	n.lastPass, n.unixMs = now, unixMs
+	n.lastPass = now
+	n.readClock(unixMs)
 	n.now += min(gap, longestGap)
 	if gap > 2*longestGap {
 		n.resumed()
@@ -202,6 +205,7 @@ func (n *Node) Flush() (more bool) {
 }
 
 func (n *Node) tick() {
+	n.tickClock()
 	if n.dir == nil {
 		n.tickBootstrap()
 		return

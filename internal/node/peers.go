@@ -31,20 +31,21 @@ type peers struct {
 }
 
 type peer struct {
-	id         uint64
-	neighbour  bool // it shares a Raft group with this node
-	heard      bool // ever
-	leaving    bool
-	strained   bool
-	usedAt     time.Duration
-	probeUntil time.Duration // it is watched until then, used or not
-	heardAt    time.Duration
-	pingedAt   time.Duration
-	owesSince  time.Duration // the first unanswered ping, or 0
-	down       bool          // its port refused a connection
-	toldAt     time.Duration // when the two last compared their directories
-	load       int
-	writeTime  time.Duration
+	id          uint64
+	neighbour   bool // it shares a Raft group with this node
+	heard       bool // ever
+	leaving     bool
+	strained    bool
+	usedAt      time.Duration
+	probeUntil  time.Duration // it is watched until then, used or not
+	heardAt     time.Duration
+	pingedAt    time.Duration
+	owesSince   time.Duration // the first unanswered ping, or 0
+	down        bool          // its port refused a connection
+	toldAt      time.Duration // when the two last compared their directories
+	load        int
+	writeTime   time.Duration
+	clockOffset clockOffset
 
 	out      *wire.Envelope
 	outBytes int // of its forwards and answers; Raft bounds its own
@@ -102,7 +103,7 @@ func (n *Node) send(p *peer) {
 
 func (n *Node) post(addr string, e *wire.Envelope) {
 	e.From, e.Run, e.Load, e.Leaving = n.id, n.run, n.shownLoad(), n.leaving
-	e.WriteUs, e.Strained = uint32(n.writeTime.Microseconds()), n.strained()
+	e.WriteUs, e.Strained, e.WallMs = uint32(n.writeTime.Microseconds()), n.strained(), n.wallMs
 	if n.dir != nil {
 		e.Cluster, e.DirectoryVersion = n.dir.Cluster, n.dir.Version
 	}
@@ -181,6 +182,7 @@ func (n *Node) Receive(from string, e *wire.Envelope) {
 	p := n.peer(e.From)
 	p.heard, p.heardAt, p.owesSince, p.down, p.load = true, n.now, 0, false, int(e.Load)
 	p.leaving, p.strained, p.writeTime = e.Leaving, e.Strained, time.Duration(e.WriteUs)*time.Microsecond
+	p.clockOffset = n.offsetOf(e.WallMs)
 	if e.Ping {
 		n.envelope(p)
 	}

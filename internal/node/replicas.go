@@ -78,6 +78,7 @@ func (n *Node) erase(id uint32) {
 }
 
 func (n *Node) resumed() {
+	n.readingsStaleUntil = n.now + clockReadingFor/4
 	for _, r := range n.replicas {
 		if p, ok := r.Machine().(*partition.Partition); ok {
 			p.Resumed()
@@ -162,6 +163,10 @@ func (h partitionHost) IdleBytes(more int) int {
 	return h.n.IdleBytes/max(len(h.n.replicas), 1) + more*(h.n.IdleBytes/idleTasks)
 }
 
+func (h partitionHost) Uptime() time.Duration { return h.n.lastPass }
+
+func (h partitionHost) Cancels(p chores.Provider) wire.Cancels { return h.n.dir.Cancels(p) }
+
 func (h partitionHost) MadeForRestore() bool { return h.n.dir.RestoredFrom != "" }
 
 func (h partitionHost) Holds(group uint32, task string) bool { return h.n.dir.Partition(task) == group }
@@ -170,6 +175,9 @@ func (h partitionHost) Settings(p chores.Provider) *v1.SetProviderRequest { retu
 
 func (h partitionHost) Send(command *wire.Command, done func(*wire.Reply)) {
 	c := h.n.newCall(command, done)
-	c.group = &h.n.groups[h.n.dir.Partition(command.GetAnnouncement().Provider)]
+	c.group = &h.n.groups[directory.Group]
+	if a := command.GetAnnouncement(); a != nil {
+		c.group = &h.n.groups[h.n.dir.Partition(a.Provider)]
+	}
 	h.n.deferred = append(h.n.deferred, c)
 }

@@ -4,6 +4,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/chores"
 	"intentledger/internal/facts"
 	"intentledger/internal/ledger"
 	"intentledger/internal/replica"
@@ -109,6 +110,10 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 		v.reply = &wire.Reply{Result: result, Review: &wire.ReviewReply{Task: e.task.Describe()}}
 	default:
 		v.reply = &wire.Reply{Result: result, Unchanged: !v.outcome.Changed}
+		if granted := result.GetClaim(); granted.GetGranted() {
+			provider := chores.Provider{Namespace: command.Namespace, Name: command.GetOp().GetClaim().Provider}
+			granted.NeedsToken = p.host.Settings(provider).GetNeedsToken()
+		}
 	}
 }
 

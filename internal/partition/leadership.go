@@ -29,7 +29,8 @@ type leadership struct {
 
 	tracker   *chores.Tracker
 	queues    map[chores.Provider]*chores.Queue
-	providers []chores.Provider // the queues' keys, in a fixed order
+	workers   map[chores.Provider]*workersSeen // has the queues' keys
+	providers []chores.Provider                // the queues' keys, in a fixed order
 	// yieldsUntil is when a hand-over that has not ended this leadership has failed.
 	yieldsUntil time.Duration
 
@@ -45,7 +46,8 @@ func newLeadership(p *Partition, term uint64) *leadership {
 		leases:    leases{moreLeases: map[leaseKey]*lease{}, turnedTo: p.host.Now() / leaseTick},
 		waiting:   map[ledger.Key][]*waiter{},
 		queues:    map[chores.Provider]*chores.Queue{},
-		stuck:     newStuck(p.host.Now()),
+		stuck:     newStuck(p.host),
+		workers:   map[chores.Provider]*workersSeen{},
 	}
 	l.tracker = chores.NewTracker(p.replica.Group(), l.reign, l)
 	return l
@@ -57,12 +59,14 @@ func (l *leadership) Settings(p chores.Provider) *v1.SetProviderRequest { return
 // Claim implements chores.Source.
 func (l *leadership) Claim(task ledger.Key, token string) *v1.Claim {
 	c := l.tasks.get(task).task.Claim(token)
-	if c != nil && c.State != v1.ClaimState_CLAIM_STATE_CANCELLING && l.tasks.env.Restored(c.Fence) {
-		// Every SDK takes the key of so old a claim for forgotten, and does not repeat the call.
-		c.ClaimedAtMs = 0
+	if c != nil {
+		c.SearchOnly = c.SearchOnly || l.tasks.env.Restored(c.Fence) || ledger.StampedInFuture(c.ClaimedAtMs, l.UnixMs())
 	}
 	return c
 }
+
+// UnixMs implements chores.Source.
+func (l *leadership) UnixMs() int64 { return l.host.UnixMs() }
 
 // Moving implements chores.Source.
 func (l *leadership) Moving(task ledger.Key, token string) bool {
@@ -77,7 +81,7 @@ func (l *leadership) queue(namespace, name string) *chores.Queue {
 		p := chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(name)}
 		queue = chores.NewQueue(l.reign, l.host.Now(), func() *v1.SetProviderRequest { return l.host.Settings(p) })
 		queue.Yield(l.yieldsUntil)
-		l.queues[p] = queue
+		l.queues[p], l.workers[p] = queue, &workersSeen{cancellerAt: l.host.Now()}
 		l.providers = append(l.providers, p)
 	}
 	return queue
@@ -105,9 +109,10 @@ func (l *leadership) inherit(bequest *wire.Bequest) {
 func (l *leadership) poll(q *replica.Request, asked *v1.PollChoresRequest) {
 	now := l.host.Now()
 	request := &v1.PollChoresRequest{
-		Provider: asked.Provider,
-		Working:  asked.Working,
-		WaitMs:   uint32(max(q.WaitUntil-now, 0).Milliseconds()),
+		Provider:        asked.Provider,
+		Working:         asked.Working,
+		HeedsSearchOnly: asked.HeedsSearchOnly,
+		WaitMs:          uint32(max(q.WaitUntil-now, 0).Milliseconds()),
 	}
 	w := &waiter{request: q}
 	l.hold(w, never) // the queue keeps the time
@@ -117,9 +122,15 @@ func (l *leadership) poll(q *replica.Request, asked *v1.PollChoresRequest) {
 		q.Answer(&wire.Reply{Result: &v1.Result{Response: &v1.Result_PollChores{PollChores: batch}}})
 	})
 	w.abandon = abandon
+	if len(asked.Working) == 0 {
+		l.noteWorker(chores.Provider{Namespace: q.Command.Namespace, Name: asked.Provider}, asked)
+	}
 }
 
 func (l *leadership) tickChores(now time.Duration) {
+	for _, note := range l.tracker.Notes(now) {
+		l.replica.Propose(&replica.Request{Command: note})
+	}
 	for _, command := range l.tracker.Flush(now) {
 		l.host.Send(command, func(reply *wire.Reply) {
 			if l.lead == l {

@@ -21,6 +21,9 @@ import (
 type Host interface {
 	Now() time.Duration
 	UnixMs() int64
+	// Uptime is monotonic like Now, but skips no pause.
+	Uptime() time.Duration
+	Cancels(p chores.Provider) wire.Cancels
 	// Settings is nil for a provider that the node's copy of the directory lacks.
 	Settings(p chores.Provider) *v1.SetProviderRequest
 	// Send takes a command to whichever leader it is for. done is never called at once.
@@ -60,7 +63,8 @@ func New(cluster string, r *replica.Replica, store ledger.Store, tuning *ledger.
 	p := &Partition{host: host, replica: r, probe: probe}
 	p.tasks.env = &ledger.Env{
 		Cluster: cluster, Store: store, Tuning: tuning,
-		WatchBegan: func(unixMs int64) { p.voids.note(host.Now(), unixMs) },
+		CannotCancel: p.cannotCancel,
+		WatchBegan:   func(unixMs int64) { p.voids.note(host.Now(), unixMs) },
 	}
 	return p
 }

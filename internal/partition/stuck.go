@@ -23,7 +23,10 @@ type stuck struct {
 	lists    map[chores.Provider]*btree.BTreeG[*stuckClaim]
 	polledAt map[chores.Provider]time.Duration // when a poll last ended
 	began    time.Duration
-	counts   tally.ClaimCounts
+	host     Host
+	// Ages go by a clock that cannot jump: the wall clock as it was at first, plus the time since.
+	uptimeToUnixMs int64
+	counts         tally.ClaimCounts
 }
 
 // stuckClaim can hold the task by address, because a live task stays in memory.
@@ -36,14 +39,29 @@ type stuckClaim struct {
 	state           v1.ClaimState
 }
 
-func newStuck(now time.Duration) stuck {
+func newStuck(host Host) stuck {
 	return stuck{
 		byToken:  map[string]*stuckClaim{},
 		lists:    map[chores.Provider]*btree.BTreeG[*stuckClaim]{},
 		polledAt: map[chores.Provider]time.Duration{},
-		began:    now,
+		began:    host.Now(),
+		host:     host, uptimeToUnixMs: host.UnixMs() - host.Uptime().Milliseconds(),
 	}
 }
+
+func (s *stuck) nowMs() int64 { return s.uptimeToUnixMs + s.host.Uptime().Milliseconds() }
+
+// sinceMs is when a claim entered its state. Its stamp may be from a clock that was wrong.
+func (s *stuck) sinceMs(view ledger.ClaimView) int64 {
+	age := max(s.host.UnixMs()-view.MovedAtMs, int64(view.WaitedMs))
+	since := s.nowMs() - age
+	if (time.Duration(since-view.MovedAtMs) * time.Millisecond).Abs() < time.Second {
+		return view.MovedAtMs // so that a cursor means the same to the next leader
+	}
+	return since
+}
+
+func (s *stuck) ageMs(c *stuckClaim) uint64 { return uint64(max(s.nowMs()-c.sinceMs, 0)) }
 
 func stuckBefore(a, b *stuckClaim) bool {
 	return cmp.Or(cmp.Compare(a.sinceMs, b.sinceMs), cmp.Compare(a.token, b.token)) < 0
@@ -59,6 +77,9 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 		return
 	}
 	if old := s.byToken[view.Token]; old != nil {
+		if old.state == view.State {
+			return
+		}
 		delete(s.byToken, old.token)
 		s.counts[old.state]--
 		for _, name := range old.listNames() {
@@ -69,7 +90,8 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 	case v1.ClaimState_CLAIM_STATE_COMMITTED, v1.ClaimState_CLAIM_STATE_COMPENSATED, v1.ClaimState_CLAIM_STATE_VOID:
 		return
 	}
-	c := &stuckClaim{task: t, token: view.Token, provider: view.Provider, sinceMs: view.MovedAtMs, learntAt: now, state: view.State}
+	c := &stuckClaim{task: t, token: view.Token, provider: view.Provider, sinceMs: s.sinceMs(view), state: view.State}
+	c.learntAt = now - time.Duration(view.WaitedMs)*time.Millisecond
 	s.counts[c.state]++
 	s.byToken[c.token] = c
 	for _, name := range c.listNames() {
@@ -81,7 +103,7 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 }
 
 func (s *stuck) found(t *ledger.Task, f *v1.Finding) {
-	if c := s.byToken[f.Token]; c != nil && c.task == t && !f.Manual {
+	if c := s.byToken[f.Token]; c != nil && c.task == t && !f.Manual && f.ChoreId != "" {
 		c.last = f.Outcome
 	}
 }
@@ -96,7 +118,7 @@ func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire
 	page.Total = uint64(list.Len())
 	after := &stuckClaim{sinceMs: query.After.GetSinceMs(), token: query.After.GetToken()}
 	list.Ascend(after, func(c *stuckClaim) bool {
-		if c.sinceMs > query.UntilMs {
+		if l.stuck.ageMs(c) < query.MinAgeMs {
 			return false
 		}
 		if page.More = len(page.Waiters) == int(query.Limit); !page.More && stuckBefore(after, c) {
@@ -109,10 +131,11 @@ func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire
 
 func (l *leadership) showStuck(now time.Duration, c *stuckClaim) *wire.Waiter {
 	w := &wire.Waiter{
-		Claim:  &v1.WaitingClaim{Claim: c.task.ActiveClaim(c.token), SinceMs: c.sinceMs, LastOutcome: c.last},
+		Claim:  &v1.WaitingClaim{Claim: c.task.ActiveClaim(c.token), SinceMs: c.sinceMs, LastOutcome: c.last, AgeMs: l.stuck.ageMs(c)},
 		Closed: c.task.Closed(),
 		Held:   l.tasks.env.Held,
 	}
+	w.NoCancel = l.CannotCancel(c.listNames()[1])
 	w.Restored = l.tasks.env.Restored(w.Claim.Claim.Fence)
 	if s := l.host.Settings(c.listNames()[1]); s != nil && s.LateCallBoundMs != nil {
 		w.BoundMs = s.LateCallBoundMs

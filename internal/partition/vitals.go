@@ -24,7 +24,7 @@ func (p *Partition) AddVitals(v *tally.Vitals) {
 		}
 		b := tally.Backlog{Claims: list.Len()}
 		if oldest, ok := list.Min(); ok {
-			b.Oldest = time.Duration(p.host.UnixMs()-oldest.sinceMs) * time.Millisecond
+			b.Oldest = time.Duration(l.stuck.ageMs(oldest)) * time.Millisecond
 		}
 		v.Providers[provider] = v.Providers[provider].Plus(b)
 	}

@@ -42,7 +42,7 @@ func classify(op *v1.Op) (v1.Role, priority) {
 		return v1.Role_ROLE_AGENT, newWork
 	case *v1.Op_Claim, *v1.Op_Decide, *v1.Op_Resolve:
 		return v1.Role_ROLE_AGENT, ongoing
-	case *v1.Op_Renew, *v1.Op_Commit, *v1.Op_Fail, *v1.Op_Finish, *v1.Op_Release, *v1.Op_PollChores:
+	case *v1.Op_Renew, *v1.Op_Mark, *v1.Op_Commit, *v1.Op_Fail, *v1.Op_Finish, *v1.Op_Release, *v1.Op_PollChores:
 		return v1.Role_ROLE_AGENT, urgent
 	case *v1.Op_Settle:
 		if slices.ContainsFunc(r.Settle.GetFindings(), (*v1.Finding).GetManual) {
@@ -61,7 +61,7 @@ func requestPriority(path string) priority {
 		return ongoing
 	case ledgerv1connect.LedgerRenewProcedure, ledgerv1connect.LedgerCommitProcedure, ledgerv1connect.LedgerFailProcedure,
 		ledgerv1connect.LedgerFinishProcedure, ledgerv1connect.LedgerReleaseProcedure, ledgerv1connect.LedgerPollChoresProcedure,
-		ledgerv1connect.LedgerSettleProcedure, ledgerv1connect.StreamExchangeProcedure:
+		ledgerv1connect.LedgerMarkProcedure, ledgerv1connect.LedgerSettleProcedure, ledgerv1connect.StreamExchangeProcedure:
 		return urgent
 	}
 	return newWork

@@ -18,6 +18,10 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 		chore, byHand = "check", "stop the caller, look the token up at "+p+" and settle it as EXISTS or BARRED"
 	}
 	switch last := w.Claim.LastOutcome; {
+	case c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE && w.NoCancel:
+		return v1.Wait_WAIT_DUPLICATE,
+			"The effect turned up after its claim was voided, and the workers of " + p + " have no cancel function.",
+			"Undo it by hand, then settle it as CANCELLED, with any fee."
 	case c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE:
 		return v1.Wait_WAIT_DUPLICATE,
 			"The effect turned up after its claim was voided, and " + p + " will not undo it.",
@@ -34,9 +38,9 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 		return v1.Wait_WAIT_HELD,
 			"The ledger is held after a restore, so no cancellation goes out.",
 			"Reconcile with the providers and run intentledger release-hold, or " + byHand + "."
-	case w.Restored && doubt && (last == v1.Outcome_OUTCOME_ABSENT || last == v1.Outcome_OUTCOME_UNKNOWN):
-		return v1.Wait_WAIT_RESTORED,
-			"It was open when the ledger was restored. Its call is never repeated, and no search at " + p + " has found it.",
+	case (w.Restored || c.SearchOnly) && doubt && last == v1.Outcome_OUTCOME_UNKNOWN:
+		return v1.Wait_WAIT_SEARCH_ONLY,
+			"It was open at a restore, or stamped by a wrong clock. Its call is never repeated, and no search at " + p + " has found it.",
 			"To free it, " + byHand + "."
 	case w.NoWorker:
 		return v1.Wait_WAIT_NO_WORKER,

@@ -87,6 +87,9 @@ func refuse(w http.ResponseWriter, r *http.Request, err error) {
 }
 
 // connectError returns nil for nil.
+// maxRefusalResultBytes keeps a refusal within the trailer that gRPC clients accept.
+const maxRefusalResultBytes = 2 << 10
+
 func connectError(e *v1.Error) error {
 	if e == nil {
 		return nil
@@ -94,6 +97,9 @@ func connectError(e *v1.Error) error {
 	err := connect.NewError(connect.Code(e.Code), e.Message)
 	if e.Refusal == nil {
 		return err
+	}
+	if len(e.Refusal.Result) > maxRefusalResultBytes {
+		e.Refusal.Result = nil
 	}
 	detail, marshalErr := connectproto.NewErrorDetail(e.Refusal)
 	if marshalErr != nil {

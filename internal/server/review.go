@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/directory"
 	"intentledger/internal/ledger"
 	"intentledger/internal/wire"
 )
@@ -66,11 +66,7 @@ func (v reviewService) Import(ctx context.Context, r *v1.ImportRequest) (*v1.Imp
 }
 
 func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error) {
-	nowMs := time.Now().UnixMilli()
-	query := &wire.WaitingQuery{Provider: r.Provider, Limit: r.Limit, UntilMs: math.MaxInt64}
-	if r.MinAgeMs > 0 { // With no minimum, a leader whose clock is ahead must hide nothing.
-		query.UntilMs = nowMs - int64(min(r.MinAgeMs, math.MaxInt64))
-	}
+	query := &wire.WaitingQuery{Provider: r.Provider, Limit: r.Limit, MinAgeMs: r.MinAgeMs}
 	if r.Cursor != "" {
 		since, token, ok := strings.Cut(r.Cursor, ".")
 		sinceMs, err := strconv.ParseInt(since, 10, 64)
@@ -88,7 +84,6 @@ func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest
 	for _, w := range page.Waiters {
 		c := w.Claim
 		c.Wait, c.Why, c.Remedy = explain(w)
-		c.AgeMs = uint64(max(nowMs-c.SinceMs, 0))
 		response.Claims = append(response.Claims, c)
 	}
 	if page.More {
@@ -103,12 +98,7 @@ func (v reviewService) ListProviders(ctx context.Context, _ *v1.ListProvidersReq
 	if err != nil {
 		return nil, err
 	}
-	response := &v1.ListProvidersResponse{}
-	for _, p := range reply.Directory.GetProviders() {
-		if p.Namespace == requestOf(ctx).who.ledgerNamespace() {
-			response.Providers = append(response.Providers, p.Settings)
-		}
-	}
+	response := &v1.ListProvidersResponse{Providers: directory.Providers(reply.Directory, requestOf(ctx).who.ledgerNamespace())}
 	slices.SortFunc(response.Providers, func(a, b *v1.SetProviderRequest) int { return cmp.Compare(a.Name, b.Name) })
 	return response, nil
 }

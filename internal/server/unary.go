@@ -100,6 +100,10 @@ func (l ledgerService) Commit(ctx context.Context, r *v1.CommitRequest) (*v1.Com
 	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Commit{Commit: r}}, (*v1.Result).GetCommit)
 }
 
+func (l ledgerService) Mark(ctx context.Context, r *v1.MarkRequest) (*v1.MarkResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Mark{Mark: r}}, (*v1.Result).GetMark)
+}
+
 func (l ledgerService) Fail(ctx context.Context, r *v1.FailRequest) (*v1.FailResponse, error) {
 	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Fail{Fail: r}}, (*v1.Result).GetFail)
 }

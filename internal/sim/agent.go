@@ -59,7 +59,7 @@ func (g *agent) begin(r *v1.BeginRequest) *v1.BeginResponse {
 	r.Task, r.Step, r.AttemptId = g.task, g.step, g.unique("a")
 	result := g.do(r)
 	began := result.GetBegin()
-	if g.done = g.done || began.GetDone() || refusedAsClosed(result); began.GetAttempt() == nil {
+	if g.done = g.done || began.GetDone() || refusedAsClosed(result) || reasonOf(result) == v1.Reason_REASON_UNDONE; began.GetAttempt() == nil {
 		return nil
 	}
 	g.attempt = began.Attempt

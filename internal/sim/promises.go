@@ -169,6 +169,7 @@ func (p *promises) beginning(r *v1.BeginRequest) func(*v1.Result) {
 		switch other, taken := s.attemptIDs[epoch]; {
 		case began.GetDone():
 			p.finished(&v1.Attempt{Task: r.Task, Step: r.Step}, began.Result)
+		case p.lostAnEffect(r.Task, result):
 		case before.done:
 			p.fail(checkDurable, "%s/%s was done, and yet Begin is answered %v", r.Task, r.Step, result)
 		case began == nil:
@@ -180,6 +181,13 @@ func (p *promises) beginning(r *v1.BeginRequest) func(*v1.Result) {
 			s.attemptIDs[epoch], s.topEpoch = r.AttemptId, max(s.topEpoch, epoch)
 		}
 	}
+}
+
+// lostAnEffect reports whether a Begin is refused over an effect that somebody asked to cancel.
+func (p *promises) lostAnEffect(task string, result *v1.Result) bool {
+	reason := reasonOf(result)
+	return (reason == v1.Reason_REASON_UNDONE || reason == v1.Reason_REASON_UNRESOLVED) &&
+		p.token(task, result.GetError().Refusal.Claims[0].Token).cancelAsked
 }
 
 // claiming knows that a claim in doubt stays so until somebody reports on it.

@@ -12,13 +12,13 @@ import (
 // Methods names the operations, in the order of their fields. The first stands for an empty one.
 var Methods = [...]string{
 	"none", "Begin", "Renew", "Decide", "Finish", "Release", "Claim", "Commit", "Fail", "Resolve",
-	"SetTask", "GetTask", "ListEffects", "SetProvider", "PollChores", "Settle",
+	"SetTask", "GetTask", "ListEffects", "SetProvider", "PollChores", "Settle", "Mark",
 }
 
 // An outcome is 0 for success, an error's code, or lastCode plus a refusal's reason.
 const (
 	lastCode = int(connect.CodeUnauthenticated)
-	outcomes = lastCode + int(v1.Reason_REASON_CLOSED) + 1
+	outcomes = lastCode + int(v1.Reason_REASON_UNDONE) + 1
 )
 
 // Operations are counted by method and outcome.
@@ -91,6 +91,8 @@ func method(op *v1.Op) int {
 		return 14
 	case *v1.Op_Settle:
 		return 15
+	case *v1.Op_Mark:
+		return 16
 	}
 	return 0
 }

@@ -152,6 +152,7 @@ type Offer struct {
 	PassedBoundMs *uint32                `protobuf:"varint,5,opt,name=passed_bound_ms,json=passedBoundMs,proto3,oneof" json:"passed_bound_ms,omitempty"` // This late-call bound has passed.
 	LastRecheck   bool                   `protobuf:"varint,6,opt,name=last_recheck,json=lastRecheck,proto3" json:"last_recheck,omitempty"`
 	TakenAs       string                 `protobuf:"bytes,7,opt,name=taken_as,json=takenAs,proto3" json:"taken_as,omitempty"` // The id under which an owner last said that it had handed this out.
+	AgeMs         uint64                 `protobuf:"varint,8,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`      // With claim.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +234,13 @@ func (x *Offer) GetTakenAs() string {
 		return x.TakenAs
 	}
 	return ""
+}
+
+func (x *Offer) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
 }
 
 type ChoreResult struct {
@@ -616,7 +624,7 @@ const file_wire_chores_proto_rawDesc = "" +
 	"\n" +
 	"want_bytes\x18\t \x03(\rR\twantBytes\x12/\n" +
 	"\x04load\x18\n" +
-	" \x01(\v2\x1b.intentledger.wire.CallLoadR\x04load\"\xf6\x01\n" +
+	" \x01(\v2\x1b.intentledger.wire.CallLoadR\x04load\"\x8d\x02\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n" +
@@ -624,7 +632,8 @@ const file_wire_chores_proto_rawDesc = "" +
 	"\x04lane\x18\x04 \x01(\rR\x04lane\x12+\n" +
 	"\x0fpassed_bound_ms\x18\x05 \x01(\rH\x00R\rpassedBoundMs\x88\x01\x01\x12!\n" +
 	"\flast_recheck\x18\x06 \x01(\bR\vlastRecheck\x12\x19\n" +
-	"\btaken_as\x18\a \x01(\tR\atakenAsB\x12\n" +
+	"\btaken_as\x18\a \x01(\tR\atakenAs\x12\x15\n" +
+	"\x06age_ms\x18\b \x01(\x04R\x05ageMsB\x12\n" +
 	"\x10_passed_bound_ms\"\\\n" +
 	"\vChoreResult\x12\x19\n" +
 	"\bchore_id\x18\x01 \x01(\tR\achoreId\x122\n" +

@@ -77,6 +77,7 @@ func (m *Offer) CloneVT() *Offer {
 	r.Lane = m.Lane
 	r.LastRecheck = m.LastRecheck
 	r.TakenAs = m.TakenAs
+	r.AgeMs = m.AgeMs
 	if rhs := m.Claim; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Claim }); ok {
 			r.Claim = vtpb.CloneVT()
@@ -346,6 +347,9 @@ func (this *Offer) EqualVT(that *Offer) bool {
 		return false
 	}
 	if this.TakenAs != that.TakenAs {
+		return false
+	}
+	if this.AgeMs != that.AgeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -692,6 +696,11 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.TakenAs) > 0 {
 		i -= len(m.TakenAs)
@@ -1186,6 +1195,9 @@ func (m *Offer) SizeVT() (n int) {
 	l = len(m.TakenAs)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1909,6 +1921,25 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TakenAs = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeMs", wireType)
+			}
+			m.AgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3353,6 +3384,25 @@ func (m *Offer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TakenAs = stringValue
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeMs", wireType)
+			}
+			m.AgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,6 +48,7 @@ type Command struct {
 	//	*Command_Replan
 	//	*Command_Settled
 	//	*Command_KnownLevel
+	//	*Command_WorkerSeen
 	//	*Command_Init
 	//	*Command_Status
 	//	*Command_Vouch
@@ -266,6 +267,15 @@ func (x *Command) GetKnownLevel() *KnownLevel {
 	return nil
 }
 
+func (x *Command) GetWorkerSeen() *Provider {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_WorkerSeen); ok {
+			return x.WorkerSeen
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetInit() *v1.InitRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Init); ok {
@@ -405,6 +415,10 @@ type Command_KnownLevel struct {
 	KnownLevel *KnownLevel `protobuf:"bytes,21,opt,name=known_level,json=knownLevel,proto3,oneof"`
 }
 
+type Command_WorkerSeen struct {
+	WorkerSeen *Provider `protobuf:"bytes,23,opt,name=worker_seen,json=workerSeen,proto3,oneof"` // Only its name and cancels.
+}
+
 type Command_Init struct {
 	// For a node.
 	Init *v1.InitRequest `protobuf:"bytes,9,opt,name=init,proto3,oneof"`
@@ -465,6 +479,8 @@ func (*Command_Replan) isCommand_Kind() {}
 func (*Command_Settled) isCommand_Kind() {}
 
 func (*Command_KnownLevel) isCommand_Kind() {}
+
+func (*Command_WorkerSeen) isCommand_Kind() {}
 
 func (*Command_Init) isCommand_Kind() {}
 
@@ -737,10 +753,13 @@ func (x *Expiry) GetTerm() uint64 {
 
 // One finding of a Settle request, with what its chore's id says.
 type Settlement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Finding       *v1.Finding            `protobuf:"bytes,1,opt,name=finding,proto3" json:"finding,omitempty"`
-	PastBound     bool                   `protobuf:"varint,2,opt,name=past_bound,json=pastBound,proto3" json:"past_bound,omitempty"`       // The check was handed out after the late-call bound had passed.
-	LastRecheck   bool                   `protobuf:"varint,3,opt,name=last_recheck,json=lastRecheck,proto3" json:"last_recheck,omitempty"` // ABSENT ends the watch on a voided claim.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Finding     *v1.Finding            `protobuf:"bytes,1,opt,name=finding,proto3" json:"finding,omitempty"`
+	PastBound   bool                   `protobuf:"varint,2,opt,name=past_bound,json=pastBound,proto3" json:"past_bound,omitempty"`       // The check was handed out after the late-call bound had passed.
+	LastRecheck bool                   `protobuf:"varint,3,opt,name=last_recheck,json=lastRecheck,proto3" json:"last_recheck,omitempty"` // ABSENT ends the watch on a voided claim.
+	// From the leader itself:
+	WaitedMs      uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // The claim has been in doubt for this long, on monotonic clocks.
+	NoCancel      bool   `protobuf:"varint,5,opt,name=no_cancel,json=noCancel,proto3" json:"no_cancel,omitempty"` // A KEPT that holds only while the provider's workers have no cancel function.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +811,20 @@ func (x *Settlement) GetPastBound() bool {
 func (x *Settlement) GetLastRecheck() bool {
 	if x != nil {
 		return x.LastRecheck
+	}
+	return false
+}
+
+func (x *Settlement) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *Settlement) GetNoCancel() bool {
+	if x != nil {
+		return x.NoCancel
 	}
 	return false
 }
@@ -1146,7 +1179,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xad\v\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xed\v\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1170,7 +1203,9 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06replan\x18\x13 \x01(\v2\x19.intentledger.wire.ReplanH\x00R\x06replan\x126\n" +
 	"\asettled\x18\x14 \x01(\v2\x1a.intentledger.wire.SettledH\x00R\asettled\x12@\n" +
 	"\vknown_level\x18\x15 \x01(\v2\x1d.intentledger.wire.KnownLevelH\x00R\n" +
-	"knownLevel\x122\n" +
+	"knownLevel\x12>\n" +
+	"\vworker_seen\x18\x17 \x01(\v2\x1b.intentledger.wire.ProviderH\x00R\n" +
+	"workerSeen\x122\n" +
 	"\x04init\x18\t \x01(\v2\x1c.intentledger.v1.InitRequestH\x00R\x04init\x128\n" +
 	"\x06status\x18\n" +
 	" \x01(\v2\x1e.intentledger.v1.StatusRequestH\x00R\x06status\x125\n" +
@@ -1201,13 +1236,15 @@ const file_wire_command_proto_rawDesc = "" +
 	"\tnew_as_of\x18\x04 \x01(\x04R\anewAsOf\"P\n" +
 	"\x06Expiry\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x82\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xbc\x01\n" +
 	"\n" +
 	"Settlement\x122\n" +
 	"\afinding\x18\x01 \x01(\v2\x18.intentledger.v1.FindingR\afinding\x12\x1d\n" +
 	"\n" +
 	"past_bound\x18\x02 \x01(\bR\tpastBound\x12!\n" +
-	"\flast_recheck\x18\x03 \x01(\bR\vlastRecheck\"\x0f\n" +
+	"\flast_recheck\x18\x03 \x01(\bR\vlastRecheck\x12\x1b\n" +
+	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\x12\x1b\n" +
+	"\tno_cancel\x18\x05 \x01(\bR\bnoCancel\"\x0f\n" +
 	"\rReadDirectory\"\t\n" +
 	"\aInspect\"N\n" +
 	"\bSighting\x12\x16\n" +
@@ -1264,23 +1301,24 @@ var file_wire_command_proto_goTypes = []any{
 	(*v1.Member)(nil),              // 19: intentledger.v1.Member
 	(*v1.DrainRequest)(nil),        // 20: intentledger.v1.DrainRequest
 	(*v1.RemoveRequest)(nil),       // 21: intentledger.v1.RemoveRequest
-	(*v1.InitRequest)(nil),         // 22: intentledger.v1.InitRequest
-	(*v1.StatusRequest)(nil),       // 23: intentledger.v1.StatusRequest
-	(*v1.VouchRequest)(nil),        // 24: intentledger.v1.VouchRequest
-	(*v1.GetRoutesRequest)(nil),    // 25: intentledger.v1.GetRoutesRequest
-	(*v1.ReleaseHoldRequest)(nil),  // 26: intentledger.v1.ReleaseHoldRequest
-	(*v1.Result)(nil),              // 27: intentledger.v1.Result
-	(*AnnouncementAck)(nil),        // 28: intentledger.wire.AnnouncementAck
-	(*Directory)(nil),              // 29: intentledger.wire.Directory
-	(*v1.InitResponse)(nil),        // 30: intentledger.v1.InitResponse
-	(*v1.StatusResponse)(nil),      // 31: intentledger.v1.StatusResponse
-	(*v1.VouchResponse)(nil),       // 32: intentledger.v1.VouchResponse
-	(*v1.GetRoutesResponse)(nil),   // 33: intentledger.v1.GetRoutesResponse
-	(*v1.ReleaseHoldResponse)(nil), // 34: intentledger.v1.ReleaseHoldResponse
-	(*ReviewReply)(nil),            // 35: intentledger.wire.ReviewReply
-	(*BackupReply)(nil),            // 36: intentledger.wire.BackupReply
-	(*v1.Attempt)(nil),             // 37: intentledger.v1.Attempt
-	(*v1.Finding)(nil),             // 38: intentledger.v1.Finding
+	(*Provider)(nil),               // 22: intentledger.wire.Provider
+	(*v1.InitRequest)(nil),         // 23: intentledger.v1.InitRequest
+	(*v1.StatusRequest)(nil),       // 24: intentledger.v1.StatusRequest
+	(*v1.VouchRequest)(nil),        // 25: intentledger.v1.VouchRequest
+	(*v1.GetRoutesRequest)(nil),    // 26: intentledger.v1.GetRoutesRequest
+	(*v1.ReleaseHoldRequest)(nil),  // 27: intentledger.v1.ReleaseHoldRequest
+	(*v1.Result)(nil),              // 28: intentledger.v1.Result
+	(*AnnouncementAck)(nil),        // 29: intentledger.wire.AnnouncementAck
+	(*Directory)(nil),              // 30: intentledger.wire.Directory
+	(*v1.InitResponse)(nil),        // 31: intentledger.v1.InitResponse
+	(*v1.StatusResponse)(nil),      // 32: intentledger.v1.StatusResponse
+	(*v1.VouchResponse)(nil),       // 33: intentledger.v1.VouchResponse
+	(*v1.GetRoutesResponse)(nil),   // 34: intentledger.v1.GetRoutesResponse
+	(*v1.ReleaseHoldResponse)(nil), // 35: intentledger.v1.ReleaseHoldResponse
+	(*ReviewReply)(nil),            // 36: intentledger.wire.ReviewReply
+	(*BackupReply)(nil),            // 37: intentledger.wire.BackupReply
+	(*v1.Attempt)(nil),             // 38: intentledger.v1.Attempt
+	(*v1.Finding)(nil),             // 39: intentledger.v1.Finding
 }
 var file_wire_command_proto_depIdxs = []int32{
 	12, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
@@ -1300,31 +1338,32 @@ var file_wire_command_proto_depIdxs = []int32{
 	9,  // 14: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
 	11, // 15: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
 	8,  // 16: intentledger.wire.Command.known_level:type_name -> intentledger.wire.KnownLevel
-	22, // 17: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
-	23, // 18: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
-	24, // 19: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
-	25, // 20: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
-	6,  // 21: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
-	26, // 22: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
-	27, // 23: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
-	28, // 24: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
-	29, // 25: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
-	30, // 26: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
-	31, // 27: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
-	32, // 28: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
-	33, // 29: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
-	34, // 30: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
-	35, // 31: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
-	36, // 32: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
-	0,  // 33: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	37, // 34: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	38, // 35: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	10, // 36: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	22, // 17: intentledger.wire.Command.worker_seen:type_name -> intentledger.wire.Provider
+	23, // 18: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
+	24, // 19: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
+	25, // 20: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
+	26, // 21: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
+	6,  // 22: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
+	27, // 23: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
+	28, // 24: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
+	29, // 25: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
+	30, // 26: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
+	31, // 27: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
+	32, // 28: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
+	33, // 29: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
+	34, // 30: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
+	35, // 31: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
+	36, // 32: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
+	37, // 33: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
+	0,  // 34: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	38, // 35: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	39, // 36: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	10, // 37: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }
@@ -1356,6 +1395,7 @@ func file_wire_command_proto_init() {
 		(*Command_Replan)(nil),
 		(*Command_Settled)(nil),
 		(*Command_KnownLevel)(nil),
+		(*Command_WorkerSeen)(nil),
 		(*Command_Init)(nil),
 		(*Command_Status)(nil),
 		(*Command_Vouch)(nil),

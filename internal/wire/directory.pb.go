@@ -24,6 +24,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Whether a provider's workers have a cancel function.
+type Cancels int32
+
+const (
+	Cancels_CANCELS_UNSPECIFIED Cancels = 0 // None has polled yet.
+	Cancels_CANCELS_NO          Cancels = 1
+	Cancels_CANCELS_YES         Cancels = 2
+)
+
+// Enum value maps for Cancels.
+var (
+	Cancels_name = map[int32]string{
+		0: "CANCELS_UNSPECIFIED",
+		1: "CANCELS_NO",
+		2: "CANCELS_YES",
+	}
+	Cancels_value = map[string]int32{
+		"CANCELS_UNSPECIFIED": 0,
+		"CANCELS_NO":          1,
+		"CANCELS_YES":         2,
+	}
+)
+
+func (x Cancels) Enum() *Cancels {
+	p := new(Cancels)
+	*p = x
+	return p
+}
+
+func (x Cancels) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Cancels) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_directory_proto_enumTypes[0].Descriptor()
+}
+
+func (Cancels) Type() protoreflect.EnumType {
+	return &file_wire_directory_proto_enumTypes[0]
+}
+
+func (x Cancels) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Cancels.Descriptor instead.
+func (Cancels) EnumDescriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{0}
+}
+
 // Its lists only grow, and an element keeps its place.
 type Directory struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -320,6 +370,7 @@ type Provider struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Settings      *v1.SetProviderRequest `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Cancels       Cancels                `protobuf:"varint,3,opt,name=cancels,proto3,enum=intentledger.wire.Cancels" json:"cancels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +417,13 @@ func (x *Provider) GetSettings() *v1.SetProviderRequest {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Provider) GetCancels() Cancels {
+	if x != nil {
+		return x.Cancels
+	}
+	return Cancels_CANCELS_UNSPECIFIED
 }
 
 type StoredKey struct {
@@ -455,13 +513,19 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04plan\x18\x03 \x01(\x04R\x04plan\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x18\n" +
 	"\aleaving\x18\x05 \x03(\x04R\aleaving\x12\x18\n" +
-	"\ajoining\x18\x06 \x01(\x04R\ajoining\"i\n" +
+	"\ajoining\x18\x06 \x01(\x04R\ajoining\"\x9f\x01\n" +
 	"\bProvider\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12?\n" +
-	"\bsettings\x18\x02 \x01(\v2#.intentledger.v1.SetProviderRequestR\bsettings\"G\n" +
+	"\bsettings\x18\x02 \x01(\v2#.intentledger.v1.SetProviderRequestR\bsettings\x124\n" +
+	"\acancels\x18\x03 \x01(\x0e2\x1a.intentledger.wire.CancelsR\acancels\"G\n" +
 	"\tStoredKey\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.intentledger.v1.KeyR\x03key\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hashB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
+	"\x04hash\x18\x02 \x01(\fR\x04hash*C\n" +
+	"\aCancels\x12\x17\n" +
+	"\x13CANCELS_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"CANCELS_NO\x10\x01\x12\x0f\n" +
+	"\vCANCELS_YES\x10\x02B\x1cZ\x1aintentledger/internal/wireb\x06proto3"
 
 var (
 	file_wire_directory_proto_rawDescOnce sync.Once
@@ -475,30 +539,33 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 	return file_wire_directory_proto_rawDescData
 }
 
+var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_wire_directory_proto_goTypes = []any{
-	(*Directory)(nil),             // 0: intentledger.wire.Directory
-	(*Delta)(nil),                 // 1: intentledger.wire.Delta
-	(*Placement)(nil),             // 2: intentledger.wire.Placement
-	(*Provider)(nil),              // 3: intentledger.wire.Provider
-	(*StoredKey)(nil),             // 4: intentledger.wire.StoredKey
-	(*v1.Member)(nil),             // 5: intentledger.v1.Member
-	(*v1.SetProviderRequest)(nil), // 6: intentledger.v1.SetProviderRequest
-	(*v1.Key)(nil),                // 7: intentledger.v1.Key
+	(Cancels)(0),                  // 0: intentledger.wire.Cancels
+	(*Directory)(nil),             // 1: intentledger.wire.Directory
+	(*Delta)(nil),                 // 2: intentledger.wire.Delta
+	(*Placement)(nil),             // 3: intentledger.wire.Placement
+	(*Provider)(nil),              // 4: intentledger.wire.Provider
+	(*StoredKey)(nil),             // 5: intentledger.wire.StoredKey
+	(*v1.Member)(nil),             // 6: intentledger.v1.Member
+	(*v1.SetProviderRequest)(nil), // 7: intentledger.v1.SetProviderRequest
+	(*v1.Key)(nil),                // 8: intentledger.v1.Key
 }
 var file_wire_directory_proto_depIdxs = []int32{
-	5, // 0: intentledger.wire.Directory.members:type_name -> intentledger.v1.Member
-	2, // 1: intentledger.wire.Directory.placements:type_name -> intentledger.wire.Placement
-	3, // 2: intentledger.wire.Directory.providers:type_name -> intentledger.wire.Provider
-	4, // 3: intentledger.wire.Directory.keys:type_name -> intentledger.wire.StoredKey
-	0, // 4: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
-	6, // 5: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
-	7, // 6: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 0: intentledger.wire.Directory.members:type_name -> intentledger.v1.Member
+	3, // 1: intentledger.wire.Directory.placements:type_name -> intentledger.wire.Placement
+	4, // 2: intentledger.wire.Directory.providers:type_name -> intentledger.wire.Provider
+	5, // 3: intentledger.wire.Directory.keys:type_name -> intentledger.wire.StoredKey
+	1, // 4: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
+	7, // 5: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
+	0, // 6: intentledger.wire.Provider.cancels:type_name -> intentledger.wire.Cancels
+	8, // 7: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -511,13 +578,14 @@ func file_wire_directory_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_wire_directory_proto_goTypes,
 		DependencyIndexes: file_wire_directory_proto_depIdxs,
+		EnumInfos:         file_wire_directory_proto_enumTypes,
 		MessageInfos:      file_wire_directory_proto_msgTypes,
 	}.Build()
 	File_wire_directory_proto = out.File

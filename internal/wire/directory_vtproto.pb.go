@@ -154,6 +154,7 @@ func (m *Provider) CloneVT() *Provider {
 	}
 	r := new(Provider)
 	r.Namespace = m.Namespace
+	r.Cancels = m.Cancels
 	if rhs := m.Settings; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.SetProviderRequest }); ok {
 			r.Settings = vtpb.CloneVT()
@@ -432,6 +433,9 @@ func (this *Provider) EqualVT(that *Provider) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Settings, that.Settings) {
+		return false
+	}
+	if this.Cancels != that.Cancels {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -853,6 +857,11 @@ func (m *Provider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Cancels != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cancels))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Settings != nil {
 		if vtmsg, ok := interface{}(m.Settings).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1107,6 +1116,9 @@ func (m *Provider) SizeVT() (n int) {
 			l = proto.Size(m.Settings)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Cancels != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cancels))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2289,6 +2301,25 @@ func (m *Provider) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cancels", wireType)
+			}
+			m.Cancels = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cancels |= Cancels(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3605,6 +3636,25 @@ func (m *Provider) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cancels", wireType)
+			}
+			m.Cancels = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cancels |= Cancels(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,8 @@ func OpOf(request any) *v1.Op {
 		op.Request = &v1.Op_Release{Release: r}
 	case *v1.ClaimRequest:
 		op.Request = &v1.Op_Claim{Claim: r}
+	case *v1.MarkRequest:
+		op.Request = &v1.Op_Mark{Mark: r}
 	case *v1.CommitRequest:
 		op.Request = &v1.Op_Commit{Commit: r}
 	case *v1.FailRequest:

@@ -244,7 +244,7 @@ func (x *ReviewReply) GetImport() *v1.ImportResponse {
 type WaitingQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Provider      string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
-	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"` // Only claims that entered their state by then.
+	MinAgeMs      uint64                 `protobuf:"varint,5,opt,name=min_age_ms,json=minAgeMs,proto3" json:"min_age_ms,omitempty"` // In the present state.
 	After         *WaitingPlace          `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -288,9 +288,9 @@ func (x *WaitingQuery) GetProvider() string {
 	return ""
 }
 
-func (x *WaitingQuery) GetUntilMs() int64 {
+func (x *WaitingQuery) GetMinAgeMs() uint64 {
 	if x != nil {
-		return x.UntilMs
+		return x.MinAgeMs
 	}
 	return 0
 }
@@ -457,6 +457,7 @@ type Waiter struct {
 	NoWorker      bool                   `protobuf:"varint,5,opt,name=no_worker,json=noWorker,proto3" json:"no_worker,omitempty"`            // Set by the node.
 	Restored      bool                   `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`                            // It was granted before its partition's latest hold.
 	Held          bool                   `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`                                    // Its partition is.
+	NoCancel      bool                   `protobuf:"varint,8,opt,name=no_cancel,json=noCancel,proto3" json:"no_cancel,omitempty"`            // Its provider's workers have no cancel function.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +541,13 @@ func (x *Waiter) GetHeld() bool {
 	return false
 }
 
+func (x *Waiter) GetNoCancel() bool {
+	if x != nil {
+		return x.NoCancel
+	}
+	return false
+}
+
 var File_wire_review_proto protoreflect.FileDescriptor
 
 const file_wire_review_proto_rawDesc = "" +
@@ -557,12 +565,13 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\v2%.intentledger.v1.DescribeTaskResponseR\x04task\x12=\n" +
 	"\ahistory\x18\x02 \x01(\v2#.intentledger.v1.GetHistoryResponseR\ahistory\x128\n" +
 	"\awaiting\x18\x03 \x01(\v2\x1e.intentledger.wire.WaitingPageR\awaiting\x127\n" +
-	"\x06import\x18\x04 \x01(\v2\x1f.intentledger.v1.ImportResponseR\x06import\"\x92\x01\n" +
+	"\x06import\x18\x04 \x01(\v2\x1f.intentledger.v1.ImportResponseR\x06import\"\x9b\x01\n" +
 	"\fWaitingQuery\x12\x1a\n" +
-	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x125\n" +
+	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x1c\n" +
+	"\n" +
+	"min_age_ms\x18\x05 \x01(\x04R\bminAgeMs\x125\n" +
 	"\x05after\x18\x03 \x01(\v2\x1f.intentledger.wire.WaitingPlaceR\x05after\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"?\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limitJ\x04\b\x02\x10\x03\"?\n" +
 	"\fWaitingPlace\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"\xbf\x01\n" +
@@ -572,7 +581,7 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x16\n" +
 	"\x06polled\x18\x04 \x03(\tR\x06polled\x12\x1b\n" +
 	"\tnewly_led\x18\x05 \x01(\bR\bnewlyLed\x12\x1c\n" +
-	"\tunreached\x18\x06 \x03(\rR\tunreached\"\xf3\x01\n" +
+	"\tunreached\x18\x06 \x03(\rR\tunreached\"\x90\x02\n" +
 	"\x06Waiter\x123\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1d.intentledger.v1.WaitingClaimR\x05claim\x12\x1e\n" +
 	"\bbound_ms\x18\x02 \x01(\rH\x00R\aboundMs\x88\x01\x01\x12\"\n" +
@@ -580,7 +589,8 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x06closed\x18\x04 \x01(\bR\x06closed\x12\x1b\n" +
 	"\tno_worker\x18\x05 \x01(\bR\bnoWorker\x12\x1a\n" +
 	"\brestored\x18\x06 \x01(\bR\brestored\x12\x12\n" +
-	"\x04held\x18\a \x01(\bR\x04heldB\v\n" +
+	"\x04held\x18\a \x01(\bR\x04held\x12\x1b\n" +
+	"\tno_cancel\x18\b \x01(\bR\bnoCancelB\v\n" +
 	"\t_bound_msB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
 
 var (

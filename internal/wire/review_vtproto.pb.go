@@ -166,7 +166,7 @@ func (m *WaitingQuery) CloneVT() *WaitingQuery {
 	}
 	r := new(WaitingQuery)
 	r.Provider = m.Provider
-	r.UntilMs = m.UntilMs
+	r.MinAgeMs = m.MinAgeMs
 	r.After = m.After.CloneVT()
 	r.Limit = m.Limit
 	if len(m.unknownFields) > 0 {
@@ -244,6 +244,7 @@ func (m *Waiter) CloneVT() *Waiter {
 	r.NoWorker = m.NoWorker
 	r.Restored = m.Restored
 	r.Held = m.Held
+	r.NoCancel = m.NoCancel
 	if rhs := m.Claim; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.WaitingClaim }); ok {
 			r.Claim = vtpb.CloneVT()
@@ -509,13 +510,13 @@ func (this *WaitingQuery) EqualVT(that *WaitingQuery) bool {
 	if this.Provider != that.Provider {
 		return false
 	}
-	if this.UntilMs != that.UntilMs {
-		return false
-	}
 	if !this.After.EqualVT(that.After) {
 		return false
 	}
 	if this.Limit != that.Limit {
+		return false
+	}
+	if this.MinAgeMs != that.MinAgeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -639,6 +640,9 @@ func (this *Waiter) EqualVT(that *Waiter) bool {
 		return false
 	}
 	if this.Held != that.Held {
+		return false
+	}
+	if this.NoCancel != that.NoCancel {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1009,6 +1013,11 @@ func (m *WaitingQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAgeMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
 		i--
@@ -1023,11 +1032,6 @@ func (m *WaitingQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
-	}
-	if m.UntilMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilMs))
-		i--
-		dAtA[i] = 0x10
 	}
 	if len(m.Provider) > 0 {
 		i -= len(m.Provider)
@@ -1212,6 +1216,16 @@ func (m *Waiter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NoCancel {
+		i--
+		if m.NoCancel {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Held {
 		i--
@@ -1459,15 +1473,15 @@ func (m *WaitingQuery) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.UntilMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilMs))
-	}
 	if m.After != nil {
 		l = m.After.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Limit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
+	}
+	if m.MinAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1560,6 +1574,9 @@ func (m *Waiter) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Held {
+		n += 2
+	}
+	if m.NoCancel {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2198,25 +2215,6 @@ func (m *WaitingQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Provider = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UntilMs", wireType)
-			}
-			m.UntilMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UntilMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field After", wireType)
@@ -2268,6 +2266,25 @@ func (m *WaitingQuery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Limit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAgeMs", wireType)
+			}
+			m.MinAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinAgeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2840,6 +2857,26 @@ func (m *Waiter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Held = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoCancel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoCancel = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3502,25 +3539,6 @@ func (m *WaitingQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Provider = stringValue
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UntilMs", wireType)
-			}
-			m.UntilMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UntilMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field After", wireType)
@@ -3572,6 +3590,25 @@ func (m *WaitingQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Limit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAgeMs", wireType)
+			}
+			m.MinAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinAgeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4152,6 +4189,26 @@ func (m *Waiter) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Held = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoCancel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoCancel = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -322,6 +322,7 @@ const (
 	Reason_REASON_OVER_BUDGET Reason = 6
 	Reason_REASON_KEPT        Reason = 7
 	Reason_REASON_CLOSED      Reason = 8 // The task is closed, for good.
+	Reason_REASON_UNDONE      Reason = 9 // The step finished, and an effect of it has since been cancelled.
 )
 
 // Enum value maps for Reason.
@@ -336,6 +337,7 @@ var (
 		6: "REASON_OVER_BUDGET",
 		7: "REASON_KEPT",
 		8: "REASON_CLOSED",
+		9: "REASON_UNDONE",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -347,6 +349,7 @@ var (
 		"REASON_OVER_BUDGET": 6,
 		"REASON_KEPT":        7,
 		"REASON_CLOSED":      8,
+		"REASON_UNDONE":      9,
 	}
 )
 
@@ -553,22 +556,26 @@ func (x *Span) GetTo() int64 {
 }
 
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"` // The slot token that the provider call carries: 20 of A-Z and 0-9.
-	Task          string                 `protobuf:"bytes,2,opt,name=task,proto3" json:"task,omitempty"`
-	Step          string                 `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // The attempt that claimed.
-	Intent        *Intent                `protobuf:"bytes,5,opt,name=intent,proto3" json:"intent,omitempty"`
-	Fence         uint64                 `protobuf:"varint,6,opt,name=fence,proto3" json:"fence,omitempty"` // Grows with every claim in the task.
-	State         ClaimState             `protobuf:"varint,7,opt,name=state,proto3,enum=intentledger.v1.ClaimState" json:"state,omitempty"`
-	Provider      string                 `protobuf:"bytes,8,opt,name=provider,proto3" json:"provider,omitempty"`
-	Request       []byte                 `protobuf:"bytes,9,opt,name=request,proto3" json:"request,omitempty"`
-	Receipt       []byte                 `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Budget        string                 `protobuf:"bytes,11,opt,name=budget,proto3" json:"budget,omitempty"`
-	Amount        int64                  `protobuf:"varint,12,opt,name=amount,proto3" json:"amount,omitempty"`                                // Minor units: reserved until known, then actual.
-	CommitSeq     uint64                 `protobuf:"varint,13,opt,name=commit_seq,json=commitSeq,proto3" json:"commit_seq,omitempty"`         // Its place in ListEffects; 0 if never committed.
-	CommitEpoch   uint64                 `protobuf:"varint,14,opt,name=commit_epoch,json=commitEpoch,proto3" json:"commit_epoch,omitempty"`   // The attempt that committed or adopted.
-	ClaimedAtMs   int64                  `protobuf:"varint,15,opt,name=claimed_at_ms,json=claimedAtMs,proto3" json:"claimed_at_ms,omitempty"` // Unix time, for people and key-retention checks only.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Token       string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"` // The slot token that the provider call carries: 20 of A-Z and 0-9.
+	Task        string                 `protobuf:"bytes,2,opt,name=task,proto3" json:"task,omitempty"`
+	Step        string                 `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
+	Epoch       uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // The attempt that claimed.
+	Intent      *Intent                `protobuf:"bytes,5,opt,name=intent,proto3" json:"intent,omitempty"`
+	Fence       uint64                 `protobuf:"varint,6,opt,name=fence,proto3" json:"fence,omitempty"` // Grows with every claim in the task.
+	State       ClaimState             `protobuf:"varint,7,opt,name=state,proto3,enum=intentledger.v1.ClaimState" json:"state,omitempty"`
+	Provider    string                 `protobuf:"bytes,8,opt,name=provider,proto3" json:"provider,omitempty"`
+	Request     []byte                 `protobuf:"bytes,9,opt,name=request,proto3" json:"request,omitempty"`
+	Receipt     []byte                 `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Budget      string                 `protobuf:"bytes,11,opt,name=budget,proto3" json:"budget,omitempty"`
+	Amount      int64                  `protobuf:"varint,12,opt,name=amount,proto3" json:"amount,omitempty"`                                // Minor units: reserved until known, then actual.
+	CommitSeq   uint64                 `protobuf:"varint,13,opt,name=commit_seq,json=commitSeq,proto3" json:"commit_seq,omitempty"`         // Its place in ListEffects; 0 if never committed.
+	CommitEpoch uint64                 `protobuf:"varint,14,opt,name=commit_epoch,json=commitEpoch,proto3" json:"commit_epoch,omitempty"`   // The attempt that committed or adopted.
+	ClaimedAtMs int64                  `protobuf:"varint,15,opt,name=claimed_at_ms,json=claimedAtMs,proto3" json:"claimed_at_ms,omitempty"` // Unix time, for people and key-retention checks only.
+	// How much earlier the claiming worker's clock put the grant, if by over a second.
+	WorkerLagMs uint64 `protobuf:"varint,16,opt,name=worker_lag_ms,json=workerLagMs,proto3" json:"worker_lag_ms,omitempty"`
+	// No check may repeat its call: it was once seen stamped in the future, or was open at a restore.
+	SearchOnly    bool `protobuf:"varint,17,opt,name=search_only,json=searchOnly,proto3" json:"search_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,15 +715,31 @@ func (x *Claim) GetClaimedAtMs() int64 {
 	return 0
 }
 
+func (x *Claim) GetWorkerLagMs() uint64 {
+	if x != nil {
+		return x.WorkerLagMs
+	}
+	return 0
+}
+
+func (x *Claim) GetSearchOnly() bool {
+	if x != nil {
+		return x.SearchOnly
+	}
+	return false
+}
+
 type BeginRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Task          string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
-	Step          string                 `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"`
-	AttemptId     string                 `protobuf:"bytes,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"` // Random, so that a repeated request begins nothing new.
-	LeaseMs       uint32                 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`      // Default 5,000.
-	Takeover      bool                   `protobuf:"varint,5,opt,name=takeover,proto3" json:"takeover,omitempty"`                   // Fence a live attempt instead of being refused as BUSY.
-	WaitMs        uint32                 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`         // How long to wait instead of BUSY.
-	Rank          uint64                 `protobuf:"varint,7,opt,name=rank,proto3" json:"rank,omitempty"`                           // The orchestrator's attempt number, or 0. Below one granted: FENCED.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Task      string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	Step      string                 `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"`
+	AttemptId string                 `protobuf:"bytes,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"` // Random, so that a repeated request begins nothing new.
+	LeaseMs   uint32                 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`      // Default 5,000.
+	Takeover  bool                   `protobuf:"varint,5,opt,name=takeover,proto3" json:"takeover,omitempty"`                   // Fence a live attempt instead of being refused as BUSY.
+	WaitMs    uint32                 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`         // How long to wait instead of BUSY.
+	Rank      uint64                 `protobuf:"varint,7,opt,name=rank,proto3" json:"rank,omitempty"`                           // The orchestrator's attempt number, or 0. Below one granted: FENCED.
+	// The finish of an UNDONE refusal: run the step again, if that is still the finish that stands.
+	Reopen        uint64 `protobuf:"varint,8,opt,name=reopen,proto3" json:"reopen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +819,13 @@ func (x *BeginRequest) GetWaitMs() uint32 {
 func (x *BeginRequest) GetRank() uint64 {
 	if x != nil {
 		return x.Rank
+	}
+	return 0
+}
+
+func (x *BeginRequest) GetReopen() uint64 {
+	if x != nil {
+		return x.Reopen
 	}
 	return 0
 }
@@ -1306,16 +1336,23 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 }
 
 type ClaimRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	ClaimId       string                 `protobuf:"bytes,2,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"` // Random, so that a repeated request claims nothing new.
-	Intent        *Intent                `protobuf:"bytes,3,opt,name=intent,proto3" json:"intent,omitempty"`
-	Provider      string                 `protobuf:"bytes,4,opt,name=provider,proto3" json:"provider,omitempty"`
-	Request       []byte                 `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`              // Enough to look the call up, or to repeat it.
-	Budget        string                 `protobuf:"bytes,6,opt,name=budget,proto3" json:"budget,omitempty"`                // Optional.
-	Amount        int64                  `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`               // Not negative.
-	Decisions     []*Decision            `protobuf:"bytes,8,rep,name=decisions,proto3" json:"decisions,omitempty"`          // Journaled only with a grant, as with revise.
-	WaitMs        uint32                 `protobuf:"varint,9,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"` // How long to wait at the gate, or for an overlapping CLAIMED holder.
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Attempt      *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	ClaimId      string                 `protobuf:"bytes,2,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"` // Random, so that a repeated request claims nothing new.
+	Intent       *Intent                `protobuf:"bytes,3,opt,name=intent,proto3" json:"intent,omitempty"`
+	Provider     string                 `protobuf:"bytes,4,opt,name=provider,proto3" json:"provider,omitempty"`
+	Request      []byte                 `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`                                   // Enough to look the call up, or to repeat it.
+	Budget       string                 `protobuf:"bytes,6,opt,name=budget,proto3" json:"budget,omitempty"`                                     // Optional.
+	Amount       int64                  `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`                                    // Not negative.
+	Decisions    []*Decision            `protobuf:"bytes,8,rep,name=decisions,proto3" json:"decisions,omitempty"`                               // Journaled only with a grant, as with revise.
+	WaitMs       uint32                 `protobuf:"varint,9,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`                      // How long to wait at the gate, or for an overlapping CLAIMED holder.
+	WorkerTimeMs int64                  `protobuf:"varint,10,opt,name=worker_time_ms,json=workerTimeMs,proto3" json:"worker_time_ms,omitempty"` // Unix time at which this copy was sent, by the caller's clock. 0: unknown.
+	// Once the attempt has been refused over an effect that it inherited, or handed one that differs,
+	// its strict claims of every kind are DRIFT until it has accounted for that effect.
+	Strict bool `protobuf:"varint,11,opt,name=strict,proto3" json:"strict,omitempty"`
+	// Only judge the claim. The answer is the same, but a grant has no claim, and needs no call. It
+	// accounts for nothing. A strict one that is at odds with an inherited effect still counts as that.
+	Dry           *DryRun `protobuf:"bytes,12,opt,name=dry,proto3" json:"dry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1413,18 +1450,153 @@ func (x *ClaimRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *ClaimRequest) GetWorkerTimeMs() int64 {
+	if x != nil {
+		return x.WorkerTimeMs
+	}
+	return 0
+}
+
+func (x *ClaimRequest) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
+}
+
+func (x *ClaimRequest) GetDry() *DryRun {
+	if x != nil {
+		return x.Dry
+	}
+	return nil
+}
+
+type DryRun struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Cancelled []string               `protobuf:"bytes,1,rep,name=cancelled,proto3" json:"cancelled,omitempty"` // Tokens of effects to judge as if they were COMPENSATED. KEPT if one cannot be.
+	// Claims to judge as if they came first. Those with equal intents, this one's included, count once.
+	Beside        []*PlannedClaim `protobuf:"bytes,2,rep,name=beside,proto3" json:"beside,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DryRun) Reset() {
+	*x = DryRun{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DryRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DryRun) ProtoMessage() {}
+
+func (x *DryRun) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
+func (*DryRun) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DryRun) GetCancelled() []string {
+	if x != nil {
+		return x.Cancelled
+	}
+	return nil
+}
+
+func (x *DryRun) GetBeside() []*PlannedClaim {
+	if x != nil {
+		return x.Beside
+	}
+	return nil
+}
+
+type PlannedClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Intent        *Intent                `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
+	Budget        string                 `protobuf:"bytes,2,opt,name=budget,proto3" json:"budget,omitempty"`
+	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlannedClaim) Reset() {
+	*x = PlannedClaim{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlannedClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlannedClaim) ProtoMessage() {}
+
+func (x *PlannedClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlannedClaim.ProtoReflect.Descriptor instead.
+func (*PlannedClaim) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PlannedClaim) GetIntent() *Intent {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
+func (x *PlannedClaim) GetBudget() string {
+	if x != nil {
+		return x.Budget
+	}
+	return ""
+}
+
+func (x *PlannedClaim) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 type ClaimResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Granted       bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"` // Call the provider only when true.
-	Claim         *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`      // If not granted: the committed effect in exactly this slot.
-	Differs       bool                   `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"` // That effect's provider, request or amount is not what was asked.
+	Granted       bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`                         // Call the provider only when true.
+	Claim         *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`                              // If not granted: the committed effect in exactly this slot.
+	Differs       bool                   `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"`                         // That effect's provider, request or amount is not what was asked.
+	NeedsToken    bool                   `protobuf:"varint,4,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"` // With a grant: the provider's setting.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1608,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1621,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClaimResponse) GetGranted() bool {
@@ -1473,6 +1645,112 @@ func (x *ClaimResponse) GetDiffers() bool {
 	return false
 }
 
+func (x *ClaimResponse) GetNeedsToken() bool {
+	if x != nil {
+		return x.NeedsToken
+	}
+	return false
+}
+
+// For a provider with needs_token, where no call can leave before its token is read. Fencing voids
+// a claim that is marked unread. So after sending unread, hand the token out only once read has
+// been acknowledged. Read is final, and a later unread changes nothing.
+type MarkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Read          bool                   `protobuf:"varint,3,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkRequest) Reset() {
+	*x = MarkRequest{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkRequest) ProtoMessage() {}
+
+func (x *MarkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
+func (*MarkRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *MarkRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *MarkRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *MarkRequest) GetRead() bool {
+	if x != nil {
+		return x.Read
+	}
+	return false
+}
+
+type MarkResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkResponse) Reset() {
+	*x = MarkResponse{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkResponse) ProtoMessage() {}
+
+func (x *MarkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
+func (*MarkResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
 type CommitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -1487,7 +1765,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1777,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1790,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitRequest) GetAttempt() *Attempt {
@@ -1567,7 +1845,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1857,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1870,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitResponse) GetClaim() *Claim {
@@ -1621,7 +1899,7 @@ type FailRequest struct {
 
 func (x *FailRequest) Reset() {
 	*x = FailRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1911,7 @@ func (x *FailRequest) String() string {
 func (*FailRequest) ProtoMessage() {}
 
 func (x *FailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1924,7 @@ func (x *FailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRequest.ProtoReflect.Descriptor instead.
 func (*FailRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FailRequest) GetAttempt() *Attempt {
@@ -1679,7 +1957,7 @@ type FailResponse struct {
 
 func (x *FailResponse) Reset() {
 	*x = FailResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1969,7 @@ func (x *FailResponse) String() string {
 func (*FailResponse) ProtoMessage() {}
 
 func (x *FailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1982,7 @@ func (x *FailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailResponse.ProtoReflect.Descriptor instead.
 func (*FailResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FailResponse) GetClaim() *Claim {
@@ -1731,7 +2009,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +2021,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +2034,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ResolveRequest) GetAttempt() *Attempt {
@@ -1810,7 +2088,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2100,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2113,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResolveResponse) GetClaim() *Claim {
@@ -1857,7 +2135,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +2147,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2160,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Budget) GetName() string {
@@ -1928,7 +2206,7 @@ type SetTaskRequest struct {
 
 func (x *SetTaskRequest) Reset() {
 	*x = SetTaskRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2218,7 @@ func (x *SetTaskRequest) String() string {
 func (*SetTaskRequest) ProtoMessage() {}
 
 func (x *SetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2231,7 @@ func (x *SetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTaskRequest.ProtoReflect.Descriptor instead.
 func (*SetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetTaskRequest) GetTask() string {
@@ -1993,7 +2271,7 @@ type SetTaskResponse struct {
 
 func (x *SetTaskResponse) Reset() {
 	*x = SetTaskResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2283,7 @@ func (x *SetTaskResponse) String() string {
 func (*SetTaskResponse) ProtoMessage() {}
 
 func (x *SetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2296,7 @@ func (x *SetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTaskResponse.ProtoReflect.Descriptor instead.
 func (*SetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetTaskResponse) GetSettingsVersion() uint64 {
@@ -2038,7 +2316,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2328,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2341,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetTaskRequest) GetTask() string {
@@ -2084,7 +2362,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2374,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2387,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetTaskResponse) GetBudgets() []*Budget {
@@ -2144,7 +2422,7 @@ type ListEffectsRequest struct {
 
 func (x *ListEffectsRequest) Reset() {
 	*x = ListEffectsRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2434,7 @@ func (x *ListEffectsRequest) String() string {
 func (*ListEffectsRequest) ProtoMessage() {}
 
 func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2447,7 @@ func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsRequest.ProtoReflect.Descriptor instead.
 func (*ListEffectsRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListEffectsRequest) GetTask() string {
@@ -2204,7 +2482,7 @@ type ListEffectsResponse struct {
 
 func (x *ListEffectsResponse) Reset() {
 	*x = ListEffectsResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2494,7 @@ func (x *ListEffectsResponse) String() string {
 func (*ListEffectsResponse) ProtoMessage() {}
 
 func (x *ListEffectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2507,7 @@ func (x *ListEffectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsResponse.ProtoReflect.Descriptor instead.
 func (*ListEffectsResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListEffectsResponse) GetEffects() []*Effect {
@@ -2257,7 +2535,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2547,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2560,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Effect) GetSeq() uint64 {
@@ -2300,14 +2578,14 @@ func (x *Effect) GetClaim() *Claim {
 }
 
 // A claim must name a provider that has been set; a node asks the directory before it
-// says not_found. This is administration: the last request to arrive wins.
+// says not_found. The last request to arrive wins, unless it would shorten the late-call bound.
 type SetProviderRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	MaxChecks uint32                 `protobuf:"varint,2,opt,name=max_checks,json=maxChecks,proto3" json:"max_checks,omitempty"` // Most batches out at once, over the whole cluster. 0: adaptive only.
 	BatchSize uint32                 `protobuf:"varint,3,opt,name=batch_size,json=batchSize,proto3" json:"batch_size,omitempty"` // Chores in a batch. Default 1.
 	// The longest that a call can take to show at the provider after its claim fell
-	// in doubt. Absent: unbounded, so ABSENT never voids a claim.
+	// in doubt. Absent: unbounded, so ABSENT never voids a claim. 0 is refused.
 	LateCallBoundMs *uint32 `protobuf:"varint,4,opt,name=late_call_bound_ms,json=lateCallBoundMs,proto3,oneof" json:"late_call_bound_ms,omitempty"`
 	ChoreTimeoutMs  uint32  `protobuf:"varint,5,opt,name=chore_timeout_ms,json=choreTimeoutMs,proto3" json:"chore_timeout_ms,omitempty"` // Silent this long, a chore goes out again. Default 5,000.
 	MaxChecksPerS   uint32  `protobuf:"varint,6,opt,name=max_checks_per_s,json=maxChecksPerS,proto3" json:"max_checks_per_s,omitempty"`  // Batches started a second. 0: no limit.
@@ -2316,13 +2594,17 @@ type SetProviderRequest struct {
 	Capacity uint32 `protobuf:"varint,7,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// Turns storm control off, for comparisons: only max_checks and max_checks_per_s hold chores back.
 	StormControlOff bool `protobuf:"varint,8,opt,name=storm_control_off,json=stormControlOff,proto3" json:"storm_control_off,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	NeedsToken      bool `protobuf:"varint,9,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"` // It is idempotent or fencing, so every call carries its token.
+	// Of the settings being replaced. Without the current one, a request that shortens the bound, or
+	// gives one to a provider that has none, is CONFLICT. That refusal and ListProviders show it.
+	Version       uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetProviderRequest) Reset() {
 	*x = SetProviderRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2616,7 @@ func (x *SetProviderRequest) String() string {
 func (*SetProviderRequest) ProtoMessage() {}
 
 func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2629,7 @@ func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderRequest.ProtoReflect.Descriptor instead.
 func (*SetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetProviderRequest) GetName() string {
@@ -2406,15 +2688,30 @@ func (x *SetProviderRequest) GetStormControlOff() bool {
 	return false
 }
 
+func (x *SetProviderRequest) GetNeedsToken() bool {
+	if x != nil {
+		return x.NeedsToken
+	}
+	return false
+}
+
+func (x *SetProviderRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type SetProviderResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetProviderResponse) Reset() {
 	*x = SetProviderResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2723,7 @@ func (x *SetProviderResponse) String() string {
 func (*SetProviderResponse) ProtoMessage() {}
 
 func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2736,14 @@ func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderResponse.ProtoReflect.Descriptor instead.
 func (*SetProviderResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *SetProviderResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type PollChoresRequest struct {
@@ -2448,14 +2752,18 @@ type PollChoresRequest struct {
 	WaitMs   uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Chores still being worked on, whose timeouts start again. Such a poll takes no new
 	// batch. A batch is out until all of it is settled or has timed out.
-	Working       []string `protobuf:"bytes,3,rep,name=working,proto3" json:"working,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Working []string `protobuf:"bytes,3,rep,name=working,proto3" json:"working,omitempty"`
+	// This worker has no cancel function. While all of a provider's say so, its effects count as KEPT.
+	CannotCancel bool `protobuf:"varint,4,opt,name=cannot_cancel,json=cannotCancel,proto3" json:"cannot_cancel,omitempty"`
+	// This worker heeds search_only. Any other is shown such a claim with a claimed_at_ms of 0.
+	HeedsSearchOnly bool `protobuf:"varint,5,opt,name=heeds_search_only,json=heedsSearchOnly,proto3" json:"heeds_search_only,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PollChoresRequest) Reset() {
 	*x = PollChoresRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2775,7 @@ func (x *PollChoresRequest) String() string {
 func (*PollChoresRequest) ProtoMessage() {}
 
 func (x *PollChoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2788,7 @@ func (x *PollChoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChoresRequest.ProtoReflect.Descriptor instead.
 func (*PollChoresRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PollChoresRequest) GetProvider() string {
@@ -2504,6 +2812,20 @@ func (x *PollChoresRequest) GetWorking() []string {
 	return nil
 }
 
+func (x *PollChoresRequest) GetCannotCancel() bool {
+	if x != nil {
+		return x.CannotCancel
+	}
+	return false
+}
+
+func (x *PollChoresRequest) GetHeedsSearchOnly() bool {
+	if x != nil {
+		return x.HeedsSearchOnly
+	}
+	return false
+}
+
 type PollChoresResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Chores        []*Chore               `protobuf:"bytes,1,rep,name=chores,proto3" json:"chores,omitempty"` // One batch, or none.
@@ -2513,7 +2835,7 @@ type PollChoresResponse struct {
 
 func (x *PollChoresResponse) Reset() {
 	*x = PollChoresResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2847,7 @@ func (x *PollChoresResponse) String() string {
 func (*PollChoresResponse) ProtoMessage() {}
 
 func (x *PollChoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2860,7 @@ func (x *PollChoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChoresResponse.ProtoReflect.Descriptor instead.
 func (*PollChoresResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PollChoresResponse) GetChores() []*Chore {
@@ -2549,17 +2871,20 @@ func (x *PollChoresResponse) GetChores() []*Chore {
 }
 
 type Chore struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Kind          ChoreKind              `protobuf:"varint,2,opt,name=kind,proto3,enum=intentledger.v1.ChoreKind" json:"kind,omitempty"`
-	Claim         *Claim                 `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind  ChoreKind              `protobuf:"varint,2,opt,name=kind,proto3,enum=intentledger.v1.ChoreKind" json:"kind,omitempty"`
+	Claim *Claim                 `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The most that the cluster's clocks make of the claim's age. A worker adds the time since it sent
+	// its poll, and repeats the call only if its own clock too finds the key young enough.
+	AgeMs         uint64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chore) Reset() {
 	*x = Chore{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2896,7 @@ func (x *Chore) String() string {
 func (*Chore) ProtoMessage() {}
 
 func (x *Chore) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2909,7 @@ func (x *Chore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chore.ProtoReflect.Descriptor instead.
 func (*Chore) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Chore) GetId() string {
@@ -2608,23 +2933,34 @@ func (x *Chore) GetClaim() *Claim {
 	return nil
 }
 
+func (x *Chore) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type Finding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Task          string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
-	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	ChoreId       string                 `protobuf:"bytes,3,opt,name=chore_id,json=choreId,proto3" json:"chore_id,omitempty"` // Needed, unless manual.
-	Outcome       Outcome                `protobuf:"varint,4,opt,name=outcome,proto3,enum=intentledger.v1.Outcome" json:"outcome,omitempty"`
-	Receipt       []byte                 `protobuf:"bytes,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Amount        *int64                 `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // EXISTS: the actual amount. CANCELLED: the fee retained.
-	Manual        bool                   `protobuf:"varint,7,opt,name=manual,proto3" json:"manual,omitempty"`       // An operator states the outcome; needs a note. ABSENT then voids nothing.
-	Note          string                 `protobuf:"bytes,8,opt,name=note,proto3" json:"note,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Task            string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	Token           string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	ChoreId         string                 `protobuf:"bytes,3,opt,name=chore_id,json=choreId,proto3" json:"chore_id,omitempty"` // Needed, unless manual.
+	Outcome         Outcome                `protobuf:"varint,4,opt,name=outcome,proto3,enum=intentledger.v1.Outcome" json:"outcome,omitempty"`
+	Receipt         []byte                 `protobuf:"bytes,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Amount          *int64                 `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // EXISTS: the actual amount. CANCELLED: the fee retained.
+	Manual          bool                   `protobuf:"varint,7,opt,name=manual,proto3" json:"manual,omitempty"`       // An operator states the outcome; needs a note. ABSENT then voids nothing.
+	Note            string                 `protobuf:"bytes,8,opt,name=note,proto3" json:"note,omitempty"`
+	StampedInFuture bool                   `protobuf:"varint,9,opt,name=stamped_in_future,json=stampedInFuture,proto3" json:"stamped_in_future,omitempty"` // By the worker's clock. The claim becomes search_only.
+	// With a manual EXISTS for a FOUND or COMMITTED claim: the receipt that it has now, which this
+	// finding's receipt and amount replace. If it has another, the answer is CONFLICT.
+	Corrects      []byte `protobuf:"bytes,10,opt,name=corrects,proto3,oneof" json:"corrects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2972,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2985,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Finding) GetTask() string {
@@ -2708,6 +3044,20 @@ func (x *Finding) GetNote() string {
 	return ""
 }
 
+func (x *Finding) GetStampedInFuture() bool {
+	if x != nil {
+		return x.StampedInFuture
+	}
+	return false
+}
+
+func (x *Finding) GetCorrects() []byte {
+	if x != nil {
+		return x.Corrects
+	}
+	return nil
+}
+
 // Each finding lands or fails alone. One for a timed-out chore still counts.
 type SettleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2718,7 +3068,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +3080,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +3093,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SettleRequest) GetFindings() []*Finding {
@@ -2762,7 +3112,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +3124,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +3137,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SettleResponse) GetClaims() []*Claim {
@@ -2802,17 +3152,22 @@ func (x *SettleResponse) GetClaims() []*Claim {
 // Bad input is invalid_argument, an unknown token, budget or provider not_found, overload
 // resource_exhausted, and no majority unavailable (a write may or may not have landed).
 type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=intentledger.v1.Reason" json:"reason,omitempty"`
-	Claims        []*Claim               `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"` // The claims in the way.
-	RetryAfterMs  uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Reason       Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=intentledger.v1.Reason" json:"reason,omitempty"`
+	Claims       []*Claim               `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"` // The claims in the way.
+	RetryAfterMs uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// With UNDONE, whose claims are the effects that no longer stand:
+	Result        []byte   `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`     // The old one. A unary call leaves out one of over 2 KiB.
+	Finish        uint64   `protobuf:"varint,5,opt,name=finish,proto3" json:"finish,omitempty"`    // For BeginRequest.reopen.
+	Standing      []*Claim `protobuf:"bytes,6,rep,name=standing,proto3" json:"standing,omitempty"` // COMMITTED effects of the same kinds and subjects. Also with a CONFLICT over a succession.
+	Version       uint64   `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`  // With SetProvider's CONFLICT: the current one.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3179,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3192,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -2861,6 +3216,34 @@ func (x *Refusal) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *Refusal) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *Refusal) GetFinish() uint64 {
+	if x != nil {
+		return x.Finish
+	}
+	return 0
+}
+
+func (x *Refusal) GetStanding() []*Claim {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+func (x *Refusal) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_intentledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_ledger_proto_rawDesc = "" +
@@ -2876,7 +3259,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xbb\x03\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\x80\x04\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -2894,7 +3277,10 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"commit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n" +
 	"\fcommit_epoch\x18\x0e \x01(\x04R\vcommitEpoch\x12\"\n" +
-	"\rclaimed_at_ms\x18\x0f \x01(\x03R\vclaimedAtMs\"\xb9\x01\n" +
+	"\rclaimed_at_ms\x18\x0f \x01(\x03R\vclaimedAtMs\x12\"\n" +
+	"\rworker_lag_ms\x18\x10 \x01(\x04R\vworkerLagMs\x12\x1f\n" +
+	"\vsearch_only\x18\x11 \x01(\bR\n" +
+	"searchOnly\"\xd1\x01\n" +
 	"\fBeginRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n" +
@@ -2903,7 +3289,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\blease_ms\x18\x04 \x01(\rR\aleaseMs\x12\x1a\n" +
 	"\btakeover\x18\x05 \x01(\bR\btakeover\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n" +
-	"\x04rank\x18\a \x01(\x04R\x04rank\"\xde\x01\n" +
+	"\x04rank\x18\a \x01(\x04R\x04rank\x12\x16\n" +
+	"\x06reopen\x18\b \x01(\x04R\x06reopen\"\xde\x01\n" +
 	"\rBeginResponse\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x16\n" +
@@ -2931,7 +3318,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\xc6\x02\n" +
+	"\x0fReleaseResponse\"\xaf\x03\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -2941,11 +3328,29 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n" +
 	"\x06amount\x18\a \x01(\x03R\x06amount\x127\n" +
 	"\tdecisions\x18\b \x03(\v2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n" +
-	"\await_ms\x18\t \x01(\rR\x06waitMs\"q\n" +
+	"\await_ms\x18\t \x01(\rR\x06waitMs\x12$\n" +
+	"\x0eworker_time_ms\x18\n" +
+	" \x01(\x03R\fworkerTimeMs\x12\x16\n" +
+	"\x06strict\x18\v \x01(\bR\x06strict\x12)\n" +
+	"\x03dry\x18\f \x01(\v2\x17.intentledger.v1.DryRunR\x03dry\"]\n" +
+	"\x06DryRun\x12\x1c\n" +
+	"\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n" +
+	"\x06beside\x18\x02 \x03(\v2\x1d.intentledger.v1.PlannedClaimR\x06beside\"o\n" +
+	"\fPlannedClaim\x12/\n" +
+	"\x06intent\x18\x01 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n" +
+	"\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\x92\x01\n" +
 	"\rClaimResponse\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n" +
-	"\adiffers\x18\x03 \x01(\bR\adiffers\"\xcb\x01\n" +
+	"\adiffers\x18\x03 \x01(\bR\adiffers\x12\x1f\n" +
+	"\vneeds_token\x18\x04 \x01(\bR\n" +
+	"needsToken\"k\n" +
+	"\vMarkRequest\x122\n" +
+	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
+	"\x04read\x18\x03 \x01(\bR\x04read\"\x0e\n" +
+	"\fMarkResponse\"\xcb\x01\n" +
 	"\rCommitRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
@@ -3004,7 +3409,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"H\n" +
 	"\x06Effect\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
-	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\xca\x02\n" +
+	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\x85\x03\n" +
 	"\x12SetProviderRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3015,19 +3420,27 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12'\n" +
 	"\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n" +
 	"\bcapacity\x18\a \x01(\rR\bcapacity\x12*\n" +
-	"\x11storm_control_off\x18\b \x01(\bR\x0fstormControlOffB\x15\n" +
-	"\x13_late_call_bound_ms\"\x15\n" +
-	"\x13SetProviderResponse\"b\n" +
+	"\x11storm_control_off\x18\b \x01(\bR\x0fstormControlOff\x12\x1f\n" +
+	"\vneeds_token\x18\t \x01(\bR\n" +
+	"needsToken\x12\x18\n" +
+	"\aversion\x18\n" +
+	" \x01(\x04R\aversionB\x15\n" +
+	"\x13_late_call_bound_ms\"/\n" +
+	"\x13SetProviderResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xb3\x01\n" +
 	"\x11PollChoresRequest\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n" +
-	"\aworking\x18\x03 \x03(\tR\aworking\"D\n" +
+	"\aworking\x18\x03 \x03(\tR\aworking\x12#\n" +
+	"\rcannot_cancel\x18\x04 \x01(\bR\fcannotCancel\x12*\n" +
+	"\x11heeds_search_only\x18\x05 \x01(\bR\x0fheedsSearchOnly\"D\n" +
 	"\x12PollChoresResponse\x12.\n" +
-	"\x06chores\x18\x01 \x03(\v2\x16.intentledger.v1.ChoreR\x06chores\"u\n" +
+	"\x06chores\x18\x01 \x03(\v2\x16.intentledger.v1.ChoreR\x06chores\"\x8c\x01\n" +
 	"\x05Chore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n" +
-	"\x05claim\x18\x03 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\xf0\x01\n" +
+	"\x05claim\x18\x03 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n" +
+	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\xca\x02\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n" +
@@ -3036,16 +3449,24 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\areceipt\x18\x05 \x01(\fR\areceipt\x12\x1b\n" +
 	"\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n" +
 	"\x06manual\x18\a \x01(\bR\x06manual\x12\x12\n" +
-	"\x04note\x18\b \x01(\tR\x04noteB\t\n" +
-	"\a_amount\"E\n" +
+	"\x04note\x18\b \x01(\tR\x04note\x12*\n" +
+	"\x11stamped_in_future\x18\t \x01(\bR\x0fstampedInFuture\x12\x1f\n" +
+	"\bcorrects\x18\n" +
+	" \x01(\fH\x01R\bcorrects\x88\x01\x01B\t\n" +
+	"\a_amountB\v\n" +
+	"\t_corrects\"E\n" +
 	"\rSettleRequest\x124\n" +
 	"\bfindings\x18\x01 \x03(\v2\x18.intentledger.v1.FindingR\bfindings\"@\n" +
 	"\x0eSettleResponse\x12.\n" +
-	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\"\x90\x01\n" +
+	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\"\x8e\x02\n" +
 	"\aRefusal\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n" +
 	"\x06claims\x18\x02 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs*\x8f\x02\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x16\n" +
+	"\x06result\x18\x04 \x01(\fR\x06result\x12\x16\n" +
+	"\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n" +
+	"\bstanding\x18\x06 \x03(\v2\x16.intentledger.v1.ClaimR\bstanding\x12\x18\n" +
+	"\aversion\x18\a \x01(\x04R\aversion*\x8f\x02\n" +
 	"\n" +
 	"ClaimState\x12\x1b\n" +
 	"\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -3079,7 +3500,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n" +
 	"\fOUTCOME_KEPT\x10\x05\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n" +
-	"\x11OUTCOME_THROTTLED\x10\a*\xbe\x01\n" +
+	"\x11OUTCOME_THROTTLED\x10\a*\xd1\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_FENCED\x10\x01\x12\x0f\n" +
@@ -3089,14 +3510,16 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\fREASON_DRIFT\x10\x05\x12\x16\n" +
 	"\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n" +
 	"\vREASON_KEPT\x10\a\x12\x11\n" +
-	"\rREASON_CLOSED\x10\b2\x94\t\n" +
+	"\rREASON_CLOSED\x10\b\x12\x11\n" +
+	"\rREASON_UNDONE\x10\t2\xd9\t\n" +
 	"\x06Ledger\x12F\n" +
 	"\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n" +
 	"\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n" +
 	"\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n" +
 	"\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n" +
 	"\aRelease\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n" +
-	"\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12I\n" +
+	"\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12C\n" +
+	"\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n" +
 	"\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n" +
 	"\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n" +
 	"\aResolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12L\n" +
@@ -3121,7 +3544,7 @@ func file_intentledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(ClaimState)(0),             // 0: intentledger.v1.ClaimState
 	(Resolution)(0),             // 1: intentledger.v1.Resolution
@@ -3145,31 +3568,35 @@ var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(*ReleaseRequest)(nil),      // 19: intentledger.v1.ReleaseRequest
 	(*ReleaseResponse)(nil),     // 20: intentledger.v1.ReleaseResponse
 	(*ClaimRequest)(nil),        // 21: intentledger.v1.ClaimRequest
-	(*ClaimResponse)(nil),       // 22: intentledger.v1.ClaimResponse
-	(*CommitRequest)(nil),       // 23: intentledger.v1.CommitRequest
-	(*CommitResponse)(nil),      // 24: intentledger.v1.CommitResponse
-	(*FailRequest)(nil),         // 25: intentledger.v1.FailRequest
-	(*FailResponse)(nil),        // 26: intentledger.v1.FailResponse
-	(*ResolveRequest)(nil),      // 27: intentledger.v1.ResolveRequest
-	(*ResolveResponse)(nil),     // 28: intentledger.v1.ResolveResponse
-	(*Budget)(nil),              // 29: intentledger.v1.Budget
-	(*SetTaskRequest)(nil),      // 30: intentledger.v1.SetTaskRequest
-	(*SetTaskResponse)(nil),     // 31: intentledger.v1.SetTaskResponse
-	(*GetTaskRequest)(nil),      // 32: intentledger.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),     // 33: intentledger.v1.GetTaskResponse
-	(*ListEffectsRequest)(nil),  // 34: intentledger.v1.ListEffectsRequest
-	(*ListEffectsResponse)(nil), // 35: intentledger.v1.ListEffectsResponse
-	(*Effect)(nil),              // 36: intentledger.v1.Effect
-	(*SetProviderRequest)(nil),  // 37: intentledger.v1.SetProviderRequest
-	(*SetProviderResponse)(nil), // 38: intentledger.v1.SetProviderResponse
-	(*PollChoresRequest)(nil),   // 39: intentledger.v1.PollChoresRequest
-	(*PollChoresResponse)(nil),  // 40: intentledger.v1.PollChoresResponse
-	(*Chore)(nil),               // 41: intentledger.v1.Chore
-	(*Finding)(nil),             // 42: intentledger.v1.Finding
-	(*SettleRequest)(nil),       // 43: intentledger.v1.SettleRequest
-	(*SettleResponse)(nil),      // 44: intentledger.v1.SettleResponse
-	(*Refusal)(nil),             // 45: intentledger.v1.Refusal
-	nil,                         // 46: intentledger.v1.SetTaskRequest.BudgetsEntry
+	(*DryRun)(nil),              // 22: intentledger.v1.DryRun
+	(*PlannedClaim)(nil),        // 23: intentledger.v1.PlannedClaim
+	(*ClaimResponse)(nil),       // 24: intentledger.v1.ClaimResponse
+	(*MarkRequest)(nil),         // 25: intentledger.v1.MarkRequest
+	(*MarkResponse)(nil),        // 26: intentledger.v1.MarkResponse
+	(*CommitRequest)(nil),       // 27: intentledger.v1.CommitRequest
+	(*CommitResponse)(nil),      // 28: intentledger.v1.CommitResponse
+	(*FailRequest)(nil),         // 29: intentledger.v1.FailRequest
+	(*FailResponse)(nil),        // 30: intentledger.v1.FailResponse
+	(*ResolveRequest)(nil),      // 31: intentledger.v1.ResolveRequest
+	(*ResolveResponse)(nil),     // 32: intentledger.v1.ResolveResponse
+	(*Budget)(nil),              // 33: intentledger.v1.Budget
+	(*SetTaskRequest)(nil),      // 34: intentledger.v1.SetTaskRequest
+	(*SetTaskResponse)(nil),     // 35: intentledger.v1.SetTaskResponse
+	(*GetTaskRequest)(nil),      // 36: intentledger.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),     // 37: intentledger.v1.GetTaskResponse
+	(*ListEffectsRequest)(nil),  // 38: intentledger.v1.ListEffectsRequest
+	(*ListEffectsResponse)(nil), // 39: intentledger.v1.ListEffectsResponse
+	(*Effect)(nil),              // 40: intentledger.v1.Effect
+	(*SetProviderRequest)(nil),  // 41: intentledger.v1.SetProviderRequest
+	(*SetProviderResponse)(nil), // 42: intentledger.v1.SetProviderResponse
+	(*PollChoresRequest)(nil),   // 43: intentledger.v1.PollChoresRequest
+	(*PollChoresResponse)(nil),  // 44: intentledger.v1.PollChoresResponse
+	(*Chore)(nil),               // 45: intentledger.v1.Chore
+	(*Finding)(nil),             // 46: intentledger.v1.Finding
+	(*SettleRequest)(nil),       // 47: intentledger.v1.SettleRequest
+	(*SettleResponse)(nil),      // 48: intentledger.v1.SettleResponse
+	(*Refusal)(nil),             // 49: intentledger.v1.Refusal
+	nil,                         // 50: intentledger.v1.SetTaskRequest.BudgetsEntry
 }
 var file_intentledger_v1_ledger_proto_depIdxs = []int32{
 	8,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
@@ -3189,63 +3616,70 @@ var file_intentledger_v1_ledger_proto_depIdxs = []int32{
 	6,  // 14: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
 	7,  // 15: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
 	14, // 16: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
-	9,  // 17: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
-	6,  // 18: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
-	9,  // 19: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
-	6,  // 20: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
-	9,  // 21: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
-	6,  // 22: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
-	1,  // 23: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
-	9,  // 24: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
-	46, // 25: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
-	2,  // 26: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
-	29, // 27: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
-	9,  // 28: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
-	36, // 29: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
-	9,  // 30: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
-	41, // 31: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	3,  // 32: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	9,  // 33: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	4,  // 34: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	42, // 35: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	9,  // 36: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	5,  // 37: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	9,  // 38: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	10, // 39: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	12, // 40: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	15, // 41: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	17, // 42: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	19, // 43: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	21, // 44: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	23, // 45: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	25, // 46: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	27, // 47: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	30, // 48: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	32, // 49: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	34, // 50: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	37, // 51: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	39, // 52: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	43, // 53: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	11, // 54: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	13, // 55: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	16, // 56: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	18, // 57: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	20, // 58: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	22, // 59: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	24, // 60: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	26, // 61: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	28, // 62: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	31, // 63: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	33, // 64: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	35, // 65: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	38, // 66: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	40, // 67: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	44, // 68: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	54, // [54:69] is the sub-list for method output_type
-	39, // [39:54] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	22, // 17: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
+	23, // 18: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
+	7,  // 19: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
+	9,  // 20: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
+	6,  // 21: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
+	6,  // 22: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
+	9,  // 23: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
+	6,  // 24: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
+	9,  // 25: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
+	6,  // 26: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
+	1,  // 27: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
+	9,  // 28: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
+	50, // 29: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
+	2,  // 30: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
+	33, // 31: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
+	9,  // 32: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
+	40, // 33: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
+	9,  // 34: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
+	45, // 35: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	3,  // 36: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	9,  // 37: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	4,  // 38: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	46, // 39: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	9,  // 40: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	5,  // 41: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	9,  // 42: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	9,  // 43: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	10, // 44: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	12, // 45: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	15, // 46: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	17, // 47: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	19, // 48: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	21, // 49: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	25, // 50: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	27, // 51: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	29, // 52: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	31, // 53: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	34, // 54: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	36, // 55: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	38, // 56: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	41, // 57: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	43, // 58: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	47, // 59: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	11, // 60: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	13, // 61: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	16, // 62: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	18, // 63: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	20, // 64: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	24, // 65: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	26, // 66: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	28, // 67: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	30, // 68: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	32, // 69: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	35, // 70: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	37, // 71: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	39, // 72: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	42, // 73: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	44, // 74: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	48, // 75: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	60, // [60:76] is the sub-list for method output_type
+	44, // [44:60] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }
@@ -3253,16 +3687,16 @@ func file_intentledger_v1_ledger_proto_init() {
 	if File_intentledger_v1_ledger_proto != nil {
 		return
 	}
-	file_intentledger_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_ledger_proto_rawDesc), len(file_intentledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   41,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -188,7 +188,7 @@ const (
 	Wait_WAIT_CANCELLATION_PENDING Wait = 8
 	Wait_WAIT_DUPLICATE            Wait = 9
 	Wait_WAIT_TURN_TO_CANCEL       Wait = 10 // FOUND, in a closed task that cancels another claim first.
-	Wait_WAIT_RESTORED             Wait = 11 // It was open at a restore, so no check repeats its call, and ABSENT voids nothing.
+	Wait_WAIT_SEARCH_ONLY          Wait = 11 // No check may repeat its call, and no search has found it.
 	Wait_WAIT_HELD                 Wait = 12 // No cancellation goes out until the hold is released.
 )
 
@@ -206,7 +206,7 @@ var (
 		8:  "WAIT_CANCELLATION_PENDING",
 		9:  "WAIT_DUPLICATE",
 		10: "WAIT_TURN_TO_CANCEL",
-		11: "WAIT_RESTORED",
+		11: "WAIT_SEARCH_ONLY",
 		12: "WAIT_HELD",
 	}
 	Wait_value = map[string]int32{
@@ -221,7 +221,7 @@ var (
 		"WAIT_CANCELLATION_PENDING": 8,
 		"WAIT_DUPLICATE":            9,
 		"WAIT_TURN_TO_CANCEL":       10,
-		"WAIT_RESTORED":             11,
+		"WAIT_SEARCH_ONLY":          11,
 		"WAIT_HELD":                 12,
 	}
 )
@@ -832,7 +832,7 @@ type WaitingClaim struct {
 	Why           string                 `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`                                                                  // In words. It holds users' text.
 	Remedy        string                 `protobuf:"bytes,5,opt,name=remedy,proto3" json:"remedy,omitempty"`                                                            // What would free it, in words. So does this.
 	LastOutcome   Outcome                `protobuf:"varint,6,opt,name=last_outcome,json=lastOutcome,proto3,enum=intentledger.v1.Outcome" json:"last_outcome,omitempty"` // The last finding that the partition's present leader has seen.
-	AgeMs         uint64                 `protobuf:"varint,7,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`                                                // By the clock of the node that answers.
+	AgeMs         uint64                 `protobuf:"varint,7,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`                                                // As its leader has measured it, whatever wall clocks have done since.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1559,7 +1559,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\rCAUSE_FINDING\x10\v\x12\x0e\n" +
 	"\n" +
 	"CAUSE_HELD\x10\f\x12\x12\n" +
-	"\x0eCAUSE_IMPORTED\x10\r*\xb1\x02\n" +
+	"\x0eCAUSE_IMPORTED\x10\r*\xb4\x02\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x10WAIT_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12WAIT_CHECK_PENDING\x10\x01\x12\x12\n" +
@@ -1572,8 +1572,8 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x19WAIT_CANCELLATION_PENDING\x10\b\x12\x12\n" +
 	"\x0eWAIT_DUPLICATE\x10\t\x12\x17\n" +
 	"\x13WAIT_TURN_TO_CANCEL\x10\n" +
-	"\x12\x11\n" +
-	"\rWAIT_RESTORED\x10\v\x12\r\n" +
+	"\x12\x14\n" +
+	"\x10WAIT_SEARCH_ONLY\x10\v\x12\r\n" +
 	"\tWAIT_HELD\x10\f2\x95\x04\n" +
 	"\x06Review\x12[\n" +
 	"\fDescribeTask\x12$.intentledger.v1.DescribeTaskRequest\x1a%.intentledger.v1.DescribeTaskResponse\x12U\n" +

@@ -42,6 +42,8 @@ func (x *Op) Attempt() *Attempt {
 		return r.Release.GetAttempt()
 	case *Op_Claim:
 		return r.Claim.GetAttempt()
+	case *Op_Mark:
+		return r.Mark.GetAttempt()
 	case *Op_Commit:
 		return r.Commit.GetAttempt()
 	case *Op_Fail:

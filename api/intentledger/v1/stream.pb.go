@@ -141,6 +141,7 @@ type Op struct {
 	//	*Op_SetProvider
 	//	*Op_PollChores
 	//	*Op_Settle
+	//	*Op_Mark
 	Request       isOp_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -325,6 +326,15 @@ func (x *Op) GetSettle() *SettleRequest {
 	return nil
 }
 
+func (x *Op) GetMark() *MarkRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Op_Mark); ok {
+			return x.Mark
+		}
+	}
+	return nil
+}
+
 type isOp_Request interface {
 	isOp_Request()
 }
@@ -389,6 +399,10 @@ type Op_Settle struct {
 	Settle *SettleRequest `protobuf:"bytes,16,opt,name=settle,proto3,oneof"`
 }
 
+type Op_Mark struct {
+	Mark *MarkRequest `protobuf:"bytes,19,opt,name=mark,proto3,oneof"`
+}
+
 func (*Op_Begin) isOp_Request() {}
 
 func (*Op_Renew) isOp_Request() {}
@@ -419,6 +433,8 @@ func (*Op_PollChores) isOp_Request() {}
 
 func (*Op_Settle) isOp_Request() {}
 
+func (*Op_Mark) isOp_Request() {}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -440,6 +456,7 @@ type Result struct {
 	//	*Result_PollChores
 	//	*Result_Settle
 	//	*Result_Error
+	//	*Result_Mark
 	Response      isResult_Response `protobuf_oneof:"response"`
 	ServedBy      uint64            `protobuf:"varint,18,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"` // The id of the leader that answered, if the node had to forward.
 	unknownFields protoimpl.UnknownFields
@@ -634,6 +651,15 @@ func (x *Result) GetError() *Error {
 	return nil
 }
 
+func (x *Result) GetMark() *MarkResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Result_Mark); ok {
+			return x.Mark
+		}
+	}
+	return nil
+}
+
 func (x *Result) GetServedBy() uint64 {
 	if x != nil {
 		return x.ServedBy
@@ -709,6 +735,10 @@ type Result_Error struct {
 	Error *Error `protobuf:"bytes,17,opt,name=error,proto3,oneof"`
 }
 
+type Result_Mark struct {
+	Mark *MarkResponse `protobuf:"bytes,19,opt,name=mark,proto3,oneof"`
+}
+
 func (*Result_Begin) isResult_Response() {}
 
 func (*Result_Renew) isResult_Response() {}
@@ -740,6 +770,8 @@ func (*Result_PollChores) isResult_Response() {}
 func (*Result_Settle) isResult_Response() {}
 
 func (*Result_Error) isResult_Response() {}
+
+func (*Result_Mark) isResult_Response() {}
 
 // What a unary call would have failed with.
 type Error struct {
@@ -1077,7 +1109,7 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x03ops\x18\x01 \x03(\v2\x13.intentledger.v1.OpR\x03ops\x12\x18\n" +
 	"\aabandon\x18\x02 \x03(\x04R\aabandon\"E\n" +
 	"\x10ExchangeResponse\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\"\xb1\a\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\"\xe5\a\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1d.intentledger.v1.BeginRequestH\x00R\x05begin\x125\n" +
@@ -1096,8 +1128,9 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\fset_provider\x18\x0e \x01(\v2#.intentledger.v1.SetProviderRequestH\x00R\vsetProvider\x12E\n" +
 	"\vpoll_chores\x18\x0f \x01(\v2\".intentledger.v1.PollChoresRequestH\x00R\n" +
 	"pollChores\x128\n" +
-	"\x06settle\x18\x10 \x01(\v2\x1e.intentledger.v1.SettleRequestH\x00R\x06settleB\t\n" +
-	"\arequest\"\x92\b\n" +
+	"\x06settle\x18\x10 \x01(\v2\x1e.intentledger.v1.SettleRequestH\x00R\x06settle\x122\n" +
+	"\x04mark\x18\x13 \x01(\v2\x1c.intentledger.v1.MarkRequestH\x00R\x04markB\t\n" +
+	"\arequest\"\xc7\b\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1e.intentledger.v1.BeginResponseH\x00R\x05begin\x126\n" +
@@ -1117,7 +1150,8 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\vpoll_chores\x18\x0f \x01(\v2#.intentledger.v1.PollChoresResponseH\x00R\n" +
 	"pollChores\x129\n" +
 	"\x06settle\x18\x10 \x01(\v2\x1f.intentledger.v1.SettleResponseH\x00R\x06settle\x12.\n" +
-	"\x05error\x18\x11 \x01(\v2\x16.intentledger.v1.ErrorH\x00R\x05error\x12\x1b\n" +
+	"\x05error\x18\x11 \x01(\v2\x16.intentledger.v1.ErrorH\x00R\x05error\x123\n" +
+	"\x04mark\x18\x13 \x01(\v2\x1d.intentledger.v1.MarkResponseH\x00R\x04mark\x12\x1b\n" +
 	"\tserved_by\x18\x12 \x01(\x04R\bservedByB\n" +
 	"\n" +
 	"\bresponse\"i\n" +
@@ -1187,22 +1221,24 @@ var file_intentledger_v1_stream_proto_goTypes = []any{
 	(*SetProviderRequest)(nil),  // 21: intentledger.v1.SetProviderRequest
 	(*PollChoresRequest)(nil),   // 22: intentledger.v1.PollChoresRequest
 	(*SettleRequest)(nil),       // 23: intentledger.v1.SettleRequest
-	(*BeginResponse)(nil),       // 24: intentledger.v1.BeginResponse
-	(*RenewResponse)(nil),       // 25: intentledger.v1.RenewResponse
-	(*DecideResponse)(nil),      // 26: intentledger.v1.DecideResponse
-	(*FinishResponse)(nil),      // 27: intentledger.v1.FinishResponse
-	(*ReleaseResponse)(nil),     // 28: intentledger.v1.ReleaseResponse
-	(*ClaimResponse)(nil),       // 29: intentledger.v1.ClaimResponse
-	(*CommitResponse)(nil),      // 30: intentledger.v1.CommitResponse
-	(*FailResponse)(nil),        // 31: intentledger.v1.FailResponse
-	(*ResolveResponse)(nil),     // 32: intentledger.v1.ResolveResponse
-	(*SetTaskResponse)(nil),     // 33: intentledger.v1.SetTaskResponse
-	(*GetTaskResponse)(nil),     // 34: intentledger.v1.GetTaskResponse
-	(*ListEffectsResponse)(nil), // 35: intentledger.v1.ListEffectsResponse
-	(*SetProviderResponse)(nil), // 36: intentledger.v1.SetProviderResponse
-	(*PollChoresResponse)(nil),  // 37: intentledger.v1.PollChoresResponse
-	(*SettleResponse)(nil),      // 38: intentledger.v1.SettleResponse
-	(*Refusal)(nil),             // 39: intentledger.v1.Refusal
+	(*MarkRequest)(nil),         // 24: intentledger.v1.MarkRequest
+	(*BeginResponse)(nil),       // 25: intentledger.v1.BeginResponse
+	(*RenewResponse)(nil),       // 26: intentledger.v1.RenewResponse
+	(*DecideResponse)(nil),      // 27: intentledger.v1.DecideResponse
+	(*FinishResponse)(nil),      // 28: intentledger.v1.FinishResponse
+	(*ReleaseResponse)(nil),     // 29: intentledger.v1.ReleaseResponse
+	(*ClaimResponse)(nil),       // 30: intentledger.v1.ClaimResponse
+	(*CommitResponse)(nil),      // 31: intentledger.v1.CommitResponse
+	(*FailResponse)(nil),        // 32: intentledger.v1.FailResponse
+	(*ResolveResponse)(nil),     // 33: intentledger.v1.ResolveResponse
+	(*SetTaskResponse)(nil),     // 34: intentledger.v1.SetTaskResponse
+	(*GetTaskResponse)(nil),     // 35: intentledger.v1.GetTaskResponse
+	(*ListEffectsResponse)(nil), // 36: intentledger.v1.ListEffectsResponse
+	(*SetProviderResponse)(nil), // 37: intentledger.v1.SetProviderResponse
+	(*PollChoresResponse)(nil),  // 38: intentledger.v1.PollChoresResponse
+	(*SettleResponse)(nil),      // 39: intentledger.v1.SettleResponse
+	(*MarkResponse)(nil),        // 40: intentledger.v1.MarkResponse
+	(*Refusal)(nil),             // 41: intentledger.v1.Refusal
 }
 var file_intentledger_v1_stream_proto_depIdxs = []int32{
 	2,  // 0: intentledger.v1.ExchangeRequest.ops:type_name -> intentledger.v1.Op
@@ -1222,34 +1258,36 @@ var file_intentledger_v1_stream_proto_depIdxs = []int32{
 	21, // 14: intentledger.v1.Op.set_provider:type_name -> intentledger.v1.SetProviderRequest
 	22, // 15: intentledger.v1.Op.poll_chores:type_name -> intentledger.v1.PollChoresRequest
 	23, // 16: intentledger.v1.Op.settle:type_name -> intentledger.v1.SettleRequest
-	24, // 17: intentledger.v1.Result.begin:type_name -> intentledger.v1.BeginResponse
-	25, // 18: intentledger.v1.Result.renew:type_name -> intentledger.v1.RenewResponse
-	26, // 19: intentledger.v1.Result.decide:type_name -> intentledger.v1.DecideResponse
-	27, // 20: intentledger.v1.Result.finish:type_name -> intentledger.v1.FinishResponse
-	28, // 21: intentledger.v1.Result.release:type_name -> intentledger.v1.ReleaseResponse
-	29, // 22: intentledger.v1.Result.claim:type_name -> intentledger.v1.ClaimResponse
-	30, // 23: intentledger.v1.Result.commit:type_name -> intentledger.v1.CommitResponse
-	31, // 24: intentledger.v1.Result.fail:type_name -> intentledger.v1.FailResponse
-	32, // 25: intentledger.v1.Result.resolve:type_name -> intentledger.v1.ResolveResponse
-	33, // 26: intentledger.v1.Result.set_task:type_name -> intentledger.v1.SetTaskResponse
-	34, // 27: intentledger.v1.Result.get_task:type_name -> intentledger.v1.GetTaskResponse
-	35, // 28: intentledger.v1.Result.list_effects:type_name -> intentledger.v1.ListEffectsResponse
-	36, // 29: intentledger.v1.Result.set_provider:type_name -> intentledger.v1.SetProviderResponse
-	37, // 30: intentledger.v1.Result.poll_chores:type_name -> intentledger.v1.PollChoresResponse
-	38, // 31: intentledger.v1.Result.settle:type_name -> intentledger.v1.SettleResponse
-	4,  // 32: intentledger.v1.Result.error:type_name -> intentledger.v1.Error
-	39, // 33: intentledger.v1.Error.refusal:type_name -> intentledger.v1.Refusal
-	7,  // 34: intentledger.v1.GetRoutesResponse.members:type_name -> intentledger.v1.Member
-	8,  // 35: intentledger.v1.GetRoutesResponse.routes:type_name -> intentledger.v1.Route
-	0,  // 36: intentledger.v1.Stream.Exchange:input_type -> intentledger.v1.ExchangeRequest
-	5,  // 37: intentledger.v1.Stream.GetRoutes:input_type -> intentledger.v1.GetRoutesRequest
-	1,  // 38: intentledger.v1.Stream.Exchange:output_type -> intentledger.v1.ExchangeResponse
-	6,  // 39: intentledger.v1.Stream.GetRoutes:output_type -> intentledger.v1.GetRoutesResponse
-	38, // [38:40] is the sub-list for method output_type
-	36, // [36:38] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 17: intentledger.v1.Op.mark:type_name -> intentledger.v1.MarkRequest
+	25, // 18: intentledger.v1.Result.begin:type_name -> intentledger.v1.BeginResponse
+	26, // 19: intentledger.v1.Result.renew:type_name -> intentledger.v1.RenewResponse
+	27, // 20: intentledger.v1.Result.decide:type_name -> intentledger.v1.DecideResponse
+	28, // 21: intentledger.v1.Result.finish:type_name -> intentledger.v1.FinishResponse
+	29, // 22: intentledger.v1.Result.release:type_name -> intentledger.v1.ReleaseResponse
+	30, // 23: intentledger.v1.Result.claim:type_name -> intentledger.v1.ClaimResponse
+	31, // 24: intentledger.v1.Result.commit:type_name -> intentledger.v1.CommitResponse
+	32, // 25: intentledger.v1.Result.fail:type_name -> intentledger.v1.FailResponse
+	33, // 26: intentledger.v1.Result.resolve:type_name -> intentledger.v1.ResolveResponse
+	34, // 27: intentledger.v1.Result.set_task:type_name -> intentledger.v1.SetTaskResponse
+	35, // 28: intentledger.v1.Result.get_task:type_name -> intentledger.v1.GetTaskResponse
+	36, // 29: intentledger.v1.Result.list_effects:type_name -> intentledger.v1.ListEffectsResponse
+	37, // 30: intentledger.v1.Result.set_provider:type_name -> intentledger.v1.SetProviderResponse
+	38, // 31: intentledger.v1.Result.poll_chores:type_name -> intentledger.v1.PollChoresResponse
+	39, // 32: intentledger.v1.Result.settle:type_name -> intentledger.v1.SettleResponse
+	4,  // 33: intentledger.v1.Result.error:type_name -> intentledger.v1.Error
+	40, // 34: intentledger.v1.Result.mark:type_name -> intentledger.v1.MarkResponse
+	41, // 35: intentledger.v1.Error.refusal:type_name -> intentledger.v1.Refusal
+	7,  // 36: intentledger.v1.GetRoutesResponse.members:type_name -> intentledger.v1.Member
+	8,  // 37: intentledger.v1.GetRoutesResponse.routes:type_name -> intentledger.v1.Route
+	0,  // 38: intentledger.v1.Stream.Exchange:input_type -> intentledger.v1.ExchangeRequest
+	5,  // 39: intentledger.v1.Stream.GetRoutes:input_type -> intentledger.v1.GetRoutesRequest
+	1,  // 40: intentledger.v1.Stream.Exchange:output_type -> intentledger.v1.ExchangeResponse
+	6,  // 41: intentledger.v1.Stream.GetRoutes:output_type -> intentledger.v1.GetRoutesResponse
+	40, // [40:42] is the sub-list for method output_type
+	38, // [38:40] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_stream_proto_init() }
@@ -1274,6 +1312,7 @@ func file_intentledger_v1_stream_proto_init() {
 		(*Op_SetProvider)(nil),
 		(*Op_PollChores)(nil),
 		(*Op_Settle)(nil),
+		(*Op_Mark)(nil),
 	}
 	file_intentledger_v1_stream_proto_msgTypes[3].OneofWrappers = []any{
 		(*Result_Begin)(nil),
@@ -1292,6 +1331,7 @@ func file_intentledger_v1_stream_proto_init() {
 		(*Result_PollChores)(nil),
 		(*Result_Settle)(nil),
 		(*Result_Error)(nil),
+		(*Result_Mark)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

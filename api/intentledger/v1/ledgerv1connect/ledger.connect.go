@@ -42,6 +42,8 @@ const (
 	LedgerReleaseProcedure = "/intentledger.v1.Ledger/Release"
 	// LedgerClaimProcedure is the procedure name of the Ledger's Claim RPC.
 	LedgerClaimProcedure = "/intentledger.v1.Ledger/Claim"
+	// LedgerMarkProcedure is the procedure name of the Ledger's Mark RPC.
+	LedgerMarkProcedure = "/intentledger.v1.Ledger/Mark"
 	// LedgerCommitProcedure is the procedure name of the Ledger's Commit RPC.
 	LedgerCommitProcedure = "/intentledger.v1.Ledger/Commit"
 	// LedgerFailProcedure is the procedure name of the Ledger's Fail RPC.
@@ -103,6 +105,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_intentledger_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("Claim"),
 			Procedure:  LedgerClaimProcedure,
+		}
+	})
+	ledgerMarkSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("Mark"),
+			Procedure:  LedgerMarkProcedure,
 		}
 	})
 	ledgerCommitSpec = sync.OnceValue(func() connect.Spec {
@@ -180,6 +189,7 @@ type LedgerClient interface {
 	Release(context.Context, *v1.ReleaseRequest) (*v1.ReleaseResponse, error)
 	// Effects.
 	Claim(context.Context, *v1.ClaimRequest) (*v1.ClaimResponse, error)
+	Mark(context.Context, *v1.MarkRequest) (*v1.MarkResponse, error)
 	Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error)
 	Fail(context.Context, *v1.FailRequest) (*v1.FailResponse, error)
 	Resolve(context.Context, *v1.ResolveRequest) (*v1.ResolveResponse, error)
@@ -209,6 +219,7 @@ type LedgerHandler interface {
 	Release(context.Context, *v1.ReleaseRequest) (*v1.ReleaseResponse, error)
 	// Effects.
 	Claim(context.Context, *v1.ClaimRequest) (*v1.ClaimResponse, error)
+	Mark(context.Context, *v1.MarkRequest) (*v1.MarkResponse, error)
 	Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error)
 	Fail(context.Context, *v1.FailRequest) (*v1.FailResponse, error)
 	Resolve(context.Context, *v1.ResolveRequest) (*v1.ResolveResponse, error)
@@ -232,6 +243,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerFinishSpec(), Handler: adapter.finish},
 		connect.Method{Spec: ledgerReleaseSpec(), Handler: adapter.release},
 		connect.Method{Spec: ledgerClaimSpec(), Handler: adapter.claim},
+		connect.Method{Spec: ledgerMarkSpec(), Handler: adapter.mark},
 		connect.Method{Spec: ledgerCommitSpec(), Handler: adapter.commit},
 		connect.Method{Spec: ledgerFailSpec(), Handler: adapter.fail},
 		connect.Method{Spec: ledgerResolveSpec(), Handler: adapter.resolve},
@@ -269,6 +281,10 @@ func (UnimplementedLedgerHandler) Release(context.Context, *v1.ReleaseRequest) (
 
 func (UnimplementedLedgerHandler) Claim(context.Context, *v1.ClaimRequest) (*v1.ClaimResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.Claim is not implemented")
+}
+
+func (UnimplementedLedgerHandler) Mark(context.Context, *v1.MarkRequest) (*v1.MarkResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.Mark is not implemented")
 }
 
 func (UnimplementedLedgerHandler) Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error) {
@@ -354,6 +370,14 @@ func (c *ledgerClient) Release(ctx context.Context, req *v1.ReleaseRequest) (*v1
 func (c *ledgerClient) Claim(ctx context.Context, req *v1.ClaimRequest) (*v1.ClaimResponse, error) {
 	var res v1.ClaimResponse
 	if err := c.client.CallUnary(ctx, ledgerClaimSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) Mark(ctx context.Context, req *v1.MarkRequest) (*v1.MarkResponse, error) {
+	var res v1.MarkResponse
+	if err := c.client.CallUnary(ctx, ledgerMarkSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -499,6 +523,18 @@ func (h ledgerHandler) claim(ctx context.Context, _ connect.Spec, stream connect
 		return err
 	}
 	res, err := h.svc.Claim(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) mark(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.MarkRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Mark(ctx, &req)
 	if err != nil {
 		return err
 	}

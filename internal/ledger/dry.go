@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A dryRun is what a claim is to be judged as if it had happened first. It is empty for a real claim.
+type dryRun struct {
+	cancelled []*claim
+	beside    []plannedClaim // With distinct slots, none of them the claim's own.
+}
+
+type plannedClaim struct {
+	slot
+	budget string
+	amount int64
+}
+
+// planDryRun fills v.dry, or else returns the ruling on a token that cannot be cancelled.
+func (t *Task) planDryRun(r *v1.DryRun, v *claimVerdict) claimRuling {
+	for _, token := range r.Cancelled {
+		switch c := t.findClaimByText(token); {
+		case c == nil:
+			v.unknownToken = token
+			return claimCancelsUnknown
+		case c.state.holds() && (c.state == duplicate || t.kept(c)):
+			v.others = []*claim{c}
+			return claimCancelsKept
+		case !v.dry.cancels(c):
+			v.dry.cancelled = append(v.dry.cancelled, c)
+		}
+	}
+	for _, planned := range r.Beside {
+		if s := slotOf(planned.Intent); s != v.slot && !v.dry.claims(s) {
+			v.dry.beside = append(v.dry.beside, plannedClaim{s, planned.Budget, planned.Amount})
+		}
+	}
+	return claimGranted
+}
+
+func (d *dryRun) cancels(c *claim) bool {
+	return slices.ContainsFunc(d.cancelled, func(other *claim) bool { return other.at == c.at })
+}
+
+func (d *dryRun) claims(s slot) bool {
+	return slices.ContainsFunc(d.beside, func(p plannedClaim) bool { return p.slot == s })
+}
+
+func (d *dryRun) overlaps(s *slot) bool {
+	return slices.ContainsFunc(d.beside, func(p plannedClaim) bool { return p.overlaps(s) })
+}
+
+// accountsFor reports whether an inherited effect would be cancelled, or claimed exactly.
+func (d *dryRun) accountsFor(c *claim) bool { return d.cancels(c) || d.claims(c.heldSlot()) }
+
+// resolves counts the unresolved claims that would be gone: all, and those that concern a step.
+func (d *dryRun) resolves(s *step) (all, own int) {
+	for _, c := range d.cancelled {
+		all += count(c.state.unresolved())
+		own += count(c.state.unresolved() && c.concerns(s))
+	}
+	return all, own
+}
+
+// budgetChange is what the dry run would add to a budget, which may be less than nothing.
+func (t *Task) budgetChange(d *dryRun, budget string) (change sum) {
+	for _, c := range d.cancelled {
+		if c.budget == budget && c.state.holds() {
+			change.add(sumOf(-c.amount))
+		}
+	}
+	for _, p := range d.beside {
+		if p.budget == budget && !slices.ContainsFunc(effectsIn(&p.slot, t.holders(&p.slot)), func(c *claim) bool { return !d.cancels(c) }) {
+			change.add(sumOf(p.amount))
+		}
+	}
+	return change
+}

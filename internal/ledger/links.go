@@ -1,0 +1,105 @@
+package ledger
+
+import "slices"
+
+// links are the claims that a step has to remember besides those that it made. Few steps have any.
+// Each list is in the order of the grants.
+type links [storedLinks][]offset
+
+// A linkKind says what a claim is to a step. It is stored.
+type linkKind uint8
+
+const (
+	// The step's result counts on the effect, so the step stands only while that does. These are
+	// other steps' effects that its latest attempt was handed, and its own once others cancel them.
+	linkRelies linkKind = iota
+	// The step asked to cancel the effect after another step had, which owns its succession.
+	linkRival
+	// The live attempt was refused over this inherited effect, and asked to be held to it.
+	linkAtOdds
+	storedLinks
+	// The step was reopened, and made this claim before. It goes back in the step's own list.
+	linkInherits = storedLinks
+)
+
+// linked returns one of the step's lists.
+func (s *step) linked(kind linkKind) []offset {
+	if s.links == nil {
+		return nil
+	}
+	return s.links[kind]
+}
+
+func (s *step) hasLink(kind linkKind, claim offset) bool {
+	_, there := slices.BinarySearch(s.linked(kind), claim)
+	return there
+}
+
+func (s *step) addLink(kind linkKind, claim offset) {
+	if s.links == nil {
+		s.links = &links{}
+	}
+	if i, there := slices.BinarySearch(s.links[kind], claim); !there {
+		s.links[kind] = slices.Insert(s.links[kind], i, claim)
+	}
+}
+
+// dropAttemptLinks forgets what held only for the step's last attempt.
+func (s *step) dropAttemptLinks() {
+	rivals := s.linked(linkRival)
+	s.links = nil
+	if rivals != nil {
+		s.links = &links{linkRival: rivals}
+	}
+}
+
+// link records a link for the step's live attempt, unless it has it.
+func (x *call) link(s *step, kind linkKind, c *claim) {
+	if !s.hasLink(kind, c.at) {
+		x.record(&fact{kind: factLinked, attempt: s.began, claim: c.at, link: kind}, s, nil)
+	}
+}
+
+func (t *Task) foldLinked(f *fact, s *step) {
+	if f.link != linkInherits {
+		s.addLink(f.link, f.claim)
+		return
+	}
+	c := t.claimAt(f.claim)
+	entry := stepClaim{at: c.at, kind: kindHash(c.heldSlot().kind), state: c.state}
+	if c.step != nil {
+		entry.resident = c
+	}
+	s.claims = append(s.claims, entry)
+	s.owed += count(entry.owed())
+}
+
+// foldLostEffect tells a claim's step that another is taking away an effect which it counts on.
+// It needs no fact, so it holds for steps that finished under format 1 too.
+func foldLostEffect(c *claim) {
+	s := c.step
+	e := s.entry(c.at)
+	countsOnIt := s.done() || s.live() && e != nil && e.accounted
+	if countsOnIt && c.canceller != s {
+		s.addLink(linkRelies, c.at)
+		s.last = c.last
+	}
+}
+
+// codeLinks handles the start of a step's stored form. An epoch follows, which is never 0, so a
+// 0 can say that there are links.
+func (s *step) codeLinks(c *codec) {
+	if c.reading && len(c.buf) > 0 && c.buf[0] == 0 {
+		s.links = &links{}
+	}
+	if s.links == nil {
+		return
+	}
+	c.byte(new(uint8))
+	for kind := range s.links {
+		codeOffsets(c, &s.links[kind])
+	}
+	if len(s.links[linkRival]) == 0 {
+		s.links[linkRival] = nil
+	}
+}

@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A finished step stands only while its effects do. Otherwise a retried job would be handed a
+// cancelled booking as its result, and go on to pay for it.
+
+// lostEffects returns the effects that a finished step counts on, and that are in the given state.
+func (t *Task) lostEffects(s *step, in state) (lost []*claim) {
+	for _, at := range s.linked(linkRelies) {
+		c := t.claimAt(at)
+		askedForIt := s.hasLink(linkRival, at) || c.cancelledBy != 0 && t.cancellerOf(c) == s.name
+		if c.state == in && !askedForIt {
+			lost = append(lost, c)
+		}
+	}
+	return lost
+}
+
+// cancellerOf names the step that began to cancel a claim. It is empty if none has.
+func (t *Task) cancellerOf(c *claim) string {
+	if c.cancelledBy == 0 {
+		return ""
+	}
+	var began fact
+	t.readKind(c.cancelledBy, factBegan, &began)
+	return began.name
+}
+
+func (x *call) beginAtFinishedStep(s *step, r *v1.BeginRequest) *v1.Result {
+	if leaving := x.lostEffects(s, cancelling); len(leaving) > 0 {
+		x.waitable = true
+		return x.refuse(v1.Reason_REASON_UNRESOLVED, leaving, "%s/%s finished, but %v; ask again once that has ended", x.key.Name, s.name, leaving[0])
+	}
+	undone := x.lostEffects(s, compensated)
+	switch {
+	case len(undone) == 0:
+		return x.beginResult(s)
+	case r.Reopen == s.epoch:
+		x.reopen(s, r)
+		return x.beginResult(s)
+	}
+	result := x.refuse(v1.Reason_REASON_UNDONE, undone, "%s/%s finished, but since then %v; its result no longer holds, and it runs again only if it is reopened",
+		x.key.Name, s.name, undone[0])
+	if refusal := result.GetError().GetRefusal(); refusal != nil {
+		refusal.Result, refusal.Finish, refusal.Standing = x.payload(s.result), s.epoch, x.showStanding(undone)
+	}
+	return result
+}
+
+// reopen begins an attempt that inherits what still stands of the step. Its decisions are made anew.
+func (x *call) reopen(s *step, r *v1.BeginRequest) {
+	own := x.claimsOfFinished(s)
+	x.grantAttempt(s, r)
+	for _, at := range own {
+		if c := x.claimAt(at); c.state.holds() {
+			x.link(s, linkInherits, c)
+		}
+	}
+}
+
+// claimsOfFinished reads them from the history, oldest first, since a finished step keeps no list.
+func (t *Task) claimsOfFinished(s *step) (own []offset) {
+	for at := range t.factsBeyond(s.result, true) {
+		var f, began fact
+		t.read(at, &f)
+		if f.kind == factBegan && f.epoch == 1 && f.name == s.name {
+			break
+		}
+		if f.kind != factGranted {
+			continue
+		}
+		t.readKind(f.attempt, factBegan, &began)
+		if began.name == s.name {
+			own = append(own, at)
+		}
+	}
+	slices.Reverse(own)
+	return own
+}
+
+// showStanding lists the effects that may have taken the place of some that were cancelled.
+func (t *Task) showStanding(gone []*claim) []*v1.Claim {
+	var standing []*claim
+	for _, old := range gone[:min(len(gone), MaxRefusalClaims)] {
+		held := old.heldSlot()
+		holders := t.holders(&slot{kind: held.kind, subject: held.subject, from: math.MinInt64, to: math.MaxInt64})
+		for _, c := range holders[:min(len(holders), MaxRefusalClaims)] {
+			listed := slices.ContainsFunc(standing, func(other *claim) bool { return other.at == c.at })
+			if c.state == committed && !listed {
+				standing = append(standing, c)
+			}
+		}
+	}
+	return t.showList(standing, MaxRefusalClaims, MaxRefusalPayloadBytes)
+}
+
+// succeededByOther reports whether a step other than s has cancelled an effect, or is doing so.
+// That step alone may book what follows it, so two changes from one original leave one booking.
+func (t *Task) succeededByOther(c *claim, s *step) bool {
+	gone := c.state == cancelling || c.state == compensated
+	return gone && c.commitSeq != 0 && c.cancelledBy != 0 && t.cancellerOf(c) != s.name
+}
+
+// lostSuccessions returns the effects of a kind that the step wanted to replace, and another has.
+func (t *Task) lostSuccessions(s *step, kind string, dry *dryRun) (lost []*claim) {
+	wanted := slices.Clone(dry.cancelled)
+	for _, at := range s.linked(linkRival) {
+		wanted = append(wanted, t.claimAt(at))
+	}
+	for _, c := range wanted {
+		if c.heldSlot().kind == kind && t.succeededByOther(c, s) {
+			lost = append(lost, c)
+		}
+	}
+	return lost
+}
