@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file intentledger/v1/ledger.proto.
  */
 export const file_intentledger_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChxpbnRlbnRsZWRnZXIvdjEvbGVkZ2VyLnByb3RvEg9pbnRlbnRsZWRnZXIudjEiNAoHQXR0ZW1wdBIMCgR0YXNrGAEgASgJEgwKBHN0ZXAYAiABKAkSDQoFZXBvY2gYAyABKAQiTAoGSW50ZW50EgwKBGtpbmQYASABKAkSDwoHc3ViamVjdBgCIAEoCRIjCgRzcGFuGAMgASgLMhUuaW50ZW50bGVkZ2VyLnYxLlNwYW4iIAoEU3BhbhIMCgRmcm9tGAEgASgDEgoKAnRvGAIgASgDIroCCgVDbGFpbRINCgV0b2tlbhgBIAEoCRIMCgR0YXNrGAIgASgJEgwKBHN0ZXAYAyABKAkSDQoFZXBvY2gYBCABKAQSJwoGaW50ZW50GAUgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBINCgVmZW5jZRgGIAEoBBIqCgVzdGF0ZRgHIAEoDjIbLmludGVudGxlZGdlci52MS5DbGFpbVN0YXRlEhAKCHByb3ZpZGVyGAggASgJEg8KB3JlcXVlc3QYCSABKAwSDwoHcmVjZWlwdBgKIAEoDBIOCgZidWRnZXQYCyABKAkSDgoGYW1vdW50GAwgASgDEhIKCmNvbW1pdF9zZXEYDSABKAQSFAoMY29tbWl0X2Vwb2NoGA4gASgEEhUKDWNsYWltZWRfYXRfbXMYDyABKAMigQEKDEJlZ2luUmVxdWVzdBIMCgR0YXNrGAEgASgJEgwKBHN0ZXAYAiABKAkSEgoKYXR0ZW1wdF9pZBgDIAEoCRIQCghsZWFzZV9tcxgEIAEoDRIQCgh0YWtlb3ZlchgFIAEoCBIPCgd3YWl0X21zGAYgASgNEgwKBHJhbmsYByABKAQisQEKDUJlZ2luUmVzcG9uc2USKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0EgwKBGRvbmUYAiABKAgSDgoGcmVzdWx0GAMgASgMEiwKCWRlY2lzaW9ucxgEIAMoCzIZLmludGVudGxlZGdlci52MS5EZWNpc2lvbhIpCglpbmhlcml0ZWQYBSADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0iOgoMUmVuZXdSZXF1ZXN0EioKCGF0dGVtcHRzGAEgAygLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQiZgoNUmVuZXdSZXNwb25zZRIoCgZmZW5jZWQYASADKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBIrCgl1bnJlYWNoZWQYAiADKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdCI1CghEZWNpc2lvbhILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAwSDQoFZXBvY2gYAyABKAQidwoNRGVjaWRlUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSKwoIZGVjaXNpb24YAiABKAsyGS5pbnRlbnRsZWRnZXIudjEuRGVjaXNpb24SDgoGcmV2aXNlGAMgASgIIj0KDkRlY2lkZVJlc3BvbnNlEisKCGRlY2lzaW9uGAEgASgLMhkuaW50ZW50bGVkZ2VyLnYxLkRlY2lzaW9uIkoKDUZpbmlzaFJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0Eg4KBnJlc3VsdBgCIAEoDCIQCg5GaW5pc2hSZXNwb25zZSI7Cg5SZWxlYXNlUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQiEQoPUmVsZWFzZVJlc3BvbnNlIvYBCgxDbGFpbVJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0EhAKCGNsYWltX2lkGAIgASgJEicKBmludGVudBgDIAEoCzIXLmludGVudGxlZGdlci52MS5JbnRlbnQSEAoIcHJvdmlkZXIYBCABKAkSDwoHcmVxdWVzdBgFIAEoDBIOCgZidWRnZXQYBiABKAkSDgoGYW1vdW50GAcgASgDEiwKCWRlY2lzaW9ucxgIIAMoCzIZLmludGVudGxlZGdlci52MS5EZWNpc2lvbhIPCgd3YWl0X21zGAkgASgNIlgKDUNsYWltUmVzcG9uc2USDwoHZ3JhbnRlZBgBIAEoCBIlCgVjbGFpbRgCIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIPCgdkaWZmZXJzGAMgASgIIpoBCg1Db21taXRSZXF1ZXN0EikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBINCgV0b2tlbhgCIAEoCRIPCgdyZWNlaXB0GAMgASgMEhMKBmFtb3VudBgEIAEoA0gAiAEBEg4KBmZpbmlzaBgFIAEoCBIOCgZyZXN1bHQYBiABKAxCCQoHX2Ftb3VudCJJCg5Db21taXRSZXNwb25zZRIlCgVjbGFpbRgBIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIQCghmaW5pc2hlZBgCIAEoCCJZCgtGYWlsUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSDQoFdG9rZW4YAiABKAkSEAoIZGVjbGluZWQYAyABKAgiNQoMRmFpbFJlc3BvbnNlEiUKBWNsYWltGAEgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltIq4BCg5SZXNvbHZlUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSDQoFdG9rZW4YAiABKAkSLwoKcmVzb2x1dGlvbhgDIAEoDjIbLmludGVudGxlZGdlci52MS5SZXNvbHV0aW9uEg8KB3dhaXRfbXMYBCABKA0SEwoLcHJvdmlzaW9uYWwYBSABKAgSCwoDc2VxGAYgASgEIjgKD1Jlc29sdmVSZXNwb25zZRIlCgVjbGFpbRgBIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbSJGCgZCdWRnZXQSDAoEbmFtZRgBIAEoCRINCgVsaW1pdBgCIAEoAxIQCghyZXNlcnZlZBgDIAEoAxINCgVzcGVudBgEIAEoAyLMAQoOU2V0VGFza1JlcXVlc3QSDAoEdGFzaxgBIAEoCRI9CgdidWRnZXRzGAIgAygLMiwuaW50ZW50bGVkZ2VyLnYxLlNldFRhc2tSZXF1ZXN0LkJ1ZGdldHNFbnRyeRIjCgRnYXRlGAMgASgOMhUuaW50ZW50bGVkZ2VyLnYxLkdhdGUSGAoQc2V0dGluZ3NfdmVyc2lvbhgEIAEoBBouCgxCdWRnZXRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ASIrCg9TZXRUYXNrUmVzcG9uc2USGAoQc2V0dGluZ3NfdmVyc2lvbhgBIAEoBCIeCg5HZXRUYXNrUmVxdWVzdBIMCgR0YXNrGAEgASgJInsKD0dldFRhc2tSZXNwb25zZRIoCgdidWRnZXRzGAEgAygLMhcuaW50ZW50bGVkZ2VyLnYxLkJ1ZGdldBIkCgRvcGVuGAIgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEhgKEHNldHRpbmdzX3ZlcnNpb24YAyABKAQiRAoSTGlzdEVmZmVjdHNSZXF1ZXN0EgwKBHRhc2sYASABKAkSEQoJYWZ0ZXJfc2VxGAIgASgEEg0KBWxpbWl0GAMgASgNIk0KE0xpc3RFZmZlY3RzUmVzcG9uc2USKAoHZWZmZWN0cxgBIAMoCzIXLmludGVudGxlZGdlci52MS5FZmZlY3QSDAoEbW9yZRgCIAEoCCI8CgZFZmZlY3QSCwoDc2VxGAEgASgEEiUKBWNsYWltGAIgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltIuMBChJTZXRQcm92aWRlclJlcXVlc3QSDAoEbmFtZRgBIAEoCRISCgptYXhfY2hlY2tzGAIgASgNEhIKCmJhdGNoX3NpemUYAyABKA0SHwoSbGF0ZV9jYWxsX2JvdW5kX21zGAQgASgNSACIAQESGAoQY2hvcmVfdGltZW91dF9tcxgFIAEoDRIYChBtYXhfY2hlY2tzX3Blcl9zGAYgASgNEhAKCGNhcGFjaXR5GAcgASgNEhkKEXN0b3JtX2NvbnRyb2xfb2ZmGAggASgIQhUKE19sYXRlX2NhbGxfYm91bmRfbXMiFQoTU2V0UHJvdmlkZXJSZXNwb25zZSJHChFQb2xsQ2hvcmVzUmVxdWVzdBIQCghwcm92aWRlchgBIAEoCRIPCgd3YWl0X21zGAIgASgNEg8KB3dvcmtpbmcYAyADKAkiPAoSUG9sbENob3Jlc1Jlc3BvbnNlEiYKBmNob3JlcxgBIAMoCzIWLmludGVudGxlZGdlci52MS5DaG9yZSJkCgVDaG9yZRIKCgJpZBgBIAEoCRIoCgRraW5kGAIgASgOMhouaW50ZW50bGVkZ2VyLnYxLkNob3JlS2luZBIlCgVjbGFpbRgDIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbSKyAQoHRmluZGluZxIMCgR0YXNrGAEgASgJEg0KBXRva2VuGAIgASgJEhAKCGNob3JlX2lkGAMgASgJEikKB291dGNvbWUYBCABKA4yGC5pbnRlbnRsZWRnZXIudjEuT3V0Y29tZRIPCgdyZWNlaXB0GAUgASgMEhMKBmFtb3VudBgGIAEoA0gAiAEBEg4KBm1hbnVhbBgHIAEoCBIMCgRub3RlGAggASgJQgkKB19hbW91bnQiOwoNU2V0dGxlUmVxdWVzdBIqCghmaW5kaW5ncxgBIAMoCzIYLmludGVudGxlZGdlci52MS5GaW5kaW5nIjgKDlNldHRsZVJlc3BvbnNlEiYKBmNsYWltcxgBIAMoCzIWLmludGVudGxlZGdlci52MS5DbGFpbSJyCgdSZWZ1c2FsEicKBnJlYXNvbhgBIAEoDjIXLmludGVudGxlZGdlci52MS5SZWFzb24SJgoGY2xhaW1zGAIgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEhYKDnJldHJ5X2FmdGVyX21zGAMgASgNKo8CCgpDbGFpbVN0YXRlEhsKF0NMQUlNX1NUQVRFX1VOU1BFQ0lGSUVEEAASFwoTQ0xBSU1fU1RBVEVfQ0xBSU1FRBABEhgKFENMQUlNX1NUQVRFX0lOX0RPVUJUEAISFQoRQ0xBSU1fU1RBVEVfRk9VTkQQAxIZChVDTEFJTV9TVEFURV9DT01NSVRURUQQBBIaChZDTEFJTV9TVEFURV9DQU5DRUxMSU5HEAUSGwoXQ0xBSU1fU1RBVEVfQ09NUEVOU0FURUQQBhIUChBDTEFJTV9TVEFURV9WT0lEEAcSFQoRQ0xBSU1fU1RBVEVfU1RSQVkQCBIZChVDTEFJTV9TVEFURV9EVVBMSUNBVEUQCSpVCgpSZXNvbHV0aW9uEhoKFlJFU09MVVRJT05fVU5TUEVDSUZJRUQQABIUChBSRVNPTFVUSU9OX0FET1BUEAESFQoRUkVTT0xVVElPTl9DQU5DRUwQAio6CgRHYXRlEhQKEEdBVEVfVU5TUEVDSUZJRUQQABINCglHQVRFX1RBU0sQARINCglHQVRFX1NURVAQAipUCglDaG9yZUtpbmQSGgoWQ0hPUkVfS0lORF9VTlNQRUNJRklFRBAAEhQKEENIT1JFX0tJTkRfQ0hFQ0sQARIVChFDSE9SRV9LSU5EX0NBTkNFTBACKrMBCgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABISCg5PVVRDT01FX0VYSVNUUxABEhIKDk9VVENPTUVfQkFSUkVEEAISEgoOT1VUQ09NRV9BQlNFTlQQAxIVChFPVVRDT01FX0NBTkNFTExFRBAEEhAKDE9VVENPTUVfS0VQVBAFEhMKD09VVENPTUVfVU5LTk9XThAGEhUKEU9VVENPTUVfVEhST1RUTEVEEAcqvgEKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fRkVOQ0VEEAESDwoLUkVBU09OX0JVU1kQAhIVChFSRUFTT05fVU5SRVNPTFZFRBADEhMKD1JFQVNPTl9DT05GTElDVBAEEhAKDFJFQVNPTl9EUklGVBAFEhYKElJFQVNPTl9PVkVSX0JVREdFVBAGEg8KC1JFQVNPTl9LRVBUEAcSEQoNUkVBU09OX0NMT1NFRBAIMpQJCgZMZWRnZXISRgoFQmVnaW4SHS5pbnRlbnRsZWRnZXIudjEuQmVnaW5SZXF1ZXN0Gh4uaW50ZW50bGVkZ2VyLnYxLkJlZ2luUmVzcG9uc2USRgoFUmVuZXcSHS5pbnRlbnRsZWRnZXIudjEuUmVuZXdSZXF1ZXN0Gh4uaW50ZW50bGVkZ2VyLnYxLlJlbmV3UmVzcG9uc2USSQoGRGVjaWRlEh4uaW50ZW50bGVkZ2VyLnYxLkRlY2lkZVJlcXVlc3QaHy5pbnRlbnRsZWRnZXIudjEuRGVjaWRlUmVzcG9uc2USSQoGRmluaXNoEh4uaW50ZW50bGVkZ2VyLnYxLkZpbmlzaFJlcXVlc3QaHy5pbnRlbnRsZWRnZXIudjEuRmluaXNoUmVzcG9uc2USTAoHUmVsZWFzZRIfLmludGVudGxlZGdlci52MS5SZWxlYXNlUmVxdWVzdBogLmludGVudGxlZGdlci52MS5SZWxlYXNlUmVzcG9uc2USRgoFQ2xhaW0SHS5pbnRlbnRsZWRnZXIudjEuQ2xhaW1SZXF1ZXN0Gh4uaW50ZW50bGVkZ2VyLnYxLkNsYWltUmVzcG9uc2USSQoGQ29tbWl0Eh4uaW50ZW50bGVkZ2VyLnYxLkNvbW1pdFJlcXVlc3QaHy5pbnRlbnRsZWRnZXIudjEuQ29tbWl0UmVzcG9uc2USQwoERmFpbBIcLmludGVudGxlZGdlci52MS5GYWlsUmVxdWVzdBodLmludGVudGxlZGdlci52MS5GYWlsUmVzcG9uc2USTAoHUmVzb2x2ZRIfLmludGVudGxlZGdlci52MS5SZXNvbHZlUmVxdWVzdBogLmludGVudGxlZGdlci52MS5SZXNvbHZlUmVzcG9uc2USTAoHU2V0VGFzaxIfLmludGVudGxlZGdlci52MS5TZXRUYXNrUmVxdWVzdBogLmludGVudGxlZGdlci52MS5TZXRUYXNrUmVzcG9uc2USTAoHR2V0VGFzaxIfLmludGVudGxlZGdlci52MS5HZXRUYXNrUmVxdWVzdBogLmludGVudGxlZGdlci52MS5HZXRUYXNrUmVzcG9uc2USWAoLTGlzdEVmZmVjdHMSIy5pbnRlbnRsZWRnZXIudjEuTGlzdEVmZmVjdHNSZXF1ZXN0GiQuaW50ZW50bGVkZ2VyLnYxLkxpc3RFZmZlY3RzUmVzcG9uc2USWAoLU2V0UHJvdmlkZXISIy5pbnRlbnRsZWRnZXIudjEuU2V0UHJvdmlkZXJSZXF1ZXN0GiQuaW50ZW50bGVkZ2VyLnYxLlNldFByb3ZpZGVyUmVzcG9uc2USVQoKUG9sbENob3JlcxIiLmludGVudGxlZGdlci52MS5Qb2xsQ2hvcmVzUmVxdWVzdBojLmludGVudGxlZGdlci52MS5Qb2xsQ2hvcmVzUmVzcG9uc2USSQoGU2V0dGxlEh4uaW50ZW50bGVkZ2VyLnYxLlNldHRsZVJlcXVlc3QaHy5pbnRlbnRsZWRnZXIudjEuU2V0dGxlUmVzcG9uc2VCK1opaW50ZW50bGVkZ2VyL2FwaS9pbnRlbnRsZWRnZXIvdjE7bGVkZ2VydjFiBnByb3RvMw");
+  fileDesc("ChxpbnRlbnRsZWRnZXIvdjEvbGVkZ2VyLnByb3RvEg9pbnRlbnRsZWRnZXIudjEiNAoHQXR0ZW1wdBIMCgR0YXNrGAEgASgJEgwKBHN0ZXAYAiABKAkSDQoFZXBvY2gYAyABKAQiTAoGSW50ZW50EgwKBGtpbmQYASABKAkSDwoHc3ViamVjdBgCIAEoCRIjCgRzcGFuGAMgASgLMhUuaW50ZW50bGVkZ2VyLnYxLlNwYW4iIAoEU3BhbhIMCgRmcm9tGAEgASgDEgoKAnRvGAIgASgDIuYCCgVDbGFpbRINCgV0b2tlbhgBIAEoCRIMCgR0YXNrGAIgASgJEgwKBHN0ZXAYAyABKAkSDQoFZXBvY2gYBCABKAQSJwoGaW50ZW50GAUgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBINCgVmZW5jZRgGIAEoBBIqCgVzdGF0ZRgHIAEoDjIbLmludGVudGxlZGdlci52MS5DbGFpbVN0YXRlEhAKCHByb3ZpZGVyGAggASgJEg8KB3JlcXVlc3QYCSABKAwSDwoHcmVjZWlwdBgKIAEoDBIOCgZidWRnZXQYCyABKAkSDgoGYW1vdW50GAwgASgDEhIKCmNvbW1pdF9zZXEYDSABKAQSFAoMY29tbWl0X2Vwb2NoGA4gASgEEhUKDWNsYWltZWRfYXRfbXMYDyABKAMSFQoNd29ya2VyX2xhZ19tcxgQIAEoBBITCgtzZWFyY2hfb25seRgRIAEoCCKRAQoMQmVnaW5SZXF1ZXN0EgwKBHRhc2sYASABKAkSDAoEc3RlcBgCIAEoCRISCgphdHRlbXB0X2lkGAMgASgJEhAKCGxlYXNlX21zGAQgASgNEhAKCHRha2VvdmVyGAUgASgIEg8KB3dhaXRfbXMYBiABKA0SDAoEcmFuaxgHIAEoBBIOCgZyZW9wZW4YCCABKAQisQEKDUJlZ2luUmVzcG9uc2USKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0EgwKBGRvbmUYAiABKAgSDgoGcmVzdWx0GAMgASgMEiwKCWRlY2lzaW9ucxgEIAMoCzIZLmludGVudGxlZGdlci52MS5EZWNpc2lvbhIpCglpbmhlcml0ZWQYBSADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0iOgoMUmVuZXdSZXF1ZXN0EioKCGF0dGVtcHRzGAEgAygLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQiZgoNUmVuZXdSZXNwb25zZRIoCgZmZW5jZWQYASADKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBIrCgl1bnJlYWNoZWQYAiADKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdCI1CghEZWNpc2lvbhILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAwSDQoFZXBvY2gYAyABKAQidwoNRGVjaWRlUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSKwoIZGVjaXNpb24YAiABKAsyGS5pbnRlbnRsZWRnZXIudjEuRGVjaXNpb24SDgoGcmV2aXNlGAMgASgIIj0KDkRlY2lkZVJlc3BvbnNlEisKCGRlY2lzaW9uGAEgASgLMhkuaW50ZW50bGVkZ2VyLnYxLkRlY2lzaW9uIkoKDUZpbmlzaFJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0Eg4KBnJlc3VsdBgCIAEoDCIQCg5GaW5pc2hSZXNwb25zZSI7Cg5SZWxlYXNlUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQiEQoPUmVsZWFzZVJlc3BvbnNlIsQCCgxDbGFpbVJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0EhAKCGNsYWltX2lkGAIgASgJEicKBmludGVudBgDIAEoCzIXLmludGVudGxlZGdlci52MS5JbnRlbnQSEAoIcHJvdmlkZXIYBCABKAkSDwoHcmVxdWVzdBgFIAEoDBIOCgZidWRnZXQYBiABKAkSDgoGYW1vdW50GAcgASgDEiwKCWRlY2lzaW9ucxgIIAMoCzIZLmludGVudGxlZGdlci52MS5EZWNpc2lvbhIPCgd3YWl0X21zGAkgASgNEhYKDndvcmtlcl90aW1lX21zGAogASgDEg4KBnN0cmljdBgLIAEoCBIkCgNkcnkYDCABKAsyFy5pbnRlbnRsZWRnZXIudjEuRHJ5UnVuIkoKBkRyeVJ1bhIRCgljYW5jZWxsZWQYASADKAkSLQoGYmVzaWRlGAIgAygLMh0uaW50ZW50bGVkZ2VyLnYxLlBsYW5uZWRDbGFpbSJXCgxQbGFubmVkQ2xhaW0SJwoGaW50ZW50GAEgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBIOCgZidWRnZXQYAiABKAkSDgoGYW1vdW50GAMgASgDIm0KDUNsYWltUmVzcG9uc2USDwoHZ3JhbnRlZBgBIAEoCBIlCgVjbGFpbRgCIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIPCgdkaWZmZXJzGAMgASgIEhMKC25lZWRzX3Rva2VuGAQgASgIIlUKC01hcmtSZXF1ZXN0EikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBINCgV0b2tlbhgCIAEoCRIMCgRyZWFkGAMgASgIIg4KDE1hcmtSZXNwb25zZSKaAQoNQ29tbWl0UmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSDQoFdG9rZW4YAiABKAkSDwoHcmVjZWlwdBgDIAEoDBITCgZhbW91bnQYBCABKANIAIgBARIOCgZmaW5pc2gYBSABKAgSDgoGcmVzdWx0GAYgASgMQgkKB19hbW91bnQiSQoOQ29tbWl0UmVzcG9uc2USJQoFY2xhaW0YASABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SEAoIZmluaXNoZWQYAiABKAgiWQoLRmFpbFJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0Eg0KBXRva2VuGAIgASgJEhAKCGRlY2xpbmVkGAMgASgIIjUKDEZhaWxSZXNwb25zZRIlCgVjbGFpbRgBIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbSKuAQoOUmVzb2x2ZVJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0Eg0KBXRva2VuGAIgASgJEi8KCnJlc29sdXRpb24YAyABKA4yGy5pbnRlbnRsZWRnZXIudjEuUmVzb2x1dGlvbhIPCgd3YWl0X21zGAQgASgNEhMKC3Byb3Zpc2lvbmFsGAUgASgIEgsKA3NlcRgGIAEoBCI4Cg9SZXNvbHZlUmVzcG9uc2USJQoFY2xhaW0YASABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0iRgoGQnVkZ2V0EgwKBG5hbWUYASABKAkSDQoFbGltaXQYAiABKAMSEAoIcmVzZXJ2ZWQYAyABKAMSDQoFc3BlbnQYBCABKAMizAEKDlNldFRhc2tSZXF1ZXN0EgwKBHRhc2sYASABKAkSPQoHYnVkZ2V0cxgCIAMoCzIsLmludGVudGxlZGdlci52MS5TZXRUYXNrUmVxdWVzdC5CdWRnZXRzRW50cnkSIwoEZ2F0ZRgDIAEoDjIVLmludGVudGxlZGdlci52MS5HYXRlEhgKEHNldHRpbmdzX3ZlcnNpb24YBCABKAQaLgoMQnVkZ2V0c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEiKwoPU2V0VGFza1Jlc3BvbnNlEhgKEHNldHRpbmdzX3ZlcnNpb24YASABKAQiHgoOR2V0VGFza1JlcXVlc3QSDAoEdGFzaxgBIAEoCSJ7Cg9HZXRUYXNrUmVzcG9uc2USKAoHYnVkZ2V0cxgBIAMoCzIXLmludGVudGxlZGdlci52MS5CdWRnZXQSJAoEb3BlbhgCIAMoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIYChBzZXR0aW5nc192ZXJzaW9uGAMgASgEIkQKEkxpc3RFZmZlY3RzUmVxdWVzdBIMCgR0YXNrGAEgASgJEhEKCWFmdGVyX3NlcRgCIAEoBBINCgVsaW1pdBgDIAEoDSJNChNMaXN0RWZmZWN0c1Jlc3BvbnNlEigKB2VmZmVjdHMYASADKAsyFy5pbnRlbnRsZWRnZXIudjEuRWZmZWN0EgwKBG1vcmUYAiABKAgiPAoGRWZmZWN0EgsKA3NlcRgBIAEoBBIlCgVjbGFpbRgCIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbSKJAgoSU2V0UHJvdmlkZXJSZXF1ZXN0EgwKBG5hbWUYASABKAkSEgoKbWF4X2NoZWNrcxgCIAEoDRISCgpiYXRjaF9zaXplGAMgASgNEh8KEmxhdGVfY2FsbF9ib3VuZF9tcxgEIAEoDUgAiAEBEhgKEGNob3JlX3RpbWVvdXRfbXMYBSABKA0SGAoQbWF4X2NoZWNrc19wZXJfcxgGIAEoDRIQCghjYXBhY2l0eRgHIAEoDRIZChFzdG9ybV9jb250cm9sX29mZhgIIAEoCBITCgtuZWVkc190b2tlbhgJIAEoCBIPCgd2ZXJzaW9uGAogASgEQhUKE19sYXRlX2NhbGxfYm91bmRfbXMiJgoTU2V0UHJvdmlkZXJSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEInkKEVBvbGxDaG9yZXNSZXF1ZXN0EhAKCHByb3ZpZGVyGAEgASgJEg8KB3dhaXRfbXMYAiABKA0SDwoHd29ya2luZxgDIAMoCRIVCg1jYW5ub3RfY2FuY2VsGAQgASgIEhkKEWhlZWRzX3NlYXJjaF9vbmx5GAUgASgIIjwKElBvbGxDaG9yZXNSZXNwb25zZRImCgZjaG9yZXMYASADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2hvcmUidAoFQ2hvcmUSCgoCaWQYASABKAkSKAoEa2luZBgCIAEoDjIaLmludGVudGxlZGdlci52MS5DaG9yZUtpbmQSJQoFY2xhaW0YAyABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SDgoGYWdlX21zGAQgASgEIvEBCgdGaW5kaW5nEgwKBHRhc2sYASABKAkSDQoFdG9rZW4YAiABKAkSEAoIY2hvcmVfaWQYAyABKAkSKQoHb3V0Y29tZRgEIAEoDjIYLmludGVudGxlZGdlci52MS5PdXRjb21lEg8KB3JlY2VpcHQYBSABKAwSEwoGYW1vdW50GAYgASgDSACIAQESDgoGbWFudWFsGAcgASgIEgwKBG5vdGUYCCABKAkSGQoRc3RhbXBlZF9pbl9mdXR1cmUYCSABKAgSFQoIY29ycmVjdHMYCiABKAxIAYgBAUIJCgdfYW1vdW50QgsKCV9jb3JyZWN0cyI7Cg1TZXR0bGVSZXF1ZXN0EioKCGZpbmRpbmdzGAEgAygLMhguaW50ZW50bGVkZ2VyLnYxLkZpbmRpbmciOAoOU2V0dGxlUmVzcG9uc2USJgoGY2xhaW1zGAEgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltIs0BCgdSZWZ1c2FsEicKBnJlYXNvbhgBIAEoDjIXLmludGVudGxlZGdlci52MS5SZWFzb24SJgoGY2xhaW1zGAIgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEhYKDnJldHJ5X2FmdGVyX21zGAMgASgNEg4KBnJlc3VsdBgEIAEoDBIOCgZmaW5pc2gYBSABKAQSKAoIc3RhbmRpbmcYBiADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SDwoHdmVyc2lvbhgHIAEoBCqPAgoKQ2xhaW1TdGF0ZRIbChdDTEFJTV9TVEFURV9VTlNQRUNJRklFRBAAEhcKE0NMQUlNX1NUQVRFX0NMQUlNRUQQARIYChRDTEFJTV9TVEFURV9JTl9ET1VCVBACEhUKEUNMQUlNX1NUQVRFX0ZPVU5EEAMSGQoVQ0xBSU1fU1RBVEVfQ09NTUlUVEVEEAQSGgoWQ0xBSU1fU1RBVEVfQ0FOQ0VMTElORxAFEhsKF0NMQUlNX1NUQVRFX0NPTVBFTlNBVEVEEAYSFAoQQ0xBSU1fU1RBVEVfVk9JRBAHEhUKEUNMQUlNX1NUQVRFX1NUUkFZEAgSGQoVQ0xBSU1fU1RBVEVfRFVQTElDQVRFEAkqVQoKUmVzb2x1dGlvbhIaChZSRVNPTFVUSU9OX1VOU1BFQ0lGSUVEEAASFAoQUkVTT0xVVElPTl9BRE9QVBABEhUKEVJFU09MVVRJT05fQ0FOQ0VMEAIqOgoER2F0ZRIUChBHQVRFX1VOU1BFQ0lGSUVEEAASDQoJR0FURV9UQVNLEAESDQoJR0FURV9TVEVQEAIqVAoJQ2hvcmVLaW5kEhoKFkNIT1JFX0tJTkRfVU5TUEVDSUZJRUQQABIUChBDSE9SRV9LSU5EX0NIRUNLEAESFQoRQ0hPUkVfS0lORF9DQU5DRUwQAiqzAQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASEgoOT1VUQ09NRV9FWElTVFMQARISCg5PVVRDT01FX0JBUlJFRBACEhIKDk9VVENPTUVfQUJTRU5UEAMSFQoRT1VUQ09NRV9DQU5DRUxMRUQQBBIQCgxPVVRDT01FX0tFUFQQBRITCg9PVVRDT01FX1VOS05PV04QBhIVChFPVVRDT01FX1RIUk9UVExFRBAHKtEBCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASEQoNUkVBU09OX0ZFTkNFRBABEg8KC1JFQVNPTl9CVVNZEAISFQoRUkVBU09OX1VOUkVTT0xWRUQQAxITCg9SRUFTT05fQ09ORkxJQ1QQBBIQCgxSRUFTT05fRFJJRlQQBRIWChJSRUFTT05fT1ZFUl9CVURHRVQQBhIPCgtSRUFTT05fS0VQVBAHEhEKDVJFQVNPTl9DTE9TRUQQCBIRCg1SRUFTT05fVU5ET05FEAky2QkKBkxlZGdlchJGCgVCZWdpbhIdLmludGVudGxlZGdlci52MS5CZWdpblJlcXVlc3QaHi5pbnRlbnRsZWRnZXIudjEuQmVnaW5SZXNwb25zZRJGCgVSZW5ldxIdLmludGVudGxlZGdlci52MS5SZW5ld1JlcXVlc3QaHi5pbnRlbnRsZWRnZXIudjEuUmVuZXdSZXNwb25zZRJJCgZEZWNpZGUSHi5pbnRlbnRsZWRnZXIudjEuRGVjaWRlUmVxdWVzdBofLmludGVudGxlZGdlci52MS5EZWNpZGVSZXNwb25zZRJJCgZGaW5pc2gSHi5pbnRlbnRsZWRnZXIudjEuRmluaXNoUmVxdWVzdBofLmludGVudGxlZGdlci52MS5GaW5pc2hSZXNwb25zZRJMCgdSZWxlYXNlEh8uaW50ZW50bGVkZ2VyLnYxLlJlbGVhc2VSZXF1ZXN0GiAuaW50ZW50bGVkZ2VyLnYxLlJlbGVhc2VSZXNwb25zZRJGCgVDbGFpbRIdLmludGVudGxlZGdlci52MS5DbGFpbVJlcXVlc3QaHi5pbnRlbnRsZWRnZXIudjEuQ2xhaW1SZXNwb25zZRJDCgRNYXJrEhwuaW50ZW50bGVkZ2VyLnYxLk1hcmtSZXF1ZXN0Gh0uaW50ZW50bGVkZ2VyLnYxLk1hcmtSZXNwb25zZRJJCgZDb21taXQSHi5pbnRlbnRsZWRnZXIudjEuQ29tbWl0UmVxdWVzdBofLmludGVudGxlZGdlci52MS5Db21taXRSZXNwb25zZRJDCgRGYWlsEhwuaW50ZW50bGVkZ2VyLnYxLkZhaWxSZXF1ZXN0Gh0uaW50ZW50bGVkZ2VyLnYxLkZhaWxSZXNwb25zZRJMCgdSZXNvbHZlEh8uaW50ZW50bGVkZ2VyLnYxLlJlc29sdmVSZXF1ZXN0GiAuaW50ZW50bGVkZ2VyLnYxLlJlc29sdmVSZXNwb25zZRJMCgdTZXRUYXNrEh8uaW50ZW50bGVkZ2VyLnYxLlNldFRhc2tSZXF1ZXN0GiAuaW50ZW50bGVkZ2VyLnYxLlNldFRhc2tSZXNwb25zZRJMCgdHZXRUYXNrEh8uaW50ZW50bGVkZ2VyLnYxLkdldFRhc2tSZXF1ZXN0GiAuaW50ZW50bGVkZ2VyLnYxLkdldFRhc2tSZXNwb25zZRJYCgtMaXN0RWZmZWN0cxIjLmludGVudGxlZGdlci52MS5MaXN0RWZmZWN0c1JlcXVlc3QaJC5pbnRlbnRsZWRnZXIudjEuTGlzdEVmZmVjdHNSZXNwb25zZRJYCgtTZXRQcm92aWRlchIjLmludGVudGxlZGdlci52MS5TZXRQcm92aWRlclJlcXVlc3QaJC5pbnRlbnRsZWRnZXIudjEuU2V0UHJvdmlkZXJSZXNwb25zZRJVCgpQb2xsQ2hvcmVzEiIuaW50ZW50bGVkZ2VyLnYxLlBvbGxDaG9yZXNSZXF1ZXN0GiMuaW50ZW50bGVkZ2VyLnYxLlBvbGxDaG9yZXNSZXNwb25zZRJJCgZTZXR0bGUSHi5pbnRlbnRsZWRnZXIudjEuU2V0dGxlUmVxdWVzdBofLmludGVudGxlZGdlci52MS5TZXR0bGVSZXNwb25zZUIrWilpbnRlbnRsZWRnZXIvYXBpL2ludGVudGxlZGdlci92MTtsZWRnZXJ2MWIGcHJvdG8z");
 
 /**
  * @generated from message intentledger.v1.Attempt
@@ -197,6 +197,20 @@ export type Claim = Message<"intentledger.v1.Claim"> & {
    * @generated from field: int64 claimed_at_ms = 15;
    */
   claimedAtMs: bigint;
+
+  /**
+   * How much earlier the claiming worker's clock put the grant, if by over a second.
+   *
+   * @generated from field: uint64 worker_lag_ms = 16;
+   */
+  workerLagMs: bigint;
+
+  /**
+   * No check may repeat its call: it was once seen stamped in the future, or was open at a restore.
+   *
+   * @generated from field: bool search_only = 17;
+   */
+  searchOnly: boolean;
 };
 
 /**
@@ -254,6 +268,13 @@ export type BeginRequest = Message<"intentledger.v1.BeginRequest"> & {
    * @generated from field: uint64 rank = 7;
    */
   rank: bigint;
+
+  /**
+   * The finish of an UNDONE refusal: run the step again, if that is still the finish that stands.
+   *
+   * @generated from field: uint64 reopen = 8;
+   */
+  reopen: bigint;
 };
 
 /**
@@ -549,6 +570,29 @@ export type ClaimRequest = Message<"intentledger.v1.ClaimRequest"> & {
    * @generated from field: uint32 wait_ms = 9;
    */
   waitMs: number;
+
+  /**
+   * Unix time at which this copy was sent, by the caller's clock. 0: unknown.
+   *
+   * @generated from field: int64 worker_time_ms = 10;
+   */
+  workerTimeMs: bigint;
+
+  /**
+   * Once the attempt has been refused over an effect that it inherited, or handed one that differs,
+   * its strict claims of every kind are DRIFT until it has accounted for that effect.
+   *
+   * @generated from field: bool strict = 11;
+   */
+  strict: boolean;
+
+  /**
+   * Only judge the claim. The answer is the same, but a grant has no claim, and needs no call. It
+   * accounts for nothing. A strict one that is at odds with an inherited effect still counts as that.
+   *
+   * @generated from field: intentledger.v1.DryRun dry = 12;
+   */
+  dry?: DryRun | undefined;
 };
 
 /**
@@ -557,6 +601,59 @@ export type ClaimRequest = Message<"intentledger.v1.ClaimRequest"> & {
  */
 export const ClaimRequestSchema: GenMessage<ClaimRequest> = /*@__PURE__*/
   messageDesc(file_intentledger_v1_ledger, 15);
+
+/**
+ * @generated from message intentledger.v1.DryRun
+ */
+export type DryRun = Message<"intentledger.v1.DryRun"> & {
+  /**
+   * Tokens of effects to judge as if they were COMPENSATED. KEPT if one cannot be.
+   *
+   * @generated from field: repeated string cancelled = 1;
+   */
+  cancelled: string[];
+
+  /**
+   * Claims to judge as if they came first. Those with equal intents, this one's included, count once.
+   *
+   * @generated from field: repeated intentledger.v1.PlannedClaim beside = 2;
+   */
+  beside: PlannedClaim[];
+};
+
+/**
+ * Describes the message intentledger.v1.DryRun.
+ * Use `create(DryRunSchema)` to create a new message.
+ */
+export const DryRunSchema: GenMessage<DryRun> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 16);
+
+/**
+ * @generated from message intentledger.v1.PlannedClaim
+ */
+export type PlannedClaim = Message<"intentledger.v1.PlannedClaim"> & {
+  /**
+   * @generated from field: intentledger.v1.Intent intent = 1;
+   */
+  intent?: Intent | undefined;
+
+  /**
+   * @generated from field: string budget = 2;
+   */
+  budget: string;
+
+  /**
+   * @generated from field: int64 amount = 3;
+   */
+  amount: bigint;
+};
+
+/**
+ * Describes the message intentledger.v1.PlannedClaim.
+ * Use `create(PlannedClaimSchema)` to create a new message.
+ */
+export const PlannedClaimSchema: GenMessage<PlannedClaim> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 17);
 
 /**
  * @generated from message intentledger.v1.ClaimResponse
@@ -582,6 +679,13 @@ export type ClaimResponse = Message<"intentledger.v1.ClaimResponse"> & {
    * @generated from field: bool differs = 3;
    */
   differs: boolean;
+
+  /**
+   * With a grant: the provider's setting.
+   *
+   * @generated from field: bool needs_token = 4;
+   */
+  needsToken: boolean;
 };
 
 /**
@@ -589,7 +693,51 @@ export type ClaimResponse = Message<"intentledger.v1.ClaimResponse"> & {
  * Use `create(ClaimResponseSchema)` to create a new message.
  */
 export const ClaimResponseSchema: GenMessage<ClaimResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 16);
+  messageDesc(file_intentledger_v1_ledger, 18);
+
+/**
+ * For a provider with needs_token, where no call can leave before its token is read. Fencing voids
+ * a claim that is marked unread. So after sending unread, hand the token out only once read has
+ * been acknowledged. Read is final, and a later unread changes nothing.
+ *
+ * @generated from message intentledger.v1.MarkRequest
+ */
+export type MarkRequest = Message<"intentledger.v1.MarkRequest"> & {
+  /**
+   * @generated from field: intentledger.v1.Attempt attempt = 1;
+   */
+  attempt?: Attempt | undefined;
+
+  /**
+   * @generated from field: string token = 2;
+   */
+  token: string;
+
+  /**
+   * @generated from field: bool read = 3;
+   */
+  read: boolean;
+};
+
+/**
+ * Describes the message intentledger.v1.MarkRequest.
+ * Use `create(MarkRequestSchema)` to create a new message.
+ */
+export const MarkRequestSchema: GenMessage<MarkRequest> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 19);
+
+/**
+ * @generated from message intentledger.v1.MarkResponse
+ */
+export type MarkResponse = Message<"intentledger.v1.MarkResponse"> & {
+};
+
+/**
+ * Describes the message intentledger.v1.MarkResponse.
+ * Use `create(MarkResponseSchema)` to create a new message.
+ */
+export const MarkResponseSchema: GenMessage<MarkResponse> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 20);
 
 /**
  * @generated from message intentledger.v1.CommitRequest
@@ -635,7 +783,7 @@ export type CommitRequest = Message<"intentledger.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 17);
+  messageDesc(file_intentledger_v1_ledger, 21);
 
 /**
  * @generated from message intentledger.v1.CommitResponse
@@ -659,7 +807,7 @@ export type CommitResponse = Message<"intentledger.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 18);
+  messageDesc(file_intentledger_v1_ledger, 22);
 
 /**
  * The provider call did not succeed.
@@ -690,7 +838,7 @@ export type FailRequest = Message<"intentledger.v1.FailRequest"> & {
  * Use `create(FailRequestSchema)` to create a new message.
  */
 export const FailRequestSchema: GenMessage<FailRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 19);
+  messageDesc(file_intentledger_v1_ledger, 23);
 
 /**
  * @generated from message intentledger.v1.FailResponse
@@ -707,7 +855,7 @@ export type FailResponse = Message<"intentledger.v1.FailResponse"> & {
  * Use `create(FailResponseSchema)` to create a new message.
  */
 export const FailResponseSchema: GenMessage<FailResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 20);
+  messageDesc(file_intentledger_v1_ledger, 24);
 
 /**
  * Answers once the claim is COMMITTED (adopt), or COMPENSATED or VOID (either).
@@ -758,7 +906,7 @@ export type ResolveRequest = Message<"intentledger.v1.ResolveRequest"> & {
  * Use `create(ResolveRequestSchema)` to create a new message.
  */
 export const ResolveRequestSchema: GenMessage<ResolveRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 21);
+  messageDesc(file_intentledger_v1_ledger, 25);
 
 /**
  * @generated from message intentledger.v1.ResolveResponse
@@ -775,7 +923,7 @@ export type ResolveResponse = Message<"intentledger.v1.ResolveResponse"> & {
  * Use `create(ResolveResponseSchema)` to create a new message.
  */
 export const ResolveResponseSchema: GenMessage<ResolveResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 22);
+  messageDesc(file_intentledger_v1_ledger, 26);
 
 /**
  * @generated from message intentledger.v1.Budget
@@ -811,7 +959,7 @@ export type Budget = Message<"intentledger.v1.Budget"> & {
  * Use `create(BudgetSchema)` to create a new message.
  */
 export const BudgetSchema: GenMessage<Budget> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 23);
+  messageDesc(file_intentledger_v1_ledger, 27);
 
 /**
  * Optional: a task exists from its first Begin, with no budget and GATE_TASK.
@@ -850,7 +998,7 @@ export type SetTaskRequest = Message<"intentledger.v1.SetTaskRequest"> & {
  * Use `create(SetTaskRequestSchema)` to create a new message.
  */
 export const SetTaskRequestSchema: GenMessage<SetTaskRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 24);
+  messageDesc(file_intentledger_v1_ledger, 28);
 
 /**
  * @generated from message intentledger.v1.SetTaskResponse
@@ -867,7 +1015,7 @@ export type SetTaskResponse = Message<"intentledger.v1.SetTaskResponse"> & {
  * Use `create(SetTaskResponseSchema)` to create a new message.
  */
 export const SetTaskResponseSchema: GenMessage<SetTaskResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 25);
+  messageDesc(file_intentledger_v1_ledger, 29);
 
 /**
  * An unknown task reads as empty.
@@ -886,7 +1034,7 @@ export type GetTaskRequest = Message<"intentledger.v1.GetTaskRequest"> & {
  * Use `create(GetTaskRequestSchema)` to create a new message.
  */
 export const GetTaskRequestSchema: GenMessage<GetTaskRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 26);
+  messageDesc(file_intentledger_v1_ledger, 30);
 
 /**
  * @generated from message intentledger.v1.GetTaskResponse
@@ -915,7 +1063,7 @@ export type GetTaskResponse = Message<"intentledger.v1.GetTaskResponse"> & {
  * Use `create(GetTaskResponseSchema)` to create a new message.
  */
 export const GetTaskResponseSchema: GenMessage<GetTaskResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 27);
+  messageDesc(file_intentledger_v1_ledger, 31);
 
 /**
  * @generated from message intentledger.v1.ListEffectsRequest
@@ -944,7 +1092,7 @@ export type ListEffectsRequest = Message<"intentledger.v1.ListEffectsRequest"> &
  * Use `create(ListEffectsRequestSchema)` to create a new message.
  */
 export const ListEffectsRequestSchema: GenMessage<ListEffectsRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 28);
+  messageDesc(file_intentledger_v1_ledger, 32);
 
 /**
  * Append-only, so every read is a prefix of every later one, across pages too.
@@ -968,7 +1116,7 @@ export type ListEffectsResponse = Message<"intentledger.v1.ListEffectsResponse">
  * Use `create(ListEffectsResponseSchema)` to create a new message.
  */
 export const ListEffectsResponseSchema: GenMessage<ListEffectsResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 29);
+  messageDesc(file_intentledger_v1_ledger, 33);
 
 /**
  * A commit, or the compensation of an earlier commit.
@@ -996,11 +1144,11 @@ export type Effect = Message<"intentledger.v1.Effect"> & {
  * Use `create(EffectSchema)` to create a new message.
  */
 export const EffectSchema: GenMessage<Effect> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 30);
+  messageDesc(file_intentledger_v1_ledger, 34);
 
 /**
  * A claim must name a provider that has been set; a node asks the directory before it
- * says not_found. This is administration: the last request to arrive wins.
+ * says not_found. The last request to arrive wins, unless it would shorten the late-call bound.
  *
  * @generated from message intentledger.v1.SetProviderRequest
  */
@@ -1026,7 +1174,7 @@ export type SetProviderRequest = Message<"intentledger.v1.SetProviderRequest"> &
 
   /**
    * The longest that a call can take to show at the provider after its claim fell
-   * in doubt. Absent: unbounded, so ABSENT never voids a claim.
+   * in doubt. Absent: unbounded, so ABSENT never voids a claim. 0 is refused.
    *
    * @generated from field: optional uint32 late_call_bound_ms = 4;
    */
@@ -1060,6 +1208,21 @@ export type SetProviderRequest = Message<"intentledger.v1.SetProviderRequest"> &
    * @generated from field: bool storm_control_off = 8;
    */
   stormControlOff: boolean;
+
+  /**
+   * It is idempotent or fencing, so every call carries its token.
+   *
+   * @generated from field: bool needs_token = 9;
+   */
+  needsToken: boolean;
+
+  /**
+   * Of the settings being replaced. Without the current one, a request that shortens the bound, or
+   * gives one to a provider that has none, is CONFLICT. That refusal and ListProviders show it.
+   *
+   * @generated from field: uint64 version = 10;
+   */
+  version: bigint;
 };
 
 /**
@@ -1067,12 +1230,16 @@ export type SetProviderRequest = Message<"intentledger.v1.SetProviderRequest"> &
  * Use `create(SetProviderRequestSchema)` to create a new message.
  */
 export const SetProviderRequestSchema: GenMessage<SetProviderRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 31);
+  messageDesc(file_intentledger_v1_ledger, 35);
 
 /**
  * @generated from message intentledger.v1.SetProviderResponse
  */
 export type SetProviderResponse = Message<"intentledger.v1.SetProviderResponse"> & {
+  /**
+   * @generated from field: uint64 version = 1;
+   */
+  version: bigint;
 };
 
 /**
@@ -1080,7 +1247,7 @@ export type SetProviderResponse = Message<"intentledger.v1.SetProviderResponse">
  * Use `create(SetProviderResponseSchema)` to create a new message.
  */
 export const SetProviderResponseSchema: GenMessage<SetProviderResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 32);
+  messageDesc(file_intentledger_v1_ledger, 36);
 
 /**
  * @generated from message intentledger.v1.PollChoresRequest
@@ -1103,6 +1270,20 @@ export type PollChoresRequest = Message<"intentledger.v1.PollChoresRequest"> & {
    * @generated from field: repeated string working = 3;
    */
   working: string[];
+
+  /**
+   * This worker has no cancel function. While all of a provider's say so, its effects count as KEPT.
+   *
+   * @generated from field: bool cannot_cancel = 4;
+   */
+  cannotCancel: boolean;
+
+  /**
+   * This worker heeds search_only. Any other is shown such a claim with a claimed_at_ms of 0.
+   *
+   * @generated from field: bool heeds_search_only = 5;
+   */
+  heedsSearchOnly: boolean;
 };
 
 /**
@@ -1110,7 +1291,7 @@ export type PollChoresRequest = Message<"intentledger.v1.PollChoresRequest"> & {
  * Use `create(PollChoresRequestSchema)` to create a new message.
  */
 export const PollChoresRequestSchema: GenMessage<PollChoresRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 33);
+  messageDesc(file_intentledger_v1_ledger, 37);
 
 /**
  * @generated from message intentledger.v1.PollChoresResponse
@@ -1129,7 +1310,7 @@ export type PollChoresResponse = Message<"intentledger.v1.PollChoresResponse"> &
  * Use `create(PollChoresResponseSchema)` to create a new message.
  */
 export const PollChoresResponseSchema: GenMessage<PollChoresResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 34);
+  messageDesc(file_intentledger_v1_ledger, 38);
 
 /**
  * @generated from message intentledger.v1.Chore
@@ -1149,6 +1330,14 @@ export type Chore = Message<"intentledger.v1.Chore"> & {
    * @generated from field: intentledger.v1.Claim claim = 3;
    */
   claim?: Claim | undefined;
+
+  /**
+   * The most that the cluster's clocks make of the claim's age. A worker adds the time since it sent
+   * its poll, and repeats the call only if its own clock too finds the key young enough.
+   *
+   * @generated from field: uint64 age_ms = 4;
+   */
+  ageMs: bigint;
 };
 
 /**
@@ -1156,7 +1345,7 @@ export type Chore = Message<"intentledger.v1.Chore"> & {
  * Use `create(ChoreSchema)` to create a new message.
  */
 export const ChoreSchema: GenMessage<Chore> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 35);
+  messageDesc(file_intentledger_v1_ledger, 39);
 
 /**
  * @generated from message intentledger.v1.Finding
@@ -1207,6 +1396,21 @@ export type Finding = Message<"intentledger.v1.Finding"> & {
    * @generated from field: string note = 8;
    */
   note: string;
+
+  /**
+   * By the worker's clock. The claim becomes search_only.
+   *
+   * @generated from field: bool stamped_in_future = 9;
+   */
+  stampedInFuture: boolean;
+
+  /**
+   * With a manual EXISTS for a FOUND or COMMITTED claim: the receipt that it has now, which this
+   * finding's receipt and amount replace. If it has another, the answer is CONFLICT.
+   *
+   * @generated from field: optional bytes corrects = 10;
+   */
+  corrects?: Uint8Array | undefined;
 };
 
 /**
@@ -1214,7 +1418,7 @@ export type Finding = Message<"intentledger.v1.Finding"> & {
  * Use `create(FindingSchema)` to create a new message.
  */
 export const FindingSchema: GenMessage<Finding> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 36);
+  messageDesc(file_intentledger_v1_ledger, 40);
 
 /**
  * Each finding lands or fails alone. One for a timed-out chore still counts.
@@ -1233,7 +1437,7 @@ export type SettleRequest = Message<"intentledger.v1.SettleRequest"> & {
  * Use `create(SettleRequestSchema)` to create a new message.
  */
 export const SettleRequestSchema: GenMessage<SettleRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 37);
+  messageDesc(file_intentledger_v1_ledger, 41);
 
 /**
  * @generated from message intentledger.v1.SettleResponse
@@ -1252,7 +1456,7 @@ export type SettleResponse = Message<"intentledger.v1.SettleResponse"> & {
  * Use `create(SettleResponseSchema)` to create a new message.
  */
 export const SettleResponseSchema: GenMessage<SettleResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 38);
+  messageDesc(file_intentledger_v1_ledger, 42);
 
 /**
  * The detail of every refusal. The error's message starts with the reason's short
@@ -1279,6 +1483,36 @@ export type Refusal = Message<"intentledger.v1.Refusal"> & {
    * @generated from field: uint32 retry_after_ms = 3;
    */
   retryAfterMs: number;
+
+  /**
+   * With UNDONE, whose claims are the effects that no longer stand:
+   *
+   * The old one. A unary call leaves out one of over 2 KiB.
+   *
+   * @generated from field: bytes result = 4;
+   */
+  result: Uint8Array;
+
+  /**
+   * For BeginRequest.reopen.
+   *
+   * @generated from field: uint64 finish = 5;
+   */
+  finish: bigint;
+
+  /**
+   * COMMITTED effects of the same kinds and subjects. Also with a CONFLICT over a succession.
+   *
+   * @generated from field: repeated intentledger.v1.Claim standing = 6;
+   */
+  standing: Claim[];
+
+  /**
+   * With SetProvider's CONFLICT: the current one.
+   *
+   * @generated from field: uint64 version = 7;
+   */
+  version: bigint;
 };
 
 /**
@@ -1286,7 +1520,7 @@ export type Refusal = Message<"intentledger.v1.Refusal"> & {
  * Use `create(RefusalSchema)` to create a new message.
  */
 export const RefusalSchema: GenMessage<Refusal> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 39);
+  messageDesc(file_intentledger_v1_ledger, 43);
 
 /**
  * @generated from enum intentledger.v1.ClaimState
@@ -1562,6 +1796,13 @@ export enum Reason {
    * @generated from enum value: REASON_CLOSED = 8;
    */
   CLOSED = 8,
+
+  /**
+   * The step finished, and an effect of it has since been cancelled.
+   *
+   * @generated from enum value: REASON_UNDONE = 9;
+   */
+  UNDONE = 9,
 }
 
 /**
@@ -1625,6 +1866,14 @@ export const Ledger: GenService<{
     methodKind: "unary";
     input: typeof ClaimRequestSchema;
     output: typeof ClaimResponseSchema;
+  },
+  /**
+   * @generated from rpc intentledger.v1.Ledger.Mark
+   */
+  mark: {
+    methodKind: "unary";
+    input: typeof MarkRequestSchema;
+    output: typeof MarkResponseSchema;
   },
   /**
    * @generated from rpc intentledger.v1.Ledger.Commit
