@@ -91,8 +91,10 @@ class Turn:
         verdicts = dict(zip(effects, forecast.together(list(effects.values())), strict=True))
         for member, verdict in verdicts.items():
             self._held |= isinstance(verdict, LedgerError)
+            if member.asked or not isinstance(verdict, Claim):
+                continue
             # A queued member would account for its effect only after the others had been refused over it.
-            if isinstance(verdict, Claim) and verdict.token in a.drift.owed and not member.asked:
+            if verdict.token in a.drift.owed and verdict.amount == effects[member].request.amount:
                 with suppress(NotPerformed):
                     await resolve.adopt(a, scope, verdict.token)
         return verdicts
