@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
@@ -22,6 +24,7 @@ const (
 	restoreBytes = 256 << 10
 	// So many ranges of tasks are loaded at once, for each node and in all.
 	loadsPerNode, maxLoads = 4, 32
+	maxUnsavedAtNode       = 64 << 20
 	catalogPart            = 100
 )
 
@@ -39,6 +42,7 @@ type restorer struct {
 	*cluster
 	folder *Folder
 	result Restored
+	stores sync.RWMutex // Locked for writing while a store catches up.
 }
 
 // Restore creates a cluster of the given shape, loads the backup into it, and leaves it held. It
@@ -74,7 +78,7 @@ func (f *Folder) Restore(ctx context.Context, o Options, shape *v1.InitRequest) 
 	}
 	// No partition is finished before all are loaded, or the hold of half a ledger could be released.
 	for _, p := range unfinished {
-		if err := r.finish(ctx, p.ID); err != nil {
+		if _, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: p.ID, Finish: true}); err != nil {
 			return r.result, err
 		}
 	}
@@ -170,15 +174,21 @@ func (r *restorer) loadCatalog(ctx context.Context, catalog *v1.Catalog) error {
 // loadTasks cuts the tasks wherever a partition of the old cluster or of the new one ends, so that
 // each range comes from few files and goes to one leader.
 func (r *restorer) loadTasks(ctx context.Context, partitions []Partition) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(loadsPerNode*len(r.result.Routes.Members), maxLoads))
+	var parts []Partition
 	old := r.folder.Manifest().Partitions
 	for _, to := range partitions {
 		for _, from := range old {
 			if tasks, overlaps := to.overlap(from.Range); overlaps {
-				group.Go(func() error { return r.loadRange(ctx, to.ID, tasks) })
+				parts = append(parts, Partition{ID: to.ID, Range: tasks})
 			}
 		}
+	}
+	// Neighbours share a leader. In order, they would keep one node busy at a time.
+	rand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(loadsPerNode*len(r.result.Routes.Members), maxLoads))
+	for _, part := range parts {
+		group.Go(func() error { return r.loadRange(ctx, part.ID, part.Range) })
 	}
 	return group.Wait()
 }
@@ -186,9 +196,9 @@ func (r *restorer) loadTasks(ctx context.Context, partitions []Partition) error 
 func (r *restorer) loadRange(ctx context.Context, partition uint32, tasks Range) error {
 	entry, size := facts.Entry{Level: r.folder.Manifest().Level}, 0
 	send := func() error {
-		request := &v1.RestoreTasksRequest{Cluster: r.id, Partition: partition, Entry: entry.Encode()}
+		data := entry.Encode()
 		entry.Changes, size = entry.Changes[:0], 0
-		return r.send(ctx, request)
+		return r.load(ctx, partition, data)
 	}
 	err := r.folder.each(tasks, func(c change) error {
 		r.Progress.count(c)
@@ -205,13 +215,31 @@ func (r *restorer) loadRange(ctx context.Context, partition uint32, tasks Range)
 	return send()
 }
 
-func (r *restorer) finish(ctx context.Context, partition uint32) error {
-	return r.send(ctx, &v1.RestoreTasksRequest{Cluster: r.id, Partition: partition, Finish: true})
+// load sends an entry, and holds up all ranges while the node's store is far behind its log. Nothing
+// else would: a log takes writes faster than a store, and the difference waits in the node's memory.
+func (r *restorer) load(ctx context.Context, partition uint32, entry []byte) error {
+	r.stores.RLock()
+	response, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: partition, Entry: entry})
+	r.stores.RUnlock()
+	if err != nil || response.UnsavedBytes <= maxUnsavedAtNode {
+		return err
+	}
+	r.stores.Lock()
+	defer r.stores.Unlock()
+	for {
+		response, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: partition})
+		if err != nil || response.UnsavedBytes <= maxUnsavedAtNode {
+			return err
+		}
+		if err := sleep(ctx, retryPause); err != nil {
+			return err
+		}
+	}
 }
 
-func (r *restorer) send(ctx context.Context, request *v1.RestoreTasksRequest) error {
-	_, err := call(ctx, r.cluster, request.Partition, func(ctx context.Context, client *apiclient.Client) (*v1.RestoreTasksResponse, error) {
+func (r *restorer) send(ctx context.Context, request *v1.RestoreTasksRequest) (*v1.RestoreTasksResponse, error) {
+	request.Cluster = r.id
+	return call(ctx, r.cluster, request.Partition, func(ctx context.Context, client *apiclient.Client) (*v1.RestoreTasksResponse, error) {
 		return client.Backup.RestoreTasks(ctx, request)
 	})
-	return err
 }

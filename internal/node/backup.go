@@ -6,24 +6,22 @@ import (
 	"intentledger/internal/wire"
 )
 
-// backup takes a backup's request to a partition that exists, and tells the backup how busy this
-// node is.
+// backup takes a backup's request to a partition that exists.
 func (n *Node) backup(c *Call) {
-	done := c.Done
-	c.Done = func(reply *wire.Reply) {
-		if page := reply.GetBackup().GetTasks(); page != nil {
-			page.WritesPerS = n.writesPerS()
-		}
-		if page := reply.GetBackup().GetLog(); page != nil {
-			page.WritesPerS = n.writesPerS()
-		}
-		done(reply)
-	}
+	n.reportLoad(c)
 	c.group = &n.groups[c.Command.GetBackup().Partition]
 	n.dispatch(c)
 }
 
-// writesPerS is the recent rate of writes at this node's leaders.
-func (n *Node) writesPerS() uint64 {
-	return uint64(max(n.lately[0], n.lately[1])) * uint64(time.Second/gaugeEvery)
+// reportLoad adds to a call's reply how busy this node is. Backups and restores pace themselves by it.
+func (n *Node) reportLoad(c *Call) {
+	done := c.Done
+	c.Done = func(reply *wire.Reply) {
+		load := &wire.NodeLoad{WritesPerS: uint64(max(n.lately[0], n.lately[1])) * uint64(time.Second/gaugeEvery)}
+		for _, r := range n.replicas {
+			load.UnsavedBytes += uint64(r.Unsaved())
+		}
+		reply.Load = load
+		done(reply)
+	}
 }

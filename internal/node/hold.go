@@ -15,6 +15,7 @@ func (n *Node) restore(c *Call, request *wire.Restore) {
 		c.fail(connect.CodeInvalidArgument, "the cluster has no partition %d", request.Partition)
 		return
 	}
+	n.reportLoad(c)
 	c.group = &n.groups[request.Partition]
 	n.dispatch(c)
 }

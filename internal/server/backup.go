@@ -76,8 +76,9 @@ func (b backupService) ReadTasks(ctx context.Context, r *v1.ReadTasksRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	reply.Backup.Tasks.ServedBy = reply.Result.GetServedBy()
-	return reply.Backup.Tasks, nil
+	page := reply.Backup.Tasks
+	page.ServedBy, page.WritesPerS = reply.Result.GetServedBy(), reply.Load.GetWritesPerS()
+	return page, nil
 }
 
 func (b backupService) ReadLog(ctx context.Context, r *v1.ReadLogRequest) (*v1.ReadLogResponse, error) {
@@ -85,8 +86,9 @@ func (b backupService) ReadLog(ctx context.Context, r *v1.ReadLogRequest) (*v1.R
 	if err != nil {
 		return nil, err
 	}
-	reply.Backup.Log.ServedBy = reply.Result.GetServedBy()
-	return reply.Backup.Log, nil
+	page := reply.Backup.Log
+	page.ServedBy, page.WritesPerS = reply.Result.GetServedBy(), reply.Load.GetWritesPerS()
+	return page, nil
 }
 
 func (b backupService) ask(ctx context.Context, cluster string, request *wire.Backup) (*wire.Reply, error) {

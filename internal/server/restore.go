@@ -36,7 +36,7 @@ func (b backupService) RestoreTasks(ctx context.Context, r *v1.RestoreTasksReque
 	if err != nil {
 		return nil, err
 	}
-	return &v1.RestoreTasksResponse{ServedBy: reply.GetResult().GetServedBy()}, nil
+	return &v1.RestoreTasksResponse{ServedBy: reply.GetResult().GetServedBy(), UnsavedBytes: reply.Load.GetUnsavedBytes()}, nil
 }
 
 func (b backupService) RestoreCatalog(ctx context.Context, r *v1.RestoreCatalogRequest) (*v1.RestoreCatalogResponse, error) {

@@ -166,6 +166,59 @@ func (x *BackupReply) GetLog() *v1.ReadLogResponse {
 	return nil
 }
 
+// How busy the node is that took a call.
+type NodeLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WritesPerS    uint64                 `protobuf:"varint,1,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"`     // At its leaders, of late.
+	UnsavedBytes  uint64                 `protobuf:"varint,2,opt,name=unsaved_bytes,json=unsavedBytes,proto3" json:"unsaved_bytes,omitempty"` // Of the entries that it has applied, and has yet to checkpoint.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeLoad) Reset() {
+	*x = NodeLoad{}
+	mi := &file_wire_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeLoad) ProtoMessage() {}
+
+func (x *NodeLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeLoad.ProtoReflect.Descriptor instead.
+func (*NodeLoad) Descriptor() ([]byte, []int) {
+	return file_wire_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeLoad) GetWritesPerS() uint64 {
+	if x != nil {
+		return x.WritesPerS
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetUnsavedBytes() uint64 {
+	if x != nil {
+		return x.UnsavedBytes
+	}
+	return 0
+}
+
 var File_wire_backup_proto protoreflect.FileDescriptor
 
 const file_wire_backup_proto_rawDesc = "" +
@@ -178,7 +231,11 @@ const file_wire_backup_proto_rawDesc = "" +
 	"\x04kind\"{\n" +
 	"\vBackupReply\x128\n" +
 	"\x05tasks\x18\x01 \x01(\v2\".intentledger.v1.ReadTasksResponseR\x05tasks\x122\n" +
-	"\x03log\x18\x02 \x01(\v2 .intentledger.v1.ReadLogResponseR\x03logB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
+	"\x03log\x18\x02 \x01(\v2 .intentledger.v1.ReadLogResponseR\x03log\"Q\n" +
+	"\bNodeLoad\x12 \n" +
+	"\fwrites_per_s\x18\x01 \x01(\x04R\n" +
+	"writesPerS\x12#\n" +
+	"\runsaved_bytes\x18\x02 \x01(\x04R\funsavedBytesB\x1cZ\x1aintentledger/internal/wireb\x06proto3"
 
 var (
 	file_wire_backup_proto_rawDescOnce sync.Once
@@ -192,20 +249,21 @@ func file_wire_backup_proto_rawDescGZIP() []byte {
 	return file_wire_backup_proto_rawDescData
 }
 
-var file_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_wire_backup_proto_goTypes = []any{
 	(*Backup)(nil),               // 0: intentledger.wire.Backup
 	(*BackupReply)(nil),          // 1: intentledger.wire.BackupReply
-	(*v1.ReadTasksRequest)(nil),  // 2: intentledger.v1.ReadTasksRequest
-	(*v1.ReadLogRequest)(nil),    // 3: intentledger.v1.ReadLogRequest
-	(*v1.ReadTasksResponse)(nil), // 4: intentledger.v1.ReadTasksResponse
-	(*v1.ReadLogResponse)(nil),   // 5: intentledger.v1.ReadLogResponse
+	(*NodeLoad)(nil),             // 2: intentledger.wire.NodeLoad
+	(*v1.ReadTasksRequest)(nil),  // 3: intentledger.v1.ReadTasksRequest
+	(*v1.ReadLogRequest)(nil),    // 4: intentledger.v1.ReadLogRequest
+	(*v1.ReadTasksResponse)(nil), // 5: intentledger.v1.ReadTasksResponse
+	(*v1.ReadLogResponse)(nil),   // 6: intentledger.v1.ReadLogResponse
 }
 var file_wire_backup_proto_depIdxs = []int32{
-	2, // 0: intentledger.wire.Backup.tasks:type_name -> intentledger.v1.ReadTasksRequest
-	3, // 1: intentledger.wire.Backup.log:type_name -> intentledger.v1.ReadLogRequest
-	4, // 2: intentledger.wire.BackupReply.tasks:type_name -> intentledger.v1.ReadTasksResponse
-	5, // 3: intentledger.wire.BackupReply.log:type_name -> intentledger.v1.ReadLogResponse
+	3, // 0: intentledger.wire.Backup.tasks:type_name -> intentledger.v1.ReadTasksRequest
+	4, // 1: intentledger.wire.Backup.log:type_name -> intentledger.v1.ReadLogRequest
+	5, // 2: intentledger.wire.BackupReply.tasks:type_name -> intentledger.v1.ReadTasksResponse
+	6, // 3: intentledger.wire.BackupReply.log:type_name -> intentledger.v1.ReadLogResponse
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -228,7 +286,7 @@ func file_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_backup_proto_rawDesc), len(file_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -508,6 +508,7 @@ type Reply struct {
 	HoldFloor     uint64                  `protobuf:"varint,9,opt,name=hold_floor,json=holdFloor,proto3" json:"hold_floor,omitempty"` // With a partition's status.
 	Review        *ReviewReply            `protobuf:"bytes,15,opt,name=review,proto3" json:"review,omitempty"`
 	Backup        *BackupReply            `protobuf:"bytes,16,opt,name=backup,proto3" json:"backup,omitempty"`
+	Load          *NodeLoad               `protobuf:"bytes,19,opt,name=load,proto3" json:"load,omitempty"`            // After a Backup or a Restore.
 	Unchanged     bool                    `protobuf:"varint,20,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // A write that changed nothing, as a repeat does.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -616,6 +617,13 @@ func (x *Reply) GetReview() *ReviewReply {
 func (x *Reply) GetBackup() *BackupReply {
 	if x != nil {
 		return x.Backup
+	}
+	return nil
+}
+
+func (x *Reply) GetLoad() *NodeLoad {
+	if x != nil {
+		return x.Load
 	}
 	return nil
 }
@@ -1214,7 +1222,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\ainspect\x18\r \x01(\v2\x1a.intentledger.wire.InspectH\x00R\ainspect\x12H\n" +
 	"\frelease_hold\x18\x16 \x01(\v2#.intentledger.v1.ReleaseHoldRequestH\x00R\vreleaseHold\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actorB\x06\n" +
-	"\x04kind\"\xfe\x04\n" +
+	"\x04kind\"\xaf\x05\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -1227,7 +1235,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"hold_floor\x18\t \x01(\x04R\tholdFloor\x126\n" +
 	"\x06review\x18\x0f \x01(\v2\x1e.intentledger.wire.ReviewReplyR\x06review\x126\n" +
-	"\x06backup\x18\x10 \x01(\v2\x1e.intentledger.wire.BackupReplyR\x06backup\x12\x1c\n" +
+	"\x06backup\x18\x10 \x01(\v2\x1e.intentledger.wire.BackupReplyR\x06backup\x12/\n" +
+	"\x04load\x18\x13 \x01(\v2\x1b.intentledger.wire.NodeLoadR\x04load\x12\x1c\n" +
 	"\tunchanged\x18\x14 \x01(\bR\tunchanged\"\x91\x01\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x126\n" +
@@ -1317,8 +1326,9 @@ var file_wire_command_proto_goTypes = []any{
 	(*v1.ReleaseHoldResponse)(nil), // 35: intentledger.v1.ReleaseHoldResponse
 	(*ReviewReply)(nil),            // 36: intentledger.wire.ReviewReply
 	(*BackupReply)(nil),            // 37: intentledger.wire.BackupReply
-	(*v1.Attempt)(nil),             // 38: intentledger.v1.Attempt
-	(*v1.Finding)(nil),             // 39: intentledger.v1.Finding
+	(*NodeLoad)(nil),               // 38: intentledger.wire.NodeLoad
+	(*v1.Attempt)(nil),             // 39: intentledger.v1.Attempt
+	(*v1.Finding)(nil),             // 40: intentledger.v1.Finding
 }
 var file_wire_command_proto_depIdxs = []int32{
 	12, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
@@ -1355,15 +1365,16 @@ var file_wire_command_proto_depIdxs = []int32{
 	35, // 31: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
 	36, // 32: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
 	37, // 33: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
-	0,  // 34: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	38, // 35: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	39, // 36: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	10, // 37: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	38, // 34: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
+	0,  // 35: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	39, // 36: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	40, // 37: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	10, // 38: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }

@@ -994,6 +994,7 @@ func (x *RestoreTasksRequest) GetFinish() bool {
 type RestoreTasksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ServedBy      uint64                 `protobuf:"varint,1,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"`
+	UnsavedBytes  uint64                 `protobuf:"varint,2,opt,name=unsaved_bytes,json=unsavedBytes,proto3" json:"unsaved_bytes,omitempty"` // What the node holds in memory until its store takes it. Wait while this is large.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1032,13 @@ func (*RestoreTasksResponse) Descriptor() ([]byte, []int) {
 func (x *RestoreTasksResponse) GetServedBy() uint64 {
 	if x != nil {
 		return x.ServedBy
+	}
+	return 0
+}
+
+func (x *RestoreTasksResponse) GetUnsavedBytes() uint64 {
+	if x != nil {
+		return x.UnsavedBytes
 	}
 	return 0
 }
@@ -1111,9 +1119,10 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05entry\x18\x03 \x01(\fR\x05entry\x12\x16\n" +
-	"\x06finish\x18\x04 \x01(\bR\x06finish\"3\n" +
+	"\x06finish\x18\x04 \x01(\bR\x06finish\"X\n" +
 	"\x14RestoreTasksResponse\x12\x1b\n" +
-	"\tserved_by\x18\x01 \x01(\x04R\bservedBy2\xc4\x03\n" +
+	"\tserved_by\x18\x01 \x01(\x04R\bservedBy\x12#\n" +
+	"\runsaved_bytes\x18\x02 \x01(\x04R\funsavedBytes2\xc4\x03\n" +
 	"\x06Backup\x12X\n" +
 	"\vReadCatalog\x12#.intentledger.v1.ReadCatalogRequest\x1a$.intentledger.v1.ReadCatalogResponse\x12R\n" +
 	"\tReadTasks\x12!.intentledger.v1.ReadTasksRequest\x1a\".intentledger.v1.ReadTasksResponse\x12L\n" +

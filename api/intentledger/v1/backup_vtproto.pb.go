@@ -357,6 +357,7 @@ func (m *RestoreTasksResponse) CloneVT() *RestoreTasksResponse {
 	}
 	r := new(RestoreTasksResponse)
 	r.ServedBy = m.ServedBy
+	r.UnsavedBytes = m.UnsavedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -819,6 +820,9 @@ func (this *RestoreTasksResponse) EqualVT(that *RestoreTasksResponse) bool {
 		return false
 	}
 	if this.ServedBy != that.ServedBy {
+		return false
+	}
+	if this.UnsavedBytes != that.UnsavedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1746,6 +1750,11 @@ func (m *RestoreTasksResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnsavedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsavedBytes))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.ServedBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedBy))
 		i--
@@ -2104,6 +2113,9 @@ func (m *RestoreTasksResponse) SizeVT() (n int) {
 	_ = l
 	if m.ServedBy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServedBy))
+	}
+	if m.UnsavedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsavedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4309,6 +4321,25 @@ func (m *RestoreTasksResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ServedBy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsavedBytes", wireType)
+			}
+			m.UnsavedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsavedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6569,6 +6600,25 @@ func (m *RestoreTasksResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ServedBy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsavedBytes", wireType)
+			}
+			m.UnsavedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsavedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
