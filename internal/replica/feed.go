@@ -21,8 +21,13 @@ const logPageBytes = 1 << 20
 // ErrNotExtended means that a backup holds a write that the group does not.
 var ErrNotExtended = errors.New("the backup has writes that the cluster lacks")
 
-// Unsaved is the size of the applied entries that no checkpoint has taken up yet.
-func (r *Replica) Unsaved() int { return r.unsaved }
+// Unsaved is the size of the applied entries that wait for a checkpoint.
+func (r *Replica) Unsaved() int {
+	if !r.running() || r.saved == r.applied.Index { // None is coming, as after a snapshot.
+		return 0
+	}
+	return r.unsaved
+}
 
 // CheckReached returns ErrNotExtended if an index that was once committed no longer is. Only a
 // machine's Read may call it, since a deposed leader may be behind.

@@ -1,0 +1,85 @@
+# Backups
+
+## The problem
+
+With all three disks put back from cold copies, a retried job was charged again while status said healthy. There was
+no backup. One had to be taken at the peak, stay within 5 s, go into a cluster of another size, and fit in bounded
+memory at 20 million effects.
+
+All figures here are from a 32-core machine that other work kept at a load average of 20 to 70. They compare options.
+docs/backup.md has the ones to quote.
+
+## What is copied
+
+These were weighed on paper, and only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Pebble checkpoints of each node | Three times the data, tied to the number of nodes and partitions, and no way to follow. |
+| A snapshot of each partition, and then its log | The view pins the store and the log for the whole copy, and a failover starts it again. The log is gone after about a minute at the peak, so an hourly backup would be a full one. |
+| Histories, by task and offset | Chosen. |
+
+With a log of facts, the store and the log say the same kind of thing: these bytes, at this offset of this history.
+That makes copying idempotent and free of order. A scan needs no snapshot: each page is read afresh, from whichever
+replica leads, and the log from the first page's index covers what changed meanwhile. Nodes keep no state for a backup.
+A restore only routes each history by its hash.
+
+The leader's memory is never read, since it runs ahead of the commit. The plan was to read a frozen view of the store.
+None is needed: the store is written only on the state lane, and pages are read there.
+
+## The folder
+
+Sorted files that never change, a manifest that is replaced by a rename, and merges by size. A Pebble store would have
+brought merging for free. But it takes a manifest or log that was cut short for an older state, where a restore must
+exit with 1, and a backup should be readable for longer than one storage engine. The files are not compressed, because
+the workloads' payloads are random and would not have shown what it gains.
+
+Files are merged only with others of the same range of hashes. Merging by size alone would have rewritten a first
+backup's twelve large files into one, for nothing.
+
+## Adding to a backup when the log is gone
+
+Comparing lengths is not enough. After disks are put back, the same steps run again and give histories of the same
+length, with the same payloads at their ends. So the backup sends a checksum of each history's last 64 to 128 KiB, from
+the start of a fact, whose time differs. An index and a term can be used twice in the same way, so a position in the log
+carries its entry's checksum.
+
+The first design let the log's changes into the folder while a scan was still comparing. A scan that then found a
+difference would have left the last good backup mixed with another history. Now a scan's files join together, at its end.
+The catalog waits for all partitions, or an old directory could bring a revoked key back.
+
+The cost is that nodes read all their tasks for such a run. It saves the network and the folder's space, not their reads.
+
+## Pacing
+
+`wayfarer-peak.json` on 3 nodes of 2 cores. Separate runs were useless on this machine: one gave a p99 of 27 ms alone,
+179 ms with a backup, and 54 ms with `--follow`, while the load average rose to 70. So the variants took turns of 4.6 s
+within one run, eight times each. The waits are medians of about 29 single seconds.
+
+| Rest after each page of 512 KiB | Copied | p50 | p99 | A node's CPU |
+| --- | --: | --: | --: | --: |
+| No backup | | 12.8 ms | 32.5 ms | 110% |
+| None | 128 MB/s | 15.9 ms | 47.2 ms | 123% |
+| 6 times the page's time (chosen) | 22 MB/s | 14.2 ms | 33.8 ms | 109% |
+| 18 times | 9 MB/s | 14.6 ms | 41.5 ms | 110% |
+
+The last row shows how large the noise still was. No rest is close to the limit of half, and more rest showed no gain. A
+fixed rate was not tried: it would be too slow for an idle cluster, which is copied at 200 to 380 MB/s. So the rest grows
+with the node's rate of writes.
+
+## Restoring
+
+Histories go through the log, so every replica gets them in the ordinary way, and a restore survives a failover. I had
+assumed that the log would set the pace. It outruns the store: in a restore of 2 million effects, a node had more than
+64 MiB waiting for a checkpoint 89 times. Nothing bounded that, so a restore now waits whenever a node reports so much.
+
+The cluster remembers which backup it was made for, by cluster and time. A repeat is idempotent by offset alone, so
+a second run with another backup would otherwise have joined two histories without a word.
+
+## Mistakes found on the way
+
+- After a save had failed, another goroutine's could succeed, and record positions whose changes were never written.
+  Found by reading; `TestNoSaveClaimsWhatAFailedOneDropped` keeps it.
+- A date that a spreadsheet saved as its serial number, 46449, was imported as a span 70 years away, which would have
+  protected nothing. Such numbers are now refused.
+- The server's check of binary requests assumed that none has a fixed-width number, and refused the first checksum.
