@@ -92,6 +92,9 @@ func (s *site) restoreHalf(dir string) {
 func TestAnInterruptedRestoreGoesOnWithTheSameBackupOnly(t *testing.T) {
 	t.Parallel()
 	old, dir := newSite(t, oneNode), t.TempDir()
+	for _, bound := range []time.Duration{time.Minute, time.Hour} { // Its version is then not a new provider's.
+		must(t, old.ledger.SetProvider(t.Context(), client.Provider{Name: "agency", LateCallBound: bound}))
+	}
 	tasks := names("trip", 200)
 	old.bookEach(tasks, "hotel", 100_000)
 	old.backUp(dir)
@@ -115,6 +118,10 @@ func TestAnInterruptedRestoreGoesOnWithTheSameBackupOnly(t *testing.T) {
 	second.want(0, "Finished restoring")
 	must(t, fresh.WaitServing(t.Context()))
 	fresh.wantSame(old, tasks)
+	listed, err := fresh.api.Review.ListProviders(t.Context(), &v1.ListProvidersRequest{})
+	if err != nil || len(listed.Providers) != 2 || listed.Providers[0].GetLateCallBoundMs() != 3_600_000 {
+		t.Fatalf("the providers are %v (%v)", listed, err)
+	}
 }
 
 // claim begins an attempt, and claims a slot with the same ids every time.
