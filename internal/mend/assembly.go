@@ -10,13 +10,13 @@ import (
 	"intentledger/internal/wire"
 )
 
-// An Assembly gathers one range of keys from the pages of several stores.
+// An Assembly gathers some ranges of keys from the pages of several stores.
 //
 // Only a store whose mark has reached a given index is recent, and can say that a task does not
 // exist or that a history has no more facts. So whatever is written shows at least the entries up
 // to that index, and may show later ones. An older store can still supply pieces of a history.
 type Assembly struct {
-	keys        storage.KeyRange
+	keys        []storage.KeyRange
 	recentIndex uint64
 	ends        map[ledger.Key]uint64
 
@@ -28,37 +28,35 @@ type Assembly struct {
 
 // NewAssembly starts on keys, whose bounds must lie between tasks. ends, which may be nil, says where
 // some histories ended at recentIndex.
-func NewAssembly(keys storage.KeyRange, recentIndex uint64, ends map[ledger.Key]uint64) *Assembly {
+func NewAssembly(keys []storage.KeyRange, recentIndex uint64, ends map[ledger.Key]uint64) *Assembly {
 	return &Assembly{keys: keys, recentIndex: recentIndex, ends: ends, histories: map[ledger.Key]*history{}}
 }
 
-// Keys returns the range, which Add may have shortened.
-func (a *Assembly) Keys() storage.KeyRange { return a.keys }
+// Keys returns the ranges, which Add may have shortened.
+func (a *Assembly) Keys() []storage.KeyRange { return a.keys }
 
-// Add takes the page that a store gave for the keys from a point on. It returns where to go on in
-// that store, or nil if it has been read to the end of the range.
+// Add takes the page that a store gave for a request. It returns the keys to ask that store for next,
+// or none if it has been read to the end of the ranges.
 //
-// A page that ends past a task's last key shortens the range, so that an assembly holds about one
+// A page that ends past a task's last key shortens the ranges, so that an assembly holds about one
 // page of each store, or one task.
-func (a *Assembly) Add(from []byte, page *wire.Salvage) (next []byte) {
+func (a *Assembly) Add(request *wire.SalvageRequest, page *wire.Salvage) (next []storage.KeyRange) {
 	recent := page.Index >= a.recentIndex
 	for _, piece := range page.Pieces {
 		a.history(taskOf(piece)).add(piece, recent)
 	}
 	if recent {
 		a.records = append(a.records, page.Records...)
-		for _, keys := range page.Readable {
-			a.readable = append(a.readable, FromWire(keys))
-		}
+		a.readable = append(a.readable, fromWire(page.Readable)...)
 	}
 	if len(page.Next) == 0 {
 		return nil
 	}
 	boundary := startOfTask(page.Next)
-	if bytes.Compare(boundary, from) <= 0 {
-		return page.Next
+	if bytes.Compare(boundary, request.Keys[0].Lo) <= 0 {
+		return from(fromWire(request.Keys), page.Next)
 	}
-	a.keys = a.keys.Intersect(storage.KeyRange{Hi: boundary})
+	a.keys = before(a.keys, boundary)
 	return nil
 }
 
@@ -72,25 +70,25 @@ func (a *Assembly) history(task ledger.Key) *history {
 	return h
 }
 
-// Lacking returns the parts of the range that are not known yet. Their bounds lie between tasks.
+// Lacking returns the parts of the ranges that are not known yet. Their bounds lie between tasks.
 func (a *Assembly) Lacking() []storage.KeyRange {
 	var whole, broken []storage.KeyRange
 	for _, task := range a.tasks {
 		if a.histories[task].whole() {
 			whole = append(whole, keysOf(task))
 		} else {
-			broken = append(broken, keysOf(task).Intersect(a.keys))
+			broken = append(broken, keysOf(task))
 		}
 	}
 	// A whole history tells all about its task's keys, even those that no store could read.
-	unread := storage.Subtract([]storage.KeyRange{a.keys}, slices.Concat(a.readable, whole))
-	return Widen(slices.Concat(unread, broken))
+	known := storage.Subtract(slices.Concat(a.readable, whole), broken)
+	return Widen(storage.Subtract(a.keys, known))
 }
 
-// Write adds to b all that is known: it replaces those parts of the range, and closes their holes.
+// Write adds to b all that is known: it replaces those parts of the ranges, and closes their holes.
 // env is that of the partition's tasks.
 func (a *Assembly) Write(b *storage.Batch, env ledger.Env) error {
-	known := storage.Subtract([]storage.KeyRange{a.keys}, a.Lacking())
+	known := storage.Subtract(a.keys, a.Lacking())
 	isKnown := func(key []byte) bool {
 		return slices.ContainsFunc(known, func(keys storage.KeyRange) bool { return keys.Contains(key) })
 	}

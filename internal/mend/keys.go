@@ -48,13 +48,31 @@ func keysOf(task ledger.Key) storage.KeyRange {
 	return storage.KeyRange{Lo: lo, Hi: hi}
 }
 
-// ToWire shares the bytes of r.
-func ToWire(r storage.KeyRange) *wire.KeyRange { return &wire.KeyRange{Lo: r.Lo, Hi: r.Hi} }
+// from and before split ranges at a key, which must not be empty.
+func from(ranges []storage.KeyRange, key []byte) []storage.KeyRange {
+	return storage.Subtract(ranges, []storage.KeyRange{{Hi: key}})
+}
 
-// FromWire shares the bytes of r.
-func FromWire(r *wire.KeyRange) storage.KeyRange {
-	if len(r.GetHi()) == 0 {
-		return storage.KeyRange{Lo: r.GetLo()}
+func before(ranges []storage.KeyRange, key []byte) []storage.KeyRange {
+	return storage.Subtract(ranges, []storage.KeyRange{{Lo: key}})
+}
+
+// ToWire shares the bytes of the bounds.
+func ToWire(ranges []storage.KeyRange) []*wire.KeyRange {
+	out := make([]*wire.KeyRange, len(ranges))
+	for i, r := range ranges {
+		out[i] = &wire.KeyRange{Lo: r.Lo, Hi: r.Hi}
 	}
-	return storage.KeyRange{Lo: r.Lo, Hi: r.Hi}
+	return out
+}
+
+func fromWire(ranges []*wire.KeyRange) []storage.KeyRange {
+	out := make([]storage.KeyRange, len(ranges))
+	for i, r := range ranges {
+		out[i].Lo = r.Lo
+		if len(r.Hi) > 0 {
+			out[i].Hi = r.Hi
+		}
+	}
+	return out
 }

@@ -18,7 +18,8 @@ func Read(state *storage.GroupState, request *wire.SalvageRequest, maxBytes int)
 	mark := view.Mark()
 	page = &wire.Salvage{Id: request.Id, Index: mark.Index, Term: mark.Term, Config: mark.Config}
 	size := 0
-	for _, keys := range storage.Subtract([]storage.KeyRange{FromWire(request.Keys)}, view.Holes()) {
+	readable := storage.Subtract(fromWire(request.Keys), view.Holes())
+	for _, keys := range readable {
 		err := view.Scan(keys.Lo, keys.Hi, func(key, value []byte) bool {
 			if size >= maxBytes {
 				page.Next = bytes.Clone(key)
@@ -32,11 +33,11 @@ func Read(state *storage.GroupState, request *wire.SalvageRequest, maxBytes int)
 			return nil, err
 		}
 		if page.Next != nil {
-			page.Readable = append(page.Readable, &wire.KeyRange{Lo: keys.Lo, Hi: page.Next})
+			readable = before(readable, page.Next)
 			break
 		}
-		page.Readable = append(page.Readable, ToWire(keys))
 	}
+	page.Readable = ToWire(readable)
 	return page, markLastPieces(view, page.Pieces)
 }
 

@@ -32,6 +32,8 @@ const (
 	// Reading the log holds the loop up, so it is a late resort, and reads only so much.
 	passesBeforeLog = 4
 	maxLogBytesRead = 16 << 20
+	// A lost file of values leaves a hole for each, so one request asks for many.
+	maxRangesAtOnce = 512
 )
 
 // mending works through ranges of keys in passes, and through a pass one assembly at a time.
@@ -47,8 +49,9 @@ type mending struct {
 	failedPasses   int
 	resumeAt       time.Duration
 
-	assembly *mend.Assembly // used only on the lane
-	sources  []uint64       // the stores that it has yet to read, this replica's own first
+	assembly *mend.Assembly     // used only on the lane
+	taken    []storage.KeyRange // what it began with
+	sources  []uint64           // the stores that it has yet to read, this replica's own first
 	lacking  []storage.KeyRange
 
 	request *wire.SalvageRequest // the one that is out, to sources[0]
@@ -102,9 +105,11 @@ func (r *Replica) mendOnLane(m *mending, work func() error, done func()) {
 }
 
 func (r *Replica) beginAssembly(m *mending) {
-	m.assembly, m.lacking = mend.NewAssembly(m.todo[0], m.recentIndex, m.ends), m.todo[:1]
+	count := min(len(m.todo), maxRangesAtOnce)
+	m.taken, m.todo = m.todo[:count], m.todo[count:]
+	m.assembly = mend.NewAssembly(m.taken, m.recentIndex, m.ends)
 	m.sources = slices.Concat([]uint64{r.self}, without(r.peers(), m.silent))
-	r.askSource(m, m.lacking[0].Lo)
+	r.askSource(m, m.taken)
 }
 
 // peers lists the other members that may hold a replica.
@@ -112,9 +117,8 @@ func (r *Replica) peers() []uint64 {
 	return without(union(r.placement.Holders(), r.required()), []uint64{r.self})
 }
 
-func (r *Replica) askSource(m *mending, from []byte) {
-	keys := &wire.KeyRange{Lo: from, Hi: m.lacking[len(m.lacking)-1].Hi}
-	request := &wire.SalvageRequest{Id: r.host.Rand().Uint64(), Keys: keys}
+func (r *Replica) askSource(m *mending, keys []storage.KeyRange) {
+	request := &wire.SalvageRequest{Id: r.host.Rand().Uint64(), Keys: mend.ToWire(keys)}
 	if source := m.sources[0]; source != r.self {
 		m.request, m.askedAt = request, r.host.Now()
 		r.send(source, &wire.GroupMessage{Kind: &wire.GroupMessage_SalvageRequest{SalvageRequest: request}})
@@ -124,7 +128,7 @@ func (r *Replica) askSource(m *mending, from []byte) {
 	r.mendOnLane(m, func() (err error) {
 		page, err = mend.Read(r.state, request, r.tuning.PageBytes)
 		return err
-	}, func() { r.addPage(m, from, page) })
+	}, func() { r.addPage(m, request, page) })
 }
 
 // answerSalvage needs no standing: even an old disk's state holds only what was committed.
@@ -143,13 +147,13 @@ func (r *Replica) receiveSalvage(page *wire.Salvage) {
 	if m == nil || m.request == nil || page.Id != m.request.Id {
 		return
 	}
-	from := m.request.Keys.Lo
+	request := m.request
 	m.request = nil
 	if r.contradictsApplied(storage.Point{Index: page.Index, Term: page.Term}) {
 		r.nextSource(m)
 		return
 	}
-	r.addPage(m, from, page)
+	r.addPage(m, request, page)
 }
 
 // contradictsApplied reports whether a peer's mark belongs to another history than this replica's.
@@ -162,7 +166,7 @@ func (r *Replica) contradictsApplied(mark storage.Point) bool {
 	return err == nil && term != mark.Term
 }
 
-func (r *Replica) addPage(m *mending, from []byte, page *wire.Salvage) {
+func (r *Replica) addPage(m *mending, request *wire.SalvageRequest, page *wire.Salvage) {
 	config := decodeConfig(page.Config)
 	if !r.meetLevel(config.Level) {
 		return
@@ -171,17 +175,16 @@ func (r *Replica) addPage(m *mending, from []byte, page *wire.Salvage) {
 	if m.renewal != nil && page.Index >= m.recentIndex && (m.renewal.Index == 0 || page.Index < m.renewal.Index) {
 		m.renewal = &storage.Mark{Point: storage.Point{Index: page.Index, Term: page.Term}, Config: slices.Clone(page.Config)}
 	}
-	var next []byte
-	var lacking []storage.KeyRange
+	var next, lacking []storage.KeyRange
 	assembly := m.assembly
 	r.mendOnLane(m, func() error {
-		next = assembly.Add(from, page)
-		if next == nil {
+		next = assembly.Add(request, page)
+		if len(next) == 0 {
 			lacking = assembly.Lacking()
 		}
 		return nil
 	}, func() {
-		if next != nil {
+		if len(next) > 0 {
 			r.askSource(m, next)
 			return
 		}
@@ -193,7 +196,7 @@ func (r *Replica) addPage(m *mending, from []byte, page *wire.Salvage) {
 func (r *Replica) nextSource(m *mending) {
 	m.sources = m.sources[1:]
 	if len(m.sources) > 0 && len(m.lacking) > 0 {
-		r.askSource(m, m.lacking[0].Lo)
+		r.askSource(m, m.lacking)
 		return
 	}
 	assembly, mark := m.assembly, r.markAhead(r.state.Mark())
@@ -207,9 +210,9 @@ func (r *Replica) nextSource(m *mending) {
 }
 
 func (r *Replica) endAssembly(m *mending) {
-	m.todo = storage.Subtract(m.todo, []storage.KeyRange{m.assembly.Keys()})
+	m.todo = slices.Concat(storage.Subtract(m.taken, m.assembly.Keys()), m.todo)
 	m.unmended = append(m.unmended, m.lacking...)
-	m.assembly = nil
+	m.assembly, m.taken = nil, nil
 	switch {
 	case len(m.todo) > 0:
 		r.beginAssembly(m)
@@ -277,5 +280,5 @@ func (r *Replica) describeDamage() string {
 	case m.failedPasses < quietPasses:
 		return "its damaged records to be fetched from its peers"
 	}
-	return fmt.Sprintf("a good copy of its damaged records, which no running replica has; ranges of keys left: %d", len(m.todo)+len(m.unmended))
+	return fmt.Sprintf("a good copy of its damaged records, which no running replica has; ranges of keys left: %d", len(m.todo)+len(m.taken)+len(m.unmended))
 }

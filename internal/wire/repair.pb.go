@@ -80,7 +80,7 @@ func (x *KeyRange) GetHi() []byte {
 type SalvageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Keys          *KeyRange              `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	Keys          []*KeyRange            `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"` // In order.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,7 +122,7 @@ func (x *SalvageRequest) GetId() uint64 {
 	return 0
 }
 
-func (x *SalvageRequest) GetKeys() *KeyRange {
+func (x *SalvageRequest) GetKeys() []*KeyRange {
 	if x != nil {
 		return x.Keys
 	}
@@ -370,7 +370,7 @@ const file_wire_repair_proto_rawDesc = "" +
 	"\x02hi\x18\x02 \x01(\fR\x02hi\"Q\n" +
 	"\x0eSalvageRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
-	"\x04keys\x18\x02 \x01(\v2\x1b.intentledger.wire.KeyRangeR\x04keys\"\x96\x02\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1b.intentledger.wire.KeyRangeR\x04keys\"\x96\x02\n" +
 	"\aSalvage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

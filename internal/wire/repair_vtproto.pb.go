@@ -53,7 +53,13 @@ func (m *SalvageRequest) CloneVT() *SalvageRequest {
 	}
 	r := new(SalvageRequest)
 	r.Id = m.Id
-	r.Keys = m.Keys.CloneVT()
+	if rhs := m.Keys; rhs != nil {
+		tmpContainer := make([]*KeyRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Keys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -197,8 +203,22 @@ func (this *SalvageRequest) EqualVT(that *SalvageRequest) bool {
 	if this.Id != that.Id {
 		return false
 	}
-	if !this.Keys.EqualVT(that.Keys) {
+	if len(this.Keys) != len(that.Keys) {
 		return false
+	}
+	for i, vx := range this.Keys {
+		vy := that.Keys[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &KeyRange{}
+			}
+			if q == nil {
+				q = &KeyRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -422,15 +442,17 @@ func (m *SalvageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Keys != nil {
-		size, err := m.Keys.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Keys) > 0 {
+		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Keys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x12
 	}
 	if m.Id != 0 {
 		i -= 8
@@ -683,9 +705,11 @@ func (m *SalvageRequest) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 9
 	}
-	if m.Keys != nil {
-		l = m.Keys.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.Keys) > 0 {
+		for _, e := range m.Keys {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -969,10 +993,8 @@ func (m *SalvageRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Keys == nil {
-				m.Keys = &KeyRange{}
-			}
-			if err := m.Keys.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Keys = append(m.Keys, &KeyRange{})
+			if err := m.Keys[len(m.Keys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1755,10 +1777,8 @@ func (m *SalvageRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Keys == nil {
-				m.Keys = &KeyRange{}
-			}
-			if err := m.Keys.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Keys = append(m.Keys, &KeyRange{})
+			if err := m.Keys[len(m.Keys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
