@@ -203,6 +203,8 @@ func (n *Node) Receive(from string, e *wire.Envelope) {
 			n.groups[m.Group].replica.Receive(e.From, m)
 		case m.GetAsk() != nil:
 			replicaHost{n}.Send(e.From, replica.ReportNothing(m))
+		case m.GetEntryRequest() != nil:
+			replicaHost{n}.Send(e.From, replica.NoEntries(m))
 		}
 	}
 	n.receiveCalls(p, e)

@@ -38,6 +38,7 @@ type refetch struct {
 	sought      storage.Point
 	soughtSince time.Duration
 	absentAt    []uint64 // peers that never had it
+	unsure      []uint64 // peers that lack it, but have lost data
 }
 
 func (r *Replica) startRefetch() {
@@ -83,7 +84,7 @@ func (r *Replica) askForEntries(peers []uint64) {
 	default:
 		wanted, f.refetchAt = r.lostAfter(r.saved), now+askEvery
 		if wanted[0] != f.sought {
-			f.sought, f.soughtSince, f.absentAt = wanted[0], now, nil
+			f.sought, f.soughtSince, f.absentAt, f.unsure = wanted[0], now, nil, nil
 		}
 	}
 	request := &wire.EntryRequest{Nonce: r.nonce}
@@ -96,7 +97,7 @@ func (r *Replica) askForEntries(peers []uint64) {
 }
 
 func (r *Replica) answerEntries(to uint64, request *wire.EntryRequest) {
-	reply := &wire.EntryReply{Report: r.report(request.Nonce), Saved: r.saved}
+	reply := &wire.EntryReply{Report: r.report(request.Nonce), Saved: r.saved, Unsure: r.mayHaveLostEntries()}
 	size := 0
 	for _, p := range request.Entries {
 		if size >= r.tuning.MessageBytes {
@@ -108,19 +109,34 @@ func (r *Replica) answerEntries(to uint64, request *wire.EntryRequest) {
 			reply.Found = append(reply.Found, &wire.FoundEntry{Index: p.Index, Entry: entry})
 		}
 	}
-	if len(request.Entries) > 0 && r.neverHeld(point(request.Entries[0])) {
+	if len(request.Entries) > 0 && r.lacks(point(request.Entries[0])) {
 		reply.Absent = request.Entries[0]
 	}
 	r.afterSync(func() { r.send(to, &wire.GroupMessage{Kind: &wire.GroupMessage_EntryReply{EntryReply: reply}}) })
 }
 
-// neverHeld reports whether the log does not lead through an entry, and not for having lost it.
-func (r *Replica) neverHeld(entry storage.Point) bool {
+// NoEntries answers an EntryRequest for a node that has no replica of the group, as ReportNothing
+// answers an Ask.
+func NoEntries(m *wire.GroupMessage) *wire.GroupMessage {
+	request := m.GetEntryRequest()
+	reply := &wire.EntryReply{Report: &wire.Report{Nonce: request.Nonce, Blank: true}, Unsure: true}
+	if len(request.Entries) > 0 {
+		reply.Absent = request.Entries[0]
+	}
+	return &wire.GroupMessage{Group: m.Group, Kind: &wire.GroupMessage_EntryReply{EntryReply: reply}}
+}
+
+func (r *Replica) mayHaveLostEntries() bool {
+	return r.blank || r.lostRecords && (!r.vouched || len(r.floors) > 0)
+}
+
+// lacks reports whether the log does not lead through an entry. A write that a power cut may have
+// torn counts as not made, or two replicas that were both making it would wait for each other.
+func (r *Replica) lacks(entry storage.Point) bool {
 	first, _ := r.log.FirstIndex()
-	mayHaveLost := r.blank || r.lostRecords && (!r.vouched || len(r.floors) > 0)
 	// With a later term after it, the entry was in the log of that term's leader.
 	torn := r.log.MayBeTorn(entry) && r.log.Last().Term == entry.Term
-	return entry.Index >= first && (!r.log.Has(entry) || torn) && !mayHaveLost
+	return entry.Index >= first && (!r.log.Has(entry) || torn)
 }
 
 func (r *Replica) receiveEntries(from uint64, reply *wire.EntryReply) {
@@ -170,7 +186,10 @@ func (r *Replica) dropUnneededEntries() {
 func (r *Replica) weighAnswer(from uint64, reply *wire.EntryReply) {
 	f := &r.refetch
 	absent := reply.Absent != nil && point(reply.Absent) == f.sought
-	if absent {
+	switch {
+	case absent && reply.Unsure:
+		f.unsure = union(f.unsure, []uint64{from})
+	case absent:
 		f.absentAt = union(f.absentAt, []uint64{from})
 	}
 	// The leader that wrote the end of that log came after all that this replica has acknowledged,
@@ -178,21 +197,28 @@ func (r *Replica) weighAnswer(from uint64, reply *wire.EntryReply) {
 	superseded := absent && reply.Report.Last.GetTerm() > r.log.Last().Term
 	renewing := r.mending != nil && r.mending.renewal != nil
 	switch {
-	case superseded || r.heldByNoOtherVoter():
+	case superseded || r.neverCommitted():
 		r.cutLostEntries("dropped a lost entry that was never committed")
 	case reply.Saved >= f.sought.Index && !renewing && r.host.Now()-f.soughtSince > renewAfter:
 		r.startRenewal(f.sought.Index)
 	}
 }
 
-// heldByNoOtherVoter needs every one of them. A majority would not do: the voter that has not
+// neverCommitted needs the word of every other voter. A majority's would not do: the one that has not
 // answered may be a leader that still counts on this replica's copy.
-func (r *Replica) heldByNoOtherVoter() bool {
+func (r *Replica) neverCommitted() bool {
 	f := &r.refetch
 	_, _, commit := r.log.HardState()
-	others := without(r.required(), []uint64{r.self})
-	canTell := len(others) > 0 || r.log.MayBeTorn(f.sought)
-	return commit < f.sought.Index && canTell && len(without(others, f.absentAt)) == 0
+	mayHaveHeld := union(f.unsure, []uint64{r.self})
+	if commit >= f.sought.Index || len(without(r.required(), union(f.absentAt, mayHaveHeld))) > 0 {
+		return false
+	}
+	if r.log.MayBeTorn(f.sought) {
+		return true // Nobody can have counted on this copy, so the peers' own losses hide nothing.
+	}
+	isMajority := func(of []uint64) bool { return len(of) > 0 && len(without(of, mayHaveHeld)) < (len(of)+1)/2 }
+	couldCommit := func(c *wire.Config) bool { return isMajority(c.Voters) || isMajority(c.Outgoing) }
+	return !couldCommit(r.newest) && !slices.ContainsFunc(r.pending, couldCommit)
 }
 
 // cutLostEntries ends the log before the first lost entry that the state does not show.

@@ -7,6 +7,7 @@ import (
 
 	"intentledger/internal/ledger"
 	"intentledger/internal/storage"
+	"intentledger/internal/wire"
 )
 
 // Unlike the faults of dataloss.go, this one strikes all the disks of a group at once. It spoils
@@ -132,7 +133,27 @@ func (w *world) spoilAnotherEntry(m *machine, group uint32, spoiled []storage.Po
 	if slices.Contains(spoiled, victim) || copies < otherCopies || !m.spoilEntry(group, index) {
 		return spoiled
 	}
+	if copies == 0 {
+		w.spawn("operator", func(a *actor) { a.giveUpIfUndecidable(m, group) })
+	}
 	return append(spoiled, victim)
+}
+
+// giveUpIfUndecidable follows the loss of an entry's only copy. If a power cut then leaves a peer
+// unable to say what its log ended with, the two may have committed the entry for all that they can
+// know. Only then may the group wait for an operator.
+func (a *actor) giveUpIfUndecidable(m *machine, group uint32) {
+	since := a.now
+	for !a.healed {
+		a.sleep(time.Second)
+	}
+	a.sleep(10 * time.Second)
+	unsure := slices.ContainsFunc(a.others(m), func(peer *machine) bool { return peer.lostRecordsAt >= since })
+	if p := m.process; unsure && p != nil && p.view(group) != nil && !p.view(group).Active() {
+		a.count("person: gave up an entry that nobody could rule out")
+		p.submit(vouchCommand(m, true), func(*wire.Reply) {})
+		a.releaseHolds()
+	}
 }
 
 func without(machines []*machine, m *machine) []*machine {

@@ -44,6 +44,8 @@ type machine struct {
 	backup   *backup
 	storedID uint64 // the member that its disk belongs to, or 0
 	stalls   []span // in which its loop did not run
+
+	lostRecordsAt time.Duration // when its log last opened with an end that it could not vouch for
 }
 
 type span struct{ from, to time.Duration }
@@ -80,6 +82,9 @@ func (m *machine) start() {
 	err := storage.CatchDamage(func() (err error) {
 		if p.store, err = m.disk.Open(w.logOptions); err != nil {
 			return err
+		}
+		if p.store.Log.LostRecords() {
+			m.lostRecordsAt = w.now
 		}
 		m.spoiled = false                         // Opening isolates all damage, so no later read may meet any.
 		w.history.synced(m, logEnds(p.store.Log)) // recovery syncs what it finds

@@ -1504,9 +1504,9 @@ type EntryReply struct {
 	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"` // With the request's nonce.
 	Found  []*FoundEntry          `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
 	Saved  uint64                 `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"` // The index of the sender's stored state.
-	// The first entry that was asked for, if the sender's log does not lead through it, and the
-	// sender knows of nothing that it has lost.
+	// The first entry that was asked for, if the sender's log does not lead through it.
 	Absent        *Position `protobuf:"bytes,4,opt,name=absent,proto3" json:"absent,omitempty"`
+	Unsure        bool      `protobuf:"varint,5,opt,name=unsure,proto3" json:"unsure,omitempty"` // The sender has lost data, so it may once have had that entry.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1567,6 +1567,13 @@ func (x *EntryReply) GetAbsent() *Position {
 		return x.Absent
 	}
 	return nil
+}
+
+func (x *EntryReply) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 type FoundEntry struct {
@@ -1748,13 +1755,14 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\fR\x04next\"[\n" +
 	"\fEntryRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x125\n" +
-	"\aentries\x18\x02 \x03(\v2\x1b.intentledger.wire.PositionR\aentries\"\xbf\x01\n" +
+	"\aentries\x18\x02 \x03(\v2\x1b.intentledger.wire.PositionR\aentries\"\xd7\x01\n" +
 	"\n" +
 	"EntryReply\x121\n" +
 	"\x06report\x18\x01 \x01(\v2\x19.intentledger.wire.ReportR\x06report\x123\n" +
 	"\x05found\x18\x02 \x03(\v2\x1d.intentledger.wire.FoundEntryR\x05found\x12\x14\n" +
 	"\x05saved\x18\x03 \x01(\x04R\x05saved\x123\n" +
-	"\x06absent\x18\x04 \x01(\v2\x1b.intentledger.wire.PositionR\x06absent\"V\n" +
+	"\x06absent\x18\x04 \x01(\v2\x1b.intentledger.wire.PositionR\x06absent\x12\x16\n" +
+	"\x06unsure\x18\x05 \x01(\bR\x06unsure\"V\n" +
 	"\n" +
 	"FoundEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x122\n" +

@@ -573,6 +573,7 @@ func (m *EntryReply) CloneVT() *EntryReply {
 	r.Report = m.Report.CloneVT()
 	r.Saved = m.Saved
 	r.Absent = m.Absent.CloneVT()
+	r.Unsure = m.Unsure
 	if rhs := m.Found; rhs != nil {
 		tmpContainer := make([]*FoundEntry, len(rhs))
 		for k, v := range rhs {
@@ -1558,6 +1559,9 @@ func (this *EntryReply) EqualVT(that *EntryReply) bool {
 		return false
 	}
 	if !this.Absent.EqualVT(that.Absent) {
+		return false
+	}
+	if this.Unsure != that.Unsure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3116,6 +3120,16 @@ func (m *EntryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unsure {
+		i--
+		if m.Unsure {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Absent != nil {
 		size, err := m.Absent.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3848,6 +3862,9 @@ func (m *EntryReply) SizeVT() (n int) {
 	if m.Absent != nil {
 		l = m.Absent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unsure {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7551,6 +7568,26 @@ func (m *EntryReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11361,6 +11398,26 @@ func (m *EntryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
