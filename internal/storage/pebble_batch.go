@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -25,10 +26,15 @@ func (b *pebbleBatch) Delete(key []byte)     { _ = b.batch.Delete(key, nil) }
 
 func (b *pebbleBatch) DeleteRange(lo, hi []byte) {
 	_ = b.batch.DeleteRange(lo, hi, nil)
-	b.cleared = append(b.cleared, pebble.KeyRange{Start: bytes.Clone(lo), End: bytes.Clone(hi)})
+	// A whole group or family of keys is worth a compaction of its own. A task can wait for erasure.
+	if len(lo) <= prefixSize+1 {
+		b.cleared = append(b.cleared, pebble.KeyRange{Start: bytes.Clone(lo), End: bytes.Clone(hi)})
+	}
 }
 
 func (b *pebbleBatch) Commit() error {
+	b.kv.reclaimer.commits.RLock()
+	defer b.kv.reclaimer.commits.RUnlock()
 	b.kv.dirty.Store(true)
 	if err := b.kv.guard(func() error {
 		return errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close(), b.kv.finder.outdate())
@@ -47,20 +53,37 @@ type reclaimer struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	turn    sync.Mutex
-	running sync.WaitGroup // One goroutine for each replica that was just dropped or replaced.
+	running sync.WaitGroup // A goroutine for each replica that was just dropped, and one for erasure.
+
+	commits         sync.RWMutex // Locked to keep batches out while a key is read and written again.
+	allowsNoGarbage atomic.Bool  // Pebble is to rewrite any blob file that has some.
+}
+
+// steer lets erasure override how much garbage the options allow in blob files.
+func (r *reclaimer) steer(o *pebble.Options) {
+	usual := o.Experimental.ValueSeparationPolicy
+	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		policy := usual()
+		if r.allowsNoGarbage.Load() {
+			policy.TargetGarbageRatio = 0
+		}
+		return policy
+	}
 }
 
 func (r *reclaimer) add(kv *pebbleKV, keys pebble.KeyRange) {
-	r.running.Go(func() {
-		r.turn.Lock()
-		defer r.turn.Unlock()
-		if r.ctx.Err() == nil {
-			// Pebble v2.1 panics if a compaction is cancelled between being picked and being run.
-			_ = kv.db.Compact(context.WithoutCancel(r.ctx), keys.Start, keys.End, false) // A failure also reaches backgroundError.
-			// A kept iterator holds the old files. It has had no error, or it would not be kept.
-			_ = kv.finder.outdate()
-		}
-	})
+	r.running.Go(func() { _ = r.compact(kv, keys) }) // A failure also reaches backgroundError.
+}
+
+func (r *reclaimer) compact(kv *pebbleKV, keys pebble.KeyRange) error {
+	r.turn.Lock()
+	defer r.turn.Unlock()
+	if err := r.ctx.Err(); err != nil {
+		return err
+	}
+	// Pebble v2.1 panics if a compaction is cancelled between being picked and being run.
+	err := kv.db.Compact(context.WithoutCancel(r.ctx), keys.Start, keys.End, false)
+	return errors.Join(err, kv.finder.outdate()) // A kept iterator holds the old files.
 }
 
 func (r *reclaimer) stop() {
