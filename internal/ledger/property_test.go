@@ -50,8 +50,8 @@ type witness struct {
 	settings  *v1.SetTaskRequest
 	effects   []*v1.Effect
 	closed    *v1.CloseTaskRequest
-	kept      map[string]bool // By token.
-	rivals map[[2]string]bool // By step and token: it asked to cancel what another step had.
+	kept      map[string]bool    // By token.
+	rivals    map[[2]string]bool // By step and token: it asked to cancel what another step had.
 }
 
 func (w *witness) require(ok bool, format string, args ...any) {

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"sync"
+
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -31,6 +33,22 @@ type judgement struct {
 	hold     *wire.Hold // nil unless the entry changes it
 }
 
+var judgements = sync.Pool{New: func() any { return new(judgement) }}
+
+// recycle keeps the room of the lists, which would otherwise be a twentieth of a leader's garbage.
+func (j *judgement) recycle() {
+	*j = judgement{
+		entry:   facts.Entry{Changes: emptied(j.entry.Changes)},
+		changed: emptied(j.changed), events: emptied(j.events), verdicts: emptied(j.verdicts),
+	}
+	judgements.Put(j)
+}
+
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
+}
+
 type changedTask struct {
 	entry *entry
 	end   uint64 // of its history, afterwards
@@ -45,13 +63,8 @@ type verdict struct {
 
 // Judge implements replica.Machine.
 func (p *Partition) Judge(requests []*replica.Request) ([]byte, func(answer bool)) {
-	j := &judgement{
-		lead: p.lead, unixMs: p.host.UnixMs(),
-		entry:    facts.Entry{Level: p.host.Level(), Changes: make([]facts.Change, 0, len(requests))},
-		changed:  make([]changedTask, 0, len(requests)),
-		events:   make([]event, 0, len(requests)*3/2),
-		verdicts: make([]verdict, len(requests)),
-	}
+	j := judgements.Get().(*judgement)
+	j.lead, j.unixMs, j.entry.Level = p.lead, p.host.UnixMs(), p.host.Level()
 	p.lead.judging = j
 	p.holdIfOwed(j)
 	for i, q := range requests {
@@ -61,16 +74,17 @@ func (p *Partition) Judge(requests []*replica.Request) ([]byte, func(answer bool
 		// The node that took the request may have heard of a new level before this one.
 		j.entry.Level = max(j.entry.Level, q.Command.Level())
 		p.tasks.env.Level = j.entry.Level
-		j.verdicts[i].request = q
+		j.verdicts = append(j.verdicts, verdict{request: q})
 		p.judge(j, &j.verdicts[i])
 	}
 	p.lead.judging = nil
 	if p.probe != nil {
 		p.probe.Judged(p.replica.Group(), p.lead.term, j.unixMs)
 	}
-	data := j.entry.Encode()
-	j.entry = facts.Entry{}
-	return data, func(answer bool) { p.commit(j, answer) }
+	return j.entry.Encode(), func(answer bool) {
+		p.commit(j, answer)
+		j.recycle()
+	}
 }
 
 func requestKey(q *replica.Request) ledger.Key { return taskKey(q.Command) }

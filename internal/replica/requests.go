@@ -12,11 +12,13 @@ import (
 )
 
 const (
-	// SliceBytes of commands take about half a millisecond to apply. An entry is closed once it
+	// SliceBytes of commands take about half a millisecond to judge. An entry is closed once it
 	// holds this much.
 	SliceBytes = 48 << 10
 	// With this many entries uncommitted, requests queue and the next entry grows.
 	maxProposals = 32
+	// Judging more than this at once would keep the first of them from the disk and the network.
+	proposalsPerFlush = 2
 	// A leader that hears its followers yet commits nothing for this long, because their
 	// disks hang or they are being rebuilt, stops serving until its entries land.
 	stuckAfter = 2 * time.Second
@@ -139,7 +141,8 @@ func (r *Replica) proposeQueued() {
 	if len(r.queued) == 0 || !r.mayPropose() {
 		return
 	}
-	for len(r.queued) > 0 && len(r.proposals) < maxProposals {
+	limit := min(len(r.proposals)+proposalsPerFlush, maxProposals)
+	for len(r.queued) > 0 && len(r.proposals) < limit {
 		n := 0
 		for size := 0; size < SliceBytes && n < len(r.queued); n++ {
 			size += r.queued[n].Command.SizeVT()
@@ -155,6 +158,8 @@ func (r *Replica) proposeQueued() {
 	}
 	if len(r.queued) == 0 {
 		r.queued = nil
+	} else if len(r.proposals) < maxProposals {
+		r.host.Wake(r)
 	}
 }
 
