@@ -148,21 +148,19 @@ func (f folder) makeDirs() error {
 	return errors.Join(f.fs.MkdirAll(f.join(logDir), 0o700), f.fs.MkdirAll(f.join(stateDir), 0o700), f.Sync())
 }
 
-// mount tries again for as long as each try repairs something, since a try may itself find damage.
+// mount tries again when a try itself meets damage, which the next one then repairs.
 func (f folder) mount(witness *Witness, o Options) (*Disk, error) {
+	const maxTries = 5
 	if err := f.prepare(); err != nil {
 		return nil, err
 	}
 	var found []error
-	for try := 0; ; try++ {
+	for try := 1; ; try++ {
 		kv := newPebble(f.sub(stateDir), found)
 		d, err := f.mountWith(kv, witness, o)
 		repairable := errors.Is(err, ErrDamaged) && !errors.Is(err, ErrBeyondRepair)
-		if !repairable {
+		if !repairable || try == maxTries {
 			return d, err
-		}
-		if try > 0 && len(kv.found) == len(found) {
-			return nil, beyondRepair("%w", err)
 		}
 		found = kv.found
 	}

@@ -106,13 +106,21 @@ func (p *parity) mend(data []byte) (mended []byte, wereBad, stillBad int) {
 		}
 	}
 	wereBad = len(bad)
-	rebuild := func(i int) bool { return p.rebuild(sectors, i) }
-	bad = slices.DeleteFunc(bad, rebuild)
+	bad = p.rebuildLoneOnes(sectors, bad)
 	if len(bad) <= maxSectorsToSearch {
 		bad = slices.DeleteFunc(bad, func(i int) bool { return correctOneByte(sectors[i], p.hashes[i]) })
-		bad = slices.DeleteFunc(bad, rebuild) // One may now be the only bad sector of its stripe.
+		bad = p.rebuildLoneOnes(sectors, bad) // One may now be the only bad sector of its stripe.
 	}
 	return mended, wereBad, len(bad)
+}
+
+// rebuildLoneOnes restores each bad sector that is the only one of its stripe, and returns the rest.
+func (p *parity) rebuildLoneOnes(sectors [][]byte, bad []int) []int {
+	badInStripe := make([]int, len(p.stripes))
+	for _, i := range bad {
+		badInStripe[i%p.width]++
+	}
+	return slices.DeleteFunc(bad, func(i int) bool { return badInStripe[i%p.width] == 1 && p.rebuild(sectors, i) })
 }
 
 // rebuild restores a sector from its stripe, if the stripe and its other sectors are intact.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bufio"
 	"errors"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,8 @@ import (
 const (
 	manifestPrefix = "MANIFEST-"
 	flushCategory  = "pebble-memtable-flush"
+	// Pebble writes a block at a time. Fewer system calls pay for the parity.
+	writeBufferSize = 64 << 10
 )
 
 // parityFS keeps a parity beside each of Pebble's tables, blob files and manifests.
@@ -38,7 +41,7 @@ func (fs *parityFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil || !isTable(name) && !isBlob(name) && !isManifest(name) {
 		return file, err
 	}
-	f := &parityFile{File: file, fs: fs, name: name, parity: parity{width: usualWidth}}
+	f := &parityFile{File: file, buffer: bufio.NewWriterSize(file, writeBufferSize), fs: fs, name: name, parity: parity{width: usualWidth}}
 	// Both are small, and the loss of either would put every key in doubt: a flush's table holds keys
 	// from all over the store.
 	if isManifest(name) || isTable(name) && category == flushCategory {
@@ -76,6 +79,7 @@ func (fs *parityFS) ifStillThere(name string, do func() error) error {
 // parityFile is a file that is being written.
 type parityFile struct {
 	vfs.File
+	buffer *bufio.Writer
 	fs     *parityFS
 	name   string
 	parity parity
@@ -85,24 +89,38 @@ type parityFile struct {
 func (f *parityFile) Write(p []byte) (int, error) {
 	f.parity.add(p)
 	f.synced = false
-	return f.File.Write(p)
+	return f.buffer.Write(p)
 }
 
-func (f *parityFile) Sync() error     { return f.afterSync(f.File.Sync()) }
-func (f *parityFile) SyncData() error { return f.afterSync(f.File.SyncData()) }
+func (f *parityFile) Sync() error     { return f.sync(f.File.Sync) }
+func (f *parityFile) SyncData() error { return f.sync(f.File.SyncData) }
 
-// afterSync keeps up with a manifest, which grows for as long as it is open. Its parity must never
-// be ahead of what is durable, or mending would bring back an edit whose tables are gone.
-func (f *parityFile) afterSync(err error) error {
-	f.synced = err == nil
-	if f.synced && isManifest(f.name) {
+// SyncTo must see all that was written, since it may report a full sync.
+func (f *parityFile) SyncTo(length int64) (full bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+// sync keeps up with a manifest, which grows for as long as it is open. Its parity must never be
+// ahead of what is durable, or mending would bring back an edit whose tables are gone.
+func (f *parityFile) sync(how func() error) error {
+	if err := f.buffer.Flush(); err != nil {
+		return err
+	}
+	if err := how(); err != nil {
+		return err
+	}
+	f.synced = true
+	if isManifest(f.name) {
 		return f.fs.finish(f.name, &f.parity)
 	}
-	return err
+	return nil
 }
 
 func (f *parityFile) Close() error {
-	err := f.File.Close()
+	err := errors.Join(f.buffer.Flush(), f.File.Close())
 	if err == nil && f.synced && !isManifest(f.name) {
 		return f.fs.finish(f.name, &f.parity)
 	}

@@ -26,19 +26,25 @@ type tableRecord struct {
 	handle blob.InlineHandle
 }
 
-// salvageTable keeps the newest version of each key that can be read. Values from blob files move
-// into the table, whose references to them could otherwise not match the manifest's.
+// salvageTable keeps the newest version of each key that can be read.
 func (r *repair) salvageTable(name string) error {
 	info, values := r.tables[name], newBlobValues(r.dir)
 	defer values.close()
 	file := &objstorage.MemObj{}
 	table := sstable.NewRawWriter(file, r.options.MakeWriterOptions(0, r.options.FormatMajorVersion.MaxTableFormat()))
 	var last []byte
+	var nextReference blob.ReferenceID
 	lost, err := r.readTable(name, table.EncodeSpan, func(record tableRecord) (err error) {
 		if last != nil && bytes.Equal(last, record.key.UserKey) {
 			return nil
 		}
 		last = append(last[:0], record.key.UserKey...)
+		// A table must first use its references in the manifest's order. Where the loss of a record has
+		// upset that, values move into the table until the order is restored.
+		if record.blob != "" && record.handle.ReferenceID <= nextReference {
+			nextReference = max(nextReference, record.handle.ReferenceID+1)
+			return table.AddWithBlobHandle(record.key, record.handle, 0, false)
+		}
 		if record.blob != "" {
 			record.value, err = values.get(record.blob, record.handle.HandleSuffix)
 		}
@@ -119,7 +125,7 @@ func readRecords(reader *sstable.Reader, info *tableInfo, from []byte, visit fun
 		if kv.V.IsBlobValueHandle() {
 			lazy := kv.V.LazyValue()
 			reference, _ := info.references.IDByBlobFileID(lazy.Fetcher.BlobFileID)
-			record.blob = info.blobs[reference]
+			record.blob, record.handle.ReferenceID = info.blobs[reference], reference
 			record.handle.ValueLen, record.handle.HandleSuffix = lazy.Fetcher.Attribute.ValueLen, blob.DecodeHandleSuffix(lazy.ValueOrHandle)
 		} else if record.value, _, damage = kv.Value(nil); damage != nil {
 			if bytes.Compare(kv.K.UserKey, next) < 0 {

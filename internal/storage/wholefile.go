@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"syscall"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,7 +32,7 @@ func (f folder) openUncached(name string) (*uncachedFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	bypassCache(file)
+	bypassCache(file, true)
 	// Such reads need a buffer that starts and ends at a sector's bound.
 	length := min(chunkSize, (size/sectorSize+1)*sectorSize)
 	room := make([]byte, length+sectorSize)
@@ -45,8 +46,14 @@ func (u *uncachedFile) next() ([]byte, error) {
 		return nil, nil
 	}
 	n, err := u.file.ReadAt(u.buffer, u.offset)
-	// ReadAt asks again after a short read, at an offset that some file systems then refuse.
-	if err != nil && !errors.Is(err, io.EOF) && u.offset+int64(n) < u.size {
+	if u.offset+int64(n) >= u.size {
+		err = nil // ReadAt asks again after a short read, at an offset that is not aligned.
+	}
+	if errors.Is(err, syscall.EINVAL) { // This file system wants reads aligned in some other way.
+		bypassCache(u.file, false)
+		n, err = u.file.ReadAt(u.buffer, u.offset)
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	u.offset += int64(len(u.buffer))
