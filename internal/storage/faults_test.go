@@ -93,7 +93,7 @@ func TestACrashAtEveryStepOfAFoldersLife(t *testing.T) {
 
 func TestAFullDiskIsAnErrorAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	for _, files := range []string{"log/", ".sst", ".blob", "MANIFEST"} {
+	for _, files := range []string{"log/", ".sst", ".blob", "MANIFEST", ".sst.parity", ".blob.parity"} {
 		t.Run(files, func(t *testing.T) {
 			var full atomic.Bool
 			mem := vfs.NewCrashableMem()

@@ -95,6 +95,9 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || !isBlob(name) && !isTable(name) {
 		return file, err
 	}
+	if isBlob(name) { // Pebble panics if it cannot finish one.
+		file = haltingFile{file, fs.halt}
+	}
 	return &pacedFile{File: file, restedAt: time.Now()}, nil
 }
 
@@ -113,17 +116,32 @@ func (fs *guardedFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return guardedDir{dir, fs.halt}, nil
+	return haltingFile{dir, fs.halt}, nil
 }
 
-type guardedDir struct {
+// haltingFile halts the store instead of returning the error of a write.
+type haltingFile struct {
 	vfs.File
 	halt func(error)
 }
 
-func (d guardedDir) Sync() error {
-	if err := d.File.Sync(); err != nil {
-		d.halt(err)
+func (f haltingFile) must(err error) error {
+	if err != nil {
+		f.halt(err)
 	}
 	return nil
 }
+
+func (f haltingFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	return n, f.must(err)
+}
+
+func (f haltingFile) SyncTo(length int64) (bool, error) {
+	full, err := f.File.SyncTo(length)
+	return full, f.must(err)
+}
+
+func (f haltingFile) Sync() error     { return f.must(f.File.Sync()) }
+func (f haltingFile) SyncData() error { return f.must(f.File.SyncData()) }
+func (f haltingFile) Close() error    { return f.must(f.File.Close()) }

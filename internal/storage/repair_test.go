@@ -305,23 +305,26 @@ func TestRandomDamageIsNeverAWrongRecord(t *testing.T) {
 	s := newSample(t)
 	large := slices.Concat(s.named(".sst")[:3], s.named(".blob"))
 	for seed := range 20 {
-		dir, rng := s.copy(t), newRand(seed)
-		for _, i := range rng.Perm(len(large))[:1+rng.IntN(4)] {
-			hurt(t, dir, large[i]+".parity", remove, nil)
-			for range rng.IntN(5) {
-				hurt(t, dir, large[i], flipABit, rng)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			dir, rng := s.copy(t), newRand(seed)
+			for _, i := range rng.Perm(len(large))[:1+rng.IntN(4)] {
+				hurt(t, dir, large[i]+".parity", remove, nil)
+				for range rng.IntN(5) {
+					hurt(t, dir, large[i], flipABit, rng)
+				}
+				hurt(t, dir, large[i], []harm{flipABit, zeroASector, zeroASector, truncate, remove}[rng.IntN(5)], rng)
 			}
-			hurt(t, dir, large[i], []harm{flipABit, zeroASector, zeroASector, truncate, remove}[rng.IntN(5)], rng)
-		}
-		d, _ := openScrubbed(t, dir)
-		s.check(t, d)
-		s.mend(t, d)
-		// Dropping a group has Pebble rewrite the blob files, salvaged ones included.
-		before := blobNames(t, dir)
-		must(t, d.State.Drop(1))
-		must(t, waitFor(d, func() bool { return !slices.Equal(blobNames(t, dir), before) }))
-		same(t, maps.Equal(records(d.State.Group(0)), s.want[0]), true)
-		must(t, d.Close())
+			d, _ := openScrubbed(t, dir)
+			s.check(t, d)
+			s.mend(t, d)
+			// Dropping a group has Pebble rewrite the blob files, salvaged ones included.
+			before := blobNames(t, dir)
+			must(t, d.State.Drop(1))
+			must(t, waitFor(d, func() bool { return !slices.Equal(blobNames(t, dir), before) }))
+			same(t, maps.Equal(records(d.State.Group(0)), s.want[0]), true)
+			must(t, d.Close())
+		})
 	}
 }
 

@@ -5,6 +5,7 @@ package memdisk
 import (
 	"errors"
 	"math/rand/v2"
+	"sync"
 
 	"intentledger/internal/storage"
 )
@@ -22,6 +23,7 @@ type Disk struct {
 	store   store
 	witness storage.Witness
 	random  rand.PCG
+	copying sync.Mutex // Copying a tree changes it, and parallel tests clone one disk.
 
 	process *process // The one that has the folder open.
 	steps   int
@@ -84,6 +86,8 @@ func (d *Disk) Clone() *Disk {
 // Restore ends the process and replaces the folder with a copy of from's. The witness stays.
 func (d *Disk) Restore(from *Disk) {
 	d.process, d.failAt = nil, 0
+	from.copying.Lock()
+	defer from.copying.Unlock()
 	d.dir, d.store = from.dir.clone(), from.store.clone()
 }
 
