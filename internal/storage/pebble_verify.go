@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // verify checks a table or a blob file by Pebble's own checksums. It does no I/O, so every error is
@@ -47,8 +47,10 @@ func verifyTable(data []byte, o *pebble.Options) error {
 }
 
 func verifyBlob(data []byte) error {
-	file := &objstorage.MemObj{}
-	_ = file.Write(data) // It never fails.
+	file, err := sstable.NewSimpleReadable(vfs.NewMemFile(data))
+	if err != nil {
+		return err
+	}
 	reader, err := blob.NewFileReader(context.Background(), file, blob.FileReaderOptions{})
 	if err != nil {
 		return err
