@@ -8,7 +8,7 @@ The plan was to turn a bad block into a hole, a range of keys that peers refill.
 
 | Damage | Keys in holes, for three files |
 | --- | --- |
-| A bit in a blob file | 8 to 15 |
+| A bit or a sector in a blob file | 8 to 15 |
 | A blob file's footer, or the file | 274 to 512 |
 | A bit or a sector in a table | 384 to 1,524 |
 | A table's footer, or the file | 11,997 to 11,999 |
