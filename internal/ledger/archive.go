@@ -154,15 +154,15 @@ func (t *Task) claimAsOf(at offset) *claim {
 }
 
 // archivedHolders appends the archive's claims that overlap s and are not resident, from an
-// entry to the end of its bucket, until there are MaxRefusalClaims.
-func (t *Task) archivedHolders(holders []*claim, s *slot, first slotEntry) []*claim {
+// entry to the end of its bucket, until there are limit.
+func (t *Task) archivedHolders(holders []*claim, s *slot, first slotEntry, limit int) []*claim {
 	if t.archive == nil || s.from >= t.archive.horizon[first.bucket%spanClasses] || !t.mayHave(markOf(first.bucket)) {
 		return holders
 	}
 	next, from, end := first, s.from, t.slotKey(slotEntry{bucket: first.bucket, from: s.to})
-	for more := true; more && len(holders) < MaxRefusalClaims; {
+	for more := true; more && len(holders) < limit; {
 		var hits []offset
-		room := MaxRefusalClaims - len(holders)
+		room := limit - len(holders)
 		more = false
 		t.env.Store.Scan(t.slotKey(next), end, func(key, value []byte) bool {
 			next = parseSlotKey(next.bucket, key)

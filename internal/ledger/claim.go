@@ -68,7 +68,7 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if s.unresolved > ownResolved || t.unresolved > resolved && !t.stepGate {
 		return claimGated
 	}
-	v.others = slices.DeleteFunc(t.holders(&v.slot), v.dry.cancels)
+	v.others = slices.DeleteFunc(t.firstHolders(&v.slot, MaxRefusalClaims+len(v.dry.cancelled)), v.dry.cancels)
 	if slices.ContainsFunc(v.others, func(c *claim) bool { return c.state.unresolved() }) {
 		return claimGated
 	}

@@ -58,8 +58,10 @@ func (d *dryRun) accountsFor(c *claim) bool { return d.cancels(c) || d.claims(c.
 // resolves counts the unresolved claims that would be gone: all, and those that concern a step.
 func (d *dryRun) resolves(s *step) (all, own int) {
 	for _, c := range d.cancelled {
-		all += count(c.state.unresolved())
-		own += count(c.state.unresolved() && c.concerns(s))
+		if c.state.unresolved() {
+			all++
+			own += count(c.step == s) + count(c.canceller == s) // As track counts it.
+		}
 	}
 	return all, own
 }
@@ -72,7 +74,7 @@ func (t *Task) budgetChange(d *dryRun, budget string) (change sum) {
 		}
 	}
 	for _, p := range d.beside {
-		if p.budget == budget && !slices.ContainsFunc(effectsIn(&p.slot, t.holders(&p.slot)), func(c *claim) bool { return !d.cancels(c) }) {
+		if p.budget == budget && !slices.ContainsFunc(t.effectsFilling(&p.slot), func(c *claim) bool { return !d.cancels(c) }) {
 			change.add(sumOf(p.amount))
 		}
 	}

@@ -148,6 +148,7 @@ func (t *Task) foldEnded(f *fact, s *step, o Observer) {
 	delete(t.liveSteps, s.began)
 	s.began, s.seqs = 0, nil
 	if f.cause == causeFinished {
+		s.linkEarlyClaims(f.at)
 		*s = step{name: s.name, epoch: s.epoch, result: f.at, last: f.at, links: s.links, pending: s.pending, unresolved: s.unresolved}
 	}
 	if o != nil {

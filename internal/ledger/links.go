@@ -17,6 +17,8 @@ const (
 	linkRival
 	// The live attempt was refused over this inherited effect, and asked to be held to it.
 	linkAtOdds
+	// The finished step made this claim too long before its end for a reopening to search for it.
+	linkMadeEarly
 	storedLinks
 	// The step was reopened, and made this claim before. It goes back in the step's own list.
 	linkInherits = storedLinks
@@ -44,6 +46,12 @@ func (s *step) addLink(kind linkKind, claim offset) {
 	}
 }
 
+func (s *step) removeLink(kind linkKind, claim offset) {
+	if i, there := slices.BinarySearch(s.linked(kind), claim); there {
+		s.links[kind] = slices.Delete(s.links[kind], i, i+1)
+	}
+}
+
 // dropAttemptLinks forgets what held only for the step's last attempt.
 func (s *step) dropAttemptLinks() {
 	rivals := s.linked(linkRival)
@@ -56,11 +64,18 @@ func (s *step) dropAttemptLinks() {
 // link records a link for the step's live attempt, unless it has it.
 func (x *call) link(s *step, kind linkKind, c *claim) {
 	if !s.hasLink(kind, c.at) {
-		x.record(&fact{kind: factLinked, attempt: s.began, claim: c.at, link: kind}, s, nil)
+		x.recordLink(s, kind, c)
 	}
 }
 
+func (x *call) recordLink(s *step, kind linkKind, c *claim) {
+	x.record(&fact{kind: factLinked, attempt: s.began, claim: c.at, link: kind}, s, nil)
+}
+
 func (t *Task) foldLinked(f *fact, s *step) {
+	if f.link == linkRival {
+		s.removeLink(linkRelies, f.claim) // It asked for the effect to go.
+	}
 	if f.link != linkInherits {
 		s.addLink(f.link, f.claim)
 		return
@@ -83,6 +98,22 @@ func foldLostEffect(c *claim) {
 	if countsOnIt && c.canceller != s {
 		s.addLink(linkRelies, c.at)
 		s.last = c.last
+	}
+}
+
+// reopenSearchBytes of history before a step's end are searched for its claims when it is reopened.
+// Stored steps depend on it, so it may grow but never shrink.
+const reopenSearchBytes = 64 << 10
+
+// linkEarlyClaims is for a step that finishes at an offset, and is about to drop its list of claims.
+func (s *step) linkEarlyClaims(end offset) {
+	for _, e := range s.claims {
+		if e.at+reopenSearchBytes >= end {
+			break
+		}
+		if e.state.holds() {
+			s.addLink(linkMadeEarly, e.at)
+		}
 	}
 }
 

@@ -49,9 +49,11 @@ func (t *Task) resolved(c *claim, how v1.Resolution) state {
 	return c.state
 }
 
-// becomesRival reports whether a request is the step's first to cancel what another step already has.
+// becomesRival reports whether a request cancels what another step already has, and the step's
+// links do not show that yet.
 func (t *Task) becomesRival(s *step, c *claim, r *v1.ResolveRequest) bool {
-	return r.Resolution == v1.Resolution_RESOLUTION_CANCEL && !s.hasLink(linkRival, c.at) && t.succeededByOther(c, s)
+	recorded := s.hasLink(linkRival, c.at) && !s.hasLink(linkRelies, c.at)
+	return r.Resolution == v1.Resolution_RESOLUTION_CANCEL && !recorded && t.succeededByOther(c, s)
 }
 
 // awaitsFacts reports that only the claim's attempt or its provider can move it.
@@ -74,7 +76,7 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 		x.record(&fact{kind: factSequenced, attempt: s.began, claim: c.at, number: r.Seq}, s, nil)
 	}
 	if x.becomesRival(s, c, r) {
-		x.link(s, linkRival, c)
+		x.recordLink(s, linkRival, c)
 	}
 	if to := x.resolved(c, r.Resolution); to != c.state {
 		f := x.moveBy(s, c, to, causeAdopt)
@@ -122,7 +124,8 @@ func (x *call) settle(s *wire.Settlement, actor string) *v1.Result {
 func (x *call) moveByFinding(c *claim, s *wire.Settlement, actor string) {
 	finding := s.Finding
 	to, flags := c.settled(s)
-	if x.cancelledInLostHistory(c, finding) {
+	unasked := x.cancelledInLostHistory(c, finding)
+	if unasked {
 		to = compensated
 	}
 	if to == c.state && flags == c.flags {
@@ -135,9 +138,12 @@ func (x *call) moveByFinding(c *claim, s *wire.Settlement, actor string) {
 		x.learn(&f, finding.Receipt, finding.Amount)
 	case finding.Outcome == v1.Outcome_OUTCOME_CANCELLED:
 		f.fee = finding.GetAmount()
+		if unasked {
+			f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
+		}
 	case s.NoCancel:
 		// Workers may gain a cancel function, and the effect can then be cancelled after all.
-		f.status.flags, f.status.cancelledBy, f.note = c.flags, 0, "its workers have no cancel function"
+		f.status.flags, f.status.cancelledBy, f.note = c.flags|flagCancelDropped, 0, "its workers have no cancel function"
 	}
 	x.record(&f, nil, c)
 	x.unwind()
@@ -191,7 +197,9 @@ func (c *claim) settled(s *wire.Settlement) (state, flags) {
 			return void, unwatched
 		}
 	case v1.Outcome_OUTCOME_CANCELLED:
-		if is == cancelling || is == stray || is == duplicate && manual {
+		// A worker that could cancel may have had the chore before the cancellation was dropped.
+		cancelledAfterAll := is.holds() && c.flags.has(flagCancelDropped)
+		if is == cancelling || is == stray || is == duplicate && manual || cancelledAfterAll {
 			return compensated, c.flags
 		}
 	case v1.Outcome_OUTCOME_KEPT:

@@ -114,7 +114,10 @@ func (t *Task) indexSlot(c *claim) {
 // holders returns the claims that hold a slot which overlaps s: all that are in memory, and the
 // first MaxRefusalClaims of the archive's, which are all COMMITTED. The order is that of the
 // search, so the first MaxRefusalClaims of the result do not depend on what is resident.
-func (t *Task) holders(s *slot) []*claim {
+func (t *Task) holders(s *slot) []*claim { return t.firstHolders(s, MaxRefusalClaims) }
+
+// firstHolders is holders with another limit.
+func (t *Task) firstHolders(s *slot, limit int) []*claim {
 	var resident, archived []*claim
 	bare, _, subject := s.groups()
 	for _, g := range [...]struct {
@@ -130,7 +133,7 @@ func (t *Task) holders(s *slot) []*claim {
 					resident = append(resident, c)
 				}
 			}
-			archived = t.archivedHolders(archived, s, first)
+			archived = t.archivedHolders(archived, s, first, limit)
 		}
 	}
 	all := append(resident, archived...)
@@ -139,4 +142,20 @@ func (t *Task) holders(s *slot) []*claim {
 		return cmp.Or(hasSubject(a)-hasSubject(b), a.class()-b.class(), cmp.Compare(a.from, b.from), byAge(a, b))
 	})
 	return all
+}
+
+// effectsFilling returns the COMMITTED claims that hold exactly a slot. Unlike holders, it costs
+// the same however many claims the slot overlaps.
+func (t *Task) effectsFilling(s *slot) []*claim {
+	group, _, subject := s.groups()
+	if s.subject != "" {
+		group = subject
+	}
+	first, start := slotEntry{bucket: bucket(group, s.class()), from: s.from}, *s
+	start.to = s.from + 1
+	candidates := t.archivedHolders(nil, &start, first, MaxRefusalClaims)
+	for _, at := range t.slots.reaching(first, start.from, start.to) {
+		candidates = append(candidates, t.claimAt(at))
+	}
+	return effectsIn(s, candidates)
 }

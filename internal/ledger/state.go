@@ -52,6 +52,7 @@ const (
 	flagRead                            // or has, for good.
 	flagFuture                          // It was once seen stamped in the future.
 	flagTimes                           // Only in a fact: its status has waitedMs and workerLagMs.
+	flagCancelDropped                   // A cancellation of it was given up, because no worker had a cancel function.
 )
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }

@@ -183,7 +183,7 @@ func (t *Task) Blocked(cmd *wire.Command) bool {
 	case *v1.Op_Begin:
 		s := t.findStep(r.Begin.Step)
 		verdict := judgeBegin(s, r.Begin)
-		return verdict == beginBusy || verdict == beginDone && t.closure == nil && len(t.lostEffects(s, cancelling)) > 0
+		return verdict == beginBusy || verdict == beginDone && t.closure == nil && len(t.leavingEffects(s)) > 0
 	case *v1.Op_Claim:
 		return t.judgeClaim(r.Claim).waitable()
 	case *v1.Op_Resolve:

@@ -10,13 +10,23 @@ import (
 // A finished step stands only while its effects do. Otherwise a retried job would be handed a
 // cancelled booking as its result, and go on to pay for it.
 
-// lostEffects returns the effects that a finished step counts on, and that are in the given state.
-func (t *Task) lostEffects(s *step, in state) (lost []*claim) {
+// leavingEffects returns the effects that a finished step counts on, and that are being cancelled.
+// It reads no store, since a waiting Begin asks after each change to the task.
+func (t *Task) leavingEffects(s *step) []*claim {
+	if s.links == nil {
+		return nil
+	}
+	return t.activeWhere(func(c *claim) bool { return c.state == cancelling && s.hasLink(linkRelies, c.at) })
+}
+
+// lostEffects returns the first effects that a finished step counts on, and that others have cancelled.
+func (t *Task) lostEffects(s *step) (lost []*claim) {
 	for _, at := range s.linked(linkRelies) {
-		c := t.claimAt(at)
-		askedForIt := s.hasLink(linkRival, at) || c.cancelledBy != 0 && t.cancellerOf(c) == s.name
-		if c.state == in && !askedForIt {
+		if c := t.claimAt(at); c.state == compensated && t.cancellerOf(c) != s.name {
 			lost = append(lost, c)
+		}
+		if len(lost) == MaxRefusalClaims {
+			break
 		}
 	}
 	return lost
@@ -33,11 +43,11 @@ func (t *Task) cancellerOf(c *claim) string {
 }
 
 func (x *call) beginAtFinishedStep(s *step, r *v1.BeginRequest) *v1.Result {
-	if leaving := x.lostEffects(s, cancelling); len(leaving) > 0 {
+	if leaving := x.leavingEffects(s); len(leaving) > 0 {
 		x.waitable = true
 		return x.refuse(v1.Reason_REASON_UNRESOLVED, leaving, "%s/%s finished, but %v; ask again once that has ended", x.key.Name, s.name, leaving[0])
 	}
-	undone := x.lostEffects(s, compensated)
+	undone := x.lostEffects(s)
 	switch {
 	case len(undone) == 0:
 		return x.beginResult(s)
@@ -59,7 +69,7 @@ func (x *call) reopen(s *step, r *v1.BeginRequest) {
 	x.grantAttempt(s, r)
 	for _, at := range own {
 		if c := x.claimAt(at); c.state.holds() {
-			x.link(s, linkInherits, c)
+			x.recordLink(s, linkInherits, c)
 		}
 	}
 }
@@ -67,6 +77,10 @@ func (x *call) reopen(s *step, r *v1.BeginRequest) {
 // claimsOfFinished reads them from the history, oldest first, since a finished step keeps no list.
 func (t *Task) claimsOfFinished(s *step) (own []offset) {
 	for at := range t.factsBeyond(s.result, true) {
+		// A step that finished under format 1 has no links, so its search must go all the way.
+		if at+reopenSearchBytes < s.result && t.version > 1 {
+			break
+		}
 		var f, began fact
 		t.read(at, &f)
 		if f.kind == factBegan && f.epoch == 1 && f.name == s.name {
@@ -80,16 +94,23 @@ func (t *Task) claimsOfFinished(s *step) (own []offset) {
 			own = append(own, at)
 		}
 	}
-	slices.Reverse(own)
-	return own
+	own = append(own, s.linked(linkMadeEarly)...)
+	slices.Sort(own)
+	return slices.Compact(own)
 }
 
 // showStanding lists the effects that may have taken the place of some that were cancelled.
 func (t *Task) showStanding(gone []*claim) []*v1.Claim {
 	var standing []*claim
+	var searched []slot
 	for _, old := range gone[:min(len(gone), MaxRefusalClaims)] {
 		held := old.heldSlot()
-		holders := t.holders(&slot{kind: held.kind, subject: held.subject, from: math.MinInt64, to: math.MaxInt64})
+		anyTime := slot{kind: held.kind, subject: held.subject, from: math.MinInt64, to: math.MaxInt64}
+		if len(standing) >= MaxRefusalClaims || slices.Contains(searched, anyTime) {
+			continue
+		}
+		searched = append(searched, anyTime)
+		holders := t.holders(&anyTime)
 		for _, c := range holders[:min(len(holders), MaxRefusalClaims)] {
 			listed := slices.ContainsFunc(standing, func(other *claim) bool { return other.at == c.at })
 			if c.state == committed && !listed {

@@ -14,8 +14,9 @@ const cancellersAwayFor = 10 * time.Minute
 
 // workersSeen is what the owner of a provider's chores has learnt from its polls.
 type workersSeen struct {
-	cancellerAt time.Duration // when one that can cancel last polled, or this leader first looked
-	telling     bool          // the directory is being told
+	cancellerAt   time.Duration // when one that can cancel last polled, or this leader first looked
+	cancellerSeen bool          // by this leader, whose copy of the directory may not show it yet
+	telling       bool          // the directory is being told
 }
 
 // noteWorker keeps the directory's word on whether a provider's workers can cancel.
@@ -23,9 +24,10 @@ func (l *leadership) noteWorker(p chores.Provider, poll *v1.PollChoresRequest) {
 	now, seen := l.host.Now(), l.workers[p]
 	says, stored := wire.Cancels_CANCELS_NO, l.host.Cancels(p)
 	if !poll.CannotCancel {
-		says, seen.cancellerAt = wire.Cancels_CANCELS_YES, now
+		says, seen.cancellerAt, seen.cancellerSeen = wire.Cancels_CANCELS_YES, now, true
 	}
-	tooSoon := stored == wire.Cancels_CANCELS_YES && now-seen.cancellerAt < cancellersAwayFor
+	hadCanceller := stored == wire.Cancels_CANCELS_YES || seen.cancellerSeen
+	tooSoon := poll.CannotCancel && hadCanceller && now-seen.cancellerAt < cancellersAwayFor
 	if says == stored || tooSoon || seen.telling {
 		return
 	}

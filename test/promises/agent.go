@@ -72,13 +72,18 @@ func (a *agent) try(ctx context.Context) {
 	}
 	a.repeat(ctx)
 	step := a.chooseStep()
-	begun := a.ask(ctx, "Begin", request{
+	begin := request{
 		Task: a.task, Step: step, AttemptID: fmt.Sprintf("%x", a.rng.Uint64()),
 		LeaseMs: pick(a.rng, longLease, longLease, 300, 1+a.rng.IntN(2500)), Takeover: a.rng.chance(0.6),
 		WaitMs: pick(a.rng, 0, 200), Rank: pick(a.rng, 0, 0, 0, 1, 2, 3),
-	})
+	}
+	begun := a.ask(ctx, "Begin", begin)
+	if begun.Outcome == "UNDONE" && a.rng.chance(0.7) {
+		begin.AttemptID, begin.Reopen = begin.AttemptID+"r", begun.Reply.Finish+pick(a.rng, 0, 0, 0, 1)
+		begun = a.ask(ctx, "Begin", begin)
+	}
 	if a.me = begun.Reply.Attempt; a.me.Epoch == 0 {
-		if begun.Reply.Done && stepIndex(step) == a.next {
+		if (begun.Reply.Done || begun.Outcome == "UNDONE") && stepIndex(step) == a.next {
 			a.next++
 		}
 		a.read(ctx)
@@ -88,6 +93,10 @@ func (a *agent) try(ctx context.Context) {
 		sleep(ctx, a.rng.upTo(30*time.Millisecond))
 		var e event
 		switch n := a.rng.IntN(100); {
+		case n < 10:
+			e = a.tryDry(ctx)
+		case n < 12:
+			a.correct(ctx)
 		case n < 50:
 			e = a.book(ctx)
 		case n < 75:
@@ -146,8 +155,7 @@ func (a *agent) read(ctx context.Context) {
 	a.ask(ctx, "ListEffects", request{Task: a.task, AfterSeq: pick(a.rng, 0, 0, 0, 1), Limit: pick(a.rng, 0, 0, 0, 2)})
 }
 
-// book claims a slot and, if that is granted, calls the provider and says what happened, or dies.
-func (a *agent) book(ctx context.Context) event {
+func (a *agent) chooseClaim() request {
 	a.serial++
 	from := a.rng.IntN(12)
 	req := request{
@@ -159,7 +167,7 @@ func (a *agent) book(ctx context.Context) event {
 		},
 		Provider: a.name + "." + pick(a.rng, providerKinds...),
 		Request:  fmt.Append(nil, "call ", a.serial), // With the attempt, this tells the claim from all others.
-		Budget:   pick(a.rng, "", budgetName), Amount: pick(a.rng, 20, 50),
+		Budget:   pick(a.rng, "", budgetName), Amount: pick(a.rng, 20, 50), Strict: a.rng.chance(0.6),
 	}
 	if a.rng.chance(0.08) {
 		req.Intent.Span = span{}
@@ -171,11 +179,59 @@ func (a *agent) book(ctx context.Context) event {
 	if a.rng.chance(0.2) {
 		req.Decisions = []decision{a.decision()}
 	}
-	e := a.ask(ctx, "Claim", req)
+	return req
+}
+
+// tryDry asks how a claim would fare beside others, and after some cancellations.
+func (a *agent) tryDry(ctx context.Context) event {
+	req := a.chooseClaim()
+	req.Dry = &dryRun{}
+	for range a.rng.IntN(3) {
+		other := a.chooseClaim()
+		req.Dry.Beside = append(req.Dry.Beside, planned{other.Intent, other.Budget, other.Amount})
+	}
+	for range a.rng.IntN(min(len(a.seen), 2) + 1) {
+		req.Dry.Cancelled = append(req.Dry.Cancelled, pick(a.rng, a.seen...).Token)
+	}
+	return a.ask(ctx, "Claim", req)
+}
+
+// correct is an operator who retypes a receipt, as it was when they last saw it.
+func (a *agent) correct(ctx context.Context) {
+	if len(a.seen) == 0 {
+		return
+	}
+	if c := pick(a.rng, a.seen...); len(c.Receipt) > 0 {
+		a.ask(ctx, "Settle", request{Findings: []finding{{
+			Task: a.task, Token: c.Token, Outcome: exists, Manual: true, Note: "a typing error",
+			Corrects: c.Receipt, Receipt: fmt.Appendf(nil, "retyped %x", a.rng.Uint32()),
+		}}})
+	}
+}
+
+// awaitApproval is a tool that is slow to read its token. It reports whether the tool goes on to call.
+func (a *agent) awaitApproval(ctx context.Context, c claim) bool {
+	unread := a.ask(ctx, "Mark", request{Attempt: a.me, Token: c.Token})
+	a.doze(ctx)
+	if a.rng.chance(0.5) {
+		return a.ask(ctx, "Mark", request{Attempt: a.me, Token: c.Token, Read: true}).Outcome == ok
+	}
+	if unread.Outcome == ok {
+		a.providers.note(toolNeverRead, c)
+	}
+	return false
+}
+
+// book claims a slot and, if that is granted, calls the provider and says what happened, or dies.
+func (a *agent) book(ctx context.Context) event {
+	e := a.ask(ctx, "Claim", a.chooseClaim())
 	if !e.Reply.Granted || a.rng.chance(0.05) {
 		return e
 	}
 	c := e.Reply.Claim
+	if e.Reply.NeedsToken && a.rng.chance(0.3) && !a.awaitApproval(ctx, c) {
+		return e
+	}
 	a.doze(ctx)
 	if a.rng.chance(0.1) {
 		a.providers.bar(c)

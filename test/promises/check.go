@@ -26,7 +26,7 @@ func check(history []event) (violations []error) {
 		for i := lane; i < len(tasks); i += cores {
 			events := byTask[tasks[i]]
 			slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Sent, b.Sent) })
-			results[i] = []error{checkOrder(events, byToken), checkBookings(events), checkEnd(events)}
+			results[i] = []error{checkOrder(events, byToken), checkBookings(events), checkUnread(events), checkEnd(events)}
 		}
 	})
 	for i, errs := range results {
@@ -85,6 +85,22 @@ func checkBookings(events []event) error {
 	return nil
 }
 
+// checkUnread demands that no check makes a call which its tool never would have.
+func checkUnread(events []event) error {
+	unread := map[string]bool{}
+	for _, e := range events {
+		if e.Method == toolNeverRead {
+			unread[e.Reply.Claim.Token] = true
+		}
+	}
+	for _, e := range events {
+		if token := e.Reply.Claim.Token; e.Method == providerActed && unread[token] {
+			return fmt.Errorf("unwanted call: %s acts at %v, though its tool never read the token", token, e.Sent)
+		}
+	}
+	return nil
+}
+
 // checkEnd compares the last reads of a task with what stands at the providers.
 func checkEnd(events []event) error {
 	standing, last := map[string]bool{}, map[string]reply{}
@@ -108,6 +124,9 @@ func checkEnd(events []event) error {
 }
 
 const (
+	reopened        = "steps reopened"
+	dryGrants       = "dry claims that would be granted"
+	corrections     = "receipts corrected"
 	onAStream       = "answers on a stream"
 	atAFinishedStep = "answers at a finished step"
 	withAnOldClaim  = "answers with the claim of another step that had finished"
@@ -121,6 +140,14 @@ func tally(history []event) map[string]int {
 		counts[e.Method+" "+e.Outcome]++
 		if e.Streamed && e.Outcome != unknown {
 			counts[onAStream]++
+		}
+		switch r := e.Request; {
+		case r.Reopen != 0 && e.Reply.Attempt.Epoch == r.Reopen+1:
+			counts[reopened]++
+		case r.Dry != nil && e.Reply.Granted:
+			counts[dryGrants]++
+		case len(r.Findings) > 0 && r.Findings[0].Corrects != nil && e.Outcome == ok:
+			counts[corrections]++
 		}
 		step := attempt{Task: e.Task, Step: cmp.Or(e.Request.Step, e.Request.Attempt.Step)}
 		if finished[step] && e.Outcome != unknown {

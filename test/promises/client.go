@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"io"
@@ -13,6 +14,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "intentledger/api/intentledger/v1"
 )
 
 // patience is how long a request may take, beyond its wait_ms, before its outcome is unknown.
@@ -92,14 +97,24 @@ func (c *client) exchange(ctx context.Context, e *event) error {
 	if body, err = io.ReadAll(res.Body); err != nil {
 		return err
 	}
-	var failure struct{ Code, Message string }
+	var failure struct {
+		Code, Message string
+		Details       []struct{ Value string }
+	}
 	switch {
 	case res.StatusCode == http.StatusOK && json.Unmarshal(body, &e.Reply) == nil:
 		e.Outcome = ok
 	case json.Unmarshal(body, &failure) != nil || failure.Code == "":
 		e.Outcome, e.Message = malformed, string(body)
 	default:
-		e.failed(failure.Code, failure.Message)
+		refusal := &ledgerv1.Refusal{}
+		for _, detail := range failure.Details {
+			encoded, err := base64.RawStdEncoding.DecodeString(detail.Value)
+			if err != nil || proto.Unmarshal(encoded, refusal) != nil {
+				failure.Code = malformed
+			}
+		}
+		e.failed(failure.Code, failure.Message, refusal)
 	}
 	return nil
 }
@@ -116,7 +131,8 @@ func (c *client) post(ctx context.Context, url, contentType string, body []byte)
 	return post, nil
 }
 
-func (e *event) failed(code, message string) {
+func (e *event) failed(code, message string, refusal *ledgerv1.Refusal) {
+	e.Reply.Finish, e.Reply.Result = int(refusal.GetFinish()), refusal.GetResult()
 	switch e.Outcome, e.Message = code, message; code {
 	case "failed_precondition":
 		e.Outcome, _, _ = strings.Cut(message, ":")

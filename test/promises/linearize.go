@@ -23,9 +23,10 @@ const searchLimit = 20 * time.Second
 // An input is an event with what the model needs to know from the rest of the history.
 type input struct {
 	event
-	about  claim  // The claim whose token the request has.
-	voids  bool   // This ABSENT may have come past the bound, and the reply does not deny it.
-	answer string // As describe puts it.
+	about     claim   // The claim whose token the request has.
+	cancelled []claim // Those that a dry run names.
+	voids     bool    // This ABSENT may have come past the bound, and the reply does not deny it.
+	answer    string  // As describe puts it.
 
 	hindsight *hindsight    // With no answer.
 	idleFrom  time.Duration // With no answer: when the request that shows it spent was sent.
@@ -81,7 +82,7 @@ func operations(events []event, byToken map[string]claim) (ops []porcupine.Opera
 	for _, e := range events {
 		in, req := input{event: e, about: byToken[e.Request.Token]}, e.Request
 		switch e.Method {
-		case providerActed, providerUndid, taskNeverEnded:
+		case providerActed, providerUndid, toolNeverRead, taskNeverEnded:
 			continue
 		case "PollChores":
 			for _, job := range e.Reply.Chores {
@@ -100,6 +101,11 @@ func operations(events []event, byToken map[string]claim) (ops []porcupine.Opera
 				}})
 			}
 		case "Claim":
+			if req.Dry != nil {
+				for _, token := range req.Dry.Cancelled {
+					in.cancelled = append(in.cancelled, byToken[token])
+				}
+			}
 			name := nameOf(claim{Task: e.Task, Step: req.Attempt.Step, Epoch: req.Attempt.Epoch, Request: req.Request})
 			if _, again := asked[name]; !again {
 				asked[name] = e.Sent

@@ -8,7 +8,7 @@ import (
 )
 
 // The model files are one task, served one request at a time, as docs/protocol.md
-// describes it. They were written from the documents, without reading the ledger.
+// describes it. They share no code or data structure with the ledger.
 
 type choice struct {
 	value string
@@ -20,7 +20,14 @@ type stepState struct {
 	live, done  bool
 	attemptID   string
 	result      string
+	reopenedAt  int // The first epoch since it was last reopened.
 	choices     [len(decisionKeys)]choice
+}
+
+// A reopened step has forgotten the attempt ids from before.
+type begunAttempt struct {
+	id         string
+	reopenedAt int
 }
 
 type settings struct {
@@ -33,8 +40,8 @@ type task struct {
 	settings
 	closure
 	steps   [len(stepNames)]stepState
-	begun   []string // Attempt ids.
-	slots   []slot   // In the order of their grants.
+	begun   []begunAttempt
+	slots   []slot // In the order of their grants.
 	effects []slot
 	over    bool // The history has ended: requests that never took effect are placed here.
 
@@ -103,6 +110,8 @@ func (t *task) judge(in *input) (string, reply) {
 	switch in.Method {
 	case "Claim":
 		return t.claim(in)
+	case "Mark":
+		return t.mark(in), reply{}
 	case "Resolve":
 		return t.resolve(in)
 	case "Decide":
@@ -116,20 +125,31 @@ func (t *task) judge(in *input) (string, reply) {
 
 func (t *task) begin(req request) (string, reply) {
 	s := t.step(req.Step)
+	lost := func(state string) bool {
+		return s.done && t.any(func(c slot) bool { return c.state == state && c.neededBy(attempt{req.Task, req.Step, s.epoch}) })
+	}
 	switch {
 	case t.closed:
 		return "CLOSED", reply{}
+	case lost(cancelling):
+		return "UNRESOLVED", reply{}
+	case lost(compensated) && req.Reopen != s.epoch:
+		return "UNDONE", reply{Finish: s.epoch, Result: []byte(s.result)}
+	case lost(compensated):
+		t.reopen(req.Step)
+	}
+	switch {
 	case s.done:
 		return ok, reply{Done: true, Result: []byte(s.result)}
 	case s.live && s.attemptID == req.AttemptID:
-	case slices.Contains(t.begun, req.AttemptID), req.Rank != 0 && req.Rank < s.rank:
+	case slices.Contains(t.begun, begunAttempt{req.AttemptID, s.reopenedAt}), req.Rank != 0 && req.Rank < s.rank:
 		return "FENCED", reply{}
 	case s.live && !req.Takeover:
 		return "BUSY", reply{}
 	default:
 		t.fence(req.Step)
 		s.epoch, s.live, s.attemptID, s.rank = s.epoch+1, true, req.AttemptID, max(s.rank, req.Rank)
-		t.begun = append(t.begun, req.AttemptID)
+		t.begun = append(t.begun, begunAttempt{req.AttemptID, s.reopenedAt})
 	}
 	r := reply{Attempt: attempt{req.Task, req.Step, s.epoch}}
 	for i, c := range s.choices {
@@ -138,17 +158,31 @@ func (t *task) begin(req request) (string, reply) {
 		}
 	}
 	for _, c := range t.slots {
-		if c.owner.Step == req.Step && c.owner.Epoch < s.epoch && c.holds() {
+		if c.owner.Step == req.Step && c.owner.Epoch < s.epoch && c.holds() && !c.leftBehind {
 			r.Inherited = append(r.Inherited, c.shown())
 		}
 	}
 	return ok, r
 }
 
+func (t *task) reopen(step string) {
+	s := t.step(step)
+	*s = stepState{epoch: s.epoch, reopenedAt: s.epoch + 1}
+	for i, c := range t.slots {
+		if c.owner.Step == step {
+			t.slots[i].leftBehind = !c.holds()
+		}
+	}
+}
+
 func (t *task) fence(step string) {
 	t.step(step).live = false
 	for i, c := range t.slots {
-		if c.owner.Step == step && c.state == claimed {
+		switch {
+		case c.owner.Step != step || c.state != claimed:
+		case c.unread:
+			t.slots[i].state = void
+		default:
 			t.slots[i].state = inDoubt
 		}
 	}
@@ -243,8 +277,8 @@ func describe(outcome string, r reply) string {
 	b.WriteString(outcome)
 	decisions := append([]decision{r.Decision}, r.Decisions...)
 	slices.SortFunc(decisions, func(a, b decision) int { return bytes.Compare([]byte(a.Key), []byte(b.Key)) })
-	fmt.Fprintf(&b, " %v done=%t %q granted=%t differs=%t finished=%t more=%t version=%d budgets=%v",
-		r.Attempt, r.Done, r.Result, r.Granted, r.Differs, r.Finished, r.More, r.SettingsVersion, r.Budgets)
+	fmt.Fprintf(&b, " %v done=%t finish=%d %q granted=%t needs_token=%t differs=%t finished=%t more=%t version=%d budgets=%v",
+		r.Attempt, r.Done, r.Finish, r.Result, r.Granted, r.NeedsToken, r.Differs, r.Finished, r.More, r.SettingsVersion, r.Budgets)
 	for _, d := range decisions[1:] {
 		fmt.Fprintf(&b, " %s=%s@%d", d.Key, d.Value, d.Epoch)
 	}

@@ -18,7 +18,11 @@ type slot struct {
 	failLanded         string // The state to which its owner's Fail moved it.
 	cancelledBy        string // The step that began to cancel it.
 	providerKeeps      bool
-	accountedForBy     int                           // The last epoch of its own step that did so.
+	unread, read       bool
+	leftBehind         bool                          // It held no slot when its step was reopened.
+	countedOnBy        [len(stepNames)]int           // Each step's last epoch to make it, adopt it or be handed it.
+	rivals             [len(stepNames)]bool          // The steps that asked to cancel it after another had.
+	atOddsWith         int                           // The last epoch of its own step that was refused over it, in a strict claim.
 	highestResolveFrom [len(stepNames)]resolveSerial // Of each step's latest attempt to send one.
 }
 
@@ -43,13 +47,20 @@ func (c slot) unresolved() bool {
 func (c slot) concerns(step string) bool { return c.owner.Step == step || c.cancelledBy == step }
 
 func (c slot) ignoredBy(a attempt) bool {
-	return c.state == committed && c.owner.Step == a.Step && c.owner.Epoch < a.Epoch && c.accountedForBy != a.Epoch
+	return c.state == committed && c.owner.Step == a.Step && c.owner.Epoch < a.Epoch && c.countedOnBy[stepIndex(a.Step)] != a.Epoch
 }
 
 func (c *slot) accountFor(a attempt) {
-	if c.ignoredBy(a) {
-		c.accountedForBy = a.Epoch
-	}
+	c.countedOnBy[stepIndex(a.Step)] = a.Epoch
+}
+
+// neededBy reports whether the result of an attempt counts on the effect.
+func (c slot) neededBy(a attempt) bool {
+	return c.commitSeq != 0 && c.countedOnBy[stepIndex(a.Step)] == a.Epoch && c.cancelledBy != a.Step
+}
+
+func (c slot) succeededByOtherThan(step string) bool {
+	return (c.state == cancelling || c.state == compensated) && c.commitSeq != 0 && c.cancelledBy != "" && c.cancelledBy != step
 }
 
 func (c *slot) learn(state string, receipt []byte, amount int) {
@@ -73,9 +84,11 @@ func (t *task) first(test func(slot) bool) *slot {
 }
 
 // named returns the claim whose token the request has, if it has been granted.
-func (t *task) named(in *input) *slot {
+func (t *task) named(in *input) *slot { return t.find(in.about) }
+
+func (t *task) find(shown claim) *slot {
 	return t.first(func(c slot) bool {
-		return c.owner.Step == in.about.Step && c.owner.Epoch == in.about.Epoch && c.request == string(in.about.Request)
+		return c.owner.Step == shown.Step && c.owner.Epoch == shown.Epoch && c.request == string(shown.Request)
 	})
 }
 
@@ -84,50 +97,148 @@ func (t *task) enter(c *slot, by attempt) {
 	t.effects = append(t.effects, *c)
 }
 
+func normal(in intent) intent { return intent{spellings[in.Kind], spellings[in.Subject], in.Span} }
+
+func (c slot) differsFrom(req request) bool {
+	return c.provider != req.Provider || c.request != string(req.Request) || c.claimedAmount != req.Amount
+}
+
+func grantOf(c *slot) reply {
+	return reply{Granted: true, Claim: c.shown(), NeedsToken: needsToken(c.provider)}
+}
+
 func (t *task) claim(in *input) (string, reply) {
 	req, by := in.Request, in.Request.Attempt
-	want := intent{spellings[req.Intent.Kind], spellings[req.Intent.Subject], req.Intent.Span}
-	existing := func(c *slot) (string, reply) {
-		c.accountFor(by)
-		differs := c.provider != req.Provider || c.request != string(req.Request) || c.claimedAmount != req.Amount
-		return ok, reply{Claim: c.shown(), Differs: differs}
+	if req.Dry != nil {
+		return t.claimDry(in)
 	}
 	if c := t.first(func(c slot) bool { return c.owner == by && c.request == string(req.Request) }); c != nil {
 		switch c.state {
 		case claimed:
-			return ok, reply{Granted: true, Claim: c.shown()}
+			return ok, grantOf(c)
 		case committed:
-			return existing(c)
+			return ok, reply{Claim: c.shown()}
 		}
 		return "CONFLICT", reply{}
 	}
-	if t.any(func(c slot) bool {
-		return c.unresolved() && (!t.stepGate || c.concerns(by.Step) || overlap(c.intent, want))
-	}) {
-		return "UNRESOLVED", reply{}
-	}
-	if c := t.first(func(c slot) bool { return c.state == committed && c.intent == want }); c != nil {
-		return existing(c)
-	}
-	switch b := t.budget(); {
-	case t.any(func(c slot) bool { return c.holds() && overlap(c.intent, want) }):
-		return "CONFLICT", reply{}
-	case t.any(func(c slot) bool { return c.ignoredBy(by) && c.intent.Kind == want.Kind }):
-		return "DRIFT", reply{}
-	case req.Budget != "" && t.version == 0:
-		return "not_found", reply{}
-	case req.Budget != "" && b.Reserved+b.Spent+req.Amount > b.Limit:
-		return "OVER_BUDGET", reply{}
+	outcome, existing := t.ruleOn(req, nil, nil)
+	switch {
+	case outcome != ok:
+		return outcome, reply{}
+	case existing != nil:
+		heldAtOdds := req.Strict && existing.differsFrom(req) && existing.ignoredBy(by)
+		if !heldAtOdds {
+			existing.accountFor(by)
+		}
+		return ok, reply{Claim: existing.shown(), Differs: existing.differsFrom(req)}
 	}
 	for _, d := range req.Decisions {
 		t.decide(by, d, true)
 	}
 	c := slot{
-		owner: by, intent: want, provider: req.Provider, request: string(req.Request),
+		owner: by, intent: normal(req.Intent), provider: req.Provider, request: string(req.Request),
 		budget: req.Budget, claimedAmount: req.Amount, amount: req.Amount, state: claimed,
 	}
+	c.countedOnBy[stepIndex(by.Step)] = by.Epoch
 	t.slots = append(t.slots, c)
-	return ok, reply{Granted: true, Claim: c.shown()}
+	return ok, grantOf(&c)
+}
+
+// claimDry judges a claim in a copy of the task in which its cancellations have happened.
+func (t *task) claimDry(in *input) (string, reply) {
+	req, asIf := in.Request, t.clone()
+	var cancelled []slot
+	for _, named := range in.cancelled {
+		c := asIf.find(named)
+		switch {
+		case c == nil:
+			return "not_found", reply{}
+		case c.state == duplicate || c.holds() && c.providerKeeps:
+			return "KEPT", reply{}
+		}
+		cancelled = append(cancelled, *c)
+		c.state = compensated
+	}
+	var beside []planned
+	for _, p := range req.Dry.Beside {
+		p.Intent = normal(p.Intent)
+		if p.Intent != normal(req.Intent) && !slices.ContainsFunc(beside, func(q planned) bool { return q.Intent == p.Intent }) {
+			beside = append(beside, p)
+		}
+	}
+	outcome, existing := asIf.ruleOn(req, cancelled, beside)
+	for i := range t.slots {
+		t.slots[i].atOddsWith = asIf.slots[i].atOddsWith
+	}
+	switch {
+	case outcome != ok:
+		return outcome, reply{}
+	case existing != nil:
+		return ok, reply{Claim: existing.shown(), Differs: existing.differsFrom(req)}
+	}
+	return ok, reply{Granted: true, NeedsToken: needsToken(req.Provider)}
+}
+
+// ruleOn returns a refusal, the effect in exactly the slot, or ok and nil for a grant. It notes
+// only what a strict claim is at odds with.
+func (t *task) ruleOn(req request, cancelled []slot, beside []planned) (string, *slot) {
+	by, want := req.Attempt, normal(req.Intent)
+	atOdds := func(test func(slot) bool) bool {
+		for i, c := range t.slots {
+			if req.Strict && test(c) && c.ignoredBy(by) {
+				t.slots[i].atOddsWith = by.Epoch
+			}
+		}
+		return t.any(test)
+	}
+	if t.any(func(c slot) bool {
+		return c.unresolved() && (!t.stepGate || c.concerns(by.Step) || overlap(c.intent, want))
+	}) {
+		return "UNRESOLVED", nil
+	}
+	if exact := t.first(func(c slot) bool { return c.state == committed && c.intent == want }); exact != nil {
+		atOdds(func(c slot) bool { return c == *exact && c.differsFrom(req) })
+		return ok, exact
+	}
+	succeeded := func(c slot) bool { return c.intent.Kind == want.Kind && c.succeededByOtherThan(by.Step) }
+	isBeside := func(c slot) bool {
+		return slices.ContainsFunc(beside, func(p planned) bool { return p.Intent == c.intent })
+	}
+	b := t.budget()
+	for _, p := range beside {
+		if p.Budget != "" && !t.any(func(c slot) bool { return c.state == committed && c.intent == p.Intent }) {
+			b.Reserved += p.Amount
+		}
+	}
+	switch {
+	case atOdds(func(c slot) bool { return c.holds() && overlap(c.intent, want) }),
+		slices.ContainsFunc(beside, func(p planned) bool { return overlap(p.Intent, want) }),
+		slices.ContainsFunc(cancelled, succeeded),
+		t.any(func(c slot) bool { return c.rivals[stepIndex(by.Step)] && succeeded(c) }):
+		return "CONFLICT", nil
+	case atOdds(func(c slot) bool { return c.ignoredBy(by) && c.intent.Kind == want.Kind && !isBeside(c) }),
+		req.Strict && t.any(func(c slot) bool { return c.ignoredBy(by) && c.atOddsWith == by.Epoch }):
+		return "DRIFT", nil
+	case req.Budget != "" && t.version == 0:
+		return "not_found", nil
+	case req.Budget != "" && b.Reserved+b.Spent+req.Amount > b.Limit:
+		return "OVER_BUDGET", nil
+	}
+	return ok, nil
+}
+
+// mark comes only from the attempt that claimed.
+func (t *task) mark(in *input) string {
+	c := t.named(in)
+	switch {
+	case c == nil:
+		return "not_found"
+	case c.state != claimed:
+		return "CONFLICT"
+	}
+	c.read = c.read || in.Request.Read
+	c.unread = !c.read
+	return ok
 }
 
 // commit and fail come only from the attempt that claimed.
@@ -184,6 +295,9 @@ func (t *task) resolve(in *input) (string, reply) {
 		return "CONFLICT", reply{}
 	}
 	*highest = resolveSerial{by.Epoch, req.Seq}
+	if req.Resolution == cancel && c.succeededByOtherThan(by.Step) {
+		c.rivals[stepIndex(by.Step)], c.countedOnBy[stepIndex(by.Step)] = true, 0
+	}
 	switch {
 	case !c.holds():
 	case c.state == duplicate:
@@ -212,6 +326,10 @@ func (t *task) settle(in *input) (string, reply) {
 		return "not_found", reply{}
 	}
 	switch {
+	case f.Corrects != nil:
+		if !c.correct(f) {
+			return "CONFLICT", reply{}
+		}
 	case f.Outcome == exists && c.state == inDoubt:
 		c.learn(found, f.Receipt, f.Amount)
 	case f.Outcome == exists && c.state == void:
@@ -232,4 +350,15 @@ func (t *task) settle(in *input) (string, reply) {
 		c.state = duplicate
 	}
 	return ok, reply{Claims: []claim{c.shown()}}
+}
+
+// correct reports whether the claim now has the finding's receipt.
+func (c *slot) correct(f finding) bool {
+	if c.state != found && c.state != committed {
+		return false
+	}
+	if c.receipt == string(f.Corrects) {
+		c.receipt = string(f.Receipt)
+	}
+	return c.receipt == string(f.Receipt)
 }

@@ -59,6 +59,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	for _, what := range []string{
 		"Commit ok", "Claim FENCED", "Claim CONFLICT", "Claim UNRESOLVED", "Begin unknown", inDoubt,
 		"CloseTask ok", onAStream, atAFinishedStep, withAnOldClaim,
+		"Begin UNDONE", "Mark ok", toolNeverRead + " ok", dryGrants, reopened,
 	} {
 		if counts[what] == 0 {
 			t.Errorf("the run had no %q, so it shows too little", what)
@@ -209,6 +210,17 @@ func keptBeforeAClose(h []event, listed bool) []event {
 	})
 }
 
+// cancelledAfterFinish has another step cancel the booking of one that finished, which is then retried.
+func cancelledAfterFinish(h []event, retry string) []event {
+	h[staleFinish].Request.Attempt.Epoch, h[staleFinish].Outcome = 2, ok
+	other := attempt{"t", "b", 1}
+	h = after(h, lastList, firstBegin, func(e *event) { e.Request.Step, e.Request.AttemptID, e.Reply.Attempt = "b", "3", other })
+	h = after(h, len(h)-1, gatedClaim, func(e *event) {
+		e.Method, e.Request = "Resolve", request{Attempt: other, Token: h[secondCommit].Request.Token, Resolution: cancel}
+	})
+	return after(h, len(h)-1, takeover, func(e *event) { e.Request.AttemptID, e.Outcome, e.Reply = "4", retry, reply{Done: retry == ok} })
+}
+
 func TestDoctoredHistoriesAreCaught(t *testing.T) {
 	const order = "not linearizable"
 	closing := func(cancel bool) func(*event) {
@@ -297,6 +309,16 @@ func TestDoctoredHistoriesAreCaught(t *testing.T) {
 		{"a cancel that does not wait is judged three times", order, func(h []event) []event { return keptDuringACancel(h, 0) }},
 		{"a close commits a kept effect at once", "", func(h []event) []event { return keptBeforeAClose(h, true) }},
 		{"a kept effect waits for a turn", order, func(h []event) []event { return keptBeforeAClose(h, false) }},
+		{"a check calls for a tool that never read its token", "unwanted call", func(h []event) []event {
+			return after(h, secondClaim, secondCall, func(e *event) { e.Method = toolNeverRead })
+		}},
+		{"a claim that was marked unread falls in doubt", order, func(h []event) []event {
+			return after(h, firstClaim, firstClaim, func(e *event) {
+				e.Method, e.Request, e.Reply = "Mark", request{Attempt: e.Request.Attempt, Token: e.Reply.Claim.Token}, reply{}
+			})
+		}},
+		{"a step waits while its effect is cancelled", "", func(h []event) []event { return cancelledAfterFinish(h, "UNRESOLVED") }},
+		{"a step is done while its effect is cancelled", order, func(h []event) []event { return cancelledAfterFinish(h, ok) }},
 		{"a token is used again", "bad token", func(h []event) []event {
 			h[secondClaim].Reply.Claim.Token = h[firstClaim].Reply.Claim.Token
 			return h

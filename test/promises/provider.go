@@ -21,6 +21,10 @@ var providerKinds = []string{fencing, idempotent, lookup, opaque}
 
 func kindOf(provider string) string { return provider[strings.LastIndex(provider, ".")+1:] }
 
+func needsToken(provider string) bool {
+	return kindOf(provider) == fencing || kindOf(provider) == idempotent
+}
+
 // A booking is what a provider knows of a token.
 type booking struct {
 	acted, barred, undone bool

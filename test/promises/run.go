@@ -31,7 +31,7 @@ func generate(ctx context.Context, c *client, seed uint64, width int, length tim
 	r := &run{name: "promises-" + rand.Text()[:8], client: c, providers: &providers{client: c, tasks: map[string]map[string]*booking{}}}
 	rng := newDice(seed, 0)
 	for _, kind := range providerKinds {
-		req := request{Name: r.name + "." + kind, ChoreTimeoutMs: 500, Capacity: 1000}
+		req := request{Name: r.name + "." + kind, ChoreTimeoutMs: 500, Capacity: 1000, NeedsToken: needsToken(kind)}
 		if kind == lookup {
 			req.LateCallBoundMs = int(lateCallBound.Milliseconds())
 		}
@@ -116,7 +116,7 @@ func (a *agent) tryToEnd(ctx context.Context) bool {
 	done := true
 	for _, step := range a.steps {
 		begun := ask("Begin", request{Task: task, Step: step, AttemptID: rand.Text(), LeaseMs: longLease, Takeover: true})
-		if begun.Reply.Done || begun.Outcome == "CLOSED" {
+		if begun.Reply.Done || begun.Outcome == "CLOSED" || begun.Outcome == "UNDONE" {
 			continue
 		}
 		if begun.Outcome != ok {

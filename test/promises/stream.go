@@ -127,7 +127,7 @@ func (s *stream) exchange(ctx context.Context, e *event, body []byte) error {
 		return ctx.Err()
 	case result := <-done:
 		if failure := result.GetError(); failure != nil {
-			e.failed(connect.Code(failure.Code).String(), failure.Message)
+			e.failed(connect.Code(failure.Code).String(), failure.Message, failure.Refusal)
 			return nil
 		}
 		var fields map[string]json.RawMessage

@@ -1,6 +1,9 @@
 package main
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"slices"
+)
 
 // A request with no answer may take effect at any later time. Left at that, each one doubles
 // porcupine's search. But most are soon spent: some answer proves that from then on, by the
@@ -8,7 +11,8 @@ import "encoding/json"
 
 // timesEffective says how many copies of one request can each change something, if more than one.
 // A Claim can account for an effect, and be granted later. A Resolve can note its seq, and act later.
-var timesEffective = map[string]int{"Claim": 2, "Resolve": 2}
+// A Begin can be granted again once its step has been reopened, and so have a second lease.
+var timesEffective = map[string]int{"Claim": 2, "Resolve": 2, "Begin": 2, leaseEnds: 2}
 
 func sameRequestKey(e *event) string {
 	body, _ := json.Marshal(e.Request)
@@ -18,6 +22,11 @@ func sameRequestKey(e *event) string {
 // spentBy returns the earliest answer after which request e can change nothing, or nil.
 func spentBy(e *event, events []event) (first *event) {
 	key, by := sameRequestKey(e), e.Request.Attempt
+	// A reopened step has forgotten its attempt ids, so an old Begin may be granted anew.
+	reopens := func(other event) bool { return other.Request.Reopen != 0 && other.Request.Step == e.Request.Step }
+	if slices.ContainsFunc(events, reopens) {
+		return nil
+	}
 	if e.Method == leaseEnds {
 		for i := range events {
 			if a := &events[i]; a.Request.AttemptID == e.Request.AttemptID && a.Reply.Attempt.Epoch != 0 {
@@ -43,7 +52,7 @@ func showsEnded(a *event, by attempt) bool {
 		return true
 	}
 	if a.Method == "Begin" && a.Request.Step == by.Step {
-		return a.Reply.Done || a.Reply.Attempt.Epoch > by.Epoch
+		return a.Reply.Done || a.Outcome == "UNDONE" || a.Reply.Attempt.Epoch > by.Epoch
 	}
 	return a.Request.Attempt == by &&
 		(a.Outcome == "FENCED" || a.Outcome == ok && (a.Method == "Release" || a.Method == "Finish"))
@@ -55,12 +64,12 @@ func isFinal(a *event) bool {
 	case "Begin":
 		return a.Outcome != "BUSY"
 	case "Claim":
-		return a.Reply.Granted
+		return a.Reply.Granted && a.Request.Dry == nil
 	case "SetTask":
 		return a.Reply.SettingsVersion > a.Request.SettingsVersion
 	case "Settle": // The model leaves it open whether an ABSENT voids, so it cannot rule out that a copy does.
 		return len(a.Reply.Claims) == 1 && a.Reply.Claims[0].State != inDoubt
-	case "Commit", "Fail", "Decide", "CloseTask":
+	case "Commit", "Fail", "Decide", "CloseTask", "Mark":
 		return true
 	}
 	return false

@@ -29,14 +29,26 @@ type decision struct {
 }
 
 type finding struct {
-	Task    string `json:"task"`
-	Token   string `json:"token"`
-	ChoreID string `json:"choreId,omitempty"`
-	Outcome string `json:"outcome"`
-	Receipt []byte `json:"receipt,omitempty"`
-	Amount  int    `json:"amount,string,omitempty"`
-	Manual  bool   `json:"manual,omitempty"`
-	Note    string `json:"note,omitempty"`
+	Task     string `json:"task"`
+	Token    string `json:"token"`
+	ChoreID  string `json:"choreId,omitempty"`
+	Outcome  string `json:"outcome"`
+	Receipt  []byte `json:"receipt,omitempty"`
+	Amount   int    `json:"amount,string,omitempty"`
+	Manual   bool   `json:"manual,omitempty"`
+	Note     string `json:"note,omitempty"`
+	Corrects []byte `json:"corrects,omitempty"`
+}
+
+type planned struct {
+	Intent intent `json:"intent"`
+	Budget string `json:"budget,omitempty"`
+	Amount int    `json:"amount,omitempty"`
+}
+
+type dryRun struct {
+	Cancelled []string  `json:"cancelled,omitempty"`
+	Beside    []planned `json:"beside,omitempty"`
 }
 
 type request struct {
@@ -75,6 +87,11 @@ type request struct {
 	LateCallBoundMs int            `json:"lateCallBoundMs,omitempty"`
 	ChoreTimeoutMs  int            `json:"choreTimeoutMs,omitempty"`
 	Capacity        int            `json:"capacity,omitempty"`
+	Reopen          int            `json:"reopen,omitempty"`
+	Strict          bool           `json:"strict,omitempty"`
+	Dry             *dryRun        `json:"dry,omitempty"`
+	Read            bool           `json:"read,omitempty"`
+	NeedsToken      bool           `json:"needsToken,omitempty"`
 	Cancel          bool           `json:"cancel,omitempty"`
 	Note            string         `json:"note,omitempty"`
 }
@@ -123,7 +140,9 @@ type reply struct {
 	Inherited       []claim    `json:"inherited,omitempty"`
 	Granted         bool       `json:"granted,omitempty"`
 	Claim           claim      `json:"claim,omitzero"`
+	NeedsToken      bool       `json:"needsToken,omitempty"`
 	Differs         bool       `json:"differs,omitempty"`
+	Finish          int        `json:"finish,omitempty"` // Of an UNDONE refusal, as Result may be.
 	Finished        bool       `json:"finished,omitempty"`
 	SettingsVersion int        `json:"settingsVersion,string,omitempty"`
 	Budgets         []budget   `json:"budgets,omitempty"`
@@ -177,6 +196,7 @@ const (
 	// Methods of events that are not requests. Reply.Claim says which call they are about.
 	providerActed  = "ProviderActed"
 	providerUndid  = "ProviderUndid"
+	toolNeverRead  = "ToolNeverRead" // It was given up, with its token unread and that acknowledged.
 	taskNeverEnded = "TaskNeverEnded"
 )
 
