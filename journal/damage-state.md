@@ -53,6 +53,10 @@ instead of a block at a time more than paid for it. The parity alone runs at 5.6
 | A sector of a blob file; with no parity; the whole file | 0.8; 0.9; 1.4 | 0.8; 1.1; 1.5 |
 | A sector of a table; with no parity; the whole file | 0.6; 1.2; 1.0 | 0.6; 2.8; 1.2 |
 
+Under load: `throughput.json` at 6,000 effects/s on three nodes with `--scrub-every 4s`, while a script zeroed a sector of a live file every 3 s, on each node in turn.
+Four of the 15 files also lost their parity. All 15 were found, each opening took 0.7 to 1.7 s, holes closed within about a second, and the audit of 416,446 effects was clean.
+The p99 wait was 356 ms, against 18 to 38 ms in the stretches with no reopening. Parities were 1.3% of the state.
+
 ## What went wrong
 
 - The manifest lists a table's blob files, and a salvaged table may no longer use them all. Pebble's blob rewrite trusts that list, so the opening first has Pebble
@@ -61,6 +65,7 @@ instead of a block at a time more than paid for it. The parity alone runs at 5.6
 - Pebble takes a bad record of its manifest for a torn tail, opens an older state without a word, and deletes the newer tables. So the manifest is mended before Pebble
   sees it. If it still does not read to its end, the unlisted files are kept.
 - Pebble panics if the last write or the sync of a blob file fails. The buffer made that likely on a full disk, and the test of a full disk found it.
+- A read of a bad blob block raises no `DataCorruption` event, so the next opening checked the whole store. The file's number is now taken from the error's text, and a test pins that.
 - Under the race detector, Pebble's in-memory file overwrites the bytes that it is given, on purpose. A check of a good blob file then spoiled it.
 
 ## Left open

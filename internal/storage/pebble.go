@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,11 +128,21 @@ func (p *pebbleKV) suspect(name string, damage error) error {
 
 // noticed must see the error of each read, so that no damage goes without a suspect.
 func (p *pebbleKV) noticed(err error) error {
-	if err != nil && errors.Is(err, ErrDamaged) && !p.hasSuspect.Load() {
-		return p.suspect(anyFile, err)
+	if err == nil || !errors.Is(err, ErrDamaged) || p.hasSuspect.Load() {
+		return err
 	}
-	return err
+	name := anyFile
+	match := badBlockText.FindStringSubmatch(err.Error())
+	if match != nil {
+		if isBlob, _ := p.dir.has(match[1] + blobSuffix); isBlob {
+			name = match[1] + blobSuffix
+		}
+	}
+	return p.suspect(name, err)
 }
+
+// Pebble raises no event when a read meets a bad block of a blob file. Only this text says which.
+var badBlockText = regexp.MustCompile(`pebble: file (\d+): block`)
 
 func (p *pebbleKV) backgroundError(err error) {
 	if err != nil && !errors.Is(err, pebble.ErrCancelledCompaction) {

@@ -458,3 +458,36 @@ func TestAParityGoesWithItsFile(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise the next opening would have to read the whole store.
+func TestEveryKindOfReadNamesTheFileThatFailedIt(t *testing.T) {
+	t.Parallel()
+	s := newSample(t)
+	for _, read := range []func(d *storage.Disk, g *storage.GroupState) error{
+		func(_ *storage.Disk, g *storage.GroupState) error { records(g); return nil },
+		func(_ *storage.Disk, g *storage.GroupState) error {
+			for i := range sampleKeys {
+				g.Get([]byte(sampleKey(i)))
+			}
+			return nil
+		},
+		func(_ *storage.Disk, g *storage.GroupState) error {
+			_, _, err := g.Export().Page(nil, 1<<30)
+			return err
+		},
+		func(d *storage.Disk, _ *storage.GroupState) error { // A compaction.
+			return errors.Join(d.State.Drop(1), d.CompactAll(), waitFor(d, func() bool { return false }))
+		},
+	} {
+		for _, name := range []string{s.named(".sst")[0], s.named(".blob")[0]} {
+			dir := s.copy(t)
+			hurt(t, dir, name, func(data []byte, _ *rand.Rand) []byte { data[len(data)/4] ^= 1; return data }, nil)
+			d := openReal(t, dir)
+			wantError(t, storage.CatchDamage(func() error { return read(d, d.State.Group(0)) }), storage.ErrDamaged)
+			_ = d.Close()
+			suspects, err := filepath.Glob(filepath.Join(dir, "state", "*.suspect"))
+			must(t, err)
+			same(t, suspects, []string{filepath.Join(dir, "state", name+".suspect")})
+		}
+	}
+}
