@@ -233,6 +233,14 @@ func TestALostEntryThatMayBeCommittedIsNeverDropped(t *testing.T) {
 		s.refuses(10*time.Second, trip, damaged, ignorant)
 		s.expect(strings.Contains(s.waitsFor(ignorant, damaged, 1), "a good copy of entry"), "the status does not say why")
 
+		// Nor does it count that the other holder lacks the entry, if it has lost its disk.
+		away.takeBackup()
+		away.wipe()
+		away.start()
+		s.refuses(10*time.Second, trip, s.machines...)
+
+		away.cutPower()
+		away.restore()
 		away.start()
 		s.mendsItself()
 		s.lists(trip, token)

@@ -9,7 +9,7 @@ type bug struct {
 // An edit's old text must occur exactly once in its file, which is under internal/.
 type edit struct{ file, old, new string }
 
-var bugs = []bug{
+var bugs = append([]bug{
 	// The disk.
 	{"acknowledging before fsync", []edit{
 		{"replica/raft.go", "last := r.log.Last()\n\tr.afterSync(func() {", "last := r.log.Last()\n\tfunc(now func()) { now() }(func() {"},
@@ -164,4 +164,4 @@ var bugs = []bug{
 	{"a tombstone that is lost when it leaves memory", []edit{
 		{"ledger/tombstone.go", "w.Put(own, c.buf)", "w.Delete(own)"},
 	}},
-}
+}, damageBugs...)

@@ -1,7 +1,5 @@
 package main
 
-func init() { bugs = append(bugs, damageBugs...) }
-
 // damageBugs are in the ways that replicas mend each other.
 var damageBugs = []bug{
 	{"mending from a peer that is behind", []edit{
