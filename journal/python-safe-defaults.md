@@ -20,7 +20,12 @@ who else could read it, or fail to report in time:
 A tool that *returns* with its token unread is still committed. Declining would catch `return "needs a manager"`,
 but a tool that forgot its idempotency key would then be charged again by every retry.
 
-A killed worker, and a process that knows its provider only by name, cannot be covered from the SDK.
+A killed worker needs the ledger's help. After 20 ms with the token unread the SDK marks the claim, and a read must then
+wait for a second mark. Marking every claim would cost each effect two more writes; a longer delay would widen the time
+in which a kill still causes the call. The 20 ms is a judgement, and was not tuned by measurement.
+
+A key's age includes the wait of the poll that brought its chore. With polls of 20 s, a provider whose keys live 20 s would
+never be repeated at all, so the ready check shortens its polls to a tenth of its window.
 
 ## Pauses, retries and cancellations
 
@@ -35,10 +40,12 @@ names were checked once against installed Celery, Dramatiq, arq and Pydantic AI;
 | --- | --- |
 | Claim all for real, and decline all if one is refused | The ledger would be the only judge. But grants are held while siblings arrive, and a kill then makes the idempotent check send the very charge that was to be held back. |
 | Work out each intent from the model's arguments | It needs no waiting, but cannot see a plain tool that calls a protected function, nor a guard. |
-| Let each call stop just before its claim, then read the task once | Chosen. Nothing is held. It deadlocks under `max_concurrency=1`, so queued calls fall back on their arguments. |
+| Let each call stop just before its claim, then judge them all dry | Chosen. Nothing is held. It deadlocks under `max_concurrency=1`, so queued calls fall back on their arguments. |
 
-The price is a copy of the overlap, drift and budget rules, and of name folding, in `_core/forecast.py` and `_slots.py`.
-It grants nothing. A dry claim in the protocol would replace it. `replace` uses the same forecast before it cancels.
+At first the SDK predicted the verdicts from a read of the task, with a copy of the overlap, drift and budget rules. That
+could not see a difference in amount alone, and went once the protocol had dry claims. Judging each claim beside all the
+others then told a model that its $4.50 charge was over budget because of a $50 room, so only amounts already found to fit count.
+`_slots.py` still folds names, to order a retry's parallel calls and to test `requires`. It grants nothing.
 
 The first version answered the siblings of a call that paused for approval with a refusal. Under `Send` each is a task of
 its own, so that refusal would have been saved. They now pause with the same interrupt.
@@ -59,7 +66,7 @@ scheduled the try. With `round` in the high bits, a reset to before a pause woul
 
 ## Cost
 
-Median milliseconds of 200 steps, as the range of three runs that alternated between the two versions. Three nodes on
+These were taken while the SDK still predicted a turn from one read, in place of a dry claim for each call. Median milliseconds of 200 steps, as the range of three runs that alternated between the two versions. Three nodes on
 loopback, on 32 cores at a load of about 35 from other work, so only the differences mean anything.
 
 | Step | Before | After |

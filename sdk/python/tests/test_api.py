@@ -240,6 +240,10 @@ def test_a_receipt_typed_by_hand_can_become_a_result(cluster, ledger, task, type
     urllib.request.urlopen(urllib.request.Request(url, body, {"Content-Type": "application/json"})).close()
     first = ledger.run(task, "hotel", lambda a: {"room": a.perform(ROOM, pytest.fail, provider=task).receipt})
     assert first == ledger.run(task, "hotel", pytest.fail) == {"room": receipt}
+    right = il.Finding("exists", "HB-1")
+    assert ledger.settle(task, finding["token"], right, "a typo", corrects=receipt).receipt == "HB-1"
+    with pytest.raises(il.Conflict):
+        ledger.settle(task, finding["token"], il.Finding("exists", "HB-2"), "too late", corrects=receipt)
 
 
 def test_a_settlement_that_was_not_recorded_is_an_error(ledger, task):

@@ -156,3 +156,10 @@ def test_a_graph_that_is_invoked_by_hand_cannot_finish_with_an_apology(ledger, t
 
     with pytest.raises(il.Unmet):
         Agent(run, hotel, [book("Harbour", MAY | {"start": "next Friday"})], "Sorry.")()
+
+
+def test_a_model_that_is_told_what_fills_its_slot_may_finish_without_a_tool(agent, hotel):
+    with pytest.raises(Crash):
+        agent([book("Harbour", MAY)], crash)()
+    assert agent([book("Station", MAY)], "You are at the Harbour.", if_differs="refuse")().result
+    assert hotel.standing() == ["Harbour"]

@@ -190,3 +190,20 @@ def test_the_adapters_notes_are_no_decisions_of_the_step(run, book, ledger, task
     assert run(saved(book, ask), {"log": []}).interrupts
     with ledger.begin(task, "trip") as attempt:
         assert attempt.decisions == {}
+
+
+@pytest.mark.parametrize("canceller", ["the graph", "another step"])
+def test_a_graph_does_not_finish_on_an_effect_that_was_cancelled_during_its_pause(
+    run, book, ledger, task, hotel, canceller
+):
+    def cancel(*_):
+        return il.Attempt.current().cancel(next(iter(hotel.rooms))).state
+
+    graph = saved(book, cancel if canceller == "the graph" else str, ask)
+    assert run(graph, {"log": []}).interrupts
+    if canceller == "the graph":
+        assert not run(graph, Command(resume=1)).interrupts
+    else:
+        ledger.run(task, "undo", cancel)
+        with pytest.raises(il.Unmet, match="larch"):
+            run(graph, Command(resume=1))

@@ -181,3 +181,49 @@ def test_an_earlier_choice_that_is_kept_serves_in_place_of_the_refused_one(ledge
             book(attempt, stay(5, 7, "guest one"))
         attempt.keep(token)
         assert attempt.finish("done") == "done"
+
+
+def test_a_finished_step_stands_only_while_its_effects_do(ledger, task, hotel, book):
+    def run(name, **options):
+        return ledger.run(task, "hotel", lambda a: book(a, ROOM, name).receipt, **options)
+
+    def undo(step):
+        ledger.run(task, step, lambda a: a.cancel(next(iter(hotel.rooms))).state)
+
+    run("Larch")
+    undo("undo")
+    with pytest.raises(il.Undone) as first:
+        run("Quay")
+    refusal = pickle.loads(pickle.dumps(first.value))
+    assert (refusal.result, [c.receipt for c in refusal.claims], refusal.standing) == ("Larch", ["Larch"], [])
+    with pytest.raises(il.Invalid, match="another step"):
+        ledger.begin(task, "car", reopen=refusal)
+    assert run("Quay", reopen=refusal) == run("Palace", reopen=refusal) == "Quay"
+    undo("undo again")
+    with pytest.raises(il.Undone):
+        run("Palace", reopen=refusal)
+    assert hotel.standing() == []
+
+
+def test_the_second_change_of_one_original_is_told_what_stands(ledger, task, hotel, book):
+    original = ledger.run(task, "hotel", lambda a: book(a, stay(1, 3), "Larch").claim.token)
+
+    def change(step, intent):
+        return ledger.run(task, step, lambda a: a.cancel(original) and book(a, intent, step).receipt)
+
+    change("May", stay(5, 7))
+    with pytest.raises(il.Conflict) as conflict:
+        change("June", stay(8, 9))
+    assert [c.receipt for c in conflict.value.standing] == hotel.standing() == ["May"]
+    assert "Do not book again" in conflict.value.advice
+
+
+def test_an_old_workers_shorter_bound_changes_nothing(ledger, task, caplog):
+    def bound(seconds, **options):
+        return ledger.set_provider(il.Provider(task, late_call_bound=seconds), **options)
+
+    old, current = bound(60), bound(600)
+    assert bound(60) == current and "stay as they are" in caplog.text
+    with pytest.raises(il.Conflict):
+        bound(60, version=old)
+    assert bound(60, version=current) > current

@@ -213,3 +213,17 @@ def test_a_pause_in_a_tool_is_a_pause_and_charges_nothing(ledger, task, bank):
     with pytest.raises(Pause):
         environment().run(as_step(ledger, task=task, step="pay")(charge))
     assert ledger.get_task(task).open == [] and bank.total() == 0
+
+
+def test_a_step_that_is_undone_is_not_retried_and_can_be_reopened(ledger, task, hotel):
+    @as_step(ledger, task=task, step="plan", reopen=lambda finish: finish)
+    def plan(name, finish=None):
+        attempt = il.Attempt.current()
+        return attempt.perform(il.Intent("lodging"), lambda g: hotel.book(g, name), provider=hotel.provider).receipt
+
+    environment().run(plan, "Larch")
+    ledger.run(task, "undo", lambda a: a.cancel(next(iter(hotel.rooms))).state)
+    with pytest.raises(ApplicationError) as failure:
+        environment().run(plan, "Quay")
+    assert (failure.value.type, failure.value.non_retryable, hotel.standing()) == ("Undone", True, [])
+    assert environment().run(plan, "Quay", *failure.value.details) == "Quay"

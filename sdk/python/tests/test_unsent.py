@@ -2,9 +2,13 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import copy
 import random
+import subprocess
+import sys
 import threading
+import time
 
 import pytest
 from conftest import eventually
@@ -191,3 +195,60 @@ def test_a_guard_that_could_not_be_heeded_is_an_error(ledger, task, bank):
     with ledger.begin(task, "pay"), pytest.raises(TypeError, match="awaitable"):
         charge()
     pending.close()
+
+
+WAITING_WORKER = """
+import sys, time, intentledger as il
+attempt = il.Ledger().begin(sys.argv[1], "pay", lease=1)
+def call(grant):
+    time.sleep(1)
+    print(len(grant.token) if sys.argv[3] == "read" else 0, flush=True)
+    time.sleep(600)
+attempt.perform(il.Intent("payment"), call, provider=sys.argv[2], amount=5000)
+"""
+
+
+@pytest.mark.parametrize(("token", "charged"), [("unread", 0), ("read", 5000)])
+def test_a_worker_that_is_killed_while_its_tool_waits(ledger, task, bank, token, charged):
+    """It knows the provider only by name."""
+    command = [sys.executable, "-c", WAITING_WORKER, task, bank.provider.name, token]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as worker:
+        assert worker.stdout.readline()
+        worker.kill()
+    with ledger.begin(task, "pay") as attempt:
+        assert sum(c.amount for c in attempt.inherited()) == bank.total() == charged
+
+
+def test_a_tool_that_was_fenced_while_it_waited_gets_no_token(ledger, task, bank):
+    def call(grant):
+        time.sleep(1)
+        with ledger.begin(task, "pay", takeover=True) as retry:
+            assert retry.inherited() == []
+        return bank.charge(grant.token, 5000)
+
+    with pytest.raises(il.Fenced):
+        ledger.run(task, "pay", lambda a: a.perform(PAYMENT, call, provider=bank.provider, amount=5000), lease=60)
+    assert bank.total() == 0
+
+
+def test_reads_that_race_the_mark_and_a_takeover_leave_no_charge_off_the_record(ledger, task, bank):
+    def trip(i):
+        def call(grant):
+            time.sleep(random.uniform(0.01, 0.04))
+            return bank.charge(grant.token, i + 1)
+
+        def take_over():
+            time.sleep(random.uniform(0.01, 0.05))
+            return ledger.begin(name, "pay", takeover=True)
+
+        name = f"{task}-{i}"
+        with ledger.begin(name, "pay") as first:
+            second = rivals.submit(take_over)
+            with contextlib.suppress(il.Fenced):
+                first.perform(PAYMENT, call, provider=bank.provider, amount=i + 1)
+        with second.result() as attempt:
+            return [c.amount for c in attempt.inherited()]
+
+    with concurrent.futures.ThreadPoolExecutor(16) as rivals, concurrent.futures.ThreadPoolExecutor(16) as pool:
+        recorded = [amount for amounts in pool.map(trip, range(300)) for amount in amounts]
+    assert recorded and sorted(bank.charges.values()) == recorded

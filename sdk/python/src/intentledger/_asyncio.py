@@ -48,7 +48,7 @@ class AsyncAttempt(BaseAttempt):
 
     async def cancel(self, token: str) -> Claim:
         """As `Attempt.cancel`."""
-        return await self._engine.arun(self._job(resolve.cancel, token))
+        return await self._engine.arun(self._cancel_job(token))
 
     async def finish(self, result: Any = None) -> Any:
         """As `Attempt.finish`."""
@@ -109,9 +109,9 @@ class AsyncLedger(BaseLedger):
         """As `Ledger.begin`."""
         return AsyncAttempt(self._engine, await self._engine.arun(_base.begin_job(task, step, options)))
 
-    async def set_provider(self, provider: Provider) -> None:
+    async def set_provider(self, provider: Provider, *, version: int | None = None) -> int:
         """As `Ledger.set_provider`."""
-        await self._engine.arun(cluster_job(tasks.set_provider, provider))
+        return await self._engine.arun(cluster_job(tasks.set_provider, provider, version))
 
     async def serve(self, provider: Provider) -> AsyncWorker:
         """As `Ledger.serve`. The provider's coroutines run on this loop, and its other functions on threads."""
@@ -131,9 +131,9 @@ class AsyncLedger(BaseLedger):
         """As `Ledger.effects`."""
         return await self._engine.arun(cluster_job(tasks.effects, task, after))
 
-    async def settle(self, task: str, token: str, finding: Finding, note: str) -> Claim:
+    async def settle(self, task: str, token: str, finding: Finding, note: str, *, corrects: Any = None) -> Claim:
         """As `Ledger.settle`."""
-        return await self._engine.arun(cluster_job(tasks.settle, task, token, finding, note))
+        return await self._engine.arun(cluster_job(tasks.settle, task, token, finding, note, corrects))
 
     async def close(self) -> None:
         """As `Ledger.close`."""

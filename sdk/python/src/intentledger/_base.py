@@ -23,7 +23,7 @@ from ._provider import Provider, needs_token
 from ._settings import Settings
 from ._tool_call import tool_call
 from ._values import decode
-from .errors import Ended, Invalid, LedgerError
+from .errors import Ended, Invalid, LedgerError, Undone
 
 T = TypeVar("T")
 
@@ -41,6 +41,8 @@ class StepOptions(TypedDict, total=False):
     """Bounds each wait for a live attempt, a gate, a slot, a check or a cancellation. Default 60."""
     deadline: float | None
     """Ends the attempt this long after `begin` was called, so that one that hangs gives up its step."""
+    reopen: Undone | int | None
+    """The refusal of a step that is Undone, or its `finish`: run the step again, unless it has been since."""
     requires: Sequence[Intent]
     """The step finishes only if effects that stand in its task cover each of these. Otherwise it is Unmet."""
     allow_undone: bool
@@ -176,6 +178,7 @@ class BaseAttempt:
             request=payload("request", options.get("request")),
             budget=options.get("budget", ""),
             amount=whole("amount", options.get("amount", 0)),
+            strict=True,
             decisions=[
                 pb.Decision(key=k, value=payload("decision", v)) for k, v in options.get("decisions", {}).items()
             ],
@@ -204,6 +207,9 @@ class BaseAttempt:
 
     def _keep_job(self, token: str) -> Work[Claim]:
         return self._job(resolve.keep, token, self._state.locate())
+
+    def _cancel_job(self, token: str) -> Work[Claim]:
+        return self._job(resolve.cancel, token, self._state.locate())
 
     def _job(self, action: Callable[..., Coroutine[Any, Any, T]], *args: object) -> Work[T]:
         self._check_process()

@@ -63,7 +63,7 @@ class Attempt(BaseAttempt):
 
     def cancel(self, token: str) -> Claim:
         """Has any effect of the task undone, and returns once its slot is free. Raises Kept if it stands."""
-        return self._engine.run(self._job(resolve.cancel, token))
+        return self._engine.run(self._cancel_job(token))
 
     def finish(self, result: Any = None) -> Any:
         """Stores the step's result once the other calls have returned, and returns it as a retry would see it.
@@ -110,6 +110,8 @@ class Ledger(BaseLedger):
         If the step is done, that is the stored result and `work` does not run. Otherwise what `work`
         returns finishes the step, and an exception releases it. This never retries by itself.
 
+        If the step is done but one of its effects has since been cancelled, this raises Undone.
+
         Take both names from the business, never from a run or tool-call id: a retry must use the same.
         """
         if inspect.iscoroutinefunction(work):
@@ -125,9 +127,14 @@ class Ledger(BaseLedger):
         """Starts an attempt, which the caller must finish or release. Raises Finished if the step is done."""
         return Attempt(self._engine, self._engine.run(_base.begin_job(task, step, options)))
 
-    def set_provider(self, provider: Provider) -> None:
-        """Creates a provider or replaces its settings. It takes an operator's key."""
-        self._engine.run(cluster_job(tasks.set_provider, provider))
+    def set_provider(self, provider: Provider, *, version: int | None = None) -> int:
+        """Creates a provider or replaces its settings. It takes an operator's key.
+
+        Returns the version of the settings that stand. Shortening the late-call bound, or giving one to a provider
+        that has none, takes that `version`. With none this logs a warning and changes nothing, so that an old
+        worker can still start. With another it raises Conflict.
+        """
+        return self._engine.run(cluster_job(tasks.set_provider, provider, version))
 
     def serve(self, provider: Provider) -> Worker:
         """Runs a provider's checks and cancellations in the background. Any number of processes may."""
@@ -147,12 +154,13 @@ class Ledger(BaseLedger):
         """The task's commits and compensations in order, less the first `after`. The read is linearizable."""
         return self._engine.run(cluster_job(tasks.effects, task, after))
 
-    def settle(self, task: str, token: str, finding: Finding, note: str) -> Claim:
+    def settle(self, task: str, token: str, finding: Finding, note: str, *, corrects: Any = None) -> Claim:
         """States by hand what became of a claim that no check can decide. Stop the process that made it first.
 
-        Raises Conflict if the record already says otherwise.
+        Raises Conflict if the record already says otherwise. To put a wrong receipt or amount right, give an
+        "exists" finding and, as `corrects`, the receipt that is on record or the Claim that has it.
         """
-        return self._engine.run(cluster_job(tasks.settle, task, token, finding, note))
+        return self._engine.run(cluster_job(tasks.settle, task, token, finding, note, corrects))
 
     def close(self) -> None:
         """Stops the workers and ends the attempts. Those are not released: their leases run out."""

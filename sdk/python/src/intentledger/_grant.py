@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable
 from concurrent.futures import Future
+from typing import Any
 
 from .errors import Ended
 
@@ -17,15 +18,22 @@ class Grant:
     def __init__(self, token: str, fence: int, *, needs_token: bool = False) -> None:
         self._token, self._fence, self._needs_token = token, fence, needs_token
         self._pid = os.getpid()
-        self._first: dict[str, str] = {}
-        """Whether a read or the seal came first. `setdefault` decides that atomically, for copies too."""
+        self._first: dict[str, Any] = {}
+        """Who won each of two races, which `setdefault` decides atomically, for copies too.
+
+        "was" is "read", "sealed", or the function that a read must now call first. In that case
+        "then" is "read" or "sealed".
+        """
         self.charged: int | None = None
         """Set this to the actual amount, if it is not the one that was claimed."""
         self._stop: Future[Exception] = Future()
 
     @property
     def token(self) -> str:
-        """Raises Ended if the claim was given up while the token was unread."""
+        """Raises if the claim was given up or fenced while the token was unread.
+
+        A first read that comes late waits for a write to the ledger, also in a coroutine.
+        """
         self._read()
         return self._token
 
@@ -48,14 +56,29 @@ class Grant:
         self._stop.add_done_callback(lambda _: stop())
 
     def _read(self) -> None:
-        if not self._needs_token:
+        if not self._needs_token or "read" in self._first.copy().values():
             return
         # The parent would not see this read, and could decline a call that was made.
-        if not self._first and self._pid != os.getpid():
+        if self._pid != os.getpid():
             raise Ended("read grant.token before the fork, and give the child its value")
-        if self._first.setdefault("was", "read") != "read":
+        ask_first = self._first.setdefault("was", "read")
+        if callable(ask_first) and "then" not in self._first:
+            ask_first()
+        if self._decide("read") != "read":
             raise Ended("the claim was given up before its token was read, so no call may be made under it")
+
+    def _decide(self, fate: str) -> object:
+        was = self._first.setdefault("was", fate)
+        return self._first.setdefault("then", fate) if callable(was) else was
+
+    def _withhold(self, ask_first: Callable[[], None]) -> bool:
+        """Unless the token has been read, lets it out from now on only once `ask_first` has returned."""
+        return self._first.setdefault("was", ask_first) is ask_first
 
     def _seal(self) -> bool:
         """Says whether it is certain that no call was made. If so, none can be from now on."""
-        return self._needs_token and self._first.setdefault("was", "sealed") == "sealed"
+        return self._needs_token and self._decide("sealed") == "sealed"
+
+    def _open(self) -> None:
+        """Once the claim is committed, a read needs nobody's leave."""
+        self._decide("read")

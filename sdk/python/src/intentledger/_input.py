@@ -27,10 +27,14 @@ def checked_intent(intent: Intent) -> Intent:
     """Returns it with its span as a Span."""
     if not isinstance(intent, Intent) or not isinstance(intent.kind, str) or not isinstance(intent.subject, str):
         raise Invalid(f"an intent must be an Intent whose kind and subject are str, not {intent!r}")
+    if not intent.kind:
+        raise Invalid("an intent needs a kind")
     if (span := intent.span) is None:
         return intent
     if not isinstance(span, tuple | list) or len(span) != 2 or not all(isinstance(end, int) for end in span):
         raise Invalid(f"a span must be two integers, as nights() gives, not {span!r}")
+    if span[0] >= span[1]:
+        raise Invalid(f"a span must end after it starts, but this one is from {span[0]} to {span[1]}")
     return Intent(intent.kind, intent.subject, Span(*span))
 
 

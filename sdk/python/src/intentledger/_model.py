@@ -1,11 +1,13 @@
 """The values in the SDK's signatures."""
 
+import time
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import date
 from functools import cached_property
 from typing import Any, Literal, NamedTuple, cast
 
+from . import _clock
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._values import decode
 
@@ -51,7 +53,7 @@ class Intent:
 class Claim:
     """The ledger's record of one provider call."""
 
-    def __init__(self, message: pb.Claim | None) -> None:
+    def __init__(self, message: pb.Claim | None, born: float | None = None) -> None:
         assert message is not None and message.intent is not None
         intent, span = message.intent, message.intent.span
         self.token = message.token
@@ -66,8 +68,18 @@ class Claim:
         self.fence = message.fence
         self.commit_seq = message.commit_seq
         self.claimed_at = message.claimed_at_ms / 1000
+        self.search_only = message.search_only
+        """No check may repeat its call: a clock was seen to be wrong, or it was open at a restore."""
+        self._earliest = self.claimed_at - message.worker_lag_ms / 1000
+        self._born = born  # By `_clock.now`, for a claim that came with a chore.
         self.raw_request = message.request
         self.raw_receipt = message.receipt
+
+    @property
+    def age(self) -> float:
+        """The greatest age, in seconds, that the claiming worker's, the cluster's and this clock suggest."""
+        by_the_cluster = 0 if self._born is None else _clock.now() - self._born
+        return max(time.time() - self._earliest, by_the_cluster)
 
     @cached_property
     def request(self) -> Any:

@@ -44,6 +44,23 @@ Chore = Callable[[Claim], Finding | Awaitable[Finding]]
 
 
 @dataclass(frozen=True)
+class Traits:
+    """What a ready check says of itself. It is the function's attribute `traits`, which `functools.wraps` copies."""
+
+    needs_token: bool = False
+    heeds_search_only: bool = False
+    future_tolerance: float = 5
+    """How far ahead of this clock a claim's stamp may be before one of the two clocks counts as wrong."""
+    longest_poll: float = 20
+    """A claim's age includes the wait of the poll that brought it, which must not use up a short key life."""
+
+
+def traits_of(provider: "Provider") -> Traits:
+    traits = getattr(provider.check_batch or provider.check, "traits", None)
+    return traits if isinstance(traits, Traits) else Traits()
+
+
+@dataclass(frozen=True)
 class Provider:
     """An outside system. `set_provider` gives its settings to the cluster, and `serve` runs its functions.
 
@@ -55,7 +72,7 @@ class Provider:
     check: Chore | None = None
     """Finds out whether the call under the claim's token acted. With none, doubts wait for a person."""
     cancel: Chore | None = None
-    """Undoes the claim's effect. It must be safe to repeat."""
+    """Undoes the claim's effect. It must be safe to repeat. While no worker has one, effects count as kept."""
     check_batch: Callable[[list[Claim]], Sequence[Finding] | Awaitable[Sequence[Finding]]] | None = None
     """Replaces `check` where one request covers several claims. One finding for each, in order."""
     needs_token: bool = False
@@ -79,7 +96,7 @@ class Provider:
         for name in ("late_call_bound", "chore_timeout", "timeout", "max_batches"):
             if (value := getattr(self, name)) is not None and millis(name, value) == 0:
                 raise Invalid(f"{name} must be above 0")
-        if getattr(self.check, "needs_token", False):
+        if traits_of(self).needs_token:
             object.__setattr__(self, "needs_token", True)
 
 
@@ -103,6 +120,7 @@ def needs_token(provider: str | Provider) -> bool:
 def provider_message(p: Provider) -> pb.SetProviderRequest:
     return pb.SetProviderRequest(
         name=p.name,
+        needs_token=p.needs_token,
         max_checks=whole("max_checks", p.max_checks, 32),
         max_checks_per_s=whole("max_checks_per_second", p.max_checks_per_second, 32),
         capacity=whole("capacity", p.capacity, 32),

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from ._model import Claim
-from ._provider import Chore, Finding, Outcome
+from ._provider import Chore, Finding, Outcome, Traits
 from .errors import Declined, Invalid
 
 __all__ = ["Throttled", "fencing", "idempotent", "lookup", "opaque"]
@@ -27,7 +27,7 @@ def fencing(find_or_bar: Ask) -> Chore:
 
     `find_or_bar` returns the receipt, or None once it has barred the token.
     """
-    return _needing_token(lambda claim: _ask(find_or_bar, claim, if_none="barred"))
+    return _ready(lambda claim: _ask(find_or_bar, claim, if_none="barred"), needs_token=True)
 
 
 def lookup(search: Ask) -> Chore:
@@ -35,7 +35,7 @@ def lookup(search: Ask) -> Chore:
 
     None frees the slot only after the provider's `late_call_bound`.
     """
-    return lambda claim: _ask(search, claim, if_none="absent")
+    return _ready(lambda claim: _ask(search, claim, if_none="absent"))
 
 
 def idempotent(repeat: Ask, *, key_life: float, margin: float | None = None, search: Ask | None = None) -> Chore:
@@ -46,17 +46,21 @@ def idempotent(repeat: Ask, *, key_life: float, margin: float | None = None, sea
 
     Once the provider has forgotten the key, a repeat is a second effect. So `repeat` is used only until
     `margin` before the end of `key_life`. The margin, a quarter of it by default, must cover a request's
-    duration and the difference between this clock and the cluster's. After that, and when a repeat fails
-    unclearly, `search` may find the receipt. A miss proves nothing, and leaves the claim to a person.
+    duration. The age is the greatest that any clock suggests. After that, once a clock has been seen to
+    be wrong, and when a repeat fails unclearly,
+    `search` may find the receipt. A miss proves nothing, and leaves the claim to a person.
     """
     margin = key_life / 4 if margin is None else margin
     if not 0 < margin < key_life:
         raise Invalid(f"margin {margin} must be above 0 and below key_life {key_life}")
-    window = key_life - margin
+    window, tolerance = key_life - margin, min(margin / 2, Traits.future_tolerance)
 
     def repeatable(claim: Claim) -> bool:
-        # A claim from the future shows that the clocks cannot be compared.
-        return -margin < time.time() - claim.claimed_at < window
+        by_the_stamp = time.time() - claim.claimed_at
+        # A claim from the future shows that the clocks cannot be compared. The defaults are for users' stand-ins.
+        if by_the_stamp < -tolerance or getattr(claim, "search_only", False):
+            return False
+        return getattr(claim, "age", by_the_stamp) < window
 
     def check(claim: Claim) -> Any:
         if not repeatable(claim):
@@ -75,7 +79,8 @@ def idempotent(repeat: Ask, *, key_life: float, margin: float | None = None, sea
         """The age is judged where the request is sent, however long the loop kept this waiting."""
         return await _value(check(claim))
 
-    return _needing_token(check_on_loop if inspect.iscoroutinefunction(repeat) else check)
+    chosen = check_on_loop if inspect.iscoroutinefunction(repeat) else check
+    return _ready(chosen, needs_token=True, future_tolerance=tolerance, longest_poll=min(max(window / 10, 0.1), 20))
 
 
 def opaque(_: Claim) -> Finding:
@@ -83,8 +88,8 @@ def opaque(_: Claim) -> Finding:
     return Finding("unknown")
 
 
-def _needing_token(check: Chore) -> Chore:
-    vars(check)["needs_token"] = True  # Provider reads this. `functools.wraps` copies it to a wrapper.
+def _ready(check: Chore, **traits: Any) -> Chore:
+    vars(check)["traits"] = Traits(heeds_search_only=True, **traits)
     return check
 
 

@@ -81,6 +81,8 @@ class Refused(LedgerError):
         super().__init__(message)
         self.claims = list(claims)
         """The claims in the way."""
+        self.standing: list[Claim] = []
+        """If the claims were cancelled: the effects of their kinds and subjects that stand now."""
 
     @property
     def advice(self) -> str:
@@ -88,6 +90,7 @@ class Refused(LedgerError):
         lines = [self._headline(), *(f"- {describe(c)}" for c in self.claims[:_CLAIMS_SHOWN])]
         if len(self.claims) > _CLAIMS_SHOWN:
             lines.append(f"- and {len(self.claims) - _CLAIMS_SHOWN} more")
+        lines += (f"This stands now: {describe(c)}" for c in self.standing[:_CLAIMS_SHOWN])
         lines += (f"This was cancelled to make room, and no longer stands: {describe(c)}" for c in self.cancelled)
         return "\n".join(lines)
 
@@ -117,12 +120,19 @@ class Conflict(Refused):
     """Overlapping claims hold the slot, or the request does not fit the state of its claim or task."""
 
     _advice = "Not done: it conflicts with what is below. Ask only for what that leaves open, or cancel it first."
+    version = 0
+    """From `set_provider`: the version of the settings that stand."""
+
+    def _headline(self) -> str:
+        if any(c.state in ("cancelling", "compensated") for c in self.claims):
+            return "Not done: another request has already changed what is below. Do not book again; tell the user."
+        return self._advice
 
 
 class Differs(Refused):
     """The slot holds an effect other than the one asked for, and `if_differs` is "refuse"."""
 
-    _advice = "Not done: this need is already met in another way, below. Use that, or cancel it and ask again."
+    _advice = "Not done: this need is already met in another way, below. Keep that, or cancel it and ask again."
 
 
 class Drift(Refused):
@@ -155,6 +165,20 @@ class NotPerformed(Refused):
         # Only a decline's words were written to be shown. Other errors may hold URLs or keys.
         said = str(self.__cause__) if isinstance(self.__cause__, Declined) else ""
         return f"{self._advice} Its reason: {_quote(said)}" if said else self._advice
+
+
+class Undone(Refused):
+    """The step finished, but its `claims` have since been cancelled, so its result no longer holds.
+
+    The cancel may have been meant. To run the step again, pass this refusal as `reopen`.
+    """
+
+    _advice = "This was done once, but what is below has since been cancelled. Ask the user before doing it again."
+    task = step = ""
+    result: Any = None
+    """The old result."""
+    finish = 0
+    """Names the finish that no longer stands. `reopen` also takes this alone, as from another process."""
 
 
 class Withheld(Refused):

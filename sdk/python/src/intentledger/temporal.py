@@ -14,14 +14,14 @@ from temporalio.common import RawValue
 from temporalio.exceptions import ApplicationError
 
 from ._asyncio import AsyncLedger
-from ._base import StepOptions
+from ._base import BaseAttempt, StepOptions
 from ._blocking import Ledger
 from ._engine import Pulse, while_waiting
 from ._input import whole
 from ._model import Intent
 from ._protect import arguments_of, from_arguments
 from ._values import encode
-from .errors import NotPerformed, TaskClosed
+from .errors import NotPerformed, TaskClosed, Undone
 
 __all__ = ["Pause", "as_step", "is_pause"]
 
@@ -59,16 +59,18 @@ def as_step(
     patience: float = 60,
     requires: Sequence[Intent] | Callable[..., Sequence[Intent]] = (),
     allow_undone: bool = False,
+    reopen: int | Callable[..., int | None] | None = None,
 ) -> Callable[[Callable[P, R]], Callable[P, R]]:
     """Runs each try of an activity as an attempt at a step. Put it below `@activity.defn`.
 
-    `task`, `step`, `round` and `requires` may be functions of any of the activity's arguments, which they ask
+    `task`, `step`, `round`, `requires` and `reopen` may be functions of any of the activity's arguments, which they ask
     for by name. Take the names from the business, never from a run or activity id.
 
     A try takes the step over at once, and one that Temporal scheduled earlier cannot take it back. `round` only
     orders tries that were scheduled in the same millisecond, as all are in an ActivityEnvironment.
 
     If a protected call was left undone and nothing has filled its slot since, the try fails as Unmet.
+    A step that is Undone is not retried. The failure's one detail is the number that `reopen` takes.
     """
 
     def decorate(function: Callable[P, R]) -> Callable[P, R]:
@@ -77,6 +79,7 @@ def as_step(
             raise TypeError(f"{function.__name__} needs {'an AsyncLedger' if is_async else 'a Ledger'}")
         task_of, step_of = from_arguments("task", task, signature), from_arguments("step", step, signature)
         round_of = from_arguments("round", round, signature)
+        reopen_of = from_arguments("reopen", cast(Any, reopen), signature)
         requires_of = from_arguments("requires", requires, signature)
 
         def attempt(work: Any, args: Any, kwargs: Any) -> Any:
@@ -90,15 +93,21 @@ def as_step(
                 deadline=limit.total_seconds() if limit and limit.days < 30 else None,  # Unset can show as years.
                 requires=requires_of(arguments),
                 allow_undone=allow_undone,
+                reopen=reopen_of(arguments),
             )
-            return ledger.run(task_of(arguments), step_of(arguments), work, **options)
+
+            def adapted(begun: BaseAttempt) -> Any:
+                begun._state.needs.by_adapter = True
+                return work()
+
+            return ledger.run(task_of(arguments), step_of(arguments), adapted, **options)
 
         def run(*args: Any, **kwargs: Any) -> Any:
             with _retry_rules(), _heartbeats(None):
-                return _restored(attempt(lambda _: _storable(function(*args, **kwargs)), args, kwargs))
+                return _restored(attempt(lambda: _storable(function(*args, **kwargs)), args, kwargs))
 
         async def arun(*args: Any, **kwargs: Any) -> Any:
-            async def work(_: object) -> Any:
+            async def work() -> Any:
                 return _storable(await cast(Any, function(*args, **kwargs)))
 
             with _retry_rules(), _heartbeats(asyncio.get_running_loop()):
@@ -121,6 +130,8 @@ def _retry_rules() -> Iterator[None]:
         yield
     except TaskClosed as e:
         raise ApplicationError(str(e), type="TaskClosed", non_retryable=True) from e
+    except Undone as e:
+        raise ApplicationError(str(e), e.finish, type="Undone", non_retryable=True) from e
     except NotPerformed as e:
         if isinstance(e.__cause__, ApplicationError):  # The tool said whether and when to retry.
             raise e.__cause__ from None

@@ -20,7 +20,7 @@ import intentledger as il
 BLOCKING = {"blocking": True, "asyncio": False}[sys.argv[1]]
 ledger = il.Ledger() if BLOCKING else il.AsyncLedger()
 attempts, answers, commands = {}, {}, {}
-kept_grants = []
+kept_grants, undone_refusals, true_time = [], [], time.time
 numbers, output = itertools.count(1), threading.Lock()
 
 
@@ -70,6 +70,8 @@ def call_of(c):
         write({"ask": "interrupted", "id": c["id"]})
 
     def blocking(grant):
+        if c.get("wait"):
+            ask(ask="wait", id=c["id"]).result()
         grant.on_cancel(interrupted)
         answer = ask(ask="call", id=c["id"], token=grant.token)
         try:
@@ -80,6 +82,8 @@ def call_of(c):
             raise
 
     async def awaiting(grant):
+        if c.get("wait"):
+            await asyncio.wrap_future(ask(ask="wait", id=c["id"]))
         answer, cancelled = asyncio.wrap_future(ask(ask="call", id=c["id"], token=grant.token)), None
         while not answer.done():
             try:
@@ -113,13 +117,15 @@ def provider_of(c):
         return answer.get("receipt") if answer.get("outcome", "exists") == "exists" else None
 
     search, repeat = asking(about("check"), receipt), asking(about("repeat"), receipt)
+    keys = {"key_life": 24 * 60 * 60} | options(c, "key_life_ms", "margin_ms")
     checks = {
         "fencing": il.checks.fencing(search),
-        "idempotent": il.checks.idempotent(repeat, key_life=24 * 60 * 60, search=search),
+        "idempotent": il.checks.idempotent(repeat, search=search, **keys),
     }
     check = checks.get(c.get("kind"), asking(about("check"), finding))
     settings = options(c, "late_call_bound_ms", "chore_timeout_ms")
-    return il.Provider(c["provider"], check=check, cancel=asking(about("cancel"), finding), **settings)
+    cancel = None if c.get("cancel") == "none" else asking(about("cancel"), finding)
+    return il.Provider(c["provider"], check=check, cancel=cancel, **settings)
 
 
 def options(c, *names):
@@ -192,6 +198,8 @@ async def do(c):
     step = options(c, "lease_ms", "takeover", "rank", "patience_ms", "deadline_ms")
     if "requires" in c:
         step["requires"] = [intent_of(c, "requires", "requires_subject", "requires_in", "requires_out")]
+    if c.get("reopen"):
+        step["reopen"] = undone_refusals[-1]
     match c["op"]:
         case "begin":
             try:
@@ -217,7 +225,7 @@ async def do(c):
             return {"sealed": is_sealed(kept_grants[-1])}
         case "settle":
             found = il.Finding(c["outcome"], c.get("receipt"), c.get("amount"))
-            await sdk(ledger.settle, c["task"], c["token"], found, "by hand")
+            await sdk(ledger.settle, c["task"], c["token"], found, "by hand", **options(c, "corrects"))
         case "finish":
             await sdk(a.finish, c.get("result"))
         case "release":
@@ -230,6 +238,10 @@ async def do(c):
             provider = provider_of(c)
             await sdk(ledger.set_provider, provider)
             await sdk(ledger.serve, provider)
+        case "set_provider":
+            await sdk(ledger.set_provider, provider_of(c), **options(c, "version"))
+        case "clock":
+            time.time = lambda: true_time() + c.get("ms", 0) / 1000
         case "block":
             time.sleep(c["ms"] / 1000)
         case "abort" if BLOCKING:
@@ -259,6 +271,11 @@ async def reply(c):
         line = {"error": name_of(e), "message": repr(e)}
         if cancelled := getattr(e, "cancelled", None):
             line["cancelled"] = cancelled[0].receipt
+        if isinstance(e, il.Refused):
+            line["standing"] = [claim.receipt for claim in e.standing]
+        if isinstance(e, il.Undone):
+            undone_refusals.append(e)
+            line |= {"result": e.result, "undone": [claim.receipt for claim in e.claims]}
     write({"id": c["id"], **line})
     del commands[c["id"]]
 

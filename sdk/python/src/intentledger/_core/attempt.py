@@ -15,7 +15,7 @@ from protobuf import Message
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._input import checked_intent, millis, whole
 from .._model import Claim, Intent
-from ..errors import Ended, Fenced, Invalid, TaskClosed, Unavailable
+from ..errors import Ended, Fenced, Invalid, TaskClosed, Unavailable, Undone
 from .cluster import Cluster, R
 from .drift import DriftGuard
 from .leases import Lease
@@ -38,6 +38,7 @@ class Step:
     deadline: float | None = None
     requires: Sequence[Intent] = ()
     allow_undone: bool | None = None
+    reopen: Undone | int | None = None
 
     def __post_init__(self) -> None:
         if millis("lease", self.lease) == 0:
@@ -47,9 +48,14 @@ class Step:
         whole("rank", self.rank, 64)
         if not isinstance(self.requires, Sequence):
             raise Invalid(f"requires must be a list of intents, not {self.requires!r}")
-        for intent in map(checked_intent, self.requires):
-            if not intent.kind or (intent.span is not None and intent.span.start >= intent.span.end):
-                raise Invalid(f"requires has {intent}, which no effect can fill")
+        for intent in self.requires:
+            checked_intent(intent)
+        if isinstance(self.reopen, Undone) and (self.reopen.task, self.reopen.step) != (self.task, self.name):
+            raise Invalid(f"reopen has the refusal of {self.reopen.task}/{self.reopen.step}, which is another step")
+        whole("reopen, if it is not an Undone,", self.finish_to_override(), 64)
+
+    def finish_to_override(self) -> int:
+        return self.reopen.finish if isinstance(self.reopen, Undone) else self.reopen or 0
 
 
 class AttemptState:

@@ -38,6 +38,10 @@ class Call:
         self.signal: BaseException | None = None
         """A framework's pause, retry or cancellation, which the caller gets whatever becomes of the claim."""
 
+    @property
+    def started(self) -> bool:
+        return self._once.locked()
+
     def start(self) -> bool:
         """On the caller's thread, just before the send. After True it must call `returned` or `raised`."""
         if not self._once.acquire(blocking=False):

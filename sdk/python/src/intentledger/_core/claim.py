@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from contextlib import suppress
 
 from .._gen.intentledger.v1 import ledger_pb as pb
@@ -12,7 +13,10 @@ from .scope import GRACE, Scope
 
 
 async def claim(a: AttemptState, scope: Scope, request: pb.ClaimRequest) -> pb.ClaimResponse:
-    """Returns a grant that is taken for this flight's call, or the committed effect in exactly the slot."""
+    """Returns a grant that is taken for this flight's call, or the committed effect in exactly the slot.
+
+    A dry request waits and is refused like any other, and its grant has no claim.
+    """
     wait, disowned = a.wait(scope), -1
     # What is in the way may be this attempt's own, which no wait would clear.
     look = a.loose
@@ -23,10 +27,12 @@ async def claim(a: AttemptState, scope: Scope, request: pb.ClaimRequest) -> pb.C
         if disowned != len(a.disowned):
             request.claim_id, disowned = secrets.token_hex(16), len(a.disowned)
         request.wait_ms = 0 if look else wait.next_ms()
+        request.worker_time_ms = max(int(time.time() * 1000), 1)
         try:
             answer = await a.do(scope, request, pb.ClaimResponse)
         except UNANSWERED:
-            await _withdraw(a, request)
+            if request.dry is None:
+                await _withdraw(a, request)
             raise
         except Refused as refusal:
             a.loose = True
@@ -41,8 +47,7 @@ async def claim(a: AttemptState, scope: Scope, request: pb.ClaimRequest) -> pb.C
             else:
                 await wait.again(refusal)
             continue
-        assert answer.claim is not None
-        if not answer.granted:
+        if not answer.granted or answer.claim is None:
             return answer
         _journaled(a, request)
         if answer.claim.token not in a.disowned:
@@ -54,7 +59,9 @@ async def claim(a: AttemptState, scope: Scope, request: pb.ClaimRequest) -> pb.C
 def _passing(refusal: Refused) -> bool:
     """Whether waiting may lift a refusal. A slot that is still being booked may come free."""
     states = {c.state for c in refusal.claims}
-    return isinstance(refusal, Unresolved) or (bool(states) and not states & {"committed", "duplicate"})
+    # A conflict over a succession names the effect that was cancelled.
+    lasting = states & {"committed", "duplicate", "compensated"}
+    return isinstance(refusal, Unresolved) or (bool(states) and not lasting)
 
 
 def _journaled(a: AttemptState, request: pb.ClaimRequest) -> None:

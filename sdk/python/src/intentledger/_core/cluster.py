@@ -11,6 +11,7 @@ from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import stream_pb as wire
 from .._model import Claim
 from .._settings import Address, Settings
+from .._values import decode
 from .link import TICK, Link
 from .routes import Routes
 from .scope import spawn
@@ -31,6 +32,7 @@ _REFUSALS = {
     pb.Reason.DRIFT: errors.Drift,
     pb.Reason.OVER_BUDGET: errors.OverBudget,
     pb.Reason.KEPT: errors.Kept,
+    pb.Reason.UNDONE: errors.Undone,
 }
 
 
@@ -50,8 +52,18 @@ def _final(e: wire.Error) -> errors.LedgerError:
     if e.refusal is not None and e.refusal.reason in _ENDINGS:
         return _ENDINGS[e.refusal.reason](e.message)
     if e.refusal is not None and e.refusal.reason in _REFUSALS:
-        return _REFUSALS[e.refusal.reason](e.message, [Claim(c) for c in e.refusal.claims])
+        return _refused(e.message, e.refusal)
     return _FAILURES.get(e.code, errors.LedgerError)(e.message)
+
+
+def _refused(message: str, details: pb.Refusal) -> errors.Refused:
+    refusal = _REFUSALS[details.reason](message, [Claim(c) for c in details.claims])
+    refusal.standing = [Claim(c) for c in details.standing]
+    if isinstance(refusal, errors.Undone):
+        refusal.result, refusal.finish = decode(details.result), details.finish
+    if isinstance(refusal, errors.Conflict):
+        refusal.version = details.version
+    return refusal
 
 
 def _backoff(failures: int) -> float:
@@ -144,7 +156,7 @@ class Cluster:
                         return answer
                     pause = _backoff(failures)
                     if not isinstance(answer, wire.Error):
-                        last = link.failure
+                        last = last or link.failure  # A node's own word, such as HELD, says more.
                     elif answer.code in _TRANSIENT:
                         last = errors.Unavailable(answer.message)
                         self.doubt(link)

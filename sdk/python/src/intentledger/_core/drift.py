@@ -1,4 +1,4 @@
-"""An attempt's side of the drift guard: what it has yet to account for, and what that holds back."""
+"""An attempt's side of the drift guard: what it has yet to account for, and the order in which it asks."""
 
 import asyncio
 from collections import Counter
@@ -7,7 +7,6 @@ from contextlib import asynccontextmanager, contextmanager
 
 from .._model import Claim, Intent
 from .._slots import slot_of
-from ..errors import Conflict, Differs, Drift
 from .scope import Scope
 
 _GATHER = 0.05
@@ -25,29 +24,15 @@ class DriftGuard:
         """The inherited claims that are not accounted for."""
         self._slots = Counter(slot_of(c.intent) for c in self.owed.values())
         self._kinds = Counter(slot.kind for slot in self._slots.elements())
-        self._disputed: dict[str, Claim] = {}
-        """Those of `owed` that a call was refused over. While there are any, nothing new may start."""
+        self.shown: set[str] = set()
+        """The effects that a Differs has named."""
         self._asking: Counter[int] = Counter()
 
     def accounted(self, token: str) -> None:
-        self._disputed.pop(token, None)
         if (claim := self.owed.pop(token, None)) is not None:
             slot = slot_of(claim.intent)
             self._slots[slot] -= 1
             self._kinds[slot.kind] -= 1
-
-    def dispute(self, claims: Iterable[Claim]) -> None:
-        self._disputed |= {c.token: c for c in claims if c.token in self.owed and c.state == "committed"}
-
-    def refused(self, error: Exception) -> None:
-        if isinstance(error, Conflict | Differs | Drift):
-            self.dispute(error.claims)
-
-    def refusal(self, intent: Intent) -> Drift | None:
-        """A retry that disagrees with the record may base its other calls on what it wanted, not on what stands."""
-        if not self._disputed or self._rank(intent) == _ACCOUNTS:
-            return None
-        return drift(list(self._disputed.values()))
 
     def _rank(self, intent: Intent) -> int:
         slot = slot_of(intent)
@@ -70,13 +55,7 @@ class DriftGuard:
                 await scope.wait(asyncio.sleep(_GATHER))
             while any(self._asking[earlier] for earlier in range(rank)):
                 await scope.wait(asyncio.sleep(_POLL))
-            if refusal := self.refusal(intent):
-                raise refusal
-            try:
-                yield
-            except Exception as error:
-                self.refused(error)
-                raise
+            yield
 
     @contextmanager
     def _counted(self, rank: int) -> Iterator[None]:
@@ -85,12 +64,3 @@ class DriftGuard:
             yield
         finally:
             self._asking[rank] -= 1
-
-
-def drift(owed: list[Claim]) -> Drift:
-    first = owed[0]
-    return Drift(
-        f"DRIFT: an earlier attempt left {first.intent.kind!r} at {first.provider!r} under token {first.token}; "
-        "keep it, cancel it or claim it again first",
-        owed,
-    )

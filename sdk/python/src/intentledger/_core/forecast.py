@@ -1,80 +1,82 @@
-"""Judges claims without making them, before something is done that a refusal would leave half done.
-
-A forecast reads the task and writes nothing. The ledger still judges each claim that is then made.
-"""
+"""Dry claims, made before something is done that a refusal would leave half done."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from contextlib import suppress
 
+from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim
-from .._slots import overlap, same_kind, slot_of
-from ..errors import Conflict, LedgerError, NotFound, OverBudget
-from . import task as tasks
+from ..errors import Invalid, LedgerError, NotFound, Refused, Unresolved
 from .attempt import AttemptState
-from .drift import drift
+from .claim import claim
 from .effect import Effect, differs
 from .scope import Scope
 
-Verdict = LedgerError | Claim | None
-"""The refusal that a claim would get, the effect that it would be handed, or None for a grant."""
+Verdict = LedgerError | pb.ClaimResponse
 
 
-@dataclass
-class Forecast:
-    standing: list[Claim]
-    owed: list[Claim]
-    left: dict[str, int]
-    """What each budget has left."""
+async def dry_claim(
+    a: AttemptState,
+    scope: Scope,
+    effect: Effect,
+    *,
+    cancelled: Sequence[str] = (),
+    beside: Sequence[pb.PlannedClaim] = (),
+    strict: bool = True,
+) -> pb.ClaimResponse:
+    """Answers or raises as the claim would, had `cancelled` been cancelled and `beside` been claimed."""
+    real = effect.request
+    request = pb.ClaimRequest(
+        attempt=real.attempt,
+        intent=real.intent,
+        provider=real.provider,
+        request=real.request,
+        budget=real.budget,
+        amount=real.amount,
+        decisions=real.decisions,
+        strict=strict,
+        dry=pb.DryRun(cancelled=list(cancelled), beside=list(beside)),
+    )
+    return await claim(a, scope, request)
 
-    @classmethod
-    async def read(cls, a: AttemptState, scope: Scope) -> "Forecast":
-        standing, task = await scope.wait(tasks.standing(a.cluster, a.step.task))
-        left = {name: b.limit - b.reserved - b.spent for name, b in task.budgets.items()}
-        for claim in task.open:
-            # A claim waits for these to be resolved, and each may then give its amount back.
-            if claim.state in ("in_doubt", "cancelling", "stray") and claim.budget in left:
-                left[claim.budget] += claim.amount
-        return cls(standing, [c for c in standing if c.token in a.drift.owed], left)
 
-    def together(self, effects: Sequence[Effect]) -> list[Verdict]:
-        """The verdicts on claims that are all made. Equal intents count once."""
-        slots = [slot_of(e.intent) for e in effects]
-        self.owed = [c for c in self.owed if slot_of(c.intent) not in slots]
-        verdicts: list[Verdict] = []
-        for i, effect in enumerate(effects):
-            if slots[i] in slots[:i]:
-                verdicts.append(verdicts[slots.index(slots[i])])
-            elif any(overlap(slots[i], earlier) for earlier in slots[:i]):
-                verdicts.append(Conflict(f"CONFLICT: two calls of one turn ask for overlapping {slots[i].kind!r}"))
-            else:
-                verdicts.append(self._verdict(effect))
-        return verdicts
+async def judge_together(a: AttemptState, scope: Scope, effects: Sequence[Effect]) -> list[Verdict]:
+    """The verdicts on claims that are all to be made."""
+    verdicts = await _judge_each(a, scope, effects, [])
+    replaced = [
+        Claim(v.claim).token
+        for effect, v in zip(effects, verdicts, strict=True)
+        if isinstance(v, pb.ClaimResponse) and v.differs and effect.if_differs == "replace"
+    ]
+    if replaced:
+        verdicts = await _judge_each(a, scope, effects, replaced)
+    # Only now is the attempt held to its refusals. Sooner, one member's would have changed the next one's verdict.
+    for effect, verdict in zip(effects, verdicts, strict=True):
+        if a.drift.owed and isinstance(verdict, Refused) and not isinstance(verdict, Unresolved):
+            with suppress(Refused, NotFound):
+                await dry_claim(a, scope, effect, beside=_slots(effects))
+    return verdicts
 
-    def _verdict(self, effect: Effect) -> Verdict:
-        holders = [c for c in self.standing if overlap(effect.intent, c.intent)]
-        held = next((c for c in holders if slot_of(c.intent) == slot_of(effect.intent)), None)
-        if held is None and holders:
-            return Conflict(f"CONFLICT: the slot overlaps that of claim {holders[0].token}", holders)
-        if held is None:
-            return self.reserve(effect)
-        # Amounts are left to the ledger, since an effect shows what was charged and not what was claimed.
-        same = (held.provider, held.raw_request) == (effect.request.provider, effect.request.request)
-        if same or effect.if_differs == "keep":
-            return held
-        return self.reserve(effect, replacing=held) if effect.if_differs == "replace" else differs(held)
 
-    def reserve(self, effect: Effect, replacing: Claim | None = None) -> LedgerError | None:
-        """Judges a claim for a slot that is free, or will be once `replacing` is cancelled."""
-        replaced = None if replacing is None else replacing.token
-        if owed := [c for c in self.owed if same_kind(c.intent, effect.intent) and c.token != replaced]:
-            return drift(owed)
-        budget, amount = effect.request.budget, effect.request.amount
-        if not budget:
-            return None
-        if budget not in self.left:
-            return NotFound(f"budget {budget} is not set")
-        refund = replacing.amount if replacing is not None and replacing.budget == budget else 0
-        if amount > (room := self.left[budget] + refund):
-            return OverBudget(f"OVER_BUDGET: {amount} does not fit in budget {budget}, which has room for {room}")
-        self.left[budget] -= max(amount - refund, 0)  # Another claim may come before the refund does.
-        return None
+def _slots(effects: Sequence[Effect]) -> list[pb.PlannedClaim]:
+    return [pb.PlannedClaim(intent=effect.request.intent) for effect in effects]
+
+
+async def _judge_each(a: AttemptState, scope: Scope, effects: Sequence[Effect], replaced: list[str]) -> list[Verdict]:
+    verdicts: list[Verdict] = []
+    # Only these amounts count, so that a model is not told that a call is too dear because another is.
+    granted: list[pb.PlannedClaim] = []
+    for effect in effects:
+        try:
+            beside = granted + _slots(effects)
+            answer = await dry_claim(a, scope, effect, cancelled=replaced, beside=beside, strict=False)
+        except Unresolved as refusal:
+            return [refusal] * len(effects)  # Each of the others would spend the same patience on it.
+        except (Refused, Invalid, NotFound) as refusal:
+            verdicts.append(refusal)
+            continue
+        refused = answer.differs and effect.if_differs == "refuse"
+        verdicts.append(differs(Claim(answer.claim)) if refused else answer)
+        if answer.granted:
+            request = effect.request
+            granted.append(pb.PlannedClaim(intent=request.intent, budget=request.budget, amount=request.amount))
+    return verdicts

@@ -3,12 +3,11 @@
 import asyncio
 import heapq
 import itertools
-import time
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 
+from .._clock import now
 from .._gen.intentledger.v1 import ledger_pb as pb
 from ..errors import Fenced
 from .cluster import Cluster, wrap
@@ -17,9 +16,6 @@ from .scope import spawn
 
 _BATCH = 1000
 _TIMEOUT = 5.0  # Bounds the batches out at a node that is alive but does not answer.
-
-# Linux's monotonic clock stops while the machine is suspended, and the ledger's does not.
-now = partial(time.clock_gettime, time.CLOCK_BOOTTIME) if hasattr(time, "CLOCK_BOOTTIME") else time.monotonic
 
 
 class Lease:

@@ -8,7 +8,7 @@ from .._slots import covered, overlap, same_kind, same_subject
 
 
 @dataclass(frozen=True)
-class Undone:
+class MissedCall:
     """A protected call that ended without its effect."""
 
     intent: Intent | None
@@ -23,7 +23,7 @@ class Needs:
     def __init__(self, required: Sequence[Intent], allow_undone: bool | None) -> None:
         self.required, self._allow_undone = required, allow_undone
         self.by_adapter = False
-        self.undone: list[Undone] = []
+        self.undone: list[MissedCall] = []
         self.cause: BaseException | None = None
         """Why the latest call was left undone."""
         self._asked_for: set[str] = set()
@@ -31,7 +31,7 @@ class Needs:
     def __bool__(self) -> bool:
         return bool(self.required or self.undone)
 
-    def left_undone(self, undone: Undone) -> bool:
+    def left_undone(self, undone: MissedCall) -> bool:
         """Says whether it counts. Plain code that catches a refusal is taken to have dealt with it."""
         counts = self.by_adapter if self._allow_undone is None else not self._allow_undone
         if counts:
@@ -48,7 +48,7 @@ class Needs:
         missing += (u.intent for u in self.undone if not self._met(u, standing))
         return list(dict.fromkeys(missing))
 
-    def _met(self, undone: Undone, standing: Iterable[Claim]) -> bool:
+    def _met(self, undone: MissedCall, standing: Iterable[Claim]) -> bool:
         if undone.intent is None:
             return False
         return covered(undone.intent, standing) or any(
@@ -56,11 +56,11 @@ class Needs:
         )
 
     @staticmethod
-    def _fills(claim: Claim, undone: Undone) -> bool:
+    def _fills(claim: Claim, undone: MissedCall) -> bool:
         """An effect that was in the way of the call leaves the rest of its slot open, so it does not count."""
         return undone.intent is not None and overlap(undone.intent, claim.intent) and claim.token not in undone.blockers
 
-    def _serves_instead(self, claim: Claim, undone: Undone) -> bool:
+    def _serves_instead(self, claim: Claim, undone: MissedCall) -> bool:
         """A retry chose other dates or another spelling, and then kept the first choice."""
         if undone.intent is None or claim.token not in undone.rivals or not same_kind(claim.intent, undone.intent):
             return False

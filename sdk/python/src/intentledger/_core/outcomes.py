@@ -14,30 +14,39 @@ from .._values import decode, encode
 from ..errors import LedgerError, Refused
 from .attempt import AttemptState
 from .call import Unsent
-from .needs import Undone
+from .needs import MissedCall
 from .scope import Scope
 
 KEY_PREFIX = "intentledger/"
 """Of the decisions that are the SDK's own."""
-_CALL, _FORGOTTEN = f"{KEY_PREFIX}call/", f"{KEY_PREFIX}forgotten/"
+_CALL, _FORGOTTEN, _CANCELLED = (f"{KEY_PREFIX}{name}/" for name in ("call", "forgotten", "cancelled"))
 
 
 @dataclass(frozen=True)
 class Outcome:
     place: Any
     token: str | None = None
-    undone: Undone | None = None
+    undone: MissedCall | None = None
 
 
 async def obtained(a: AttemptState, scope: Scope, claim: Claim, place: Any) -> None:
     await _journal(a, scope, Outcome(place, token=claim.token))
 
 
+async def cancelling(a: AttemptState, scope: Scope, token: str, place: Any) -> None:
+    """Notes that the graph itself gives an effect up, so that a resume does not miss it."""
+    if place is not None:
+        decision = pb.Decision(key=f"{_CANCELLED}{token}")
+        await a.do(scope, pb.DecideRequest(attempt=a.ref, decision=decision), pb.DecideResponse)
+
+
+def was_cancelled(a: AttemptState, token: str) -> bool:
+    return f"{_CANCELLED}{token}" in a.decisions
+
+
 async def left_undone(a: AttemptState, scope: Scope, intent: Intent | None, error: Exception, place: Any) -> None:
-    if intent is not None and intent.span is not None and intent.span[0] >= intent.span[1]:
-        intent = Intent(intent.kind, intent.subject)  # No effect could ever fill such a span.
     blockers = [c.token for c in error.claims if c.state == "committed"] if isinstance(error, Refused) else []
-    undone = Undone(intent, blockers, [token for token in blockers if token in a.drift.owed])
+    undone = MissedCall(intent, blockers, [token for token in blockers if token in a.drift.owed])
     if not a.needs.left_undone(undone):
         return
     a.needs.cause = error.error if isinstance(error, Unsent) else error
@@ -66,7 +75,7 @@ def _outcome(stored: dict[str, Any]) -> Outcome:
         return Outcome(stored["place"], stored["token"])
     kind, subject, span = (undone["intent"][name] for name in ("kind", "subject", "span"))
     intent = Intent(kind, subject, span and Span(*span))
-    return Outcome(stored["place"], undone=Undone(intent, undone["blockers"], undone["rivals"]))
+    return Outcome(stored["place"], undone=MissedCall(intent, undone["blockers"], undone["rivals"]))
 
 
 async def forget(a: AttemptState, scope: Scope, keys: list[str]) -> None:

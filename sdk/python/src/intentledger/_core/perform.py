@@ -8,14 +8,26 @@ from .._gen.intentledger.v1 import ledger_pb as pb
 from .._grant import Grant
 from .._model import Claim, Performed
 from .._signals import is_signal
-from ..errors import Declined, Ended, Fenced, Invalid, LedgerError, NotPerformed, TaskClosed, Unresolved, describe
+from ..errors import (
+    Declined,
+    Differs,
+    Ended,
+    Fenced,
+    Invalid,
+    LedgerError,
+    NotPerformed,
+    TaskClosed,
+    Unresolved,
+    describe,
+)
 from . import outcomes
 from .attempt import AttemptState
 from .call import Call, Unsent
 from .claim import claim
 from .effect import Effect, differs
-from .forecast import Forecast
+from .forecast import dry_claim
 from .link import TICK
+from .marks import marked_if_unread
 from .resolve import adopt_inherited, resolve
 from .scope import Scope
 from .turn import Member
@@ -34,12 +46,15 @@ async def perform(
             if member is not None:
                 await member.turn.admit(a, scope, member, effect)
             async with a.drift.claiming(scope, effect.intent):
-                performed = await _obtain(a, scope, effect, cancelled)
-            if not performed.existed:
-                performed = Performed(await _call(a, scope, offer, effect, performed.claim))
+                answer = await _obtain(a, scope, effect, cancelled)
+            if answer.granted:
+                performed = Performed(await _call(a, scope, offer, effect, answer))
+            else:
+                performed = Performed(Claim(answer.claim), existed=True, differs=answer.differs)
         except Exception as error:
             _mention(cancelled, error.error if isinstance(error, Unsent) else error)
-            a.drift.refused(error)
+            if isinstance(error, Differs):
+                a.drift.shown.update(c.token for c in error.claims)
             await outcomes.left_undone(a, scope, effect.intent, error, place)
             raise
         a.needs.performed(performed.claim, existed=performed.existed)
@@ -47,26 +62,25 @@ async def perform(
         return performed
 
 
-async def _obtain(a: AttemptState, scope: Scope, effect: Effect, cancelled: list[Claim]) -> Performed:
+async def _obtain(a: AttemptState, scope: Scope, effect: Effect, cancelled: list[Claim]) -> pb.ClaimResponse:
     """Returns the effect that exists, or else a claim that is granted. Adds what it replaces to `cancelled`."""
     while True:
         answer = await claim(a, scope, effect.request)
         held = Claim(answer.claim)
         if answer.granted:
-            return Performed(held)
+            return answer
         if answer.differs and effect.if_differs == "replace":
-            if refusal := (await Forecast.read(a, scope)).reserve(effect, replacing=held):
-                a.drift.dispute([held])
-                raise refusal
+            await dry_claim(a, scope, effect, cancelled=[held.token])
             cancelled.append(await resolve(a, a.wait(scope), held.token, "cancel"))
             continue
         if answer.differs and effect.if_differs != "keep":
             raise differs(held)
-        if held.token in a.unsure:  # Only a Resolve with a higher seq disarms a late copy of the cancel.
+        # Only a Resolve accounts for an effect that differs, or disarms a late copy of a cancel.
+        if held.token in a.unsure or (answer.differs and held.token in a.inherited):
             held = await resolve(a, a.wait(scope), held.token, "keep")
         if held.state == "committed":
             a.drift.accounted(held.token)
-            return Performed(held, existed=True, differs=answer.differs)
+            return answer
 
 
 def _mention(cancelled: list[Claim], error: BaseException) -> None:
@@ -76,22 +90,26 @@ def _mention(cancelled: list[Claim], error: BaseException) -> None:
         error.add_note(f"Before this failure, {describe(cancelled[0])} was cancelled to make room.")
 
 
-async def _call(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, granted: Claim) -> Claim:
+async def _call(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, answer: pb.ClaimResponse) -> Claim:
     """Has the caller send once, and sees the claim to its end."""
-    token, outcome = granted.token, None
+    granted, outcome = Claim(answer.claim), None
+    token, needs_token = granted.token, answer.needs_token or effect.needs_token
     while outcome is None:
-        # A parallel call may have been refused while this one waited for its grant.
-        if cause := scope.cause or a.drift.refusal(effect.intent):
+        if scope.cause is not None:
             if not isinstance(a.ended, Fenced | TaskClosed):  # Then the ledger would ignore it.
                 await a.fail(scope, token, declined=True)
-            raise cause
+            raise scope.cause
         if not a.lease.holds():  # The renewer is about to find out whether it has run out.
             await asyncio.sleep(TICK / 4)
             continue
-        grant = Grant(token, granted.fence, needs_token=effect.needs_token)
-        outcome = await _offer(scope, offer, Call(grant, lambda: scope.cause is None and a.lease.holds()))
+        grant = Grant(token, granted.fence, needs_token=needs_token)
+        call = Call(grant, lambda: scope.cause is None and a.lease.holds())
+        with marked_if_unread(a, call):
+            outcome = await _offer(scope, offer, call)
     if isinstance(outcome, bytes):
-        return await _commit(a, scope, effect, token, grant.charged, outcome)
+        committed = await _commit(a, scope, effect, token, grant.charged, outcome)
+        grant._open()
+        return committed
     try:
         found = await _fail(a, scope, token, outcome, unsent=grant._seal())
     except LedgerError as e:

@@ -84,7 +84,7 @@ async def clear(a: AttemptState, wait: Wait, claims: Iterable[Claim], *, every: 
             if ours and claim.epoch == a.ref.epoch and a.disown(claim.token):
                 await a.fail(wait.scope, claim.token, declined=True)
                 moved = True
-        elif claim.state in ("committed", "duplicate"):
+        elif claim.state in ("committed", "duplicate", "compensated"):
             continue
         elif ours or every or (claim.state == "found" and wait.long()):
             # Another step's found claim waits for a retry that may never come. Should one come
@@ -115,6 +115,7 @@ async def keep(a: AttemptState, scope: Scope, token: str, place: Any) -> Claim:
         return claim
 
 
-async def cancel(a: AttemptState, scope: Scope, token: str) -> Claim:
+async def cancel(a: AttemptState, scope: Scope, token: str, place: Any) -> Claim:
     with a.flight(scope), a.drift.accounting():
+        await outcomes.cancelling(a, scope, token, place)
         return await resolve(a, a.wait(scope), token, "cancel")

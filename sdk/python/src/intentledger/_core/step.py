@@ -5,16 +5,28 @@ import secrets
 from contextlib import suppress
 from typing import Any
 
+from .._clock import now
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._input import millis
 from .._model import Intent
 from .._values import decode
-from ..errors import Busy, DeadlineExceeded, Ended, Fenced, Finished, LedgerError, Unmet, Unresolved
+from ..errors import (
+    Busy,
+    DeadlineExceeded,
+    Ended,
+    Fenced,
+    Finished,
+    LedgerError,
+    NotPerformed,
+    Undone,
+    Unmet,
+    Unresolved,
+)
 from . import leases, outcomes
 from . import task as tasks
 from .attempt import AttemptState, Step
 from .cluster import Cluster
-from .resolve import adopt_inherited, clear
+from .resolve import adopt, adopt_inherited, clear
 from .scope import GRACE, Scope, spawn
 from .wait import Wait
 
@@ -40,7 +52,7 @@ async def begin(cluster: Cluster, renewer: leases.Renewer, scope: Scope, step: S
 async def _begin(cluster: Cluster, scope: Scope, step: Step) -> AttemptState:
     attempt_id, wait = secrets.token_hex(16), Wait(scope, step.lease, step.patience)
     while True:
-        sent = leases.now()
+        sent = now()
         request = pb.BeginRequest(
             task=step.task,
             step=step.name,
@@ -48,13 +60,17 @@ async def _begin(cluster: Cluster, scope: Scope, step: Step) -> AttemptState:
             lease_ms=millis("lease", step.lease),
             takeover=step.takeover,
             rank=step.rank,
+            reopen=step.finish_to_override(),
             wait_ms=wait.next_ms(),
         )
         try:
             answer = await scope.wait(cluster.do(request, pb.BeginResponse))
-        except Busy as refusal:
+        except (Busy, Unresolved) as refusal:  # The second while an effect of the finished step is being cancelled.
             await wait.again(refusal)
             continue
+        except Undone as refusal:
+            refusal.task, refusal.step = step.task, step.name
+            raise
         if answer.done:
             raise Finished(decode(answer.result))
         return AttemptState(cluster, step, answer, sent)
@@ -76,6 +92,8 @@ async def finish(a: AttemptState, scope: Scope, result: bytes) -> bytes:
         return a.result
     with a.flight(scope):
         await adopt_inherited(a, scope)
+        if a.needs.by_adapter:
+            await _keep_shown(a, scope)
         wait = a.wait(scope)
         while True:
             try:
@@ -86,6 +104,13 @@ async def finish(a: AttemptState, scope: Scope, result: bytes) -> bytes:
                 # Finish cannot be parked, but a Resolve of what is in its way can.
                 if not await clear(a, wait, refusal.claims, every=True):
                     await wait.again(refusal)
+
+
+async def _keep_shown(a: AttemptState, scope: Scope) -> None:
+    """A model that was told what fills its slot, and ends its work, has accepted it. It may lack a tool to say so."""
+    for token in a.drift.shown & a.drift.owed.keys():
+        with suppress(NotPerformed):
+            await adopt(a, scope, token)
 
 
 async def _test_needs(a: AttemptState, scope: Scope, result: bytes) -> None:

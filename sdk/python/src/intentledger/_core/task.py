@@ -1,15 +1,18 @@
 """Requests that belong to no attempt."""
 
+import logging
 from collections.abc import Mapping
-from typing import Literal
+from typing import Any, Literal
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._input import whole
+from .._input import payload, whole
 from .._model import Budget, Claim, Task
 from .._provider import Finding, Provider, finding_message, provider_message, remember
 from .._values import decode
 from ..errors import Conflict, Invalid
 from .cluster import Cluster
+
+_log = logging.getLogger("intentledger")
 
 Gate = Literal["task", "step"]
 
@@ -60,20 +63,48 @@ async def standing(cluster: Cluster, task: str) -> tuple[list[Claim], Task]:
     return [c for c in latest.values() if c.state == "committed" and c.token not in cancelling], state
 
 
-async def set_provider(cluster: Cluster, provider: Provider) -> None:
-    await cluster.do(provider_message(provider), pb.SetProviderResponse)
+async def set_provider(cluster: Cluster, provider: Provider, version: int | None) -> int:
+    request = provider_message(provider)
+    request.version = whole("version", version or 0)
+    try:
+        stands = (await cluster.do(request, pb.SetProviderResponse)).version
+    except Conflict as refusal:
+        if version is not None:
+            raise
+        # The longer bound is the safe one, and failing here would keep a restarted worker from serving.
+        _log.warning("the settings of provider %r stay as they are: %s", provider.name, refusal)
+        stands = refusal.version
     remember(provider)
+    return stands
 
 
-async def settle(cluster: Cluster, task: str, token: str, finding: Finding, note: str) -> Claim:
+async def _record(cluster: Cluster, finding: pb.Finding) -> Claim:
+    return Claim((await cluster.do(pb.SettleRequest(findings=[finding]), pb.SettleResponse)).claims[0])
+
+
+async def _correct(cluster: Cluster, finding: pb.Finding, wrong: Any) -> Claim:
+    finding.corrects = wrong.raw_receipt if isinstance(wrong, Claim) else payload("corrects", wrong)
+    try:
+        return await _record(cluster, finding)
+    except Conflict as refusal:
+        # The same receipt is other bytes if a person typed it, or another SDK stored it.
+        if not refusal.claims or refusal.claims[0].receipt != decode(finding.corrects):
+            raise
+        finding.corrects = refusal.claims[0].raw_receipt
+    return await _record(cluster, finding)
+
+
+async def settle(cluster: Cluster, task: str, token: str, finding: Finding, note: str, corrects: Any) -> Claim:
     message = finding_message(task, token, finding)
     message.manual, message.note = True, note
-    claim = Claim((await cluster.do(pb.SettleRequest(findings=[message]), pb.SettleResponse)).claims[0])
+    claim = await (_record(cluster, message) if corrects is None else _correct(cluster, message, corrects))
     # The ledger ignores a finding that does not fit the claim's state, and answers as for any other.
     if claim.state not in _AGREES.get(finding.outcome, (claim.state,)):
         raise Conflict(f"CONFLICT: claim {token} is {claim.state}, so {finding.outcome!r} was not recorded", [claim])
     other_receipt = finding.receipt is not None and claim.receipt != decode(message.receipt)
     other_amount = finding.amount is not None and claim.amount != finding.amount
     if finding.outcome == "exists" and (other_receipt or other_amount):
-        raise Conflict(f"CONFLICT: claim {token} is already on record with another receipt or amount", [claim])
+        raise Conflict(
+            f"CONFLICT: claim {token} is already on record with another receipt or amount; see corrects", [claim]
+        )
     return claim

@@ -6,14 +6,13 @@ from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from .._model import Claim
 from .._signals import is_signal
 from ..errors import LedgerError, NotPerformed, Withheld
 from . import resolve
 from .attempt import AttemptState
 from .call import Unsent
 from .effect import Effect
-from .forecast import Forecast, Verdict
+from .forecast import Verdict, judge_together
 from .scope import Scope
 
 _START_WAIT = 0.25
@@ -64,7 +63,7 @@ class Turn:
         verdict = self._verdicts.get(member)
         if isinstance(verdict, LedgerError):
             raise verdict
-        if self._held and verdict is None:
+        if self._held and (verdict is None or verdict.granted):
             # If one has paused, so do the others, and all are made on the resume.
             if pause := next((m.failure for m in self.members if m.failure and is_signal(m.failure)), None):
                 raise Unsent(pause)
@@ -87,14 +86,12 @@ class Turn:
         effects = {m: m.effect for m in self.members if m.effect is not None and m.failure is None}
         if len(effects) < 2 and all(m.asked or m.ended for m in self.members):
             return {}
-        forecast = await Forecast.read(a, scope)
-        verdicts = dict(zip(effects, forecast.together(list(effects.values())), strict=True))
+        verdicts = dict(zip(effects, await judge_together(a, scope, list(effects.values())), strict=True))
         for member, verdict in verdicts.items():
-            self._held |= isinstance(verdict, LedgerError)
-            if member.asked or not isinstance(verdict, Claim):
-                continue
-            # A queued member would account for its effect only after the others had been refused over it.
-            if verdict.token in a.drift.owed and verdict.amount == effects[member].request.amount:
+            if isinstance(verdict, LedgerError):
+                self._held = True
+            elif verdict.claim is not None and verdict.claim.token in a.drift.owed and not member.asked:
+                # A queued member would account for its effect only after the others had been refused over it.
                 with suppress(NotPerformed):
-                    await resolve.adopt(a, scope, verdict.token)
+                    await resolve.adopt(a, scope, verdict.claim.token)
         return verdicts

@@ -13,9 +13,10 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
+from .._clock import now
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim
-from .._provider import Finding, Provider, finding_message, remember
+from .._provider import Finding, Provider, finding_message, remember, traits_of
 from .._values import MAX_PAYLOAD
 from ..errors import Invalid, LedgerError
 from .cluster import Cluster
@@ -26,7 +27,7 @@ _log = logging.getLogger("intentledger")
 
 # An idle worker keeps two polls parked. It adds one for each batch in progress, so in a storm they
 # double with every round trip. Those extra ones lapse soon after.
-_IDLE_POLLS, _IDLE_WAIT_MS, _EXTRA_WAIT_MS = 2, 20_000, 1000
+_IDLE_POLLS, _EXTRA_WAIT = 2, 1.0
 _MAX_WORKING_IDS = 1000
 _ANSWERS = {
     pb.ChoreKind.CHECK: ("exists", "barred", "absent", "unknown", "throttled"),
@@ -37,6 +38,8 @@ _ANSWERS = {
 @dataclass(eq=False)
 class _Batch:
     chores: list[pb.Chore]
+    polled: float
+    """When its poll was sent. The ages in its chores were taken at some time after that."""
     received: float = field(default_factory=time.monotonic)
     threads: list[Future[Any]] = field(default_factory=list)
 
@@ -46,6 +49,7 @@ class Server:
 
     def __init__(self, cluster: Cluster, provider: Provider, user_loop: asyncio.AbstractEventLoop | None) -> None:
         self._cluster, self._provider, self._user_loop = cluster, provider, user_loop
+        self._traits = traits_of(provider)
         self._polls: set[asyncio.Task[None]] = set()
         self._batches: dict[_Batch, asyncio.Task[None]] = {}
         self.pid = os.getpid()
@@ -75,7 +79,9 @@ class Server:
         """Every poll has room for the batch that it may bring."""
         busy = len(self._batches)
         while not self._stopped and len(self._polls) < min(_IDLE_POLLS + busy, self._provider.max_batches - busy):
-            self._polls.add(spawn(self._park(_IDLE_WAIT_MS if len(self._polls) < _IDLE_POLLS else _EXTRA_WAIT_MS)))
+            longest = self._traits.longest_poll
+            wait = longest if len(self._polls) < _IDLE_POLLS else min(longest, _EXTRA_WAIT)
+            self._polls.add(spawn(self._park(math.ceil(wait * 1000))))
 
     async def _park(self, wait_ms: int) -> None:
         try:
@@ -88,11 +94,15 @@ class Server:
         self._top_up()
 
     async def _poll(self, wait_ms: int) -> bool:
-        request = pb.PollChoresRequest(provider=self._provider.name, wait_ms=wait_ms)
+        request, sent = self._poll_request(wait_ms=wait_ms), now()
         if chores := list((await self._cluster.do(request, pb.PollChoresResponse)).chores):
-            batch = _Batch(chores)
+            batch = _Batch(chores, sent)
             self._batches[batch] = spawn(self._work(batch))
         return bool(chores)
+
+    def _poll_request(self, **fields: Any) -> pb.PollChoresRequest:
+        p, heeds = self._provider, self._traits.heeds_search_only
+        return pb.PollChoresRequest(provider=p.name, cannot_cancel=p.cancel is None, heeds_search_only=heeds, **fields)
 
     async def _keep_working(self) -> None:
         """Tells the cluster which slow chores are still in hand."""
@@ -106,8 +116,7 @@ class Server:
     async def _still_working(self, ids: list[str]) -> None:
         with suppress(LedgerError, TimeoutError):  # The next pulse tries again.
             async with asyncio.timeout(self._provider.chore_timeout):
-                request = pb.PollChoresRequest(provider=self._provider.name, working=ids)
-                await self._cluster.do(request, pb.PollChoresResponse)
+                await self._cluster.do(self._poll_request(working=ids), pb.PollChoresResponse)
 
     async def _work(self, batch: _Batch) -> None:
         """One provider request at a time, since that is what the provider's limits take a batch to be."""
@@ -125,7 +134,9 @@ class Server:
 
     async def _find(self, batch: _Batch, chores: list[pb.Chore]) -> list[pb.Finding]:
         """What a function gets wrong is "unknown", so that it neither voids a claim nor spoils other findings."""
-        p, kind, claims = self._provider, chores[0].kind, [Claim(c.claim) for c in chores]
+        p, kind = self._provider, chores[0].kind
+        claims = [Claim(c.claim, born=batch.polled - c.age_ms / 1000) for c in chores]
+        present = time.time() + self._traits.future_tolerance
         answers = [Finding("unknown")] * len(chores)
         try:
             if kind == pb.ChoreKind.CHECK and p.check_batch is not None:
@@ -146,7 +157,7 @@ class Server:
             except Invalid as e:
                 self._warn(f"the answer about {claim.token} does not fit", e)
                 finding = finding_message(claim.task, claim.token, Finding("unknown"))
-            finding.chore_id = chore.id
+            finding.chore_id, finding.stamped_in_future = chore.id, claim.claimed_at > present
             findings.append(finding)
         return findings
 

@@ -19,6 +19,7 @@ from .._asyncio import AsyncAttempt
 from .._base import BaseAttempt
 from .._blocking import Attempt
 from .._core import outcomes
+from .._core.needs import MissedCall
 from ..errors import NotPerformed
 
 TOKENS = "intentledger_tokens"  # In a ToolMessage's response_metadata.
@@ -66,7 +67,20 @@ def recall(attempt: Attempt, read: Reader, input: Any, config: RunnableConfig) -
     for undone in filter(None, (o.undone for o in remembered.values())):
         state.needs.left_undone(undone)
     if history.resumes:  # With new input, the graph starts again, and knows only what its state shows.
-        keep(attempt, {o.token for o in remembered.values() if o.token is not None})
+        for token in {o.token for o in remembered.values() if o.token is not None}:
+            _count_on(attempt, token)
+
+
+def _count_on(attempt: Attempt, token: str) -> None:
+    """The graph believes that this effect stands. If another step has cancelled it meanwhile, its need is open."""
+    state = attempt._state
+    if outcomes.was_cancelled(state, token):
+        keep(attempt, [token])  # Its provider may have refused.
+        return
+    try:
+        attempt.keep(token)
+    except NotPerformed as gone:
+        state.needs.left_undone(MissedCall(gone.claims[0].intent))
 
 
 class _History:

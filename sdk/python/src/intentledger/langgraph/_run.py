@@ -52,14 +52,14 @@ def run_graph(
     never from a thread, run or tool-call id: a retry must use the same.
 
     If a protected call was left undone and nothing has filled its slot since, this releases the step
-    and raises Unmet.
+    and raises Unmet. If the step is done but an effect of it has been cancelled since, it raises Undone.
     """
-    options.setdefault("allow_undone", False)
     try:
         attempt = ledger.begin(task, step, **options)
     except Finished as done:
         return Run(done.result)
     with attempt:
+        attempt._state.needs.by_adapter = True
         if saver := _saver(graph):
             recall(attempt, saver.get_tuple, input, _whole_config(graph, config))
         pauses = _Pauses()
@@ -82,12 +82,12 @@ async def arun_graph(
     **options: Unpack[StepOptions],
 ) -> Run:
     """`run_graph` for asyncio."""
-    options.setdefault("allow_undone", False)
     try:
         attempt = await ledger.begin(task, step, **options)
     except Finished as done:
         return Run(done.result)
     async with attempt:
+        attempt._state.needs.by_adapter = True
         if saver := _saver(graph):
             loop = asyncio.get_running_loop()
 

@@ -19,7 +19,7 @@ from connectrpc.server import ConnectASGIApplication, ConnectWSGIApplication, DE
 from protobuf import DescService
 
 from . import ledger_pb
-from .ledger_pb import BeginRequest, BeginResponse, ClaimRequest, ClaimResponse, CommitRequest, CommitResponse, DecideRequest, DecideResponse, FailRequest, FailResponse, FinishRequest, FinishResponse, GetTaskRequest, GetTaskResponse, ListEffectsRequest, ListEffectsResponse, PollChoresRequest, PollChoresResponse, ReleaseRequest, ReleaseResponse, RenewRequest, RenewResponse, ResolveRequest, ResolveResponse, SetProviderRequest, SetProviderResponse, SetTaskRequest, SetTaskResponse, SettleRequest, SettleResponse
+from .ledger_pb import BeginRequest, BeginResponse, ClaimRequest, ClaimResponse, CommitRequest, CommitResponse, DecideRequest, DecideResponse, FailRequest, FailResponse, FinishRequest, FinishResponse, GetTaskRequest, GetTaskResponse, ListEffectsRequest, ListEffectsResponse, MarkRequest, MarkResponse, PollChoresRequest, PollChoresResponse, ReleaseRequest, ReleaseResponse, RenewRequest, RenewResponse, ResolveRequest, ResolveResponse, SetProviderRequest, SetProviderResponse, SetTaskRequest, SetTaskResponse, SettleRequest, SettleResponse
 
 if TYPE_CHECKING:
     from collections.abc import AsyncGenerator, Iterable, Mapping
@@ -53,6 +53,9 @@ class Ledger(Protocol):
         """
         Effects.
         """
+        raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
+
+    async def mark(self, request: MarkRequest, ctx: RequestContext[MarkRequest, MarkResponse], /) -> MarkResponse:
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
     async def commit(self, request: CommitRequest, ctx: RequestContext[CommitRequest, CommitResponse], /) -> CommitResponse:
@@ -171,6 +174,17 @@ class LedgerASGIApplication(ConnectASGIApplication[Ledger]):
                         stream_type=StreamType.UNARY,
                     ),
                     function=svc.claim,
+                ),
+                "/intentledger.v1.Ledger/Mark": Endpoint.unary(
+                    method=MethodInfo(
+                        name="Mark",
+                        service_name="intentledger.v1.Ledger",
+                        input=MarkRequest,
+                        output=MarkResponse,
+                        idempotency_level=IdempotencyLevel.UNKNOWN,
+                        stream_type=StreamType.UNARY,
+                    ),
+                    function=svc.mark,
                 ),
                 "/intentledger.v1.Ledger/Commit": Endpoint.unary(
                     method=MethodInfo(
@@ -411,6 +425,26 @@ class LedgerClient(ConnectClient):
             headers=headers,
             timeout_ms=timeout_ms,
         )
+    async def mark(
+        self,
+        request: MarkRequest,
+        *,
+        headers: Headers | Mapping[str, str] | None = None, 
+        timeout_ms: int | None = None,
+    ) -> MarkResponse:
+        return await self.execute_unary(
+            request=request,
+            method=MethodInfo(
+                name="Mark",
+                service_name="intentledger.v1.Ledger",
+                input=MarkRequest,
+                output=MarkResponse,
+                idempotency_level=IdempotencyLevel.UNKNOWN,
+                stream_type=StreamType.UNARY,
+            ),
+            headers=headers,
+            timeout_ms=timeout_ms,
+        )
     async def commit(
         self,
         request: CommitRequest,
@@ -623,6 +657,9 @@ class LedgerSync(Protocol):
         """
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
+    def mark(self, request: MarkRequest, ctx: RequestContext[MarkRequest, MarkResponse], /) -> MarkResponse:
+        raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
+
     def commit(self, request: CommitRequest, ctx: RequestContext[CommitRequest, CommitResponse], /) -> CommitResponse:
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
@@ -737,6 +774,17 @@ class LedgerWSGIApplication(ConnectWSGIApplication):
                         stream_type=StreamType.UNARY,
                     ),
                     function=service.claim,
+                ),
+                "/intentledger.v1.Ledger/Mark": EndpointSync.unary(
+                    method=MethodInfo(
+                        name="Mark",
+                        service_name="intentledger.v1.Ledger",
+                        input=MarkRequest,
+                        output=MarkResponse,
+                        idempotency_level=IdempotencyLevel.UNKNOWN,
+                        stream_type=StreamType.UNARY,
+                    ),
+                    function=service.mark,
                 ),
                 "/intentledger.v1.Ledger/Commit": EndpointSync.unary(
                     method=MethodInfo(
@@ -971,6 +1019,26 @@ class LedgerClientSync(ConnectClientSync):
                 service_name="intentledger.v1.Ledger",
                 input=ClaimRequest,
                 output=ClaimResponse,
+                idempotency_level=IdempotencyLevel.UNKNOWN,
+                stream_type=StreamType.UNARY,
+            ),
+            headers=headers,
+            timeout_ms=timeout_ms,
+        )
+    def mark(
+        self,
+        request: MarkRequest,
+        *,
+        headers: Headers | Mapping[str, str] | None = None, 
+        timeout_ms: int | None = None,
+    ) -> MarkResponse:
+        return self.execute_unary(
+            request=request,
+            method=MethodInfo(
+                name="Mark",
+                service_name="intentledger.v1.Ledger",
+                input=MarkRequest,
+                output=MarkResponse,
                 idempotency_level=IdempotencyLevel.UNKNOWN,
                 stream_type=StreamType.UNARY,
             ),

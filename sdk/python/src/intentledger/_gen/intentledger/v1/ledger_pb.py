@@ -143,7 +143,7 @@ class Span(Message[_SpanFields]):
         from_: int
         to: int
 
-_ClaimFields: TypeAlias = Literal["token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms"]
+_ClaimFields: TypeAlias = Literal["token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only"]
 
 class Claim(Message[_ClaimFields]):
     """
@@ -226,9 +226,21 @@ class Claim(Message[_ClaimFields]):
             ```proto
             int64 claimed_at_ms = 15;
             ```
+        worker_lag_ms:
+            How much earlier the claiming worker's clock put the grant, if by over a second.
+
+            ```proto
+            uint64 worker_lag_ms = 16;
+            ```
+        search_only:
+            No check may repeat its call: it was once seen stamped in the future, or was open at a restore.
+
+            ```proto
+            bool search_only = 17;
+            ```
     """
 
-    __slots__ = ("token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms")
+    __slots__ = ("token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only")
 
     if TYPE_CHECKING:
 
@@ -250,6 +262,8 @@ class Claim(Message[_ClaimFields]):
             commit_seq: int = 0,
             commit_epoch: int = 0,
             claimed_at_ms: int = 0,
+            worker_lag_ms: int = 0,
+            search_only: bool = False,
         ) -> None:
             pass
 
@@ -268,8 +282,10 @@ class Claim(Message[_ClaimFields]):
         commit_seq: int
         commit_epoch: int
         claimed_at_ms: int
+        worker_lag_ms: int
+        search_only: bool
 
-_BeginRequestFields: TypeAlias = Literal["task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank"]
+_BeginRequestFields: TypeAlias = Literal["task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank", "reopen"]
 
 class BeginRequest(Message[_BeginRequestFields]):
     """
@@ -316,9 +332,15 @@ class BeginRequest(Message[_BeginRequestFields]):
             ```proto
             uint64 rank = 7;
             ```
+        reopen:
+            The finish of an UNDONE refusal: run the step again, if that is still the finish that stands.
+
+            ```proto
+            uint64 reopen = 8;
+            ```
     """
 
-    __slots__ = ("task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank")
+    __slots__ = ("task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank", "reopen")
 
     if TYPE_CHECKING:
 
@@ -332,6 +354,7 @@ class BeginRequest(Message[_BeginRequestFields]):
             takeover: bool = False,
             wait_ms: int = 0,
             rank: int = 0,
+            reopen: int = 0,
         ) -> None:
             pass
 
@@ -342,6 +365,7 @@ class BeginRequest(Message[_BeginRequestFields]):
         takeover: bool
         wait_ms: int
         rank: int
+        reopen: int
 
 _BeginResponseFields: TypeAlias = Literal["attempt", "done", "result", "decisions", "inherited"]
 
@@ -677,7 +701,7 @@ class ReleaseResponse(Message[_ReleaseResponseFields]):
         ) -> None:
             pass
 
-_ClaimRequestFields: TypeAlias = Literal["attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms"]
+_ClaimRequestFields: TypeAlias = Literal["attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry"]
 
 class ClaimRequest(Message[_ClaimRequestFields]):
     """
@@ -734,9 +758,29 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             ```proto
             uint32 wait_ms = 9;
             ```
+        worker_time_ms:
+            Unix time at which this copy was sent, by the caller's clock. 0: unknown.
+
+            ```proto
+            int64 worker_time_ms = 10;
+            ```
+        strict:
+            Once the attempt has been refused over an effect that it inherited, or handed one that differs,
+            its strict claims of every kind are DRIFT until it has accounted for that effect.
+
+            ```proto
+            bool strict = 11;
+            ```
+        dry:
+            Only judge the claim. The answer is the same, but a grant has no claim, and needs no call. It
+            accounts for nothing. A strict one that is at odds with an inherited effect still counts as that.
+
+            ```proto
+            optional intentledger.v1.DryRun dry = 12;
+            ```
     """
 
-    __slots__ = ("attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms")
+    __slots__ = ("attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry")
 
     if TYPE_CHECKING:
 
@@ -752,6 +796,9 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             amount: int = 0,
             decisions: list[Decision] | None = None,
             wait_ms: int = 0,
+            worker_time_ms: int = 0,
+            strict: bool = False,
+            dry: DryRun | None = None,
         ) -> None:
             pass
 
@@ -764,8 +811,89 @@ class ClaimRequest(Message[_ClaimRequestFields]):
         amount: int
         decisions: list[Decision]
         wait_ms: int
+        worker_time_ms: int
+        strict: bool
+        dry: DryRun | None
 
-_ClaimResponseFields: TypeAlias = Literal["granted", "claim", "differs"]
+_DryRunFields: TypeAlias = Literal["cancelled", "beside"]
+
+class DryRun(Message[_DryRunFields]):
+    """
+    ```proto
+    message intentledger.v1.DryRun
+    ```
+
+    Attributes:
+        cancelled:
+            Tokens of effects to judge as if they were COMPENSATED. KEPT if one cannot be.
+
+            ```proto
+            repeated string cancelled = 1;
+            ```
+        beside:
+            Claims to judge as if they came first. Those with equal intents, this one's included, count once.
+
+            ```proto
+            repeated intentledger.v1.PlannedClaim beside = 2;
+            ```
+    """
+
+    __slots__ = ("cancelled", "beside")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            cancelled: list[str] | None = None,
+            beside: list[PlannedClaim] | None = None,
+        ) -> None:
+            pass
+
+        cancelled: list[str]
+        beside: list[PlannedClaim]
+
+_PlannedClaimFields: TypeAlias = Literal["intent", "budget", "amount"]
+
+class PlannedClaim(Message[_PlannedClaimFields]):
+    """
+    ```proto
+    message intentledger.v1.PlannedClaim
+    ```
+
+    Attributes:
+        intent:
+            ```proto
+            optional intentledger.v1.Intent intent = 1;
+            ```
+        budget:
+            ```proto
+            string budget = 2;
+            ```
+        amount:
+            ```proto
+            int64 amount = 3;
+            ```
+    """
+
+    __slots__ = ("intent", "budget", "amount")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            intent: Intent | None = None,
+            budget: str = "",
+            amount: int = 0,
+        ) -> None:
+            pass
+
+        intent: Intent | None
+        budget: str
+        amount: int
+
+_ClaimResponseFields: TypeAlias = Literal["granted", "claim", "differs", "needs_token"]
 
 class ClaimResponse(Message[_ClaimResponseFields]):
     """
@@ -792,9 +920,15 @@ class ClaimResponse(Message[_ClaimResponseFields]):
             ```proto
             bool differs = 3;
             ```
+        needs_token:
+            With a grant: the provider's setting.
+
+            ```proto
+            bool needs_token = 4;
+            ```
     """
 
-    __slots__ = ("granted", "claim", "differs")
+    __slots__ = ("granted", "claim", "differs", "needs_token")
 
     if TYPE_CHECKING:
 
@@ -804,12 +938,76 @@ class ClaimResponse(Message[_ClaimResponseFields]):
             granted: bool = False,
             claim: Claim | None = None,
             differs: bool = False,
+            needs_token: bool = False,
         ) -> None:
             pass
 
         granted: bool
         claim: Claim | None
         differs: bool
+        needs_token: bool
+
+_MarkRequestFields: TypeAlias = Literal["attempt", "token", "read"]
+
+class MarkRequest(Message[_MarkRequestFields]):
+    """
+    For a provider with needs_token, where no call can leave before its token is read. Fencing voids
+    a claim that is marked unread. So after sending unread, hand the token out only once read has
+    been acknowledged. Read is final, and a later unread changes nothing.
+
+    ```proto
+    message intentledger.v1.MarkRequest
+    ```
+
+    Attributes:
+        attempt:
+            ```proto
+            optional intentledger.v1.Attempt attempt = 1;
+            ```
+        token:
+            ```proto
+            string token = 2;
+            ```
+        read:
+            ```proto
+            bool read = 3;
+            ```
+    """
+
+    __slots__ = ("attempt", "token", "read")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            attempt: Attempt | None = None,
+            token: str = "",
+            read: bool = False,
+        ) -> None:
+            pass
+
+        attempt: Attempt | None
+        token: str
+        read: bool
+
+_MarkResponseFields: TypeAlias = NoReturn
+
+class MarkResponse(Message[_MarkResponseFields]):
+    """
+    ```proto
+    message intentledger.v1.MarkResponse
+    ```
+    """
+
+    __slots__ = ()
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+        ) -> None:
+            pass
 
 _CommitRequestFields: TypeAlias = Literal["attempt", "token", "receipt", "amount", "finish", "result"]
 
@@ -1397,12 +1595,12 @@ class Effect(Message[_EffectFields]):
         seq: int
         claim: Claim | None
 
-_SetProviderRequestFields: TypeAlias = Literal["name", "max_checks", "batch_size", "late_call_bound_ms", "chore_timeout_ms", "max_checks_per_s", "capacity", "storm_control_off"]
+_SetProviderRequestFields: TypeAlias = Literal["name", "max_checks", "batch_size", "late_call_bound_ms", "chore_timeout_ms", "max_checks_per_s", "capacity", "storm_control_off", "needs_token", "version"]
 
 class SetProviderRequest(Message[_SetProviderRequestFields]):
     """
     A claim must name a provider that has been set; a node asks the directory before it
-    says not_found. This is administration: the last request to arrive wins.
+    says not_found. The last request to arrive wins, unless it would shorten the late-call bound.
 
     ```proto
     message intentledger.v1.SetProviderRequest
@@ -1427,7 +1625,7 @@ class SetProviderRequest(Message[_SetProviderRequestFields]):
             ```
         late_call_bound_ms:
             The longest that a call can take to show at the provider after its claim fell
-            in doubt. Absent: unbounded, so ABSENT never voids a claim.
+            in doubt. Absent: unbounded, so ABSENT never voids a claim. 0 is refused.
 
             ```proto
             optional uint32 late_call_bound_ms = 4;
@@ -1457,9 +1655,22 @@ class SetProviderRequest(Message[_SetProviderRequestFields]):
             ```proto
             bool storm_control_off = 8;
             ```
+        needs_token:
+            It is idempotent or fencing, so every call carries its token.
+
+            ```proto
+            bool needs_token = 9;
+            ```
+        version:
+            Of the settings being replaced. Without the current one, a request that shortens the bound, or
+            gives one to a provider that has none, is CONFLICT. That refusal and ListProviders show it.
+
+            ```proto
+            uint64 version = 10;
+            ```
     """
 
-    __slots__ = ("name", "max_checks", "batch_size", "late_call_bound_ms", "chore_timeout_ms", "max_checks_per_s", "capacity", "storm_control_off")
+    __slots__ = ("name", "max_checks", "batch_size", "late_call_bound_ms", "chore_timeout_ms", "max_checks_per_s", "capacity", "storm_control_off", "needs_token", "version")
 
     if TYPE_CHECKING:
 
@@ -1474,6 +1685,8 @@ class SetProviderRequest(Message[_SetProviderRequestFields]):
             max_checks_per_s: int = 0,
             capacity: int = 0,
             storm_control_off: bool = False,
+            needs_token: bool = False,
+            version: int = 0,
         ) -> None:
             pass
 
@@ -1485,26 +1698,38 @@ class SetProviderRequest(Message[_SetProviderRequestFields]):
         max_checks_per_s: int
         capacity: int
         storm_control_off: bool
+        needs_token: bool
+        version: int
 
-_SetProviderResponseFields: TypeAlias = NoReturn
+_SetProviderResponseFields: TypeAlias = Literal["version"]
 
 class SetProviderResponse(Message[_SetProviderResponseFields]):
     """
     ```proto
     message intentledger.v1.SetProviderResponse
     ```
+
+    Attributes:
+        version:
+            ```proto
+            uint64 version = 1;
+            ```
     """
 
-    __slots__ = ()
+    __slots__ = ("version",)
 
     if TYPE_CHECKING:
 
         def __init__(
             self,
+            *,
+            version: int = 0,
         ) -> None:
             pass
 
-_PollChoresRequestFields: TypeAlias = Literal["provider", "wait_ms", "working"]
+        version: int
+
+_PollChoresRequestFields: TypeAlias = Literal["provider", "wait_ms", "working", "cannot_cancel", "heeds_search_only"]
 
 class PollChoresRequest(Message[_PollChoresRequestFields]):
     """
@@ -1528,9 +1753,21 @@ class PollChoresRequest(Message[_PollChoresRequestFields]):
             ```proto
             repeated string working = 3;
             ```
+        cannot_cancel:
+            This worker has no cancel function. While all of a provider's say so, its effects count as KEPT.
+
+            ```proto
+            bool cannot_cancel = 4;
+            ```
+        heeds_search_only:
+            This worker heeds search_only. Any other is shown such a claim with a claimed_at_ms of 0.
+
+            ```proto
+            bool heeds_search_only = 5;
+            ```
     """
 
-    __slots__ = ("provider", "wait_ms", "working")
+    __slots__ = ("provider", "wait_ms", "working", "cannot_cancel", "heeds_search_only")
 
     if TYPE_CHECKING:
 
@@ -1540,12 +1777,16 @@ class PollChoresRequest(Message[_PollChoresRequestFields]):
             provider: str = "",
             wait_ms: int = 0,
             working: list[str] | None = None,
+            cannot_cancel: bool = False,
+            heeds_search_only: bool = False,
         ) -> None:
             pass
 
         provider: str
         wait_ms: int
         working: list[str]
+        cannot_cancel: bool
+        heeds_search_only: bool
 
 _PollChoresResponseFields: TypeAlias = Literal["chores"]
 
@@ -1577,7 +1818,7 @@ class PollChoresResponse(Message[_PollChoresResponseFields]):
 
         chores: list[Chore]
 
-_ChoreFields: TypeAlias = Literal["id", "kind", "claim"]
+_ChoreFields: TypeAlias = Literal["id", "kind", "claim", "age_ms"]
 
 class Chore(Message[_ChoreFields]):
     """
@@ -1598,9 +1839,16 @@ class Chore(Message[_ChoreFields]):
             ```proto
             optional intentledger.v1.Claim claim = 3;
             ```
+        age_ms:
+            The most that the cluster's clocks make of the claim's age. A worker adds the time since it sent
+            its poll, and repeats the call only if its own clock too finds the key young enough.
+
+            ```proto
+            uint64 age_ms = 4;
+            ```
     """
 
-    __slots__ = ("id", "kind", "claim")
+    __slots__ = ("id", "kind", "claim", "age_ms")
 
     if TYPE_CHECKING:
 
@@ -1610,14 +1858,16 @@ class Chore(Message[_ChoreFields]):
             id: str = "",
             kind: ChoreKind | None = None,
             claim: Claim | None = None,
+            age_ms: int = 0,
         ) -> None:
             pass
 
         id: str
         kind: ChoreKind
         claim: Claim | None
+        age_ms: int
 
-_FindingFields: TypeAlias = Literal["task", "token", "chore_id", "outcome", "receipt", "amount", "manual", "note"]
+_FindingFields: TypeAlias = Literal["task", "token", "chore_id", "outcome", "receipt", "amount", "manual", "note", "stamped_in_future", "corrects"]
 
 class Finding(Message[_FindingFields]):
     """
@@ -1664,9 +1914,22 @@ class Finding(Message[_FindingFields]):
             ```proto
             string note = 8;
             ```
+        stamped_in_future:
+            By the worker's clock. The claim becomes search_only.
+
+            ```proto
+            bool stamped_in_future = 9;
+            ```
+        corrects:
+            With a manual EXISTS for a FOUND or COMMITTED claim: the receipt that it has now, which this
+            finding's receipt and amount replace. If it has another, the answer is CONFLICT.
+
+            ```proto
+            optional bytes corrects = 10;
+            ```
     """
 
-    __slots__ = ("task", "token", "chore_id", "outcome", "receipt", "amount", "manual", "note")
+    __slots__ = ("task", "token", "chore_id", "outcome", "receipt", "amount", "manual", "note", "stamped_in_future", "corrects")
 
     if TYPE_CHECKING:
 
@@ -1681,6 +1944,8 @@ class Finding(Message[_FindingFields]):
             amount: int | None = None,
             manual: bool = False,
             note: str = "",
+            stamped_in_future: bool = False,
+            corrects: bytes | None = None,
         ) -> None:
             pass
 
@@ -1692,6 +1957,8 @@ class Finding(Message[_FindingFields]):
         amount: int
         manual: bool
         note: str
+        stamped_in_future: bool
+        corrects: bytes
 
 _SettleRequestFields: TypeAlias = Literal["findings"]
 
@@ -1753,7 +2020,7 @@ class SettleResponse(Message[_SettleResponseFields]):
 
         claims: list[Claim]
 
-_RefusalFields: TypeAlias = Literal["reason", "claims", "retry_after_ms"]
+_RefusalFields: TypeAlias = Literal["reason", "claims", "retry_after_ms", "result", "finish", "standing", "version"]
 
 class Refusal(Message[_RefusalFields]):
     """
@@ -1781,9 +2048,35 @@ class Refusal(Message[_RefusalFields]):
             ```proto
             uint32 retry_after_ms = 3;
             ```
+        result:
+            With UNDONE, whose claims are the effects that no longer stand:
+
+            The old one. A unary call leaves out one of over 2 KiB.
+
+            ```proto
+            bytes result = 4;
+            ```
+        finish:
+            For BeginRequest.reopen.
+
+            ```proto
+            uint64 finish = 5;
+            ```
+        standing:
+            COMMITTED effects of the same kinds and subjects. Also with a CONFLICT over a succession.
+
+            ```proto
+            repeated intentledger.v1.Claim standing = 6;
+            ```
+        version:
+            With SetProvider's CONFLICT: the current one.
+
+            ```proto
+            uint64 version = 7;
+            ```
     """
 
-    __slots__ = ("reason", "claims", "retry_after_ms")
+    __slots__ = ("reason", "claims", "retry_after_ms", "result", "finish", "standing", "version")
 
     if TYPE_CHECKING:
 
@@ -1793,12 +2086,20 @@ class Refusal(Message[_RefusalFields]):
             reason: Reason | None = None,
             claims: list[Claim] | None = None,
             retry_after_ms: int = 0,
+            result: bytes = b"",
+            finish: int = 0,
+            standing: list[Claim] | None = None,
+            version: int = 0,
         ) -> None:
             pass
 
         reason: Reason
         claims: list[Claim]
         retry_after_ms: int
+        result: bytes
+        finish: int
+        standing: list[Claim]
+        version: int
 
 class ClaimState(Enum):
     """
@@ -2064,6 +2365,12 @@ class Reason(Enum):
             ```proto
             REASON_CLOSED = 8
             ```
+        UNDONE:
+            The step finished, and an effect of it has since been cancelled.
+
+            ```proto
+            REASON_UNDONE = 9
+            ```
     """
 
     UNSPECIFIED = 0
@@ -2075,10 +2382,11 @@ class Reason(Enum):
     OVER_BUDGET = 6
     KEPT = 7
     CLOSED = 8
+    UNDONE = 9
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1"G\n\x07Attempt\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"a\n\x06Intent\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12)\n\x04span\x18\x03 \x01(\x0b2\x15.intentledger.v1.SpanR\x04span"*\n\x04Span\x12\x12\n\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n\x02to\x18\x02 \x01(\x03R\x02to"\xbb\x03\n\x05Claim\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n\x04step\x18\x03 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12/\n\x06intent\x18\x05 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05fence\x18\x06 \x01(\x04R\x05fence\x121\n\x05state\x18\x07 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x18\n\x07request\x18\t \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\n \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x0c \x01(\x03R\x06amount\x12\x1d\n\ncommit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n\x0ccommit_epoch\x18\x0e \x01(\x04R\x0bcommitEpoch\x12"\n\rclaimed_at_ms\x18\x0f \x01(\x03R\x0bclaimedAtMs"\xb9\x01\n\x0cBeginRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n\nattempt_id\x18\x03 \x01(\tR\tattemptId\x12\x19\n\x08lease_ms\x18\x04 \x01(\rR\x07leaseMs\x12\x1a\n\x08takeover\x18\x05 \x01(\x08R\x08takeover\x12\x17\n\x07wait_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n\x04rank\x18\x07 \x01(\x04R\x04rank"\xde\x01\n\rBeginResponse\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04done\x18\x02 \x01(\x08R\x04done\x12\x16\n\x06result\x18\x03 \x01(\x0cR\x06result\x127\n\tdecisions\x18\x04 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x124\n\tinherited\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\tinherited"D\n\x0cRenewRequest\x124\n\x08attempts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x08attempts"y\n\rRenewResponse\x120\n\x06fenced\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x06fenced\x126\n\tunreached\x18\x02 \x03(\x0b2\x18.intentledger.v1.AttemptR\tunreached"H\n\x08Decision\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x0cR\x05value\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"\x92\x01\n\rDecideRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x125\n\x08decision\x18\x02 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision\x12\x16\n\x06revise\x18\x03 \x01(\x08R\x06revise"G\n\x0eDecideResponse\x125\n\x08decision\x18\x01 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision"[\n\rFinishRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x16\n\x06result\x18\x02 \x01(\x0cR\x06result"\x10\n\x0eFinishResponse"D\n\x0eReleaseRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt"\x11\n\x0fReleaseResponse"\xc6\x02\n\x0cClaimRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x19\n\x08claim_id\x18\x02 \x01(\tR\x07claimId\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x18\n\x07request\x18\x05 \x01(\x0cR\x07request\x12\x16\n\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x07 \x01(\x03R\x06amount\x127\n\tdecisions\x18\x08 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n\x07wait_ms\x18\t \x01(\rR\x06waitMs"q\n\rClaimResponse\x12\x18\n\x07granted\x18\x01 \x01(\x08R\x07granted\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07differs\x18\x03 \x01(\x08R\x07differs"\xcb\x01\n\rCommitRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06finish\x18\x05 \x01(\x08R\x06finish\x12\x16\n\x06result\x18\x06 \x01(\x0cR\x06resultB\t\n\x07_amount"Z\n\x0eCommitResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08finished\x18\x02 \x01(\x08R\x08finished"s\n\x0bFailRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n\x08declined\x18\x03 \x01(\x08R\x08declined"<\n\x0cFailResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xe4\x01\n\x0eResolveRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12;\n\nresolution\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ResolutionR\nresolution\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n\x0bprovisional\x18\x05 \x01(\x08R\x0bprovisional\x12\x10\n\x03seq\x18\x06 \x01(\x04R\x03seq"?\n\x0fResolveResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"d\n\x06Budget\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08reserved\x18\x03 \x01(\x03R\x08reserved\x12\x14\n\x05spent\x18\x04 \x01(\x03R\x05spent"\xfe\x01\n\x0eSetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12F\n\x07budgets\x18\x02 \x03(\x0b2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\x07budgets\x12)\n\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x1a:\n\x0cBudgetsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"<\n\x0fSetTaskResponse\x12)\n\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion"$\n\x0eGetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\x9b\x01\n\x0fGetTaskResponse\x121\n\x07budgets\x18\x01 \x03(\x0b2\x17.intentledger.v1.BudgetR\x07budgets\x12*\n\x04open\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x04open\x12)\n\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion"[\n\x12ListEffectsRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"\\\n\x13ListEffectsResponse\x121\n\x07effects\x18\x01 \x03(\x0b2\x17.intentledger.v1.EffectR\x07effects\x12\x12\n\x04more\x18\x02 \x01(\x08R\x04more"H\n\x06Effect\x12\x10\n\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xca\x02\n\x12SetProviderRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n\nmax_checks\x18\x02 \x01(\rR\tmaxChecks\x12\x1d\n\nbatch_size\x18\x03 \x01(\rR\tbatchSize\x120\n\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12\'\n\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n\x08capacity\x18\x07 \x01(\rR\x08capacity\x12*\n\x11storm_control_off\x18\x08 \x01(\x08R\x0fstormControlOffB\x15\n\x13_late_call_bound_ms"\x15\n\x13SetProviderResponse"b\n\x11PollChoresRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n\x07working\x18\x03 \x03(\tR\x07working"D\n\x12PollChoresResponse\x12.\n\x06chores\x18\x01 \x03(\x0b2\x16.intentledger.v1.ChoreR\x06chores"u\n\x05Chore\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12.\n\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n\x05claim\x18\x03 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xf0\x01\n\x07Finding\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n\x08chore_id\x18\x03 \x01(\tR\x07choreId\x122\n\x07outcome\x18\x04 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x18\n\x07receipt\x18\x05 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06manual\x18\x07 \x01(\x08R\x06manual\x12\x12\n\x04note\x18\x08 \x01(\tR\x04noteB\t\n\x07_amount"E\n\rSettleRequest\x124\n\x08findings\x18\x01 \x03(\x0b2\x18.intentledger.v1.FindingR\x08findings"@\n\x0eSettleResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims"\x90\x01\n\x07Refusal\x12/\n\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n\x06claims\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12$\n\x0eretry_after_ms\x18\x03 \x01(\rR\x0cretryAfterMs*\x8f\x02\n\nClaimState\x12\x1b\n\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13CLAIM_STATE_CLAIMED\x10\x01\x12\x18\n\x14CLAIM_STATE_IN_DOUBT\x10\x02\x12\x15\n\x11CLAIM_STATE_FOUND\x10\x03\x12\x19\n\x15CLAIM_STATE_COMMITTED\x10\x04\x12\x1a\n\x16CLAIM_STATE_CANCELLING\x10\x05\x12\x1b\n\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n\x10CLAIM_STATE_VOID\x10\x07\x12\x15\n\x11CLAIM_STATE_STRAY\x10\x08\x12\x19\n\x15CLAIM_STATE_DUPLICATE\x10\t*U\n\nResolution\x12\x1a\n\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n\x11RESOLUTION_CANCEL\x10\x02*:\n\x04Gate\x12\x14\n\x10GATE_UNSPECIFIED\x10\x00\x12\r\n\tGATE_TASK\x10\x01\x12\r\n\tGATE_STEP\x10\x02*T\n\tChoreKind\x12\x1a\n\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n\x11CHORE_KIND_CANCEL\x10\x02*\xb3\x01\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n\x0eOUTCOME_BARRED\x10\x02\x12\x12\n\x0eOUTCOME_ABSENT\x10\x03\x12\x15\n\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n\x0cOUTCOME_KEPT\x10\x05\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n\x11OUTCOME_THROTTLED\x10\x07*\xbe\x01\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n\rREASON_FENCED\x10\x01\x12\x0f\n\x0bREASON_BUSY\x10\x02\x12\x15\n\x11REASON_UNRESOLVED\x10\x03\x12\x13\n\x0fREASON_CONFLICT\x10\x04\x12\x10\n\x0cREASON_DRIFT\x10\x05\x12\x16\n\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n\x0bREASON_KEPT\x10\x07\x12\x11\n\rREASON_CLOSED\x10\x082\x94\t\n\x06Ledger\x12F\n\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n\x07Release\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12I\n\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n\x07Resolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12L\n\x07SetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n\x07GetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n\x0bListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n\x0bSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n\nPollChores\x12".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n\x06Settle\x12\x1e.intentledger.v1.SettleRequest\x1a\x1f.intentledger.v1.SettleResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1"G\n\x07Attempt\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"a\n\x06Intent\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12)\n\x04span\x18\x03 \x01(\x0b2\x15.intentledger.v1.SpanR\x04span"*\n\x04Span\x12\x12\n\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n\x02to\x18\x02 \x01(\x03R\x02to"\x80\x04\n\x05Claim\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n\x04step\x18\x03 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12/\n\x06intent\x18\x05 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05fence\x18\x06 \x01(\x04R\x05fence\x121\n\x05state\x18\x07 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x18\n\x07request\x18\t \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\n \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x0c \x01(\x03R\x06amount\x12\x1d\n\ncommit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n\x0ccommit_epoch\x18\x0e \x01(\x04R\x0bcommitEpoch\x12"\n\rclaimed_at_ms\x18\x0f \x01(\x03R\x0bclaimedAtMs\x12"\n\rworker_lag_ms\x18\x10 \x01(\x04R\x0bworkerLagMs\x12\x1f\n\x0bsearch_only\x18\x11 \x01(\x08R\nsearchOnly"\xd1\x01\n\x0cBeginRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n\nattempt_id\x18\x03 \x01(\tR\tattemptId\x12\x19\n\x08lease_ms\x18\x04 \x01(\rR\x07leaseMs\x12\x1a\n\x08takeover\x18\x05 \x01(\x08R\x08takeover\x12\x17\n\x07wait_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n\x04rank\x18\x07 \x01(\x04R\x04rank\x12\x16\n\x06reopen\x18\x08 \x01(\x04R\x06reopen"\xde\x01\n\rBeginResponse\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04done\x18\x02 \x01(\x08R\x04done\x12\x16\n\x06result\x18\x03 \x01(\x0cR\x06result\x127\n\tdecisions\x18\x04 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x124\n\tinherited\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\tinherited"D\n\x0cRenewRequest\x124\n\x08attempts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x08attempts"y\n\rRenewResponse\x120\n\x06fenced\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x06fenced\x126\n\tunreached\x18\x02 \x03(\x0b2\x18.intentledger.v1.AttemptR\tunreached"H\n\x08Decision\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x0cR\x05value\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"\x92\x01\n\rDecideRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x125\n\x08decision\x18\x02 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision\x12\x16\n\x06revise\x18\x03 \x01(\x08R\x06revise"G\n\x0eDecideResponse\x125\n\x08decision\x18\x01 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision"[\n\rFinishRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x16\n\x06result\x18\x02 \x01(\x0cR\x06result"\x10\n\x0eFinishResponse"D\n\x0eReleaseRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt"\x11\n\x0fReleaseResponse"\xaf\x03\n\x0cClaimRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x19\n\x08claim_id\x18\x02 \x01(\tR\x07claimId\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x18\n\x07request\x18\x05 \x01(\x0cR\x07request\x12\x16\n\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x07 \x01(\x03R\x06amount\x127\n\tdecisions\x18\x08 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n\x07wait_ms\x18\t \x01(\rR\x06waitMs\x12$\n\x0eworker_time_ms\x18\n \x01(\x03R\x0cworkerTimeMs\x12\x16\n\x06strict\x18\x0b \x01(\x08R\x06strict\x12)\n\x03dry\x18\x0c \x01(\x0b2\x17.intentledger.v1.DryRunR\x03dry"]\n\x06DryRun\x12\x1c\n\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n\x06beside\x18\x02 \x03(\x0b2\x1d.intentledger.v1.PlannedClaimR\x06beside"o\n\x0cPlannedClaim\x12/\n\x06intent\x18\x01 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"\x92\x01\n\rClaimResponse\x12\x18\n\x07granted\x18\x01 \x01(\x08R\x07granted\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07differs\x18\x03 \x01(\x08R\x07differs\x12\x1f\n\x0bneeds_token\x18\x04 \x01(\x08R\nneedsToken"k\n\x0bMarkRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n\x04read\x18\x03 \x01(\x08R\x04read"\x0e\n\x0cMarkResponse"\xcb\x01\n\rCommitRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06finish\x18\x05 \x01(\x08R\x06finish\x12\x16\n\x06result\x18\x06 \x01(\x0cR\x06resultB\t\n\x07_amount"Z\n\x0eCommitResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08finished\x18\x02 \x01(\x08R\x08finished"s\n\x0bFailRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n\x08declined\x18\x03 \x01(\x08R\x08declined"<\n\x0cFailResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xe4\x01\n\x0eResolveRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12;\n\nresolution\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ResolutionR\nresolution\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n\x0bprovisional\x18\x05 \x01(\x08R\x0bprovisional\x12\x10\n\x03seq\x18\x06 \x01(\x04R\x03seq"?\n\x0fResolveResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"d\n\x06Budget\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08reserved\x18\x03 \x01(\x03R\x08reserved\x12\x14\n\x05spent\x18\x04 \x01(\x03R\x05spent"\xfe\x01\n\x0eSetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12F\n\x07budgets\x18\x02 \x03(\x0b2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\x07budgets\x12)\n\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x1a:\n\x0cBudgetsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"<\n\x0fSetTaskResponse\x12)\n\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion"$\n\x0eGetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\x9b\x01\n\x0fGetTaskResponse\x121\n\x07budgets\x18\x01 \x03(\x0b2\x17.intentledger.v1.BudgetR\x07budgets\x12*\n\x04open\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x04open\x12)\n\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion"[\n\x12ListEffectsRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"\\\n\x13ListEffectsResponse\x121\n\x07effects\x18\x01 \x03(\x0b2\x17.intentledger.v1.EffectR\x07effects\x12\x12\n\x04more\x18\x02 \x01(\x08R\x04more"H\n\x06Effect\x12\x10\n\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\x85\x03\n\x12SetProviderRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n\nmax_checks\x18\x02 \x01(\rR\tmaxChecks\x12\x1d\n\nbatch_size\x18\x03 \x01(\rR\tbatchSize\x120\n\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12\'\n\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n\x08capacity\x18\x07 \x01(\rR\x08capacity\x12*\n\x11storm_control_off\x18\x08 \x01(\x08R\x0fstormControlOff\x12\x1f\n\x0bneeds_token\x18\t \x01(\x08R\nneedsToken\x12\x18\n\x07version\x18\n \x01(\x04R\x07versionB\x15\n\x13_late_call_bound_ms"/\n\x13SetProviderResponse\x12\x18\n\x07version\x18\x01 \x01(\x04R\x07version"\xb3\x01\n\x11PollChoresRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n\x07working\x18\x03 \x03(\tR\x07working\x12#\n\rcannot_cancel\x18\x04 \x01(\x08R\x0ccannotCancel\x12*\n\x11heeds_search_only\x18\x05 \x01(\x08R\x0fheedsSearchOnly"D\n\x12PollChoresResponse\x12.\n\x06chores\x18\x01 \x03(\x0b2\x16.intentledger.v1.ChoreR\x06chores"\x8c\x01\n\x05Chore\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12.\n\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n\x05claim\x18\x03 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n\x06age_ms\x18\x04 \x01(\x04R\x05ageMs"\xca\x02\n\x07Finding\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n\x08chore_id\x18\x03 \x01(\tR\x07choreId\x122\n\x07outcome\x18\x04 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x18\n\x07receipt\x18\x05 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06manual\x18\x07 \x01(\x08R\x06manual\x12\x12\n\x04note\x18\x08 \x01(\tR\x04note\x12*\n\x11stamped_in_future\x18\t \x01(\x08R\x0fstampedInFuture\x12\x1f\n\x08corrects\x18\n \x01(\x0cH\x01R\x08corrects\x88\x01\x01B\t\n\x07_amountB\x0b\n\t_corrects"E\n\rSettleRequest\x124\n\x08findings\x18\x01 \x03(\x0b2\x18.intentledger.v1.FindingR\x08findings"@\n\x0eSettleResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims"\x8e\x02\n\x07Refusal\x12/\n\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n\x06claims\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12$\n\x0eretry_after_ms\x18\x03 \x01(\rR\x0cretryAfterMs\x12\x16\n\x06result\x18\x04 \x01(\x0cR\x06result\x12\x16\n\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n\x08standing\x18\x06 \x03(\x0b2\x16.intentledger.v1.ClaimR\x08standing\x12\x18\n\x07version\x18\x07 \x01(\x04R\x07version*\x8f\x02\n\nClaimState\x12\x1b\n\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13CLAIM_STATE_CLAIMED\x10\x01\x12\x18\n\x14CLAIM_STATE_IN_DOUBT\x10\x02\x12\x15\n\x11CLAIM_STATE_FOUND\x10\x03\x12\x19\n\x15CLAIM_STATE_COMMITTED\x10\x04\x12\x1a\n\x16CLAIM_STATE_CANCELLING\x10\x05\x12\x1b\n\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n\x10CLAIM_STATE_VOID\x10\x07\x12\x15\n\x11CLAIM_STATE_STRAY\x10\x08\x12\x19\n\x15CLAIM_STATE_DUPLICATE\x10\t*U\n\nResolution\x12\x1a\n\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n\x11RESOLUTION_CANCEL\x10\x02*:\n\x04Gate\x12\x14\n\x10GATE_UNSPECIFIED\x10\x00\x12\r\n\tGATE_TASK\x10\x01\x12\r\n\tGATE_STEP\x10\x02*T\n\tChoreKind\x12\x1a\n\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n\x11CHORE_KIND_CANCEL\x10\x02*\xb3\x01\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n\x0eOUTCOME_BARRED\x10\x02\x12\x12\n\x0eOUTCOME_ABSENT\x10\x03\x12\x15\n\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n\x0cOUTCOME_KEPT\x10\x05\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n\x11OUTCOME_THROTTLED\x10\x07*\xd1\x01\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n\rREASON_FENCED\x10\x01\x12\x0f\n\x0bREASON_BUSY\x10\x02\x12\x15\n\x11REASON_UNRESOLVED\x10\x03\x12\x13\n\x0fREASON_CONFLICT\x10\x04\x12\x10\n\x0cREASON_DRIFT\x10\x05\x12\x16\n\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n\x0bREASON_KEPT\x10\x07\x12\x11\n\rREASON_CLOSED\x10\x08\x12\x11\n\rREASON_UNDONE\x10\t2\xd9\t\n\x06Ledger\x12F\n\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n\x07Release\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12C\n\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n\x07Resolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12L\n\x07SetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n\x07GetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n\x0bListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n\x0bSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n\nPollChores\x12".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n\x06Settle\x12\x1e.intentledger.v1.SettleRequest\x1a\x1f.intentledger.v1.SettleResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [],
     {
         "Attempt": Attempt,
@@ -2097,7 +2405,11 @@ _DESC = file_desc(
         "ReleaseRequest": ReleaseRequest,
         "ReleaseResponse": ReleaseResponse,
         "ClaimRequest": ClaimRequest,
+        "DryRun": DryRun,
+        "PlannedClaim": PlannedClaim,
         "ClaimResponse": ClaimResponse,
+        "MarkRequest": MarkRequest,
+        "MarkResponse": MarkResponse,
         "CommitRequest": CommitRequest,
         "CommitResponse": CommitResponse,
         "FailRequest": FailRequest,
