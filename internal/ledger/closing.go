@@ -53,6 +53,8 @@ func (t *Task) foldClosure(f *fact, c *claim) {
 	case f.kind != factMoved || f.status.state == c.state:
 	case f.status.state == compensated:
 		cl.cancelled++
+		countedAsKept := cl.cancel && c.state == committed && c.commitSeq > cl.cursor
+		cl.kept -= uint64(count(countedAsKept))
 	case f.status.state == committed && f.cause == causeClosed && cl.cancel:
 		cl.kept++
 	}

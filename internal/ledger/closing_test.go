@@ -74,7 +74,9 @@ func (w *witness) checkHistory() {
 		case v1.EventKind_EVENT_KIND_ENDED:
 			live--
 		case v1.EventKind_EVENT_KIND_ACCOUNTED:
-			w.require(e.Claim.EqualVT(last[e.Claim.Token]), "%v, but the claim was %v", e, last[e.Claim.Token])
+			committed := w.effects[e.Claim.CommitSeq-1].Claim
+			w.require(asInHistory(e.Claim).EqualVT(asInHistory(committed)), "%v, but the claim was %v", e, committed)
+			continue
 		}
 		if e.Claim != nil {
 			last[e.Claim.Token] = e.Claim
@@ -82,10 +84,15 @@ func (w *witness) checkHistory() {
 	}
 	w.require(live == len(w.live) && len(last) == len(w.claims), "the history has %d live attempts and %d claims", live, len(last))
 	for _, c := range w.claims {
-		bare := c.CloneVT()
-		bare.Request, bare.Receipt = nil, nil
-		w.require(bare.EqualVT(last[c.Token]), "the history ends with %v, not %v", last[c.Token], bare)
+		w.require(asInHistory(c).EqualVT(asInHistory(last[c.Token])), "the history ends with %v, not %v", last[c.Token], c)
 	}
+}
+
+// asInHistory leaves out the payloads, and what changes with no event.
+func asInHistory(c *v1.Claim) *v1.Claim {
+	bare := c.CloneVT()
+	bare.Request, bare.Receipt, bare.WorkerLagMs, bare.SearchOnly = nil, nil, 0, false
+	return bare
 }
 
 // bigTask commits effects in steps of their own, and returns their tokens.

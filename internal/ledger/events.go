@@ -108,12 +108,10 @@ func (t *Task) event(at offset) *v1.Event {
 	case factMoved:
 		t.showMove(&f, e)
 	case factAccounted:
-		c := t.claimAsOf(f.claim)
+		// The fact does not hold the claim's status, so it is shown as at its commit. A correction
+		// must not change an event that has been read.
+		c := t.claimAsOf(t.effectsAfter(t.claimAt(f.claim).commitSeq-1, 1)[0])
 		e.Kind, e.Claim = v1.EventKind_EVENT_KIND_ACCOUNTED, t.showBare(c)
-		// The fact does not hold the claim's status. Only a COMMITTED claim is accounted for,
-		// and but for an operator's correction these fields never change after a commit.
-		now := t.findClaim(c.token)
-		e.Claim.State, e.Claim.CommitSeq, e.Claim.CommitEpoch, e.Claim.Amount = v1.ClaimState(committed), now.commitSeq, now.commitEpoch, now.amount
 		e.Text = fmt.Sprintf("kept %s, which epoch %d had claimed", c.tokenText(), c.epoch)
 	case factClosed:
 		e.Kind, e.Text = v1.EventKind_EVENT_KIND_CLOSED, fmt.Sprintf("closed by %s, %s%s", f.actor, closingWords(f.cancel), noteWords(f.note))

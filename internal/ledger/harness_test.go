@@ -87,15 +87,17 @@ func (s *memStore) lend(k string, v []byte, visit func(key, value []byte) bool) 
 // A replica is one task with its store.
 type replica struct {
 	*ledger.Task
-	tb    testing.TB
-	env   *ledger.Env
-	store *memStore
-	nowMs int64
+	tb       testing.TB
+	env      *ledger.Env
+	store    *memStore
+	nowMs    int64
+	noCancel string // The provider whose workers have no cancel function.
 }
 
 func newReplica(tb testing.TB, tuning *ledger.Tuning) *replica {
 	r := &replica{tb: tb, store: &memStore{}, nowMs: 1_800_000_000_000}
 	r.env = &ledger.Env{Cluster: "cluster", Store: r.store, Tuning: tuning}
+	r.env.CannotCancel = func(_, provider string) bool { return provider == r.noCancel }
 	r.Task = ledger.New(r.env, key)
 	return r
 }
@@ -160,6 +162,12 @@ func command(tb testing.TB, request any) *wire.Command {
 		return &wire.Command{Kind: &wire.Command_Settlement{Settlement: r}, Actor: "operator"}
 	case *v1.CloseTaskRequest:
 		return &wire.Command{Kind: &wire.Command_Review{Review: &wire.Review{Kind: &wire.Review_Close{Close: r}}}, Actor: "operator"}
+	case *v1.ImportRequest:
+		review := &wire.Review{Kind: &wire.Review_Import{Import: r}}
+		if err := ledger.PrepareReview(review); err != nil {
+			tb.Fatal(err.Message)
+		}
+		return &wire.Command{Kind: &wire.Command_Review{Review: review}, Actor: "operator"}
 	case *wire.Review_Upkeep:
 		return wire.ForReview(key.Namespace, &wire.Review{Kind: r})
 	}
@@ -173,12 +181,13 @@ func command(tb testing.TB, request any) *wire.Command {
 // A recorder is an Observer that lists what it hears.
 type recorder struct{ events []event }
 
-// An event has either a claim or a step. A lease of 0 means that the attempt ended.
+// An event has either a claim or a step.
 type event struct {
 	claim   ledger.ClaimView
 	step    string
 	epoch   uint64
 	leaseMs uint32
+	ended   bool
 }
 
 func (r *recorder) AttemptBegan(_ *ledger.Task, step string, epoch uint64, leaseMs uint32) {
@@ -186,7 +195,7 @@ func (r *recorder) AttemptBegan(_ *ledger.Task, step string, epoch uint64, lease
 }
 
 func (r *recorder) AttemptEnded(_ *ledger.Task, step string, epoch uint64) {
-	r.events = append(r.events, event{step: step, epoch: epoch})
+	r.events = append(r.events, event{step: step, epoch: epoch, ended: true})
 }
 
 func (r *recorder) ClaimMoved(_ *ledger.Task, c ledger.ClaimView) {

@@ -35,7 +35,39 @@ func (r *restless) fidget() {
 	}
 }
 
-func TestSavingAndReloadingChangeNoAnswer(t *testing.T) {
+// follow takes the facts that a leader has gained since an offset.
+func (r *restless) follow(leader *replica, from uint64) {
+	facts := slices.Clone(leader.Export(from))
+	defer clear(facts)
+	if err := r.Follow(from, facts); err != nil {
+		r.tb.Fatal(err)
+	}
+}
+
+// shake now and then changes what the tasks of a partition share, as holds and workers do.
+func shake(rng *rand.Rand, replicas []*replica) {
+	first := replicas[0]
+	floor, held, noCancel := first.env.Floor, first.env.Held, first.noCancel
+	switch draw := rng.IntN(1000); {
+	case draw < 1:
+		floor, held = max(floor, first.LastFence())+10_000, true
+	case draw < 30:
+		held = false
+	case draw < 35:
+		noCancel = []string{"", "", "q"}[rng.IntN(3)]
+	}
+	holdBegins := floor != first.env.Floor
+	for _, r := range replicas {
+		if holdBegins {
+			r.Fence(first.nowMs)
+		}
+		r.env.Floor, r.env.Held, r.noCancel = floor, held, noCancel
+	}
+}
+
+// Each of the others is a leader for some commands, which it judges, and a follower for the rest,
+// of which it gets only the facts.
+func TestSavingReloadingAndFollowingChangeNoAnswer(t *testing.T) {
 	t.Parallel()
 	reads, tombstones := 0, 0
 	for seed := range uint64(45) {
@@ -44,18 +76,20 @@ func TestSavingAndReloadingChangeNoAnswer(t *testing.T) {
 		heard := steady.observe()
 		g.ends, g.closeFrom, g.retentionMs = steady, 1150+rng.IntN(200), rng.Uint64N(20_000)
 		var others []*restless
+		all := []*replica{steady}
 		for _, tuning := range []*ledger.Tuning{nil, eager, {
 			FirstSummaryFacts: rng.IntN(100), NextSummaryFacts: rng.IntN(40), SummaryBytes: 3000, SummaryRatio: 1,
 			RecentBytes: rng.IntN(2000), ChunkBytes: rng.IntN(1000),
 		}} {
 			r := &restless{replica: newReplica(t, tuning), rng: rng, period: 1 + rng.IntN(8)}
 			r.heard = r.observe()
-			others = append(others, r)
+			others, all = append(others, r), append(all, r.replica)
 		}
 		for i := range 2000 {
 			cmd := g.next()
 			steady.nowMs += rng.Int64N(2000) - 500 // Leaders' clocks differ.
-			blocked := steady.Blocked(cmd)
+			shake(rng, all)
+			blocked, from := steady.Blocked(cmd), steady.End()
 			want := steady.applyFromLog(cmd, true)
 			events := heard.take()
 			g.hear(want.Result)
@@ -63,7 +97,13 @@ func TestSavingAndReloadingChangeNoAnswer(t *testing.T) {
 				r.fidget()
 				r.nowMs = steady.nowMs
 				answer, dry := rng.IntN(4) > 0, r.Blocked(cmd)
-				got := r.applyFromLog(cmd, answer)
+				var got ledger.Outcome
+				if follows := want.Changed && (seed%3 == uint64(n) || rng.IntN(3) == 0); follows {
+					r.follow(steady, from)
+					got, answer = want, true
+				} else {
+					got = r.applyFromLog(cmd, answer)
+				}
 				if answer && !got.Result.EqualVT(want.Result) || !answer && got.Result != nil ||
 					dry != blocked || got.Blocked != want.Blocked || got.Changed != want.Changed {
 					t.Fatalf("seed %d, command %d, replica %d: %v\ngot  %v\nwant %v", seed, i, n, cmd, got, want)

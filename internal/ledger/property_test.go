@@ -19,7 +19,9 @@ var moves = []string{
 	"IN_DOUBT>COMMITTED", "IN_DOUBT>FOUND", "IN_DOUBT>VOID", "FOUND>COMMITTED", "FOUND>CANCELLING",
 	"COMMITTED>CANCELLING", "CANCELLING>COMPENSATED", "CANCELLING>FOUND", "CANCELLING>COMMITTED",
 	"VOID>STRAY", "STRAY>COMPENSATED", "STRAY>DUPLICATE", "DUPLICATE>COMPENSATED",
-	"VOID>VOID", // A watch ends.
+	"VOID>VOID",                                  // A watch ends.
+	"IN_DOUBT>IN_DOUBT",                          // It becomes search-only.
+	"COMMITTED>COMPENSATED", "FOUND>COMPENSATED", // After a cancellation was dropped.
 }
 
 func stateName(s v1.ClaimState) string { return strings.TrimPrefix(s.String(), "CLAIM_STATE_") }
@@ -40,19 +42,25 @@ type witness struct {
 	seen  map[string]int // Moves and answers, over all seeds.
 	where string
 
-	claims    []*v1.Claim       // By fence.
-	live      map[string]uint64 // By step.
-	done      map[string]bool
-	granted   map[string]string // Token by attempt and claim id.
-	canceller map[string]string // Step by token.
-	accounted map[string]uint64 // Epoch by token.
-	fees      map[string]int64
-	settings  *v1.SetTaskRequest
-	effects   []*v1.Effect
-	closed    *v1.CloseTaskRequest
-	kept      map[string]bool    // By token.
-	rivals    map[[2]string]bool // By step and token: it asked to cancel what another step had.
+	claims                      []*v1.Claim       // By fence.
+	live                        map[string]uint64 // By step.
+	done                        map[string]bool
+	granted                     map[string]string       // Token by attempt and claim id.
+	canceller                   map[string]string       // Step by token.
+	counted                     map[stepAndToken]uint64 // The last epoch to make the effect, adopt it or be handed it.
+	atOdds                      map[stepAndToken]uint64
+	claimedAmounts              map[string]int64  // By token.
+	epochs                      map[string]uint64 // The latest, by step.
+	unread, dropped, leftBehind map[string]bool   // By token.
+	fees                        map[string]int64
+	settings                    *v1.SetTaskRequest
+	effects                     []*v1.Effect
+	closed                      *v1.CloseTaskRequest
+	kept                        map[string]bool       // By token.
+	rivals                      map[stepAndToken]bool // It asked to cancel what another step had.
 }
+
+type stepAndToken struct{ step, token string }
 
 func (w *witness) require(ok bool, format string, args ...any) {
 	if !ok {
@@ -70,7 +78,7 @@ func (w *witness) concerns(c *v1.Claim, a *v1.Attempt) bool {
 }
 
 func (w *witness) owes(c *v1.Claim, a *v1.Attempt) bool {
-	return in(c, "COMMITTED") && c.Step == a.Step && c.Epoch < a.Epoch && w.accounted[c.Token] != a.Epoch
+	return in(c, "COMMITTED") && c.Step == a.Step && c.Epoch < a.Epoch && w.counted[stepAndToken{a.Step, c.Token}] != a.Epoch
 }
 
 func (w *witness) budget(name string) *v1.Budget {
@@ -87,41 +95,6 @@ func (w *witness) budget(name string) *v1.Budget {
 
 func claimKey(r *v1.ClaimRequest) string {
 	return fmt.Sprint(r.Attempt.Step, "/", r.Attempt.Epoch, "/", r.ClaimId)
-}
-
-func (w *witness) expectClaim(r *v1.ClaimRequest) string {
-	a, repeat := r.Attempt, w.granted[claimKey(r)]
-	_, known := w.settings.GetBudgets()[r.Budget]
-	b := w.budget(r.Budget)
-	switch {
-	case !w.runs(a):
-		return "FENCED"
-	case w.any(func(c *v1.Claim) bool { return c.Token == repeat && in(c, "CLAIMED") }):
-		return "granted"
-	case w.any(func(c *v1.Claim) bool { return c.Token == repeat && in(c, "COMMITTED") }):
-		return "exists"
-	case repeat != "":
-		return "CONFLICT"
-	case w.any(func(c *v1.Claim) bool {
-		return unresolved(c) && (w.settings.GetGate() != v1.Gate_GATE_STEP || w.concerns(c, a) || overlap(c.Intent, r.Intent))
-	}):
-		return "UNRESOLVED"
-	case w.any(func(c *v1.Claim) bool { return in(c, "COMMITTED") && c.Intent.EqualVT(r.Intent) }):
-		return "exists"
-	case w.any(func(c *v1.Claim) bool { return holds(c) && overlap(c.Intent, r.Intent) }):
-		return "CONFLICT"
-	case w.any(func(c *v1.Claim) bool {
-		return w.rivals[[2]string{a.Step, c.Token}] && in(c, "CANCELLING", "COMPENSATED") && c.Intent.Kind == r.Intent.Kind
-	}):
-		return "CONFLICT"
-	case w.any(func(c *v1.Claim) bool { return w.owes(c, a) && c.Intent.Kind == r.Intent.Kind }):
-		return "DRIFT"
-	case r.Budget != "" && !known:
-		return "not_found"
-	case r.Budget != "" && b.Reserved+b.Spent+r.Amount > b.Limit:
-		return "OVER_BUDGET"
-	}
-	return "granted"
 }
 
 func (w *witness) expectFinish(a *v1.Attempt) string {
@@ -158,6 +131,8 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 		want = w.expectFinish(a)
 	} else if w.closed != nil && (op.GetBegin() != nil || op.GetSetTask() != nil) {
 		want = "CLOSED"
+	} else if r := op.GetBegin(); r != nil && w.done[r.Step] {
+		want = w.expectAtFinishedStep(r)
 	} else if r := cmd.GetReview().GetClose(); r != nil {
 		if w.closed, want = cmp.Or(w.closed, r), "ok"; r.Cancel != w.closed.Cancel {
 			want = "CONFLICT"
@@ -178,6 +153,7 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 		w.hear(e, cmd, wasLive)
 	}
 	w.learn(op, outcome.Result, wasLive)
+	w.learnOfFinding(cmd.GetSettlement(), outcome)
 	if outcome.Changed {
 		w.checkState()
 	}
@@ -191,9 +167,9 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 var tokenForm = regexp.MustCompile(`^[A-Z0-9]{20}$`)
 
 func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
-	if e.leaseMs != 0 {
+	if e.step != "" && !e.ended {
 		w.require(w.live[e.step] == 0 && !w.done[e.step], "an attempt began at a step that is live or done")
-		w.live[e.step] = e.epoch
+		w.live[e.step], w.epochs[e.step] = e.epoch, e.epoch
 		return
 	} else if e.step != "" {
 		w.require(w.live[e.step] == e.epoch, "an attempt ended that was not live")
@@ -204,16 +180,33 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 	if w.closed != nil && e.claim.State == v1.ClaimState_CLAIM_STATE_FOUND { // The close may have moved it on at once.
 		c.State, c.CommitSeq = e.claim.State, 0
 	}
+	if cmd.GetReview().GetImport() != nil {
+		a, wasLive = &v1.Attempt{Step: c.Step, Epoch: c.Epoch}, true
+		if e.claim.State == v1.ClaimState_CLAIM_STATE_CLAIMED { // It is committed in the same write.
+			c.State, c.CommitSeq = e.claim.State, 0
+		}
+	}
 	w.require(c.State == e.claim.State && tokenForm.MatchString(c.Token), "heard %v of %v", e.claim, c)
 	if int(c.Fence) == len(w.claims)+1 {
 		w.claims = append(w.claims, nil)
+		w.counted[stepAndToken{c.Step, c.Token}] = c.Epoch
+		w.claimedAmounts[c.Token] = c.Amount
 	}
 	was := w.claims[c.Fence-1]
 	w.claims[c.Fence-1] = c
 	move := stateName(was.GetState()) + ">" + stateName(c.State)
 	w.seen[move]++
 	w.require(slices.Contains(moves, move), "the move %s is not in the table", move)
-	w.kept[c.Token] = w.kept[c.Token] || in(was, "CANCELLING") && in(c, "FOUND", "COMMITTED")
+	if cmd.GetSettlement().GetNoCancel() && in(was, "CANCELLING", "STRAY") && holds(c) {
+		w.dropped[c.Token], w.canceller[c.Token] = true, ""
+	} else if in(was, "CANCELLING") && in(c, "FOUND", "COMMITTED") {
+		w.kept[c.Token] = true
+	}
+	w.require(!in(was, "FOUND", "COMMITTED") || !in(c, "COMPENSATED") || w.dropped[c.Token], "%v was never being cancelled", c)
+	if fenced := cmd.GetOp().GetFail() == nil; fenced && in(was, "CLAIMED") && in(c, "VOID", "IN_DOUBT") {
+		w.require(in(c, "VOID") == w.unread[c.Token], "%v was marked unread: %v", c, w.unread[c.Token])
+		w.seen["fenced: "+stateName(c.State)]++
+	}
 	if w.closed != nil {
 		w.hearOfClosed(was, c)
 	} else if c.CommitSeq != was.GetCommitSeq() {
@@ -232,20 +225,27 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 
 func (w *witness) learn(op *v1.Op, r *v1.Result, wasLive bool) {
 	a, accounted := op.Attempt(), r.GetClaim().GetClaim()
+	if asked := op.GetClaim(); asked.GetDry() != nil || asked.GetStrict() && r.GetClaim().GetDiffers() && w.owes(accounted, a) {
+		return
+	}
+	if mark := op.GetMark(); r.GetMark() != nil {
+		unread, marked := w.unread[mark.Token]
+		w.unread[mark.Token] = !mark.Read && (unread || !marked)
+	}
 	if r.GetClaim().GetGranted() {
 		w.granted[claimKey(op.GetClaim())] = accounted.Token
 	}
 	if asked := op.GetResolve(); wasLive && asked.GetResolution() == v1.Resolution_RESOLUTION_CANCEL && verdict(r) != "CONFLICT" {
-		c, owner := w.Claim(asked.Token), w.canceller[asked.Token]
-		if in(c, "CANCELLING", "COMPENSATED") && c.CommitSeq != 0 && owner != "" && owner != a.Step {
-			w.rivals[[2]string{a.Step, c.Token}] = true
+		if w.succeededByOther(w.Claim(asked.Token), a.Step) {
+			w.rivals[stepAndToken{a.Step, asked.Token}] = true
+			delete(w.counted, stepAndToken{a.Step, asked.Token})
 		}
 	}
-	if r.GetResolve() != nil && !op.GetResolve().Provisional {
+	if a != nil && r.GetResolve() != nil && !op.GetResolve().Provisional {
 		accounted = r.GetResolve().Claim
 	}
-	if in(accounted, "COMMITTED") && accounted.Step == a.Step {
-		w.accounted[accounted.Token] = a.Epoch
+	if in(accounted, "COMMITTED") {
+		w.counted[stepAndToken{a.Step, accounted.Token}] = a.Epoch
 	}
 	if wasLive && (r.GetFinish() != nil || r.GetCommit().GetFinished()) {
 		w.require(w.expectFinish(a) == "ok", "a step finished too early")
@@ -258,7 +258,7 @@ func (w *witness) learn(op *v1.Op, r *v1.Result, wasLive bool) {
 		step := op.GetBegin().Step
 		w.require(b.Done == w.done[step], "Begin said done: %v", b.Done)
 		w.requireClaims("inherited", b.Inherited, func(c *v1.Claim) bool {
-			return c.Step == step && c.Epoch < b.Attempt.GetEpoch() && holds(c)
+			return c.Step == step && c.Epoch < b.Attempt.GetEpoch() && holds(c) && !w.leftBehind[c.Token]
 		})
 	}
 }
@@ -299,14 +299,19 @@ func TestPromisesHoldUnderRepeatedLateAndReorderedRequests(t *testing.T) {
 		g := newTraffic(t, 1000+seed)
 		w := &witness{
 			replica: newReplica(t, eager), seen: seen, live: map[string]uint64{}, done: map[string]bool{},
-			granted: map[string]string{}, canceller: map[string]string{}, accounted: map[string]uint64{}, fees: map[string]int64{},
-			kept: map[string]bool{}, rivals: map[[2]string]bool{},
+			granted: map[string]string{}, canceller: map[string]string{}, fees: map[string]int64{},
+			kept: map[string]bool{}, rivals: map[stepAndToken]bool{}, counted: map[stepAndToken]uint64{}, atOdds: map[stepAndToken]uint64{},
+			claimedAmounts: map[string]int64{}, epochs: map[string]uint64{}, unread: map[string]bool{}, dropped: map[string]bool{}, leftBehind: map[string]bool{},
 		}
 		w.heard = w.observe()
 		g.ends, g.closeFrom = w.replica, 800+g.rng.IntN(100)
 		for i := range 1400 {
 			w.where = fmt.Sprintf("seed %d, command %d", 1000+seed, i)
-			g.hear(w.apply(g.next()))
+			cmd := g.next()
+			if w.Closed() && cmd.GetSettlement().GetNoCancel() {
+				continue // The close would ask again at once, since this task's providers can cancel.
+			}
+			g.hear(w.apply(cmd))
 			if seed%2 == 0 && g.chance(10) {
 				w.flush()
 			}
@@ -314,7 +319,8 @@ func TestPromisesHoldUnderRepeatedLateAndReorderedRequests(t *testing.T) {
 		w.checkHistory()
 	}
 	answers := []string{"granted", "exists", "not_found", "FENCED", "BUSY", "UNRESOLVED", "CONFLICT", "DRIFT", "OVER_BUDGET", "KEPT",
-		"CLOSED", "close keeps", "close cancels FOUND", "close cancels COMMITTED", "close gives up", "settled"}
+		"CLOSED", "close keeps", "close cancels FOUND", "close cancels COMMITTED", "close gives up", "settled",
+		"UNDONE", "reopened", "waits for a cancellation", "lost a succession", "at odds", "corrected", "fenced: VOID", "fenced: IN_DOUBT"}
 	for _, what := range append(answers, moves...) {
 		if seen[what] == 0 {
 			t.Errorf("no run saw %s", what)

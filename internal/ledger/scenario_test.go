@@ -18,13 +18,17 @@ import (
 // the answer, then after "|" the claims that moved. To regenerate, pass -rewrite and read the diff.
 //
 //	new                                   starts over with an empty task, and prints nothing
-//	begin STEP ID [takeover rank= wait]
+//	begin STEP ID [takeover rank= wait reopen=]
 //	decide STEP/EPOCH KEY VALUE [revise]
 //	finish STEP/EPOCH [result=];  release STEP/EPOCH;  expire STEP/EPOCH
 //	claim STEP/EPOCH ID KIND [subject= span=FROM:TO provider= request= budget= amount= decide=KEY:VALUE wait]
+//	      [strict lag= dry cancelled=ID,... beside=KIND/SPAN/AMOUNT,...]
+//	mark STEP/EPOCH ID read|unread
+//	import ID KIND [step= span= token= receipt= budget= amount=]
+//	hold FLOOR;  release-hold;  no-cancel PROVIDER;  clock MS;  pad KIB
 //	commit STEP/EPOCH ID [receipt= amount= finish result=];  fail STEP/EPOCH ID [declined]
 //	adopt STEP/EPOCH ID [provisional seq= wait];  cancel STEP/EPOCH ID [seq= wait]
-//	finding ID OUTCOME [receipt= amount= manual note= past-bound last-recheck]
+//	finding ID OUTCOME [receipt= amount= manual note= past-bound last-recheck future waited= no-cancel corrects=]
 //	set [version= gate=step BUDGET:LIMIT...];  get;  list [after= limit=];  replay
 //	close [cancel retention=];  upkeep [later=];  describe;  history
 //	blocked COMMAND                       the dry run
@@ -121,7 +125,7 @@ func (s *script) request(w words) any {
 	receipt, result := []byte(w.text("receipt")), []byte(w.text("result"))
 	switch w[0] {
 	case "begin":
-		return &v1.BeginRequest{Task: key.Name, Step: w[1], AttemptId: w[2], Takeover: w.has("takeover"), Rank: w.uint("rank"), WaitMs: w.waitMs()}
+		return &v1.BeginRequest{Task: key.Name, Step: w[1], AttemptId: w[2], Takeover: w.has("takeover"), Rank: w.uint("rank"), WaitMs: w.waitMs(), Reopen: w.uint("reopen")}
 	case "decide":
 		return &v1.DecideRequest{Attempt: w.attempt(), Decision: &v1.Decision{Key: w[2], Value: []byte(w[3]), Epoch: 99}, Revise: w.has("revise")}
 	case "finish":
@@ -131,7 +135,19 @@ func (s *script) request(w words) any {
 	case "expire":
 		return &wire.Expiry{Attempt: w.attempt()}
 	case "claim":
-		return claimRequest(w)
+		r := claimRequest(w)
+		r.WorkerTimeMs = s.nowMs - integer(w.text("lag"))
+		for _, id := range w.list("cancelled") {
+			r.Dry.Cancelled = append(r.Dry.Cancelled, s.token(id))
+		}
+		return r
+	case "mark":
+		return &v1.MarkRequest{Attempt: w.attempt(), Token: s.token(w[2]), Read: w.has("read")}
+	case "import":
+		return &v1.ImportRequest{
+			Task: key.Name, Step: w.text("step"), Intent: &v1.Intent{Kind: w[2], Span: span(w.text("span"))}, Provider: "p",
+			Token: s.token(w.text("token")), Receipt: receipt, Budget: w.text("budget"), Amount: integer(w.text("amount")), Note: w.text("note"),
+		}
 	case "commit":
 		return &v1.CommitRequest{Attempt: w.attempt(), Token: s.token(w[2]), Receipt: receipt, Amount: w.amount(), Finish: w.has("finish"), Result: result}
 	case "fail":
@@ -142,10 +158,16 @@ func (s *script) request(w words) any {
 			Resolution: v1.Resolution(v1.Resolution_value["RESOLUTION_"+strings.ToUpper(w[0])]),
 		}
 	case "finding":
-		return &wire.Settlement{PastBound: w.has("past-bound"), LastRecheck: w.has("last-recheck"), Finding: &v1.Finding{
+		f := &v1.Finding{
 			Task: key.Name, Token: s.token(w[1]), Outcome: v1.Outcome(v1.Outcome_value["OUTCOME_"+w[2]]),
-			Receipt: receipt, Amount: w.amount(), Manual: w.has("manual"), Note: w.text("note"),
-		}}
+			Receipt: receipt, Amount: w.amount(), Manual: w.has("manual"), Note: w.text("note"), StampedInFuture: w.has("future"),
+		}
+		if old := w.text("corrects"); old != "" {
+			f.Corrects = []byte(old)
+		}
+		return &wire.Settlement{
+			Finding: f, PastBound: w.has("past-bound"), LastRecheck: w.has("last-recheck"), WaitedMs: w.uint("waited"), NoCancel: w.has("no-cancel"),
+		}
 	case "set":
 		r := &v1.SetTaskRequest{Task: key.Name, SettingsVersion: w.uint("version"), Budgets: map[string]int64{}}
 		r.Gate = v1.Gate(v1.Gate_value["GATE_"+strings.ToUpper(w.text("gate"))])
@@ -168,14 +190,34 @@ func (s *script) request(w words) any {
 	panic("unknown command " + w[0])
 }
 
+// span is nil unless the text is FROM:TO.
+func span(text string) *v1.Span {
+	from, to, ok := strings.Cut(text, ":")
+	if !ok {
+		return nil
+	}
+	return &v1.Span{From: integer(from), To: integer(to)}
+}
+
+func (w words) list(name string) []string {
+	return strings.FieldsFunc(w.text(name), func(r rune) bool { return r == ',' })
+}
+
 func claimRequest(w words) *v1.ClaimRequest {
 	r := &v1.ClaimRequest{
-		Attempt: w.attempt(), ClaimId: w[2], Intent: &v1.Intent{Kind: w[3], Subject: w.text("subject")},
+		Attempt: w.attempt(), ClaimId: w[2], Intent: &v1.Intent{Kind: w[3], Subject: w.text("subject"), Span: span(w.text("span"))},
 		Provider: cmp.Or(w.text("provider"), "p"), Request: []byte(w.text("request")),
 		Budget: w.text("budget"), Amount: integer(w.text("amount")), WaitMs: w.waitMs(),
+		Strict: w.has("strict"),
 	}
-	if from, to, ok := strings.Cut(w.text("span"), ":"); ok {
-		r.Intent.Span = &v1.Span{From: integer(from), To: integer(to)}
+	if w.has("dry") {
+		r.Dry = &v1.DryRun{}
+	}
+	for _, planned := range w.list("beside") {
+		parts := strings.Split(planned, "/")
+		r.Dry.Beside = append(r.Dry.Beside, &v1.PlannedClaim{
+			Intent: &v1.Intent{Kind: parts[0], Span: span(parts[1])}, Budget: r.Budget, Amount: integer(parts[2]),
+		})
 	}
 	if name, value, ok := strings.Cut(w.text("decide"), ":"); ok {
 		r.Decisions = []*v1.Decision{{Key: name, Value: []byte(value)}}
@@ -185,6 +227,24 @@ func claimRequest(w words) *v1.ClaimRequest {
 
 func (s *script) line(w words) string {
 	switch w[0] {
+	case "hold":
+		s.Fence(s.nowMs)
+		s.env.Floor, s.env.Held = uint64(integer(w[1])), true
+		return "held" + s.describeEvents(s.heard.take(), true)
+	case "release-hold":
+		s.env.Held = false
+		return "released"
+	case "no-cancel":
+		s.noCancel = w[1]
+		return w[1] + " cannot cancel"
+	case "clock":
+		s.nowMs += integer(w[1])
+		return "the clock moves by " + w[1]
+	case "pad":
+		a := s.begin("padding", fmt.Sprint(s.End())).Attempt
+		s.must(&v1.DecideRequest{Attempt: a, Revise: true, Decision: &v1.Decision{Key: "k", Value: make([]byte, integer(w[1])<<10)}})
+		s.heard.take()
+		return "padded"
 	case "blocked":
 		return fmt.Sprint(s.Blocked(command(s.tb, s.request(w[1:]))))
 	case "why":
@@ -207,8 +267,12 @@ func (s *script) line(w words) string {
 		return s.describe(s.run(s.request(w)))
 	}
 	outcome := s.applyFromLog(command(s.tb, s.request(w)), true)
-	if r := outcome.Result.GetClaim(); r.GetGranted() {
+	if r := outcome.Result.GetClaim(); r.GetGranted() && r.Claim != nil {
 		s.tokens[w[2]], s.ids[r.Claim.Token] = r.Claim.Token, w[2]
+	}
+	if w[0] == "import" && outcome.Changed {
+		token := outcome.Result.GetResolve().Claim.Token
+		s.tokens[w[1]], s.ids[token] = token, w[1]
 	}
 	return s.describe(outcome.Result) + when(outcome.Blocked, " (waits)") + s.describeEvents(s.heard.take(), false)
 }
@@ -231,15 +295,20 @@ func (s *script) describeEvents(events []event, attempts bool) (text string) {
 	for _, e := range events {
 		text += when(e.step != "" && attempts, " %s/%d", e.step, e.epoch)
 		text += when(e.step == "", " %s>%s%s", s.ids[e.claim.Token], stateName(e.claim.State), when(e.claim.Watched, ",watched"))
+		text += when(e.claim.SearchOnly, ",search-only") + when(e.claim.WaitedMs != 0, ",waited=%d", e.claim.WaitedMs)
 	}
 	return when(text != "", " |%s", text)
 }
 
 func (s *script) describeClaims(claims ...*v1.Claim) (text string) {
 	for _, c := range claims {
+		if c == nil { // A dry grant has none.
+			continue
+		}
 		text += " [" + s.ids[c.Token] + " " + stateName(c.State) + when(len(c.Request) > 0, " request=%s", c.Request) +
 			when(len(c.Receipt) > 0, " receipt=%s", c.Receipt) + when(c.Amount != 0, " amount=%d", c.Amount) +
-			when(c.CommitSeq != 0, " #%d by %d", c.CommitSeq, c.CommitEpoch) + "]"
+			when(c.CommitSeq != 0, " #%d by %d", c.CommitSeq, c.CommitEpoch) +
+			when(c.WorkerLagMs != 0, " lag=%d", c.WorkerLagMs) + when(c.SearchOnly, " search-only") + when(c.Fence > 99, " fence=%d", c.Fence) + "]"
 	}
 	return text
 }
@@ -260,7 +329,9 @@ func (s *script) describe(result *v1.Result) string {
 		if connect.Code(r.Error.Code) != connect.CodeFailedPrecondition || !strings.HasPrefix(r.Error.Message, verdict(result)+": ") {
 			s.tb.Errorf("a malformed refusal: %v", r.Error)
 		}
-		return verdict(result) + s.describeClaims(r.Error.Refusal.Claims...)
+		refusal := r.Error.Refusal
+		return verdict(result) + s.describeClaims(refusal.Claims...) + when(refusal.Finish != 0, " finish=%d result=%s", refusal.Finish, refusal.Result) +
+			when(len(refusal.Standing) > 0, " standing:%s", s.describeClaims(refusal.Standing...))
 	case *v1.Result_Begin:
 		return when(r.Begin.Done, "done result=%s", r.Begin.Result) + when(r.Begin.Attempt != nil, "epoch %d", r.Begin.Attempt.GetEpoch()) +
 			describeDecisions(r.Begin.Decisions...) + s.describeClaims(r.Begin.Inherited...)

@@ -19,7 +19,9 @@ type traffic struct {
 	claims   []*v1.Claim   // As they were granted.
 	sent     []*wire.Command
 	version  uint64
-	calm     bool // Calls mostly succeed and intents seldom meet, so the task grows.
+	undone   []*v1.BeginRequest // What would reopen a step, for each UNDONE that was heard.
+	last     *wire.Command      // The latest to arrive.
+	calm     bool               // Calls mostly succeed and intents seldom meet, so the task grows.
 
 	// If ends is set, closes and upkeep join in after closeFrom commands.
 	ends        *replica
@@ -45,6 +47,11 @@ func (g *traffic) chance(percent int) bool { return g.rng.IntN(100) < percent }
 
 // next returns the next command to arrive. Some are first sent and lost, to arrive late.
 func (g *traffic) next() *wire.Command {
+	g.last = g.draw()
+	return g.last
+}
+
+func (g *traffic) draw() *wire.Command {
 	for len(g.sent) == 0 || g.chance(80) {
 		g.sent = append(g.sent, command(g.tb, g.request()))
 		if g.chance(90) {
@@ -59,7 +66,13 @@ func (g *traffic) hear(r *v1.Result) {
 	if a := r.GetBegin().GetAttempt(); a != nil {
 		g.attempts = append(g.attempts, a)
 	}
-	if r.GetClaim().GetGranted() {
+	if finish := r.GetError().GetRefusal().GetFinish(); finish != 0 && g.last.GetOp().GetBegin() != nil {
+		g.undone = append(g.undone, &v1.BeginRequest{Step: g.last.GetOp().GetBegin().GetStep(), Reopen: finish})
+	}
+	if g.last.GetReview().GetImport() != nil && r.GetResolve() != nil {
+		g.claims = append(g.claims, r.GetResolve().Claim)
+	}
+	if r.GetClaim().GetGranted() && r.GetClaim().Claim != nil {
 		g.claims = append(g.claims, r.GetClaim().Claim)
 	}
 	if c := r.GetError().GetRefusal().GetClaims(); len(c) > 0 {
@@ -77,10 +90,10 @@ func (g *traffic) request() any {
 		return g.setTask()
 	}
 	if draw < 12 || len(g.attempts) == 0 {
-		return &v1.BeginRequest{
-			Task: key.Name, Step: fmt.Sprint("s", g.rng.IntN(3)+len(g.sent)/40), AttemptId: fmt.Sprint(len(g.sent)),
-			LeaseMs: 100 + g.rng.Uint32N(100), Takeover: g.chance(40), WaitMs: g.wait(), Rank: oneOf[uint64](g, 0, 0, 0, 1, 2),
-		}
+		return g.begin()
+	}
+	if g.chance(15) && len(g.claims) > 0 {
+		return g.rarity()
 	}
 	a := recent(g, g.attempts)
 	if g.chance(1) {
@@ -94,7 +107,11 @@ func (g *traffic) request() any {
 	case draw < 20:
 		return oneOf[any](g, &v1.ReleaseRequest{Attempt: a}, &wire.Expiry{Attempt: a})
 	case draw < 45 || len(g.claims) == 0:
-		return g.claim(a)
+		r := g.claim(a)
+		if g.chance(20) {
+			r.Dry = g.dryRun(a)
+		}
+		return r
 	}
 	c := recent(g, g.claims)
 	if draw < 70 && g.chance(90) {
@@ -117,6 +134,64 @@ func (g *traffic) request() any {
 		Task: key.Name, Token: token, Outcome: v1.Outcome(1 + g.rng.IntN(6)), Receipt: g.payload(), Amount: g.actual(),
 		Manual: g.chance(20), Note: "note",
 	}}
+}
+
+func (g *traffic) step() string { return fmt.Sprint("s", g.rng.IntN(3)+len(g.sent)/40) }
+
+func (g *traffic) begin() *v1.BeginRequest {
+	return &v1.BeginRequest{
+		Task: key.Name, Step: g.step(), AttemptId: fmt.Sprint(len(g.sent)),
+		LeaseMs: 100 + g.rng.Uint32N(100), Takeover: g.chance(40), WaitMs: g.wait(), Rank: oneOf[uint64](g, 0, 0, 0, 1, 2),
+	}
+}
+
+// rarity returns to old steps and claims, as late retries and operators do.
+func (g *traffic) rarity() any {
+	c, a, begin := oneOf(g, g.claims...), recent(g, g.attempts), g.begin()
+	finding := &v1.Finding{Task: key.Name, Token: recent(g, g.claims).Token, Note: "note"}
+	switch draw := g.rng.IntN(100); {
+	case draw < 15 && len(g.undone) > 0:
+		undone := recent(g, g.undone)
+		begin.Step, begin.Reopen = undone.Step, undone.Reopen
+		return begin
+	case draw < 30:
+		begin.Step = oneOf(g, c, recent(g, g.claims)).Step
+		return begin
+	case draw < 42:
+		g.claims = append(g.claims, c)
+		return &v1.ResolveRequest{Attempt: a, Token: c.Token, Resolution: v1.Resolution_RESOLUTION_CANCEL, WaitMs: g.wait(), Seq: 2}
+	case draw < 55:
+		return &v1.FinishRequest{Attempt: a, Result: g.payload()}
+	case draw < 70:
+		c = recent(g, g.claims)
+		return &v1.MarkRequest{Attempt: &v1.Attempt{Task: key.Name, Step: c.Step, Epoch: c.Epoch}, Token: c.Token, Read: g.chance(30)}
+	case draw < 78:
+		return &v1.ImportRequest{
+			Task: key.Name, Step: oneOf(g, "", g.step()), Intent: g.claim(a).Intent, Provider: "p", Receipt: g.payload(),
+			Token: oneOf(g, "", "", "", c.Token), Amount: g.rng.Int64N(100),
+		}
+	case draw < 86:
+		finding.Outcome, finding.Manual = v1.Outcome_OUTCOME_EXISTS, true
+		finding.Corrects, finding.Receipt, finding.Amount = oneOf(g, []byte{}, []byte("same")), g.payload(), g.actual()
+		return &wire.Settlement{Finding: finding}
+	case draw < 93:
+		finding.Outcome, finding.StampedInFuture = v1.Outcome_OUTCOME_UNKNOWN, g.chance(30)
+		return &wire.Settlement{Finding: finding, WaitedMs: g.rng.Uint64N(9000)}
+	}
+	finding.Outcome = v1.Outcome_OUTCOME_KEPT
+	return &wire.Settlement{Finding: finding, NoCancel: true}
+}
+
+func (g *traffic) dryRun(a *v1.Attempt) *v1.DryRun {
+	dry := &v1.DryRun{}
+	for range g.rng.IntN(min(len(g.claims), 2) + 1) {
+		dry.Cancelled = append(dry.Cancelled, recent(g, g.claims).Token)
+	}
+	for range g.rng.IntN(3) {
+		other := g.claim(a)
+		dry.Beside = append(dry.Beside, &v1.PlannedClaim{Intent: other.Intent, Budget: other.Budget, Amount: other.Amount})
+	}
+	return dry
 }
 
 // ending closes the task, and then mostly answers for the claims that hold it up.
@@ -152,6 +227,7 @@ func (g *traffic) claim(a *v1.Attempt) *v1.ClaimRequest {
 		Attempt: a, ClaimId: fmt.Sprint(len(g.sent)), Provider: oneOf(g, "p", "q"), Request: g.payload(),
 		Budget: oneOf(g, "", "", "", "air", "card"), Amount: g.rng.Int64N(100), WaitMs: g.wait(),
 		Intent: &v1.Intent{Kind: oneOf(g, "room", "seat"), Subject: oneOf(g, "", "ann", "bo", "cy")},
+		Strict: g.chance(50), WorkerTimeMs: oneOf[int64](g, 0, 0, 0, 1),
 	}
 	width := int64(40)
 	if g.calm {
