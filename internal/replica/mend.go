@@ -38,7 +38,7 @@ const (
 
 // mending works through ranges of keys in passes, and through a pass one assembly at a time.
 type mending struct {
-	recentIndex uint64 // as in mend.Assembly
+	recentIndex uint64                // as in mend.Assembly
 	ends        map[ledger.Key]uint64 // see endsAtMark
 	// renewal is set if all of the state is being replaced, because an entry cannot be folded. It is
 	// the lowest mark of the stores that were drawn on, and becomes this replica's.
