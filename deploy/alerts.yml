@@ -116,6 +116,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not finished a scrub for days, so damage could go unnoticed."
 
+      - alert: IntentledgerErasureOverdue
+        expr: intentledger_erasure_owed_seconds > intentledger_erase_within_seconds
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} still has deleted payloads in its files, past its --erase-within."
+          action: Look in `intentledger status` for a replica of that node that waits. See docs/review.md.
+
       - alert: IntentledgerSheddingAttempts
         expr: rate(intentledger_attempts_shed_total[2m]) > 0
         for: 5m

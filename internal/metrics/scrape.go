@@ -102,6 +102,8 @@ func (s *scrape) collectDamage(out chan<- prometheus.Metric) {
 	out <- gauge(describe("data_set_aside", "1 while this node keeps a log and a state that it could not use."), float64(bit(s.SetAside)))
 	out <- gauge(describe("scrub_progress_ratio", "How much of its present pass the scrub has read."), s.ScrubProgress)
 	out <- gauge(describe("scrub_finished_timestamp_seconds", "When the scrub last finished a pass, or 0."), float64(s.ScrubFinishedAtMs)/1e3)
+	out <- gauge(describe("erasure_owed_seconds", "How long the oldest deleted payload has waited to leave this node's files, or 0."), s.ErasureAge.Seconds())
+	out <- gauge(describe("erase_within_seconds", "The longest that it should wait."), s.EraseWithin.Seconds())
 }
 
 func gauge(d *prometheus.Desc, value float64, labels ...string) prometheus.Metric {

@@ -21,6 +21,7 @@ func (n *Node) Vitals() *tally.Vitals {
 	scrub := n.scrubStatus()
 	v.ScrubProgress, v.ScrubFinishedAtMs, v.DamageFound = scrub.Progress, scrub.LastFinishedAtMs, scrub.Finds
 	v.Holes, v.SetAside = n.Disk.State.Holes(), n.keptFiles().SetAside
+	v.ErasureAge, v.EraseWithin = n.erasure.age, n.EraseWithin
 	if n.dir == nil {
 		return v
 	}

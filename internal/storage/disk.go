@@ -105,6 +105,9 @@ func (d *Disk) recover() error {
 			return err
 		}
 	}
+	if err := d.State.Erasure.load(d.State.kv); err != nil {
+		return err
+	}
 	if err := d.State.recover(lost); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -35,4 +36,10 @@ func Frame(salt uint64, offset uint32, prev uint64, records []byte) []byte {
 func (d *Disk) CompactAll() error {
 	p := d.State.kv.(*pebbleKV)
 	return p.guard(func() error { return p.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false) })
+}
+
+// CompactAll pushes all of a real state down to Pebble's last level.
+func CompactAll(d *Disk) error {
+	kv := d.State.kv.(*pebbleKV)
+	return kv.reclaimer.compact(kv, pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}})
 }

@@ -114,19 +114,16 @@ func (g *GroupState) Write(b *Batch, m Mark) error {
 	return nil
 }
 
-// deleteRecords names each key of a Mend, because many deleted ranges would slow every read.
+// deleteRecords carries out a batch's Mends and Purges, and has what they delete erased.
 func (g *GroupState) deleteRecords(changes KVBatch, b *Batch) error {
+	g.state.Erasure.owe(changes)
 	space := b.space
 	for _, r := range b.purges {
 		stored := storedRange(space, r)
 		changes.DeleteRange(stored.Lo, stored.Hi)
 	}
 	for _, r := range b.mends {
-		err := scanSpace(g.state.kv, space, r.Lo, r.Hi, false, func(key, _ []byte) bool {
-			changes.Delete(spaceKey(space, key))
-			return true
-		})
-		if err != nil {
+		if err := deleteAll(g.state.kv, changes, storedRange(space, r)); err != nil {
 			return err
 		}
 	}

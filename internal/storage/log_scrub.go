@@ -66,6 +66,9 @@ func (s *LogScrub) check() error {
 	if !slices.Contains(names, segmentName(s.segment.number)) {
 		return damaged("it is missing")
 	}
+	if s.from == 0 {
+		dropCached(s.file) // Otherwise damage would stay hidden until a reboot.
+	}
 	data := make([]byte, min(s.to+frameHeaderSize, s.end)-s.from)
 	if err := readFull(s.file, data, s.from); err != nil {
 		return err

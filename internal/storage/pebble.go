@@ -54,6 +54,7 @@ func newPebble(dir folder, found []error) *pebbleKV {
 	p.halted, p.setHalted = context.WithCancel(context.Background())
 
 	o := pebbleOptions()
+	p.reclaimer.steer(o)
 	fs := &guardedFS{FS: p.files, halt: p.halt, suspect: p.suspect}
 	o.FS, o.Logger = fs, pebbleLogger{p.halt}
 	o.EventListener = &pebble.EventListener{

@@ -18,7 +18,7 @@ import (
 const (
 	// tablesPerStep sizes one manual compaction, in tables of the last level. While it runs no other
 	// compaction does, and Close waits. But each step merges the upper levels again.
-	tablesPerStep = 4
+	tablesPerStep = 2
 	// blobStep is how long blob files are rewritten between two rests.
 	blobStep = time.Second
 	// restPerWork keeps a round that has time enough to a quarter of one core.

@@ -12,6 +12,7 @@ import (
 
 // The state's keys in the KV, with numbers big-endian:
 //
+//	'e'                  since when an erasure is owed
 //	'g' group            space, index, term, config
 //	'h' group  lo        the end of a hole
 //	'n' 0      key       a second copy of a record of OwnGroup
@@ -78,6 +79,7 @@ type State struct {
 	run uint64 // Random for each Open.
 
 	scrubRecord ScrubRecord
+	Erasure     Erasure
 
 	mu        sync.Mutex // Never held across I/O.
 	groups    map[uint32]*GroupState
@@ -172,6 +174,7 @@ func (s *State) clear(space uint32) error {
 	}
 	b := s.kv.NewBatch()
 	b.DeleteRange(spaceKey(space, nil), spaceKey(space+1, nil))
+	s.Erasure.owe(b)
 	return b.Commit()
 }
 
@@ -220,6 +223,9 @@ func (s *State) Drop(id uint32) error {
 // replace durably moves a group to another space, and then clears the one that it left.
 func (g *GroupState) replace(v *version) error {
 	b := g.state.kv.NewBatch()
+	if g.version.Load().stored { // Its log may hold payloads, even if it has no records.
+		g.state.Erasure.owe(b)
+	}
 	if v.stored {
 		b.Put(groupKey(g.id), v.encode())
 	} else {

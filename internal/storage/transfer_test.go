@@ -132,6 +132,7 @@ func TestAnAbandonedImportLeavesNothing(t *testing.T) {
 	fill(t, d.State.Group(1))
 	before, im := m.Records(), d.State.Group(2).Import()
 	must(t, errors.Join(im.Add(exportPages(t, d.State.Group(1), 1000)[0]), im.Abandon()))
+	settleErasure(t, d)
 	same(t, m.Records(), before)
 }
 
@@ -156,6 +157,7 @@ func TestACrashAtEveryStepOfAnImportLeavesOneWholeState(t *testing.T) {
 			if !isNew && (finished || !isOld) {
 				t.Fatalf("step %d: %d records at index %d", step, len(got), g.Mark().Index)
 			}
+			settleErasure(t, d)
 			same(t, m.Records()-overhead, len(got))
 			same(t, records(d.State.Group(2)), map[string]string{})
 		}

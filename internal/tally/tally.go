@@ -25,6 +25,8 @@ type Vitals struct {
 	Holes             int
 	SetAside          bool
 
+	ErasureAge, EraseWithin time.Duration
+
 	// Of the cluster's partitions: all, those with a replica here, and of these the ones that
 	// are led here and the ones whose replica knows no leader.
 	Partitions, Held, Led, Leaderless int

@@ -43,3 +43,14 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing", alertname="IntentledgerScrubBehind"})
         eval_time: 73h
         exp_samples: [{ labels: '{instance="b"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      # Both owe an erasure, but only b has owed it for longer than its bound.
+      - { series: 'intentledger_erase_within_seconds{instance="a"}', values: 86400x20 }
+      - { series: 'intentledger_erase_within_seconds{instance="b"}', values: 600x20 }
+      - { series: 'intentledger_erasure_owed_seconds{instance="a"}', values: 0+60x20 }
+      - { series: 'intentledger_erasure_owed_seconds{instance="b"}', values: 0+60x20 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname="IntentledgerErasureOverdue"})
+        eval_time: 15m
+        exp_samples: [{ labels: '{instance="b"}', value: 1 }]
