@@ -88,7 +88,7 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	}
 	switch job {
 	case jobCheck:
-		t.notes.set(&d.note, d.nextNote(now), d)
+		t.notes.set(&d.note, now+firstNoteAfter, d) // Soon, or short-lived leaders would never add to the log.
 	case jobCancel:
 		t.notes.set(&d.note, now, d)
 	}

@@ -49,10 +49,15 @@ func (n *Node) tickClock() {
 		return
 	}
 	n.offsets = append(n.offsets[:0], n.offsetOf(n.wallMs))
+	hasNeighbours := false
 	for _, p := range n.all {
+		hasNeighbours = hasNeighbours || p.neighbour
 		if p.neighbour && p.heard && n.now-p.heardAt < clockReadingFor {
 			n.offsets = append(n.offsets, p.clockOffset)
 		}
+	}
+	if cutOff := hasNeighbours && len(n.offsets) == 1; cutOff && n.clockError().Abs() > clockTolerance {
+		return // Its own word must not become the agreed one, which would then win a tie.
 	}
 	if len(n.offsets)%2 == 0 {
 		n.offsets = append(n.offsets, n.agreedOffset) // In a tie, the clock that has not jumped wins.

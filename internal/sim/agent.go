@@ -20,6 +20,7 @@ type agent struct {
 	attempt *v1.Attempt
 	called  []string // tokens
 	seq     uint64
+	clock   int  // of workerClocks
 	frozen  bool // paused, and so not renewing
 	warned  bool // Renew has called it fenced
 	gone    bool // crashed, fenced or finished: it sends nothing more
@@ -41,7 +42,10 @@ func (g *agent) run(rank uint64) {
 			g.resolve(c, g.chance(0.5))
 		}
 	}
-	for n := 1 + g.IntN(2); n > 0; n-- {
+	if g.changes != nil {
+		g.change(g.changes)
+	}
+	for n := 1 + g.IntN(2); n > 0 && g.changes == nil; n-- {
 		g.obtain(g.choose(began.Inherited), n == 1 && g.chance(0.5))
 	}
 	if g.chance(0.05) {
@@ -56,10 +60,15 @@ func (g *agent) run(rank uint64) {
 
 // begin returns nil if there is no attempt to run.
 func (g *agent) begin(r *v1.BeginRequest) *v1.BeginResponse {
-	r.Task, r.Step, r.AttemptId = g.task, g.step, g.unique("a")
+	r.Task, r.Step, r.AttemptId, r.Reopen = g.task, g.step, g.unique("a"), g.reopen
 	result := g.do(r)
 	began := result.GetBegin()
-	if g.done = g.done || began.GetDone() || refusedAsClosed(result) || reasonOf(result) == v1.Reason_REASON_UNDONE; began.GetAttempt() == nil {
+	undoneAt := result.GetError().GetRefusal().GetFinish()
+	if g.reopens && g.reopen == 0 {
+		g.reopen = undoneAt
+	}
+	g.done = g.done || began.GetDone() || refusedAsClosed(result) || undoneAt > g.reopen
+	if began.GetAttempt() == nil {
 		return nil
 	}
 	g.attempt = began.Attempt
@@ -141,16 +150,57 @@ func (w *world) claimFor(a *v1.Attempt, o *order) *v1.ClaimRequest {
 	return r
 }
 
+func (g *agent) claimRequest(o *order) *v1.ClaimRequest {
+	r := g.claimFor(g.attempt, o)
+	r.WorkerTimeMs, r.Strict = g.workerMs(g.clock), g.chance(0.5)
+	return r
+}
+
+// change cancels a booking, and books another of its kind on a day that nothing else wants.
+func (g *agent) change(original *booking) {
+	day := 10 + int64(g.serial)
+	o := g.newOrder(g.trip, g.step, slot{original.slot.kind, original.slot.subject, day, day + 1}, pick(g.dice, g.providers...))
+	dry := g.claimRequest(o)
+	dry.Dry = &v1.DryRun{Cancelled: []string{original.token}}
+	if g.chance(0.4) && !g.send(dry).GetClaim().GetGranted() {
+		return
+	}
+	for range 3 {
+		g.seq++
+		result := g.send(&v1.ResolveRequest{
+			Attempt: g.attempt, Token: original.token, Seq: g.seq, WaitMs: 1000, Resolution: v1.Resolution_RESOLUTION_CANCEL,
+		})
+		if result.GetResolve() != nil {
+			g.obtain(o, false)
+		}
+		if reasonOf(result) != v1.Reason_REASON_UNRESOLVED {
+			return
+		}
+	}
+}
+
+// awaitApproval is a tool that does not read its token at once. It reports whether it goes on to call.
+func (g *agent) awaitApproval(token string) bool {
+	g.send(&v1.MarkRequest{Attempt: g.attempt, Token: token})
+	if !g.stumble(4) || g.chance(0.3) {
+		return false // It is left to decline the claim when that gets in its way, or to be fenced.
+	}
+	return g.send(&v1.MarkRequest{Attempt: g.attempt, Token: token, Read: true}).GetMark() != nil
+}
+
 // obtain claims a slot, deals with what is in the way, and makes the call if it may.
 func (g *agent) obtain(o *order, thenFinish bool) {
 	for range 3 {
-		r := g.claimFor(g.attempt, o)
+		r := g.claimRequest(o)
 		if r.WaitMs = g.waitMs(); g.chance(0.2) {
 			r.Decisions = []*v1.Decision{g.decision()}
 		}
 		result := g.send(r)
 		if granted := result.GetClaim(); granted.GetGranted() {
-			g.call(granted.Claim.Token, o, thenFinish)
+			waits := granted.NeedsToken && g.chance(0.3)
+			if !waits || g.awaitApproval(granted.Claim.Token) {
+				g.call(granted.Claim.Token, o, thenFinish)
+			}
 		}
 		inTheWay := result.GetError().GetRefusal().GetClaims()
 		if len(inTheWay) == 0 || reasonOf(result) == v1.Reason_REASON_CONFLICT && g.chance(0.5) {

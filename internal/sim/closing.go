@@ -147,7 +147,7 @@ func (a *actor) auditClosure(t *trip) {
 	a.do(&v1.SetTaskRequest{Task: t.task})
 	if c.ShrunkAtMs != 0 {
 		a.count("closed: tombstone")
-		jumps := slices.ContainsFunc(a.faults, func(f fault) bool { return f.name == clockJump })
+		jumps := slices.ContainsFunc(a.faults, fault.movesClocks)
 		if c.RetentionMs == 0 || !jumps && c.ShrunkAtMs+wallSkew.Milliseconds() < c.ClosedAtMs+int64(c.RetentionMs) {
 			a.fail(checkClosing, "%s has shrunk before its time: %v", t.task, c)
 		}

@@ -14,6 +14,7 @@ const maxDrift = 1.2
 
 const (
 	clockJump     = "a wall clock jumps"
+	oneWrongClock = "one clock is 30 hours wrong"
 	nodeJoins     = "a node joins"
 	nodeIsDrained = "a node is drained"
 )
@@ -49,7 +50,9 @@ var allFaults = []fault{
 	{"a node pauses", pause(one)},
 	{"several nodes pause", pause((*world).some)},
 	{"a leader pauses in the middle of a read", (*actor).pauseReader},
+	{oneWrongClock, (*actor).setOneClockWrong},
 	{clockJump, func(a *actor, m *machine) {
+		a.severalWrong = true
 		m.wallMs += (pick(a.dice, time.Second, time.Hour, 1000*time.Hour) * pick[time.Duration](a.dice, -1, 1)).Milliseconds()
 	}},
 	{"a clock drifts", func(a *actor, m *machine) {

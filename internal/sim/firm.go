@@ -28,6 +28,7 @@ type trip struct {
 	stepGate bool
 	limit    int64 // of its budget, or 0 if it has none
 	bookings []*booking
+	steps    []*stepRun // that a desk has seen done
 }
 
 // stepRun is a step, which the orchestrator delivers until some agent reports it done, or its task closed.
@@ -37,6 +38,10 @@ type stepRun struct {
 	deliveries uint64
 	running    int
 	done       bool
+
+	changes *booking // It cancels this, and books another of its kind.
+	reopens bool     // It runs again, once, if it is UNDONE.
+	reopen  uint64   // The finish that it overrides.
 }
 
 func (w *world) unique(prefix string) string {
@@ -56,6 +61,9 @@ func (w *world) startClients() {
 		w.employ("desk", (*actor).planTrips)
 	}
 	w.employ("sitter", (*actor).sit)
+	if w.chance(0.5) {
+		w.employ("abandoner", (*actor).abandonCalls)
+	}
 	w.spawn("reader", (*actor).read)
 	if w.closes {
 		w.spawn("reviewer", (*actor).review)
@@ -86,17 +94,40 @@ func (a *actor) planTrips() {
 		for range 1 + a.IntN(2) {
 			steps = append(steps, &stepRun{trip: t, step: a.unique("s")})
 		}
-		for slices.ContainsFunc(steps, func(s *stepRun) bool { return !s.done }) {
-			for _, s := range steps {
-				if !s.done && (s.running == 0 || s.running == 1 && !a.healed && a.chance(a.twice/8)) {
-					a.deliver(s)
-				}
-			}
-			a.sleep(a.around(100 * ms))
-		}
+		a.deliverUntilDone(steps...)
+		t.steps = append(t.steps, steps...)
 		if !a.healed && a.chance(a.twice) {
 			a.deliver(steps[0])
 		}
+		if !a.healed && len(t.bookings) > 0 && a.chance(0.3) {
+			a.changeTwice(t)
+		}
+	}
+}
+
+func (a *actor) deliverUntilDone(steps ...*stepRun) {
+	for slices.ContainsFunc(steps, func(s *stepRun) bool { return !s.done }) {
+		for _, s := range steps {
+			if !s.done && (s.running == 0 || s.running == 1 && !a.healed && a.chance(a.twice/8)) {
+				a.deliver(s)
+			}
+		}
+		a.sleep(a.around(100 * ms))
+	}
+}
+
+// changeTwice has two steps change one booking, and then retries a step that may have counted on it.
+func (a *actor) changeTwice(t *trip) {
+	original := pick(a.dice, t.bookings...)
+	a.deliverUntilDone(&stepRun{trip: t, step: a.unique("s"), changes: original}, &stepRun{trip: t, step: a.unique("s"), changes: original})
+	i := slices.IndexFunc(t.steps, func(s *stepRun) bool { return s.step == original.step })
+	if i < 0 || a.chance(0.3) {
+		i = a.IntN(len(t.steps))
+	}
+	if old := t.steps[i]; old.done {
+		// Its agents' names, which are their results, must differ from any that the old run has yet to use.
+		t.steps[i] = &stepRun{trip: t, step: old.step, deliveries: old.deliveries + 100, reopens: a.chance(0.7)}
+		a.deliverUntilDone(t.steps[i])
 	}
 }
 
@@ -126,7 +157,7 @@ func (w *world) deliver(s *stepRun) {
 	s.deliveries++
 	rank := s.deliveries
 	w.employ(fmt.Sprintf("%s/%s.%d", s.task, s.step, rank), func(a *actor) {
-		(&agent{actor: a, stepRun: s}).run(rank)
+		(&agent{actor: a, stepRun: s, clock: a.IntN(2)}).run(rank)
 		s.running--
 	})
 }

@@ -38,4 +38,4 @@ func (m *model) anyHeld() bool {
 }
 
 // restored reports whether a chore's claim is marked as one whose call must not be repeated.
-func restored(c *v1.Claim) bool { return c.ClaimedAtMs == 0 }
+func restored(c *v1.Claim) bool { return c.ClaimedAtMs == 0 || c.SearchOnly }

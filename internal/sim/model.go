@@ -47,6 +47,10 @@ type claimLife struct {
 	state     v1.ClaimState
 	doubted   bool
 	doubtedAt time.Duration
+	movedAt   time.Duration
+	// The longest time in doubt that has been logged, and the last leader to log one.
+	noted   time.Duration
+	notedBy reign
 }
 
 func newModel(w *world) *model {
@@ -76,12 +80,16 @@ func (m *model) apply(by reign, group uint32, entry *facts.Entry, asked judgedEn
 		if expiry := c.GetExpiry(); expiry != nil {
 			m.judgeExpiry(by, expiry.Attempt)
 		}
+		if s := c.GetSettlement(); s.GetWaitedMs() > 0 {
+			m.judgeNote(by, s)
+		}
 		t := m.task(name)
 		if c.GetReview().GetUpkeep() != "" && !t.Shrunk() {
 			t.lastEffects = t.Read(wire.OpOf(&v1.ListEffectsRequest{Task: name, Limit: ledger.MaxListLimit})).GetListEffects()
 			t.lastState = t.Read(wire.OpOf(&v1.GetTaskRequest{Task: name})).GetGetTask()
 		}
 		m.env.Floor, m.env.Held = judged.floor, judged.held
+		m.env.CannotCancel = func(_, provider string) bool { return slices.Contains(judged.cannotCancel, provider) }
 		outcome := judged.release.apply(t.Task, c, asked.unixMs)
 		for _, w := range t.open {
 			if w.read == nil && w.matches(c) {
@@ -193,6 +201,10 @@ func unknownProvider(r *v1.Result) bool {
 
 func (m *model) judge(p *process, c *wire.Command, w *window, got *wire.Reply) {
 	result := &v1.Result{Response: got.Result.GetResponse()}
+	if result.GetClaim().GetNeedsToken() { // That is the directory's word, which the promises judge.
+		result = result.CloneVT()
+		result.GetClaim().NeedsToken = false
+	}
 	if !slices.ContainsFunc(w.answers, func(allowed *wire.Reply) bool {
 		return result.EqualVT(&v1.Result{Response: allowed.Result.GetResponse()}) && got.Review.EqualVT(allowed.Review)
 	}) {
@@ -232,7 +244,11 @@ func (m *model) ClaimMoved(_ *ledger.Task, c ledger.ClaimView) {
 		return
 	}
 	m.count("claim: " + short(life.state) + " to " + short(c.State))
-	if life.state = c.State; c.State == v1.ClaimState_CLAIM_STATE_IN_DOUBT {
+	if life.state == c.State {
+		return
+	}
+	life.state, life.movedAt = c.State, m.now
+	if c.State == v1.ClaimState_CLAIM_STATE_IN_DOUBT {
 		life.doubted, life.doubtedAt = true, m.now
 	}
 }

@@ -76,7 +76,10 @@ func (w *world) openOffice() {
 			if a.chance(0.1) {
 				a.sleep(a.between(0, a.length/2))
 			}
-			a.do(p.settings)
+			version := a.do(p.settings).GetSetProvider().GetVersion()
+			if p.kind == lookup && a.chance(0.3) {
+				a.resendOldSettings(p, version)
+			}
 		})
 		for range 1 + w.IntN(5)/4 {
 			w.spawn("worker "+p.settings.Name, func(a *actor) { a.work(p) })

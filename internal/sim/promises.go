@@ -31,6 +31,7 @@ type stepRecord struct {
 	decided    bool
 	done       bool
 	result     []byte
+	stepEffects
 }
 
 type claimRecord struct {
@@ -38,6 +39,7 @@ type claimRecord struct {
 	doubted     bool // somebody saw it IN_DOUBT
 	reported    bool // somebody has sent word of what the provider did
 	cancelAsked bool
+	claimEffects
 }
 
 func newPromises(w *world) *promises { return &promises{world: w, tasks: map[string]*taskRecord{}} }
@@ -52,7 +54,12 @@ func (p *promises) task(name string) *taskRecord {
 }
 
 func (p *promises) step(task, name string) *stepRecord {
-	return ensure(p.task(task).steps, name, func() *stepRecord { return &stepRecord{attemptIDs: map[uint64]string{}} })
+	return ensure(p.task(task).steps, name, func() *stepRecord {
+		return &stepRecord{
+			attemptIDs:  map[uint64]string{},
+			stepEffects: stepEffects{countsOn: map[uint64][]string{}, finishers: map[string]uint64{}},
+		}
+	})
 }
 
 func (p *promises) token(task, token string) *claimRecord {
@@ -89,13 +96,14 @@ func (p *promises) sending(op *v1.Op) func(*v1.Result) {
 			c.reported = c.reported || f.Outcome != v1.Outcome_OUTCOME_UNKNOWN && f.Outcome != v1.Outcome_OUTCOME_THROTTLED
 		}
 	}
-	write, closed := p.writing(op), p.meetingClosure(op)
+	write, closed, learn := p.writing(op), p.meetingClosure(op), p.noteEffects(op)
 	return func(result *v1.Result) {
 		if closed(result) {
 			return
 		}
 		judge(result)
 		write(result)
+		learn(result)
 		for _, c := range claimsIn(result) {
 			p.saw(c)
 		}
@@ -118,6 +126,7 @@ func claimsIn(r *v1.Result) []*v1.Claim {
 func (p *promises) saw(c *v1.Claim) {
 	t, record := p.task(c.Task), p.token(c.Task, c.Token)
 	record.step, record.doubted = c.Step, record.doubted || c.State == v1.ClaimState_CLAIM_STATE_IN_DOUBT
+	record.compensated = record.compensated || c.State == v1.ClaimState_CLAIM_STATE_COMPENSATED
 	if c.CommitSeq == 0 {
 		return
 	}
@@ -146,7 +155,7 @@ func (p *promises) writing(op *v1.Op) func(*v1.Result) {
 			p.finished(a, op.GetCommit().Result)
 		case result.GetRelease() != nil || reasonOf(result) == v1.Reason_REASON_FENCED:
 			s.ended = max(s.ended, a.Epoch)
-		case result.GetDecide() != nil:
+		case result.GetDecide() != nil && a.Epoch > s.reopenedAt:
 			s.decided = true
 		}
 	}
@@ -154,6 +163,9 @@ func (p *promises) writing(op *v1.Op) func(*v1.Result) {
 
 func (p *promises) finished(a *v1.Attempt, result []byte) {
 	s := p.step(a.Task, a.Step)
+	if s.reopenedAt != 0 && a.Epoch <= s.reopenedAt {
+		return // This word is from before the reopening.
+	}
 	if s.done && !bytes.Equal(s.result, result) {
 		p.fail(checkDurable, "%s/%s was done with %q, and now is with %q", a.Task, a.Step, s.result, result)
 	}
@@ -162,13 +174,18 @@ func (p *promises) finished(a *v1.Attempt, result []byte) {
 
 func (p *promises) beginning(r *v1.BeginRequest) func(*v1.Result) {
 	s := p.step(r.Task, r.Step)
-	before := *s
+	s.reopening(r.Reopen)
+	before, judgeResult := *s, p.expectUndone(r.Task, s)
 	return func(result *v1.Result) {
+		if s.reopenedAt != before.reopenedAt {
+			before.done, before.decided = false, false
+		}
 		began := result.GetBegin()
 		epoch := began.GetAttempt().GetEpoch()
 		switch other, taken := s.attemptIDs[epoch]; {
 		case began.GetDone():
-			p.finished(&v1.Attempt{Task: r.Task, Step: r.Step}, began.Result)
+			judgeResult(began.Result)
+			p.finished(&v1.Attempt{Task: r.Task, Step: r.Step, Epoch: s.finishers[string(began.Result)]}, began.Result)
 		case p.lostAnEffect(r.Task, result):
 		case before.done:
 			p.fail(checkDurable, "%s/%s was done, and yet Begin is answered %v", r.Task, r.Step, result)
@@ -179,6 +196,9 @@ func (p *promises) beginning(r *v1.BeginRequest) func(*v1.Result) {
 			p.fail(checkDurable, "%v does not see an acknowledged decision", began.Attempt)
 		default:
 			s.attemptIDs[epoch], s.topEpoch = r.AttemptId, max(s.topEpoch, epoch)
+			if r.Reopen != 0 && epoch == r.Reopen+1 {
+				p.count("agent: reopened a step")
+			}
 		}
 	}
 }
@@ -200,22 +220,22 @@ func (p *promises) claiming(r *v1.ClaimRequest) func(*v1.Result) {
 		}
 	}
 	return func(result *v1.Result) {
-		if result.GetClaim().GetGranted() && slices.ContainsFunc(doubts, func(c *claimRecord) bool { return !c.reported }) {
+		if result.GetClaim().GetGranted() && r.Dry == nil && slices.ContainsFunc(doubts, func(c *claimRecord) bool { return !c.reported }) {
 			p.fail(checkNoGuess, "%v is granted while another claim is in doubt", result.GetClaim().Claim)
 		}
 	}
 }
 
 func (p *promises) getting(r *v1.GetTaskRequest) func(*v1.Result) {
-	done := map[string]bool{}
+	before := map[string]stepRecord{}
 	for name, s := range p.task(r.Task).steps {
-		done[name] = s.done
+		before[name] = *s
 	}
 	return func(result *v1.Result) {
 		for _, c := range result.GetGetTask().GetOpen() {
 			switch c.State {
 			case v1.ClaimState_CLAIM_STATE_CLAIMED, v1.ClaimState_CLAIM_STATE_IN_DOUBT, v1.ClaimState_CLAIM_STATE_FOUND:
-				if done[c.Step] {
+				if s := before[c.Step]; s.done && s.reopenedAt == p.step(r.Task, c.Step).reopenedAt {
 					p.fail(checkFencing, "the step of %v is done", c)
 				}
 			}
@@ -243,6 +263,7 @@ func (p *promises) listing(r *v1.ListEffectsRequest) func(*v1.Result) {
 // made judges an effect at the moment that a provider makes it. One that came past the
 // provider's stated bound is excused, but the audit demands that it be found and cancelled.
 func (p *promises) made(b *booking) {
+	p.judgeCall(b)
 	t := b.trip
 	earlier := t.bookings
 	if t.bookings = append(t.bookings, b); b.late {

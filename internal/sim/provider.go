@@ -21,6 +21,9 @@ type provider struct {
 	kind     providerKind
 	settings *v1.SetProviderRequest
 	books    map[string]*booking // by token
+	noCancel bool                // its workers have no cancel function
+	// unreachableUntil fails the checks of some tokens.
+	unreachableUntil map[string]time.Duration
 }
 
 // order is the request of one provider call.
@@ -53,6 +56,7 @@ type booking struct {
 	firm       bool // it cannot be cancelled
 	late       bool // it came past the provider's stated bound
 	price, fee int64
+	calledAt   time.Duration
 }
 
 func (b *booking) stands() bool { return b.made && !b.cancelled }
@@ -61,17 +65,20 @@ func (b *booking) receipt() []byte { return []byte("for " + b.token) }
 
 func newProviders(w *world) []*provider {
 	add := func(name string, kind providerKind, boundMs *uint32) *provider {
-		return &provider{world: w, kind: kind, books: map[string]*booking{}, settings: &v1.SetProviderRequest{
-			Name: name, LateCallBoundMs: boundMs,
+		return &provider{world: w, kind: kind, books: map[string]*booking{}, unreachableUntil: map[string]time.Duration{}, settings: &v1.SetProviderRequest{
+			Name: name, LateCallBoundMs: boundMs, NeedsToken: kind == fencing || kind == idempotent,
 			BatchSize: pick[uint32](w.dice, 1, 4), MaxChecks: pick[uint32](w.dice, 0, 1), ChoreTimeoutMs: pick[uint32](w.dice, 400, 1000),
 		}}
 	}
+	final := add("final", lookup, new(uint32(400)))
+	final.noCancel = true
 	return []*provider{
 		add("fencing", fencing, nil),
 		add("idempotent", idempotent, nil),
 		add("lookup", lookup, new(pick[uint32](w.dice, 200, 600, 1500))),
 		add("unbounded", lookup, nil),
 		add("opaque", opaque, nil),
+		final,
 	}
 }
 
@@ -87,7 +94,7 @@ func (p *provider) book(token string, o *order) *booking {
 		return nil
 	}
 	b := &booking{
-		order: o, token: token, made: !p.chance(p.declines), firm: p.chance(p.firmness), late: late,
+		order: o, token: token, made: !p.chance(p.declines), firm: p.chance(p.firmness) || p.noCancel, late: late, calledAt: p.now,
 		price: o.amount - p.Int64N(3), fee: p.Int64N(3),
 	}
 	p.books[token] = b
@@ -117,6 +124,12 @@ func (p *provider) check(c *v1.Claim) *v1.Finding {
 		p.book(c.Token, p.orderOf(c))
 	}
 	return p.findOrBar(c)
+}
+
+// forgot reports whether a repeat of a call would act a second time.
+func (p *provider) forgot(token string) bool {
+	b := p.books[token]
+	return b != nil && b.made && p.now-b.calledAt >= keyLife
 }
 
 // findOrBar is also what a person achieves by first stopping the caller.

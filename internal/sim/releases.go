@@ -43,6 +43,8 @@ type judgedCommand struct {
 	release build
 	floor   uint64
 	held    bool
+	// The providers whose workers have no cancel function, by the leader's copy of the directory.
+	cannotCancel []string
 }
 
 func (c judgedCommand) String() string { return sprintf("%v", c.command) }
@@ -54,7 +56,13 @@ type probe struct {
 }
 
 func (p *probe) Apply(env *ledger.Env, t *ledger.Task, c *wire.Command, unixMs int64) ledger.Outcome {
-	p.commands = append(p.commands, judgedCommand{c.CloneVT(), p.process.runs, env.Floor, env.Held})
+	judged := judgedCommand{command: c.CloneVT(), release: p.process.runs, floor: env.Floor, held: env.Held}
+	for _, provider := range p.process.w.providers {
+		if env.CannotCancel(c.Namespace, provider.settings.Name) {
+			judged.cannotCancel = append(judged.cannotCancel, provider.settings.Name)
+		}
+	}
+	p.commands = append(p.commands, judged)
 	if p.process.runs == nextRelease {
 		p.process.w.count("release: a command judged by the next")
 	}

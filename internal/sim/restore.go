@@ -144,6 +144,9 @@ func (a *actor) importBooking(b *booking) {
 		Task: b.trip.task, Step: b.step, Intent: a.claimFor(nil, b.order).Intent, Provider: b.provider.settings.Name,
 		Token: b.token, Request: []byte(b.request), Receipt: b.receipt(), Amount: b.price,
 	}
+	if a.promises.step(b.trip.task, b.step).reopenedAt != 0 {
+		request.Step = "" // The restored ledger may know the step as finished.
+	}
 	reply := a.insist(a.reviewCommand(&wire.Review{Kind: &wire.Review_Import{Import: request}}))
 	late := slices.ContainsFunc(b.trip.bookings, func(other *booking) bool { return other.late })
 	if reply.Review.GetImport() == nil && !refusedAsClosed(reply.Result) && !late {

@@ -72,7 +72,7 @@ func drawShape(d dice) shape {
 	share := pick(d, 0.1, 0.25, 0.25, 0.6)
 	for _, f := range allFaults {
 		// After a jump of the wall clock, the search for a late call may rightly take hours.
-		if d.chance(share) && (f.name != clockJump || !s.lateCalls) {
+		if d.chance(share) && (!f.movesClocks() || !s.lateCalls) {
 			s.faults = append(s.faults, f)
 		}
 	}

@@ -29,6 +29,8 @@ var rareBranches = []string{
 	"log: fetched the lost entries", "log: dropped lost entries that no replica needs",
 	"node: rebuilt after losing data", "node: stopped by a disk error",
 	"node: a former member's disk discarded", "person: settled a claim",
+	"answer: UNDONE", "agent: reopened a step", "check: an effect's one successor", "claim: CLAIMED to VOID", "claim: STRAY to DUPLICATE",
+	"check: a waiting claim's age", "check: time in doubt carried over", "check: a shorter bound refused", "worker: did not repeat a call",
 	"answer: CLOSED", "closed: keeping", "closed: cancelling", "closed: an effect cancelled", "closed: an effect kept", "closed: tombstone",
 }
 

@@ -33,6 +33,7 @@ type world struct {
 	firm
 	office
 	restoration
+	clocks
 
 	result Result
 	ended  bool

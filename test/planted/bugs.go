@@ -164,4 +164,4 @@ var bugs = append([]bug{
 	{"a tombstone that is lost when it leaves memory", []edit{
 		{"ledger/tombstone.go", "w.Put(own, c.buf)", "w.Delete(own)"},
 	}},
-}, damageBugs...)
+}, append(damageBugs, ruleBugs...)...)
