@@ -9,15 +9,19 @@ import (
 )
 
 // call makes the one send that a grant allows, and sees the claim to its end.
-func (a *Attempt) call(f *flight, e *Effect, claim *Claim) (*Claim, error) {
-	ctx, token := f.ctx, claim.Token
+func (a *Attempt) call(f *flight, e *Effect, granted *v1.ClaimResponse) (*Claim, error) {
+	ctx, token := f.ctx, granted.Claim.Token
 	if err := a.checkLease(ctx); err != nil {
 		if !a.over.Load() { // Otherwise the ledger would ignore it.
 			_ = a.fail(ctx, token, true)
 		}
 		return nil, err
 	}
-	grant := &Grant{Fence: claim.Fence, token: token, needed: a.client.needsToken(e.Provider)}
+	grant := &Grant{Fence: granted.Claim.Fence, attempt: a, ctx: ctx, token: token}
+	grant.needed = granted.NeedsToken || a.client.needsToken(e.Provider)
+	if grant.needed {
+		a.client.unread.add(grant)
+	}
 	reported := false
 	defer func() {
 		if !reported { // The caller's code panicked, or the commit was bad input.
@@ -25,29 +29,15 @@ func (a *Attempt) call(f *flight, e *Effect, claim *Claim) (*Claim, error) {
 			_ = a.fail(ctx, token, grant.sealIfUnused())
 		}
 	}()
-	receipt, callErr := a.runCall(ctx, e, grant)
+	receipt, callErr := e.Call(ctx, grant)
 	if callErr != nil {
 		reported = true
 		return a.callFailed(f, grant, callErr)
 	}
-	grant.markUsed() // The provider has acted, with the token or without.
+	grant.leaveUnread(tokenRead) // The provider has acted, with the token or without.
 	claim, err := a.commit(ctx, e, &v1.CommitRequest{Attempt: a.ref, Token: token, Receipt: receipt, Amount: grant.charged})
 	reported = !errors.Is(err, ErrInvalid)
 	return claim, err
-}
-
-// runCall declines an unused grant as soon as ctx ends. A Call that ignores its context would
-// otherwise outlast the lease, and a check would make the call that it never made.
-func (a *Attempt) runCall(ctx context.Context, e *Effect, grant *Grant) ([]byte, error) {
-	if grant.needed {
-		stop := context.AfterFunc(ctx, func() {
-			if grant.sealIfUnused() {
-				_ = a.fail(ctx, grant.token, true) // It is sent again when Call returns.
-			}
-		})
-		defer stop()
-	}
-	return e.Call(ctx, grant)
 }
 
 // callFailed reports a Call's error, and waits for the check unless it is known that nothing happened.
@@ -62,7 +52,7 @@ func (a *Attempt) callFailed(f *flight, grant *Grant, callErr error) (*Claim, er
 	a.called(f)
 	switch {
 	case unsent && err != nil:
-		return nil, fmt.Errorf("%w (the call was not sent, but the ledger does not know that: %w)", err, callErr)
+		return nil, fmt.Errorf("%w (the call was not sent: %w)", err, callErr)
 	case unsent:
 		return nil, callErr
 	case err == nil && !refused:

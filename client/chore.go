@@ -36,19 +36,22 @@ func (w *worker) work(b *batch, chores []*v1.Chore) {
 			w.mu.Lock()
 			b.deadline = time.Now().Add(p.Timeout)
 			w.mu.Unlock()
-			w.settle(w.find(d, part))
+			w.settle(w.find(d, part, b.ages))
 		}
 	}
 }
 
 // find returns one finding for each chore. What the provider's function gets wrong is
 // Unknown, so that it can neither void a claim nor spoil the other findings.
-func (w *worker) find(d duty, chores []*v1.Chore) []*v1.Finding {
-	claims := make([]*Claim, len(chores))
+func (w *worker) find(d duty, chores []*v1.Chore, ages *choreAges) []*v1.Finding {
+	claims, inFuture := make([]*Claim, len(chores)), make([]bool, len(chores))
 	for i, chore := range chores {
 		claims[i] = chore.Claim
+		if chore.Kind == v1.ChoreKind_CHORE_KIND_CHECK {
+			claims[i], inFuture[i] = ages.forCheck(chore.Claim, &w.provider), ages.stampedInFuture(chore.Claim)
+		}
 	}
-	answers, failure := w.ask(d, claims)
+	answers, failure := w.ask(context.WithValue(w.ctx, choreAgesKey{}, ages), d, claims)
 	findings := make([]*v1.Finding, len(chores))
 	for i, chore := range chores {
 		f, err := Finding{Outcome: Unknown}, failure
@@ -61,19 +64,19 @@ func (w *worker) find(d duty, chores []*v1.Chore) []*v1.Finding {
 			w.warn(d.name+" failed, and will be repeated", chore.Claim.GetToken(), err)
 		}
 		findings[i] = f.about(chore.Claim.GetTask(), chore.Claim.GetToken())
-		findings[i].ChoreId = chore.Id
+		findings[i].ChoreId, findings[i].StampedInFuture = chore.Id, inFuture[i]
 	}
 	return findings
 }
 
 // ask returns one answer for each claim, or none.
-func (w *worker) ask(d duty, claims []*Claim) (answers []Finding, err error) {
+func (w *worker) ask(ctx context.Context, d duty, claims []*Claim) (answers []Finding, err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			answers, err = nil, fmt.Errorf("panic: %v", p)
 		}
 	}()
-	ctx, cancel := context.WithTimeout(w.ctx, w.provider.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, w.provider.Timeout)
 	defer cancel()
 	switch {
 	case ctx.Err() != nil, d.many == nil && d.one == nil:

@@ -25,10 +25,8 @@ func (a *Attempt) claim(f *flight, e *Effect) (*v1.ClaimResponse, error) {
 		if n := a.disownedCount(); n != disowned { // The id's grant may be among them.
 			id, disowned = rand.Text(), n
 		}
-		req := &v1.ClaimRequest{
-			Attempt: a.ref, ClaimId: id, Intent: e.Intent, Provider: e.Provider, Request: e.Request,
-			Budget: e.Budget, Amount: e.Amount, Decisions: notes,
-		}
+		req := a.claimRequest(id, e)
+		req.Decisions = notes
 		if !look {
 			req.WaitMs = w.next()
 		}
@@ -70,11 +68,18 @@ func (a *Attempt) claim(f *flight, e *Effect) (*v1.ClaimResponse, error) {
 	}
 }
 
+func (a *Attempt) claimRequest(id string, e *Effect) *v1.ClaimRequest {
+	return &v1.ClaimRequest{
+		Attempt: a.ref, ClaimId: id, Intent: e.Intent, Provider: e.Provider, Request: e.Request,
+		Budget: e.Budget, Amount: e.Amount, Strict: true, WorkerTimeMs: a.client.wallClock().UnixMilli(),
+	}
+}
+
 // passing reports whether waiting may lift a refusal of a claim. A slot that is still
 // being booked may come free.
 func passing(e *Error) bool {
 	return e.Reason == v1.Reason_REASON_UNRESOLVED ||
-		len(e.Claims) > 0 && !slices.ContainsFunc(e.Claims, func(c *Claim) bool { return c.State == committed || c.State == duplicated })
+		len(e.Claims) > 0 && !slices.ContainsFunc(e.Claims, func(c *Claim) bool { return c.State != claimed })
 }
 
 // withdraw makes sure that a Claim whose caller stopped waiting holds no slot. The only

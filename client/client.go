@@ -51,12 +51,14 @@ type Client struct {
 
 // core is what a Client shares with the views that At makes of it.
 type core struct {
-	cluster *cluster
-	leases  *renewer
-	trace   func(context.Context, TraceEvent)
-	log     *slog.Logger
+	cluster   *cluster
+	leases    *renewer
+	trace     func(context.Context, TraceEvent)
+	log       *slog.Logger
+	wallClock func() time.Time
+	unread    unreadWatch
 
-	tokenProviders sync.Map // The names of the providers that are known to need the token.
+	tokenProviders sync.Map // The names of the providers that this client has set or served, and that need the token.
 
 	open  context.Context // Ends at Close.
 	close context.CancelCauseFunc
@@ -70,7 +72,10 @@ func New(o Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &core{trace: o.Trace, log: o.Log}
+	c := &core{trace: o.Trace, log: o.Log, wallClock: o.WallClock}
+	if c.wallClock == nil {
+		c.wallClock = time.Now
+	}
 	if c.log == nil {
 		c.log = slog.Default()
 	}

@@ -35,16 +35,22 @@ func (c *Client) do(ctx context.Context, op *v1.Op, a *Attempt) (*v1.Result, err
 	if op.GetRequest() == nil {
 		return nil, invalidf("the operation has no request")
 	}
+	res, err := c.exchange(ctx, op, a)
+	if err != nil {
+		return nil, err
+	}
+	return res, nil
+}
+
+// exchange is do, but returns a refusal's result along with its error.
+func (c *Client) exchange(ctx context.Context, op *v1.Op, a *Attempt) (*v1.Result, error) {
 	event := TraceEvent{Op: op}
 	if c.trace != nil {
 		event.Start = time.Now()
 	}
 	event.Result, event.Err = c.persist(ctx, op, a, &event.Sends)
 	c.report(ctx, event)
-	if event.Err != nil {
-		return nil, event.Err
-	}
-	return event.Result, nil
+	return event.Result, event.Err
 }
 
 func (c *core) report(ctx context.Context, e TraceEvent) {

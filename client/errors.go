@@ -23,7 +23,8 @@ var (
 	// still in doubt: no check has been able to tell whether its provider acted.
 	ErrParked = errors.New("the step is parked behind a claim in doubt")
 	// ErrConflict means that overlapping claims hold the slot, or that the request does
-	// not fit the state of its claim or task.
+	// not fit the state of its claim or task, or that another step has already replaced the
+	// effect that this one cancelled.
 	ErrConflict = errors.New("conflict")
 	// ErrDrift means that effects of earlier attempts must first be kept or cancelled.
 	ErrDrift = errors.New("an inherited effect is not accounted for")
@@ -33,6 +34,9 @@ var (
 	ErrKept = errors.New("the provider keeps the effect")
 	// ErrTaskClosed means that the task has ended for good. Do not retry.
 	ErrTaskClosed = errors.New("the task is closed")
+	// ErrUndone means that the step finished, and an effect of it has since been cancelled.
+	// The error is an *Undone. Do not retry.
+	ErrUndone = errors.New("the step's result no longer holds")
 	// ErrDiffers means that the slot holds an effect other than the one asked for, and
 	// Effect.IfDiffers is Refuse.
 	ErrDiffers = errors.New("a different effect holds the slot")
@@ -73,11 +77,14 @@ var (
 
 // Error is a request that failed. It matches the Err variables that describe it.
 type Error struct {
-	Code       connect.Code
-	Reason     v1.Reason // Set if the ledger refused.
-	Message    string
-	Claims     []*Claim // The claims in the way.
+	Code    connect.Code
+	Reason  v1.Reason // Set if the ledger refused.
+	Message string
+	Claims  []*Claim // The claims in the way.
+	// Standing is what stands now, where the claims in the way are effects that were cancelled.
+	Standing   []*Claim
 	RetryAfter time.Duration
+	Version    uint64 // Of a provider's settings, if SetProvider had another.
 
 	also error // ErrParked or ErrDiffers, which only the SDK can tell.
 }
@@ -92,6 +99,7 @@ var (
 		v1.Reason_REASON_OVER_BUDGET: ErrOverBudget,
 		v1.Reason_REASON_KEPT:        ErrKept,
 		v1.Reason_REASON_CLOSED:      ErrTaskClosed,
+		v1.Reason_REASON_UNDONE:      ErrUndone,
 	}
 	codeErrors = map[connect.Code]error{
 		connect.CodeInvalidArgument:   ErrInvalid,
@@ -132,6 +140,8 @@ func errorOf(e *v1.Error) *Error {
 		Reason:     e.GetRefusal().GetReason(),
 		Message:    e.GetMessage(),
 		Claims:     e.GetRefusal().GetClaims(),
+		Standing:   e.GetRefusal().GetStanding(),
+		Version:    e.GetRefusal().GetVersion(),
 		RetryAfter: time.Duration(e.GetRefusal().GetRetryAfterMs()) * time.Millisecond,
 	}
 }

@@ -1,32 +1,51 @@
 package client
 
-import "sync/atomic"
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	v1 "intentledger/api/intentledger/v1"
+)
 
 // Grant is the right to make one provider call. ReadToken may be called from any goroutine.
 type Grant struct {
 	// Fence grows with every claim in the task.
 	Fence uint64
 
+	attempt *Attempt
+	ctx     context.Context // The call's.
 	token   string
 	needed  bool // The provider takes no call without the token, so one that was not read was not used.
 	state   atomic.Int32
 	charged *int64
 }
 
-// A grant leaves tokenUnread in one atomic step, so a token is never both handed out and declined as unused.
+// A grant changes state in atomic steps, so a token is never both handed out and given up as unused.
+// Read and sealed are final, except that a call which was declined seals a token that it has read.
 const (
 	tokenUnread = iota
+	tokenMarked // Unread, and the ledger may have been told so.
 	tokenRead
 	tokenSealed
 )
 
 // ReadToken returns the token that goes with the call, as its idempotency key or reference.
 //
-// Read it just before sending. At an idempotent or fencing provider, a Call that fails or is
-// interrupted before this has sent nothing, so its claim is declined and no check repeats it.
-// From then on ReadToken fails with ErrSealed, and nothing may be sent.
+// Read it just before sending. At an idempotent or fencing provider, a Call that fails, is
+// interrupted or dies before this has sent nothing, so its claim is voided and no check repeats
+// it. From then on ReadToken fails with ErrSealed, and nothing may be sent. After a wait, as for
+// an approval, it takes one write to the ledger.
 func (g *Grant) ReadToken() (string, error) {
-	g.markUsed()
+	g.state.CompareAndSwap(tokenUnread, tokenRead)
+	if g.state.Load() == tokenMarked {
+		// Until the ledger knows of the read, it would void the claim of a call that went out.
+		err := g.mark(true)
+		if err != nil && g.sealIfUnused() {
+			return "", fmt.Errorf("%w: %w", ErrSealed, err)
+		}
+		g.state.CompareAndSwap(tokenMarked, tokenRead)
+	}
 	if g.state.Load() == tokenSealed {
 		return "", ErrSealed
 	}
@@ -36,14 +55,23 @@ func (g *Grant) ReadToken() (string, error) {
 // Charged records the actual amount, if it is not the one that was claimed.
 func (g *Grant) Charged(amount int64) { g.charged = &amount }
 
-func (g *Grant) markUsed() { g.state.CompareAndSwap(tokenUnread, tokenRead) }
+func (g *Grant) mark(read bool) error {
+	req := &v1.MarkRequest{Attempt: g.attempt.ref, Token: g.token, Read: read}
+	_, err := g.attempt.do(g.ctx, &v1.Op{Request: &v1.Op_Mark{Mark: req}})
+	return err
+}
+
+// leaveUnread takes a token that has not been read to a final state. It reports whether it did.
+func (g *Grant) leaveUnread(to int32) bool {
+	return g.state.CompareAndSwap(tokenUnread, to) || g.state.CompareAndSwap(tokenMarked, to)
+}
 
 func (g *Grant) seal() { g.state.Store(tokenSealed) }
 
 // sealIfUnused reports whether it is certain that no call was sent, and makes sure that none will be.
 func (g *Grant) sealIfUnused() bool {
 	if g.needed {
-		g.state.CompareAndSwap(tokenUnread, tokenSealed)
+		g.leaveUnread(tokenSealed)
 	}
 	return g.state.Load() == tokenSealed
 }

@@ -39,9 +39,11 @@ type Options struct {
 	// and polls included, with a context that has the caller's values. It runs on the
 	// caller's goroutine, before the caller sees the result.
 	Trace func(context.Context, TraceEvent)
-	// Log receives the failures of providers' Check and Cancel functions. Default:
-	// slog.Default().
+	// Log receives the failures of providers' Check and Cancel functions, and settings that
+	// were not applied. Default: slog.Default().
 	Log *slog.Logger
+	// WallClock replaces time.Now where a claim is stamped or its age is judged. It is for tests.
+	WallClock func() time.Time
 }
 
 // Transport is how operations travel to a node.

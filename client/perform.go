@@ -47,8 +47,8 @@ const (
 	Refuse Policy = iota
 	// Keep returns the existing effect.
 	Keep
-	// Replace cancels the existing effect, then makes the call. It cancels nothing if the new
-	// claim can be seen to be refused. An error after the cancellation is a *NotReplaced.
+	// Replace cancels the existing effect, then makes the call. It cancels nothing unless the
+	// ledger would grant the new claim. An error after the cancellation is a *NotReplaced.
 	Replace
 )
 
@@ -117,7 +117,7 @@ func (a *Attempt) fill(f *flight, e *Effect) (done Performed, err error) {
 			err = &NotReplaced{Cancelled: cancelled, Err: err}
 		}
 	}()
-	endTurn, err := a.admit(f.ctx, e.Intent)
+	endTurn, err := a.awaitTurn(f.ctx, e.Intent)
 	defer endTurn()
 	if err != nil {
 		return Performed{}, err
@@ -125,18 +125,13 @@ func (a *Attempt) fill(f *flight, e *Effect) (done Performed, err error) {
 	for {
 		res, err := a.claim(f, e)
 		if err != nil {
-			a.dispute(err)
 			return Performed{}, err
 		}
 		if res.Granted {
 			endTurn()
-			claim, err := a.call(f, e, res.Claim)
+			claim, err := a.call(f, e, res)
 			return Performed{Claim: claim}, err
 		}
-		accepted := !res.Differs || e.IfDiffers == Keep
-		a.markInherited(res.Claim.Token, func(in *inheritance) {
-			in.accounted, in.accepted, in.disputed = true, in.accepted || accepted, !accepted
-		})
 		held, err := a.existing(f.ctx, e, res)
 		if err != nil {
 			return Performed{}, err
@@ -156,7 +151,7 @@ func (a *Attempt) existing(ctx context.Context, e *Effect, res *v1.ClaimResponse
 	w := newWait(ctx, &a.step)
 	switch held := res.Claim; {
 	case res.Differs && e.IfDiffers == Replace:
-		if err := a.judgeReplacement(ctx, e, held); err != nil {
+		if err := a.judgeReplacement(ctx, &w, e, held); err != nil {
 			return nil, err
 		}
 		return a.resolve(ctx, &w, held.Token, cancelIt)
@@ -166,10 +161,14 @@ func (a *Attempt) existing(ctx context.Context, e *Effect, res *v1.ClaimResponse
 			Message: fmt.Sprintf("DIFFERS: %q is already committed at %q under token %s, with another provider, request or amount; keep or replace it",
 				held.GetIntent().GetKind(), held.Provider, held.Token),
 		}
+	case res.Differs && a.owes(held.Token):
+		// A claim that differs does not account for an inherited effect.
+		return a.resolve(ctx, &w, held.Token, keepIt)
 	case a.mayBeCancelled(held.Token):
 		// Only a Resolve with a higher seq disarms a late copy of the cancel.
 		return a.resolve(ctx, &w, held.Token, keepIt)
 	default:
+		a.accountFor(held.Token)
 		return held, nil
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -44,7 +45,7 @@ type Provider struct {
 	// NeedsToken says that the provider is idempotent or fencing: no call goes without its token.
 	// A Call that fails with its token unread is then declined, and no check makes the call that
 	// it refused. It is implied if Check is checks.Idempotent's or checks.Fencing's; set it if you
-	// wrap those or write your own.
+	// wrap those or write your own. SetProvider tells the cluster, and so every other process.
 	NeedsToken bool
 
 	// MaxChecks is the most batches out at once over the whole cluster. 0: adaptive only.
@@ -62,13 +63,16 @@ type Provider struct {
 	// LateCallBound is the longest that a call can take to show at the provider after its
 	// claim fell in doubt. With 0 there is no bound, and Absent never frees a slot.
 	LateCallBound time.Duration
+	// Version is that of the settings being replaced. It is needed only to shorten LateCallBound.
+	Version uint64
 	// ChoreTimeout is how long a worker that has gone silent keeps its chores. Default 5 s.
 	ChoreTimeout time.Duration
 
 	// Check finds out whether the call under the claim's token acted. With neither Check
 	// nor CheckBatch, a claim in doubt waits for Client.Settle.
 	Check func(context.Context, *Claim) (Finding, error)
-	// Cancel undoes the claim's effect. It must be safe to repeat.
+	// Cancel undoes the claim's effect. It must be safe to repeat. While no worker of the provider
+	// has this or CancelBatch, a cancellation is ErrKept at once.
 	Cancel func(context.Context, *Claim) (Finding, error)
 	// CheckBatch and CancelBatch replace Check and Cancel for a provider that takes
 	// several claims in one request. They return one finding for each, in order.
@@ -92,9 +96,8 @@ func (p *Provider) validate() error {
 	return nil
 }
 
-// Declare tells this client whether a provider needs the token, and sends nothing. SetProvider and
-// Serve do the same, so it is only for a process that makes calls and does neither.
-func (c *Client) Declare(p Provider) {
+// learnKind covers a provider whose settings were made by someone who did not know its kind.
+func (c *core) learnKind(p *Provider) {
 	if p.NeedsToken || ready.NeedsToken(p.Check) {
 		c.tokenProviders.Store(p.Name, true)
 	}
@@ -107,19 +110,28 @@ func (c *core) needsToken(provider string) bool {
 
 // SetProvider creates a provider or replaces its settings. A claim must name one that has
 // been set.
+//
+// Settings that would shorten the late-call bound, or give one to a provider that has none, are
+// applied only with the current Version. With another the error is ErrConflict. With none,
+// SetProvider changes nothing, logs that, and succeeds: an old worker is safe under the longer bound.
 func (c *Client) SetProvider(ctx context.Context, p Provider) error {
 	if err := p.validate(); err != nil {
 		return err
 	}
-	c.Declare(p)
+	c.learnKind(&p)
 	req := &v1.SetProviderRequest{
 		Name: p.Name, MaxChecks: p.MaxChecks, MaxChecksPerS: p.MaxChecksPerSecond,
 		Capacity: p.Capacity, StormControlOff: p.StormControlOff,
 		BatchSize: p.BatchSize, ChoreTimeoutMs: millis(p.ChoreTimeout),
+		NeedsToken: c.needsToken(p.Name), Version: p.Version,
 	}
 	if p.LateCallBound > 0 {
 		req.LateCallBoundMs = new(millis(p.LateCallBound))
 	}
 	_, err := c.Do(ctx, &v1.Op{Request: &v1.Op_SetProvider{SetProvider: req}})
+	if errors.Is(err, ErrConflict) && p.Version == 0 {
+		c.log.Warn("intentledger: the provider keeps its settings, since these would shorten its late-call bound", "provider", p.Name, "error", err)
+		return nil
+	}
 	return err
 }

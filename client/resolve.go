@@ -140,7 +140,7 @@ func (a *Attempt) clear(ctx context.Context, w *wait, claims []*Claim, all bool)
 				continue
 			}
 			err = a.fail(ctx, c.Token, true)
-		case c.State == committed, c.State == duplicated:
+		case c.State == committed, c.State == duplicated, c.State == compensated:
 			continue
 		case ours, all, c.State == found && w.long():
 			// Another step's FOUND claim waits for a retry that may never come. Should one

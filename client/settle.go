@@ -12,7 +12,7 @@ import (
 var agreeingStates = map[v1.Outcome][]v1.ClaimState{
 	Exists:    {found, committed, v1.ClaimState_CLAIM_STATE_CANCELLING, v1.ClaimState_CLAIM_STATE_STRAY, duplicated},
 	Barred:    {v1.ClaimState_CLAIM_STATE_VOID},
-	Cancelled: {v1.ClaimState_CLAIM_STATE_COMPENSATED},
+	Cancelled: {compensated},
 	Kept:      {found, committed, duplicated},
 }
 
@@ -26,9 +26,21 @@ func (c *Client) Settle(ctx context.Context, task, token string, f Finding, note
 	if agreeingStates[f.Outcome] == nil {
 		return nil, invalidf("%v settles nothing: state Exists, Barred, Cancelled or Kept", f.Outcome)
 	}
-	finding := f.about(task, token)
-	finding.Manual, finding.Note = true, note
-	res, err := c.Do(ctx, settleOp([]*v1.Finding{finding}))
+	return c.settleByHand(ctx, f.about(task, token), note)
+}
+
+// Correct replaces the receipt or amount of an effect, where what is on record is wrong. It takes
+// the claim as the caller saw it, and is ErrConflict if someone has changed its receipt since.
+// A nil receipt or amount stays as it is. Results that steps have already stored do not change.
+func (c *Client) Correct(ctx context.Context, seen *Claim, receipt []byte, amount *int64, note string) (*Claim, error) {
+	finding := Finding{Outcome: Exists, Receipt: receipt, Amount: amount}.about(seen.GetTask(), seen.GetToken())
+	finding.Corrects = append([]byte{}, seen.GetReceipt()...) // Nil would be no correction.
+	return c.settleByHand(ctx, finding, note)
+}
+
+func (c *Client) settleByHand(ctx context.Context, f *v1.Finding, note string) (*Claim, error) {
+	f.Manual, f.Note = true, note
+	res, err := c.Do(ctx, settleOp([]*v1.Finding{f}))
 	if err != nil {
 		return nil, err
 	}
@@ -37,9 +49,9 @@ func (c *Client) Settle(ctx context.Context, task, token string, f Finding, note
 	otherAmount := f.Amount != nil && *f.Amount != claim.Amount
 	switch {
 	case !slices.Contains(agreeingStates[f.Outcome], claim.State):
-		return nil, refusef(v1.Reason_REASON_CONFLICT, []*Claim{claim}, "CONFLICT: %s is %v, which %v does not change", token, claim.State, f.Outcome)
+		return nil, refusef(v1.Reason_REASON_CONFLICT, []*Claim{claim}, "CONFLICT: %s is %v, which %v does not change", f.Token, claim.State, f.Outcome)
 	case f.Outcome == Exists && (otherReceipt || otherAmount):
-		return nil, refusef(v1.Reason_REASON_CONFLICT, []*Claim{claim}, "CONFLICT: %s is already on record with another receipt or amount, which stands", token)
+		return nil, refusef(v1.Reason_REASON_CONFLICT, []*Claim{claim}, "CONFLICT: %s is already on record with another receipt or amount, which stands until it is corrected", f.Token)
 	}
 	return claim, nil
 }

@@ -36,6 +36,10 @@ type Step struct {
 	// Requires are the needs without which the step is not done. Finish is ErrUnmet unless the
 	// task's standing effects cover each, so that an apology cannot become the result for good.
 	Requires []*Intent
+	// Reopen runs a step again that Begin refused as undone. It overrides only the finish which
+	// that refusal named, so a late copy of the same request reopens nothing. The new attempt
+	// inherits the step's effects that still stand, and none of its decisions.
+	Reopen *Undone
 }
 
 // Finished is Begin's error for a step that is already done.
@@ -46,6 +50,8 @@ func (*Finished) Error() string { return "the step has already finished" }
 // Run makes one attempt at a step and returns the step's result. If the step is already
 // done, that is the stored result and work does not run. Otherwise work's result finishes
 // the step, and an error or panic releases it for a retry. Run never retries by itself.
+//
+// If an effect of a finished step has since been cancelled, the error is an *Undone.
 //
 // work's context ends when the attempt is fenced.
 func (c *Client) Run(ctx context.Context, s Step, work func(context.Context, *Attempt) ([]byte, error)) ([]byte, error) {
@@ -72,7 +78,8 @@ func (c *Client) Run(ctx context.Context, s Step, work func(context.Context, *At
 }
 
 // Begin starts an attempt at a step, for callers that Run does not suit. If the step is
-// already done the error is a *Finished. The caller must Finish or Release the attempt.
+// already done the error is a *Finished, or an *Undone if its result no longer holds. The caller
+// must Finish or Release the attempt.
 //
 // As with a database transaction, ctx governs the whole attempt: when it ends the lease
 // is no longer renewed, so a deadline ends an attempt that hangs.
@@ -83,16 +90,25 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 	if err := s.validateRequires(); err != nil {
 		return nil, err
 	}
+	reopen, err := s.finishToReopen()
+	if err != nil {
+		return nil, err
+	}
 	s.Lease, s.Patience = cmp.Or(s.Lease, defaultLease), cmp.Or(s.Patience, defaultPatience)
 	id, w := rand.Text(), newWait(ctx, &s)
 	for {
 		sent := c.leases.now()
-		res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{
+		res, err := c.exchange(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{
 			Task: s.Task, Step: s.Name, AttemptId: id, LeaseMs: millis(s.Lease),
-			Takeover: s.Takeover, Rank: s.Rank, WaitMs: w.next(),
-		}}})
-		switch e := refusalOf(err); {
-		case e != nil && e.Reason == v1.Reason_REASON_BUSY && w.again(ctx, c.core):
+			Takeover: s.Takeover, Rank: s.Rank, Reopen: reopen, WaitMs: w.next(),
+		}}}, nil)
+		refusal := res.GetError().GetRefusal()
+		// UNRESOLVED: the step has finished, and an effect of it is being cancelled.
+		mayPass := refusal.GetReason() == v1.Reason_REASON_BUSY || refusal.GetReason() == v1.Reason_REASON_UNRESOLVED
+		switch {
+		case mayPass && w.again(ctx, c.core):
+		case refusal.GetReason() == v1.Reason_REASON_UNDONE:
+			return nil, newUndone(&s, refusalOf(err), refusal)
 		case err != nil:
 			return nil, err
 		case res.GetBegin().GetDone():

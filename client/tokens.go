@@ -8,11 +8,12 @@ import (
 )
 
 const (
-	claimed    = v1.ClaimState_CLAIM_STATE_CLAIMED
-	inDoubt    = v1.ClaimState_CLAIM_STATE_IN_DOUBT
-	found      = v1.ClaimState_CLAIM_STATE_FOUND
-	committed  = v1.ClaimState_CLAIM_STATE_COMMITTED
-	duplicated = v1.ClaimState_CLAIM_STATE_DUPLICATE
+	claimed     = v1.ClaimState_CLAIM_STATE_CLAIMED
+	inDoubt     = v1.ClaimState_CLAIM_STATE_IN_DOUBT
+	found       = v1.ClaimState_CLAIM_STATE_FOUND
+	committed   = v1.ClaimState_CLAIM_STATE_COMMITTED
+	compensated = v1.ClaimState_CLAIM_STATE_COMPENSATED
+	duplicated  = v1.ClaimState_CLAIM_STATE_DUPLICATE
 )
 
 // tokens is what an attempt remembers about claims. It is under Attempt.mu.
@@ -106,9 +107,7 @@ func (a *Attempt) endResolve(token string, how resolution, claim *Claim) {
 	for i, in := range t.inherited {
 		if in.claim.Token == token {
 			in.claim, in.settled = claim, true
-			if how == keepIt {
-				in.accounted, in.accepted = true, true
-			}
+			in.accounted = in.accounted || how == keepIt
 			t.inherited[i] = in
 		}
 	}

@@ -82,6 +82,9 @@ func (u *unary) call(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 	case *v1.Op_Claim:
 		res, err := u.ledger.Claim(ctx, r.Claim)
 		return &v1.Result{Response: &v1.Result_Claim{Claim: res}}, err
+	case *v1.Op_Mark:
+		res, err := u.ledger.Mark(ctx, r.Mark)
+		return &v1.Result{Response: &v1.Result_Mark{Mark: res}}, err
 	case *v1.Op_Commit:
 		res, err := u.ledger.Commit(ctx, r.Commit)
 		return &v1.Result{Response: &v1.Result_Commit{Commit: res}}, err

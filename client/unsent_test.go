@@ -12,7 +12,7 @@ import (
 )
 
 func aHungCallWithItsTokenUnreadIsDeclined(t *trip) {
-	t.client.Declare(client.Provider{Name: t.opaque.name, NeedsToken: true})
+	must(t, t.client.SetProvider(t.ctx, client.Provider{Name: t.opaque.name, NeedsToken: true}))
 	ctx, giveUp := context.WithCancel(t.ctx)
 	e := t.opaque.stay(3, 6)
 	e.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
@@ -29,7 +29,7 @@ func aHungCallWithItsTokenUnreadIsDeclined(t *trip) {
 }
 
 func aPanicIsDeclinedOnlyWithTheTokenUnread(t *trip) {
-	t.client.Declare(client.Provider{Name: t.opaque.name, NeedsToken: true})
+	must(t, t.client.SetProvider(t.ctx, client.Provider{Name: t.opaque.name, NeedsToken: true}))
 	a, e := t.begin(t.step("hotel")), t.opaque.stay(3, 6)
 	for reads := range 2 {
 		e.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {

@@ -40,6 +40,7 @@ type worker struct {
 // batch is chores in progress. Its fields are under worker.mu.
 type batch struct {
 	chores   []*v1.Chore
+	ages     *choreAges
 	received time.Time
 	deadline time.Time // Of the function that is running. Past it, the batch is hung.
 }
@@ -52,7 +53,7 @@ func (c *Client) Serve(ctx context.Context, p Provider) error {
 	if err := p.validate(); err != nil {
 		return err
 	}
-	c.Declare(p)
+	c.learnKind(&p)
 	p.MaxBatches = cmp.Or(p.MaxBatches, defaultMaxBatches)
 	p.ChoreTimeout = cmp.Or(p.ChoreTimeout, defaultChoreTimeout)
 	p.Timeout = cmp.Or(p.Timeout, defaultFunctionTimeout)
@@ -97,14 +98,17 @@ func (w *worker) poll(wait time.Duration) {
 		w.update(func() { w.polls-- })
 		return
 	}
-	b := &batch{chores: chores, received: time.Now()}
+	b := &batch{chores: chores, ages: newChoreAges(w.client.wallClock, began, chores), received: time.Now()}
 	w.update(func() { w.polls--; w.batches[b] = struct{}{} })
 	defer w.update(func() { delete(w.batches, b) })
 	w.work(b, chores)
 }
 
 func (w *worker) pollOp(wait time.Duration, working []string) *v1.Op {
-	req := &v1.PollChoresRequest{Provider: w.provider.Name, WaitMs: millis(wait), Working: working}
+	req := &v1.PollChoresRequest{
+		Provider: w.provider.Name, WaitMs: millis(wait), Working: working,
+		CannotCancel: w.provider.Cancel == nil && w.provider.CancelBatch == nil, HeedsSearchOnly: true,
+	}
 	return &v1.Op{Request: &v1.Op_PollChores{PollChores: req}}
 }
 

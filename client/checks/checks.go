@@ -47,14 +47,17 @@ func (s Search) checkFencing(ctx context.Context, c *client.Claim) (client.Findi
 }
 
 func init() {
-	ready.MarkNeedsToken(Fencing(nil))
-	ready.MarkNeedsToken(Idempotent{}.Check)
+	ready.Register(Fencing(nil), true)
+	ready.Register(Idempotent{}.Check, true)
+	ready.Register(Lookup(nil), false)
 }
 
 // Lookup checks a provider that can only be searched. A miss frees the slot once the
 // provider's LateCallBound has passed, and never if it has none.
-func Lookup(search Search) Func {
-	return search.check(client.Finding{Outcome: client.Absent})
+func Lookup(search Search) Func { return search.checkLookup }
+
+func (s Search) checkLookup(ctx context.Context, c *client.Claim) (client.Finding, error) {
+	return s.check(client.Finding{Outcome: client.Absent})(ctx, c)
 }
 
 // Opaque checks a provider that cannot be asked: the claim waits for Client.Settle.

@@ -69,10 +69,11 @@ func TestRepeatsStopBeforeTheKeyExpires(t *testing.T) {
 		"from the future":             {day, -day, nil, nil, false, client.Unknown},
 		"no lifetime":                 {0, -time.Minute, nil, nil, false, client.Unknown},
 	} {
-		claimed, repeated := time.Now().Add(-c.age), false
+		began := time.Now()
+		claimed, repeated := began.Add(-c.age), false
 		p := checks.Idempotent{KeyLifetime: c.lifetime, Search: c.search, Repeat: func(ctx context.Context, _ *client.Claim) ([]byte, error) {
 			repeated = true
-			if end, ok := ctx.Deadline(); !ok || end.After(claimed.Add(c.lifetime*9/10)) {
+			if end, ok := ctx.Deadline(); !ok || end.After(claimed.Add(c.lifetime*9/10+time.Since(began))) {
 				t.Errorf("%s: the repeat may run until %v", name, end)
 			}
 			return nil, c.answer

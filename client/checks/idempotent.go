@@ -23,8 +23,7 @@ type Idempotent struct {
 	// call is repeated.
 	KeyLifetime time.Duration
 	// Margin is how long before the key's end the repeats stop. It must cover a call's time
-	// in transit, and the difference between this clock and the cluster's. Default: a tenth
-	// of KeyLifetime, and five minutes at least.
+	// in transit. Default: a tenth of KeyLifetime, and five minutes at least.
 	Margin time.Duration
 	// Repeat sends the claim's Request under its Token. Only an error that wraps ErrBarred
 	// frees the slot; a stored server error does not. Its context ends where Margin begins.
@@ -37,23 +36,21 @@ type Idempotent struct {
 
 // Check is the provider's client.Provider.Check.
 func (p Idempotent) Check(ctx context.Context, c *client.Claim) (client.Finding, error) {
-	// No send comes before the grant, so the key lives at least this long after it.
-	claimed := time.UnixMilli(c.ClaimedAtMs)
+	// No send comes before the grant, so the key is no older than the claim.
+	age := client.Age(ctx, c)
 	margin := cmp.Or(max(p.Margin, 0), max(p.KeyLifetime/10, 5*time.Minute))
-	last := claimed.Add(p.KeyLifetime - margin)
-	now := time.Now()
-	keyMayBeGone := p.KeyLifetime <= margin || !now.Before(last)
+	timeLeft := p.KeyLifetime - margin - max(age, 0)
 	// A claim from the future shows that the clocks are too far apart to tell its age.
-	fromTheFuture := claimed.Sub(now) > margin
+	ageUnknown := c.SearchOnly || time.Until(time.UnixMilli(c.ClaimedAtMs)) > margin/2
 	// A voided claim's slot may have been booked again, so its recheck must not bring the effect about.
 	voided := c.State == v1.ClaimState_CLAIM_STATE_VOID
 	switch {
 	case voided:
 		return p.search(ctx, c, errVoided)
-	case keyMayBeGone, fromTheFuture:
+	case timeLeft <= 0, ageUnknown:
 		return p.search(ctx, c, ErrKeyTooOld)
 	}
-	repeating, cancel := context.WithDeadline(ctx, last)
+	repeating, cancel := context.WithTimeout(ctx, timeLeft)
 	defer cancel()
 	switch receipt, err := p.Repeat(repeating, c); {
 	case errors.Is(err, ErrBarred):

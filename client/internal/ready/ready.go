@@ -7,11 +7,17 @@ package ready
 
 import "reflect"
 
-// tokenChecks is written only while packages are initialized.
-var tokenChecks = map[uintptr]bool{}
+// needsToken has every ready check. It is written only while packages are initialized.
+var needsToken = map[uintptr]bool{}
 
-// MarkNeedsToken records that a check is for providers at which every call carries its token.
-func MarkNeedsToken(check any) { tokenChecks[reflect.ValueOf(check).Pointer()] = true }
+// Register records a ready check, and whether every call to its providers carries the token.
+func Register(check any, token bool) { needsToken[reflect.ValueOf(check).Pointer()] = token }
 
-// NeedsToken reports whether check is a value of a method that was marked.
-func NeedsToken(check any) bool { return tokenChecks[reflect.ValueOf(check).Pointer()] }
+// Is reports whether check is a value of a method that was registered.
+func Is(check any) bool {
+	_, registered := needsToken[reflect.ValueOf(check).Pointer()]
+	return registered
+}
+
+// NeedsToken reports whether check is a ready one whose providers take no call without the token.
+func NeedsToken(check any) bool { return needsToken[reflect.ValueOf(check).Pointer()] }

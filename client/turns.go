@@ -2,36 +2,31 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
-
-	v1 "intentledger/api/intentledger/v1"
 )
 
-// This file keeps a retry that is at odds with what it inherited from starting anything else, such
-// as the charge for a hotel that it was just refused. The ledger's own guard covers only one kind.
+// A retry that is refused over an effect which it inherited may start nothing else, such as the
+// charge for that hotel. The ledger sees to that. This file orders parallel calls, so that the
+// refusal reaches the ledger before the charge, whichever was made first.
 
 // inheritance is a claim of an earlier attempt at the step.
 type inheritance struct {
 	claim     *Claim // As last seen.
 	settled   bool   // It needs no more waiting or adopting.
-	accounted bool   // It was kept or claimed again, which satisfies the ledger's drift guard.
-	accepted  bool   // The caller has taken it as it is. A claim that differs accounts, but does not accept.
-	disputed  bool   // A Perform was refused over it.
+	accounted bool   // It was kept, or claimed again without differing.
 }
 
-func (in inheritance) open() bool { return in.claim.State == committed && !in.accepted }
+func (in inheritance) owed() bool { return in.claim.State == committed && !in.accounted }
 
-// rank orders an attempt's parallel calls while an inherited effect is open, so that the outcome
-// does not depend on which came first.
+// rank orders an attempt's parallel calls while it owes an inherited effect.
 type rank int
 
 const (
 	accounting rank = iota // A keep, a cancel, or a claim of exactly an inherited slot.
 	sameKind               // The ledger may refuse it over an inherited effect.
-	otherKind              // The ledger would grant it regardless.
+	otherKind              // The ledger grants it unless another was refused first.
 )
 
 // gatherTime is how long a claim waits for calls that were started along with it to show up.
@@ -57,14 +52,14 @@ func (a *Attempt) takeTurn(r rank) (end func()) {
 	})
 }
 
-// admit waits for the intent's turn, and refuses it while an inherited effect is disputed. The
-// caller must call end, after an error too, once its claim has been answered.
-func (a *Attempt) admit(ctx context.Context, intent *Intent) (end func(), err error) {
-	open := a.inheritedWhere(inheritance.open)
-	if len(open) == 0 {
+// awaitTurn returns when the intent may be claimed. The caller must call end, after an error too,
+// once its claim has been answered.
+func (a *Attempt) awaitTurn(ctx context.Context, intent *Intent) (end func(), err error) {
+	owed := a.owed()
+	if len(owed) == 0 {
 		return func() {}, nil
 	}
-	r := rankOf(intent, a.earlier, open)
+	r := rankOf(intent, a.earlier, owed)
 	end = a.takeTurn(r)
 	if r == accounting {
 		return end, nil
@@ -76,11 +71,6 @@ func (a *Attempt) admit(ctx context.Context, intent *Intent) (end func(), err er
 		if err := waitFor(ctx, ahead.over); err != nil {
 			return end, err
 		}
-	}
-	disputed := a.inheritedWhere(func(in inheritance) bool { return in.open() && in.disputed })
-	if len(disputed) > 0 {
-		return end, refusef(v1.Reason_REASON_DRIFT, disputed,
-			"DRIFT: this attempt was refused over the inherited effect %s, and starts nothing else until that is kept or cancelled", disputed[0].Token)
 	}
 	return end, nil
 }
@@ -96,7 +86,7 @@ func (a *Attempt) turnBefore(r rank) *turn {
 	return nil
 }
 
-func rankOf(intent *Intent, inherited, open []*Claim) rank {
+func rankOf(intent *Intent, inherited, owed []*Claim) rank {
 	kind, subject := foldName(intent.GetKind()), foldName(intent.GetSubject())
 	ofKind := func(c *Claim) bool { return foldName(c.Intent.GetKind()) == kind }
 	inSlot := func(c *Claim) bool {
@@ -105,42 +95,38 @@ func rankOf(intent *Intent, inherited, open []*Claim) rank {
 	switch {
 	case slices.ContainsFunc(inherited, inSlot):
 		return accounting
-	case slices.ContainsFunc(open, ofKind):
+	case slices.ContainsFunc(owed, ofKind):
 		return sameKind
 	}
 	return otherKind
 }
 
-func (a *Attempt) inheritedWhere(wanted func(inheritance) bool) (claims []*Claim) {
+// owed returns the inherited effects that the attempt has yet to keep or cancel.
+func (a *Attempt) owed() (claims []*Claim) {
 	if len(a.earlier) == 0 {
 		return nil
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, in := range a.tokens.inherited {
-		if wanted(in) {
+		if in.owed() {
 			claims = append(claims, in.claim)
 		}
 	}
 	return claims
 }
 
-// markInherited changes what is known of a claim, if it is an inherited one.
-func (a *Attempt) markInherited(token string, mark func(*inheritance)) {
+func (a *Attempt) owes(token string) bool {
+	return slices.ContainsFunc(a.owed(), func(c *Claim) bool { return c.Token == token })
+}
+
+// accountFor notes that the ledger has taken a claim as the attempt's word on an effect.
+func (a *Attempt) accountFor(token string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for i, in := range a.tokens.inherited {
 		if in.claim.Token == token {
-			mark(&a.tokens.inherited[i])
-		}
-	}
-}
-
-// dispute notes the inherited effects over which a claim was refused.
-func (a *Attempt) dispute(refusal error) {
-	if errors.Is(refusal, ErrConflict) || errors.Is(refusal, ErrDrift) {
-		for _, claim := range InTheWay(refusal) {
-			a.markInherited(claim.Token, func(in *inheritance) { in.disputed = true })
+			a.tokens.inherited[i].accounted = true
 		}
 	}
 }
