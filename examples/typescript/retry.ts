@@ -36,8 +36,8 @@ async function agent({ hotelsURL, trip, choice, protect, crash }: Job): Promise<
     if (!response.ok) throw new Error(`${hotel} answered ${response.status}`);
     return (await response.json()) as string | null;
   };
-  const book = async (stay: Stay, { readToken, signal }: { readToken: () => string; signal?: AbortSignal }) => {
-    const receipt = await post(stay.hotel, "book", readToken(), signal);
+  const book = async (stay: Stay, { readToken, signal }: { readToken: () => PromiseLike<string>; signal?: AbortSignal }) => {
+    const receipt = await post(stay.hotel, "book", await readToken(), signal);
     if (receipt === null) throw new Declined("the token is barred");
     if (crash) process.kill(process.pid, "SIGKILL");
     return receipt;
@@ -45,7 +45,7 @@ async function agent({ hotelsURL, trip, choice, protect, crash }: Job): Promise<
   const stay = { hotel: choice, checkIn: "2030-05-03", checkOut: "2030-05-06" };
   if (!protect) {
     // An idempotency key made from the request matches nothing once the request has changed.
-    await book(stay, { readToken: () => `${trip}-${stay.hotel}-${stay.checkIn}` });
+    await book(stay, { readToken: () => Promise.resolve(`${trip}-${stay.hotel}-${stay.checkIn}`) });
     return;
   }
 

@@ -18,6 +18,9 @@ function adviseOnCode(error: LedgerError): string | undefined {
       return `Not done: ${held} already exists, with other details. Use that one, or cancel it before asking for this.`;
     case "conflict":
       if (error.claims.length === 0) return undefined;
+      if (error.claims.every(({ state }) => state === "compensated" || state === "cancelling")) {
+        return `Not done: someone else has already changed ${held}. ${whatStands(error)} Do not book another; tell the user.`;
+      }
       return `Not done: it overlaps ${held}. Use what exists, ask only for the part that is not covered, or cancel it first.`;
     case "drift":
       return `Not done: an earlier try already made ${held}. Keep or cancel that before going on.`;
@@ -29,6 +32,8 @@ function adviseOnCode(error: LedgerError): string | undefined {
       return `Not done: ${quote(error.message)}. Choose something cheaper, or ask the user for more budget.`;
     case "kept":
       return `Not cancelled: the provider will not undo ${held}. It stands, so plan around it.`;
+    case "undone":
+      return `This was done earlier, but ${held} has since been cancelled, so the earlier result no longer holds. ${whatStands(error)} Do not pay for or confirm what was cancelled, and do not book it again unless the user asks.`;
     case "task_closed":
       return "This task has been closed. Do nothing more for it.";
     case "busy":
@@ -40,6 +45,10 @@ function adviseOnCode(error: LedgerError): string | undefined {
     default:
       return undefined;
   }
+}
+
+function whatStands({ standing }: LedgerError): string {
+  return standing.length > 0 ? `What stands now is ${describeAll(standing)}.` : "Nothing stands in its place.";
 }
 
 function describeAll(claims: readonly Claim[]): string {

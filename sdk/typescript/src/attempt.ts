@@ -1,7 +1,6 @@
 import { type Claim, claimOf } from "./claim.js";
 import { Claimer } from "./claimer.js";
 import { type Codec, encode } from "./codec.js";
-import { DriftGuard } from "./drift.js";
 import type { Effect, Performed } from "./effect.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
@@ -13,6 +12,7 @@ import { Performer } from "./performer.js";
 import type { AnyProvider, ProviderKind } from "./provider.js";
 import { Resolver } from "./resolver.js";
 import { ignore, type Signal } from "./signals.js";
+import { Turns } from "./turns.js";
 
 export interface CallOptions {
   /** Stops the waiting. A write may still land. */
@@ -37,7 +37,7 @@ export class Attempt {
   readonly #resolver: Resolver;
   readonly #claimer: Claimer;
   readonly #performer: Performer;
-  readonly #drift: DriftGuard;
+  readonly #turns: Turns;
   readonly #needs: Needs;
   readonly #use: UseProvider;
 
@@ -51,9 +51,9 @@ export class Attempt {
     this.#journal = new Journal(life, begun.decisions);
     this.#resolver = new Resolver(life, this.earlier);
     this.#claimer = new Claimer(life, this.#journal, this.#resolver);
-    this.#drift = new DriftGuard(() => this.#resolver.standing());
+    this.#turns = new Turns(() => this.#resolver.standing());
     this.#needs = new Needs(life);
-    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#drift, this.#needs);
+    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#turns, this.#needs);
   }
 
   /** Aborts when the attempt ends. If it was fenced, the reason is a LedgerError with that code. */
@@ -160,10 +160,10 @@ export class Attempt {
   #resolve(token: string, how: "keep" | "cancel", options?: CallOptions): Promise<Claim> {
     const resolve = async (signal: Signal) => {
       const claim = await this.#resolver.resolve(this.#life.wait(signal), text("token", token), how);
-      if (how === "keep") this.#drift.met(token, true);
+      if (how === "keep") this.#turns.accountFor(token);
       return claim;
     };
-    return this.#life.fly(options?.signal, (signal) => this.#drift.accounting(() => resolve(signal)));
+    return this.#life.fly(options?.signal, (signal) => this.#turns.accounting(() => resolve(signal)));
   }
 
   async #decide<T>(key: string, value: T, revise: boolean, options?: CallOptions): Promise<T> {

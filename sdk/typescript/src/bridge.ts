@@ -5,7 +5,7 @@ import { claimOf } from "./claim.js";
 import type { Codec } from "./codec.js";
 import { type ErrorCode, isCode, LedgerError, messageOf } from "./errors.js";
 import { Reason } from "./gen/intentledger/v1/ledger_pb.js";
-import { type Error as WireError, OpSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
+import { type Error as WireError, type Op, OpSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
 import { onAbort, type Signal, Stop } from "./signals.js";
 import { batching, type LeaseOrder, type Notice, type Reply, type Request, type Settings, type Start } from "./thread/messages.js";
 
@@ -66,7 +66,7 @@ export class Bridge {
   async send<M extends Method>(method: M, value: RequestOf<M>, options: SendOptions = {}): Promise<ResponseOf<M> | LedgerError> {
     const op = create(OpSchema, { request: { case: method, value } as OpInit });
     const { result } = await this.#ask({ kind: "send", id: ++this.#lastId, op, lease: options.lease }, options);
-    if (result?.response.case === "error") return this.#errorOf(result.response.value);
+    if (result?.response.case === "error") return this.#errorOf(result.response.value, op);
     return result?.response.value as never;
   }
 
@@ -136,11 +136,17 @@ export class Bridge {
     this.#port.close();
   }
 
-  #errorOf({ code, message, refusal }: WireError): LedgerError {
+  #errorOf({ code, message, refusal }: WireError, { request }: Op): LedgerError {
     const name = refusal?.reason ? (Reason[refusal.reason] as string | undefined)?.toLowerCase() : undefined;
     const reason = name === "closed" ? "task_closed" : name; // "closed" is the client's own.
     const claims = refusal?.claims.map((claim) => claimOf(this.codec, claim));
-    return new LedgerError((reason as ErrorCode | undefined) ?? CODES[code] ?? "internal", message, { claims });
+    const standing = refusal?.standing.map((claim) => claimOf(this.codec, claim));
+    const version = refusal?.version ? Number(refusal.version) : undefined;
+    const undone =
+      refusal?.finish && request.case === "begin"
+        ? { task: request.value.task, step: request.value.step, finish: Number(refusal.finish), result: this.codec.decode(refusal.result) }
+        : undefined;
+    return new LedgerError((reason as ErrorCode | undefined) ?? CODES[code] ?? "internal", message, { claims, standing, undone, version });
   }
 }
 

@@ -2,13 +2,14 @@
 // or "throttled" for a Throttled: a failure never means that nothing happened.
 import type { Claim } from "./claim.js";
 import { invalid, Throttled } from "./errors.js";
+import { toBeAwaited } from "./grant.js";
 import { integer } from "./inputs.js";
 import { type CheckFinding, type Chore, kindsOfChecks, type ProviderKind } from "./provider.js";
 import { within } from "./signals.js";
 
 type Check<Request, Receipt> = (claim: Claim<Request>, signal: AbortSignal) => Promise<CheckFinding<Receipt>>;
 
-function ofKind<Request, Receipt>(kind: ProviderKind, check: Check<Request, Receipt>): Check<Request, Receipt> {
+function ofKind<Request, Receipt>(kind: ProviderKind | undefined, check: Check<Request, Receipt>): Check<Request, Receipt> {
   kindsOfChecks.set(check, kind);
   return check;
 }
@@ -34,18 +35,18 @@ export function fencingCheck<Request = unknown, Receipt = unknown>(findOrBar: Ch
 
 /** For a provider that can be searched by token. A miss frees the slot only after the provider's `lateCallBoundMs`. */
 export function lookupCheck<Request = unknown, Receipt = unknown>(search: Search<Request, Receipt>): Check<Request, Receipt> {
-  return async (claim, signal) => {
+  return ofKind<Request, Receipt>(undefined, async (claim, signal) => {
     const hits = await search(claim, signal);
     if (!Array.isArray(hits)) throw new Error("the search returned no array");
     // Adopting one would hide the others.
     if (hits.length > 1) throw new Error(`${hits.length} effects carry token ${claim.token}; undo all but one`);
     return hits.length === 0 ? { outcome: "absent" } : { outcome: "exists", receipt: hits[0] as Receipt };
-  };
+  });
 }
 
 export interface IdempotencyKeys<Request, Receipt> {
   /** Sends the journaled request again, exactly, with the token as its key. */
-  repeat: (request: Request, call: { readToken: () => string; token: string; signal: AbortSignal }) => Receipt | Promise<Receipt>;
+  repeat: (request: Request, call: { readToken: () => PromiseLike<string>; token: string; signal: AbortSignal }) => Receipt | Promise<Receipt>;
   /** The least time for which the provider remembers a key, such as 24 hours at Stripe. */
   keyLifetimeMs: number;
   /**
@@ -74,16 +75,19 @@ export function idempotentCheck<Request = unknown, Receipt = unknown>(keys: Idem
   const search = keys.search && lookupCheck(keys.search);
   return ofKind("idempotent", async (claim, signal) => {
     // The key is no older than its claim. A claim from the future shows that the clocks cannot be compared.
-    const ageMs = Date.now() - claim.claimedAtMs;
+    const sinceStampMs = Date.now() - claim.claimedAtMs;
+    const ageKnown = !claim.searchOnly && sinceStampMs > -marginMs / 2;
+    const keyLives = ageKnown && Math.max(sinceStampMs, claim.ageMs ?? 0) < lifetimeMs - marginMs;
     // A recheck of a voided claim must not bring its effect about.
-    if (claim.state !== "in_doubt" || !(ageMs > -marginMs / 2 && ageMs < lifetimeMs - marginMs)) {
+    if (claim.state !== "in_doubt" || !keyLives) {
       const found = await search?.(claim, signal);
       return found?.outcome === "exists" ? found : { outcome: "unknown" };
     }
     try {
       const limitMs = Math.min(marginMs / 2, 2 ** 31 - 1);
       const { request, token } = claim;
-      const receipt = await within(limitMs, signal, async (limited) => keys.repeat(request, { readToken: () => token, token, signal: limited.native }));
+      const readToken = () => toBeAwaited(() => Promise.resolve(token));
+      const receipt = await within(limitMs, signal, async (limited) => keys.repeat(request, { readToken, token, signal: limited.native }));
       return { outcome: "exists", receipt };
     } catch (error) {
       if (keys.isStoredDecline?.(error) === true) return { outcome: "barred" };

@@ -1,9 +1,10 @@
+import { stampedInFuture, withAge } from "./age.js";
 import type { Bridge } from "./bridge.js";
 import { type Claim, claimOf } from "./claim.js";
 import { isCode, messageOf, must, Throttled } from "./errors.js";
 import { type Chore, ChoreKind, Outcome } from "./gen/intentledger/v1/ledger_pb.js";
 import { count, MAX_PAYLOAD, millis, text } from "./inputs.js";
-import { type Finding, type Provider, wireFinding } from "./provider.js";
+import { type Finding, kindsOfChecks, type Provider, wireFinding } from "./provider.js";
 import { abortable, follow, ignore, lingering, now, sleep, within } from "./signals.js";
 import { MIN_ROUND_MS } from "./wait.js";
 
@@ -19,7 +20,7 @@ const WARN_EVERY_MS = 1_000;
 const CHECK_OUTCOMES = ["exists", "barred", "absent", "unknown", "throttled"] as const;
 const CANCEL_OUTCOMES = ["cancelled", "kept", "unknown", "throttled"] as const;
 
-type WireFinding = ReturnType<typeof wireFinding> & { task: string; token: string; choreId: string };
+type WireFinding = ReturnType<typeof wireFinding> & { task: string; token: string; choreId: string; stampedInFuture: boolean };
 
 /** Runs a provider's checks and cancellations. While idle it does not keep the process alive, unless `wait` is called. */
 export class ChoreWorker {
@@ -65,6 +66,11 @@ export class ChoreWorker {
     await this.#bridge.holding(this.#stopped);
   }
 
+  /** What every poll says of this worker. */
+  get #identity() {
+    return { provider: this.#provider.name, cannotCancel: !this.#provider.cancel, heedsSearchOnly: true };
+  }
+
   /** Tells the cluster which slow chores are still in hand, until the worker stops. */
   async #serve(): Promise<void> {
     const { signal } = this.#stop;
@@ -75,7 +81,7 @@ export class ChoreWorker {
       await sleep(pulseMs, signal, true);
       const slow = [...this.#batches].filter(({ receivedAt }) => now() - receivedAt >= pulseMs);
       for (const ids = slow.flatMap(({ chores }) => chores.map(({ id }) => id)); ids.length > 0; ) {
-        const request = { provider: this.#provider.name, working: ids.splice(0, MAX_WORKING_IDS) };
+        const request = { ...this.#identity, working: ids.splice(0, MAX_WORKING_IDS) };
         // If it fails, the next pulse tries again.
         within(this.#limits.choreTimeoutMs, signal, (limited) => this.#bridge.send("pollChores", request, { signal: limited })).catch(ignore);
       }
@@ -97,6 +103,7 @@ export class ChoreWorker {
   }
 
   async #poll(waitMs: number): Promise<void> {
+    const polledAt = now();
     const chores = await this.#fetch(waitMs);
     this.#parked--;
     if (chores.length === 0) return;
@@ -106,7 +113,7 @@ export class ChoreWorker {
     // One provider request at a time, since that is what the provider's limits take a batch to be.
     const together = this.#provider.checkBatch ? chores.filter(({ kind }) => kind === ChoreKind.CHECK) : [];
     const alone = chores.filter((chore) => !together.includes(chore)).map((chore) => [chore]);
-    for (const part of together.length > 0 ? [together, ...alone] : alone) await this.#settle(await this.#find(part));
+    for (const part of together.length > 0 ? [together, ...alone] : alone) await this.#settle(await this.#find(part, polledAt));
     this.#batches.delete(batch);
   }
 
@@ -114,7 +121,7 @@ export class ChoreWorker {
     const { signal } = this.#stop;
     const began = now();
     try {
-      const { chores } = must(await this.#bridge.send("pollChores", { provider: this.#provider.name, waitMs }, { signal, idle: true }));
+      const { chores } = must(await this.#bridge.send("pollChores", { ...this.#identity, waitMs }, { signal, idle: true }));
       if (chores.length > 0) return chores;
     } catch (error) {
       if (isCode(error, "unavailable", "overloaded")) {
@@ -130,10 +137,16 @@ export class ChoreWorker {
   }
 
   /** What the provider's function gets wrong is "unknown", so that it can neither void a claim nor spoil other findings. */
-  async #find(chores: Chore[]): Promise<WireFinding[]> {
+  async #find(chores: Chore[], polledAt: number): Promise<WireFinding[]> {
     const { codec } = this.#bridge;
     const checking = chores[0]?.kind === ChoreKind.CHECK;
-    const claims = chores.map((chore) => claimOf(codec, chore.claim));
+    const { check, checkBatch } = this.#provider;
+    const handWritten = checkBatch !== undefined || !check || !kindsOfChecks.has(check);
+    const inFuture = chores.map((chore) => checking && stampedInFuture(chore));
+    const claims = chores.map((chore) => {
+      const claim = claimOf(codec, chore.claim);
+      return checking ? withAge(claim, chore, polledAt, handWritten) : claim;
+    });
     const what = checking ? "a check" : "a cancel";
     const answers = await within(this.#limits.timeoutMs, this.#stop.signal, (signal) => abortable(this.#ask(checking, claims, signal.native), signal)).catch(
       (error: unknown) => {
@@ -142,7 +155,7 @@ export class ChoreWorker {
       },
     );
     return claims.map(({ task, token }, i) => {
-      const about = { task, token, choreId: chores[i]?.id ?? "" };
+      const about = { task, token, choreId: chores[i]?.id ?? "", stampedInFuture: inFuture[i] === true };
       try {
         return { ...about, ...wireFinding(codec, answers[i], checking ? CHECK_OUTCOMES : CANCEL_OUTCOMES) };
       } catch (error) {

@@ -41,8 +41,12 @@ export interface Claim<Request = unknown, Receipt = unknown> {
   readonly commitSeq: number;
   /** Of the attempt that committed or adopted it. */
   readonly commitEpoch: number;
-  /** Unix time on the ledger's clock. */
+  /** Unix time on the ledger's clock. If clocks disagree, a check that is not a ready one is shown an earlier time. */
   readonly claimedAtMs: number;
+  /** No check may repeat its call, since its age cannot be told. */
+  readonly searchOnly: boolean;
+  /** In a check: the greatest age that the claiming worker's clock, the cluster's and this one's suggest. */
+  readonly ageMs?: number;
 }
 
 /** Takes a claim that the ledger always sends. Payloads are decoded when they are read. */
@@ -69,6 +73,7 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     commitSeq: Number(claim.commitSeq),
     commitEpoch: Number(claim.commitEpoch),
     claimedAtMs: Number(claim.claimedAtMs),
+    searchOnly: claim.searchOnly,
   };
 }
 

@@ -15,6 +15,14 @@ const NOTES_PER_CLAIM = 100;
 export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "budget" | "amount"> & { request: Uint8Array };
 type Request = Slot & { claimId: string; decisions: Note[]; waitMs: number };
 
+/** A grant, or the committed effect in exactly the slot. */
+export interface Answer {
+  granted: boolean;
+  differs: boolean;
+  needsToken: boolean;
+  claim: Claim;
+}
+
 /**
  * Gets an attempt's grants, and clears what stands in their way.
  *
@@ -34,7 +42,7 @@ export class Claimer {
   ) {}
 
   /** Returns a grant that the flight has taken, or the committed effect in exactly the slot. */
-  async claim(flight: Flight, slot: Slot): Promise<{ granted: boolean; differs: boolean; claim: Claim }> {
+  async claim(flight: Flight, slot: Slot): Promise<Answer> {
     await this.journal.flush(flight, NOTES_PER_CLAIM, MAX_PAYLOAD);
     const wait = this.life.wait(flight);
     // The id outlives refusals, so that a late copy of a refused request is a mere repeat.
@@ -47,8 +55,9 @@ export class Claimer {
       const request = { ...slot, claimId, decisions: this.journal.unsent, waitMs: look ? 0 : wait.next() };
       const answer = await this.#send(request, flight);
       if (!(answer instanceof LedgerError)) {
-        const outcome = { granted: answer.granted, differs: answer.differs, claim: claimOf(this.life.bridge.codec, answer.claim) };
-        if (!answer.granted) return outcome;
+        const { granted, differs, needsToken } = answer;
+        const outcome = { granted, differs, needsToken, claim: claimOf(this.life.bridge.codec, answer.claim) };
+        if (!granted) return outcome;
         this.journal.journaled(request.decisions);
         if (this.#disowned.has(outcome.claim.token)) continue;
         this.#taken.add(outcome.claim.token);
@@ -65,6 +74,24 @@ export class Claimer {
   }
 
   /**
+   * Throws the refusal that the slot would get once an effect is cancelled. A cancellation fee, or
+   * another step's claim, can still take its room before it is claimed.
+   */
+  async judgeReplacement(wait: Wait, slot: Slot, token: string): Promise<void> {
+    for (const cancelled = [token]; ; ) {
+      const answer = await this.#ask({ ...slot, claimId: randomUUID(), dry: { cancelled }, waitMs: wait.next() }, wait.signal);
+      if (answer instanceof LedgerError) {
+        if (!mayPass(answer)) throw answer;
+        if (!(await this.clear(wait, answer.claims, false))) await wait.again(answer);
+      } else if (answer.granted) {
+        return;
+      } else {
+        cancelled.push(answer.claim?.token ?? ""); // Another effect is in the slot, and would go too.
+      }
+    }
+  }
+
+  /**
    * Deals with the claims in a refusal that would otherwise stay in the way for ever, and
    * says whether any has moved. With `all` it waits for every unresolved one.
    */
@@ -76,7 +103,7 @@ export class Claimer {
         // A late copy of a Claim that was refused or given up has been granted.
         if (!ours || BigInt(claim.epoch) !== this.life.ref.epoch || !this.#disown(claim.token)) continue;
         must(await this.life.report("fail", { token: claim.token, declined: true }, wait.signal));
-      } else if (!stands(claim) && (ours || all || (claim.state === "found" && wait.long))) {
+      } else if (!isSettled(claim) && (ours || all || (claim.state === "found" && wait.long))) {
         // Another step's found claim waits for a retry that may never come. Should one come
         // after all, it inherits the effect, and can still cancel it.
         await this.resolver.hold(wait, claim.token);
@@ -88,10 +115,14 @@ export class Claimer {
     return moved;
   }
 
+  #ask(request: RequestOf<"claim"> & { $typeName?: never }, signal: Signal) {
+    return this.life.send("claim", { ...request, strict: true, workerTimeMs: BigInt(Math.floor(Date.now())) }, signal);
+  }
+
   async #send(request: Request, signal: Signal) {
     signal.throwIfAborted();
     try {
-      return await this.life.send("claim", request, signal);
+      return await this.#ask(request, signal);
     } catch (error) {
       this.resolver.loose = true;
       if (!this.life.signal.aborted && !isCode(error, "invalid")) {
@@ -106,7 +137,7 @@ export class Claimer {
    * learn its token is to repeat it. If that fails, `clear` declines the grant later.
    */
   async #withdraw(request: Request, signal: Signal): Promise<void> {
-    const { granted, claim } = must(await this.life.send("claim", { ...request, waitMs: 0 }, signal));
+    const { granted, claim } = must(await this.#ask({ ...request, waitMs: 0 }, signal));
     if (granted && claim && this.#disown(claim.token)) {
       this.journal.journaled(request.decisions);
       await this.life.send("fail", { token: claim.token, declined: true }, signal);
@@ -120,11 +151,11 @@ export class Claimer {
   }
 }
 
-function stands(claim: Claim): boolean {
-  return claim.state === "committed" || claim.state === "duplicate";
+function isSettled(claim: Claim): boolean {
+  return claim.state === "committed" || claim.state === "duplicate" || claim.state === "compensated";
 }
 
 /** Whether waiting may lift a refusal of a claim. A slot that is still being booked may come free. */
 function mayPass({ code, claims }: LedgerError): boolean {
-  return code === "unresolved" || (claims.length > 0 && !claims.some(stands));
+  return code === "unresolved" || (code === "conflict" && claims.length > 0 && claims.every(({ state }) => state === "claimed"));
 }

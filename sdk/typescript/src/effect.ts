@@ -8,11 +8,12 @@ export type Policy = (typeof POLICIES)[number];
 /** The right to make one provider call. */
 export interface Grant {
   /**
-   * Returns the token that goes with the call, as its idempotency key or reference. Call it just
-   * before sending. At an idempotent or fencing provider, a call that throws or is aborted before
-   * this has sent nothing, so its claim is declined. From then on this throws `sealed`.
+   * Gives the token that goes with the call, as its idempotency key or reference. Await it just before
+   * sending. At an idempotent or fencing provider, a call that throws, is aborted or dies before this
+   * has sent nothing, so no check makes it. From then on this throws `sealed`. After a wait, as for an
+   * approval, it takes one write to the ledger.
    */
-  readonly readToken: () => string;
+  readonly readToken: () => PromiseLike<string>;
   /** @deprecated Use `readToken`. Destructuring hides when this is read, so at an idempotent provider it throws. */
   readonly token: string;
   /** Grows with every claim in the task. */
@@ -33,7 +34,7 @@ export interface Effect<Receipt> {
   budget?: string;
   /** In minor units. */
   amount?: number;
-  /** Default "refuse", which throws `differs`. "keep" returns the existing effect; "replace" cancels it first, unless the new claim can be seen to be refused. */
+  /** Default "refuse", which throws `differs`. "keep" returns the existing effect; "replace" cancels it first, if the ledger would grant the new claim. */
   ifDiffers?: Policy;
   /** Runs before anything is claimed or cancelled, and what it throws reaches the caller. It is the place for approvals and other guards. */
   before?: () => unknown;

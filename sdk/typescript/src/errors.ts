@@ -12,6 +12,7 @@ export type ErrorCode =
   | "over_budget"
   | "kept"
   | "task_closed"
+  | "undone"
   // Other failures of a request.
   | "invalid"
   | "not_found"
@@ -28,11 +29,36 @@ export type ErrorCode =
   | "ended"
   | "closed";
 
+/** The finish of a step whose result no longer holds. */
+export interface Undone {
+  readonly task: string;
+  readonly step: string;
+  /** The epoch that finished it. */
+  readonly finish: number;
+  /** What it finished with. Do not act on it. */
+  readonly result: unknown;
+}
+
+interface Details extends ErrorOptions {
+  claims?: readonly Claim[];
+  standing?: readonly Claim[];
+  parked?: boolean;
+  cancelled?: Claim;
+  undone?: Undone;
+  version?: number;
+}
+
 /** Every failure that the SDK reports, except that an aborted call throws its signal's reason. */
 export class LedgerError extends Error {
   override readonly name = "LedgerError";
   /** The claims in the way. */
   readonly claims: readonly Claim[];
+  /** What stands now, where the claims in the way are effects that were cancelled. */
+  readonly standing: readonly Claim[];
+  /** Set if the code is `undone`. To run the step again on purpose, pass this error as its `reopen`. */
+  readonly undone: Undone | undefined;
+  /** Of a provider's settings, if `setProvider` had another. */
+  readonly version: number | undefined;
   /** The code is `unresolved`, and a claim was still in doubt after the step's whole patience. */
   readonly parked: boolean;
   /** The effect that was cancelled in order to be replaced, before this failure. It is gone. */
@@ -41,13 +67,17 @@ export class LedgerError extends Error {
   constructor(
     readonly code: ErrorCode,
     message: string,
-    details: ErrorOptions & { claims?: readonly Claim[]; parked?: boolean; cancelled?: Claim } = {},
+    details: Details = {},
   ) {
     super(message, details);
     this.claims = details.claims ?? [];
     this.parked = details.parked ?? false;
     this.cancelled = details.cancelled;
-    Object.defineProperties(this, { claims: { enumerable: false }, cancelled: { enumerable: false } }); // Keeps payloads out of logs.
+    this.standing = details.standing ?? [];
+    this.undone = details.undone;
+    this.version = details.version;
+    // Keeps payloads out of logs.
+    for (const name of ["claims", "standing", "cancelled", "undone"]) Object.defineProperty(this, name, { enumerable: false });
   }
 
   /**

@@ -11,7 +11,7 @@ import { Life } from "./life.js";
 import { type LedgerOptions, settingsOf } from "./options.js";
 import { type AnyProvider, type Finding, kindOf, type Provider, type ProviderKind, wireSettings } from "./provider.js";
 import { type Entry, readEffects, readTask, type Task } from "./reads.js";
-import { settleByHand } from "./settle.js";
+import { correctByHand, type Correction, settleByHand } from "./settle.js";
 import { abortable } from "./signals.js";
 import { settingsOfStep, type Step } from "./step.js";
 import { effectOf, type Tool, valueFor } from "./tool.js";
@@ -50,6 +50,7 @@ export class Ledger {
    * Makes one attempt at a step, and returns the step's result as stored. If the step is
    * already done, `work` does not run. Otherwise its result finishes the step, and anything
    * that it throws releases the step for a retry. `run` never retries by itself.
+   * If an effect of a finished step has since been cancelled, it throws `undone`.
    */
   async run<T>(step: Step, work: (attempt: Attempt) => T | Promise<T>): Promise<T> {
     const life = new Life(this.#bridge, settingsOfStep(step));
@@ -82,10 +83,16 @@ export class Ledger {
     };
   }
 
-  /** Creates a provider or replaces its settings. It needs an operator's key. */
+  /**
+   * Creates a provider or replaces its settings. It needs an operator's key. Settings that would shorten the
+   * late-call bound, or give one to a provider that has none, need the current `version`, and with another throw
+   * `conflict`. With none, this changes nothing and warns: an old worker is safe under the longer bound.
+   */
   async setProvider(provider: AnyProvider, options?: CallOptions): Promise<void> {
     this.#learnKind(provider);
-    must(await this.#bridge.send("setProvider", wireSettings(provider), options));
+    const answer = await this.#bridge.send("setProvider", wireSettings(provider, this.#kinds.has(provider.name)), options);
+    if (isCode(answer, "conflict") && !provider.version) this.#warn(`intentledger: the provider keeps its settings: ${answer.message}`);
+    else must(answer);
   }
 
   /**
@@ -131,6 +138,14 @@ export class Ledger {
    */
   async settle(claim: Pick<Claim, "task" | "token">, finding: Finding, note: string, options?: CallOptions): Promise<Claim> {
     return settleByHand(this.#bridge, claim, finding, note, options?.signal);
+  }
+
+  /**
+   * Replaces the receipt or amount of an effect, where what is on record is wrong. It takes the claim as the caller
+   * saw it, and throws `conflict` if someone has changed its receipt since. Results that steps have stored do not change.
+   */
+  async correct(seen: Pick<Claim, "task" | "token" | "receipt">, right: Correction, note: string, options?: CallOptions): Promise<Claim> {
+    return correctByHand(this.#bridge, seen, right, note, options?.signal);
   }
 
   /** Fails all requests with `closed`. Live attempts are not released: their leases run out. */

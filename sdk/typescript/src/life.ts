@@ -60,13 +60,14 @@ export class Life {
   }
 
   async begin(): Promise<BeginResponse> {
-    const { task, step, leaseMs, takeover, rank } = this.step;
-    const request = { task, step, leaseMs, takeover, rank, attemptId: randomUUID() };
+    const { task, step, leaseMs, takeover, rank, reopen } = this.step;
+    const request = { task, step, leaseMs, takeover, rank, reopen, attemptId: randomUUID() };
     const options = { signal: this.signal, lease: { id: this.#lease, until: this.#deadline } };
     for (const wait = this.wait(this.signal); ; ) {
       this.#freshUntil = freshUntil(now(), leaseMs);
       const answer = await this.bridge.send("begin", { ...request, waitMs: wait.next() }, options);
-      if (!isCode(answer, "busy")) {
+      // With `unresolved`, the step has finished and an effect of it is being cancelled.
+      if (!isCode(answer, "busy", "unresolved")) {
         this.ref.epoch = must(answer).attempt?.epoch ?? 0n;
         return answer;
       }

@@ -1,7 +1,6 @@
 import { type Claim, claimOf, wireIntent } from "./claim.js";
-import type { Claimer, Slot } from "./claimer.js";
+import type { Answer, Claimer, Slot } from "./claimer.js";
 import { decodeReceipt, encode } from "./codec.js";
-import type { DriftGuard } from "./drift.js";
 import { type Effect, type Performed, POLICIES, type Policy } from "./effect.js";
 import { Declined, invalid, isCode, isControlFlow, LedgerError, messageOf, must } from "./errors.js";
 import { GrantState } from "./grant.js";
@@ -10,9 +9,10 @@ import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
 import type { Needs } from "./needs.js";
 import type { ProviderKind } from "./provider.js";
-import { afterCancelling, judgeReplacement } from "./replace.js";
+import { afterCancelling } from "./replace.js";
 import type { Resolver } from "./resolver.js";
 import { abortable, ignore, onAbort, type Signal, Stop } from "./signals.js";
+import type { Turns } from "./turns.js";
 
 /** Takes effects from claim, through one call, to their end. */
 export class Performer {
@@ -21,7 +21,7 @@ export class Performer {
     private readonly journal: Journal,
     private readonly resolver: Resolver,
     private readonly claimer: Claimer,
-    private readonly drift: DriftGuard,
+    private readonly turns: Turns,
     private readonly needs: Needs,
   ) {}
 
@@ -32,8 +32,10 @@ export class Performer {
     try {
       await this.resolver.adoptInherited(flight);
       if (effect.before) await abortable(runGuard(effect), flight);
-      const { granted, differs, claim } = await this.drift.claiming(effect.intent, flight, () => this.#claim(flight, slot, policy, cancelled));
-      const held = granted ? await this.#call(flight, effect, slot, new GrantState(claim.token, claim.fence, kind, flight)) : claim;
+      const { granted, differs, needsToken, claim } = await this.turns.claiming(effect.intent, flight, () => this.#claim(flight, slot, policy, cancelled));
+      // The ledger does not say which kind the provider is, so the stricter one is assumed.
+      const safeKind = kind ?? (needsToken ? "idempotent" : undefined);
+      const held = granted ? await this.#call(flight, effect, slot, new GrantState(claim.token, claim.fence, safeKind, this.life, flight)) : claim;
       return { receipt: held.receipt as R, claim: held as Claim<unknown, R>, existed: !granted, differs };
     } catch (cause) {
       const error = cancelled[0] ? afterCancelling(cancelled[0], cause) : cause;
@@ -43,19 +45,13 @@ export class Performer {
   }
 
   /** Returns a grant, or the effect in the slot if the policy takes it. What it cancels on the way is added to `cancelled`. */
-  async #claim(flight: Flight, slot: Slot, policy: Policy, cancelled: Claim[]): Promise<{ granted: boolean; differs: boolean; claim: Claim }> {
-    try {
-      for (;;) {
-        const answer = await this.claimer.claim(flight, slot);
-        if (answer.granted) return answer;
-        const applied = answer.differs ? policy : "keep";
-        const held = await this.#existing(flight, slot, answer.claim, applied);
-        if (held.state === "committed") return { ...answer, claim: held };
-        if (applied === "replace") cancelled.push(held);
-      }
-    } catch (error) {
-      this.drift.refused(error);
-      throw error;
+  async #claim(flight: Flight, slot: Slot, policy: Policy, cancelled: Claim[]): Promise<Answer> {
+    for (;;) {
+      const answer = await this.claimer.claim(flight, slot);
+      if (answer.granted) return answer;
+      const held = answer.differs ? await this.#differing(flight, slot, answer.claim, policy) : await this.#keep(flight, answer.claim, false);
+      if (held.state === "committed") return { ...answer, claim: held };
+      if (answer.differs && policy === "replace") cancelled.push(held);
     }
   }
 
@@ -70,18 +66,29 @@ export class Performer {
     };
   }
 
-  /** Applies the caller's policy to the effect in the slot, and returns its claim as it then is. */
-  async #existing(flight: Flight, slot: Slot, held: Claim, policy: Policy): Promise<Claim> {
+  /** Applies the caller's policy to an effect that differs, and returns its claim as it then is. */
+  async #differing(flight: Flight, slot: Slot, held: Claim, policy: Policy): Promise<Claim> {
     const { intent, provider, token } = held;
-    this.drift.met(token, policy === "keep");
-    if (policy === "replace") await judgeReplacement(this.life, slot, held, this.drift.owed(intent.kind), flight);
     if (policy === "refuse") {
       const what = `${JSON.stringify(intent.kind)} is already committed at ${JSON.stringify(provider)} under token ${token}`;
       throw new LedgerError("differs", `DIFFERS: ${what}, with another provider, request or amount; keep or replace it`, { claims: [held] });
     }
+    if (policy === "keep") {
+      // A claim that differs does not account for an inherited effect.
+      const owed = this.turns.owed().some((claim) => claim.token === token);
+      return this.#keep(flight, held, owed);
+    }
+    const wait = this.life.wait(flight);
+    await this.claimer.judgeReplacement(wait, slot, token);
+    return this.resolver.resolve(wait, token, "cancel");
+  }
+
+  async #keep(flight: Flight, held: Claim, mustAdopt: boolean): Promise<Claim> {
     // Only a Resolve with a higher seq disarms a late copy of a cancel.
-    if (policy === "keep" && !this.resolver.mayBeCancelled(token)) return held;
-    return this.resolver.resolve(this.life.wait(flight), token, policy === "keep" ? "keep" : "cancel");
+    const resolves = mustAdopt || this.resolver.mayBeCancelled(held.token);
+    const claim = resolves ? await this.resolver.resolve(this.life.wait(flight), held.token, "keep") : held;
+    this.turns.accountFor(held.token);
+    return claim;
   }
 
   /** Makes the one send that a grant allows, and returns the committed claim. */
@@ -179,9 +186,11 @@ async function runCall<R>(flight: Flight, effect: Effect<R>, state: GrantState):
   const unwatch = onAbort(flight, () => {
     if (state.sealIfUnused()) leftBehind.abort(flight.reason);
   });
+  const unwatchToken = state.watch();
   try {
     return await abortable(Promise.resolve(effect.call(state.grant)), leftBehind);
   } finally {
+    unwatchToken();
     unwatch();
   }
 }

@@ -35,8 +35,8 @@ export type Chore<Subject, Answer> = (subject: Subject, signal: AbortSignal) => 
 const KINDS = ["idempotent", "fencing"] as const;
 export type ProviderKind = (typeof KINDS)[number];
 
-/** The ready checks that tell their provider's kind. */
-export const kindsOfChecks = new WeakMap<object, ProviderKind>();
+/** The ready checks, with their provider's kind if it needs the token. */
+export const kindsOfChecks = new WeakMap<object, ProviderKind | undefined>();
 
 export function kindOf({ kind, check }: AnyProvider): ProviderKind | undefined {
   return kind === undefined ? check && kindsOfChecks.get(check) : oneOf("the provider's kind", kind, KINDS);
@@ -53,13 +53,15 @@ export interface Provider<Request = unknown, Receipt = unknown> {
 
   /** Finds out whether the call under the claim's token acted. With no check, a claim in doubt waits for `Ledger.settle`. */
   check?: Chore<Claim<Request>, CheckFinding<Receipt>>;
-  /** Undoes the claim's effect. It must be safe to repeat. */
+  /** Undoes the claim's effect. It must be safe to repeat. While no worker of the provider has one, a cancellation is `kept` at once. */
   cancel?: Chore<Claim<Request, Receipt>, CancelFinding>;
   /** Replaces `check` for a provider that takes several claims in one request. It returns one finding for each, in order. */
   checkBatch?: Chore<Claim<Request>[], CheckFinding<Receipt>[]>;
 
   /** The longest that a call can take to show after its claim fell in doubt. Without it, "absent" never frees a slot. */
   lateCallBoundMs?: number;
+  /** Of the settings being replaced. It is needed only to shorten `lateCallBoundMs`. */
+  version?: number;
   /** The most requests that the provider serves at once, calls and batches together. Default: inferred. */
   capacity?: number;
   /** The most checks in a batch. Default 1. */
@@ -80,12 +82,14 @@ export interface Provider<Request = unknown, Receipt = unknown> {
 // eslint-disable-next-line @typescript-eslint/no-explicit-any -- A receipt is both taken and returned, so no other type admits every provider.
 export type AnyProvider = Provider<never, any>;
 
-export function wireSettings(provider: AnyProvider): RequestOf<"setProvider"> {
+export function wireSettings(provider: AnyProvider, needsToken: boolean): RequestOf<"setProvider"> {
   const { lateCallBoundMs } = provider;
   if (lateCallBoundMs === 0) throw invalid('lateCallBoundMs is 0, which would free a slot on the first "absent": give a real bound, or leave it out for none');
   return {
     name: text("the provider's name", provider.name),
     lateCallBoundMs: lateCallBoundMs === undefined ? undefined : millis("lateCallBoundMs", lateCallBoundMs, 1),
+    needsToken,
+    version: integer("version", provider.version ?? 0, 0n),
     capacity: count("capacity", provider.capacity ?? 0),
     batchSize: count("batchSize", provider.batchSize ?? 0),
     maxChecks: count("maxChecks", provider.maxChecks ?? 0),

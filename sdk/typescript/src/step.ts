@@ -1,5 +1,5 @@
 import { type Intent, wireIntent } from "./claim.js";
-import { invalid } from "./errors.js";
+import { invalid, type LedgerError } from "./errors.js";
 import { integer, millis, text } from "./inputs.js";
 
 /**
@@ -24,6 +24,11 @@ export interface Step {
   deadlineMs?: number;
   /** The needs without which the step is not done. Finishing throws `unmet` unless the task's standing effects cover each. */
   requires?: readonly Intent[];
+  /**
+   * The `undone` refusal of this step, to run it again on purpose. It overrides only the finish that the refusal
+   * named, so a late copy reopens nothing. The attempt inherits the effects that still stand, and no decisions.
+   */
+  reopen?: Pick<LedgerError, "undone">;
   /** Ends the attempt. */
   signal?: AbortSignal;
 }
@@ -40,8 +45,15 @@ export function settingsOfStep(step: Step) {
     patienceMs: millis("patienceMs", step.patienceMs ?? 60_000),
     deadlineMs: step.deadlineMs === undefined ? Infinity : millis("deadlineMs", step.deadlineMs, 1),
     requires: Array.from(step.requires ?? [], checkedNeed),
+    reopen: finishToReopen(step),
     signal: step.signal,
   };
+}
+
+function finishToReopen({ task, step, reopen }: Step): bigint {
+  if (reopen === undefined) return 0n;
+  if (reopen.undone?.task !== task || reopen.undone.step !== step) throw invalid(`reopen must be an undone refusal of ${task}/${step}`);
+  return integer("reopen", reopen.undone.finish, 1n);
 }
 
 function checkedNeed(need: Intent): Intent {

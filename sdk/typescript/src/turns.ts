@@ -1,45 +1,35 @@
 import type { Claim, Intent } from "./claim.js";
-import { isCode, LedgerError } from "./errors.js";
 import { sameKind, sameSlot } from "./intents.js";
 import { abortable, ignore, type Signal, sleep } from "./signals.js";
 
-/** Parallel calls go in this order while an inherited effect is open, so that the outcome does not depend on which came first. */
+/** Parallel calls go in this order while an inherited effect is owed. */
 const ACCOUNTING = 0; // A keep, a cancel, or a claim of exactly an inherited slot.
 const SAME_KIND = 1; // The ledger may refuse it over an inherited effect.
-const OTHER_KIND = 2; // The ledger would grant it regardless.
+const OTHER_KIND = 2; // The ledger grants it unless another was refused first.
 
 /** How long a claim waits for calls that were started along with it to show up. */
 const GATHER_MS = 50;
 
 /**
- * Keeps a retry that is at odds with what it inherited from starting anything else, such as the
- * charge for a hotel that it was just refused. The ledger's own guard covers only one kind.
+ * A retry that is refused over an effect which it inherited may start nothing else, such as the charge
+ * for that hotel. The ledger sees to that. This orders parallel calls, so that the refusal reaches the
+ * ledger before the charge, whichever was made first.
  */
-export class DriftGuard {
-  /** Kept or claimed again, which satisfies the ledger's guard. */
+export class Turns {
+  /** Kept, or claimed again without differing. */
   readonly #accounted = new Set<string>();
-  /** Taken by the caller as they are. A claim that differs accounts, but does not accept. */
-  readonly #accepted = new Set<string>();
-  /** A perform was refused over them. */
-  readonly #disputed = new Set<string>();
   readonly #turns = new Set<{ rank: number; over: Promise<void> }>();
 
   /** `inherited` gives the effects of earlier attempts that stand. */
   constructor(private readonly inherited: () => Claim[]) {}
 
-  /** Notes that the attempt has met an effect, and either took it or wanted another. */
-  met(token: string, accepted: boolean): void {
+  accountFor(token: string): void {
     this.#accounted.add(token);
-    (accepted ? this.#accepted : this.#disputed).add(token);
   }
 
-  refused(error: unknown): void {
-    if (isCode(error, "conflict", "drift")) for (const { token } of error.claims) this.#disputed.add(token);
-  }
-
-  /** The effects over which the ledger would refuse a new claim of this normalized kind. */
-  owed(kind: string): Claim[] {
-    return this.inherited().filter(({ token, intent }) => intent.kind === kind && !this.#accounted.has(token));
+  /** The inherited effects that the attempt has yet to keep or cancel. */
+  owed(): Claim[] {
+    return this.inherited().filter(({ token }) => !this.#accounted.has(token));
   }
 
   /** Runs a keep or a cancel, ahead of any new claim. */
@@ -47,26 +37,17 @@ export class DriftGuard {
     return this.#inTurn(ACCOUNTING, work);
   }
 
-  /** Runs a claim when its turn has come, unless an inherited effect is disputed by then. */
+  /** Runs a claim when its turn has come. */
   claiming<T>(intent: Intent, signal: Signal, work: () => Promise<T>): Promise<T> {
-    const open = this.#open();
-    if (open.length === 0) return work();
+    const owed = this.owed();
+    if (owed.length === 0) return work();
     if (this.inherited().some((claim) => sameSlot(claim.intent, intent))) return this.accounting(work);
-    const rank = open.some((claim) => sameKind(claim.intent, intent)) ? SAME_KIND : OTHER_KIND;
+    const rank = owed.some((claim) => sameKind(claim.intent, intent)) ? SAME_KIND : OTHER_KIND;
     return this.#inTurn(rank, async () => {
       await sleep(GATHER_MS, signal);
       for (let ahead = this.#ahead(rank); ahead.length > 0; ahead = this.#ahead(rank)) await abortable(Promise.all(ahead), signal);
-      const claims = this.#open().filter(({ token }) => this.#disputed.has(token));
-      if (claims[0]) {
-        const why = `this attempt was refused over the inherited effect ${claims[0].token}, and starts nothing else until that is kept or cancelled`;
-        throw new LedgerError("drift", `DRIFT: ${why}`, { claims });
-      }
       return work();
     });
-  }
-
-  #open(): Claim[] {
-    return this.inherited().filter(({ token }) => !this.#accepted.has(token));
   }
 
   #ahead(rank: number): Promise<void>[] {

@@ -38,7 +38,7 @@ test("the last commit can finish the step", async () => {
 test("a receipt that cannot be stored leaves the effect to its check", async () => {
   const { hotel, step, stay } = await trip();
   await ledger.run(step, async (attempt) => {
-    await assert.rejects(attempt.perform({ ...stay, call: (grant) => new Set(hotel.book(grant)) }), { code: "invalid", message: /receipt/ });
+    await assert.rejects(attempt.perform({ ...stay, call: async (grant) => new Set(await hotel.book(grant)) }), { code: "invalid", message: /receipt/ });
     assert.equal((await attempt.perform(stay)).receipt, "room-1");
   });
   assert.equal(hotel.calls, 1);
@@ -67,14 +67,14 @@ test("a deadline or a signal ends work that ignores it", async () => {
 
 test("a hung call is in doubt after the deadline", async () => {
   const { hotel, step, stay } = await trip();
-  const call = (grant: Grant) => (hotel.book(grant), never());
+  const call = (grant: Grant) => hotel.book(grant).then(never);
   await assert.rejects(ledger.run({ ...step, deadlineMs: 1_500, leaseMs: 2_000 }, (attempt) => attempt.perform({ ...stay, call })), { code: "deadline" });
   assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform(stay)).receipt), "room-1");
 });
 
 test("a person settles what no check can", async () => {
   const { hotel, step, stay, task } = await trip();
-  const opaque = { ...stay, provider: hotel.name, call: ({ readToken }: Grant) => Promise.reject(new Error(`${readToken()} timed out`)) };
+  const opaque = { ...stay, provider: hotel.name, call: async ({ readToken }: Grant) => Promise.reject(new Error(`${await readToken()} timed out`)) };
   await assert.rejects(ledger.run({ ...step, patienceMs: 300 }, (attempt) => attempt.perform(opaque)), { parked: true, advice: /a person must check/ });
   const [open] = (await ledger.getTask(task)).open;
   assert.equal((await ledger.settle(open as Claim, { outcome: "exists", receipt: { room: 7 } }, "phoned them")).state, "found");
@@ -87,7 +87,7 @@ test("a batch check that hangs, is throttled or miscounts is repeated", async ()
   const checkBatch = (claims: Claim[], signal: AbortSignal) => faults.shift()?.() ?? Promise.all(claims.map((claim) => hotel.check(claim, signal)));
   const provider = { name: hotel.name, batchSize: 10, timeoutMs: 200, checkBatch };
   await ledger.setProvider(provider);
-  const call = (grant: Grant) => Promise.reject(new Error(hotel.book(grant)));
+  const call = async (grant: Grant) => Promise.reject(new Error(await hotel.book(grant)));
   const runs = Array.from({ length: 20 }, (_, i) =>
     ledger.run({ ...step, task: `${task}-${i}` }, async (attempt) => (await attempt.perform({ ...stay, provider, call })).receipt),
   );

@@ -10,8 +10,8 @@ export class Hotel implements Provider<unknown, string> {
   calls = 0;
   readonly #barred = new Set<string>();
 
-  book = ({ readToken }: Grant): string => {
-    const token = readToken();
+  book = async ({ readToken }: Grant): Promise<string> => {
+    const token = await readToken();
     if (this.#barred.has(token)) throw new Error("barred");
     const receipt = `room-${++this.calls}`;
     this.rooms.set(token, receipt);

@@ -81,6 +81,6 @@ test("being fenced is not the model's to handle", async () => {
 test("a nested effect's decline does not void the outer one", async () => {
   const { hotel, step, stay } = await trip();
   const inner = booking(hotel, { call: () => Promise.reject(new Declined()) });
-  const call = (grant: Grant) => (hotel.book(grant), inner(may));
+  const call = async (grant: Grant) => (await hotel.book(grant), inner(may));
   assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, intent: { kind: "package" }, call })).receipt), "room-1");
 });

@@ -2,15 +2,15 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { test } from "node:test";
-import { advising, Declined, type Grant, idempotentCheck } from "intentledger";
+import { advising, Declined, type Grant, idempotentCheck, type LedgerError } from "intentledger";
 import { fixture, never } from "./hotel.js";
 
-const { ledger, trip } = await fixture();
+const { ledger, trip, warnings } = await fixture();
 
 /** An idempotent provider, whose check would make the charge. */
 async function payment() {
   const charges = new Set<string>();
-  const charge = (_request: unknown, { readToken }: Pick<Grant, "readToken">) => (charges.add(readToken()), "paid");
+  const charge = async (_request: unknown, { readToken }: Pick<Grant, "readToken">) => (charges.add(await readToken()), "paid");
   const provider = { name: randomUUID(), check: idempotentCheck({ repeat: charge, keyLifetimeMs: 3_600_000 }) };
   await ledger.setProvider(provider);
   const task = randomUUID();
@@ -31,14 +31,14 @@ test("a tool that still waits at the deadline, token unread, is declined", async
   const grants: Grant[] = [];
   const call = (grant: Grant) => (grants.push(grant), giveUp.abort(new Error("too late")), never());
   await assert.rejects(ledger.run({ ...step, signal: giveUp.signal }, (attempt) => attempt.perform({ ...effect, call })), /too late/);
-  assert.throws(() => grants.map((grant) => charge(null, grant)), { code: "sealed" });
+  await assert.rejects(Promise.all(grants.map((grant) => charge(null, grant))), { code: "sealed" });
   assert.deepEqual([(await ledger.getTask(task)).open, charges.size], [[], 0]);
 });
 
 test("a framework's pause reaches the caller, even after the call", async () => {
   const { hotel, step, stay } = await trip();
   const pause = Object.assign(new Error("approve?"), { name: "GraphInterrupt" });
-  const call = (grant: Grant) => (hotel.book(grant), Promise.reject(pause));
+  const call = async (grant: Grant) => (await hotel.book(grant), Promise.reject(pause));
   await assert.rejects(ledger.run(step, (attempt) => attempt.perform({ ...stay, call })), (error) => error === pause);
   assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform(stay)).receipt), "room-1");
   assert.equal(hotel.calls, 1);
@@ -54,7 +54,7 @@ test("a pause that its framework catches does not finish the step", async () => 
 test("a nested guard's decline does not void the outer effect", async () => {
   const { hotel, step, stay } = await trip();
   const inner = ledger.protect({ ...stay, intent: { kind: "car" }, before: () => Promise.reject(new Declined()), call: () => "never" });
-  const call = (grant: Grant) => (hotel.book(grant), inner(null));
+  const call = async (grant: Grant) => (await hotel.book(grant), inner(null));
   assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, call })).receipt), "room-1");
 });
 
@@ -72,6 +72,7 @@ test("a charge that was started first still waits for the hotel beside it", asyn
     const charge = attempt.perform({ ...stay, intent: { kind: "payment" } });
     const suite = attempt.perform({ ...stay, request: "suite" });
     await Promise.all([assert.rejects(charge, { code: "drift" }), assert.rejects(suite, { code: "differs" })]);
+    await attempt.perform(stay);
   });
   assert.equal(hotel.calls, 1);
 });
@@ -88,4 +89,43 @@ test("a tool's own error says what was cancelled for it", async () => {
 
 test("a late-call bound of 0 is refused", async () => {
   await assert.rejects(ledger.setProvider({ name: randomUUID(), lateCallBoundMs: 0 }), { code: "invalid", message: /leave it out/ });
+});
+
+test("a token that is not awaited cannot become a key, and charges nothing", async () => {
+  const { charges, task, step, effect } = await payment();
+  const misuses = [(token: unknown) => new Headers({ key: token as string }), (token: unknown) => JSON.stringify({ token })];
+  for (const misuse of misuses) {
+    await assert.rejects(ledger.run(step, (attempt) => attempt.perform({ ...effect, call: ({ readToken }) => misuse(readToken()) })), /must be awaited/);
+  }
+  assert.deepEqual([(await ledger.getTask(task)).open, charges.size], [[], 0]);
+});
+
+test("an undone step says what stands, and only its own refusal reopens it", async () => {
+  const { step, stay } = await trip();
+  const book = (options = {}) => ledger.run({ ...step, ...options }, async (attempt) => (await attempt.perform({ ...stay, ifDiffers: "keep" })).receipt);
+  await book();
+  await ledger.run({ ...step, step: "change" }, async (attempt) => (await attempt.perform({ ...stay, request: "suite", ifDiffers: "replace" })).receipt);
+  const reopen = (await book().catch((error: unknown) => error)) as LedgerError;
+  assert.match(reopen.advice ?? "", /has since been cancelled.*What stands now is "lodging"/);
+  await assert.rejects(book({ step: "other", reopen }), { code: "invalid", message: /reopen/ });
+  assert.equal(await book({ reopen }), "room-2");
+});
+
+test("settings that were not applied are warned of", async () => {
+  const name = randomUUID();
+  await ledger.setProvider({ name, lateCallBoundMs: 60_000 });
+  await ledger.setProvider({ name, lateCallBoundMs: 1_000 });
+  assert.match(warnings.join("\n"), /keeps its settings.*version 1/);
+});
+
+test("a check that goes by the stamp alone is not misled by a wrong clock", async (t) => {
+  const ages: number[] = [];
+  const { step, effect } = await payment();
+  const check = ({ claimedAtMs }: { claimedAtMs: number }) => (ages.push(Date.now() - claimedAtMs), { outcome: "exists", receipt: "paid" } as const);
+  const provider = { name: randomUUID(), check };
+  await ledger.setProvider(provider);
+  const trueNow = Date.now;
+  const call = () => (t.mock.method(Date, "now", () => trueNow() - 30 * 3_600_000), Promise.reject(new Error("timed out")));
+  await ledger.run(step, async (attempt) => (await attempt.perform({ ...effect, provider, call })).receipt);
+  assert.deepEqual(ages.map((age) => age > 24 * 3_600_000), [true]);
 });
