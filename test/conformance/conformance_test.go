@@ -13,7 +13,9 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/client"
+	"intentledger/internal/apiclient"
 	"intentledger/internal/localcluster"
 	"intentledger/internal/localcluster/clustertest"
 )
@@ -59,6 +61,8 @@ type scenario struct {
 	t        *testing.T
 	cluster  *localcluster.Cluster
 	ledger   *client.Client // The harness's own view.
+	review   ledgerv1connect.ReviewClient
+	began    time.Time
 	argv     []string
 	task     string
 	world    *providers
@@ -74,7 +78,13 @@ func play(t *testing.T, script script, cluster *localcluster.Cluster, argv []str
 		t.Fatal(err)
 	}
 	t.Cleanup(ledger.Close)
+	api, err := apiclient.New(cluster.Addrs()[0], cluster.Credentials)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(api.Close)
 	s := &scenario{
+		review: api.Review, began: time.Now(),
 		t: t, cluster: cluster, ledger: ledger, argv: argv, task: rand.Text()[:8], world: newProviders(t),
 		drivers: map[string]*process{}, homes: map[string]string{}, requests: map[string]*request{},
 	}
@@ -137,6 +147,10 @@ func (s *scenario) do(l line) (problem string) {
 		case q := <-of.hanged:
 			s.world.mu.Lock()
 			defer s.world.mu.Unlock()
+			if q.text("ask") == "wait" {
+				of.to.answer(q, fields{})
+				break
+			}
 			s.world.call(of, q, l.args.text("call"))
 		case <-time.After(patience):
 			return "no call hangs"
@@ -145,6 +159,14 @@ func (s *scenario) do(l line) (problem string) {
 		s.world.mu.Lock()
 		defer s.world.mu.Unlock()
 		s.world.check, s.world.cancel = l.args.text("check"), l.args.text("cancel")
+		s.world.keyLife = time.Duration(l.args.number("key_life_ms")) * time.Millisecond
+	case "settings":
+		return eventually(func() string { return s.settings(s.complete(l.args).text("provider")).mismatch(l.want) })
+	case "listed":
+		return s.listed(s.complete(l.args).text("provider"), l.args.number("at_least_ms"))
+	case "close":
+		request := &v1.CloseTaskRequest{Task: s.task, Note: "the trip is off", Cancel: true}
+		_, err = s.review.CloseTask(s.t.Context(), request)
 	case "expect":
 		return eventually(func() string { return s.facts().mismatch(l.args) })
 	case "ghost":

@@ -22,11 +22,13 @@ type providers struct {
 	lastToken     map[string]string // By provider.
 	barred        map[string]bool
 	bookings      []*booking
+	keyLife       time.Duration // After this, a repeat acts again. 0: never.
 }
 
 type booking struct {
 	token, receipt string
 	cancelled      bool
+	made           time.Time
 }
 
 func newProviders(t *testing.T) *providers {
@@ -44,6 +46,8 @@ func (w *providers) asked(p *process, r *request, q fields) {
 	switch q.text("ask") {
 	case "work":
 		p.answer(q, fields{})
+	case "wait":
+		r.hanged <- q
 	case "call":
 		if _, again := w.requests[token]; again || len(token) != 20 {
 			w.t.Errorf("a call under the token %q, which was used before or is no token", token)
@@ -84,14 +88,19 @@ func (w *providers) call(r *request, q fields, how string) {
 	}
 }
 
-// book acts once under a token, unless it is barred.
+// book acts once under a token, unless it is barred. It acts again once it has forgotten the token.
 func (w *providers) book(provider, token string) {
-	if !w.barred[token] && w.find(token) == nil {
-		w.bookings = append(w.bookings, &booking{token: token, receipt: fmt.Sprint(provider, "-", len(w.bookings)+1)})
+	earlier := w.find(token)
+	forgotten := earlier != nil && w.keyLife > 0 && time.Since(earlier.made) >= w.keyLife
+	if !w.barred[token] && (earlier == nil || forgotten) {
+		w.bookings = append(w.bookings, &booking{token: token, made: time.Now(), receipt: fmt.Sprint(provider, "-", len(w.bookings)+1)})
 	}
 }
 
 func (w *providers) chore(kind, provider, token string) fields {
+	if w.check == "unreachable" {
+		return fields{"error": "429, before the key was looked at"}
+	}
 	if kind == "repeat" {
 		w.book(provider, token)
 	}
@@ -139,6 +148,6 @@ func (w *providers) facts() fields {
 	}
 	return fields{
 		"calls": w.counts["call"], "works": w.counts["work"], "checks": w.counts["check"],
-		"repeats": w.counts["repeat"], "interrupted": w.counts["interrupted"], "standing": standing,
+		"repeats": w.counts["repeat"], "waits": w.counts["wait"], "interrupted": w.counts["interrupted"], "standing": standing,
 	}
 }

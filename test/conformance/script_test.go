@@ -40,7 +40,11 @@ func (f fields) mismatch(want fields) string {
 		return fmt.Sprintf("got %v, want error %q", f, want.text("error"))
 	}
 	for key := range want {
-		if f.text(key) != want.text(key) {
+		matches := f.text(key) == want.text(key)
+		if count, isMinimum := strings.CutSuffix(key, "_at_least"); isMinimum {
+			matches = f.number(count) >= want.number(key)
+		}
+		if !matches {
 			return fmt.Sprintf("got %v, want %s=%s", f, key, want.text(key))
 		}
 	}

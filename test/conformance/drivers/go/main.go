@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,24 +20,26 @@ import (
 )
 
 type command struct {
-	ID, N, Target, Ms, Limit                       int64
-	Op, Attempt, Task, Step, Kind, Subject, Budget string
-	Provider, Request, Receipt, Result, Key, Value string
-	Token, Outcome, Error, Fail, Requires          string
-	Takeover, Revise, Declined                     bool
-	Rank                                           uint64
-	Amount                                         *int64
-	LeaseMs                                        int64  `json:"lease_ms"`
-	PatienceMs                                     int64  `json:"patience_ms"`
-	DeadlineMs                                     int64  `json:"deadline_ms"`
-	LateCallBoundMs                                int64  `json:"late_call_bound_ms"`
-	ChoreTimeoutMs                                 int64  `json:"chore_timeout_ms"`
-	CheckIn                                        string `json:"check_in"`
-	CheckOut                                       string `json:"check_out"`
-	RequiresSubject                                string `json:"requires_subject"`
-	RequiresIn                                     string `json:"requires_in"`
-	RequiresOut                                    string `json:"requires_out"`
-	IfDiffers                                      string `json:"if_differs"`
+	ID, N, Target, Ms, Limit                                int64
+	Op, Attempt, Task, Step, Kind, Subject, Budget          string
+	Provider, Request, Receipt, Result, Key, Value          string
+	Token, Outcome, Error, Fail, Requires, Cancel, Corrects string
+	Takeover, Revise, Declined, Wait, Reopen                bool
+	Rank, Version                                           uint64
+	Amount                                                  *int64
+	LeaseMs                                                 int64  `json:"lease_ms"`
+	PatienceMs                                              int64  `json:"patience_ms"`
+	DeadlineMs                                              int64  `json:"deadline_ms"`
+	LateCallBoundMs                                         int64  `json:"late_call_bound_ms"`
+	ChoreTimeoutMs                                          int64  `json:"chore_timeout_ms"`
+	KeyLifeMs                                               int64  `json:"key_life_ms"`
+	MarginMs                                                int64  `json:"margin_ms"`
+	CheckIn                                                 string `json:"check_in"`
+	CheckOut                                                string `json:"check_out"`
+	RequiresSubject                                         string `json:"requires_subject"`
+	RequiresIn                                              string `json:"requires_in"`
+	RequiresOut                                             string `json:"requires_out"`
+	IfDiffers                                               string `json:"if_differs"`
 }
 
 type object = map[string]any
@@ -46,18 +49,21 @@ type driver struct {
 	out                       sync.Mutex
 	asked                     atomic.Int64
 	attempts, answers, aborts sync.Map
-	unread                    atomic.Pointer[client.Grant] // The last grant whose call did not read its token.
+	unread                    atomic.Pointer[client.Grant]  // The last grant whose call did not read its token.
+	undone                    atomic.Pointer[client.Undone] // The last such refusal.
+	clockErrorMs              atomic.Int64
 }
 
 // errOwn is a tool's or a guard's own refusal.
 var errOwn = errors.New("that needs a manager")
 
 func main() {
-	ledger, err := client.New(client.Options{Addrs: strings.Split(os.Getenv("INTENTLEDGER_ADDR"), ",")})
+	d := &driver{}
+	ledger, err := client.New(client.Options{Addrs: strings.Split(os.Getenv("INTENTLEDGER_ADDR"), ","), WallClock: d.wallClock})
 	if err != nil {
 		log.Fatal(err)
 	}
-	d := &driver{ledger: ledger}
+	d.ledger = ledger
 	for in := json.NewDecoder(os.Stdin); ; {
 		var c command
 		if in.Decode(&c) != nil {
@@ -76,10 +82,7 @@ func main() {
 		go func() {
 			reply, err := d.do(ctx, c)
 			if err != nil {
-				reply = object{"error": nameOf(err), "message": err.Error()}
-			}
-			if failed, ok := errors.AsType[*client.NotReplaced](err); ok {
-				reply["cancelled"] = string(failed.Cancelled.Receipt)
+				reply = d.failure(err)
 			}
 			reply["id"] = c.ID
 			d.write(reply)
@@ -88,6 +91,31 @@ func main() {
 }
 
 func ms(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+
+func (d *driver) wallClock() time.Time { return time.Now().Add(ms(d.clockErrorMs.Load())) }
+
+func (d *driver) failure(err error) object {
+	reply := object{"error": nameOf(err), "message": err.Error()}
+	if failed, ok := errors.AsType[*client.NotReplaced](err); ok {
+		reply["cancelled"] = string(failed.Cancelled.Receipt)
+	}
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		reply["standing"] = receipts(refusal.Standing)
+	}
+	if undone, ok := errors.AsType[*client.Undone](err); ok {
+		d.undone.Store(undone)
+		reply["result"], reply["undone"], reply["standing"] = string(undone.Result), receipts(undone.Effects), receipts(undone.Standing)
+	}
+	return reply
+}
+
+func receipts(claims []*client.Claim) []string {
+	list := []string{}
+	for _, claim := range claims {
+		list = append(list, string(claim.Receipt))
+	}
+	return list
+}
 
 func (d *driver) write(line object) {
 	d.out.Lock()
@@ -113,6 +141,9 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	step := client.Step{Task: c.Task, Name: c.Step, Lease: ms(c.LeaseMs), Takeover: c.Takeover, Rank: c.Rank, Patience: ms(c.PatienceMs)}
 	if c.Requires != "" {
 		step.Requires = []*client.Intent{{Kind: c.Requires, Subject: c.RequiresSubject, Span: span(c.RequiresIn, c.RequiresOut)}}
+	}
+	if c.Reopen {
+		step.Reopen = d.undone.Load()
 	}
 	var err error
 	switch c.Op {
@@ -147,11 +178,7 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 		return object{"value": string(value)}, err
 	case "inherited":
 		claims, err := a.Inherited(ctx)
-		receipts := []string{}
-		for _, claim := range claims {
-			receipts = append(receipts, string(claim.Receipt))
-		}
-		return object{"receipts": receipts}, err
+		return object{"receipts": receipts(claims)}, err
 	case "effects":
 		effects, err := d.ledger.Effects(ctx, c.Task, 0)
 		states := []string{}
@@ -165,7 +192,14 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	case "late_read":
 		_, err := d.unread.Load().ReadToken()
 		return object{"sealed": errors.Is(err, client.ErrSealed)}, nil
+	case "clock":
+		d.clockErrorMs.Store(c.Ms)
 	case "settle":
+		if c.Corrects != "" {
+			seen := &client.Claim{Task: c.Task, Token: c.Token, Receipt: []byte(c.Corrects)}
+			_, err = d.ledger.Correct(ctx, seen, []byte(c.Receipt), c.Amount, "rang the desk again")
+			break
+		}
 		finding := client.Finding{Outcome: outcomeOf(c.Outcome), Receipt: []byte(c.Receipt), Amount: c.Amount}
 		_, err = d.ledger.Settle(ctx, c.Task, c.Token, finding, "rang the desk")
 	case "finish":
@@ -178,11 +212,10 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 		_, err = a.Cancel(ctx, c.Token)
 	case "set_task":
 		_, err = d.ledger.SetTask(ctx, c.Task, client.TaskSettings{Budgets: map[string]int64{c.Budget: c.Limit}})
+	case "set_provider":
+		err = d.ledger.SetProvider(ctx, d.provider(c))
 	case "serve":
-		p := client.Provider{
-			Name: c.Provider, LateCallBound: ms(c.LateCallBoundMs), ChoreTimeout: ms(c.ChoreTimeoutMs),
-			Check: d.check(c.Kind), Cancel: d.chore("cancel"),
-		}
+		p := d.provider(c)
 		if err = d.ledger.SetProvider(ctx, p); err == nil {
 			go func() { log.Fatal(d.ledger.Serve(ctx, p)) }()
 		}
@@ -216,6 +249,9 @@ func (d *driver) effect(c command) client.Effect {
 				d.unread.Store(g)
 				return nil, errOwn
 			}
+			if c.Wait {
+				_, _ = d.ask(object{"ask": "wait", "id": c.ID})
+			}
 			token, err := g.ReadToken()
 			if err != nil {
 				return nil, err
@@ -240,6 +276,16 @@ func (d *driver) effect(c command) client.Effect {
 	return e
 }
 
+func (d *driver) provider(c command) client.Provider {
+	p := client.Provider{
+		Name: c.Provider, LateCallBound: ms(c.LateCallBoundMs), Version: c.Version, ChoreTimeout: ms(c.ChoreTimeoutMs), Check: d.check(c),
+	}
+	if c.Cancel != "none" {
+		p.Cancel = d.chore("cancel")
+	}
+	return p
+}
+
 func (d *driver) chore(kind string) func(context.Context, *client.Claim) (client.Finding, error) {
 	return func(_ context.Context, c *client.Claim) (client.Finding, error) {
 		answer, err := d.ask(object{"ask": kind, "provider": c.Provider, "token": c.Token, "request": string(c.Request)})
@@ -248,7 +294,7 @@ func (d *driver) chore(kind string) func(context.Context, *client.Claim) (client
 }
 
 // check returns the SDK's ready check for a kind of provider, or with no kind, a plain function.
-func (d *driver) check(kind string) checks.Func {
+func (d *driver) check(settings command) checks.Func {
 	search := func(ctx context.Context, c *client.Claim) ([]byte, bool, error) {
 		finding, err := d.chore("check")(ctx, c)
 		return finding.Receipt, finding.Outcome == client.Exists, err
@@ -257,11 +303,11 @@ func (d *driver) check(kind string) checks.Func {
 		finding, err := d.chore("repeat")(ctx, c)
 		return finding.Receipt, err
 	}
-	switch kind {
+	switch settings.Kind {
 	case "fencing":
 		return checks.Fencing(search)
 	case "idempotent":
-		return checks.Idempotent{KeyLifetime: 24 * time.Hour, Repeat: repeat, Search: search}.Check
+		return checks.Idempotent{KeyLifetime: cmp.Or(ms(settings.KeyLifeMs), 24*time.Hour), Margin: ms(settings.MarginMs), Repeat: repeat, Search: search}.Check
 	}
 	return d.chore("check")
 }
@@ -282,7 +328,8 @@ func nameOf(err error) string {
 		{"unresolved", client.ErrUnresolved}, {"conflict", client.ErrConflict}, {"drift", client.ErrDrift},
 		{"over_budget", client.ErrOverBudget}, {"kept", client.ErrKept}, {"differs", client.ErrDiffers},
 		{"not_performed", client.ErrNotPerformed}, {"invalid", client.ErrInvalid}, {"not_found", client.ErrNotFound},
-		{"denied", client.ErrDenied}, {"ended", client.ErrEnded}, {"unmet", client.ErrUnmet}, {"aborted", context.Canceled},
+		{"denied", client.ErrDenied}, {"ended", client.ErrEnded}, {"undone", client.ErrUndone},
+		{"unmet", client.ErrUnmet}, {"aborted", context.Canceled},
 	} {
 		if errors.Is(err, e.err) {
 			return e.name

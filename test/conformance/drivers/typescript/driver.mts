@@ -5,11 +5,11 @@ import { type Attempt, type Claim, Declined, type Effect, fencingCheck, type Fin
 import { Ledger, LedgerError, nights, type Policy, type Provider, type Step } from "intentledger";
 
 type Text = "op" | "attempt" | "task" | "step" | "kind" | "provider" | "request" | "receipt" | "key" | "value" | "token" | "outcome";
-type OptionalText = "subject" | "budget" | "result" | "check_in" | "check_out" | "error" | "fail" | "requires" | "requires_subject" | "requires_in" | "requires_out";
-type OptionalNumber = "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms";
+type OptionalText = "subject" | "budget" | "result" | "check_in" | "check_out" | "error" | "fail" | "requires" | "requires_subject" | "requires_in" | "requires_out" | "cancel" | "corrects";
+type OptionalNumber = "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms" | "version" | "key_life_ms" | "margin_ms";
 type Command = Record<Text, string> &
   Record<"id" | "n" | "target" | "ms" | "limit", number> &
-  Partial<Record<OptionalText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined", boolean>> & {
+  Partial<Record<OptionalText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined" | "wait" | "reopen", boolean>> & {
     if_differs?: Policy;
   };
 
@@ -20,6 +20,9 @@ const aborts = new Map<number, AbortController>();
 let asked = 0;
 /** The last grant whose call did not read its token. */
 let unread: Grant | undefined;
+/** The last such refusal. */
+let undone: LedgerError | undefined;
+const trueNow = Date.now;
 
 /** A tool's or a guard's own refusal. */
 class OwnError extends Error {}
@@ -40,7 +43,8 @@ async function ask(question: object): Promise<Command> {
 function stepOf(c: Command): Step {
   const { task, step, takeover, rank } = c;
   const requires = c.requires ? [{ kind: c.requires, subject: c.requires_subject, span: spanOf(c.requires_in, c.requires_out) }] : [];
-  return { task, step, takeover, rank, requires, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
+  const reopen = c.reopen ? undone : undefined;
+  return { task, step, takeover, rank, requires, reopen, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
 }
 
 function spanOf(checkIn?: string, checkOut?: string) {
@@ -65,7 +69,8 @@ function effectOf(c: Command): Effect<string> {
         throw new OwnError();
       }
       const { signal, charged } = grant;
-      const token = grant.readToken();
+      if (c.wait) await ask({ ask: "wait", id });
+      const token = await grant.readToken();
       const interrupted = () => write({ ask: "interrupted", id });
       signal.addEventListener("abort", interrupted);
       const answer = await ask({ ask: "call", id, token }).finally(() => signal.removeEventListener("abort", interrupted));
@@ -85,14 +90,19 @@ function chore(kind: string) {
 }
 
 /** The SDK's ready check for the command's kind of provider, or with no kind, a plain function. */
-function checkOf({ kind, provider }: Command): Provider["check"] {
+function checkOf({ kind, provider, key_life_ms, margin_ms }: Command): Provider["check"] {
   const search = async ({ token, request }: Claim) => {
     const { outcome, receipt } = await ask({ ask: "check", provider, token, request });
     return outcome === "exists" ? [receipt] : [];
   };
   const repeat = async (request: unknown, { token }: { token: string }) => (await ask({ ask: "repeat", provider, token, request })).receipt;
   if (kind === "fencing") return fencingCheck(async (claim) => (await search(claim))[0] ?? null);
-  return kind === "idempotent" ? idempotentCheck({ keyLifetimeMs: 24 * 3_600_000, repeat, search }) : chore("check");
+  return kind === "idempotent" ? idempotentCheck({ keyLifetimeMs: key_life_ms ?? 24 * 3_600_000, marginMs: margin_ms, repeat, search }) : chore("check");
+}
+
+function providerOf(c: Command): Provider {
+  const settings = { name: c.provider, lateCallBoundMs: c.late_call_bound_ms, version: c.version, choreTimeoutMs: c.chore_timeout_ms };
+  return { ...settings, check: checkOf(c), cancel: c.cancel === "none" ? undefined : chore("cancel") };
 }
 
 async function onLedger(c: Command): Promise<object | undefined> {
@@ -115,23 +125,28 @@ async function onLedger(c: Command): Promise<object | undefined> {
       return;
     case "effects":
       return { states: (await ledger.effects(c.task)).map(({ claim }) => claim.state) };
-    case "serve": {
-      const settings = { name: c.provider, lateCallBoundMs: c.late_call_bound_ms, choreTimeoutMs: c.chore_timeout_ms };
-      await ledger.setProvider(settings);
-      ledger.serve({ ...settings, check: checkOf(c), cancel: chore("cancel") });
+    case "set_provider":
+      await ledger.setProvider(providerOf(c));
       return;
-    }
+    case "serve":
+      await ledger.setProvider(providerOf(c));
+      ledger.serve(providerOf(c));
+      return;
+    case "clock":
+      Date.now = () => trueNow() + c.ms;
+      return;
     case "span":
       return spanOf(c.check_in, c.check_out);
     case "late_read":
       try {
-        unread?.readToken();
+        await unread?.readToken();
         return { sealed: false };
       } catch (error) {
         return { sealed: nameOf(error) === "sealed" };
       }
     case "settle":
-      await ledger.settle(c, { outcome: c.outcome, receipt: c.receipt, amount: c.amount } as Finding, "rang the desk");
+      if (c.corrects) await ledger.correct({ ...c, receipt: c.corrects }, c, "rang the desk again");
+      else await ledger.settle(c, { outcome: c.outcome, receipt: c.receipt, amount: c.amount } as Finding, "rang the desk");
       return;
     case "block":
       Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, c.ms);
@@ -178,6 +193,15 @@ function nameOf(error: unknown): string {
   return error.code === "deadline" ? "aborted" : error.code;
 }
 
+function failure(error: unknown): object {
+  const reply = { error: nameOf(error), message: String(error) };
+  if (!(error instanceof LedgerError)) return reply;
+  if (error.undone) undone = error;
+  const receipts = (claims: readonly Claim[]) => claims.map(({ receipt }) => receipt);
+  const ofUndone = error.undone && { result: error.undone.result, undone: receipts(error.claims) };
+  return { ...reply, ...ofUndone, cancelled: error.cancelled?.receipt, standing: receipts(error.standing) };
+}
+
 for await (const line of createInterface({ input: process.stdin })) {
   const command = JSON.parse(line) as Command;
   if (command.op === "answer") {
@@ -186,7 +210,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   }
   onLedger(command).then(
     (reply) => write({ ...reply, id: command.id }),
-    (error: unknown) => write({ id: command.id, error: nameOf(error), message: String(error), cancelled: (error as LedgerError).cancelled?.receipt }),
+    (error: unknown) => write({ ...failure(error), id: command.id }),
   );
 }
 await ledger.close();
