@@ -204,16 +204,17 @@ func (h *hotel) called() int {
 type trip struct {
 	*testing.T
 	*recorder
-	ctx    context.Context
-	client *client.Client
-	addrs  []string
-	task   string
-	a, b   *hotel // Served.
-	opaque *hotel // Not served.
+	ctx       context.Context
+	client    *client.Client
+	addrs     []string
+	transport client.Transport
+	task      string
+	a, b      *hotel // Served.
+	opaque    *hotel // Not served.
 }
 
 func newTrip(t *testing.T, o client.Options) *trip {
-	tr := &trip{T: t, recorder: new(recorder), ctx: within(t, eventuallyWithin), addrs: o.Addrs, task: t.Name()}
+	tr := &trip{T: t, recorder: new(recorder), ctx: within(t, eventuallyWithin), addrs: o.Addrs, transport: o.Transport, task: t.Name()}
 	o.Trace = tr.trace
 	tr.client = connectTo(t, o)
 	tr.a, tr.b, tr.opaque = newHotel(t.Name()+"/a"), newHotel(t.Name()+"/b"), newHotel(t.Name()+"/opaque")

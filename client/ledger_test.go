@@ -32,12 +32,14 @@ func TestOnACluster(t *testing.T) {
 		aLateGrantIsDeclined, aLateCancelIsDisarmed, anAbandonedStepDoesNotCloseTheGate, parallelCallsShareAnAttempt,
 		slowChecksAreNotRepeated, aHungCallWithItsTokenUnreadIsDeclined, aPanicIsDeclinedOnlyWithTheTokenUnread,
 		aNestedGuardsDeclineVoidsNothing, aRequiredEffectIsNotSkippedByAnEarlyFinish, aChargeWaitsForTheHotelBesideIt,
-		aReadThatRacesWithTheSealIsOneOrTheOther)
+		aReadThatRacesWithTheSealIsOneOrTheOther, onlyACallThatWaitsIsMarked, aReadThatRacesWithAFenceIsOneOrTheOther,
+		aCheckThatGoesByTheStampIsNotMisled, onlyItsOwnRefusalReopensAStep)
 	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			run(t, transport, oneEffectIsThreeWrites, driftIsRefusedUntilAccountedFor, anUncheckableCallParksTheStep,
-				budgetsAndGates, decisionsOutliveAttempts, badInputChangesNothing, aTakeoverCancelsTheCall, onlyADeclineVoids)
+				budgetsAndGates, decisionsOutliveAttempts, badInputChangesNothing, aTakeoverCancelsTheCall, onlyADeclineVoids,
+				onlyACallThatWaitsIsMarked, onlyItsOwnRefusalReopensAStep)
 		})
 	}
 }

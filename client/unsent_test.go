@@ -144,3 +144,95 @@ func aReadThatRacesWithTheSealIsOneOrTheOther(t *trip) {
 		equal(t, task+": charged, and on record", [2]bool{paid, len(standing) == 1}, [2]bool{read, read})
 	}
 }
+
+func onlyACallThatWaitsIsMarked(t *trip) {
+	must(t, t.client.SetProvider(t.ctx, client.Provider{Name: t.opaque.name, NeedsToken: true}))
+	marks := make(chan bool, 4)
+	traced := connectTo(t, client.Options{Addrs: t.addrs, Transport: t.transport, Trace: func(_ context.Context, e client.TraceEvent) {
+		if mark := e.Op.GetMark(); mark != nil && e.Err == nil {
+			marks <- mark.Read
+		}
+	}})
+	a, err := traced.Begin(t.ctx, t.step("hotel"))
+	must(t, err)
+	waiting := t.opaque.stay(3, 6)
+	waiting.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
+		equal(t, "the first mark says read", <-marks, false)
+		return t.opaque.book(ctx, g)
+	}
+	// This call outlasts the sweep that finds the waiting one.
+	prompt := t.opaque.stay(8, 9)
+	prompt.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
+		receipt, err := t.opaque.book(ctx, g)
+		t.perform(a, waiting)
+		return receipt, err
+	}
+	t.perform(a, prompt)
+	equal(t, "the second mark says read", <-marks, true)
+	equal(t, "further marks", len(marks), 0)
+}
+
+// Each attempt is fenced at about the time that its call reads its token, before and after it is
+// marked. A call that was sent must be on record, and one that was marked unread and not sent must not.
+func aReadThatRacesWithAFenceIsOneOrTheOther(t *trip) {
+	const calls = 300
+	var charged, marked sync.Map
+	bank := client.Provider{Name: t.task + "/bank", Check: checks.Idempotent{
+		KeyLifetime: time.Hour,
+		Repeat: func(_ context.Context, c *client.Claim) ([]byte, error) {
+			charged.Store(c.Task, true)
+			return nil, nil
+		},
+	}.Check}
+	must(t, t.client.SetProvider(t.ctx, bank))
+	serve(t, t.client, bank)
+	traced := connectTo(t, client.Options{Addrs: t.addrs, Trace: func(_ context.Context, e client.TraceEvent) {
+		if mark := e.Op.GetMark(); mark != nil && !mark.Read && e.Err == nil {
+			marked.Store(mark.Attempt.Task, true)
+		}
+	}})
+	var all sync.WaitGroup
+	for i := range calls {
+		all.Go(func() {
+			step := client.Step{Task: fmt.Sprint(t.task, "/", i), Name: "pay", Takeover: true}
+			retried, sent := make(chan []*client.Claim, 1), false
+			charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name}
+			charge.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				go func() {
+					var standing []*client.Claim
+					retry, err := t.client.Begin(t.ctx, step)
+					if err == nil {
+						standing, err = retry.Inherited(t.ctx)
+						err = errors.Join(err, retry.Release(t.ctx))
+					}
+					if err != nil {
+						t.Error(err)
+					}
+					retried <- standing
+				}()
+				time.Sleep(time.Duration(i%8) * time.Millisecond)
+				_, err := g.ReadToken()
+				if sent = err == nil; sent {
+					charged.Store(step.Task, true)
+				}
+				retried <- <-retried // The first attempt says nothing more until it is fenced.
+				return nil, errTimeout
+			}
+			_, _ = traced.Run(t.ctx, step, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+				_, err := a.Perform(ctx, charge)
+				return nil, err
+			})
+			onRecord := len(<-retried) == 1
+			_, paid := charged.Load(step.Task)
+			_, wasMarked := marked.Load(step.Task)
+			if paid != onRecord {
+				t.Errorf("%s: paid %v, on record %v (sent %v, marked %v)", step.Task, paid, onRecord, sent, wasMarked)
+			}
+			if wasMarked && paid != sent {
+				t.Errorf("%s: paid %v, sent %v", step.Task, paid, sent)
+			}
+		})
+	}
+	all.Wait()
+}
