@@ -3,19 +3,27 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/apiclient"
 	"intentledger/internal/ledger"
+	"intentledger/internal/server"
 )
 
 const claimsHelp = `Usage: intentledger claims [--provider NAME] [--min-age TIME] [--limit N] [--json]
 
 Lists the claims that wait, longest first, each with the reason and what would free it. If a
 partition cannot answer, the rest is listed, the partition is named, and the exit code is 1.
+
+It shows your key's namespace, which for an operator of * is default. The other namespaces are
+then named, and an empty list has the exit code 1, since claims may wait in them.
 
 Examples:
   intentledger claims --min-age 5m
@@ -44,20 +52,63 @@ func runClaims(ctx context.Context, args []string) error {
 			return err
 		}
 		if list.Total == 0 && request.Provider != "" {
-			if settings, err := findProvider(ctx, client, request.Provider); err == nil && settings == nil {
-				return fmt.Errorf("there is no provider named %q; see intentledger provider list", request.Provider)
+			if err := needProvider(ctx, client, request.Provider); err != nil {
+				return err
 			}
 		}
+		unseen := unseenNamespaces(ctx, client)
 		if *asJSON {
 			err = printJSON(list)
 		} else {
-			_, err = fmt.Print(waitingWords(list))
+			_, err = fmt.Print(waitingWords(list, unseen != ""))
 		}
-		if err == nil && len(list.Unreached) > 0 {
+		switch {
+		case err != nil:
+			return err
+		case len(list.Unreached) > 0:
 			return fmt.Errorf("the list is incomplete: the partitions %v did not answer; see intentledger status", list.Unreached)
+		case unseen != "" && len(list.Claims) == 0:
+			return fmt.Errorf(unseenWarning, unseen)
+		case unseen != "":
+			fmt.Fprintf(os.Stderr, "Note: "+unseenWarning+".\n", plain(unseen))
 		}
-		return err
+		return nil
 	})
+}
+
+const unseenWarning = "claims may wait in %s, which this key does not show; ask with a key of each"
+
+func needProvider(ctx context.Context, client *apiclient.Client, name string) error {
+	settings, err := findProvider(ctx, client, name)
+	if err != nil {
+		return fmt.Errorf("no claim was found, but neither was it confirmed that there is a provider named %q: %w", name, err)
+	}
+	if settings == nil {
+		return fmt.Errorf("there is no provider named %q; see intentledger provider list", name)
+	}
+	return nil
+}
+
+// unseenNamespaces names those that an operator of the whole cluster answers for, but does not read.
+// It is empty for any other key.
+func unseenNamespaces(ctx context.Context, client *apiclient.Client) string {
+	listed, err := client.Admin.ListKeys(ctx, &v1.ListKeysRequest{})
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		return ""
+	}
+	if err != nil {
+		return "other namespaces (they could not be listed)"
+	}
+	namespaces := map[string]bool{}
+	for _, key := range listed.Keys {
+		namespaces[key.Namespace] = true
+	}
+	if !namespaces[server.ClusterNamespace] { // Only such an operator is shown such keys.
+		return ""
+	}
+	delete(namespaces, server.ClusterNamespace)
+	delete(namespaces, server.DefaultNamespace)
+	return strings.Join(slices.Sorted(maps.Keys(namespaces)), ", ")
 }
 
 // listWaiting joins pages.
@@ -77,7 +128,7 @@ func listWaiting(ctx context.Context, client *apiclient.Client, request *v1.List
 	return list, nil
 }
 
-func waitingWords(list *v1.ListWaitingResponse) string {
+func waitingWords(list *v1.ListWaitingResponse, onlyDefault bool) string {
 	var b strings.Builder
 	for _, w := range list.Claims {
 		c := w.Claim
@@ -85,7 +136,8 @@ func waitingWords(list *v1.ListWaitingResponse) string {
 			c.Token, stateWord(c), time.Duration(w.AgeMs/1000)*time.Second, plain(c.Task), plain(c.Step), c.Epoch,
 			intentWords(c.Intent), plain(c.Provider), plain(w.Why), plain(w.Remedy))
 	}
-	fmt.Fprintf(&b, "Listed %d of %d waiting claims%s.", len(list.Claims), list.Total, either(len(list.Unreached) > 0, " in the partitions that answered", ""))
+	fmt.Fprintf(&b, "Listed %d of %d waiting claims%s%s.", len(list.Claims), list.Total,
+		either(onlyDefault, " of the namespace "+server.DefaultNamespace, ""), either(len(list.Unreached) > 0, " in the partitions that answered", ""))
 	if list.NextCursor != "" {
 		fmt.Fprintf(&b, " For more, add --after %s", list.NextCursor)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"strconv"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -23,7 +24,8 @@ const providerSetHelp = `Usage: intentledger provider set NAME [flags]
 
 Adds a provider, or changes the settings that are given and keeps the others. It needs an
 operator's key. The late-call bound is the longest that a call can take to show at the provider
-after its claim fell in doubt. One that is too short lets a late call book twice.
+after its claim fell in doubt. One that is too short lets a late call book twice, so an SDK or a
+proxy cannot shorten it without naming the settings' version. This command can, and says so.
 
 Examples:
   intentledger provider set hotels --late-call-bound 2m --max-checks 8
@@ -61,22 +63,31 @@ func runProviderSet(ctx context.Context, args []string) error {
 		edits = append(edits, func(s *v1.SetProviderRequest) { s.LateCallBoundMs = bound })
 		return err
 	})
+	f.BoolFunc("needs-token", "the provider is idempotent or fencing, so a tool that has not read its token made no call", func(text string) error {
+		needs, err := strconv.ParseBool(text)
+		edits = append(edits, func(s *v1.SetProviderRequest) { s.NeedsToken = needs })
+		return err
+	})
 	asJSON := f.Bool("json", false, "print JSON")
 	name, err := f.parseName(args, "provider")
 	if err != nil {
 		return err
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
-		settings, err := findProvider(ctx, client, name)
+		before, err := findProvider(ctx, client, name)
 		if err != nil {
 			return err
 		}
-		settings = cmp.Or(settings, &v1.SetProviderRequest{Name: name})
+		// It carries the version that was read, so it cannot shorten a bound that was set meanwhile.
+		settings := cmp.Or(before.CloneVT(), &v1.SetProviderRequest{Name: name})
 		for _, edit := range edits {
 			edit(settings)
 		}
 		if _, err := client.Ledger.SetProvider(ctx, settings); err != nil {
 			return err
+		}
+		if before != nil && shortensBound(before, settings) {
+			fmt.Fprintf(os.Stderr, "Shortened the late-call bound from %s to %s. A call that shows later than that can book twice.\n", boundWords(before), boundWords(settings))
 		}
 		if settings, err = findProvider(ctx, client, name); err != nil { // For the defaults.
 			return err
@@ -85,6 +96,14 @@ func runProviderSet(ctx context.Context, args []string) error {
 		}
 		return printProviders(settings)
 	})
+}
+
+func shortensBound(before, after *v1.SetProviderRequest) bool {
+	return after.LateCallBoundMs != nil && (before.LateCallBoundMs == nil || *after.LateCallBoundMs < *before.LateCallBoundMs)
+}
+
+func boundWords(p *v1.SetProviderRequest) string {
+	return either(p.LateCallBoundMs == nil, "none", periodOf(uint64(p.GetLateCallBoundMs())).String())
 }
 
 func parseCount(text string) (uint32, error) {
@@ -143,12 +162,11 @@ func runProviderList(ctx context.Context, args []string) error {
 func printProviders(providers ...*v1.SetProviderRequest) error {
 	limit := func(n uint32) string { return either(n == 0, "-", fmt.Sprint(n)) }
 	w := newTable()
-	fmt.Fprintln(w, "PROVIDER\tLATE-CALL BOUND\tMAX CHECKS\tA SECOND\tBATCH\tCAPACITY\tCHORE TIMEOUT\tSTORM CONTROL")
+	fmt.Fprintln(w, "PROVIDER\tLATE-CALL BOUND\tMAX CHECKS\tA SECOND\tBATCH\tCAPACITY\tCHORE TIMEOUT\tSTORM CONTROL\tNEEDS TOKEN\tVERSION")
 	for _, p := range providers {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\t%v\t%s\n", plain(p.Name),
-			either(p.LateCallBoundMs == nil, "none", periodOf(uint64(p.GetLateCallBoundMs())).String()),
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\t%v\t%s\t%s\t%d\n", plain(p.Name), boundWords(p),
 			limit(p.MaxChecks), limit(p.MaxChecksPerS), p.BatchSize, limit(p.Capacity), periodOf(uint64(p.ChoreTimeoutMs)),
-			either(p.StormControlOff, "off", "on"))
+			either(p.StormControlOff, "off", "on"), either(p.NeedsToken, "yes", "no"), p.Version)
 	}
 	return w.Flush()
 }

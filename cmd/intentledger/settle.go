@@ -3,9 +3,13 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/apiclient"
@@ -22,9 +26,14 @@ name and the note. It exits with 1 if the outcome does not change the claim.
   cancelled  The effect is undone. For a claim that is CANCELLING, STRAY or DUPLICATE.
   kept       The effect cannot be undone. For a claim that is CANCELLING or STRAY.
 
+With exists, --correct replaces the receipt or amount of a FOUND or COMMITTED claim. It takes the
+receipt that is on record now, exactly, so that you cannot undo someone else's correction unawares.
+Results that steps have already stored do not change.
+
 Examples:
   intentledger settle trip-9 7KSH32G7V4TH57TC4R2R --outcome exists --receipt H-1234 --note 'the front desk confirms it'
-  intentledger settle trip-9 7KSH32G7V4TH57TC4R2R --outcome cancelled --amount 2500 --note 'refunded, less a fee'`
+  intentledger settle trip-9 7KSH32G7V4TH57TC4R2R --outcome cancelled --amount 2500 --note 'refunded, less a fee'
+  intentledger settle trip-9 7KSH32G7V4TH57TC4R2R --outcome exists --correct H-1234 --receipt H-1243 --note 'a typo'`
 
 var handOutcomes = []string{"EXISTS", "BARRED", "CANCELLED", "KEPT"}
 
@@ -36,6 +45,7 @@ func runSettle(ctx context.Context, args []string) error {
 	f.StringVar(&finding.Note, "note", "", "`TEXT` for the history: how you know")
 	receipt := f.String("receipt", "", "the provider's receipt, as `TEXT`")
 	amount := f.Int64("amount", 0, "in minor units, `N`: the actual amount if it exists, or the fee if it is cancelled")
+	wrongReceipt := f.String("correct", "", "the receipt on record, as `TEXT`, which --receipt and --amount replace")
 	asJSON := f.Bool("json", false, "print JSON")
 	operands, err := f.parseOperands(args, "outcome", "note")
 	if err != nil {
@@ -56,6 +66,12 @@ func runSettle(ctx context.Context, args []string) error {
 		}
 		finding.Amount = amount
 	}
+	if f.given("correct") {
+		if stated != "EXISTS" || *receipt == "" && finding.Amount == nil {
+			return f.mistake("--correct goes with --outcome exists, and needs --receipt or --amount")
+		}
+		finding.Corrects = append([]byte{}, *wrongReceipt...) // Nil would be no correction.
+	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		before, err := lastEventID(ctx, client, finding.Task)
 		if err != nil {
@@ -63,7 +79,7 @@ func runSettle(ctx context.Context, args []string) error {
 		}
 		settled, err := client.Ledger.Settle(ctx, &v1.SettleRequest{Findings: []*v1.Finding{finding}})
 		if err != nil {
-			return err
+			return withReceiptOnRecord(err)
 		}
 		c := settled.Claims[0]
 		recorded, err := isRecorded(ctx, client, finding, before)
@@ -71,7 +87,8 @@ func runSettle(ctx context.Context, args []string) error {
 			return fmt.Errorf("%s is %s, but it could not be confirmed that this finding was recorded: %w", c.Token, stateWord(c), err)
 		}
 		if !recorded {
-			return fmt.Errorf("%s is %s, which %s does not change; the note was not recorded, nor any receipt or amount", c.Token, stateWord(c), stated)
+			return fmt.Errorf("%s is %s, which %s does not change; the note was not recorded, nor any receipt or amount%s",
+				c.Token, stateWord(c), stated, either(stated == "EXISTS" && finding.Corrects == nil, ". To replace a wrong one, use --correct", ""))
 		}
 		if *asJSON {
 			return printJSON(c)
@@ -80,6 +97,21 @@ func runSettle(ctx context.Context, args []string) error {
 			either(c.State == v1.ClaimState_CLAIM_STATE_FOUND, " A retry of its step, or closing its task, keeps or cancels it.", ""))
 		return err
 	})
+}
+
+// withReceiptOnRecord tells someone whose correction was refused what there is to correct.
+func withReceiptOnRecord(err error) error {
+	refused, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return err
+	}
+	for _, detail := range refused.Details() {
+		message, _ := connectproto.UnmarshalErrorDetail(detail)
+		if refusal, ok := message.(*v1.Refusal); ok && len(refusal.Claims) > 0 && len(refusal.Claims[0].Receipt) > 0 {
+			return fmt.Errorf("%w; the receipt on record is: %s", err, refusal.Claims[0].Receipt)
+		}
+	}
+	return err
 }
 
 // lastEventID returns 0 for a task with no history.

@@ -249,5 +249,11 @@ func TestVouchAsksFirst(t *testing.T) {
 	s.want(1, "nothing was changed", "vouch n1 --addr %s", k.addr)
 	s.want(1, "Waiting: partition 1 on n1", "status --addr %s", k.addr)
 	s.want(0, "Vouched for n1", "vouch n1 --addr %s --accept-data-loss", k.addr)
+	// It may have lost effects, so it grants nothing until a person has said so a second time.
+	s.awaitStatus(k.addr, 1, "is HELD")
+	s.want(1, "nothing was changed", "release-hold --addr %s", k.addr)
+	s.want(1, "is HELD", "status --addr %s", k.addr)
+	s.want(0, "Released the hold", "release-hold --addr %s --accept-data-loss", k.addr)
 	s.awaitStatus(k.addr, 0, "down")
+	k.book("trip-9")
 }
