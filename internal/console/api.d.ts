@@ -15,6 +15,7 @@ type Claim = {
   receipt?: string;
   budget?: string;
   amount?: string;
+  searchOnly?: boolean;
 };
 type WaitingClaim = { claim: Claim; wait: string; why: string; remedy: string; ageMs?: string };
 type TaskEvent = {
@@ -34,7 +35,7 @@ type TaskEvent = {
   note?: string;
   text: string;
 };
-type Finding = { task: string; token: string; outcome: string; manual: true; note: string; receipt?: string; amount?: string };
+type Finding = { task: string; token: string; outcome: string; manual: true; note: string; receipt?: string; amount?: string; corrects?: string };
 type Closure = {
   cancel?: boolean;
   closedAtMs: string;
@@ -48,9 +49,14 @@ type Closure = {
 };
 type TaskSummary = { known?: boolean; createdAtMs?: string; liveAttempts?: string; claims?: string; effects?: string; closure?: Closure };
 type Budget = { name: string; limit?: string; reserved?: string; spent?: string };
-type Provider = { name: string; lateCallBoundMs?: number };
+type Provider = { name: string; lateCallBoundMs?: number; needsToken?: boolean; version?: string };
 type ProviderStatus = { namespace: string; name: string; queued?: string; batchesOut?: string; limit?: string };
-type NodeStatus = { member: { id?: string; name: string; rack?: string; addr: string; draining?: boolean; lost?: boolean }; up?: boolean };
+type NodeStatus = {
+  member: { id?: string; name: string; rack?: string; addr: string; draining?: boolean; lost?: boolean };
+  up?: boolean;
+  version?: string;
+  level?: number;
+};
 type ReplicaStatus = { node: string; role: string; term?: string; lastIndex?: string; appliedIndex?: string; waitsFor?: string; liveAttempts?: string };
 type PartitionStatus = { partition?: number; serving?: boolean; hold?: string; leader?: string; replicas: ReplicaStatus[]; movingTo?: string[] };
 type ClusterStatus = {
@@ -61,6 +67,7 @@ type ClusterStatus = {
   directory?: PartitionStatus;
   providers?: ProviderStatus[];
   warnings?: string[];
+  level?: number;
 };
 
 type Responses = {

@@ -9,6 +9,7 @@ function largeStatus() {
   const nodes = Array.from({ length: 300 }, (_, i) => ({
     member: { id: `${i + 1}`, name: `n${i + 1}`, rack: `rack-${i % 6}`, addr: `node${i + 1}:7400`, draining: i === 29 },
     up: i !== 16,
+    version: i < 10 ? "1.1.0" : "1.0.0",
   }));
   const [directory, ...partitions] = Array.from({ length: 1201 }, (_, partition) => {
     const ids = [0, 1, 2].map((i) => `${((partition + i) % 300) + 1}`);
@@ -23,6 +24,7 @@ function largeStatus() {
 test("racks, nodes and partitions are shown, with a link for each", async (t) => {
   const page = await open(t, "#/cluster");
   await sees(page, "12 of 12");
+  await sees(page, /Version .+ on 3\. The cluster is at level \d/);
   assert.equal(await page.locator(".racks section").count(), 3);
   await page.getByRole("link", { name: "Partition 5:" }).click();
   await page.getByRole("cell", { name: "leader", exact: true }).waitFor();
@@ -38,6 +40,7 @@ test("in a large cluster the worst comes first", async (t) => {
   await page.getByRole("link", { name: "Cluster" }).click();
   await sees(page, "1,199 of 1,200");
   assert.match(await page.locator("tbody tr").first().innerText(), /^7\s+cannot serve.*n8 waits for word from n17/s);
+  await sees(page, "different versions: 1.1.0 on 10, 1.0.0 on 289");
   await shoot(page, "large");
   await page.getByLabel("Partition", { exact: true }).fill("29");
   await page.keyboard.press("Enter");
@@ -58,6 +61,9 @@ test("a page in use is refreshed all the same, and stays as its user left it", a
   assert.equal(await page.locator("details[open] > summary:focus").count(), 1);
   assert.equal(await page.getByLabel("Partition", { exact: true }).inputValue(), "29");
   await shoot(page, "in-use");
+  await page.getByRole("link", { name: "Review queue" }).click();
+  await page.getByRole("heading", { name: "Review queue" }).waitFor();
+  await sees(page, "The ledger is held");
 });
 
 test("partitions that cannot answer are named, and the queue is not called empty", async (t) => {

@@ -264,3 +264,43 @@ test("a closed task says by whom and why", async (t) => {
   while (!(await api.call("Review/DescribeTask", { task: "trip-5" })).closure.shrunkAtMs) await page.waitForTimeout(200);
   await sees(await open(t, taskHash("trip-5")), "Only a tombstone is left");
 });
+
+test("a mistyped receipt is corrected, unless someone else was first", async (t) => {
+  const { token } = await api.park("trip-typo", "inns");
+  const finding = { task: "trip-typo", token, outcome: "OUTCOME_EXISTS", manual: true, note: "rang the desk" };
+  await api.call("Ledger/Settle", { findings: [{ ...finding, receipt: bytes("HB-9912") }] });
+  const [first, second] = [await open(t, taskHash("trip-typo")), await open(t, taskHash("trip-typo"))];
+  /** @param {import("./harness.js").Page} page @param {string} receipt */
+  async function correct(page, receipt) {
+    await page.getByRole("button", { name: "Correct…" }).click();
+    await page.getByLabel("Receipt (optional)").fill(receipt);
+    await page.getByLabel("Note").fill("a typo");
+    await shoot(page, "correct");
+    await page.getByRole("button", { name: "Correct", exact: true }).click();
+  }
+  await correct(first, "HB-9921");
+  await sees(first, "is corrected");
+  await correct(second, "HB-2199");
+  await sees(second, "Not corrected");
+  assert.equal((await api.call("Ledger/GetTask", { task: "trip-typo" })).open[0].receipt, bytes("HB-9921"));
+});
+
+test("an import, an unread token and a claim that is never repeated are told apart", async (t) => {
+  await api.call("Ledger/SetProvider", { name: "bank", needsToken: true });
+  await api.call("Review/Import", { task: "trip-new", intent: { kind: "flight" }, provider: "bank", receipt: bytes("F-1"), note: "from the statement" });
+  const waited = await api.begin("trip-new", "approve");
+  await api.call("Ledger/Mark", { attempt: waited, token: await api.claim(waited, "bank") });
+  await api.call("Ledger/Release", { attempt: waited });
+  const attempt = await api.begin("trip-new", "pay");
+  await api.claim(attempt, "bank");
+  await api.call("Ledger/Release", { attempt });
+  await api.work("bank", "OUTCOME_UNKNOWN", { stampedInFuture: true });
+  const page = await open(t, taskHash("trip-new"));
+  await sees(page, "ended with its token unread");
+  await sees(page, "no check repeats its call");
+  assert.match(await page.locator(".event.info").first().innerText(), /from the statement/);
+  await shoot(page, "new-causes");
+  await sees(await open(t, "#/queue?provider=bank"), "never repeated");
+  await page.getByRole("link", { name: "Providers" }).click();
+  assert.match(await page.getByRole("row", { name: /^bank/ }).innerText(), /yes\s+1$/);
+});

@@ -3,7 +3,7 @@
 
 import { call } from "./api.js";
 import { badge, commas, empty, field, form, h, href, line, link, muted, name, notice, table, tiles, visible } from "./dom.js";
-import { count, counted, partitionLink } from "./words.js";
+import { count, hold, partitionLink } from "./words.js";
 
 const shownTroubles = 6;
 
@@ -12,7 +12,7 @@ const shownTroubles = 6;
 const troubles = [
   { tone: "bad", text: "cannot serve", holds: (p) => !p.serving },
   { tone: "bad", text: "being restored", holds: (p) => p.hold === "HOLD_STATE_RESTORING" },
-  { tone: "bad", text: "held after a restore", holds: (p) => p.hold === "HOLD_STATE_HELD" },
+  { tone: "bad", text: "held", holds: (p) => p.hold === "HOLD_STATE_HELD" },
   { tone: "warn", text: "a replica is missing or waits", holds: (p) => p.replicas.some((r) => r.role === "unreachable" || (r.waitsFor && !p.movingTo)) },
   { tone: "info", text: "moving", holds: (p) => p.movingTo !== undefined },
 ];
@@ -27,7 +27,8 @@ const conditionBadge = (p) => badge(condition(p).tone, condition(p).text);
 
 /** @param {Context} context */
 export async function clusterPage({ params }) {
-  const { cluster, directory, nodes = [], partitions = [], warnings = [] } = await call("Admin/Status");
+  const status = await call("Admin/Status");
+  const { cluster, directory, nodes = [], partitions = [], warnings = [] } = status;
   const notices = warnings.map((text) => notice("warn", text));
   if (!cluster || !directory) return [notices, empty("This node is in no cluster", "The nodes that it has met: ", commas(nodes.map((n) => name(n.member.name))))];
 
@@ -39,7 +40,6 @@ export async function clusterPage({ params }) {
   const troubled = troubles.flatMap((t) => groups.filter((p) => condition(p) === t));
   const up = nodes.filter((n) => n.up).length;
   const serving = partitions.filter((p) => p.serving && !p.hold).length;
-  const held = partitions.filter((p) => p.hold).length;
   const node = byId.get(params.get("node") ?? "");
   const partition = groups.find((p) => String(p.partition ?? 0) === params.get("partition"));
   const rest = troubled.slice(shownTroubles);
@@ -52,11 +52,11 @@ export async function clusterPage({ params }) {
       ["Partitions moving", count(groups.filter((p) => p.movingTo).length)],
       ["Live attempts", count(replicas.reduce((sum, r) => sum + Number(r.liveAttempts ?? 0), 0))],
     ]),
+    versions(nodes, status.level),
     notices,
-    held > 0 && notice("bad", `No claim is granted in ${counted(held, "partition")}, which may have forgotten effects that exist. `,
-      "Import those, then run ", h("code", {}, "intentledger release-hold"), "."),
+    hold(status),
     node && [
-      h("h2", {}, "Node ", name(node.member.name), " ", nodeBadge(node) || badge("good", "up"), " ", muted(node.member.addr)),
+      h("h2", {}, "Node ", name(node.member.name), " ", nodeBadge(node) || badge("good", "up"), " ", muted(node.member.addr, node.version && `, version ${node.version}`)),
       partitionTable(groups.filter((p) => p.replicas.some((r) => r.node === node.member.id)), nodeLink),
     ],
     partition && partitionDetail(partition, nodeLink),
@@ -71,6 +71,14 @@ export async function clusterPage({ params }) {
     h("h2", {}, "Racks"),
     racks(nodes, partitions),
   ];
+}
+
+/** Only a node that answers gives its version. @param {NodeStatus[]} nodes @param {number | undefined} level */
+function versions(nodes, level) {
+  const byVersion = [...Map.groupBy(nodes.filter((n) => n.up), (n) => n.version ?? "unknown")];
+  const counts = byVersion.map(([version, members]) => [name(version), ` on ${count(members.length)}`]);
+  const words = [byVersion.length > 1 ? "The nodes run different versions: " : "Version ", commas(counts), `. The cluster is at level ${level ?? 0}.`];
+  return byVersion.length > 1 ? notice("info", words) : h("p", { className: "totals muted" }, words);
 }
 
 /** @param {NodeStatus} node */
@@ -124,6 +132,6 @@ function racks(nodes, partitions) {
     h("div", { className: "nodes" }, members.map((n) => {
       const { id = "", addr } = n.member;
       const load = `leads ${led.get(id)?.length ?? 0} of its ${held.get(id)?.length ?? 0} partitions`;
-      return h("a", { href: href("cluster", { node: id }), className: n.up ? "" : "bad", title: visible(`${addr}, ${load}`) }, name(n.member.name), " ", nodeBadge(n), roomy && muted(" ", load));
+      return h("a", { href: href("cluster", { node: id }), className: n.up ? "" : "bad", title: visible(`${addr}, version ${n.version ?? "unknown"}, ${load}`) }, name(n.member.name), " ", nodeBadge(n), roomy && muted(" ", load));
     })))));
 }

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { empty, h, href, link, muted, name, pager, table } from "./dom.js";
-import { count, duration, unreached } from "./words.js";
+import { count, duration, hold, unreached } from "./words.js";
 
 // Each row asks every partition, so a page is short.
 const pageSize = 20;
@@ -26,12 +26,15 @@ export async function providersPage({ params, who }) {
       oldest ? [h("strong", {}, duration(oldest.ageMs)), " ", muted(oldest.why)] : muted("–"),
       ...chores(own.get(provider.name), status.serving),
       provider.lateCallBoundMs === undefined ? muted("none") : duration(provider.lateCallBoundMs),
+      provider.needsToken ? "yes" : muted("no"),
+      count(provider.version),
     ];
   });
   return [
+    hold(status),
     unreached([...new Set(backlogs.flatMap(({ waiting }) => waiting.unreached ?? []))]),
     providers.length > 0
-      ? table(["Provider", "Waiting claims", "The oldest", "Chores due", "Batches out", "Late-call bound"], rows)
+      ? table(["Provider", "Waiting claims", "The oldest", "Chores due", "Batches out", "Late-call bound", "Needs the token", "Settings version"], rows)
       : empty("No provider is set", "A claim must name one. Set it with an SDK, or with ", h("code", {}, "intentledger provider set"), "."),
     pager(from > 0 && link(href("providers", { from: from - pageSize }), "← Previous"),
       from + pageSize < providers.length && link(href("providers", { from: from + pageSize }), "Next page →")),

@@ -1,12 +1,14 @@
 // The review queue: every waiting claim, longest in its state first.
 
 import { call } from "./api.js";
-import { empty, field, form, h, href, line, link, muted, name, notice, pager, table } from "./dom.js";
+import { badge, empty, field, form, h, href, line, link, muted, name, notice, pager, table } from "./dom.js";
 import { settleButton } from "./settle.js";
-import { count, counted, duration, effect, stateBadge, timelineOf, token, unreached } from "./words.js";
+import { count, counted, duration, effect, hold, stateBadge, timelineOf, token, unreached } from "./words.js";
 
 const pageSize = 50;
 const namedNamespaces = 10;
+/** Waits that look like others, but that no worker will end. */
+const waitsForAPerson = new Map([["WAIT_SEARCH_ONLY", "never repeated"], ["WAIT_HELD", "held"]]);
 const ages = new Map([["", "any time"], ["10000", "10 seconds"], ["60000", "a minute"], ["3600000", "an hour"], ["86400000", "a day"]]);
 
 /** @param {Context} context */
@@ -14,10 +16,11 @@ export async function queuePage(context) {
   const { params, who } = context;
   const filter = { provider: params.get("provider") ?? "", age: params.get("age") ?? "" };
   const cursor = params.get("cursor") ?? "";
-  const [page, unseen, unknownProvider] = await Promise.all([
+  const [page, unseen, unknownProvider, status] = await Promise.all([
     call("Review/ListWaiting", { provider: filter.provider, minAgeMs: filter.age || 0, cursor, limit: pageSize }),
     unseenNamespaces(who),
     filter.provider !== "" && isUnknown(filter.provider),
+    call("Admin/Status").catch(() => undefined), // The claims matter more than the hold.
   ]);
   if (unknownProvider) {
     return [filters(filter, ""), empty("There is no such provider", `The namespace ${who.namespace} has none named `, name(filter.provider),
@@ -27,6 +30,7 @@ export async function queuePage(context) {
   const where = page.unreached ? " in the partitions that answered." : `${who.keyless ? "" : ` in ${who.namespace}`}. Most leave by themselves within seconds.`;
   return [
     filters(filter, `${counted(page.total, "claim")} waiting${where}`),
+    hold(status),
     unreached(page.unreached ?? []),
     unseen && notice("warn", h("strong", {}, `This key shows only the namespace ${who.namespace}. `), `Claims may wait in ${unseen}. Sign in with a key of each to see them.`),
     rows.length > 0 && who.role !== "operator" && notice("info", `This key has the ${who.role} role. Settling by hand needs an operator's.`),
@@ -76,11 +80,11 @@ function filters(filter, total) {
 }
 
 /** @param {WaitingClaim} waiting @param {Context} context */
-function row({ claim, ageMs, why, remedy }, context) {
+function row({ claim, ageMs, wait, why, remedy }, context) {
   return [
     [line(h("strong", {}, duration(ageMs))), stateBadge(claim)],
     [line(link(timelineOf(claim), name(claim.task)), " ", muted(name(claim.step), `/${claim.epoch}`)), line(effect(claim)), token(claim)],
-    why,
+    [waitsForAPerson.has(wait) && line(badge("bad", waitsForAPerson.get(wait) ?? "")), why],
     remedy,
     settleButton(claim, context),
   ];

@@ -38,6 +38,15 @@ const choices = [
   },
 ];
 
+/** @type {Choice} */
+const correction = {
+  outcome: "EXISTS", from: ["FOUND", "COMMITTED"],
+  title: "Its receipt or amount is wrong",
+  means: "What you fill in replaces what is on record, for retries, cancellations and the budget. Results that steps have already stored do not change.",
+  risk: "If you are wrong, a cancellation may undo another effect, or none.",
+  amount: "Actual amount",
+};
+
 /** @param {Claim} claim */
 const choicesFor = (claim) => choices.filter((choice) => choice.from.includes(stateOf(claim)));
 
@@ -46,8 +55,16 @@ export function settleButton(claim, context) {
   return context.who.role === "operator" && choicesFor(claim).length > 0 && h("button", { onclick: () => openDialog(claim, context) }, "Settle…");
 }
 
-/** @param {Claim} claim @param {Context} context */
-function openDialog(claim, { who, settled }) {
+/** @param {TaskEvent} event The one that brought the claim's receipt. @param {Context} context */
+export function correctButton({ claim, payload: receipt = "" }, context) {
+  const onclick = () => claim && openDialog(claim, context, receipt);
+  return context.who.role === "operator" && line(h("button", { className: "quiet", onclick }, "Correct…"));
+}
+
+/** @param {Claim} claim @param {Context} context @param {string} [corrects] The receipt on record, if it is to be corrected. */
+function openDialog(claim, { who, settled }, corrects) {
+  const correcting = corrects !== undefined;
+  const title = correcting ? "Correct a receipt or amount" : "Settle a claim by hand";
   /** @type {Choice | undefined} */
   let chosen;
   /** The id of the task's last event before the first send. A send whose answer was lost may have landed after it. @type {string | undefined} */
@@ -63,7 +80,7 @@ function openDialog(claim, { who, settled }) {
   function option(choice) {
     const onchange = () => {
       chosen = choice;
-      confirm.textContent = `Settle as ${choice.outcome}`;
+      confirm.textContent = correcting ? "Correct" : `Settle as ${choice.outcome}`;
       amount.value = "";
       extras.replaceChildren(...nodes(choice.amount && [field("Receipt (optional)", receipt), field(`${choice.amount}, in minor units (optional)`, amount)]));
     };
@@ -76,32 +93,36 @@ function openDialog(claim, { who, settled }) {
     const choice = chosen;
     const extra = choice.amount && { receipt: base64(receipt.value.trim()), amount: amount.value || undefined };
     /** @type {Finding} */
-    const finding = { task: claim.task, token: claim.token, outcome: `OUTCOME_${choice.outcome}`, manual: true, note: note.value.trim(), ...extra };
+    const finding = { task: claim.task, token: claim.token, outcome: `OUTCOME_${choice.outcome}`, manual: true, note: note.value.trim(), corrects, ...extra };
+    if (correcting && !finding.receipt && !finding.amount) return problem.replaceChildren(notice("bad", "Give the right receipt, or the right amount."));
     confirm.disabled = true;
     try {
       before ??= await lastEventId(claim.task);
       const [now] = (await call("Ledger/Settle", { findings: [finding] })).claims;
       const recorded = await isRecorded(finding, who.name, before);
       dialog.close();
-      settled(report(now, choice, recorded));
+      settled(correcting ? reportCorrection(now, recorded) : report(now, choice, recorded));
     } catch (error) {
-      const failed = notice("bad", "The ledger did not confirm this, and it is safe to send it again. ", /** @type {Error} */ (error).message);
+      const { message } = /** @type {Error} */ (error);
+      const refused = correcting && message.includes("CONFLICT");
+      const failed = notice("bad", refused ? "Not corrected: the record has changed since this page showed it. " : "The ledger did not confirm this, and it is safe to send it again. ", message);
       if (dialog.open) problem.replaceChildren(failed);
       else settled(failed);
       confirm.disabled = false;
     }
   }
 
-  const dialog = h("dialog", { ariaLabel: "Settle a claim by hand", onclose: () => dialog.remove() },
-    h("h2", {}, "Settle a claim by hand"),
-    facts(claim),
+  const dialog = h("dialog", { ariaLabel: title, onclose: () => dialog.remove() },
+    h("h2", {}, title),
+    correcting ? line(token(claim), " ", effect(claim), ". Receipt on record: ", corrects ? payload(corrects) : muted("none")) : facts(claim),
     form(() => void submit(),
-      h("fieldset", {}, h("legend", {}, "What became of it at ", name(claim.provider), "?"), choicesFor(claim).map(option)),
+      h("fieldset", {}, h("legend", {}, "What became of it at ", name(claim.provider), "?"), (correcting ? [correction] : choicesFor(claim)).map(option)),
       extras,
       field(`Note (required; the history keeps it, under the name ${who.name})`, note),
       problem,
-      h("div", { className: "actions" }, muted("This cannot be taken back."), h("button", { type: "button", onclick: () => dialog.close() }, "Cancel"), confirm)));
+      h("div", { className: "actions" }, muted(correcting ? "The history keeps the old one." : "This cannot be taken back."), h("button", { type: "button", onclick: () => dialog.close() }, "Cancel"), confirm)));
   document.body.append(dialog);
+  if (correcting) /** @type {HTMLElement | null} */ (dialog.querySelector("input[type=radio]"))?.click();
   dialog.showModal();
 }
 
@@ -160,10 +181,18 @@ async function isRecorded(finding, actor, after) {
 function report(claim, choice, recorded) {
   const state = [stateBadge(claim), " ", stateMeaning(claim), " ", link(timelineOf(claim), "See its timeline.")];
   if (recorded) return notice("good", token(claim), " is now ", state);
-  const stands = (claim.receipt || claim.amount) && [" On record: amount ", count(claim.amount), claim.receipt && [", receipt ", payload(claim.receipt)], "."];
+  const stands = (claim.receipt || claim.amount) && onRecord(claim);
   return notice("bad", h("strong", {}, `Not settled as ${choice.outcome}. `),
     "Someone else settled or moved the claim first, so your note, receipt and amount were not recorded. ", token(claim), " is ", state, stands);
 }
+
+/** @param {Claim} claim @param {boolean} recorded */
+function reportCorrection(claim, recorded) {
+  return notice(recorded ? "good" : "info", token(claim), recorded ? " is corrected." : " had that receipt and amount already, so your note was not recorded.", onRecord(claim));
+}
+
+/** @param {Claim} claim */
+const onRecord = (claim) => [" On record: amount ", count(claim.amount), claim.receipt && [", receipt ", payload(claim.receipt)], "."];
 
 /** @param {string} text */
 const base64 = (text) => btoa(Array.from(new TextEncoder().encode(text), (byte) => String.fromCharCode(byte)).join(""));

@@ -37,7 +37,7 @@ export async function taskPage(context) {
     h("h2", {}, "Timeline", step && [" of the step ", name(step), " ", link(href("task", { ...here, step: "" }), "Show all steps")]),
     elsewhere && notice("info", token(elsewhere), " is not on this page. ", link(href("task", { ...here, step: elsewhere.step }), "Show the events of its step.")),
     paging(),
-    page.events.length > 0 ? timeline(task, page.events, focus, !page.later) : empty("No events on this page", (page.earlier || page.later) && "There is more history beyond it."),
+    page.events.length > 0 ? timeline(task, page.events, focus, !page.later, context) : empty("No events on this page", (page.earlier || page.later) && "There is more history beyond it."),
     paging(),
   ];
 }
@@ -93,7 +93,7 @@ function openClaims(open, focus, context) {
     stateBadge(claim),
     [line(effect(claim)), link(timelineOf(claim), token(claim))],
     link(href("task", { name: claim.task, step: claim.step, claim: claim.token }), name(claim.step), `/${claim.epoch}`),
-    stateMeaning(claim),
+    [stateMeaning(claim), claim.searchOnly && " Its age cannot be told, so no check repeats its call."],
     settleButton(claim, context),
   ]);
   return [

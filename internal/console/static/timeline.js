@@ -2,6 +2,7 @@
 // lane is for what no attempt did: providers' findings, people's, the settings and the close.
 
 import { badge, h, href, line, link, muted, name } from "./dom.js";
+import { correctButton } from "./settle.js";
 import { count, duration, effect, moment, payload, stateBadge, stateOf, token } from "./words.js";
 
 // Beyond this, attempts share lanes, and each event says whose it is.
@@ -56,9 +57,11 @@ function place(element, lane, first, last = first) {
 /**
  * @param {string} task @param {TaskEvent[]} events @param {string} focus The token of a claim to mark.
  * @param {boolean} latest No later page follows, so each claim is still as its last event here left it.
+ * @param {Context} context
  */
-export function timeline(task, events, focus, latest) {
+export function timeline(task, events, focus, latest, context) {
   const present = new Map(latest ? events.flatMap(({ claim }) => (claim ? [/** @type {const} */ ([claim.token, claim])] : [])) : []);
+  const correctable = correctableEvents(events);
   const { attempts, lanes } = layOut(events);
   const attemptsHeading = h("div", { className: "heading" }, "Attempts");
   attemptsHeading.style.gridArea = `1 / 2 / 2 / span ${lanes}`;
@@ -76,17 +79,34 @@ export function timeline(task, events, focus, latest) {
       const className = ["event", tone(e), (!span || span.shared) && "alone", focus && e.claim?.token === focus && "focus"].filter(Boolean).join(" ");
       return [
         place(h("time", {}, newDay && line(day), time), -1, row),
-        place(h("div", { className }, owner, words(e, present)), span?.lane ?? lanes, row),
+        place(h("div", { className }, owner, words(e, present), correctable.has(e) && correctButton(e, context)), span?.lane ?? lanes, row),
       ];
     }));
   grid.style.setProperty("--lanes", String(lanes + 1));
   return h("div", { className: "sheet" }, grid);
 }
 
+/** For each effect that stands as far as the page shows, the event that brought its receipt. @param {TaskEvent[]} events */
+function correctableEvents(events) {
+  /** @type {Map<string, TaskEvent>} */
+  const byToken = new Map();
+  /** @type {Map<string, string>} */
+  const lastState = new Map();
+  for (const e of events) {
+    if (!e.claim) continue;
+    lastState.set(e.claim.token, stateOf(e.claim));
+    const reportsEffect = e.outcome === "OUTCOME_EXISTS" || effectCauses.includes(e.cause ?? "");
+    if (e.kind === "EVENT_KIND_MOVED" && reportsEffect && (e.payload ?? !byToken.has(e.claim.token))) byToken.set(e.claim.token, e);
+  }
+  return new Set([...byToken].filter(([key]) => ["FOUND", "COMMITTED"].includes(lastState.get(key) ?? "")).map(([, e]) => e));
+}
+
+const effectCauses = ["CAUSE_COMMIT", "CAUSE_REFUSED_COMMIT", "CAUSE_IMPORTED"];
+
 /** @param {TaskEvent} e */
 function tone(e) {
   if (e.cause === "CAUSE_REFUSED_COMMIT") return "bad";
-  if (e.manual) return "info";
+  if (e.manual || e.cause === "CAUSE_IMPORTED") return "info";
   return e.kind === "EVENT_KIND_ENDED" && e.cause !== "CAUSE_FINISHED" && "warn";
 }
 
@@ -102,6 +122,8 @@ function sentence({ kind, cause = "", claim, text, leaseMs }) {
   if (!claim) return text;
   if (kind === "EVENT_KIND_GRANTED") return ["claimed ", effect(claim)];
   if (kind === "EVENT_KIND_ACCOUNTED") return `kept the effect that epoch ${claim.epoch} had claimed`;
+  if (cause === "CAUSE_HELD" && stateOf(claim) === "IN_DOUBT") return "its call was unconfirmed when the ledger was held";
+  if (endings.includes(cause) && stateOf(claim) === "VOID") return "ended with its token unread, so it made no call";
   if (endings.includes(cause) && stateOf(claim) === "IN_DOUBT") return "left its call unconfirmed";
   const ending = text.lastIndexOf(`: ${claim.token} is `);
   return ending > 0 ? text.slice(0, ending) : text;

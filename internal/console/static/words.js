@@ -73,6 +73,14 @@ export function unreached(partitions) {
     commas(links), rest.length > 0 && h("details", {}, h("summary", {}, `and ${count(rest.length)} more`), commas(rest)));
 }
 
+/** @param {ClusterStatus | undefined} status */
+export function hold(status) {
+  const held = status?.partitions?.filter((p) => p.hold).length ?? 0;
+  return held > 0 && notice("bad", h("strong", {}, "The ledger is held. "),
+    `No claim is granted in ${counted(held, "partition")}, which may have forgotten effects that exist. `,
+    "Import those, then run ", h("code", {}, "intentledger release-hold"), ".");
+}
+
 const shortPayload = 160;
 
 /** Text if it is UTF-8, and otherwise base64. A long one is drawn in full only when asked for. @param {string} base64 */
