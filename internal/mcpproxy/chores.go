@@ -19,8 +19,9 @@ func (p *Proxy) setProviders(ctx context.Context) (served []client.Provider, err
 		conf := p.config.Providers[name]
 		provider := client.Provider{
 			Name: name, LateCallBound: conf.LateCallBound.Duration, Timeout: p.config.Timeout.Duration,
-			Capacity: conf.Capacity, MaxChecksPerSecond: conf.MaxChecksPerS,
+			Capacity: conf.Capacity, MaxChecksPerSecond: conf.MaxChecksPerS, NeedsToken: conf.needsToken(),
 		}
+		// Without a version, a file that is out of date cannot shorten the bound. The SDK logs that.
 		err := p.ledger.SetProvider(ctx, provider)
 		if refused, ok := errors.AsType[*client.Error](err); ok && refused.Code == connect.CodePermissionDenied {
 			p.log.Warn("this key may not set providers, so the cluster's settings apply and not the file's", "provider", name)
@@ -39,6 +40,11 @@ func (p *Proxy) setProviders(ctx context.Context) (served []client.Provider, err
 		}
 	}
 	return served, nil
+}
+
+// needsToken reports whether the provider is idempotent or fencing.
+func (p *provider) needsToken() bool {
+	return p.Check != nil && (p.Check.KeyLifetime.Duration > 0 || p.Check.Barred != nil)
 }
 
 // duties does one provider's chores through the upstream's tools.

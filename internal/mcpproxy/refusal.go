@@ -33,7 +33,17 @@ func notDone(format string, args ...any) *mcp.CallToolResult {
 // refusal says why a call was not sent, and what the model can do next.
 func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 	holders := client.InTheWay(err)
+	_, finished := errors.AsType[*client.Finished](err)
 	switch {
+	// The proxy finishes no step, but it may share one with an agent that uses an SDK.
+	case errors.Is(err, client.ErrUndone):
+		return notDone("this was done earlier and then cancelled, perhaps on purpose. Do not pay for it or arrange it again. Tell the user.%s", c.standsNow(err))
+	case finished:
+		return notDone("this part of the task has already been finished. Do not repeat this call. Tell the user.")
+	case errors.Is(err, client.ErrTaskClosed):
+		return notDone("this task has been closed. Do nothing more for it, and tell the user.")
+	case errors.Is(err, client.ErrConflict) && slices.ContainsFunc(holders, isCancelled):
+		return notDone("someone else has already changed this. Do not arrange another. Tell the user.%s", c.standsNow(err))
 	case errors.Is(err, client.ErrBusy), errors.Is(err, client.ErrConflict) && !slices.ContainsFunc(holders, stands):
 		return notDone("another call for the same purpose is in progress. Repeat this call shortly to learn how that ended.")
 	case errors.Is(err, client.ErrDiffers), errors.Is(err, client.ErrConflict):
@@ -59,11 +69,27 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDenied) {
 		return notDone("the ledger is not set up for this call (%s). Tell the user.", clip(err.Error()))
 	}
+	if unavailable, ok := errors.AsType[*client.Error](err); ok && strings.HasPrefix(unavailable.Message, "HELD:") {
+		return notDone("the ledger that guards against duplicates is on hold until an operator releases it. Do not try an alternative. Tell the user.")
+	}
 	return notDone("the ledger that guards against duplicates could not clear this call in time. Repeat it later, or tell the user.")
 }
 
 func stands(c *client.Claim) bool {
 	return c.State == v1.ClaimState_CLAIM_STATE_COMMITTED || c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE
+}
+
+func isCancelled(c *client.Claim) bool {
+	return c.State == v1.ClaimState_CLAIM_STATE_COMPENSATED || c.State == v1.ClaimState_CLAIM_STATE_CANCELLING
+}
+
+// standsNow describes what has taken the place of the cancelled effects in a refusal.
+func (c *call) standsNow(err error) string {
+	refusal, ok := errors.AsType[*client.Error](err)
+	if !ok || len(refusal.Standing) == 0 {
+		return " Nothing stands in its place."
+	}
+	return " What stands now:\n" + c.config.describe(refusal.Standing, c.taskArguments())
 }
 
 // list describes the task's effects that are wanted, and returns the newest one's token. The
@@ -75,6 +101,11 @@ func (c *call) list(ctx context.Context, holders []*client.Claim, wanted func(*c
 	}
 	for _, claim := range claims {
 		latest = claim.Token
+		// The list of effects has a receipt as it was committed, and the refusal has it as corrected.
+		i := slices.IndexFunc(holders, func(h *client.Claim) bool { return h.Token == claim.Token })
+		if i >= 0 && len(holders[i].Receipt) > 0 {
+			claim.Receipt = holders[i].Receipt
+		}
 	}
 	return c.config.describe(claims, c.taskArguments()), latest
 }

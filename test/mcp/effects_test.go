@@ -68,6 +68,9 @@ func TestProxy(t *testing.T) {
 		"headers go upstream, and its URL nowhere":      headersAndURL,
 		"the proxy ends with its upstream":              upstreamEnds,
 		"a command as the upstream":                     commandUpstream,
+		"an old file does not shorten the bound":        oldFile,
+		"a corrected receipt is replayed and shown":     correctedReceipt,
+		"a step that an SDK finished is not run again":  finishedElsewhere,
 		"the file must fit the upstream":                misfit,
 	} {
 		t.Run(name, func(t *testing.T) {

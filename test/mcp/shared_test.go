@@ -1,0 +1,58 @@
+package mcp
+
+import (
+	"context"
+
+	"intentledger/client"
+)
+
+// These scenarios share the ledger with other programs, and with other versions of the file.
+
+func (w *world) ledger() *client.Client {
+	ledger, err := client.New(client.Options{Addrs: w.addrs})
+	w.must(err)
+	w.Cleanup(ledger.Close)
+	return ledger
+}
+
+func (w *world) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func oldFile(w *world) {
+	w.set("wait", `"2s"`)
+	w.set("tools.harbour_book.declined", "")
+	w.start()
+	w.set("providers.harbour.late_call_bound", `"200ms"`)
+	w.start().expect(harbour("Full"), unknown)
+}
+
+func correctedReceipt(w *world) {
+	a, ledger := w.start(), w.ledger()
+	a.expect(harbour("Quayside"), `ok`)
+	effects, err := ledger.Effects(w.Context(), "trip-"+w.trip, 0)
+	w.must(err)
+	_, err = ledger.Correct(w.Context(), effects[0].Claim, []byte(`{"id":"HB-9921"}`), nil, "it was renumbered")
+	w.must(err)
+	a.expect(harbour("Quayside"), `ok: .*HB-9921.*already made`)
+	a.expect(harbour("Dockside"), instead+`.*HB-9921`)
+}
+
+func finishedElsewhere(w *world) {
+	a, ledger := w.start(), w.ledger()
+	a.expect(harbour("Quayside"), `ok`)
+	var token string
+	_, err := ledger.Run(w.Context(), client.Step{Task: "trip-" + w.trip, Name: "lodging"}, func(ctx context.Context, attempt *client.Attempt) ([]byte, error) {
+		token = attempt.Earlier()[0].Token
+		_, err := attempt.Keep(ctx, token)
+		return nil, err
+	})
+	w.must(err)
+	a.expect(harbour("Quayside"), `error: Not done: .*already been finished`)
+	a.expect(tool("harbour_cancel", object{"id": "B1"}), `ok: Cancelled`)
+	a.expect(harbour("Quayside"), `error: Not done: this was done earlier and then cancelled.*Nothing stands`)
+	w.holds()
+}
