@@ -55,7 +55,7 @@ func (a *attempt) observe(t client.TraceEvent) {
 
 	switch op := t.Op.Request.(type) {
 	case *v1.Op_Begin:
-		a.observeBegin(e, t.Result.GetBegin())
+		a.observeBegin(e, t.Result)
 	case *v1.Op_Claim:
 		if answer := t.Result.GetClaim(); answer.GetGranted() {
 			e.What, e.Intent, e.Amount = audit.Claim, intentOf(op.Claim.Intent), op.Claim.Amount
@@ -89,8 +89,10 @@ func (a *attempt) observe(t client.TraceEvent) {
 	}
 }
 
-func (a *attempt) observeBegin(e audit.Event, answer *v1.BeginResponse) {
-	if e.What, a.epoch = audit.Begin, answer.GetAttempt().GetEpoch(); answer.GetDone() {
+func (a *attempt) observeBegin(e audit.Event, result *v1.Result) {
+	answer := result.GetBegin()
+	e.What, a.epoch = audit.Begin, answer.GetAttempt().GetEpoch()
+	if answer.GetDone() || result.GetError().GetRefusal().GetReason() == v1.Reason_REASON_UNDONE {
 		e.Outcome = audit.Done
 	}
 	a.record(e)

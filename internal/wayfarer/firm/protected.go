@@ -45,8 +45,10 @@ func (a *attempt) conclude(err error) {
 		_ = a.sdk.Release(a) // If this fails, the lease's expiry does the same.
 		a.giveUp()
 	}
-	_, done := errors.AsType[*client.Finished](err)
-	if done = done || err == nil; !done {
+	_, finished := errors.AsType[*client.Finished](err)
+	// A late duplicate may find that another step has cancelled an effect. That was meant, so it stays so.
+	done := err == nil || finished || errors.Is(err, client.ErrUndone)
+	if !done {
 		a.stop(err)
 	}
 	a.end(done)
@@ -59,7 +61,7 @@ func (a *attempt) begin() (*client.Attempt, error) {
 		sdk, err := a.f.agents.Begin(a, client.Step{Task: a.step.trip.task.name, Name: a.step.id.String(), Lease: a.f.w.Lease})
 		if errors.Is(err, client.ErrFenced) { // The lease ran out before its grant got here.
 			a.f.counts.healthyFenced.Add(1)
-		} else if !errors.Is(err, client.ErrBusy) {
+		} else if !errors.Is(err, client.ErrBusy) && !errors.Is(err, client.ErrUnresolved) {
 			return sdk, err
 		}
 	}
