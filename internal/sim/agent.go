@@ -42,11 +42,15 @@ func (g *agent) run(rank uint64) {
 			g.resolve(c, g.chance(0.5))
 		}
 	}
-	if g.changes != nil {
+	switch {
+	case g.changes != nil:
 		g.change(g.changes)
-	}
-	for n := 1 + g.IntN(2); n > 0 && g.changes == nil; n-- {
-		g.obtain(g.choose(began.Inherited), n == 1 && g.chance(0.5))
+	case g.wants != nil:
+		g.obtain(g.newOrder(g.trip, g.step, g.wants.slot, g.wants.provider), false)
+	default:
+		for n := 1 + g.IntN(2); n > 0; n-- {
+			g.obtain(g.choose(began.Inherited), n == 1 && g.chance(0.5))
+		}
 	}
 	if g.chance(0.05) {
 		g.send(&v1.ReleaseRequest{Attempt: g.attempt})
@@ -181,11 +185,16 @@ func (g *agent) change(original *booking) {
 
 // awaitApproval is a tool that does not read its token at once. It reports whether it goes on to call.
 func (g *agent) awaitApproval(token string) bool {
-	g.send(&v1.MarkRequest{Attempt: g.attempt, Token: token})
+	unread := &v1.MarkRequest{Attempt: g.attempt, Token: token}
+	g.send(unread)
 	if !g.stumble(4) || g.chance(0.3) {
 		return false // It is left to decline the claim when that gets in its way, or to be fenced.
 	}
-	return g.send(&v1.MarkRequest{Attempt: g.attempt, Token: token, Read: true}).GetMark() != nil
+	read := g.send(&v1.MarkRequest{Attempt: g.attempt, Token: token, Read: true}).GetMark() != nil
+	if read && g.chance(0.5) {
+		g.post(g.anyServer(), g.command(unread), patience, func(*v1.Result) {}) // A late copy.
+	}
+	return read
 }
 
 // obtain claims a slot, deals with what is in the way, and makes the call if it may.

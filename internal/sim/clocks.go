@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,6 +42,7 @@ func (a *actor) setOneClockWrong(m *machine) {
 	switch {
 	case a.setWrong != nil:
 	case nodesJump || a.chance(0.6):
+		m := cmp.Or(a.history.leader(a.anyGroup()), m)
 		a.wrongNode, a.firstWrongIn = m, m.process
 		right := m.wallMs
 		a.setWrong = func(by time.Duration) { m.wallMs = right + by.Milliseconds() }
@@ -55,6 +57,14 @@ func (a *actor) setOneClockWrong(m *machine) {
 func (c *clocks) nodesKnowTheTime() bool {
 	restarted := c.wrongNode != nil && (c.firstWrongIn == nil || c.wrongNode.process != c.firstWrongIn)
 	return !c.severalWrong && !restarted
+}
+
+// judgeStamp demands that one wrong clock does not reach the log.
+func (w *world) judgeStamp(leader *process, unixMs int64) {
+	off := time.Duration(unixMs-firstUnixMs)*ms - w.now
+	if w.wrongNode != nil && w.nodesKnowTheTime() && off.Abs() > time.Minute {
+		w.fail(checkAge, "%v stamps an entry with a time that is off by %v", leader, off)
+	}
 }
 
 // abandonCalls leaves calls in doubt for about as long as their provider remembers a key.

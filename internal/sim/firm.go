@@ -39,6 +39,7 @@ type stepRun struct {
 	running    int
 	done       bool
 
+	wants   *booking // It claims exactly this one's slot.
 	changes *booking // It cancels this, and books another of its kind.
 	reopens bool     // It runs again, once, if it is UNDONE.
 	reopen  uint64   // The finish that it overrides.
@@ -119,9 +120,15 @@ func (a *actor) deliverUntilDone(steps ...*stepRun) {
 // changeTwice has two steps change one booking, and then retries a step that may have counted on it.
 func (a *actor) changeTwice(t *trip) {
 	original := pick(a.dice, t.bookings...)
+	retried := original.step
+	if a.chance(0.4) {
+		handed := &stepRun{trip: t, step: a.unique("s"), wants: original}
+		a.deliverUntilDone(handed)
+		t.steps, retried = append(t.steps, handed), handed.step
+	}
 	a.deliverUntilDone(&stepRun{trip: t, step: a.unique("s"), changes: original}, &stepRun{trip: t, step: a.unique("s"), changes: original})
-	i := slices.IndexFunc(t.steps, func(s *stepRun) bool { return s.step == original.step })
-	if i < 0 || a.chance(0.3) {
+	i := slices.IndexFunc(t.steps, func(s *stepRun) bool { return s.step == retried })
+	if i < 0 || a.chance(0.2) {
 		i = a.IntN(len(t.steps))
 	}
 	if old := t.steps[i]; old.done {

@@ -70,6 +70,7 @@ func (p *probe) Apply(env *ledger.Env, t *ledger.Task, c *wire.Command, unixMs i
 }
 
 func (p *probe) Judged(group uint32, term uint64, unixMs int64) {
+	p.process.w.judgeStamp(p.process, unixMs)
 	if history := p.process.w.history; history.member(p.process) {
 		g := history.group(group)
 		g.judged[term] = append(g.judged[term], judgedEntry{unixMs, p.commands})
