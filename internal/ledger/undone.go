@@ -130,7 +130,7 @@ func (t *Task) succeededByOther(c *claim, s *step) bool {
 
 // lostSuccessions returns the effects of a kind that the step wanted to replace, and another has.
 func (t *Task) lostSuccessions(s *step, kind string, dry *dryRun) (lost []*claim) {
-	wanted := slices.Clone(dry.cancelled)
+	wanted := slices.Clip(dry.cancelled)
 	for _, at := range s.linked(linkRival) {
 		wanted = append(wanted, t.claimAt(at))
 	}
