@@ -38,6 +38,7 @@ const (
 	jobCheck
 	jobCancel
 	jobWatch
+	jobPending // a slow check of an effect whose result is still to come
 )
 
 func jobFor(c ledger.ClaimView) job {
@@ -48,6 +49,8 @@ func jobFor(c ledger.ClaimView) job {
 		return jobCancel
 	case c.State == v1.ClaimState_CLAIM_STATE_VOID && c.Watched:
 		return jobWatch
+	case c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && c.Pending:
+		return jobPending
 	}
 	return jobNone
 }
@@ -70,9 +73,10 @@ type duty struct {
 	link  *link
 	born  uint64
 
-	since    time.Duration // when the Tracker learnt of the doubt, or when the watch began
-	watchEnd time.Duration
-	misses   int // findings in a row that settled nothing
+	since      time.Duration // when the Tracker learnt of the doubt, or when the watch began
+	watchEnd   time.Duration
+	firstCheck time.Duration // for a pending effect: how long it waits for its first
+	misses     int           // findings in a row that settled nothing
 
 	stage   stage
 	lane    lane
@@ -135,6 +139,9 @@ func (d *duty) dueAgain(now time.Duration, outcome v1.Outcome) time.Duration {
 		return d.nextRecheck(now)
 	}
 	d.misses++
+	if d.job == jobPending {
+		return now + doubled(d.firstCheck, d.misses, max(d.firstCheck, maxAbsentRetry))
+	}
 	wait := doubled(firstRetry, d.misses-1, maxRetry)
 	if d.job == jobCheck && absent {
 		wait = doubled(firstRetry, d.misses, maxAbsentRetry)

@@ -1,6 +1,7 @@
 package chores
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"strings"
@@ -83,6 +84,9 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	if job == jobWatch {
 		d.beginWatch(now, elapsed(c.MovedAtMs, unixMs), t.term)
 		t.sleep(d, d.nextRecheck(now))
+	} else if job == jobPending {
+		d.firstCheck = millis(cmp.Or(t.src.Settings(l.provider).GetPendingCheckMs(), ledger.DefaultPendingCheckMs))
+		t.sleep(d, now+max(d.firstCheck-elapsed(c.MovedAtMs, unixMs), 0))
 	} else {
 		t.wake(now, d)
 	}

@@ -76,6 +76,11 @@ func (m *Map) Partition(name string) uint32 {
 	return m.Routes[v1.FindRoute(m.Routes, name)].Partition
 }
 
+// PartitionAt is Partition for the hash of a name.
+func (m *Map) PartitionAt(hash uint64) uint32 {
+	return m.Routes[v1.FindRouteOfHash(m.Routes, hash)].Partition
+}
+
 // GroupName is how people know a group.
 func GroupName(group uint32) string {
 	if group == Group {

@@ -98,6 +98,9 @@ func (x *call) end(s *step, why cause, result []byte) {
 		x.record(&f, nil, e.resident)
 	}
 	x.record(&fact{kind: factEnded, attempt: s.began, cause: why, payload: result}, s, nil)
+	if len(x.moved) > 0 {
+		x.followMoves()
+	}
 	x.finished = x.finished || s.done()
 }
 
@@ -113,7 +116,9 @@ func (x *call) release(a *v1.Attempt, why cause) *v1.Result {
 	return &v1.Result{Response: &v1.Result_Release{Release: &v1.ReleaseResponse{}}}
 }
 
-func (s *step) mayFinish() bool { return s.pending == 0 && s.owed == 0 }
+func (t *Task) mayFinish(s *step) bool {
+	return s.pending == 0 && s.owed == 0 && len(t.unfoundedBy(s)) == 0
+}
 
 func (x *call) finish(r *v1.FinishRequest) *v1.Result {
 	a := r.Attempt
@@ -121,12 +126,16 @@ func (x *call) finish(r *v1.FinishRequest) *v1.Result {
 	case s.finishedBy(a.Epoch):
 	case !s.runs(a.Epoch):
 		return x.fenced(s, a.Step, a.Epoch)
-	case s.mayFinish():
+	case x.mayFinish(s):
 		x.end(s, causeFinished, r.Result)
 	case !x.answer:
 	case s.pending > 0:
 		pending := x.activeWhere(func(c *claim) bool { return c.state.pending() && c.concerns(s) })
 		return x.refuse(v1.Reason_REASON_UNRESOLVED, pending, "%s/%s cannot finish while %v", x.key.Name, s.name, pending[0])
+	case s.owed == 0:
+		unfounded := x.unfoundedBy(s)
+		return x.refuse(v1.Reason_REASON_UNFOUNDED, unfounded, "%s/%s cannot finish: %v, and needs an effect that this step has ended; "+
+			"cancel it, amend it, or keep it on a new base", x.key.Name, s.name, unfounded[0])
 	default:
 		owed := x.owedClaims(s, "", &dryRun{})
 		return x.refuse(v1.Reason_REASON_DRIFT, owed, "%s/%s cannot finish: %v%s", x.key.Name, s.name, owed[0], driftAdvice)

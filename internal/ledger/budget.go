@@ -81,10 +81,11 @@ func (t *Task) charge(c *claim, sign int) {
 	}
 	b := t.account(c.budget)
 	b.holders += sign
-	if amount := sumOf(int64(sign) * c.amount); c.commitSeq == 0 {
-		b.reserved.add(amount)
+	if c.commitSeq == 0 {
+		increase := max(c.amount-t.graph.at(c.at).credit, 0) // An amendment's base has spent the rest.
+		b.reserved.add(sumOf(int64(sign) * increase))
 	} else {
-		b.spent.add(amount)
+		b.spent.add(sumOf(int64(sign) * c.amount))
 	}
 }
 

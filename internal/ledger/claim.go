@@ -24,7 +24,14 @@ const (
 	claimOverBudget
 	claimNoRoom
 	claimSucceeded // Another step owns the succession of an effect that this one would replace.
-	// Only of a dry run:
+	claimUnmet
+	claimVacated // The slot is kept for another step's replacement.
+	// Of a claim that follows an effect, its base:
+	claimCancelsFirst // It would be granted, once the base is cancelled.
+	claimBaseUnsettled
+	claimBaseFollowed
+	claimBaseUnfit
+	// Of those, of a dry run and of a group:
 	claimOverlapsPlanned
 	claimCancelsUnknown
 	claimCancelsKept
@@ -40,6 +47,11 @@ type claimVerdict struct {
 
 	dry          dryRun
 	unknownToken string
+
+	needs []*claim
+	unmet *unmetNeed
+	base  *claim
+	unfit string // Why the base cannot be followed.
 }
 
 // judgeClaim changes nothing. The order of its tests is part of the protocol.
@@ -64,6 +76,11 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if v.claim != nil {
 		return claimRepeated
 	}
+	if r.Follows != nil {
+		if ruling := t.ruleOnBase(r, v); ruling != claimGranted {
+			return ruling
+		}
+	}
 	resolved, ownResolved := v.dry.resolves(s)
 	if s.unresolved > ownResolved || t.unresolved > resolved && !t.stepGate {
 		return claimGated
@@ -72,12 +89,16 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if slices.ContainsFunc(v.others, func(c *claim) bool { return c.state.unresolved() }) {
 		return claimGated
 	}
-	if effects := effectsIn(&v.slot, v.others); len(effects) > 0 {
+	if effects := effectsIn(&v.slot, v.others); len(effects) > 0 && v.base == nil {
 		v.claim, v.others = t.closestEffect(effects, s, r), effects
 		return claimExists
 	}
 	if len(v.others) > 0 {
 		return claimOverlaps
+	}
+	if c := t.vacatedFor(&v.slot, s); c != nil {
+		v.others = []*claim{c}
+		return claimVacated
 	}
 	if v.dry.overlaps(&v.slot) {
 		return claimOverlapsPlanned
@@ -93,15 +114,22 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if len(v.others) > 0 {
 		return claimDrifts
 	}
+	v.needs, v.unmet = t.findNeeds(r.Needs)
+	if v.unmet != nil {
+		return claimUnmet
+	}
 	if r.Budget != "" {
 		if b := t.findBudget(r.Budget); b == nil {
 			return claimUnknownBudget
-		} else if !b.allows(r.Amount, t.budgetChange(&v.dry, r.Budget)) {
+		} else if !t.fitsBudget(b, r, v) {
 			return claimOverBudget
 		}
 	}
 	if !s.hasRoomFor(r.Decisions, true) {
 		return claimNoRoom
+	}
+	if r.Follows.GetHow() == v1.Succession_SUCCESSION_REPLACE && v.base.state.holds() && r.Dry == nil {
+		return claimCancelsFirst
 	}
 	return claimGranted
 }
@@ -132,27 +160,26 @@ func (t *Task) closestEffect(effects []*claim, s *step, r *v1.ClaimRequest) *cla
 
 // waitable is false if a settled claim overlaps as well, since waiting could not help.
 func (v claimVerdict) waitable() bool {
-	return v.ruling == claimGated ||
+	return v.ruling == claimGated || v.ruling == claimBaseUnsettled || v.ruling == claimUnmet && v.unmet.waitable() ||
 		v.ruling == claimOverlaps && !slices.ContainsFunc(v.others, func(c *claim) bool { return c.state != claimed })
 }
 
 func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 	v := x.judgeClaim(r)
-	x.waitable = v.waitable()
+	return x.actOnClaim(r, &v, 0)
+}
+
+// actOnClaim carries a verdict out. A claim that is granted gets the flags.
+func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, flags flags) *v1.Result {
+	x.waitable = v.waitable() || v.ruling == claimCancelsFirst
 	switch s := v.step; {
-	case r.Strict && x.atOdds(r, &v):
+	case r.Strict && x.atOdds(r, v):
 		x.holdAtOdds(s, v.others)
 	case r.Dry != nil:
 	case v.ruling == claimGranted:
-		for _, d := range r.Decisions {
-			x.journal(s, d, true)
-		}
-		x.record(&fact{
-			kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: r.Amount},
-			terms: terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget},
-		}, s, nil)
-		v.claim = s.claims[len(s.claims)-1].resident
-		x.noteWorkerClock(v.claim, r.WorkerTimeMs)
+		x.grant(r, v, flags)
+	case v.ruling == claimCancelsFirst:
+		x.cancelForReplacement(s, v.base)
 	case v.ruling == claimExists:
 		for _, c := range v.others {
 			x.accountFor(s, c)
@@ -161,7 +188,40 @@ func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 	if !x.answer {
 		return nil
 	}
-	return x.answerClaim(r, &v)
+	return x.answerClaim(r, v)
+}
+
+func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
+	s := v.step
+	for _, d := range r.Decisions {
+		x.journal(s, d, true)
+	}
+	x.record(&fact{
+		kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: r.Amount},
+		terms: terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget},
+	}, s, nil)
+	c := s.claims[len(s.claims)-1].resident
+	v.claim = c
+	if r.CancelOnLoss {
+		flags |= flagCancelOnLoss
+	}
+	if v.base != nil {
+		how := relationOf[r.Follows.How]
+		x.relate(c.at, how, v.base.at)
+		if how == relAmends && len(r.Needs) == 0 {
+			v.needs, flags = x.standingNeeds(v.base), flags|v.base.flags&flagCancelOnLoss
+		}
+	}
+	for _, base := range v.needs {
+		if v.base == nil || base.at != v.base.at { // An intent may match the very effect that it follows.
+			x.relate(c.at, relNeeds, base.at)
+		}
+	}
+	if lag := x.workerLagMs(r.WorkerTimeMs); lag > 0 || flags != 0 {
+		f := x.move(c, claimed, causeNoted)
+		f.status.flags, f.status.workerLagMs = flags, lag
+		x.record(&f, nil, c)
+	}
 }
 
 // atOdds reports whether a claim was refused over an effect that its attempt owes, or differs from one.
@@ -211,6 +271,18 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 			"to change the outcome, cancel what stands now, in a new step", v.others[0], x.cancellerOf(v.others[0]))
 		result.GetError().Refusal.Standing = x.showStanding(v.others)
 		return result
+	case claimUnmet:
+		return x.refuseUnmet(v.unmet)
+	case claimVacated:
+		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "the slot is kept for step %s, which is replacing an effect: %v", x.cancellerOf(v.others[0]), v.others[0])
+	case claimCancelsFirst:
+		return x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{v.base}, "%v; ask again once it has moved on", v.base)
+	case claimBaseUnsettled:
+		return x.refuse(v1.Reason_REASON_UNRESOLVED, v.others, "%v; it must be resolved before this claim", v.others[0])
+	case claimBaseFollowed:
+		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "claim %s has a successor already, and can have no other: %v", v.base.tokenText(), v.others[0])
+	case claimBaseUnfit:
+		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "%v, and cannot be followed: %s", v.base, v.unfit)
 	case claimOverlapsPlanned:
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "the slot overlaps that of a claim beside it")
 	case claimCancelsUnknown:
@@ -225,6 +297,9 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	a, granted := new(answer[v1.Result_Claim, v1.ClaimResponse, shownClaim]), c.state == claimed
 	a.result.Response, a.kind.Claim = &a.kind, &a.response
 	a.response.Granted, a.response.Claim, a.response.Differs = granted, x.showWhole(&a.part, c), !granted && x.differs(c, r)
+	if granted && x.graph != nil {
+		a.response.Needs = x.showList(x.standingNeeds(c), MaxListedClaims, MaxListedPayloadBytes)
+	}
 	return &a.result
 }
 
@@ -233,5 +308,6 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 func (t *Task) differs(c *claim, r *v1.ClaimRequest) bool {
 	var granted fact
 	t.readKind(c.at, factGranted, &granted)
-	return c.provider != r.Provider || granted.status.amount != r.Amount || !bytes.Equal(granted.payload, r.Request)
+	stale := c.state == committed && c.flags.has(flagUnfounded)
+	return stale || c.provider != r.Provider || granted.status.amount != r.Amount || !bytes.Equal(granted.payload, r.Request)
 }

@@ -15,13 +15,12 @@ const (
 // StampedInFuture reports whether a claim's stamp shows that one of two clocks is wrong.
 func StampedInFuture(claimedAtMs, unixMs int64) bool { return claimedAtMs > unixMs+futureTolerance }
 
-// noteWorkerClock follows a grant.
-func (x *call) noteWorkerClock(c *claim, workerMs int64) {
+// workerLagMs is how much earlier than the leader's a worker's clock puts a grant, or 0.
+func (x *call) workerLagMs(workerMs int64) uint64 {
 	if lag := x.unixMs - workerMs; workerMs > 0 && lag > lagTolerance {
-		f := x.move(c, claimed, causeNoted)
-		f.status.workerLagMs = uint64(lag)
-		x.record(&f, nil, c)
+		return uint64(lag)
 	}
+	return 0
 }
 
 // futureFlag is flagFuture if this leader finds the claim stamped in the future. Time would

@@ -55,7 +55,7 @@ func (t *Task) foldClosure(f *fact, c *claim) {
 		cl.cancelled++
 		countedAsKept := cl.cancel && c.state == committed && c.commitSeq > cl.cursor
 		cl.kept -= uint64(count(countedAsKept))
-	case f.status.state == committed && f.cause == causeClosed && cl.cancel:
+	case f.status.state == committed && f.cause == causeClosed && cl.cancel && t.graph.amendedBy(c.at) == 0:
 		cl.kept++
 	}
 }
@@ -70,7 +70,10 @@ func (x *call) review(r *wire.Review, actor string) *v1.Result {
 	if request := r.GetImport(); request != nil {
 		return x.importEffect(request, actor)
 	}
-	if x.closure != nil && x.tomb == nil {
+	if request := r.GetFence(); request != nil {
+		return x.fenceAttempt(request, actor)
+	}
+	if x.tomb == nil {
 		x.unwind()
 		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due {
 			x.shrink()
@@ -116,17 +119,22 @@ func (x *call) refuseClosed() *v1.Result {
 // unwindEffects is how many effects one command looks at. Each may cost a few reads.
 const unwindEffects = 128
 
-// unwind does what a closed task's state asks for, and follows each change to it.
+// unwind does what lost bases and a close ask for. It follows each change that no attempt made.
 func (x *call) unwind() {
+	x.followMoves()
 	cl := x.closure
 	if cl == nil {
 		return
 	}
 	// An effect that stays belongs in the list of effects, although no attempt can adopt it now.
 	for _, c := range x.activeWhere(func(c *claim) bool { return c.state == found && (!cl.cancel || x.kept(c)) }) {
+		x.makeWayFor(c, c.amount)
 		f := x.move(c, committed, causeClosed)
 		f.status.commitSeq = x.lastEffect + 1
 		x.record(&f, nil, c)
+	}
+	if len(x.moved) > 0 {
+		x.followMoves()
 	}
 	if !cl.cancel {
 		return
@@ -167,12 +175,12 @@ func (x *call) nextCommitToCancel() (next *claim) {
 	passed, n := fact{kind: factPassed, number: cursor}, min(cursor, unwindEffects)
 	for _, at := range slices.Backward(x.effectsAfter(cursor-n, int(n))) {
 		if then := x.claimAsOf(at); then.state == committed {
-			c := x.findClaim(then.token)
+			c := x.heir(x.findClaim(then.token)) // The close itself may have adopted an amendment.
 			if c.state == committed && !x.kept(c) {
 				next = c
 				break
 			}
-			passed.kept += uint64(count(c.state == committed))
+			passed.kept += uint64(count(c.state == committed && c.at == then.at))
 		}
 		passed.number--
 	}
@@ -182,8 +190,12 @@ func (x *call) nextCommitToCancel() (next *claim) {
 	return next
 }
 
-// Stalled reports that the task's cancellation waits for nothing but an upkeep command.
+// Stalled reports that the task's cancellation, or the dependents of a lost base, wait for nothing
+// but an upkeep command.
 func (t *Task) Stalled() bool {
+	if t.graph != nil && len(t.graph.losses) > 0 {
+		return true
+	}
 	return t.closure != nil && t.closure.cursor > 0 &&
 		!slices.ContainsFunc(t.active, func(c *claim) bool { return c.state == cancelling || c.state == inDoubt })
 }
@@ -202,7 +214,7 @@ func (t *Task) Describe() *v1.DescribeTaskResponse {
 		EffectsLeft: cl.cursor, Cancelled: cl.cancelled, Kept: cl.kept,
 	}
 	for _, c := range t.active {
-		if c.state.open() {
+		if c.state != void {
 			r.Closure.Waiting++
 		} else {
 			r.Closure.Watched++

@@ -99,6 +99,11 @@ func (t *Task) event(at offset) *v1.Event {
 		e.Text = fmt.Sprintf("began, with a lease of %d ms", f.leaseMs)
 	case factEnded:
 		e.Kind, e.Cause, e.Text = v1.EventKind_EVENT_KIND_ENDED, v1.Cause(f.cause), causeWords[f.cause]
+		if f.cause == causeFenced {
+			e.Text, e.Payload = e.Text+string(f.payload), nil
+		}
+	case factRelated:
+		return t.showRelation(&f, e)
 	case factDecided:
 		e.Kind, e.Key, e.Text = v1.EventKind_EVENT_KIND_DECIDED, f.name, "decided "+f.name
 	case factGranted:
@@ -135,6 +140,11 @@ var causeWords = map[cause]string{
 	causeClosed:        "was fenced by the close",
 	causeHeld:          "was fenced by a restore",
 	causeImported:      "imported an effect",
+	causeReport:        "a report came",
+	causeBaseLost:      "an effect that it needs has gone",
+	causeRebased:       "kept it on a new base",
+	causeSucceeded:     "its successor takes its place",
+	causeFenced:        "was fenced by ",
 }
 
 func (t *Task) showMove(f *fact, e *v1.Event) {
@@ -164,9 +174,33 @@ func (t *Task) showMove(f *fact, e *v1.Event) {
 		why = "reported a declined call"
 	}
 	e.Text = fmt.Sprintf("%s: %s is %v", why, c.tokenText(), c.state)
-	if c.flags.has(flagWatched) {
-		e.Text += ", and watched"
+	for _, shown := range flagWords {
+		if c.flags.has(shown.flag) {
+			e.Text += ", and " + shown.words
+		}
 	}
+}
+
+var flagWords = []struct {
+	flag  flags
+	words string
+}{
+	{flagWatched, "watched"}, {flagPending, "pending"}, {flagEnded, "ended at its provider"},
+	{flagUndoFailed, "its cancellation has failed"}, {flagUnfounded, "unfounded"}, {flagDisputed, "disputed"},
+}
+
+var relationWords = map[relation]string{relNeeds: "needs", relReplaces: "replaces", relSwaps: "swaps", relAmends: "amends"}
+
+// showRelation is nil for a relation that is only bookkeeping.
+func (t *Task) showRelation(f *fact, e *v1.Event) *v1.Event {
+	verb := relationWords[f.relation]
+	if verb == "" {
+		return nil
+	}
+	c := t.claimAsOf(f.claim)
+	e.Kind, e.Claim, e.Related = v1.EventKind_EVENT_KIND_RELATED, t.showBare(c), t.claimAsOf(f.other).tokenText()
+	e.Text = fmt.Sprintf("%s %s %s", c.tokenText(), verb, e.Related)
+	return e
 }
 
 func noteWords(note string) string {

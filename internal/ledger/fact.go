@@ -32,6 +32,7 @@ const formatVersion = 2
 //	             amount: int, receipt: ref, commit seq: uint,
 //	             commit epoch: uint, cancelled by: ref, ms in this state: int,
 //	             with flagTimes: waited ms: uint, worker's lag ms: uint,
+//	             with flagBlamed: blamed attempt: ref,
 //	             then, by cause:
 //	               a finding       fee: int, manual: bool, actor: text, note: text
 //	               refused Commit  step: text, epoch: uint
@@ -41,6 +42,7 @@ const formatVersion = 2
 //	10 closed    cancel: bool, retention ms: uint, actor: text, note: text
 //	11 passed    the cancellation's cursor: uint, effects kept: uint
 //	12 linked    attempt: ref, claim: ref, kind of link: byte
+//	13 related   claim: ref, relation: byte, the other: ref
 //
 // An attempt is named by its began fact, and a claim by its granted fact. A moved fact holds
 // the claim's whole status, so its offset is all that the archive needs to store: for the
@@ -69,6 +71,8 @@ type fact struct {
 	actor, note string
 	cancel      bool
 	kept        uint64
+	relation    relation
+	other       offset
 	link        linkKind
 }
 
@@ -87,6 +91,7 @@ const (
 	factClosed
 	factPassed
 	factLinked
+	factRelated
 )
 
 // A cause says why an attempt ended or a claim moved.
@@ -107,6 +112,11 @@ const (
 	causeHeld
 	causeImported
 	causeNoted // Bookkeeping, which is no event.
+	causeReport
+	causeBaseLost
+	causeRebased
+	causeSucceeded
+	causeFenced
 
 	causeFinding cause = 32 // Plus the finding's v1.Outcome.
 )
@@ -157,6 +167,13 @@ func (f *fact) code(c *codec) {
 		if f.link > linkInherits {
 			panic(corrupt("the fact at %d is a link of the unknown kind %d", f.at, f.link))
 		}
+	case factRelated:
+		c.ref(&f.claim, f.at)
+		c.byte((*uint8)(&f.relation))
+		c.ref(&f.other, f.at)
+		if f.relation < relNeeds || f.relation > relLost {
+			panic(corrupt("the fact at %d is a relation of the unknown kind %d", f.at, f.relation))
+		}
 	case factClosed:
 		c.bool(&f.cancel)
 		c.uint(&f.number)
@@ -184,8 +201,11 @@ func (f *fact) codeMove(c *codec) {
 	if s.waitedMs+s.workerLagMs > 0 {
 		stored |= flagTimes
 	}
+	if s.blamed != 0 {
+		stored |= flagBlamed
+	}
 	number(c, &stored)
-	s.flags = stored &^ flagTimes
+	s.flags = stored &^ (flagTimes | flagBlamed)
 	c.int(&s.amount)
 	c.ref(&s.receipt, f.at)
 	c.uint(&s.commitSeq)
@@ -197,6 +217,9 @@ func (f *fact) codeMove(c *codec) {
 	if stored.has(flagTimes) {
 		c.uint(&s.waitedMs)
 		c.uint(&s.workerLagMs)
+	}
+	if stored.has(flagBlamed) {
+		c.ref(&s.blamed, f.at)
 	}
 	switch {
 	case f.cause >= causeFinding:
@@ -213,7 +236,7 @@ func (f *fact) codeMove(c *codec) {
 }
 
 func (s *state) code(c *codec) {
-	if c.byte((*uint8)(s)); *s < claimed || *s > duplicate {
+	if c.byte((*uint8)(s)); *s < claimed || *s > amended {
 		panic(corrupt("a claim is in the unknown state %d", uint8(*s)))
 	}
 }

@@ -21,6 +21,9 @@ func (x *call) record(f *fact, s *step, c *claim) {
 		x.fold(&born, nil, nil, nil)
 	}
 	f.ms = x.unixMs - x.bornMs
+	if f.kind == factMoved {
+		x.completeMove(c, &f.status)
+	}
 	if x.write(f); f.kind == factBegan || f.kind == factDecided || f.kind == factGranted {
 		x.read(f.at, f) // Now its names are the history's.
 	}
@@ -50,7 +53,7 @@ func (t *Task) refold(f *fact, o Observer) {
 	var s *step
 	var c *claim
 	switch f.kind {
-	case factBorn, factSet, factClosed, factPassed:
+	case factBorn, factSet, factClosed, factPassed, factRelated:
 	case factBegan:
 		if f.epoch > 1 { // After a restore, even a step's first epoch is.
 			s = t.findStep(f.name)
@@ -111,6 +114,8 @@ func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 			s.seqs = slices.Insert(s.seqs, i, resolveSeq{claim: f.claim})
 		}
 		s.seqs[i].seq = f.number
+	case factRelated:
+		t.foldRelated(f)
 	case factLinked:
 		t.foldLinked(f, s)
 	}
@@ -149,6 +154,7 @@ func (t *Task) foldEnded(f *fact, s *step, o Observer) {
 	s.began, s.seqs = 0, nil
 	if f.cause == causeFinished {
 		s.linkEarlyClaims(f.at)
+		t.foldFinished(s)
 		*s = step{name: s.name, epoch: s.epoch, result: f.at, last: f.at, links: s.links, pending: s.pending, unresolved: s.unresolved}
 	}
 	if o != nil {
@@ -205,11 +211,15 @@ func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
 		c.step.owed += count(e.owed())
 		c.step.last = f.at
 	}
-	if c.commitSeq != was.commitSeq || c.commitSeq != 0 && c.state == compensated && was.state != compensated {
+	if t.graph != nil {
+		t.graph.foldMove(c, f.cause)
+	}
+	undone := c.commitSeq != 0 && c.state == compensated && was.state != compensated && !c.flags.has(flagEndListed)
+	if c.commitSeq != was.commitSeq || undone || f.cause == causeSucceeded {
 		t.effects = append(t.effects, f.at)
 		t.lastEffect++
 	}
-	if o != nil && (c.state != was.state || (c.flags ^ was.flags).has(flagWatched|flagFuture)) {
+	if o != nil && (c.state != was.state || (c.flags ^ was.flags).has(flagWatched|flagFuture|flagPending|flagUnfounded|flagDisputed)) {
 		o.ClaimMoved(t, t.brief(c))
 	}
 }

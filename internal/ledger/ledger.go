@@ -43,7 +43,7 @@ type Observer interface {
 	AttemptBegan(t *Task, step string, epoch uint64, leaseMs uint32)
 	AttemptEnded(t *Task, step string, epoch uint64)
 	// ClaimMoved is called at the grant, on every change of state, when a watch ends, and
-	// when the claim becomes SearchOnly.
+	// when any other bool of the view changes.
 	ClaimMoved(t *Task, c ClaimView)
 }
 
@@ -108,10 +108,11 @@ type Outcome struct {
 
 // ClaimView is a claim without its payloads.
 type ClaimView struct {
-	Token, Provider, Step  string
-	State                  v1.ClaimState
-	Watched                bool // VOID on the word of ABSENT, and still to be rechecked.
-	SearchOnly             bool // It was once seen stamped in the future.
-	ClaimedAtMs, MovedAtMs int64
-	WaitedMs               uint64 // In doubt, as far as that is logged.
+	Token, Provider, Step        string
+	State                        v1.ClaimState
+	Watched                      bool // VOID on the word of ABSENT, and still to be rechecked.
+	SearchOnly                   bool // It was once seen stamped in the future.
+	Pending, Unfounded, Disputed bool
+	ClaimedAtMs, MovedAtMs       int64
+	WaitedMs                     uint64 // In doubt, as far as that is logged.
 }

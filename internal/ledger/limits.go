@@ -9,6 +9,9 @@ const (
 	MaxRenewAttempts  = 10_000
 	MaxClaimDecisions = 1_000
 	MaxDryRunClaims   = 256
+	MaxNeeds          = 1_000
+	MaxGroupClaims    = 100
+	MaxAmendments     = 100 // Of one effect.
 	MaxBudgets        = 1_000
 	MaxFindings       = 1_000
 	MaxWorkingChores  = 10_000
@@ -27,6 +30,7 @@ const (
 	DefaultHistoryLimit   = 200
 	DefaultWaitingLimit   = 100
 	DefaultBatchSize      = 1
+	DefaultPendingCheckMs = 60_000
 	DefaultChoreTimeoutMs = 5_000
 	DefaultImportStep     = "imported"
 )

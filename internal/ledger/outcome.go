@@ -1,6 +1,10 @@
 package ledger
 
-import v1 "intentledger/api/intentledger/v1"
+import (
+	"cmp"
+
+	v1 "intentledger/api/intentledger/v1"
+)
 
 // move returns the fact that takes a claim to a state, for the caller to complete and record.
 func (x *call) move(c *claim, to state, why cause) fact {
@@ -14,6 +18,29 @@ func (x *call) move(c *claim, to state, why cause) fact {
 		f.status.flags |= x.futureFlag(c)
 	}
 	return f
+}
+
+// completeMove makes a claim's next status agree with what is known of it, whichever rule moves it.
+func (x *call) completeMove(c *claim, next *status) {
+	switch {
+	case c.state == claimed && next.state != committed && next.state != compensated && next.state != claimed && c.flags.has(flagConfirmed):
+		next.state = found // Its provider's word came before its attempt's.
+	case next.state == stray && x.graph.amendedBy(c.at) != 0:
+		next.state = duplicate // A cancel would undo the whole effect, not the change.
+	case c.state == cancelling && next.state == committed && c.flags.has(flagSwapped):
+		next.state = duplicate // Its successor holds the slot.
+	case c.state == cancelling && next.state != cancelling:
+		next.blamed = 0
+	case c.state == compensated && next.state == duplicate:
+		next.flags |= flagEndListed
+	}
+	if !next.state.holds() || next.state == duplicate {
+		next.flags &^= flagPending | flagUnfounded | flagDisputed
+		next.blamed = 0
+	}
+	if x.graph != nil {
+		x.moved = append(x.moved, c)
+	}
 }
 
 // moveBy is move on behalf of a step's live attempt.
@@ -45,11 +72,19 @@ func (x *call) commit(r *v1.CommitRequest) *v1.Result {
 	case own && c.flags.has(flagCommitted):
 		// A repeat does not even finish: the attempt may have gone on since the first copy.
 	case own && s.runs(a.Epoch) && (c.state == claimed || c.state == inDoubt || c.state == found):
+		if c.state != found && x.awaitsConfirmation(c, r.Pending) {
+			return x.acceptPendingSwap(s, c, r)
+		}
+		x.makeWayFor(c, *cmp.Or(r.Amount, &c.amount))
 		f := x.moveBy(s, c, committed, causeCommit)
 		f.status.flags |= flagCommitted
+		if c.state != found || !r.Pending { // A check may have found it final since.
+			f.status.flags = f.status.flags&^flagPending | c.withPending(r.Pending)&flagPending
+		}
 		x.learn(&f, r.Receipt, r.Amount)
 		x.record(&f, nil, c)
-		if r.Finish && s.mayFinish() {
+		x.followMoves()
+		if r.Finish && x.mayFinish(s) {
 			x.end(s, causeFinished, r.Result)
 		}
 	default:
@@ -67,19 +102,33 @@ func (x *call) commit(r *v1.CommitRequest) *v1.Result {
 	return &out.result
 }
 
+func (x *call) acceptPendingSwap(s *step, c *claim, r *v1.CommitRequest) *v1.Result {
+	if !c.flags.has(flagPending) {
+		f := x.moveBy(s, c, inDoubt, causeCommit)
+		f.status.flags |= flagPending
+		x.learn(&f, r.Receipt, r.Amount)
+		x.record(&f, nil, c)
+	}
+	return x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{c}, "%v until its provider confirms it, so that the effect it swaps stays meanwhile; then adopt it", c)
+}
+
 // takeAsEvidence uses a Commit that is being refused. Even if it teaches nothing, the history
 // shows it, once, when it comes from the claim's own attempt.
 func (x *call) takeAsEvidence(r *v1.CommitRequest, s *step, c *claim) {
 	a, to := r.Attempt, c.state
-	if c.state == void {
+	informs := c.state == inDoubt && s.issued(a.Epoch) && !s.runs(a.Epoch)
+	if c.state == void && !c.flags.has(flagEnded) {
 		to = stray
-	} else if c.state == inDoubt && s.issued(a.Epoch) && !s.runs(a.Epoch) {
+	} else if informs && !x.awaitsConfirmation(c, r.Pending) {
 		to = found
 	}
 	f := x.move(c, to, causeRefusedCommit)
 	f.name, f.epoch = a.Step, a.Epoch
 	if c.madeBy(a) {
 		f.status.flags |= flagCommitRefused
+	}
+	if informs {
+		f.status.flags = f.status.flags&^flagPending | c.withPending(r.Pending)&flagPending
 	}
 	if to != c.state {
 		x.learn(&f, r.Receipt, r.Amount)
@@ -105,6 +154,7 @@ func (x *call) fail(r *v1.FailRequest) *v1.Result {
 		f := x.moveBy(s, c, to, causeFail)
 		f.status.flags |= flags
 		x.record(&f, nil, c)
+		x.followMoves()
 	default:
 		return x.cannot("fail", a, s, r.Token, c)
 	}

@@ -62,6 +62,12 @@ func (c *checker) op(op *v1.Op) {
 		c.payload("receipt", r.Commit.GetReceipt())
 		c.amount("amount", r.Commit.GetAmount())
 		c.payload("result", r.Commit.GetResult())
+	case *v1.Op_ClaimAll:
+		c.claimAll(r.ClaimAll)
+	case *v1.Op_Report:
+		c.report(r.Report)
+	case *v1.Op_GetStanding:
+		c.name("task", r.GetStanding.GetTask())
 	case *v1.Op_Mark:
 		c.attempt(r.Mark.GetAttempt())
 		c.name("token", r.Mark.GetToken())
@@ -72,6 +78,10 @@ func (c *checker) op(op *v1.Op) {
 		c.attempt(r.Resolve.GetAttempt())
 		c.name("token", r.Resolve.GetToken())
 		c.enum("resolution", int32(r.Resolve.GetResolution()), v1.Resolution_name)
+		c.needs("rebase.needs", r.Resolve.GetRebase().GetNeeds())
+		if r.Resolve.GetRebase() != nil && r.Resolve.Resolution != v1.Resolution_RESOLUTION_ADOPT {
+			c.fail("rebase", "goes only with ADOPT")
+		}
 	case *v1.Op_SetTask:
 		c.setTask(r.SetTask)
 	case *v1.Op_GetTask:
@@ -115,6 +125,11 @@ func (c *checker) claim(r *v1.ClaimRequest) {
 		c.name(".key", d.GetKey())
 		c.payload(".value", d.GetValue())
 	})
+	c.needs("needs", r.GetNeeds())
+	if follows := r.GetFollows(); follows != nil {
+		c.name("follows.token", follows.Token)
+		c.enum("follows.how", int32(follows.How), v1.Succession_name)
+	}
 	each(c, "dry.cancelled", r.GetDry().GetCancelled(), MaxDryRunClaims, func(token string) { c.name("", token) })
 	each(c, "dry.beside", r.GetDry().GetBeside(), MaxDryRunClaims, func(planned *v1.PlannedClaim) {
 		c.text(".budget", planned.GetBudget(), MaxNameBytes)
@@ -156,6 +171,7 @@ func (c *checker) setProvider(r *v1.SetProviderRequest) {
 		c.fail("late_call_bound_ms", "is 0, with which one miss would free a slot; leave it out for no bound")
 	}
 	c.atMost("batch_size", r.GetBatchSize(), MaxBatchSize)
+	c.atMost("pending_check_ms", r.GetPendingCheckMs(), MaxChoreTimeoutMs)
 	c.atMost("chore_timeout_ms", r.GetChoreTimeoutMs(), MaxChoreTimeoutMs)
 	if c.ok() {
 		r.BatchSize = cmp.Or(r.BatchSize, DefaultBatchSize)

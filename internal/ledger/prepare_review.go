@@ -23,6 +23,12 @@ func PrepareReview(r *wire.Review) *v1.Error {
 		}
 	case *wire.Review_Import:
 		c.importRequest(k.Import)
+	case *wire.Review_Fence:
+		c.attempt(k.Fence.Attempt)
+		c.text("note", k.Fence.Note, MaxNoteBytes)
+		if strings.TrimSpace(k.Fence.Note) == "" {
+			c.fail("note", "is needed to fence an attempt")
+		}
 	case *wire.Review_Describe:
 		c.name("task", k.Describe.Task)
 	case *wire.Review_History:

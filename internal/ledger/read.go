@@ -8,7 +8,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 )
 
-// Read answers a prepared GetTask or ListEffects. The result is as an Outcome's.
+// Read answers a prepared GetTask, GetStanding or ListEffects. The result is as an Outcome's.
 func (t *Task) Read(op *v1.Op) *v1.Result {
 	defer t.history.release()
 	if t.tomb != nil {
@@ -17,6 +17,8 @@ func (t *Task) Read(op *v1.Op) *v1.Result {
 	switch r := op.Request.(type) {
 	case *v1.Op_GetTask:
 		return &v1.Result{Response: &v1.Result_GetTask{GetTask: t.getTask()}}
+	case *v1.Op_GetStanding:
+		return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: t.getStanding(r.GetStanding)}}
 	case *v1.Op_ListEffects:
 		return &v1.Result{Response: &v1.Result_ListEffects{ListEffects: t.listEffects(r.ListEffects)}}
 	}
@@ -49,7 +51,7 @@ func (t *Task) getTask() *v1.GetTaskResponse {
 			r.Budgets = append(r.Budgets, &v1.Budget{Name: b.name, Limit: b.amount, Reserved: b.reserved.shown(), Spent: b.spent.shown()})
 		}
 	}
-	open := t.activeWhere(func(c *claim) bool { return c.state.open() })
+	open := t.activeWhere((*claim).listed)
 	r.Open = t.showList(open, MaxListedClaims, MaxListedPayloadBytes)
 	return r
 }
@@ -59,8 +61,9 @@ func (t *Task) listEffects(r *v1.ListEffectsRequest) *v1.ListEffectsResponse {
 	seq, room := r.AfterSeq, MaxPageBytes
 	for _, at := range t.effectsAfter(seq, int(r.Limit)) {
 		effect := &v1.Effect{Seq: seq + 1, Claim: t.show(t.claimAsOf(at))}
-		if room -= effect.SizeVT(); room < 0 {
-			break // Never at the first, which has just two payloads.
+		room -= effect.SizeVT()
+		if room < 0 && len(page.Effects) > 0 {
+			break
 		}
 		page.Effects = append(page.Effects, effect)
 		seq++

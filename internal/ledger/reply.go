@@ -108,6 +108,7 @@ func (t *Task) brief(c *claim) ClaimView {
 	return ClaimView{
 		Token: c.tokenText(), Provider: c.provider, Step: c.stepName,
 		State: v1.ClaimState(c.state), Watched: c.flags.has(flagWatched), SearchOnly: c.flags.has(flagFuture), WaitedMs: c.waitedMs,
+		Pending: c.flags.has(flagPending), Unfounded: c.flags.has(flagUnfounded), Disputed: c.flags.has(flagDisputed),
 		ClaimedAtMs: t.bornMs + c.claimedMs, MovedAtMs: t.bornMs + c.movedMs,
 	}
 }
@@ -117,6 +118,7 @@ func (t *Task) show(c *claim) *v1.Claim { return t.showWhole(new(shownClaim), c)
 func (t *Task) showWhole(s *shownClaim, c *claim) *v1.Claim {
 	shown := t.showIn(s, c)
 	shown.Request, shown.Receipt = t.payload(c.at), t.payload(c.receipt)
+	shown.Amended = t.chainOf(c)
 	return shown
 }
 
@@ -149,6 +151,14 @@ func (t *Task) showIn(s *shownClaim, c *claim) *v1.Claim {
 		Fence: c.fence, State: v1.ClaimState(c.state), Provider: c.provider, Budget: c.budget, Amount: c.amount,
 		CommitSeq: c.commitSeq, CommitEpoch: c.commitEpoch, ClaimedAtMs: t.bornMs + c.claimedMs,
 		WorkerLagMs: c.workerLagMs, SearchOnly: c.flags.has(flagFuture),
+		Pending: c.flags.has(flagPending), Unfounded: c.flags.has(flagUnfounded), Ended: c.flags.has(flagEnded),
+		Disputed: c.flags.has(flagDisputed), Grouped: c.flags.has(flagGrouped),
+	}
+	if n := t.graph.at(c.at); n.follows != 0 {
+		var base fact
+		t.readKind(n.follows, factGranted, &base)
+		text := base.terms.token.text()
+		s.claim.Follows = &v1.Follows{Token: string(text[:]), How: successionOf[n.how]}
 	}
 	return &s.claim
 }
@@ -161,6 +171,9 @@ func (t *Task) showList(claims []*claim, limit, room int) []*v1.Claim {
 		if room >= 0 {
 			shown = t.show(c)
 			room -= len(shown.Request) + len(shown.Receipt)
+			for _, base := range shown.Amended {
+				room -= base.SizeVT()
+			}
 		}
 		if room < 0 {
 			shown = t.showBare(c)

@@ -28,10 +28,14 @@ func (s *step) seq(c *claim) uint64 {
 
 // kept reports whether an effect cannot be undone: its provider has said so, or has no cancel function.
 func (t *Task) kept(c *claim) bool {
-	return c.flags.has(flagKept) || t.env.CannotCancel != nil && t.env.CannotCancel(t.key.Namespace, c.provider)
+	uncommittedAmendment := c.commitSeq == 0 && t.graph.amendedBy(c.at) != 0
+	return c.flags.has(flagKept) || uncommittedAmendment || t.env.CannotCancel != nil && t.env.CannotCancel(t.key.Namespace, c.provider)
 }
 
 func (x *call) refuseKept(c *claim) *v1.Result {
+	if c.state == found && x.graph.amendedBy(c.at) != 0 {
+		return x.refuse(v1.Reason_REASON_KEPT, []*claim{c}, "%v, and has changed an effect in place, so it can only be adopted", c)
+	}
 	if !c.flags.has(flagKept) {
 		return x.refuse(v1.Reason_REASON_KEPT, []*claim{c}, "%v, and the workers of %s have no cancel function", c, c.provider)
 	}
@@ -61,7 +65,18 @@ func (c *claim) awaitsFacts() bool { return c.state.pending() && c.state != foun
 
 func (t *Task) resolveWaits(r *v1.ResolveRequest) bool {
 	s, c := t.findStep(r.Attempt.Step), t.findClaimByText(r.Token)
-	return s.runs(r.Attempt.Epoch) && c != nil && r.Seq == s.seq(c) && c.awaitsFacts() && !t.becomesRival(s, c, r)
+	return s.runs(r.Attempt.Epoch) && c != nil && r.Seq == s.seq(c) && t.holdingUp(c, r) != nil && !t.becomesRival(s, c, r)
+}
+
+// holdingUp returns the claim that a Resolve of c must wait for, if there is one.
+func (t *Task) holdingUp(c *claim, r *v1.ResolveRequest) *claim {
+	switch {
+	case c.awaitsFacts():
+		return c
+	case r.Resolution == v1.Resolution_RESOLUTION_CANCEL && c.state == committed:
+		return t.openSuccessor(c)
+	}
+	return nil
 }
 
 func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
@@ -78,18 +93,24 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 	if x.becomesRival(s, c, r) {
 		x.recordLink(s, linkRival, c)
 	}
-	if to := x.resolved(c, r.Resolution); to != c.state {
-		f := x.moveBy(s, c, to, causeAdopt)
-		if to == cancelling {
-			f.cause, f.status.cancelledBy = causeCancel, s.began
-		}
-		x.record(&f, nil, c)
+	bases, unmet := x.findNeeds(r.Rebase.GetNeeds())
+	if unmet != nil && x.holdingUp(c, r) == nil {
+		return x.refuseUnmet(unmet)
 	}
-	switch {
-	case c.awaitsFacts():
+	if x.holdingUp(c, r) == nil {
+		x.carryOut(s, c, r, bases)
+	}
+	switch waitsFor := x.holdingUp(c, r); {
+	case waitsFor != nil:
 		x.waitable = true
-		return x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{c}, "%v; ask again once it has moved on", c)
+		return x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{waitsFor}, "%v; ask again once it has moved on", waitsFor)
+	case c.state == amended:
+		heir := x.heir(c)
+		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{heir}, "%v; its place is taken by another: %v", c, heir)
 	case c.state == duplicate || c.state.holds() && r.Resolution == v1.Resolution_RESOLUTION_CANCEL:
+		if c.state == committed {
+			x.unblame(c)
+		}
 		return x.refuseKept(c)
 	case !r.Provisional:
 		x.accountFor(s, c)
@@ -98,6 +119,26 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 		return nil
 	}
 	return &v1.Result{Response: &v1.Result_Resolve{Resolve: &v1.ResolveResponse{Claim: x.show(c)}}}
+}
+
+func (x *call) carryOut(s *step, c *claim, r *v1.ResolveRequest, bases []*claim) {
+	to := x.resolved(c, r.Resolution)
+	if to == committed && c.state == found {
+		x.makeWayFor(c, c.amount)
+	}
+	if to != c.state {
+		f := x.moveBy(s, c, to, causeAdopt)
+		if to == cancelling {
+			f.cause, f.status.cancelledBy = causeCancel, s.began
+		}
+		x.record(&f, nil, c)
+	}
+	if r.Rebase != nil && c.state == committed {
+		x.rebase(s, c, bases)
+	}
+	if len(x.moved) > 0 {
+		x.followMoves()
+	}
 }
 
 // settle applies a finding. One that moves nothing is not recorded, so repeats cost nothing.
@@ -123,8 +164,24 @@ func (x *call) settle(s *wire.Settlement, actor string) *v1.Result {
 
 func (x *call) moveByFinding(c *claim, s *wire.Settlement, actor string) {
 	finding := s.Finding
+	if finding.Outcome == v1.Outcome_OUTCOME_ENDED {
+		before := x.history.end
+		x.endAtProvider(c, func(c *claim, to state) fact { return x.findingFact(c, to, finding, actor) })
+		if x.history.end != before {
+			x.unwind()
+		}
+		return
+	}
 	to, flags := c.settled(s)
-	unasked := x.cancelledInLostHistory(c, finding)
+	if to == found && c.state == inDoubt && x.awaitsConfirmation(c, finding.Pending) {
+		to = inDoubt
+	}
+	forPerson := c.state == committed && c.flags.has(flagUnfounded|flagDisputed) && finding.Manual
+	unasked := x.cancelledInLostHistory(c, finding) || forPerson && finding.Outcome == v1.Outcome_OUTCOME_CANCELLED
+	accepted := forPerson && finding.Outcome == v1.Outcome_OUTCOME_KEPT
+	if accepted {
+		flags &^= flagUnfounded | flagDisputed
+	}
 	if unasked {
 		to = compensated
 	}
@@ -141,6 +198,8 @@ func (x *call) moveByFinding(c *claim, s *wire.Settlement, actor string) {
 		if unasked {
 			f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
 		}
+	case accepted:
+		f.status.blamed = 0
 	case s.NoCancel:
 		// Workers may gain a cancel function, and the effect can then be cancelled after all.
 		f.status.flags, f.status.cancelledBy, f.note = c.flags|flagCancelDropped, 0, "its workers have no cancel function"
@@ -179,11 +238,13 @@ func (c *claim) settled(s *wire.Settlement) (state, flags) {
 	manual, unwatched := s.Finding.Manual, c.flags&^flagWatched
 	switch is := c.state; s.Finding.Outcome {
 	case v1.Outcome_OUTCOME_EXISTS:
-		switch is {
-		case inDoubt:
-			return found, c.flags
-		case void:
+		switch {
+		case is == inDoubt:
+			return found, c.withPending(s.Finding.Pending)
+		case is == void && !c.flags.has(flagEnded):
 			return stray, unwatched
+		case (is == found || is == committed) && !s.Finding.Pending:
+			return is, c.flags &^ flagPending
 		}
 	case v1.Outcome_OUTCOME_BARRED:
 		if is == inDoubt || is == void {
@@ -191,7 +252,7 @@ func (c *claim) settled(s *wire.Settlement) (state, flags) {
 		}
 	case v1.Outcome_OUTCOME_ABSENT:
 		switch {
-		case is == inDoubt && s.PastBound && !s.LastRecheck && !manual:
+		case is == inDoubt && s.PastBound && !s.LastRecheck && !manual && !c.flags.has(flagPending):
 			return void, c.flags | flagWatched
 		case is == void && s.LastRecheck && !manual:
 			return void, unwatched

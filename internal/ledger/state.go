@@ -21,17 +21,21 @@ const (
 	void        = state(v1.ClaimState_CLAIM_STATE_VOID)
 	stray       = state(v1.ClaimState_CLAIM_STATE_STRAY)
 	duplicate   = state(v1.ClaimState_CLAIM_STATE_DUPLICATE)
+	amended     = state(v1.ClaimState_CLAIM_STATE_AMENDED)
 )
 
 // holds reports whether a claim in this state holds its slot and its amount.
-func (s state) holds() bool { return s != void && s != compensated }
+func (s state) holds() bool { return s != void && s != compensated && s != amended }
+
+// late claims turned up after they were voided, or stand although they should not.
+func (s state) late() bool { return s == stray || s == duplicate }
 
 func (s state) unresolved() bool { return s == inDoubt || s == found || s == cancelling || s == stray }
 
 // pending claims keep their steps from finishing.
 func (s state) pending() bool { return s == claimed || s.unresolved() }
 
-// open claims are those that GetTask lists.
+// open claims wait for their attempt, their provider or a person.
 func (s state) open() bool { return s.pending() || s == duplicate }
 
 func (s state) String() string {
@@ -39,7 +43,7 @@ func (s state) String() string {
 }
 
 // flags are what a claim remembers besides its state. They are stored.
-type flags uint16
+type flags uint32
 
 const (
 	flagWatched       flags = 1 << iota // VOID on the word of ABSENT, with rechecks to come.
@@ -53,6 +57,18 @@ const (
 	flagFuture                          // It was once seen stamped in the future.
 	flagTimes                           // Only in a fact: its status has waitedMs and workerLagMs.
 	flagCancelDropped                   // A cancellation of it was given up, because no worker had a cancel function.
+	flagPending                         // Its provider has accepted the call, and its result is still to come,
+	flagConfirmed                       // or has reported that it is final,
+	flagEnded                           // or that it has ended,
+	flagUndoFailed                      // or that its cancellation has failed.
+	flagUnfounded                       // An effect that it needs has gone,
+	flagCancelOnLoss                    // and it is then to be cancelled.
+	flagDisputed                        // A part of its chain of amendments was reported as ended.
+	flagSwapped                         // Its successor was committed before it was cancelled.
+	flagChanged                         // It is AMENDED, to another amount or intent.
+	flagGrouped                         // It was granted with others.
+	flagBlamed                          // Only in a fact: its status has blamed.
+	flagEndListed                       // The list of effects has its compensation.
 )
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }
@@ -79,6 +95,7 @@ type status struct {
 	movedMs     int64  // When the state last changed.
 	waitedMs    uint64 // In doubt, as leaders have measured on their monotonic clocks.
 	workerLagMs uint64 // How much earlier its worker's clock put the grant.
+	blamed      offset // The attempt that left it unfounded, while that step must deal with it.
 }
 
 type claim struct {
@@ -119,7 +136,10 @@ func (c *claim) tokenText() string {
 }
 
 // active claims may have work ahead of them, and never leave memory.
-func (c *claim) active() bool { return c.state.open() || c.flags.has(flagWatched) }
+func (c *claim) active() bool { return c.listed() || c.flags.has(flagWatched|flagPending) }
+
+// listed claims are those that GetTask shows.
+func (c *claim) listed() bool { return c.state.open() || c.flags.has(flagUnfounded|flagDisputed) }
 
 func (c *claim) madeBy(a *v1.Attempt) bool { return c.epoch == a.Epoch && c.stepName == a.Step }
 

@@ -56,7 +56,14 @@ func (s *summary) codeState(c *codec) {
 	for i := range list(c, &s.active) {
 		number(c, &s.active[i])
 	}
-	// Only a closed task's summary goes on.
+	// Only the summary of a task with a graph, or of a closed one, goes on.
+	if c.reading && len(c.buf) > 0 && c.buf[0] == graphTag {
+		s.graph = &graph{nodes: map[offset]*node{}}
+	}
+	if s.graph != nil {
+		c.byte(new(uint8(graphTag)))
+		s.graph.code(c)
+	}
 	if c.reading && len(c.buf) > 0 {
 		s.closure = &closure{}
 	}

@@ -67,6 +67,7 @@ type totals struct {
 	settingsVersion uint64
 	stepGate        bool
 	budgets         []budget // By name.
+	graph           *graph   // Nil unless some claim needs or follows another.
 	closure         *closure // Nil while the task is open.
 	// A bit for each span class that was ever claimed without a subject, and with one.
 	bareClasses, subjectClasses uint16
@@ -96,7 +97,7 @@ func (t *Task) Key() Key { return t.key }
 func (t *Task) Empty() bool { return t.history.end == 0 && t.tomb == nil }
 
 // Live reports whether the task has a live attempt, or a claim that is CLAIMED, unresolved,
-// DUPLICATE or watched.
+// DUPLICATE, watched, pending, unfounded or disputed.
 func (t *Task) Live() bool { return t.attempts > 0 || len(t.active) > 0 }
 
 // Attempts counts the live ones.
@@ -104,7 +105,7 @@ func (t *Task) Attempts() int { return t.attempts }
 
 // Footprint is roughly the task's bytes of memory.
 func (t *Task) Footprint() int {
-	n := taskWeight + t.weight + t.history.resident + 8*len(t.effects) + 32*len(t.shelf)
+	n := taskWeight + t.weight + t.history.resident + 8*len(t.effects) + 32*len(t.shelf) + t.graph.weight()
 	if t.closure != nil {
 		n += len(t.closure.note)
 	}
@@ -119,8 +120,9 @@ type call struct {
 	*Task
 	unixMs   int64
 	answer   bool
-	waitable bool // It was refused for a reason that may pass.
-	finished bool // A step did.
+	waitable bool     // It was refused for a reason that may pass.
+	finished bool     // A step did.
+	moved    []*claim // Those that followMoves has yet to look at.
 }
 
 // Apply judges a prepared writing operation, an Expiry, a Settlement, an import, a close or an upkeep.
@@ -150,6 +152,10 @@ func (x *call) perform(cmd *wire.Command) *v1.Result {
 		return x.release(r.Release.Attempt, causeReleased)
 	case *v1.Op_Claim:
 		return x.claim(r.Claim)
+	case *v1.Op_ClaimAll:
+		return x.claimAll(r.ClaimAll)
+	case *v1.Op_Report:
+		return x.report(r.Report)
 	case *v1.Op_Mark:
 		return x.mark(r.Mark)
 	case *v1.Op_Commit:
@@ -186,6 +192,9 @@ func (t *Task) Blocked(cmd *wire.Command) bool {
 		return verdict == beginBusy || verdict == beginDone && t.closure == nil && len(t.leavingEffects(s)) > 0
 	case *v1.Op_Claim:
 		return t.judgeClaim(r.Claim).waitable()
+	case *v1.Op_ClaimAll:
+		verdicts, _ := t.judgeGroup(r.ClaimAll)
+		return verdicts[len(verdicts)-1].waitable()
 	case *v1.Op_Resolve:
 		return t.resolveWaits(r.Resolve)
 	}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/base32"
-	"encoding/binary"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -27,19 +26,6 @@ func (t *Task) hashClaim(a *v1.Attempt, claimID string) token {
 	hash := sha256.Sum256(t.env.encoded(c))
 	hash[len(token{})-1] &= 0xf0
 	return token(hash[:])
-}
-
-// routeBits of a token, its last six characters, are the top of its task's routing hash. So a
-// token alone leads to its partition, and to a few keys there, without an index.
-const routeBits = 30
-
-// routed puts the task's route in a token.
-func (t *Task) routed(k token) token {
-	const padding = 4
-	tail := k[len(k)-8:]
-	random := binary.BigEndian.Uint64(tail) >> (routeBits + padding) << (routeBits + padding)
-	binary.BigEndian.PutUint64(tail, random|routingHash(t.key.Name)>>(64-routeBits)<<padding)
-	return k
 }
 
 func (k token) text() [tokenLength]byte {

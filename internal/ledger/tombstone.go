@@ -40,7 +40,7 @@ func (t *Task) restoreTombstone(record []byte) {
 // shrinksAtMs is 0 unless the retention period is running, or has run.
 func (t *Task) shrinksAtMs() int64 {
 	cl := t.closure
-	if cl == nil || cl.retentionMs == 0 || cl.cursor > 0 || len(t.active) > 0 {
+	if cl == nil || cl.retentionMs == 0 || cl.cursor > 0 || len(t.active) > 0 || t.Stalled() {
 		return 0
 	}
 	return max(t.bornMs+cl.changedMs+int64(cl.retentionMs), 1)

@@ -16,13 +16,24 @@ func (t *Task) leavingEffects(s *step) []*claim {
 	if s.links == nil {
 		return nil
 	}
-	return t.activeWhere(func(c *claim) bool { return c.state == cancelling && s.hasLink(linkRelies, c.at) })
+	return t.activeWhere(func(c *claim) bool {
+		for at := c.at; at != 0 && c.state == cancelling; at = t.graph.amendedBy(at) {
+			if s.hasLink(linkRelies, at) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // lostEffects returns the first effects that a finished step counts on, and that others have cancelled.
 func (t *Task) lostEffects(s *step) (lost []*claim) {
 	for _, at := range s.linked(linkRelies) {
-		if c := t.claimAt(at); c.state == compensated && t.cancellerOf(c) != s.name {
+		c := t.claimAt(at)
+		for c.state == amended && (!c.flags.has(flagChanged) || t.successorOf(c).stepName == s.name) {
+			c = t.successorOf(c)
+		}
+		if c.gone() && (c.state == amended || t.cancellerOf(c) != s.name) {
 			lost = append(lost, c)
 		}
 		if len(lost) == MaxRefusalClaims {
@@ -37,8 +48,12 @@ func (t *Task) cancellerOf(c *claim) string {
 	if c.cancelledBy == 0 {
 		return ""
 	}
+	return t.stepNameOf(c.cancelledBy)
+}
+
+func (t *Task) stepNameOf(attempt offset) string {
 	var began fact
-	t.readKind(c.cancelledBy, factBegan, &began)
+	t.readKind(attempt, factBegan, &began)
 	return began.name
 }
 

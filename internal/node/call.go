@@ -81,6 +81,10 @@ func (n *Node) route(c *Call) {
 		n.backup(c)
 		return
 	}
+	if r := c.Command.GetOp().GetReport(); r != nil && r.Task == "" {
+		n.reportByToken(c, r.Token)
+		return
+	}
 	switch request := c.Command.GetOp().GetRequest().(type) {
 	case *v1.Op_Renew:
 		n.renew(c, request.Renew)
@@ -161,8 +165,8 @@ func (o *owner) Bounced() {
 func provider(c *wire.Command) (chores.Provider, bool) {
 	p := chores.Provider{Namespace: c.Namespace}
 	switch request := c.GetOp().GetRequest().(type) {
-	case *v1.Op_Claim:
-		p.Name = request.Claim.Provider
+	case *v1.Op_Claim, *v1.Op_ClaimAll:
+		p.Name = c.GetOp().ClaimedAt()
 	case *v1.Op_PollChores:
 		p.Name = request.PollChores.Provider
 	case nil:

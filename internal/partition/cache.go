@@ -28,6 +28,8 @@ type cache struct {
 	idleTasks int
 	dirty     []*entry
 	saving    []*entry
+	// These are parallel to dirty and saving, and can be searched without touching the tasks.
+	dirtyRoutes, savingRoutes []ledger.Route
 
 	mostBusy int // tasks at once, fading
 	fadesAt  time.Duration
@@ -82,7 +84,7 @@ func (c *cache) load() {
 // of them must stay in memory.
 func (c *cache) forget() {
 	unsaved := slices.Concat(c.saving, c.dirty)
-	c.saving, c.dirty = nil, nil
+	c.saving, c.dirty, c.savingRoutes, c.dirtyRoutes = nil, nil, nil, nil
 	for _, old := range unsaved {
 		key := old.task.Key()
 		if c.find(key) != old {
@@ -155,11 +157,13 @@ func (c *cache) changed(e *entry) {
 	if !e.dirty {
 		e.dirty = true
 		c.dirty = append(c.dirty, e)
+		c.dirtyRoutes = append(c.dirtyRoutes, ledger.RouteOf(e.task.Key().Name))
 	}
 }
 
 func (c *cache) save(w ledger.Writer) {
 	c.saving, c.dirty = c.dirty, c.saving
+	c.savingRoutes, c.dirtyRoutes = c.dirtyRoutes, c.savingRoutes[:0]
 	for i, e := range c.saving {
 		c.warmAhead(i)
 		e.dirty = false

@@ -104,6 +104,14 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 		v.reply = &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, heldMessage)}
 		return
 	}
+	if report := command.GetOp().GetReport(); report != nil && report.Task == "" {
+		command = p.withTask(command)
+		if command == nil {
+			v.reply = &wire.Reply{Result: wire.Errorf(connect.CodeNotFound,
+				"token %q is not known. If the first release granted it, or it was imported, name its task too", report.Token)}
+			return
+		}
+	}
 	e, answer := p.tasks.get(taskKey(command)), v.request.Owner != nil
 	before := e.task.End()
 	if p.probe != nil {
@@ -124,10 +132,19 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 		v.reply = &wire.Reply{Result: result, Review: &wire.ReviewReply{Task: e.task.Describe()}}
 	default:
 		v.reply = &wire.Reply{Result: result, Unchanged: !v.outcome.Changed}
-		if granted := result.GetClaim(); granted.GetGranted() {
-			provider := chores.Provider{Namespace: command.Namespace, Name: command.GetOp().GetClaim().Provider}
-			granted.NeedsToken = p.host.Settings(provider).GetNeedsToken()
+		p.showNeedsToken(command, result)
+	}
+}
+
+func (p *Partition) showNeedsToken(command *wire.Command, result *v1.Result) {
+	show := func(answer *v1.ClaimResponse) {
+		if answer.GetGranted() {
+			answer.NeedsToken = p.host.Settings(chores.Provider{Namespace: command.Namespace, Name: command.GetOp().ClaimedAt()}).GetNeedsToken()
 		}
+	}
+	show(result.GetClaim())
+	for _, member := range result.GetClaimAll().GetClaims() {
+		show(member)
 	}
 }
 

@@ -60,7 +60,10 @@ func (l *leadership) Settings(p chores.Provider) *v1.SetProviderRequest { return
 func (l *leadership) Claim(task ledger.Key, token string) *v1.Claim {
 	c := l.tasks.get(task).task.Claim(token)
 	if c != nil {
-		c.SearchOnly = c.SearchOnly || l.tasks.env.Restored(c.Fence) || ledger.StampedInFuture(c.ClaimedAtMs, l.UnixMs())
+		// A repeat of a pending call would only replay its first answer. That of one item of a batch
+		// would be a new call, unless the provider has a key for the item.
+		unkeyed := c.Grouped && !l.Settings(chores.Provider{Namespace: task.Namespace, Name: c.Provider}).GetKeysPerItem()
+		c.SearchOnly = c.SearchOnly || c.Pending || unkeyed || l.tasks.env.Restored(c.Fence) || ledger.StampedInFuture(c.ClaimedAtMs, l.UnixMs())
 	}
 	return c
 }

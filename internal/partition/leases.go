@@ -122,6 +122,7 @@ func (l *leadership) expireLeases(now time.Duration) {
 			switch {
 			case held.entry == nil:
 			case held.until > now:
+				l.noteHangingCalls(&held.entry.task, held.step)
 				l.watchLease(held)
 			default:
 				l.expire(held)

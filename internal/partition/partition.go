@@ -148,7 +148,7 @@ func (p *Partition) Serve(q *replica.Request) {
 		return
 	}
 	switch op := q.Command.GetOp().GetRequest().(type) {
-	case *v1.Op_GetTask, *v1.Op_ListEffects:
+	case *v1.Op_GetTask, *v1.Op_GetStanding, *v1.Op_ListEffects:
 		p.replica.Read(q)
 	case *v1.Op_Renew:
 		// A deposed leader would call its successor's attempts fenced, so that word waits

@@ -9,7 +9,7 @@ import (
 )
 
 func (p *Partition) serveReview(q *replica.Request) {
-	if r := q.Command.GetReview(); r.GetClose() != nil || r.GetImport() != nil {
+	if r := q.Command.GetReview(); r.GetClose() != nil || r.GetImport() != nil || r.GetFence() != nil {
 		p.replica.Propose(q)
 	} else {
 		p.replica.Read(q)

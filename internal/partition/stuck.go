@@ -15,18 +15,20 @@ import (
 	"intentledger/internal/wire"
 )
 
-// stuck is the leader's index of waiting claims: those that are unresolved or DUPLICATE. A page
+// stuck is the leader's index of waiting claims: those that are unresolved, DUPLICATE, unfounded or
+// disputed, and calls that hang. Effects that are only pending have lists of their own. A page
 // of them costs the same however many tasks are stored, and however many claims wait.
 type stuck struct {
 	byToken map[string]*stuckClaim
 	// Each claim is in two lists: its provider's, and its namespace's, which has no provider name.
-	lists    map[chores.Provider]*btree.BTreeG[*stuckClaim]
+	lists    map[listName]*btree.BTreeG[*stuckClaim]
 	polledAt map[chores.Provider]time.Duration // when a poll last ended
 	began    time.Duration
 	host     Host
 	// Ages go by a clock that cannot jump: the wall clock as it was at first, plus the time since.
 	uptimeToUnixMs int64
 	counts         tally.ClaimCounts
+	pending        int
 }
 
 // stuckClaim can hold the task by address, because a live task stays in memory.
@@ -37,12 +39,18 @@ type stuckClaim struct {
 	learntAt        time.Duration // The late-call bound runs from here.
 	last            v1.Outcome
 	state           v1.ClaimState
+	onlyPending     bool
+}
+
+type listName struct {
+	chores.Provider
+	pending bool
 }
 
 func newStuck(host Host) stuck {
 	return stuck{
 		byToken:  map[string]*stuckClaim{},
-		lists:    map[chores.Provider]*btree.BTreeG[*stuckClaim]{},
+		lists:    map[listName]*btree.BTreeG[*stuckClaim]{},
 		polledAt: map[chores.Provider]time.Duration{},
 		began:    host.Now(),
 		host:     host, uptimeToUnixMs: host.UnixMs() - host.Uptime().Milliseconds(),
@@ -67,32 +75,69 @@ func stuckBefore(a, b *stuckClaim) bool {
 	return cmp.Or(cmp.Compare(a.sinceMs, b.sinceMs), cmp.Compare(a.token, b.token)) < 0
 }
 
-func (c *stuckClaim) listNames() [2]chores.Provider {
-	namespace := c.task.Key().Namespace
-	return [2]chores.Provider{{Namespace: namespace}, {Namespace: namespace, Name: c.provider}}
+func (c *stuckClaim) listNames() [2]listName {
+	namespace := chores.Provider{Namespace: c.task.Key().Namespace}
+	return [2]listName{{namespace, c.onlyPending}, {c.fullProvider(), c.onlyPending}}
+}
+
+func (c *stuckClaim) fullProvider() chores.Provider {
+	return chores.Provider{Namespace: c.task.Key().Namespace, Name: c.provider}
+}
+
+// count keeps the numbers for metrics.
+func (s *stuck) count(c *stuckClaim, change int) {
+	if c.onlyPending {
+		s.pending += change
+	} else {
+		s.counts[c.state] += change
+	}
 }
 
 func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) {
 	if view.State == v1.ClaimState_CLAIM_STATE_CLAIMED {
 		return
 	}
+	committed := view.State == v1.ClaimState_CLAIM_STATE_COMMITTED
+	forPerson := view.Unfounded || view.Disputed
 	if old := s.byToken[view.Token]; old != nil {
-		if old.state == view.State {
+		if old.state == view.State && !committed {
 			return
 		}
 		delete(s.byToken, old.token)
-		s.counts[old.state]--
+		s.count(old, -1)
 		for _, name := range old.listNames() {
 			s.lists[name].Delete(old)
 		}
 	}
-	switch view.State {
-	case v1.ClaimState_CLAIM_STATE_COMMITTED, v1.ClaimState_CLAIM_STATE_COMPENSATED, v1.ClaimState_CLAIM_STATE_VOID:
-		return
+	switch {
+	case committed && forPerson:
+		view.MovedAtMs = s.host.UnixMs() // The effect may be far older than its trouble.
+		s.add(now, t, view, false)
+	case committed && view.Pending:
+		s.add(now, t, view, true)
+	case committed, view.State == v1.ClaimState_CLAIM_STATE_COMPENSATED,
+		view.State == v1.ClaimState_CLAIM_STATE_VOID, view.State == v1.ClaimState_CLAIM_STATE_AMENDED:
+	default:
+		s.add(now, t, view, false)
 	}
-	c := &stuckClaim{task: t, token: view.Token, provider: view.Provider, sinceMs: s.sinceMs(view), state: view.State}
+}
+
+// hangsAfter is how long a call may run before it is listed.
+const hangsAfter = time.Minute
+
+// noteHangingCalls lists the long calls of an attempt that is still being renewed.
+func (l *leadership) noteHangingCalls(t *ledger.Task, step string) {
+	for _, call := range t.CallsGrantedBy(step, l.host.UnixMs()-hangsAfter.Milliseconds()) {
+		if l.stuck.byToken[call.Token] == nil {
+			l.stuck.add(l.host.Now(), t, call, false)
+		}
+	}
+}
+
+func (s *stuck) add(now time.Duration, t *ledger.Task, view ledger.ClaimView, onlyPending bool) {
+	c := &stuckClaim{task: t, token: view.Token, provider: view.Provider, sinceMs: s.sinceMs(view), state: view.State, onlyPending: onlyPending}
 	c.learntAt = now - time.Duration(view.WaitedMs)*time.Millisecond
-	s.counts[c.state]++
+	s.count(c, +1)
 	s.byToken[c.token] = c
 	for _, name := range c.listNames() {
 		if s.lists[name] == nil {
@@ -111,7 +156,7 @@ func (s *stuck) found(t *ledger.Task, f *v1.Finding) {
 func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire.WaitingPage {
 	now := l.host.Now()
 	page := &wire.WaitingPage{Polled: l.polled(now, namespace), NewlyLed: now-l.stuck.began < pollGap}
-	list := l.stuck.lists[chores.Provider{Namespace: namespace, Name: query.Provider}]
+	list := l.stuck.lists[listName{chores.Provider{Namespace: namespace, Name: query.Provider}, query.Pending}]
 	if list == nil {
 		return page
 	}
@@ -135,9 +180,9 @@ func (l *leadership) showStuck(now time.Duration, c *stuckClaim) *wire.Waiter {
 		Closed: c.task.Closed(),
 		Held:   l.tasks.env.Held,
 	}
-	w.NoCancel = l.CannotCancel(c.listNames()[1])
+	w.NoCancel = l.CannotCancel(c.fullProvider())
 	w.Restored = l.tasks.env.Restored(w.Claim.Claim.Fence)
-	if s := l.host.Settings(c.listNames()[1]); s != nil && s.LateCallBoundMs != nil {
+	if s := l.host.Settings(c.fullProvider()); s != nil && s.LateCallBoundMs != nil {
 		w.BoundMs = s.LateCallBoundMs
 		w.BoundLeftMs = uint32(max(int64(*w.BoundMs)-(now-c.learntAt).Milliseconds(), 0))
 	}

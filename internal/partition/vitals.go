@@ -18,9 +18,11 @@ func (p *Partition) AddVitals(v *tally.Vitals) {
 	for state, count := range l.stuck.counts {
 		v.Claims[state] += count
 	}
-	for provider, list := range l.stuck.lists {
-		if provider.Name == "" {
-			continue // a namespace's list, whose claims are in their providers' too
+	v.PendingEffects += l.stuck.pending
+	for name, list := range l.stuck.lists {
+		provider := name.Provider
+		if provider.Name == "" || name.pending {
+			continue // A namespace's claims are in their providers' lists too, and pending effects are no backlog.
 		}
 		b := tally.Backlog{Claims: list.Len()}
 		if oldest, ok := list.Min(); ok {

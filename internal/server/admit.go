@@ -36,11 +36,11 @@ func admit(who *identity, op *v1.Op, room *allowance) (*wire.Command, cost, *v1.
 // classify returns the least role that may send an operation, and its priority.
 func classify(op *v1.Op) (v1.Role, priority) {
 	switch r := op.GetRequest().(type) {
-	case *v1.Op_GetTask, *v1.Op_ListEffects, nil: // Anyone may be told that an operation is empty.
+	case *v1.Op_GetTask, *v1.Op_GetStanding, *v1.Op_ListEffects, nil: // Anyone may be told that an operation is empty.
 		return v1.Role_ROLE_READER, newWork
 	case *v1.Op_Begin, *v1.Op_SetTask:
 		return v1.Role_ROLE_AGENT, newWork
-	case *v1.Op_Claim, *v1.Op_Decide, *v1.Op_Resolve:
+	case *v1.Op_Claim, *v1.Op_ClaimAll, *v1.Op_Report, *v1.Op_Decide, *v1.Op_Resolve:
 		return v1.Role_ROLE_AGENT, ongoing
 	case *v1.Op_Renew, *v1.Op_Mark, *v1.Op_Commit, *v1.Op_Fail, *v1.Op_Finish, *v1.Op_Release, *v1.Op_PollChores:
 		return v1.Role_ROLE_AGENT, urgent
@@ -57,7 +57,8 @@ func classify(op *v1.Op) (v1.Role, priority) {
 // requestPriority ranks an HTTP request before its body has been read.
 func requestPriority(path string) priority {
 	switch path {
-	case ledgerv1connect.LedgerClaimProcedure, ledgerv1connect.LedgerDecideProcedure, ledgerv1connect.LedgerResolveProcedure:
+	case ledgerv1connect.LedgerClaimProcedure, ledgerv1connect.LedgerDecideProcedure, ledgerv1connect.LedgerResolveProcedure,
+		ledgerv1connect.LedgerClaimAllProcedure, ledgerv1connect.LedgerReportProcedure:
 		return ongoing
 	case ledgerv1connect.LedgerRenewProcedure, ledgerv1connect.LedgerCommitProcedure, ledgerv1connect.LedgerFailProcedure,
 		ledgerv1connect.LedgerFinishProcedure, ledgerv1connect.LedgerReleaseProcedure, ledgerv1connect.LedgerPollChoresProcedure,

@@ -18,6 +18,26 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 		chore, byHand = "check", "stop the caller, look the token up at "+p+" and settle it as EXISTS or BARRED"
 	}
 	switch last := w.Claim.LastOutcome; {
+	case c.State == v1.ClaimState_CLAIM_STATE_CLAIMED:
+		return v1.Wait_WAIT_CALL_HANGS,
+			"Its call to " + p + " has run for over a minute, and its attempt is still alive.",
+			"Wait, or end the attempt with intentledger fence. The call is then checked like any other in doubt."
+	case c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && c.Disputed:
+		return v1.Wait_WAIT_DISPUTED,
+			"The effect was amended, and " + p + " has reported that a part of it has ended.",
+			"Look it up at " + p + ". Settle it as CANCELLED if nothing is left, and otherwise correct its amount and settle it as KEPT."
+	case c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && c.Unfounded:
+		return v1.Wait_WAIT_UNFOUNDED,
+			"An effect that it needs has been cancelled, replaced or changed, or has ended.",
+			"Have a step cancel it, amend it or keep it on a new base. Or put it right at " + p + ", and settle it as CANCELLED or KEPT."
+	case c.Pending && (doubt || c.State == v1.ClaimState_CLAIM_STATE_COMMITTED):
+		return v1.Wait_WAIT_PENDING,
+			"The call was accepted by " + p + ", whose result is still to come.",
+			"Wait for its report or a check, or look it up and settle it as EXISTS or ENDED."
+	case c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE && (c.CommitSeq != 0 || c.Follows != nil):
+		return v1.Wait_WAIT_DUPLICATE,
+			"The effect should no longer stand, and it could not be undone at " + p + ".",
+			"Get it undone some other way, then settle it as CANCELLED, with any fee."
 	case c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE && w.NoCancel:
 		return v1.Wait_WAIT_DUPLICATE,
 			"The effect turned up after its claim was voided, and the workers of " + p + " have no cancel function.",

@@ -65,8 +65,15 @@ func (v reviewService) Import(ctx context.Context, r *v1.ImportRequest) (*v1.Imp
 	return reply.GetImport(), err
 }
 
+func (v reviewService) FenceAttempt(ctx context.Context, r *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error) {
+	if _, err := v.ask(ctx, v1.Role_ROLE_OPERATOR, &wire.Review{Kind: &wire.Review_Fence{Fence: r}}); err != nil {
+		return nil, err
+	}
+	return &v1.FenceAttemptResponse{}, nil
+}
+
 func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error) {
-	query := &wire.WaitingQuery{Provider: r.Provider, Limit: r.Limit, MinAgeMs: r.MinAgeMs}
+	query := &wire.WaitingQuery{Provider: r.Provider, Limit: r.Limit, MinAgeMs: r.MinAgeMs, Pending: r.Pending}
 	if r.Cursor != "" {
 		since, token, ok := strings.Cut(r.Cursor, ".")
 		sinceMs, err := strconv.ParseInt(since, 10, 64)

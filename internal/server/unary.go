@@ -100,6 +100,18 @@ func (l ledgerService) Commit(ctx context.Context, r *v1.CommitRequest) (*v1.Com
 	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Commit{Commit: r}}, (*v1.Result).GetCommit)
 }
 
+func (l ledgerService) ClaimAll(ctx context.Context, r *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_ClaimAll{ClaimAll: r}}, (*v1.Result).GetClaimAll)
+}
+
+func (l ledgerService) Report(ctx context.Context, r *v1.ReportRequest) (*v1.ReportResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Report{Report: r}}, (*v1.Result).GetReport)
+}
+
+func (l ledgerService) GetStanding(ctx context.Context, r *v1.GetStandingRequest) (*v1.GetStandingResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_GetStanding{GetStanding: r}}, (*v1.Result).GetGetStanding)
+}
+
 func (l ledgerService) Mark(ctx context.Context, r *v1.MarkRequest) (*v1.MarkResponse, error) {
 	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Mark{Mark: r}}, (*v1.Result).GetMark)
 }

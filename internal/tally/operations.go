@@ -12,13 +12,13 @@ import (
 // Methods names the operations, in the order of their fields. The first stands for an empty one.
 var Methods = [...]string{
 	"none", "Begin", "Renew", "Decide", "Finish", "Release", "Claim", "Commit", "Fail", "Resolve",
-	"SetTask", "GetTask", "ListEffects", "SetProvider", "PollChores", "Settle", "Mark",
+	"SetTask", "GetTask", "ListEffects", "SetProvider", "PollChores", "Settle", "Mark", "ClaimAll", "Report", "GetStanding",
 }
 
 // An outcome is 0 for success, an error's code, or lastCode plus a refusal's reason.
 const (
 	lastCode = int(connect.CodeUnauthenticated)
-	outcomes = lastCode + int(v1.Reason_REASON_UNDONE) + 1
+	outcomes = lastCode + int(v1.Reason_REASON_UNFOUNDED) + 1
 )
 
 // Operations are counted by method and outcome.
@@ -93,6 +93,12 @@ func method(op *v1.Op) int {
 		return 15
 	case *v1.Op_Mark:
 		return 16
+	case *v1.Op_ClaimAll:
+		return 17
+	case *v1.Op_Report:
+		return 18
+	case *v1.Op_GetStanding:
+		return 19
 	}
 	return 0
 }

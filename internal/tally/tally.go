@@ -35,9 +35,10 @@ type Vitals struct {
 	Waiting, Moving int
 
 	// Of the partitions that are led here.
-	LiveAttempts int
-	Claims       ClaimCounts
-	Providers    map[chores.Provider]Backlog
+	LiveAttempts   int
+	Claims         ClaimCounts
+	PendingEffects int
+	Providers      map[chores.Provider]Backlog
 }
 
 // Counts only grow.

@@ -18,6 +18,12 @@ func OpOf(request any) *v1.Op {
 		op.Request = &v1.Op_Release{Release: r}
 	case *v1.ClaimRequest:
 		op.Request = &v1.Op_Claim{Claim: r}
+	case *v1.ClaimAllRequest:
+		op.Request = &v1.Op_ClaimAll{ClaimAll: r}
+	case *v1.ReportRequest:
+		op.Request = &v1.Op_Report{Report: r}
+	case *v1.GetStandingRequest:
+		op.Request = &v1.Op_GetStanding{GetStanding: r}
 	case *v1.MarkRequest:
 		op.Request = &v1.Op_Mark{Mark: r}
 	case *v1.CommitRequest:

@@ -4,7 +4,8 @@ import "cmp"
 
 // Task names the one task that the command concerns. It is empty for a list of waiting claims.
 func (x *Review) Task() string {
-	return cmp.Or(x.GetClose().GetTask(), x.GetUpkeep(), x.GetImport().GetTask(), x.GetDescribe().GetTask(), x.GetHistory().GetTask())
+	return cmp.Or(x.GetClose().GetTask(), x.GetUpkeep(), x.GetImport().GetTask(), x.GetFence().GetAttempt().GetTask(),
+		x.GetDescribe().GetTask(), x.GetHistory().GetTask())
 }
 
 // ForReview wraps a command of the Review service.

@@ -31,6 +31,7 @@ type Review struct {
 	//	*Review_Close
 	//	*Review_Upkeep
 	//	*Review_Import
+	//	*Review_Fence
 	//	*Review_Describe
 	//	*Review_History
 	//	*Review_Waiting
@@ -103,6 +104,15 @@ func (x *Review) GetImport() *v1.ImportRequest {
 	return nil
 }
 
+func (x *Review) GetFence() *v1.FenceAttemptRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Review_Fence); ok {
+			return x.Fence
+		}
+	}
+	return nil
+}
+
 func (x *Review) GetDescribe() *v1.DescribeTaskRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Review_Describe); ok {
@@ -148,6 +158,10 @@ type Review_Import struct {
 	Import *v1.ImportRequest `protobuf:"bytes,6,opt,name=import,proto3,oneof"`
 }
 
+type Review_Fence struct {
+	Fence *v1.FenceAttemptRequest `protobuf:"bytes,7,opt,name=fence,proto3,oneof"`
+}
+
 type Review_Describe struct {
 	// Reads.
 	Describe *v1.DescribeTaskRequest `protobuf:"bytes,3,opt,name=describe,proto3,oneof"`
@@ -166,6 +180,8 @@ func (*Review_Close) isReview_Kind() {}
 func (*Review_Upkeep) isReview_Kind() {}
 
 func (*Review_Import) isReview_Kind() {}
+
+func (*Review_Fence) isReview_Kind() {}
 
 func (*Review_Describe) isReview_Kind() {}
 
@@ -247,6 +263,7 @@ type WaitingQuery struct {
 	MinAgeMs      uint64                 `protobuf:"varint,5,opt,name=min_age_ms,json=minAgeMs,proto3" json:"min_age_ms,omitempty"` // In the present state.
 	After         *WaitingPlace          `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Pending       bool                   `protobuf:"varint,6,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +324,13 @@ func (x *WaitingQuery) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *WaitingQuery) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
 }
 
 // A place in the order of waiting claims.
@@ -552,11 +576,12 @@ var File_wire_review_proto protoreflect.FileDescriptor
 
 const file_wire_review_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/review.proto\"\xe0\x02\n" +
+	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/review.proto\"\x9e\x03\n" +
 	"\x06Review\x129\n" +
 	"\x05close\x18\x01 \x01(\v2!.intentledger.v1.CloseTaskRequestH\x00R\x05close\x12\x18\n" +
 	"\x06upkeep\x18\x02 \x01(\tH\x00R\x06upkeep\x128\n" +
-	"\x06import\x18\x06 \x01(\v2\x1e.intentledger.v1.ImportRequestH\x00R\x06import\x12B\n" +
+	"\x06import\x18\x06 \x01(\v2\x1e.intentledger.v1.ImportRequestH\x00R\x06import\x12<\n" +
+	"\x05fence\x18\a \x01(\v2$.intentledger.v1.FenceAttemptRequestH\x00R\x05fence\x12B\n" +
 	"\bdescribe\x18\x03 \x01(\v2$.intentledger.v1.DescribeTaskRequestH\x00R\bdescribe\x12>\n" +
 	"\ahistory\x18\x04 \x01(\v2\".intentledger.v1.GetHistoryRequestH\x00R\ahistory\x12;\n" +
 	"\awaiting\x18\x05 \x01(\v2\x1f.intentledger.wire.WaitingQueryH\x00R\awaitingB\x06\n" +
@@ -565,13 +590,14 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\v2%.intentledger.v1.DescribeTaskResponseR\x04task\x12=\n" +
 	"\ahistory\x18\x02 \x01(\v2#.intentledger.v1.GetHistoryResponseR\ahistory\x128\n" +
 	"\awaiting\x18\x03 \x01(\v2\x1e.intentledger.wire.WaitingPageR\awaiting\x127\n" +
-	"\x06import\x18\x04 \x01(\v2\x1f.intentledger.v1.ImportResponseR\x06import\"\x9b\x01\n" +
+	"\x06import\x18\x04 \x01(\v2\x1f.intentledger.v1.ImportResponseR\x06import\"\xb5\x01\n" +
 	"\fWaitingQuery\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x1c\n" +
 	"\n" +
 	"min_age_ms\x18\x05 \x01(\x04R\bminAgeMs\x125\n" +
 	"\x05after\x18\x03 \x01(\v2\x1f.intentledger.wire.WaitingPlaceR\x05after\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limitJ\x04\b\x02\x10\x03\"?\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x18\n" +
+	"\apending\x18\x06 \x01(\bR\apendingJ\x04\b\x02\x10\x03\"?\n" +
 	"\fWaitingPlace\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"\xbf\x01\n" +
@@ -615,31 +641,33 @@ var file_wire_review_proto_goTypes = []any{
 	(*Waiter)(nil),                  // 5: intentledger.wire.Waiter
 	(*v1.CloseTaskRequest)(nil),     // 6: intentledger.v1.CloseTaskRequest
 	(*v1.ImportRequest)(nil),        // 7: intentledger.v1.ImportRequest
-	(*v1.DescribeTaskRequest)(nil),  // 8: intentledger.v1.DescribeTaskRequest
-	(*v1.GetHistoryRequest)(nil),    // 9: intentledger.v1.GetHistoryRequest
-	(*v1.DescribeTaskResponse)(nil), // 10: intentledger.v1.DescribeTaskResponse
-	(*v1.GetHistoryResponse)(nil),   // 11: intentledger.v1.GetHistoryResponse
-	(*v1.ImportResponse)(nil),       // 12: intentledger.v1.ImportResponse
-	(*v1.WaitingClaim)(nil),         // 13: intentledger.v1.WaitingClaim
+	(*v1.FenceAttemptRequest)(nil),  // 8: intentledger.v1.FenceAttemptRequest
+	(*v1.DescribeTaskRequest)(nil),  // 9: intentledger.v1.DescribeTaskRequest
+	(*v1.GetHistoryRequest)(nil),    // 10: intentledger.v1.GetHistoryRequest
+	(*v1.DescribeTaskResponse)(nil), // 11: intentledger.v1.DescribeTaskResponse
+	(*v1.GetHistoryResponse)(nil),   // 12: intentledger.v1.GetHistoryResponse
+	(*v1.ImportResponse)(nil),       // 13: intentledger.v1.ImportResponse
+	(*v1.WaitingClaim)(nil),         // 14: intentledger.v1.WaitingClaim
 }
 var file_wire_review_proto_depIdxs = []int32{
 	6,  // 0: intentledger.wire.Review.close:type_name -> intentledger.v1.CloseTaskRequest
 	7,  // 1: intentledger.wire.Review.import:type_name -> intentledger.v1.ImportRequest
-	8,  // 2: intentledger.wire.Review.describe:type_name -> intentledger.v1.DescribeTaskRequest
-	9,  // 3: intentledger.wire.Review.history:type_name -> intentledger.v1.GetHistoryRequest
-	2,  // 4: intentledger.wire.Review.waiting:type_name -> intentledger.wire.WaitingQuery
-	10, // 5: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
-	11, // 6: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
-	4,  // 7: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
-	12, // 8: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
-	3,  // 9: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
-	5,  // 10: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
-	13, // 11: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 2: intentledger.wire.Review.fence:type_name -> intentledger.v1.FenceAttemptRequest
+	9,  // 3: intentledger.wire.Review.describe:type_name -> intentledger.v1.DescribeTaskRequest
+	10, // 4: intentledger.wire.Review.history:type_name -> intentledger.v1.GetHistoryRequest
+	2,  // 5: intentledger.wire.Review.waiting:type_name -> intentledger.wire.WaitingQuery
+	11, // 6: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
+	12, // 7: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
+	4,  // 8: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
+	13, // 9: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
+	3,  // 10: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
+	5,  // 11: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
+	14, // 12: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_review_proto_init() }
@@ -651,6 +679,7 @@ func file_wire_review_proto_init() {
 		(*Review_Close)(nil),
 		(*Review_Upkeep)(nil),
 		(*Review_Import)(nil),
+		(*Review_Fence)(nil),
 		(*Review_Describe)(nil),
 		(*Review_History)(nil),
 		(*Review_Waiting)(nil),

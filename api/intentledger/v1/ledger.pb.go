@@ -36,25 +36,27 @@ const (
 	ClaimState_CLAIM_STATE_FOUND       ClaimState = 3 // The provider acted; waits to be adopted or cancelled.
 	ClaimState_CLAIM_STATE_COMMITTED   ClaimState = 4
 	ClaimState_CLAIM_STATE_CANCELLING  ClaimState = 5
-	ClaimState_CLAIM_STATE_COMPENSATED ClaimState = 6 // Happened and was undone. The slot is free.
-	ClaimState_CLAIM_STATE_VOID        ClaimState = 7 // Never happened. The slot is free.
-	ClaimState_CLAIM_STATE_STRAY       ClaimState = 8 // Turned up after it was voided; is being cancelled.
-	ClaimState_CLAIM_STATE_DUPLICATE   ClaimState = 9 // A stray that the provider will not undo. Raises an alert.
+	ClaimState_CLAIM_STATE_COMPENSATED ClaimState = 6  // Was undone, or has ended at its provider. The slot is free.
+	ClaimState_CLAIM_STATE_VOID        ClaimState = 7  // Never happened. The slot is free.
+	ClaimState_CLAIM_STATE_STRAY       ClaimState = 8  // Turned up after it was voided; is being cancelled.
+	ClaimState_CLAIM_STATE_DUPLICATE   ClaimState = 9  // It should not stand, and the provider will not undo it. Raises an alert.
+	ClaimState_CLAIM_STATE_AMENDED     ClaimState = 10 // A later claim has changed it in place, and holds its slot.
 )
 
 // Enum value maps for ClaimState.
 var (
 	ClaimState_name = map[int32]string{
-		0: "CLAIM_STATE_UNSPECIFIED",
-		1: "CLAIM_STATE_CLAIMED",
-		2: "CLAIM_STATE_IN_DOUBT",
-		3: "CLAIM_STATE_FOUND",
-		4: "CLAIM_STATE_COMMITTED",
-		5: "CLAIM_STATE_CANCELLING",
-		6: "CLAIM_STATE_COMPENSATED",
-		7: "CLAIM_STATE_VOID",
-		8: "CLAIM_STATE_STRAY",
-		9: "CLAIM_STATE_DUPLICATE",
+		0:  "CLAIM_STATE_UNSPECIFIED",
+		1:  "CLAIM_STATE_CLAIMED",
+		2:  "CLAIM_STATE_IN_DOUBT",
+		3:  "CLAIM_STATE_FOUND",
+		4:  "CLAIM_STATE_COMMITTED",
+		5:  "CLAIM_STATE_CANCELLING",
+		6:  "CLAIM_STATE_COMPENSATED",
+		7:  "CLAIM_STATE_VOID",
+		8:  "CLAIM_STATE_STRAY",
+		9:  "CLAIM_STATE_DUPLICATE",
+		10: "CLAIM_STATE_AMENDED",
 	}
 	ClaimState_value = map[string]int32{
 		"CLAIM_STATE_UNSPECIFIED": 0,
@@ -67,6 +69,7 @@ var (
 		"CLAIM_STATE_VOID":        7,
 		"CLAIM_STATE_STRAY":       8,
 		"CLAIM_STATE_DUPLICATE":   9,
+		"CLAIM_STATE_AMENDED":     10,
 	}
 )
 
@@ -95,6 +98,62 @@ func (x ClaimState) Number() protoreflect.EnumNumber {
 // Deprecated: Use ClaimState.Descriptor instead.
 func (ClaimState) EnumDescriptor() ([]byte, []int) {
 	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{0}
+}
+
+type Succession int32
+
+const (
+	Succession_SUCCESSION_UNSPECIFIED Succession = 0
+	// If the claim would be granted, the base is cancelled first: UNRESOLVED until that has ended, and
+	// KEPT if it is refused. No other step can take the base's slot meanwhile.
+	Succession_SUCCESSION_REPLACE Succession = 1
+	// The claim may overlap its base, and both amounts count. Its commit begins to cancel the base.
+	Succession_SUCCESSION_SWAP Succession = 2
+	// The call changes the base in place. amount is the new total. Provider, budget and kind are the base's.
+	Succession_SUCCESSION_AMEND Succession = 3
+)
+
+// Enum value maps for Succession.
+var (
+	Succession_name = map[int32]string{
+		0: "SUCCESSION_UNSPECIFIED",
+		1: "SUCCESSION_REPLACE",
+		2: "SUCCESSION_SWAP",
+		3: "SUCCESSION_AMEND",
+	}
+	Succession_value = map[string]int32{
+		"SUCCESSION_UNSPECIFIED": 0,
+		"SUCCESSION_REPLACE":     1,
+		"SUCCESSION_SWAP":        2,
+		"SUCCESSION_AMEND":       3,
+	}
+)
+
+func (x Succession) Enum() *Succession {
+	p := new(Succession)
+	*p = x
+	return p
+}
+
+func (x Succession) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Succession) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_ledger_proto_enumTypes[1].Descriptor()
+}
+
+func (Succession) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_ledger_proto_enumTypes[1]
+}
+
+func (x Succession) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Succession.Descriptor instead.
+func (Succession) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{1}
 }
 
 type Resolution int32
@@ -130,11 +189,11 @@ func (x Resolution) String() string {
 }
 
 func (Resolution) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[1].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[2].Descriptor()
 }
 
 func (Resolution) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[1]
+	return &file_intentledger_v1_ledger_proto_enumTypes[2]
 }
 
 func (x Resolution) Number() protoreflect.EnumNumber {
@@ -143,7 +202,59 @@ func (x Resolution) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Resolution.Descriptor instead.
 func (Resolution) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{1}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+type Report int32
+
+const (
+	Report_REPORT_UNSPECIFIED Report = 0
+	Report_REPORT_CONFIRMED   Report = 1 // The effect exists, and is final. A claim in doubt becomes FOUND.
+	Report_REPORT_ENDED       Report = 2 // It has failed, lapsed or been cancelled. This is final, and frees the slot.
+	Report_REPORT_UNDO_FAILED Report = 3 // Its cancellation has failed after all. It becomes DUPLICATE.
+)
+
+// Enum value maps for Report.
+var (
+	Report_name = map[int32]string{
+		0: "REPORT_UNSPECIFIED",
+		1: "REPORT_CONFIRMED",
+		2: "REPORT_ENDED",
+		3: "REPORT_UNDO_FAILED",
+	}
+	Report_value = map[string]int32{
+		"REPORT_UNSPECIFIED": 0,
+		"REPORT_CONFIRMED":   1,
+		"REPORT_ENDED":       2,
+		"REPORT_UNDO_FAILED": 3,
+	}
+)
+
+func (x Report) Enum() *Report {
+	p := new(Report)
+	*p = x
+	return p
+}
+
+func (x Report) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Report) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_ledger_proto_enumTypes[3].Descriptor()
+}
+
+func (Report) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_ledger_proto_enumTypes[3]
+}
+
+func (x Report) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Report.Descriptor instead.
+func (Report) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 // Whose new claims an unresolved claim holds up.
@@ -180,11 +291,11 @@ func (x Gate) String() string {
 }
 
 func (Gate) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[2].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[4].Descriptor()
 }
 
 func (Gate) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[2]
+	return &file_intentledger_v1_ledger_proto_enumTypes[4]
 }
 
 func (x Gate) Number() protoreflect.EnumNumber {
@@ -193,7 +304,7 @@ func (x Gate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Gate.Descriptor instead.
 func (Gate) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 type ChoreKind int32
@@ -229,11 +340,11 @@ func (x ChoreKind) String() string {
 }
 
 func (ChoreKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[3].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[5].Descriptor()
 }
 
 func (ChoreKind) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[3]
+	return &file_intentledger_v1_ledger_proto_enumTypes[5]
 }
 
 func (x ChoreKind) Number() protoreflect.EnumNumber {
@@ -242,7 +353,7 @@ func (x ChoreKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChoreKind.Descriptor instead.
 func (ChoreKind) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 type Outcome int32
@@ -256,6 +367,7 @@ const (
 	Outcome_OUTCOME_KEPT        Outcome = 5 // It exists now, and the provider will never undo it.
 	Outcome_OUTCOME_UNKNOWN     Outcome = 6 // Pending or failed; ask again later.
 	Outcome_OUTCOME_THROTTLED   Outcome = 7 // Ask again later, and send fewer.
+	Outcome_OUTCOME_ENDED       Outcome = 8 // As REPORT_ENDED.
 )
 
 // Enum value maps for Outcome.
@@ -269,6 +381,7 @@ var (
 		5: "OUTCOME_KEPT",
 		6: "OUTCOME_UNKNOWN",
 		7: "OUTCOME_THROTTLED",
+		8: "OUTCOME_ENDED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED": 0,
@@ -279,6 +392,7 @@ var (
 		"OUTCOME_KEPT":        5,
 		"OUTCOME_UNKNOWN":     6,
 		"OUTCOME_THROTTLED":   7,
+		"OUTCOME_ENDED":       8,
 	}
 )
 
@@ -293,11 +407,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[4].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[6].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[4]
+	return &file_intentledger_v1_ledger_proto_enumTypes[6]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -306,7 +420,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 // All are failed_precondition.
@@ -321,23 +435,27 @@ const (
 	Reason_REASON_DRIFT       Reason = 5
 	Reason_REASON_OVER_BUDGET Reason = 6
 	Reason_REASON_KEPT        Reason = 7
-	Reason_REASON_CLOSED      Reason = 8 // The task is closed, for good.
-	Reason_REASON_UNDONE      Reason = 9 // The step finished, and an effect of it has since been cancelled.
+	Reason_REASON_CLOSED      Reason = 8  // The task is closed, for good.
+	Reason_REASON_UNDONE      Reason = 9  // The step finished, and an effect of it has since been cancelled.
+	Reason_REASON_UNMET       Reason = 10 // An effect that the claim needs does not stand, or is not final.
+	Reason_REASON_UNFOUNDED   Reason = 11 // The step has ended an effect that these claims need. Cancel, amend or rebase them.
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "REASON_FENCED",
-		2: "REASON_BUSY",
-		3: "REASON_UNRESOLVED",
-		4: "REASON_CONFLICT",
-		5: "REASON_DRIFT",
-		6: "REASON_OVER_BUDGET",
-		7: "REASON_KEPT",
-		8: "REASON_CLOSED",
-		9: "REASON_UNDONE",
+		0:  "REASON_UNSPECIFIED",
+		1:  "REASON_FENCED",
+		2:  "REASON_BUSY",
+		3:  "REASON_UNRESOLVED",
+		4:  "REASON_CONFLICT",
+		5:  "REASON_DRIFT",
+		6:  "REASON_OVER_BUDGET",
+		7:  "REASON_KEPT",
+		8:  "REASON_CLOSED",
+		9:  "REASON_UNDONE",
+		10: "REASON_UNMET",
+		11: "REASON_UNFOUNDED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -350,6 +468,8 @@ var (
 		"REASON_KEPT":        7,
 		"REASON_CLOSED":      8,
 		"REASON_UNDONE":      9,
+		"REASON_UNMET":       10,
+		"REASON_UNFOUNDED":   11,
 	}
 )
 
@@ -364,11 +484,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[5].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[7].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[5]
+	return &file_intentledger_v1_ledger_proto_enumTypes[7]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -377,7 +497,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 type Attempt struct {
@@ -575,7 +695,15 @@ type Claim struct {
 	// How much earlier the claiming worker's clock put the grant, if by over a second.
 	WorkerLagMs uint64 `protobuf:"varint,16,opt,name=worker_lag_ms,json=workerLagMs,proto3" json:"worker_lag_ms,omitempty"`
 	// No check may repeat its call: it was once seen stamped in the future, or was open at a restore.
-	SearchOnly    bool `protobuf:"varint,17,opt,name=search_only,json=searchOnly,proto3" json:"search_only,omitempty"`
+	SearchOnly bool     `protobuf:"varint,17,opt,name=search_only,json=searchOnly,proto3" json:"search_only,omitempty"`
+	Pending    bool     `protobuf:"varint,18,opt,name=pending,proto3" json:"pending,omitempty"`     // The provider has accepted the call, and its result is still to come.
+	Unfounded  bool     `protobuf:"varint,19,opt,name=unfounded,proto3" json:"unfounded,omitempty"` // An effect that it needs has gone.
+	Ended      bool     `protobuf:"varint,20,opt,name=ended,proto3" json:"ended,omitempty"`         // Its provider has said that it failed, lapsed or was cancelled there.
+	Disputed   bool     `protobuf:"varint,21,opt,name=disputed,proto3" json:"disputed,omitempty"`   // That was said of a part of this amended effect. A person must look.
+	Grouped    bool     `protobuf:"varint,22,opt,name=grouped,proto3" json:"grouped,omitempty"`     // It was granted by ClaimAll.
+	Follows    *Follows `protobuf:"bytes,23,opt,name=follows,proto3" json:"follows,omitempty"`
+	// For an amendment: the effects that it changes, the original first. Left out with the payloads.
+	Amended       []*Amended `protobuf:"bytes,24,rep,name=amended,proto3" json:"amended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +857,230 @@ func (x *Claim) GetSearchOnly() bool {
 	return false
 }
 
+func (x *Claim) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *Claim) GetUnfounded() bool {
+	if x != nil {
+		return x.Unfounded
+	}
+	return false
+}
+
+func (x *Claim) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *Claim) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
+}
+
+func (x *Claim) GetGrouped() bool {
+	if x != nil {
+		return x.Grouped
+	}
+	return false
+}
+
+func (x *Claim) GetFollows() *Follows {
+	if x != nil {
+		return x.Follows
+	}
+	return nil
+}
+
+func (x *Claim) GetAmended() []*Amended {
+	if x != nil {
+		return x.Amended
+	}
+	return nil
+}
+
+// The effect that a claim follows: its base. That must stand, have ended, or have been cancelled by
+// this step, and have no other successor but VOID ones.
+type Follows struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	How           Succession             `protobuf:"varint,2,opt,name=how,proto3,enum=intentledger.v1.Succession" json:"how,omitempty"`
+	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"` // In a request for REPLACE: as in a Resolve, whose seq it must not be below.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Follows) Reset() {
+	*x = Follows{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Follows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Follows) ProtoMessage() {}
+
+func (x *Follows) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Follows.ProtoReflect.Descriptor instead.
+func (*Follows) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Follows) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Follows) GetHow() Succession {
+	if x != nil {
+		return x.How
+	}
+	return Succession_SUCCESSION_UNSPECIFIED
+}
+
+func (x *Follows) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+type Amended struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Receipt       []byte                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amended) Reset() {
+	*x = Amended{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amended) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amended) ProtoMessage() {}
+
+func (x *Amended) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amended.ProtoReflect.Descriptor instead.
+func (*Amended) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Amended) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Amended) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Amended) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+// One effect by its token, or else all that overlap an intent, of which there must be one.
+type Need struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Intent        *Intent                `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Need) Reset() {
+	*x = Need{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Need) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Need) ProtoMessage() {}
+
+func (x *Need) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Need.ProtoReflect.Descriptor instead.
+func (*Need) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Need) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Need) GetIntent() *Intent {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
 type BeginRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Task      string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -746,7 +1098,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +1110,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +1123,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BeginRequest) GetTask() string {
@@ -843,7 +1195,7 @@ type BeginResponse struct {
 
 func (x *BeginResponse) Reset() {
 	*x = BeginResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1207,7 @@ func (x *BeginResponse) String() string {
 func (*BeginResponse) ProtoMessage() {}
 
 func (x *BeginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1220,7 @@ func (x *BeginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginResponse.ProtoReflect.Descriptor instead.
 func (*BeginResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BeginResponse) GetAttempt() *Attempt {
@@ -915,7 +1267,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1279,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1292,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RenewRequest) GetAttempts() []*Attempt {
@@ -960,7 +1312,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1324,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1337,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RenewResponse) GetFenced() []*Attempt {
@@ -1013,7 +1365,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1377,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1390,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Decision) GetKey() string {
@@ -1073,7 +1425,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1437,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1450,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DecideRequest) GetAttempt() *Attempt {
@@ -1131,7 +1483,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1495,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1508,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DecideResponse) GetDecision() *Decision {
@@ -1176,7 +1528,7 @@ type FinishRequest struct {
 
 func (x *FinishRequest) Reset() {
 	*x = FinishRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1540,7 @@ func (x *FinishRequest) String() string {
 func (*FinishRequest) ProtoMessage() {}
 
 func (x *FinishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1553,7 @@ func (x *FinishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRequest.ProtoReflect.Descriptor instead.
 func (*FinishRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishRequest) GetAttempt() *Attempt {
@@ -1226,7 +1578,7 @@ type FinishResponse struct {
 
 func (x *FinishResponse) Reset() {
 	*x = FinishResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1590,7 @@ func (x *FinishResponse) String() string {
 func (*FinishResponse) ProtoMessage() {}
 
 func (x *FinishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1603,7 @@ func (x *FinishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishResponse.ProtoReflect.Descriptor instead.
 func (*FinishResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 // Gives the step up at once, as an expired lease would.
@@ -1264,7 +1616,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1628,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1641,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleaseRequest) GetAttempt() *Attempt {
@@ -1307,7 +1659,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1671,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1684,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 type ClaimRequest struct {
@@ -1352,14 +1704,19 @@ type ClaimRequest struct {
 	Strict bool `protobuf:"varint,11,opt,name=strict,proto3" json:"strict,omitempty"`
 	// Only judge the claim. The answer is the same, but a grant has no claim, and needs no call. It
 	// accounts for nothing. A strict one that is at odds with an inherited effect still counts as that.
-	Dry           *DryRun `protobuf:"bytes,12,opt,name=dry,proto3" json:"dry,omitempty"`
+	Dry *DryRun `protobuf:"bytes,12,opt,name=dry,proto3" json:"dry,omitempty"`
+	// UNMET unless each stands and is final; wait_ms waits for one that is under way or pending. An
+	// amendment that gives none keeps those of its base that still stand.
+	Needs         []*Need  `protobuf:"bytes,13,rep,name=needs,proto3" json:"needs,omitempty"`
+	CancelOnLoss  bool     `protobuf:"varint,14,opt,name=cancel_on_loss,json=cancelOnLoss,proto3" json:"cancel_on_loss,omitempty"` // Cancel it unasked once it is unfounded.
+	Follows       *Follows `protobuf:"bytes,15,opt,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1728,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1741,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClaimRequest) GetAttempt() *Attempt {
@@ -1471,6 +1828,125 @@ func (x *ClaimRequest) GetDry() *DryRun {
 	return nil
 }
 
+func (x *ClaimRequest) GetNeeds() []*Need {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+func (x *ClaimRequest) GetCancelOnLoss() bool {
+	if x != nil {
+		return x.CancelOnLoss
+	}
+	return false
+}
+
+func (x *ClaimRequest) GetFollows() *Follows {
+	if x != nil {
+		return x.Follows
+	}
+	return nil
+}
+
+// Claims of one attempt at one provider, for one batch call. If any would be refused, that is the
+// answer, and none is granted. They must not overlap, follow an effect or be dry.
+type ClaimAllRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claims        []*ClaimRequest        `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"` // Their own wait_ms is ignored.
+	WaitMs        uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimAllRequest) Reset() {
+	*x = ClaimAllRequest{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimAllRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimAllRequest) ProtoMessage() {}
+
+func (x *ClaimAllRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimAllRequest.ProtoReflect.Descriptor instead.
+func (*ClaimAllRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ClaimAllRequest) GetClaims() []*ClaimRequest {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *ClaimAllRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+type ClaimAllResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claims        []*ClaimResponse       `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"` // In the same order. Send only those that are granted.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimAllResponse) Reset() {
+	*x = ClaimAllResponse{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimAllResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimAllResponse) ProtoMessage() {}
+
+func (x *ClaimAllResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimAllResponse.ProtoReflect.Descriptor instead.
+func (*ClaimAllResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ClaimAllResponse) GetClaims() []*ClaimResponse {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 type DryRun struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Cancelled []string               `protobuf:"bytes,1,rep,name=cancelled,proto3" json:"cancelled,omitempty"` // Tokens of effects to judge as if they were COMPENSATED. KEPT if one cannot be.
@@ -1482,7 +1958,7 @@ type DryRun struct {
 
 func (x *DryRun) Reset() {
 	*x = DryRun{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1970,7 @@ func (x *DryRun) String() string {
 func (*DryRun) ProtoMessage() {}
 
 func (x *DryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1983,7 @@ func (x *DryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
 func (*DryRun) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DryRun) GetCancelled() []string {
@@ -1535,7 +2011,7 @@ type PlannedClaim struct {
 
 func (x *PlannedClaim) Reset() {
 	*x = PlannedClaim{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +2023,7 @@ func (x *PlannedClaim) String() string {
 func (*PlannedClaim) ProtoMessage() {}
 
 func (x *PlannedClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +2036,7 @@ func (x *PlannedClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedClaim.ProtoReflect.Descriptor instead.
 func (*PlannedClaim) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PlannedClaim) GetIntent() *Intent {
@@ -1588,7 +2064,8 @@ type ClaimResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Granted       bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`                         // Call the provider only when true.
 	Claim         *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`                              // If not granted: the committed effect in exactly this slot.
-	Differs       bool                   `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"`                         // That effect's provider, request or amount is not what was asked.
+	Differs       bool                   `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"`                         // That effect's provider, request or amount is not what was asked, or it is unfounded.
+	Needs         []*Claim               `protobuf:"bytes,5,rep,name=needs,proto3" json:"needs,omitempty"`                              // With a grant: the effects that it needs, oldest first.
 	NeedsToken    bool                   `protobuf:"varint,4,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"` // With a grant: the provider's setting.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1596,7 +2073,7 @@ type ClaimResponse struct {
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +2085,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +2098,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClaimResponse) GetGranted() bool {
@@ -1645,6 +2122,13 @@ func (x *ClaimResponse) GetDiffers() bool {
 	return false
 }
 
+func (x *ClaimResponse) GetNeeds() []*Claim {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
 func (x *ClaimResponse) GetNeedsToken() bool {
 	if x != nil {
 		return x.NeedsToken
@@ -1666,7 +2150,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +2162,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +2175,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MarkRequest) GetAttempt() *Attempt {
@@ -1723,7 +2207,7 @@ type MarkResponse struct {
 
 func (x *MarkResponse) Reset() {
 	*x = MarkResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +2219,7 @@ func (x *MarkResponse) String() string {
 func (*MarkResponse) ProtoMessage() {}
 
 func (x *MarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,24 +2232,27 @@ func (x *MarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
 func (*MarkResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 type CommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	Receipt       []byte                 `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Amount        *int64                 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // The actual amount, if it differs.
-	Finish        bool                   `protobuf:"varint,5,opt,name=finish,proto3" json:"finish,omitempty"`       // Then Finish with result, in the same write.
-	Result        []byte                 `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Token   string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Receipt []byte                 `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Amount  *int64                 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // The actual amount, if it differs.
+	Finish  bool                   `protobuf:"varint,5,opt,name=finish,proto3" json:"finish,omitempty"`       // Then Finish with result, in the same write.
+	Result  []byte                 `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
+	// The provider has only accepted the call. A swap then stays IN_DOUBT until it is confirmed, and
+	// the answer is UNRESOLVED: adopt it with a Resolve that waits.
+	Pending       bool `protobuf:"varint,7,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +2264,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +2277,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommitRequest) GetAttempt() *Attempt {
@@ -1835,6 +2322,13 @@ func (x *CommitRequest) GetResult() []byte {
 	return nil
 }
 
+func (x *CommitRequest) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
 type CommitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
@@ -1845,7 +2339,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2351,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2364,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CommitResponse) GetClaim() *Claim {
@@ -1899,7 +2393,7 @@ type FailRequest struct {
 
 func (x *FailRequest) Reset() {
 	*x = FailRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2405,7 @@ func (x *FailRequest) String() string {
 func (*FailRequest) ProtoMessage() {}
 
 func (x *FailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2418,7 @@ func (x *FailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRequest.ProtoReflect.Descriptor instead.
 func (*FailRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FailRequest) GetAttempt() *Attempt {
@@ -1957,7 +2451,7 @@ type FailResponse struct {
 
 func (x *FailResponse) Reset() {
 	*x = FailResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2463,7 @@ func (x *FailResponse) String() string {
 func (*FailResponse) ProtoMessage() {}
 
 func (x *FailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2476,7 @@ func (x *FailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailResponse.ProtoReflect.Descriptor instead.
 func (*FailResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FailResponse) GetClaim() *Claim {
@@ -2002,14 +2496,15 @@ type ResolveRequest struct {
 	Provisional bool                   `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"`     // Adopt without yet accounting for it (the drift guard).
 	// Rises within an attempt. Below one seen for this token, even if refused: CONFLICT.
 	// So a late copy of an abandoned cancel cannot undo an adoption.
-	Seq           uint64 `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
+	Seq           uint64  `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
+	Rebase        *Rebase `protobuf:"bytes,7,opt,name=rebase,proto3" json:"rebase,omitempty"` // With ADOPT: keep the effect on these bases, in place of those that it had.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2516,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2529,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ResolveRequest) GetAttempt() *Attempt {
@@ -2079,6 +2574,57 @@ func (x *ResolveRequest) GetSeq() uint64 {
 	return 0
 }
 
+func (x *ResolveRequest) GetRebase() *Rebase {
+	if x != nil {
+		return x.Rebase
+	}
+	return nil
+}
+
+type Rebase struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Needs         []*Need                `protobuf:"bytes,1,rep,name=needs,proto3" json:"needs,omitempty"` // May be empty.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rebase) Reset() {
+	*x = Rebase{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rebase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rebase) ProtoMessage() {}
+
+func (x *Rebase) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rebase.ProtoReflect.Descriptor instead.
+func (*Rebase) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Rebase) GetNeeds() []*Need {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
 type ResolveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
@@ -2088,7 +2634,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2646,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,10 +2659,131 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResolveResponse) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+// A provider's word, as from a webhook. It may come early, twice or out of order, and never commits.
+type ReportRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Outcome       Report                 `protobuf:"varint,2,opt,name=outcome,proto3,enum=intentledger.v1.Report" json:"outcome,omitempty"`
+	Receipt       []byte                 `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`      // With CONFIRMED, if it is new.
+	Amount        *int64                 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // The same.
+	Task          string                 `protobuf:"bytes,5,opt,name=task,proto3" json:"task,omitempty"`            // Needed only for a token that the first release granted, or that was imported.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRequest) Reset() {
+	*x = ReportRequest{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRequest) ProtoMessage() {}
+
+func (x *ReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
+func (*ReportRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ReportRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *ReportRequest) GetOutcome() Report {
+	if x != nil {
+		return x.Outcome
+	}
+	return Report_REPORT_UNSPECIFIED
+}
+
+func (x *ReportRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *ReportRequest) GetAmount() int64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
+}
+
+func (x *ReportRequest) GetTask() string {
+	if x != nil {
+		return x.Task
+	}
+	return ""
+}
+
+type ReportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"` // As it is now.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportResponse) Reset() {
+	*x = ReportResponse{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportResponse) ProtoMessage() {}
+
+func (x *ReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
+func (*ReportResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ReportResponse) GetClaim() *Claim {
 	if x != nil {
 		return x.Claim
 	}
@@ -2135,7 +2802,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2814,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2827,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Budget) GetName() string {
@@ -2206,7 +2873,7 @@ type SetTaskRequest struct {
 
 func (x *SetTaskRequest) Reset() {
 	*x = SetTaskRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2885,7 @@ func (x *SetTaskRequest) String() string {
 func (*SetTaskRequest) ProtoMessage() {}
 
 func (x *SetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2898,7 @@ func (x *SetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTaskRequest.ProtoReflect.Descriptor instead.
 func (*SetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetTaskRequest) GetTask() string {
@@ -2271,7 +2938,7 @@ type SetTaskResponse struct {
 
 func (x *SetTaskResponse) Reset() {
 	*x = SetTaskResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2950,7 @@ func (x *SetTaskResponse) String() string {
 func (*SetTaskResponse) ProtoMessage() {}
 
 func (x *SetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2963,7 @@ func (x *SetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTaskResponse.ProtoReflect.Descriptor instead.
 func (*SetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetTaskResponse) GetSettingsVersion() uint64 {
@@ -2316,7 +2983,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2995,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +3008,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetTaskRequest) GetTask() string {
@@ -2354,7 +3021,7 @@ func (x *GetTaskRequest) GetTask() string {
 type GetTaskResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Budgets         []*Budget              `protobuf:"bytes,1,rep,name=budgets,proto3" json:"budgets,omitempty"`
-	Open            []*Claim               `protobuf:"bytes,2,rep,name=open,proto3" json:"open,omitempty"` // CLAIMED, unresolved and DUPLICATE claims.
+	Open            []*Claim               `protobuf:"bytes,2,rep,name=open,proto3" json:"open,omitempty"` // CLAIMED, unresolved, DUPLICATE, unfounded and disputed claims.
 	SettingsVersion uint64                 `protobuf:"varint,3,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2362,7 +3029,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +3041,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +3054,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetTaskResponse) GetBudgets() []*Budget {
@@ -2422,7 +3089,7 @@ type ListEffectsRequest struct {
 
 func (x *ListEffectsRequest) Reset() {
 	*x = ListEffectsRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +3101,7 @@ func (x *ListEffectsRequest) String() string {
 func (*ListEffectsRequest) ProtoMessage() {}
 
 func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +3114,7 @@ func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsRequest.ProtoReflect.Descriptor instead.
 func (*ListEffectsRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListEffectsRequest) GetTask() string {
@@ -2482,7 +3149,7 @@ type ListEffectsResponse struct {
 
 func (x *ListEffectsResponse) Reset() {
 	*x = ListEffectsResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +3161,7 @@ func (x *ListEffectsResponse) String() string {
 func (*ListEffectsResponse) ProtoMessage() {}
 
 func (x *ListEffectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +3174,7 @@ func (x *ListEffectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsResponse.ProtoReflect.Descriptor instead.
 func (*ListEffectsResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListEffectsResponse) GetEffects() []*Effect {
@@ -2524,18 +3191,18 @@ func (x *ListEffectsResponse) GetMore() bool {
 	return false
 }
 
-// A commit, or the compensation of an earlier commit.
+// A commit, or the end of an earlier one. Adding these up overcharges: use GetStanding.
 type Effect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`    // 1, 2, 3... in the task's commit order.
-	Claim         *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"` // As it was then: COMMITTED or COMPENSATED.
+	Claim         *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"` // As it was then: COMMITTED or COMPENSATED; or, just before its successor, AMENDED or CANCELLING.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +3214,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +3227,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Effect) GetSeq() uint64 {
@@ -2573,6 +3240,187 @@ func (x *Effect) GetSeq() uint64 {
 func (x *Effect) GetClaim() *Claim {
 	if x != nil {
 		return x.Claim
+	}
+	return nil
+}
+
+type GetStandingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	AfterSeq      uint64                 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"` // The next_seq of the page before.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStandingRequest) Reset() {
+	*x = GetStandingRequest{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStandingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStandingRequest) ProtoMessage() {}
+
+func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStandingRequest.ProtoReflect.Descriptor instead.
+func (*GetStandingRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *GetStandingRequest) GetTask() string {
+	if x != nil {
+		return x.Task
+	}
+	return ""
+}
+
+func (x *GetStandingRequest) GetAfterSeq() uint64 {
+	if x != nil {
+		return x.AfterSeq
+	}
+	return 0
+}
+
+// The effects in force, as they are now: those that were committed, and still hold a slot.
+type GetStandingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Effects       []*StandingEffect      `protobuf:"bytes,1,rep,name=effects,proto3" json:"effects,omitempty"`                                                                          // In the order of their commits.
+	Totals        map[string]int64       `protobuf:"bytes,2,rep,name=totals,proto3" json:"totals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // Of this page's actual amounts, by kind.
+	NextSeq       uint64                 `protobuf:"varint,3,opt,name=next_seq,json=nextSeq,proto3" json:"next_seq,omitempty"`                                                          // 0 on the last page.
+	Version       uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`                                                                         // Pages with equal versions show one moment.
+	Uncommitted   uint64                 `protobuf:"varint,5,opt,name=uncommitted,proto3" json:"uncommitted,omitempty"`                                                                 // Claims that hold a slot and were never committed. Their effects may exist too.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStandingResponse) Reset() {
+	*x = GetStandingResponse{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStandingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStandingResponse) ProtoMessage() {}
+
+func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStandingResponse.ProtoReflect.Descriptor instead.
+func (*GetStandingResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *GetStandingResponse) GetEffects() []*StandingEffect {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
+func (x *GetStandingResponse) GetTotals() map[string]int64 {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+func (x *GetStandingResponse) GetNextSeq() uint64 {
+	if x != nil {
+		return x.NextSeq
+	}
+	return 0
+}
+
+func (x *GetStandingResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GetStandingResponse) GetUncommitted() uint64 {
+	if x != nil {
+		return x.Uncommitted
+	}
+	return 0
+}
+
+type StandingEffect struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Needs         []string               `protobuf:"bytes,2,rep,name=needs,proto3" json:"needs,omitempty"` // Tokens.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandingEffect) Reset() {
+	*x = StandingEffect{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandingEffect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandingEffect) ProtoMessage() {}
+
+func (x *StandingEffect) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandingEffect.ProtoReflect.Descriptor instead.
+func (*StandingEffect) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *StandingEffect) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *StandingEffect) GetNeeds() []string {
+	if x != nil {
+		return x.Needs
 	}
 	return nil
 }
@@ -2597,14 +3445,16 @@ type SetProviderRequest struct {
 	NeedsToken      bool `protobuf:"varint,9,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"` // It is idempotent or fencing, so every call carries its token.
 	// Of the settings being replaced. Without the current one, a request that shortens the bound, or
 	// gives one to a provider that has none, is CONFLICT. That refusal and ListProviders show it.
-	Version       uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version        uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
+	KeysPerItem    bool   `protobuf:"varint,11,opt,name=keys_per_item,json=keysPerItem,proto3" json:"keys_per_item,omitempty"`          // A batch call takes a key for each item. Otherwise grouped claims are search_only.
+	PendingCheckMs uint32 `protobuf:"varint,12,opt,name=pending_check_ms,json=pendingCheckMs,proto3" json:"pending_check_ms,omitempty"` // A pending effect is first checked after this long, then ever more seldom. Default 60,000.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetProviderRequest) Reset() {
 	*x = SetProviderRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +3466,7 @@ func (x *SetProviderRequest) String() string {
 func (*SetProviderRequest) ProtoMessage() {}
 
 func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +3479,7 @@ func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderRequest.ProtoReflect.Descriptor instead.
 func (*SetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetProviderRequest) GetName() string {
@@ -2702,6 +3552,20 @@ func (x *SetProviderRequest) GetVersion() uint64 {
 	return 0
 }
 
+func (x *SetProviderRequest) GetKeysPerItem() bool {
+	if x != nil {
+		return x.KeysPerItem
+	}
+	return false
+}
+
+func (x *SetProviderRequest) GetPendingCheckMs() uint32 {
+	if x != nil {
+		return x.PendingCheckMs
+	}
+	return 0
+}
+
 type SetProviderResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2711,7 +3575,7 @@ type SetProviderResponse struct {
 
 func (x *SetProviderResponse) Reset() {
 	*x = SetProviderResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +3587,7 @@ func (x *SetProviderResponse) String() string {
 func (*SetProviderResponse) ProtoMessage() {}
 
 func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +3600,7 @@ func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderResponse.ProtoReflect.Descriptor instead.
 func (*SetProviderResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetProviderResponse) GetVersion() uint64 {
@@ -2763,7 +3627,7 @@ type PollChoresRequest struct {
 
 func (x *PollChoresRequest) Reset() {
 	*x = PollChoresRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +3639,7 @@ func (x *PollChoresRequest) String() string {
 func (*PollChoresRequest) ProtoMessage() {}
 
 func (x *PollChoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +3652,7 @@ func (x *PollChoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChoresRequest.ProtoReflect.Descriptor instead.
 func (*PollChoresRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PollChoresRequest) GetProvider() string {
@@ -2835,7 +3699,7 @@ type PollChoresResponse struct {
 
 func (x *PollChoresResponse) Reset() {
 	*x = PollChoresResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +3711,7 @@ func (x *PollChoresResponse) String() string {
 func (*PollChoresResponse) ProtoMessage() {}
 
 func (x *PollChoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +3724,7 @@ func (x *PollChoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChoresResponse.ProtoReflect.Descriptor instead.
 func (*PollChoresResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PollChoresResponse) GetChores() []*Chore {
@@ -2884,7 +3748,7 @@ type Chore struct {
 
 func (x *Chore) Reset() {
 	*x = Chore{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3760,7 @@ func (x *Chore) String() string {
 func (*Chore) ProtoMessage() {}
 
 func (x *Chore) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3773,7 @@ func (x *Chore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chore.ProtoReflect.Descriptor instead.
 func (*Chore) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Chore) GetId() string {
@@ -2954,13 +3818,14 @@ type Finding struct {
 	// With a manual EXISTS for a FOUND or COMMITTED claim: the receipt that it has now, which this
 	// finding's receipt and amount replace. If it has another, the answer is CONFLICT.
 	Corrects      []byte `protobuf:"bytes,10,opt,name=corrects,proto3,oneof" json:"corrects,omitempty"`
+	Pending       bool   `protobuf:"varint,11,opt,name=pending,proto3" json:"pending,omitempty"` // With EXISTS: the result is still to come. Without, a pending effect becomes final.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3837,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3850,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Finding) GetTask() string {
@@ -3058,6 +3923,13 @@ func (x *Finding) GetCorrects() []byte {
 	return nil
 }
 
+func (x *Finding) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
 // Each finding lands or fails alone. One for a timed-out chore still counts.
 type SettleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3068,7 +3940,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3952,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3965,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SettleRequest) GetFindings() []*Finding {
@@ -3112,7 +3984,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3996,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +4009,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SettleResponse) GetClaims() []*Claim {
@@ -3167,7 +4039,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +4051,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +4064,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -3259,7 +4131,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\x80\x04\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xec\x05\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -3280,7 +4152,25 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\rclaimed_at_ms\x18\x0f \x01(\x03R\vclaimedAtMs\x12\"\n" +
 	"\rworker_lag_ms\x18\x10 \x01(\x04R\vworkerLagMs\x12\x1f\n" +
 	"\vsearch_only\x18\x11 \x01(\bR\n" +
-	"searchOnly\"\xd1\x01\n" +
+	"searchOnly\x12\x18\n" +
+	"\apending\x18\x12 \x01(\bR\apending\x12\x1c\n" +
+	"\tunfounded\x18\x13 \x01(\bR\tunfounded\x12\x14\n" +
+	"\x05ended\x18\x14 \x01(\bR\x05ended\x12\x1a\n" +
+	"\bdisputed\x18\x15 \x01(\bR\bdisputed\x12\x18\n" +
+	"\agrouped\x18\x16 \x01(\bR\agrouped\x122\n" +
+	"\afollows\x18\x17 \x01(\v2\x18.intentledger.v1.FollowsR\afollows\x122\n" +
+	"\aamended\x18\x18 \x03(\v2\x18.intentledger.v1.AmendedR\aamended\"`\n" +
+	"\aFollows\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12-\n" +
+	"\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"Q\n" +
+	"\aAmended\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
+	"\areceipt\x18\x02 \x01(\fR\areceipt\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"M\n" +
+	"\x04Need\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
+	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xd1\x01\n" +
 	"\fBeginRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n" +
@@ -3318,7 +4208,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\xaf\x03\n" +
+	"\x0fReleaseResponse\"\xb6\x04\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -3332,32 +4222,42 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eworker_time_ms\x18\n" +
 	" \x01(\x03R\fworkerTimeMs\x12\x16\n" +
 	"\x06strict\x18\v \x01(\bR\x06strict\x12)\n" +
-	"\x03dry\x18\f \x01(\v2\x17.intentledger.v1.DryRunR\x03dry\"]\n" +
+	"\x03dry\x18\f \x01(\v2\x17.intentledger.v1.DryRunR\x03dry\x12+\n" +
+	"\x05needs\x18\r \x03(\v2\x15.intentledger.v1.NeedR\x05needs\x12$\n" +
+	"\x0ecancel_on_loss\x18\x0e \x01(\bR\fcancelOnLoss\x122\n" +
+	"\afollows\x18\x0f \x01(\v2\x18.intentledger.v1.FollowsR\afollows\"a\n" +
+	"\x0fClaimAllRequest\x125\n" +
+	"\x06claims\x18\x01 \x03(\v2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"J\n" +
+	"\x10ClaimAllResponse\x126\n" +
+	"\x06claims\x18\x01 \x03(\v2\x1e.intentledger.v1.ClaimResponseR\x06claims\"]\n" +
 	"\x06DryRun\x12\x1c\n" +
 	"\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n" +
 	"\x06beside\x18\x02 \x03(\v2\x1d.intentledger.v1.PlannedClaimR\x06beside\"o\n" +
 	"\fPlannedClaim\x12/\n" +
 	"\x06intent\x18\x01 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\x92\x01\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xc0\x01\n" +
 	"\rClaimResponse\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n" +
-	"\adiffers\x18\x03 \x01(\bR\adiffers\x12\x1f\n" +
+	"\adiffers\x18\x03 \x01(\bR\adiffers\x12,\n" +
+	"\x05needs\x18\x05 \x03(\v2\x16.intentledger.v1.ClaimR\x05needs\x12\x1f\n" +
 	"\vneeds_token\x18\x04 \x01(\bR\n" +
 	"needsToken\"k\n" +
 	"\vMarkRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\"\x0e\n" +
-	"\fMarkResponse\"\xcb\x01\n" +
+	"\fMarkResponse\"\xe5\x01\n" +
 	"\rCommitRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
 	"\areceipt\x18\x03 \x01(\fR\areceipt\x12\x1b\n" +
 	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n" +
 	"\x06finish\x18\x05 \x01(\bR\x06finish\x12\x16\n" +
-	"\x06result\x18\x06 \x01(\fR\x06resultB\t\n" +
+	"\x06result\x18\x06 \x01(\fR\x06result\x12\x18\n" +
+	"\apending\x18\a \x01(\bR\apendingB\t\n" +
 	"\a_amount\"Z\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +
@@ -3367,7 +4267,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
 	"\bdeclined\x18\x03 \x01(\bR\bdeclined\"<\n" +
 	"\fFailResponse\x12,\n" +
-	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\xe4\x01\n" +
+	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\x95\x02\n" +
 	"\x0eResolveRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12;\n" +
@@ -3376,8 +4276,20 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"resolution\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n" +
 	"\vprovisional\x18\x05 \x01(\bR\vprovisional\x12\x10\n" +
-	"\x03seq\x18\x06 \x01(\x04R\x03seq\"?\n" +
+	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n" +
+	"\x06rebase\x18\a \x01(\v2\x17.intentledger.v1.RebaseR\x06rebase\"5\n" +
+	"\x06Rebase\x12+\n" +
+	"\x05needs\x18\x01 \x03(\v2\x15.intentledger.v1.NeedR\x05needs\"?\n" +
 	"\x0fResolveResponse\x12,\n" +
+	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\xae\x01\n" +
+	"\rReportRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x121\n" +
+	"\aoutcome\x18\x02 \x01(\x0e2\x17.intentledger.v1.ReportR\aoutcome\x12\x18\n" +
+	"\areceipt\x18\x03 \x01(\fR\areceipt\x12\x1b\n" +
+	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x12\n" +
+	"\x04task\x18\x05 \x01(\tR\x04taskB\t\n" +
+	"\a_amount\">\n" +
+	"\x0eReportResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"d\n" +
 	"\x06Budget\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -3409,7 +4321,22 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"H\n" +
 	"\x06Effect\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
-	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\x85\x03\n" +
+	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"E\n" +
+	"\x12GetStandingRequest\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n" +
+	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\"\xac\x02\n" +
+	"\x13GetStandingResponse\x129\n" +
+	"\aeffects\x18\x01 \x03(\v2\x1f.intentledger.v1.StandingEffectR\aeffects\x12H\n" +
+	"\x06totals\x18\x02 \x03(\v20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n" +
+	"\bnext_seq\x18\x03 \x01(\x04R\anextSeq\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12 \n" +
+	"\vuncommitted\x18\x05 \x01(\x04R\vuncommitted\x1a9\n" +
+	"\vTotalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"T\n" +
+	"\x0eStandingEffect\x12,\n" +
+	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n" +
+	"\x05needs\x18\x02 \x03(\tR\x05needs\"\xd3\x03\n" +
 	"\x12SetProviderRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3424,7 +4351,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\vneeds_token\x18\t \x01(\bR\n" +
 	"needsToken\x12\x18\n" +
 	"\aversion\x18\n" +
-	" \x01(\x04R\aversionB\x15\n" +
+	" \x01(\x04R\aversion\x12\"\n" +
+	"\rkeys_per_item\x18\v \x01(\bR\vkeysPerItem\x12(\n" +
+	"\x10pending_check_ms\x18\f \x01(\rR\x0ependingCheckMsB\x15\n" +
 	"\x13_late_call_bound_ms\"/\n" +
 	"\x13SetProviderResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xb3\x01\n" +
@@ -3440,7 +4369,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n" +
 	"\x05claim\x18\x03 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\xca\x02\n" +
+	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\xe4\x02\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n" +
@@ -3452,7 +4381,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04note\x18\b \x01(\tR\x04note\x12*\n" +
 	"\x11stamped_in_future\x18\t \x01(\bR\x0fstampedInFuture\x12\x1f\n" +
 	"\bcorrects\x18\n" +
-	" \x01(\fH\x01R\bcorrects\x88\x01\x01B\t\n" +
+	" \x01(\fH\x01R\bcorrects\x88\x01\x01\x12\x18\n" +
+	"\apending\x18\v \x01(\bR\apendingB\t\n" +
 	"\a_amountB\v\n" +
 	"\t_corrects\"E\n" +
 	"\rSettleRequest\x124\n" +
@@ -3466,7 +4396,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x06result\x18\x04 \x01(\fR\x06result\x12\x16\n" +
 	"\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n" +
 	"\bstanding\x18\x06 \x03(\v2\x16.intentledger.v1.ClaimR\bstanding\x12\x18\n" +
-	"\aversion\x18\a \x01(\x04R\aversion*\x8f\x02\n" +
+	"\aversion\x18\a \x01(\x04R\aversion*\xa8\x02\n" +
 	"\n" +
 	"ClaimState\x12\x1b\n" +
 	"\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -3478,12 +4408,25 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n" +
 	"\x10CLAIM_STATE_VOID\x10\a\x12\x15\n" +
 	"\x11CLAIM_STATE_STRAY\x10\b\x12\x19\n" +
-	"\x15CLAIM_STATE_DUPLICATE\x10\t*U\n" +
+	"\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n" +
+	"\x13CLAIM_STATE_AMENDED\x10\n" +
+	"*k\n" +
+	"\n" +
+	"Succession\x12\x1a\n" +
+	"\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12SUCCESSION_REPLACE\x10\x01\x12\x13\n" +
+	"\x0fSUCCESSION_SWAP\x10\x02\x12\x14\n" +
+	"\x10SUCCESSION_AMEND\x10\x03*U\n" +
 	"\n" +
 	"Resolution\x12\x1a\n" +
 	"\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n" +
-	"\x11RESOLUTION_CANCEL\x10\x02*:\n" +
+	"\x11RESOLUTION_CANCEL\x10\x02*`\n" +
+	"\x06Report\x12\x16\n" +
+	"\x12REPORT_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10REPORT_CONFIRMED\x10\x01\x12\x10\n" +
+	"\fREPORT_ENDED\x10\x02\x12\x16\n" +
+	"\x12REPORT_UNDO_FAILED\x10\x03*:\n" +
 	"\x04Gate\x12\x14\n" +
 	"\x10GATE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tGATE_TASK\x10\x01\x12\r\n" +
@@ -3491,7 +4434,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\tChoreKind\x12\x1a\n" +
 	"\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n" +
-	"\x11CHORE_KIND_CANCEL\x10\x02*\xb3\x01\n" +
+	"\x11CHORE_KIND_CANCEL\x10\x02*\xc6\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n" +
@@ -3500,7 +4443,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n" +
 	"\fOUTCOME_KEPT\x10\x05\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n" +
-	"\x11OUTCOME_THROTTLED\x10\a*\xd1\x01\n" +
+	"\x11OUTCOME_THROTTLED\x10\a\x12\x11\n" +
+	"\rOUTCOME_ENDED\x10\b*\xf9\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_FENCED\x10\x01\x12\x0f\n" +
@@ -3511,21 +4455,27 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n" +
 	"\vREASON_KEPT\x10\a\x12\x11\n" +
 	"\rREASON_CLOSED\x10\b\x12\x11\n" +
-	"\rREASON_UNDONE\x10\t2\xd9\t\n" +
+	"\rREASON_UNDONE\x10\t\x12\x10\n" +
+	"\fREASON_UNMET\x10\n" +
+	"\x12\x14\n" +
+	"\x10REASON_UNFOUNDED\x10\v2\xcf\v\n" +
 	"\x06Ledger\x12F\n" +
 	"\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n" +
 	"\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n" +
 	"\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n" +
 	"\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n" +
 	"\aRelease\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n" +
-	"\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12C\n" +
+	"\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12O\n" +
+	"\bClaimAll\x12 .intentledger.v1.ClaimAllRequest\x1a!.intentledger.v1.ClaimAllResponse\x12C\n" +
 	"\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n" +
 	"\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n" +
 	"\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n" +
-	"\aResolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12L\n" +
+	"\aResolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12I\n" +
+	"\x06Report\x12\x1e.intentledger.v1.ReportRequest\x1a\x1f.intentledger.v1.ReportResponse\x12L\n" +
 	"\aSetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n" +
 	"\aGetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n" +
 	"\vListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n" +
+	"\vGetStanding\x12#.intentledger.v1.GetStandingRequest\x1a$.intentledger.v1.GetStandingResponse\x12X\n" +
 	"\vSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n" +
 	"\n" +
 	"PollChores\x12\".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n" +
@@ -3543,143 +4493,179 @@ func file_intentledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_ledger_proto_rawDescData
 }
 
-var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(ClaimState)(0),             // 0: intentledger.v1.ClaimState
-	(Resolution)(0),             // 1: intentledger.v1.Resolution
-	(Gate)(0),                   // 2: intentledger.v1.Gate
-	(ChoreKind)(0),              // 3: intentledger.v1.ChoreKind
-	(Outcome)(0),                // 4: intentledger.v1.Outcome
-	(Reason)(0),                 // 5: intentledger.v1.Reason
-	(*Attempt)(nil),             // 6: intentledger.v1.Attempt
-	(*Intent)(nil),              // 7: intentledger.v1.Intent
-	(*Span)(nil),                // 8: intentledger.v1.Span
-	(*Claim)(nil),               // 9: intentledger.v1.Claim
-	(*BeginRequest)(nil),        // 10: intentledger.v1.BeginRequest
-	(*BeginResponse)(nil),       // 11: intentledger.v1.BeginResponse
-	(*RenewRequest)(nil),        // 12: intentledger.v1.RenewRequest
-	(*RenewResponse)(nil),       // 13: intentledger.v1.RenewResponse
-	(*Decision)(nil),            // 14: intentledger.v1.Decision
-	(*DecideRequest)(nil),       // 15: intentledger.v1.DecideRequest
-	(*DecideResponse)(nil),      // 16: intentledger.v1.DecideResponse
-	(*FinishRequest)(nil),       // 17: intentledger.v1.FinishRequest
-	(*FinishResponse)(nil),      // 18: intentledger.v1.FinishResponse
-	(*ReleaseRequest)(nil),      // 19: intentledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),     // 20: intentledger.v1.ReleaseResponse
-	(*ClaimRequest)(nil),        // 21: intentledger.v1.ClaimRequest
-	(*DryRun)(nil),              // 22: intentledger.v1.DryRun
-	(*PlannedClaim)(nil),        // 23: intentledger.v1.PlannedClaim
-	(*ClaimResponse)(nil),       // 24: intentledger.v1.ClaimResponse
-	(*MarkRequest)(nil),         // 25: intentledger.v1.MarkRequest
-	(*MarkResponse)(nil),        // 26: intentledger.v1.MarkResponse
-	(*CommitRequest)(nil),       // 27: intentledger.v1.CommitRequest
-	(*CommitResponse)(nil),      // 28: intentledger.v1.CommitResponse
-	(*FailRequest)(nil),         // 29: intentledger.v1.FailRequest
-	(*FailResponse)(nil),        // 30: intentledger.v1.FailResponse
-	(*ResolveRequest)(nil),      // 31: intentledger.v1.ResolveRequest
-	(*ResolveResponse)(nil),     // 32: intentledger.v1.ResolveResponse
-	(*Budget)(nil),              // 33: intentledger.v1.Budget
-	(*SetTaskRequest)(nil),      // 34: intentledger.v1.SetTaskRequest
-	(*SetTaskResponse)(nil),     // 35: intentledger.v1.SetTaskResponse
-	(*GetTaskRequest)(nil),      // 36: intentledger.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),     // 37: intentledger.v1.GetTaskResponse
-	(*ListEffectsRequest)(nil),  // 38: intentledger.v1.ListEffectsRequest
-	(*ListEffectsResponse)(nil), // 39: intentledger.v1.ListEffectsResponse
-	(*Effect)(nil),              // 40: intentledger.v1.Effect
-	(*SetProviderRequest)(nil),  // 41: intentledger.v1.SetProviderRequest
-	(*SetProviderResponse)(nil), // 42: intentledger.v1.SetProviderResponse
-	(*PollChoresRequest)(nil),   // 43: intentledger.v1.PollChoresRequest
-	(*PollChoresResponse)(nil),  // 44: intentledger.v1.PollChoresResponse
-	(*Chore)(nil),               // 45: intentledger.v1.Chore
-	(*Finding)(nil),             // 46: intentledger.v1.Finding
-	(*SettleRequest)(nil),       // 47: intentledger.v1.SettleRequest
-	(*SettleResponse)(nil),      // 48: intentledger.v1.SettleResponse
-	(*Refusal)(nil),             // 49: intentledger.v1.Refusal
-	nil,                         // 50: intentledger.v1.SetTaskRequest.BudgetsEntry
+	(Succession)(0),             // 1: intentledger.v1.Succession
+	(Resolution)(0),             // 2: intentledger.v1.Resolution
+	(Report)(0),                 // 3: intentledger.v1.Report
+	(Gate)(0),                   // 4: intentledger.v1.Gate
+	(ChoreKind)(0),              // 5: intentledger.v1.ChoreKind
+	(Outcome)(0),                // 6: intentledger.v1.Outcome
+	(Reason)(0),                 // 7: intentledger.v1.Reason
+	(*Attempt)(nil),             // 8: intentledger.v1.Attempt
+	(*Intent)(nil),              // 9: intentledger.v1.Intent
+	(*Span)(nil),                // 10: intentledger.v1.Span
+	(*Claim)(nil),               // 11: intentledger.v1.Claim
+	(*Follows)(nil),             // 12: intentledger.v1.Follows
+	(*Amended)(nil),             // 13: intentledger.v1.Amended
+	(*Need)(nil),                // 14: intentledger.v1.Need
+	(*BeginRequest)(nil),        // 15: intentledger.v1.BeginRequest
+	(*BeginResponse)(nil),       // 16: intentledger.v1.BeginResponse
+	(*RenewRequest)(nil),        // 17: intentledger.v1.RenewRequest
+	(*RenewResponse)(nil),       // 18: intentledger.v1.RenewResponse
+	(*Decision)(nil),            // 19: intentledger.v1.Decision
+	(*DecideRequest)(nil),       // 20: intentledger.v1.DecideRequest
+	(*DecideResponse)(nil),      // 21: intentledger.v1.DecideResponse
+	(*FinishRequest)(nil),       // 22: intentledger.v1.FinishRequest
+	(*FinishResponse)(nil),      // 23: intentledger.v1.FinishResponse
+	(*ReleaseRequest)(nil),      // 24: intentledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),     // 25: intentledger.v1.ReleaseResponse
+	(*ClaimRequest)(nil),        // 26: intentledger.v1.ClaimRequest
+	(*ClaimAllRequest)(nil),     // 27: intentledger.v1.ClaimAllRequest
+	(*ClaimAllResponse)(nil),    // 28: intentledger.v1.ClaimAllResponse
+	(*DryRun)(nil),              // 29: intentledger.v1.DryRun
+	(*PlannedClaim)(nil),        // 30: intentledger.v1.PlannedClaim
+	(*ClaimResponse)(nil),       // 31: intentledger.v1.ClaimResponse
+	(*MarkRequest)(nil),         // 32: intentledger.v1.MarkRequest
+	(*MarkResponse)(nil),        // 33: intentledger.v1.MarkResponse
+	(*CommitRequest)(nil),       // 34: intentledger.v1.CommitRequest
+	(*CommitResponse)(nil),      // 35: intentledger.v1.CommitResponse
+	(*FailRequest)(nil),         // 36: intentledger.v1.FailRequest
+	(*FailResponse)(nil),        // 37: intentledger.v1.FailResponse
+	(*ResolveRequest)(nil),      // 38: intentledger.v1.ResolveRequest
+	(*Rebase)(nil),              // 39: intentledger.v1.Rebase
+	(*ResolveResponse)(nil),     // 40: intentledger.v1.ResolveResponse
+	(*ReportRequest)(nil),       // 41: intentledger.v1.ReportRequest
+	(*ReportResponse)(nil),      // 42: intentledger.v1.ReportResponse
+	(*Budget)(nil),              // 43: intentledger.v1.Budget
+	(*SetTaskRequest)(nil),      // 44: intentledger.v1.SetTaskRequest
+	(*SetTaskResponse)(nil),     // 45: intentledger.v1.SetTaskResponse
+	(*GetTaskRequest)(nil),      // 46: intentledger.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),     // 47: intentledger.v1.GetTaskResponse
+	(*ListEffectsRequest)(nil),  // 48: intentledger.v1.ListEffectsRequest
+	(*ListEffectsResponse)(nil), // 49: intentledger.v1.ListEffectsResponse
+	(*Effect)(nil),              // 50: intentledger.v1.Effect
+	(*GetStandingRequest)(nil),  // 51: intentledger.v1.GetStandingRequest
+	(*GetStandingResponse)(nil), // 52: intentledger.v1.GetStandingResponse
+	(*StandingEffect)(nil),      // 53: intentledger.v1.StandingEffect
+	(*SetProviderRequest)(nil),  // 54: intentledger.v1.SetProviderRequest
+	(*SetProviderResponse)(nil), // 55: intentledger.v1.SetProviderResponse
+	(*PollChoresRequest)(nil),   // 56: intentledger.v1.PollChoresRequest
+	(*PollChoresResponse)(nil),  // 57: intentledger.v1.PollChoresResponse
+	(*Chore)(nil),               // 58: intentledger.v1.Chore
+	(*Finding)(nil),             // 59: intentledger.v1.Finding
+	(*SettleRequest)(nil),       // 60: intentledger.v1.SettleRequest
+	(*SettleResponse)(nil),      // 61: intentledger.v1.SettleResponse
+	(*Refusal)(nil),             // 62: intentledger.v1.Refusal
+	nil,                         // 63: intentledger.v1.SetTaskRequest.BudgetsEntry
+	nil,                         // 64: intentledger.v1.GetStandingResponse.TotalsEntry
 }
 var file_intentledger_v1_ledger_proto_depIdxs = []int32{
-	8,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
-	7,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
+	10, // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
+	9,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
 	0,  // 2: intentledger.v1.Claim.state:type_name -> intentledger.v1.ClaimState
-	6,  // 3: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
-	14, // 4: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
-	9,  // 5: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
-	6,  // 6: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
-	6,  // 7: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
-	6,  // 8: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
-	6,  // 9: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
-	14, // 10: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
-	14, // 11: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
-	6,  // 12: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
-	6,  // 13: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
-	6,  // 14: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
-	7,  // 15: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
-	14, // 16: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
-	22, // 17: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
-	23, // 18: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
-	7,  // 19: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
-	9,  // 20: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
-	6,  // 21: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
-	6,  // 22: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
-	9,  // 23: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
-	6,  // 24: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
-	9,  // 25: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
-	6,  // 26: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
-	1,  // 27: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
-	9,  // 28: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
-	50, // 29: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
-	2,  // 30: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
-	33, // 31: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
-	9,  // 32: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
-	40, // 33: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
-	9,  // 34: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
-	45, // 35: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	3,  // 36: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	9,  // 37: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	4,  // 38: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	46, // 39: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	9,  // 40: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	5,  // 41: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	9,  // 42: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	9,  // 43: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	10, // 44: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	12, // 45: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	15, // 46: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	17, // 47: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	19, // 48: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	21, // 49: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	25, // 50: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	27, // 51: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	29, // 52: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	31, // 53: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	34, // 54: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	36, // 55: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	38, // 56: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	41, // 57: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	43, // 58: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	47, // 59: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	11, // 60: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	13, // 61: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	16, // 62: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	18, // 63: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	20, // 64: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	24, // 65: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	26, // 66: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	28, // 67: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	30, // 68: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	32, // 69: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	35, // 70: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	37, // 71: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	39, // 72: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	42, // 73: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	44, // 74: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	48, // 75: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	60, // [60:76] is the sub-list for method output_type
-	44, // [44:60] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	12, // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
+	13, // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
+	1,  // 5: intentledger.v1.Follows.how:type_name -> intentledger.v1.Succession
+	9,  // 6: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
+	8,  // 7: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
+	19, // 8: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
+	11, // 9: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
+	8,  // 10: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
+	8,  // 11: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
+	8,  // 12: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
+	8,  // 13: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
+	19, // 14: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
+	19, // 15: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
+	8,  // 16: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
+	8,  // 17: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
+	8,  // 18: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
+	9,  // 19: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
+	19, // 20: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
+	29, // 21: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
+	14, // 22: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
+	12, // 23: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
+	26, // 24: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
+	31, // 25: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
+	30, // 26: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
+	9,  // 27: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
+	11, // 28: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
+	11, // 29: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
+	8,  // 30: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
+	8,  // 31: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
+	11, // 32: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
+	8,  // 33: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
+	11, // 34: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
+	8,  // 35: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
+	2,  // 36: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
+	39, // 37: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
+	14, // 38: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
+	11, // 39: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
+	3,  // 40: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
+	11, // 41: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
+	63, // 42: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
+	4,  // 43: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
+	43, // 44: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
+	11, // 45: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
+	50, // 46: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
+	11, // 47: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
+	53, // 48: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
+	64, // 49: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
+	11, // 50: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	58, // 51: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	5,  // 52: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	11, // 53: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	6,  // 54: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	59, // 55: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	11, // 56: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	7,  // 57: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	11, // 58: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	11, // 59: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	15, // 60: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	17, // 61: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	20, // 62: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	22, // 63: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	24, // 64: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	26, // 65: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	27, // 66: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	32, // 67: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	34, // 68: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	36, // 69: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	38, // 70: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	41, // 71: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	44, // 72: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	46, // 73: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	48, // 74: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	51, // 75: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	54, // 76: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	56, // 77: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	60, // 78: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	16, // 79: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	18, // 80: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	21, // 81: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	23, // 82: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	25, // 83: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	31, // 84: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	28, // 85: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	33, // 86: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	35, // 87: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	37, // 88: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	40, // 89: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	42, // 90: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	45, // 91: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	47, // 92: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	49, // 93: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	52, // 94: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	55, // 95: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	57, // 96: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	61, // 97: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	79, // [79:98] is the sub-list for method output_type
+	60, // [60:79] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }
@@ -3687,16 +4673,17 @@ func file_intentledger_v1_ledger_proto_init() {
 	if File_intentledger_v1_ledger_proto != nil {
 		return
 	}
-	file_intentledger_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_ledger_proto_rawDesc), len(file_intentledger_v1_ledger_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   45,
+			NumEnums:      8,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,7 @@ const (
 	EventKind_EVENT_KIND_MOVED       EventKind = 6 // Something became known of a claim. Its state may be as before.
 	EventKind_EVENT_KIND_ACCOUNTED   EventKind = 7 // The attempt kept an effect of an earlier one.
 	EventKind_EVENT_KIND_CLOSED      EventKind = 8
+	EventKind_EVENT_KIND_RELATED     EventKind = 9
 )
 
 // Enum value maps for EventKind.
@@ -51,6 +52,7 @@ var (
 		6: "EVENT_KIND_MOVED",
 		7: "EVENT_KIND_ACCOUNTED",
 		8: "EVENT_KIND_CLOSED",
+		9: "EVENT_KIND_RELATED",
 	}
 	EventKind_value = map[string]int32{
 		"EVENT_KIND_UNSPECIFIED": 0,
@@ -62,6 +64,7 @@ var (
 		"EVENT_KIND_MOVED":       6,
 		"EVENT_KIND_ACCOUNTED":   7,
 		"EVENT_KIND_CLOSED":      8,
+		"EVENT_KIND_RELATED":     9,
 	}
 )
 
@@ -109,6 +112,11 @@ const (
 	Cause_CAUSE_FINDING        Cause = 11
 	Cause_CAUSE_HELD           Cause = 12 // The partition was restored, or may have lost writes.
 	Cause_CAUSE_IMPORTED       Cause = 13
+	Cause_CAUSE_REPORT         Cause = 15
+	Cause_CAUSE_BASE_LOST      Cause = 16 // An effect that the claim needs has gone.
+	Cause_CAUSE_REBASED        Cause = 17
+	Cause_CAUSE_SUCCEEDED      Cause = 18 // Its swap or amendment is being committed.
+	Cause_CAUSE_FENCED         Cause = 19 // By an operator.
 )
 
 // Enum value maps for Cause.
@@ -128,6 +136,11 @@ var (
 		11: "CAUSE_FINDING",
 		12: "CAUSE_HELD",
 		13: "CAUSE_IMPORTED",
+		15: "CAUSE_REPORT",
+		16: "CAUSE_BASE_LOST",
+		17: "CAUSE_REBASED",
+		18: "CAUSE_SUCCEEDED",
+		19: "CAUSE_FENCED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":    0,
@@ -144,6 +157,11 @@ var (
 		"CAUSE_FINDING":        11,
 		"CAUSE_HELD":           12,
 		"CAUSE_IMPORTED":       13,
+		"CAUSE_REPORT":         15,
+		"CAUSE_BASE_LOST":      16,
+		"CAUSE_REBASED":        17,
+		"CAUSE_SUCCEEDED":      18,
+		"CAUSE_FENCED":         19,
 	}
 )
 
@@ -190,6 +208,10 @@ const (
 	Wait_WAIT_TURN_TO_CANCEL       Wait = 10 // FOUND, in a closed task that cancels another claim first.
 	Wait_WAIT_SEARCH_ONLY          Wait = 11 // No check may repeat its call, and no search has found it.
 	Wait_WAIT_HELD                 Wait = 12 // No cancellation goes out until the hold is released.
+	Wait_WAIT_UNFOUNDED            Wait = 13
+	Wait_WAIT_DISPUTED             Wait = 14
+	Wait_WAIT_PENDING              Wait = 15
+	Wait_WAIT_CALL_HANGS           Wait = 16 // CLAIMED for over a minute.
 )
 
 // Enum value maps for Wait.
@@ -208,6 +230,10 @@ var (
 		10: "WAIT_TURN_TO_CANCEL",
 		11: "WAIT_SEARCH_ONLY",
 		12: "WAIT_HELD",
+		13: "WAIT_UNFOUNDED",
+		14: "WAIT_DISPUTED",
+		15: "WAIT_PENDING",
+		16: "WAIT_CALL_HANGS",
 	}
 	Wait_value = map[string]int32{
 		"WAIT_UNSPECIFIED":          0,
@@ -223,6 +249,10 @@ var (
 		"WAIT_TURN_TO_CANCEL":       10,
 		"WAIT_SEARCH_ONLY":          11,
 		"WAIT_HELD":                 12,
+		"WAIT_UNFOUNDED":            13,
+		"WAIT_DISPUTED":             14,
+		"WAIT_PENDING":              15,
+		"WAIT_CALL_HANGS":           16,
 	}
 )
 
@@ -526,6 +556,7 @@ type Event struct {
 	Note          string          `protobuf:"bytes,16,opt,name=note,proto3" json:"note,omitempty"`                                     // And why.
 	Settings      *SetTaskRequest `protobuf:"bytes,17,opt,name=settings,proto3" json:"settings,omitempty"`                             // SET, with the version that they got.
 	Text          string          `protobuf:"bytes,18,opt,name=text,proto3" json:"text,omitempty"`                                     // The event in words, without its time, attempt and payload. It holds users' text.
+	Related       string          `protobuf:"bytes,19,opt,name=related,proto3" json:"related,omitempty"`                               // RELATED: the token of the effect that the claim needs or follows.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,12 +717,20 @@ func (x *Event) GetText() string {
 	return ""
 }
 
+func (x *Event) GetRelated() string {
+	if x != nil {
+		return x.Related
+	}
+	return ""
+}
+
 type ListWaitingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Provider      string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`                    // Empty: all.
 	MinAgeMs      uint64                 `protobuf:"varint,2,opt,name=min_age_ms,json=minAgeMs,proto3" json:"min_age_ms,omitempty"` // In the present state.
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                         // Default 100, at most 1,000.
 	Cursor        string                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`                        // The next_cursor of the page before.
+	Pending       bool                   `protobuf:"varint,5,opt,name=pending,proto3" json:"pending,omitempty"`                     // List instead the effects that only wait for their provider's last word.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +791,13 @@ func (x *ListWaitingRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *ListWaitingRequest) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
 }
 
 // Each partition's part is linearizable, but the whole is no snapshot: a claim that moves
@@ -1427,6 +1473,95 @@ func (x *ImportResponse) GetImported() bool {
 	return false
 }
 
+// It succeeds too if the attempt has ended already.
+type FenceAttemptRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Note          string                 `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"` // Needed.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceAttemptRequest) Reset() {
+	*x = FenceAttemptRequest{}
+	mi := &file_intentledger_v1_review_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceAttemptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceAttemptRequest) ProtoMessage() {}
+
+func (x *FenceAttemptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_review_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceAttemptRequest.ProtoReflect.Descriptor instead.
+func (*FenceAttemptRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FenceAttemptRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *FenceAttemptRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+type FenceAttemptResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceAttemptResponse) Reset() {
+	*x = FenceAttemptResponse{}
+	mi := &file_intentledger_v1_review_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceAttemptResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceAttemptResponse) ProtoMessage() {}
+
+func (x *FenceAttemptResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_review_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceAttemptResponse.ProtoReflect.Descriptor instead.
+func (*FenceAttemptResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{16}
+}
+
 var File_intentledger_v1_review_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_review_proto_rawDesc = "" +
@@ -1449,7 +1584,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x12GetHistoryResponse\x12.\n" +
 	"\x06events\x18\x01 \x03(\v2\x16.intentledger.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\x04R\n" +
-	"nextCursor\"\x96\x04\n" +
+	"nextCursor\"\xb0\x04\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12.\n" +
@@ -1469,13 +1604,15 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x05actor\x18\x0f \x01(\tR\x05actor\x12\x12\n" +
 	"\x04note\x18\x10 \x01(\tR\x04note\x12;\n" +
 	"\bsettings\x18\x11 \x01(\v2\x1f.intentledger.v1.SetTaskRequestR\bsettings\x12\x12\n" +
-	"\x04text\x18\x12 \x01(\tR\x04text\"|\n" +
+	"\x04text\x18\x12 \x01(\tR\x04text\x12\x18\n" +
+	"\arelated\x18\x13 \x01(\tR\arelated\"\x96\x01\n" +
 	"\x12ListWaitingRequest\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x1c\n" +
 	"\n" +
 	"min_age_ms\x18\x02 \x01(\x04R\bminAgeMs\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xa1\x01\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x18\n" +
+	"\apending\x18\x05 \x01(\bR\apending\"\xa1\x01\n" +
 	"\x13ListWaitingResponse\x125\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1d.intentledger.v1.WaitingClaimR\x06claims\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
@@ -1531,7 +1668,11 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	" \x01(\tR\x04note\"Z\n" +
 	"\x0eImportResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +
-	"\bimported\x18\x02 \x01(\bR\bimported*\xde\x01\n" +
+	"\bimported\x18\x02 \x01(\bR\bimported\"]\n" +
+	"\x13FenceAttemptRequest\x122\n" +
+	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
+	"\x04note\x18\x02 \x01(\tR\x04note\"\x16\n" +
+	"\x14FenceAttemptResponse*\xf6\x01\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eEVENT_KIND_SET\x10\x01\x12\x14\n" +
@@ -1541,7 +1682,8 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x12EVENT_KIND_GRANTED\x10\x05\x12\x14\n" +
 	"\x10EVENT_KIND_MOVED\x10\x06\x12\x18\n" +
 	"\x14EVENT_KIND_ACCOUNTED\x10\a\x12\x15\n" +
-	"\x11EVENT_KIND_CLOSED\x10\b*\x97\x02\n" +
+	"\x11EVENT_KIND_CLOSED\x10\b\x12\x16\n" +
+	"\x12EVENT_KIND_RELATED\x10\t*\xf8\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_FINISHED\x10\x01\x12\x12\n" +
@@ -1559,7 +1701,12 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\rCAUSE_FINDING\x10\v\x12\x0e\n" +
 	"\n" +
 	"CAUSE_HELD\x10\f\x12\x12\n" +
-	"\x0eCAUSE_IMPORTED\x10\r*\xb4\x02\n" +
+	"\x0eCAUSE_IMPORTED\x10\r\x12\x10\n" +
+	"\fCAUSE_REPORT\x10\x0f\x12\x13\n" +
+	"\x0fCAUSE_BASE_LOST\x10\x10\x12\x11\n" +
+	"\rCAUSE_REBASED\x10\x11\x12\x13\n" +
+	"\x0fCAUSE_SUCCEEDED\x10\x12\x12\x10\n" +
+	"\fCAUSE_FENCED\x10\x13*\x82\x03\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x10WAIT_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12WAIT_CHECK_PENDING\x10\x01\x12\x12\n" +
@@ -1574,7 +1721,11 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x13WAIT_TURN_TO_CANCEL\x10\n" +
 	"\x12\x14\n" +
 	"\x10WAIT_SEARCH_ONLY\x10\v\x12\r\n" +
-	"\tWAIT_HELD\x10\f2\x95\x04\n" +
+	"\tWAIT_HELD\x10\f\x12\x12\n" +
+	"\x0eWAIT_UNFOUNDED\x10\r\x12\x11\n" +
+	"\rWAIT_DISPUTED\x10\x0e\x12\x10\n" +
+	"\fWAIT_PENDING\x10\x0f\x12\x13\n" +
+	"\x0fWAIT_CALL_HANGS\x10\x102\xf2\x04\n" +
 	"\x06Review\x12[\n" +
 	"\fDescribeTask\x12$.intentledger.v1.DescribeTaskRequest\x1a%.intentledger.v1.DescribeTaskResponse\x12U\n" +
 	"\n" +
@@ -1582,7 +1733,8 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\vListWaiting\x12#.intentledger.v1.ListWaitingRequest\x1a$.intentledger.v1.ListWaitingResponse\x12^\n" +
 	"\rListProviders\x12%.intentledger.v1.ListProvidersRequest\x1a&.intentledger.v1.ListProvidersResponse\x12R\n" +
 	"\tCloseTask\x12!.intentledger.v1.CloseTaskRequest\x1a\".intentledger.v1.CloseTaskResponse\x12I\n" +
-	"\x06Import\x12\x1e.intentledger.v1.ImportRequest\x1a\x1f.intentledger.v1.ImportResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
+	"\x06Import\x12\x1e.intentledger.v1.ImportRequest\x1a\x1f.intentledger.v1.ImportResponse\x12[\n" +
+	"\fFenceAttempt\x12$.intentledger.v1.FenceAttemptRequest\x1a%.intentledger.v1.FenceAttemptResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_intentledger_v1_review_proto_rawDescOnce sync.Once
@@ -1597,7 +1749,7 @@ func file_intentledger_v1_review_proto_rawDescGZIP() []byte {
 }
 
 var file_intentledger_v1_review_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_intentledger_v1_review_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_intentledger_v1_review_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_intentledger_v1_review_proto_goTypes = []any{
 	(EventKind)(0),                // 0: intentledger.v1.EventKind
 	(Cause)(0),                    // 1: intentledger.v1.Cause
@@ -1617,45 +1769,51 @@ var file_intentledger_v1_review_proto_goTypes = []any{
 	(*Closure)(nil),               // 15: intentledger.v1.Closure
 	(*ImportRequest)(nil),         // 16: intentledger.v1.ImportRequest
 	(*ImportResponse)(nil),        // 17: intentledger.v1.ImportResponse
-	(*Claim)(nil),                 // 18: intentledger.v1.Claim
-	(Outcome)(0),                  // 19: intentledger.v1.Outcome
-	(*SetTaskRequest)(nil),        // 20: intentledger.v1.SetTaskRequest
-	(*SetProviderRequest)(nil),    // 21: intentledger.v1.SetProviderRequest
-	(*Intent)(nil),                // 22: intentledger.v1.Intent
+	(*FenceAttemptRequest)(nil),   // 18: intentledger.v1.FenceAttemptRequest
+	(*FenceAttemptResponse)(nil),  // 19: intentledger.v1.FenceAttemptResponse
+	(*Claim)(nil),                 // 20: intentledger.v1.Claim
+	(Outcome)(0),                  // 21: intentledger.v1.Outcome
+	(*SetTaskRequest)(nil),        // 22: intentledger.v1.SetTaskRequest
+	(*SetProviderRequest)(nil),    // 23: intentledger.v1.SetProviderRequest
+	(*Intent)(nil),                // 24: intentledger.v1.Intent
+	(*Attempt)(nil),               // 25: intentledger.v1.Attempt
 }
 var file_intentledger_v1_review_proto_depIdxs = []int32{
 	15, // 0: intentledger.v1.DescribeTaskResponse.closure:type_name -> intentledger.v1.Closure
 	7,  // 1: intentledger.v1.GetHistoryResponse.events:type_name -> intentledger.v1.Event
 	0,  // 2: intentledger.v1.Event.kind:type_name -> intentledger.v1.EventKind
 	1,  // 3: intentledger.v1.Event.cause:type_name -> intentledger.v1.Cause
-	18, // 4: intentledger.v1.Event.claim:type_name -> intentledger.v1.Claim
-	19, // 5: intentledger.v1.Event.outcome:type_name -> intentledger.v1.Outcome
-	20, // 6: intentledger.v1.Event.settings:type_name -> intentledger.v1.SetTaskRequest
+	20, // 4: intentledger.v1.Event.claim:type_name -> intentledger.v1.Claim
+	21, // 5: intentledger.v1.Event.outcome:type_name -> intentledger.v1.Outcome
+	22, // 6: intentledger.v1.Event.settings:type_name -> intentledger.v1.SetTaskRequest
 	10, // 7: intentledger.v1.ListWaitingResponse.claims:type_name -> intentledger.v1.WaitingClaim
-	18, // 8: intentledger.v1.WaitingClaim.claim:type_name -> intentledger.v1.Claim
+	20, // 8: intentledger.v1.WaitingClaim.claim:type_name -> intentledger.v1.Claim
 	2,  // 9: intentledger.v1.WaitingClaim.wait:type_name -> intentledger.v1.Wait
-	19, // 10: intentledger.v1.WaitingClaim.last_outcome:type_name -> intentledger.v1.Outcome
-	21, // 11: intentledger.v1.ListProvidersResponse.providers:type_name -> intentledger.v1.SetProviderRequest
+	21, // 10: intentledger.v1.WaitingClaim.last_outcome:type_name -> intentledger.v1.Outcome
+	23, // 11: intentledger.v1.ListProvidersResponse.providers:type_name -> intentledger.v1.SetProviderRequest
 	15, // 12: intentledger.v1.CloseTaskResponse.closure:type_name -> intentledger.v1.Closure
-	22, // 13: intentledger.v1.ImportRequest.intent:type_name -> intentledger.v1.Intent
-	18, // 14: intentledger.v1.ImportResponse.claim:type_name -> intentledger.v1.Claim
-	3,  // 15: intentledger.v1.Review.DescribeTask:input_type -> intentledger.v1.DescribeTaskRequest
-	5,  // 16: intentledger.v1.Review.GetHistory:input_type -> intentledger.v1.GetHistoryRequest
-	8,  // 17: intentledger.v1.Review.ListWaiting:input_type -> intentledger.v1.ListWaitingRequest
-	11, // 18: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
-	13, // 19: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
-	16, // 20: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
-	4,  // 21: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
-	6,  // 22: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
-	9,  // 23: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
-	12, // 24: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
-	14, // 25: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
-	17, // 26: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
-	21, // [21:27] is the sub-list for method output_type
-	15, // [15:21] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	24, // 13: intentledger.v1.ImportRequest.intent:type_name -> intentledger.v1.Intent
+	20, // 14: intentledger.v1.ImportResponse.claim:type_name -> intentledger.v1.Claim
+	25, // 15: intentledger.v1.FenceAttemptRequest.attempt:type_name -> intentledger.v1.Attempt
+	3,  // 16: intentledger.v1.Review.DescribeTask:input_type -> intentledger.v1.DescribeTaskRequest
+	5,  // 17: intentledger.v1.Review.GetHistory:input_type -> intentledger.v1.GetHistoryRequest
+	8,  // 18: intentledger.v1.Review.ListWaiting:input_type -> intentledger.v1.ListWaitingRequest
+	11, // 19: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
+	13, // 20: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
+	16, // 21: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
+	18, // 22: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
+	4,  // 23: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
+	6,  // 24: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
+	9,  // 25: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
+	12, // 26: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
+	14, // 27: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
+	17, // 28: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
+	19, // 29: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
+	23, // [23:30] is the sub-list for method output_type
+	16, // [16:23] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_review_proto_init() }
@@ -1670,7 +1828,7 @@ func file_intentledger_v1_review_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_review_proto_rawDesc), len(file_intentledger_v1_review_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -11,12 +11,16 @@ import (
 // FindRoute returns the position in routes of the partition that holds a task, or that
 // hands out a provider's chores. routes must be complete, as GetRoutes returns them.
 func FindRoute(routes []*Route, name string) int {
-	hash := xxhash.Sum64String(name)
+	return FindRouteOfHash(routes, xxhash.Sum64String(name))
+}
+
+// FindRouteOfHash is FindRoute for the XXH64 of a name.
+func FindRouteOfHash(routes []*Route, hash uint64) int {
 	return sort.Search(len(routes), func(i int) bool { return routes[i].FirstHash > hash }) - 1
 }
 
-// Task names the one task that the operation concerns. It is empty for Renew, Settle and
-// the operations on providers.
+// Task names the one task that the operation concerns. It is empty for Renew, Settle, most
+// reports, and the operations on providers.
 func (x *Op) Task() string {
 	switch r := x.GetRequest().(type) {
 	case *Op_Begin:
@@ -27,6 +31,10 @@ func (x *Op) Task() string {
 		return r.GetTask.GetTask()
 	case *Op_ListEffects:
 		return r.ListEffects.GetTask()
+	case *Op_GetStanding:
+		return r.GetStanding.GetTask()
+	case *Op_Report:
+		return r.Report.GetTask()
 	}
 	return x.Attempt().GetTask()
 }
@@ -42,6 +50,8 @@ func (x *Op) Attempt() *Attempt {
 		return r.Release.GetAttempt()
 	case *Op_Claim:
 		return r.Claim.GetAttempt()
+	case *Op_ClaimAll:
+		return r.ClaimAll.first().GetAttempt()
 	case *Op_Mark:
 		return r.Mark.GetAttempt()
 	case *Op_Commit:
@@ -61,10 +71,27 @@ func (x *Op) WaitMs() uint32 {
 		return r.Begin.GetWaitMs()
 	case *Op_Claim:
 		return r.Claim.GetWaitMs()
+	case *Op_ClaimAll:
+		return r.ClaimAll.GetWaitMs()
 	case *Op_Resolve:
 		return r.Resolve.GetWaitMs()
 	case *Op_PollChores:
 		return r.PollChores.GetWaitMs()
 	}
 	return 0
+}
+
+// ClaimedAt names the provider of a Claim or a ClaimAll. It is empty for any other operation.
+func (x *Op) ClaimedAt() string {
+	if group := x.GetClaimAll(); group != nil {
+		return group.first().GetProvider()
+	}
+	return x.GetClaim().GetProvider()
+}
+
+func (x *ClaimAllRequest) first() *ClaimRequest {
+	if len(x.GetClaims()) == 0 {
+		return nil
+	}
+	return x.Claims[0]
 }

@@ -142,6 +142,9 @@ type Op struct {
 	//	*Op_PollChores
 	//	*Op_Settle
 	//	*Op_Mark
+	//	*Op_ClaimAll
+	//	*Op_Report
+	//	*Op_GetStanding
 	Request       isOp_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -335,6 +338,33 @@ func (x *Op) GetMark() *MarkRequest {
 	return nil
 }
 
+func (x *Op) GetClaimAll() *ClaimAllRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Op_ClaimAll); ok {
+			return x.ClaimAll
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetReport() *ReportRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Op_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetGetStanding() *GetStandingRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Op_GetStanding); ok {
+			return x.GetStanding
+		}
+	}
+	return nil
+}
+
 type isOp_Request interface {
 	isOp_Request()
 }
@@ -403,6 +433,18 @@ type Op_Mark struct {
 	Mark *MarkRequest `protobuf:"bytes,19,opt,name=mark,proto3,oneof"`
 }
 
+type Op_ClaimAll struct {
+	ClaimAll *ClaimAllRequest `protobuf:"bytes,20,opt,name=claim_all,json=claimAll,proto3,oneof"`
+}
+
+type Op_Report struct {
+	Report *ReportRequest `protobuf:"bytes,21,opt,name=report,proto3,oneof"`
+}
+
+type Op_GetStanding struct {
+	GetStanding *GetStandingRequest `protobuf:"bytes,22,opt,name=get_standing,json=getStanding,proto3,oneof"`
+}
+
 func (*Op_Begin) isOp_Request() {}
 
 func (*Op_Renew) isOp_Request() {}
@@ -435,6 +477,12 @@ func (*Op_Settle) isOp_Request() {}
 
 func (*Op_Mark) isOp_Request() {}
 
+func (*Op_ClaimAll) isOp_Request() {}
+
+func (*Op_Report) isOp_Request() {}
+
+func (*Op_GetStanding) isOp_Request() {}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -457,6 +505,9 @@ type Result struct {
 	//	*Result_Settle
 	//	*Result_Error
 	//	*Result_Mark
+	//	*Result_ClaimAll
+	//	*Result_Report
+	//	*Result_GetStanding
 	Response      isResult_Response `protobuf_oneof:"response"`
 	ServedBy      uint64            `protobuf:"varint,18,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"` // The id of the leader that answered, if the node had to forward.
 	unknownFields protoimpl.UnknownFields
@@ -660,6 +711,33 @@ func (x *Result) GetMark() *MarkResponse {
 	return nil
 }
 
+func (x *Result) GetClaimAll() *ClaimAllResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Result_ClaimAll); ok {
+			return x.ClaimAll
+		}
+	}
+	return nil
+}
+
+func (x *Result) GetReport() *ReportResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Result_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
+func (x *Result) GetGetStanding() *GetStandingResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Result_GetStanding); ok {
+			return x.GetStanding
+		}
+	}
+	return nil
+}
+
 func (x *Result) GetServedBy() uint64 {
 	if x != nil {
 		return x.ServedBy
@@ -739,6 +817,18 @@ type Result_Mark struct {
 	Mark *MarkResponse `protobuf:"bytes,19,opt,name=mark,proto3,oneof"`
 }
 
+type Result_ClaimAll struct {
+	ClaimAll *ClaimAllResponse `protobuf:"bytes,20,opt,name=claim_all,json=claimAll,proto3,oneof"`
+}
+
+type Result_Report struct {
+	Report *ReportResponse `protobuf:"bytes,21,opt,name=report,proto3,oneof"`
+}
+
+type Result_GetStanding struct {
+	GetStanding *GetStandingResponse `protobuf:"bytes,22,opt,name=get_standing,json=getStanding,proto3,oneof"`
+}
+
 func (*Result_Begin) isResult_Response() {}
 
 func (*Result_Renew) isResult_Response() {}
@@ -772,6 +862,12 @@ func (*Result_Settle) isResult_Response() {}
 func (*Result_Error) isResult_Response() {}
 
 func (*Result_Mark) isResult_Response() {}
+
+func (*Result_ClaimAll) isResult_Response() {}
+
+func (*Result_Report) isResult_Response() {}
+
+func (*Result_GetStanding) isResult_Response() {}
 
 // What a unary call would have failed with.
 type Error struct {
@@ -1109,7 +1205,7 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x03ops\x18\x01 \x03(\v2\x13.intentledger.v1.OpR\x03ops\x12\x18\n" +
 	"\aabandon\x18\x02 \x03(\x04R\aabandon\"E\n" +
 	"\x10ExchangeResponse\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\"\xe5\a\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\"\xaa\t\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1d.intentledger.v1.BeginRequestH\x00R\x05begin\x125\n" +
@@ -1129,8 +1225,12 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\vpoll_chores\x18\x0f \x01(\v2\".intentledger.v1.PollChoresRequestH\x00R\n" +
 	"pollChores\x128\n" +
 	"\x06settle\x18\x10 \x01(\v2\x1e.intentledger.v1.SettleRequestH\x00R\x06settle\x122\n" +
-	"\x04mark\x18\x13 \x01(\v2\x1c.intentledger.v1.MarkRequestH\x00R\x04markB\t\n" +
-	"\arequest\"\xc7\b\n" +
+	"\x04mark\x18\x13 \x01(\v2\x1c.intentledger.v1.MarkRequestH\x00R\x04mark\x12?\n" +
+	"\tclaim_all\x18\x14 \x01(\v2 .intentledger.v1.ClaimAllRequestH\x00R\bclaimAll\x128\n" +
+	"\x06report\x18\x15 \x01(\v2\x1e.intentledger.v1.ReportRequestH\x00R\x06report\x12H\n" +
+	"\fget_standing\x18\x16 \x01(\v2#.intentledger.v1.GetStandingRequestH\x00R\vgetStandingB\t\n" +
+	"\arequest\"\x8f\n" +
+	"\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1e.intentledger.v1.BeginResponseH\x00R\x05begin\x126\n" +
@@ -1151,7 +1251,10 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"pollChores\x129\n" +
 	"\x06settle\x18\x10 \x01(\v2\x1f.intentledger.v1.SettleResponseH\x00R\x06settle\x12.\n" +
 	"\x05error\x18\x11 \x01(\v2\x16.intentledger.v1.ErrorH\x00R\x05error\x123\n" +
-	"\x04mark\x18\x13 \x01(\v2\x1d.intentledger.v1.MarkResponseH\x00R\x04mark\x12\x1b\n" +
+	"\x04mark\x18\x13 \x01(\v2\x1d.intentledger.v1.MarkResponseH\x00R\x04mark\x12@\n" +
+	"\tclaim_all\x18\x14 \x01(\v2!.intentledger.v1.ClaimAllResponseH\x00R\bclaimAll\x129\n" +
+	"\x06report\x18\x15 \x01(\v2\x1f.intentledger.v1.ReportResponseH\x00R\x06report\x12I\n" +
+	"\fget_standing\x18\x16 \x01(\v2$.intentledger.v1.GetStandingResponseH\x00R\vgetStanding\x12\x1b\n" +
 	"\tserved_by\x18\x12 \x01(\x04R\bservedByB\n" +
 	"\n" +
 	"\bresponse\"i\n" +
@@ -1222,23 +1325,29 @@ var file_intentledger_v1_stream_proto_goTypes = []any{
 	(*PollChoresRequest)(nil),   // 22: intentledger.v1.PollChoresRequest
 	(*SettleRequest)(nil),       // 23: intentledger.v1.SettleRequest
 	(*MarkRequest)(nil),         // 24: intentledger.v1.MarkRequest
-	(*BeginResponse)(nil),       // 25: intentledger.v1.BeginResponse
-	(*RenewResponse)(nil),       // 26: intentledger.v1.RenewResponse
-	(*DecideResponse)(nil),      // 27: intentledger.v1.DecideResponse
-	(*FinishResponse)(nil),      // 28: intentledger.v1.FinishResponse
-	(*ReleaseResponse)(nil),     // 29: intentledger.v1.ReleaseResponse
-	(*ClaimResponse)(nil),       // 30: intentledger.v1.ClaimResponse
-	(*CommitResponse)(nil),      // 31: intentledger.v1.CommitResponse
-	(*FailResponse)(nil),        // 32: intentledger.v1.FailResponse
-	(*ResolveResponse)(nil),     // 33: intentledger.v1.ResolveResponse
-	(*SetTaskResponse)(nil),     // 34: intentledger.v1.SetTaskResponse
-	(*GetTaskResponse)(nil),     // 35: intentledger.v1.GetTaskResponse
-	(*ListEffectsResponse)(nil), // 36: intentledger.v1.ListEffectsResponse
-	(*SetProviderResponse)(nil), // 37: intentledger.v1.SetProviderResponse
-	(*PollChoresResponse)(nil),  // 38: intentledger.v1.PollChoresResponse
-	(*SettleResponse)(nil),      // 39: intentledger.v1.SettleResponse
-	(*MarkResponse)(nil),        // 40: intentledger.v1.MarkResponse
-	(*Refusal)(nil),             // 41: intentledger.v1.Refusal
+	(*ClaimAllRequest)(nil),     // 25: intentledger.v1.ClaimAllRequest
+	(*ReportRequest)(nil),       // 26: intentledger.v1.ReportRequest
+	(*GetStandingRequest)(nil),  // 27: intentledger.v1.GetStandingRequest
+	(*BeginResponse)(nil),       // 28: intentledger.v1.BeginResponse
+	(*RenewResponse)(nil),       // 29: intentledger.v1.RenewResponse
+	(*DecideResponse)(nil),      // 30: intentledger.v1.DecideResponse
+	(*FinishResponse)(nil),      // 31: intentledger.v1.FinishResponse
+	(*ReleaseResponse)(nil),     // 32: intentledger.v1.ReleaseResponse
+	(*ClaimResponse)(nil),       // 33: intentledger.v1.ClaimResponse
+	(*CommitResponse)(nil),      // 34: intentledger.v1.CommitResponse
+	(*FailResponse)(nil),        // 35: intentledger.v1.FailResponse
+	(*ResolveResponse)(nil),     // 36: intentledger.v1.ResolveResponse
+	(*SetTaskResponse)(nil),     // 37: intentledger.v1.SetTaskResponse
+	(*GetTaskResponse)(nil),     // 38: intentledger.v1.GetTaskResponse
+	(*ListEffectsResponse)(nil), // 39: intentledger.v1.ListEffectsResponse
+	(*SetProviderResponse)(nil), // 40: intentledger.v1.SetProviderResponse
+	(*PollChoresResponse)(nil),  // 41: intentledger.v1.PollChoresResponse
+	(*SettleResponse)(nil),      // 42: intentledger.v1.SettleResponse
+	(*MarkResponse)(nil),        // 43: intentledger.v1.MarkResponse
+	(*ClaimAllResponse)(nil),    // 44: intentledger.v1.ClaimAllResponse
+	(*ReportResponse)(nil),      // 45: intentledger.v1.ReportResponse
+	(*GetStandingResponse)(nil), // 46: intentledger.v1.GetStandingResponse
+	(*Refusal)(nil),             // 47: intentledger.v1.Refusal
 }
 var file_intentledger_v1_stream_proto_depIdxs = []int32{
 	2,  // 0: intentledger.v1.ExchangeRequest.ops:type_name -> intentledger.v1.Op
@@ -1259,35 +1368,41 @@ var file_intentledger_v1_stream_proto_depIdxs = []int32{
 	22, // 15: intentledger.v1.Op.poll_chores:type_name -> intentledger.v1.PollChoresRequest
 	23, // 16: intentledger.v1.Op.settle:type_name -> intentledger.v1.SettleRequest
 	24, // 17: intentledger.v1.Op.mark:type_name -> intentledger.v1.MarkRequest
-	25, // 18: intentledger.v1.Result.begin:type_name -> intentledger.v1.BeginResponse
-	26, // 19: intentledger.v1.Result.renew:type_name -> intentledger.v1.RenewResponse
-	27, // 20: intentledger.v1.Result.decide:type_name -> intentledger.v1.DecideResponse
-	28, // 21: intentledger.v1.Result.finish:type_name -> intentledger.v1.FinishResponse
-	29, // 22: intentledger.v1.Result.release:type_name -> intentledger.v1.ReleaseResponse
-	30, // 23: intentledger.v1.Result.claim:type_name -> intentledger.v1.ClaimResponse
-	31, // 24: intentledger.v1.Result.commit:type_name -> intentledger.v1.CommitResponse
-	32, // 25: intentledger.v1.Result.fail:type_name -> intentledger.v1.FailResponse
-	33, // 26: intentledger.v1.Result.resolve:type_name -> intentledger.v1.ResolveResponse
-	34, // 27: intentledger.v1.Result.set_task:type_name -> intentledger.v1.SetTaskResponse
-	35, // 28: intentledger.v1.Result.get_task:type_name -> intentledger.v1.GetTaskResponse
-	36, // 29: intentledger.v1.Result.list_effects:type_name -> intentledger.v1.ListEffectsResponse
-	37, // 30: intentledger.v1.Result.set_provider:type_name -> intentledger.v1.SetProviderResponse
-	38, // 31: intentledger.v1.Result.poll_chores:type_name -> intentledger.v1.PollChoresResponse
-	39, // 32: intentledger.v1.Result.settle:type_name -> intentledger.v1.SettleResponse
-	4,  // 33: intentledger.v1.Result.error:type_name -> intentledger.v1.Error
-	40, // 34: intentledger.v1.Result.mark:type_name -> intentledger.v1.MarkResponse
-	41, // 35: intentledger.v1.Error.refusal:type_name -> intentledger.v1.Refusal
-	7,  // 36: intentledger.v1.GetRoutesResponse.members:type_name -> intentledger.v1.Member
-	8,  // 37: intentledger.v1.GetRoutesResponse.routes:type_name -> intentledger.v1.Route
-	0,  // 38: intentledger.v1.Stream.Exchange:input_type -> intentledger.v1.ExchangeRequest
-	5,  // 39: intentledger.v1.Stream.GetRoutes:input_type -> intentledger.v1.GetRoutesRequest
-	1,  // 40: intentledger.v1.Stream.Exchange:output_type -> intentledger.v1.ExchangeResponse
-	6,  // 41: intentledger.v1.Stream.GetRoutes:output_type -> intentledger.v1.GetRoutesResponse
-	40, // [40:42] is the sub-list for method output_type
-	38, // [38:40] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	25, // 18: intentledger.v1.Op.claim_all:type_name -> intentledger.v1.ClaimAllRequest
+	26, // 19: intentledger.v1.Op.report:type_name -> intentledger.v1.ReportRequest
+	27, // 20: intentledger.v1.Op.get_standing:type_name -> intentledger.v1.GetStandingRequest
+	28, // 21: intentledger.v1.Result.begin:type_name -> intentledger.v1.BeginResponse
+	29, // 22: intentledger.v1.Result.renew:type_name -> intentledger.v1.RenewResponse
+	30, // 23: intentledger.v1.Result.decide:type_name -> intentledger.v1.DecideResponse
+	31, // 24: intentledger.v1.Result.finish:type_name -> intentledger.v1.FinishResponse
+	32, // 25: intentledger.v1.Result.release:type_name -> intentledger.v1.ReleaseResponse
+	33, // 26: intentledger.v1.Result.claim:type_name -> intentledger.v1.ClaimResponse
+	34, // 27: intentledger.v1.Result.commit:type_name -> intentledger.v1.CommitResponse
+	35, // 28: intentledger.v1.Result.fail:type_name -> intentledger.v1.FailResponse
+	36, // 29: intentledger.v1.Result.resolve:type_name -> intentledger.v1.ResolveResponse
+	37, // 30: intentledger.v1.Result.set_task:type_name -> intentledger.v1.SetTaskResponse
+	38, // 31: intentledger.v1.Result.get_task:type_name -> intentledger.v1.GetTaskResponse
+	39, // 32: intentledger.v1.Result.list_effects:type_name -> intentledger.v1.ListEffectsResponse
+	40, // 33: intentledger.v1.Result.set_provider:type_name -> intentledger.v1.SetProviderResponse
+	41, // 34: intentledger.v1.Result.poll_chores:type_name -> intentledger.v1.PollChoresResponse
+	42, // 35: intentledger.v1.Result.settle:type_name -> intentledger.v1.SettleResponse
+	4,  // 36: intentledger.v1.Result.error:type_name -> intentledger.v1.Error
+	43, // 37: intentledger.v1.Result.mark:type_name -> intentledger.v1.MarkResponse
+	44, // 38: intentledger.v1.Result.claim_all:type_name -> intentledger.v1.ClaimAllResponse
+	45, // 39: intentledger.v1.Result.report:type_name -> intentledger.v1.ReportResponse
+	46, // 40: intentledger.v1.Result.get_standing:type_name -> intentledger.v1.GetStandingResponse
+	47, // 41: intentledger.v1.Error.refusal:type_name -> intentledger.v1.Refusal
+	7,  // 42: intentledger.v1.GetRoutesResponse.members:type_name -> intentledger.v1.Member
+	8,  // 43: intentledger.v1.GetRoutesResponse.routes:type_name -> intentledger.v1.Route
+	0,  // 44: intentledger.v1.Stream.Exchange:input_type -> intentledger.v1.ExchangeRequest
+	5,  // 45: intentledger.v1.Stream.GetRoutes:input_type -> intentledger.v1.GetRoutesRequest
+	1,  // 46: intentledger.v1.Stream.Exchange:output_type -> intentledger.v1.ExchangeResponse
+	6,  // 47: intentledger.v1.Stream.GetRoutes:output_type -> intentledger.v1.GetRoutesResponse
+	46, // [46:48] is the sub-list for method output_type
+	44, // [44:46] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_stream_proto_init() }
@@ -1313,6 +1428,9 @@ func file_intentledger_v1_stream_proto_init() {
 		(*Op_PollChores)(nil),
 		(*Op_Settle)(nil),
 		(*Op_Mark)(nil),
+		(*Op_ClaimAll)(nil),
+		(*Op_Report)(nil),
+		(*Op_GetStanding)(nil),
 	}
 	file_intentledger_v1_stream_proto_msgTypes[3].OneofWrappers = []any{
 		(*Result_Begin)(nil),
@@ -1332,6 +1450,9 @@ func file_intentledger_v1_stream_proto_init() {
 		(*Result_Settle)(nil),
 		(*Result_Error)(nil),
 		(*Result_Mark)(nil),
+		(*Result_ClaimAll)(nil),
+		(*Result_Report)(nil),
+		(*Result_GetStanding)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

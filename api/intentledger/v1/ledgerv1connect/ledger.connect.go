@@ -42,6 +42,8 @@ const (
 	LedgerReleaseProcedure = "/intentledger.v1.Ledger/Release"
 	// LedgerClaimProcedure is the procedure name of the Ledger's Claim RPC.
 	LedgerClaimProcedure = "/intentledger.v1.Ledger/Claim"
+	// LedgerClaimAllProcedure is the procedure name of the Ledger's ClaimAll RPC.
+	LedgerClaimAllProcedure = "/intentledger.v1.Ledger/ClaimAll"
 	// LedgerMarkProcedure is the procedure name of the Ledger's Mark RPC.
 	LedgerMarkProcedure = "/intentledger.v1.Ledger/Mark"
 	// LedgerCommitProcedure is the procedure name of the Ledger's Commit RPC.
@@ -50,12 +52,16 @@ const (
 	LedgerFailProcedure = "/intentledger.v1.Ledger/Fail"
 	// LedgerResolveProcedure is the procedure name of the Ledger's Resolve RPC.
 	LedgerResolveProcedure = "/intentledger.v1.Ledger/Resolve"
+	// LedgerReportProcedure is the procedure name of the Ledger's Report RPC.
+	LedgerReportProcedure = "/intentledger.v1.Ledger/Report"
 	// LedgerSetTaskProcedure is the procedure name of the Ledger's SetTask RPC.
 	LedgerSetTaskProcedure = "/intentledger.v1.Ledger/SetTask"
 	// LedgerGetTaskProcedure is the procedure name of the Ledger's GetTask RPC.
 	LedgerGetTaskProcedure = "/intentledger.v1.Ledger/GetTask"
 	// LedgerListEffectsProcedure is the procedure name of the Ledger's ListEffects RPC.
 	LedgerListEffectsProcedure = "/intentledger.v1.Ledger/ListEffects"
+	// LedgerGetStandingProcedure is the procedure name of the Ledger's GetStanding RPC.
+	LedgerGetStandingProcedure = "/intentledger.v1.Ledger/GetStanding"
 	// LedgerSetProviderProcedure is the procedure name of the Ledger's SetProvider RPC.
 	LedgerSetProviderProcedure = "/intentledger.v1.Ledger/SetProvider"
 	// LedgerPollChoresProcedure is the procedure name of the Ledger's PollChores RPC.
@@ -107,6 +113,13 @@ var (
 			Procedure:  LedgerClaimProcedure,
 		}
 	})
+	ledgerClaimAllSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ClaimAll"),
+			Procedure:  LedgerClaimAllProcedure,
+		}
+	})
 	ledgerMarkSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -135,6 +148,13 @@ var (
 			Procedure:  LedgerResolveProcedure,
 		}
 	})
+	ledgerReportSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("Report"),
+			Procedure:  LedgerReportProcedure,
+		}
+	})
 	ledgerSetTaskSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -154,6 +174,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_intentledger_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ListEffects"),
 			Procedure:  LedgerListEffectsProcedure,
+		}
+	})
+	ledgerGetStandingSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetStanding"),
+			Procedure:  LedgerGetStandingProcedure,
 		}
 	})
 	ledgerSetProviderSpec = sync.OnceValue(func() connect.Spec {
@@ -189,14 +216,17 @@ type LedgerClient interface {
 	Release(context.Context, *v1.ReleaseRequest) (*v1.ReleaseResponse, error)
 	// Effects.
 	Claim(context.Context, *v1.ClaimRequest) (*v1.ClaimResponse, error)
+	ClaimAll(context.Context, *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error)
 	Mark(context.Context, *v1.MarkRequest) (*v1.MarkResponse, error)
 	Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error)
 	Fail(context.Context, *v1.FailRequest) (*v1.FailResponse, error)
 	Resolve(context.Context, *v1.ResolveRequest) (*v1.ResolveResponse, error)
+	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 	// Tasks. Reads are linearizable.
 	SetTask(context.Context, *v1.SetTaskRequest) (*v1.SetTaskResponse, error)
 	GetTask(context.Context, *v1.GetTaskRequest) (*v1.GetTaskResponse, error)
 	ListEffects(context.Context, *v1.ListEffectsRequest) (*v1.ListEffectsResponse, error)
+	GetStanding(context.Context, *v1.GetStandingRequest) (*v1.GetStandingResponse, error)
 	// Providers.
 	SetProvider(context.Context, *v1.SetProviderRequest) (*v1.SetProviderResponse, error)
 	PollChores(context.Context, *v1.PollChoresRequest) (*v1.PollChoresResponse, error)
@@ -219,14 +249,17 @@ type LedgerHandler interface {
 	Release(context.Context, *v1.ReleaseRequest) (*v1.ReleaseResponse, error)
 	// Effects.
 	Claim(context.Context, *v1.ClaimRequest) (*v1.ClaimResponse, error)
+	ClaimAll(context.Context, *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error)
 	Mark(context.Context, *v1.MarkRequest) (*v1.MarkResponse, error)
 	Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error)
 	Fail(context.Context, *v1.FailRequest) (*v1.FailResponse, error)
 	Resolve(context.Context, *v1.ResolveRequest) (*v1.ResolveResponse, error)
+	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 	// Tasks. Reads are linearizable.
 	SetTask(context.Context, *v1.SetTaskRequest) (*v1.SetTaskResponse, error)
 	GetTask(context.Context, *v1.GetTaskRequest) (*v1.GetTaskResponse, error)
 	ListEffects(context.Context, *v1.ListEffectsRequest) (*v1.ListEffectsResponse, error)
+	GetStanding(context.Context, *v1.GetStandingRequest) (*v1.GetStandingResponse, error)
 	// Providers.
 	SetProvider(context.Context, *v1.SetProviderRequest) (*v1.SetProviderResponse, error)
 	PollChores(context.Context, *v1.PollChoresRequest) (*v1.PollChoresResponse, error)
@@ -243,13 +276,16 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerFinishSpec(), Handler: adapter.finish},
 		connect.Method{Spec: ledgerReleaseSpec(), Handler: adapter.release},
 		connect.Method{Spec: ledgerClaimSpec(), Handler: adapter.claim},
+		connect.Method{Spec: ledgerClaimAllSpec(), Handler: adapter.claimAll},
 		connect.Method{Spec: ledgerMarkSpec(), Handler: adapter.mark},
 		connect.Method{Spec: ledgerCommitSpec(), Handler: adapter.commit},
 		connect.Method{Spec: ledgerFailSpec(), Handler: adapter.fail},
 		connect.Method{Spec: ledgerResolveSpec(), Handler: adapter.resolve},
+		connect.Method{Spec: ledgerReportSpec(), Handler: adapter.report},
 		connect.Method{Spec: ledgerSetTaskSpec(), Handler: adapter.setTask},
 		connect.Method{Spec: ledgerGetTaskSpec(), Handler: adapter.getTask},
 		connect.Method{Spec: ledgerListEffectsSpec(), Handler: adapter.listEffects},
+		connect.Method{Spec: ledgerGetStandingSpec(), Handler: adapter.getStanding},
 		connect.Method{Spec: ledgerSetProviderSpec(), Handler: adapter.setProvider},
 		connect.Method{Spec: ledgerPollChoresSpec(), Handler: adapter.pollChores},
 		connect.Method{Spec: ledgerSettleSpec(), Handler: adapter.settle},
@@ -283,6 +319,10 @@ func (UnimplementedLedgerHandler) Claim(context.Context, *v1.ClaimRequest) (*v1.
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.Claim is not implemented")
 }
 
+func (UnimplementedLedgerHandler) ClaimAll(context.Context, *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.ClaimAll is not implemented")
+}
+
 func (UnimplementedLedgerHandler) Mark(context.Context, *v1.MarkRequest) (*v1.MarkResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.Mark is not implemented")
 }
@@ -299,6 +339,10 @@ func (UnimplementedLedgerHandler) Resolve(context.Context, *v1.ResolveRequest) (
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.Resolve is not implemented")
 }
 
+func (UnimplementedLedgerHandler) Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.Report is not implemented")
+}
+
 func (UnimplementedLedgerHandler) SetTask(context.Context, *v1.SetTaskRequest) (*v1.SetTaskResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.SetTask is not implemented")
 }
@@ -309,6 +353,10 @@ func (UnimplementedLedgerHandler) GetTask(context.Context, *v1.GetTaskRequest) (
 
 func (UnimplementedLedgerHandler) ListEffects(context.Context, *v1.ListEffectsRequest) (*v1.ListEffectsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.ListEffects is not implemented")
+}
+
+func (UnimplementedLedgerHandler) GetStanding(context.Context, *v1.GetStandingRequest) (*v1.GetStandingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.GetStanding is not implemented")
 }
 
 func (UnimplementedLedgerHandler) SetProvider(context.Context, *v1.SetProviderRequest) (*v1.SetProviderResponse, error) {
@@ -375,6 +423,14 @@ func (c *ledgerClient) Claim(ctx context.Context, req *v1.ClaimRequest) (*v1.Cla
 	return &res, nil
 }
 
+func (c *ledgerClient) ClaimAll(ctx context.Context, req *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error) {
+	var res v1.ClaimAllResponse
+	if err := c.client.CallUnary(ctx, ledgerClaimAllSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *ledgerClient) Mark(ctx context.Context, req *v1.MarkRequest) (*v1.MarkResponse, error) {
 	var res v1.MarkResponse
 	if err := c.client.CallUnary(ctx, ledgerMarkSpec(), req, &res); err != nil {
@@ -407,6 +463,14 @@ func (c *ledgerClient) Resolve(ctx context.Context, req *v1.ResolveRequest) (*v1
 	return &res, nil
 }
 
+func (c *ledgerClient) Report(ctx context.Context, req *v1.ReportRequest) (*v1.ReportResponse, error) {
+	var res v1.ReportResponse
+	if err := c.client.CallUnary(ctx, ledgerReportSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *ledgerClient) SetTask(ctx context.Context, req *v1.SetTaskRequest) (*v1.SetTaskResponse, error) {
 	var res v1.SetTaskResponse
 	if err := c.client.CallUnary(ctx, ledgerSetTaskSpec(), req, &res); err != nil {
@@ -426,6 +490,14 @@ func (c *ledgerClient) GetTask(ctx context.Context, req *v1.GetTaskRequest) (*v1
 func (c *ledgerClient) ListEffects(ctx context.Context, req *v1.ListEffectsRequest) (*v1.ListEffectsResponse, error) {
 	var res v1.ListEffectsResponse
 	if err := c.client.CallUnary(ctx, ledgerListEffectsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) GetStanding(ctx context.Context, req *v1.GetStandingRequest) (*v1.GetStandingResponse, error) {
+	var res v1.GetStandingResponse
+	if err := c.client.CallUnary(ctx, ledgerGetStandingSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -529,6 +601,18 @@ func (h ledgerHandler) claim(ctx context.Context, _ connect.Spec, stream connect
 	return stream.Send(res)
 }
 
+func (h ledgerHandler) claimAll(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ClaimAllRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ClaimAll(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h ledgerHandler) mark(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req v1.MarkRequest
 	if err := stream.Receive(&req); err != nil {
@@ -577,6 +661,18 @@ func (h ledgerHandler) resolve(ctx context.Context, _ connect.Spec, stream conne
 	return stream.Send(res)
 }
 
+func (h ledgerHandler) report(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ReportRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Report(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h ledgerHandler) setTask(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req v1.SetTaskRequest
 	if err := stream.Receive(&req); err != nil {
@@ -607,6 +703,18 @@ func (h ledgerHandler) listEffects(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	res, err := h.svc.ListEffects(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) getStanding(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetStandingRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetStanding(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ const (
 	ReviewCloseTaskProcedure = "/intentledger.v1.Review/CloseTask"
 	// ReviewImportProcedure is the procedure name of the Review's Import RPC.
 	ReviewImportProcedure = "/intentledger.v1.Review/Import"
+	// ReviewFenceAttemptProcedure is the procedure name of the Review's FenceAttempt RPC.
+	ReviewFenceAttemptProcedure = "/intentledger.v1.Review/FenceAttempt"
 )
 
 var (
@@ -85,6 +87,13 @@ var (
 			Procedure:  ReviewImportProcedure,
 		}
 	})
+	reviewFenceAttemptSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("FenceAttempt"),
+			Procedure:  ReviewFenceAttemptProcedure,
+		}
+	})
 )
 
 // ReviewClient is a client for the intentledger.v1.Review service.
@@ -93,13 +102,15 @@ type ReviewClient interface {
 	DescribeTask(context.Context, *v1.DescribeTaskRequest) (*v1.DescribeTaskResponse, error)
 	// Linearizable.
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
-	// The claims that are unresolved or DUPLICATE, over all partitions.
+	// The claims that are unresolved, DUPLICATE, unfounded or disputed, and calls of over a minute.
 	ListWaiting(context.Context, *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error)
 	ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error)
 	// Answers once the task is closed. DescribeTask shows how far it has settled.
 	CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error)
 	// Records an effect that was made outside the ledger. Needs an operator.
 	Import(context.Context, *v1.ImportRequest) (*v1.ImportResponse, error)
+	// Ends an attempt whose call hangs, as an expired lease would. Needs an operator.
+	FenceAttempt(context.Context, *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error)
 }
 
 // NewReviewClient constructs a client for the intentledger.v1.Review service. Multiple service
@@ -114,13 +125,15 @@ type ReviewHandler interface {
 	DescribeTask(context.Context, *v1.DescribeTaskRequest) (*v1.DescribeTaskResponse, error)
 	// Linearizable.
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
-	// The claims that are unresolved or DUPLICATE, over all partitions.
+	// The claims that are unresolved, DUPLICATE, unfounded or disputed, and calls of over a minute.
 	ListWaiting(context.Context, *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error)
 	ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error)
 	// Answers once the task is closed. DescribeTask shows how far it has settled.
 	CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error)
 	// Records an effect that was made outside the ledger. Needs an operator.
 	Import(context.Context, *v1.ImportRequest) (*v1.ImportResponse, error)
+	// Ends an attempt whose call hangs, as an expired lease would. Needs an operator.
+	FenceAttempt(context.Context, *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error)
 }
 
 // RegisterReviewHandler registers svc as the intentledger.v1.Review implementation on server.
@@ -133,6 +146,7 @@ func RegisterReviewHandler(server *connect.Server, svc ReviewHandler) {
 		connect.Method{Spec: reviewListProvidersSpec(), Handler: adapter.listProviders},
 		connect.Method{Spec: reviewCloseTaskSpec(), Handler: adapter.closeTask},
 		connect.Method{Spec: reviewImportSpec(), Handler: adapter._import},
+		connect.Method{Spec: reviewFenceAttemptSpec(), Handler: adapter.fenceAttempt},
 	)
 }
 
@@ -161,6 +175,10 @@ func (UnimplementedReviewHandler) CloseTask(context.Context, *v1.CloseTaskReques
 
 func (UnimplementedReviewHandler) Import(context.Context, *v1.ImportRequest) (*v1.ImportResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.Import is not implemented")
+}
+
+func (UnimplementedReviewHandler) FenceAttempt(context.Context, *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.FenceAttempt is not implemented")
 }
 
 type reviewClient struct {
@@ -210,6 +228,14 @@ func (c *reviewClient) CloseTask(ctx context.Context, req *v1.CloseTaskRequest) 
 func (c *reviewClient) Import(ctx context.Context, req *v1.ImportRequest) (*v1.ImportResponse, error) {
 	var res v1.ImportResponse
 	if err := c.client.CallUnary(ctx, reviewImportSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) FenceAttempt(ctx context.Context, req *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error) {
+	var res v1.FenceAttemptResponse
+	if err := c.client.CallUnary(ctx, reviewFenceAttemptSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -283,6 +309,18 @@ func (h reviewHandler) _import(ctx context.Context, _ connect.Spec, stream conne
 		return err
 	}
 	res, err := h.svc.Import(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) fenceAttempt(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.FenceAttemptRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FenceAttempt(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,32 @@
+package ledger
+
+import (
+	"fmt"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// An attempt whose call hangs goes on renewing its lease, so nothing ends it but a person.
+
+// CallsGrantedBy returns the CLAIMED claims of a step's live attempt that were granted by a time.
+func (t *Task) CallsGrantedBy(step string, unixMs int64) (calls []ClaimView) {
+	s := t.steps.get(step)
+	for i := 0; s != nil && s.pending > 0 && i < len(s.claims); i++ {
+		if e := s.claims[i]; e.state == claimed && t.bornMs+e.resident.claimedMs <= unixMs {
+			calls = append(calls, t.brief(e.resident))
+		}
+	}
+	return calls
+}
+
+// fenceAttempt succeeds too if the attempt has ended already.
+func (x *call) fenceAttempt(r *v1.FenceAttemptRequest, actor string) *v1.Result {
+	a := r.Attempt
+	switch s := x.findStep(a.Step); {
+	case s.runs(a.Epoch):
+		x.end(s, causeFenced, fmt.Appendf(nil, "%s%s", actor, noteWords(r.Note)))
+	case !s.issued(a.Epoch):
+		return x.fenced(s, a.Step, a.Epoch)
+	}
+	return x.done()
+}

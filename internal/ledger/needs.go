@@ -1,0 +1,200 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A claim may need other effects, as a charge needs its bookings. When one of those bases goes,
+// the claim is unfounded, and the step that ended the base must deal with it before it finishes.
+
+// dependentsPerCommand bounds what the loss of a base costs at once. Upkeep commands do the rest.
+const dependentsPerCommand = 64
+
+// An unmetNeed says why a list of needs does not hold.
+type unmetNeed struct {
+	unknownToken string
+	intent       *v1.Intent // It matches no effect, or too many.
+	tooMany      bool
+	inTheWay     *claim // It does not stand, or is not final.
+}
+
+// waitable reports whether the need may yet be met with no help from the caller.
+func (u *unmetNeed) waitable() bool {
+	c := u.inTheWay
+	return c != nil && (c.state == claimed || c.state == inDoubt || c.state == committed)
+}
+
+// findNeeds returns the effects that a list of needs names, in the order of their grants.
+func (t *Task) findNeeds(needs []*v1.Need) (bases []*claim, unmet *unmetNeed) {
+	for _, need := range needs {
+		var named []*claim
+		if need.Intent != nil {
+			wanted := slotOf(need.Intent)
+			named = t.holders(&wanted)
+			if len(named) == 0 || len(named) >= MaxRefusalClaims {
+				return nil, &unmetNeed{intent: need.Intent, tooMany: len(named) > 0}
+			}
+		} else if c := t.findClaimByText(need.Token); c != nil {
+			named = []*claim{t.unchangedHeir(c)}
+		} else {
+			return nil, &unmetNeed{unknownToken: need.Token}
+		}
+		for _, c := range named {
+			if c.state != committed || c.flags.has(flagPending) {
+				return nil, &unmetNeed{inTheWay: c}
+			}
+		}
+		bases = append(bases, named...)
+	}
+	slices.SortFunc(bases, byAge)
+	return slices.CompactFunc(bases, func(a, b *claim) bool { return a.at == b.at }), nil
+}
+
+func (x *call) refuseUnmet(u *unmetNeed) *v1.Result {
+	switch c := u.inTheWay; {
+	case u.tooMany:
+		return x.errorf(connect.CodeInvalidArgument, "needs: %d or more effects match the intent %q; name them by token", MaxRefusalClaims, u.intent.Kind)
+	case u.intent != nil:
+		return x.refuse(v1.Reason_REASON_UNMET, nil, "it needs an effect of the kind %q, and none stands that matches", u.intent.Kind)
+	case c == nil:
+		return x.unknownToken(u.unknownToken)
+	case c.state == committed:
+		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs an effect that is not final: %v, and its provider has yet to confirm it", c)
+	}
+	return x.refuse(v1.Reason_REASON_UNMET, []*claim{u.inTheWay}, "it needs an effect that does not stand: %v", u.inTheWay)
+}
+
+// standingNeeds returns a claim's bases, as amended since, that have not gone.
+func (t *Task) standingNeeds(c *claim) (bases []*claim) {
+	for _, at := range t.graph.at(c.at).needs {
+		if base := t.unchangedHeir(t.claimAt(at)); !base.gone() {
+			bases = append(bases, base)
+		}
+	}
+	return bases
+}
+
+// gone reports whether an effect has been cancelled, replaced, ended or changed.
+func (c *claim) gone() bool {
+	switch c.state {
+	case amended:
+		return c.flags.has(flagChanged)
+	case compensated, duplicate:
+		return c.commitSeq != 0
+	}
+	return false
+}
+
+// followMoves does what the moves of this command mean for other claims.
+func (x *call) followMoves() {
+	for told := 0; x.graph != nil; told++ {
+		for len(x.moved) > 0 {
+			c := x.moved[0]
+			x.moved = x.moved[1:]
+			x.loseIfGone(c)
+			x.cancelIfUnfounded(c)
+			if base := x.graph.at(c.at).follows; base != 0 {
+				x.cancelIfUnfounded(x.claimAt(base)) // It could not be cancelled while c was open.
+			}
+		}
+		if len(x.graph.losses) == 0 || told == dependentsPerCommand {
+			return
+		}
+		x.tellDependent(x.graph.losses[0])
+	}
+}
+
+// loseIfGone records the loss of an effect, and of those that it had amended without a change.
+func (x *call) loseIfGone(c *claim) {
+	if !c.gone() {
+		return
+	}
+	by := c.cancelledBy
+	if c.state == amended {
+		by = x.attemptOf(x.graph.at(c.at).successor)
+	}
+	for at := c.at; at != 0; at = x.graph.amendedBy(at) {
+		if len(x.graph.at(at).dependents) > 0 && !x.graph.isLost(at) {
+			x.relate(at, relLost, by)
+		}
+	}
+}
+
+func (x *call) tellDependent(l loss) {
+	dependents := x.graph.at(l.base).dependents
+	c := x.claimAt(dependents[len(dependents)-1])
+	f := x.move(c, c.state, causeBaseLost)
+	f.attempt = l.by
+	f.status.flags |= flagUnfounded
+	if !c.flags.has(flagKept) {
+		f.status.blamed = cmp.Or(l.by, c.blamed)
+	}
+	x.record(&f, nil, c)
+}
+
+func (x *call) cancelIfUnfounded(c *claim) {
+	asked := c.flags.has(flagUnfounded) && c.flags.has(flagCancelOnLoss)
+	closeWill := x.closure != nil && x.closure.cancel
+	if !asked || closeWill || c.state != committed && c.state != found || x.openSuccessor(c) != nil {
+		return
+	}
+	if x.kept(c) {
+		x.unblame(c)
+		return
+	}
+	f := x.move(c, cancelling, causeCancel)
+	f.attempt, f.status.cancelledBy = c.blamed, c.blamed
+	x.record(&f, nil, c)
+}
+
+// unblame lets the step that made an effect unfounded finish, because the effect cannot be undone.
+// It stays listed for a person.
+func (x *call) unblame(c *claim) {
+	if c.blamed != 0 {
+		f := x.move(c, c.state, causeNoted)
+		f.status.blamed = 0
+		x.record(&f, nil, c)
+	}
+}
+
+// unfoundedBy returns claims that a step has left without a base, and has yet to deal with.
+func (t *Task) unfoundedBy(s *step) []*claim {
+	if t.graph == nil {
+		return nil
+	}
+	own := map[offset]bool{0: false}
+	isOwn := func(attempt offset) bool {
+		if _, known := own[attempt]; !known {
+			own[attempt] = t.stepNameOf(attempt) == s.name
+		}
+		return own[attempt]
+	}
+	unfounded := t.activeWhere(func(c *claim) bool { return isOwn(c.blamed) })
+	for _, l := range t.graph.losses {
+		if len(unfounded) == 0 && isOwn(l.by) {
+			unfounded = append(unfounded, t.claimAt(t.graph.at(l.base).dependents[0]))
+		}
+	}
+	return unfounded
+}
+
+// rebase keeps an effect, on the given bases in place of those that it had.
+func (x *call) rebase(s *step, c *claim, bases []*claim) {
+	bases = slices.DeleteFunc(bases, func(base *claim) bool { return base.at == c.at })
+	if !slices.EqualFunc(x.graph.at(c.at).needs, bases, func(at offset, base *claim) bool { return at == base.at }) {
+		x.relate(c.at, relNoNeeds, 0)
+		for _, base := range bases {
+			x.relate(c.at, relNeeds, base.at)
+		}
+	}
+	if c.flags.has(flagUnfounded) {
+		f := x.move(c, c.state, causeRebased)
+		f.attempt, f.status.flags, f.status.blamed = s.began, c.flags&^flagUnfounded, 0
+		x.record(&f, nil, c)
+	}
+}

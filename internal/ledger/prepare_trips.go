@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// These check the requests by which effects depend on each other, go together, and are reported on.
+
+func (c *checker) needs(field string, needs []*v1.Need) {
+	each(c, field, needs, MaxNeeds, func(need *v1.Need) {
+		switch {
+		case need.GetIntent() == nil:
+			c.name(".token", need.GetToken())
+		case need.Token != "":
+			c.fail("", "has both a token and an intent")
+		default:
+			c.intent(".", need.Intent)
+		}
+	})
+}
+
+func (c *checker) claimAll(r *v1.ClaimAllRequest) {
+	if len(r.GetClaims()) == 0 {
+		c.fail("claims", "is empty")
+	}
+	c.count("claims", len(r.GetClaims()), MaxGroupClaims)
+	for i := 0; i < len(r.GetClaims()) && c.ok(); i++ {
+		c.claim(r.Claims[i])
+		if c.ok() {
+			c.member(r.Claims[i], r.Claims[:i])
+		}
+		if !c.ok() {
+			c.problem = fmt.Sprintf("claims[%d].%s", i, c.problem)
+		}
+	}
+}
+
+func (c *checker) member(r *v1.ClaimRequest, earlier []*v1.ClaimRequest) {
+	wanted := slotOf(r.Intent)
+	overlaps := func(other *v1.ClaimRequest) bool { return new(slotOf(other.Intent)).overlaps(&wanted) }
+	switch {
+	case r.Follows != nil || r.Dry != nil:
+		c.fail("follows", "and dry are not for the claims of a group")
+	case len(earlier) == 0:
+	case !r.Attempt.EqualVT(earlier[0].Attempt):
+		c.fail("attempt", "is not that of the group's first claim")
+	case r.Provider != earlier[0].Provider:
+		c.fail("provider", "is not that of the group's first claim")
+	case slices.ContainsFunc(earlier, func(other *v1.ClaimRequest) bool { return other.ClaimId == r.ClaimId }):
+		c.fail("claim_id", "is that of an earlier claim of the group")
+	case slices.ContainsFunc(earlier, overlaps):
+		c.fail("intent", "overlaps that of an earlier claim of the group")
+	}
+}
+
+func (c *checker) report(r *v1.ReportRequest) {
+	c.name("token", r.GetToken())
+	c.enum("outcome", int32(r.GetOutcome()), v1.Report_name)
+	c.payload("receipt", r.GetReceipt())
+	c.amount("amount", r.GetAmount())
+	c.text("task", r.GetTask(), MaxNameBytes)
+}

@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// Some providers answer late: they accept a call, and say afterwards what became of it, by a
+// webhook or to a check. Such word may come early, twice or out of order, and never commits a claim.
+
+// withPending returns a claim's flags once a provider has said that its effect exists.
+func (c *claim) withPending(pending bool) flags {
+	if pending && !c.flags.has(flagConfirmed) {
+		return c.flags | flagPending
+	}
+	return c.flags &^ flagPending
+}
+
+// awaitsConfirmation reports whether such word leaves a claim in doubt. The commit of a swap would
+// cancel the old effect, and the traveller have nothing if the new one then failed.
+func (t *Task) awaitsConfirmation(c *claim, pending bool) bool {
+	return c.withPending(pending).has(flagPending) && t.graph.at(c.at).how == relSwaps
+}
+
+func (x *call) report(r *v1.ReportRequest) *v1.Result {
+	c := x.findClaimByText(r.Token)
+	if c == nil {
+		return x.unknownToken(r.Token)
+	}
+	before := x.history.end
+	switch r.Outcome {
+	case v1.Report_REPORT_CONFIRMED:
+		x.confirm(c, r)
+	case v1.Report_REPORT_ENDED:
+		x.endAtProvider(c, func(c *claim, to state) fact { return x.move(c, to, causeReport) })
+	case v1.Report_REPORT_UNDO_FAILED:
+		undone := c.state == cancelling || c.state == compensated || c.state.late()
+		if !undone && !c.flags.has(flagKept) {
+			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, so there was nothing to undo; if the effect itself has failed, report that it ended", c)
+		}
+		if undone && !c.flags.has(flagUndoFailed) {
+			f := x.move(c, duplicate, causeReport)
+			f.status.flags |= flagUndoFailed | flagKept
+			x.record(&f, nil, c)
+		}
+	}
+	if x.history.end != before {
+		x.unwind()
+	}
+	if !x.answer {
+		return nil
+	}
+	return &v1.Result{Response: &v1.Result_Report{Report: &v1.ReportResponse{Claim: x.show(c)}}}
+}
+
+func (x *call) confirm(c *claim, r *v1.ReportRequest) {
+	to := c.state
+	switch {
+	case c.state == inDoubt:
+		to = found
+	case c.state == void && !c.flags.has(flagEnded):
+		to = stray
+	case c.flags.has(flagConfirmed) || c.state != claimed && !c.flags.has(flagPending):
+		return
+	}
+	f := x.move(c, to, causeReport)
+	f.status.flags = f.status.flags&^(flagPending|flagUnread) | flagConfirmed
+	x.learn(&f, r.Receipt, r.Amount)
+	x.record(&f, nil, c)
+}
+
+// endAtProvider frees the slot of an effect that its provider says has failed, lapsed or been
+// cancelled. move makes the fact.
+func (x *call) endAtProvider(c *claim, move func(*claim, state) fact) {
+	// The word may be of one part of an amended effect or of the whole, so a person must look.
+	inChain := c.state == amended || c.state == committed && x.graph.amendedBy(c.at) != 0
+	switch {
+	case c.flags.has(flagEnded):
+	case inChain:
+		f := move(c, c.state)
+		f.status.flags |= flagEnded
+		x.record(&f, nil, c)
+		if heir := x.heir(c); heir.state.holds() {
+			f := move(heir, heir.state)
+			f.status.flags |= flagDisputed
+			x.record(&f, nil, heir)
+		}
+	case c.state.holds():
+		f := move(c, compensated)
+		f.status.flags |= flagEnded
+		if c.state != cancelling {
+			f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
+		}
+		x.record(&f, nil, c)
+	case c.state == void:
+		// It may have come before word that the effect exists, which must not make a stray of it.
+		f := move(c, void)
+		f.status.flags = f.status.flags&^flagWatched | flagEnded
+		x.record(&f, nil, c)
+	}
+}
