@@ -129,7 +129,7 @@ var bugs = append([]bug{
 	// The protocol. The simulator's model shares these bugs, so only the outside checks see them.
 	{"no epoch check", []edit{
 		{"ledger/outcome.go", "case own && s.runs(a.Epoch) && (c.state == claimed ||", "case own && (c.state == claimed ||"},
-		{"ledger/outcome.go", "if r.Finish && s.mayFinish() {", "if r.Finish && s.runs(a.Epoch) && s.mayFinish() {"},
+		{"ledger/outcome.go", "if r.Finish && x.mayFinish(s) {", "if r.Finish && s.runs(a.Epoch) && x.mayFinish(s) {"},
 	}},
 	{"ABSENT voiding at once", []edit{
 		{"ledger/resolve.go", "is == inDoubt && s.PastBound &&", "is == inDoubt &&"},

@@ -9,7 +9,7 @@ var ruleBugs = []bug{
 		{"ledger/mark.go", "case !c.flags.has(flagRead):", "default:"},
 	}},
 	{"a grant that hides its provider's need of the token", []edit{
-		{"partition/judge.go", "p.host.Settings(provider).GetNeedsToken()", "p.host.Settings(provider) == nil"},
+		{"partition/judge.go", "ClaimedAt()}).GetNeedsToken()", "ClaimedAt()}) == nil"},
 	}},
 	{"a node that goes by its own wrong clock", []edit{
 		{"node/clock.go", "n.unixMs = (n.lastPass + time.Duration(n.agreedOffset)).Milliseconds()", "_ = n.agreedOffset"},
