@@ -138,7 +138,7 @@ func TestCancellationPassesSettledEffectsAFewAtATime(t *testing.T) {
 	}
 }
 
-func TestBigTaskShrinksToOneRecordAFewAtATime(t *testing.T) {
+func TestBigTaskShrinksToOneRecordInOneSave(t *testing.T) {
 	t.Parallel()
 	r, _ := bigTask(t, 6000)
 	other := ledger.New(r.env, ledger.Key{Namespace: key.Namespace, Name: key.Name + "2"})
@@ -158,7 +158,7 @@ func TestBigTaskShrinksToOneRecordAFewAtATime(t *testing.T) {
 			t.Fatalf("in round %d a late retry got %s", rounds, got)
 		}
 	}
-	if n := r.store.records.Len(); rounds < 3 || n != 2 || r.Footprint() > 1500 || ledger.Open(r.env, other.Key()).Digest() != other.Digest() {
+	if n := r.store.records.Len(); rounds != 1 || n != 2 || r.Footprint() > 1500 || ledger.Open(r.env, other.Key()).Digest() != other.Digest() {
 		t.Fatalf("after %d rounds there are %d records and %d bytes in memory, or the neighbour is hurt", rounds, n, r.Footprint())
 	}
 }

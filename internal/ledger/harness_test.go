@@ -42,6 +42,14 @@ func (s *memStore) Delete(key []byte) {
 	s.pending = append(s.pending, func() { s.records.Delete(k) })
 }
 
+func (s *memStore) Erase(lo, hi []byte) {
+	for _, key := range s.records.Keys() {
+		if key >= string(lo) && key < string(hi) {
+			s.Delete([]byte(key))
+		}
+	}
+}
+
 func (s *memStore) land() {
 	for _, write := range s.pending {
 		write()

@@ -35,6 +35,9 @@ type Writer interface {
 	// PutLasting is Put for a value in parts whose bytes never change, and so need no copy yet.
 	PutLasting(key []byte, parts [][]byte)
 	Delete(key []byte)
+	// Erase deletes the records in [lo, hi), but for those that this Writer puts. In time their
+	// bytes leave the store's files too.
+	Erase(lo, hi []byte)
 }
 
 // Observer hears of what a leader must time. It is called during Apply and Follow, and may call no

@@ -9,12 +9,12 @@ import (
 
 // A tombstone is all that is left of a task after its retention period, with its closure and
 // a few totals. Its record takes the place of the first chunk, so one Get finds either.
-// The task's other records are dead from then on, and are deleted some at a time.
+// The task's other records are deleted in the same write, and then erased from the files.
 type tombstone struct {
 	shrunkAtMs int64
-	// These differ between replicas.
-	leftovers bool   // The store may still have dead records.
-	purged    []byte // There are none below this key.
+	// The store may still have dead records. This differs between replicas. Only format 1, which
+	// deleted them some at a time, stored it as true.
+	leftovers bool
 }
 
 // tombstoneTag begins a tombstone's record. No fact is of this kind.
@@ -62,35 +62,18 @@ func (t *Task) refuseRead() *v1.Result {
 		"%s was closed, and its retention period is over; only a tombstone is left, with no effects or history", t.key.Name)
 }
 
-// Purging reports that a tombstone has more to Save, although it has not changed.
+// Purging reports that a tombstone has yet to take the place of the task's records.
 func (t *Task) Purging() bool { return t.tomb != nil && t.tomb.leftovers }
 
-// One Save deletes at most this much of a task.
-const (
-	purgeRecords = 4096
-	purgeBytes   = 2 << 20
-)
-
+// saveTombstone deletes all at once. A follower saves only after it applies an entry, so it could
+// be left with the rest for ever.
 func (t *Task) saveTombstone(w Writer) {
-	tomb, own := t.tomb, t.numberedKey(familyChunk, 0)
-	if tomb.purged == nil {
-		tomb.purged = t.familyKey(0)
-	}
-	records, size := 0, 0
-	tomb.leftovers = false
-	t.env.Store.Scan(tomb.purged, t.familyKey(0xff), func(key, value []byte) bool {
-		if tomb.leftovers = records >= purgeRecords || size >= purgeBytes; tomb.leftovers {
-			tomb.purged = bytes.Clone(key)
-		} else if !bytes.Equal(key, own) {
-			w.Delete(key)
-			records, size = records+1, size+len(value)
-		}
-		return !tomb.leftovers
-	})
+	w.Erase(t.familyKey(0), t.familyKey(0xff))
+	t.tomb.leftovers = false
 	c := codec{buf: []byte{tombstoneTag}}
 	t.codeTombstone(&c)
-	c.bool(&tomb.leftovers)
-	w.Put(own, c.buf)
+	c.bool(&t.tomb.leftovers)
+	w.Put(t.numberedKey(familyChunk, 0), c.buf)
 }
 
 // The store lists the closed tasks that will need an upkeep command, so that none of them
