@@ -19,14 +19,16 @@ const firstUnixMs = 1_800_000_000_000
 
 // machine is what outlives a process: the disk, the clocks and the faults that they have.
 type machine struct {
-	w       *world
-	member  *v1.Member
-	join    []string
-	disk    *memdisk.Disk
-	tuning  node.Tuning
-	release build    // what its next process runs
-	process *process // nil while none runs
-	dark    bool     // it has no power, so its port refuses nothing
+	w      *world
+	member *v1.Member
+	join   []string
+	disk   *memdisk.Disk
+	tuning node.Tuning
+	// A short one makes the node drop its log early, and 0 is the default.
+	eraseWithin time.Duration
+	release     build    // what its next process runs
+	process     *process // nil while none runs
+	dark        bool     // it has no power, so its port refuses nothing
 
 	ranNextRelease bool
 	restored       bool // its next process is told that the disk was put back
@@ -57,7 +59,8 @@ func (w *world) addMachine(join ...string) {
 	i := len(w.machines)
 	m := &machine{
 		w: w, join: join, disk: memdisk.New(w.Uint64()), tuning: w.drawTuning(), rate: 1, wallMs: w.Int64N(100),
-		member: &v1.Member{Name: nodeName(i), Rack: fmt.Sprint("r", i%w.racks), Addr: nodeName(i), PeerAddr: nodeName(i)},
+		eraseWithin: pick(w.dice, 0, time.Second),
+		member:      &v1.Member{Name: nodeName(i), Rack: fmt.Sprint("r", i%w.racks), Addr: nodeName(i), PeerAddr: nodeName(i)},
 	}
 	w.machines = append(w.machines, m)
 	w.byAddr[m.member.PeerAddr] = m
@@ -90,7 +93,7 @@ func (m *machine) start() {
 		w.history.synced(m, logEnds(p.store.Log)) // recovery syncs what it finds
 		p.node, err = node.New(node.Config{
 			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Tuning: m.tuning, RepairAfter: w.repairAfter,
-			Level: m.release.level(), Probe: &probe{process: p}, Restored: m.restored,
+			EraseWithin: m.eraseWithin, Level: m.release.level(), Probe: &probe{process: p}, Restored: m.restored,
 			Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: slog.New(&logHandler{m: m}),
 		}, 0, m.unixMs())
 		return err

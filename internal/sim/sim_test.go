@@ -22,7 +22,7 @@ var rareBranches = []string{
 	"claim: IN_DOUBT to VOID", "claim: VOID to STRAY",
 	"disk: crash in the middle of a job", "disk: rolled back", "disk: wiped",
 	"client: read at a deposed leader", "group: members changed",
-	"log: giving up a replica", "log: installed a snapshot",
+	"log: deleted payloads are erased", "log: giving up a replica", "log: installed a snapshot",
 	"log: the disk lacks entries that it once acknowledged; forcing an election",
 	"node: damage found, disk opened again", "disk: several damaged at once",
 	"disk: a run of records lost", "log: mended the state", "log: renewed the state",
