@@ -61,6 +61,10 @@ func (c *codec) uint(p *uint64) {
 		c.buf = binary.AppendUvarint(c.buf, *p)
 		return
 	}
+	if len(c.buf) > 0 && c.buf[0] < 0x80 { // Most are one byte.
+		*p, c.buf = uint64(c.buf[0]), c.buf[1:]
+		return
+	}
 	v, n := binary.Uvarint(c.buf)
 	if n <= 0 {
 		panic(corrupt("a number is malformed"))

@@ -158,7 +158,7 @@ func (t *Task) showMove(f *fact, e *v1.Event) {
 		why = "the close kept it"
 	case f.cause == causeClosed && c.state == cancelling:
 		why = "the close cancels it"
-	case c.state == void && c.flags.has(flagUnread) && f.cause != causeFail:
+	case c.state == void && c.flags.has(flagUnread) && !c.flags.has(flagDeclined):
 		why += ", with its token unread"
 	case f.cause == causeFail && c.state == void:
 		why = "reported a declined call"

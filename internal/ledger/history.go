@@ -126,10 +126,11 @@ func (t *Task) readKind(at offset, kind factKind, f *fact) {
 
 // payload returns that of the fact at an offset, or nil for none.
 func (t *Task) payload(at offset) []byte {
-	var f fact
-	if at != 0 {
-		t.read(at, &f)
+	if at == 0 {
+		return nil
 	}
+	var f fact
+	t.read(at, &f)
 	return f.payload
 }
 

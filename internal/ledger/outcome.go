@@ -100,7 +100,10 @@ func (x *call) fail(r *v1.FailRequest) *v1.Result {
 	case own && s.runs(a.Epoch) && c.state == claimed:
 		to, flags := inDoubt, flagFailed
 		if r.Declined {
-			to, flags = void, flagFailed|flagDeclined
+			flags |= flagDeclined
+		}
+		if r.Declined || c.flags.has(flagUnread) { // A check would make the call that the tool never did.
+			to = void
 		}
 		f := x.moveBy(s, c, to, causeFail)
 		f.status.flags |= flags

@@ -203,7 +203,7 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 		w.kept[c.Token] = true
 	}
 	w.require(!in(was, "FOUND", "COMMITTED") || !in(c, "COMPENSATED") || w.dropped[c.Token], "%v was never being cancelled", c)
-	if fenced := cmd.GetOp().GetFail() == nil; fenced && in(was, "CLAIMED") && in(c, "VOID", "IN_DOUBT") {
+	if !cmd.GetOp().GetFail().GetDeclined() && in(was, "CLAIMED") && in(c, "VOID", "IN_DOUBT") {
 		w.require(in(c, "VOID") == w.unread[c.Token], "%v was marked unread: %v", c, w.unread[c.Token])
 		w.seen["fenced: "+stateName(c.State)]++
 	}

@@ -188,7 +188,10 @@ func (g *agent) awaitApproval(token string) bool {
 	unread := &v1.MarkRequest{Attempt: g.attempt, Token: token}
 	g.send(unread)
 	if !g.stumble(4) || g.chance(0.3) {
-		return false // It is left to decline the claim when that gets in its way, or to be fenced.
+		if g.chance(0.3) {
+			g.send(&v1.FailRequest{Attempt: g.attempt, Token: token})
+		}
+		return false // Or else it is left to decline the claim when that gets in its way, or to be fenced.
 	}
 	read := g.send(&v1.MarkRequest{Attempt: g.attempt, Token: token, Read: true}).GetMark() != nil
 	if read && g.chance(0.5) {

@@ -219,6 +219,9 @@ func (a *agent) awaitApproval(ctx context.Context, c claim) bool {
 	if unread.Outcome == ok {
 		a.providers.note(toolNeverRead, c)
 	}
+	if a.rng.chance(0.3) {
+		a.ask(ctx, "Fail", request{Attempt: a.me, Token: c.Token})
+	}
 	return false
 }
 

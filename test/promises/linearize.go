@@ -77,7 +77,7 @@ func operations(events []event, byToken map[string]claim) (ops []porcupine.Opera
 			mayAct(in, spentBy(&in.event, events))
 		}
 	}
-	asked := map[string]time.Duration{}     // When each claim was first asked for.
+	asked := map[string]time.Duration{}     // When each claim or attempt was first asked for.
 	handedOut := map[string]time.Duration{} // The latest that each chore can have been.
 	for _, e := range events {
 		in, req := input{event: e, about: byToken[e.Request.Token]}, e.Request
@@ -94,10 +94,14 @@ func operations(events []event, byToken map[string]claim) (ops []porcupine.Opera
 				continue
 			}
 		case "Begin":
-			if req.LeaseMs != longLease {
+			if _, again := asked[req.AttemptID]; !again {
+				asked[req.AttemptID] = e.Sent
+			}
+			mayHaveBegun := e.Outcome == unknown || e.Reply.Attempt.Epoch != 0
+			if req.LeaseMs != longLease && mayHaveBegun {
 				maybe(input{event: event{
-					Task: e.Task, Method: leaseEnds, Sent: e.Sent + time.Duration(req.LeaseMs)*time.Millisecond,
-					Request: request{Step: req.Step, AttemptID: req.AttemptID},
+					Task: e.Task, Method: leaseEnds, Sent: asked[req.AttemptID] + time.Duration(req.LeaseMs)*time.Millisecond,
+					Request: request{Step: req.Step, AttemptID: req.AttemptID, Attempt: e.Reply.Attempt},
 				}})
 			}
 		case "Claim":

@@ -15,7 +15,7 @@ type slot struct {
 	commitSeq, commitEpoch             int
 
 	commitLanded       bool   // Its owner's Commit was accepted.
-	failLanded         string // The state to which its owner's Fail moved it.
+	failLanded         string // The state that its owner's Fail asked for.
 	cancelledBy        string // The step that began to cancel it.
 	providerKeeps      bool
 	unread, read       bool
@@ -281,6 +281,9 @@ func (t *task) fail(in *input) (string, reply) {
 		return "CONFLICT", reply{}
 	default:
 		c.state, c.failLanded = to, to
+		if c.unread {
+			c.state = void
+		}
 	}
 	return ok, reply{Claim: c.shown()}
 }

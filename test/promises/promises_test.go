@@ -221,6 +221,25 @@ func cancelledAfterFinish(h []event, retry string) []event {
 	return after(h, len(h)-1, takeover, func(e *event) { e.Request.AttemptID, e.Outcome, e.Reply = "4", retry, reply{Done: retry == ok} })
 }
 
+// finishedAgainUnanswered has a step be done, undone and reopened, and then finish with no answer.
+func finishedAgainUnanswered(h []event) []event {
+	h = cancelledAfterFinish(h, "UNRESOLVED")
+	then := func(copyOf int, change func(*event)) { h = after(h, len(h)-1, copyOf, change) }
+	answers := func(outcome string, r reply) func(*event) {
+		return func(e *event) { e.Request.AttemptID, e.Outcome, e.Reply = fmt.Sprint(len(h)), outcome, r }
+	}
+	gone, three := h[secondCommit].Reply.Claim, attempt{"t", "a", 3}
+	gone.State = compensated
+	then(firstBarred, func(e *event) {
+		e.Request.Findings, e.Reply.Claims = []finding{{Token: gone.Token, Outcome: cancelled}}, []claim{gone}
+	})
+	then(takeover, answers("UNDONE", reply{Finish: 2}))
+	then(takeover, func(e *event) { e.Request.AttemptID, e.Request.Reopen, e.Reply = "again", 2, reply{Attempt: three} })
+	then(staleFinish, func(e *event) { e.Request.Attempt, e.Outcome = three, unknown })
+	then(takeover, answers(ok, reply{Done: true}))
+	return after(h, staleFinish, takeover, answers(ok, reply{Done: true}))
+}
+
 func TestDoctoredHistoriesAreCaught(t *testing.T) {
 	const order = "not linearizable"
 	closing := func(cancel bool) func(*event) {
@@ -317,6 +336,7 @@ func TestDoctoredHistoriesAreCaught(t *testing.T) {
 				e.Method, e.Request, e.Reply = "Mark", request{Attempt: e.Request.Attempt, Token: e.Reply.Claim.Token}, reply{}
 			})
 		}},
+		{"an unanswered finish of a reopened step", "", finishedAgainUnanswered},
 		{"a step waits while its effect is cancelled", "", func(h []event) []event { return cancelledAfterFinish(h, "UNRESOLVED") }},
 		{"a step is done while its effect is cancelled", order, func(h []event) []event { return cancelledAfterFinish(h, ok) }},
 		{"a token is used again", "bad token", func(h []event) []event {

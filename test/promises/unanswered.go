@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 )
@@ -11,8 +12,8 @@ import (
 
 // timesEffective says how many copies of one request can each change something, if more than one.
 // A Claim can account for an effect, and be granted later. A Resolve can note its seq, and act later.
-// A Begin can be granted again once its step has been reopened, and so have a second lease.
-var timesEffective = map[string]int{"Claim": 2, "Resolve": 2, "Begin": 2, leaseEnds: 2}
+// A Begin can be granted again once its step has been reopened.
+var timesEffective = map[string]int{"Claim": 2, "Resolve": 2, "Begin": 2}
 
 func sameRequestKey(e *event) string {
 	body, _ := json.Marshal(e.Request)
@@ -22,12 +23,12 @@ func sameRequestKey(e *event) string {
 // spentBy returns the earliest answer after which request e can change nothing, or nil.
 func spentBy(e *event, events []event) (first *event) {
 	key, by := sameRequestKey(e), e.Request.Attempt
-	// A reopened step has forgotten its attempt ids, so an old Begin may be granted anew.
-	reopens := func(other event) bool { return other.Request.Reopen != 0 && other.Request.Step == e.Request.Step }
-	if slices.ContainsFunc(events, reopens) {
-		return nil
+	step := cmp.Or(e.Request.Step, by.Step)
+	reopened := slices.ContainsFunc(events, func(other event) bool { return other.Request.Reopen != 0 && other.Request.Step == step })
+	if reopened && by.Step == "" {
+		return nil // The step has forgotten its attempt ids, so an old Begin may be granted anew, with a lease.
 	}
-	if e.Method == leaseEnds {
+	if e.Method == leaseEnds && by.Step == "" {
 		for i := range events {
 			if a := &events[i]; a.Request.AttemptID == e.Request.AttemptID && a.Reply.Attempt.Epoch != 0 {
 				by = a.Reply.Attempt
@@ -40,19 +41,20 @@ func spentBy(e *event, events []event) (first *event) {
 			continue
 		}
 		needsLiveAttempt := by.Step != "" && e.Method != "Commit"
-		if needsLiveAttempt && showsEnded(a, by) || a.Method == e.Method && isFinal(a) && sameRequestKey(a) == key {
+		if needsLiveAttempt && showsEnded(a, by, reopened) || a.Method == e.Method && isFinal(a) && sameRequestKey(a) == key {
 			first = a
 		}
 	}
 	return first
 }
 
-func showsEnded(a *event, by attempt) bool {
+func showsEnded(a *event, by attempt, reopened bool) bool {
 	if a.Outcome == "CLOSED" || a.Method == "CloseTask" && a.Outcome == ok {
 		return true
 	}
 	if a.Method == "Begin" && a.Request.Step == by.Step {
-		return a.Reply.Done || a.Outcome == "UNDONE" || a.Reply.Attempt.Epoch > by.Epoch
+		// "Done" names no epoch, and may be from before a reopening.
+		return a.Reply.Done && !reopened || a.Reply.Finish >= max(by.Epoch, 1) || a.Reply.Attempt.Epoch > by.Epoch
 	}
 	return a.Request.Attempt == by &&
 		(a.Outcome == "FENCED" || a.Outcome == ok && (a.Method == "Release" || a.Method == "Finish"))
