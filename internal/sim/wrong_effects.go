@@ -51,7 +51,8 @@ func (p *promises) noteEffects(op *v1.Op) func(*v1.Result) {
 		case op.GetClaim().GetDry() != nil:
 		case claim.GetGranted():
 			p.judgeGrant(claim, replacing)
-		case claim != nil && !(claim.Differs && op.GetClaim().Strict):
+		case claim.GetDiffers() && op.GetClaim().Strict: // That may account for nothing.
+		case claim != nil:
 			s.countOn(a, claim.Claim)
 		case result.GetCommit() != nil:
 			s.countOn(a, result.GetCommit().Claim)
