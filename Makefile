@@ -10,7 +10,7 @@ test:
 	go test ./...
 
 race:
-	go test -race ./client/... ./internal/host ./internal/server ./internal/storage/... ./internal/transport
+	go test -race ./client/... ./internal/backup ./internal/host ./internal/server ./internal/storage/... ./internal/transport
 
 lint:
 	go vet ./...

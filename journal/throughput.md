@@ -85,3 +85,8 @@ it to 881 MiB. The p99 was 25 ms without the limit and 38 ms with it.
 On a Xeon, 66,000 effects/s against etcd's 8,946 was 7.4 times (6d40e4c to 6fd3c5b). On a faster EPYC, 72,000 against 11,380 is 6.3 (482616f), and 78,000 had a p99 of
 75 ms. etcd gains more from that machine than we do. With etcd's 300 bytes of payload in place of our 768, 84,000 had a p99 of 26 ms, which is 6.6 to 7.5 times the
 etcd run that followed each, with room to spare. So near the limit the cost is in payload bytes, not in the count of operations.
+
+## A correction
+
+The multiples of etcd above set our batched client against an unbatched etcd, and 72,000 effects/s did not repeat on a quiet machine.
+docs/performance.md has the fair comparison.
