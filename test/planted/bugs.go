@@ -162,6 +162,6 @@ var bugs = append([]bug{
 		{"ledger/tombstone.go", " || len(t.active) > 0", ""},
 	}},
 	{"a tombstone that is lost when it leaves memory", []edit{
-		{"ledger/tombstone.go", "w.Put(own, c.buf)", "w.Delete(own)"},
+		{"ledger/tombstone.go", "w.Put(t.numberedKey(familyChunk, 0), c.buf)", "w.Delete(t.numberedKey(familyChunk, 0))"},
 	}},
 }, append(damageBugs, ruleBugs...)...)
