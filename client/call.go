@@ -4,77 +4,115 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
 )
 
-// call makes the one send that a grant allows, and sees the claim to its end.
-func (a *Attempt) call(f *flight, e *Effect, granted *v1.ClaimResponse) (*Claim, error) {
-	ctx, token := f.ctx, granted.Claim.Token
-	if err := a.checkLease(ctx); err != nil {
-		if !a.over.Load() { // Otherwise the ledger would ignore it.
-			_ = a.fail(ctx, token, true)
-		}
-		return nil, err
-	}
-	grant := &Grant{Fence: granted.Claim.Fence, attempt: a, ctx: ctx, token: token}
-	grant.needed = granted.NeedsToken || a.client.needsToken(e.Provider)
-	if grant.needed {
-		a.client.unread.add(grant)
-	}
-	reported := false
-	defer func() {
-		if !reported { // The caller's code panicked, or the commit was bad input.
-			a.loose.Store(true)
-			_ = a.fail(ctx, token, grant.sealIfUnused())
-		}
-	}()
-	receipt, callErr := e.Call(ctx, grant)
-	if callErr != nil {
-		reported = true
-		return a.callFailed(f, grant, callErr)
-	}
-	grant.leaveUnread(tokenRead) // The provider has acted, with the token or without.
-	claim, err := a.commit(ctx, e, &v1.CommitRequest{Attempt: a.ref, Token: token, Receipt: receipt, Amount: grant.charged})
-	reported = !errors.Is(err, ErrInvalid)
-	return claim, err
+// A sending is a granted claim on its way from the provider call to its end.
+type sending struct {
+	grant *Grant
+
+	receipt []byte // What the call returned,
+	callErr error  // or why it failed.
+	unsent  bool   // It failed before it could have been sent.
+	refused bool   // The provider has refused it for good.
+
+	recorded  bool // The ledger has been told, or cannot be.
+	claim     *Claim
+	ledgerErr error
 }
 
-// callFailed reports a Call's error, and waits for the check unless it is known that nothing happened.
-func (a *Attempt) callFailed(f *flight, grant *Grant, callErr error) (*Claim, error) {
-	refusal, refused := errors.AsType[*declined](callErr)
-	if refused {
-		callErr = refusal.error
-		grant.seal()
+// call makes the one send that a grant allows, and sees the claim to its end.
+func (a *Attempt) call(f *flight, e *Effect, granted *v1.ClaimResponse) (*Claim, error) {
+	if err := a.checkLease(f.ctx); err != nil {
+		a.decline(f.ctx, granted)
+		return nil, err
 	}
-	unsent := !refused && grant.sealIfUnused()
-	err := a.fail(f.ctx, grant.token, refused || unsent)
+	s := sending{grant: a.newGrant(f.ctx, e, granted)}
+	defer a.recordAbandoned(&s)
+	s.receipt, s.callErr = e.Call(f.ctx, s.grant)
+	a.record(&s, e.Finish)
 	a.called(f)
+	return a.conclude(&s)
+}
+
+// decline gives back a grant under which nothing was sent.
+func (a *Attempt) decline(ctx context.Context, granted *v1.ClaimResponse) {
+	if !a.over.Load() { // Otherwise the ledger would ignore it.
+		_, _ = a.fail(ctx, granted.Claim.Token, true)
+	}
+}
+
+// recordAbandoned ends a claim whose Call panicked, or whose commit was bad input.
+func (a *Attempt) recordAbandoned(s *sending) {
+	if !s.recorded {
+		a.loose.Store(true)
+		_, _ = a.fail(s.grant.ctx, s.grant.token, s.grant.sealIfUnused())
+	}
+}
+
+// record tells the ledger how the call ended.
+func (a *Attempt) record(s *sending, finish func([]byte) []byte) {
+	g := s.grant
+	if s.callErr == nil {
+		g.leaveUnread(tokenRead) // The provider has acted, with the token or without.
+		req := &v1.CommitRequest{Attempt: a.ref, Token: g.token, Receipt: s.receipt, Amount: g.charged, Pending: g.pending}
+		s.claim, s.ledgerErr = a.commit(g.ctx, req, finish)
+		s.recorded = !errors.Is(s.ledgerErr, ErrInvalid)
+		return
+	}
+	if refusal, refused := errors.AsType[*declined](s.callErr); refused {
+		s.callErr, s.refused = refusal.error, true
+		g.seal()
+	}
+	s.unsent, s.recorded = !s.refused && g.sealIfUnused(), true
+	s.claim, s.ledgerErr = a.fail(g.ctx, g.token, s.refused || s.unsent)
+}
+
+// conclude returns the effect, and waits for its provider's word if the ledger needs that first.
+func (a *Attempt) conclude(s *sending) (*Claim, error) {
+	claim, err := s.claim, s.ledgerErr
+	unclear := s.callErr != nil && err == nil && claim.State != void
+	pendingSwap := s.callErr == nil && errors.Is(err, ErrUnresolved)
 	switch {
-	case unsent && err != nil:
-		return nil, fmt.Errorf("%w (the call was not sent: %w)", err, callErr)
-	case unsent:
-		return nil, callErr
-	case err == nil && !refused:
-		w := newWait(f.ctx, &a.step)
-		var claim *Claim
-		claim, err = a.resolve(f.ctx, &w, grant.token, keepIt)
+	case unclear, pendingSwap:
+		w := newWait(s.grant.ctx, &a.step)
+		claim, err = a.resolve(s.grant.ctx, &w, s.grant.token, keepIt, nil)
 		if claim.GetState() == committed {
 			return claim, nil
 		}
+	case errors.Is(err, ErrConflict) && slices.ContainsFunc(InTheWay(err), (*Claim).GetEnded):
+		err = nil // A report came first.
+	case s.callErr == nil:
+		return claim, err
 	}
-	if err != nil {
+	return nil, s.failure(err)
+}
+
+// failure is the error of a call that has left no effect, or may not have if the ledger failed too.
+func (s *sending) failure(ledgerErr error) error {
+	switch {
+	case s.callErr == nil && ledgerErr != nil:
+		return ledgerErr
+	case s.callErr == nil:
+		return fmt.Errorf("%w: its provider took the call, and has since said that it failed", ErrNotPerformed)
+	case s.unsent && ledgerErr != nil:
+		return fmt.Errorf("%w (the call was not sent: %w)", ledgerErr, s.callErr)
+	case s.unsent:
+		return s.callErr
+	case ledgerErr != nil:
 		// The call's error is text here: it must not make the ledger's look like another.
-		return nil, fmt.Errorf("%w (the call failed: %s)", err, callErr.Error())
+		return fmt.Errorf("%w (the call failed: %s)", ledgerErr, s.callErr.Error())
 	}
-	return nil, fmt.Errorf("%w: %w", ErrNotPerformed, callErr)
+	return fmt.Errorf("%w: %w", ErrNotPerformed, s.callErr)
 }
 
 // commit is sent even by an attempt that knows it is fenced: the receipt saves a check.
-func (a *Attempt) commit(ctx context.Context, e *Effect, req *v1.CommitRequest) (*Claim, error) {
-	if e.Finish != nil && len(a.step.Requires) == 0 && a.lastWord() {
+func (a *Attempt) commit(ctx context.Context, req *v1.CommitRequest, finish func([]byte) []byte) (*Claim, error) {
+	if finish != nil && len(a.step.Requires) == 0 && a.lastWord() {
 		// An oversized result must not cost the commit; Finish will refuse it.
-		if result := e.Finish(req.Receipt); len(result) <= maxPayload {
+		if result := finish(req.Receipt); len(result) <= maxPayload {
 			req.Finish, req.Result = true, result
 			a.finishing.Add(1)
 			defer a.finishing.Add(-1)
@@ -84,7 +122,9 @@ func (a *Attempt) commit(ctx context.Context, e *Effect, req *v1.CommitRequest) 
 	if res.GetCommit().GetFinished() {
 		a.markFinished(req.Result)
 	}
-	return res.GetCommit().GetClaim(), err
+	claim := res.GetCommit().GetClaim()
+	a.noteSuccession(claim)
+	return claim, err
 }
 
 // lastWord reports whether finishing now would cut off none of the attempt's other work.

@@ -24,8 +24,8 @@ type duty struct {
 func (w *worker) work(b *batch, chores []*v1.Chore) {
 	p := &w.provider
 	for _, d := range []duty{
-		{"check", v1.ChoreKind_CHORE_KIND_CHECK, p.Check, p.CheckBatch, []v1.Outcome{Exists, Barred, Absent}},
-		{"cancel", v1.ChoreKind_CHORE_KIND_CANCEL, p.Cancel, p.CancelBatch, []v1.Outcome{Cancelled, Kept}},
+		{"check", v1.ChoreKind_CHORE_KIND_CHECK, p.Check, p.CheckBatch, []v1.Outcome{Exists, Barred, Absent, Ended}},
+		{"cancel", v1.ChoreKind_CHORE_KIND_CANCEL, p.Cancel, p.CancelBatch, []v1.Outcome{Cancelled, Kept, Ended}},
 	} {
 		ofKind := slices.DeleteFunc(slices.Clone(chores), func(c *v1.Chore) bool { return c.Kind != d.kind })
 		size := len(chores)

@@ -37,6 +37,12 @@ var (
 	// ErrUndone means that the step finished, and an effect of it has since been cancelled.
 	// The error is an *Undone. Do not retry.
 	ErrUndone = errors.New("the step's result no longer holds")
+	// ErrUnmet means that one of Effect.Needs does not stand or is not final, so nothing was sent; or
+	// that no effect stands for one of Step.Requires, so the step did not finish.
+	ErrUnmet = errors.New("the step's need is unmet")
+	// ErrUnfounded means that the step has ended an effect which others need, and cannot finish until
+	// each of those is cancelled, amended, or given new needs with KeepOn.
+	ErrUnfounded = errors.New("an effect has lost what it was for")
 	// ErrDiffers means that the slot holds an effect other than the one asked for, and
 	// Effect.IfDiffers is Refuse.
 	ErrDiffers = errors.New("a different effect holds the slot")
@@ -65,8 +71,6 @@ var (
 	ErrNotPerformed = errors.New("the effect did not happen")
 	// ErrSealed is Grant.ReadToken's error once the claim has been declined. Send nothing.
 	ErrSealed = errors.New("the grant is sealed: its claim was declined, so no call may be sent")
-	// ErrUnmet means that no effect stands for one of Step.Requires, so the step did not finish.
-	ErrUnmet = errors.New("the step's need is unmet")
 	// ErrEnded means that the attempt has finished or was released.
 	ErrEnded = errors.New("the attempt has ended")
 	// ErrCrashed follows Attempt.Crash.
@@ -100,6 +104,8 @@ var (
 		v1.Reason_REASON_KEPT:        ErrKept,
 		v1.Reason_REASON_CLOSED:      ErrTaskClosed,
 		v1.Reason_REASON_UNDONE:      ErrUndone,
+		v1.Reason_REASON_UNMET:       ErrUnmet,
+		v1.Reason_REASON_UNFOUNDED:   ErrUnfounded,
 	}
 	codeErrors = map[connect.Code]error{
 		connect.CodeInvalidArgument:   ErrInvalid,

@@ -23,8 +23,20 @@ type Effect struct {
 	Budget  string // Optional.
 	Amount  int64  // In minor units.
 	// IfDiffers says what to do if the slot already holds an effect with another
-	// provider, request or amount.
+	// provider, request or amount, or one that is unfounded.
 	IfDiffers Policy
+	// Needs are the effects that this one is for, as a charge is for its bookings. It is ErrUnmet
+	// unless each stands and is final; one that is under way or pending is waited for. If one goes
+	// later, this effect is unfounded, and the step that ended it cannot finish until it has dealt with that.
+	Needs []*Need
+	// CancelOnLoss has the effect cancelled unasked once it is unfounded.
+	CancelOnLoss bool
+	// Replaces is the token of an effect, in any slot, that this one takes the place of. That is
+	// cancelled first, or last if IfDiffers is Swap. An effect is replaced only once.
+	Replaces string
+	// Amends is the token of an effect that the call changes in place. Amount is then the new total,
+	// and Provider, Budget and the kind must be the old effect's. With no Needs it keeps the old one's.
+	Amends string
 	// Before, if set, runs before anything is claimed or cancelled. Perform returns its error as
 	// it is. It is the place for approvals and other guards.
 	Before func(context.Context) error
@@ -39,6 +51,15 @@ type Effect struct {
 	Finish func(receipt []byte) (result []byte)
 }
 
+// Need names the effects that another is for. NeedToken and NeedIntent make one.
+type Need = v1.Need
+
+// NeedToken names one effect.
+func NeedToken(token string) *Need { return &Need{Token: token} }
+
+// NeedIntent names all the effects that overlap an intent. There must be at least one.
+func NeedIntent(intent *Intent) *Need { return &Need{Intent: intent} }
+
 // Policy is what Perform does about an existing effect that differs from the one asked for.
 type Policy int
 
@@ -50,7 +71,23 @@ const (
 	// Replace cancels the existing effect, then makes the call. It cancels nothing unless the
 	// ledger would grant the new claim. An error after the cancellation is a *NotReplaced.
 	Replace
+	// Swap makes the call, then cancels the existing effect, which stays if the call fails. Both
+	// amounts must fit the budget meanwhile. An error after the commit is a *NotSwapped.
+	Swap
 )
+
+// displaces reports whether an effect that differs is to make way.
+func (e *Effect) displaces() bool { return e.IfDiffers == Replace || e.IfDiffers == Swap }
+
+func (e *Effect) validate() error {
+	switch {
+	case e.Call == nil:
+		return invalidf("Effect.Call is nil")
+	case e.Amends != "" && (e.Replaces != "" || e.displaces()):
+		return invalidf("an Effect with Amends changes an effect in place, so it cannot also replace or swap one")
+	}
+	return nil
+}
 
 // Performed is the committed effect in a slot.
 type Performed struct {
@@ -86,51 +123,69 @@ func (d *declined) Unwrap() error { return d.error }
 //
 // Perform may outlast ctx by two seconds, to record how its claim ended.
 func (a *Attempt) Perform(ctx context.Context, e Effect) (Performed, error) {
-	if e.Call == nil {
-		return Performed{}, invalidf("Effect.Call is nil")
+	if err := e.validate(); err != nil {
+		return Performed{}, err
 	}
 	f, err := a.enter(ctx)
 	if err != nil {
 		return Performed{}, err
 	}
 	defer a.leave(f)
-	if err := a.adoptInherited(f.ctx); err != nil {
+	if err := a.prepare(f.ctx, e.Before); err != nil {
 		return Performed{}, err
 	}
-	if e.Before != nil {
-		err := e.Before(f.ctx)
-		if refusal, ok := errors.AsType[*declined](err); ok {
-			err = fmt.Errorf("%w: %w", ErrNotPerformed, refusal.error)
-		}
-		if err != nil {
-			return Performed{}, err
-		}
+	done, err := a.fill(f, &e)
+	if err == nil && e.IfDiffers == Swap {
+		err = a.awaitSwap(f.ctx, done.Claim)
 	}
-	return a.fill(f, &e)
+	return done, err
+}
+
+// prepare does what must come before any claim.
+func (a *Attempt) prepare(ctx context.Context, before func(context.Context) error) error {
+	err := a.adoptInherited(ctx)
+	if err != nil || before == nil {
+		return err
+	}
+	err = before(ctx)
+	if refusal, ok := errors.AsType[*declined](err); ok {
+		return fmt.Errorf("%w: %w", ErrNotPerformed, refusal.error)
+	}
+	return err
 }
 
 // fill makes the effect, or returns the one that is in its slot.
 func (a *Attempt) fill(f *flight, e *Effect) (done Performed, err error) {
-	var cancelled *Claim
-	defer func() {
-		if err != nil && cancelled != nil {
-			err = &NotReplaced{Cancelled: cancelled, Err: err}
-		}
-	}()
-	endTurn, err := a.awaitTurn(f.ctx, e.Intent)
+	endTurn, err := a.awaitTurn(f.ctx, e)
 	defer endTurn()
 	if err != nil {
 		return Performed{}, err
 	}
+	o := order{effects: []*Effect{e}, follows: e.follows()}
+	var base *Claim // What is known of the effect that it follows.
+	if o.follows != nil {
+		base = &Claim{Token: o.follows.Token}
+	}
 	for {
-		res, err := a.claim(f, e)
-		if err != nil {
-			return Performed{}, err
-		}
-		if res.Granted {
+		answers, err := a.claim(f, o)
+		granted := err == nil && answers[0].Granted
+		if granted {
 			endTurn()
-			claim, err := a.call(f, e, res)
-			return Performed{Claim: claim}, err
+			done.Claim, err = a.call(f, e, answers[0])
+		}
+		if err != nil && o.follows.GetHow() == replacing {
+			err = a.explainReplacement(f.ctx, base, granted, err)
+		}
+		if err != nil || granted {
+			return done, err
+		}
+		res := answers[0]
+		if res.Claim.Token == base.GetToken() {
+			return Performed{}, errorf(connect.CodeUnimplemented, "the cluster is too old to replace, swap or amend an effect: upgrade it first")
+		}
+		if res.Differs && e.displaces() {
+			base, o.follows = res.Claim, e.inPlaceOf(res.Claim.Token)
+			continue
 		}
 		held, err := a.existing(f.ctx, e, res)
 		if err != nil {
@@ -139,34 +194,29 @@ func (a *Attempt) fill(f *flight, e *Effect) (done Performed, err error) {
 		if held.State == committed {
 			return Performed{Claim: held, Existed: true, Differs: res.Differs}, nil
 		}
-		if res.Differs && e.IfDiffers == Replace {
-			cancelled = held
-		}
 	}
 }
 
-// existing applies the caller's policy to the effect in the slot, and returns its claim
-// as it then is.
+// existing refuses or keeps the effect in the slot, and returns its claim as it then is.
 func (a *Attempt) existing(ctx context.Context, e *Effect, res *v1.ClaimResponse) (*Claim, error) {
 	w := newWait(ctx, &a.step)
 	switch held := res.Claim; {
-	case res.Differs && e.IfDiffers == Replace:
-		if err := a.judgeReplacement(ctx, &w, e, held); err != nil {
-			return nil, err
-		}
-		return a.resolve(ctx, &w, held.Token, cancelIt)
 	case res.Differs && e.IfDiffers != Keep:
+		why := "with another provider, request or amount"
+		if held.Unfounded {
+			why = "and an effect that it needs has gone"
+		}
 		return nil, &Error{
 			Code: connect.CodeFailedPrecondition, Claims: []*Claim{held}, also: ErrDiffers,
-			Message: fmt.Sprintf("DIFFERS: %q is already committed at %q under token %s, with another provider, request or amount; keep or replace it",
-				held.GetIntent().GetKind(), held.Provider, held.Token),
+			Message: fmt.Sprintf("DIFFERS: %q is already committed at %q under token %s, %s; keep or replace it",
+				held.GetIntent().GetKind(), held.Provider, held.Token, why),
 		}
 	case res.Differs && a.owes(held.Token):
 		// A claim that differs does not account for an inherited effect.
-		return a.resolve(ctx, &w, held.Token, keepIt)
+		return a.resolve(ctx, &w, held.Token, keepIt, nil)
 	case a.mayBeCancelled(held.Token):
 		// Only a Resolve with a higher seq disarms a late copy of the cancel.
-		return a.resolve(ctx, &w, held.Token, keepIt)
+		return a.resolve(ctx, &w, held.Token, keepIt, nil)
 	default:
 		a.accountFor(held.Token)
 		return held, nil

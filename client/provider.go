@@ -17,6 +17,9 @@ const (
 	Barred = v1.Outcome_OUTCOME_BARRED
 	// Absent is a check's answer that it sees nothing, though a late call could still land.
 	Absent = v1.Outcome_OUTCOME_ABSENT
+	// Ended is a check's or a cancel's answer that the effect has failed, lapsed or been cancelled at its
+	// provider, for good.
+	Ended = v1.Outcome_OUTCOME_ENDED
 	// Cancelled is a cancel's answer that the effect is undone for good.
 	Cancelled = v1.Outcome_OUTCOME_CANCELLED
 	// Kept is a cancel's answer that the effect exists and will never be undone.
@@ -32,10 +35,11 @@ type Finding struct {
 	Outcome v1.Outcome
 	Receipt []byte // With Exists: what the call would have returned.
 	Amount  *int64 // Optional. With Exists: the actual amount. With Cancelled: the fee retained.
+	Pending bool   // With Exists: the provider has only accepted the call. Without, a pending effect becomes final.
 }
 
 func (f Finding) about(task, token string) *v1.Finding {
-	return &v1.Finding{Task: task, Token: token, Outcome: f.Outcome, Receipt: f.Receipt, Amount: f.Amount}
+	return &v1.Finding{Task: task, Token: token, Outcome: f.Outcome, Receipt: f.Receipt, Amount: f.Amount, Pending: f.Pending}
 }
 
 // Provider describes an outside system that effects are made at. SetProvider gives its
@@ -47,6 +51,11 @@ type Provider struct {
 	// it refused. It is implied if Check is checks.Idempotent's or checks.Fencing's; set it if you
 	// wrap those or write your own. SetProvider tells the cluster, and so every other process.
 	NeedsToken bool
+	// KeysPerItem says that a batch call takes a token for each item, so a check may repeat one alone.
+	KeysPerItem bool
+	// PendingCheck is how long after its commit a pending effect is first checked. Later checks are
+	// ever further apart. Default one minute.
+	PendingCheck time.Duration
 
 	// MaxChecks is the most batches out at once over the whole cluster. 0: adaptive only.
 	MaxChecks uint32
@@ -71,7 +80,8 @@ type Provider struct {
 	// Check finds out whether the call under the claim's token acted. With neither Check
 	// nor CheckBatch, a claim in doubt waits for Client.Settle.
 	Check func(context.Context, *Claim) (Finding, error)
-	// Cancel undoes the claim's effect. It must be safe to repeat. While no worker of the provider
+	// Cancel undoes the claim's effect, and all that the claim's Amended lists.
+	// It must be safe to repeat. While no worker of the provider
 	// has this or CancelBatch, a cancellation is ErrKept at once.
 	Cancel func(context.Context, *Claim) (Finding, error)
 	// CheckBatch and CancelBatch replace Check and Cancel for a provider that takes
@@ -85,7 +95,7 @@ type Provider struct {
 }
 
 func (p *Provider) validate() error {
-	for name, d := range map[string]time.Duration{"LateCallBound": p.LateCallBound, "ChoreTimeout": p.ChoreTimeout, "Timeout": p.Timeout} {
+	for name, d := range map[string]time.Duration{"LateCallBound": p.LateCallBound, "ChoreTimeout": p.ChoreTimeout, "Timeout": p.Timeout, "PendingCheck": p.PendingCheck} {
 		if d < 0 || d > maxDuration {
 			return invalidf("Provider.%s %v is out of range", name, d)
 		}
@@ -124,6 +134,7 @@ func (c *Client) SetProvider(ctx context.Context, p Provider) error {
 		Capacity: p.Capacity, StormControlOff: p.StormControlOff,
 		BatchSize: p.BatchSize, ChoreTimeoutMs: millis(p.ChoreTimeout),
 		NeedsToken: c.needsToken(p.Name), Version: p.Version,
+		KeysPerItem: p.KeysPerItem, PendingCheckMs: millis(p.PendingCheck),
 	}
 	if p.LateCallBound > 0 {
 		req.LateCallBoundMs = new(millis(p.LateCallBound))

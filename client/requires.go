@@ -9,8 +9,6 @@ import (
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
-
-	v1 "intentledger/api/intentledger/v1"
 )
 
 func (s *Step) validateRequires() error {
@@ -28,9 +26,16 @@ func (a *Attempt) checkRequires(ctx context.Context) error {
 	if len(a.step.Requires) == 0 {
 		return nil
 	}
-	standing, err := a.client.standing(ctx, a.ref.Task)
+	// One pass will do, and a busy task may never keep still for a whole one.
+	all, _, err := a.client.readStanding(ctx, a.ref.Task)
 	if err != nil {
 		return err
+	}
+	var standing []*Claim
+	for _, effect := range all.Effects {
+		if effect.Claim.State == committed {
+			standing = append(standing, effect.Claim)
+		}
 	}
 	for _, need := range a.step.Requires {
 		if !met(need, standing) {
@@ -38,35 +43,6 @@ func (a *Attempt) checkRequires(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// standing returns the task's effects that are committed, and neither undone nor being undone.
-func (c *Client) standing(ctx context.Context, task string) ([]*Claim, error) {
-	// In this order, a cancellation that ends between the two reads is in both and not in neither.
-	state, err := c.GetTask(ctx, task)
-	if err != nil {
-		return nil, err
-	}
-	effects, err := c.Effects(ctx, task, 0)
-	if err != nil {
-		return nil, err
-	}
-	byToken := map[string]*Claim{}
-	for _, effect := range effects {
-		byToken[effect.Claim.Token] = effect.Claim
-	}
-	for _, open := range state.GetOpen() {
-		if open.State == v1.ClaimState_CLAIM_STATE_CANCELLING {
-			delete(byToken, open.Token)
-		}
-	}
-	var standing []*Claim
-	for _, claim := range byToken {
-		if claim.State == committed {
-			standing = append(standing, claim)
-		}
-	}
-	return standing, nil
 }
 
 // met reports whether effects of the need's kind and subject together cover its span.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -42,7 +43,7 @@ func (a *Attempt) Inherited(ctx context.Context) ([]*Claim, error) {
 	defer a.mu.Unlock()
 	var standing []*Claim
 	for _, in := range a.tokens.inherited {
-		if in.claim.State == committed {
+		if in.stands() {
 			standing = append(standing, in.claim)
 		}
 	}
@@ -61,8 +62,8 @@ func (a *Attempt) adoptInherited(ctx context.Context) error {
 		if settled {
 			continue
 		}
-		// KEPT is a duplicate, which holds its slot but is nobody's to adopt.
-		if _, err := a.resolve(ctx, &w, claim.Token, holdIt); errors.Is(err, ErrKept) {
+		_, err := a.resolve(ctx, &w, claim.Token, holdIt, nil)
+		if pastAdopting(err) {
 			a.mu.Lock()
 			a.tokens.inherited[i].settled = true
 			a.mu.Unlock()
@@ -73,24 +74,45 @@ func (a *Attempt) adoptInherited(ctx context.Context) error {
 	return nil
 }
 
+// pastAdopting reports a duplicate, which holds its slot but is nobody's to adopt, or an effect
+// that has been amended.
+func pastAdopting(err error) bool {
+	isAmendment := func(c *Claim) bool { return c.GetFollows().GetHow() == amending }
+	return errors.Is(err, ErrKept) || errors.Is(err, ErrConflict) && slices.ContainsFunc(InTheWay(err), isAmendment)
+}
+
 // Keep adopts an effect for good, waiting for its check if it is in doubt. If it turns
 // out not to have happened, or has been undone, the error is ErrNotPerformed.
 func (a *Attempt) Keep(ctx context.Context, token string) (*Claim, error) {
-	claim, err := a.resolveNow(ctx, token, keepIt)
+	return a.keep(ctx, token, nil)
+}
+
+// KeepOn is Keep, and gives the effect these needs in place of those that it had, so that it is no
+// longer unfounded. With none it needs nothing. If one does not stand, the error is ErrUnmet.
+func (a *Attempt) KeepOn(ctx context.Context, token string, needs ...*Need) (*Claim, error) {
+	return a.keep(ctx, token, &v1.Rebase{Needs: needs})
+}
+
+func (a *Attempt) keep(ctx context.Context, token string, rebase *v1.Rebase) (*Claim, error) {
+	claim, err := a.resolveNow(ctx, token, keepIt, rebase)
 	if err == nil && claim.State != committed {
-		return nil, fmt.Errorf("%w: claim %s is %v", ErrNotPerformed, token, claim.State)
+		return nil, notStanding(claim)
 	}
 	return claim, err
+}
+
+func notStanding(c *Claim) error {
+	return fmt.Errorf("%w: claim %s is %v", ErrNotPerformed, c.Token, c.State)
 }
 
 // Cancel has any effect of the task undone by its provider's worker, and returns once the
 // slot is free: the claim is then COMPENSATED, or VOID if it never happened. If the
 // provider will not undo it, the error is ErrKept and the effect stands.
 func (a *Attempt) Cancel(ctx context.Context, token string) (*Claim, error) {
-	return a.resolveNow(ctx, token, cancelIt)
+	return a.resolveNow(ctx, token, cancelIt, nil)
 }
 
-func (a *Attempt) resolveNow(ctx context.Context, token string, how resolution) (*Claim, error) {
+func (a *Attempt) resolveNow(ctx context.Context, token string, how resolution, rebase *v1.Rebase) (*Claim, error) {
 	f, err := a.enter(ctx)
 	if err != nil {
 		return nil, err
@@ -99,20 +121,23 @@ func (a *Attempt) resolveNow(ctx context.Context, token string, how resolution) 
 	endTurn := a.takeTurn(accounting)
 	defer endTurn()
 	w := newWait(ctx, &a.step)
-	return a.resolve(f.ctx, &w, token, how)
+	return a.resolve(f.ctx, &w, token, how, rebase)
 }
 
 // resolve returns the claim once it is COMMITTED, COMPENSATED or VOID.
-func (a *Attempt) resolve(ctx context.Context, w *wait, token string, how resolution) (claim *Claim, err error) {
+func (a *Attempt) resolve(ctx context.Context, w *wait, token string, how resolution, rebase *v1.Rebase) (claim *Claim, err error) {
 	seq, err := a.startResolve(ctx, token)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { a.endResolve(token, how, claim) }()
+	defer func() {
+		a.endResolve(token, how, claim)
+		a.noteSuccession(claim)
+	}()
 	for {
 		req := &v1.ResolveRequest{
 			Attempt: a.ref, Token: token, Seq: seq, WaitMs: w.next(),
-			Resolution: v1.Resolution_RESOLUTION_ADOPT, Provisional: how == holdIt,
+			Resolution: v1.Resolution_RESOLUTION_ADOPT, Provisional: how == holdIt, Rebase: rebase,
 		}
 		if how == cancelIt {
 			req.Resolution = v1.Resolution_RESOLUTION_CANCEL
@@ -139,13 +164,14 @@ func (a *Attempt) clear(ctx context.Context, w *wait, claims []*Claim, all bool)
 			if !ours || c.Epoch != a.ref.Epoch || !a.disown(c.Token) {
 				continue
 			}
-			err = a.fail(ctx, c.Token, true)
-		case c.State == committed, c.State == duplicated, c.State == compensated:
+			_, err = a.fail(ctx, c.Token, true)
+		case c.State == committed, c.State == duplicated, c.State == compensated, c.State == amended, c.State == void:
 			continue
 		case ours, all, c.State == found && w.long():
 			// Another step's FOUND claim waits for a retry that may never come. Should one
 			// come after all, it inherits the effect, and can still cancel it.
-			if _, err = a.resolve(ctx, w, c.Token, holdIt); errors.Is(err, ErrKept) {
+			_, err = a.resolve(ctx, w, c.Token, holdIt, nil)
+			if pastAdopting(err) {
 				err = nil
 			}
 		default:

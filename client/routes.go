@@ -127,7 +127,7 @@ func (r *route) learn(from *link, res *v1.Result) {
 		return
 	}
 	switch res.Response.(type) {
-	case *v1.Result_Renew, *v1.Result_Settle, *v1.Result_SetProvider:
+	case *v1.Result_Renew, *v1.Result_Settle, *v1.Result_SetProvider, *v1.Result_Report:
 		return // Served by several partitions, or by the directory.
 	}
 	leader := from.node

@@ -10,9 +10,10 @@ import (
 
 // agreeingStates has, for each outcome that a person can state, the states in which it holds.
 var agreeingStates = map[v1.Outcome][]v1.ClaimState{
-	Exists:    {found, committed, v1.ClaimState_CLAIM_STATE_CANCELLING, v1.ClaimState_CLAIM_STATE_STRAY, duplicated},
-	Barred:    {v1.ClaimState_CLAIM_STATE_VOID},
+	Exists:    {found, committed, cancelling, v1.ClaimState_CLAIM_STATE_STRAY, duplicated},
+	Barred:    {void},
 	Cancelled: {compensated},
+	Ended:     {compensated, void},
 	Kept:      {found, committed, duplicated},
 }
 
@@ -24,7 +25,7 @@ var agreeingStates = map[v1.Outcome][]v1.ClaimState{
 // something else, be it another receipt or amount, the error is ErrConflict.
 func (c *Client) Settle(ctx context.Context, task, token string, f Finding, note string) (*Claim, error) {
 	if agreeingStates[f.Outcome] == nil {
-		return nil, invalidf("%v settles nothing: state Exists, Barred, Cancelled or Kept", f.Outcome)
+		return nil, invalidf("%v settles nothing: state Exists, Barred, Ended, Cancelled or Kept", f.Outcome)
 	}
 	return c.settleByHand(ctx, f.about(task, token), note)
 }
@@ -48,6 +49,7 @@ func (c *Client) settleByHand(ctx context.Context, f *v1.Finding, note string) (
 	otherReceipt := len(f.Receipt) > 0 && !bytes.Equal(f.Receipt, claim.Receipt)
 	otherAmount := f.Amount != nil && *f.Amount != claim.Amount
 	switch {
+	case f.Outcome == Ended && claim.Ended: // A part of an amended effect stays as it is, for a person.
 	case !slices.Contains(agreeingStates[f.Outcome], claim.State):
 		return nil, refusef(v1.Reason_REASON_CONFLICT, []*Claim{claim}, "CONFLICT: %s is %v, which %v does not change", f.Token, claim.State, f.Outcome)
 	case f.Outcome == Exists && (otherReceipt || otherAmount):

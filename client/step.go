@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -121,7 +122,8 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 
 // Finish stores the step's result, once the attempt's other calls have returned. It is
 // ErrDrift while an inherited effect has been neither claimed again, kept nor cancelled,
-// and ErrUnmet while one of Step.Requires has no effect. The attempt is then still alive.
+// ErrUnfounded while an effect needs one that the step has ended, and ErrUnmet while one of
+// Step.Requires has no effect. The attempt is then still alive.
 // If an Effect has already finished the step, Finish changes nothing.
 func (a *Attempt) Finish(ctx context.Context, result []byte) error {
 	if err := a.idle(ctx); err != nil {
@@ -163,7 +165,9 @@ func (a *Attempt) finish(ctx context.Context, result []byte) error {
 			return nil
 		}
 		e := refusalOf(err)
-		if e == nil || e.Reason != v1.Reason_REASON_UNRESOLVED {
+		// The ledger tells a few dependents at a time, and may cancel those that it has yet to tell.
+		telling := e != nil && e.Reason == v1.Reason_REASON_UNFOUNDED && !slices.ContainsFunc(e.Claims, (*Claim).GetUnfounded)
+		if e == nil || e.Reason != v1.Reason_REASON_UNRESOLVED && !telling {
 			return err
 		}
 		// Finish cannot be parked, but a Resolve of what is in its way can.

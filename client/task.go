@@ -38,7 +38,8 @@ func (c *Client) GetTask(ctx context.Context, task string) (*v1.GetTaskResponse,
 }
 
 // Effects returns all of a task's commits and compensations after the given seq, in
-// order; pass 0 for all. The read is linearizable.
+// order; pass 0 for all. The read is linearizable. It is a log, in which an amended effect comes
+// several times: see Standing for what is in force.
 func (c *Client) Effects(ctx context.Context, task string, after uint64) ([]*v1.Effect, error) {
 	var all []*v1.Effect
 	for {

@@ -12,6 +12,9 @@ const (
 	inDoubt     = v1.ClaimState_CLAIM_STATE_IN_DOUBT
 	found       = v1.ClaimState_CLAIM_STATE_FOUND
 	committed   = v1.ClaimState_CLAIM_STATE_COMMITTED
+	cancelling  = v1.ClaimState_CLAIM_STATE_CANCELLING
+	amended     = v1.ClaimState_CLAIM_STATE_AMENDED
+	void        = v1.ClaimState_CLAIM_STATE_VOID
 	compensated = v1.ClaimState_CLAIM_STATE_COMPENSATED
 	duplicated  = v1.ClaimState_CLAIM_STATE_DUPLICATE
 )
@@ -30,15 +33,21 @@ type tokens struct {
 	unsure    map[string]bool          // A cancel was given up, and a copy of it may yet land.
 }
 
-// take reserves a granted token for f's call, unless it has been disowned.
-func (a *Attempt) take(f *flight, token string) bool {
+// take reserves the granted tokens for f's call, unless one has been disowned.
+func (a *Attempt) take(f *flight, answers []*v1.ClaimResponse) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if slices.Contains(a.tokens.disowned, token) {
-		return false
+	for _, answer := range answers {
+		if answer.Granted && slices.Contains(a.tokens.disowned, answer.Claim.Token) {
+			return false
+		}
 	}
-	a.tokens.taken = append(a.tokens.taken, token)
-	f.calling = true
+	for _, answer := range answers {
+		if answer.Granted {
+			a.tokens.taken = append(a.tokens.taken, answer.Claim.Token)
+			f.calling = true
+		}
+	}
 	return true
 }
 

@@ -16,15 +16,18 @@ type inheritance struct {
 	claim     *Claim // As last seen.
 	settled   bool   // It needs no more waiting or adopting.
 	accounted bool   // It was kept, or claimed again without differing.
+	succeeded bool   // A swap or an amendment has taken its place.
 }
 
-func (in inheritance) owed() bool { return in.claim.State == committed && !in.accounted }
+func (in inheritance) stands() bool { return in.claim.State == committed && !in.succeeded }
+
+func (in inheritance) owed() bool { return in.stands() && !in.accounted }
 
 // rank orders an attempt's parallel calls while it owes an inherited effect.
 type rank int
 
 const (
-	accounting rank = iota // A keep, a cancel, or a claim of exactly an inherited slot.
+	accounting rank = iota // A keep, a cancel, or a claim that follows an inherited effect or has exactly its slot.
 	sameKind               // The ledger may refuse it over an inherited effect.
 	otherKind              // The ledger grants it unless another was refused first.
 )
@@ -52,14 +55,17 @@ func (a *Attempt) takeTurn(r rank) (end func()) {
 	})
 }
 
-// awaitTurn returns when the intent may be claimed. The caller must call end, after an error too,
+// awaitTurn returns when the effects may be claimed. The caller must call end, after an error too,
 // once its claim has been answered.
-func (a *Attempt) awaitTurn(ctx context.Context, intent *Intent) (end func(), err error) {
+func (a *Attempt) awaitTurn(ctx context.Context, effects ...*Effect) (end func(), err error) {
 	owed := a.owed()
 	if len(owed) == 0 {
 		return func() {}, nil
 	}
-	r := rankOf(intent, a.earlier, owed)
+	r := otherKind
+	for _, e := range effects {
+		r = min(r, rankOf(e, a.earlier, owed))
+	}
 	end = a.takeTurn(r)
 	if r == accounting {
 		return end, nil
@@ -86,14 +92,16 @@ func (a *Attempt) turnBefore(r rank) *turn {
 	return nil
 }
 
-func rankOf(intent *Intent, inherited, owed []*Claim) rank {
+func rankOf(e *Effect, inherited, owed []*Claim) rank {
+	intent := e.Intent
+	isBase := func(c *Claim) bool { return c.Token == e.Replaces || c.Token == e.Amends }
 	kind, subject := foldName(intent.GetKind()), foldName(intent.GetSubject())
 	ofKind := func(c *Claim) bool { return foldName(c.Intent.GetKind()) == kind }
 	inSlot := func(c *Claim) bool {
 		return c.Intent.GetSpan().EqualVT(intent.GetSpan()) && ofKind(c) && foldName(c.Intent.GetSubject()) == subject
 	}
 	switch {
-	case slices.ContainsFunc(inherited, inSlot):
+	case slices.ContainsFunc(inherited, inSlot), slices.ContainsFunc(inherited, isBase):
 		return accounting
 	case slices.ContainsFunc(owed, ofKind):
 		return sameKind

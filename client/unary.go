@@ -82,6 +82,15 @@ func (u *unary) call(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 	case *v1.Op_Claim:
 		res, err := u.ledger.Claim(ctx, r.Claim)
 		return &v1.Result{Response: &v1.Result_Claim{Claim: res}}, err
+	case *v1.Op_ClaimAll:
+		res, err := u.ledger.ClaimAll(ctx, r.ClaimAll)
+		return &v1.Result{Response: &v1.Result_ClaimAll{ClaimAll: res}}, err
+	case *v1.Op_Report:
+		res, err := u.ledger.Report(ctx, r.Report)
+		return &v1.Result{Response: &v1.Result_Report{Report: res}}, err
+	case *v1.Op_GetStanding:
+		res, err := u.ledger.GetStanding(ctx, r.GetStanding)
+		return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: res}}, err
 	case *v1.Op_Mark:
 		res, err := u.ledger.Mark(ctx, r.Mark)
 		return &v1.Result{Response: &v1.Result_Mark{Mark: res}}, err

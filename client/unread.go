@@ -48,7 +48,7 @@ func (w *unreadWatch) sweep() {
 func (g *Grant) guardUnread() {
 	context.AfterFunc(g.ctx, func() {
 		if g.leaveUnread(tokenSealed) {
-			_ = g.attempt.fail(g.ctx, g.token, true) // It is sent again when Call returns.
+			_, _ = g.attempt.fail(g.ctx, g.token, true) // It is sent again when Call returns.
 		}
 	})
 	_ = g.mark(false) // It fails only once the claim or its call is over.

@@ -26,6 +26,12 @@ var (
 	// ErrBarred, from [Idempotent.Repeat], says that the provider has stored a refusal under
 	// the key, and will answer every other send with it.
 	ErrBarred = errors.New("the provider has stored a refusal")
+	// ErrPending, from a [Search] or [Idempotent.Repeat] and along with the receipt, says that the
+	// provider has accepted the call, and its result is still to come.
+	ErrPending = errors.New("the effect is pending")
+	// ErrEnded, from the same, says that the provider took the call, and the effect has since failed,
+	// lapsed or been cancelled, for good.
+	ErrEnded = errors.New("the effect has ended")
 	// ErrKept, from the function given to [Cancel], says that the provider will never undo
 	// the effect.
 	ErrKept = errors.New("the provider will not undo the effect")
@@ -35,7 +41,7 @@ var (
 type Func = func(context.Context, *client.Claim) (client.Finding, error)
 
 // Search asks a provider for the effect made under the claim's token. An effect that is
-// pending, or a search that failed, is an error and never a miss.
+// pending is ErrPending, and a search that failed is an error. Neither is a miss.
 type Search func(context.Context, *client.Claim) (receipt []byte, found bool, err error)
 
 // Fencing checks a provider that, in one transaction, finds the token's effect or else
@@ -83,14 +89,24 @@ func Cancel(undo func(context.Context, *client.Claim) (fee int64, err error)) Fu
 func (s Search) check(miss client.Finding) Func {
 	return func(ctx context.Context, c *client.Claim) (client.Finding, error) {
 		switch receipt, found, err := s(ctx, c); {
+		case tookCall(err), err == nil && found:
+			return taken(receipt, err), nil
 		case err != nil:
 			return failed(err)
-		case found:
-			return client.Finding{Outcome: client.Exists, Receipt: receipt}, nil
 		default:
 			return miss, nil
 		}
 	}
+}
+
+func tookCall(err error) bool { return errors.Is(err, ErrPending) || errors.Is(err, ErrEnded) }
+
+// taken is the finding for a call that reached its provider. err is nil, or one that tookCall knows.
+func taken(receipt []byte, err error) client.Finding {
+	if errors.Is(err, ErrEnded) {
+		return client.Finding{Outcome: client.Ended}
+	}
+	return client.Finding{Outcome: client.Exists, Receipt: receipt, Pending: err != nil}
 }
 
 func failed(err error) (client.Finding, error) {

@@ -13,6 +13,8 @@ import (
 // ErrKeyTooOld is why an [Idempotent] check no longer repeats a call, and has no answer.
 var ErrKeyTooOld = errors.New("the provider may have forgotten the key, so the call is not repeated; settle the claim by hand")
 
+var errPendingUnsearched = errors.New("the effect is pending, and a repeat would only say so again; it waits for a search or a report")
+
 var errVoided = errors.New("the claim is void, so the call is not repeated")
 
 // Idempotent describes a provider that replays its answer to a key it has seen. Its Check
@@ -47,6 +49,8 @@ func (p Idempotent) Check(ctx context.Context, c *client.Claim) (client.Finding,
 	switch {
 	case voided:
 		return p.search(ctx, c, errVoided)
+	case c.Pending:
+		return p.search(ctx, c, errPendingUnsearched)
 	case timeLeft <= 0, ageUnknown:
 		return p.search(ctx, c, ErrKeyTooOld)
 	}
@@ -57,10 +61,10 @@ func (p Idempotent) Check(ctx context.Context, c *client.Claim) (client.Finding,
 		return client.Finding{Outcome: client.Barred}, nil
 	case errors.Is(err, ErrThrottled):
 		return failed(err)
-	case err != nil:
+	case err != nil && !tookCall(err):
 		return p.search(ctx, c, err)
 	default:
-		return client.Finding{Outcome: client.Exists, Receipt: receipt}, nil
+		return taken(receipt, err), nil
 	}
 }
 

@@ -1,0 +1,186 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// Batch is several effects that one provider call makes, and that may succeed in part.
+type Batch struct {
+	// Effects are at one provider, and must not overlap. They have no Call, Before or Finish, and
+	// follow no other effect: IfDiffers is Refuse or Keep.
+	Effects []Effect
+	// Before is as in Effect.
+	Before func(context.Context) error
+	// Call sends one request for the items, which are the effects that do not exist yet, and tells
+	// each its outcome. An item that is told none gets Call's error, and is checked if there is none.
+	Call func(context.Context, []*Item) error
+}
+
+// Item is an effect of a batch that has been granted. Reading one item's token counts as reading all.
+type Item struct {
+	*Grant
+	Index  int // In Batch.Effects.
+	Effect *Effect
+
+	sending sending
+}
+
+var errNoOutcome = errors.New("the batch call gave no outcome for this item")
+
+// Done says that the provider has made the item's effect.
+func (i *Item) Done(receipt []byte) { i.sending.receipt, i.sending.callErr = receipt, nil }
+
+// Fail gives the item an error of its own. As with Effect.Call, only Declined says that nothing happened.
+func (i *Item) Fail(err error) { i.sending.callErr = cmp.Or(err, errNoOutcome) }
+
+// BatchResult is what Perform would have returned for an effect of a batch.
+type BatchResult struct {
+	Performed
+	Err error
+}
+
+// PerformAll claims a batch's effects together or not at all, and makes one call for those that do
+// not exist yet. It returns a result for each effect, in order, or else an error, and then no call
+// was made. A check repeats an item only if the provider has KeysPerItem.
+func (a *Attempt) PerformAll(ctx context.Context, b Batch) ([]BatchResult, error) {
+	o, err := b.order()
+	if err != nil || len(o.effects) == 0 {
+		return nil, err
+	}
+	f, err := a.enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer a.leave(f)
+	if err := a.prepare(f.ctx, b.Before); err != nil {
+		return nil, err
+	}
+	answers, results, err := a.claimAll(f, o)
+	if err != nil {
+		return nil, err
+	}
+	var items []*Item
+	for i, answer := range answers {
+		if answer.Granted {
+			grant := a.newGrant(f.ctx, o.effects[i], answer)
+			items = append(items, &Item{Grant: grant, Index: i, Effect: o.effects[i], sending: sending{grant: grant, callErr: errNoOutcome}})
+		}
+	}
+	if len(items) > 0 {
+		a.callAll(f, b.Call, items, results)
+	}
+	return results, nil
+}
+
+func (b *Batch) order() (order, error) {
+	if b.Call == nil {
+		return order{}, invalidf("Batch.Call is nil")
+	}
+	o := order{grouped: true}
+	for i := range b.Effects {
+		e := &b.Effects[i]
+		switch {
+		case e.Call != nil || e.Before != nil || e.Finish != nil:
+			return order{}, invalidf("Batch.Effects[%d] has a Call, Before or Finish of its own", i)
+		case e.follows() != nil || e.displaces():
+			return order{}, invalidf("Batch.Effects[%d] would replace, swap or amend an effect, which only Perform can", i)
+		}
+		o.effects = append(o.effects, e)
+	}
+	return o, nil
+}
+
+// claimAll returns the ledger's answers, and the results of the effects that exist already. After an
+// error no grant is left.
+func (a *Attempt) claimAll(f *flight, o order) (answers []*v1.ClaimResponse, results []BatchResult, err error) {
+	endTurn, err := a.awaitTurn(f.ctx, o.effects...)
+	defer endTurn()
+	if err != nil {
+		return nil, nil, err
+	}
+	answers, err = a.claim(f, o)
+	if err != nil {
+		return nil, nil, err
+	}
+	results = make([]BatchResult, len(answers))
+	for i, answer := range answers {
+		if !answer.Granted && err == nil {
+			results[i], err = a.existingItem(f.ctx, o.effects[i], answer)
+		}
+	}
+	if err == nil {
+		err = a.checkLease(f.ctx)
+	}
+	if err != nil {
+		inParallel(answers, func(answer *v1.ClaimResponse) {
+			if answer.Granted {
+				a.decline(f.ctx, answer)
+			}
+		})
+	}
+	return answers, results, err
+}
+
+func (a *Attempt) existingItem(ctx context.Context, e *Effect, answer *v1.ClaimResponse) (BatchResult, error) {
+	held, err := a.existing(ctx, e, answer)
+	if err == nil && held.State != committed {
+		return BatchResult{Err: notStanding(held)}, nil
+	}
+	return BatchResult{Performed: Performed{Claim: held, Existed: true, Differs: answer.Differs}}, err
+}
+
+// callAll makes the batch call, and sees each item's claim to its end.
+func (a *Attempt) callAll(f *flight, call func(context.Context, []*Item) error, items []*Item, results []BatchResult) {
+	readTogether(items)
+	defer inParallel(items, func(item *Item) { a.recordAbandoned(&item.sending) })
+	err := call(f.ctx, append([]*Item(nil), items...)) // It may reorder its list.
+	acted := false
+	for _, item := range items {
+		acted = acted || item.sending.callErr == nil
+		if err != nil && errors.Is(item.sending.callErr, errNoOutcome) {
+			item.sending.callErr = err
+		}
+	}
+	inParallel(items, func(item *Item) {
+		if acted { // The request went out, with the tokens or without.
+			item.leaveUnread(tokenRead)
+		}
+		a.record(&item.sending, nil)
+	})
+	a.called(f)
+	inParallel(items, func(item *Item) {
+		results[item.Index].Claim, results[item.Index].Err = a.conclude(&item.sending)
+	})
+}
+
+// readTogether has the items' tokens read all at once. A request that carries only one of them
+// still makes every item's effect, so none may then be voided as unsent.
+func readTogether(items []*Item) {
+	readAll := sync.OnceValue(func() error {
+		errs := make(chan error, len(items))
+		inParallel(items, func(item *Item) { errs <- item.read() })
+		for range items {
+			if err := <-errs; err != nil {
+				inParallel(items, (*Item).seal) // No token has been handed out.
+				return err
+			}
+		}
+		return nil
+	})
+	for _, item := range items {
+		item.readGroup = readAll
+	}
+}
+
+func inParallel[T any](all []T, do func(T)) {
+	var running sync.WaitGroup
+	for _, one := range all {
+		running.Go(func() { do(one) })
+	}
+	running.Wait()
+}
