@@ -19,7 +19,7 @@ from connectrpc.server import ConnectASGIApplication, ConnectWSGIApplication, DE
 from protobuf import DescService
 
 from . import ledger_pb
-from .ledger_pb import BeginRequest, BeginResponse, ClaimRequest, ClaimResponse, CommitRequest, CommitResponse, DecideRequest, DecideResponse, FailRequest, FailResponse, FinishRequest, FinishResponse, GetTaskRequest, GetTaskResponse, ListEffectsRequest, ListEffectsResponse, MarkRequest, MarkResponse, PollChoresRequest, PollChoresResponse, ReleaseRequest, ReleaseResponse, RenewRequest, RenewResponse, ResolveRequest, ResolveResponse, SetProviderRequest, SetProviderResponse, SetTaskRequest, SetTaskResponse, SettleRequest, SettleResponse
+from .ledger_pb import BeginRequest, BeginResponse, ClaimAllRequest, ClaimAllResponse, ClaimRequest, ClaimResponse, CommitRequest, CommitResponse, DecideRequest, DecideResponse, FailRequest, FailResponse, FinishRequest, FinishResponse, GetStandingRequest, GetStandingResponse, GetTaskRequest, GetTaskResponse, ListEffectsRequest, ListEffectsResponse, MarkRequest, MarkResponse, PollChoresRequest, PollChoresResponse, ReleaseRequest, ReleaseResponse, RenewRequest, RenewResponse, ReportRequest, ReportResponse, ResolveRequest, ResolveResponse, SetProviderRequest, SetProviderResponse, SetTaskRequest, SetTaskResponse, SettleRequest, SettleResponse
 
 if TYPE_CHECKING:
     from collections.abc import AsyncGenerator, Iterable, Mapping
@@ -55,6 +55,9 @@ class Ledger(Protocol):
         """
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
+    async def claim_all(self, request: ClaimAllRequest, ctx: RequestContext[ClaimAllRequest, ClaimAllResponse], /) -> ClaimAllResponse:
+        raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
+
     async def mark(self, request: MarkRequest, ctx: RequestContext[MarkRequest, MarkResponse], /) -> MarkResponse:
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
@@ -67,6 +70,9 @@ class Ledger(Protocol):
     async def resolve(self, request: ResolveRequest, ctx: RequestContext[ResolveRequest, ResolveResponse], /) -> ResolveResponse:
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
+    async def report(self, request: ReportRequest, ctx: RequestContext[ReportRequest, ReportResponse], /) -> ReportResponse:
+        raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
+
     async def set_task(self, request: SetTaskRequest, ctx: RequestContext[SetTaskRequest, SetTaskResponse], /) -> SetTaskResponse:
         """
         Tasks. Reads are linearizable.
@@ -77,6 +83,9 @@ class Ledger(Protocol):
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
     async def list_effects(self, request: ListEffectsRequest, ctx: RequestContext[ListEffectsRequest, ListEffectsResponse], /) -> ListEffectsResponse:
+        raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
+
+    async def get_standing(self, request: GetStandingRequest, ctx: RequestContext[GetStandingRequest, GetStandingResponse], /) -> GetStandingResponse:
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
     async def set_provider(self, request: SetProviderRequest, ctx: RequestContext[SetProviderRequest, SetProviderResponse], /) -> SetProviderResponse:
@@ -175,6 +184,17 @@ class LedgerASGIApplication(ConnectASGIApplication[Ledger]):
                     ),
                     function=svc.claim,
                 ),
+                "/intentledger.v1.Ledger/ClaimAll": Endpoint.unary(
+                    method=MethodInfo(
+                        name="ClaimAll",
+                        service_name="intentledger.v1.Ledger",
+                        input=ClaimAllRequest,
+                        output=ClaimAllResponse,
+                        idempotency_level=IdempotencyLevel.UNKNOWN,
+                        stream_type=StreamType.UNARY,
+                    ),
+                    function=svc.claim_all,
+                ),
                 "/intentledger.v1.Ledger/Mark": Endpoint.unary(
                     method=MethodInfo(
                         name="Mark",
@@ -219,6 +239,17 @@ class LedgerASGIApplication(ConnectASGIApplication[Ledger]):
                     ),
                     function=svc.resolve,
                 ),
+                "/intentledger.v1.Ledger/Report": Endpoint.unary(
+                    method=MethodInfo(
+                        name="Report",
+                        service_name="intentledger.v1.Ledger",
+                        input=ReportRequest,
+                        output=ReportResponse,
+                        idempotency_level=IdempotencyLevel.UNKNOWN,
+                        stream_type=StreamType.UNARY,
+                    ),
+                    function=svc.report,
+                ),
                 "/intentledger.v1.Ledger/SetTask": Endpoint.unary(
                     method=MethodInfo(
                         name="SetTask",
@@ -251,6 +282,17 @@ class LedgerASGIApplication(ConnectASGIApplication[Ledger]):
                         stream_type=StreamType.UNARY,
                     ),
                     function=svc.list_effects,
+                ),
+                "/intentledger.v1.Ledger/GetStanding": Endpoint.unary(
+                    method=MethodInfo(
+                        name="GetStanding",
+                        service_name="intentledger.v1.Ledger",
+                        input=GetStandingRequest,
+                        output=GetStandingResponse,
+                        idempotency_level=IdempotencyLevel.UNKNOWN,
+                        stream_type=StreamType.UNARY,
+                    ),
+                    function=svc.get_standing,
                 ),
                 "/intentledger.v1.Ledger/SetProvider": Endpoint.unary(
                     method=MethodInfo(
@@ -425,6 +467,26 @@ class LedgerClient(ConnectClient):
             headers=headers,
             timeout_ms=timeout_ms,
         )
+    async def claim_all(
+        self,
+        request: ClaimAllRequest,
+        *,
+        headers: Headers | Mapping[str, str] | None = None, 
+        timeout_ms: int | None = None,
+    ) -> ClaimAllResponse:
+        return await self.execute_unary(
+            request=request,
+            method=MethodInfo(
+                name="ClaimAll",
+                service_name="intentledger.v1.Ledger",
+                input=ClaimAllRequest,
+                output=ClaimAllResponse,
+                idempotency_level=IdempotencyLevel.UNKNOWN,
+                stream_type=StreamType.UNARY,
+            ),
+            headers=headers,
+            timeout_ms=timeout_ms,
+        )
     async def mark(
         self,
         request: MarkRequest,
@@ -505,6 +567,26 @@ class LedgerClient(ConnectClient):
             headers=headers,
             timeout_ms=timeout_ms,
         )
+    async def report(
+        self,
+        request: ReportRequest,
+        *,
+        headers: Headers | Mapping[str, str] | None = None, 
+        timeout_ms: int | None = None,
+    ) -> ReportResponse:
+        return await self.execute_unary(
+            request=request,
+            method=MethodInfo(
+                name="Report",
+                service_name="intentledger.v1.Ledger",
+                input=ReportRequest,
+                output=ReportResponse,
+                idempotency_level=IdempotencyLevel.UNKNOWN,
+                stream_type=StreamType.UNARY,
+            ),
+            headers=headers,
+            timeout_ms=timeout_ms,
+        )
     async def set_task(
         self,
         request: SetTaskRequest,
@@ -562,6 +644,26 @@ class LedgerClient(ConnectClient):
                 service_name="intentledger.v1.Ledger",
                 input=ListEffectsRequest,
                 output=ListEffectsResponse,
+                idempotency_level=IdempotencyLevel.UNKNOWN,
+                stream_type=StreamType.UNARY,
+            ),
+            headers=headers,
+            timeout_ms=timeout_ms,
+        )
+    async def get_standing(
+        self,
+        request: GetStandingRequest,
+        *,
+        headers: Headers | Mapping[str, str] | None = None, 
+        timeout_ms: int | None = None,
+    ) -> GetStandingResponse:
+        return await self.execute_unary(
+            request=request,
+            method=MethodInfo(
+                name="GetStanding",
+                service_name="intentledger.v1.Ledger",
+                input=GetStandingRequest,
+                output=GetStandingResponse,
                 idempotency_level=IdempotencyLevel.UNKNOWN,
                 stream_type=StreamType.UNARY,
             ),
@@ -657,6 +759,9 @@ class LedgerSync(Protocol):
         """
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
+    def claim_all(self, request: ClaimAllRequest, ctx: RequestContext[ClaimAllRequest, ClaimAllResponse], /) -> ClaimAllResponse:
+        raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
+
     def mark(self, request: MarkRequest, ctx: RequestContext[MarkRequest, MarkResponse], /) -> MarkResponse:
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
@@ -669,6 +774,9 @@ class LedgerSync(Protocol):
     def resolve(self, request: ResolveRequest, ctx: RequestContext[ResolveRequest, ResolveResponse], /) -> ResolveResponse:
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
+    def report(self, request: ReportRequest, ctx: RequestContext[ReportRequest, ReportResponse], /) -> ReportResponse:
+        raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
+
     def set_task(self, request: SetTaskRequest, ctx: RequestContext[SetTaskRequest, SetTaskResponse], /) -> SetTaskResponse:
         """
         Tasks. Reads are linearizable.
@@ -679,6 +787,9 @@ class LedgerSync(Protocol):
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
     def list_effects(self, request: ListEffectsRequest, ctx: RequestContext[ListEffectsRequest, ListEffectsResponse], /) -> ListEffectsResponse:
+        raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
+
+    def get_standing(self, request: GetStandingRequest, ctx: RequestContext[GetStandingRequest, GetStandingResponse], /) -> GetStandingResponse:
         raise ConnectError(Code.UNIMPLEMENTED, 'Not implemented')
 
     def set_provider(self, request: SetProviderRequest, ctx: RequestContext[SetProviderRequest, SetProviderResponse], /) -> SetProviderResponse:
@@ -775,6 +886,17 @@ class LedgerWSGIApplication(ConnectWSGIApplication):
                     ),
                     function=service.claim,
                 ),
+                "/intentledger.v1.Ledger/ClaimAll": EndpointSync.unary(
+                    method=MethodInfo(
+                        name="ClaimAll",
+                        service_name="intentledger.v1.Ledger",
+                        input=ClaimAllRequest,
+                        output=ClaimAllResponse,
+                        idempotency_level=IdempotencyLevel.UNKNOWN,
+                        stream_type=StreamType.UNARY,
+                    ),
+                    function=service.claim_all,
+                ),
                 "/intentledger.v1.Ledger/Mark": EndpointSync.unary(
                     method=MethodInfo(
                         name="Mark",
@@ -819,6 +941,17 @@ class LedgerWSGIApplication(ConnectWSGIApplication):
                     ),
                     function=service.resolve,
                 ),
+                "/intentledger.v1.Ledger/Report": EndpointSync.unary(
+                    method=MethodInfo(
+                        name="Report",
+                        service_name="intentledger.v1.Ledger",
+                        input=ReportRequest,
+                        output=ReportResponse,
+                        idempotency_level=IdempotencyLevel.UNKNOWN,
+                        stream_type=StreamType.UNARY,
+                    ),
+                    function=service.report,
+                ),
                 "/intentledger.v1.Ledger/SetTask": EndpointSync.unary(
                     method=MethodInfo(
                         name="SetTask",
@@ -851,6 +984,17 @@ class LedgerWSGIApplication(ConnectWSGIApplication):
                         stream_type=StreamType.UNARY,
                     ),
                     function=service.list_effects,
+                ),
+                "/intentledger.v1.Ledger/GetStanding": EndpointSync.unary(
+                    method=MethodInfo(
+                        name="GetStanding",
+                        service_name="intentledger.v1.Ledger",
+                        input=GetStandingRequest,
+                        output=GetStandingResponse,
+                        idempotency_level=IdempotencyLevel.UNKNOWN,
+                        stream_type=StreamType.UNARY,
+                    ),
+                    function=service.get_standing,
                 ),
                 "/intentledger.v1.Ledger/SetProvider": EndpointSync.unary(
                     method=MethodInfo(
@@ -1025,6 +1169,26 @@ class LedgerClientSync(ConnectClientSync):
             headers=headers,
             timeout_ms=timeout_ms,
         )
+    def claim_all(
+        self,
+        request: ClaimAllRequest,
+        *,
+        headers: Headers | Mapping[str, str] | None = None, 
+        timeout_ms: int | None = None,
+    ) -> ClaimAllResponse:
+        return self.execute_unary(
+            request=request,
+            method=MethodInfo(
+                name="ClaimAll",
+                service_name="intentledger.v1.Ledger",
+                input=ClaimAllRequest,
+                output=ClaimAllResponse,
+                idempotency_level=IdempotencyLevel.UNKNOWN,
+                stream_type=StreamType.UNARY,
+            ),
+            headers=headers,
+            timeout_ms=timeout_ms,
+        )
     def mark(
         self,
         request: MarkRequest,
@@ -1105,6 +1269,26 @@ class LedgerClientSync(ConnectClientSync):
             headers=headers,
             timeout_ms=timeout_ms,
         )
+    def report(
+        self,
+        request: ReportRequest,
+        *,
+        headers: Headers | Mapping[str, str] | None = None, 
+        timeout_ms: int | None = None,
+    ) -> ReportResponse:
+        return self.execute_unary(
+            request=request,
+            method=MethodInfo(
+                name="Report",
+                service_name="intentledger.v1.Ledger",
+                input=ReportRequest,
+                output=ReportResponse,
+                idempotency_level=IdempotencyLevel.UNKNOWN,
+                stream_type=StreamType.UNARY,
+            ),
+            headers=headers,
+            timeout_ms=timeout_ms,
+        )
     def set_task(
         self,
         request: SetTaskRequest,
@@ -1162,6 +1346,26 @@ class LedgerClientSync(ConnectClientSync):
                 service_name="intentledger.v1.Ledger",
                 input=ListEffectsRequest,
                 output=ListEffectsResponse,
+                idempotency_level=IdempotencyLevel.UNKNOWN,
+                stream_type=StreamType.UNARY,
+            ),
+            headers=headers,
+            timeout_ms=timeout_ms,
+        )
+    def get_standing(
+        self,
+        request: GetStandingRequest,
+        *,
+        headers: Headers | Mapping[str, str] | None = None, 
+        timeout_ms: int | None = None,
+    ) -> GetStandingResponse:
+        return self.execute_unary(
+            request=request,
+            method=MethodInfo(
+                name="GetStanding",
+                service_name="intentledger.v1.Ledger",
+                input=GetStandingRequest,
+                output=GetStandingResponse,
                 idempotency_level=IdempotencyLevel.UNKNOWN,
                 stream_type=StreamType.UNARY,
             ),

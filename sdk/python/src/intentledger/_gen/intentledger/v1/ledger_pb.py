@@ -143,7 +143,7 @@ class Span(Message[_SpanFields]):
         from_: int
         to: int
 
-_ClaimFields: TypeAlias = Literal["token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only"]
+_ClaimFields: TypeAlias = Literal["token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended"]
 
 class Claim(Message[_ClaimFields]):
     """
@@ -238,9 +238,49 @@ class Claim(Message[_ClaimFields]):
             ```proto
             bool search_only = 17;
             ```
+        pending:
+            The provider has accepted the call, and its result is still to come.
+
+            ```proto
+            bool pending = 18;
+            ```
+        unfounded:
+            An effect that it needs has gone.
+
+            ```proto
+            bool unfounded = 19;
+            ```
+        ended:
+            Its provider has said that it failed, lapsed or was cancelled there.
+
+            ```proto
+            bool ended = 20;
+            ```
+        disputed:
+            That was said of a part of this amended effect. A person must look.
+
+            ```proto
+            bool disputed = 21;
+            ```
+        grouped:
+            It was granted by ClaimAll.
+
+            ```proto
+            bool grouped = 22;
+            ```
+        follows:
+            ```proto
+            optional intentledger.v1.Follows follows = 23;
+            ```
+        amended:
+            For an amendment: the effects that it changes, the original first. Left out with the payloads.
+
+            ```proto
+            repeated intentledger.v1.Amended amended = 24;
+            ```
     """
 
-    __slots__ = ("token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only")
+    __slots__ = ("token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended")
 
     if TYPE_CHECKING:
 
@@ -264,6 +304,13 @@ class Claim(Message[_ClaimFields]):
             claimed_at_ms: int = 0,
             worker_lag_ms: int = 0,
             search_only: bool = False,
+            pending: bool = False,
+            unfounded: bool = False,
+            ended: bool = False,
+            disputed: bool = False,
+            grouped: bool = False,
+            follows: Follows | None = None,
+            amended: list[Amended] | None = None,
         ) -> None:
             pass
 
@@ -284,6 +331,134 @@ class Claim(Message[_ClaimFields]):
         claimed_at_ms: int
         worker_lag_ms: int
         search_only: bool
+        pending: bool
+        unfounded: bool
+        ended: bool
+        disputed: bool
+        grouped: bool
+        follows: Follows | None
+        amended: list[Amended]
+
+_FollowsFields: TypeAlias = Literal["token", "how", "seq"]
+
+class Follows(Message[_FollowsFields]):
+    """
+    The effect that a claim follows: its base. That must stand, have ended, or have been cancelled by
+    this step, and have no other successor but VOID ones.
+
+    ```proto
+    message intentledger.v1.Follows
+    ```
+
+    Attributes:
+        token:
+            ```proto
+            string token = 1;
+            ```
+        how:
+            ```proto
+            intentledger.v1.Succession how = 2;
+            ```
+        seq:
+            In a request for REPLACE: as in a Resolve, whose seq it must not be below.
+
+            ```proto
+            uint64 seq = 3;
+            ```
+    """
+
+    __slots__ = ("token", "how", "seq")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            token: str = "",
+            how: Succession | None = None,
+            seq: int = 0,
+        ) -> None:
+            pass
+
+        token: str
+        how: Succession
+        seq: int
+
+_AmendedFields: TypeAlias = Literal["token", "receipt", "amount"]
+
+class Amended(Message[_AmendedFields]):
+    """
+    ```proto
+    message intentledger.v1.Amended
+    ```
+
+    Attributes:
+        token:
+            ```proto
+            string token = 1;
+            ```
+        receipt:
+            ```proto
+            bytes receipt = 2;
+            ```
+        amount:
+            ```proto
+            int64 amount = 3;
+            ```
+    """
+
+    __slots__ = ("token", "receipt", "amount")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            token: str = "",
+            receipt: bytes = b"",
+            amount: int = 0,
+        ) -> None:
+            pass
+
+        token: str
+        receipt: bytes
+        amount: int
+
+_NeedFields: TypeAlias = Literal["token", "intent"]
+
+class Need(Message[_NeedFields]):
+    """
+    One effect by its token, or else all that overlap an intent, of which there must be one.
+
+    ```proto
+    message intentledger.v1.Need
+    ```
+
+    Attributes:
+        token:
+            ```proto
+            string token = 1;
+            ```
+        intent:
+            ```proto
+            optional intentledger.v1.Intent intent = 2;
+            ```
+    """
+
+    __slots__ = ("token", "intent")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            token: str = "",
+            intent: Intent | None = None,
+        ) -> None:
+            pass
+
+        token: str
+        intent: Intent | None
 
 _BeginRequestFields: TypeAlias = Literal["task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank", "reopen"]
 
@@ -701,7 +876,7 @@ class ReleaseResponse(Message[_ReleaseResponseFields]):
         ) -> None:
             pass
 
-_ClaimRequestFields: TypeAlias = Literal["attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry"]
+_ClaimRequestFields: TypeAlias = Literal["attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows"]
 
 class ClaimRequest(Message[_ClaimRequestFields]):
     """
@@ -778,9 +953,26 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             ```proto
             optional intentledger.v1.DryRun dry = 12;
             ```
+        needs:
+            UNMET unless each stands and is final; wait_ms waits for one that is under way or pending. An
+            amendment that gives none keeps those of its base that still stand.
+
+            ```proto
+            repeated intentledger.v1.Need needs = 13;
+            ```
+        cancel_on_loss:
+            Cancel it unasked once it is unfounded.
+
+            ```proto
+            bool cancel_on_loss = 14;
+            ```
+        follows:
+            ```proto
+            optional intentledger.v1.Follows follows = 15;
+            ```
     """
 
-    __slots__ = ("attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry")
+    __slots__ = ("attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows")
 
     if TYPE_CHECKING:
 
@@ -799,6 +991,9 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             worker_time_ms: int = 0,
             strict: bool = False,
             dry: DryRun | None = None,
+            needs: list[Need] | None = None,
+            cancel_on_loss: bool = False,
+            follows: Follows | None = None,
         ) -> None:
             pass
 
@@ -814,6 +1009,78 @@ class ClaimRequest(Message[_ClaimRequestFields]):
         worker_time_ms: int
         strict: bool
         dry: DryRun | None
+        needs: list[Need]
+        cancel_on_loss: bool
+        follows: Follows | None
+
+_ClaimAllRequestFields: TypeAlias = Literal["claims", "wait_ms"]
+
+class ClaimAllRequest(Message[_ClaimAllRequestFields]):
+    """
+    Claims of one attempt at one provider, for one batch call. If any would be refused, that is the
+    answer, and none is granted. They must not overlap, follow an effect or be dry.
+
+    ```proto
+    message intentledger.v1.ClaimAllRequest
+    ```
+
+    Attributes:
+        claims:
+            Their own wait_ms is ignored.
+
+            ```proto
+            repeated intentledger.v1.ClaimRequest claims = 1;
+            ```
+        wait_ms:
+            ```proto
+            uint32 wait_ms = 2;
+            ```
+    """
+
+    __slots__ = ("claims", "wait_ms")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            claims: list[ClaimRequest] | None = None,
+            wait_ms: int = 0,
+        ) -> None:
+            pass
+
+        claims: list[ClaimRequest]
+        wait_ms: int
+
+_ClaimAllResponseFields: TypeAlias = Literal["claims"]
+
+class ClaimAllResponse(Message[_ClaimAllResponseFields]):
+    """
+    ```proto
+    message intentledger.v1.ClaimAllResponse
+    ```
+
+    Attributes:
+        claims:
+            In the same order. Send only those that are granted.
+
+            ```proto
+            repeated intentledger.v1.ClaimResponse claims = 1;
+            ```
+    """
+
+    __slots__ = ("claims",)
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            claims: list[ClaimResponse] | None = None,
+        ) -> None:
+            pass
+
+        claims: list[ClaimResponse]
 
 _DryRunFields: TypeAlias = Literal["cancelled", "beside"]
 
@@ -893,7 +1160,7 @@ class PlannedClaim(Message[_PlannedClaimFields]):
         budget: str
         amount: int
 
-_ClaimResponseFields: TypeAlias = Literal["granted", "claim", "differs", "needs_token"]
+_ClaimResponseFields: TypeAlias = Literal["granted", "claim", "differs", "needs", "needs_token"]
 
 class ClaimResponse(Message[_ClaimResponseFields]):
     """
@@ -915,10 +1182,16 @@ class ClaimResponse(Message[_ClaimResponseFields]):
             optional intentledger.v1.Claim claim = 2;
             ```
         differs:
-            That effect's provider, request or amount is not what was asked.
+            That effect's provider, request or amount is not what was asked, or it is unfounded.
 
             ```proto
             bool differs = 3;
+            ```
+        needs:
+            With a grant: the effects that it needs, oldest first.
+
+            ```proto
+            repeated intentledger.v1.Claim needs = 5;
             ```
         needs_token:
             With a grant: the provider's setting.
@@ -928,7 +1201,7 @@ class ClaimResponse(Message[_ClaimResponseFields]):
             ```
     """
 
-    __slots__ = ("granted", "claim", "differs", "needs_token")
+    __slots__ = ("granted", "claim", "differs", "needs", "needs_token")
 
     if TYPE_CHECKING:
 
@@ -938,6 +1211,7 @@ class ClaimResponse(Message[_ClaimResponseFields]):
             granted: bool = False,
             claim: Claim | None = None,
             differs: bool = False,
+            needs: list[Claim] | None = None,
             needs_token: bool = False,
         ) -> None:
             pass
@@ -945,6 +1219,7 @@ class ClaimResponse(Message[_ClaimResponseFields]):
         granted: bool
         claim: Claim | None
         differs: bool
+        needs: list[Claim]
         needs_token: bool
 
 _MarkRequestFields: TypeAlias = Literal["attempt", "token", "read"]
@@ -1009,7 +1284,7 @@ class MarkResponse(Message[_MarkResponseFields]):
         ) -> None:
             pass
 
-_CommitRequestFields: TypeAlias = Literal["attempt", "token", "receipt", "amount", "finish", "result"]
+_CommitRequestFields: TypeAlias = Literal["attempt", "token", "receipt", "amount", "finish", "result", "pending"]
 
 class CommitRequest(Message[_CommitRequestFields]):
     """
@@ -1046,9 +1321,16 @@ class CommitRequest(Message[_CommitRequestFields]):
             ```proto
             bytes result = 6;
             ```
+        pending:
+            The provider has only accepted the call. A swap then stays IN_DOUBT until it is confirmed, and
+            the answer is UNRESOLVED: adopt it with a Resolve that waits.
+
+            ```proto
+            bool pending = 7;
+            ```
     """
 
-    __slots__ = ("attempt", "token", "receipt", "amount", "finish", "result")
+    __slots__ = ("attempt", "token", "receipt", "amount", "finish", "result", "pending")
 
     if TYPE_CHECKING:
 
@@ -1061,6 +1343,7 @@ class CommitRequest(Message[_CommitRequestFields]):
             amount: int | None = None,
             finish: bool = False,
             result: bytes = b"",
+            pending: bool = False,
         ) -> None:
             pass
 
@@ -1070,6 +1353,7 @@ class CommitRequest(Message[_CommitRequestFields]):
         amount: int
         finish: bool
         result: bytes
+        pending: bool
 
 _CommitResponseFields: TypeAlias = Literal["claim", "finished"]
 
@@ -1179,7 +1463,7 @@ class FailResponse(Message[_FailResponseFields]):
 
         claim: Claim | None
 
-_ResolveRequestFields: TypeAlias = Literal["attempt", "token", "resolution", "wait_ms", "provisional", "seq"]
+_ResolveRequestFields: TypeAlias = Literal["attempt", "token", "resolution", "wait_ms", "provisional", "seq", "rebase"]
 
 class ResolveRequest(Message[_ResolveRequestFields]):
     """
@@ -1221,9 +1505,15 @@ class ResolveRequest(Message[_ResolveRequestFields]):
             ```proto
             uint64 seq = 6;
             ```
+        rebase:
+            With ADOPT: keep the effect on these bases, in place of those that it had.
+
+            ```proto
+            optional intentledger.v1.Rebase rebase = 7;
+            ```
     """
 
-    __slots__ = ("attempt", "token", "resolution", "wait_ms", "provisional", "seq")
+    __slots__ = ("attempt", "token", "resolution", "wait_ms", "provisional", "seq", "rebase")
 
     if TYPE_CHECKING:
 
@@ -1236,6 +1526,7 @@ class ResolveRequest(Message[_ResolveRequestFields]):
             wait_ms: int = 0,
             provisional: bool = False,
             seq: int = 0,
+            rebase: Rebase | None = None,
         ) -> None:
             pass
 
@@ -1245,6 +1536,37 @@ class ResolveRequest(Message[_ResolveRequestFields]):
         wait_ms: int
         provisional: bool
         seq: int
+        rebase: Rebase | None
+
+_RebaseFields: TypeAlias = Literal["needs"]
+
+class Rebase(Message[_RebaseFields]):
+    """
+    ```proto
+    message intentledger.v1.Rebase
+    ```
+
+    Attributes:
+        needs:
+            May be empty.
+
+            ```proto
+            repeated intentledger.v1.Need needs = 1;
+            ```
+    """
+
+    __slots__ = ("needs",)
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            needs: list[Need] | None = None,
+        ) -> None:
+            pass
+
+        needs: list[Need]
 
 _ResolveResponseFields: TypeAlias = Literal["claim"]
 
@@ -1256,6 +1578,96 @@ class ResolveResponse(Message[_ResolveResponseFields]):
 
     Attributes:
         claim:
+            ```proto
+            optional intentledger.v1.Claim claim = 1;
+            ```
+    """
+
+    __slots__ = ("claim",)
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            claim: Claim | None = None,
+        ) -> None:
+            pass
+
+        claim: Claim | None
+
+_ReportRequestFields: TypeAlias = Literal["token", "outcome", "receipt", "amount", "task"]
+
+class ReportRequest(Message[_ReportRequestFields]):
+    """
+    A provider's word, as from a webhook. It may come early, twice or out of order, and never commits.
+
+    ```proto
+    message intentledger.v1.ReportRequest
+    ```
+
+    Attributes:
+        token:
+            ```proto
+            string token = 1;
+            ```
+        outcome:
+            ```proto
+            intentledger.v1.Report outcome = 2;
+            ```
+        receipt:
+            With CONFIRMED, if it is new.
+
+            ```proto
+            bytes receipt = 3;
+            ```
+        amount:
+            The same.
+
+            ```proto
+            optional int64 amount = 4;
+            ```
+        task:
+            Needed only for a token that the first release granted, or that was imported.
+
+            ```proto
+            string task = 5;
+            ```
+    """
+
+    __slots__ = ("token", "outcome", "receipt", "amount", "task")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            token: str = "",
+            outcome: Report | None = None,
+            receipt: bytes = b"",
+            amount: int | None = None,
+            task: str = "",
+        ) -> None:
+            pass
+
+        token: str
+        outcome: Report
+        receipt: bytes
+        amount: int
+        task: str
+
+_ReportResponseFields: TypeAlias = Literal["claim"]
+
+class ReportResponse(Message[_ReportResponseFields]):
+    """
+    ```proto
+    message intentledger.v1.ReportResponse
+    ```
+
+    Attributes:
+        claim:
+            As it is now.
+
             ```proto
             optional intentledger.v1.Claim claim = 1;
             ```
@@ -1449,7 +1861,7 @@ class GetTaskResponse(Message[_GetTaskResponseFields]):
             repeated intentledger.v1.Budget budgets = 1;
             ```
         open:
-            CLAIMED, unresolved and DUPLICATE claims.
+            CLAIMED, unresolved, DUPLICATE, unfounded and disputed claims.
 
             ```proto
             repeated intentledger.v1.Claim open = 2;
@@ -1559,7 +1971,7 @@ _EffectFields: TypeAlias = Literal["seq", "claim"]
 
 class Effect(Message[_EffectFields]):
     """
-    A commit, or the compensation of an earlier commit.
+    A commit, or the end of an earlier one. Adding these up overcharges: use GetStanding.
 
     ```proto
     message intentledger.v1.Effect
@@ -1573,7 +1985,7 @@ class Effect(Message[_EffectFields]):
             uint64 seq = 1;
             ```
         claim:
-            As it was then: COMMITTED or COMPENSATED.
+            As it was then: COMMITTED or COMPENSATED; or, just before its successor, AMENDED or CANCELLING.
 
             ```proto
             optional intentledger.v1.Claim claim = 2;
@@ -1595,7 +2007,143 @@ class Effect(Message[_EffectFields]):
         seq: int
         claim: Claim | None
 
-_SetProviderRequestFields: TypeAlias = Literal["name", "max_checks", "batch_size", "late_call_bound_ms", "chore_timeout_ms", "max_checks_per_s", "capacity", "storm_control_off", "needs_token", "version"]
+_GetStandingRequestFields: TypeAlias = Literal["task", "after_seq"]
+
+class GetStandingRequest(Message[_GetStandingRequestFields]):
+    """
+    ```proto
+    message intentledger.v1.GetStandingRequest
+    ```
+
+    Attributes:
+        task:
+            ```proto
+            string task = 1;
+            ```
+        after_seq:
+            The next_seq of the page before.
+
+            ```proto
+            uint64 after_seq = 2;
+            ```
+    """
+
+    __slots__ = ("task", "after_seq")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            task: str = "",
+            after_seq: int = 0,
+        ) -> None:
+            pass
+
+        task: str
+        after_seq: int
+
+_GetStandingResponseFields: TypeAlias = Literal["effects", "totals", "next_seq", "version", "uncommitted"]
+
+class GetStandingResponse(Message[_GetStandingResponseFields]):
+    """
+    The effects in force, as they are now: those that were committed, and still hold a slot.
+
+    ```proto
+    message intentledger.v1.GetStandingResponse
+    ```
+
+    Attributes:
+        effects:
+            In the order of their commits.
+
+            ```proto
+            repeated intentledger.v1.StandingEffect effects = 1;
+            ```
+        totals:
+            Of this page's actual amounts, by kind.
+
+            ```proto
+            map<string, int64> totals = 2;
+            ```
+        next_seq:
+            0 on the last page.
+
+            ```proto
+            uint64 next_seq = 3;
+            ```
+        version:
+            Pages with equal versions show one moment.
+
+            ```proto
+            uint64 version = 4;
+            ```
+        uncommitted:
+            Claims that hold a slot and were never committed. Their effects may exist too.
+
+            ```proto
+            uint64 uncommitted = 5;
+            ```
+    """
+
+    __slots__ = ("effects", "totals", "next_seq", "version", "uncommitted")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            effects: list[StandingEffect] | None = None,
+            totals: dict[str, int] | None = None,
+            next_seq: int = 0,
+            version: int = 0,
+            uncommitted: int = 0,
+        ) -> None:
+            pass
+
+        effects: list[StandingEffect]
+        totals: dict[str, int]
+        next_seq: int
+        version: int
+        uncommitted: int
+
+_StandingEffectFields: TypeAlias = Literal["claim", "needs"]
+
+class StandingEffect(Message[_StandingEffectFields]):
+    """
+    ```proto
+    message intentledger.v1.StandingEffect
+    ```
+
+    Attributes:
+        claim:
+            ```proto
+            optional intentledger.v1.Claim claim = 1;
+            ```
+        needs:
+            Tokens.
+
+            ```proto
+            repeated string needs = 2;
+            ```
+    """
+
+    __slots__ = ("claim", "needs")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            claim: Claim | None = None,
+            needs: list[str] | None = None,
+        ) -> None:
+            pass
+
+        claim: Claim | None
+        needs: list[str]
+
+_SetProviderRequestFields: TypeAlias = Literal["name", "max_checks", "batch_size", "late_call_bound_ms", "chore_timeout_ms", "max_checks_per_s", "capacity", "storm_control_off", "needs_token", "version", "keys_per_item", "pending_check_ms"]
 
 class SetProviderRequest(Message[_SetProviderRequestFields]):
     """
@@ -1668,9 +2216,21 @@ class SetProviderRequest(Message[_SetProviderRequestFields]):
             ```proto
             uint64 version = 10;
             ```
+        keys_per_item:
+            A batch call takes a key for each item. Otherwise grouped claims are search_only.
+
+            ```proto
+            bool keys_per_item = 11;
+            ```
+        pending_check_ms:
+            A pending effect is first checked after this long, then ever more seldom. Default 60,000.
+
+            ```proto
+            uint32 pending_check_ms = 12;
+            ```
     """
 
-    __slots__ = ("name", "max_checks", "batch_size", "late_call_bound_ms", "chore_timeout_ms", "max_checks_per_s", "capacity", "storm_control_off", "needs_token", "version")
+    __slots__ = ("name", "max_checks", "batch_size", "late_call_bound_ms", "chore_timeout_ms", "max_checks_per_s", "capacity", "storm_control_off", "needs_token", "version", "keys_per_item", "pending_check_ms")
 
     if TYPE_CHECKING:
 
@@ -1687,6 +2247,8 @@ class SetProviderRequest(Message[_SetProviderRequestFields]):
             storm_control_off: bool = False,
             needs_token: bool = False,
             version: int = 0,
+            keys_per_item: bool = False,
+            pending_check_ms: int = 0,
         ) -> None:
             pass
 
@@ -1700,6 +2262,8 @@ class SetProviderRequest(Message[_SetProviderRequestFields]):
         storm_control_off: bool
         needs_token: bool
         version: int
+        keys_per_item: bool
+        pending_check_ms: int
 
 _SetProviderResponseFields: TypeAlias = Literal["version"]
 
@@ -1867,7 +2431,7 @@ class Chore(Message[_ChoreFields]):
         claim: Claim | None
         age_ms: int
 
-_FindingFields: TypeAlias = Literal["task", "token", "chore_id", "outcome", "receipt", "amount", "manual", "note", "stamped_in_future", "corrects"]
+_FindingFields: TypeAlias = Literal["task", "token", "chore_id", "outcome", "receipt", "amount", "manual", "note", "stamped_in_future", "corrects", "pending"]
 
 class Finding(Message[_FindingFields]):
     """
@@ -1927,9 +2491,15 @@ class Finding(Message[_FindingFields]):
             ```proto
             optional bytes corrects = 10;
             ```
+        pending:
+            With EXISTS: the result is still to come. Without, a pending effect becomes final.
+
+            ```proto
+            bool pending = 11;
+            ```
     """
 
-    __slots__ = ("task", "token", "chore_id", "outcome", "receipt", "amount", "manual", "note", "stamped_in_future", "corrects")
+    __slots__ = ("task", "token", "chore_id", "outcome", "receipt", "amount", "manual", "note", "stamped_in_future", "corrects", "pending")
 
     if TYPE_CHECKING:
 
@@ -1946,6 +2516,7 @@ class Finding(Message[_FindingFields]):
             note: str = "",
             stamped_in_future: bool = False,
             corrects: bytes | None = None,
+            pending: bool = False,
         ) -> None:
             pass
 
@@ -1959,6 +2530,7 @@ class Finding(Message[_FindingFields]):
         note: str
         stamped_in_future: bool
         corrects: bytes
+        pending: bool
 
 _SettleRequestFields: TypeAlias = Literal["findings"]
 
@@ -2139,7 +2711,7 @@ class ClaimState(Enum):
             CLAIM_STATE_CANCELLING = 5
             ```
         COMPENSATED:
-            Happened and was undone. The slot is free.
+            Was undone, or has ended at its provider. The slot is free.
 
             ```proto
             CLAIM_STATE_COMPENSATED = 6
@@ -2157,10 +2729,16 @@ class ClaimState(Enum):
             CLAIM_STATE_STRAY = 8
             ```
         DUPLICATE:
-            A stray that the provider will not undo. Raises an alert.
+            It should not stand, and the provider will not undo it. Raises an alert.
 
             ```proto
             CLAIM_STATE_DUPLICATE = 9
+            ```
+        AMENDED:
+            A later claim has changed it in place, and holds its slot.
+
+            ```proto
+            CLAIM_STATE_AMENDED = 10
             ```
     """
 
@@ -2174,6 +2752,44 @@ class ClaimState(Enum):
     VOID = 7
     STRAY = 8
     DUPLICATE = 9
+    AMENDED = 10
+
+class Succession(Enum):
+    """
+    ```proto
+    enum intentledger.v1.Succession
+    ```
+
+    Attributes:
+        UNSPECIFIED:
+            ```proto
+            SUCCESSION_UNSPECIFIED = 0
+            ```
+        REPLACE:
+            If the claim would be granted, the base is cancelled first: UNRESOLVED until that has ended, and
+            KEPT if it is refused. No other step can take the base's slot meanwhile.
+
+            ```proto
+            SUCCESSION_REPLACE = 1
+            ```
+        SWAP:
+            The claim may overlap its base, and both amounts count. Its commit begins to cancel the base.
+
+            ```proto
+            SUCCESSION_SWAP = 2
+            ```
+        AMEND:
+            The call changes the base in place. amount is the new total. Provider, budget and kind are the base's.
+
+            ```proto
+            SUCCESSION_AMEND = 3
+            ```
+    """
+
+    UNSPECIFIED = 0
+    REPLACE = 1
+    SWAP = 2
+    AMEND = 3
 
 class Resolution(Enum):
     """
@@ -2199,6 +2815,42 @@ class Resolution(Enum):
     UNSPECIFIED = 0
     ADOPT = 1
     CANCEL = 2
+
+class Report(Enum):
+    """
+    ```proto
+    enum intentledger.v1.Report
+    ```
+
+    Attributes:
+        UNSPECIFIED:
+            ```proto
+            REPORT_UNSPECIFIED = 0
+            ```
+        CONFIRMED:
+            The effect exists, and is final. A claim in doubt becomes FOUND.
+
+            ```proto
+            REPORT_CONFIRMED = 1
+            ```
+        ENDED:
+            It has failed, lapsed or been cancelled. This is final, and frees the slot.
+
+            ```proto
+            REPORT_ENDED = 2
+            ```
+        UNDO_FAILED:
+            Its cancellation has failed after all. It becomes DUPLICATE.
+
+            ```proto
+            REPORT_UNDO_FAILED = 3
+            ```
+    """
+
+    UNSPECIFIED = 0
+    CONFIRMED = 1
+    ENDED = 2
+    UNDO_FAILED = 3
 
 class Gate(Enum):
     """
@@ -2307,6 +2959,12 @@ class Outcome(Enum):
             ```proto
             OUTCOME_THROTTLED = 7
             ```
+        ENDED:
+            As REPORT_ENDED.
+
+            ```proto
+            OUTCOME_ENDED = 8
+            ```
     """
 
     UNSPECIFIED = 0
@@ -2317,6 +2975,7 @@ class Outcome(Enum):
     KEPT = 5
     UNKNOWN = 6
     THROTTLED = 7
+    ENDED = 8
 
 class Reason(Enum):
     """
@@ -2371,6 +3030,18 @@ class Reason(Enum):
             ```proto
             REASON_UNDONE = 9
             ```
+        UNMET:
+            An effect that the claim needs does not stand, or is not final.
+
+            ```proto
+            REASON_UNMET = 10
+            ```
+        UNFOUNDED:
+            The step has ended an effect that these claims need. Cancel, amend or rebase them.
+
+            ```proto
+            REASON_UNFOUNDED = 11
+            ```
     """
 
     UNSPECIFIED = 0
@@ -2383,16 +3054,21 @@ class Reason(Enum):
     KEPT = 7
     CLOSED = 8
     UNDONE = 9
+    UNMET = 10
+    UNFOUNDED = 11
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1"G\n\x07Attempt\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"a\n\x06Intent\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12)\n\x04span\x18\x03 \x01(\x0b2\x15.intentledger.v1.SpanR\x04span"*\n\x04Span\x12\x12\n\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n\x02to\x18\x02 \x01(\x03R\x02to"\x80\x04\n\x05Claim\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n\x04step\x18\x03 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12/\n\x06intent\x18\x05 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05fence\x18\x06 \x01(\x04R\x05fence\x121\n\x05state\x18\x07 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x18\n\x07request\x18\t \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\n \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x0c \x01(\x03R\x06amount\x12\x1d\n\ncommit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n\x0ccommit_epoch\x18\x0e \x01(\x04R\x0bcommitEpoch\x12"\n\rclaimed_at_ms\x18\x0f \x01(\x03R\x0bclaimedAtMs\x12"\n\rworker_lag_ms\x18\x10 \x01(\x04R\x0bworkerLagMs\x12\x1f\n\x0bsearch_only\x18\x11 \x01(\x08R\nsearchOnly"\xd1\x01\n\x0cBeginRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n\nattempt_id\x18\x03 \x01(\tR\tattemptId\x12\x19\n\x08lease_ms\x18\x04 \x01(\rR\x07leaseMs\x12\x1a\n\x08takeover\x18\x05 \x01(\x08R\x08takeover\x12\x17\n\x07wait_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n\x04rank\x18\x07 \x01(\x04R\x04rank\x12\x16\n\x06reopen\x18\x08 \x01(\x04R\x06reopen"\xde\x01\n\rBeginResponse\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04done\x18\x02 \x01(\x08R\x04done\x12\x16\n\x06result\x18\x03 \x01(\x0cR\x06result\x127\n\tdecisions\x18\x04 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x124\n\tinherited\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\tinherited"D\n\x0cRenewRequest\x124\n\x08attempts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x08attempts"y\n\rRenewResponse\x120\n\x06fenced\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x06fenced\x126\n\tunreached\x18\x02 \x03(\x0b2\x18.intentledger.v1.AttemptR\tunreached"H\n\x08Decision\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x0cR\x05value\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"\x92\x01\n\rDecideRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x125\n\x08decision\x18\x02 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision\x12\x16\n\x06revise\x18\x03 \x01(\x08R\x06revise"G\n\x0eDecideResponse\x125\n\x08decision\x18\x01 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision"[\n\rFinishRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x16\n\x06result\x18\x02 \x01(\x0cR\x06result"\x10\n\x0eFinishResponse"D\n\x0eReleaseRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt"\x11\n\x0fReleaseResponse"\xaf\x03\n\x0cClaimRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x19\n\x08claim_id\x18\x02 \x01(\tR\x07claimId\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x18\n\x07request\x18\x05 \x01(\x0cR\x07request\x12\x16\n\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x07 \x01(\x03R\x06amount\x127\n\tdecisions\x18\x08 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n\x07wait_ms\x18\t \x01(\rR\x06waitMs\x12$\n\x0eworker_time_ms\x18\n \x01(\x03R\x0cworkerTimeMs\x12\x16\n\x06strict\x18\x0b \x01(\x08R\x06strict\x12)\n\x03dry\x18\x0c \x01(\x0b2\x17.intentledger.v1.DryRunR\x03dry"]\n\x06DryRun\x12\x1c\n\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n\x06beside\x18\x02 \x03(\x0b2\x1d.intentledger.v1.PlannedClaimR\x06beside"o\n\x0cPlannedClaim\x12/\n\x06intent\x18\x01 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"\x92\x01\n\rClaimResponse\x12\x18\n\x07granted\x18\x01 \x01(\x08R\x07granted\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07differs\x18\x03 \x01(\x08R\x07differs\x12\x1f\n\x0bneeds_token\x18\x04 \x01(\x08R\nneedsToken"k\n\x0bMarkRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n\x04read\x18\x03 \x01(\x08R\x04read"\x0e\n\x0cMarkResponse"\xcb\x01\n\rCommitRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06finish\x18\x05 \x01(\x08R\x06finish\x12\x16\n\x06result\x18\x06 \x01(\x0cR\x06resultB\t\n\x07_amount"Z\n\x0eCommitResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08finished\x18\x02 \x01(\x08R\x08finished"s\n\x0bFailRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n\x08declined\x18\x03 \x01(\x08R\x08declined"<\n\x0cFailResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xe4\x01\n\x0eResolveRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12;\n\nresolution\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ResolutionR\nresolution\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n\x0bprovisional\x18\x05 \x01(\x08R\x0bprovisional\x12\x10\n\x03seq\x18\x06 \x01(\x04R\x03seq"?\n\x0fResolveResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"d\n\x06Budget\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08reserved\x18\x03 \x01(\x03R\x08reserved\x12\x14\n\x05spent\x18\x04 \x01(\x03R\x05spent"\xfe\x01\n\x0eSetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12F\n\x07budgets\x18\x02 \x03(\x0b2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\x07budgets\x12)\n\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x1a:\n\x0cBudgetsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"<\n\x0fSetTaskResponse\x12)\n\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion"$\n\x0eGetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\x9b\x01\n\x0fGetTaskResponse\x121\n\x07budgets\x18\x01 \x03(\x0b2\x17.intentledger.v1.BudgetR\x07budgets\x12*\n\x04open\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x04open\x12)\n\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion"[\n\x12ListEffectsRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"\\\n\x13ListEffectsResponse\x121\n\x07effects\x18\x01 \x03(\x0b2\x17.intentledger.v1.EffectR\x07effects\x12\x12\n\x04more\x18\x02 \x01(\x08R\x04more"H\n\x06Effect\x12\x10\n\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\x85\x03\n\x12SetProviderRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n\nmax_checks\x18\x02 \x01(\rR\tmaxChecks\x12\x1d\n\nbatch_size\x18\x03 \x01(\rR\tbatchSize\x120\n\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12\'\n\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n\x08capacity\x18\x07 \x01(\rR\x08capacity\x12*\n\x11storm_control_off\x18\x08 \x01(\x08R\x0fstormControlOff\x12\x1f\n\x0bneeds_token\x18\t \x01(\x08R\nneedsToken\x12\x18\n\x07version\x18\n \x01(\x04R\x07versionB\x15\n\x13_late_call_bound_ms"/\n\x13SetProviderResponse\x12\x18\n\x07version\x18\x01 \x01(\x04R\x07version"\xb3\x01\n\x11PollChoresRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n\x07working\x18\x03 \x03(\tR\x07working\x12#\n\rcannot_cancel\x18\x04 \x01(\x08R\x0ccannotCancel\x12*\n\x11heeds_search_only\x18\x05 \x01(\x08R\x0fheedsSearchOnly"D\n\x12PollChoresResponse\x12.\n\x06chores\x18\x01 \x03(\x0b2\x16.intentledger.v1.ChoreR\x06chores"\x8c\x01\n\x05Chore\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12.\n\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n\x05claim\x18\x03 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n\x06age_ms\x18\x04 \x01(\x04R\x05ageMs"\xca\x02\n\x07Finding\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n\x08chore_id\x18\x03 \x01(\tR\x07choreId\x122\n\x07outcome\x18\x04 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x18\n\x07receipt\x18\x05 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06manual\x18\x07 \x01(\x08R\x06manual\x12\x12\n\x04note\x18\x08 \x01(\tR\x04note\x12*\n\x11stamped_in_future\x18\t \x01(\x08R\x0fstampedInFuture\x12\x1f\n\x08corrects\x18\n \x01(\x0cH\x01R\x08corrects\x88\x01\x01B\t\n\x07_amountB\x0b\n\t_corrects"E\n\rSettleRequest\x124\n\x08findings\x18\x01 \x03(\x0b2\x18.intentledger.v1.FindingR\x08findings"@\n\x0eSettleResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims"\x8e\x02\n\x07Refusal\x12/\n\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n\x06claims\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12$\n\x0eretry_after_ms\x18\x03 \x01(\rR\x0cretryAfterMs\x12\x16\n\x06result\x18\x04 \x01(\x0cR\x06result\x12\x16\n\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n\x08standing\x18\x06 \x03(\x0b2\x16.intentledger.v1.ClaimR\x08standing\x12\x18\n\x07version\x18\x07 \x01(\x04R\x07version*\x8f\x02\n\nClaimState\x12\x1b\n\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13CLAIM_STATE_CLAIMED\x10\x01\x12\x18\n\x14CLAIM_STATE_IN_DOUBT\x10\x02\x12\x15\n\x11CLAIM_STATE_FOUND\x10\x03\x12\x19\n\x15CLAIM_STATE_COMMITTED\x10\x04\x12\x1a\n\x16CLAIM_STATE_CANCELLING\x10\x05\x12\x1b\n\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n\x10CLAIM_STATE_VOID\x10\x07\x12\x15\n\x11CLAIM_STATE_STRAY\x10\x08\x12\x19\n\x15CLAIM_STATE_DUPLICATE\x10\t*U\n\nResolution\x12\x1a\n\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n\x11RESOLUTION_CANCEL\x10\x02*:\n\x04Gate\x12\x14\n\x10GATE_UNSPECIFIED\x10\x00\x12\r\n\tGATE_TASK\x10\x01\x12\r\n\tGATE_STEP\x10\x02*T\n\tChoreKind\x12\x1a\n\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n\x11CHORE_KIND_CANCEL\x10\x02*\xb3\x01\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n\x0eOUTCOME_BARRED\x10\x02\x12\x12\n\x0eOUTCOME_ABSENT\x10\x03\x12\x15\n\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n\x0cOUTCOME_KEPT\x10\x05\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n\x11OUTCOME_THROTTLED\x10\x07*\xd1\x01\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n\rREASON_FENCED\x10\x01\x12\x0f\n\x0bREASON_BUSY\x10\x02\x12\x15\n\x11REASON_UNRESOLVED\x10\x03\x12\x13\n\x0fREASON_CONFLICT\x10\x04\x12\x10\n\x0cREASON_DRIFT\x10\x05\x12\x16\n\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n\x0bREASON_KEPT\x10\x07\x12\x11\n\rREASON_CLOSED\x10\x08\x12\x11\n\rREASON_UNDONE\x10\t2\xd9\t\n\x06Ledger\x12F\n\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n\x07Release\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12C\n\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n\x07Resolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12L\n\x07SetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n\x07GetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n\x0bListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n\x0bSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n\nPollChores\x12".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n\x06Settle\x12\x1e.intentledger.v1.SettleRequest\x1a\x1f.intentledger.v1.SettleResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1"G\n\x07Attempt\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"a\n\x06Intent\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12)\n\x04span\x18\x03 \x01(\x0b2\x15.intentledger.v1.SpanR\x04span"*\n\x04Span\x12\x12\n\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n\x02to\x18\x02 \x01(\x03R\x02to"\xec\x05\n\x05Claim\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n\x04step\x18\x03 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12/\n\x06intent\x18\x05 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05fence\x18\x06 \x01(\x04R\x05fence\x121\n\x05state\x18\x07 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x18\n\x07request\x18\t \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\n \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x0c \x01(\x03R\x06amount\x12\x1d\n\ncommit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n\x0ccommit_epoch\x18\x0e \x01(\x04R\x0bcommitEpoch\x12"\n\rclaimed_at_ms\x18\x0f \x01(\x03R\x0bclaimedAtMs\x12"\n\rworker_lag_ms\x18\x10 \x01(\x04R\x0bworkerLagMs\x12\x1f\n\x0bsearch_only\x18\x11 \x01(\x08R\nsearchOnly\x12\x18\n\x07pending\x18\x12 \x01(\x08R\x07pending\x12\x1c\n\tunfounded\x18\x13 \x01(\x08R\tunfounded\x12\x14\n\x05ended\x18\x14 \x01(\x08R\x05ended\x12\x1a\n\x08disputed\x18\x15 \x01(\x08R\x08disputed\x12\x18\n\x07grouped\x18\x16 \x01(\x08R\x07grouped\x122\n\x07follows\x18\x17 \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x122\n\x07amended\x18\x18 \x03(\x0b2\x18.intentledger.v1.AmendedR\x07amended"`\n\x07Follows\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12-\n\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n\x03seq\x18\x03 \x01(\x04R\x03seq"Q\n\x07Amended\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x02 \x01(\x0cR\x07receipt\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"M\n\x04Need\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent"\xd1\x01\n\x0cBeginRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n\nattempt_id\x18\x03 \x01(\tR\tattemptId\x12\x19\n\x08lease_ms\x18\x04 \x01(\rR\x07leaseMs\x12\x1a\n\x08takeover\x18\x05 \x01(\x08R\x08takeover\x12\x17\n\x07wait_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n\x04rank\x18\x07 \x01(\x04R\x04rank\x12\x16\n\x06reopen\x18\x08 \x01(\x04R\x06reopen"\xde\x01\n\rBeginResponse\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04done\x18\x02 \x01(\x08R\x04done\x12\x16\n\x06result\x18\x03 \x01(\x0cR\x06result\x127\n\tdecisions\x18\x04 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x124\n\tinherited\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\tinherited"D\n\x0cRenewRequest\x124\n\x08attempts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x08attempts"y\n\rRenewResponse\x120\n\x06fenced\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x06fenced\x126\n\tunreached\x18\x02 \x03(\x0b2\x18.intentledger.v1.AttemptR\tunreached"H\n\x08Decision\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x0cR\x05value\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"\x92\x01\n\rDecideRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x125\n\x08decision\x18\x02 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision\x12\x16\n\x06revise\x18\x03 \x01(\x08R\x06revise"G\n\x0eDecideResponse\x125\n\x08decision\x18\x01 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision"[\n\rFinishRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x16\n\x06result\x18\x02 \x01(\x0cR\x06result"\x10\n\x0eFinishResponse"D\n\x0eReleaseRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt"\x11\n\x0fReleaseResponse"\xb6\x04\n\x0cClaimRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x19\n\x08claim_id\x18\x02 \x01(\tR\x07claimId\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x18\n\x07request\x18\x05 \x01(\x0cR\x07request\x12\x16\n\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x07 \x01(\x03R\x06amount\x127\n\tdecisions\x18\x08 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n\x07wait_ms\x18\t \x01(\rR\x06waitMs\x12$\n\x0eworker_time_ms\x18\n \x01(\x03R\x0cworkerTimeMs\x12\x16\n\x06strict\x18\x0b \x01(\x08R\x06strict\x12)\n\x03dry\x18\x0c \x01(\x0b2\x17.intentledger.v1.DryRunR\x03dry\x12+\n\x05needs\x18\r \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs\x12$\n\x0ecancel_on_loss\x18\x0e \x01(\x08R\x0ccancelOnLoss\x122\n\x07follows\x18\x0f \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows"a\n\x0fClaimAllRequest\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs"J\n\x10ClaimAllResponse\x126\n\x06claims\x18\x01 \x03(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06claims"]\n\x06DryRun\x12\x1c\n\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n\x06beside\x18\x02 \x03(\x0b2\x1d.intentledger.v1.PlannedClaimR\x06beside"o\n\x0cPlannedClaim\x12/\n\x06intent\x18\x01 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"\xc0\x01\n\rClaimResponse\x12\x18\n\x07granted\x18\x01 \x01(\x08R\x07granted\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07differs\x18\x03 \x01(\x08R\x07differs\x12,\n\x05needs\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\x05needs\x12\x1f\n\x0bneeds_token\x18\x04 \x01(\x08R\nneedsToken"k\n\x0bMarkRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n\x04read\x18\x03 \x01(\x08R\x04read"\x0e\n\x0cMarkResponse"\xe5\x01\n\rCommitRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06finish\x18\x05 \x01(\x08R\x06finish\x12\x16\n\x06result\x18\x06 \x01(\x0cR\x06result\x12\x18\n\x07pending\x18\x07 \x01(\x08R\x07pendingB\t\n\x07_amount"Z\n\x0eCommitResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08finished\x18\x02 \x01(\x08R\x08finished"s\n\x0bFailRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n\x08declined\x18\x03 \x01(\x08R\x08declined"<\n\x0cFailResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\x95\x02\n\x0eResolveRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12;\n\nresolution\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ResolutionR\nresolution\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n\x0bprovisional\x18\x05 \x01(\x08R\x0bprovisional\x12\x10\n\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n\x06rebase\x18\x07 \x01(\x0b2\x17.intentledger.v1.RebaseR\x06rebase"5\n\x06Rebase\x12+\n\x05needs\x18\x01 \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs"?\n\x0fResolveResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xae\x01\n\rReportRequest\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x121\n\x07outcome\x18\x02 \x01(\x0e2\x17.intentledger.v1.ReportR\x07outcome\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x12\n\x04task\x18\x05 \x01(\tR\x04taskB\t\n\x07_amount">\n\x0eReportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"d\n\x06Budget\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08reserved\x18\x03 \x01(\x03R\x08reserved\x12\x14\n\x05spent\x18\x04 \x01(\x03R\x05spent"\xfe\x01\n\x0eSetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12F\n\x07budgets\x18\x02 \x03(\x0b2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\x07budgets\x12)\n\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x1a:\n\x0cBudgetsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"<\n\x0fSetTaskResponse\x12)\n\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion"$\n\x0eGetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\x9b\x01\n\x0fGetTaskResponse\x121\n\x07budgets\x18\x01 \x03(\x0b2\x17.intentledger.v1.BudgetR\x07budgets\x12*\n\x04open\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x04open\x12)\n\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion"[\n\x12ListEffectsRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"\\\n\x13ListEffectsResponse\x121\n\x07effects\x18\x01 \x03(\x0b2\x17.intentledger.v1.EffectR\x07effects\x12\x12\n\x04more\x18\x02 \x01(\x08R\x04more"H\n\x06Effect\x12\x10\n\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"E\n\x12GetStandingRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq"\xac\x02\n\x13GetStandingResponse\x129\n\x07effects\x18\x01 \x03(\x0b2\x1f.intentledger.v1.StandingEffectR\x07effects\x12H\n\x06totals\x18\x02 \x03(\x0b20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n\x08next_seq\x18\x03 \x01(\x04R\x07nextSeq\x12\x18\n\x07version\x18\x04 \x01(\x04R\x07version\x12 \n\x0buncommitted\x18\x05 \x01(\x04R\x0buncommitted\x1a9\n\x0bTotalsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"T\n\x0eStandingEffect\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n\x05needs\x18\x02 \x03(\tR\x05needs"\xd3\x03\n\x12SetProviderRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n\nmax_checks\x18\x02 \x01(\rR\tmaxChecks\x12\x1d\n\nbatch_size\x18\x03 \x01(\rR\tbatchSize\x120\n\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12\'\n\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n\x08capacity\x18\x07 \x01(\rR\x08capacity\x12*\n\x11storm_control_off\x18\x08 \x01(\x08R\x0fstormControlOff\x12\x1f\n\x0bneeds_token\x18\t \x01(\x08R\nneedsToken\x12\x18\n\x07version\x18\n \x01(\x04R\x07version\x12"\n\rkeys_per_item\x18\x0b \x01(\x08R\x0bkeysPerItem\x12(\n\x10pending_check_ms\x18\x0c \x01(\rR\x0ependingCheckMsB\x15\n\x13_late_call_bound_ms"/\n\x13SetProviderResponse\x12\x18\n\x07version\x18\x01 \x01(\x04R\x07version"\xb3\x01\n\x11PollChoresRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n\x07working\x18\x03 \x03(\tR\x07working\x12#\n\rcannot_cancel\x18\x04 \x01(\x08R\x0ccannotCancel\x12*\n\x11heeds_search_only\x18\x05 \x01(\x08R\x0fheedsSearchOnly"D\n\x12PollChoresResponse\x12.\n\x06chores\x18\x01 \x03(\x0b2\x16.intentledger.v1.ChoreR\x06chores"\x8c\x01\n\x05Chore\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12.\n\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n\x05claim\x18\x03 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n\x06age_ms\x18\x04 \x01(\x04R\x05ageMs"\xe4\x02\n\x07Finding\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n\x08chore_id\x18\x03 \x01(\tR\x07choreId\x122\n\x07outcome\x18\x04 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x18\n\x07receipt\x18\x05 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06manual\x18\x07 \x01(\x08R\x06manual\x12\x12\n\x04note\x18\x08 \x01(\tR\x04note\x12*\n\x11stamped_in_future\x18\t \x01(\x08R\x0fstampedInFuture\x12\x1f\n\x08corrects\x18\n \x01(\x0cH\x01R\x08corrects\x88\x01\x01\x12\x18\n\x07pending\x18\x0b \x01(\x08R\x07pendingB\t\n\x07_amountB\x0b\n\t_corrects"E\n\rSettleRequest\x124\n\x08findings\x18\x01 \x03(\x0b2\x18.intentledger.v1.FindingR\x08findings"@\n\x0eSettleResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims"\x8e\x02\n\x07Refusal\x12/\n\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n\x06claims\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12$\n\x0eretry_after_ms\x18\x03 \x01(\rR\x0cretryAfterMs\x12\x16\n\x06result\x18\x04 \x01(\x0cR\x06result\x12\x16\n\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n\x08standing\x18\x06 \x03(\x0b2\x16.intentledger.v1.ClaimR\x08standing\x12\x18\n\x07version\x18\x07 \x01(\x04R\x07version*\xa8\x02\n\nClaimState\x12\x1b\n\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13CLAIM_STATE_CLAIMED\x10\x01\x12\x18\n\x14CLAIM_STATE_IN_DOUBT\x10\x02\x12\x15\n\x11CLAIM_STATE_FOUND\x10\x03\x12\x19\n\x15CLAIM_STATE_COMMITTED\x10\x04\x12\x1a\n\x16CLAIM_STATE_CANCELLING\x10\x05\x12\x1b\n\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n\x10CLAIM_STATE_VOID\x10\x07\x12\x15\n\x11CLAIM_STATE_STRAY\x10\x08\x12\x19\n\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n\x13CLAIM_STATE_AMENDED\x10\n*k\n\nSuccession\x12\x1a\n\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n\x12SUCCESSION_REPLACE\x10\x01\x12\x13\n\x0fSUCCESSION_SWAP\x10\x02\x12\x14\n\x10SUCCESSION_AMEND\x10\x03*U\n\nResolution\x12\x1a\n\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n\x11RESOLUTION_CANCEL\x10\x02*`\n\x06Report\x12\x16\n\x12REPORT_UNSPECIFIED\x10\x00\x12\x14\n\x10REPORT_CONFIRMED\x10\x01\x12\x10\n\x0cREPORT_ENDED\x10\x02\x12\x16\n\x12REPORT_UNDO_FAILED\x10\x03*:\n\x04Gate\x12\x14\n\x10GATE_UNSPECIFIED\x10\x00\x12\r\n\tGATE_TASK\x10\x01\x12\r\n\tGATE_STEP\x10\x02*T\n\tChoreKind\x12\x1a\n\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n\x11CHORE_KIND_CANCEL\x10\x02*\xc6\x01\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n\x0eOUTCOME_BARRED\x10\x02\x12\x12\n\x0eOUTCOME_ABSENT\x10\x03\x12\x15\n\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n\x0cOUTCOME_KEPT\x10\x05\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n\x11OUTCOME_THROTTLED\x10\x07\x12\x11\n\rOUTCOME_ENDED\x10\x08*\xf9\x01\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n\rREASON_FENCED\x10\x01\x12\x0f\n\x0bREASON_BUSY\x10\x02\x12\x15\n\x11REASON_UNRESOLVED\x10\x03\x12\x13\n\x0fREASON_CONFLICT\x10\x04\x12\x10\n\x0cREASON_DRIFT\x10\x05\x12\x16\n\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n\x0bREASON_KEPT\x10\x07\x12\x11\n\rREASON_CLOSED\x10\x08\x12\x11\n\rREASON_UNDONE\x10\t\x12\x10\n\x0cREASON_UNMET\x10\n\x12\x14\n\x10REASON_UNFOUNDED\x10\x0b2\xcf\x0b\n\x06Ledger\x12F\n\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n\x07Release\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12O\n\x08ClaimAll\x12 .intentledger.v1.ClaimAllRequest\x1a!.intentledger.v1.ClaimAllResponse\x12C\n\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n\x07Resolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12I\n\x06Report\x12\x1e.intentledger.v1.ReportRequest\x1a\x1f.intentledger.v1.ReportResponse\x12L\n\x07SetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n\x07GetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n\x0bListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n\x0bGetStanding\x12#.intentledger.v1.GetStandingRequest\x1a$.intentledger.v1.GetStandingResponse\x12X\n\x0bSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n\nPollChores\x12".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n\x06Settle\x12\x1e.intentledger.v1.SettleRequest\x1a\x1f.intentledger.v1.SettleResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [],
     {
         "Attempt": Attempt,
         "Intent": Intent,
         "Span": Span,
         "Claim": Claim,
+        "Follows": Follows,
+        "Amended": Amended,
+        "Need": Need,
         "BeginRequest": BeginRequest,
         "BeginResponse": BeginResponse,
         "RenewRequest": RenewRequest,
@@ -2405,6 +3081,8 @@ _DESC = file_desc(
         "ReleaseRequest": ReleaseRequest,
         "ReleaseResponse": ReleaseResponse,
         "ClaimRequest": ClaimRequest,
+        "ClaimAllRequest": ClaimAllRequest,
+        "ClaimAllResponse": ClaimAllResponse,
         "DryRun": DryRun,
         "PlannedClaim": PlannedClaim,
         "ClaimResponse": ClaimResponse,
@@ -2415,7 +3093,10 @@ _DESC = file_desc(
         "FailRequest": FailRequest,
         "FailResponse": FailResponse,
         "ResolveRequest": ResolveRequest,
+        "Rebase": Rebase,
         "ResolveResponse": ResolveResponse,
+        "ReportRequest": ReportRequest,
+        "ReportResponse": ReportResponse,
         "Budget": Budget,
         "SetTaskRequest": SetTaskRequest,
         "SetTaskResponse": SetTaskResponse,
@@ -2424,6 +3105,9 @@ _DESC = file_desc(
         "ListEffectsRequest": ListEffectsRequest,
         "ListEffectsResponse": ListEffectsResponse,
         "Effect": Effect,
+        "GetStandingRequest": GetStandingRequest,
+        "GetStandingResponse": GetStandingResponse,
+        "StandingEffect": StandingEffect,
         "SetProviderRequest": SetProviderRequest,
         "SetProviderResponse": SetProviderResponse,
         "PollChoresRequest": PollChoresRequest,
@@ -2434,7 +3118,9 @@ _DESC = file_desc(
         "SettleResponse": SettleResponse,
         "Refusal": Refusal,
         "ClaimState": ClaimState,
+        "Succession": Succession,
         "Resolution": Resolution,
+        "Report": Report,
         "Gate": Gate,
         "ChoreKind": ChoreKind,
         "Outcome": Outcome,
