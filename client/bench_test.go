@@ -25,7 +25,7 @@ func benchClient(b *testing.B, o client.Options) *client.Client {
 		o.Addrs = clustertest.Start(b, 3).Addrs()
 	}
 	c := connectTo(b, o)
-	must(b, c.SetProvider(b.Context(), client.Provider{Name: "bench"}))
+	must(b, c.SetProvider(b.Context(), client.Provider{Name: "bench", NeedsToken: true}))
 	return c
 }
 
@@ -62,7 +62,10 @@ func BenchmarkStep(b *testing.B) {
 			n, _ := strconv.Atoi(callers)
 			effect := client.Effect{
 				Intent: &client.Intent{Kind: "lodging"}, Provider: "bench", Request: payload,
-				Call:   func(context.Context, *client.Grant) ([]byte, error) { return payload, nil },
+				Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
+					_, err := g.ReadToken()
+					return payload, err
+				},
 				Finish: func([]byte) []byte { return nil },
 			}
 			run, cpu := rand.Text()[:8], cpuTime()

@@ -21,15 +21,36 @@ I reasoned through these and built only the chosen ones.
 | TypeScript | Add `readToken()`; `token` throws at idempotent providers | Chosen. The first call fails, is declined, and names the fix. |
 
 Declining when the tool returns was not enough. A tool that waits for approval and ignores its context outlasts the lease, and
-the check charges. So both SDKs seal and decline as soon as the call's context ends. A worker that is killed or fenced while it
-waits is still followed by a repeat, since only the ledger could know better.
+the check charges. So both SDKs seal and decline once the call's context ends.
+
+## A worker that dies while its tool waits
+
+Only the ledger outlives it, so a token that stays unread is marked there, and a later read is a write.
+
+| Option | Verdict |
+| --- | --- |
+| Claim as unread, and write every read | No window at all, but a fourth write for every effect. Not built. |
+| Go: a timer for each call | Not built. The `context.AfterFunc` that it would have joined already cost 5 allocations a step. |
+| Go: one list for the client, swept every 20 ms while it is not empty | Chosen. It also replaced that `AfterFunc`, so a prompt call costs one append. The window is 20 to 40 ms. |
+| TypeScript: block in `readToken()` with `Atomics.wait` | Keeps it synchronous, but an outage would freeze the whole process for a lease. Not built. |
+| TypeScript: return a promise | In plain JavaScript a forgotten `await` gives every call the key `[object Promise]`. |
+| TypeScript: return a thenable that reads when awaited, and throws when made text | Chosen. The mistake is declined, and names the fix. |
+
+TypeScript marks nothing at a provider that it knows to be fencing. That check makes no call, and `grant.token` could not wait for the write.
+
+I broke the Go SDK in five ways, to see that the scenarios can fail. No mark of unread failed two, no mark of read two, ignoring the
+cluster's age one, never reporting a stamp in the future one, and claims that were neither strict nor stamped five.
 
 ## Knowing the provider's kind
 
 At a lookup provider a call may go without its token, so declining every unread claim would book twice. Go's ready checks
 reach the SDK as plain functions. Making `Provider.Check` an interface would have broken every hand-written check, and a flag
 alone is not a safe default. The SDK therefore recognizes the two ready checks by their code pointer, in one tested package, and
-`NeedsToken` covers the rest. TypeScript uses a `WeakMap`.
+`NeedsToken` covers the rest. TypeScript uses a `WeakMap`. `SetProvider` passes the answer to the ledger, which returns it with each grant.
+
+The same recognition decides what a check is shown of a wrong clock. A ready one gets the true stamp and the age. One written by hand may
+compare the stamp with its own clock, so it gets an earlier stamp. Doing that for all would have been simpler, but a lookup that searches
+around the stamp would then miss, and free a slot.
 
 ## Sending once
 
@@ -47,7 +68,14 @@ and a message that it does not know is left to the check.
 
 ## Cost
 
-`BenchmarkStep/stream/2048`, with the client on 2 cores of a shared machine at a load of about 35, in 16 runs of each build in
-the order new, old, old, new. Client CPU for a write had a median of 11.8 µs before (11.0 to 13.3) and 11.9 µs after (10.3 to
-14.2), with 58 allocations a step in both. Five earlier pairs, with the new build always second, had it 1% to 6% higher. The
-benchmark's provider does not need the token; one that does adds a `context.AfterFunc` to each call.
+`BenchmarkStep/stream/2048`, with the client on 2 cores of a shared machine at a load of 20 to 35, in 8 runs of each build in
+mirrored order. "Before" has the seal, but no marks, stamps or strict claims.
+
+| Provider | Build | Client CPU for a write: median, range | Allocations a step |
+| --- | --- | --- | --: |
+| Does not need the token | Before | 13.8 µs, 12.4 to 15.3 | 58 |
+| | After | 14.1 µs, 12.2 to 14.9 | 58 |
+| Needs it, and the call reads it | Before | 14.6 µs, 13.3 to 16.5 | 63 |
+| | After | 14.4 µs, 12.2 to 16.0 | 58 |
+
+The seal itself had been measured in the same way: 11.8 µs without it and 11.9 µs with it, in 16 runs of each.

@@ -2,8 +2,12 @@ package mcp
 
 import (
 	"context"
+	"strings"
+	"testing"
+	"time"
 
 	"intentledger/client"
+	"intentledger/internal/localcluster/clustertest"
 )
 
 // These scenarios share the ledger with other programs, and with other versions of the file.
@@ -38,7 +42,23 @@ func correctedReceipt(w *world) {
 	_, err = ledger.Correct(w.Context(), effects[0].Claim, []byte(`{"id":"HB-9921"}`), nil, "it was renumbered")
 	w.must(err)
 	a.expect(harbour("Quayside"), `ok: .*HB-9921.*already made`)
-	a.expect(harbour("Dockside"), instead+`.*HB-9921`)
+	a.expect(harbour("Dockside"), instead+`.*To cancel: harbour_cancel \{"id":"HB-9921"\}`)
+}
+
+func TestAHoldIsNamed(t *testing.T) {
+	cluster := clustertest.Start(t, 1)
+	w := newWorld(t, cluster.Addrs())
+	w.set("wait", `"1s"`)
+	a, node := w.start(), cluster.Nodes[0]
+	w.must(node.Kill())
+	node.Argv = append(node.Argv, "--restored")
+	w.must(node.Start())
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(a.call(w.Context(), harbour("Quayside")), "on hold until an operator"); {
+		if time.Now().After(deadline) {
+			t.Fatal("the model was never told of the hold")
+		}
+	}
+	w.holds()
 }
 
 func finishedElsewhere(w *world) {
