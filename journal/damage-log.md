@@ -41,13 +41,15 @@ cut with no operator. If the outline is lost as well, the frame is dropped, and 
 ## What it costs
 
 `BenchmarkLog` past the retention, before and after, in turn. These are medians of 11 runs, on a machine with a load average near 30 of 32. Runs of
-the same build differed by up to a factor of 2.6, so this shows only that there is no large loss. On a new log the medians were 2 to 12% higher than before.
+the same build differed by up to a factor of 3, so this shows only that there is no large loss. On a new log the medians were 2 to 12% higher than before.
 
 | One sync carries | CPU µs, before | After | p50 µs, before | After |
 | --- | --: | --: | --: | --: |
 | 1 x 300 B | 127 | 102 | 242 | 246 |
 | 16 x 1 KiB | 148 | 128 | 304 | 273 |
 | 48 x 8 KiB | 864 | 892 | 993 | 971 |
+
+On tmpfs, where a sync is free, the added work shows. Medians of six runs went from 3.2 to 3.3 µs, from 25 to 31, and from 365 to 391. That is at most 3% of the same write on the disk.
 
 A write is still one `pwrite` and one sync. Opening a full log took 0.66 to 0.69 s with entries of 100 B, against 0.67 to 0.72.
 

@@ -50,7 +50,7 @@ rounds run at once, which is the worst case. A folder went from 1.9 to 1.6 GB, m
 | 2 | 38 | 32 s | 38 ms | 44 ms | 33 ms | 12.8 ms | 13.7 ms |
 | 3 | 25 | 32 s | 23 ms | 33 ms | 27 ms | 7.7 ms | 9.4 ms |
 
-I did not find the cause of the first run's stall. I suspected the removal of segments, which runs on the log's lane, and timed it in the second run: on the node that I looked at, no write of that round took 40 ms.
+The first two runs had slices of four tables. I did not find the cause of the first run's stall. I suspected the removal of segments, which runs on the log's lane, and timed it in the second run: on the node that I looked at, no write of that round took 40 ms.
 
 ## What is left
 
