@@ -32,7 +32,9 @@ forgotten still counts. Two simpler ideas fail:
 
 **"Every other voter" counts configurations that are only in a log.** A peer may hold a committed change that it has
 not applied, and entries may have been committed under that change on replicas that the asker has never heard of. Only a
-peer that could campaign sets a floor, or a learner with the longest log would keep everyone from voting.
+peer that could campaign sets a floor, or a learner with the longest log would keep everyone from voting. That was not
+enough: one seed in 8,500 had a voter that set floors and only then learned that it had left. Its floor is now dropped. That is safe, because
+leaving takes a majority of the new voters, and so does every later commit.
 
 **The planner is greedy, and runs on the directory's leader only.** Recomputing the ideal ring after each join
 would move most replicas of a large cluster. Planning inside the state machine would need no timer, but two

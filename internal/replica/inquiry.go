@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"intentledger/internal/storage"
 	"intentledger/internal/wire"
 )
 
@@ -113,6 +114,10 @@ func (r *Replica) receiveReport(from uint64, report *wire.Report) {
 	// overwrites what was never committed, or when it loses its data, and the floor follows it
 	// down. Every peer that still holds a committed entry keeps its own floor up.
 	last := point(report.Last)
+	if !slices.Contains(r.required(), from) {
+		// It has left, and will never lead. Whatever it committed, a majority of the new voters took.
+		last = storage.Point{}
+	}
 	floor := r.floors[from]
 	raise := !r.vouched && !repeated && slices.Contains(voters(report.Config), from)
 	if behind(last, floor) && report.Blank {
