@@ -53,6 +53,8 @@ type Log struct {
 	expiry    expiry
 	damage    []error  // What Open found, and was not known before.
 	scrubbed  location // Where the next step of the scrub begins.
+	// scrubThrough is the last segment of the scrub's pass. The log may grow faster than the scrub reads.
+	scrubThrough uint32
 
 	writer writer
 }

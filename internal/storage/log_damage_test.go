@@ -611,3 +611,21 @@ func TestErasedSegmentsLeaveNoByteInASpareOrARecycledFile(t *testing.T) {
 		same(t, openMem(t, m).Log.Witnessed(), true)
 	}
 }
+
+func TestAPassOfTheScrubEndsThoughTheLogGrowsFasterThanItReads(t *testing.T) {
+	t.Parallel()
+	l := newHistory(t, false).open(t)
+	for range l.Size() {
+		last := l.Group(0).Last()
+		appendEntries(l, 0, last.Index, last.Term, 3)
+		must(t, syncLog(l))
+		step := l.Scrub(1)
+		must(t, step.Run())
+		result, err := step.Done()
+		must(t, err)
+		if result.Finished {
+			return
+		}
+	}
+	t.Error("the pass does not end")
+}

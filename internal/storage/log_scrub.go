@@ -30,8 +30,11 @@ type LogScrubResult struct {
 // Scrub returns the next step, which reads about budget bytes. Call its Run and then its Done
 // before asking for another. Segments that are known to be damaged are left out.
 func (l *Log) Scrub(budget int) *LogScrub {
+	if l.scrubbed == (location{}) {
+		l.scrubThrough = l.written.segment
+	}
 	for _, s := range l.segments {
-		if s.damaged || s.number < l.scrubbed.segment || s.number > l.written.segment {
+		if s.damaged || s.number < l.scrubbed.segment || s.number > l.scrubThrough {
 			continue
 		}
 		from, end := int64(0), s.size
@@ -101,7 +104,7 @@ func (s *LogScrub) Done() (LogScrubResult, error) {
 	}
 	if s.err == nil {
 		l.scrubbed = location{segment: s.segment.number, offset: uint32(s.reached)}
-		if s.reached < s.end || s.segment.number < l.written.segment {
+		if s.reached < s.end || s.segment.number < l.scrubThrough {
 			return LogScrubResult{Bytes: s.reached - s.from}, nil
 		}
 		// Under load the end moves on, so a pass that waited for an empty step would never finish.
