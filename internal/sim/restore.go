@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -144,10 +145,15 @@ func (a *actor) importBooking(b *booking) {
 		Task: b.trip.task, Step: b.step, Intent: a.claimFor(nil, b.order).Intent, Provider: b.provider.settings.Name,
 		Token: b.token, Request: []byte(b.request), Receipt: b.receipt(), Amount: b.price,
 	}
-	if a.promises.step(b.trip.task, b.step).reopenedAt != 0 {
-		request.Step = "" // The restored ledger may know the step as finished.
+	send := func() *wire.Reply {
+		return a.insist(a.reviewCommand(&wire.Review{Kind: &wire.Review_Import{Import: request}}))
 	}
-	reply := a.insist(a.reviewCommand(&wire.Review{Kind: &wire.Review_Import{Import: request}}))
+	reply := send()
+	// The copies may hold a finish that was reopened later, or that was never acknowledged and then lost.
+	if strings.Contains(reply.Result.GetError().GetMessage(), "import the effect under another step") {
+		request.Step = ""
+		reply = send()
+	}
 	late := slices.ContainsFunc(b.trip.bookings, func(other *booking) bool { return other.late })
 	if reply.Review.GetImport() == nil && !refusedAsClosed(reply.Result) && !late {
 		a.fail(checkRestore, "%v is answered %v", request, reply)
