@@ -191,7 +191,7 @@ func (t *Task) Stalled() bool {
 // Describe says where the task stands.
 func (t *Task) Describe() *v1.DescribeTaskResponse {
 	r := &v1.DescribeTaskResponse{
-		Known: !t.Empty(), CreatedAtMs: t.bornMs, LiveAttempts: uint64(t.attempts), Claims: t.lastFence, Effects: t.lastEffect,
+		Known: !t.Empty(), CreatedAtMs: t.bornMs, LiveAttempts: uint64(t.attempts), Claims: t.lastFence - t.skippedFences, Effects: t.lastEffect,
 	}
 	cl := t.closure
 	if cl == nil {

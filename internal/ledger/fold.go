@@ -163,6 +163,7 @@ func (t *Task) foldGranted(f *fact, s *step, o Observer) {
 	}
 	t.initClaim(c, f, s.name, s.epoch)
 	c.step = s
+	t.skippedFences += c.fence - t.lastFence - 1
 	t.lastFence = c.fence
 	held := c.heldSlot()
 	if held.subject == "" {

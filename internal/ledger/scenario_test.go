@@ -251,6 +251,8 @@ func (s *script) line(w words) string {
 		message := s.run(s.request(w[1:])).GetError().GetMessage()
 		s.heard.take()
 		return s.withIDs(message)
+	case "count-claims":
+		return fmt.Sprint(s.Describe().Claims)
 	case "describe":
 		cl := s.Describe().Closure
 		return fmt.Sprintf("settled=%v waiting=%d watched=%d left=%d cancelled=%d kept=%d", cl.Settled, cl.Waiting, cl.Watched, cl.EffectsLeft, cl.Cancelled, cl.Kept) +

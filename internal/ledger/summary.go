@@ -56,6 +56,7 @@ func (s *summary) codeState(c *codec) {
 	for i := range list(c, &s.active) {
 		number(c, &s.active[i])
 	}
+	s.codeSkippedFences(c)
 	// Only a closed task's summary goes on.
 	if c.reading && len(c.buf) > 0 {
 		s.closure = &closure{}

@@ -63,6 +63,7 @@ type residents struct {
 type totals struct {
 	bornMs          int64 // Unix time of the first fact. All other times count from it.
 	lastFence       uint64
+	skippedFences   uint64 // How many of those up to lastFence a hold has jumped over.
 	lastEffect      uint64
 	settingsVersion uint64
 	stepGate        bool

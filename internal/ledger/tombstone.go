@@ -28,6 +28,7 @@ func (t *Task) codeTombstone(c *codec) {
 	c.uint(&t.lastFence)
 	c.uint(&t.lastEffect)
 	t.closure.code(c)
+	t.codeSkippedFences(c)
 }
 
 func (t *Task) restoreTombstone(record []byte) {
@@ -50,8 +51,11 @@ func (x *call) shrink() {
 	x.closure.note = ""
 	*x.Task = Task{
 		Keeper: x.Keeper, env: x.env, key: x.key, upkeepMs: x.upkeepMs,
-		tomb:   &tombstone{shrunkAtMs: x.unixMs, leftovers: true},
-		totals: totals{bornMs: x.bornMs, lastFence: x.lastFence, lastEffect: x.lastEffect, closure: x.closure},
+		tomb: &tombstone{shrunkAtMs: x.unixMs, leftovers: true},
+		totals: totals{
+			bornMs: x.bornMs, lastFence: x.lastFence, skippedFences: x.skippedFences,
+			lastEffect: x.lastEffect, closure: x.closure,
+		},
 	}
 }
 
