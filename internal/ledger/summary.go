@@ -56,6 +56,7 @@ func (s *summary) codeState(c *codec) {
 	for i := range list(c, &s.active) {
 		number(c, &s.active[i])
 	}
+	s.codeSkippedFences(c)
 	// Only the summary of a task with a graph, or of a closed one, goes on.
 	if c.reading && len(c.buf) > 0 && c.buf[0] == graphTag {
 		s.graph = &graph{nodes: map[offset]*node{}}
