@@ -121,10 +121,10 @@ func (s *scenario) complete(args fields) fields {
 		}
 	}
 	args["provider"] = s.task + "." + args.text("provider")
-	if args["token"] != nil {
-		s.world.mu.Lock()
-		defer s.world.mu.Unlock()
-		args["token"] = s.world.lastToken[args.text("token")]
+	for _, key := range []string{"token", "needs", "replaces", "amends"} {
+		if args[key] != nil {
+			args[key] = s.world.tokenOf(args.text(key))
+		}
 	}
 	return args
 }
@@ -164,6 +164,8 @@ func (s *scenario) do(l line) (problem string) {
 		return eventually(func() string { return s.settings(s.complete(l.args).text("provider")).mismatch(l.want) })
 	case "listed":
 		return s.listed(s.complete(l.args).text("provider"), l.args.number("at_least_ms"))
+	case "fail_at_provider":
+		s.world.end(s.complete(l.args).text("token"))
 	case "close":
 		request := &v1.CloseTaskRequest{Task: s.task, Note: "the trip is off", Cancel: true}
 		_, err = s.review.CloseTask(s.t.Context(), request)

@@ -26,6 +26,7 @@ type request struct {
 	args   fields
 	reply  chan fields // Closed if the driver exits first.
 	hanged chan fields // The question of a call that hangs.
+	calls  int         // Guarded by the providers' mutex.
 }
 
 // spawn starts a driver, and passes its questions to asked, with the request that each

@@ -22,12 +22,14 @@ type providers struct {
 	lastToken     map[string]string // By provider.
 	barred        map[string]bool
 	bookings      []*booking
+	lastCall      fields        // The question of the latest call.
 	keyLife       time.Duration // After this, a repeat acts again. 0: never.
 }
 
 type booking struct {
 	token, receipt string
 	cancelled      bool
+	pending, ended bool
 	made           time.Time
 }
 
@@ -53,12 +55,19 @@ func (w *providers) asked(p *process, r *request, q fields) {
 			w.t.Errorf("a call under the token %q, which was used before or is no token", token)
 		}
 		w.requests[token], w.lastToken[short(r.args.text("provider"))] = r.args.text("request"), token
-		w.call(r, q, r.args.text("call"))
+		w.lastCall = q
+		// The calls of a batch may each have an outcome of their own.
+		outcomes := strings.Split(r.args.text("call"), ",")
+		w.call(r, q, outcomes[min(r.calls, len(outcomes)-1)])
+		r.calls++
 	case "check", "cancel", "repeat":
 		if sent, ok := w.requests[token]; ok && sent != q.text("request") {
 			w.t.Errorf("a chore has the request %q, and its call had %q", q.text("request"), sent)
 		}
 		answer := w.chore(q.text("ask"), short(q.text("provider")), token)
+		if answer["outcome"] == "cancelled" {
+			w.cancelChain(q.text("amended"))
+		}
 		if w.check == "slow" {
 			time.AfterFunc(slowCheck, func() { p.answer(q, answer) })
 		} else {
@@ -70,7 +79,7 @@ func (w *providers) asked(p *process, r *request, q fields) {
 // call needs w.mu.
 func (w *providers) call(r *request, q fields, how string) {
 	token := q.text("token")
-	acts := how == "" || how == "ok" || how == "lost" || how == "act-hang"
+	acts := how == "" || how == "ok" || how == "lost" || how == "act-hang" || how == "pending"
 	if acts {
 		w.book(short(r.args.text("provider")), token)
 	}
@@ -81,6 +90,9 @@ func (w *providers) call(r *request, q fields, how string) {
 		r.to.answer(q, fields{"error": "timed out"})
 	case b == nil:
 		r.to.answer(q, fields{"declined": true})
+	case how == "pending":
+		b.pending = true
+		r.to.answer(q, fields{"receipt": b.receipt, "pending": true})
 	case r.args["charge"] != nil:
 		r.to.answer(q, fields{"receipt": b.receipt, "amount": r.args["charge"]})
 	default:
@@ -119,6 +131,10 @@ func (w *providers) chore(kind, provider, token string) fields {
 		return fields{"error": "the provider is down"}
 	case w.check == "unfit":
 		return fields{"outcome": "cancelled"}
+	case b != nil && b.ended:
+		return fields{"outcome": "ended"}
+	case b != nil && b.pending && w.check != "settled":
+		return fields{"outcome": "pending", "receipt": b.receipt}
 	case b != nil:
 		return fields{"outcome": "exists", "receipt": b.receipt}
 	case w.check == "lookup":
@@ -126,6 +142,33 @@ func (w *providers) chore(kind, provider, token string) fields {
 	}
 	w.barred[token] = true
 	return fields{"outcome": "barred"}
+}
+
+// cancelChain undoes the effects that a cancelled amendment had changed. It needs w.mu.
+func (w *providers) cancelChain(tokens string) {
+	for token := range strings.FieldsFuncSeq(tokens, func(r rune) bool { return r == ',' }) {
+		w.find(token).cancelled = true
+	}
+}
+
+// end has an effect fail at its provider, which tells nobody.
+func (w *providers) end(token string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	b := w.find(token)
+	b.ended, b.cancelled = true, true
+}
+
+// tokenOf takes a receipt, or a provider's name for its last call.
+func (w *providers) tokenOf(name string) string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, b := range w.bookings {
+		if b.receipt == name {
+			return b.token
+		}
+	}
+	return w.lastToken[name]
 }
 
 func (w *providers) find(token string) *booking {
@@ -149,5 +192,6 @@ func (w *providers) facts() fields {
 	return fields{
 		"calls": w.counts["call"], "works": w.counts["work"], "checks": w.counts["check"],
 		"repeats": w.counts["repeat"], "waits": w.counts["wait"], "interrupted": w.counts["interrupted"], "standing": standing,
+		"saw_needs": w.lastCall["needs"], "saw_amended": w.lastCall["amended"],
 	}
 }
