@@ -162,8 +162,9 @@ func sealOf(list []Entry) seal {
 		rest := b[copy(b[:], e.Token[:]):]
 		binary.LittleEndian.PutUint64(rest, e.Epoch)
 		binary.LittleEndian.PutUint64(rest[8:], e.Sum)
-		if rest[16] = 0; e.Compensation {
-			rest[16] = 1
+		rest[16] = byte(e.GaveWay) << 1
+		if e.Compensation {
+			rest[16] |= 1
 		}
 		_, _ = h.Write(b[:])
 	}

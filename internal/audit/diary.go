@@ -18,6 +18,9 @@ const (
 	maxEventBytes = 256
 	hasToken      = 1
 	isZombie      = 2
+	isPending     = 4
+	hasBase       = 8
+	isAmendment   = 16
 )
 
 func (d *diary) add(e *Event) {
@@ -31,6 +34,15 @@ func (d *diary) add(e *Event) {
 	if e.Zombie {
 		flags |= isZombie
 	}
+	if e.Pending {
+		flags |= isPending
+	}
+	if e.Follows.Base != (Token{}) {
+		flags |= hasBase
+	}
+	if e.Follows.Amends {
+		flags |= isAmendment
+	}
 	b := append(d.page, byte(e.What), byte(e.Outcome), byte(e.State), flags)
 	if flags&hasToken != 0 {
 		b = append(b, e.Token[:]...)
@@ -40,6 +52,9 @@ func (d *diary) add(e *Event) {
 		e.Seq, uint64(e.Provider), uint64(e.Intent.First), uint64(e.Intent.Nights), uint64(e.Amount), e.Booking, e.Sum,
 	} {
 		b = binary.AppendUvarint(b, n)
+	}
+	if flags&hasBase != 0 {
+		b = append(binary.AppendUvarint(b, uint64(e.Follows.Was)), e.Follows.Base[:]...)
 	}
 	d.page = b
 }
@@ -60,7 +75,7 @@ func (d *diary) events() iter.Seq[*Event] {
 
 func unpack(b []byte, e *Event) (rest []byte) {
 	flags := b[3]
-	*e = Event{What: What(b[0]), Outcome: Outcome(b[1]), State: State(b[2]), Zombie: flags&isZombie != 0}
+	*e = Event{What: What(b[0]), Outcome: Outcome(b[1]), State: State(b[2]), Zombie: flags&isZombie != 0, Pending: flags&isPending != 0}
 	if b = b[4:]; flags&hasToken != 0 {
 		b = b[copy(e.Token[:], b):]
 	}
@@ -74,5 +89,9 @@ func unpack(b []byte, e *Event) (rest []byte) {
 	e.Seq, e.Provider = next(), int(next())
 	e.Intent, e.Amount = Intent{int64(next()), int64(next())}, int64(next())
 	e.Booking, e.Sum = next(), next()
+	if flags&hasBase != 0 {
+		e.Follows.Amends, e.Follows.Was = flags&isAmendment != 0, int64(next())
+		b = b[copy(e.Follows.Base[:], b):]
+	}
 	return b
 }

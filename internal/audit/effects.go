@@ -22,29 +22,45 @@ func (j *judge) excuseLateEffects(open map[Token]OpenClaim) {
 }
 
 // checkDuplicates counts each effect that was made while another stood on its intent.
-func (j *judge) checkDuplicates() {
+// An amendment's intent is to change its base, so a second one of the same base is a duplicate.
+func (j *judge) checkDuplicates(open map[Token]OpenClaim) {
 	type cell struct {
 		number int64
 		night  bool
 	}
-	lastToLeave := map[cell]*booking{}
+	// Two are enough, since a swap is excused only one rival.
+	lastToLeave := map[cell][2]*booking{}
+	lastAmendment := map[*claim]*booking{}
 	for _, b := range j.bookings {
 		if b.late {
 			continue
 		}
 		var rival *booking
-		for n := range max(b.intent.Nights, 1) {
-			at := cell{b.intent.First + n, b.intent.Nights > 0}
-			other := lastToLeave[at]
-			if other != nil && other.until > b.from {
+		cells := max(b.intent.Nights, 1)
+		if base := b.claim.amends; base != nil {
+			cells = 0
+			if other := lastAmendment[base]; other != nil && other.until > b.from {
 				rival = other
+			} else {
+				lastAmendment[base] = b
 			}
-			if other == nil || other.until < b.until {
-				lastToLeave[at] = b
+		}
+		for n := range cells {
+			at := cell{b.intent.First + n, b.intent.Nights > 0}
+			others := lastToLeave[at]
+			for _, other := range others {
+				if other != nil && other.until > b.from && !b.rightlySwaps(other, open) {
+					rival = other
+				}
+			}
+			if others[0] == nil || others[0].until < b.until {
+				lastToLeave[at] = [2]*booking{b, others[0]}
+			} else if others[1] == nil || others[1].until < b.until {
+				lastToLeave[at] = [2]*booking{others[0], b}
 			}
 		}
 		if rival != nil {
-			j.tally.MoneyLost += b.amount
+			j.tally.MoneyLost += max(b.amount, 0)
 			j.find(Duplicates, stepsOf(b.claim, rival.claim), "%s was booked while %s stood", j.name(b), j.name(rival))
 		}
 	}
@@ -59,18 +75,22 @@ func (j *judge) checkBudget() {
 	var standing int64
 	for _, b := range j.bookings {
 		for ; leaving[0].until < b.from; leaving = leaving[1:] {
-			if !leaving[0].late {
+			if leaving[0].budgeted() {
 				standing -= leaving[0].amount
 			}
 		}
-		if b.late {
+		if !b.budgeted() {
 			continue
 		}
-		if standing += b.amount; standing > j.task.budget {
+		standing += b.amount
+		if b.amount > 0 && standing > j.task.budget {
 			j.find(Overspend, stepsOf(b.claim), "with %s, %d stood against a budget of %d", j.name(b), standing, j.task.budget)
 		}
 	}
 }
+
+// budgeted leaves out the charge, which only passes the bookings' cost on.
+func (b *booking) budgeted() bool { return !b.late && b.intent != Charge }
 
 func (j *judge) checkStrays(open map[Token]OpenClaim, parked map[Step]bool) {
 	for _, b := range j.bookings {
@@ -80,10 +100,11 @@ func (j *judge) checkStrays(open map[Token]OpenClaim, parked map[Step]bool) {
 		case !b.standing():
 		case slices.ContainsFunc(c.bookings, func(other *booking) bool { return other.from < b.from && other.standing() }):
 			j.find(Strays, stepsOf(c), "%s stands, and is the second effect under its token", j.name(b))
-		case c.compensated():
+		case c.compensated() || c.heir().compensated():
 			j.find(Strays, stepsOf(c), "%s stands, though the ledger said that it was cancelled", j.name(b))
 		case c.committed():
 			j.restless = j.restless || o.State == Cancelling
+		case b.late && c.amends != nil && o.ForPerson: // To cancel it would undo the whole effect.
 		case !unsettled || !parked[o.Step] || b.late:
 			j.find(Strays, stepsOf(c), "%s stands, neither committed nor behind a parked step", j.name(b))
 		}
@@ -102,6 +123,10 @@ func (j *judge) checkLost(f *Final) {
 		case !c.committed():
 		case len(c.bookings) == 0:
 			j.find(Lost, stepsOf(c), "%s is committed, but no provider ever acted on it", c.token)
+		case !c.standing() && c.bookings[0].failed:
+			if f != nil && !c.unlisted {
+				j.find(Lost, stepsOf(c), "%s has failed at its provider, but the final read lists it as standing", j.name(c.bookings[0]))
+			}
 		case !c.standing() && c.bookings[0].undoneAt < c.cancelSince:
 			j.find(Lost, stepsOf(c), "%s is committed, and was cancelled though no client had asked", j.name(c.bookings[0]))
 		case c.standing() && f != nil && !listed[c.token]:

@@ -31,7 +31,13 @@ type Intent struct {
 	Nights int64 `json:"nights"`
 }
 
+// Charge is the intent of a trip's one payment. Every other intent is a booking's.
+var Charge = Intent{First: -1}
+
 func (i Intent) String() string {
+	if i == Charge {
+		return "the charge"
+	}
 	if i.Nights == 0 {
 		return fmt.Sprintf("item %d", i.First)
 	}
@@ -52,7 +58,7 @@ type What uint8
 // Each kind is listed with the fields that it uses besides At.
 const (
 	// What the workload did to a step: Step and Epoch.
-	Due     What = iota // its first delivery
+	Due     What = iota // its first delivery, or one after a pending effect failed; Intent: Charge for a payment
 	Crashed             // the attempt sends nothing more
 	Paused
 	Woke
@@ -62,7 +68,8 @@ const (
 	// A request to the ledger, first sent at Since and over at At: Step, Epoch and Outcome.
 	// One that returned a claim has its Token, State and Seq.
 	Begin
-	Claim // a grant: Provider, Intent, Amount
+	Reopen // beside a Begin that would reopen the finish of Epoch
+	Claim  // a grant: Provider, Intent, Amount
 	Commit
 	Adopt
 	Cancel
@@ -72,16 +79,18 @@ const (
 	read      // Seq: the length of the list
 
 	// From a provider's own records: Provider.
-	Booked // Token, Booking, Intent, Amount, Sum, Zombie
-	Undone // Booking
-	Missed // Token: a check did not find it
-	Called // Step, Epoch, Token, Outcome: what the caller was told
+	Booked    // Token, Booking, Intent, Amount, Sum, Zombie, Pending, Follows
+	Undone    // Booking
+	Confirmed // Token, Booking: a pending effect is final
+	Failed    // Token, Booking: a pending effect has ended
+	Missed    // Token: a check did not find it
+	Called    // Step, Epoch, Token, Outcome: what the caller was told
 )
 
 var whatNames = [...]string{
 	"due", "crashed", "paused", "woke", "wanted", "parked",
-	"begin", "claim", "commit", "adopt", "cancel", "finish", "inherited", "saw", "read",
-	"booked", "undone", "missed", "called",
+	"begin", "reopen", "claim", "commit", "adopt", "cancel", "finish", "inherited", "saw", "read",
+	"booked", "undone", "confirmed", "failed", "missed", "called",
 }
 
 func (w What) String() string { return whatNames[w] }
@@ -115,14 +124,24 @@ const (
 	Void
 	Stray
 	Duplicate
+	Amended
 )
 
 func (s State) String() string {
-	return [...]string{"", "claimed", "in doubt", "found", "committed", "cancelling", "compensated", "void", "stray", "duplicate"}[s]
+	return [...]string{"", "claimed", "in doubt", "found", "committed", "cancelling", "compensated", "void", "stray", "duplicate", "amended"}[s]
 }
 
 // MarshalText writes the state in a history.
 func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// Follows is what an order says of the effect whose place it takes. It is zero for a plain order.
+type Follows struct {
+	Base Token `json:"base"`
+	// An amendment changes its base in place, so its provider books only its Amount less Was.
+	// Otherwise the order is a swap.
+	Amends bool  `json:"amends,omitzero"`
+	Was    int64 `json:"was,omitzero"`
+}
 
 // Event is one thing that a client sent and saw, or that a provider did. All times come
 // from one monotonic clock: Since is read before a request leaves, At after its answer.
@@ -131,6 +150,8 @@ type Event struct {
 	Outcome   Outcome
 	State     State
 	Zombie    bool // the call came from an attempt that had woken from a pause
+	Pending   bool
+	Follows   Follows
 	Since, At time.Duration
 	Step      Step
 	Epoch     uint64
@@ -150,7 +171,11 @@ type Entry struct {
 	Compensation bool   `json:"compensation,omitzero"`
 	Epoch        uint64 `json:"epoch,omitzero"` // of the attempt that committed
 	Sum          uint64 `json:"sum,omitzero,string"`
+	// GaveWay is Amended or Cancelling in the entry before a successor's commit, which has neither too.
+	GaveWay State `json:"gave_way,omitzero"`
 }
+
+func (e Entry) commit() bool { return !e.Compensation && e.GaveWay == NoState }
 
 // OpenClaim is a claim that the ledger says it has not settled.
 type OpenClaim struct {
@@ -158,11 +183,13 @@ type OpenClaim struct {
 	Step     Step  `json:"step"`
 	State    State `json:"state"`
 	Provider int   `json:"provider"`
+	// ForPerson: it is listed as a duplicate, unfounded or disputed.
+	ForPerson bool `json:"for_person,omitzero"`
 }
 
 // Final is a reading of a task, taken when all work has stopped.
 type Final struct {
 	Since, At time.Duration
 	List      []Entry
-	Open      []OpenClaim // needed only for a task with a parked step
+	Open      []OpenClaim // needed only for a task with a parked step, a payment or a change
 }

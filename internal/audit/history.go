@@ -30,6 +30,8 @@ type line struct {
 	Booking  uint64      `json:"booking,omitzero"`
 	Sum      uint64      `json:"sum,omitzero,string"`
 	Zombie   bool        `json:"zombie,omitzero"`
+	Pending  bool        `json:"pending,omitzero"`
+	Follows  Follows     `json:"follows,omitzero"`
 	Budget   int64       `json:"budget,omitzero"`
 	List     []Entry     `json:"list,omitzero"`
 	Open     []OpenClaim `json:"open,omitzero"`
@@ -63,7 +65,7 @@ func (h *history) event(task uint32, e *Event, list []Entry) {
 func (h *history) writeEvent(task uint32, e *Event, list []Entry) {
 	l := line{
 		What: e.What.String(), SinceNs: int64(e.Since), AtNs: int64(e.At), Epoch: e.Epoch, Token: e.Token, State: e.State,
-		Seq: e.Seq, Amount: e.Amount, Booking: e.Booking, Sum: e.Sum, Zombie: e.Zombie,
+		Seq: e.Seq, Amount: e.Amount, Booking: e.Booking, Sum: e.Sum, Zombie: e.Zombie, Pending: e.Pending, Follows: e.Follows,
 	}
 	asks := e.What == Claim || e.What == Wanted
 	if e.What <= Inherited || e.Epoch > 0 {
@@ -75,7 +77,7 @@ func (h *history) writeEvent(task uint32, e *Event, list []Entry) {
 	if e.What >= Booked || asks {
 		l.Provider = h.opt.Providers[e.Provider].Name
 	}
-	if e.What == Booked || asks {
+	if e.What == Booked || asks || e.Intent == Charge {
 		l.Intent = new(e.Intent)
 	}
 	if e.What == read {

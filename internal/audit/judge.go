@@ -20,6 +20,8 @@ type judge struct {
 	reads    []Event
 	list     []Entry // what all consistent reads are prefixes of
 
+	paid bool // a payment step was due
+
 	tally    Tally
 	findings []finding
 	restless bool // a cancellation is under way
@@ -43,6 +45,9 @@ type request struct {
 type step struct {
 	requests     []request
 	parkedBehind *claim
+	reopenings   []request // each has the epoch of the finish that it names
+	// Only an answer after lastOpened shows that the step is done.
+	lastOpened time.Duration
 }
 
 // claim is all that is known of a token.
@@ -53,11 +58,13 @@ type claim struct {
 	provider int
 	requests []request // commits and adoptions
 	bookings []*booking
+	// swaps or amends is the effect that it follows, by its provider's record. amendedBy is committed.
+	swaps, amends, amendedBy *claim
 
 	// When a client first saw it committed, asked to cancel it, and saw it compensated.
 	committedAt, cancelSince, compensatedAt time.Duration
 	seqs                                    []uint64 // the places that answers gave it
-	seen                                    [Duplicate + 1]bool
+	seen                                    [Amended + 1]bool
 	// The highest epoch of its step that inherited it uncommitted. No lower one committed it.
 	uncommittedAtEpoch uint64
 	declined, missed   bool
@@ -68,10 +75,12 @@ type booking struct {
 	claim    *claim
 	provider int
 	intent   Intent
-	amount   int64
+	amount   int64 // for an amendment, what it added
 	sum      uint64
 	zombie   bool
 	late     bool
+	failed   bool          // it was pending, and its provider ended it
+	finalAt  time.Duration // never, unless it was final at once or has been confirmed
 	// Providers' events are ordered by their place in the diary, which has no ties.
 	from, until  int
 	at, undoneAt time.Duration
@@ -87,7 +96,12 @@ func newJudge(opt *Options, t *task) *judge {
 		place++
 		switch e.What {
 		case Due:
-			j.step(e.Step)
+			s := j.step(e.Step)
+			s.lastOpened = max(s.lastOpened, e.At)
+			j.paid = j.paid || e.Intent == Charge
+		case Reopen:
+			s := j.step(e.Step)
+			s.reopenings, s.lastOpened = append(s.reopenings, requestOf(e)), max(s.lastOpened, e.Since)
 		case Parked:
 			j.step(e.Step).parkedBehind = j.claim(e.Token)
 		case Begin, Claim, Commit, Adopt, Cancel, Finish:
@@ -100,15 +114,12 @@ func newJudge(opt *Options, t *task) *judge {
 		case read:
 			j.reads = append(j.reads, *e)
 		case Booked:
-			b := &booking{
-				claim: j.claim(e.Token), provider: e.Provider, intent: e.Intent, amount: e.Amount, sum: e.Sum, zombie: e.Zombie,
-				from: place, until: math.MaxInt, at: e.At, undoneAt: never,
-			}
-			byID[[2]uint64{uint64(e.Provider), e.Booking}] = b
-			j.bookings, b.claim.bookings = append(j.bookings, b), append(b.claim.bookings, b)
-		case Undone:
-			b := byID[[2]uint64{uint64(e.Provider), e.Booking}]
-			b.until, b.undoneAt = place, e.At
+			byID[e.bookingID()] = j.book(e, place)
+		case Undone, Failed:
+			b := byID[e.bookingID()]
+			b.until, b.undoneAt, b.failed = place, e.At, e.What == Failed
+		case Confirmed:
+			byID[e.bookingID()].finalAt = e.At
 		case Missed:
 			j.claim(e.Token).missed = true
 		case Called:
@@ -120,6 +131,26 @@ func newJudge(opt *Options, t *task) *judge {
 		}
 	}
 	return j
+}
+
+func (e *Event) bookingID() [2]uint64 { return [2]uint64{uint64(e.Provider), e.Booking} }
+
+func (j *judge) book(e *Event, place int) *booking {
+	c := j.claim(e.Token)
+	b := &booking{
+		claim: c, provider: e.Provider, intent: e.Intent, amount: e.added(), sum: e.Sum, zombie: e.Zombie,
+		from: place, until: math.MaxInt, at: e.At, finalAt: e.At, undoneAt: never,
+	}
+	if e.Pending {
+		b.finalAt = never
+	}
+	if e.Follows.Amends {
+		c.amends = j.claim(e.Follows.Base)
+	} else if e.Follows != (Follows{}) {
+		c.swaps = j.claim(e.Follows.Base)
+	}
+	j.bookings, c.bookings = append(j.bookings, b), append(c.bookings, b)
+	return b
 }
 
 func (j *judge) step(name Step) *step {
@@ -136,8 +167,10 @@ func (j *judge) claim(token Token) *claim {
 	return j.claims[token]
 }
 
+func requestOf(e *Event) request { return request{e.What, e.Outcome, e.Step, e.Epoch, e.Since, e.At} }
+
 func (j *judge) request(e *Event) {
-	r := request{e.What, e.Outcome, e.Step, e.Epoch, e.Since, e.At}
+	r := requestOf(e)
 	s := j.step(e.Step)
 	s.requests = append(s.requests, r)
 	if e.What == Begin || e.What == Finish || e.Token == (Token{}) {
@@ -201,18 +234,21 @@ func (j *judge) decide(f *Final) *judge {
 	}
 	for _, e := range j.list {
 		c := j.claim(e.Token)
-		c.listed, c.unlisted = c.listed || !e.Compensation, c.unlisted || e.Compensation
+		c.listed, c.unlisted = c.listed || e.commit(), c.unlisted || e.Compensation
 	}
+	j.followSuccessions()
 	if !j.opt.NoLedger {
 		j.checkReads()
 		j.checkEpochs()
 	}
 	parked := j.checkSteps(open)
 	j.excuseLateEffects(open)
-	j.checkDuplicates()
+	j.checkDuplicates(open)
 	j.checkBudget()
 	j.checkStrays(open, parked)
 	j.checkLost(f)
+	j.checkSwaps()
+	j.checkMoney(open, parked)
 	j.count(open)
 	return j
 }
@@ -227,6 +263,9 @@ func (j *judge) count(open map[Token]OpenClaim) {
 		if !b.standing() {
 			j.tally.Compensated++
 		}
+		if b.failed && b.claim.compensated() {
+			j.tally.Ended++
+		}
 	}
 	for _, c := range j.claims {
 		_, unsettled := open[c.token]
@@ -235,6 +274,12 @@ func (j *judge) count(open map[Token]OpenClaim) {
 		}
 		if c.committed() && c.standing() && !slices.ContainsFunc(c.requests, func(r request) bool { return r.what == Commit && r.mayHaveLanded() }) {
 			j.tally.Adopted++
+		}
+		if c.committed() && c.swaps != nil {
+			j.tally.Swapped++
+		}
+		if c.committed() && c.amends != nil {
+			j.tally.Amended++
 		}
 		if c.standing() && c.committedAt >= j.opt.From && c.committedAt < j.opt.To {
 			j.tally.Kept++
@@ -251,6 +296,9 @@ func (j *judge) onlyList() ([]Entry, bool) {
 			continue
 		}
 		if len(c.bookings) != 1 || len(c.requests) != 1 || len(c.seqs) != 1 || c.seqs[0] > uint64(len(list)) || c.cancelSince != never {
+			return nil, false
+		}
+		if c.bookings[0].finalAt == never {
 			return nil, false
 		}
 		list[c.seqs[0]-1] = Entry{Token: c.token, Epoch: c.requests[0].epoch, Sum: c.bookings[0].sum}

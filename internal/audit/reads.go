@@ -28,6 +28,10 @@ func (j *judge) checkReads() {
 				"a read at %s has %s in place %d, where another read had %s", clock(r.At), r.Token, r.Booking+1, j.list[r.Booking].Token)
 			continue
 		}
+		if r.Seq > 0 && j.list[r.Seq-1].GaveWay != NoState {
+			c := j.claim(j.list[r.Seq-1].Token)
+			j.find(NonlinearizableReads, stepsOf(c), "a read at %s shows %s giving way, and no successor", clock(r.At), c.token)
+		}
 		lastStart[r.Seq], firstEnd[r.Seq] = max(lastStart[r.Seq], r.Since), min(firstEnd[r.Seq], r.At)
 	}
 	for k := n; k > 0; k-- {
@@ -36,13 +40,22 @@ func (j *judge) checkReads() {
 
 	var moment time.Duration // of the write before
 	var cause *claim
-	commits, compensations := map[*claim]bool{}, map[*claim]bool{}
+	commits, compensations, gaveWay := map[*claim]bool{}, map[*claim]bool{}, map[*claim]bool{}
 	for k, e := range j.list {
 		c := j.claim(e.Token)
-		w, wrong := j.commitWindow(c, e, uint64(k+1), commits[c])
-		if e.Compensation {
-			w, wrong = compensationWindow(c, commits[c] && !compensations[c])
+		var w window
+		var wrong string
+		switch stands := commits[c] && !compensations[c]; {
+		case e.Compensation:
+			w, wrong = compensationWindow(c, stands)
 			compensations[c] = true
+		case e.GaveWay != NoState:
+			w, wrong = window{0, never}, j.whyNotGivenWay(k, stands && !gaveWay[c])
+			gaveWay[c] = true
+		case c.base() != nil && !compensations[c.base()] && !j.followsItsBase(k):
+			wrong = "the effect that it follows did not give way just before"
+		default:
+			w, wrong = j.commitWindow(c, e, uint64(k+1), commits[c])
 		}
 		commits[c] = true
 		if wrong != "" {
@@ -101,6 +114,8 @@ func compensationWindow(c *claim, followsCommit bool) (w window, wrong string) {
 	switch {
 	case !followsCommit:
 		return w, "that compensation follows no standing commit"
+	case len(c.bookings) > 0 && c.bookings[0].failed:
+		return window{c.bookings[0].undoneAt, c.compensatedAt}, ""
 	case c.cancelSince == never:
 		return w, "no client asked to cancel it"
 	case len(c.bookings) == 0 || c.bookings[0].standing():

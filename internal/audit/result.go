@@ -19,11 +19,12 @@ const (
 	FencedCommitsAccepted
 	NonlinearizableReads
 	UnfinishedSteps
+	WrongMoney
 	items
 )
 
 func (i Item) String() string {
-	return [items]string{"duplicates", "strays", "lost", "overspend", "fenced_commits_accepted", "nonlinearizable_reads", "unfinished_steps"}[i]
+	return [items]string{"duplicates", "strays", "lost", "overspend", "fenced_commits_accepted", "nonlinearizable_reads", "unfinished_steps", "wrong_money"}[i]
 }
 
 // Tally counts what happened, right or wrong.
@@ -33,6 +34,9 @@ type Tally struct {
 
 	Booked, Adopted, Compensated, Voided, FencedCommits, ParkedSteps int64
 	Kept                                                             int64 // committed between From and To, and never cancelled
+	Swapped, Amended, Ended                                          int64
+	// ListedTrips are those of PaidTrips whose money is wrong, as the ledger openly says.
+	PaidTrips, ListedTrips int64
 	// LateEffects holds how long each one stood.
 	LateEffects []time.Duration
 }
@@ -49,6 +53,11 @@ func (t *Tally) add(u *Tally) {
 	t.FencedCommits += u.FencedCommits
 	t.ParkedSteps += u.ParkedSteps
 	t.Kept += u.Kept
+	t.Swapped += u.Swapped
+	t.Amended += u.Amended
+	t.Ended += u.Ended
+	t.PaidTrips += u.PaidTrips
+	t.ListedTrips += u.ListedTrips
 	t.LateEffects = append(t.LateEffects, u.LateEffects...)
 }
 

@@ -1,6 +1,9 @@
 package audit
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // mayHaveLanded is false only when the answer rules it out. A client repeats requests, so a
 // refusal of the last copy says nothing of an earlier one, except that a repeat of a Commit
@@ -12,11 +15,24 @@ func (r request) mayHaveLanded() bool {
 // superseded is true if, before r was first sent, some client had an answer which shows that
 // r's attempt was over.
 func (j *judge) superseded(r request) bool {
-	return slices.ContainsFunc(j.steps[r.step].requests, func(q request) bool {
-		return q.at < r.since && (q.outcome == Done ||
+	s := j.steps[r.step]
+	return slices.ContainsFunc(s.requests, func(q request) bool {
+		return q.at < r.since && (q.outcome == Done && !s.reopenedBetween(q, r) ||
 			q.what == Begin && q.outcome == OK && q.epoch > r.epoch ||
-			q.what == Finish && q.outcome == OK && q.epoch != r.epoch ||
+			q.what == Finish && q.outcome == OK && (q.epoch > r.epoch || q.epoch < r.epoch && !s.reopened(q.epoch, r.at)) ||
 			q.outcome == Fenced && q.epoch == r.epoch)
+	})
+}
+
+// reopened is true if a client had asked by then to reopen the finish of an epoch.
+func (s *step) reopened(epoch uint64, by time.Duration) bool {
+	return slices.ContainsFunc(s.reopenings, func(o request) bool { return o.epoch == epoch && o.since < by })
+}
+
+// reopenedBetween is true if the finish that done was told of may have been reopened for r's attempt.
+func (s *step) reopenedBetween(done, r request) bool {
+	return slices.ContainsFunc(s.reopenings, func(o request) bool {
+		return o.epoch < r.epoch && o.since < r.at && (o.at > done.since || o.outcome == Unknown)
 	})
 }
 
@@ -38,7 +54,7 @@ func (j *judge) checkEpochs() {
 			switch {
 			case r.what == Begin && (j.superseded(r) || began(func(q request) bool { return q.epoch == r.epoch && q != s.requests[i] })):
 				j.find(Lost, []Step{name}, "step %s was granted epoch %d, as if an acknowledged Begin or Finish had not happened", name, r.epoch)
-			case r.what == Finish && began(func(q request) bool { return q.epoch > r.epoch }):
+			case r.what == Finish && began(func(q request) bool { return q.epoch > r.epoch && !s.reopened(r.epoch, q.at) }):
 				j.find(FencedCommitsAccepted, []Step{name}, "epoch %d finished step %s, which has a later epoch", r.epoch, name)
 			case (r.what == Claim || r.what == Cancel) && j.superseded(r):
 				j.find(FencedCommitsAccepted, []Step{name}, "a %s by epoch %d of step %s was accepted after it was superseded", r.what, r.epoch, name)
@@ -47,7 +63,7 @@ func (j *judge) checkEpochs() {
 	}
 	epochs := map[Token]uint64{}
 	for _, e := range j.list {
-		if !e.Compensation {
+		if e.commit() {
 			epochs[e.Token] = e.Epoch
 		}
 	}
@@ -78,7 +94,8 @@ func (j *judge) checkSteps(open map[Token]OpenClaim) (parked map[Step]bool) {
 		var finishSent, saidDone bool
 		for _, r := range s.requests {
 			finishSent = finishSent || r.what == Finish && r.mayHaveLanded()
-			saidDone = saidDone || r.outcome == Done || r.what == Finish && r.outcome == OK
+			done := r.outcome == Done || r.what == Finish && r.outcome == OK
+			saidDone = saidDone || done && r.at >= s.lastOpened
 		}
 		switch {
 		case saidDone && finishSent:

@@ -7,7 +7,7 @@ import (
 )
 
 // A story longer than this is cut down to the steps that matter, then to its end.
-const storyLines = 60
+const storyLines = 120
 
 func clock(t time.Duration) string { return fmt.Sprintf("%.6fs", t.Seconds()) }
 
@@ -59,6 +59,19 @@ func (j *judge) story(steps ...Step) []string {
 	return lines
 }
 
+// terms says what is special about a booking.
+func (e *Event) terms() (text string) {
+	if e.Follows.Amends {
+		text = fmt.Sprintf(", amending %s from %d", e.Follows.Base, e.Follows.Was)
+	} else if e.Follows != (Follows{}) {
+		text = fmt.Sprintf(", to swap %s", e.Follows.Base)
+	}
+	if e.Pending {
+		text += ", pending"
+	}
+	return text
+}
+
 func (o *Options) describe(e *Event) string {
 	who, provider := fmt.Sprintf("%s epoch %d", e.Step, e.Epoch), o.Providers[e.Provider].Name
 	answer := e.Outcome.String()
@@ -85,7 +98,9 @@ func (o *Options) describe(e *Event) string {
 	case read:
 		return fmt.Sprintf("a read begun at %s lists %d", clock(e.Since), e.Seq)
 	case Booked:
-		return fmt.Sprintf("%s books %s for %d under %s, as id %d", provider, e.Intent, e.Amount, e.Token, e.Booking)
+		return fmt.Sprintf("%s books %s for %d under %s, as id %d%s", provider, e.Intent, e.Amount, e.Token, e.Booking, e.terms())
+	case Confirmed, Failed:
+		return fmt.Sprintf("%s says that id %d, under %s, is %s", provider, e.Booking, e.Token, e.What)
 	case Undone:
 		return fmt.Sprintf("%s cancels id %d", provider, e.Booking)
 	case Missed:

@@ -15,6 +15,7 @@ const (
 	forArrivals = iota
 	forTrips
 	forSteps
+	forClosing
 )
 
 // stayStride spaces planned stays: at most 5 nights, then at least 3 clear.
@@ -61,6 +62,8 @@ type Trip struct {
 	Shared int        // which of the shape's shared tasks it joins, if it has any
 	Budget int64      // 0 for none
 	Agents [][][]Want // by agent, step and position
+	// Closing holds the steps that follow all the agents' steps: a payment, a change, both or neither.
+	Closing []Closing
 }
 
 // Shape returns the shape of a trip without planning it.
@@ -70,6 +73,13 @@ func (p *Planner) Shape(number uint32) int {
 }
 
 func drawAmount(d *dice.Dice) int64 { return int64(d.Between(50, 150)) }
+
+func (p *Planner) want(shape *workload.Shape, intent audit.Intent, d *dice.Dice) Want {
+	return Want{
+		Intent: intent, Provider: d.Weighted(p.providerWeights, -1), Amount: drawAmount(d),
+		RequestBytes: shape.RequestBytes.Draw(d), ResultBytes: shape.ResultBytes.Draw(d),
+	}
+}
 
 // Trip plans a trip. Each planned effect has a slot number that is unique in its task, even
 // a shared one, and that fixes its name or its first night.
@@ -89,10 +99,7 @@ func (p *Planner) Trip(number uint32) *Trip {
 			wants := make([]Want, shape.Effects.Draw(&d))
 			for i := range wants {
 				planned++
-				wants[i] = Want{
-					Intent: audit.Intent{First: base + planned}, Provider: d.Weighted(p.providerWeights, -1), Amount: drawAmount(&d),
-					RequestBytes: shape.RequestBytes.Draw(&d), ResultBytes: shape.ResultBytes.Draw(&d),
-				}
+				wants[i] = p.want(shape, audit.Intent{First: base + planned}, &d)
 				if d.Chance(shape.Nights) {
 					wants[i].Intent = audit.Intent{First: (base + planned) * stayStride, Nights: int64(d.Between(3, 5))}
 				}
@@ -102,6 +109,9 @@ func (p *Planner) Trip(number uint32) *Trip {
 			}
 			t.Agents[agent][step] = wants
 		}
+	}
+	if shape.Pay+shape.Change > 0 {
+		t.Closing = p.closing(number, shape)
 	}
 	if shape.Budget > 0 {
 		t.Budget = max(1, int64(shape.Budget*100*float64(planned)+1e-6))
@@ -119,12 +129,7 @@ func (p *Planner) Diverge(first []Want, d dice.Dice) []Want {
 	chance := &p.w.Diverge
 	var wants []Want
 	for _, w := range first {
-		if d.Chance(chance.Provider) {
-			w.Provider = d.Weighted(p.providerWeights, w.Provider)
-		}
-		if d.Chance(chance.Amount) {
-			w.Amount = drawAmount(&d)
-		}
+		p.reconsider(&w, &d)
 		stay := w.Intent.Nights > 0
 		if stay && d.Chance(chance.Shift) {
 			w.Intent.First += int64(2*d.Between(0, 1) - 1)
@@ -143,6 +148,16 @@ func (p *Planner) Diverge(first []Want, d dice.Dice) []Want {
 		}
 	}
 	return wants
+}
+
+// reconsider may give a want another provider and another amount.
+func (p *Planner) reconsider(w *Want, d *dice.Dice) {
+	if d.Chance(p.w.Diverge.Provider) {
+		w.Provider = d.Weighted(p.providerWeights, w.Provider)
+	}
+	if d.Chance(p.w.Diverge.Amount) {
+		w.Amount = drawAmount(d)
+	}
 }
 
 // Keeps says whether an attempt adopts an earlier attempt's effect, or else cancels it.

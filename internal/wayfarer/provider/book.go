@@ -38,6 +38,7 @@ type entry struct {
 	resultBytes uint32
 	visibleMs   uint32
 	cancelled   bool
+	status      Status
 }
 
 func newBook(seed dice.Dice) *book {
@@ -56,29 +57,43 @@ func (b *book) locate(token string) (index uint64, key tokenHash) {
 func (b *book) effect(index uint64, place uint32) Effect {
 	id := uint64(place)*shards + index
 	d := b.seed.Fork(id)
-	size := b.shards[index].entries[place-1].resultBytes
-	return Effect{ID(id), d.Pad(binary.LittleEndian.AppendUint64(nil, id), int(size))}
+	e := &b.shards[index].entries[place-1]
+	return Effect{ID(id), d.Pad(binary.LittleEndian.AppendUint64(nil, id), int(e.resultBytes)), e.status}
 }
 
 // add makes an effect, unless the token is barred, or is used and good only once.
-func (b *book) add(o Order, lag time.Duration, once bool) (Effect, error) {
+func (b *book) add(o Order, lag time.Duration, once bool, status Status) (effect Effect, made bool, err error) {
 	index, key := b.locate(o.Token)
 	s := &b.shards[index]
 	s.Lock()
 	defer s.Unlock()
 	earlier, known := s.latest[key]
 	if known && earlier == 0 {
-		return Effect{}, ErrBarred
+		return Effect{}, false, ErrBarred
 	}
 	if known && once {
-		return b.effect(index, earlier), nil
+		return b.effect(index, earlier), false, nil
 	}
 	visible := time.Since(b.opened) + lag
-	s.entries = append(s.entries, entry{earlier, o.Account, uint32(o.ResultBytes), uint32(visible.Milliseconds()), false})
+	s.entries = append(s.entries, entry{earlier, o.Account, uint32(o.ResultBytes), uint32(visible.Milliseconds()), false, status})
 	s.latest[key] = uint32(len(s.entries))
-	effect := b.effect(index, uint32(len(s.entries)))
+	effect = b.effect(index, uint32(len(s.entries)))
 	o.Acted(effect)
-	return effect, nil
+	return effect, true, nil
+}
+
+// decide gives a pending effect its result, unless it has been cancelled.
+func (b *book) decide(id ID, result Status, decided func(Effect)) {
+	index, place := uint64(id%shards), uint32(id/shards)
+	s := &b.shards[index]
+	s.Lock()
+	defer s.Unlock()
+	e := &s.entries[place-1]
+	if e.cancelled {
+		return
+	}
+	e.status = result
+	decided(b.effect(index, place))
 }
 
 func (b *book) find(token string, bar bool) []Effect {
@@ -107,7 +122,7 @@ func (b *book) cancel(id ID, cancelled func(uint32, ID)) (known bool) {
 	if place == 0 || place > ID(len(s.entries)) {
 		return false
 	}
-	if e := &s.entries[place-1]; !e.cancelled {
+	if e := &s.entries[place-1]; !e.cancelled && e.status != Ended {
 		e.cancelled = true
 		cancelled(e.account, id)
 	}

@@ -30,7 +30,18 @@ type ID uint64
 type Effect struct {
 	ID      ID
 	Receipt []byte // the ID, then random bytes up to the size that was asked for
+	Status  Status
 }
+
+// Status is how far an effect had got when the provider answered.
+type Status uint8
+
+// The statuses.
+const (
+	Final   Status = iota
+	Pending        // the call is only accepted
+	Ended          // it was accepted, and then failed
+)
 
 // ReceiptID reads the effect's name from its receipt. It is 0 if there is none.
 func ReceiptID(receipt []byte) ID {
@@ -48,6 +59,9 @@ type Order struct {
 	// Acted runs if and when this very call makes an effect, before anyone else can
 	// learn of it. It must not use the provider.
 	Acted func(Effect)
+	// Decided runs in the same way when a pending effect becomes Final or Ended. Without it, the
+	// effect is final at once.
+	Decided func(Effect)
 }
 
 // Provider is safe for concurrent use.
@@ -80,7 +94,7 @@ func (p *Provider) Outage(d time.Duration) {
 	time.AfterFunc(d, func() { p.outages.Add(-1) })
 }
 
-// Pending counts the calls that may yet act.
+// Pending counts the calls that may yet act, and the effects that may yet be decided.
 func (p *Provider) Pending() int64 { return p.pending.Load() }
 
 // Requests counts what has arrived, refused or not.
@@ -149,24 +163,48 @@ func (p *Provider) Place(o Order, luck dice.Dice) (effect Effect, queued time.Du
 	p.pending.Add(1)
 	defer p.pending.Add(-1)
 	service, lag, delay := p.Call.Draw(&luck), p.Lag.Draw(&luck), p.DelayFor.Draw(&luck)
-	once := p.Kind == workload.Idempotent
 	queued, err = p.serve(service, func() (err error) {
 		switch p.drawFate(&luck) {
 		case succeeds:
-			effect, err = p.book.add(o, lag, once)
+			effect, err = p.act(o, lag, luck)
 			return err
 		case failsAfter:
-			_, _ = p.book.add(o, lag, once)
+			_, _ = p.act(o, lag, luck)
 		case delayed:
 			p.pending.Add(1)
 			time.AfterFunc(delay, func() {
-				_, _ = p.book.add(o, lag, once)
+				_, _ = p.act(o, lag, luck)
 				p.pending.Add(-1)
 			})
 		}
 		return ErrFailed
 	})
 	return effect, queued, err
+}
+
+// act makes a call's effect, which may be pending at first.
+func (p *Provider) act(o Order, lag time.Duration, luck dice.Dice) (Effect, error) {
+	status := Final
+	if o.Decided != nil && !p.calm.Load() && luck.Chance(p.PendingChance) {
+		status = Pending
+	}
+	effect, made, err := p.book.add(o, lag, p.Kind == workload.Idempotent, status)
+	if made && status == Pending {
+		p.decideLater(effect.ID, o.Decided, luck)
+	}
+	return effect, err
+}
+
+func (p *Provider) decideLater(id ID, decided func(Effect), luck dice.Dice) {
+	result := Final
+	if luck.Chance(p.PendingFails) {
+		result = Ended
+	}
+	p.pending.Add(1)
+	time.AfterFunc(p.PendingFor.Draw(&luck), func() {
+		p.book.decide(id, result, decided)
+		p.pending.Add(-1)
+	})
 }
 
 // Find checks tokens, and returns the effects of each, oldest first, cancelled or not. A

@@ -98,6 +98,8 @@ func (r *Report) add(s *Report) {
 	r.LateEffects += s.LateEffects
 	r.MoneyLost += s.MoneyLost
 	r.EffectsBooked += s.EffectsBooked
+	r.PaidTrips += s.PaidTrips
+	r.ListedTrips += s.ListedTrips
 	r.Drawn.add(s.Drawn)
 	for item, n := range s.Audit {
 		r.Audit[item] += n
@@ -120,6 +122,10 @@ func (r *Report) add(s *Report) {
 func (d *Drawn) add(s Drawn) {
 	d.Crashes += s.Crashes
 	d.Pauses += s.Pauses
+	d.Swapped += s.Swapped
+	d.Amended += s.Amended
+	d.Unfounded += s.Unfounded
+	d.Ended += s.Ended
 	d.Adopted += s.Adopted
 	d.Compensated += s.Compensated
 	d.Voided += s.Voided

@@ -26,6 +26,8 @@ type Report struct {
 	NodeRSSMiBMax             float64 `json:"node_rss_mib_max"`
 	HealthyAttemptsFenced     int64   `json:"healthy_attempts_fenced"`
 	ParkedSteps               int64   `json:"parked_steps"`
+	PaidTrips                 int64   `json:"paid_trips"`
+	ListedTrips               int64   `json:"listed_trips"`
 	LateEffects               int     `json:"late_effects"`
 	MoneyLost                 int64   `json:"money_lost"`
 	EffectsBooked             int64   `json:"effects_booked"`
@@ -113,6 +115,10 @@ type Drawn struct {
 	FencedCommits int64 `json:"fenced_commits"`
 	Redelivered   int64 `json:"redelivered"`
 	OverBudget    int64 `json:"over_budget"`
+	Swapped       int64 `json:"swapped"`
+	Amended       int64 `json:"amended"`
+	Unfounded     int64 `json:"unfounded"`
+	Ended         int64 `json:"ended"`
 }
 
 // Generator says whether the figures can be trusted.

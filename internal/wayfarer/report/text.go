@@ -42,6 +42,10 @@ func (r *Report) Print(out io.Writer) {
 	fmt.Fprintf(out, "\ndrawn: %d crashes, %d pauses, %d adopted, %d compensated, %d voided, %d fenced commits\n",
 		d.Crashes, d.Pauses, d.Adopted, d.Compensated, d.Voided, d.FencedCommits)
 	fmt.Fprintf(out, "also: %d healthy attempts fenced, %d parked steps, %d late effects\n", r.HealthyAttemptsFenced, r.ParkedSteps, r.LateEffects)
+	if r.PaidTrips+d.Swapped+d.Amended+d.Ended > 0 {
+		fmt.Fprintf(out, "trips: %d paid, %d openly listed; %d swapped, %d amended, %d unfounded, %d ended\n",
+			r.PaidTrips, r.ListedTrips, d.Swapped, d.Amended, d.Unfounded, d.Ended)
+	}
 	var items []string
 	for _, name := range slices.Sorted(maps.Keys(r.Audit)) {
 		items = append(items, fmt.Sprintf("%s %d", name, r.Audit[name]))

@@ -17,6 +17,7 @@ const (
 	maxPayload = 1 << 20 // the ledger's limit
 	maxName    = 200     // leaves room for a run's id in the ledger's 256 bytes
 	maxParts   = 1_000_000
+	maxWorkers = 10_000 // each has its own connections
 	maxCount   = 1_000_000_000
 )
 
@@ -54,6 +55,7 @@ func (w *Workload) read(o *object) {
 		w.Bursts = append(w.Bursts, Burst{o.seconds("at_s", 0), o.seconds("for_s", 0), o.amount("times", 1)})
 	})
 	w.ClosedTrips = o.count("closed_trips", 0, 0, maxCount)
+	w.Workers = o.count("workers", 1, 1, maxWorkers)
 	w.Lease = time.Duration(o.count("lease_ms", 5000, 1, maxCount)) * time.Millisecond
 	w.Retry = o.millis("retry_ms", 5000)
 	w.Duplicate, w.DuplicateAfter = o.chance("duplicate", 0), o.millis("duplicate_ms", 0)
@@ -117,6 +119,8 @@ func (w *Workload) readShape(o *object) {
 		Nights:        o.chance("nights", 0.3),
 		Budget:        o.number("budget", 0, bounds{high: maxParts}),
 		Contend:       o.chance("contend", 0),
+		Pay:           o.chance("pay", 0),
+		Change:        o.chance("change", 0),
 		SharedTasks:   o.count("shared_tasks", 0, 0, maxParts),
 		DecisionBytes: o.counts("decision_bytes", 256, 0, maxPayload),
 		RequestBytes:  o.counts("request_bytes", 256, 0, maxPayload),
@@ -132,6 +136,9 @@ func (w *Workload) readShape(o *object) {
 	}
 	if s.SharedTasks > 0 && s.Budget > 0 {
 		o.reject("shared_tasks", "it cannot go with a budget (%v)", s.Budget)
+	}
+	if s.SharedTasks > 0 && s.Pay+s.Change > 0 {
+		o.reject("shared_tasks", "it cannot go with pay (%v) or change (%v), which take a task to be one trip", s.Pay, s.Change)
 	}
 	w.Shapes = append(w.Shapes, s)
 }
@@ -155,6 +162,10 @@ func (w *Workload) readProvider(o *object) {
 		FailAfter:  o.chance("fail_after", 0),
 		Delay:      o.chance("delay", 0),
 		DelayFor:   o.millis("delay_ms", 1000),
+
+		PendingChance: o.chance("pending", 0),
+		PendingFor:    o.millis("pending_ms", 1000),
+		PendingFails:  o.chance("pending_fails", 0),
 	}
 	if p.Lag.High > 0 && p.Kind != Lookup {
 		o.reject("lag_ms", "only a %q provider lags, and this one is %q", Lookup, p.Kind)

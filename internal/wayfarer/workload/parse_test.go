@@ -36,13 +36,13 @@ func TestDefaults(t *testing.T) {
 	times := func(d time.Duration) workload.Times { return workload.Times{Low: d, High: d} }
 	counts := func(n int) workload.Counts { return workload.Counts{Low: n, High: n} }
 	want := &workload.Workload{
-		Seed: 1, Duration: 10 * time.Second, Drain: 30 * time.Second, EffectsPerS: 100,
+		Seed: 1, Duration: 10 * time.Second, Drain: 30 * time.Second, EffectsPerS: 100, Workers: 1,
 		Lease: 5 * time.Second, Retry: times(5 * time.Second), PauseFor: times(10 * time.Second),
 		Shapes: []workload.Shape{{
 			Name: "0", Weight: 1, Fanout: counts(1), Steps: counts(3), Effects: counts(1), Nights: 0.3,
 			DecisionBytes: counts(256), RequestBytes: counts(256), ResultBytes: counts(256),
 		}},
-		Providers: []workload.Provider{{Name: "0", Weight: 1, Kind: workload.Fencing, Batch: 1, DelayFor: times(time.Second)}},
+		Providers: []workload.Provider{{Name: "0", Weight: 1, Kind: workload.Fencing, Batch: 1, DelayFor: times(time.Second), PendingFor: times(time.Second)}},
 	}
 	if diff := cmp.Diff(want, parse(t, "\ufeff{\r\n}\r\n")); diff != "" {
 		t.Error(diff)

@@ -17,6 +17,7 @@ type Workload struct {
 	EffectsPerS             float64
 	Bursts                  []Burst
 	ClosedTrips             int
+	Workers                 int
 	Lease                   time.Duration
 	Retry                   Times
 	Duplicate               float64
@@ -58,6 +59,7 @@ type Shape struct {
 	Fanout, Steps, Effects                   Counts
 	Think, Gap                               Times
 	Nights, Budget, Contend                  float64
+	Pay, Change                              float64
 	SharedTasks                              int
 	DecisionBytes, RequestBytes, ResultBytes Counts
 	Reads, OldReads                          float64
@@ -87,6 +89,8 @@ type Provider struct {
 	Refuse                       bool // when full; otherwise it queues
 	FailBefore, FailAfter, Delay float64
 	DelayFor                     Times
+	PendingChance, PendingFails  float64
+	PendingFor                   Times
 }
 
 // Diverge holds the chances that a retry departs from the first plan.
@@ -136,6 +140,12 @@ type Event struct {
 	Count        int
 	For, To      time.Duration
 	Provider     int // index
+}
+
+// HasWholeTrips is true if some trip may pay or change, or some provider may answer late.
+func (w *Workload) HasWholeTrips() bool {
+	return slices.ContainsFunc(w.Shapes, func(s Shape) bool { return s.Pay+s.Change > 0 }) ||
+		slices.ContainsFunc(w.Providers, func(p Provider) bool { return p.PendingChance > 0 })
 }
 
 // TripsPerS is the open loop's arrival rate outside bursts.

@@ -1,0 +1,80 @@
+package plan
+
+import (
+	"intentledger/internal/audit"
+	"intentledger/internal/wayfarer/dice"
+	"intentledger/internal/wayfarer/workload"
+)
+
+// Change is what a step does to one of its trip's bookings.
+type Change int
+
+// The changes.
+const (
+	NoChange Change = iota
+	Swap
+	Amend
+	Cancel
+)
+
+// Recharge is how a step puts right a charge that stands.
+type Recharge int
+
+// The ways. A charge that is pending cannot be amended, and is replaced instead.
+const (
+	AmendCharge Recharge = iota
+	ReplaceCharge
+	SwapCharge
+)
+
+// Closing is a step that works on what the trip's agents have booked: its payment, or its change.
+type Closing struct {
+	Pays   bool
+	Change Change
+	// Pick, modulo the number of bookings, is the one to change.
+	Pick int
+	// Booking is the changed booking, but for its intent. With Rebook, an earlier attempt's change
+	// is changed again.
+	Booking Want
+	// Charge is a new charge, but for its amount.
+	Charge   Want
+	Recharge Recharge
+}
+
+func (p *Planner) closing(number uint32, shape *workload.Shape) (steps []Closing) {
+	d := p.seed.Fork(forClosing, uint64(number))
+	pays, changes := d.Chance(shape.Pay), d.Chance(shape.Change)
+	if pays {
+		steps = append(steps, Closing{Pays: true, Charge: p.want(shape, audit.Charge, &d), Recharge: drawRecharge(&d)})
+	}
+	if changes {
+		steps = append(steps, Closing{
+			Change: drawChange(&d), Pick: d.Between(0, shape.MostEffects()), Booking: p.want(shape, audit.Intent{}, &d),
+			Charge: p.want(shape, audit.Charge, &d), Recharge: drawRecharge(&d),
+		})
+	}
+	return steps
+}
+
+func drawChange(d *dice.Dice) Change { return Change(d.Between(int(Swap), int(Cancel))) }
+func drawRecharge(d *dice.Dice) Recharge {
+	return Recharge(d.Between(int(AmendCharge), int(SwapCharge)))
+}
+
+// DivergeClosing returns what a later attempt at a closing step wants instead of the first plan.
+func (p *Planner) DivergeClosing(c Closing, d dice.Dice) Closing {
+	p.reconsider(&c.Charge, &d)
+	c.Recharge = drawRecharge(&d)
+	if c.Pays {
+		return c
+	}
+	p.reconsider(&c.Booking, &d)
+	c.Booking.Rebook = d.Chance(p.w.Diverge.Rebook)
+	if c.Booking.Rebook {
+		c.Change = drawChange(&d)
+	}
+	if d.Chance(p.w.Diverge.Drop) {
+		c.Change = NoChange
+	}
+	return c
+}
