@@ -26,9 +26,11 @@ type attempt struct {
 	due      time.Duration
 	dice     dice.Dice
 	wants    []plan.Want
+	closing  *plan.Closing // in place of wants, for a closing step
 
 	// These belong to the goroutine that runs the attempt.
 	epoch    uint64
+	worker   *client.Client
 	woken    bool
 	samples  []report.Sample
 	overhead time.Duration // the step's own waits, which each of its effects shares
@@ -66,13 +68,25 @@ func (f *Firm) newAttempt(s *step, d delivery, due time.Duration) *attempt {
 	lineage := uint64(0)
 	if d.duplicate {
 		lineage = 1
+	} else if d.redo != nil {
+		lineage = d.redo.lineage()
 	}
 	a := &attempt{
 		Context: context.Background(), f: f, step: s, delivery: d, due: due,
-		dice: s.dice.Fork(forAttempt, lineage, uint64(d.try)), wants: s.trip.Agents[s.id.Agent][s.id.Index],
+		dice: s.dice.Fork(forAttempt, lineage, uint64(d.try)),
 	}
-	if !d.first() {
-		a.wants = f.planner.Diverge(a.wants, a.dice.Fork(forChoices))
+	switch {
+	case s.closing != nil && d.first():
+		a.closing = s.closing
+	case s.closing != nil:
+		a.closing = new(f.planner.DivergeClosing(*s.closing, a.dice.Fork(forChoices)))
+		if d.redo != nil { // Only its charge can have failed, so the change is not made again.
+			a.closing.Change = plan.NoChange
+		}
+	case d.first():
+		a.wants = s.trip.Agents[s.id.Agent][s.id.Index]
+	default:
+		a.wants = f.planner.Diverge(s.trip.Agents[s.id.Agent][s.id.Index], a.dice.Fork(forChoices))
 	}
 	return a
 }
@@ -90,6 +104,9 @@ func (a *attempt) end(done bool) {
 	a.setLive(false)
 	if done {
 		a.f.finished(a.step)
+	}
+	if done && a.delivery.redo != nil {
+		a.f.redone(a.step, a.delivery.redo)
 	}
 	for i := range a.samples {
 		wait := &a.samples[i].Ledger
@@ -158,7 +175,7 @@ func (a *attempt) retry() {
 	if !a.replaced {
 		a.replaced = true
 		d := a.dice.Fork(forRetry)
-		a.f.deliver(a.step, delivery{a.delivery.duplicate, a.delivery.try + 1}, a.f.Now()+a.f.w.Retry.Draw(&d))
+		a.f.deliver(a.step, a.delivery.next(), a.f.Now()+a.f.w.Retry.Draw(&d))
 	}
 }
 
@@ -229,9 +246,9 @@ func (a *attempt) pass(p workload.Point, at spot) error {
 
 // call makes one provider call, between its two points. It heeds no context: a stub that is
 // past after_claim has already decided to send.
-func (a *attempt) call(index int, token string, request []byte, at spot, sample *report.Sample) ([]byte, error) {
+func (a *attempt) call(index int, token string, request []byte, at spot, sample *report.Sample) (provider.Effect, error) {
 	if err := a.pass(workload.AfterClaim, at); err != nil {
-		return nil, err
+		return provider.Effect{}, err
 	}
 	sent := a.f.Now()
 	effect, queued, err := a.f.place(index, token, request, a.woken, a.dice.Fork(forCall, uint64(at.want), uint64(at.call)))
@@ -248,9 +265,9 @@ func (a *attempt) call(index int, token string, request []byte, at spot, sample 
 	}
 	a.record(called)
 	if err := a.pass(workload.AfterCall, at); err != nil {
-		return nil, err
+		return provider.Effect{}, err
 	}
-	return effect.Receipt, err
+	return effect, err
 }
 
 // backOff spaces out the calls for one effect after a provider's refusal or error.

@@ -44,20 +44,23 @@ type Firm struct {
 	Options
 	Meter *report.Meter
 
-	w         *workload.Workload
-	planner   *plan.Planner
-	prefix    string // of all names in the ledger
-	origin    time.Time
-	audit     *audit.Auditor
-	providers []*provider.Provider
-	names     []string // the providers' names in the ledger
-	fail      func(error)
+	w          *workload.Workload
+	planner    *plan.Planner
+	prefix     string // of all names in the ledger
+	origin     time.Time
+	audit      *audit.Auditor
+	providers  []*provider.Provider
+	names      []string // the providers' names in the ledger
+	fail       func(error)
+	wholeTrips bool
+	steps      sync.Map // by audit.Step, for webhooks to find; only with whole trips
 
-	// The agents have one client. Other parties, which must outlast them, have another.
-	agents, others *client.Client
-	readers        []*client.Client // views of others, one for each node
-	stopWorkers    context.CancelFunc
-	workers        sync.WaitGroup
+	// The agents have a client for each worker. Other parties, which must outlast them, have another.
+	agents      []*client.Client
+	others      *client.Client
+	readers     []*client.Client // views of others, one for each node
+	stopWorkers context.CancelFunc
+	workers     sync.WaitGroup
 
 	// Tasks are numbered with the shared ones first, then by the trip that may open them.
 	shared      [][]*task
@@ -70,14 +73,14 @@ type Firm struct {
 	busy    atomic.Int64 // arrivals, deliveries and reads that are scheduled or under way
 	stopped atomic.Bool
 	chores  atomic.Uint64
-	counts  struct{ live, commits, crashes, pauses, redelivered, overBudget, healthyFenced, surprises atomic.Int64 }
+	counts  struct{ live, commits, crashes, pauses, redelivered, overBudget, healthyFenced, unfounded, surprises atomic.Int64 }
 	first   atomic.Pointer[error] // the first surprise
 }
 
 // New prepares a run. prefix keeps its names apart from other runs' on the same cluster.
 // fail is told of what makes it pointless to go on.
 func New(w *workload.Workload, o Options, prefix string, fail func(error)) *Firm {
-	f := &Firm{Options: o, Meter: report.NewMeter(len(w.Shapes), w.Warmup), w: w, planner: plan.New(w), prefix: prefix, fail: fail}
+	f := &Firm{Options: o, Meter: report.NewMeter(len(w.Shapes), w.Warmup), w: w, planner: plan.New(w), prefix: prefix, fail: fail, wholeTrips: w.HasWholeTrips()}
 	var known []audit.Provider
 	for i, spec := range w.Providers {
 		known = append(known, audit.Provider{Name: spec.Name, Lookup: spec.Kind == workload.Lookup, Opaque: spec.Kind == workload.Opaque})
@@ -105,8 +108,12 @@ func New(w *workload.Workload, o Options, prefix string, fail func(error)) *Firm
 // Connect makes the clients, and tells the ledger of the providers and the shared tasks.
 func (f *Firm) Connect(ctx context.Context, o client.Options) (err error) {
 	o.Trace = f.observe
-	if f.agents, err = client.New(o); err != nil {
-		return err
+	for range f.w.Workers {
+		worker, err := client.New(o)
+		if err != nil {
+			return err
+		}
+		f.agents = append(f.agents, worker)
 	}
 	if f.others, err = client.New(o); err != nil {
 		return err
@@ -119,7 +126,7 @@ func (f *Firm) Connect(ctx context.Context, o client.Options) (err error) {
 		f.readers = append(f.readers, reader)
 	}
 	for i := range f.providers {
-		if err := f.agents.SetProvider(ctx, f.describe(i)); err != nil {
+		if err := f.agents[0].SetProvider(ctx, f.describe(i)); err != nil {
 			return fmt.Errorf("set provider %s: %w", f.names[i], err)
 		}
 	}
@@ -143,7 +150,7 @@ func (f *Firm) setTask(ctx context.Context, name string, budget int64, wide bool
 	} else if budget == 0 {
 		return nil
 	}
-	_, err := f.agents.SetTask(ctx, name, s)
+	_, err := f.agents[0].SetTask(ctx, name, s)
 	return err
 }
 
@@ -165,10 +172,15 @@ func (f *Firm) Start() {
 // Close drops the clients.
 func (f *Firm) Close() {
 	f.stopped.Store(true)
-	for _, c := range []*client.Client{f.agents, f.others} {
-		if c != nil {
-			c.Close()
-		}
+	f.closeAgents()
+	if f.others != nil {
+		f.others.Close()
+	}
+}
+
+func (f *Firm) closeAgents() {
+	for _, worker := range f.agents {
+		worker.Close()
 	}
 }
 

@@ -3,6 +3,7 @@ package firm
 import (
 	"context"
 	"slices"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
@@ -18,11 +19,16 @@ func (f *Firm) observe(ctx context.Context, t client.TraceEvent) {
 		return
 	}
 	for _, c := range t.Result.GetSettle().GetClaims() {
-		if task, ok := f.taskNumber(c.GetTask()); ok {
-			e := shown(audit.Event{What: audit.Saw, At: t.End.Sub(f.origin)}, c)
-			f.audit.Record(task, e)
-			f.orphans.saw(c.Token, e.State, e.At)
-		}
+		f.saw(c, t.End.Sub(f.origin))
+	}
+}
+
+// saw records a claim in an answer to a worker or a webhook.
+func (f *Firm) saw(c *client.Claim, at time.Duration) {
+	if task, ok := f.taskNumber(c.GetTask()); ok {
+		e := shown(audit.Event{What: audit.Saw, At: at}, c)
+		f.audit.Record(task, e)
+		f.orphans.saw(c.Token, e.State, e.At)
 	}
 }
 
@@ -55,8 +61,18 @@ func (a *attempt) observe(t client.TraceEvent) {
 
 	switch op := t.Op.Request.(type) {
 	case *v1.Op_Begin:
+		if finish := op.Begin.Reopen; finish != 0 {
+			reopen := e
+			reopen.What, reopen.Step, reopen.Epoch = audit.Reopen, a.step.id, finish
+			a.f.audit.Record(a.step.trip.task.number, reopen)
+		}
 		a.observeBegin(e, t.Result)
 	case *v1.Op_Claim:
+		if follows := op.Claim.Follows; follows.GetHow() == v1.Succession_SUCCESSION_REPLACE {
+			cancel := e
+			cancel.What, cancel.Token = audit.Cancel, audit.TokenOf(follows.Token)
+			a.record(cancel)
+		}
 		if answer := t.Result.GetClaim(); answer.GetGranted() {
 			e.What, e.Intent, e.Amount = audit.Claim, intentOf(op.Claim.Intent), op.Claim.Amount
 			e.Provider = slices.Index(a.f.names, op.Claim.Provider)

@@ -15,36 +15,87 @@ import (
 	"intentledger/internal/wayfarer/provider"
 )
 
+// order is what a call asks of a provider.
+type order struct {
+	plan.Want
+	follows audit.Follows
+}
+
 // request makes a call's arguments: about a dozen bytes that say what is ordered, then
 // random ones. The same choice gives the same bytes.
-func (f *Firm) request(task uint32, w plan.Want) []byte {
+func (f *Firm) request(s *step, w order) []byte {
 	var room [6 * binary.MaxVarintLen64]byte
 	b := room[:0]
-	for _, n := range [...]int64{int64(task), w.Intent.First, w.Intent.Nights, w.Amount, int64(w.ResultBytes), int64(w.Provider)} {
+	for _, n := range [...]int64{int64(s.trip.task.number), w.Intent.First, w.Intent.Nights, w.Amount, int64(w.ResultBytes), int64(w.Provider)} {
 		b = binary.AppendUvarint(b, uint64(n))
+	}
+	if f.wholeTrips {
+		ref, _ := binary.Append(nil, binary.LittleEndian, reference{s.id, w.follows}) // It fails only for a type of no fixed size.
+		b = append(b, ref...)
 	}
 	d := dice.Dice(f.w.Seed).Fork(forRequests, xxhash.Sum64(b))
 	return d.Pad(b, w.RequestBytes)
 }
 
+// reference is the rest of a request, in a workload with whole trips. A webhook quotes the step.
+type reference struct {
+	Step    audit.Step
+	Follows audit.Follows
+}
+
+func (f *Firm) readReference(rest []byte) (_ reference, ok bool) {
+	if !f.wholeTrips {
+		return reference{}, true
+	}
+	var ref reference
+	_, err := binary.Decode(rest, binary.LittleEndian, &ref)
+	return ref, err == nil
+}
+
 // place sends a request to a provider, which reads the order from it and from nothing else.
 func (f *Firm) place(index int, token string, request []byte, zombie bool, luck dice.Dice) (provider.Effect, time.Duration, error) {
-	var fields [5]int64
+	var fields [6]int64
 	rest := request
 	for i := range fields {
 		n, size := binary.Uvarint(rest)
 		if size <= 0 {
-			return provider.Effect{}, 0, fmt.Errorf("%w: no stub sent the %d bytes journaled under %s", provider.ErrInvalid, len(request), token)
+			return provider.Effect{}, 0, unreadable(token, request)
 		}
 		fields[i], rest = int64(n), rest[size:]
 	}
 	task, intent, amount := uint32(fields[0]), audit.Intent{First: fields[1], Nights: fields[2]}, fields[3]
-	return f.providers[index].Place(provider.Order{Token: token, Account: task, ResultBytes: int(fields[4]), Acted: func(e provider.Effect) {
+	o := provider.Order{Token: token, Account: task, ResultBytes: int(fields[4])}
+	ref, ok := f.readReference(rest)
+	if !ok {
+		return provider.Effect{}, 0, unreadable(token, request)
+	}
+	o.Acted = func(e provider.Effect) {
 		f.audit.Record(task, audit.Event{
 			What: audit.Booked, At: f.Now(), Token: audit.TokenOf(token), Provider: index, Booking: uint64(e.ID),
 			Intent: intent, Amount: amount, Zombie: zombie, Sum: sum(f.names[index], intent, amount, request, e.Receipt),
+			Pending: e.Status == provider.Pending, Follows: ref.Follows,
 		})
-	}}, luck)
+	}
+	// An amendment is answered at once: one that failed late would go to a person, and the firm has none.
+	if f.wholeTrips && !ref.Follows.Amends {
+		o.Decided = func(e provider.Effect) { f.decided(ref.Step, index, token, e) }
+	}
+	return f.providers[index].Place(o, luck)
+}
+
+func unreadable(token string, request []byte) error {
+	return fmt.Errorf("%w: no stub sent the %d bytes journaled under %s", provider.ErrInvalid, len(request), token)
+}
+
+// undo cancels an effect at its provider, with all that it has amended. The original goes first, so
+// that undoing a partial refund never raises what stands.
+func (f *Firm) undo(index int, c *client.Claim) error {
+	for _, earlier := range c.Amended {
+		if err := f.providers[index].Cancel(provider.ReceiptID(earlier.Receipt), f.luck()); err != nil {
+			return err
+		}
+	}
+	return f.providers[index].Cancel(provider.ReceiptID(c.Receipt), f.luck())
 }
 
 // sum hashes what a provider and a read must agree on.
@@ -53,8 +104,13 @@ func sum(provider string, intent audit.Intent, amount int64, request, receipt []
 		uint64(intent.First), uint64(intent.Nights), uint64(amount), xxhash.Sum64(request), xxhash.Sum64(receipt)))
 }
 
+const chargeKind = "payment"
+
 // intentMessage gives all plain names one kind, so that the drift guard has work to do.
 func intentMessage(i audit.Intent) *client.Intent {
+	if i == audit.Charge {
+		return &client.Intent{Kind: chargeKind}
+	}
 	if i.Nights > 0 {
 		return &client.Intent{Kind: "lodging", Span: &client.Span{From: i.First, To: i.First + i.Nights}}
 	}
@@ -62,6 +118,9 @@ func intentMessage(i audit.Intent) *client.Intent {
 }
 
 func intentOf(m *client.Intent) audit.Intent {
+	if m.GetKind() == chargeKind {
+		return audit.Charge
+	}
 	if span := m.GetSpan(); span != nil {
 		return audit.Intent{First: span.From, Nights: span.To - span.From}
 	}

@@ -34,9 +34,21 @@ func (f *Firm) park(a *attempt) {
 	if f.parked.byTask == nil {
 		f.parked.byTask = map[*task][]parkedStep{}
 	}
-	f.parked.byTask[t] = append(f.parked.byTask[t], parkedStep{a.step, a.behind, delivery{a.delivery.duplicate, a.delivery.try + 1}})
+	f.parked.byTask[t] = append(f.parked.byTask[t], parkedStep{a.step, a.behind, a.delivery.next()})
 	f.parked.mu.Unlock()
 	f.retire(a.step.trip, a.step.id.Agent)
+}
+
+// behind returns a claim that one of the task's booking steps is parked behind, if there is one.
+func (p *parkedSteps) behind(t *task) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, parked := range p.byTask[t] {
+		if parked.step.closing == nil {
+			return parked.behind
+		}
+	}
+	return ""
 }
 
 func (f *Firm) watchParked(ctx context.Context) {

@@ -57,8 +57,15 @@ func (a *attempt) conclude(err error) {
 // begin waits out a live attempt instead of taking over, so that a step that is delivered
 // twice costs no healthy attempt its work.
 func (a *attempt) begin() (*client.Attempt, error) {
+	d := a.dice.Fork(forWorker)
+	a.worker = a.f.agents[d.Between(0, len(a.f.agents)-1)]
+	step := client.Step{Task: a.step.trip.task.name, Name: a.step.id.String(), Lease: a.f.w.Lease}
 	for {
-		sdk, err := a.f.agents.Begin(a, client.Step{Task: a.step.trip.task.name, Name: a.step.id.String(), Lease: a.f.w.Lease})
+		sdk, err := a.worker.Begin(a, step)
+		if undone, ok := errors.AsType[*client.Undone](err); ok && a.delivery.redo.reopens(undone) {
+			step.Reopen = undone
+			continue
+		}
 		if errors.Is(err, client.ErrFenced) { // The lease ran out before its grant got here.
 			a.f.counts.healthyFenced.Add(1)
 		} else if !errors.Is(err, client.ErrBusy) && !errors.Is(err, client.ErrUnresolved) {
@@ -97,11 +104,18 @@ func (a *attempt) stop(err error) {
 func (a *attempt) work(ctx context.Context) error {
 	d := a.dice.Fork(forChoices, 1)
 	a.sdk.Note("choice", d.Pad(nil, a.step.trip.shape.DecisionBytes.Draw(&d)))
+	if a.closing != nil {
+		return a.closeTrip(ctx)
+	}
 	for i := range a.wants {
 		if err := a.obtain(ctx, i); err != nil {
 			return err
 		}
 	}
+	return a.finish(ctx)
+}
+
+func (a *attempt) finish(ctx context.Context) error {
 	return a.patiently(func() error { return a.sdk.Finish(ctx, nil) })
 }
 
@@ -130,17 +144,25 @@ func (a *attempt) recoverEarlier(ctx context.Context) error {
 			return err
 		}
 		resolve := a.sdk.Cancel
-		if plan.Keeps(a.wants, intentOf(claim.Intent)) {
+		if a.closing != nil || plan.Keeps(a.wants, intentOf(claim.Intent)) {
 			resolve = a.sdk.Keep
 		}
-		if err := a.patiently(func() error {
-			_, err := resolve(ctx, claim.Token)
-			return err
-		}); err != nil {
+		err := a.resolve(ctx, resolve, claim)
+		// A pending effect may fail at any time, and a charge be put right by the other closing step.
+		gone := claim.Pending && errors.Is(err, client.ErrNotPerformed) || intentOf(claim.Intent) == audit.Charge && overtaken(err)
+		if err != nil && !gone {
 			return err
 		}
 	}
 	return nil
+}
+
+// resolve keeps or cancels an effect.
+func (a *attempt) resolve(ctx context.Context, how func(context.Context, string) (*client.Claim, error), c *client.Claim) error {
+	return a.patiently(func() error {
+		_, err := how(ctx, c.Token)
+		return err
+	})
 }
 
 // obtain asks for all of a want, and books each part of it that the ledger says is free.
@@ -166,23 +188,15 @@ func (a *attempt) obtain(ctx context.Context, index int) error {
 func (a *attempt) book(ctx context.Context, w plan.Want, at *spot, last bool) (held []*client.Claim, err error) {
 	var sample report.Sample
 	defer func() { a.samples = append(a.samples, sample) }()
-	effect := a.effect(w, at, &sample)
+	effect := a.effect(order{Want: w}, at, &sample)
 	for {
 		// The finish rides with the last commit, unless something is to happen between them.
 		if effect.Finish = nil; last && a.draw(workload.AfterCommit, *at) == (fault{}) {
 			effect.Finish = func([]byte) []byte { return nil }
 		}
-		began, this := a.f.Now(), *at
-		a.excused = 0
-		performed, err := a.sdk.Perform(ctx, effect)
-		sample.Ledger.For += a.f.Now() - began - a.excused
-
+		this := *at
+		performed, err := a.perform(ctx, effect, &sample)
 		switch {
-		case a.behind != "":
-			if a.behind != a.failed {
-				sample.Ledger.For = report.Forever
-			}
-			return nil, client.ErrParked
 		case err == nil && performed.Existed:
 			return nil, nil
 		case err == nil:
@@ -203,8 +217,23 @@ func (a *attempt) book(ctx context.Context, w plan.Want, at *spot, last bool) (h
 	}
 }
 
-func (a *attempt) effect(w plan.Want, at *spot, sample *report.Sample) client.Effect {
-	request := a.f.request(a.step.trip.task.number, w)
+// perform adds the ledger's part of the time to the sample.
+func (a *attempt) perform(ctx context.Context, e client.Effect, sample *report.Sample) (client.Performed, error) {
+	began := a.f.Now()
+	a.excused = 0
+	performed, err := a.sdk.Perform(ctx, e)
+	sample.Ledger.For += a.f.Now() - began - a.excused
+	if a.behind == "" {
+		return performed, err
+	}
+	if a.behind != a.failed {
+		sample.Ledger.For = report.Forever
+	}
+	return client.Performed{}, client.ErrParked
+}
+
+func (a *attempt) effect(w order, at *spot, sample *report.Sample) client.Effect {
+	request := a.f.request(a.step, w)
 	e := client.Effect{
 		Intent: intentMessage(w.Intent), Provider: a.f.names[w.Provider], Request: request, Amount: w.Amount, IfDiffers: client.Keep,
 		Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
@@ -213,7 +242,7 @@ func (a *attempt) effect(w plan.Want, at *spot, sample *report.Sample) client.Ef
 				return nil, err
 			}
 			began := a.f.Now()
-			receipt, err := a.call(w.Provider, token, request, *at, sample)
+			made, err := a.call(w.Provider, token, request, *at, sample)
 			a.excused += a.f.Now() - began
 			at.call++
 			if errors.Is(err, provider.ErrBusy) || errors.Is(err, provider.ErrBarred) {
@@ -221,10 +250,13 @@ func (a *attempt) effect(w plan.Want, at *spot, sample *report.Sample) client.Ef
 			} else if err != nil {
 				a.failed = token
 			}
-			return receipt, err
+			if made.Status != provider.Final {
+				g.Pending()
+			}
+			return made.Receipt, err
 		},
 	}
-	if a.step.trip.Budget > 0 {
+	if a.step.trip.Budget > 0 && w.Intent != audit.Charge {
 		e.Budget = budgetName
 	}
 	return e

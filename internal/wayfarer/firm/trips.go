@@ -30,6 +30,8 @@ const (
 	forRetry
 	forFault
 	forCall
+	forWorker
+	forWebhooks
 )
 
 // task ends when its last hold is let go. Whatever may yet send for it has one.
@@ -45,14 +47,21 @@ type trip struct {
 	shape   *workload.Shape
 	working atomic.Int64 // agents that have neither ended nor parked
 	retired []atomic.Bool
+
+	booking atomic.Int64         // agents that have steps left
+	payment atomic.Pointer[step] // once it is due
+	// A booking that has failed is counted in failed at once, and in rebooked when its step is done again.
+	failed, rebooked atomic.Int64
+	itinerary        itinerary // only without the ledger
 }
 
 // step is the orchestrator's record of a step. No stub reads it to learn what happened.
 type step struct {
-	trip *trip
-	id   audit.Step
-	dice dice.Dice
-	done atomic.Bool
+	trip    *trip
+	id      audit.Step
+	dice    dice.Dice
+	done    atomic.Bool
+	closing *plan.Closing // nil for an agent's step
 
 	mu      sync.Mutex
 	orphans []*orphan
@@ -62,9 +71,25 @@ type step struct {
 type delivery struct {
 	duplicate bool
 	try       int
+	redo      *redo // nil unless a pending effect has failed
 }
 
 func (d delivery) first() bool { return d == delivery{} }
+
+func (d delivery) next() delivery {
+	d.try++
+	return d
+}
+
+// closingAgent numbers the agent that takes the trip's closing steps, once the others have ended.
+func (t *trip) closingAgent() uint32 { return uint32(len(t.Agents)) }
+
+func (t *trip) stepsOf(agent uint32) int {
+	if agent == t.closingAgent() {
+		return len(t.Closing)
+	}
+	return len(t.Agents[agent])
+}
 
 func (f *Firm) openTask(number uint32, budget int64) *task {
 	f.audit.Open(number, budget)
@@ -109,7 +134,8 @@ func (f *Firm) arrive(due time.Duration) {
 }
 
 func (f *Firm) startTrip(p *plan.Trip, due time.Duration) {
-	t := &trip{Trip: p, shape: &f.w.Shapes[p.Shape], retired: make([]atomic.Bool, len(p.Agents))}
+	t := &trip{Trip: p, shape: &f.w.Shapes[p.Shape], retired: make([]atomic.Bool, len(p.Agents)+1)}
+	t.booking.Store(int64(len(p.Agents)))
 	t.working.Store(int64(len(p.Agents)))
 	if t.shape.SharedTasks > 0 {
 		t.task = f.shared[p.Shape][p.Shared]
@@ -144,7 +170,11 @@ func (f *Firm) strand(t *trip, due time.Duration, err error) {
 }
 
 func (f *Firm) startStep(t *trip, id audit.Step, due time.Duration) {
-	if int(id.Index) == len(t.Agents[id.Agent]) {
+	if int(id.Index) == t.stepsOf(id.Agent) {
+		if len(t.Closing) > 0 && id.Agent != t.closingAgent() && t.booking.Add(-1) == 0 {
+			t.working.Add(1)
+			f.startStep(t, audit.Step{Trip: id.Trip, Agent: t.closingAgent()}, due)
+		}
 		f.retire(t, id.Agent)
 		return
 	}
@@ -152,7 +182,16 @@ func (f *Firm) startStep(t *trip, id audit.Step, due time.Duration) {
 		return
 	}
 	s := &step{trip: t, id: id, dice: f.planner.Dice(id)}
-	f.audit.Record(t.task.number, audit.Event{What: audit.Due, At: due, Step: id})
+	if id.Agent == t.closingAgent() {
+		s.closing = &t.Closing[id.Index]
+	}
+	if s.pays() {
+		t.payment.Store(s)
+	}
+	if f.wholeTrips {
+		f.steps.Store(id, s)
+	}
+	f.recordDue(s, due)
 	if d := s.dice.Fork(forDuplicate); d.Chance(f.w.Duplicate) {
 		if again := due + f.w.DuplicateAfter.Draw(&d); again < f.w.Duration {
 			f.counts.redelivered.Add(1)
@@ -160,6 +199,16 @@ func (f *Firm) startStep(t *trip, id audit.Step, due time.Duration) {
 		}
 	}
 	f.deliver(s, delivery{}, due)
+}
+
+func (s *step) pays() bool { return s.closing != nil && s.closing.Pays }
+
+func (f *Firm) recordDue(s *step, due time.Duration) {
+	e := audit.Event{What: audit.Due, At: due, Step: s.id}
+	if s.pays() {
+		e.Intent = audit.Charge
+	}
+	f.audit.Record(s.trip.task.number, e)
 }
 
 func (f *Firm) deliver(s *step, d delivery, due time.Duration) {
@@ -177,7 +226,7 @@ func (f *Firm) finished(s *step) {
 		f.startReads(s, now)
 	}
 	next, d := s.id, s.dice.Fork(forGap)
-	if next.Index++; int(next.Index) < len(s.trip.Agents[next.Agent]) {
+	if next.Index++; int(next.Index) < s.trip.stepsOf(next.Agent) {
 		now += s.trip.shape.Gap.Draw(&d)
 	}
 	f.startStep(s.trip, next, now)

@@ -4,48 +4,155 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"errors"
+	"slices"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/internal/audit"
+	"intentledger/internal/wayfarer/plan"
+	"intentledger/internal/wayfarer/provider"
 	"intentledger/internal/wayfarer/report"
 	"intentledger/internal/wayfarer/workload"
 )
 
-// runUnprotected is the same stub without the ledger. Each call's idempotency key is a hash
+// unprotected is the same stub without the ledger. Each call's idempotency key is a hash
 // of its request, which helps only if a retry asks the same of a provider that honours keys.
+type unprotected struct {
+	*attempt
+	made, gone []*client.Claim // the step's result
+}
+
 func (a *attempt) runUnprotected() {
 	a.epoch = uint64(a.delivery.try + 1)
 	a.longest = report.Wait{From: a.due, To: a.due}
 	a.began()
-	a.think(func() { a.end(a.workUnprotected()) })
+	a.think(func() { a.end((&unprotected{attempt: a}).run()) })
 }
 
-func (a *attempt) workUnprotected() (done bool) {
-	for i, w := range a.wants {
-		request := a.f.request(a.step.trip.task.number, w)
-		hash := sha256.Sum256(request)
-		key := base32.StdEncoding.EncodeToString(hash[:])[:len(audit.Token{})]
-		a.samples = append(a.samples, report.Sample{})
-		at := spot{want: i}
-		for ; ; at.call++ {
-			_, err := a.call(w.Provider, key, request, at, &a.samples[i])
-			if errors.Is(err, client.ErrCrashed) || a.f.stopped.Load() {
-				return false
-			} else if err == nil {
-				break
-			}
-			a.backOff(at, err, &a.samples[i])
+func (u *unprotected) run() (done bool) {
+	work := u.bookAll
+	if u.closing != nil {
+		work = u.closeTrip
+	}
+	if work() != nil {
+		return false
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.crashed {
+		return false
+	}
+	u.record(audit.Event{What: audit.Finish, Since: u.f.Now()})
+	if u.f.wholeTrips {
+		u.step.trip.itinerary.update(u.made, u.gone)
+	}
+	return true
+}
+
+func (u *unprotected) bookAll() error {
+	var known []*client.Claim
+	if u.delivery.redo != nil {
+		known = u.step.trip.itinerary.list()
+	}
+	for i, w := range u.wants {
+		if slices.ContainsFunc(known, func(c *client.Claim) bool { return intentOf(c.Intent).Overlaps(w.Intent) }) {
+			continue
 		}
-		a.record(audit.Event{What: audit.Commit, Since: a.f.Now(), Token: audit.TokenOf(key)})
-		a.f.counts.commits.Add(1)
-		if a.pass(workload.AfterCommit, at) != nil {
-			return false
+		if _, err := u.send(order{Want: w}, i); err != nil {
+			return err
 		}
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if !a.crashed {
-		a.record(audit.Event{What: audit.Finish, Since: a.f.Now()})
+	return nil
+}
+
+func (u *unprotected) closeTrip() error {
+	b, err := u.readBill(u)
+	if err != nil {
+		return err
 	}
-	return !a.crashed
+	if u.closing.Change != plan.NoChange && len(b.bookings) > 0 {
+		added, err := u.change(b.bookings[u.closing.Pick%len(b.bookings)])
+		if err != nil {
+			return err
+		}
+		b.total += added
+	}
+	charge := u.closing.Charge
+	charge.Amount = b.total
+	switch old := b.charge; {
+	case old.GetAmount() == b.total, old == nil && !u.closing.Pays:
+		return nil
+	case old == nil:
+	case u.closing.AmendsCharge && !old.Pending:
+		return u.amend(old, charge, chargeSpot)
+	default:
+		u.cancel(old)
+	}
+	_, err = u.send(order{Want: charge}, chargeSpot)
+	return err
+}
+
+// change returns what it has added to the trip's cost.
+func (u *unprotected) change(base *client.Claim) (added int64, err error) {
+	w := u.closing.Booking
+	switch u.closing.Change {
+	case plan.Amend:
+		return w.Amount - base.Amount, u.amend(base, w, changeSpot)
+	case plan.Swap:
+		if _, err := u.send(swapOf(base, w), changeSpot); err != nil {
+			return 0, err
+		}
+		added = w.Amount
+	}
+	u.cancel(base)
+	return added - base.Amount, nil
+}
+
+func (u *unprotected) amend(base *client.Claim, w plan.Want, index int) error {
+	c, err := u.send(u.f.amendmentOf(base, w), index)
+	if err != nil {
+		return err
+	}
+	c.Amended = append(base.Amended, &v1.Amended{Receipt: base.Receipt})
+	u.gone = append(u.gone, base)
+	return nil
+}
+
+func (u *unprotected) cancel(c *client.Claim) {
+	u.record(audit.Event{What: audit.Cancel, Since: u.f.Now(), Token: audit.TokenOf(c.Token)})
+	for done := false; !done && !u.f.stopped.Load(); {
+		done = u.f.undo(slices.Index(u.f.names, c.Provider), c) == nil
+	}
+	u.gone = append(u.gone, c)
+}
+
+// send repeats a call until it is answered.
+func (u *unprotected) send(o order, index int) (*client.Claim, error) {
+	request := u.f.request(u.step, o)
+	hash := sha256.New()
+	hash.Write(request)
+	if u.delivery.redo != nil { // The old key would only be answered with the effect that failed.
+		hash.Write([]byte(u.delivery.redo.token))
+	}
+	key := base32.StdEncoding.EncodeToString(hash.Sum(nil))[:len(audit.Token{})]
+	u.samples = append(u.samples, report.Sample{})
+	sample := &u.samples[len(u.samples)-1]
+	for at := (spot{want: index}); !u.f.stopped.Load(); at.call++ {
+		effect, err := u.call(o.Provider, key, request, at, sample)
+		if errors.Is(err, client.ErrCrashed) {
+			return nil, err
+		} else if err != nil {
+			u.backOff(at, err, sample)
+			continue
+		}
+		u.record(audit.Event{What: audit.Commit, Since: u.f.Now(), Token: audit.TokenOf(key)})
+		u.f.counts.commits.Add(1)
+		c := &client.Claim{
+			Token: key, Intent: intentMessage(o.Intent), Provider: u.f.names[o.Provider], Amount: o.Amount,
+			Receipt: effect.Receipt, Pending: effect.Status == provider.Pending,
+		}
+		u.made = append(u.made, c)
+		return c, u.pass(workload.AfterCommit, at)
+	}
+	return nil, client.ErrClosed
 }

@@ -31,7 +31,7 @@ func (f *Firm) Drain(ctx context.Context) {
 	if f.Unprotected {
 		return
 	}
-	f.agents.Close()
+	f.closeAgents()
 	f.stopWorkers()
 	// Those that were waiting on the ledger now account for it.
 	for before := int64(-1); f.busy.Load() > 0 && f.busy.Load() != before; time.Sleep(4 * drainPoll) {
@@ -97,6 +97,7 @@ func (f *Firm) final(ctx context.Context, task uint32, withOpen bool, progress f
 	}
 	for _, c := range state.Open {
 		o := audit.OpenClaim{Token: audit.TokenOf(c.Token), State: stateOf(c), Provider: slices.Index(f.names, c.Provider)}
+		o.ForPerson = o.State == audit.Duplicate || c.Unfounded || c.Disputed
 		if _, err := fmt.Sscanf(c.Step, "t%d-a%d-s%d", &o.Step.Trip, &o.Step.Agent, &o.Step.Index); err == nil && o.Provider >= 0 {
 			final.Open = append(final.Open, o)
 		}
@@ -135,7 +136,7 @@ func (f *Firm) Audit(ctx context.Context, r *report.Report) {
 		}
 		var final *audit.Final
 		if !f.Unprotected {
-			final = f.final(ctx, task, parked[task], func() { pages.Add(1) })
+			final = f.final(ctx, task, parked[task] || f.wholeTrips, func() { pages.Add(1) })
 		}
 		f.audit.Close(task, final)
 	})
@@ -164,10 +165,12 @@ func (f *Firm) fill(r *report.Report, result audit.Result) {
 	r.EffectsPerS = float64(result.Kept) / (f.w.Duration - f.w.Warmup).Seconds()
 	r.EffectsBooked, r.MoneyLost, r.ParkedSteps = result.Booked, result.MoneyLost, result.ParkedSteps
 	r.LateEffects, r.LateEffectsStood = len(result.LateEffects), report.WaitsOf(result.LateEffects)
+	r.PaidTrips, r.ListedTrips = result.PaidTrips, result.ListedTrips
 	r.HealthyAttemptsFenced = f.counts.healthyFenced.Load()
 	r.Drawn = report.Drawn{
 		Crashes: f.counts.crashes.Load(), Pauses: f.counts.pauses.Load(), Redelivered: f.counts.redelivered.Load(), OverBudget: f.counts.overBudget.Load(),
 		Adopted: result.Adopted, Compensated: result.Compensated, Voided: result.Voided, FencedCommits: result.FencedCommits,
+		Swapped: result.Swapped, Amended: result.Amended, Unfounded: f.counts.unfounded.Load(), Ended: result.Ended,
 	}
 
 	var providers, shapes, gates []string

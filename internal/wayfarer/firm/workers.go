@@ -38,14 +38,14 @@ func (f *Firm) describe(index int) client.Provider {
 		d.Capacity = uint32(p.Capacity)
 	}
 	d.Cancel = func(_ context.Context, c *client.Claim) (client.Finding, error) {
-		return finding(client.Finding{Outcome: client.Cancelled}, p.Cancel(provider.ReceiptID(c.Receipt), f.luck()))
+		return finding(client.Finding{Outcome: client.Cancelled}, f.undo(index, c))
 	}
 	switch p.Kind {
 	case workload.Idempotent:
 		d.Check = func(_ context.Context, c *client.Claim) (client.Finding, error) {
 			f.orphans.checked(c.Token)
 			effect, _, err := f.place(index, c.Token, c.Request, false, f.luck())
-			return finding(client.Finding{Outcome: client.Exists, Receipt: effect.Receipt}, err)
+			return finding(findingOf(effect), err)
 		}
 	case workload.Lookup:
 		d.LateCallBound = f.lateCallBound(index)
@@ -60,6 +60,13 @@ func (f *Firm) describe(index int) client.Provider {
 }
 
 func (f *Firm) luck() dice.Dice { return dice.Dice(f.w.Seed).Fork(forChores, f.chores.Add(1)) }
+
+func findingOf(e provider.Effect) client.Finding {
+	if e.Status == provider.Ended {
+		return client.Finding{Outcome: client.Ended}
+	}
+	return client.Finding{Outcome: client.Exists, Receipt: e.Receipt, Pending: e.Status == provider.Pending}
+}
 
 func finding(success client.Finding, err error) (client.Finding, error) {
 	switch {
@@ -87,7 +94,7 @@ func (f *Firm) check(index int, claims []*client.Claim) ([]client.Finding, error
 				return nil, err
 			}
 		case len(found[i]) > 0:
-			findings[i] = client.Finding{Outcome: client.Exists, Receipt: found[i][0].Receipt}
+			findings[i] = findingOf(found[i][0])
 		default:
 			if findings[i].Outcome = client.Absent; f.providers[index].Kind == workload.Fencing {
 				findings[i].Outcome = client.Barred

@@ -17,16 +17,6 @@ const (
 	Cancel
 )
 
-// Recharge is how a step puts right a charge that stands.
-type Recharge int
-
-// The ways. A charge that is pending cannot be amended, and is replaced instead.
-const (
-	AmendCharge Recharge = iota
-	ReplaceCharge
-	SwapCharge
-)
-
 // Closing is a step that works on what the trip's agents have booked: its payment, or its change.
 type Closing struct {
 	Pays   bool
@@ -37,34 +27,32 @@ type Closing struct {
 	// is changed again.
 	Booking Want
 	// Charge is a new charge, but for its amount.
-	Charge   Want
-	Recharge Recharge
+	Charge Want
+	// AmendsCharge: a wrong charge is amended if it is final. Otherwise it is replaced.
+	AmendsCharge bool
 }
 
 func (p *Planner) closing(number uint32, shape *workload.Shape) (steps []Closing) {
 	d := p.seed.Fork(forClosing, uint64(number))
 	pays, changes := d.Chance(shape.Pay), d.Chance(shape.Change)
 	if pays {
-		steps = append(steps, Closing{Pays: true, Charge: p.want(shape, audit.Charge, &d), Recharge: drawRecharge(&d)})
+		steps = append(steps, Closing{Pays: true, Charge: p.want(shape, audit.Charge, &d), AmendsCharge: d.Chance(0.5)})
 	}
 	if changes {
 		steps = append(steps, Closing{
 			Change: drawChange(&d), Pick: d.Between(0, shape.MostEffects()), Booking: p.want(shape, audit.Intent{}, &d),
-			Charge: p.want(shape, audit.Charge, &d), Recharge: drawRecharge(&d),
+			Charge: p.want(shape, audit.Charge, &d), AmendsCharge: d.Chance(0.5),
 		})
 	}
 	return steps
 }
 
 func drawChange(d *dice.Dice) Change { return Change(d.Between(int(Swap), int(Cancel))) }
-func drawRecharge(d *dice.Dice) Recharge {
-	return Recharge(d.Between(int(AmendCharge), int(SwapCharge)))
-}
 
 // DivergeClosing returns what a later attempt at a closing step wants instead of the first plan.
 func (p *Planner) DivergeClosing(c Closing, d dice.Dice) Closing {
 	p.reconsider(&c.Charge, &d)
-	c.Recharge = drawRecharge(&d)
+	c.AmendsCharge = d.Chance(0.5)
 	if c.Pays {
 		return c
 	}
