@@ -2,13 +2,15 @@
 
 from . import checks
 from ._asyncio import AsyncAttempt, AsyncLedger, AsyncWorker
-from ._base import EffectOptions, StepOptions
+from ._base import StepOptions
 from ._blocking import Attempt, Ledger, Worker
 from ._grant import Grant
-from ._model import Budget, Claim, Intent, Performed, Span, Task, day, free, nights
+from ._model import Amended, Budget, Claim, Follows, Intent, Performed, Span, Standing, Task, day, free, nights
+from ._options import EffectOptions, Item
 from ._protect import protect
 from ._provider import Finding, Provider
 from ._signals import pass_through
+from ._values import Pending
 from .errors import (
     Busy,
     Conflict,
@@ -23,6 +25,7 @@ from .errors import (
     Invalid,
     Kept,
     LedgerError,
+    NeedsUnmet,
     NotFound,
     NotPerformed,
     OverBudget,
@@ -32,12 +35,14 @@ from .errors import (
     TaskClosed,
     Unavailable,
     Undone,
+    Unfounded,
     Unmet,
     Unresolved,
     Withheld,
 )
 
 __all__ = [
+    "Amended",
     "AsyncAttempt",
     "AsyncLedger",
     "AsyncWorker",
@@ -56,26 +61,32 @@ __all__ = [
     "Fenced",
     "Finding",
     "Finished",
+    "Follows",
     "Grant",
     "Intent",
     "Invalid",
+    "Item",
     "Kept",
     "Ledger",
     "LedgerError",
+    "NeedsUnmet",
     "NotFound",
     "NotPerformed",
     "OverBudget",
     "Overloaded",
     "Parked",
+    "Pending",
     "Performed",
     "Provider",
     "Refused",
     "Span",
+    "Standing",
     "StepOptions",
     "Task",
     "TaskClosed",
     "Unavailable",
     "Undone",
+    "Unfounded",
     "Unmet",
     "Unresolved",
     "Withheld",

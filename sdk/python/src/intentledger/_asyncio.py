@@ -2,12 +2,12 @@
 
 import asyncio
 import os
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from typing import Any, Self, Unpack
 
 from . import _base
-from ._base import BaseAttempt, BaseLedger, EffectOptions, StepOptions, cluster_job
+from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
 from ._core import resolve
 from ._core import step as steps
 from ._core import task as tasks
@@ -15,10 +15,11 @@ from ._core.worker import Server
 from ._engine import Engine, interrupted_by
 from ._grant import Grant
 from ._input import payload
-from ._model import Claim, Intent, Performed, Task
+from ._model import Claim, Intent, Performed, Standing, Task
+from ._options import EffectOptions, Item, Need
 from ._provider import Finding, Provider
 from ._values import decode
-from .errors import Finished
+from .errors import Finished, Refused
 
 
 class AsyncAttempt(BaseAttempt):
@@ -34,6 +35,16 @@ class AsyncAttempt(BaseAttempt):
         """As `Attempt.perform`. `call` runs in this task."""
         return await self._engine.arun(self._perform_job(intent, options), call)
 
+    async def perform_all(
+        self,
+        items: Sequence[Item],
+        call: Callable[[list[Grant]], Awaitable[Sequence[Any]]],
+        *,
+        provider: str | Provider,
+    ) -> list[Performed | Refused]:
+        """As `Attempt.perform_all`."""
+        return await self._engine.arun(self._perform_all_job(items, provider), call)
+
     async def decide(self, key: str, value: Any, *, revise: bool = False) -> Any:
         """As `Attempt.decide`."""
         return decode(await self._engine.arun(self._job(steps.decide, key, payload("decision", value), revise)))
@@ -42,9 +53,9 @@ class AsyncAttempt(BaseAttempt):
         """As `Attempt.inherited`."""
         return await self._engine.arun(self._job(resolve.inherited))
 
-    async def keep(self, token: str) -> Claim:
+    async def keep(self, token: str, *, needs: Sequence[Need] | None = None) -> Claim:
         """As `Attempt.keep`."""
-        return await self._engine.arun(self._keep_job(token))
+        return await self._engine.arun(self._keep_job(token, needs))
 
     async def cancel(self, token: str) -> Claim:
         """As `Attempt.cancel`."""
@@ -130,6 +141,16 @@ class AsyncLedger(BaseLedger):
     async def effects(self, task: str, after: int = 0) -> list[Claim]:
         """As `Ledger.effects`."""
         return await self._engine.arun(cluster_job(tasks.effects, task, after))
+
+    async def standing(self, task: str) -> Standing:
+        """As `Ledger.standing`."""
+        return await self._engine.arun(cluster_job(tasks.standing, task))
+
+    async def report(
+        self, token: str, outcome: tasks.Report, *, receipt: Any = None, amount: int | None = None, task: str = ""
+    ) -> Claim:
+        """As `Ledger.report`."""
+        return await self._engine.arun(cluster_job(tasks.report, token, outcome, receipt, amount, task))
 
     async def settle(self, task: str, token: str, finding: Finding, note: str, *, corrects: Any = None) -> Claim:
         """As `Ledger.settle`."""

@@ -2,28 +2,28 @@
 
 import asyncio
 import os
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import Any, Never, Required, Self, TypedDict, TypeVar, get_args
+from typing import Any, Never, Self, TypedDict, TypeVar
 
 from ._core import outcomes, resolve
 from ._core import step as steps
 from ._core.attempt import AttemptState, Step
 from ._core.effect import Effect
-from ._core.perform import perform
+from ._core.perform import perform, perform_all
 from ._core.scope import spawn
 from ._core.turn import Member
 from ._core.worker import Server
 from ._engine import Engine, Job, Work
 from ._gen.intentledger.v1 import ledger_pb as pb
-from ._input import checked_intent, payload, whole
-from ._model import Claim, IfDiffers, Intent, Performed
-from ._provider import Provider, needs_token
+from ._model import Claim, Intent, Performed
+from ._options import EffectOptions, Item, Need, effect_of, effects_of, need_messages
+from ._provider import Provider
 from ._settings import Settings
 from ._tool_call import tool_call
 from ._values import decode
-from .errors import Ended, Invalid, LedgerError, Undone
+from .errors import Ended, Invalid, LedgerError, Refused, Undone
 
 T = TypeVar("T")
 
@@ -51,23 +51,6 @@ class StepOptions(TypedDict, total=False):
     The default is True, but False under an adapter or once a `tool_node` has run:
     a model's apology must not become the result.
     """
-
-
-class EffectOptions(TypedDict, total=False):
-    """What a provider call is."""
-
-    provider: Required[str | Provider]
-    request: Any
-    """Journaled before the call. It must be enough for the check to look the call up or to repeat it."""
-    budget: str
-    amount: int
-    """In minor units."""
-    if_differs: IfDiffers
-    """What to do if the slot holds an effect with another provider, request or amount. Default "refuse"."""
-    decisions: Mapping[str, Any]
-    """Journaled with the grant, at no cost of a write, in place of earlier attempts' values."""
-    finish: bool
-    """The commit also finishes the step if it can, with the receipt as its result. It saves a write."""
 
 
 class BaseLedger:
@@ -162,28 +145,7 @@ class BaseAttempt:
         return self._state.result is not None or self._engine.closed or self._state.pid != os.getpid()
 
     def _effect(self, intent: Intent, options: EffectOptions) -> Effect:
-        if unknown := options.keys() - EffectOptions.__annotations__.keys():
-            raise TypeError(f"perform() got unexpected keyword arguments {sorted(unknown)}")
-        if "provider" not in options:
-            raise TypeError("perform() needs the keyword argument 'provider'")
-        provider, if_differs = options["provider"], options.get("if_differs", "refuse")
-        if if_differs not in get_args(IfDiffers):
-            raise Invalid(f"if_differs must be one of {get_args(IfDiffers)}, not {if_differs!r}")
-        intent = checked_intent(intent)
-        span = None if intent.span is None else pb.Span(from_=intent.span.start, to=intent.span.end)
-        request = pb.ClaimRequest(
-            attempt=self._state.ref,
-            intent=pb.Intent(kind=intent.kind, subject=intent.subject, span=span),
-            provider=provider.name if isinstance(provider, Provider) else provider,
-            request=payload("request", options.get("request")),
-            budget=options.get("budget", ""),
-            amount=whole("amount", options.get("amount", 0)),
-            strict=True,
-            decisions=[
-                pb.Decision(key=k, value=payload("decision", v)) for k, v in options.get("decisions", {}).items()
-            ],
-        )
-        return Effect(intent, request, if_differs, options.get("finish", False), needs_token(provider))
+        return effect_of(self._state.ref, intent, options)
 
     def _perform_job(self, intent: Intent, options: EffectOptions) -> Work[Performed]:
         self._check_process()
@@ -193,6 +155,15 @@ class BaseAttempt:
             return _then_raise(self._turned_down_job(None, error), error)
         member, place = self._member(), self._state.locate()
         return lambda job: perform(self._state, job.scope, job.post, effect, member, place)
+
+    def _perform_all_job(self, items: Sequence[Item], provider: str | Provider) -> Work[list[Performed | Refused]]:
+        self._check_process()
+        try:
+            effects = effects_of(self._state.ref, items, provider)
+        except Invalid as error:
+            return _then_raise(self._turned_down_job(None, error), error)
+        place = self._state.locate()
+        return lambda job: perform_all(self._state, job.scope, job.post, effects, place)
 
     def _turned_down_job(self, intent: Intent | None, error: Exception) -> Work[None]:
         """Notes that a protected call failed before its claim."""
@@ -205,10 +176,13 @@ class BaseAttempt:
         call = tool_call.get(None)
         return call.member if call is not None and call.attempt is self._state else None
 
-    def _keep_job(self, token: str) -> Work[Claim]:
-        return self._job(resolve.keep, token, self._state.locate())
+    def _keep_job(self, token: str, needs: Sequence[Need] | None) -> Work[Claim]:
+        rebase = None if needs is None else pb.Rebase(needs=need_messages(needs))
+        return self._job(resolve.keep, token, rebase, self._state.locate())
 
     def _cancel_job(self, token: str) -> Work[Claim]:
+        if (call := tool_call.get(None)) is not None:
+            call.cancelled = True
         return self._job(resolve.cancel, token, self._state.locate())
 
     def _job(self, action: Callable[..., Coroutine[Any, Any, T]], *args: object) -> Work[T]:

@@ -2,12 +2,12 @@
 
 import inspect
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from typing import Any, Self, Unpack
 
 from . import _base
-from ._base import BaseAttempt, BaseLedger, EffectOptions, StepOptions, cluster_job
+from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
 from ._core import resolve
 from ._core import step as steps
 from ._core import task as tasks
@@ -15,10 +15,11 @@ from ._core.worker import Server
 from ._engine import Engine
 from ._grant import Grant
 from ._input import payload
-from ._model import Claim, Intent, Performed, Task
+from ._model import Claim, Intent, Performed, Standing, Task
+from ._options import EffectOptions, Item, Need
 from ._provider import Finding, Provider
 from ._values import decode
-from .errors import Finished, Invalid
+from .errors import Finished, Invalid, Refused
 
 
 class Attempt(BaseAttempt):
@@ -42,6 +43,20 @@ class Attempt(BaseAttempt):
             raise Invalid("the call is async, so it needs an attempt from an AsyncLedger")
         return self._engine.run(self._perform_job(intent, options), call)
 
+    def perform_all(
+        self, items: Sequence[Item], call: Callable[[list[Grant]], Sequence[Any]], *, provider: str | Provider
+    ) -> list[Performed | Refused]:
+        """Claims all the items or none, and runs one batch call for those that are not committed yet.
+
+        `call` gets their grants, and returns one answer for each, in order: a receipt, a Pending, a Declined,
+        or any other exception if that item's outcome is unclear. What it raises holds for all of them.
+
+        Returns for each item its effect, or the refusal that `perform` would have raised after the call.
+        """
+        if inspect.iscoroutinefunction(call):
+            raise Invalid("the call is async, so it needs an attempt from an AsyncLedger")
+        return self._engine.run(self._perform_all_job(items, provider), call)
+
     def decide(self, key: str, value: Any, *, revise: bool = False) -> Any:
         """Journals a choice unless one is journaled under the key, and returns the one that stands.
 
@@ -57,9 +72,12 @@ class Attempt(BaseAttempt):
         """
         return self._engine.run(self._job(resolve.inherited))
 
-    def keep(self, token: str) -> Claim:
-        """Adopts an effect for good. Raises NotPerformed if it never happened or was undone."""
-        return self._engine.run(self._keep_job(token))
+    def keep(self, token: str, *, needs: Sequence[Need] | None = None) -> Claim:
+        """Adopts an effect for good. Raises NotPerformed if it never happened or was undone.
+
+        With `needs`, which may be empty, it needs those from now on, and is no longer unfounded.
+        """
+        return self._engine.run(self._keep_job(token, needs))
 
     def cancel(self, token: str) -> Claim:
         """Has any effect of the task undone, and returns once its slot is free. Raises Kept if it stands."""
@@ -68,7 +86,8 @@ class Attempt(BaseAttempt):
     def finish(self, result: Any = None) -> Any:
         """Stores the step's result once the other calls have returned, and returns it as a retry would see it.
 
-        Raises Unmet if something that the step needs does not stand.
+        Raises Unmet if something that the step requires does not stand, and Unfounded if it has ended an
+        effect that another still needs.
         """
         stored = self._state.result
         if stored is None:
@@ -151,8 +170,22 @@ class Ledger(BaseLedger):
         return self._engine.run(cluster_job(tasks.get_task, task))
 
     def effects(self, task: str, after: int = 0) -> list[Claim]:
-        """The task's commits and compensations in order, less the first `after`. The read is linearizable."""
+        """The task's commits and their ends in order, less the first `after`. The read is linearizable."""
         return self._engine.run(cluster_job(tasks.effects, task, after))
+
+    def standing(self, task: str) -> Standing:
+        """The effects in force, with their actual amounts and totals. `effects` is a log, and its sum overcharges."""
+        return self._engine.run(cluster_job(tasks.standing, task))
+
+    def report(
+        self, token: str, outcome: tasks.Report, *, receipt: Any = None, amount: int | None = None, task: str = ""
+    ) -> Claim:
+        """Passes on a provider's word, as from a webhook. It may come early, twice or out of order.
+
+        Give "confirmed" the receipt, since the worker may have died before it recorded one. `task` is needed only
+        for an effect that was imported, or that the first release granted.
+        """
+        return self._engine.run(cluster_job(tasks.report, token, outcome, receipt, amount, task))
 
     def settle(self, task: str, token: str, finding: Finding, note: str, *, corrects: Any = None) -> Claim:
         """States by hand what became of a claim that no check can decide. Stop the process that made it first.

@@ -22,7 +22,6 @@ from ._core.call import Abandoned, Call, Unsent
 from ._core.cluster import Cluster
 from ._core.leases import Renewer
 from ._core.scope import GRACE, Scope
-from ._grant import Grant
 from ._settings import Settings
 from .errors import Ended
 
@@ -161,7 +160,7 @@ class Engine:
                 _soon(core.loop, scope.cancel, Abandoned("the caller stopped waiting"))
             raise
 
-    def run(self, work: Work[T], send: Callable[[Grant], object] | None = None) -> T:
+    def run(self, work: Work[T], send: Callable[[Any], object] | None = None) -> T:
         box: queue.SimpleQueue[Mail] = queue.SimpleQueue()
         call = None
         with self._submitted(work, box.put):
@@ -169,10 +168,10 @@ class Engine:
                 call = mail
                 if send is not None and call.start():
                     with _reported(call):
-                        call.returned(send(call.grant))
+                        call.returned(send(call.argument))
         return _result(mail, call)  # type: ignore[no-any-return]
 
-    async def arun(self, work: Work[T], send: Callable[[Grant], Awaitable[object]] | None = None) -> T:
+    async def arun(self, work: Work[T], send: Callable[[Any], Awaitable[object]] | None = None) -> T:
         loop = asyncio.get_running_loop()
         box: asyncio.Queue[Mail] = asyncio.Queue()
         call = None
@@ -182,7 +181,7 @@ class Engine:
                 if send is not None and call.start():
                     with _reported(call):
                         async with interrupted_by(call.grant._stop):
-                            call.returned(await send(call.grant))
+                            call.returned(await send(call.argument))
         return _result(mail, call)  # type: ignore[no-any-return]
 
 

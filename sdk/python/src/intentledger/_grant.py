@@ -1,10 +1,12 @@
 """What a tool is given for its provider call."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import Any
 
+from ._gen.intentledger.v1 import ledger_pb as pb
+from ._model import Amended, Claim
 from .errors import Ended
 
 
@@ -27,6 +29,29 @@ class Grant:
         self.charged: int | None = None
         """Set this to the actual amount, if it is not the one that was claimed."""
         self._stop: Future[Exception] = Future()
+        self.needs: list[Claim] = []
+        """The effects that the call needs, oldest first, with their receipts and actual amounts."""
+        self.amended: list[Amended] = []
+        """For an amendment: the effect that it changes, and the amendments since, in order."""
+        self._claim: Claim | None = None
+
+    @classmethod
+    def _of(cls, answers: Sequence[pb.ClaimResponse], *, needs_token: bool) -> list["Grant"]:
+        """The grants of one call. It may send all under the key of one, so to read any is to read all."""
+        grants: list[Grant] = []
+        for answer in answers:
+            claim = Claim(answer.claim)
+            grant = cls(claim.token, claim.fence, needs_token=needs_token)
+            grant._claim, grant.amended, grant.needs = claim, claim.amended, [Claim(c) for c in answer.needs]
+            if grants:
+                grant._first, grant._stop = grants[0]._first, grants[0]._stop
+            grants.append(grant)
+        return grants
+
+    @property
+    def request(self) -> Any:
+        """The request as a check will see it. In a batch call it tells which item this grant is for."""
+        return None if self._claim is None else self._claim.request
 
     @property
     def token(self) -> str:

@@ -11,8 +11,10 @@ from . import _clock
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._values import decode
 
-State = Literal["claimed", "in_doubt", "found", "committed", "cancelling", "compensated", "void", "stray", "duplicate"]
-IfDiffers = Literal["refuse", "keep", "replace"]
+State = Literal[
+    "claimed", "in_doubt", "found", "committed", "cancelling", "compensated", "void", "stray", "duplicate", "amended"
+]
+IfDiffers = Literal["refuse", "keep", "replace", "swap"]
 
 _EPOCH = date(1970, 1, 1).toordinal()
 
@@ -50,17 +52,36 @@ class Intent:
     span: Span | None = None
 
 
+def intent_from(message: pb.Intent) -> Intent:
+    span = message.span
+    return Intent(message.kind, message.subject, None if span is None else Span(span.from_, span.to))
+
+
+class Follows(NamedTuple):
+    """The effect that a claim takes the place of."""
+
+    token: str
+    how: Literal["replace", "swap", "amend"]
+
+
+class Amended(NamedTuple):
+    """An effect as it was before an amendment. `amount` was its total then."""
+
+    token: str
+    receipt: Any
+    amount: int
+
+
 class Claim:
     """The ledger's record of one provider call."""
 
     def __init__(self, message: pb.Claim | None, born: float | None = None) -> None:
         assert message is not None and message.intent is not None
-        intent, span = message.intent, message.intent.span
         self.token = message.token
         self.task = message.task
         self.step = message.step
         self.epoch = message.epoch
-        self.intent = Intent(intent.kind, intent.subject, None if span is None else Span(span.from_, span.to))
+        self.intent = intent_from(message.intent)
         self.state = cast(State, message.state.name.lower())
         self.provider = message.provider
         self.budget = message.budget
@@ -70,6 +91,19 @@ class Claim:
         self.claimed_at = message.claimed_at_ms / 1000
         self.search_only = message.search_only
         """No check may repeat its call: a clock was seen to be wrong, or it was open at a restore."""
+        self.pending = message.pending
+        """The provider has accepted the call, and its result is still to come."""
+        self.unfounded = message.unfounded
+        """An effect that it needs has gone."""
+        self.ended = message.ended
+        """Its provider has said that it failed, lapsed or was cancelled there."""
+        self.disputed = message.disputed
+        """That was said of a part of this amended effect, so a person must look."""
+        self.grouped = message.grouped
+        base = message.follows
+        self.follows = None if base is None else Follows(base.token, cast(Any, base.how.name.lower()))
+        self.amended = [Amended(part.token, decode(part.receipt), part.amount) for part in message.amended]
+        """What this amendment changes, the original first. A cancel must undo all of them, and this one."""
         self._earliest = self.claimed_at - message.worker_lag_ms / 1000
         self._born = born  # By `_clock.now`, for a claim that came with a chore.
         self.raw_request = message.request
@@ -118,6 +152,28 @@ class Performed:
     def receipt(self) -> Any:
         return self.claim.receipt
 
+    @property
+    def token(self) -> str:
+        return self.claim.token
+
+    @property
+    def pending(self) -> bool:
+        return self.claim.pending
+
+
+@dataclass(frozen=True)
+class Standing:
+    """The effects in force in a task, at one moment."""
+
+    effects: list[Claim]
+    """In the order of their commits. Some may be pending, unfounded, being cancelled or duplicates."""
+    totals: dict[str, int]
+    """Of their actual amounts, by kind."""
+    needs: dict[str, list[str]]
+    """By an effect's token, the tokens of the standing effects that it needs."""
+    uncommitted: int
+    """How many claims are under way or in doubt. Their effects may exist too."""
+
 
 class Budget(NamedTuple):
     limit: int
@@ -127,7 +183,7 @@ class Budget(NamedTuple):
 
 @dataclass(frozen=True)
 class Task:
-    """A task's budgets, and its claims that are under way, unresolved or duplicates."""
+    """A task's budgets, and its claims that are under way, unresolved, duplicates, unfounded or disputed."""
 
     budgets: dict[str, Budget]
     open: list[Claim]

@@ -2,19 +2,20 @@
 
 import functools
 import inspect
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
 from ._asyncio import AsyncAttempt
-from ._base import EffectOptions
 from ._blocking import Attempt
 from ._grant import Grant
 from ._injected import default_request
 from ._input import checked_intent
 from ._model import IfDiffers, Intent, Performed
+from ._options import EffectOptions, Need, OnLoss, Ref
 from ._provider import Provider
 from ._tool_call import tool_call
+from ._values import Pending
 from .errors import Declined, Invalid, NotPerformed
 
 P = ParamSpec("P")
@@ -52,15 +53,20 @@ def protect(
     amount: int | Callable[..., int] = 0,
     budget: str | Callable[..., str] = "",
     if_differs: IfDiffers = "refuse",
+    needs: Sequence[Need] | Callable[..., Sequence[Need]] = (),
+    on_loss: OnLoss = "list",
+    replaces: Ref | Callable[..., Ref | None] | None = None,
+    amends: Ref | Callable[..., Ref | None] | None = None,
     request: Callable[..., Any] | None = None,
     before: Callable[..., object] | None = None,
 ) -> Callable[[Callable[Concatenate[Grant, P], R]], Callable[P, R]]:
     """Makes each call of a tool a `perform` in the current attempt.
 
     The tool's first parameter is the Grant, which its callers do not pass and its schema does not
-    show. It returns its receipt, which must be JSON, since a retry gets the stored one.
+    show. It returns its receipt, which must be JSON, since a retry gets the stored one. If it returns a
+    Pending, so does every call until the provider has confirmed the effect.
 
-    `intent`, `provider`, `amount`, `budget`, `request` and `before` may be functions of any of the tool's
+    All options but `if_differs` and `on_loss` may be functions of any of the tool's
     arguments, which they ask for by name. The request is by default all of the arguments, less those that a
     framework injects for one run.
 
@@ -81,6 +87,7 @@ def protect(
         intent_of = from_arguments("intent", intent, signature)
         guard = from_arguments("before", cast(Any, before), signature)
         sources: dict[str, Any] = {"provider": provider, "amount": amount, "budget": budget, "request": request}
+        sources |= {"needs": needs, "replaces": replaces, "amends": amends}
         options_of = {name: from_arguments(name, source, signature) for name, source in sources.items()}
         if request is None:
             options_of["request"] = default_request(tool, signature)
@@ -91,7 +98,7 @@ def protect(
                 wanted = intent_of(arguments)
             except ValueError as e:  # Such as a date that a model made up.
                 raise Invalid(f"the arguments of {tool.__name__}: {e}") from e
-            return checked_intent(wanted), cast(EffectOptions, options | {"if_differs": if_differs})
+            return checked_intent(wanted), cast(EffectOptions, options | {"if_differs": if_differs, "on_loss": on_loss})
 
         def blocking(*args: Any, **kwargs: Any) -> Any:
             attempt, wanted = Attempt.current(), None
@@ -154,11 +161,13 @@ def _heed(answer: object) -> None:
 
 def _receipt(returned: Any) -> Any:
     call = tool_call.get(None)
-    return returned if call is None else call.to_receipt(returned)
+    if call is None:
+        return returned
+    return Pending(call.to_receipt(returned.receipt)) if isinstance(returned, Pending) else call.to_receipt(returned)
 
 
 def _answer(performed: Performed, plan: Plan) -> Any:
     if (call := tool_call.get(None)) is None:
-        return performed.receipt
+        return Pending(performed.receipt) if performed.pending else performed.receipt
     call.effects.append(performed)
     return call.from_receipt(performed.receipt, plan)

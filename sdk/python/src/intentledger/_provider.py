@@ -2,14 +2,14 @@
 
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import KW_ONLY, dataclass
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._input import millis, payload, whole
 from ._model import Claim
 from .errors import Invalid
 
-Outcome = Literal["exists", "barred", "absent", "cancelled", "kept", "unknown", "throttled"]
+Outcome = Literal["exists", "pending", "ended", "barred", "absent", "cancelled", "kept", "unknown", "throttled"]
 
 
 @dataclass(frozen=True)
@@ -17,24 +17,27 @@ class Finding:
     """What a provider said about one claim.
 
     A check finds "exists", "barred" (it did not act and never will under this token) or "absent"
-    (a late call could still land). A cancel finds "cancelled" or "kept". Either may say "unknown"
-    or "throttled". Any exception or unfitting answer counts as "unknown".
+    (a late call could still land). It finds "pending" if the result is still to come, and "ended" if the
+    effect has failed, lapsed or been cancelled at the provider. A cancel finds "cancelled", "kept" or "ended".
+    Either may say "unknown" or "throttled". Any exception or unfitting answer counts as "unknown".
     """
 
     outcome: Outcome
     receipt: Any = None
-    """With "exists": what the call would have returned."""
+    """With "exists" or "pending": what the call would have returned."""
     amount: int | None = None
     """With "exists": the actual amount. With "cancelled": the fee retained."""
 
 
 def finding_message(task: str, token: str, finding: Finding) -> pb.Finding:
-    if finding.outcome.upper() not in pb.Outcome.__members__:
+    pending = finding.outcome == "pending"
+    if finding.outcome not in get_args(Outcome):
         raise Invalid(f"{finding.outcome!r} is not an outcome")
     return pb.Finding(
         task=task,
         token=token,
-        outcome=pb.Outcome[finding.outcome.upper()],
+        outcome=pb.Outcome.EXISTS if pending else pb.Outcome[finding.outcome.upper()],
+        pending=pending,
         receipt=payload("receipt", finding.receipt),
         amount=None if finding.amount is None else whole("amount", finding.amount),
     )
@@ -82,6 +85,10 @@ class Provider:
     """
     late_call_bound: float | None = None
     """The longest that a call can take to show after its claim fell in doubt. With none, "absent" frees nothing."""
+    keys_per_item: bool = False
+    """A batch call takes a key for each item, so a check may repeat one item of a `perform_all` alone."""
+    pending_check: float = 60
+    """A pending effect is first checked after this long, and then ever more seldom."""
     batch_size: int = 1
     capacity: int = 0
     max_checks: int = 0
@@ -93,7 +100,7 @@ class Provider:
     """The most that one worker has in progress. Each blocking function takes a thread."""
 
     def __post_init__(self) -> None:
-        for name in ("late_call_bound", "chore_timeout", "timeout", "max_batches"):
+        for name in ("late_call_bound", "pending_check", "chore_timeout", "timeout", "max_batches"):
             if (value := getattr(self, name)) is not None and millis(name, value) == 0:
                 raise Invalid(f"{name} must be above 0")
         if traits_of(self).needs_token:
@@ -121,6 +128,8 @@ def provider_message(p: Provider) -> pb.SetProviderRequest:
     return pb.SetProviderRequest(
         name=p.name,
         needs_token=p.needs_token,
+        keys_per_item=p.keys_per_item,
+        pending_check_ms=0 if p.pending_check == Provider.pending_check else millis("pending_check", p.pending_check),
         max_checks=whole("max_checks", p.max_checks, 32),
         max_checks_per_s=whole("max_checks_per_second", p.max_checks_per_second, 32),
         capacity=whole("capacity", p.capacity, 32),

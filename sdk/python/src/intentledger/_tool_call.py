@@ -20,6 +20,10 @@ class ToolCall:
     """The inverse. It is also given the plan of the protected function, which may be one that the tool calls."""
     effects: list[Performed] = field(default_factory=list)
     """The effects behind the tool's result."""
+    cancelled: bool = False
+
+    def may_have_ended_a_base(self) -> bool:
+        return self.cancelled or any(e.claim.follows is not None or e.claim.unfounded for e in self.effects)
 
 
 tool_call: ContextVar[ToolCall] = ContextVar("intentledger.tool_call")

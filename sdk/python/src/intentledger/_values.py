@@ -8,13 +8,27 @@ import enum
 import json
 import math
 import uuid
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 MAX_PAYLOAD = 1 << 20
 _BYTES = "intentledger.bytes"  # The one key of an object that stands for bytes.
 
+T = TypeVar("T")
+
+
+@dataclasses.dataclass(frozen=True)
+class Pending(Generic[T]):
+    """What a tool or a check returns when the provider has accepted the call, and its result is still to come.
+
+    In a step's result it is stored as {"pending": receipt}.
+    """
+
+    receipt: T
+
 
 def _plain(value: Any) -> Any:
+    if isinstance(value, Pending):
+        return {"pending": value.receipt}
     if isinstance(value, datetime.date):
         return value.isoformat()
     if isinstance(value, decimal.Decimal | uuid.UUID):

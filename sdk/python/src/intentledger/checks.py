@@ -1,7 +1,8 @@
 """Ready checks, one for each kind of provider in docs/providers.md.
 
 Each takes functions that are all blocking or all async. One that raises makes the finding "unknown",
-or "throttled" if it raises Throttled. One may also return a Finding of its own, to give an amount.
+or "throttled" if it raises Throttled. One may also return a Finding of its own, to give an amount or to
+say "ended". It must return Pending(receipt) whenever the provider's result is still to come.
 """
 
 import inspect
@@ -11,6 +12,7 @@ from typing import Any
 
 from ._model import Claim
 from ._provider import Chore, Finding, Outcome, Traits
+from ._values import Pending
 from .errors import Declined, Invalid
 
 __all__ = ["Throttled", "fencing", "idempotent", "lookup", "opaque"]
@@ -100,6 +102,8 @@ def _ask(ask: Ask, claim: Claim, if_none: Outcome) -> Any:
 def _found(receipt: Any, if_none: Outcome) -> Finding:
     if isinstance(receipt, Finding):
         return receipt
+    if isinstance(receipt, Pending):
+        return Finding("pending", receipt.receipt)
     if if_none != "exists" and receipt is not None and not receipt:
         raise Invalid(f"a search returned {receipt!r}: it must return a receipt, or None if there is none")
     return Finding(if_none) if receipt is None else Finding("exists", receipt)

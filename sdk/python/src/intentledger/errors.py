@@ -7,13 +7,14 @@ from typing import Any, ClassVar
 from ._model import Claim, Intent
 
 _CLAIMS_SHOWN, _CHARACTERS_SHOWN = 5, 160
+MEND_UNFOUNDED = "Cancel it, amend it, or keep it and name what it is for now."
 
 
 class LedgerError(Exception):
     """The base of all that the SDK raises."""
 
     cancelled: Sequence[Claim] = ()
-    """What `if_differs="replace"` had already cancelled when this happened."""
+    """What a replacement had already cancelled when this happened."""
 
     def __str__(self) -> str:
         lost = (f"; {c.intent.kind!r} under token {c.token} was cancelled first" for c in self.cancelled)
@@ -82,7 +83,7 @@ class Refused(LedgerError):
         self.claims = list(claims)
         """The claims in the way."""
         self.standing: list[Claim] = []
-        """If the claims were cancelled: the effects of their kinds and subjects that stand now."""
+        """If the claims were cancelled or swapped: the effects of their kinds and subjects that stand now."""
 
     @property
     def advice(self) -> str:
@@ -126,6 +127,8 @@ class Conflict(Refused):
     def _headline(self) -> str:
         if any(c.state in ("cancelling", "compensated") for c in self.claims):
             return "Not done: another request has already changed what is below. Do not book again; tell the user."
+        if any(c.pending for c in self.claims):
+            return "Not done: it conflicts with what is below, which its provider has yet to confirm. Try again later."
         return self._advice
 
 
@@ -133,6 +136,11 @@ class Differs(Refused):
     """The slot holds an effect other than the one asked for, and `if_differs` is "refuse"."""
 
     _advice = "Not done: this need is already met in another way, below. Keep that, or cancel it and ask again."
+
+    def _headline(self) -> str:
+        if any(c.unfounded for c in self.claims):
+            return f"Not done: what is below already stands, but something that it was for has gone. {MEND_UNFOUNDED}"
+        return self._advice
 
 
 class Drift(Refused):
@@ -151,9 +159,14 @@ class OverBudget(Refused):
 
 
 class Kept(Refused):
-    """The provider will not undo the effect."""
+    """The provider will not undo the effect. After a swap, `standing` has the new one, which stands as well."""
 
     _advice = "Not cancelled: the provider will not undo what is below. Plan around it."
+
+    def _headline(self) -> str:
+        if self.standing:
+            return "The new one was made, but the provider will not undo the old one, so both stand. Tell the user."
+        return self._advice
 
 
 class NotPerformed(Refused):
@@ -207,6 +220,30 @@ class Unmet(Refused):
         return f"{self._advice} {self._missing}"
 
 
+class NeedsUnmet(Unmet):
+    """A call was not made, because an effect that it needs does not stand or is not final. It is in `claims`."""
+
+    def __init__(self, message: str, claims: Sequence[Claim] = ()) -> None:
+        Refused.__init__(self, message, claims)
+        self.intents, self.result = [c.intent for c in claims], None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return NeedsUnmet, (self.args[0], self.claims)
+
+    def _headline(self) -> str:
+        if not self.claims:  # The ledger's message names the kind.
+            return f"Not done: something else must be done first. {self.args[0]}"
+        if self.claims[0].state in ("claimed", "in_doubt", "found", "committed"):
+            return "Not done: it needs what is below, which is not confirmed yet. Try again later."
+        return "Not done: it needs what is below, which no longer stands. Name what stands now, or book that first."
+
+
+class Unfounded(Refused):
+    """The step did not finish, because it has ended an effect that the `claims` need."""
+
+    _advice = f"Not finished: what is below was for something that has now gone. {MEND_UNFOUNDED}"
+
+
 def _describe_need(intent: Intent | None) -> str:
     if intent is None:
         return "a call that was refused for its arguments"
@@ -226,7 +263,8 @@ def _quote(value: object) -> str:
 def describe(claim: Claim) -> str:
     """One line about a claim, for a model."""
     text = _describe_intent(claim.intent)
-    text += f" at {_quote(claim.provider)} ({claim.state.replace('_', ' ')}), token {claim.token}"
+    flags = [flag for flag in ("pending", "unfounded", "ended", "disputed") if getattr(claim, flag)]
+    text += f" at {_quote(claim.provider)} ({', '.join([claim.state.replace('_', ' '), *flags])}), token {claim.token}"
     for name, value in (("request", claim.request), ("receipt", claim.receipt)):
         if value is not None:
             text += f", {name} {_quote(value)}"

@@ -97,7 +97,7 @@ def as_step(
             )
 
             def adapted(begun: BaseAttempt) -> Any:
-                begun._state.needs.by_adapter = True
+                begun._state.required.by_adapter = True
                 return work()
 
             return ledger.run(task_of(arguments), step_of(arguments), adapted, **options)

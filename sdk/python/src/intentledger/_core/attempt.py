@@ -15,11 +15,11 @@ from protobuf import Message
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._input import checked_intent, millis, whole
 from .._model import Claim, Intent
-from ..errors import Ended, Fenced, Invalid, TaskClosed, Unavailable, Undone
+from ..errors import Conflict, Ended, Fenced, Invalid, TaskClosed, Unavailable, Undone
 from .cluster import Cluster, R
 from .drift import DriftGuard
 from .leases import Lease
-from .needs import Needs
+from .required import Required
 from .scope import GRACE, Scope
 from .wait import Wait
 
@@ -68,7 +68,7 @@ class AttemptState:
         self.inherited = {c.token: c for c in self.earlier}  # Each as last seen.
         self.unsettled = [c.token for c in self.inherited.values() if c.state != "committed"]
         self.drift = DriftGuard(self.earlier)
-        self.needs = Needs([checked_intent(intent) for intent in step.requires], step.allow_undone)
+        self.required = Required([checked_intent(intent) for intent in step.requires], step.allow_undone)
         self.pid = os.getpid()
         self.locate: Callable[[], Any] = lambda: None
         """An adapter's way to say where in a graph the calling thread is. See `outcomes`."""
@@ -142,11 +142,22 @@ class AttemptState:
             self.end(e)
             raise
 
-    async def fail(self, scope: Scope, token: str, *, declined: bool) -> None:
+    async def fail(self, scope: Scope, token: str, *, declined: bool) -> Claim:
         # A check can make up for any other report, but it would make the call that a lost decline had ruled out.
         linger = max(GRACE, self.step.lease) if declined else GRACE
         request = pb.FailRequest(attempt=self.ref, token=token, declined=declined)
-        await self.report(scope, request, pb.FailResponse, linger)
+        try:
+            return Claim((await self.report(scope, request, pb.FailResponse, linger)).claim)
+        except Conflict as refusal:
+            if not any(c.ended for c in refusal.claims):
+                raise
+            return refusal.claims[0]  # Its provider's word came first.
+
+    def succeeded(self, claim: Claim) -> None:
+        """Forgets the effect whose place a committed claim has taken."""
+        if claim.follows is not None:
+            self.drift.accounted(claim.follows.token)
+            self.inherited.pop(claim.follows.token, None)
 
     def disown(self, token: str) -> bool:
         """Makes sure that nothing is ever sent under a token, unless it has been taken for a call."""

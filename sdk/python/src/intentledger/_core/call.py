@@ -4,11 +4,13 @@ import asyncio
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from typing import Any, NamedTuple
 
 from .._grant import Grant
 from .._input import payload, whole
 from .._signals import is_signal
-from ..errors import Ended
+from .._values import Pending
+from ..errors import Ended, Invalid
 
 
 class Abandoned(Ended):
@@ -23,18 +25,40 @@ class Unsent(Exception):
         self.error = error
 
 
+class Receipt(NamedTuple):
+    """What a call said of an effect that it made."""
+
+    data: bytes
+    amount: int | None
+    pending: bool
+
+
+Outcome = Receipt | BaseException
+
+
+def _receipt(grant: Grant, returned: object) -> Receipt:
+    amount = None if grant.charged is None else whole("charged", grant.charged)
+    value = returned.receipt if isinstance(returned, Pending) else returned
+    return Receipt(payload("receipt", value), amount, isinstance(returned, Pending))
+
+
 class Call:
-    """An offer to the caller's thread to make the one send that a grant allows.
+    """An offer to the caller's thread to make the one send that a grant, or a group of them, allows.
 
     Whoever takes `_once` decides: the caller, who then sends, or the core, so that nobody ever does.
     """
 
-    def __init__(self, grant: Grant, allowed: Callable[[], bool]) -> None:
-        self.grant, self._allowed = grant, allowed
+    def __init__(self, grants: list[Grant], allowed: Callable[[], bool], *, batch: bool) -> None:
+        self.grants, self._allowed, self._batch = grants, allowed, batch
+        self.grant = grants[0]
+        """It stands for all: they are read, sealed and stopped together."""
+        self.argument: Any = list(grants) if batch else self.grant
+        self.unsent = False
+        """The call raised, and it is certain that it had sent nothing."""
         self._once = threading.Lock()
         self._loop = asyncio.get_running_loop()
-        self.outcome: asyncio.Future[bytes | BaseException | None] = self._loop.create_future()
-        """The receipt, the call's error, or None if nothing was sent."""
+        self.outcomes: asyncio.Future[list[Outcome] | None] = self._loop.create_future()
+        """One for each grant, or None if the call was not made."""
         self.signal: BaseException | None = None
         """A framework's pause, retry or cancellation, which the caller gets whatever becomes of the claim."""
 
@@ -51,16 +75,20 @@ class Call:
             self._report(None)
         return allowed
 
-    def returned(self, receipt: object) -> None:
-        if self.grant.charged is not None:
-            whole("charged", self.grant.charged)
-        self._report(payload("receipt", receipt))
+    def returned(self, answer: object) -> None:
+        if not self._batch:
+            self._report([_receipt(self.grant, answer)])
+            return
+        if not isinstance(answer, list | tuple) or len(answer) != len(self.grants):
+            raise Invalid(f"a batch call must return a list with one answer for each of its {len(self.grants)} grants")
+        pairs = zip(self.grants, answer, strict=True)
+        self._report([part if isinstance(part, BaseException) else _receipt(grant, part) for grant, part in pairs])
 
     def raised(self, error: BaseException) -> None:
-        self.grant._seal()  # Here, before a thread that the tool left behind can read the token.
+        self.unsent = self.grant._seal()  # Here, before a thread that the tool left behind can read the token.
         if is_signal(error):
             self.signal = error
-        self._report(error)
+        self._report([error] * len(self.grants))
 
     def stop(self, cause: Exception | None) -> None:
         assert cause is not None
@@ -71,13 +99,17 @@ class Call:
         if self.grant._seal():
             self._end(None)
         elif isinstance(cause, Abandoned):
-            self._end(cause)  # An exception that was thrown into the caller's thread can cut off its report.
+            # An exception that was thrown into the caller's thread can cut off its report.
+            self._end([cause] * len(self.grants))
         self.grant._stop.set_result(cause)
 
-    def _report(self, outcome: bytes | BaseException | None) -> None:
+    def _report(self, outcomes: list[Outcome] | None) -> None:
         with suppress(RuntimeError):  # The client is closed, and the caller is about to hear so.
-            self._loop.call_soon_threadsafe(self._end, outcome)
+            self._loop.call_soon_threadsafe(self._end, outcomes)
 
-    def _end(self, outcome: bytes | BaseException | None) -> None:
-        if not self.outcome.done():
-            self.outcome.set_result(outcome)
+    def _end(self, outcomes: list[Outcome] | None) -> None:
+        if not self.outcomes.done():
+            self.outcomes.set_result(outcomes)
+
+
+Offer = Callable[[Call], object]

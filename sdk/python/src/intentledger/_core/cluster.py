@@ -33,6 +33,8 @@ _REFUSALS = {
     pb.Reason.OVER_BUDGET: errors.OverBudget,
     pb.Reason.KEPT: errors.Kept,
     pb.Reason.UNDONE: errors.Undone,
+    pb.Reason.UNMET: errors.NeedsUnmet,
+    pb.Reason.UNFOUNDED: errors.Unfounded,
 }
 
 
@@ -141,7 +143,8 @@ class Cluster:
     async def do(self, request: Message[Any], response: type[R]) -> R:
         """Every operation is safe to repeat."""
         op, size = wrap(request)
-        task: str = getattr(getattr(request, "attempt", request), "task", "")
+        first = request.claims[0] if isinstance(request, pb.ClaimAllRequest) else request
+        task: str = getattr(getattr(first, "attempt", first), "task", "")
         last: errors.LedgerError | None = None
         failures = 0
         try:

@@ -5,8 +5,9 @@ from collections import Counter
 from collections.abc import AsyncIterator, Iterable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 
-from .._model import Claim, Intent
+from .._model import Claim
 from .._slots import slot_of
+from .effect import Effect
 from .scope import Scope
 
 _GATHER = 0.05
@@ -34,9 +35,9 @@ class DriftGuard:
             self._slots[slot] -= 1
             self._kinds[slot.kind] -= 1
 
-    def _rank(self, intent: Intent) -> int:
-        slot = slot_of(intent)
-        if self._slots[slot]:
+    def _rank(self, effect: Effect) -> int:
+        slot, base = slot_of(effect.intent), effect.request.follows
+        if self._slots[slot] or (base is not None and base.token in self.owed):
             return _ACCOUNTS
         return _SAME_KIND if self._kinds[slot.kind] else _OTHER_KIND
 
@@ -47,9 +48,9 @@ class DriftGuard:
             yield
 
     @asynccontextmanager
-    async def claiming(self, scope: Scope, intent: Intent) -> AsyncIterator[None]:
+    async def claiming(self, scope: Scope, *effects: Effect) -> AsyncIterator[None]:
         """Goes around a claim, so that its answer does not depend on which parallel call came first."""
-        rank = self._rank(intent) if self.owed else _ACCOUNTS
+        rank = min(map(self._rank, effects), default=_ACCOUNTS) if self.owed else _ACCOUNTS
         with self._counted(rank):
             if rank != _ACCOUNTS:
                 await scope.wait(asyncio.sleep(_GATHER))

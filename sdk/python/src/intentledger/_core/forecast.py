@@ -4,7 +4,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._model import Claim
+from .._model import Claim, intent_from
+from .._slots import overlap
 from ..errors import Invalid, LedgerError, NotFound, Refused, Unresolved
 from .attempt import AttemptState
 from .claim import claim
@@ -22,6 +23,7 @@ async def dry_claim(
     cancelled: Sequence[str] = (),
     beside: Sequence[pb.PlannedClaim] = (),
     strict: bool = True,
+    needs: Sequence[pb.Need] = (),
 ) -> pb.ClaimResponse:
     """Answers or raises as the claim would, had `cancelled` been cancelled and `beside` been claimed."""
     real = effect.request
@@ -34,6 +36,8 @@ async def dry_claim(
         amount=real.amount,
         decisions=real.decisions,
         strict=strict,
+        needs=list(needs),
+        follows=real.follows and pb.Follows(token=real.follows.token, how=real.follows.how, seq=next(a.seq)),
         dry=pb.DryRun(cancelled=list(cancelled), beside=list(beside)),
     )
     return await claim(a, scope, request)
@@ -42,19 +46,35 @@ async def dry_claim(
 async def judge_together(a: AttemptState, scope: Scope, effects: Sequence[Effect]) -> list[Verdict]:
     """The verdicts on claims that are all to be made."""
     verdicts = await _judge_each(a, scope, effects, [])
-    replaced = [
-        Claim(v.claim).token
-        for effect, v in zip(effects, verdicts, strict=True)
-        if isinstance(v, pb.ClaimResponse) and v.differs and effect.if_differs == "replace"
+    planned = [_as_it_will_claim(a, effect, verdict) for effect, verdict in zip(effects, verdicts, strict=True)]
+    replacing = [
+        effect.follows(pb.Succession.REPLACE)
+        for effect, verdict in zip(planned, verdicts, strict=True)
+        if isinstance(verdict, pb.ClaimResponse) and (verdict.granted or verdict.differs)
     ]
-    if replaced:
-        verdicts = await _judge_each(a, scope, effects, replaced)
+    if any(replacing) or planned != list(effects):
+        effects = planned
+        verdicts = await _judge_each(a, scope, effects, [token for token in replacing if token])
     # Only now is the attempt held to its refusals. Sooner, one member's would have changed the next one's verdict.
     for effect, verdict in zip(effects, verdicts, strict=True):
         if a.drift.owed and isinstance(verdict, Refused) and not isinstance(verdict, Unresolved):
             with suppress(Refused, NotFound):
                 await dry_claim(a, scope, effect, beside=_slots(effects))
     return verdicts
+
+
+def _as_it_will_claim(a: AttemptState, effect: Effect, verdict: Verdict) -> Effect:
+    if (
+        isinstance(verdict, pb.ClaimResponse)
+        and verdict.differs
+        and effect.displaces(Claim(verdict.claim), a.step.name)
+    ):
+        return effect.following(Claim(verdict.claim).token)
+    return effect
+
+
+def meets(effect: Effect, need: pb.Need) -> bool:
+    return need.intent is not None and overlap(effect.intent, intent_from(need.intent))
 
 
 def _slots(effects: Sequence[Effect]) -> list[pb.PlannedClaim]:
@@ -68,13 +88,17 @@ async def _judge_each(a: AttemptState, scope: Scope, effects: Sequence[Effect], 
     for effect in effects:
         try:
             beside = granted + _slots(effects)
-            answer = await dry_claim(a, scope, effect, cancelled=replaced, beside=beside, strict=False)
+            # What another of these calls is about to make cannot stand yet.
+            needs = [n for n in effect.request.needs if not any(e is not effect and meets(e, n) for e in effects)]
+            answer = await dry_claim(a, scope, effect, cancelled=replaced, beside=beside, strict=False, needs=needs)
         except Unresolved as refusal:
             return [refusal] * len(effects)  # Each of the others would spend the same patience on it.
         except (Refused, Invalid, NotFound) as refusal:
             verdicts.append(refusal)
             continue
-        refused = answer.differs and effect.if_differs == "refuse"
+        refused = (
+            answer.differs and effect.if_differs != "keep" and not effect.displaces(Claim(answer.claim), a.step.name)
+        )
         verdicts.append(differs(Claim(answer.claim)) if refused else answer)
         if answer.granted:
             request = effect.request

@@ -9,6 +9,7 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import CancelledError
 from contextlib import contextmanager, suppress
+from functools import partial
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from ..errors import Ended, LedgerError
@@ -35,7 +36,8 @@ def marked_if_unread(a: AttemptState, call: Call) -> Iterator[None]:
         if over is not None:
             raise over
         scopes.append(scope := Scope())
-        await a.do(scope, pb.MarkRequest(attempt=a.ref, token=call.grant._token, read=read), pb.MarkResponse)
+        requests = [pb.MarkRequest(attempt=a.ref, token=grant._token, read=read) for grant in call.grants]
+        await scope.each([partial(a.do, request=request, response=pb.MarkResponse) for request in requests])
 
     async def mark_unread() -> None:
         with suppress(LedgerError):  # The claim is then as safe as an unmarked one.

@@ -14,7 +14,7 @@ from .._values import decode, encode
 from ..errors import LedgerError, Refused
 from .attempt import AttemptState
 from .call import Unsent
-from .needs import MissedCall
+from .required import MissedCall
 from .scope import Scope
 
 KEY_PREFIX = "intentledger/"
@@ -47,9 +47,9 @@ def was_cancelled(a: AttemptState, token: str) -> bool:
 async def left_undone(a: AttemptState, scope: Scope, intent: Intent | None, error: Exception, place: Any) -> None:
     blockers = [c.token for c in error.claims if c.state == "committed"] if isinstance(error, Refused) else []
     undone = MissedCall(intent, blockers, [token for token in blockers if token in a.drift.owed])
-    if not a.needs.left_undone(undone):
+    if not a.required.left_undone(undone):
         return
-    a.needs.cause = error.error if isinstance(error, Unsent) else error
+    a.required.cause = error.error if isinstance(error, Unsent) else error
     if intent is not None:
         await _journal(a, scope, Outcome(place, undone=undone))
 

@@ -1,38 +1,22 @@
-"""Claim, call and commit."""
+"""A protected call from its claim to its end, alone or in a group."""
 
-import asyncio
-from collections.abc import Callable
+from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._grant import Grant
 from .._model import Claim, Performed
-from .._signals import is_signal
-from ..errors import (
-    Declined,
-    Differs,
-    Ended,
-    Fenced,
-    Invalid,
-    LedgerError,
-    NotPerformed,
-    TaskClosed,
-    Unresolved,
-    describe,
-)
+from .._slots import slot_of
+from ..errors import Differs, LedgerError, Refused, describe
 from . import outcomes
 from .attempt import AttemptState
-from .call import Call, Unsent
-from .claim import claim
+from .call import Offer, Unsent
+from .claim import claim, claim_all
 from .effect import Effect, differs
-from .forecast import dry_claim
-from .link import TICK
-from .marks import marked_if_unread
 from .resolve import adopt_inherited, resolve
 from .scope import Scope
+from .send import decline, send, send_all
 from .turn import Member
-
-Offer = Callable[[Call], object]
 
 
 async def perform(
@@ -43,44 +27,144 @@ async def perform(
         cancelled: list[Claim] = []
         try:
             await adopt_inherited(a, scope)
+            if _repeats_its_base(a, effect):
+                effect = effect.following(None)
             if member is not None:
                 await member.turn.admit(a, scope, member, effect)
-            async with a.drift.claiming(scope, effect.intent):
+            async with a.drift.claiming(scope, effect):
                 answer = await _obtain(a, scope, effect, cancelled)
-            if answer.granted:
-                performed = Performed(await _call(a, scope, offer, effect, answer))
-            else:
-                performed = Performed(Claim(answer.claim), existed=True, differs=answer.differs)
+            performed = Performed(await send(a, scope, offer, effect, answer)) if answer.granted else _handed(answer)
         except Exception as error:
             _mention(cancelled, error.error if isinstance(error, Unsent) else error)
-            if isinstance(error, Differs):
-                a.drift.shown.update(c.token for c in error.claims)
-            await outcomes.left_undone(a, scope, effect.intent, error, place)
+            await _note_failure(a, scope, effect, error, place)
             raise
-        a.needs.performed(performed.claim, existed=performed.existed)
-        await outcomes.obtained(a, scope, performed.claim, place)
+        await _note_success(a, scope, performed, place)
+        if effect.if_differs == "swap":
+            await _await_swapped(a, scope, performed.claim)
         return performed
+
+
+async def perform_all(
+    a: AttemptState, scope: Scope, offer: Offer, effects: Sequence[Effect], place: Any
+) -> list[Performed | Refused]:
+    with a.flight(scope):
+        try:
+            await adopt_inherited(a, scope)
+            async with a.drift.claiming(scope, *effects):
+                answers = await _obtain_all(a, scope, effects)
+            granted = [answer for answer in answers if answer.granted]
+            sent = iter(await send_all(a, scope, offer, effects[0], granted) if granted else ())
+        except Exception as error:
+            for effect in effects:
+                await _note_failure(a, scope, effect, error, place)
+            raise
+        results = [next(sent) if answer.granted else _handed(answer) for answer in answers]
+        for effect, result in zip(effects, results, strict=True):
+            if isinstance(result, Performed):
+                await _note_success(a, scope, result, place)
+            else:
+                await _note_failure(a, scope, effect, result, place)
+        return results
+
+
+def _handed(answer: pb.ClaimResponse) -> Performed:
+    return Performed(Claim(answer.claim), existed=True, differs=answer.differs)
+
+
+async def _note_success(a: AttemptState, scope: Scope, performed: Performed, place: Any) -> None:
+    a.succeeded(performed.claim)
+    a.required.performed(performed.claim, existed=performed.existed)
+    await outcomes.obtained(a, scope, performed.claim, place)
+
+
+async def _note_failure(a: AttemptState, scope: Scope, effect: Effect, error: Exception, place: Any) -> None:
+    if isinstance(error, Differs):
+        a.drift.shown.update(c.token for c in error.claims)
+    await outcomes.left_undone(a, scope, effect.intent, error, place)
+
+
+def _repeats_its_base(a: AttemptState, effect: Effect) -> bool:
+    """Whether the base is this very change, as an earlier attempt made it.
+
+    A retry that looks up what stands finds that change, not the effect that it first followed. To follow it
+    would refund twice, or cancel a room and book it again.
+    """
+    asked = effect.request
+    base = None if asked.follows is None else a.inherited.get(asked.follows.token)
+    if base is None or base.follows is None or base.state != "committed" or base.unfounded:
+        return False
+    same_call = (base.provider, base.raw_request) == (asked.provider, asked.request)
+    return same_call and base.amount == asked.amount and slot_of(base.intent) == slot_of(effect.intent)
 
 
 async def _obtain(a: AttemptState, scope: Scope, effect: Effect, cancelled: list[Claim]) -> pb.ClaimResponse:
     """Returns the effect that exists, or else a claim that is granted. Adds what it replaces to `cancelled`."""
     while True:
-        answer = await claim(a, scope, effect.request)
-        held = Claim(answer.claim)
+        answer = await _claim(a, scope, effect, cancelled)
         if answer.granted:
             return answer
-        if answer.differs and effect.if_differs == "replace":
-            await dry_claim(a, scope, effect, cancelled=[held.token])
-            cancelled.append(await resolve(a, a.wait(scope), held.token, "cancel"))
-            continue
-        if answer.differs and effect.if_differs != "keep":
-            raise differs(held)
-        # Only a Resolve accounts for an effect that differs, or disarms a late copy of a cancel.
-        if held.token in a.unsure or (answer.differs and held.token in a.inherited):
-            held = await resolve(a, a.wait(scope), held.token, "keep")
-        if held.state == "committed":
-            a.drift.accounted(held.token)
+        held = Claim(answer.claim)
+        if answer.differs and effect.displaces(held, a.step.name):
+            effect = effect.following(held.token)
+        elif await _accept(a, scope, effect, answer):
             return answer
+
+
+async def _claim(a: AttemptState, scope: Scope, effect: Effect, cancelled: list[Claim]) -> pb.ClaimResponse:
+    if (base := effect.follows(pb.Succession.REPLACE)) is None:
+        return await claim(a, scope, effect.request)
+
+    async def await_cancellation() -> None:
+        gone = await resolve(a, a.wait(scope), base, "hold")
+        if gone.state == "compensated" and not gone.ended and all(c.token != base for c in cancelled):
+            cancelled.append(gone)
+
+    answer = await claim(a, scope, effect.request, await_cancellation)
+    if answer.granted and base in a.unsure:  # An earlier attempt cancelled it, or the answer that said so was lost.
+        with suppress(LedgerError):  # The grant must be seen to its end in any case.
+            await await_cancellation()
+    return answer
+
+
+async def _accept(a: AttemptState, scope: Scope, effect: Effect, answer: pb.ClaimResponse) -> bool:
+    """Takes an effect that was handed over. False if it has gone meanwhile."""
+    held = Claim(answer.claim)
+    if answer.differs and effect.if_differs != "keep":
+        raise differs(held)
+    # Only a Resolve accounts for an effect that differs, or disarms a late copy of a cancel.
+    if held.token in a.unsure or (answer.differs and held.token in a.inherited):
+        held = await resolve(a, a.wait(scope), held.token, "keep")
+    if held.state == "committed":
+        a.drift.accounted(held.token)
+    return held.state == "committed"
+
+
+async def _obtain_all(a: AttemptState, scope: Scope, effects: Sequence[Effect]) -> list[pb.ClaimResponse]:
+    while effects:
+        answers, usable = await claim_all(a, scope, [effect.request for effect in effects]), False
+        try:
+            pairs = zip(effects, answers, strict=True)
+            usable = all([answer.granted or await _accept(a, scope, effect, answer) for effect, answer in pairs])
+        finally:
+            if not usable:
+                await decline(a, scope, [answer for answer in answers if answer.granted])
+        if usable:
+            return answers
+    return []
+
+
+async def _await_swapped(a: AttemptState, scope: Scope, new: Claim) -> None:
+    """Raises Kept if the provider of the old effect will not undo it, so that both stand. So does a retry."""
+    if new.follows is None or new.follows.how != "swap" or new.step != a.step.name or a.result is not None:
+        return
+    a.calling.discard(scope)
+    if a.closing:
+        return
+    try:
+        await resolve(a, a.wait(scope), new.follows.token, "hold")
+    except Refused as refusal:
+        refusal.standing = [new]
+        raise
 
 
 def _mention(cancelled: list[Claim], error: BaseException) -> None:
@@ -88,87 +172,3 @@ def _mention(cancelled: list[Claim], error: BaseException) -> None:
         error.cancelled = [*error.cancelled, *cancelled]
     elif cancelled:
         error.add_note(f"Before this failure, {describe(cancelled[0])} was cancelled to make room.")
-
-
-async def _call(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, answer: pb.ClaimResponse) -> Claim:
-    """Has the caller send once, and sees the claim to its end."""
-    granted, outcome = Claim(answer.claim), None
-    token, needs_token = granted.token, answer.needs_token or effect.needs_token
-    while outcome is None:
-        if scope.cause is not None:
-            if not isinstance(a.ended, Fenced | TaskClosed):  # Then the ledger would ignore it.
-                await a.fail(scope, token, declined=True)
-            raise scope.cause
-        if not a.lease.holds():  # The renewer is about to find out whether it has run out.
-            await asyncio.sleep(TICK / 4)
-            continue
-        grant = Grant(token, granted.fence, needs_token=needs_token)
-        call = Call(grant, lambda: scope.cause is None and a.lease.holds())
-        with marked_if_unread(a, call):
-            outcome = await _offer(scope, offer, call)
-    if isinstance(outcome, bytes):
-        committed = await _commit(a, scope, effect, token, grant.charged, outcome)
-        grant._open()
-        return committed
-    try:
-        found = await _fail(a, scope, token, outcome, unsent=grant._seal())
-    except LedgerError as e:
-        if e is a.ended:  # It is shared with other calls.
-            raise
-        raise e from outcome
-    if found is None:
-        raise NotPerformed(f"the effect did not happen: {type(outcome).__name__}: {outcome}") from outcome
-    return found
-
-
-async def _fail(a: AttemptState, scope: Scope, token: str, error: BaseException, *, unsent: bool) -> Claim | None:
-    """Reports a call that raised. Returns its effect, if a check shows that it happened after all."""
-    await a.fail(scope, token, declined=unsent or isinstance(error, Declined))
-    a.calling.discard(scope)
-    if isinstance(error, Declined):
-        return None
-    if unsent:
-        raise Unsent(error)
-    if is_signal(error):
-        raise Unresolved(f"claim {token} is in doubt, since its call was interrupted")
-    if a.closing:
-        scope.cancel(Ended("the attempt was released"))
-    found = await resolve(a, a.wait(scope), token, "keep")
-    return found if found.state == "committed" else None
-
-
-async def _offer(scope: Scope, offer: Offer, call: Call) -> bytes | BaseException | None:
-    """A call that has started is waited for even when cancelled: its receipt saves a check."""
-    scope.on_cancel(lambda: call.stop(scope.cause))
-    try:
-        offer(call)
-        return await call.outcome
-    finally:
-        scope.on_cancel(None)
-
-
-async def _commit(
-    a: AttemptState, scope: Scope, effect: Effect, token: str, amount: int | None, receipt: bytes
-) -> Claim:
-    # Finishing must cut off none of the attempt's other work, and skip no test of its needs.
-    finish = effect.finish and len(a.flights) == 1 and not a.closing and not a.needs
-    request = pb.CommitRequest(
-        attempt=a.ref,
-        token=token,
-        receipt=receipt,
-        amount=amount,
-        finish=finish,
-        result=receipt if finish else b"",
-    )
-    a.finishing += finish
-    try:
-        answer = await a.report(scope, request, pb.CommitResponse)
-    except Invalid:
-        a.loose = True
-        await a.fail(scope, token, declined=False)
-        raise
-    finally:
-        a.finishing -= finish
-    if answer.finished:
-        a.finished(receipt)
-    return Claim(answer.claim)

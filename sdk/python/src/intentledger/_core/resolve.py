@@ -6,7 +6,7 @@ from typing import Any, Literal
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim
-from ..errors import Kept, NotPerformed, Unresolved
+from ..errors import Conflict, Kept, NotPerformed, Unresolved
 from . import outcomes
 from .attempt import AttemptState
 from .scope import Scope
@@ -16,7 +16,7 @@ from .wait import Wait
 How = Literal["hold", "keep", "cancel"]
 
 
-async def resolve(a: AttemptState, wait: Wait, token: str, how: How) -> Claim:
+async def resolve(a: AttemptState, wait: Wait, token: str, how: How, rebase: pb.Rebase | None = None) -> Claim:
     """Returns the claim once it is committed, compensated or void."""
     # One at a time: the ledger refuses a seq below one that it has seen, so two would trip each other.
     turn = a.resolving[token]
@@ -24,7 +24,7 @@ async def resolve(a: AttemptState, wait: Wait, token: str, how: How) -> Claim:
     try:
         if how == "cancel":
             a.unsure.add(token)
-        claim = await _resolve(a, wait, token, how)
+        claim = await _resolve(a, wait, token, how, rebase)
     except Exception:
         a.loose = True
         raise
@@ -35,10 +35,12 @@ async def resolve(a: AttemptState, wait: Wait, token: str, how: How) -> Claim:
         a.inherited[token] = claim
     if how != "hold" or claim.state != "committed":
         a.drift.accounted(token)
+    if claim.state == "committed":
+        a.succeeded(claim)
     return claim
 
 
-async def _resolve(a: AttemptState, wait: Wait, token: str, how: How) -> Claim:
+async def _resolve(a: AttemptState, wait: Wait, token: str, how: How, rebase: pb.Rebase | None) -> Claim:
     seq = next(a.seq)
     resolution = pb.Resolution.CANCEL if how == "cancel" else pb.Resolution.ADOPT
     while True:
@@ -49,6 +51,7 @@ async def _resolve(a: AttemptState, wait: Wait, token: str, how: How) -> Claim:
             wait_ms=wait.next_ms(),
             resolution=resolution,
             provisional=how == "hold",
+            rebase=rebase,
         )
         try:
             return Claim((await a.do(wait.scope, request, pb.ResolveResponse)).claim)
@@ -57,7 +60,8 @@ async def _resolve(a: AttemptState, wait: Wait, token: str, how: How) -> Claim:
 
 
 async def _hold(a: AttemptState, wait: Wait, token: str) -> None:
-    with suppress(Kept):  # A duplicate, which holds its slot but is nobody's to adopt.
+    # A duplicate holds its slot but is nobody's to adopt, and an amendment may have taken the claim's place.
+    with suppress(Kept, Conflict):
         await resolve(a, wait, token, "hold")
 
 
@@ -65,7 +69,7 @@ async def adopt_inherited(a: AttemptState, scope: Scope) -> None:
     wait = a.wait(scope)
     while a.unsettled:
         token = a.unsettled[0]
-        if a.inherited[token].state not in ("committed", "compensated", "void"):
+        if token in a.inherited and a.inherited[token].state not in ("committed", "compensated", "void"):
             await _hold(a, wait, token)
         if token in a.unsettled:  # A parallel call may have come first.
             a.unsettled.remove(token)
@@ -84,7 +88,7 @@ async def clear(a: AttemptState, wait: Wait, claims: Iterable[Claim], *, every: 
             if ours and claim.epoch == a.ref.epoch and a.disown(claim.token):
                 await a.fail(wait.scope, claim.token, declined=True)
                 moved = True
-        elif claim.state in ("committed", "duplicate", "compensated"):
+        elif claim.state in ("committed", "duplicate", "compensated", "amended", "void"):
             continue
         elif ours or every or (claim.state == "found" and wait.long()):
             # Another step's found claim waits for a retry that may never come. Should one come
@@ -100,17 +104,17 @@ async def inherited(a: AttemptState, scope: Scope) -> list[Claim]:
         return [c for c in a.inherited.values() if c.state == "committed"]
 
 
-async def adopt(a: AttemptState, scope: Scope, token: str) -> Claim:
+async def adopt(a: AttemptState, scope: Scope, token: str, rebase: pb.Rebase | None = None) -> Claim:
     with a.drift.accounting():
-        claim = await resolve(a, a.wait(scope), token, "keep")
+        claim = await resolve(a, a.wait(scope), token, "keep", rebase)
     if claim.state != "committed":
         raise NotPerformed(f"claim {token} is {claim.state}", [claim])
     return claim
 
 
-async def keep(a: AttemptState, scope: Scope, token: str, place: Any) -> Claim:
+async def keep(a: AttemptState, scope: Scope, token: str, rebase: pb.Rebase | None, place: Any) -> Claim:
     with a.flight(scope):
-        claim = await adopt(a, scope, token)
+        claim = await adopt(a, scope, token, rebase)
         await outcomes.obtained(a, scope, claim, place)
         return claim
 

@@ -1,7 +1,7 @@
 """Cancellation that carries its cause, and that a report to the ledger can outlast."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -47,6 +47,23 @@ class Scope:
         finally:
             self.on_cancel(None)
         raise self.cause
+
+    async def each(self, jobs: Sequence[Callable[["Scope"], Awaitable[T]]]) -> list[T]:
+        """Runs jobs side by side, each in a scope that is cancelled with this one. A failure cuts off no other."""
+        scopes = [Scope() for _ in jobs]
+
+        def cancel_all() -> None:
+            assert self.cause is not None
+            for scope in scopes:
+                scope.cancel(self.cause)
+
+        self.on_cancel(cancel_all)
+        tasks = [asyncio.ensure_future(job(scope)) for job, scope in zip(jobs, scopes, strict=True)]
+        try:
+            await asyncio.gather(*tasks, return_exceptions=True)
+        finally:
+            self.on_cancel(None)
+        return [task.result() for task in tasks]
 
 
 _background: set[asyncio.Task[Any]] = set()

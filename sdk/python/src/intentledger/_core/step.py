@@ -12,6 +12,7 @@ from .._model import Intent
 from .._values import decode
 from ..errors import (
     Busy,
+    Conflict,
     DeadlineExceeded,
     Ended,
     Fenced,
@@ -92,12 +93,12 @@ async def finish(a: AttemptState, scope: Scope, result: bytes) -> bytes:
         return a.result
     with a.flight(scope):
         await adopt_inherited(a, scope)
-        if a.needs.by_adapter:
+        if a.required.by_adapter:
             await _keep_shown(a, scope)
         wait = a.wait(scope)
         while True:
             try:
-                await _test_needs(a, scope, result)
+                await _test_required(a, scope, result)
                 await _finish(a, scope, result)
                 return result
             except Unresolved as refusal:
@@ -109,20 +110,22 @@ async def finish(a: AttemptState, scope: Scope, result: bytes) -> bytes:
 async def _keep_shown(a: AttemptState, scope: Scope) -> None:
     """A model that was told what fills its slot, and ends its work, has accepted it. It may lack a tool to say so."""
     for token in a.drift.shown & a.drift.owed.keys():
-        with suppress(NotPerformed):
+        with suppress(NotPerformed, Conflict):
             await adopt(a, scope, token)
 
 
-async def _test_needs(a: AttemptState, scope: Scope, result: bytes) -> None:
-    if not a.needs:
+async def _test_required(a: AttemptState, scope: Scope, result: bytes) -> None:
+    if not a.required:
         return
-    standing, task = await scope.wait(tasks.standing(a.cluster, a.step.task))
-    if not (unmet := a.needs.unmet(standing)):
+    # In this order, a claim that is adopted between the two reads shows in one of them.
+    task = await scope.wait(tasks.get_task(a.cluster, a.step.task))
+    standing = await scope.wait(tasks.committed(a.cluster, a.step.task))
+    if not (unmet := a.required.unmet(standing)):
         return
     # A call of this step that is still in doubt may yet prove to have filled a slot.
     if pending := [c for c in task.open if c.step == a.step.name and c.state in ("in_doubt", "found")]:
         raise Unresolved(f"UNRESOLVED: claim {pending[0].token} is {pending[0].state}", pending)
-    raise Unmet(unmet, decode(result)) from a.needs.cause
+    raise Unmet(unmet, decode(result)) from a.required.cause
 
 
 async def turned_down(a: AttemptState, scope: Scope, intent: Intent | None, error: Exception, place: Any) -> None:

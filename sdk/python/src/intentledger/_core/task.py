@@ -1,24 +1,29 @@
 """Requests that belong to no attempt."""
 
 import logging
+from collections import Counter
 from collections.abc import Mapping
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._input import payload, whole
-from .._model import Budget, Claim, Task
+from .._model import Budget, Claim, Standing, Task
 from .._provider import Finding, Provider, finding_message, provider_message, remember
 from .._values import decode
-from ..errors import Conflict, Invalid
+from ..errors import Conflict, Invalid, Unavailable
 from .cluster import Cluster
 
 _log = logging.getLogger("intentledger")
 
 Gate = Literal["task", "step"]
+Report = Literal["confirmed", "ended", "undo_failed"]
+
+_STANDING_TRIES = 20
 
 # The states in which a claim agrees with what a person has said of it.
 _AGREES = {
     "exists": ("found", "committed", "cancelling", "stray", "duplicate"),
+    "pending": ("in_doubt", "found", "committed"),
     "barred": ("void",),
     "absent": ("void",),
     "cancelled": ("compensated",),
@@ -54,13 +59,45 @@ async def effects(cluster: Cluster, task: str, after: int) -> list[Claim]:
             return found
 
 
-async def standing(cluster: Cluster, task: str) -> tuple[list[Claim], Task]:
-    """The effects that are committed and not being cancelled, and the task."""
-    # In this order, a cancellation that moves on between the two reads shows in one of them.
-    state = await get_task(cluster, task)
-    latest = {c.token: c for c in await effects(cluster, task, 0)}
-    cancelling = {c.token for c in state.open if c.state == "cancelling"}
-    return [c for c in latest.values() if c.state == "committed" and c.token not in cancelling], state
+async def _standing_pages(cluster: Cluster, task: str) -> list[pb.GetStandingResponse]:
+    pages: list[pb.GetStandingResponse] = []
+    while not pages or pages[-1].next_seq:
+        request = pb.GetStandingRequest(task=task, after_seq=pages[-1].next_seq if pages else 0)
+        pages.append(await cluster.do(request, pb.GetStandingResponse))
+    return pages
+
+
+async def committed(cluster: Cluster, task: str) -> list[Claim]:
+    """The effects that stand and are not being cancelled. In a long list, they may not be of one moment."""
+    claims = (Claim(effect.claim) for page in await _standing_pages(cluster, task) for effect in page.effects)
+    return [c for c in claims if c.state == "committed"]
+
+
+async def standing(cluster: Cluster, task: str) -> Standing:
+    for _ in range(_STANDING_TRIES):
+        pages = await _standing_pages(cluster, task)
+        if pages[0].version == pages[-1].version:
+            break
+    else:
+        raise Unavailable(f"task {task!r} changed during each of {_STANDING_TRIES} reads of what stands")
+    totals: Counter[str] = Counter()
+    for page in pages:
+        totals.update(dict(page.totals))
+    listed = [(Claim(effect.claim), list(effect.needs)) for page in pages for effect in page.effects]
+    return Standing([c for c, _ in listed], dict(totals), {c.token: needs for c, needs in listed}, pages[0].uncommitted)
+
+
+async def report(cluster: Cluster, token: str, outcome: Report, receipt: Any, amount: int | None, task: str) -> Claim:
+    if outcome not in get_args(Report):
+        raise Invalid(f"outcome must be one of {get_args(Report)}, not {outcome!r}")
+    request = pb.ReportRequest(
+        token=token,
+        outcome=pb.Report[outcome.upper()],
+        receipt=payload("receipt", receipt),
+        amount=None if amount is None else whole("amount", amount),
+        task=task,
+    )
+    return Claim((await cluster.do(request, pb.ReportResponse)).claim)
 
 
 async def set_provider(cluster: Cluster, provider: Provider, version: int | None) -> int:

@@ -12,7 +12,7 @@ from . import resolve
 from .attempt import AttemptState
 from .call import Unsent
 from .effect import Effect
-from .forecast import Verdict, judge_together
+from .forecast import Verdict, judge_together, meets
 from .scope import Scope
 
 _START_WAIT = 0.25
@@ -68,6 +68,15 @@ class Turn:
             if pause := next((m.failure for m in self.members if m.failure and is_signal(m.failure)), None):
                 raise Unsent(pause)
             raise Withheld("not sent, because another call of the same turn was refused")
+        await self._await_bases(a, scope, member, effect)
+
+    async def _await_bases(self, a: AttemptState, scope: Scope, member: Member, effect: Effect) -> None:
+        """A payment that comes in one turn with its booking must not overtake it."""
+        others = [m for m in self.members if m is not member]
+        bases = [m for m in others if m.effect and any(meets(m.effect, need) for need in effect.request.needs)]
+        start = time.monotonic()
+        while any(m.started and not m.ended for m in bases) and time.monotonic() - start < a.step.patience:
+            await scope.wait(asyncio.sleep(_POLL))
 
     async def _gather(self, a: AttemptState, scope: Scope) -> None:
         """Waits until each member has reached its claim or has ended. No claim is held meanwhile."""

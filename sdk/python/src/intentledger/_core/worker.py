@@ -30,8 +30,8 @@ _log = logging.getLogger("intentledger")
 _IDLE_POLLS, _EXTRA_WAIT = 2, 1.0
 _MAX_WORKING_IDS = 1000
 _ANSWERS = {
-    pb.ChoreKind.CHECK: ("exists", "barred", "absent", "unknown", "throttled"),
-    pb.ChoreKind.CANCEL: ("cancelled", "kept", "unknown", "throttled"),
+    pb.ChoreKind.CHECK: ("exists", "pending", "ended", "barred", "absent", "unknown", "throttled"),
+    pb.ChoreKind.CANCEL: ("cancelled", "kept", "ended", "unknown", "throttled"),
 }
 
 

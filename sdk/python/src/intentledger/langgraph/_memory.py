@@ -19,8 +19,8 @@ from .._asyncio import AsyncAttempt
 from .._base import BaseAttempt
 from .._blocking import Attempt
 from .._core import outcomes
-from .._core.needs import MissedCall
-from ..errors import NotPerformed
+from .._core.required import MissedCall
+from ..errors import Conflict, NotPerformed
 
 TOKENS = "intentledger_tokens"  # In a ToolMessage's response_metadata.
 
@@ -65,7 +65,7 @@ def recall(attempt: Attempt, read: Reader, input: Any, config: RunnableConfig) -
     if lost := sorted(earlier.keys() - remembered.keys()):
         attempt._engine.run(attempt._job(outcomes.forget, lost))
     for undone in filter(None, (o.undone for o in remembered.values())):
-        state.needs.left_undone(undone)
+        state.required.left_undone(undone)
     if history.resumes:  # With new input, the graph starts again, and knows only what its state shows.
         for token in {o.token for o in remembered.values() if o.token is not None}:
             _count_on(attempt, token)
@@ -80,7 +80,11 @@ def _count_on(attempt: Attempt, token: str) -> None:
     try:
         attempt.keep(token)
     except NotPerformed as gone:
-        state.needs.left_undone(MissedCall(gone.claims[0].intent))
+        # Unless the graph itself went on to replace it.
+        if not any(c.follows and c.follows.token == token and c.state == "committed" for c in attempt.inherited()):
+            state.required.left_undone(MissedCall(gone.claims[0].intent))
+    except Conflict:
+        pass  # It was amended, and stands under another token.
 
 
 class _History:
@@ -153,11 +157,11 @@ def _owed(attempt: BaseAttempt, tokens: Iterable[str]) -> list[str]:
 
 def keep(attempt: Attempt, tokens: Iterable[str]) -> None:
     for token in _owed(attempt, tokens):
-        with suppress(NotPerformed):  # It has been cancelled since.
+        with suppress(NotPerformed, Conflict):  # It has been cancelled or amended since.
             attempt.keep(token)
 
 
 async def akeep(attempt: AsyncAttempt, tokens: Iterable[str]) -> None:
     for token in _owed(attempt, tokens):
-        with suppress(NotPerformed):
+        with suppress(NotPerformed, Conflict):
             await attempt.keep(token)

@@ -59,7 +59,7 @@ def run_graph(
     except Finished as done:
         return Run(done.result)
     with attempt:
-        attempt._state.needs.by_adapter = True
+        attempt._state.required.by_adapter = True
         if saver := _saver(graph):
             recall(attempt, saver.get_tuple, input, _whole_config(graph, config))
         pauses = _Pauses()
@@ -87,7 +87,7 @@ async def arun_graph(
     except Finished as done:
         return Run(done.result)
     async with attempt:
-        attempt._state.needs.by_adapter = True
+        attempt._state.required.by_adapter = True
         if saver := _saver(graph):
             loop = asyncio.get_running_loop()
 

@@ -12,9 +12,11 @@ from langgraph.prebuilt.tool_node import ToolCallRequest
 from .._asyncio import AsyncAttempt
 from .._base import BaseAttempt
 from .._blocking import Attempt
-from .._model import Performed
+from .._core import task as tasks
+from .._engine import Job, Work
+from .._model import Claim, Performed
 from .._tool_call import ToolCall, tool_call
-from ..errors import Invalid, NotFound, Refused, describe
+from ..errors import Invalid, NotFound, Refused, Unfounded, describe
 from . import _receipts, _turns
 from ._memory import TOKENS, akeep, keep, messages_of, told
 
@@ -31,9 +33,12 @@ def tool_node(tools: Sequence[BaseTool | Callable[..., Any]], *, name: str = "to
 
 
 @tool
-def keep_effect(token: str) -> str:
-    """Keep a booking or other action that an earlier run made, given its token."""
-    claim = Attempt.current().keep(token)
+def keep_effect(token: str, needs: list[str] | None = None) -> str:
+    """Keep a booking or other action that an earlier run made, given its token.
+
+    If something that it was for has gone, give as `needs` the tokens of what it is for now.
+    """
+    claim = Attempt.current().keep(token, needs=needs)
     if (call := tool_call.get(None)) is not None:
         call.effects.append(Performed(claim, existed=True))
     return f"Kept: {describe(claim)}"
@@ -56,9 +61,10 @@ def _wrap(request: ToolCallRequest, execute: Callable[[ToolCallRequest], Any]) -
             output = execute(request)
             if rejection := _rejection(request, call, output):
                 attempt._engine.run(attempt._turned_down_job(None, rejection))
-            return _marked(output, call.effects)
     except _FOR_THE_MODEL as e:
-        return _refusal(request, e)
+        output = _refusal(request, call, e)
+    unfounded = attempt._engine.run(_unfounded_job(attempt)) if call.may_have_ended_a_base() else []
+    return _marked(output, call.effects, unfounded)
 
 
 async def _awrap(request: ToolCallRequest, execute: Callable[[ToolCallRequest], Awaitable[Any]]) -> Any:
@@ -69,14 +75,15 @@ async def _awrap(request: ToolCallRequest, execute: Callable[[ToolCallRequest], 
             output = await execute(request)
             if rejection := _rejection(request, call, output):
                 await attempt._engine.arun(attempt._turned_down_job(None, rejection))
-            return _marked(output, call.effects)
     except _FOR_THE_MODEL as e:
-        return _refusal(request, e)
+        output = _refusal(request, call, e)
+    unfounded = await attempt._engine.arun(_unfounded_job(attempt)) if call.may_have_ended_a_base() else []
+    return _marked(output, call.effects, unfounded)
 
 
 @contextmanager
 def _running(attempt: BaseAttempt, request: ToolCallRequest) -> Iterator[ToolCall]:
-    attempt._state.needs.by_adapter = True  # Also for a graph that its caller invokes or streams by hand.
+    attempt._state.required.by_adapter = True  # Also for a graph that its caller invokes or streams by hand.
     call_id, member = request.tool_call["id"], _turns.join(attempt, request)
 
     def from_receipt(receipt: Any, plan: object) -> Any:
@@ -104,11 +111,30 @@ def _rejection(request: ToolCallRequest, call: ToolCall, output: Any) -> Invalid
     return Invalid(f"the arguments of {request.tool_call['name']} do not fit its schema")
 
 
-def _marked(output: Any, effects: list[Performed]) -> Any:
-    for message in _tool_messages(output) if effects else ():
-        message.response_metadata[TOKENS] = [e.claim.token for e in effects]
-        for kept in (e.claim for e in effects if e.differs):
-            note = f"Your request was not carried out, because this already stands: {describe(kept)}"
+def _unfounded_job(attempt: BaseAttempt) -> Work[list[Claim]]:
+    """The finish would be refused over these when the model can no longer act, so it hears of them now."""
+
+    async def read(job: Job) -> list[Claim]:
+        task = await job.scope.wait(tasks.get_task(job.cluster, attempt.task))
+        return [c for c in task.open if c.unfounded and c.state == "committed"]
+
+    return read
+
+
+def _marked(output: Any, effects: list[Performed], unfounded: list[Claim]) -> Any:
+    notes = [
+        f"Your request was not carried out, because this already stands: {describe(e.claim)}"
+        for e in effects
+        if e.differs
+    ]
+    if any(e.pending for e in effects):
+        notes.append("The provider has yet to confirm this. Do not repeat it, and do not call it done.")
+    if unfounded:
+        notes.append(Unfounded("", unfounded).advice)
+    for message in _tool_messages(output) if effects or notes else ():
+        if effects:
+            message.response_metadata[TOKENS] = [e.claim.token for e in effects]
+        for note in notes:
             content = message.content
             message.content = f"{content}\n{note}" if isinstance(content, str) else [*content, note]
     return output
@@ -121,6 +147,9 @@ def _tool_messages(output: Any) -> Iterator[ToolMessage]:
         yield from (message for message in messages if isinstance(message, ToolMessage))
 
 
-def _refusal(request: ToolCallRequest, error: Exception) -> ToolMessage:
+def _refusal(request: ToolCallRequest, call: ToolCall, error: Exception) -> ToolMessage:
+    call.effects.clear()  # The model does not hear of them.
+    if isinstance(error, Refused) and (error.cancelled or error.standing):
+        call.cancelled = True
     text = error.advice if isinstance(error, Refused) else f"Not done: {error}"
     return ToolMessage(text, name=request.tool_call["name"], tool_call_id=request.tool_call["id"], status="error")

@@ -19,9 +19,9 @@ class MissedCall:
     """Those of the blockers that were an earlier attempt's choice, which the caller was invited to keep."""
 
 
-class Needs:
-    def __init__(self, required: Sequence[Intent], allow_undone: bool | None) -> None:
-        self.required, self._allow_undone = required, allow_undone
+class Required:
+    def __init__(self, intents: Sequence[Intent], allow_undone: bool | None) -> None:
+        self._intents, self._allow_undone = intents, allow_undone
         self.by_adapter = False
         self.undone: list[MissedCall] = []
         self.cause: BaseException | None = None
@@ -29,7 +29,7 @@ class Needs:
         self._asked_for: set[str] = set()
 
     def __bool__(self) -> bool:
-        return bool(self.required or self.undone)
+        return bool(self._intents or self.undone)
 
     def left_undone(self, undone: MissedCall) -> bool:
         """Says whether it counts. Plain code that catches a refusal is taken to have dealt with it."""
@@ -44,7 +44,7 @@ class Needs:
         self.undone = [u for u in self.undone if u.intent is not None and not self._fills(claim, u)]
 
     def unmet(self, standing: Sequence[Claim]) -> list[Intent | None]:
-        missing: list[Intent | None] = [intent for intent in self.required if not covered(intent, standing)]
+        missing: list[Intent | None] = [intent for intent in self._intents if not covered(intent, standing)]
         missing += (u.intent for u in self.undone if not self._met(u, standing))
         return list(dict.fromkeys(missing))
 

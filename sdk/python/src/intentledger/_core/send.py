@@ -1,0 +1,156 @@
+"""Has the caller make the one call that its grants allow, and sees each claim to its end."""
+
+import asyncio
+from collections.abc import Sequence
+from functools import partial
+
+from .._gen.intentledger.v1 import ledger_pb as pb
+from .._grant import Grant
+from .._model import Claim, Performed
+from .._signals import is_signal
+from ..errors import (
+    Conflict,
+    Declined,
+    Ended,
+    Fenced,
+    Invalid,
+    LedgerError,
+    NotPerformed,
+    Refused,
+    TaskClosed,
+    Unresolved,
+)
+from .attempt import AttemptState
+from .call import Call, Offer, Outcome, Receipt, Unsent
+from .effect import Effect
+from .link import TICK
+from .marks import marked_if_unread
+from .resolve import resolve
+from .scope import Scope
+from .wait import Wait
+
+
+async def send(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, answer: pb.ClaimResponse) -> Claim:
+    call, (outcome,) = await _call(a, scope, offer, effect, [answer], batch=False)
+    try:
+        claim = await _record(a, call, call.grants[0], outcome, scope, finish=effect.finish)
+        return await _conclude(a, a.wait(scope), call, claim, outcome)
+    except LedgerError as e:
+        if e is a.ended or isinstance(outcome, Receipt):  # The first is shared with other calls.
+            raise
+        raise e from outcome
+
+
+async def send_all(
+    a: AttemptState, scope: Scope, offer: Offer, effect: Effect, answers: Sequence[pb.ClaimResponse]
+) -> list[Performed | Refused]:
+    """`effect` is any of the group. All outcomes are recorded before any check is waited for."""
+    call, ends = await _call(a, scope, offer, effect, answers, batch=True)
+    pairs = zip(call.grants, ends, strict=True)
+    claims = await scope.each([partial(_record, a, call, grant, outcome, finish=False) for grant, outcome in pairs])
+    wait = a.wait(scope)
+    results: list[Performed | Refused] = []
+    for claim, outcome in zip(claims, ends, strict=True):
+        try:
+            results.append(Performed(await _conclude(a, wait, call, claim, outcome)))
+        except Refused as refusal:
+            results.append(refusal)
+    return results
+
+
+async def decline(a: AttemptState, scope: Scope, answers: Sequence[pb.ClaimResponse]) -> None:
+    """Gives back grants under which nothing was sent."""
+    if not isinstance(a.ended, Fenced | TaskClosed):  # Then the ledger would ignore it.
+        for answer in answers:
+            await a.fail(scope, Claim(answer.claim).token, declined=True)
+    a.calling.discard(scope)
+
+
+async def _call(
+    a: AttemptState, scope: Scope, offer: Offer, effect: Effect, answers: Sequence[pb.ClaimResponse], *, batch: bool
+) -> tuple[Call, list[Outcome]]:
+    while scope.cause is None:
+        if not a.lease.holds():  # The renewer is about to find out whether it has run out.
+            await asyncio.sleep(TICK / 4)
+            continue
+        grants = Grant._of(answers, needs_token=answers[0].needs_token or effect.needs_token)
+        call = Call(grants, lambda: scope.cause is None and a.lease.holds(), batch=batch)
+        with marked_if_unread(a, call):
+            ends = await _offer(scope, offer, call)
+        if ends is not None:
+            return call, ends
+    await decline(a, scope, answers)
+    raise scope.cause
+
+
+async def _offer(scope: Scope, offer: Offer, call: Call) -> list[Outcome] | None:
+    """A call that has started is waited for even when cancelled: its receipt saves a check."""
+    scope.on_cancel(lambda: call.stop(scope.cause))
+    try:
+        offer(call)
+        return await call.outcomes
+    finally:
+        scope.on_cancel(None)
+
+
+async def _record(a: AttemptState, call: Call, grant: Grant, outcome: Outcome, scope: Scope, *, finish: bool) -> Claim:
+    """Tells the ledger how the call ended, and returns the claim as it is then."""
+    if not isinstance(outcome, Receipt):
+        return await a.fail(scope, grant._token, declined=call.unsent or isinstance(outcome, Declined))
+    try:
+        claim = await _commit(a, scope, grant._token, outcome, finish=finish)
+    except (Unresolved, Conflict) as refusal:
+        # A swap waits for its provider's last word, or that word came first and was that the effect has ended.
+        if not any(c.pending or c.ended for c in refusal.claims):
+            raise
+        claim = refusal.claims[0]
+    grant._open()
+    return claim
+
+
+async def _commit(a: AttemptState, scope: Scope, token: str, receipt: Receipt, *, finish: bool) -> Claim:
+    # Finishing must cut off none of the attempt's other work, and skip no test of what it requires.
+    finish = finish and len(a.flights) == 1 and not a.closing and not a.required
+    request = pb.CommitRequest(
+        attempt=a.ref,
+        token=token,
+        receipt=receipt.data,
+        amount=receipt.amount,
+        pending=receipt.pending,
+        finish=finish,
+        result=receipt.data if finish else b"",
+    )
+    a.finishing += finish
+    try:
+        answer = await a.report(scope, request, pb.CommitResponse)
+    except Invalid:
+        a.loose = True
+        await a.fail(scope, token, declined=False)
+        raise
+    finally:
+        a.finishing -= finish
+    if answer.finished:
+        a.finished(receipt.data)
+    return Claim(answer.claim)
+
+
+async def _conclude(a: AttemptState, wait: Wait, call: Call, claim: Claim, outcome: Outcome) -> Claim:
+    """Waits for a check, a confirmation or a cancellation if one is due, and returns the effect if it stands."""
+    if claim.state in ("committed", "amended"):
+        return claim
+    error = None if isinstance(outcome, Receipt) else outcome
+    a.calling.discard(wait.scope)
+    if error is not None and call.unsent and not isinstance(error, Declined):
+        raise Unsent(error)
+    if claim.state not in ("void", "compensated"):
+        if error is not None and is_signal(error):
+            raise Unresolved(f"claim {claim.token} is in doubt, since its call was interrupted")
+        if a.closing:
+            wait.scope.cancel(Ended("the attempt was released"))
+        claim = await resolve(a, wait, claim.token, "keep")
+    if claim.state == "committed":
+        return claim
+    if error is not None:
+        raise NotPerformed(f"the effect did not happen: {type(error).__name__}: {error}") from error
+    why = "its provider says that it has ended" if claim.ended else f"it is {claim.state}"
+    raise NotPerformed(f"the effect under token {claim.token} does not stand: {why}", [claim])

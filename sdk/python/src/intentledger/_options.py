@@ -1,0 +1,129 @@
+"""What a caller says of a provider call, and the claim that it makes."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass
+from typing import Any, Literal, Required, TypedDict, get_args
+
+from ._core.effect import Effect, replacing
+from ._gen.intentledger.v1 import ledger_pb as pb
+from ._input import checked_intent, payload, whole
+from ._model import Claim, IfDiffers, Intent, Performed
+from ._provider import Provider, needs_token
+from .errors import Invalid
+
+Ref = str | Claim | Performed
+"""An effect, or its token."""
+Need = Ref | Intent
+OnLoss = Literal["list", "cancel"]
+
+
+class EffectOptions(TypedDict, total=False):
+    """What a provider call is."""
+
+    provider: Required[str | Provider]
+    request: Any
+    """Journaled before the call. It must be enough for the check to look the call up or to repeat it."""
+    budget: str
+    amount: int
+    """In minor units."""
+    if_differs: IfDiffers
+    """What to do if the slot holds an effect with another provider, request or amount. Default "refuse"."""
+    needs: Sequence[Need]
+    """Effects that must stand and be final. An intent means all that overlap it, of which there must be one."""
+    on_loss: OnLoss
+    """If one of those goes later, this one is listed as unfounded. "cancel" has it cancelled unasked."""
+    replaces: Ref | None
+    """An effect to cancel first, or with `if_differs="swap"`, afterwards."""
+    amends: Ref | None
+    """An effect that the call changes in place. Give its provider, budget and kind, and the new total."""
+    decisions: Mapping[str, Any]
+    """Journaled with the grant, at no cost of a write, in place of earlier attempts' values."""
+    finish: bool
+    """The commit also finishes the step if it can, with the receipt as its result. It saves a write."""
+
+
+@dataclass(frozen=True)
+class Item:
+    """One part of a batch call. The fields are as in `EffectOptions`."""
+
+    intent: Intent
+    _: KW_ONLY
+    request: Any = None
+    budget: str = ""
+    amount: int = 0
+    if_differs: Literal["refuse", "keep"] = "refuse"
+    needs: Sequence[Need] = ()
+    on_loss: OnLoss = "list"
+
+
+def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Effect:
+    if unknown := options.keys() - EffectOptions.__annotations__.keys():
+        raise TypeError(f"perform() got unexpected keyword arguments {sorted(unknown)}")
+    if "provider" not in options:
+        raise TypeError("perform() needs the keyword argument 'provider'")
+    provider, intent = options["provider"], checked_intent(intent)
+    if_differs, on_loss = options.get("if_differs", "refuse"), options.get("on_loss", "list")
+    _check_choice("if_differs", if_differs, get_args(IfDiffers))
+    _check_choice("on_loss", on_loss, get_args(OnLoss))
+    request = pb.ClaimRequest(
+        attempt=attempt,
+        intent=_intent_message(intent),
+        provider=provider.name if isinstance(provider, Provider) else provider,
+        request=payload("request", options.get("request")),
+        budget=options.get("budget", ""),
+        amount=whole("amount", options.get("amount", 0)),
+        strict=True,
+        decisions=[pb.Decision(key=k, value=payload("decision", v)) for k, v in options.get("decisions", {}).items()],
+        needs=need_messages(options.get("needs", ())),
+        cancel_on_loss=on_loss == "cancel",
+        follows=_follows(options.get("replaces"), options.get("amends"), if_differs),
+    )
+    return Effect(intent, request, if_differs, options.get("finish", False), needs_token(provider))
+
+
+def effects_of(attempt: pb.Attempt, items: Sequence[Item], provider: str | Provider) -> list[Effect]:
+    if not isinstance(items, Sequence) or not all(isinstance(item, Item) for item in items):
+        raise Invalid(f"perform_all takes a list of Item, not {items!r}")
+    effects = []
+    for item in items:
+        _check_choice("an item's if_differs", item.if_differs, ("refuse", "keep"))
+        options: Any = {**vars(item), "provider": provider}
+        effects.append(effect_of(attempt, options.pop("intent"), options))
+    return effects
+
+
+def need_messages(needs: Sequence[Need]) -> list[pb.Need]:
+    if isinstance(needs, str) or not isinstance(needs, Sequence):
+        raise Invalid(f"needs must be a list of tokens, effects or intents, not {needs!r}")
+    return [
+        pb.Need(intent=_intent_message(checked_intent(need)))
+        if isinstance(need, Intent)
+        else pb.Need(token=_token("each of needs, if it is no Intent,", need))
+        for need in needs
+    ]
+
+
+def _follows(replaces: Ref | None, amends: Ref | None, if_differs: IfDiffers) -> pb.Follows | None:
+    if amends is None:
+        return None if replaces is None else replacing(_token("replaces", replaces), if_differs)
+    if replaces is not None or if_differs in ("replace", "swap"):
+        raise Invalid("a call that amends an effect cannot also replace or swap one")
+    return pb.Follows(token=_token("amends", amends), how=pb.Succession.AMEND)
+
+
+def _token(name: str, effect: Ref) -> str:
+    if isinstance(effect, Claim | Performed):
+        return effect.token
+    if not isinstance(effect, str) or not effect:
+        raise Invalid(f"{name} must be an effect or its token, not {effect!r}")
+    return effect
+
+
+def _intent_message(intent: Intent) -> pb.Intent:
+    span = None if intent.span is None else pb.Span(from_=intent.span.start, to=intent.span.end)
+    return pb.Intent(kind=intent.kind, subject=intent.subject, span=span)
+
+
+def _check_choice(name: str, value: str, choices: Sequence[str]) -> None:
+    if value not in choices:
+        raise Invalid(f"{name} must be one of {choices}, not {value!r}")
