@@ -33,13 +33,18 @@ func TestOnACluster(t *testing.T) {
 		slowChecksAreNotRepeated, aHungCallWithItsTokenUnreadIsDeclined, aPanicIsDeclinedOnlyWithTheTokenUnread,
 		aNestedGuardsDeclineVoidsNothing, aRequiredEffectIsNotSkippedByAnEarlyFinish, aChargeWaitsForTheHotelBesideIt,
 		aReadThatRacesWithTheSealIsOneOrTheOther, onlyACallThatWaitsIsMarked, aReadThatRacesWithAFenceIsOneOrTheOther,
-		aCheckThatGoesByTheStampIsNotMisled, onlyItsOwnRefusalReopensAStep)
+		aCheckThatGoesByTheStampIsNotMisled, onlyItsOwnRefusalReopensAStep,
+		aChargeNeedsAFinalBooking, aChangeMustDealWithItsCharge, manyDependentsAreCancelledOnLoss, aFailedReplacementSaysWhatIsGone,
+		aSwapNeverLeavesNoRoom, aSwapThatLeavesBothSaysSo, aPendingSwapWaitsForItsProvider, anAmendmentIsMadeOnceAndCancelledWhole,
+		aReportMayComeBeforeTheCallReturns, aCheckFollowsAPendingEffect, aBatchSucceedsInPart, oneTokenSendsTheWholeBatch,
+		whatStandsIsAddedUpOverPages)
 	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			run(t, transport, oneEffectIsThreeWrites, driftIsRefusedUntilAccountedFor, anUncheckableCallParksTheStep,
 				budgetsAndGates, decisionsOutliveAttempts, badInputChangesNothing, aTakeoverCancelsTheCall, onlyADeclineVoids,
-				onlyACallThatWaitsIsMarked, onlyItsOwnRefusalReopensAStep)
+				onlyACallThatWaitsIsMarked, onlyItsOwnRefusalReopensAStep, aChargeNeedsAFinalBooking, aBatchSucceedsInPart,
+				aPendingSwapWaitsForItsProvider)
 		})
 	}
 }
