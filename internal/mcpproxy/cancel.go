@@ -62,7 +62,7 @@ func (c *Config) cancelSchema(schema object, cancels []*cancel) object {
 // cancelCall returns how a claim's effect is undone, or nil if this proxy cannot do that.
 func (c *Config) cancelCall(claim *client.Claim) (*cancel, object) {
 	if p := c.Providers[claim.Provider]; p != nil && p.Cancel != nil {
-		if args, err := p.Cancel.Arguments.about(claim); err == nil {
+		if args, err := p.Cancel.Arguments.about(original(claim)); err == nil {
 			return p.Cancel, args
 		}
 	}
@@ -78,13 +78,16 @@ func (c *Config) picks(u *cancel, wanted, given object) bool {
 		}
 	}
 	for name, value := range given {
-		same := bytes.Equal(encode(value), encode(wanted[name])) || scalar(value) != "" && scalar(value) == scalar(wanted[name])
 		namesTask := slices.ContainsFunc(c.Task.refs(), func(ref part) bool { return strings.HasPrefix(ref.path+".", name+".") })
-		if !same && (wanted[name] != nil || !namesTask) {
+		if !sameValue(value, wanted[name]) && (wanted[name] != nil || !namesTask) {
 			return false
 		}
 	}
 	return true
+}
+
+func sameValue(a, b any) bool {
+	return bytes.Equal(encode(a), encode(b)) || scalar(a) != "" && scalar(a) == scalar(b)
 }
 
 func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object) *mcp.CallToolResult {
@@ -96,7 +99,7 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object) *mc
 	defer stop()
 	claims, err := p.claims(ctx, task)
 	if err != nil {
-		return notDone("the ledger could not be read (%s). Repeat this call later, or tell the user.", clip(err.Error()))
+		return unreadLedger(err)
 	}
 	var standing, picked []*client.Claim
 	undone := false
@@ -105,25 +108,29 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object) *mc
 		match := u != nil && u.Tool == tool && p.config.picks(u, wanted, given)
 		if claim.State == v1.ClaimState_CLAIM_STATE_COMPENSATED {
 			undone = undone || match
-		} else if match {
+		} else if match && claim.State != v1.ClaimState_CLAIM_STATE_AMENDED {
 			picked = append(picked, claim)
 		} else if stands(claim) || claim.State == v1.ClaimState_CLAIM_STATE_FOUND {
 			standing = append(standing, claim)
 		}
 	}
-	switch {
-	case len(picked) == 1:
-		return p.undo(ctx, picked[0])
-	case len(picked) > 1:
-		return notDone("these arguments fit %d effects, so none was cancelled. Tell the user.", len(picked))
-	case undone:
-		return textResult("It was already cancelled.")
-	case len(standing) == 0:
-		return notDone("task %q has nothing on record to cancel. If a call's outcome is still unknown, repeat that call first.", clip(task))
-	}
 	taskArgs := object{}
 	for _, ref := range p.config.Task.refs() {
 		taskArgs = with(taskArgs, ref.path, at(given, ref.path))
+	}
+	switch {
+	case len(picked) == 1:
+		result := p.undo(ctx, picked[0])
+		if result.IsError {
+			return result
+		}
+		return p.withConsequences(ctx, result, task, taskArgs, claims, picked[0].Token)
+	case len(picked) > 1:
+		return notDone("these arguments fit %d effects, so none was cancelled. Tell the user.", len(picked))
+	case undone:
+		return p.withConsequences(ctx, textResult("It was already cancelled."), task, taskArgs, nil, "")
+	case len(standing) == 0:
+		return notDone("task %q has nothing on record to cancel. If a call's outcome is still unknown, repeat that call first.", clip(task))
 	}
 	return notDone("nothing on record is cancelled by exactly these arguments. You have:\n%s", p.config.describe(standing, taskArgs))
 }
@@ -140,6 +147,8 @@ func (p *Proxy) undo(ctx context.Context, claim *client.Claim) *mcp.CallToolResu
 		return textResult("Cancelled.")
 	case errors.Is(err, client.ErrKept):
 		return notDone("the provider will not cancel it, so it stands. Use it, or tell the user.")
+	case errors.Is(err, client.ErrConflict):
+		return notDone("it was changed just now, so it was not cancelled. Repeat this call if you still want that.")
 	}
 	p.log.Warn("a cancellation is not confirmed", "task", claim.Task, "token", claim.Token, "error", err)
 	return failure("Outcome unknown: the cancellation is not confirmed yet, and may still go through. Repeat this exact call later, which is safe, or tell the user.")

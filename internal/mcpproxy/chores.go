@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -20,6 +21,7 @@ func (p *Proxy) setProviders(ctx context.Context) (served []client.Provider, err
 		provider := client.Provider{
 			Name: name, LateCallBound: conf.LateCallBound.Duration, Timeout: p.config.Timeout.Duration,
 			Capacity: conf.Capacity, MaxChecksPerSecond: conf.MaxChecksPerS, NeedsToken: conf.needsToken(),
+			PendingCheck: conf.PendingCheck.Duration,
 		}
 		// Without a version, a file that is out of date cannot shorten the bound. The SDK logs that.
 		err := p.ledger.SetProvider(ctx, provider)
@@ -86,25 +88,44 @@ func (d duties) throttled(a answer) bool {
 
 func (d duties) search(miss matchers) checks.Search {
 	return func(ctx context.Context, claim *client.Claim) ([]byte, bool, error) {
-		a, found, err := d.ask(ctx, claim, d.Check.Tool, d.Check.Arguments, d.Check.Exists, miss)
-		switch {
-		case !found:
+		k := d.Check
+		a, found, err := d.ask(ctx, claim, k.Tool, k.Arguments, slices.Concat(k.Exists, k.Pending, k.Ended), miss)
+		if !found {
 			return nil, false, err
-		case a.err != nil: // The effect was recognized by an error's code.
-			return answer{result: textResult(a.text())}.receipt(), true, nil
-		case d.Check.Result == "":
-			return a.receipt(), true, nil
 		}
-		record := at(a.document(), d.Check.Result)
-		if record == nil {
-			return nil, false, fmt.Errorf("the answer of %s has no %q", d.Check.Tool, d.Check.Result)
+		// Either says more than exists, which may match the same record.
+		pending, ended := k.Pending.match(a), k.Ended.match(a)
+		switch {
+		case ended && (pending || !k.Ended.matchNegative(a)):
+			return nil, false, unread(k.Tool, a)
+		case ended:
+			return nil, false, checks.ErrEnded
 		}
-		result := textResult(string(encode(record)))
-		if fields, ok := record.(object); ok {
-			result.StructuredContent = fields
+		receipt, err := k.receiptIn(a)
+		if err == nil && pending {
+			err = checks.ErrPending
 		}
-		return answer{result: result}.receipt(), true, nil
+		return receipt, true, err
 	}
+}
+
+// receiptIn takes an answer that has found the effect.
+func (k *check) receiptIn(a answer) ([]byte, error) {
+	switch {
+	case a.err != nil: // The effect was recognized by an error's code.
+		return answer{result: textResult(a.text())}.receipt(), nil
+	case k.Result == "":
+		return a.receipt(), nil
+	}
+	record := at(a.document(), k.Result)
+	if record == nil {
+		return nil, fmt.Errorf("the answer of %s has no %q", k.Tool, k.Result)
+	}
+	result := textResult(string(encode(record)))
+	if fields, ok := record.(object); ok {
+		result.StructuredContent = fields
+	}
+	return answer{result: result}.receipt(), nil
 }
 
 func (d duties) repeat(ctx context.Context, claim *client.Claim) ([]byte, error) {
@@ -118,8 +139,10 @@ func (d duties) repeat(ctx context.Context, claim *client.Claim) ([]byte, error)
 	switch barred := d.Check.Barred.matchNegative(a); {
 	case d.throttled(a):
 		return nil, checks.ErrThrottled
-	case barred && !t.Done.match(a):
+	case barred && !t.accepted(a):
 		return nil, checks.ErrBarred
+	case !barred && t.succeeded(a) && t.Pending.match(a):
+		return a.receipt(), checks.ErrPending
 	case !barred && t.succeeded(a):
 		return a.receipt(), nil
 	}
@@ -127,7 +150,7 @@ func (d duties) repeat(ctx context.Context, claim *client.Claim) ([]byte, error)
 }
 
 func (d duties) undo(ctx context.Context, claim *client.Claim) (fee int64, err error) {
-	_, cancelled, err := d.ask(ctx, claim, d.Cancel.Tool, d.Cancel.Arguments, d.Cancel.Cancelled, d.Cancel.Kept)
+	_, cancelled, err := d.ask(ctx, original(claim), d.Cancel.Tool, d.Cancel.Arguments, d.Cancel.Cancelled, d.Cancel.Kept)
 	if err == nil && !cancelled {
 		err = checks.ErrKept
 	}

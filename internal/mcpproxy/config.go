@@ -49,13 +49,36 @@ type tool struct {
 	Token    string   `json:"token"`
 	Declined matchers `json:"declined"`
 	Done     matchers `json:"done"`
+	Pending  matchers `json:"pending"`
+
+	Needs  []slot `json:"needs"`
+	OnLoss string `json:"on_loss"`
+
+	Amends    arguments `json:"amends"`
+	Adds      template  `json:"adds"`
+	Subtracts template  `json:"subtracts"`
 }
+
+// slot maps a call's arguments to an intent.
+type slot struct {
+	Kind    string   `json:"kind"`
+	Subject template `json:"subject"`
+	From    template `json:"from"`
+	Until   template `json:"until"`
+	Through template `json:"through"`
+}
+
+func (t *tool) slot() slot { return slot{t.Kind, t.Subject, t.From, t.Until, t.Through} }
+
+// statedAmount is whichever of amount, adds and subtracts is given.
+func (t *tool) statedAmount() template { return slices.Concat(t.Amount, t.Adds, t.Subtracts) }
 
 type provider struct {
 	Check         *check   `json:"check"`
 	Cancel        *cancel  `json:"cancel"`
 	Throttled     matchers `json:"throttled"`
 	LateCallBound duration `json:"late_call_bound"`
+	PendingCheck  duration `json:"pending_check"`
 	Capacity      uint32   `json:"capacity"`
 	MaxChecksPerS uint32   `json:"max_checks_per_s"`
 }
@@ -66,6 +89,8 @@ type check struct {
 	Exists      matchers  `json:"exists"`
 	Absent      matchers  `json:"absent"`
 	Barred      matchers  `json:"barred"`
+	Pending     matchers  `json:"pending"`
+	Ended       matchers  `json:"ended"`
 	Result      string    `json:"result"`
 	KeyLifetime duration  `json:"key_lifetime"`
 }
@@ -136,6 +161,9 @@ func (c *Config) validate() error {
 func (c *Config) validateSteps(m *mistakes) {
 	firstOfKind := map[string]string{}
 	for _, name := range sorted(c.Tools) {
+		if c.Tools[name].Amends != nil {
+			continue // Its step is that of the effect which it changes.
+		}
 		kind := strings.ToLower(strings.TrimSpace(c.Tools[name].Kind))
 		first := cmp.Or(firstOfKind[kind], name)
 		firstOfKind[kind] = first
@@ -155,10 +183,50 @@ func (u *upstreamConfig) validate(m *mistakes) {
 }
 
 func (t *tool) templates() map[string]template {
-	return map[string]template{"task": t.Task, "step": t.Step, "subject": t.Subject, "from": t.From, "until": t.Until, "through": t.Through, "amount": t.Amount}
+	all := map[string]template{"task": t.Task, "step": t.Step, "amount": t.Amount, "adds": t.Adds, "subtracts": t.Subtracts}
+	t.slot().addTemplates(all, "")
+	for i, need := range t.Needs {
+		need.addTemplates(all, fmt.Sprintf("needs[%d].", i))
+	}
+	return all
+}
+
+func (s slot) addTemplates(to map[string]template, prefix string) {
+	to[prefix+"subject"], to[prefix+"from"], to[prefix+"until"], to[prefix+"through"] = s.Subject, s.From, s.Until, s.Through
+}
+
+func (s slot) validate(m *mistakes, key string) {
+	m.add(strings.TrimSpace(s.Kind) == "", key+".kind", `is needed, such as "lodging"`)
+	m.add(strings.ContainsAny(s.Kind, "{}"), key+".kind", "is a fixed name, not a template")
+	m.add(s.Until != nil && s.Through != nil, key+".through", "give until or through, not both")
+	m.add(s.From == nil && (s.Until != nil || s.Through != nil), key+".from", "is needed with until or through")
+}
+
+func (t *tool) validateNeeds(m *mistakes, key string) {
+	for i, need := range t.Needs {
+		need.validate(m, fmt.Sprintf("%s.needs[%d]", key, i))
+	}
+	m.add(t.OnLoss != "" && t.OnLoss != "cancel", key+".on_loss", `must be "cancel", or be left out`)
+	m.add(t.OnLoss != "" && t.Needs == nil, key+".needs", "is needed with on_loss")
+}
+
+func (t *tool) validateAmends(m *mistakes, key string) {
+	if t.Amends == nil {
+		m.add(t.Adds != nil || t.Subtracts != nil, key+".amends", "is needed with adds or subtracts")
+		return
+	}
+	m.add(!t.Amends.uses(fromToken) && !t.Amends.uses(fromResult), key+".amends", "must name the effect, by {token} or {result.FIELD}")
+	m.add(t.Amends.uses(fromArgs), key+".amends", "{args.NAME} is not available here")
+	m.add(t.Amends[t.Token] != nil, key+".amends", "%q is the token's argument, which is new with every call", t.Token)
+	m.add(t.Step != nil || t.Budget != "", key, "a tool that amends has the step and the budget of the effect that it changes, so leave them out")
+	several := t.Amount != nil && (t.Adds != nil || t.Subtracts != nil) || t.Adds != nil && t.Subtracts != nil
+	m.add(several, key+".amount", "give only one of amount (the new total), adds and subtracts")
 }
 
 func (t *tool) validate(m *mistakes, key string, c *Config) {
+	t.slot().validate(m, key)
+	t.validateNeeds(m, key)
+	t.validateAmends(m, key)
 	if t.Task == nil {
 		t.Task = c.Task
 	}
@@ -167,8 +235,7 @@ func (t *tool) validate(m *mistakes, key string, c *Config) {
 	}
 	// A slot belongs to a task, so tools that spelled its name differently would share none.
 	m.add(c.Task != nil && t.Task.shape() != c.Task.shape(), key+".task", "may differ from the top-level task only in which arguments it reads")
-	m.add(strings.TrimSpace(t.Kind) == "", key+".kind", `is needed, such as "lodging"`)
-	m.add(strings.ContainsAny(t.Kind+t.Budget, "{}"), key, "kind and budget are fixed names, not templates")
+	m.add(strings.ContainsAny(t.Budget, "{}"), key+".budget", "is a fixed name, not a template")
 	templates := t.templates()
 	for _, name := range sorted(templates) {
 		m.only(key+"."+name, templates[name], fromArgs)
@@ -176,18 +243,19 @@ func (t *tool) validate(m *mistakes, key string, c *Config) {
 			m.add(ref.path == t.Token, key+"."+name, "reads the token's argument, which changes with every call")
 		}
 	}
-	m.add(t.Until != nil && t.Through != nil, key+".through", "give until or through, not both")
-	m.add(t.From == nil && (t.Until != nil || t.Through != nil), key+".from", "is needed with until or through")
 	m.add(t.Budget != "" && t.Amount == nil, key+".amount", "is needed with budget")
-	m.add(t.Amount != nil && t.Decimals == nil, key+".decimals", "is needed with amount: 2 if 12.50 means 1250 cents, 0 if it is in cents already")
-	m.add(t.Charged != nil && t.Amount == nil, key+".amount", "is needed with charged")
+	m.add((t.statedAmount() != nil || t.Charged != nil) && t.Decimals == nil, key+".decimals", "is needed with amount: 2 if 12.50 means 1250 cents, 0 if it is in cents already")
+	m.add(t.Charged != nil && t.Amount == nil && t.Amends == nil, key+".amount", "is needed with charged")
 	m.only(key+".charged", t.Charged, fromResult)
 	m.add(t.Decimals != nil && *t.Decimals > 18, key+".decimals", "must be at most 18")
 	t.Declined.validateNegative(m, key+".declined")
 	t.Done.validate(m, key+".done")
+	t.Pending.validate(m, key+".pending")
 	p := c.Providers[t.Provider]
 	m.add(p == nil, key+".provider", "%q is not under providers", t.Provider)
 	m.add(p != nil && p.Check != nil && t.Token == "", key+".token", "is needed, or providers.%s.check could never find the call", t.Provider)
+	searched := p != nil && p.Check != nil && p.Check.Tool != ""
+	m.add(t.Pending != nil && searched && p.Check.Pending == nil, key+".pending", "needs providers.%s.check.pending, or a check would take a pending effect for final", t.Provider)
 }
 
 func (p *provider) validate(m *mistakes, key string, c *Config) {
@@ -213,10 +281,12 @@ func (k *check) validate(m *mistakes, key string) {
 	k.Exists.validate(m, key+".exists")
 	k.Absent.validateNegative(m, key+".absent")
 	k.Barred.validateNegative(m, key+".barred")
+	k.Pending.validate(m, key+".pending")
+	k.Ended.validateNegative(m, key+".ended")
 	repeats := k.KeyLifetime.Duration > 0
 	m.add(repeats && k.KeyLifetime.Duration < 10*time.Minute, key+".key_lifetime", "must be at least 10m, since repeats stop 5m or more before its end")
 	if k.Tool == "" {
-		m.add(!repeats || k.Arguments != nil || k.Exists != nil || k.Absent != nil || k.Result != "", key+".tool", "is needed, unless the check has only key_lifetime and barred")
+		m.add(!repeats || k.Arguments != nil || k.Exists != nil || k.Absent != nil || k.Pending != nil || k.Ended != nil || k.Result != "", key+".tool", "is needed, unless the check has only key_lifetime and barred")
 		return
 	}
 	m.add(!k.Arguments.uses(fromToken), key+".arguments", "must pass {token}")

@@ -35,7 +35,7 @@ func (c *Config) fit(tools map[string]*mcp.Tool) error {
 			for _, booker := range sorted(c.Tools) {
 				if c.Tools[booker].Provider == provider && ref.source == fromArgs {
 					takes(key+".arguments", booker, ref.path)
-				} else if c.Tools[booker].Provider == provider && ref.source == fromResult && tools[booker] != nil {
+				} else if c.Tools[booker].Provider == provider && ref.source == fromResult && tools[booker] != nil && c.Tools[booker].Amends == nil {
 					m.add(!mayHave(tools[booker].OutputSchema, ref.path), key+".arguments", "the result of %s has no field %q", booker, ref.path)
 				}
 			}
@@ -61,7 +61,12 @@ func (c *Config) fit(tools map[string]*mcp.Tool) error {
 		if t.Token != "" {
 			takes(key+".token", name, t.Token)
 		}
-		m.add(at(tools[name].InputSchema, "properties."+inAdditionTo) != nil, key, "has an argument %s of its own, which the proxy needs", inAdditionTo)
+		for _, arg := range sorted(t.Amends) {
+			takes(key+".amends", name, arg)
+		}
+		for _, arg := range t.addedArguments() {
+			m.add(at(tools[name].InputSchema, "properties."+arg) != nil, key, "has an argument %s of its own, which the proxy needs", arg)
+		}
 	}
 	for _, name := range sorted(c.Providers) {
 		p := c.Providers[name]

@@ -19,37 +19,56 @@ type request struct {
 
 // effect maps a call's arguments to its step and its effect, less the request and the call.
 // Its errors are for the model.
-func (t *tool) effect(args object) (step client.Step, e client.Effect, err error) {
-	fill := func(t template) string {
-		text, bad := t.fill(scope{fromArgs: args})
-		err = cmp.Or(err, bad)
-		return text
+func (t *tool) effect(args object) (client.Step, client.Effect, error) {
+	r := reader{args: args}
+	step := client.Step{Task: r.text(t.Task), Name: r.text(t.Step)}
+	e := client.Effect{Provider: t.Provider, Budget: t.Budget, Intent: r.intent(t.slot()), CancelOnLoss: t.OnLoss != ""}
+	for _, need := range t.Needs {
+		e.Needs = append(e.Needs, client.NeedIntent(r.intent(need)))
 	}
-	day := func(t template) int64 {
-		n, bad := parseDay(fill(t))
-		err = cmp.Or(err, bad)
-		return n
+	if amount := r.text(t.statedAmount()); amount != "" && r.err == nil {
+		e.Amount, r.err = parseAmount(amount, *t.Decimals)
 	}
-	step = client.Step{Task: fill(t.Task), Name: fill(t.Step)}
-	e = client.Effect{Provider: t.Provider, Budget: t.Budget, Intent: &client.Intent{Kind: t.Kind, Subject: fill(t.Subject)}}
-	if t.From != nil {
-		span := &client.Span{From: day(t.From)}
-		switch span.To = span.From + 1; {
-		case t.Until != nil:
-			span.To = day(t.Until)
-		case t.Through != nil:
-			span.To = day(t.Through) + 1
-		}
-		if e.Intent.Span = span; err == nil && span.To <= span.From {
-			err = fmt.Errorf("the dates from %s to %s%s hold no day", fill(t.From), fill(t.Until), fill(t.Through))
-		}
+	return step, e, r.err
+}
+
+// reader fills templates from a call's arguments, and keeps the first error.
+type reader struct {
+	args object
+	err  error
+}
+
+func (r *reader) text(t template) string {
+	text, err := t.fill(scope{fromArgs: r.args})
+	r.err = cmp.Or(r.err, err)
+	return text
+}
+
+func (r *reader) day(t template) int64 {
+	n, err := parseDay(r.text(t))
+	r.err = cmp.Or(r.err, err)
+	return n
+}
+
+func (r *reader) intent(s slot) *client.Intent {
+	intent := &client.Intent{Kind: s.Kind, Subject: r.text(s.Subject)}
+	if s.From == nil {
+		return intent
 	}
-	if t.Amount != nil {
-		if text := fill(t.Amount); err == nil {
-			e.Amount, err = parseAmount(text, *t.Decimals)
-		}
+	span := &client.Span{From: r.day(s.From)}
+	switch {
+	case s.Until != nil:
+		span.To = r.day(s.Until)
+	case s.Through != nil:
+		span.To = r.day(s.Through) + 1
+	default:
+		span.To = span.From + 1
 	}
-	return step, e, err
+	if r.err == nil && span.To <= span.From {
+		r.err = fmt.Errorf("the dates from %s to %s%s hold no day", r.text(s.From), r.text(s.Until), r.text(s.Through))
+	}
+	intent.Span = span
+	return intent
 }
 
 // parseDay takes the date as written, whatever time and zone follow it.

@@ -28,11 +28,16 @@ type call struct {
 	args   object // As journaled.
 	step   client.Step
 	answer *answer // Set once the upstream has been called.
+	needs  []*client.Need
+	before []*client.Claim // For an amendment: the task's claims when it began.
 }
 
 func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolParamsRaw, args object) (*mcp.CallToolResult, error) {
-	known := scalar(args[inAdditionTo])
-	delete(args, inAdditionTo)
+	added := map[string]string{}
+	for _, name := range t.addedArguments() {
+		added[name] = scalar(args[name])
+		delete(args, name)
+	}
 	c := &call{Proxy: p, tool: t, params: params, args: t.withToken(args, nil)}
 	// A mistake that only the upstream caught would leave a claim in doubt.
 	if schema := p.schemas[params.Name]; schema != nil {
@@ -44,7 +49,12 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 	if err != nil {
 		return notDone("%v. Correct that and call again.", err), nil
 	}
-	c.step = p.timed(step)
+	c.step, c.needs = p.timed(step), effect.Needs
+	if t.Amends != nil {
+		if refusal := c.aimAmendment(agent, &effect, added[inAdditionTo]); refusal != nil {
+			return refusal, nil
+		}
+	}
 	encoded := make(chan []byte, 1) // Large arguments take as long as Begin does.
 	go func() { encoded <- encode(request{params.Name, c.args}) }()
 
@@ -67,6 +77,9 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 		if amount := c.charged(c.tool, receipt); amount != nil {
 			g.Charged(*amount)
 		}
+		if t.Pending.match(*c.answer) {
+			g.Pending()
+		}
 		return receipt, err
 	}
 	attempt, err := p.ledger.Begin(ctx, c.step)
@@ -77,8 +90,15 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 	// The agent need not wait for this write. Its next call at the step does, in the ledger.
 	defer p.releases.Go(func() { _ = attempt.Release(ctx); stop(nil) })
 	effect.Request = <-encoded
-	done, err := c.run(ctx, attempt, effect, known)
-	return c.outcome(ctx, done, err)
+	done, err := c.run(ctx, attempt, effect, added)
+	result, failed := c.outcome(ctx, done, err)
+	if done.GetPending() {
+		result = withNote(result, "The provider has accepted this, and has yet to confirm it. It may still fail. Do not arrange an alternative, and tell the user that it is pending.")
+	}
+	if err == nil && t.Amends != nil {
+		result = p.withConsequences(ctx, result, c.step.Task, c.taskArguments(), c.before, "")
+	}
+	return result, failed
 }
 
 func (p *Proxy) timed(s client.Step) client.Step {
@@ -95,8 +115,11 @@ func (t *tool) withToken(args object, token any) object {
 	return with(args, t.Token, token)
 }
 
-func (c *call) run(ctx context.Context, a *client.Attempt, e client.Effect, known string) (client.Performed, error) {
-	if err := keepThrough(ctx, a, known); err != nil {
+func (c *call) run(ctx context.Context, a *client.Attempt, e client.Effect, added map[string]string) (client.Performed, error) {
+	if err := c.keepOnNewNeeds(ctx, a, added[keepAsIs], e.Needs); err != nil {
+		return client.Performed{}, err
+	}
+	if err := c.keepKnown(ctx, a, added[inAdditionTo]); err != nil {
 		return client.Performed{}, err
 	}
 	done, err := a.Perform(ctx, e)
@@ -109,21 +132,23 @@ func (c *call) run(ctx context.Context, a *client.Attempt, e client.Effect, know
 	return done, err
 }
 
-// keepThrough accounts for the effect with the token, and for the step's earlier ones, in
-// addition to which it was itself made. Any later one is still news to the agent.
-func keepThrough(ctx context.Context, a *client.Attempt, token string) error {
-	if token == "" {
+// keepKnown accounts for the effect with the token, and for the step's earlier ones, in addition to
+// which it was itself made. Any later one is still news to the agent. An amendment makes no further
+// effect, so it accounts for all.
+func (c *call) keepKnown(ctx context.Context, a *client.Attempt, token string) error {
+	all := c.tool.Amends != nil
+	if token == "" && !all {
 		return nil
 	}
 	standing, err := a.Inherited(ctx)
 	i := slices.IndexFunc(standing, func(c *client.Claim) bool { return c.Token == token })
-	if i < 0 {
+	if err != nil || i < 0 && !all {
 		return err
 	}
 	var keeps errgroup.Group
 	keeps.SetLimit(64)
 	for _, effect := range standing {
-		if effect.Fence <= standing[i].Fence {
+		if all || effect.Fence <= standing[i].Fence {
 			keeps.Go(func() error {
 				if _, err := a.Keep(ctx, effect.Token); !errors.Is(err, client.ErrNotPerformed) {
 					return err
@@ -169,11 +194,13 @@ func (p *Proxy) charged(t *tool, receipt []byte) *int64 {
 }
 
 func (t *tool) succeeded(a answer) bool {
-	return !a.failed() && !t.Declined.match(a) && (t.Done == nil || t.Done.match(a))
+	return !a.failed() && !t.Declined.match(a) && (t.Done == nil || t.accepted(a))
 }
 
+func (t *tool) accepted(a answer) bool { return t.Done.match(a) || t.Pending.match(a) }
+
 // declined is false for an answer that is also done: the rules contradict each other there.
-func (t *tool) declined(a answer) bool { return t.Declined.matchNegative(a) && !t.Done.match(a) }
+func (t *tool) declined(a answer) bool { return t.Declined.matchNegative(a) && !t.accepted(a) }
 
 // outcome is the upstream's own answer wherever that tells the whole story.
 func (c *call) outcome(ctx context.Context, done client.Performed, err error) (*mcp.CallToolResult, error) {
@@ -203,7 +230,10 @@ func (c *call) outcome(ctx context.Context, done client.Performed, err error) (*
 }
 
 func replay(effect *client.Claim, note string) *mcp.CallToolResult {
-	result := stored(effect.Receipt).result
+	return withNote(stored(effect.Receipt).result, note)
+}
+
+func withNote(result *mcp.CallToolResult, note string) *mcp.CallToolResult {
 	result.Content = append(result.Content, &mcp.TextContent{Text: note})
 	return result
 }

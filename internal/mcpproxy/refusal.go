@@ -30,8 +30,15 @@ func notDone(format string, args ...any) *mcp.CallToolResult {
 	return failure("Not done: "+format, args...)
 }
 
+func unreadLedger(err error) *mcp.CallToolResult {
+	return notDone("the ledger could not be read (%s). Repeat this call later, or tell the user.", clip(err.Error()))
+}
+
 // refusal says why a call was not sent, and what the model can do next.
 func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
+	if refusal := c.refuseAmendment(ctx, err); refusal != nil {
+		return refusal
+	}
 	holders := client.InTheWay(err)
 	_, finished := errors.AsType[*client.Finished](err)
 	switch {
@@ -46,13 +53,16 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 		return notDone("someone else has already changed this. Do not arrange another. Tell the user.%s", c.standsNow(err))
 	case errors.Is(err, client.ErrBusy), errors.Is(err, client.ErrConflict) && !slices.ContainsFunc(holders, stands):
 		return notDone("another call for the same purpose is in progress. Repeat this call shortly to learn how that ended.")
+	case errors.Is(err, client.ErrUnmet):
+		return c.refuseUnmet(ctx, holders)
+	case errors.Is(err, client.ErrDiffers) && holders[0].Unfounded:
+		return c.refuseUnfounded(holders[0])
 	case errors.Is(err, client.ErrDiffers), errors.Is(err, client.ErrConflict):
-		list, _ := c.list(ctx, holders, func(e *client.Claim) bool {
-			return slices.ContainsFunc(holders, func(h *client.Claim) bool { return h.Token == e.Token })
-		})
+		list := c.config.describe(c.whole(ctx, holders), c.taskArguments())
 		return notDone("you already have this instead:\n%s\nUse it, or if you really want a change, cancel it first and then call again.", list)
 	case errors.Is(err, client.ErrDrift):
-		list, latest := c.list(ctx, holders, func(e *client.Claim) bool { return e.Step == c.step.Name && stands(e) })
+		own := c.onRecord(ctx, holders, func(e *client.Claim) bool { return e.Step == c.step.Name && stands(e) })
+		list, latest := c.config.describe(own, c.taskArguments()), own[len(own)-1].Token
 		return notDone("you already have this:\n%s\nIf that meets the need, use it. Only if you need one more as well, call again with %q: %q.", list, inAdditionTo, latest)
 	case errors.Is(err, client.ErrUnresolved):
 		what := "an earlier call"
@@ -92,22 +102,25 @@ func (c *call) standsNow(err error) string {
 	return " What stands now:\n" + c.config.describe(refusal.Standing, c.taskArguments())
 }
 
-// list describes the task's effects that are wanted, and returns the newest one's token. The
-// refusal's own claims are the second choice, since it leaves out payloads and long tails.
-func (c *call) list(ctx context.Context, holders []*client.Claim, wanted func(*client.Claim) bool) (text, latest string) {
+// onRecord returns the task's effects that are wanted, oldest first. The refusal's own claims are
+// the second choice, since it leaves out payloads and long tails.
+func (c *call) onRecord(ctx context.Context, holders []*client.Claim, wanted func(*client.Claim) bool) []*client.Claim {
 	claims, _ := c.claims(ctx, c.step.Task)
-	if claims = slices.DeleteFunc(claims, func(e *client.Claim) bool { return !wanted(e) }); len(claims) == 0 {
-		claims = holders
+	if claims = where(claims, wanted); len(claims) > 0 {
+		return claims
 	}
-	for _, claim := range claims {
-		latest = claim.Token
-		// The list of effects has a receipt as it was committed, and the refusal has it as corrected.
-		i := slices.IndexFunc(holders, func(h *client.Claim) bool { return h.Token == claim.Token })
-		if i >= 0 && len(holders[i].Receipt) > 0 {
-			claim.Receipt = holders[i].Receipt
-		}
-	}
-	return c.config.describe(claims, c.taskArguments()), latest
+	return holders
+}
+
+// whole returns a refusal's claims with their payloads.
+func (c *call) whole(ctx context.Context, holders []*client.Claim) []*client.Claim {
+	return c.onRecord(ctx, holders, func(e *client.Claim) bool {
+		return slices.ContainsFunc(holders, func(h *client.Claim) bool { return h.Token == e.Token })
+	})
+}
+
+func where(claims []*client.Claim, wanted func(*client.Claim) bool) []*client.Claim {
+	return slices.DeleteFunc(slices.Clone(claims), func(c *client.Claim) bool { return !wanted(c) })
 }
 
 // taskArguments are the call's values for the top-level task's placeholders.
@@ -121,7 +134,7 @@ func (c *call) taskArguments() object {
 
 // claims returns the task's open claims and all that were ever committed, oldest first.
 func (p *Proxy) claims(ctx context.Context, task string) ([]*client.Claim, error) {
-	// In this order, a claim that commits between the two reads is in both and not in neither.
+	// In this order, a claim that commits between two reads is in both and not in neither.
 	state, err := p.ledger.GetTask(ctx, task)
 	if err != nil {
 		return nil, err
@@ -130,11 +143,18 @@ func (p *Proxy) claims(ctx context.Context, task string) ([]*client.Claim, error
 	if err != nil {
 		return nil, err
 	}
+	standing, err := p.ledger.Standing(ctx, task)
+	if err != nil {
+		return nil, err
+	}
 	byToken := map[string]*client.Claim{}
 	for _, claim := range state.GetOpen() {
 		byToken[claim.Token] = claim
 	}
 	for _, effect := range effects {
+		byToken[effect.Claim.Token] = effect.Claim
+	}
+	for _, effect := range standing.Effects { // The log has them only as they were.
 		byToken[effect.Claim.Token] = effect.Claim
 	}
 	var claims []*client.Claim
@@ -152,19 +172,21 @@ func (c *Config) describe(claims []*client.Claim, taskArgs object) string {
 		lines, claims = append(lines, fmt.Sprintf("- %d older ones", extra)), claims[extra:]
 	}
 	for _, claim := range claims {
-		line := "- " + claim.Intent.GetKind()
-		if subject := claim.Intent.GetSubject(); subject != "" {
-			line += fmt.Sprintf(" for %q", subject)
-		}
-		if span := claim.Intent.GetSpan(); span != nil {
-			line += fmt.Sprintf(" from %s until %s", client.Date(span.From).Format(time.DateOnly), client.Date(span.To).Format(time.DateOnly))
-		}
-		line += " at " + claim.Provider
+		line := "- " + describeIntent(claim.Intent) + " at " + claim.Provider
 		if req, err := journaled(claim); err == nil {
 			line += fmt.Sprintf(", by %s %s", req.Tool, clip(string(encode(req.Arguments))))
 		}
+		if len(claim.Amended) > 0 {
+			line += fmt.Sprintf(", changed since it was made, to a total of %d in minor units", claim.Amount)
+		}
+		if claim.Pending {
+			line += ", still pending"
+		}
+		if claim.Unfounded && stands(claim) {
+			line += ", for something that has since been cancelled or changed"
+		}
 		line += ". Result: " + strings.Join(strings.Fields(clip(stored(claim.Receipt).text())), " ")
-		if u, args := c.cancelCall(claim); u != nil {
+		if u, args := c.cancelCall(claim); u != nil && !isCancelled(claim) {
 			args = u.naming(args)
 			for name, value := range taskArgs {
 				args[name] = cmp.Or(args[name], value)
@@ -174,4 +196,15 @@ func (c *Config) describe(claims []*client.Claim, taskArgs object) string {
 		lines = append(lines, line)
 	}
 	return strings.Join(lines, "\n")
+}
+
+func describeIntent(intent *client.Intent) string {
+	text := intent.GetKind()
+	if subject := intent.GetSubject(); subject != "" {
+		text += fmt.Sprintf(" for %q", subject)
+	}
+	if span := intent.GetSpan(); span != nil {
+		text += fmt.Sprintf(" from %s until %s", client.Date(span.From).Format(time.DateOnly), client.Date(span.To).Format(time.DateOnly))
+	}
+	return text
 }

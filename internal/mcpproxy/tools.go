@@ -12,6 +12,25 @@ import (
 // stand, and wants one more. A retry that has forgotten them cannot give it.
 const inAdditionTo = "in_addition_to"
 
+// addedArguments are the proxy's own, which the upstream never sees.
+func (t *tool) addedArguments() []string {
+	if t.Needs != nil {
+		return []string{inAdditionTo, keepAsIs}
+	}
+	return []string{inAdditionTo}
+}
+
+func (t *tool) inputSchema(theirs object) object {
+	schema := without(theirs, t.Token)
+	for _, name := range t.addedArguments() {
+		schema = with(schema, "properties."+name, object{
+			"type":        "string",
+			"description": "Leave this out, unless this tool has refused a call and told you what to put here.",
+		})
+	}
+	return schema
+}
+
 // listTools shows only the tools that may be called.
 func (p *Proxy) listTools(ctx context.Context, params *mcp.ListToolsParams) (*mcp.ListToolsResult, error) {
 	page, err := p.upstream.ListTools(ctx, params)
@@ -25,10 +44,7 @@ func (p *Proxy) listTools(ctx context.Context, params *mcp.ListToolsParams) (*mc
 		schema, _ := theirs.InputSchema.(object)
 		// Neither a check's finding nor a cancellation's text need fit the output schema.
 		if t := p.config.Tools[theirs.Name]; t != nil {
-			ours.InputSchema, ours.OutputSchema = with(without(schema, t.Token), "properties."+inAdditionTo, object{
-				"type":        "string",
-				"description": "Leave this out, unless this tool has refused a call and told you what to put here.",
-			}), nil
+			ours.InputSchema, ours.OutputSchema = t.inputSchema(schema), nil
 		} else if cancels := p.config.cancelsBy(theirs.Name); len(cancels) > 0 {
 			ours.InputSchema, ours.OutputSchema = p.config.cancelSchema(schema, cancels), nil
 		} else if !p.config.readOnly(theirs) {

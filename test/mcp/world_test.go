@@ -86,7 +86,7 @@ func (w *world) set(path, value string) {
 
 func (w *world) command(flags ...string) *exec.Cmd {
 	config, _ := json.Marshal(w.config)
-	for _, provider := range []string{"harbour", "summit"} {
+	for _, provider := range []string{"harbour", "summit", "cards"} {
 		config = bytes.ReplaceAll(config, []byte(`"`+provider+`"`), []byte(`"`+provider+w.trip+`"`))
 	}
 	file := filepath.Join(w.TempDir(), "config.json")

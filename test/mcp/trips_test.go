@@ -1,0 +1,270 @@
+package mcp
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"intentledger/internal/localcluster/clustertest"
+)
+
+func TestProxyKeepsATripsMoneyRight(t *testing.T) {
+	addrs := clustertest.Start(t, 1).Addrs()
+	for name, scenario := range map[string]func(*world, *cards){
+		"a payment needs its booking":                 paymentNeedsBooking,
+		"a payment that lost its booking is named":    unfoundedPayment,
+		"or is refunded unasked":                      refundedOnLoss,
+		"a refund is made once":                       partialRefunds,
+		"parallel refunds make one":                   parallelRefunds,
+		"a refund with no answer is checked":          lostRefund,
+		"a longer stay is cancelled as a whole":       longerStay,
+		"a pending payment is confirmed by a check":   pendingPayment("paid"),
+		"a pending payment that fails frees its slot": pendingPayment("failed"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, addrs)
+			scenario(w, w.addCards())
+		})
+	}
+}
+
+type charge struct {
+	ID         string `json:"id"`
+	Total      int64  `json:"total"`
+	Status     string `json:"status"`
+	references []string
+}
+
+// cards is a payment provider. It adds a fee of 100 to a charge, and a debit stays pending.
+type cards struct {
+	mu         sync.Mutex
+	charges    []*charge
+	loseAnswer bool // Of the next refund.
+}
+
+type cardRequest struct {
+	ID        string `json:"id,omitempty"`
+	Guest     string `json:"guest,omitempty"`
+	Cents     int64  `json:"cents,omitempty"`
+	Debit     bool   `json:"debit,omitempty"`
+	Reason    string `json:"reason,omitempty"`
+	Reference string `json:"reference,omitempty"`
+}
+
+func addTool[In any](w *world, c *cards, name string, do func(In) (any, error)) {
+	mcp.AddTool(w.Server, &mcp.Tool{Name: name}, func(_ context.Context, _ *mcp.CallToolRequest, in In) (*mcp.CallToolResult, any, error) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		out, err := do(in)
+		return nil, out, err
+	})
+}
+
+func (c *cards) byID(id string) *charge {
+	return c.charges[slices.IndexFunc(c.charges, func(one *charge) bool { return one.ID == id })]
+}
+
+// addCards adds the guide's payment tools to the upstream and the configuration.
+func (w *world) addCards() *cards {
+	c := new(cards)
+	addTool(w, c, "pay", func(r cardRequest) (any, error) {
+		made := &charge{fmt.Sprint("C", len(c.charges)+1), r.Cents + 100, map[bool]string{false: "paid", true: "pending"}[r.Debit], []string{r.Reference}}
+		c.charges = append(c.charges, made)
+		return *made, nil
+	})
+	addTool(w, c, "refund_part", func(r cardRequest) (any, error) {
+		old := c.byID(r.ID)
+		old.Total, old.references = old.Total-r.Cents, append(old.references, r.Reference)
+		if c.loseAnswer {
+			return nil, errors.New("timed out")
+		}
+		return object{"id": "a refund's own"}, nil
+	})
+	addTool(w, c, "refund_all", func(r cardRequest) (any, error) {
+		old := c.byID(r.ID)
+		old.Total, old.Status = 0, "refunded"
+		return *old, nil
+	})
+	addTool(w, c, "find_charge", func(r cardRequest) (any, error) {
+		for _, one := range c.charges {
+			if slices.Contains(one.references, r.Reference) {
+				return *one, nil
+			}
+		}
+		return object{"status": "none"}, nil
+	})
+	guide, err := os.ReadFile("../../docs/mcp.md")
+	if err != nil {
+		w.Fatal(err)
+	}
+	var more map[string]object
+	err = json.Unmarshal(regexp.MustCompile("(?s)```json\n(\\{\\s*\"tools\".*?)```").FindSubmatch(guide)[1], &more)
+	if err != nil {
+		w.Fatal(err)
+	}
+	for key, entries := range more {
+		maps.Copy(w.config[key].(object), entries)
+	}
+	return c
+}
+
+func (c *cards) hold(w *world, want int64) {
+	w.Helper()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var total int64
+	for _, one := range c.charges {
+		total += one.Total
+	}
+	if total != want {
+		w.Fatalf("the cards are charged %d, want %d", total, want)
+	}
+}
+
+func pay(changes ...object) *mcp.CallToolParams {
+	return tool("pay", append([]object{{"guest": "ann", "cents": 30000}}, changes...)...)
+}
+
+func refund(cents int, changes ...object) *mcp.CallToolParams {
+	return tool("refund_part", append([]object{{"id": "C1", "cents": cents}}, changes...)...)
+}
+
+const furtherChange = `error: Not done: this has been changed already.*"in_addition_to": "(\w+)"`
+
+func (w *world) bookAndPay() *agent {
+	a := w.start()
+	a.expect(harbour("Quayside"), "ok")
+	a.expect(pay(), `ok: .*"C1"`)
+	return a
+}
+
+func paymentNeedsBooking(w *world, c *cards) {
+	a := w.start()
+	a.expect(pay(), `error: Not done: .*needs each of:\n- lodging for "ann"\nNothing stands.*Arrange what is missing first`)
+	a.expect(harbour("Quayside"), "ok")
+	a.expect(pay(object{"guest": "anne"}), `error: Not done: .*lodging for "anne"\nYou have:\n- lodging for "ann".*Quayside`)
+	c.hold(w, 0)
+	a.expect(pay(), "ok")
+	c.hold(w, 30100)
+}
+
+func unfoundedPayment(w *world, c *cards) {
+	a := w.bookAndPay()
+	a.expect(tool("harbour_cancel", object{"id": "B1"}), `ok: Cancelled.\nStill to be dealt with.*payment.*To cancel: refund_all \{"id":"C1"\}`)
+	keep := object{"keep_as_is": a.expect(pay(), `error: Not done: you already have this, but what it was for.*"keep_as_is": "(\w+)"`)}
+	a.expect(pay(keep), `error: Not done: .*needs each of`)
+	a.expect(summit("Alpine"), "ok")
+	a.expect(pay(keep, object{"cents": 39000}), `error: Not done: you already have this, but.*tell the user.\n$`)
+	a.expect(pay(keep), `ok: .*"C1".*already made`)
+	a.expect(pay(), `ok: .*"C1".*already made`)
+	c.hold(w, 30100)
+}
+
+func refundedOnLoss(w *world, c *cards) {
+	w.set("tools.pay.on_loss", `"cancel"`)
+	a := w.bookAndPay()
+	a.expect(tool("harbour_cancel", object{"id": "B1"}), `ok: Cancelled.\nThis is being cancelled as well[^\n]*\n- payment[^\n]*\n$`)
+	a.expect(summit("Alpine"), "ok")
+	a.expect(pay(object{"cents": 39000}), `ok: .*"C2"`)
+	c.hold(w, 39100)
+}
+
+func partialRefunds(w *world, c *cards) {
+	a := w.bookAndPay()
+	a.expect(refund(5000, object{"id": "C7"}), `error: Not done: these arguments name nothing that stands.*"C1"`)
+	a.expect(refund(30101), `error: Not done: that would take 30101 off a total of 30100`)
+	a.expect(refund(5000), `ok: [^\n]*\n$`)
+	w.start().expect(refund(5000), `ok: .*already made`)
+	further := object{"in_addition_to": a.expect(refund(5000, object{"reason": "reworded"}), furtherChange)}
+	c.hold(w, 25100)
+	a.expect(refund(2000, further), `ok: [^\n]*\n$`)
+	a.expect(refund(2000, further), `ok: .*already made`)
+	a.expect(refund(5000), `error: Not done: this has been changed already.*total of 23100`)
+	a.expect(pay(), instead+`.*total of 23100`)
+	c.hold(w, 23100)
+	a.expect(tool("refund_all", object{"id": "C1"}), "ok: Cancelled.\n$")
+	a.expect(tool("refund_all", object{"id": "C1"}), "ok: It was already cancelled")
+	c.hold(w, 0)
+}
+
+func parallelRefunds(w *world, c *cards) {
+	agents := []*agent{w.bookAndPay(), w.start()}
+	var calls sync.WaitGroup
+	for i := range 12 {
+		calls.Go(func() { agents[i%2].call(w.Context(), refund(5000, object{"reason": fmt.Sprint(i % 3)})) })
+	}
+	calls.Wait()
+	c.hold(w, 25100)
+}
+
+func lostRefund(w *world, c *cards) {
+	c.loseAnswer = true
+	a := w.bookAndPay()
+	a.expect(refund(5000), `ok: .*"total":25100.*has confirmed that it took effect`)
+	a.expect(refund(5000), `ok: .*already made`)
+	c.hold(w, 25100)
+}
+
+func longerStay(w *world, c *cards) {
+	type change struct {
+		ID        string `json:"id"`
+		CheckIn   string `json:"check_in"`
+		CheckOut  string `json:"check_out"`
+		Cents     int64  `json:"cents"`
+		Reference string `json:"reference"`
+	}
+	addTool(w, c, "harbour_change", func(change) (any, error) { return object{"changed": true}, nil })
+	w.set("tools.harbour_change", `{"provider": "harbour", "kind": "lodging", "amends": {"id": "{result.id}"}, "token": "reference",
+		"from": "{args.check_in}", "until": "{args.check_out}", "amount": "{args.cents}", "decimals": 0}`)
+	extend := func(until string, cents int) *mcp.CallToolParams {
+		return tool("harbour_change", object{"id": "B1", "check_in": "2027-03-03", "check_out": until, "cents": cents})
+	}
+	a := w.bookAndPay()
+	a.expect(harbour("Dockside", thirdStay, object{"in_addition_to": a.expect(harbour("Dockside", thirdStay), oneMore)}), "ok")
+	a.expect(extend("2027-03-09", 56000), instead+".*Dockside")
+	a.expect(extend("2027-03-07", 200000), `error: Not done: OVER_BUDGET`)
+	a.expect(extend("2027-03-07", 56000), `ok: .*Still to be dealt with.*payment`)
+	a.expect(extend("2027-03-08", 70000), furtherChange)
+	a.expect(harbour("Dockside", nextStay), instead+`.*until 2027-03-07.*To cancel: harbour_cancel \{"id":"B1"\}`)
+	a.expect(tool("harbour_cancel", object{"id": "B1"}), "ok: Cancelled")
+	w.holds("Dockside")
+}
+
+func pendingPayment(end string) func(*world, *cards) {
+	return func(w *world, c *cards) {
+		w.set("providers.cards.pending_check", `"50ms"`)
+		w.set("tools.pay.done", `[{"path": "status", "equals": "paid"}]`)
+		a, debit := w.start(), pay(object{"debit": true})
+		a.expect(harbour("Quayside"), "ok")
+		a.expect(debit, `ok: .*"C1".*has yet to confirm it`)
+		a.expect(debit, `ok: .*already made.*has yet to confirm it`)
+		a.expect(refund(5000), `error: Not done: it cannot be changed while`)
+		a.expect(pay(), instead+".*still pending")
+		c.mu.Lock()
+		c.charges[0].Status = end
+		c.mu.Unlock()
+		next, want := refund(5000), "ok"
+		if end == "failed" {
+			next, want = pay(), `ok: .*"C2"`
+		}
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		defer cancel()
+		for !regexp.MustCompile("^" + want).MatchString(a.call(ctx, next)) {
+			if ctx.Err() != nil {
+				w.Fatalf("no check found that the debit is %s", end)
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+}
