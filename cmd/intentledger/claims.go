@@ -17,10 +17,13 @@ import (
 	"intentledger/internal/server"
 )
 
-const claimsHelp = `Usage: intentledger claims [--provider NAME] [--min-age TIME] [--limit N] [--json]
+const claimsHelp = `Usage: intentledger claims [--provider NAME] [--pending] [--min-age TIME] [--limit N] [--json]
 
 Lists the claims that wait, longest first, each with the reason and what would free it. If a
 partition cannot answer, the rest is listed, the partition is named, and the exit code is 1.
+
+Calls that have run for over a minute are among them, and so are effects that have lost what they
+were for. Effects that only wait for their provider's last word are not: --pending lists those.
 
 It shows your key's namespace, which for an operator of * is default. The other namespaces are
 then named, and an empty list has the exit code 1, since claims may wait in them.
@@ -34,6 +37,7 @@ func runClaims(ctx context.Context, args []string) error {
 	node := addClientFlags(f, time.Minute)
 	request := &v1.ListWaitingRequest{}
 	f.StringVar(&request.Provider, "provider", "", "only the claims at the provider `NAME`")
+	f.BoolVar(&request.Pending, "pending", false, "list the pending effects instead")
 	var minAge period
 	f.Var(&minAge, "min-age", "only claims that have been in their state for this `TIME`")
 	limit := f.Uint("limit", 50, "list at most `N` claims")
@@ -133,7 +137,7 @@ func waitingWords(list *v1.ListWaitingResponse, onlyDefault bool) string {
 	for _, w := range list.Claims {
 		c := w.Claim
 		fmt.Fprintf(&b, "%s  %s for %v\n  task     %s, attempt %s/%d\n  effect   %s at %s\n  why      %s\n  to free  %s\n\n",
-			c.Token, stateWord(c), time.Duration(w.AgeMs/1000)*time.Second, plain(c.Task), plain(c.Step), c.Epoch,
+			c.Token, stateWords(c), time.Duration(w.AgeMs/1000)*time.Second, plain(c.Task), plain(c.Step), c.Epoch,
 			intentWords(c.Intent), plain(c.Provider), plain(w.Why), plain(w.Remedy))
 	}
 	fmt.Fprintf(&b, "Listed %d of %d waiting claims%s%s.", len(list.Claims), list.Total,
@@ -143,6 +147,9 @@ func waitingWords(list *v1.ListWaitingResponse, onlyDefault bool) string {
 	}
 	if len(list.Claims) > 0 {
 		b.WriteString("\nTo settle one by hand: intentledger settle TASK TOKEN --outcome OUTCOME --note TEXT")
+	}
+	if slices.ContainsFunc(list.Claims, func(w *v1.WaitingClaim) bool { return w.Wait == v1.Wait_WAIT_CALL_HANGS }) {
+		b.WriteString("\nTo end an attempt whose call hangs: intentledger fence TASK ATTEMPT --note TEXT")
 	}
 	return b.String() + "\n"
 }

@@ -72,7 +72,7 @@ func runImport(ctx context.Context, args []string) error {
 		return errors.New(whyRefused(rows[0].Err))
 	}
 	c := rows[0].Result.Claim
-	_, err = fmt.Printf("%s %s, which is %s.\n", either(rows[0].Result.Imported, "Imported as", "It was on record already, as"), c.Token, stateWord(c))
+	_, err = fmt.Printf("%s %s, which is %s.\n", either(rows[0].Result.Imported, "Imported as", "It was on record already, as"), c.Token, stateWords(c))
 	return err
 }
 

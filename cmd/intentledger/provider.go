@@ -51,6 +51,8 @@ func runProviderSet(ctx context.Context, args []string) error {
 		func(s *v1.SetProviderRequest) *uint32 { return &s.Capacity })
 	setting("chore-timeout", "a chore goes out again after this `TIME` of silence", parseMillis,
 		func(s *v1.SetProviderRequest) *uint32 { return &s.ChoreTimeoutMs })
+	setting("pending-check", "first check a pending effect after this `TIME`", parseMillis,
+		func(s *v1.SetProviderRequest) *uint32 { return &s.PendingCheckMs })
 	f.Func("late-call-bound", "a `TIME`, or none", func(text string) (err error) {
 		var bound *uint32
 		if text != "none" {
@@ -63,11 +65,17 @@ func runProviderSet(ctx context.Context, args []string) error {
 		edits = append(edits, func(s *v1.SetProviderRequest) { s.LateCallBoundMs = bound })
 		return err
 	})
-	f.BoolFunc("needs-token", "the provider is idempotent or fencing, so a tool that has not read its token made no call", func(text string) error {
-		needs, err := strconv.ParseBool(text)
-		edits = append(edits, func(s *v1.SetProviderRequest) { s.NeedsToken = needs })
-		return err
-	})
+	toggle := func(name, usage string, field func(*v1.SetProviderRequest) *bool) {
+		f.BoolFunc(name, usage, func(text string) error {
+			on, err := strconv.ParseBool(text)
+			edits = append(edits, func(s *v1.SetProviderRequest) { *field(s) = on })
+			return err
+		})
+	}
+	toggle("needs-token", "the provider is idempotent or fencing, so a tool that has not read its token made no call",
+		func(s *v1.SetProviderRequest) *bool { return &s.NeedsToken })
+	toggle("keys-per-item", "a batch call takes a token for each item, so a check may repeat one alone",
+		func(s *v1.SetProviderRequest) *bool { return &s.KeysPerItem })
 	asJSON := f.Bool("json", false, "print JSON")
 	name, err := f.parseName(args, "provider")
 	if err != nil {
@@ -162,11 +170,12 @@ func runProviderList(ctx context.Context, args []string) error {
 func printProviders(providers ...*v1.SetProviderRequest) error {
 	limit := func(n uint32) string { return either(n == 0, "-", fmt.Sprint(n)) }
 	w := newTable()
-	fmt.Fprintln(w, "PROVIDER\tLATE-CALL BOUND\tMAX CHECKS\tA SECOND\tBATCH\tCAPACITY\tCHORE TIMEOUT\tSTORM CONTROL\tNEEDS TOKEN\tVERSION")
+	fmt.Fprintln(w, "PROVIDER\tLATE-CALL BOUND\tMAX CHECKS\tA SECOND\tBATCH\tCAPACITY\tCHORE TIMEOUT\tSTORM CONTROL\tNEEDS TOKEN\tKEYS PER ITEM\tPENDING CHECK\tVERSION")
 	for _, p := range providers {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\t%v\t%s\t%s\t%d\n", plain(p.Name), boundWords(p),
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\t%v\t%s\t%s\t%s\t%s\t%d\n", plain(p.Name), boundWords(p),
 			limit(p.MaxChecks), limit(p.MaxChecksPerS), p.BatchSize, limit(p.Capacity), periodOf(uint64(p.ChoreTimeoutMs)),
-			either(p.StormControlOff, "off", "on"), either(p.NeedsToken, "yes", "no"), p.Version)
+			either(p.StormControlOff, "off", "on"), either(p.NeedsToken, "yes", "no"), either(p.KeysPerItem, "yes", "no"),
+			either(p.PendingCheckMs == 0, "default", periodOf(uint64(p.PendingCheckMs)).String()), p.Version)
 	}
 	return w.Flush()
 }

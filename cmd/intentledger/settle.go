@@ -20,11 +20,16 @@ const settleHelp = `Usage: intentledger settle TASK TOKEN --outcome OUTCOME --no
 States by hand what became of a claim, and needs an operator's key. The history keeps the key's
 name and the note. It exits with 1 if the outcome does not change the claim.
 
-  exists     The provider acted. For a claim that is IN_DOUBT, or VOID by mistake.
+  exists     The provider acted. For a claim that is IN_DOUBT, or VOID by mistake. It makes a
+             pending effect final.
   barred     It did not act, and never will. For a claim that is IN_DOUBT. This frees the slot,
              so first make sure that the process which claimed can no longer make its call.
-  cancelled  The effect is undone. For a claim that is CANCELLING, STRAY or DUPLICATE.
-  kept       The effect cannot be undone. For a claim that is CANCELLING or STRAY.
+  ended      It acted, and the effect has since failed, lapsed or been cancelled there, for good.
+             This frees the slot, and leaves whatever needs the effect unfounded.
+  cancelled  The effect is undone. For a claim that is CANCELLING, STRAY or DUPLICATE, or an
+             effect that is unfounded or disputed.
+  kept       The effect cannot be undone. For a claim that is CANCELLING or STRAY. It accepts an
+             effect that is unfounded or disputed as it is.
 
 With exists, --correct replaces the receipt or amount of a FOUND or COMMITTED claim. It takes the
 receipt that is on record now, exactly, so that you cannot undo someone else's correction unawares.
@@ -35,13 +40,13 @@ Examples:
   intentledger settle trip-9 7KSH32G7V4TH57TC4R2R --outcome cancelled --amount 2500 --note 'refunded, less a fee'
   intentledger settle trip-9 7KSH32G7V4TH57TC4R2R --outcome exists --correct H-1234 --receipt H-1243 --note 'a typo'`
 
-var handOutcomes = []string{"EXISTS", "BARRED", "CANCELLED", "KEPT"}
+var handOutcomes = []string{"EXISTS", "BARRED", "ENDED", "CANCELLED", "KEPT"}
 
 func runSettle(ctx context.Context, args []string) error {
 	f := newFlags("settle", settleHelp)
 	node := addClientFlags(f, reviewTimeout)
 	finding := &v1.Finding{Manual: true}
-	outcome := f.String("outcome", "", "`OUTCOME`: exists, barred, cancelled or kept")
+	outcome := f.String("outcome", "", "`OUTCOME`: exists, barred, ended, cancelled or kept")
 	f.StringVar(&finding.Note, "note", "", "`TEXT` for the history: how you know")
 	receipt := f.String("receipt", "", "the provider's receipt, as `TEXT`")
 	amount := f.Int64("amount", 0, "in minor units, `N`: the actual amount if it exists, or the fee if it is cancelled")
@@ -56,7 +61,7 @@ func runSettle(ctx context.Context, args []string) error {
 	}
 	stated := strings.ToUpper(*outcome)
 	if !slices.Contains(handOutcomes, stated) {
-		return f.mistake("--outcome must be exists, barred, cancelled or kept")
+		return f.mistake("--outcome must be exists, barred, ended, cancelled or kept")
 	}
 	finding.Task, finding.Token, finding.Receipt = operands[0], operands[1], []byte(*receipt)
 	finding.Outcome = v1.Outcome(v1.Outcome_value["OUTCOME_"+stated])
@@ -84,16 +89,16 @@ func runSettle(ctx context.Context, args []string) error {
 		c := settled.Claims[0]
 		recorded, err := isRecorded(ctx, client, finding, before)
 		if err != nil {
-			return fmt.Errorf("%s is %s, but it could not be confirmed that this finding was recorded: %w", c.Token, stateWord(c), err)
+			return fmt.Errorf("%s is %s, but it could not be confirmed that this finding was recorded: %w", c.Token, stateWords(c), err)
 		}
 		if !recorded {
 			return fmt.Errorf("%s is %s, which %s does not change; the note was not recorded, nor any receipt or amount%s",
-				c.Token, stateWord(c), stated, either(stated == "EXISTS" && finding.Corrects == nil, ". To replace a wrong one, use --correct", ""))
+				c.Token, stateWords(c), stated, either(stated == "EXISTS" && finding.Corrects == nil, ". To replace a wrong one, use --correct", ""))
 		}
 		if *asJSON {
 			return printJSON(c)
 		}
-		_, err = fmt.Printf("%s is %s.%s\n", c.Token, stateWord(c),
+		_, err = fmt.Printf("%s is %s.%s\n", c.Token, stateWords(c),
 			either(c.State == v1.ClaimState_CLAIM_STATE_FOUND, " A retry of its step, or closing its task, keeps or cancels it.", ""))
 		return err
 	})

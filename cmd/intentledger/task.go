@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -19,7 +21,8 @@ const reviewTimeout = 15 * time.Second
 
 func runTask(ctx context.Context, args []string) error {
 	return dispatch(ctx, "intentledger task", []command{
-		{"show", "show a task's budgets, open claims and latest effects", runTaskShow},
+		{"show", "show a task's budgets, open claims and effects", runTaskShow},
+		{"standing", "list the effects in force, with their totals", runTaskStanding},
 		{"history", "list all that happened in a task", runTaskHistory},
 		{"close", "end a task for good, keeping or cancelling its effects", runTaskClose},
 	}, args)
@@ -27,8 +30,8 @@ func runTask(ctx context.Context, args []string) error {
 
 const taskShowHelp = `Usage: intentledger task show TASK [--json]
 
-Shows whether the task is open or closed, its budgets, its open claims and its latest effects.
-It exits with 1 if nothing is recorded under that name.
+Shows whether the task is open or closed, its budgets, its open claims, what stands and its latest
+effects. It exits with 1 if nothing is recorded under that name.
 
 Examples:
   intentledger task show trip-9
@@ -57,9 +60,14 @@ func runTaskShow(ctx context.Context, args []string) error {
 			return unknownTask(name)
 		}
 		var task *v1.GetTaskResponse
+		var standing *v1.GetStandingResponse
 		var latest *v1.ListEffectsResponse
 		if about.Closure.GetShrunkAtMs() == 0 {
 			if task, err = client.Ledger.GetTask(ctx, &v1.GetTaskRequest{Task: name}); err != nil {
+				return err
+			}
+			standing, err = client.Ledger.GetStanding(ctx, &v1.GetStandingRequest{Task: name})
+			if err != nil {
 				return err
 			}
 			after := about.Effects - min(about.Effects, shownEffects)
@@ -68,10 +76,11 @@ func runTaskShow(ctx context.Context, args []string) error {
 			}
 		}
 		if *asJSON {
-			return printJSONObject(map[string]proto.Message{"task": about, "state": task, "latest": latest})
+			return printJSONObject(map[string]proto.Message{"task": about, "state": task, "standing": standing, "latest": latest})
 		}
 		w := newTable()
 		describeTask(w, name, about, task, latest.GetEffects())
+		summarizeStanding(w, standing)
 		return w.Flush()
 	})
 }
@@ -106,10 +115,20 @@ func describeTask(w io.Writer, name string, about *v1.DescribeTaskResponse, task
 const claimColumns = "STATE\tATTEMPT\tINTENT\tPROVIDER\tAMOUNT"
 
 func claimCells(c *v1.Claim) string {
-	return fmt.Sprintf("%s\t%s/%d\t%s\t%s\t%d", stateWord(c), plain(c.Step), c.Epoch, intentWords(c.Intent), plain(c.Provider), c.Amount)
+	return fmt.Sprintf("%s\t%s/%d\t%s\t%s\t%d", stateWords(c), plain(c.Step), c.Epoch, intentWords(c.Intent), plain(c.Provider), c.Amount)
 }
 
-func stateWord(c *v1.Claim) string { return word(c.State, "CLAIM_STATE_") }
+// stateWords is a claim's state, and in brackets what else is known of it.
+func stateWords(c *v1.Claim) string {
+	var marks []string
+	for mark, set := range map[string]bool{"pending": c.Pending, "unfounded": c.Unfounded, "ended": c.Ended, "disputed": c.Disputed} {
+		if set {
+			marks = append(marks, mark)
+		}
+	}
+	slices.Sort(marks)
+	return word(c.State, "CLAIM_STATE_") + either(marks == nil, "", " ("+strings.Join(marks, ", ")+")")
+}
 
 func intentWords(in *v1.Intent) string {
 	text := in.GetKind()

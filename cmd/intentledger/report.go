@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/apiclient"
+)
+
+const reportHelp = `Usage: intentledger report TOKEN --outcome OUTCOME [--receipt TEXT] [--amount N] [--json]
+
+Passes on what a provider has said of a call, as a webhook's handler would. An agent's key will do.
+A report may come early, twice or out of order. The claim is printed as it then is.
+
+  confirmed    The effect exists, and is final.
+  ended        It has failed, lapsed or been cancelled. This is final, and frees its slot.
+  undo-failed  Its cancellation has failed after all. It becomes DUPLICATE, for a person.
+
+Examples:
+  intentledger report 7KSH32G7V4TH57TC4R2R --outcome confirmed --amount 29850
+  intentledger report 7KSH32G7V4TH57TC4R2R --outcome ended`
+
+func runReport(ctx context.Context, args []string) error {
+	f := newFlags("report", reportHelp)
+	node := addClientFlags(f, reviewTimeout)
+	outcome := f.String("outcome", "", "`OUTCOME`: confirmed, ended or undo-failed")
+	receipt := f.String("receipt", "", "with confirmed: a new receipt, as `TEXT`")
+	amount := f.Int64("amount", 0, "with confirmed: the actual amount in minor units, `N`")
+	task := f.String("task", "", "the `TASK`; needed only for a token that was imported, or that the first release granted")
+	asJSON := f.Bool("json", false, "print JSON")
+	token, err := f.parseName(args, "token", "outcome")
+	if err != nil {
+		return err
+	}
+	stated := v1.Report(v1.Report_value["REPORT_"+strings.ToUpper(strings.ReplaceAll(*outcome, "-", "_"))])
+	request := &v1.ReportRequest{Token: token, Outcome: stated, Receipt: []byte(*receipt), Task: *task}
+	if f.given("amount") {
+		request.Amount = amount
+	}
+	switch {
+	case stated == v1.Report_REPORT_UNSPECIFIED:
+		return f.mistake("--outcome must be confirmed, ended or undo-failed")
+	case stated != v1.Report_REPORT_CONFIRMED && (*receipt != "" || request.Amount != nil):
+		return f.mistake("--receipt and --amount go only with confirmed")
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		reported, err := client.Ledger.Report(ctx, request)
+		if err != nil {
+			return err
+		}
+		c := reported.Claim
+		if *asJSON {
+			return printJSON(c)
+		}
+		_, err = fmt.Printf("%s of %s is %s, with the amount %d.\n", c.Token, plain(c.Task), stateWords(c), c.Amount)
+		return err
+	})
+}
