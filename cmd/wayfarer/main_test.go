@@ -78,7 +78,7 @@ func TestEveryEvent(t *testing.T) {
 func TestDemo(t *testing.T) {
 	t.Parallel()
 	output, exit := command(t, "demo")
-	if exit != 0 || !regexp.MustCompile(`(?s)duplicates +[1-9]\d* +0\n.*crashed.*wanted.*adopted`).MatchString(output) {
+	if exit != 0 || !regexp.MustCompile(`(?s)duplicates +[1-9]\d* +0\n.*wrong total +[1-9]\d* +0\n.*booked.*charged.*crashed.*adopted.*the right total`).MatchString(output) {
 		t.Error(output)
 	}
 }
@@ -99,6 +99,29 @@ func TestSmoke(t *testing.T) {
 func TestUnprotectedAgentsBookTwice(t *testing.T) {
 	t.Parallel()
 	if o := run(t, smoke, "--unprotected"); o.Passed || o.Audit["duplicates"] == 0 || o.MoneyLost == 0 || !strings.Contains(o.output, " books ") {
+		t.Error(o.output)
+	}
+}
+
+func TestWholeTrips(t *testing.T) {
+	t.Parallel()
+	o := run(t, "testdata/trips.json", "--random-faults", "2s")
+	o.mustBeClean(t)
+	if d := o.Drawn; min(d.Swapped, d.Amended, d.Unfounded, d.Ended, d.OverBudget, o.PaidTrips) == 0 {
+		t.Error(o.output)
+	}
+}
+
+// It is crashes that cost unprotected trips their money, and not the way in which the stub is written.
+func TestUnprotectedTripsPayWronglyOnlyAfterFaults(t *testing.T) {
+	t.Parallel()
+	if o := run(t, "testdata/trips.json", "--unprotected"); o.Audit["wrong_money"] == 0 {
+		t.Error(o.output)
+	}
+	calm := write(t, `{"duration_s": 2, "trips": [{"pay": 1, "change": 1}], "providers": [{}, {"kind": "idempotent"}]}`)
+	o := run(t, calm, "--unprotected")
+	o.mustBeClean(t)
+	if min(o.PaidTrips, o.Drawn.Swapped, o.Drawn.Amended) == 0 {
 		t.Error(o.output)
 	}
 }

@@ -118,11 +118,14 @@ func (s *scene) late(provider int, zombie bool) {
 
 type counts = map[audit.Item]int64
 
-var scenes = map[string]struct {
+// verdict is what the audit must find in a scene.
+type verdict struct {
 	budget int64
 	play   func(*scene)
 	want   counts
-}{
+}
+
+var scenes = map[string]verdict{
 	"adjoining stays and a name that shares their number": {budget: 300, play: func(s *scene) {
 		s.effect("A", nights(1, 3))
 		s.read(s.list...)
@@ -313,7 +316,9 @@ func start(opt audit.Options, budget int64) *scene {
 }
 
 // Sealing a task must never change the verdict on it.
-func TestEachViolationIsCaught(t *testing.T) {
+func TestEachViolationIsCaught(t *testing.T) { judgeAll(t, scenes) }
+
+func judgeAll(t *testing.T, scenes map[string]verdict) {
 	for name, c := range scenes {
 		for _, keepWhole := range []int{0, 1} {
 			opt := options()

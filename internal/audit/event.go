@@ -62,8 +62,9 @@ const (
 	Crashed             // the attempt sends nothing more
 	Paused
 	Woke
-	Wanted // by a retry: Provider, Intent, Amount
-	Parked // Token: the claim that it waits behind
+	Wanted    // by a retry: Provider, Intent, Amount
+	Parked    // Token: the claim that it waits behind
+	Unfounded // the attempt may not finish until it has put the charge right
 
 	// A request to the ledger, first sent at Since and over at At: Step, Epoch and Outcome.
 	// One that returned a claim has its Token, State and Seq.
@@ -88,7 +89,7 @@ const (
 )
 
 var whatNames = [...]string{
-	"due", "crashed", "paused", "woke", "wanted", "parked",
+	"due", "crashed", "paused", "woke", "wanted", "parked", "unfounded",
 	"begin", "reopen", "claim", "commit", "adopt", "cancel", "finish", "inherited", "saw", "read",
 	"booked", "undone", "confirmed", "failed", "missed", "called",
 }

@@ -90,6 +90,8 @@ func (o *Options) describe(e *Event) string {
 		return fmt.Sprintf("%s wants %s at %s", who, e.Intent, provider)
 	case Parked:
 		return fmt.Sprintf("%s parked behind %s", who, e.Token)
+	case Unfounded:
+		return who + " is told that the charge is unfounded"
 	case Inherited, Saw:
 		if e.Epoch == 0 {
 			who = "a worker"

@@ -59,7 +59,7 @@ func Demo(ctx context.Context, out io.Writer) error {
 		}
 	}
 
-	fmt.Fprintf(out, "Agents book trips for %v. Some crash or freeze, and their retries may choose other hotels.\n\n", w.Duration)
+	fmt.Fprintf(out, "For %v, agents book trips, pay for them and change them. Some crash or freeze, and their retries may choose other hotels.\n\n", w.Duration)
 	fmt.Fprintln(out, "1. Without the ledger: each call's idempotency key is a hash of its request...")
 	without, err := playSide(ctx, w, Config{Firm: firm.Options{Unprotected: true}})
 	if err != nil {
@@ -88,10 +88,11 @@ func compare(out io.Writer, without, with *report.Report) {
 		fmt.Fprintf(table, "  %s\t"+format+"\t"+format+"\n", name, value(without), value(with))
 	}
 	row("agents that crashed or froze", "%d", func(r *report.Report) int64 { return r.Drawn.Crashes + r.Drawn.Pauses })
-	row("bookings standing at the end", "%d", func(r *report.Report) int64 { return r.EffectsBooked - r.Drawn.Compensated })
+	row("trips paid for", "%d", func(r *report.Report) int64 { return r.PaidTrips })
 	row("duplicates", "%d", func(r *report.Report) int64 { return r.Audit[audit.Duplicates.String()] })
 	row("money lost to duplicates", "$%d", func(r *report.Report) int64 { return r.MoneyLost })
 	row("bookings that no agent knows of", "%d", func(r *report.Report) int64 { return r.Audit[audit.Strays.String()] })
+	row("trips charged the wrong total", "%d", func(r *report.Report) int64 { return r.Audit[audit.WrongMoney.String()] })
 	_ = table.Flush()
 	if kill := with.Events[0]; kill.ServingAgainMs < report.Infinite {
 		fmt.Fprintf(out, "\nEvery partition served again %.0f ms after the node was killed.\n", kill.ServingAgainMs)

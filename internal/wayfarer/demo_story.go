@@ -11,75 +11,100 @@ import (
 	"intentledger/internal/wayfarer/workload"
 )
 
-// adoption is a step that claimed one hotel, crashed, wanted another, and adopted the first.
-type adoption struct{ claimed, booked, crashed, wanted, found, adopted, finished audit.Event }
-
-// findAdoption returns the story of the step that was granted claim, if it went that way.
-func findAdoption(events []audit.Event, claim audit.Event) (a adoption, ok bool) {
-	ok = true
-	find := func(what audit.What, match func(audit.Event) bool) audit.Event {
-		i := slices.IndexFunc(events, func(e audit.Event) bool { return e.What == what && e.Outcome == audit.OK && match(e) })
-		if i < 0 {
-			ok = false
-			return audit.Event{}
-		}
-		return events[i]
-	}
-	sameClaim := func(e audit.Event) bool { return e.Token == claim.Token }
-	byRetry := func(e audit.Event) bool { return e.Step == claim.Step && e.Epoch == claim.Epoch+1 }
-	a.claimed, a.booked = claim, find(audit.Booked, sameClaim)
-	a.crashed = find(audit.Crashed, func(e audit.Event) bool { return e.Step == claim.Step && e.Epoch == claim.Epoch && e.At > a.booked.At })
-	a.wanted = find(audit.Wanted, func(e audit.Event) bool {
-		return byRetry(e) && e.Intent == claim.Intent && e.Provider != claim.Provider
-	})
-	a.found = find(audit.Saw, func(e audit.Event) bool { return sameClaim(e) && e.State == audit.Found })
-	a.adopted = find(audit.Adopt, func(e audit.Event) bool { return sameClaim(e) && byRetry(e) })
-	a.finished = find(audit.Finish, byRetry)
-	return a, ok && len(bookingsOf(events, claim.Intent)) == 1
-}
-
-func bookingsOf(events []audit.Event, intent audit.Intent) []audit.Event {
-	return slices.DeleteFunc(slices.Clone(events), func(e audit.Event) bool { return e.What != audit.Booked || !e.Intent.Overlaps(intent) })
-}
-
-// tellStory picks a trip that the ledger saved, and that was booked twice without it.
+// tellStory picks the shortest trip that the ledger saved from a crash in the middle of a change, and
+// that was charged wrongly without it.
 func tellStory(out io.Writer, w *workload.Workload, without, with map[string][]audit.Event) error {
-	for _, task := range slices.Sorted(maps.Keys(with)) {
+	tasks := slices.Sorted(maps.Keys(with))
+	slices.SortStableFunc(tasks, func(a, b string) int { return len(with[a]) - len(with[b]) })
+	for _, task := range tasks {
+		bookedWithout, chargedWithout := balance(without[task])
+		if chargedWithout == 0 || bookedWithout == chargedWithout || !adoptsAChange(with[task]) {
+			continue
+		}
+		fmt.Fprintf(out, "\nOne trip from that run, %s:\n", task)
+		n := narrator{w: w, booked: map[audit.Token]audit.Event{}, adopted: map[audit.Token]bool{}}
 		for _, e := range with[task] {
-			if e.What != audit.Claim {
-				continue
-			}
-			twice := bookingsOf(without[task], e.Intent)
-			if a, ok := findAdoption(with[task], e); ok && len(twice) == 2 {
-				name := func(e audit.Event) string { return w.Providers[e.Provider].Name }
-				fmt.Fprintf(out, "\nOne trip from that run, %s:\n", task)
-				a.tell(out, name)
-				fmt.Fprintf(out, "Without the ledger, the same trip paid for both %s ($%d) and %s ($%d).\n",
-					name(twice[0]), twice[0].Amount, name(twice[1]), twice[1].Amount)
-				return nil
+			if text := n.tell(e); text != "" {
+				fmt.Fprintf(out, "  %6.3f s  %s\n", e.At.Seconds(), text)
 			}
 		}
+		booked, charged := balance(with[task])
+		fmt.Fprintf(out, "Its rooms cost $%d, and it was charged $%d: the right total.\n", booked, charged)
+		fmt.Fprintf(out, "Without the ledger, the same trip ended with rooms for $%d, and was charged $%d.\n", bookedWithout, chargedWithout)
+		return nil
 	}
-	return errors.New("no retry in this run adopted the hotel that its predecessor had booked")
+	return errors.New("no retry in this run adopted the change that its predecessor had made")
 }
 
-func (a *adoption) tell(out io.Writer, name func(audit.Event) string) {
-	type line struct {
-		audit.Event
-		text string
+func balance(events []audit.Event) (booked, charged int64) {
+	return audit.Balance(func(yield func(*audit.Event) bool) {
+		for i := range events {
+			if !yield(&events[i]) {
+				return
+			}
+		}
+	})
+}
+
+// adoptsAChange is true if an attempt crashed as it changed a booking, and a later one adopted the change.
+func adoptsAChange(events []audit.Event) bool {
+	has := func(match func(audit.Event) bool) bool { return slices.ContainsFunc(events, match) }
+	return has(func(change audit.Event) bool {
+		isChange := change.What == audit.Booked && change.Follows != audit.Follows{} && change.Intent != audit.Charge
+		return isChange && has(func(adopt audit.Event) bool {
+			adopted := adopt.What == audit.Adopt && adopt.Outcome == audit.OK && adopt.Token == change.Token
+			return adopted && has(func(crash audit.Event) bool { return crash.What == audit.Crashed && crash.Step == adopt.Step })
+		})
+	})
+}
+
+// narrator puts a trip's events into words, in order.
+type narrator struct {
+	w       *workload.Workload
+	booked  map[audit.Token]audit.Event
+	adopted map[audit.Token]bool
+}
+
+// tell is empty for an event that the story can do without.
+func (n *narrator) tell(e audit.Event) string {
+	switch {
+	case e.What == audit.Booked:
+		n.booked[e.Token] = e
+		return n.tellBooking(e)
+	case e.What == audit.Undone:
+		return n.tellCancellation(e)
+	case e.What == audit.Crashed:
+		return "the agent crashed"
+	case e.What == audit.Paused:
+		return "the agent froze"
+	case e.What == audit.Adopt && e.Outcome == audit.OK && e.State == audit.Committed && !n.adopted[e.Token]:
+		n.adopted[e.Token] = true
+		return fmt.Sprintf("its retry was shown what %s had done, and adopted it", n.provider(n.booked[e.Token]))
+	case e.What == audit.Unfounded:
+		return "the ledger would not let the step finish: the charge was for a booking that had changed"
 	}
-	first, second, epoch := name(a.claimed), name(a.wanted), a.claimed.Epoch
-	lines := []line{
-		{a.claimed, fmt.Sprintf("attempt %d claimed %s at %s, under token %s", epoch, a.claimed.Intent, first, a.claimed.Token)},
-		{a.booked, fmt.Sprintf("%s booked them, for $%d", first, a.booked.Amount)},
-		{a.crashed, fmt.Sprintf("attempt %d crashed before it could commit", epoch)},
-		{a.wanted, fmt.Sprintf("attempt %d, the retry, wanted the same nights at %s", epoch+1, second)},
-		{a.found, fmt.Sprintf("the ledger had the token checked, and found the booking at %s", first)},
-		{a.adopted, fmt.Sprintf("attempt %d adopted it", epoch+1)},
-		{a.finished, fmt.Sprintf("the step finished with one room, and no call to %s", second)},
+	return ""
+}
+
+func (n *narrator) provider(e audit.Event) string { return n.w.Providers[e.Provider].Name }
+
+func (n *narrator) tellBooking(e audit.Event) string {
+	switch {
+	case e.Follows.Amends:
+		return fmt.Sprintf("%s changed %s from $%d to $%d", n.provider(e), e.Intent, e.Follows.Was, e.Amount)
+	case e.Intent == audit.Charge:
+		return fmt.Sprintf("the trip was charged $%d, through %s", e.Amount, n.provider(e))
+	case e.Follows != audit.Follows{}:
+		return fmt.Sprintf("the traveller changed rooms: %s booked %s for $%d", n.provider(e), e.Intent, e.Amount)
 	}
-	slices.SortStableFunc(lines, func(x, y line) int { return int(x.At - y.At) })
-	for _, l := range lines {
-		fmt.Fprintf(out, "  %6.3f s  %s\n", l.At.Seconds(), l.text)
+	return fmt.Sprintf("%s booked %s for $%d", n.provider(e), e.Intent, e.Amount)
+}
+
+func (n *narrator) tellCancellation(e audit.Event) string {
+	for _, b := range n.booked {
+		if b.Provider == e.Provider && b.Booking == e.Booking && !b.Follows.Amends {
+			return fmt.Sprintf("%s cancelled %s ($%d)", n.provider(b), b.Intent, b.Amount)
+		}
 	}
+	return ""
 }

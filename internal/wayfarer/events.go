@@ -19,10 +19,17 @@ func (r *run) has(wanted func(workload.Action) bool) bool {
 
 // checkEvents refuses, before anything starts, what could not be carried out.
 func (r *run) checkEvents() error {
+	if r.RandomFaults > 0 && r.has(workload.Action.OnNodes) {
+		// With both, a disk could be wiped while the file has another node down.
+		r.note("the random faults take the place of the workload's node events")
+		w := *r.w
+		w.Events = slices.DeleteFunc(slices.Clone(w.Events), func(e workload.Event) bool { return e.Do.OnNodes() })
+		r.w = &w
+	}
 	onNodes, cuts := r.has(workload.Action.OnNodes), r.has(func(do workload.Action) bool { return do == workload.CutOff })
 	switch {
-	case r.RandomFaults > 0 && (!r.ownsNodes() || r.Cluster.Nodes < 3 || onNodes):
-		return errors.New("random faults need at least 3 nodes that the run starts itself, and a workload with no node events")
+	case r.RandomFaults > 0 && (!r.ownsNodes() || r.Cluster.Nodes < 3):
+		return errors.New("random faults need at least 3 nodes that the run starts itself")
 	case !r.ownsNodes():
 		if onNodes {
 			r.note("the run has no nodes of its own, so it does not carry out node events")

@@ -45,6 +45,7 @@ func (a *attempt) closeTrip(ctx context.Context) error {
 			return err
 		}
 		a.f.counts.unfounded.Add(1)
+		a.record(audit.Event{What: audit.Unfounded})
 		// Once the old charge is cancelled nothing is unfounded, so only this tells a retry to make the new one.
 		if _, err := a.sdk.Decide(ctx, rechargeKey, []byte("yes")); err != nil {
 			return err

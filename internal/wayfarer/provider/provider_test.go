@@ -71,6 +71,27 @@ func TestFencingFindsOrBars(t *testing.T) {
 	}
 }
 
+func TestAPendingEffectIsDecidedUnlessCancelled(t *testing.T) {
+	for fails, want := range map[string]provider.Status{"0": provider.Final, "1": provider.Ended} {
+		synctest.Test(t, func(t *testing.T) {
+			s := open(t, `{"kind": "idempotent", "pending": 1, "pending_ms": 500, "pending_fails": `+fails+`}`)
+			decided := make(chan provider.Effect, 3)
+			call := func(token string) provider.Effect {
+				effect, _, _ := s.Place(provider.Order{Token: token, Acted: func(provider.Effect) {}, Decided: func(e provider.Effect) { decided <- e }}, 7)
+				return effect
+			}
+			kept, cancelled := call("A"), call("B")
+			if err := s.Cancel(cancelled.ID, 1); err != nil || kept.Status != provider.Pending || call("A").Status != provider.Pending || s.Pending() == 0 {
+				t.Fatalf("before the result: %v, %+v, %d may yet act", err, kept, s.Pending())
+			}
+			time.Sleep(time.Second)
+			if e := <-decided; e.ID != kept.ID || e.Status != want || len(decided) > 0 || call("A").Status != want || s.Pending() != 0 {
+				t.Errorf("after it: %+v and %d more, want status %d", e, len(decided), want)
+			}
+		})
+	}
+}
+
 func TestIdempotentRepeatsEvenAfterCancel(t *testing.T) {
 	s := open(t, `{"kind": "idempotent"}`)
 	first := s.expect(t, "A", nil, 1)
