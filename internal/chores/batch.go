@@ -74,7 +74,7 @@ func (q *Queue) handOut(now time.Duration, c *chore, b *batch, s *v1.SetProvider
 	out := &v1.Chore{Kind: v1.ChoreKind_CHORE_KIND_CHECK, Claim: c.claim, AgeMs: c.ageMs + uint64((now - c.agedAt).Milliseconds())}
 	switch {
 	case lane(c.offer.Lane) == laneCancel:
-		out.Kind = v1.ChoreKind_CHORE_KIND_CANCEL
+		out.Kind, id.mark = v1.ChoreKind_CHORE_KIND_CANCEL, markCancel
 	case c.claim.SearchOnly && !to.heedsSearchOnly:
 		// Such a worker takes the key of so old a claim for forgotten, and does not repeat the call.
 		// A search by time would now miss an effect that exists, so its miss must void nothing.

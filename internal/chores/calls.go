@@ -53,6 +53,9 @@ func newCalls(now time.Duration) calls {
 }
 
 func (c *calls) began(now time.Duration, token string, age time.Duration) {
+	if _, known := c.startOf[token]; known {
+		return // A claim is heard of again if it loses a base during its call.
+	}
 	// An inherited call's age is the difference of two wall clocks. If they are far apart, its
 	// latency would outweigh thousands of true ones, so it counts only as load.
 	if age > max(c.horizon, defaultHorizon) {

@@ -28,6 +28,7 @@ const (
 	markNone        = "n"
 	markPastBound   = "b"
 	markLastRecheck = "l"
+	markCancel      = "c"
 )
 
 func (id choreID) String() string {
@@ -60,6 +61,12 @@ func idOf(f *v1.Finding) (choreID, bool) {
 // Settlement pairs a finding with the marks in its chore's id.
 func Settlement(f *v1.Finding) *wire.Settlement {
 	id, ok := idOf(f)
+	if ok && id.mark == markCancel && f.Outcome == v1.Outcome_OUTCOME_ENDED {
+		// It found nothing left to undo. ENDED alone could be of one part of an amended effect,
+		// and would leave that CANCELLING for ever.
+		f = f.CloneVT()
+		f.Outcome, f.Amount = v1.Outcome_OUTCOME_CANCELLED, nil
+	}
 	return &wire.Settlement{
 		Finding:     f,
 		PastBound:   ok && id.mark == markPastBound,

@@ -53,7 +53,7 @@ func NewTracker(partition uint32, term uint64, src Source) *Tracker {
 	}
 }
 
-// Moved takes note of a claim's state. It does not call the Source.
+// Moved takes note of a claim's state. It asks the Source for settings only.
 func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledger.ClaimView) {
 	l := t.link(now, Provider{task.Namespace, c.Provider})
 	if c.State == v1.ClaimState_CLAIM_STATE_CLAIMED {

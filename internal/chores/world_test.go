@@ -194,7 +194,7 @@ func (w *world) newOwner() {
 func (w *world) tell(c *claim) {
 	if t := w.trackers[c.partition]; t != nil {
 		t.Moved(w.now, w.unixMs(), c.task(), ledger.ClaimView{
-			Token: c.Token, Provider: c.Provider, State: c.State, Watched: c.watched,
+			Token: c.Token, Provider: c.Provider, State: c.State, Watched: c.watched, Pending: c.Pending,
 			ClaimedAtMs: c.ClaimedAtMs, MovedAtMs: c.movedAtMs,
 		})
 	}

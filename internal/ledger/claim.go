@@ -35,6 +35,7 @@ const (
 	claimOverlapsPlanned
 	claimCancelsUnknown
 	claimCancelsKept
+	claimGroupNeedsTooMuch
 )
 
 type claimVerdict struct {
@@ -114,7 +115,7 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if len(v.others) > 0 {
 		return claimDrifts
 	}
-	v.needs, v.unmet = t.findNeeds(r.Needs)
+	v.needs, v.unmet = t.findNeeds(r.Needs, v.leaving(r))
 	if v.unmet != nil {
 		return claimUnmet
 	}
@@ -132,6 +133,14 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 		return claimCancelsFirst
 	}
 	return claimGranted
+}
+
+// leaving returns the effect that a claim replaces or swaps, or nil.
+func (v *claimVerdict) leaving(r *v1.ClaimRequest) *claim {
+	if r.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND {
+		return nil
+	}
+	return v.base
 }
 
 // effectsIn returns the COMMITTED claims that hold exactly a slot, oldest first. There are several
@@ -213,7 +222,7 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 		}
 	}
 	for _, base := range v.needs {
-		if v.base == nil || base.at != v.base.at { // An intent may match the very effect that it follows.
+		if v.base == nil || base.at != v.base.at { // An intent may match the very effect that it amends.
 			x.relate(c.at, relNeeds, base.at)
 		}
 	}
@@ -241,8 +250,7 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	case claimFenced:
 		return x.fenced(s, r.Attempt.Step, r.Attempt.Epoch)
 	case claimRepeated:
-		// A grant for a changed request would cover a call that the ledger has no record of.
-		if c.heldSlot() != v.slot || c.state == claimed && (c.budget != r.Budget || x.differs(c, r)) {
+		if x.reusesID(r, v) {
 			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "this claim_id was used for another request: %v", c)
 		}
 		if c.state != claimed && c.state != committed {
@@ -287,6 +295,8 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "the slot overlaps that of a claim beside it")
 	case claimCancelsUnknown:
 		return x.unknownToken(v.unknownToken)
+	case claimGroupNeedsTooMuch:
+		return x.errorf(connect.CodeInvalidArgument, "needs: the claims of a group may need %d effects between them", MaxNeeds)
 	case claimCancelsKept:
 		return x.refuseKept(v.others[0])
 	case claimGranted:
@@ -301,6 +311,13 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		a.response.Needs = x.showList(x.standingNeeds(c), MaxListedClaims, MaxListedPayloadBytes)
 	}
 	return &a.result
+}
+
+// reusesID reports whether a repeated claim asks for something else. A grant would cover a call
+// that the ledger has no record of.
+func (t *Task) reusesID(r *v1.ClaimRequest, v *claimVerdict) bool {
+	c := v.claim
+	return c.heldSlot() != v.slot || c.state == claimed && (c.budget != r.Budget || t.differs(c, r))
 }
 
 // differs compares with what was claimed. The actual amount may be another, and would make an

@@ -50,14 +50,18 @@ func (t *Task) foldClosure(f *fact, c *claim) {
 	switch {
 	case f.kind == factPassed:
 		cl.cursor, cl.kept = f.number, cl.kept+f.kept
-	case f.kind != factMoved || f.status.state == c.state:
-	case f.status.state == compensated:
-		cl.cancelled++
-		countedAsKept := cl.cancel && c.state == committed && c.commitSeq > cl.cursor
-		cl.kept -= uint64(count(countedAsKept))
-	case f.status.state == committed && f.cause == causeClosed && cl.cancel && t.graph.amendedBy(c.at) == 0:
-		cl.kept++
+	case f.kind == factMoved:
+		// One whose cancellation has failed after all may be compensated twice, and counts once.
+		first := c.state != compensated && !c.flags.has(flagEndListed)
+		cl.cancelled += uint64(count(f.status.state == compensated && first))
+		cl.kept += uint64(count(cl.keeps(&f.status)))
+		cl.kept -= uint64(count(cl.keeps(&c.status)))
 	}
+}
+
+// keeps reports whether a claim counts as kept: it stands, and is past the cursor.
+func (cl *closure) keeps(s *status) bool {
+	return cl.cancel && s.state == committed && s.commitSeq > cl.cursor
 }
 
 // Closed reports whether the task is closed. A tombstone is.

@@ -214,6 +214,7 @@ func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
 	}
 	if t.graph != nil {
 		t.graph.foldMove(c, f.cause)
+		t.creditAmendment(c)
 	}
 	undone := c.commitSeq != 0 && c.state == compensated && was.state != compensated && !c.flags.has(flagEndListed)
 	if c.commitSeq != was.commitSeq || undone || f.cause == causeSucceeded {

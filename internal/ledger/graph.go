@@ -75,18 +75,27 @@ func (t *Task) foldRelated(f *fact) {
 		g.edit(f.other).dependents = withOffset(g.at(f.other).dependents, f.claim)
 	case relNoNeeds:
 		g.dropNeeds(f.claim, func(offset) bool { return true })
-	case relReplaces, relSwaps:
+	case relReplaces, relSwaps, relAmends:
 		n.follows, n.how, g.edit(f.other).successor = f.other, f.relation, f.claim
-	case relAmends:
-		c := t.claimAt(f.claim)
-		t.charge(c, -1)
-		n.follows, n.how, n.credit, g.edit(f.other).successor = f.other, f.relation, t.claimAt(f.other).amount, f.claim
-		t.charge(c, +1)
+		t.creditAmendment(t.claimAt(f.other))
 	case relVacated:
 		g.vacated = withOffset(g.vacated, f.claim)
 	case relLost:
 		g.losses = append(g.losses, loss{f.claim, f.other})
 	}
+}
+
+// creditAmendment has an effect's amendment, if it has one, reserve only what the effect has not
+// spent. That changes if the effect ends or is corrected during the call.
+func (t *Task) creditAmendment(base *claim) {
+	at := t.graph.at(base.at).successor
+	if t.graph.amendedBy(at) == 0 || base.state == amended {
+		return
+	}
+	c := t.claimAt(at)
+	t.charge(c, -1)
+	t.graph.edit(at).credit = base.amount * int64(count(base.state.holds()))
+	t.charge(c, +1)
 }
 
 // foldMove keeps the graph true after a claim has moved.

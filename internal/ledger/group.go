@@ -13,12 +13,23 @@ func (t *Task) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, refus
 	for i, member := range r.Claims {
 		planned[i] = plannedClaim{slotOf(member.Intent), member.Budget, member.Amount}
 	}
+	var decisions []*v1.Decision
+	needs := 0
 	for i, member := range r.Claims {
 		v := claimVerdict{step: t.findStep(member.Attempt.Step), slot: planned[i].slot}
 		v.dry.beside = slices.Concat(planned[:i], planned[i+1:])
 		v.ruling = t.ruleOnClaim(member, &v)
+		if v.ruling == claimGranted {
+			decisions, needs = append(decisions, member.Decisions...), needs+len(v.needs)
+			switch {
+			case needs > MaxNeeds:
+				v.ruling = claimGroupNeedsTooMuch
+			case !v.step.hasRoomFor(decisions, true):
+				v.ruling = claimNoRoom
+			}
+		}
 		verdicts = append(verdicts, v)
-		usable := v.ruling == claimRepeated && (v.claim.state == claimed || v.claim.state == committed)
+		usable := v.ruling == claimRepeated && (v.claim.state == claimed || v.claim.state == committed) && !t.reusesID(member, &v)
 		if v.ruling != claimGranted && v.ruling != claimExists && !usable {
 			return verdicts, true
 		}
@@ -35,11 +46,7 @@ func (x *call) claimAll(r *v1.ClaimAllRequest) *v1.Result {
 	}
 	response := &v1.ClaimAllResponse{}
 	for i, member := range r.Claims {
-		result := x.actOnClaim(member, &verdicts[i], flagGrouped)
-		if result.GetError() != nil {
-			return result // A claim_id came back with another request, so all were granted before.
-		}
-		response.Claims = append(response.Claims, result.GetClaim())
+		response.Claims = append(response.Claims, x.actOnClaim(member, &verdicts[i], flagGrouped).GetClaim())
 	}
 	if !x.answer {
 		return nil

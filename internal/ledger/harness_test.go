@@ -135,7 +135,7 @@ func (r *replica) applyFromLog(cmd *wire.Command, answer bool) ledger.Outcome {
 // run prepares a request, and applies or reads it.
 func (r *replica) run(request any) *v1.Result {
 	cmd := command(r.tb, request)
-	if op := cmd.GetOp(); op.GetGetTask() != nil || op.GetListEffects() != nil {
+	if op := cmd.GetOp(); op.GetGetTask() != nil || op.GetListEffects() != nil || op.GetGetStanding() != nil {
 		return r.Read(op)
 	}
 	return r.Apply(cmd, r.nowMs, true).Result
@@ -170,6 +170,8 @@ func command(tb testing.TB, request any) *wire.Command {
 		return &wire.Command{Kind: &wire.Command_Settlement{Settlement: r}, Actor: "operator"}
 	case *v1.CloseTaskRequest:
 		return &wire.Command{Kind: &wire.Command_Review{Review: &wire.Review{Kind: &wire.Review_Close{Close: r}}}, Actor: "operator"}
+	case *v1.FenceAttemptRequest:
+		return &wire.Command{Kind: &wire.Command_Review{Review: &wire.Review{Kind: &wire.Review_Fence{Fence: r}}}, Actor: "operator"}
 	case *v1.ImportRequest:
 		review := &wire.Review{Kind: &wire.Review_Import{Import: r}}
 		if err := ledger.PrepareReview(review); err != nil {

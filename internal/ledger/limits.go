@@ -9,7 +9,7 @@ const (
 	MaxRenewAttempts  = 10_000
 	MaxClaimDecisions = 1_000
 	MaxDryRunClaims   = 256
-	MaxNeeds          = 1_000
+	MaxNeeds          = 1_000 // Of a claim, or of a whole group.
 	MaxGroupClaims    = 100
 	MaxAmendments     = 100 // Of one effect.
 	MaxBudgets        = 1_000

@@ -21,23 +21,28 @@ type unmetNeed struct {
 	intent       *v1.Intent // It matches no effect, or too many.
 	tooMany      bool
 	inTheWay     *claim // It does not stand, or is not final.
+	leaving      bool   // The claim itself would take it away.
 }
 
 // waitable reports whether the need may yet be met with no help from the caller.
 func (u *unmetNeed) waitable() bool {
 	c := u.inTheWay
-	return c != nil && (c.state == claimed || c.state == inDoubt || c.state == committed)
+	return c != nil && !u.leaving && (c.state == claimed || c.state == inDoubt || c.flags.has(flagPending))
 }
 
-// findNeeds returns the effects that a list of needs names, in the order of their grants.
-func (t *Task) findNeeds(needs []*v1.Need) (bases []*claim, unmet *unmetNeed) {
+// findNeeds returns the effects that a list of needs names, in the order of their grants. leaving,
+// which may be nil, is about to be replaced or swapped, and so meets no need.
+func (t *Task) findNeeds(needs []*v1.Need, leaving *claim) (bases []*claim, unmet *unmetNeed) {
+	isLeaving := func(c *claim) bool { return leaving != nil && c.at == leaving.at }
 	for _, need := range needs {
 		var named []*claim
 		if need.Intent != nil {
 			wanted := slotOf(need.Intent)
 			named = t.holders(&wanted)
-			if len(named) == 0 || len(named) >= MaxRefusalClaims {
-				return nil, &unmetNeed{intent: need.Intent, tooMany: len(named) > 0}
+			tooMany := len(named) >= MaxRefusalClaims || len(bases)+len(named) > MaxNeeds
+			named = slices.DeleteFunc(named, isLeaving)
+			if len(named) == 0 || tooMany {
+				return nil, &unmetNeed{intent: need.Intent, tooMany: tooMany}
 			}
 		} else if c := t.findClaimByText(need.Token); c != nil {
 			named = []*claim{t.unchangedHeir(c)}
@@ -45,8 +50,8 @@ func (t *Task) findNeeds(needs []*v1.Need) (bases []*claim, unmet *unmetNeed) {
 			return nil, &unmetNeed{unknownToken: need.Token}
 		}
 		for _, c := range named {
-			if c.state != committed || c.flags.has(flagPending) {
-				return nil, &unmetNeed{inTheWay: c}
+			if c.state != committed || c.flags.has(flagPending|flagDisputed) || isLeaving(c) {
+				return nil, &unmetNeed{inTheWay: c, leaving: isLeaving(c)}
 			}
 		}
 		bases = append(bases, named...)
@@ -58,11 +63,16 @@ func (t *Task) findNeeds(needs []*v1.Need) (bases []*claim, unmet *unmetNeed) {
 func (x *call) refuseUnmet(u *unmetNeed) *v1.Result {
 	switch c := u.inTheWay; {
 	case u.tooMany:
-		return x.errorf(connect.CodeInvalidArgument, "needs: %d or more effects match the intent %q; name them by token", MaxRefusalClaims, u.intent.Kind)
+		return x.errorf(connect.CodeInvalidArgument, "needs: too many effects match the intent %q, which may name %d, of %d in all; name them by token",
+			u.intent.Kind, MaxRefusalClaims-1, MaxNeeds)
 	case u.intent != nil:
 		return x.refuse(v1.Reason_REASON_UNMET, nil, "it needs an effect of the kind %q, and none stands that matches", u.intent.Kind)
 	case c == nil:
 		return x.unknownToken(u.unknownToken)
+	case u.leaving:
+		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs the effect that it would take away: %v", c)
+	case c.flags.has(flagDisputed):
+		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs an effect that a person must look at: %v, and a part of it has ended", c)
 	case c.state == committed:
 		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs an effect that is not final: %v, and its provider has yet to confirm it", c)
 	}
@@ -92,7 +102,7 @@ func (c *claim) gone() bool {
 
 // followMoves does what the moves of this command mean for other claims.
 func (x *call) followMoves() {
-	for told := 0; x.graph != nil; told++ {
+	for x.graph != nil {
 		for len(x.moved) > 0 {
 			c := x.moved[0]
 			x.moved = x.moved[1:]
@@ -102,9 +112,10 @@ func (x *call) followMoves() {
 				x.cancelIfUnfounded(x.claimAt(base)) // It could not be cancelled while c was open.
 			}
 		}
-		if len(x.graph.losses) == 0 || told == dependentsPerCommand {
+		if len(x.graph.losses) == 0 || x.told == dependentsPerCommand {
 			return
 		}
+		x.told++
 		x.tellDependent(x.graph.losses[0])
 	}
 }
@@ -129,6 +140,12 @@ func (x *call) tellDependent(l loss) {
 	dependents := x.graph.at(l.base).dependents
 	c := x.claimAt(dependents[len(dependents)-1])
 	f := x.move(c, c.state, causeBaseLost)
+	// This one fact deals with all of its lost bases, so a step that ended a later one must not be let off.
+	for _, other := range x.graph.losses {
+		if other.by != 0 && slices.Contains(x.graph.at(c.at).needs, other.base) {
+			l = other
+		}
+	}
 	f.attempt = l.by
 	f.status.flags |= flagUnfounded
 	if !c.flags.has(flagKept) {

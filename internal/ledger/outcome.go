@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"cmp"
-
 	v1 "intentledger/api/intentledger/v1"
 )
 
@@ -75,13 +73,13 @@ func (x *call) commit(r *v1.CommitRequest) *v1.Result {
 		if c.state != found && x.awaitsConfirmation(c, r.Pending) {
 			return x.acceptPendingSwap(s, c, r)
 		}
-		x.makeWayFor(c, *cmp.Or(r.Amount, &c.amount))
+		x.makeWayFor(c, x.amountAfter(c, r))
 		f := x.moveBy(s, c, committed, causeCommit)
 		f.status.flags |= flagCommitted
 		if c.state != found || !r.Pending { // A check may have found it final since.
 			f.status.flags = f.status.flags&^flagPending | c.withPending(r.Pending)&flagPending
 		}
-		x.learn(&f, r.Receipt, r.Amount)
+		x.learnFromCommit(&f, c, r)
 		x.record(&f, nil, c)
 		x.followMoves()
 		if r.Finish && x.mayFinish(s) {
@@ -130,7 +128,7 @@ func (x *call) takeAsEvidence(r *v1.CommitRequest, s *step, c *claim) {
 	if informs {
 		f.status.flags = f.status.flags&^flagPending | c.withPending(r.Pending)&flagPending
 	}
-	if to != c.state {
+	if to != c.state || informs && !c.flags.has(flagPending) {
 		x.learn(&f, r.Receipt, r.Amount)
 	}
 	if f.status != c.status {
@@ -146,6 +144,8 @@ func (x *call) fail(r *v1.FailRequest) *v1.Result {
 	switch {
 	case own && c.flags.has(flagFailed) && (s.runs(a.Epoch) || r.Declined == c.flags.has(flagDeclined)):
 		// Once in doubt, a claim is not voided by a decline: a check may be repeating the call.
+	case own && s.runs(a.Epoch) && c.flags.has(flagEnded) && c.commitSeq == 0:
+		// Its provider's report of the same failure came first.
 	case own && s.runs(a.Epoch) && c.state == claimed:
 		to, flags := inDoubt, flagFailed
 		if r.Declined {

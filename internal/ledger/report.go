@@ -21,6 +21,29 @@ func (t *Task) awaitsConfirmation(c *claim, pending bool) bool {
 	return c.withPending(pending).has(flagPending) && t.graph.at(c.at).how == relSwaps
 }
 
+// learnFromCommit is learn for a Commit. A pending answer is older than any final word, and only
+// fills in what that left unsaid.
+func (x *call) learnFromCommit(f *fact, c *claim, r *v1.CommitRequest) {
+	receipt, amount := r.Receipt, x.amountAfter(c, r)
+	if c.outdates(r) && c.receipt != 0 {
+		receipt = nil
+	}
+	x.learn(f, receipt, &amount)
+}
+
+// amountAfter is a claim's amount once a Commit has been learnt from.
+func (t *Task) amountAfter(c *claim, r *v1.CommitRequest) int64 {
+	if r.Amount == nil || c.outdates(r) && c.amount != t.claimAsOf(c.at).amount {
+		return c.amount
+	}
+	return *r.Amount
+}
+
+// outdates reports whether a Commit brings a pending answer after a report or a check has given the result.
+func (c *claim) outdates(r *v1.CommitRequest) bool {
+	return r.Pending && (c.flags.has(flagConfirmed) || c.state == found && !c.flags.has(flagPending))
+}
+
 func (x *call) report(r *v1.ReportRequest) *v1.Result {
 	c := x.findClaimByText(r.Token)
 	if c == nil {
@@ -33,6 +56,7 @@ func (x *call) report(r *v1.ReportRequest) *v1.Result {
 	case v1.Report_REPORT_ENDED:
 		x.endAtProvider(c, func(c *claim, to state) fact { return x.move(c, to, causeReport) })
 	case v1.Report_REPORT_UNDO_FAILED:
+		c = x.heir(c) // A cancel undoes a whole chain, so its provider may name any token of it.
 		undone := c.state == cancelling || c.state == compensated || c.state.late()
 		if !undone && !c.flags.has(flagKept) {
 			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, so there was nothing to undo; if the effect itself has failed, report that it ended", c)
@@ -72,14 +96,15 @@ func (x *call) confirm(c *claim, r *v1.ReportRequest) {
 // cancelled. move makes the fact.
 func (x *call) endAtProvider(c *claim, move func(*claim, state) fact) {
 	// The word may be of one part of an amended effect or of the whole, so a person must look.
-	inChain := c.state == amended || c.state == committed && x.graph.amendedBy(c.at) != 0
+	// A cancellation that is under way goes on, since the rest may still stand.
+	inChain := c.state == amended || c.state.holds() && c.commitSeq != 0 && x.graph.amendedBy(c.at) != 0
 	switch {
 	case c.flags.has(flagEnded):
 	case inChain:
 		f := move(c, c.state)
-		f.status.flags |= flagEnded
+		f.status.flags = f.status.flags&^flagPending | flagEnded
 		x.record(&f, nil, c)
-		if heir := x.heir(c); heir.state.holds() {
+		if heir := x.heir(c); heir.state == committed || heir.state == cancelling {
 			f := move(heir, heir.state)
 			f.status.flags |= flagDisputed
 			x.record(&f, nil, heir)

@@ -93,7 +93,7 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 	if x.becomesRival(s, c, r) {
 		x.recordLink(s, linkRival, c)
 	}
-	bases, unmet := x.findNeeds(r.Rebase.GetNeeds())
+	bases, unmet := x.findNeeds(r.Rebase.GetNeeds(), nil)
 	if unmet != nil && x.holdingUp(c, r) == nil {
 		return x.refuseUnmet(unmet)
 	}
@@ -247,7 +247,8 @@ func (c *claim) settled(s *wire.Settlement) (state, flags) {
 			return is, c.flags &^ flagPending
 		}
 	case v1.Outcome_OUTCOME_BARRED:
-		if is == inDoubt || is == void {
+		// Barring a token does not stop a call that the provider has already accepted.
+		if is == inDoubt && (manual || !c.flags.has(flagPending)) || is == void {
 			return void, unwatched
 		}
 	case v1.Outcome_OUTCOME_ABSENT:

@@ -23,12 +23,15 @@ import (
 //	finish STEP/EPOCH [result=];  release STEP/EPOCH;  expire STEP/EPOCH
 //	claim STEP/EPOCH ID KIND [subject= span=FROM:TO provider= request= budget= amount= decide=KEY:VALUE wait]
 //	      [strict lag= dry cancelled=ID,... beside=KIND/SPAN/AMOUNT,...]
+//	      [needs=ID,@KIND,... on-loss replaces=ID swaps=ID amends=ID seq=]
+//	group STEP/EPOCH ID KIND [as claim] + ID KIND [as claim] + ...
+//	report ID OUTCOME [receipt= amount=];  standing [after=];  fence STEP/EPOCH;  calls STEP [older=]
 //	mark STEP/EPOCH ID read|unread
 //	import ID KIND [step= span= token= receipt= budget= amount=]
 //	hold FLOOR;  release-hold;  no-cancel PROVIDER;  clock MS;  pad KIB
-//	commit STEP/EPOCH ID [receipt= amount= finish result=];  fail STEP/EPOCH ID [declined]
-//	adopt STEP/EPOCH ID [provisional seq= wait];  cancel STEP/EPOCH ID [seq= wait]
-//	finding ID OUTCOME [receipt= amount= manual note= past-bound last-recheck future waited= no-cancel corrects=]
+//	commit STEP/EPOCH ID [receipt= amount= pending finish result=];  fail STEP/EPOCH ID [declined]
+//	adopt STEP/EPOCH ID [provisional seq= wait rebase needs=];  cancel STEP/EPOCH ID [seq= wait]
+//	finding ID OUTCOME [receipt= amount= pending manual note= past-bound last-recheck future waited= no-cancel corrects=]
 //	set [version= gate=step BUDGET:LIMIT...];  get;  list [after= limit=];  replay
 //	close [cancel retention=];  upkeep [later=];  describe;  history
 //	blocked COMMAND                       the dry run
@@ -57,6 +60,9 @@ func TestScenarios(t *testing.T) {
 				reloaded.reopen()
 				if other := reloaded.line(words); other != answer {
 					d.Fatalf(t, "%s: after a reload the answer is %q, not %q", line, other, answer)
+				}
+				if steady.Digest() != reloaded.Digest() {
+					d.Fatalf(t, "%s: after a reload the state is another", line)
 				}
 				fmt.Fprintln(&out, answer)
 			}
@@ -135,12 +141,21 @@ func (s *script) request(w words) any {
 	case "expire":
 		return &wire.Expiry{Attempt: w.attempt()}
 	case "claim":
-		r := claimRequest(w)
-		r.WorkerTimeMs = s.nowMs - integer(w.text("lag"))
-		for _, id := range w.list("cancelled") {
-			r.Dry.Cancelled = append(r.Dry.Cancelled, s.token(id))
+		return s.claimRequest(w)
+	case "group":
+		r := &v1.ClaimAllRequest{WaitMs: w.waitMs()}
+		for _, member := range w.members() {
+			r.Claims = append(r.Claims, s.claimRequest(member))
 		}
 		return r
+	case "report":
+		return &v1.ReportRequest{
+			Task: key.Name, Token: s.token(w[1]), Outcome: v1.Report(v1.Report_value["REPORT_"+w[2]]), Receipt: receipt, Amount: w.amount(),
+		}
+	case "standing":
+		return &v1.GetStandingRequest{Task: key.Name, AfterSeq: w.uint("after")}
+	case "fence":
+		return &v1.FenceAttemptRequest{Attempt: w.attempt(), Note: "it hangs"}
 	case "mark":
 		return &v1.MarkRequest{Attempt: w.attempt(), Token: s.token(w[2]), Read: w.has("read")}
 	case "import":
@@ -149,18 +164,25 @@ func (s *script) request(w words) any {
 			Token: s.token(w.text("token")), Receipt: receipt, Budget: w.text("budget"), Amount: integer(w.text("amount")), Note: w.text("note"),
 		}
 	case "commit":
-		return &v1.CommitRequest{Attempt: w.attempt(), Token: s.token(w[2]), Receipt: receipt, Amount: w.amount(), Finish: w.has("finish"), Result: result}
+		return &v1.CommitRequest{
+			Attempt: w.attempt(), Token: s.token(w[2]), Receipt: receipt, Amount: w.amount(), Pending: w.has("pending"), Finish: w.has("finish"), Result: result,
+		}
 	case "fail":
 		return &v1.FailRequest{Attempt: w.attempt(), Token: s.token(w[2]), Declined: w.has("declined")}
 	case "adopt", "cancel":
-		return &v1.ResolveRequest{
+		r := &v1.ResolveRequest{
 			Attempt: w.attempt(), Token: s.token(w[2]), Provisional: w.has("provisional"), Seq: w.uint("seq"), WaitMs: w.waitMs(),
 			Resolution: v1.Resolution(v1.Resolution_value["RESOLUTION_"+strings.ToUpper(w[0])]),
 		}
+		if w.has("rebase") {
+			r.Rebase = &v1.Rebase{Needs: s.needs(w)}
+		}
+		return r
 	case "finding":
 		f := &v1.Finding{
 			Task: key.Name, Token: s.token(w[1]), Outcome: v1.Outcome(v1.Outcome_value["OUTCOME_"+w[2]]),
 			Receipt: receipt, Amount: w.amount(), Manual: w.has("manual"), Note: w.text("note"), StampedInFuture: w.has("future"),
+			Pending: w.has("pending"),
 		}
 		if old := w.text("corrects"); old != "" {
 			f.Corrects = []byte(old)
@@ -203,12 +225,50 @@ func (w words) list(name string) []string {
 	return strings.FieldsFunc(w.text(name), func(r rune) bool { return r == ',' })
 }
 
+// members returns a claim command for each member of a group.
+func (w words) members() (claims []words) {
+	for member := range strings.SplitSeq(strings.Join(w[2:], " "), " + ") {
+		claims = append(claims, strings.Fields("claim "+w[1]+" "+member))
+	}
+	return claims
+}
+
+func (s *script) needs(w words) (needs []*v1.Need) {
+	for _, id := range w.list("needs") {
+		if kind, isIntent := strings.CutPrefix(id, "@"); isIntent {
+			needs = append(needs, &v1.Need{Intent: &v1.Intent{Kind: kind}})
+		} else {
+			needs = append(needs, &v1.Need{Token: s.token(id)})
+		}
+	}
+	return needs
+}
+
+var successionWords = [...]string{
+	v1.Succession_SUCCESSION_REPLACE: "replaces", v1.Succession_SUCCESSION_SWAP: "swaps", v1.Succession_SUCCESSION_AMEND: "amends",
+}
+
+// claimRequest adds the parts that depend on the script's clock and tokens.
+func (s *script) claimRequest(w words) *v1.ClaimRequest {
+	r := claimRequest(w)
+	r.WorkerTimeMs, r.Needs = s.nowMs-integer(w.text("lag")), s.needs(w)
+	for _, id := range w.list("cancelled") {
+		r.Dry.Cancelled = append(r.Dry.Cancelled, s.token(id))
+	}
+	for how, word := range successionWords {
+		if base := w.text(word); base != "" {
+			r.Follows = &v1.Follows{Token: s.token(base), How: v1.Succession(how), Seq: w.uint("seq")}
+		}
+	}
+	return r
+}
+
 func claimRequest(w words) *v1.ClaimRequest {
 	r := &v1.ClaimRequest{
 		Attempt: w.attempt(), ClaimId: w[2], Intent: &v1.Intent{Kind: w[3], Subject: w.text("subject"), Span: span(w.text("span"))},
 		Provider: cmp.Or(w.text("provider"), "p"), Request: []byte(w.text("request")),
 		Budget: w.text("budget"), Amount: integer(w.text("amount")), WaitMs: w.waitMs(),
-		Strict: w.has("strict"),
+		Strict: w.has("strict"), CancelOnLoss: w.has("on-loss"),
 	}
 	if w.has("dry") {
 		r.Dry = &v1.DryRun{}
@@ -265,18 +325,31 @@ func (s *script) line(w words) string {
 		return strings.Join(lines, "\n")
 	case "replay":
 		return fmt.Sprintf("live=%v%s", s.Live(), s.describeEvents(s.replay(), true))
-	case "get", "list":
+	case "calls":
+		text := "calls"
+		for _, call := range s.CallsGrantedBy(w[1], s.nowMs-integer(w.text("older"))) {
+			text += " " + s.ids[call.Token]
+		}
+		return text
+	case "get", "list", "standing":
 		return s.describe(s.run(s.request(w)))
 	}
 	outcome := s.applyFromLog(command(s.tb, s.request(w)), true)
-	if r := outcome.Result.GetClaim(); r.GetGranted() && r.Claim != nil {
-		s.tokens[w[2]], s.ids[r.Claim.Token] = r.Claim.Token, w[2]
+	s.nameGrant(w, outcome.Result.GetClaim())
+	for i, member := range outcome.Result.GetClaimAll().GetClaims() {
+		s.nameGrant(w.members()[i], member)
 	}
 	if w[0] == "import" && outcome.Changed {
 		token := outcome.Result.GetResolve().Claim.Token
 		s.tokens[w[1]], s.ids[token] = token, w[1]
 	}
 	return s.describe(outcome.Result) + when(outcome.Blocked, " (waits)") + s.describeEvents(s.heard.take(), false)
+}
+
+func (s *script) nameGrant(claim words, r *v1.ClaimResponse) {
+	if r.GetGranted() && r.Claim != nil {
+		s.tokens[claim[2]], s.ids[r.Claim.Token] = r.Claim.Token, claim[2]
+	}
 }
 
 func (s *script) withIDs(text string) string {
@@ -298,6 +371,7 @@ func (s *script) describeEvents(events []event, attempts bool) (text string) {
 		text += when(e.step != "" && attempts, " %s/%d", e.step, e.epoch)
 		text += when(e.step == "", " %s>%s%s", s.ids[e.claim.Token], stateName(e.claim.State), when(e.claim.Watched, ",watched"))
 		text += when(e.claim.SearchOnly, ",search-only") + when(e.claim.WaitedMs != 0, ",waited=%d", e.claim.WaitedMs)
+		text += when(e.claim.Pending, ",pending") + when(e.claim.Unfounded, ",unfounded") + when(e.claim.Disputed, ",disputed")
 	}
 	return when(text != "", " |%s", text)
 }
@@ -310,9 +384,37 @@ func (s *script) describeClaims(claims ...*v1.Claim) (text string) {
 		text += " [" + s.ids[c.Token] + " " + stateName(c.State) + when(len(c.Request) > 0, " request=%s", c.Request) +
 			when(len(c.Receipt) > 0, " receipt=%s", c.Receipt) + when(c.Amount != 0, " amount=%d", c.Amount) +
 			when(c.CommitSeq != 0, " #%d by %d", c.CommitSeq, c.CommitEpoch) +
-			when(c.WorkerLagMs != 0, " lag=%d", c.WorkerLagMs) + when(c.SearchOnly, " search-only") + when(c.Fence > 99, " fence=%d", c.Fence) + "]"
+			when(c.WorkerLagMs != 0, " lag=%d", c.WorkerLagMs) + when(c.SearchOnly, " search-only") + when(c.Fence > 99, " fence=%d", c.Fence) +
+			when(c.Pending, " pending") + when(c.Unfounded, " unfounded") + when(c.Ended, " ended") + when(c.Disputed, " disputed") +
+			when(c.Grouped, " grouped") + s.describeFollows(c) + "]"
 	}
 	return text
+}
+
+func (s *script) describeFollows(c *v1.Claim) (text string) {
+	for _, base := range c.Amended {
+		text += " amends=" + s.ids[base.Token] + when(len(base.Receipt) > 0, ":%s", base.Receipt)
+	}
+	if text != "" || c.Follows == nil {
+		return text
+	}
+	return " " + successionWords[c.Follows.How] + "=" + s.ids[c.Follows.Token]
+}
+
+func (s *script) describeGrant(r *v1.ClaimResponse) string {
+	text := when(r.Granted, "granted") + when(!r.Granted, "exists") + when(r.Differs, ", differs") + s.describeClaims(r.Claim)
+	for _, base := range r.Needs {
+		text += " needs=" + s.ids[base.Token]
+	}
+	return text
+}
+
+func (s *script) describeStanding(r *v1.GetStandingResponse) string {
+	text := "standing"
+	for _, e := range r.Effects {
+		text += s.describeClaims(e.Claim) + when(len(e.Needs) > 0, " needs=%s", s.withIDs(strings.Join(e.Needs, ",")))
+	}
+	return text + fmt.Sprint(" ", r.Totals) + when(r.Uncommitted > 0, " uncommitted=%d", r.Uncommitted)
 }
 
 func describeDecisions(decisions ...*v1.Decision) (text string) {
@@ -340,7 +442,17 @@ func (s *script) describe(result *v1.Result) string {
 	case *v1.Result_Decide:
 		return "ok" + describeDecisions(r.Decide.Decision)
 	case *v1.Result_Claim:
-		return verdict(result) + when(r.Claim.Differs, ", differs") + s.describeClaims(r.Claim.Claim)
+		return s.describeGrant(r.Claim)
+	case *v1.Result_ClaimAll:
+		var members []string
+		for _, member := range r.ClaimAll.Claims {
+			members = append(members, s.describeGrant(member))
+		}
+		return strings.Join(members, " + ")
+	case *v1.Result_Report:
+		return "ok" + s.describeClaims(r.Report.Claim)
+	case *v1.Result_GetStanding:
+		return s.describeStanding(r.GetStanding)
 	case *v1.Result_Commit:
 		return "ok" + when(r.Commit.Finished, ", finished") + s.describeClaims(r.Commit.Claim)
 	case *v1.Result_Fail:

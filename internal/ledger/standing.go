@@ -11,14 +11,18 @@ const standingPerPage = 500
 func (t *Task) getStanding(r *v1.GetStandingRequest) *v1.GetStandingResponse {
 	page := &v1.GetStandingResponse{Version: t.End(), Totals: map[string]int64{}}
 	totals := map[string]sum{}
-	seq, room := r.AfterSeq, MaxPageBytes
+	seq, room, needs := r.AfterSeq, MaxPageBytes, 0
 	for _, at := range t.effectsAfter(seq, standingPerPage) {
+		if needs >= MaxNeeds { // Each may cost a read.
+			break
+		}
 		c := t.findClaim(t.claimAsOf(at).token)
 		if c.commitSeq == seq+1 && c.state.holds() {
 			effect := &v1.StandingEffect{Claim: t.show(c)}
 			for _, base := range t.standingNeeds(c) {
 				effect.Needs = append(effect.Needs, base.tokenText())
 			}
+			needs += len(t.graph.at(c.at).needs)
 			room -= effect.SizeVT()
 			if room < 0 && len(page.Effects) > 0 {
 				break

@@ -180,6 +180,12 @@ func (x *call) makeWayFor(c *claim, amount int64) {
 		return
 	}
 	base := x.claimAt(n.follows)
+	if n.how == relAmends && (base.state != committed || base.flags.has(flagDisputed)) {
+		// The call has changed an effect that ended meanwhile, wholly or in part.
+		f := x.move(c, c.state, causeNoted)
+		f.status.flags |= flagDisputed
+		x.record(&f, nil, c)
+	}
 	if base.state != committed {
 		return // It was cancelled first, or has ended at its provider.
 	}

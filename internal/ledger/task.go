@@ -124,6 +124,7 @@ type call struct {
 	waitable bool     // It was refused for a reason that may pass.
 	finished bool     // A step did.
 	moved    []*claim // Those that followMoves has yet to look at.
+	told     int      // Dependents that it has told of a lost base.
 }
 
 // Apply judges a prepared writing operation, an Expiry, a Settlement, an import, a close or an upkeep.

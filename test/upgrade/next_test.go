@@ -22,7 +22,7 @@ var nextRelease = []overlay.Edit{
 	{File: "internal/release/release.go", Old: fmt.Sprintf("%q", release.Version()), New: fmt.Sprintf("%q", nextVersion)},
 
 	// A changed ruling, which needs no level: a tip may go over its budget.
-	{File: "internal/ledger/claim.go", Old: "!b.allows(r.Amount,", New: `r.Intent.Kind != "tip" && !b.allows(r.Amount,`},
+	{File: "internal/ledger/claim.go", Old: "!t.fitsBudget(", New: `r.Intent.Kind != "tip" && !t.fitsBudget(`},
 
 	// A new kind of fact, which this release cannot decode.
 	{File: "internal/ledger/fact.go", Old: "\tcase factClosed:\n", New: "case 99:\nc.ref(&f.attempt, f.at)\nc.ref(&f.claim, f.at)\ncase factClosed:\n"},
