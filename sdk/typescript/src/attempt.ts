@@ -1,15 +1,16 @@
 import { type Claim, claimOf } from "./claim.js";
 import { Claimer } from "./claimer.js";
 import { type Codec, encode } from "./codec.js";
-import type { Effect, Performed } from "./effect.js";
+import type { Batch, Effect, Performed } from "./effect.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
 import { text } from "./inputs.js";
 import { Journal, type Note } from "./journal.js";
 import type { Life } from "./life.js";
-import { Needs } from "./needs.js";
+import { type EffectRef, type Need, tokenOf, wireNeeds } from "./needs.js";
 import { Performer } from "./performer.js";
 import type { AnyProvider, ProviderKind } from "./provider.js";
+import { Requirements } from "./requires.js";
 import { Resolver } from "./resolver.js";
 import { ignore, type Signal } from "./signals.js";
 import { Turns } from "./turns.js";
@@ -38,7 +39,7 @@ export class Attempt {
   readonly #claimer: Claimer;
   readonly #performer: Performer;
   readonly #turns: Turns;
-  readonly #needs: Needs;
+  readonly #requirements: Requirements;
   readonly #use: UseProvider;
 
   /** @internal */
@@ -52,8 +53,8 @@ export class Attempt {
     this.#resolver = new Resolver(life, this.earlier);
     this.#claimer = new Claimer(life, this.#journal, this.#resolver);
     this.#turns = new Turns(() => this.#resolver.standing());
-    this.#needs = new Needs(life);
-    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#turns, this.#needs);
+    this.#requirements = new Requirements(life);
+    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#turns, this.#requirements);
   }
 
   /** Aborts when the attempt ends. If it was fenced, the reason is a LedgerError with that code. */
@@ -75,6 +76,14 @@ export class Attempt {
   }
 
   /**
+   * Claims a batch's effects together or not at all, and makes one call for those that do not exist yet.
+   * It returns what `perform` would have given for each, in order. If it throws, no call was made.
+   */
+  performAll<Receipt>(batch: Batch<Receipt>): Promise<PromiseSettledResult<Performed<Receipt>>[]> {
+    return this.#life.fly(batch.signal, (flight) => this.#performer.performAll(flight, batch, this.#use(batch.provider)));
+  }
+
+  /**
    * The effects of earlier attempts that stand. It waits until each claim in doubt has been
    * checked, and adopts those that happened, but only provisionally: before the step can
    * finish, each must be kept, cancelled, or performed again with exactly its intent.
@@ -83,16 +92,19 @@ export class Attempt {
     return this.#life.fly(options?.signal, (signal) => this.#resolver.adoptInherited(signal));
   }
 
-  /** Adopts an effect for good, waiting for its check if need be. If it did not happen, this throws `not_performed`. */
-  async keep(token: string, options?: CallOptions): Promise<Claim> {
-    const claim = await this.#resolve(token, "keep", options);
-    if (claim.state !== "committed") throw new LedgerError("not_performed", `the effect did not happen: claim ${token} is ${claim.state}`);
+  /**
+   * Adopts an effect for good, waiting for its check if need be. If it did not happen, this throws `not_performed`.
+   * With `needs`, even none, it stands on those from now on, and is no longer unfounded.
+   */
+  async keep(effect: EffectRef, options?: CallOptions & { needs?: readonly Need[] }): Promise<Claim> {
+    const claim = await this.#resolve(effect, "keep", options);
+    if (claim.state !== "committed") throw new LedgerError("not_performed", `the effect did not happen: claim ${claim.token} is ${claim.state}`);
     return claim;
   }
 
   /** Has any effect of the task undone, and returns once its slot is free. If the provider refuses, this throws `kept`. */
-  cancel(token: string, options?: CallOptions): Promise<Claim> {
-    return this.#resolve(token, "cancel", options);
+  cancel(effect: EffectRef, options?: CallOptions): Promise<Claim> {
+    return this.#resolve(effect, "cancel", { signal: options?.signal });
   }
 
   /** The journaled value of a decision, which may be an earlier attempt's. */
@@ -118,8 +130,8 @@ export class Attempt {
 
   /**
    * Stores the step's result, once the attempt's other calls have returned, and returns it
-   * as stored. It throws `drift` while an inherited effect is not accounted for, and `unmet` while
-   * one of the step's `requires` has no effect. The attempt is then still alive.
+   * as stored. It throws `drift` while an inherited effect is not accounted for, `unmet` while one of the
+   * step's `requires` has no effect, and `unfounded` while an effect needs one that the step has ended. The attempt is then still alive.
    */
   async finish<T = undefined>(result?: T): Promise<T> {
     const life = this.#life;
@@ -144,7 +156,7 @@ export class Attempt {
 
   async #finish(result: Uint8Array, signal: Signal): Promise<Uint8Array> {
     await this.#resolver.adoptInherited(signal);
-    await this.#needs.check(signal);
+    await this.#requirements.check(signal);
     await this.#journal.flush(signal);
     await this.#life.finishing(result, async () => {
       for (const wait = this.#life.wait(signal); ; ) {
@@ -157,9 +169,11 @@ export class Attempt {
     return result;
   }
 
-  #resolve(token: string, how: "keep" | "cancel", options?: CallOptions): Promise<Claim> {
+  #resolve(effect: EffectRef, how: "keep" | "cancel", options?: CallOptions & { needs?: readonly Need[] }): Promise<Claim> {
     const resolve = async (signal: Signal) => {
-      const claim = await this.#resolver.resolve(this.#life.wait(signal), text("token", token), how);
+      const token = tokenOf(`what to ${how}`, effect);
+      const rebase = options?.needs && { needs: wireNeeds(options.needs) };
+      const claim = await this.#resolver.resolve(this.#life.wait(signal), token, how, rebase);
       if (how === "keep") this.#turns.accountFor(token);
       return claim;
     };

@@ -1,9 +1,10 @@
 // Ready checks for the four kinds of provider. Whatever their functions throw is "unknown",
-// or "throttled" for a Throttled: a failure never means that nothing happened.
+// but for a Throttled or an Ended: a failure never means that nothing happened.
 import type { Claim } from "./claim.js";
-import { invalid, Throttled } from "./errors.js";
+import { Ended, invalid, Throttled } from "./errors.js";
 import { toBeAwaited } from "./grant.js";
 import { integer } from "./inputs.js";
+import { type Accepted, unwrap } from "./pending.js";
 import { type CheckFinding, type Chore, kindsOfChecks, type ProviderKind } from "./provider.js";
 import { within } from "./signals.js";
 
@@ -15,13 +16,13 @@ function ofKind<Request, Receipt>(kind: ProviderKind | undefined, check: Check<R
 }
 
 /** Returns the receipts of all effects that carry the claim's token. */
-export type Search<Request, Receipt> = Chore<Claim<Request>, readonly Receipt[]>;
+export type Search<Request, Receipt> = Chore<Claim<Request>, readonly Accepted<Receipt>[]>;
 
 /**
  * For a service that can find a token's effect or else bar the token for good, in one
  * transaction. `findOrBar` returns the receipt, or null once it has barred the token.
  */
-export function fencingCheck<Request = unknown, Receipt = unknown>(findOrBar: Chore<Claim<Request>, Receipt | null>): Check<Request, Receipt> {
+export function fencingCheck<Request = unknown, Receipt = unknown>(findOrBar: Chore<Claim<Request>, Accepted<Receipt> | null>): Check<Request, Receipt> {
   return ofKind<Request, Receipt>("fencing", async (claim, signal) => {
     const receipt = await findOrBar(claim, signal);
     // A forgotten return must not free a slot.
@@ -29,7 +30,7 @@ export function fencingCheck<Request = unknown, Receipt = unknown>(findOrBar: Ch
     // Nor may a miss that is spelt another way pass for a receipt.
     const spellsAMiss = receipt === false || (Array.isArray(receipt) && receipt.length === 0);
     if (spellsAMiss) throw new Error(`findOrBar returned ${JSON.stringify(receipt)}, instead of a receipt or null`);
-    return receipt === null ? { outcome: "barred" } : { outcome: "exists", receipt };
+    return receipt === null ? { outcome: "barred" } : { outcome: "exists", ...unwrap(receipt) };
   });
 }
 
@@ -40,13 +41,13 @@ export function lookupCheck<Request = unknown, Receipt = unknown>(search: Search
     if (!Array.isArray(hits)) throw new Error("the search returned no array");
     // Adopting one would hide the others.
     if (hits.length > 1) throw new Error(`${hits.length} effects carry token ${claim.token}; undo all but one`);
-    return hits.length === 0 ? { outcome: "absent" } : { outcome: "exists", receipt: hits[0] as Receipt };
+    return hits.length === 0 ? { outcome: "absent" } : { outcome: "exists", ...unwrap(hits[0] as Accepted<Receipt>) };
   });
 }
 
 export interface IdempotencyKeys<Request, Receipt> {
-  /** Sends the journaled request again, exactly, with the token as its key. */
-  repeat: (request: Request, call: { readToken: () => PromiseLike<string>; token: string; signal: AbortSignal }) => Receipt | Promise<Receipt>;
+  /** Sends the journaled request again, exactly, with the token as its key. Like the tool, it returns a Pending if the provider has only accepted the call. */
+  repeat: (request: Request, call: { readToken: () => PromiseLike<string>; token: string; signal: AbortSignal }) => Accepted<Receipt> | Promise<Accepted<Receipt>>;
   /** The least time for which the provider remembers a key, such as 24 hours at Stripe. */
   keyLifetimeMs: number;
   /**
@@ -78,8 +79,8 @@ export function idempotentCheck<Request = unknown, Receipt = unknown>(keys: Idem
     const sinceStampMs = Date.now() - claim.claimedAtMs;
     const ageKnown = !claim.searchOnly && sinceStampMs > -marginMs / 2;
     const keyLives = ageKnown && Math.max(sinceStampMs, claim.ageMs ?? 0) < lifetimeMs - marginMs;
-    // A recheck of a voided claim must not bring its effect about.
-    if (claim.state !== "in_doubt" || !keyLives) {
+    // A recheck of a voided claim must not bring its effect about. A pending one's repeat would only replay "pending".
+    if (claim.state !== "in_doubt" || claim.pending || !keyLives) {
       const found = await search?.(claim, signal);
       return found?.outcome === "exists" ? found : { outcome: "unknown" };
     }
@@ -88,8 +89,9 @@ export function idempotentCheck<Request = unknown, Receipt = unknown>(keys: Idem
       const { request, token } = claim;
       const readToken = () => toBeAwaited(() => Promise.resolve(token));
       const receipt = await within(limitMs, signal, async (limited) => keys.repeat(request, { readToken, token, signal: limited.native }));
-      return { outcome: "exists", receipt };
+      return { outcome: "exists", ...unwrap(receipt) };
     } catch (error) {
+      if (error instanceof Ended) throw error;
       if (keys.isStoredDecline?.(error) === true) return { outcome: "barred" };
       const found = error instanceof Throttled ? undefined : await search?.(claim, signal);
       if (found?.outcome === "exists") return found;

@@ -1,7 +1,7 @@
 import { stampedInFuture, withAge } from "./age.js";
 import type { Bridge } from "./bridge.js";
 import { type Claim, claimOf } from "./claim.js";
-import { isCode, messageOf, must, Throttled } from "./errors.js";
+import { Ended, isCode, messageOf, must, Throttled } from "./errors.js";
 import { type Chore, ChoreKind, Outcome } from "./gen/intentledger/v1/ledger_pb.js";
 import { count, MAX_PAYLOAD, millis, text } from "./inputs.js";
 import { type Finding, kindsOfChecks, type Provider, wireFinding } from "./provider.js";
@@ -17,8 +17,8 @@ const EXTRA_WAIT_MS = 1_000;
 const MAX_WORKING_IDS = 1_000;
 const WARN_EVERY_MS = 1_000;
 
-const CHECK_OUTCOMES = ["exists", "barred", "absent", "unknown", "throttled"] as const;
-const CANCEL_OUTCOMES = ["cancelled", "kept", "unknown", "throttled"] as const;
+const CHECK_OUTCOMES = ["exists", "barred", "absent", "ended", "unknown", "throttled"] as const;
+const CANCEL_OUTCOMES = ["cancelled", "kept", "ended", "unknown", "throttled"] as const;
 
 type WireFinding = ReturnType<typeof wireFinding> & { task: string; token: string; choreId: string; stampedInFuture: boolean };
 
@@ -160,7 +160,7 @@ export class ChoreWorker {
         return { ...about, ...wireFinding(codec, answers[i], checking ? CHECK_OUTCOMES : CANCEL_OUTCOMES) };
       } catch (error) {
         this.#warn(`${what} of ${token}`, error);
-        return { ...about, outcome: Outcome.UNKNOWN, receipt: new Uint8Array(), amount: undefined };
+        return { ...about, outcome: Outcome.UNKNOWN, receipt: new Uint8Array(), amount: undefined, pending: false };
       }
     });
   }
@@ -174,7 +174,8 @@ export class ChoreWorker {
       return findings;
     }
     const duty = checking ? provider.check?.bind(provider) : provider.cancel?.bind(provider);
-    return Promise.all(claims.map(async (claim): Promise<Finding> => (duty ? duty(claim, signal) : { outcome: "unknown" })));
+    const ask = async (claim: Claim): Promise<Finding> => (duty ? duty(claim, signal) : { outcome: "unknown" });
+    return Promise.all(claims.map((claim) => ask(claim).catch(findingIfEnded)));
   }
 
   /** Outlasts the worker a little, since a finding has cost a provider request. */
@@ -195,4 +196,9 @@ export class ChoreWorker {
     this.#warnedAt = now();
     this.#report(`intentledger: ${what} failed at ${JSON.stringify(this.#provider.name)}, and will be repeated: ${JSON.stringify(messageOf(error))}`);
   }
+}
+
+function findingIfEnded(error: unknown): Finding {
+  if (error instanceof Ended) return { outcome: "ended" };
+  throw error;
 }

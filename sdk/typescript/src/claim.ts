@@ -18,6 +18,9 @@ export interface Intent {
 
 export type ClaimState = Lowercase<Exclude<keyof typeof v1.ClaimState, "UNSPECIFIED">>;
 
+/** An earlier form of an amended effect. Its amount is the total that it then had. */
+export type Amended<Receipt = unknown> = Pick<Claim<unknown, Receipt>, "token" | "receipt" | "amount">;
+
 /** The ledger's record of one provider call. */
 export interface Claim<Request = unknown, Receipt = unknown> {
   /** What the call carries, as its idempotency key or reference. */
@@ -45,6 +48,20 @@ export interface Claim<Request = unknown, Receipt = unknown> {
   readonly claimedAtMs: number;
   /** No check may repeat its call, since its age cannot be told. */
   readonly searchOnly: boolean;
+  /** The provider has accepted the call, and its result is still to come. */
+  readonly pending: boolean;
+  /** An effect that it needs has gone. */
+  readonly unfounded: boolean;
+  /** Its provider has said that it failed, lapsed or was cancelled there. */
+  readonly ended: boolean;
+  /** That was said of a part of this amended effect, so a person must look. */
+  readonly disputed: boolean;
+  /** It was claimed by `performAll`. */
+  readonly grouped: boolean;
+  /** The effect whose place it takes. */
+  readonly follows: { token: string; how: "replace" | "swap" | "amend" } | undefined;
+  /** For an amendment: the effects that it changes, the original first. A cancel must undo them all. */
+  readonly amended: readonly Amended<Receipt>[];
   /** In a check: the greatest age that the claiming worker's clock, the cluster's and this one's suggest. */
   readonly ageMs?: number;
 }
@@ -74,6 +91,19 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     commitEpoch: Number(claim.commitEpoch),
     claimedAtMs: Number(claim.claimedAtMs),
     searchOnly: claim.searchOnly,
+    pending: claim.pending,
+    unfounded: claim.unfounded,
+    ended: claim.ended,
+    disputed: claim.disputed,
+    grouped: claim.grouped,
+    follows: claim.follows && { token: claim.follows.token, how: v1.Succession[claim.follows.how].toLowerCase() as "replace" | "swap" | "amend" },
+    amended: claim.amended.map(({ token, receipt, amount }) => ({
+      token,
+      get receipt() {
+        return decodeReceipt(codec, receipt);
+      },
+      amount: Number(amount),
+    })),
   };
 }
 

@@ -2,18 +2,28 @@ import { randomUUID } from "node:crypto";
 import type { RequestOf } from "./bridge.js";
 import { type Claim, claimOf } from "./claim.js";
 import { isCode, LedgerError, must } from "./errors.js";
+import { type Claim as WireClaim, type ClaimResponse, Succession } from "./gen/intentledger/v1/ledger_pb.js";
 import { MAX_PAYLOAD } from "./inputs.js";
 import type { Journal, Note } from "./journal.js";
 import type { Flight, Life } from "./life.js";
+import { mayBeMet } from "./needs.js";
 import type { Resolver } from "./resolver.js";
 import { GRACE_MS, ignore, type Signal, within } from "./signals.js";
+import type { Follows } from "./succession.js";
 import type { Wait } from "./wait.js";
 
 /** Keeps a Claim well within the ledger's limits. */
 const NOTES_PER_CLAIM = 100;
 
-export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "budget" | "amount"> & { request: Uint8Array };
-type Request = Slot & { claimId: string; decisions: Note[]; waitMs: number };
+export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "budget" | "amount" | "needs" | "cancelOnLoss"> & { request: Uint8Array; follows?: Follows };
+type Member = Slot & { claimId: string; decisions: Note[]; follows?: { seq?: bigint } };
+
+/** A Claim, or if it is grouped, a ClaimAll. */
+interface Request {
+  members: Member[];
+  grouped: boolean;
+  waitMs: number;
+}
 
 /** A grant, or the committed effect in exactly the slot. */
 export interface Answer {
@@ -21,7 +31,12 @@ export interface Answer {
   differs: boolean;
   needsToken: boolean;
   claim: Claim;
+  needs: Claim[];
+  /** What the answer to a Commit leaves out. */
+  payloads: Pick<WireClaim, "request" | "amended">;
 }
+
+export type Granted = Omit<Answer, "granted" | "differs">;
 
 /**
  * Gets an attempt's grants, and clears what stands in their way.
@@ -44,51 +59,61 @@ export class Claimer {
   /** Returns a grant that the flight has taken, or the committed effect in exactly the slot. */
   async claim(flight: Flight, slot: Slot): Promise<Answer> {
     await this.journal.flush(flight, NOTES_PER_CLAIM, MAX_PAYLOAD);
+    const [answer] = await this.#claim(flight, [slot], false);
+    if (!answer) throw new Error("intentledger: an answer lacks its claim");
+    return answer;
+  }
+
+  /** Is `claim` for several slots, which are granted together or not at all. */
+  async claimAll(flight: Flight, slots: Slot[]): Promise<Answer[]> {
+    await this.journal.flush(flight); // A note would be lost with a member that exists already.
+    return this.#claim(flight, slots, true);
+  }
+
+  async #claim(flight: Flight, slots: Slot[], grouped: boolean): Promise<Answer[]> {
     const wait = this.life.wait(flight);
-    // The id outlives refusals, so that a late copy of a refused request is a mere repeat.
-    let claimId = randomUUID();
+    const withNewIds = () => slots.map((slot) => ({ ...slot, claimId: randomUUID() }));
+    // An id outlives refusals, so that a late copy of a refused request is a mere repeat.
+    let named = withNewIds();
     let disowned = this.#disowned.size;
     // What is in the way may be this attempt's own, which no wait would clear.
     let look = this.resolver.loose;
     for (;;) {
-      if (disowned !== this.#disowned.size) [claimId, disowned] = [randomUUID(), this.#disowned.size]; // The id's grant may be among them.
-      const request = { ...slot, claimId, decisions: this.journal.unsent, waitMs: look ? 0 : wait.next() };
-      const answer = await this.#send(request, flight);
+      if (disowned !== this.#disowned.size) [named, disowned] = [withNewIds(), this.#disowned.size]; // An id's grant may be among them.
+      const decisions = grouped ? [] : this.journal.unsent;
+      const members = named.map((slot) => ({ ...slot, decisions, follows: this.#sequenced(slot.follows) }));
+      const answer = await this.#send({ members, grouped, waitMs: look ? 0 : wait.next() }, flight);
       if (!(answer instanceof LedgerError)) {
-        const { granted, differs, needsToken } = answer;
-        const outcome = { granted, differs, needsToken, claim: claimOf(this.life.bridge.codec, answer.claim) };
-        if (!granted) return outcome;
-        this.journal.journaled(request.decisions);
-        if (this.#disowned.has(outcome.claim.token)) continue;
-        this.#taken.add(outcome.claim.token);
+        const answers = answer.map((response, i) => this.#answerOf(response, slots[i]));
+        const tokens = answers.filter(({ granted }) => granted).map(({ claim }) => claim.token);
+        if (tokens.length === 0) return answers;
+        this.journal.journaled(decisions);
+        look = true; // The rest of a group with a disowned member is now in the way.
+        if (tokens.some((token) => this.#disowned.has(token))) continue;
+        for (const token of tokens) this.#taken.add(token);
         flight.calling = true;
-        return outcome;
+        return answers;
       }
       this.resolver.loose = true;
-      if (answer.code !== "unresolved" && answer.code !== "conflict") throw answer;
-      if ((await this.clear(wait, answer.claims, false)) || disowned !== this.#disowned.size) look = true;
+      if (!["unresolved", "conflict", "unmet"].includes(answer.code)) throw answer;
+      // The ledger itself waits for the cancellation that a replacement has begun.
+      const others = answer.claims.filter(({ token, state }) => state !== "cancelling" || token !== slots[0]?.follows?.token);
+      if ((await this.clear(wait, others, false)) || disowned !== this.#disowned.size) look = true;
       else if (!mayPass(answer)) throw answer;
       else if (look) look = false;
       else await wait.again(answer);
     }
   }
 
-  /**
-   * Throws the refusal that the slot would get once an effect is cancelled. A cancellation fee, or
-   * another step's claim, can still take its room before it is claimed.
-   */
-  async judgeReplacement(wait: Wait, slot: Slot, token: string): Promise<void> {
-    for (const cancelled = [token]; ; ) {
-      const answer = await this.#ask({ ...slot, claimId: randomUUID(), dry: { cancelled }, waitMs: wait.next() }, wait.signal);
-      if (answer instanceof LedgerError) {
-        if (!mayPass(answer)) throw answer;
-        if (!(await this.clear(wait, answer.claims, false))) await wait.again(answer);
-      } else if (answer.granted) {
-        return;
-      } else {
-        cancelled.push(answer.claim?.token ?? ""); // Another effect is in the slot, and would go too.
-      }
-    }
+  /** A replacement cancels its base, so like a Resolve it has a seq. */
+  #sequenced(follows: Follows | undefined): Member["follows"] {
+    return follows?.how === Succession.REPLACE ? { ...follows, seq: this.resolver.seqToReplace(follows.token) } : follows;
+  }
+
+  #answerOf({ granted, differs, needsToken, claim, needs }: ClaimResponse, slot: Slot | undefined): Answer {
+    const { codec } = this.life.bridge;
+    const payloads = { request: slot?.request ?? new Uint8Array(), amended: claim?.amended ?? [] };
+    return { granted, differs, needsToken, claim: claimOf(codec, claim), needs: needs.map((need) => claimOf(codec, need)), payloads };
   }
 
   /**
@@ -115,8 +140,14 @@ export class Claimer {
     return moved;
   }
 
-  #ask(request: RequestOf<"claim"> & { $typeName?: never }, signal: Signal) {
-    return this.life.send("claim", { ...request, strict: true, workerTimeMs: BigInt(Math.floor(Date.now())) }, signal);
+  async #ask({ members, grouped, waitMs }: Request, signal: Signal): Promise<ClaimResponse[] | LedgerError> {
+    const common = { attempt: this.life.ref, strict: true, workerTimeMs: BigInt(Math.floor(Date.now())) };
+    if (grouped) {
+      const answer = await this.life.send("claimAll", { claims: members.map((member) => ({ ...member, ...common })), waitMs }, signal);
+      return answer instanceof LedgerError ? answer : answer.claims;
+    }
+    const answer = await this.life.send("claim", { ...members[0], ...common, waitMs }, signal);
+    return answer instanceof LedgerError ? answer : [answer];
   }
 
   async #send(request: Request, signal: Signal) {
@@ -137,11 +168,13 @@ export class Claimer {
    * learn its token is to repeat it. If that fails, `clear` declines the grant later.
    */
   async #withdraw(request: Request, signal: Signal): Promise<void> {
-    const { granted, claim } = must(await this.#ask({ ...request, waitMs: 0 }, signal));
-    if (granted && claim && this.#disown(claim.token)) {
-      this.journal.journaled(request.decisions);
-      await this.life.send("fail", { token: claim.token, declined: true }, signal);
-    }
+    const [{ follows, decisions } = { decisions: [] }] = request.members;
+    // Otherwise the repeat could itself begin the cancellation that the caller no longer wants.
+    if (follows?.how === Succession.REPLACE && !(await this.resolver.glance(follows.token))) return;
+    const answers = must(await this.#ask({ ...request, waitMs: 0 }, signal));
+    const unused = answers.flatMap(({ granted, claim }) => (granted && claim && this.#disown(claim.token) ? [claim.token] : []));
+    if (unused.length > 0) this.journal.journaled(decisions);
+    await Promise.all(unused.map((token) => this.life.send("fail", { token, declined: true }, signal)));
   }
 
   /** Makes sure that nothing is ever sent under a token, unless it has been taken. */
@@ -151,11 +184,13 @@ export class Claimer {
   }
 }
 
-function isSettled(claim: Claim): boolean {
-  return claim.state === "committed" || claim.state === "duplicate" || claim.state === "compensated";
+function isSettled({ state }: Claim): boolean {
+  return state === "committed" || state === "duplicate" || state === "compensated" || state === "amended" || state === "void";
 }
 
 /** Whether waiting may lift a refusal of a claim. A slot that is still being booked may come free. */
-function mayPass({ code, claims }: LedgerError): boolean {
-  return code === "unresolved" || (code === "conflict" && claims.length > 0 && claims.every(({ state }) => state === "claimed"));
+function mayPass(refusal: LedgerError): boolean {
+  const { code, claims } = refusal;
+  const beingBooked = code === "conflict" && claims.length > 0 && claims.every(({ state }) => state === "claimed");
+  return code === "unresolved" || beingBooked || mayBeMet(refusal);
 }

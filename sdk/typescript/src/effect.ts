@@ -1,8 +1,10 @@
-import type { Claim, Intent } from "./claim.js";
+import type { Amended, Claim, Intent } from "./claim.js";
+import type { EffectRef, Need } from "./needs.js";
+import type { Accepted } from "./pending.js";
 import type { AnyProvider } from "./provider.js";
 
-/** What to do if the slot already holds an effect with another provider, request or amount. */
-export const POLICIES = ["refuse", "keep", "replace"] as const;
+/** What to do if the slot already holds an effect with another provider, request or amount, or one that is unfounded. */
+export const POLICIES = ["refuse", "keep", "replace", "swap"] as const;
 export type Policy = (typeof POLICIES)[number];
 
 /** The right to make one provider call. */
@@ -18,6 +20,10 @@ export interface Grant {
   readonly token: string;
   /** Grows with every claim in the task. */
   readonly fence: number;
+  /** The effects that this one needs, oldest first, with their actual amounts. */
+  readonly needs: readonly Claim[];
+  /** For an amendment: the effects that it changes, the original first. */
+  readonly amended: readonly Amended[];
   /** Aborts if the attempt is fenced or ends. Pass it to the call. */
   readonly signal: AbortSignal;
   /** Records the actual amount, if it is not the one that was claimed. */
@@ -34,16 +40,30 @@ export interface Effect<Receipt> {
   budget?: string;
   /** In minor units. */
   amount?: number;
-  /** Default "refuse", which throws `differs`. "keep" returns the existing effect; "replace" cancels it first, if the ledger would grant the new claim. */
+  /**
+   * Default "refuse", which throws `differs`. "keep" returns the existing effect. "replace" cancels it first, if the
+   * ledger would grant the new claim. "swap" cancels it last, so it stays if the call fails.
+   */
   ifDiffers?: Policy;
+  /**
+   * The effects that this one is for, as a charge is for its bookings. It throws `unmet` unless each stands and is
+   * final, and waits for one that is under way or pending. If one goes later, this effect is unfounded.
+   */
+  needs?: readonly Need[];
+  /** What becomes of it once it is unfounded. Default "list": the step that ended its base must deal with it. */
+  onLoss?: "list" | "cancel";
+  /** An effect, in any slot, whose place this one takes. That is cancelled first, or last if `ifDiffers` is "swap". */
+  replaces?: EffectRef;
+  /** An effect that the call changes in place. `amount` is the new total. Provider, budget and kind must be that effect's. */
+  amends?: EffectRef;
   /** Runs before anything is claimed or cancelled, and what it throws reaches the caller. It is the place for approvals and other guards. */
   before?: () => unknown;
   /**
-   * Sends the request once, carrying the grant's token, and returns the provider's receipt.
+   * Sends the request once, carrying the grant's token, and returns the provider's receipt, or a Pending.
    * Anything that it throws means that the provider may have acted, except a Declined, and at an
    * idempotent or fencing provider, anything from before `readToken`.
    */
-  call: (grant: Grant) => Receipt | Promise<Receipt>;
+  call: (grant: Grant) => Accepted<Receipt> | Promise<Accepted<Receipt>>;
   /**
    * Marks the step's last effect, and gives the step's result. The commit then also finishes
    * the step if it can, which saves a write. Otherwise the step finishes in the usual way.
@@ -51,6 +71,28 @@ export interface Effect<Receipt> {
   finish?: (receipt: Receipt) => unknown;
   /** Stops the waiting and aborts the call, but leaves the attempt alive. */
   signal?: AbortSignal;
+}
+
+/** One effect of a batch. */
+export interface Member extends Pick<Effect<unknown>, "intent" | "request" | "budget" | "amount" | "needs" | "onLoss"> {
+  ifDiffers?: "refuse" | "keep";
+}
+
+/** The grant of one effect of a batch. Reading one item's token counts as reading all. */
+export interface Item extends Grant {
+  /** In the batch's `effects`. */
+  readonly index: number;
+}
+
+/** For each item of a batch call, in order: its receipt, a Pending, a Declined, or another Error if the provider may have acted. */
+type Outcomes<Receipt> = readonly (Accepted<Receipt> | Error)[];
+
+/** Several effects that one provider call makes, and that may succeed in part. */
+export interface Batch<Receipt> extends Pick<Effect<Receipt>, "provider" | "before" | "signal"> {
+  /** They must not overlap. */
+  effects: readonly Member[];
+  /** Sends one request for the effects that do not exist yet. What it throws holds for all of them. */
+  call: (items: Item[]) => Outcomes<Receipt> | Promise<Outcomes<Receipt>>;
 }
 
 /** The committed effect in a slot. */

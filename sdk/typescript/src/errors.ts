@@ -13,6 +13,8 @@ export type ErrorCode =
   | "kept"
   | "task_closed"
   | "undone"
+  | "unmet"
+  | "unfounded"
   // Other failures of a request.
   | "invalid"
   | "not_found"
@@ -23,7 +25,6 @@ export type ErrorCode =
   // What the SDK finds by itself.
   | "differs"
   | "not_performed"
-  | "unmet"
   | "sealed"
   | "deadline"
   | "ended"
@@ -44,6 +45,7 @@ interface Details extends ErrorOptions {
   standing?: readonly Claim[];
   parked?: boolean;
   cancelled?: Claim;
+  made?: Claim;
   undone?: Undone;
   version?: number;
 }
@@ -63,6 +65,8 @@ export class LedgerError extends Error {
   readonly parked: boolean;
   /** The effect that was cancelled in order to be replaced, before this failure. It is gone. */
   readonly cancelled: Claim | undefined;
+  /** The new effect of a swap, which stands, though the old one is not known to be cancelled. */
+  readonly made: Claim | undefined;
 
   constructor(
     readonly code: ErrorCode,
@@ -73,11 +77,12 @@ export class LedgerError extends Error {
     this.claims = details.claims ?? [];
     this.parked = details.parked ?? false;
     this.cancelled = details.cancelled;
+    this.made = details.made;
     this.standing = details.standing ?? [];
     this.undone = details.undone;
     this.version = details.version;
     // Keeps payloads out of logs.
-    for (const name of ["claims", "standing", "cancelled", "undone"]) Object.defineProperty(this, name, { enumerable: false });
+    for (const name of ["claims", "standing", "cancelled", "made", "undone"]) Object.defineProperty(this, name, { enumerable: false });
   }
 
   /**
@@ -101,6 +106,11 @@ export class Declined extends Error {
 /** Thrown by a `check` or `cancel` to ask for the chore again later, and for fewer at once. */
 export class Throttled extends Error {
   override readonly name = "Throttled";
+}
+
+/** Thrown by a `check` or `cancel` if the provider took the call, and the effect has since failed, lapsed or been cancelled, for good. */
+export class Ended extends Error {
+  override readonly name = "Ended";
 }
 
 /** The names of the errors by which LangGraph and Temporal pause, hand over or cancel. */

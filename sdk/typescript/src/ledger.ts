@@ -10,7 +10,8 @@ import { integer, oneOf, text } from "./inputs.js";
 import { Life } from "./life.js";
 import { type LedgerOptions, settingsOf } from "./options.js";
 import { type AnyProvider, type Finding, kindOf, type Provider, type ProviderKind, wireSettings } from "./provider.js";
-import { type Entry, readEffects, readTask, type Task } from "./reads.js";
+import { type Entry, readEffects, readStanding, readTask, type Standing, type Task } from "./reads.js";
+import { report, type ReportOptions, type ReportOutcome } from "./report.js";
 import { correctByHand, type Correction, settleByHand } from "./settle.js";
 import { abortable } from "./signals.js";
 import { settingsOfStep, type Step } from "./step.js";
@@ -126,7 +127,20 @@ export class Ledger {
     return readTask(this.#bridge, task, options?.signal);
   }
 
-  /** All of a task's commits and compensations after the given seq, in order. The read is linearizable. */
+  /** A task's effects as they are now. Use this, and not `effects`, to add up money. The read is linearizable. */
+  async standing(task: string, options?: CallOptions): Promise<Standing> {
+    return this.#bridge.holding(readStanding(this.#bridge, task, options?.signal));
+  }
+
+  /**
+   * Passes on a provider's late word, as from a webhook, and returns the claim as it then is.
+   * It needs no attempt, and may come early, twice or out of order.
+   */
+  async report(token: string, outcome: ReportOutcome, options: ReportOptions = {}): Promise<Claim> {
+    return report(this.#bridge, token, outcome, options);
+  }
+
+  /** A task's log of commits and of their ends after the given seq, in order. The read is linearizable. */
   async effects(task: string, options?: CallOptions & { after?: number }): Promise<Entry[]> {
     return readEffects(this.#bridge, task, options?.after ?? 0, options?.signal);
   }

@@ -1,43 +1,30 @@
-import type { Intent } from "./claim.js";
-import { isControlFlow, LedgerError } from "./errors.js";
-import { covered, describeIntent, overlap } from "./intents.js";
-import type { Life } from "./life.js";
-import { readStanding } from "./reads.js";
-import type { Signal } from "./signals.js";
+// How an effect names others: those that it needs, and the one that it follows.
+import { type Claim, type Intent, wireIntent } from "./claim.js";
+import { invalid, type LedgerError } from "./errors.js";
+import { text } from "./inputs.js";
 
-/** For each failure of a perform, the way to tell its attempt that the failure became advice. */
-const onAdvice = new WeakMap<LedgerError, () => void>();
+/** An effect: its token, its claim, or what `perform` returned for it. */
+export type EffectRef = string | Pick<Claim, "token"> | { claim: Pick<Claim, "token"> };
 
-/** Notes that a failure was handed to a model as text, so that it will not release the step by itself. */
-export function advised(error: LedgerError): void {
-  onAdvice.get(error)?.();
+/** One effect, or all that overlap an intent, of which there must be at least one. */
+export type Need = EffectRef | Intent;
+
+export function tokenOf(field: string, effect: unknown): string {
+  const { claim, token = claim?.token } = (typeof effect === "string" ? { token: effect } : (effect ?? {})) as { claim?: Claim | null; token?: unknown };
+  if (token === undefined || token === "") throw invalid(`${field} must be an effect's token, its claim, or what perform returned`);
+  return text(field, token);
 }
 
-/** What must stand before an attempt may finish. Otherwise a model's apology would be the step's result for good. */
-export class Needs {
-  /** The intents of calls that paused, or that failed where only a model was told. */
-  readonly #undone: Intent[] = [];
+export function wireNeeds(needs: readonly Need[]) {
+  if (!Array.isArray(needs)) throw invalid("needs must be an array");
+  return needs.map((need) => (isIntent(need) ? { intent: wireIntent(need) } : { token: tokenOf("each of needs that is not an intent", need) }));
+}
 
-  constructor(private readonly life: Life) {}
+function isIntent(need: unknown): need is Intent {
+  return typeof need === "object" && need !== null && "kind" in need;
+}
 
-  get any(): boolean {
-    return this.life.step.requires.length > 0 || this.#undone.length > 0;
-  }
-
-  failed(intent: Intent, error: unknown): void {
-    // A framework catches its own pause and returns, which would finish the step.
-    if (isControlFlow(error)) this.#undone.push(intent);
-    if (error instanceof LedgerError) onAdvice.set(error, () => this.#undone.push(intent));
-  }
-
-  /** Throws `unmet` unless the task's effects meet every need. */
-  async check(signal: Signal): Promise<void> {
-    if (!this.any) return;
-    const { task, step, requires } = this.life.step;
-    const standing = await readStanding(this.life.bridge, task, signal);
-    const required = requires.find((need) => !covered(need, standing));
-    if (required) throw new LedgerError("unmet", `the step's need is unmet: ${task}/${step} requires ${describeIntent(required)}`);
-    const undone = this.#undone.find((intent) => !standing.some((effect) => overlap(intent, effect.intent)));
-    if (undone) throw new LedgerError("unmet", `the step's need is unmet: a call for ${describeIntent(undone)} was left undone in ${task}/${step}`);
-  }
+/** Whether a refusal is over a needed effect that may yet become final. */
+export function mayBeMet({ code, claims }: LedgerError): boolean {
+  return code === "unmet" && claims.some(({ state }) => state === "claimed" || state === "in_doubt" || state === "found" || state === "committed");
 }

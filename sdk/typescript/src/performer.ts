@@ -1,196 +1,212 @@
-import { type Claim, claimOf, wireIntent } from "./claim.js";
+import { Caller } from "./caller.js";
+import { type Claim, wireIntent } from "./claim.js";
 import type { Answer, Claimer, Slot } from "./claimer.js";
-import { decodeReceipt, encode } from "./codec.js";
-import { type Effect, type Performed, POLICIES, type Policy } from "./effect.js";
-import { Declined, invalid, isCode, isControlFlow, LedgerError, messageOf, must } from "./errors.js";
-import { GrantState } from "./grant.js";
+import { encode } from "./codec.js";
+import { type Batch, type Effect, type Member, type Performed, POLICIES, type Policy } from "./effect.js";
+import { Declined, invalid, LedgerError } from "./errors.js";
+import { Succession } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, oneOf, text } from "./inputs.js";
 import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
-import type { Needs } from "./needs.js";
+import { wireNeeds } from "./needs.js";
 import type { ProviderKind } from "./provider.js";
-import { afterCancelling } from "./replace.js";
+import type { Requirements } from "./requires.js";
 import type { Resolver } from "./resolver.js";
-import { abortable, ignore, onAbort, type Signal, Stop } from "./signals.js";
+import { abortable } from "./signals.js";
+import { afterCancelling, afterSwapping, displaces, type Follows, followsOf, inPlaceOf } from "./succession.js";
 import type { Turns } from "./turns.js";
+
+/** How far one perform has got with the effect that it follows. */
+interface Course {
+  follows: Follows | undefined;
+  /** The base of a replacement, once it is known to be gone. */
+  cancelled?: Claim;
+}
 
 /** Takes effects from claim, through one call, to their end. */
 export class Performer {
+  readonly #caller: Caller;
+
   constructor(
     private readonly life: Life,
     private readonly journal: Journal,
     private readonly resolver: Resolver,
     private readonly claimer: Claimer,
     private readonly turns: Turns,
-    private readonly needs: Needs,
-  ) {}
+    private readonly requirements: Requirements,
+  ) {
+    this.#caller = new Caller(life, resolver);
+  }
 
   async perform<R>(flight: Flight, effect: Effect<R>, kind: ProviderKind | undefined): Promise<Performed<R>> {
-    const slot = this.#slotOf(effect);
+    if (typeof effect.call !== "function") throw invalid("the effect has no call");
+    const slot = this.#slotOf(effect, effect.provider);
     const policy = oneOf("ifDiffers", effect.ifDiffers ?? "refuse", POLICIES);
-    const cancelled: Claim[] = [];
+    const course: Course = { follows: followsOf(effect, policy) };
     try {
-      await this.resolver.adoptInherited(flight);
-      if (effect.before) await abortable(runGuard(effect), flight);
-      const { granted, differs, needsToken, claim } = await this.turns.claiming(effect.intent, flight, () => this.#claim(flight, slot, policy, cancelled));
-      // The ledger does not say which kind the provider is, so the stricter one is assumed.
-      const safeKind = kind ?? (needsToken ? "idempotent" : undefined);
-      const held = granted ? await this.#call(flight, effect, slot, new GrantState(claim.token, claim.fence, safeKind, this.life, flight)) : claim;
-      return { receipt: held.receipt as R, claim: held as Claim<unknown, R>, existed: !granted, differs };
+      await this.#prepare(flight, effect);
+      const answer = await this.turns.claiming([effect.intent], course.follows?.token, flight, () => this.#claim(flight, slot, policy, course));
+      // A swap's caller must hear whether the old effect went, so its commit does not finish the step.
+      const lastWord = effect.finish && policy !== "swap" ? (receipt: unknown) => this.#lastWord(effect, receipt as R) : undefined;
+      const held = answer.granted ? await this.#caller.call(flight, answer, kind, (grant) => effect.call(grant), lastWord) : answer.claim;
+      if (policy === "swap") await this.#awaitSwap(flight, held);
+      return performed(answer, held);
     } catch (cause) {
-      const error = cancelled[0] ? afterCancelling(cancelled[0], cause) : cause;
-      this.needs.failed(effect.intent, error);
+      const error = course.cancelled ? afterCancelling(course.cancelled, cause) : cause;
+      this.requirements.failed(effect.intent, error);
       throw error;
     }
   }
 
-  /** Returns a grant, or the effect in the slot if the policy takes it. What it cancels on the way is added to `cancelled`. */
-  async #claim(flight: Flight, slot: Slot, policy: Policy, cancelled: Claim[]): Promise<Answer> {
-    for (;;) {
-      const answer = await this.claimer.claim(flight, slot);
-      if (answer.granted) return answer;
-      const held = answer.differs ? await this.#differing(flight, slot, answer.claim, policy) : await this.#keep(flight, answer.claim, false);
-      if (held.state === "committed") return { ...answer, claim: held };
-      if (answer.differs && policy === "replace") cancelled.push(held);
+  async performAll<R>(flight: Flight, batch: Batch<R>, kind: ProviderKind | undefined): Promise<PromiseSettledResult<Performed<R>>[]> {
+    if (typeof batch.call !== "function") throw invalid("the batch has no call");
+    const members = Array.from(batch.effects, (effect) => ({ slot: this.#slotOf(effect, batch.provider), policy: policyInBatch(effect) }));
+    if (members.length === 0) return [];
+    const intents = batch.effects.map(({ intent }) => intent);
+    try {
+      await this.#prepare(flight, batch);
+      const answers = await this.turns.claiming(intents, undefined, flight, () => this.#claimAll(flight, members));
+      const group = answers.filter(({ granted }) => granted);
+      const indexes = answers.flatMap(({ granted }, index) => (granted ? [index] : []));
+      const call = (grants: object[]) => batch.call(grants.map((grant, i) => Object.assign(grant, { index: indexes[i] }) as never));
+      const called = group.length > 0 ? await this.#caller.callAll(flight, group, kind, call) : [];
+      return answers.map((answer, index) => {
+        const result = (answer.granted ? called.shift() : undefined) ?? { status: "fulfilled", value: answer.claim };
+        if (result.status === "fulfilled") return { ...result, value: performed<R>(answer, result.value) };
+        this.requirements.failed(intents[index] ?? answer.claim.intent, result.reason);
+        return result;
+      });
+    } catch (error) {
+      for (const intent of intents) this.requirements.failed(intent, error);
+      throw error;
     }
   }
 
-  #slotOf<R>({ intent, provider, request, budget, amount, call }: Effect<R>): Slot {
-    if (typeof call !== "function") throw invalid("the effect has no call");
+  /** Does what must come before any claim. */
+  async #prepare(flight: Flight, work: Pick<Effect<unknown>, "before">): Promise<void> {
+    await this.resolver.adoptInherited(flight);
+    if (work.before) await abortable(runGuard(work), flight);
+  }
+
+  /** Returns a grant, or the effect in the slot if the policy takes it. */
+  async #claim(flight: Flight, slot: Slot, policy: Policy, course: Course): Promise<Answer> {
+    for (;;) {
+      const answer = await this.#claimOnce(flight, slot, course);
+      if (answer.granted) return answer;
+      if (answer.claim.token === course.follows?.token) throw invalid("the cluster is too old to replace, swap or amend an effect: upgrade it first");
+      if (answer.differs && displaces(policy)) {
+        course.follows = inPlaceOf(answer.claim.token, policy);
+        continue;
+      }
+      const held = await this.#existing(flight, answer, policy);
+      if (held.state === "committed") return { ...answer, claim: held };
+    }
+  }
+
+  /** For a replacement, it also finds out whether the ledger has cancelled the base. */
+  async #claimOnce(flight: Flight, slot: Slot, course: Course): Promise<Answer> {
+    const { follows } = course;
+    if (follows?.how !== Succession.REPLACE) return this.claimer.claim(flight, { ...slot, follows });
+    const lookAtBase = async () => {
+      const base = await this.resolver.glance(follows.token);
+      if (base?.state === "compensated") course.cancelled = base;
+    };
+    try {
+      const answer = await this.claimer.claim(flight, { ...slot, follows });
+      if (answer.granted) await lookAtBase();
+      return answer;
+    } catch (error) {
+      // The base is then kept, is still being cancelled, or is another step's to replace.
+      const aboutBase = error instanceof LedgerError && error.claims.some((claim) => claim.token === follows.token || claim.follows?.token === follows.token);
+      if (!aboutBase) await lookAtBase();
+      throw error;
+    }
+  }
+
+  /** After a failure no grant is left. */
+  async #claimAll(flight: Flight, members: { slot: Slot; policy: Policy }[]): Promise<Answer[]> {
+    for (;;) {
+      const answers = await this.claimer.claimAll(flight, members.map(({ slot }) => slot));
+      let usable = false;
+      try {
+        for (const [i, answer] of answers.entries()) {
+          if (!answer.granted) answer.claim = await this.#existing(flight, answer, members[i]?.policy ?? "refuse");
+        }
+        usable = answers.every(({ granted, claim }) => granted || claim.state === "committed");
+        if (usable) return answers;
+      } finally {
+        if (!usable) await this.#caller.decline(flight, answers.filter(({ granted }) => granted));
+      }
+    }
+  }
+
+  #slotOf({ intent, request, budget, amount, needs, onLoss }: Omit<Member, "ifDiffers">, provider: Effect<unknown>["provider"]): Slot {
     return {
       intent: wireIntent(intent),
       provider: text("provider", typeof provider === "object" ? provider.name : provider),
       request: encode(this.life.bridge.codec, "request", request),
       budget: text("budget", budget ?? ""),
       amount: integer("amount", amount ?? 0),
+      needs: wireNeeds(needs ?? []),
+      cancelOnLoss: oneOf("onLoss", onLoss ?? "list", ["list", "cancel"]) === "cancel",
     };
   }
 
-  /** Applies the caller's policy to an effect that differs, and returns its claim as it then is. */
-  async #differing(flight: Flight, slot: Slot, held: Claim, policy: Policy): Promise<Claim> {
+  /** Refuses or keeps the effect in the slot, and returns its claim as it then is. */
+  async #existing(flight: Flight, { claim: held, differs }: Answer, policy: Policy): Promise<Claim> {
     const { intent, provider, token } = held;
-    if (policy === "refuse") {
+    if (differs && policy !== "keep") {
       const what = `${JSON.stringify(intent.kind)} is already committed at ${JSON.stringify(provider)} under token ${token}`;
-      throw new LedgerError("differs", `DIFFERS: ${what}, with another provider, request or amount; keep or replace it`, { claims: [held] });
+      const why = held.unfounded ? "and an effect that it needs has gone" : "with another provider, request or amount";
+      throw new LedgerError("differs", `DIFFERS: ${what}, ${why}; keep or replace it`, { claims: [held] });
     }
-    if (policy === "keep") {
-      // A claim that differs does not account for an inherited effect.
-      const owed = this.turns.owed().some((claim) => claim.token === token);
-      return this.#keep(flight, held, owed);
-    }
-    const wait = this.life.wait(flight);
-    await this.claimer.judgeReplacement(wait, slot, token);
-    return this.resolver.resolve(wait, token, "cancel");
-  }
-
-  async #keep(flight: Flight, held: Claim, mustAdopt: boolean): Promise<Claim> {
+    // A claim that differs does not account for an inherited effect.
+    const owed = differs && this.turns.owed().some((claim) => claim.token === token);
     // Only a Resolve with a higher seq disarms a late copy of a cancel.
-    const resolves = mustAdopt || this.resolver.mayBeCancelled(held.token);
-    const claim = resolves ? await this.resolver.resolve(this.life.wait(flight), held.token, "keep") : held;
-    this.turns.accountFor(held.token);
+    const resolves = owed || this.resolver.mayBeCancelled(token);
+    const claim = resolves ? await this.resolver.resolve(this.life.wait(flight), token, "keep") : held;
+    this.turns.accountFor(token);
     return claim;
   }
 
-  /** Makes the one send that a grant allows, and returns the committed claim. */
-  async #call<R>(flight: Flight, effect: Effect<R>, slot: Slot, state: GrantState): Promise<Claim> {
-    const { token } = state;
-    const progress: { started?: true } = {};
-    let receipt: R;
+  /** Waits for the cancellation that a swap's commit began. */
+  async #awaitSwap(flight: Flight, made: Claim): Promise<void> {
+    if (made.follows?.how !== "swap") return;
     try {
-      receipt = await this.life.whenFresh(flight, () => {
-        progress.started = true;
-        return runCall(flight, effect, state);
-      });
+      // A swapped effect can never be adopted, so this only waits. To ask for its cancellation would
+      // make a step that was handed another's swap count as a rival of that one.
+      await this.resolver.resolve(this.life.wait(flight), made.follows.token, "hold");
     } catch (error) {
-      if (progress.started) return this.#recover(flight, state, error);
-      if (!this.life.signal.aborted) await this.life.report("fail", { token, declined: true }, flight).catch(ignore);
-      throw error;
+      throw afterSwapping(made, error);
     }
-    try {
-      const claim = await this.#commit(flight, effect, token, receipt, state.charged);
-      return claimOf(this.life.bridge.codec, claim && { ...claim, request: slot.request });
-    } catch (error) {
-      if (isCode(error, "invalid")) {
-        // The provider has acted, but this receipt cannot be stored. Its check will bring one.
-        this.resolver.loose = true;
-        await this.life.report("fail", { token, declined: false }, flight).catch(ignore);
-      }
-      throw error;
-    }
-  }
-
-  /** Sent even by an attempt that knows it is fenced: the receipt saves a check. */
-  async #commit<R>(signal: Signal, effect: Effect<R>, token: string, value: R, charged: number | undefined) {
-    const { codec } = this.life.bridge;
-    const receipt = encode(codec, "receipt", value);
-    const amount = charged === undefined ? undefined : integer("the amount charged", charged);
-    const result = this.#lastWord(effect, receipt);
-    const answer = this.life.report("commit", { token, receipt, amount, finish: result !== undefined, result }, signal).then(must);
-    if (result) await this.life.finishing(result, async () => (await answer).finished);
-    const { claim } = await answer; // It comes without its payloads.
-    return claim && { ...claim, receipt };
   }
 
   /** The step's result, if the commit may also finish the step. */
-  #lastWord<R>({ finish }: Effect<R>, receipt: Uint8Array): Uint8Array | undefined {
-    if (!finish || this.needs.any || !this.life.alone || this.journal.unsent.length > 0) return undefined;
-    const { codec } = this.life.bridge;
+  #lastWord<R>({ finish }: Effect<R>, receipt: R): Uint8Array | undefined {
+    if (!finish || this.requirements.any || !this.life.alone || this.journal.unsent.length > 0) return undefined;
     try {
-      return encode(codec, "result", finish(decodeReceipt(codec, receipt) as R));
+      return encode(this.life.bridge.codec, "result", finish(receipt));
     } catch {
       return undefined; // A bad result must not cost the commit. The step finishes in the usual way.
     }
   }
-
-  /** Reports a failed call, and waits for its check unless it is known that nothing happened. */
-  async #recover(flight: Flight, state: GrantState, cause: unknown): Promise<Claim> {
-    const { token } = state;
-    // Only the call's own Declined counts: one from a nested effect arrives wrapped.
-    const refused = cause instanceof Declined;
-    if (refused) state.seal();
-    const declined = state.sealIfUnused();
-    const unsent = declined && !refused;
-    const pauses = isControlFlow(cause);
-    try {
-      must(await this.life.report("fail", { token, declined }, flight));
-      this.life.called(flight);
-      const claim = declined || pauses ? undefined : await this.resolver.resolve(this.life.wait(flight), token, "keep");
-      if (claim?.state === "committed") return claim;
-    } catch (error) {
-      if (pauses) throw cause;
-      if (!(error instanceof LedgerError)) throw error;
-      const { code, message, claims, parked } = error;
-      throw new LedgerError(code, `${message} (the call failed: ${messageOf(cause)})`, { claims, parked, cause });
-    }
-    if (pauses) this.resolver.loose = true; // Nobody waits for its check.
-    if (unsent || pauses) throw cause;
-    throw new LedgerError("not_performed", `the effect did not happen: ${messageOf(cause)}`, { cause });
-  }
 }
 
-async function runGuard<R>(effect: Effect<R>): Promise<void> {
+function performed<R>({ granted, differs }: Answer, held: Claim): Performed<R> {
+  return { receipt: held.receipt as R, claim: held as Claim<unknown, R>, existed: !granted, differs };
+}
+
+function policyInBatch(member: Member): Policy {
+  const misplaced = ["provider", "call", "before", "finish", "replaces", "amends"].find((field) => Reflect.get(member, field) !== undefined);
+  if (misplaced) throw invalid(`an effect of a batch can have no ${misplaced} of its own`);
+  return oneOf("ifDiffers in a batch", member.ifDiffers ?? "refuse", ["refuse", "keep"]);
+}
+
+async function runGuard(work: Pick<Effect<unknown>, "before">): Promise<void> {
   try {
-    await effect.before?.();
+    await work.before?.();
   } catch (cause) {
     // Bare, it could pass through an enclosing call and void that one's claim.
     throw cause instanceof Declined ? new LedgerError("not_performed", `the effect did not happen: ${cause.message}`, { cause }) : cause;
-  }
-}
-
-/**
- * Leaves a call behind if the flight is aborted while its grant is unused. One that ignores its signal
- * would otherwise outlast the lease, and a check would make the call that it never made.
- */
-async function runCall<R>(flight: Flight, effect: Effect<R>, state: GrantState): Promise<R> {
-  const leftBehind = new Stop();
-  const unwatch = onAbort(flight, () => {
-    if (state.sealIfUnused()) leftBehind.abort(flight.reason);
-  });
-  const unwatchToken = state.watch();
-  try {
-    return await abortable(Promise.resolve(effect.call(state.grant)), leftBehind);
-  } finally {
-    unwatchToken();
-    unwatch();
   }
 }

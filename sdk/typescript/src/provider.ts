@@ -4,15 +4,22 @@ import { type Codec, encode } from "./codec.js";
 import { invalid } from "./errors.js";
 import * as v1 from "./gen/intentledger/v1/ledger_pb.js";
 import { count, integer, millis, oneOf, text } from "./inputs.js";
+import { unwrap } from "./pending.js";
 
 /** Both ask for the chore again later, and "throttled" for fewer at once. Anything thrown is "unknown". */
 interface Undecided {
   outcome: "unknown" | "throttled";
 }
 
+/** The provider took the call, and the effect has since failed, lapsed or been cancelled, for good. */
+interface HasEnded {
+  outcome: "ended";
+}
+
 export type CheckFinding<Receipt = unknown> =
-  /** The provider acted. The receipt is what the call would have returned, and the amount the actual one. */
-  | { outcome: "exists"; receipt: Receipt; amount?: number }
+  /** The provider acted. The receipt is what the call would have returned, and the amount the actual one. Without `pending`, it is final. */
+  | { outcome: "exists"; receipt: Receipt; amount?: number; pending?: boolean }
+  | HasEnded
   /** It did not act, and never will under this token. */
   | { outcome: "barred" }
   /** It sees nothing, though a late call could still land. */
@@ -24,6 +31,7 @@ export type CancelFinding =
   | { outcome: "cancelled"; amount?: number }
   /** The effect exists and will never be undone. */
   | { outcome: "kept" }
+  | HasEnded
   | Undecided;
 
 export type Finding = CheckFinding | CancelFinding;
@@ -53,7 +61,7 @@ export interface Provider<Request = unknown, Receipt = unknown> {
 
   /** Finds out whether the call under the claim's token acted. With no check, a claim in doubt waits for `Ledger.settle`. */
   check?: Chore<Claim<Request>, CheckFinding<Receipt>>;
-  /** Undoes the claim's effect. It must be safe to repeat. While no worker of the provider has one, a cancellation is `kept` at once. */
+  /** Undoes the claim's effect, and all that its `amended` lists. It must be safe to repeat. While no worker of the provider has one, a cancellation is `kept` at once. */
   cancel?: Chore<Claim<Request, Receipt>, CancelFinding>;
   /** Replaces `check` for a provider that takes several claims in one request. It returns one finding for each, in order. */
   checkBatch?: Chore<Claim<Request>[], CheckFinding<Receipt>[]>;
@@ -72,6 +80,10 @@ export interface Provider<Request = unknown, Receipt = unknown> {
   maxChecksPerSecond?: number;
   /** How long a worker that has gone silent keeps its chores. Default 5,000. */
   choreTimeoutMs?: number;
+  /** A batch call takes a token for each item, so a check may repeat one alone. */
+  keysPerItem?: boolean;
+  /** How long a pending effect waits for its first check. Later ones are ever further apart. Default 60,000. */
+  pendingCheckMs?: number;
 
   /** Bounds one call of a check or cancel. Default 300,000. */
   timeoutMs?: number;
@@ -95,16 +107,21 @@ export function wireSettings(provider: AnyProvider, needsToken: boolean): Reques
     maxChecks: count("maxChecks", provider.maxChecks ?? 0),
     maxChecksPerS: count("maxChecksPerSecond", provider.maxChecksPerSecond ?? 0),
     choreTimeoutMs: millis("choreTimeoutMs", provider.choreTimeoutMs ?? 0),
+    keysPerItem: provider.keysPerItem === true,
+    pendingCheckMs: millis("pendingCheckMs", provider.pendingCheckMs ?? 0),
   };
 }
 
 /** Throws if the finding is not among the given outcomes, or cannot be stored. */
 export function wireFinding(codec: Codec, finding: Finding | undefined, outcomes: readonly Finding["outcome"][]) {
   const outcome = oneOf("the outcome", finding?.outcome, outcomes);
-  const { receipt, amount } = finding as { receipt?: unknown; amount?: number };
+  const stated = finding as { receipt?: unknown; amount?: number; pending?: boolean };
+  // A check that passes on a Pending from the tool's own code must not make the effect final.
+  const { receipt, amount, pending } = { ...stated, ...unwrap(stated.receipt) };
   return {
     outcome: v1.Outcome[outcome.toUpperCase() as Uppercase<typeof outcome>],
     receipt: outcome === "exists" ? encode(codec, "receipt", receipt) : new Uint8Array(),
     amount: amount === undefined ? undefined : integer("the amount", amount, 0n),
+    pending: outcome === "exists" && Boolean(pending),
   };
 }

@@ -2,17 +2,29 @@
 import type { Bridge } from "./bridge.js";
 import { type Claim, claimOf } from "./claim.js";
 import { must } from "./errors.js";
+import type { GetStandingResponse } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, text } from "./inputs.js";
-import type { Signal } from "./signals.js";
+import { type Signal, sleep } from "./signals.js";
+import { MIN_ROUND_MS } from "./wait.js";
 
 export interface Task {
   budgets: { name: string; limit: number; reserved: number; spent: number }[];
-  /** Claimed, unresolved and duplicate claims. */
+  /** Claimed, unresolved, duplicate, unfounded and disputed claims. */
   open: Claim[];
   version: number;
 }
 
-/** A commit, or the compensation of an earlier one, with the claim as it was then. */
+/** What is in force in a task, at one moment. */
+export interface Standing {
+  /** Those that were committed and still hold a slot, in the order of their commits, with the tokens that each needs. */
+  effects: (Claim & { readonly needs: readonly string[] })[];
+  /** Of their actual amounts, by kind. */
+  totals: Record<string, number>;
+  /** The number of claims that are under way or in doubt. Their effects may exist too. */
+  uncommitted: number;
+}
+
+/** A commit, or the end of an earlier one, with the claim as it was then. */
 export interface Entry {
   seq: number;
   claim: Claim;
@@ -37,12 +49,23 @@ export async function readEffects(bridge: Bridge, task: string, after: number, s
   }
 }
 
-/** The effects that are committed, and neither undone nor being undone. */
-export async function readStanding(bridge: Bridge, task: string, signal: Signal): Promise<Claim[]> {
-  // In this order, a cancellation that ends between the two reads is in both and not in neither.
-  const { open } = await readTask(bridge, task, signal);
-  const effects = await readEffects(bridge, task, 0, signal);
-  const latest = new Map(effects.map(({ claim }) => [claim.token, claim]));
-  for (const { token, state } of open) if (state === "cancelling") latest.delete(token);
-  return [...latest.values()].filter(({ state }) => state === "committed");
+export async function readStanding(bridge: Bridge, task: string, signal?: Signal): Promise<Standing> {
+  for (;;) {
+    const pages: GetStandingResponse[] = [];
+    for (let afterSeq = 0n; pages.length === 0 || afterSeq !== 0n; ) {
+      const page = must(await bridge.send("getStanding", { task: text("task", task), afterSeq }, { signal }));
+      pages.push(page);
+      afterSeq = page.nextSeq;
+    }
+    const oneMoment = new Set(pages.map(({ version }) => version)).size === 1;
+    if (oneMoment) return standingOf(bridge, pages);
+    await sleep(MIN_ROUND_MS, signal);
+  }
+}
+
+function standingOf(bridge: Bridge, pages: GetStandingResponse[]): Standing {
+  const effects = pages.flatMap((page) => page.effects).map(({ claim, needs }) => Object.assign(claimOf(bridge.codec, claim), { needs }));
+  const totals = new Map<string, number>();
+  for (const { intent, amount } of effects) totals.set(intent.kind, (totals.get(intent.kind) ?? 0) + amount);
+  return { effects, totals: Object.fromEntries(totals), uncommitted: Number(pages[0]?.uncommitted) };
 }

@@ -1,12 +1,16 @@
 import { type Claim, claimOf } from "./claim.js";
-import { isCode, must } from "./errors.js";
-import { Resolution } from "./gen/intentledger/v1/ledger_pb.js";
+import { isCode, LedgerError, must } from "./errors.js";
+import { type Claim as WireClaim, Resolution } from "./gen/intentledger/v1/ledger_pb.js";
 import type { Life } from "./life.js";
-import { abortable, ignore, type Signal } from "./signals.js";
+import { mayBeMet, type wireNeeds } from "./needs.js";
+import { abortable, GRACE_MS, ignore, type Signal, within } from "./signals.js";
 import type { Wait } from "./wait.js";
 
 /** `hold` adopts provisionally: the drift guard still wants a word on the effect. */
 type How = "hold" | "keep" | "cancel";
+
+/** The bases on which a kept effect stands from now on. */
+type Rebase = { needs: ReturnType<typeof wireNeeds> } | undefined;
 
 /** Brings claims whose outcome is open to an end, on behalf of one attempt. */
 export class Resolver {
@@ -17,6 +21,8 @@ export class Resolver {
   readonly #underWay = new Map<string, Promise<unknown>>();
   /** A cancel was given up, and a copy of it may yet land. */
   readonly #unsure = new Set<string>();
+  /** Effects whose place a committed successor has taken. */
+  readonly #succeeded = new Set<string>();
   #seq = 0n;
 
   constructor(
@@ -39,50 +45,73 @@ export class Resolver {
 
   /** The effects of earlier attempts that are known to stand. */
   standing(): Claim[] {
-    return [...this.#inherited.values()].map(({ claim }) => claim).filter((claim) => claim.state === "committed");
+    return [...this.#inherited.values()].map(({ claim }) => claim).filter((claim) => claim.state === "committed" && !this.#succeeded.has(claim.token));
+  }
+
+  /** Takes note of a claim as the ledger has shown it. */
+  noteSuccession({ follows, commitSeq }: Claim): void {
+    if (follows && commitSeq > 0) this.#succeeded.add(follows.token);
   }
 
   async hold(wait: Wait, token: string): Promise<void> {
     try {
       await this.resolve(wait, token, "hold");
     } catch (error) {
-      // A duplicate holds its slot, but is nobody's to adopt.
-      if (!isCode(error, "kept")) throw error;
+      // A duplicate holds its slot, but is nobody's to adopt. Nor is an effect that has since been amended.
+      const amended = isCode(error, "conflict") && error.claims.some((heir) => heir.token !== token);
+      if (!isCode(error, "kept") && !amended) throw error;
     }
   }
 
   /** Returns the claim once it is committed, compensated or void. */
-  async resolve(wait: Wait, token: string, how: How): Promise<Claim> {
+  async resolve(wait: Wait, token: string, how: How, rebase?: Rebase): Promise<Claim> {
     // The ledger refuses a seq below one that it has seen, so two at once would trip each other.
     for (let other; (other = this.#underWay.get(token)); ) await abortable(other, wait.signal);
-    const resolving = this.#ask(wait, token, how).finally(() => this.#underWay.delete(token));
+    const resolving = this.#ask(wait, token, how, rebase).finally(() => this.#underWay.delete(token));
     this.#underWay.set(token, resolving.catch(ignore));
     return resolving;
+  }
+
+  /** The seq for a Claim that cancels its base. Until a Resolve follows, a copy of that Claim may yet land. */
+  seqToReplace(token: string): bigint {
+    this.#unsure.add(token);
+    return ++this.#seq;
+  }
+
+  /** Returns a claim if it is settled, without waiting. No earlier request can cancel it afterwards. It never throws. */
+  async glance(token: string): Promise<Claim | undefined> {
+    if (this.#underWay.has(token)) return undefined;
+    const request = { token, seq: ++this.#seq, resolution: Resolution.ADOPT, provisional: true };
+    const answer = await within(GRACE_MS, this.life.signal, (signal) => this.life.send("resolve", request, signal)).catch(ignore);
+    return answer && !(answer instanceof LedgerError) ? this.#resolved(answer.claim) : undefined;
   }
 
   mayBeCancelled(token: string): boolean {
     return this.#unsure.has(token) || this.#underWay.has(token);
   }
 
-  async #ask(wait: Wait, token: string, how: How): Promise<Claim> {
+  async #ask(wait: Wait, token: string, how: How, rebase: Rebase): Promise<Claim> {
     const resolution = how === "cancel" ? Resolution.CANCEL : Resolution.ADOPT;
-    const request = { token, seq: ++this.#seq, resolution, provisional: how === "hold" };
+    const request = { token, seq: ++this.#seq, resolution, provisional: how === "hold", rebase };
     try {
       for (;;) {
         const answer = await this.life.send("resolve", { ...request, waitMs: wait.next() }, wait.signal);
-        if (isCode(answer, "unresolved")) {
-          await wait.again(answer);
-          continue;
-        }
-        const claim = claimOf(this.life.bridge.codec, must(answer).claim);
-        this.#unsure.delete(token);
-        if (this.#inherited.has(token)) this.#inherited.set(token, { claim, settled: true });
-        return claim;
+        const mayPass = answer instanceof LedgerError && (answer.code === "unresolved" || mayBeMet(answer));
+        if (!mayPass) return this.#resolved(must(answer).claim);
+        await wait.again(answer);
       }
     } catch (error) {
       if (how === "cancel") this.#unsure.add(token);
       this.loose = true;
       throw error;
     }
+  }
+
+  #resolved(shown: WireClaim | undefined): Claim {
+    const claim = claimOf(this.life.bridge.codec, shown);
+    this.#unsure.delete(claim.token);
+    if (this.#inherited.has(claim.token)) this.#inherited.set(claim.token, { claim, settled: true });
+    this.noteSuccession(claim);
+    return claim;
   }
 }

@@ -10,9 +10,10 @@ import { type Finding, wireFinding } from "./provider.js";
 
 /** For each outcome that a person can state, the states in which it holds. */
 const AGREEING_STATES: Partial<Record<Finding["outcome"], ClaimState[]>> = {
-  exists: ["found", "committed", "cancelling", "stray", "duplicate"],
+  exists: ["found", "committed", "cancelling", "stray", "duplicate", "amended"],
   barred: ["void"],
   cancelled: ["compensated"],
+  ended: ["compensated", "void"],
   kept: ["found", "committed", "duplicate"],
 };
 

@@ -1,8 +1,10 @@
 import type { Intent } from "./claim.js";
 import type { Effect, Grant, Policy } from "./effect.js";
 import { LedgerError } from "./errors.js";
-import { advised } from "./needs.js";
+import type { EffectRef, Need } from "./needs.js";
+import type { Accepted } from "./pending.js";
 import type { AnyProvider } from "./provider.js";
+import { advised } from "./requires.js";
 import type { Step } from "./step.js";
 
 /** A fixed value, or one that follows from the tool's arguments. */
@@ -15,12 +17,16 @@ export interface Tool<Args, Receipt> {
   /** Runs before anything is claimed, and what it throws reaches the caller. It is the place for approvals and other guards. */
   before?: (args: Args) => unknown;
   /** The tool itself. */
-  call: (args: Args, grant: Grant) => Receipt | Promise<Receipt>;
+  call: (args: Args, grant: Grant) => Accepted<Receipt> | Promise<Accepted<Receipt>>;
   /** What is journaled for the provider's check, and compared on a retry. Default: the arguments. */
   request?: (args: Args) => unknown;
   budget?: From<Args, string>;
   amount?: From<Args, number>;
   ifDiffers?: Policy;
+  needs?: From<Args, readonly Need[]>;
+  onLoss?: Effect<Receipt>["onLoss"];
+  replaces?: From<Args, EffectRef>;
+  amends?: From<Args, EffectRef>;
   /** Lets the tool be called outside `Ledger.run`. Each such call is then an attempt at this step. */
   step?: From<Args, Step>;
 }
@@ -38,6 +44,11 @@ export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, s
     // An argument that a model left out must not slip past the budget as 0.
     amount: tool.amount === undefined ? 0 : (valueFor<Args, number | undefined>(tool.amount, args) ?? NaN),
     ifDiffers: tool.ifDiffers,
+    // Nor may one that it left out make a change pass for a new effect, or a charge for one that needs nothing.
+    needs: tool.needs && (valueFor<Args, readonly Need[] | undefined>(tool.needs, args) ?? [""]),
+    onLoss: tool.onLoss,
+    replaces: tool.replaces && (valueFor<Args, EffectRef | undefined>(tool.replaces, args) ?? ""),
+    amends: tool.amends && (valueFor<Args, EffectRef | undefined>(tool.amends, args) ?? ""),
     before: tool.before && (() => tool.before?.(args)),
     call: (grant) => tool.call(args, grant),
     signal,

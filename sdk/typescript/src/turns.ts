@@ -3,7 +3,7 @@ import { sameKind, sameSlot } from "./intents.js";
 import { abortable, ignore, type Signal, sleep } from "./signals.js";
 
 /** Parallel calls go in this order while an inherited effect is owed. */
-const ACCOUNTING = 0; // A keep, a cancel, or a claim of exactly an inherited slot.
+const ACCOUNTING = 0; // A keep, a cancel, or a claim of exactly an inherited slot or of its successor.
 const SAME_KIND = 1; // The ledger may refuse it over an inherited effect.
 const OTHER_KIND = 2; // The ledger grants it unless another was refused first.
 
@@ -37,12 +37,13 @@ export class Turns {
     return this.#inTurn(ACCOUNTING, work);
   }
 
-  /** Runs a claim when its turn has come. */
-  claiming<T>(intent: Intent, signal: Signal, work: () => Promise<T>): Promise<T> {
+  /** Runs a claim when its turn has come. `base` is the token of the effect that it follows. */
+  claiming<T>(intents: readonly Intent[], base: string | undefined, signal: Signal, work: () => Promise<T>): Promise<T> {
     const owed = this.owed();
     if (owed.length === 0) return work();
-    if (this.inherited().some((claim) => sameSlot(claim.intent, intent))) return this.accounting(work);
-    const rank = owed.some((claim) => sameKind(claim.intent, intent)) ? SAME_KIND : OTHER_KIND;
+    const accounts = this.inherited().some((claim) => claim.token === base || intents.some((intent) => sameSlot(claim.intent, intent)));
+    if (accounts) return this.accounting(work);
+    const rank = owed.some((claim) => intents.some((intent) => sameKind(claim.intent, intent))) ? SAME_KIND : OTHER_KIND;
     return this.#inTurn(rank, async () => {
       await sleep(GATHER_MS, signal);
       for (let ahead = this.#ahead(rank); ahead.length > 0; ahead = this.#ahead(rank)) await abortable(Promise.all(ahead), signal);

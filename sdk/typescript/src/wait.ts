@@ -48,7 +48,7 @@ export class Wait {
   async again(refusal: LedgerError): Promise<void> {
     if (this.#elapsed >= this.#limit) {
       const { code, message, claims } = refusal;
-      const parked = this.#patient && code === "unresolved" && claims.some((claim) => claim.state === "in_doubt");
+      const parked = this.#patient && code === "unresolved" && claims.some((claim) => claim.state === "in_doubt" && !claim.pending);
       const hint = "If no check can decide it, a person must: see intentledger claims";
       throw parked ? new LedgerError(code, `parked: ${message}. ${hint}`, { claims, parked }) : refusal;
     }

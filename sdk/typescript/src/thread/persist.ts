@@ -77,6 +77,7 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
 
 function taskOf({ request: { value } }: Op): string | undefined {
   if (value && "task" in value) return value.task;
+  if (value && "claims" in value) return value.claims[0]?.attempt?.task;
   return value && "attempt" in value ? value.attempt?.task : undefined;
 }
 

@@ -1,16 +1,18 @@
 // The conformance driver of the TypeScript SDK. ../../README.md has the protocol.
 // `npm run conformance` in sdk/typescript builds and runs it.
 import { createInterface } from "node:readline";
-import { type Attempt, type Claim, Declined, type Effect, fencingCheck, type Finding, type Grant, idempotentCheck } from "intentledger";
-import { Ledger, LedgerError, nights, type Policy, type Provider, type Step } from "intentledger";
+import { type Attempt, type Claim, Declined, type Effect, Ended, fencingCheck, type Finding, type Grant, idempotentCheck } from "intentledger";
+import { Ledger, LedgerError, nights, Pending, type Policy, type Provider, type ReportOutcome, type Step } from "intentledger";
 
-type Text = "op" | "attempt" | "task" | "step" | "kind" | "provider" | "request" | "receipt" | "key" | "value" | "token" | "outcome";
+type Text = "op" | "attempt" | "task" | "step" | "kind" | "provider" | "request" | "receipt" | "key" | "value" | "token" | "outcome" | "subjects";
 type OptionalText = "subject" | "budget" | "result" | "check_in" | "check_out" | "error" | "fail" | "requires" | "requires_subject" | "requires_in" | "requires_out" | "cancel" | "corrects";
-type OptionalNumber = "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms" | "version" | "key_life_ms" | "margin_ms";
+type TripText = "needs" | "needs_kind" | "replaces" | "amends";
+type OptionalNumber = "pending_check_ms" | "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms" | "version" | "key_life_ms" | "margin_ms";
 type Command = Record<Text, string> &
   Record<"id" | "n" | "target" | "ms" | "limit", number> &
-  Partial<Record<OptionalText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined" | "wait" | "reopen", boolean>> & {
+  Partial<Record<OptionalText | TripText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined" | "wait" | "reopen" | "pending", boolean>> & {
     if_differs?: Policy;
+    on_loss?: "cancel";
   };
 
 const ledger = new Ledger();
@@ -52,13 +54,15 @@ function spanOf(checkIn?: string, checkOut?: string) {
 }
 
 function effectOf(c: Command): Effect<string> {
-  const { id, kind, subject, provider, request, budget, amount } = c;
+  const { id, kind, subject, provider, request, budget, amount, replaces, amends } = c;
   const abort = new AbortController();
   aborts.set(id, abort);
   return {
-    ...{ provider, request, budget, amount },
+    ...{ provider, request, budget, amount, replaces, amends },
     intent: { kind, subject, span: spanOf(c.check_in, c.check_out) },
     ifDiffers: c.if_differs,
+    needs: [...(c.needs ? [c.needs] : []), ...(c.needs_kind ? [{ kind: c.needs_kind }] : [])],
+    onLoss: c.on_loss,
     signal: abort.signal,
     before() {
       if (c.fail === "guard") throw new OwnError();
@@ -73,19 +77,36 @@ function effectOf(c: Command): Effect<string> {
       const token = await grant.readToken();
       const interrupted = () => write({ ask: "interrupted", id });
       signal.addEventListener("abort", interrupted);
-      const answer = await ask({ ask: "call", id, token }).finally(() => signal.removeEventListener("abort", interrupted));
+      const seen = { needs: receipts(grant.needs), amended: receipts(grant.amended) };
+      const answer = await ask({ ask: "call", id, token, ...seen }).finally(() => signal.removeEventListener("abort", interrupted));
       if (answer.declined) throw new Declined();
       if (answer.amount !== undefined) charged(answer.amount);
-      return answer.receipt;
+      return answer.pending ? new Pending(answer.receipt) : answer.receipt;
     },
   };
 }
 
+function receipts(claims: readonly { receipt: unknown }[]): unknown[] {
+  return claims.map(({ receipt }) => receipt);
+}
+
+async function performAll(attempt: Attempt, c: Command): Promise<object> {
+  const { provider, call, before, signal, intent, ...shared } = effectOf(c);
+  const effects = c.subjects.split(",").map((subject) => ({ ...shared, intent: { ...intent, subject }, ifDiffers: c.if_differs as "keep" }));
+  const callEach = async (grants: Grant[]) => {
+    const outcomes = [];
+    for (const grant of grants) outcomes.push(await Promise.resolve(call(grant)).catch((error: unknown) => error as Error));
+    return outcomes;
+  };
+  const results = await attempt.performAll<string>({ provider, effects, before, signal, call: callEach });
+  return { outcomes: results.map((result) => (result.status === "fulfilled" ? result.value.receipt : nameOf(result.reason))) };
+}
+
 function chore(kind: string) {
   // The harness also answers unfittingly, on purpose.
-  return async ({ provider, token, request }: Claim) => {
-    const { outcome, receipt } = await ask({ ask: kind, provider, token, request });
-    return { outcome, receipt } as never;
+  return async ({ provider, token, request, amended }: Claim) => {
+    const { outcome, receipt } = await ask({ ask: kind, provider, token, request, amended: amended.map((earlier) => earlier.token) });
+    return (outcome === "pending" ? { outcome: "exists", receipt, pending: true } : { outcome, receipt }) as never;
   };
 }
 
@@ -93,6 +114,8 @@ function chore(kind: string) {
 function checkOf({ kind, provider, key_life_ms, margin_ms }: Command): Provider["check"] {
   const search = async ({ token, request }: Claim) => {
     const { outcome, receipt } = await ask({ ask: "check", provider, token, request });
+    if (outcome === "ended") throw new Ended();
+    if (outcome === "pending") return [new Pending(receipt)];
     return outcome === "exists" ? [receipt] : [];
   };
   const repeat = async (request: unknown, { token }: { token: string }) => (await ask({ ask: "repeat", provider, token, request })).receipt;
@@ -101,7 +124,7 @@ function checkOf({ kind, provider, key_life_ms, margin_ms }: Command): Provider[
 }
 
 function providerOf(c: Command): Provider {
-  const settings = { name: c.provider, lateCallBoundMs: c.late_call_bound_ms, version: c.version, choreTimeoutMs: c.chore_timeout_ms };
+  const settings = { name: c.provider, lateCallBoundMs: c.late_call_bound_ms, version: c.version, choreTimeoutMs: c.chore_timeout_ms, pendingCheckMs: c.pending_check_ms };
   return { ...settings, check: checkOf(c), cancel: c.cancel === "none" ? undefined : chore("cancel") };
 }
 
@@ -125,6 +148,13 @@ async function onLedger(c: Command): Promise<object | undefined> {
       return;
     case "effects":
       return { states: (await ledger.effects(c.task)).map(({ claim }) => claim.state) };
+    case "standing": {
+      const { effects, totals } = await ledger.standing(c.task);
+      return { receipts: receipts(effects), total: Object.values(totals).reduce((sum, total) => sum + total, 0) };
+    }
+    case "report":
+      await ledger.report(c.token, c.outcome as ReportOutcome, { amount: c.amount });
+      return;
     case "set_provider":
       await ledger.setProvider(providerOf(c));
       return;
@@ -165,8 +195,10 @@ async function onAttempt(c: Command): Promise<object | undefined> {
   switch (c.op) {
     case "perform": {
       const { claim, ...performed } = await attempt.perform(effectOf(c));
-      return { ...performed, provider: claim.provider, amount: claim.amount };
+      return { ...performed, provider: claim.provider, amount: claim.amount, pending: claim.pending };
     }
+    case "perform_all":
+      return performAll(attempt, c);
     case "decide":
       return { value: await (c.revise ? attempt.revise(c.key, c.value) : attempt.decide(c.key, c.value)) };
     case "inherited":
@@ -178,8 +210,10 @@ async function onAttempt(c: Command): Promise<object | undefined> {
       await attempt.release();
       return;
     case "keep":
+      await attempt.keep(c.token, { needs: c.needs ? [c.needs] : undefined });
+      return;
     case "cancel":
-      await attempt[c.op](c.token);
+      await attempt.cancel(c.token);
       return;
     default:
       throw new Error(`unknown op ${c.op}`);
@@ -197,7 +231,6 @@ function failure(error: unknown): object {
   const reply = { error: nameOf(error), message: String(error) };
   if (!(error instanceof LedgerError)) return reply;
   if (error.undone) undone = error;
-  const receipts = (claims: readonly Claim[]) => claims.map(({ receipt }) => receipt);
   const ofUndone = error.undone && { result: error.undone.result, undone: receipts(error.claims) };
   return { ...reply, ...ofUndone, cancelled: error.cancelled?.receipt, standing: receipts(error.standing) };
 }

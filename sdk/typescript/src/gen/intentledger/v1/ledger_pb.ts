@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file intentledger/v1/ledger.proto.
  */
 export const file_intentledger_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChxpbnRlbnRsZWRnZXIvdjEvbGVkZ2VyLnByb3RvEg9pbnRlbnRsZWRnZXIudjEiNAoHQXR0ZW1wdBIMCgR0YXNrGAEgASgJEgwKBHN0ZXAYAiABKAkSDQoFZXBvY2gYAyABKAQiTAoGSW50ZW50EgwKBGtpbmQYASABKAkSDwoHc3ViamVjdBgCIAEoCRIjCgRzcGFuGAMgASgLMhUuaW50ZW50bGVkZ2VyLnYxLlNwYW4iIAoEU3BhbhIMCgRmcm9tGAEgASgDEgoKAnRvGAIgASgDIuYCCgVDbGFpbRINCgV0b2tlbhgBIAEoCRIMCgR0YXNrGAIgASgJEgwKBHN0ZXAYAyABKAkSDQoFZXBvY2gYBCABKAQSJwoGaW50ZW50GAUgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBINCgVmZW5jZRgGIAEoBBIqCgVzdGF0ZRgHIAEoDjIbLmludGVudGxlZGdlci52MS5DbGFpbVN0YXRlEhAKCHByb3ZpZGVyGAggASgJEg8KB3JlcXVlc3QYCSABKAwSDwoHcmVjZWlwdBgKIAEoDBIOCgZidWRnZXQYCyABKAkSDgoGYW1vdW50GAwgASgDEhIKCmNvbW1pdF9zZXEYDSABKAQSFAoMY29tbWl0X2Vwb2NoGA4gASgEEhUKDWNsYWltZWRfYXRfbXMYDyABKAMSFQoNd29ya2VyX2xhZ19tcxgQIAEoBBITCgtzZWFyY2hfb25seRgRIAEoCCKRAQoMQmVnaW5SZXF1ZXN0EgwKBHRhc2sYASABKAkSDAoEc3RlcBgCIAEoCRISCgphdHRlbXB0X2lkGAMgASgJEhAKCGxlYXNlX21zGAQgASgNEhAKCHRha2VvdmVyGAUgASgIEg8KB3dhaXRfbXMYBiABKA0SDAoEcmFuaxgHIAEoBBIOCgZyZW9wZW4YCCABKAQisQEKDUJlZ2luUmVzcG9uc2USKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0EgwKBGRvbmUYAiABKAgSDgoGcmVzdWx0GAMgASgMEiwKCWRlY2lzaW9ucxgEIAMoCzIZLmludGVudGxlZGdlci52MS5EZWNpc2lvbhIpCglpbmhlcml0ZWQYBSADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0iOgoMUmVuZXdSZXF1ZXN0EioKCGF0dGVtcHRzGAEgAygLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQiZgoNUmVuZXdSZXNwb25zZRIoCgZmZW5jZWQYASADKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBIrCgl1bnJlYWNoZWQYAiADKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdCI1CghEZWNpc2lvbhILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAwSDQoFZXBvY2gYAyABKAQidwoNRGVjaWRlUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSKwoIZGVjaXNpb24YAiABKAsyGS5pbnRlbnRsZWRnZXIudjEuRGVjaXNpb24SDgoGcmV2aXNlGAMgASgIIj0KDkRlY2lkZVJlc3BvbnNlEisKCGRlY2lzaW9uGAEgASgLMhkuaW50ZW50bGVkZ2VyLnYxLkRlY2lzaW9uIkoKDUZpbmlzaFJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0Eg4KBnJlc3VsdBgCIAEoDCIQCg5GaW5pc2hSZXNwb25zZSI7Cg5SZWxlYXNlUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQiEQoPUmVsZWFzZVJlc3BvbnNlIsQCCgxDbGFpbVJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0EhAKCGNsYWltX2lkGAIgASgJEicKBmludGVudBgDIAEoCzIXLmludGVudGxlZGdlci52MS5JbnRlbnQSEAoIcHJvdmlkZXIYBCABKAkSDwoHcmVxdWVzdBgFIAEoDBIOCgZidWRnZXQYBiABKAkSDgoGYW1vdW50GAcgASgDEiwKCWRlY2lzaW9ucxgIIAMoCzIZLmludGVudGxlZGdlci52MS5EZWNpc2lvbhIPCgd3YWl0X21zGAkgASgNEhYKDndvcmtlcl90aW1lX21zGAogASgDEg4KBnN0cmljdBgLIAEoCBIkCgNkcnkYDCABKAsyFy5pbnRlbnRsZWRnZXIudjEuRHJ5UnVuIkoKBkRyeVJ1bhIRCgljYW5jZWxsZWQYASADKAkSLQoGYmVzaWRlGAIgAygLMh0uaW50ZW50bGVkZ2VyLnYxLlBsYW5uZWRDbGFpbSJXCgxQbGFubmVkQ2xhaW0SJwoGaW50ZW50GAEgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBIOCgZidWRnZXQYAiABKAkSDgoGYW1vdW50GAMgASgDIm0KDUNsYWltUmVzcG9uc2USDwoHZ3JhbnRlZBgBIAEoCBIlCgVjbGFpbRgCIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIPCgdkaWZmZXJzGAMgASgIEhMKC25lZWRzX3Rva2VuGAQgASgIIlUKC01hcmtSZXF1ZXN0EikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBINCgV0b2tlbhgCIAEoCRIMCgRyZWFkGAMgASgIIg4KDE1hcmtSZXNwb25zZSKaAQoNQ29tbWl0UmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSDQoFdG9rZW4YAiABKAkSDwoHcmVjZWlwdBgDIAEoDBITCgZhbW91bnQYBCABKANIAIgBARIOCgZmaW5pc2gYBSABKAgSDgoGcmVzdWx0GAYgASgMQgkKB19hbW91bnQiSQoOQ29tbWl0UmVzcG9uc2USJQoFY2xhaW0YASABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SEAoIZmluaXNoZWQYAiABKAgiWQoLRmFpbFJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0Eg0KBXRva2VuGAIgASgJEhAKCGRlY2xpbmVkGAMgASgIIjUKDEZhaWxSZXNwb25zZRIlCgVjbGFpbRgBIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbSKuAQoOUmVzb2x2ZVJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0Eg0KBXRva2VuGAIgASgJEi8KCnJlc29sdXRpb24YAyABKA4yGy5pbnRlbnRsZWRnZXIudjEuUmVzb2x1dGlvbhIPCgd3YWl0X21zGAQgASgNEhMKC3Byb3Zpc2lvbmFsGAUgASgIEgsKA3NlcRgGIAEoBCI4Cg9SZXNvbHZlUmVzcG9uc2USJQoFY2xhaW0YASABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0iRgoGQnVkZ2V0EgwKBG5hbWUYASABKAkSDQoFbGltaXQYAiABKAMSEAoIcmVzZXJ2ZWQYAyABKAMSDQoFc3BlbnQYBCABKAMizAEKDlNldFRhc2tSZXF1ZXN0EgwKBHRhc2sYASABKAkSPQoHYnVkZ2V0cxgCIAMoCzIsLmludGVudGxlZGdlci52MS5TZXRUYXNrUmVxdWVzdC5CdWRnZXRzRW50cnkSIwoEZ2F0ZRgDIAEoDjIVLmludGVudGxlZGdlci52MS5HYXRlEhgKEHNldHRpbmdzX3ZlcnNpb24YBCABKAQaLgoMQnVkZ2V0c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEiKwoPU2V0VGFza1Jlc3BvbnNlEhgKEHNldHRpbmdzX3ZlcnNpb24YASABKAQiHgoOR2V0VGFza1JlcXVlc3QSDAoEdGFzaxgBIAEoCSJ7Cg9HZXRUYXNrUmVzcG9uc2USKAoHYnVkZ2V0cxgBIAMoCzIXLmludGVudGxlZGdlci52MS5CdWRnZXQSJAoEb3BlbhgCIAMoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIYChBzZXR0aW5nc192ZXJzaW9uGAMgASgEIkQKEkxpc3RFZmZlY3RzUmVxdWVzdBIMCgR0YXNrGAEgASgJEhEKCWFmdGVyX3NlcRgCIAEoBBINCgVsaW1pdBgDIAEoDSJNChNMaXN0RWZmZWN0c1Jlc3BvbnNlEigKB2VmZmVjdHMYASADKAsyFy5pbnRlbnRsZWRnZXIudjEuRWZmZWN0EgwKBG1vcmUYAiABKAgiPAoGRWZmZWN0EgsKA3NlcRgBIAEoBBIlCgVjbGFpbRgCIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbSKJAgoSU2V0UHJvdmlkZXJSZXF1ZXN0EgwKBG5hbWUYASABKAkSEgoKbWF4X2NoZWNrcxgCIAEoDRISCgpiYXRjaF9zaXplGAMgASgNEh8KEmxhdGVfY2FsbF9ib3VuZF9tcxgEIAEoDUgAiAEBEhgKEGNob3JlX3RpbWVvdXRfbXMYBSABKA0SGAoQbWF4X2NoZWNrc19wZXJfcxgGIAEoDRIQCghjYXBhY2l0eRgHIAEoDRIZChFzdG9ybV9jb250cm9sX29mZhgIIAEoCBITCgtuZWVkc190b2tlbhgJIAEoCBIPCgd2ZXJzaW9uGAogASgEQhUKE19sYXRlX2NhbGxfYm91bmRfbXMiJgoTU2V0UHJvdmlkZXJSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEInkKEVBvbGxDaG9yZXNSZXF1ZXN0EhAKCHByb3ZpZGVyGAEgASgJEg8KB3dhaXRfbXMYAiABKA0SDwoHd29ya2luZxgDIAMoCRIVCg1jYW5ub3RfY2FuY2VsGAQgASgIEhkKEWhlZWRzX3NlYXJjaF9vbmx5GAUgASgIIjwKElBvbGxDaG9yZXNSZXNwb25zZRImCgZjaG9yZXMYASADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2hvcmUidAoFQ2hvcmUSCgoCaWQYASABKAkSKAoEa2luZBgCIAEoDjIaLmludGVudGxlZGdlci52MS5DaG9yZUtpbmQSJQoFY2xhaW0YAyABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SDgoGYWdlX21zGAQgASgEIvEBCgdGaW5kaW5nEgwKBHRhc2sYASABKAkSDQoFdG9rZW4YAiABKAkSEAoIY2hvcmVfaWQYAyABKAkSKQoHb3V0Y29tZRgEIAEoDjIYLmludGVudGxlZGdlci52MS5PdXRjb21lEg8KB3JlY2VpcHQYBSABKAwSEwoGYW1vdW50GAYgASgDSACIAQESDgoGbWFudWFsGAcgASgIEgwKBG5vdGUYCCABKAkSGQoRc3RhbXBlZF9pbl9mdXR1cmUYCSABKAgSFQoIY29ycmVjdHMYCiABKAxIAYgBAUIJCgdfYW1vdW50QgsKCV9jb3JyZWN0cyI7Cg1TZXR0bGVSZXF1ZXN0EioKCGZpbmRpbmdzGAEgAygLMhguaW50ZW50bGVkZ2VyLnYxLkZpbmRpbmciOAoOU2V0dGxlUmVzcG9uc2USJgoGY2xhaW1zGAEgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltIs0BCgdSZWZ1c2FsEicKBnJlYXNvbhgBIAEoDjIXLmludGVudGxlZGdlci52MS5SZWFzb24SJgoGY2xhaW1zGAIgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEhYKDnJldHJ5X2FmdGVyX21zGAMgASgNEg4KBnJlc3VsdBgEIAEoDBIOCgZmaW5pc2gYBSABKAQSKAoIc3RhbmRpbmcYBiADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SDwoHdmVyc2lvbhgHIAEoBCqPAgoKQ2xhaW1TdGF0ZRIbChdDTEFJTV9TVEFURV9VTlNQRUNJRklFRBAAEhcKE0NMQUlNX1NUQVRFX0NMQUlNRUQQARIYChRDTEFJTV9TVEFURV9JTl9ET1VCVBACEhUKEUNMQUlNX1NUQVRFX0ZPVU5EEAMSGQoVQ0xBSU1fU1RBVEVfQ09NTUlUVEVEEAQSGgoWQ0xBSU1fU1RBVEVfQ0FOQ0VMTElORxAFEhsKF0NMQUlNX1NUQVRFX0NPTVBFTlNBVEVEEAYSFAoQQ0xBSU1fU1RBVEVfVk9JRBAHEhUKEUNMQUlNX1NUQVRFX1NUUkFZEAgSGQoVQ0xBSU1fU1RBVEVfRFVQTElDQVRFEAkqVQoKUmVzb2x1dGlvbhIaChZSRVNPTFVUSU9OX1VOU1BFQ0lGSUVEEAASFAoQUkVTT0xVVElPTl9BRE9QVBABEhUKEVJFU09MVVRJT05fQ0FOQ0VMEAIqOgoER2F0ZRIUChBHQVRFX1VOU1BFQ0lGSUVEEAASDQoJR0FURV9UQVNLEAESDQoJR0FURV9TVEVQEAIqVAoJQ2hvcmVLaW5kEhoKFkNIT1JFX0tJTkRfVU5TUEVDSUZJRUQQABIUChBDSE9SRV9LSU5EX0NIRUNLEAESFQoRQ0hPUkVfS0lORF9DQU5DRUwQAiqzAQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASEgoOT1VUQ09NRV9FWElTVFMQARISCg5PVVRDT01FX0JBUlJFRBACEhIKDk9VVENPTUVfQUJTRU5UEAMSFQoRT1VUQ09NRV9DQU5DRUxMRUQQBBIQCgxPVVRDT01FX0tFUFQQBRITCg9PVVRDT01FX1VOS05PV04QBhIVChFPVVRDT01FX1RIUk9UVExFRBAHKtEBCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASEQoNUkVBU09OX0ZFTkNFRBABEg8KC1JFQVNPTl9CVVNZEAISFQoRUkVBU09OX1VOUkVTT0xWRUQQAxITCg9SRUFTT05fQ09ORkxJQ1QQBBIQCgxSRUFTT05fRFJJRlQQBRIWChJSRUFTT05fT1ZFUl9CVURHRVQQBhIPCgtSRUFTT05fS0VQVBAHEhEKDVJFQVNPTl9DTE9TRUQQCBIRCg1SRUFTT05fVU5ET05FEAky2QkKBkxlZGdlchJGCgVCZWdpbhIdLmludGVudGxlZGdlci52MS5CZWdpblJlcXVlc3QaHi5pbnRlbnRsZWRnZXIudjEuQmVnaW5SZXNwb25zZRJGCgVSZW5ldxIdLmludGVudGxlZGdlci52MS5SZW5ld1JlcXVlc3QaHi5pbnRlbnRsZWRnZXIudjEuUmVuZXdSZXNwb25zZRJJCgZEZWNpZGUSHi5pbnRlbnRsZWRnZXIudjEuRGVjaWRlUmVxdWVzdBofLmludGVudGxlZGdlci52MS5EZWNpZGVSZXNwb25zZRJJCgZGaW5pc2gSHi5pbnRlbnRsZWRnZXIudjEuRmluaXNoUmVxdWVzdBofLmludGVudGxlZGdlci52MS5GaW5pc2hSZXNwb25zZRJMCgdSZWxlYXNlEh8uaW50ZW50bGVkZ2VyLnYxLlJlbGVhc2VSZXF1ZXN0GiAuaW50ZW50bGVkZ2VyLnYxLlJlbGVhc2VSZXNwb25zZRJGCgVDbGFpbRIdLmludGVudGxlZGdlci52MS5DbGFpbVJlcXVlc3QaHi5pbnRlbnRsZWRnZXIudjEuQ2xhaW1SZXNwb25zZRJDCgRNYXJrEhwuaW50ZW50bGVkZ2VyLnYxLk1hcmtSZXF1ZXN0Gh0uaW50ZW50bGVkZ2VyLnYxLk1hcmtSZXNwb25zZRJJCgZDb21taXQSHi5pbnRlbnRsZWRnZXIudjEuQ29tbWl0UmVxdWVzdBofLmludGVudGxlZGdlci52MS5Db21taXRSZXNwb25zZRJDCgRGYWlsEhwuaW50ZW50bGVkZ2VyLnYxLkZhaWxSZXF1ZXN0Gh0uaW50ZW50bGVkZ2VyLnYxLkZhaWxSZXNwb25zZRJMCgdSZXNvbHZlEh8uaW50ZW50bGVkZ2VyLnYxLlJlc29sdmVSZXF1ZXN0GiAuaW50ZW50bGVkZ2VyLnYxLlJlc29sdmVSZXNwb25zZRJMCgdTZXRUYXNrEh8uaW50ZW50bGVkZ2VyLnYxLlNldFRhc2tSZXF1ZXN0GiAuaW50ZW50bGVkZ2VyLnYxLlNldFRhc2tSZXNwb25zZRJMCgdHZXRUYXNrEh8uaW50ZW50bGVkZ2VyLnYxLkdldFRhc2tSZXF1ZXN0GiAuaW50ZW50bGVkZ2VyLnYxLkdldFRhc2tSZXNwb25zZRJYCgtMaXN0RWZmZWN0cxIjLmludGVudGxlZGdlci52MS5MaXN0RWZmZWN0c1JlcXVlc3QaJC5pbnRlbnRsZWRnZXIudjEuTGlzdEVmZmVjdHNSZXNwb25zZRJYCgtTZXRQcm92aWRlchIjLmludGVudGxlZGdlci52MS5TZXRQcm92aWRlclJlcXVlc3QaJC5pbnRlbnRsZWRnZXIudjEuU2V0UHJvdmlkZXJSZXNwb25zZRJVCgpQb2xsQ2hvcmVzEiIuaW50ZW50bGVkZ2VyLnYxLlBvbGxDaG9yZXNSZXF1ZXN0GiMuaW50ZW50bGVkZ2VyLnYxLlBvbGxDaG9yZXNSZXNwb25zZRJJCgZTZXR0bGUSHi5pbnRlbnRsZWRnZXIudjEuU2V0dGxlUmVxdWVzdBofLmludGVudGxlZGdlci52MS5TZXR0bGVSZXNwb25zZUIrWilpbnRlbnRsZWRnZXIvYXBpL2ludGVudGxlZGdlci92MTtsZWRnZXJ2MWIGcHJvdG8z");
+  fileDesc("ChxpbnRlbnRsZWRnZXIvdjEvbGVkZ2VyLnByb3RvEg9pbnRlbnRsZWRnZXIudjEiNAoHQXR0ZW1wdBIMCgR0YXNrGAEgASgJEgwKBHN0ZXAYAiABKAkSDQoFZXBvY2gYAyABKAQiTAoGSW50ZW50EgwKBGtpbmQYASABKAkSDwoHc3ViamVjdBgCIAEoCRIjCgRzcGFuGAMgASgLMhUuaW50ZW50bGVkZ2VyLnYxLlNwYW4iIAoEU3BhbhIMCgRmcm9tGAEgASgDEgoKAnRvGAIgASgDIpIECgVDbGFpbRINCgV0b2tlbhgBIAEoCRIMCgR0YXNrGAIgASgJEgwKBHN0ZXAYAyABKAkSDQoFZXBvY2gYBCABKAQSJwoGaW50ZW50GAUgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBINCgVmZW5jZRgGIAEoBBIqCgVzdGF0ZRgHIAEoDjIbLmludGVudGxlZGdlci52MS5DbGFpbVN0YXRlEhAKCHByb3ZpZGVyGAggASgJEg8KB3JlcXVlc3QYCSABKAwSDwoHcmVjZWlwdBgKIAEoDBIOCgZidWRnZXQYCyABKAkSDgoGYW1vdW50GAwgASgDEhIKCmNvbW1pdF9zZXEYDSABKAQSFAoMY29tbWl0X2Vwb2NoGA4gASgEEhUKDWNsYWltZWRfYXRfbXMYDyABKAMSFQoNd29ya2VyX2xhZ19tcxgQIAEoBBITCgtzZWFyY2hfb25seRgRIAEoCBIPCgdwZW5kaW5nGBIgASgIEhEKCXVuZm91bmRlZBgTIAEoCBINCgVlbmRlZBgUIAEoCBIQCghkaXNwdXRlZBgVIAEoCBIPCgdncm91cGVkGBYgASgIEikKB2ZvbGxvd3MYFyABKAsyGC5pbnRlbnRsZWRnZXIudjEuRm9sbG93cxIpCgdhbWVuZGVkGBggAygLMhguaW50ZW50bGVkZ2VyLnYxLkFtZW5kZWQiTwoHRm9sbG93cxINCgV0b2tlbhgBIAEoCRIoCgNob3cYAiABKA4yGy5pbnRlbnRsZWRnZXIudjEuU3VjY2Vzc2lvbhILCgNzZXEYAyABKAQiOQoHQW1lbmRlZBINCgV0b2tlbhgBIAEoCRIPCgdyZWNlaXB0GAIgASgMEg4KBmFtb3VudBgDIAEoAyI+CgROZWVkEg0KBXRva2VuGAEgASgJEicKBmludGVudBgCIAEoCzIXLmludGVudGxlZGdlci52MS5JbnRlbnQikQEKDEJlZ2luUmVxdWVzdBIMCgR0YXNrGAEgASgJEgwKBHN0ZXAYAiABKAkSEgoKYXR0ZW1wdF9pZBgDIAEoCRIQCghsZWFzZV9tcxgEIAEoDRIQCgh0YWtlb3ZlchgFIAEoCBIPCgd3YWl0X21zGAYgASgNEgwKBHJhbmsYByABKAQSDgoGcmVvcGVuGAggASgEIrEBCg1CZWdpblJlc3BvbnNlEikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBIMCgRkb25lGAIgASgIEg4KBnJlc3VsdBgDIAEoDBIsCglkZWNpc2lvbnMYBCADKAsyGS5pbnRlbnRsZWRnZXIudjEuRGVjaXNpb24SKQoJaW5oZXJpdGVkGAUgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltIjoKDFJlbmV3UmVxdWVzdBIqCghhdHRlbXB0cxgBIAMoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0ImYKDVJlbmV3UmVzcG9uc2USKAoGZmVuY2VkGAEgAygLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSKwoJdW5yZWFjaGVkGAIgAygLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQiNQoIRGVjaXNpb24SCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgMEg0KBWVwb2NoGAMgASgEIncKDURlY2lkZVJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0EisKCGRlY2lzaW9uGAIgASgLMhkuaW50ZW50bGVkZ2VyLnYxLkRlY2lzaW9uEg4KBnJldmlzZRgDIAEoCCI9Cg5EZWNpZGVSZXNwb25zZRIrCghkZWNpc2lvbhgBIAEoCzIZLmludGVudGxlZGdlci52MS5EZWNpc2lvbiJKCg1GaW5pc2hSZXF1ZXN0EikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBIOCgZyZXN1bHQYAiABKAwiEAoORmluaXNoUmVzcG9uc2UiOwoOUmVsZWFzZVJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0IhEKD1JlbGVhc2VSZXNwb25zZSKtAwoMQ2xhaW1SZXF1ZXN0EikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBIQCghjbGFpbV9pZBgCIAEoCRInCgZpbnRlbnQYAyABKAsyFy5pbnRlbnRsZWRnZXIudjEuSW50ZW50EhAKCHByb3ZpZGVyGAQgASgJEg8KB3JlcXVlc3QYBSABKAwSDgoGYnVkZ2V0GAYgASgJEg4KBmFtb3VudBgHIAEoAxIsCglkZWNpc2lvbnMYCCADKAsyGS5pbnRlbnRsZWRnZXIudjEuRGVjaXNpb24SDwoHd2FpdF9tcxgJIAEoDRIWCg53b3JrZXJfdGltZV9tcxgKIAEoAxIOCgZzdHJpY3QYCyABKAgSJAoDZHJ5GAwgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkRyeVJ1bhIkCgVuZWVkcxgNIAMoCzIVLmludGVudGxlZGdlci52MS5OZWVkEhYKDmNhbmNlbF9vbl9sb3NzGA4gASgIEikKB2ZvbGxvd3MYDyABKAsyGC5pbnRlbnRsZWRnZXIudjEuRm9sbG93cyJRCg9DbGFpbUFsbFJlcXVlc3QSLQoGY2xhaW1zGAEgAygLMh0uaW50ZW50bGVkZ2VyLnYxLkNsYWltUmVxdWVzdBIPCgd3YWl0X21zGAIgASgNIkIKEENsYWltQWxsUmVzcG9uc2USLgoGY2xhaW1zGAEgAygLMh4uaW50ZW50bGVkZ2VyLnYxLkNsYWltUmVzcG9uc2UiSgoGRHJ5UnVuEhEKCWNhbmNlbGxlZBgBIAMoCRItCgZiZXNpZGUYAiADKAsyHS5pbnRlbnRsZWRnZXIudjEuUGxhbm5lZENsYWltIlcKDFBsYW5uZWRDbGFpbRInCgZpbnRlbnQYASABKAsyFy5pbnRlbnRsZWRnZXIudjEuSW50ZW50Eg4KBmJ1ZGdldBgCIAEoCRIOCgZhbW91bnQYAyABKAMilAEKDUNsYWltUmVzcG9uc2USDwoHZ3JhbnRlZBgBIAEoCBIlCgVjbGFpbRgCIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIPCgdkaWZmZXJzGAMgASgIEiUKBW5lZWRzGAUgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEhMKC25lZWRzX3Rva2VuGAQgASgIIlUKC01hcmtSZXF1ZXN0EikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBINCgV0b2tlbhgCIAEoCRIMCgRyZWFkGAMgASgIIg4KDE1hcmtSZXNwb25zZSKrAQoNQ29tbWl0UmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSDQoFdG9rZW4YAiABKAkSDwoHcmVjZWlwdBgDIAEoDBITCgZhbW91bnQYBCABKANIAIgBARIOCgZmaW5pc2gYBSABKAgSDgoGcmVzdWx0GAYgASgMEg8KB3BlbmRpbmcYByABKAhCCQoHX2Ftb3VudCJJCg5Db21taXRSZXNwb25zZRIlCgVjbGFpbRgBIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIQCghmaW5pc2hlZBgCIAEoCCJZCgtGYWlsUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSDQoFdG9rZW4YAiABKAkSEAoIZGVjbGluZWQYAyABKAgiNQoMRmFpbFJlc3BvbnNlEiUKBWNsYWltGAEgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltItcBCg5SZXNvbHZlUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSDQoFdG9rZW4YAiABKAkSLwoKcmVzb2x1dGlvbhgDIAEoDjIbLmludGVudGxlZGdlci52MS5SZXNvbHV0aW9uEg8KB3dhaXRfbXMYBCABKA0SEwoLcHJvdmlzaW9uYWwYBSABKAgSCwoDc2VxGAYgASgEEicKBnJlYmFzZRgHIAEoCzIXLmludGVudGxlZGdlci52MS5SZWJhc2UiLgoGUmViYXNlEiQKBW5lZWRzGAEgAygLMhUuaW50ZW50bGVkZ2VyLnYxLk5lZWQiOAoPUmVzb2x2ZVJlc3BvbnNlEiUKBWNsYWltGAEgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltIocBCg1SZXBvcnRSZXF1ZXN0Eg0KBXRva2VuGAEgASgJEigKB291dGNvbWUYAiABKA4yFy5pbnRlbnRsZWRnZXIudjEuUmVwb3J0Eg8KB3JlY2VpcHQYAyABKAwSEwoGYW1vdW50GAQgASgDSACIAQESDAoEdGFzaxgFIAEoCUIJCgdfYW1vdW50IjcKDlJlcG9ydFJlc3BvbnNlEiUKBWNsYWltGAEgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltIkYKBkJ1ZGdldBIMCgRuYW1lGAEgASgJEg0KBWxpbWl0GAIgASgDEhAKCHJlc2VydmVkGAMgASgDEg0KBXNwZW50GAQgASgDIswBCg5TZXRUYXNrUmVxdWVzdBIMCgR0YXNrGAEgASgJEj0KB2J1ZGdldHMYAiADKAsyLC5pbnRlbnRsZWRnZXIudjEuU2V0VGFza1JlcXVlc3QuQnVkZ2V0c0VudHJ5EiMKBGdhdGUYAyABKA4yFS5pbnRlbnRsZWRnZXIudjEuR2F0ZRIYChBzZXR0aW5nc192ZXJzaW9uGAQgASgEGi4KDEJ1ZGdldHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIisKD1NldFRhc2tSZXNwb25zZRIYChBzZXR0aW5nc192ZXJzaW9uGAEgASgEIh4KDkdldFRhc2tSZXF1ZXN0EgwKBHRhc2sYASABKAkiewoPR2V0VGFza1Jlc3BvbnNlEigKB2J1ZGdldHMYASADKAsyFy5pbnRlbnRsZWRnZXIudjEuQnVkZ2V0EiQKBG9wZW4YAiADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SGAoQc2V0dGluZ3NfdmVyc2lvbhgDIAEoBCJEChJMaXN0RWZmZWN0c1JlcXVlc3QSDAoEdGFzaxgBIAEoCRIRCglhZnRlcl9zZXEYAiABKAQSDQoFbGltaXQYAyABKA0iTQoTTGlzdEVmZmVjdHNSZXNwb25zZRIoCgdlZmZlY3RzGAEgAygLMhcuaW50ZW50bGVkZ2VyLnYxLkVmZmVjdBIMCgRtb3JlGAIgASgIIjwKBkVmZmVjdBILCgNzZXEYASABKAQSJQoFY2xhaW0YAiABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0iNQoSR2V0U3RhbmRpbmdSZXF1ZXN0EgwKBHRhc2sYASABKAkSEQoJYWZ0ZXJfc2VxGAIgASgEIvABChNHZXRTdGFuZGluZ1Jlc3BvbnNlEjAKB2VmZmVjdHMYASADKAsyHy5pbnRlbnRsZWRnZXIudjEuU3RhbmRpbmdFZmZlY3QSQAoGdG90YWxzGAIgAygLMjAuaW50ZW50bGVkZ2VyLnYxLkdldFN0YW5kaW5nUmVzcG9uc2UuVG90YWxzRW50cnkSEAoIbmV4dF9zZXEYAyABKAQSDwoHdmVyc2lvbhgEIAEoBBITCgt1bmNvbW1pdHRlZBgFIAEoBBotCgtUb3RhbHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIkYKDlN0YW5kaW5nRWZmZWN0EiUKBWNsYWltGAEgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEg0KBW5lZWRzGAIgAygJIroCChJTZXRQcm92aWRlclJlcXVlc3QSDAoEbmFtZRgBIAEoCRISCgptYXhfY2hlY2tzGAIgASgNEhIKCmJhdGNoX3NpemUYAyABKA0SHwoSbGF0ZV9jYWxsX2JvdW5kX21zGAQgASgNSACIAQESGAoQY2hvcmVfdGltZW91dF9tcxgFIAEoDRIYChBtYXhfY2hlY2tzX3Blcl9zGAYgASgNEhAKCGNhcGFjaXR5GAcgASgNEhkKEXN0b3JtX2NvbnRyb2xfb2ZmGAggASgIEhMKC25lZWRzX3Rva2VuGAkgASgIEg8KB3ZlcnNpb24YCiABKAQSFQoNa2V5c19wZXJfaXRlbRgLIAEoCBIYChBwZW5kaW5nX2NoZWNrX21zGAwgASgNQhUKE19sYXRlX2NhbGxfYm91bmRfbXMiJgoTU2V0UHJvdmlkZXJSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEInkKEVBvbGxDaG9yZXNSZXF1ZXN0EhAKCHByb3ZpZGVyGAEgASgJEg8KB3dhaXRfbXMYAiABKA0SDwoHd29ya2luZxgDIAMoCRIVCg1jYW5ub3RfY2FuY2VsGAQgASgIEhkKEWhlZWRzX3NlYXJjaF9vbmx5GAUgASgIIjwKElBvbGxDaG9yZXNSZXNwb25zZRImCgZjaG9yZXMYASADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2hvcmUidAoFQ2hvcmUSCgoCaWQYASABKAkSKAoEa2luZBgCIAEoDjIaLmludGVudGxlZGdlci52MS5DaG9yZUtpbmQSJQoFY2xhaW0YAyABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SDgoGYWdlX21zGAQgASgEIoICCgdGaW5kaW5nEgwKBHRhc2sYASABKAkSDQoFdG9rZW4YAiABKAkSEAoIY2hvcmVfaWQYAyABKAkSKQoHb3V0Y29tZRgEIAEoDjIYLmludGVudGxlZGdlci52MS5PdXRjb21lEg8KB3JlY2VpcHQYBSABKAwSEwoGYW1vdW50GAYgASgDSACIAQESDgoGbWFudWFsGAcgASgIEgwKBG5vdGUYCCABKAkSGQoRc3RhbXBlZF9pbl9mdXR1cmUYCSABKAgSFQoIY29ycmVjdHMYCiABKAxIAYgBARIPCgdwZW5kaW5nGAsgASgIQgkKB19hbW91bnRCCwoJX2NvcnJlY3RzIjsKDVNldHRsZVJlcXVlc3QSKgoIZmluZGluZ3MYASADKAsyGC5pbnRlbnRsZWRnZXIudjEuRmluZGluZyI4Cg5TZXR0bGVSZXNwb25zZRImCgZjbGFpbXMYASADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0izQEKB1JlZnVzYWwSJwoGcmVhc29uGAEgASgOMhcuaW50ZW50bGVkZ2VyLnYxLlJlYXNvbhImCgZjbGFpbXMYAiADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0SDgoGcmVzdWx0GAQgASgMEg4KBmZpbmlzaBgFIAEoBBIoCghzdGFuZGluZxgGIAMoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIPCgd2ZXJzaW9uGAcgASgEKqgCCgpDbGFpbVN0YXRlEhsKF0NMQUlNX1NUQVRFX1VOU1BFQ0lGSUVEEAASFwoTQ0xBSU1fU1RBVEVfQ0xBSU1FRBABEhgKFENMQUlNX1NUQVRFX0lOX0RPVUJUEAISFQoRQ0xBSU1fU1RBVEVfRk9VTkQQAxIZChVDTEFJTV9TVEFURV9DT01NSVRURUQQBBIaChZDTEFJTV9TVEFURV9DQU5DRUxMSU5HEAUSGwoXQ0xBSU1fU1RBVEVfQ09NUEVOU0FURUQQBhIUChBDTEFJTV9TVEFURV9WT0lEEAcSFQoRQ0xBSU1fU1RBVEVfU1RSQVkQCBIZChVDTEFJTV9TVEFURV9EVVBMSUNBVEUQCRIXChNDTEFJTV9TVEFURV9BTUVOREVEEAoqawoKU3VjY2Vzc2lvbhIaChZTVUNDRVNTSU9OX1VOU1BFQ0lGSUVEEAASFgoSU1VDQ0VTU0lPTl9SRVBMQUNFEAESEwoPU1VDQ0VTU0lPTl9TV0FQEAISFAoQU1VDQ0VTU0lPTl9BTUVORBADKlUKClJlc29sdXRpb24SGgoWUkVTT0xVVElPTl9VTlNQRUNJRklFRBAAEhQKEFJFU09MVVRJT05fQURPUFQQARIVChFSRVNPTFVUSU9OX0NBTkNFTBACKmAKBlJlcG9ydBIWChJSRVBPUlRfVU5TUEVDSUZJRUQQABIUChBSRVBPUlRfQ09ORklSTUVEEAESEAoMUkVQT1JUX0VOREVEEAISFgoSUkVQT1JUX1VORE9fRkFJTEVEEAMqOgoER2F0ZRIUChBHQVRFX1VOU1BFQ0lGSUVEEAASDQoJR0FURV9UQVNLEAESDQoJR0FURV9TVEVQEAIqVAoJQ2hvcmVLaW5kEhoKFkNIT1JFX0tJTkRfVU5TUEVDSUZJRUQQABIUChBDSE9SRV9LSU5EX0NIRUNLEAESFQoRQ0hPUkVfS0lORF9DQU5DRUwQAirGAQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASEgoOT1VUQ09NRV9FWElTVFMQARISCg5PVVRDT01FX0JBUlJFRBACEhIKDk9VVENPTUVfQUJTRU5UEAMSFQoRT1VUQ09NRV9DQU5DRUxMRUQQBBIQCgxPVVRDT01FX0tFUFQQBRITCg9PVVRDT01FX1VOS05PV04QBhIVChFPVVRDT01FX1RIUk9UVExFRBAHEhEKDU9VVENPTUVfRU5ERUQQCCr5AQoGUmVhc29uEhYKElJFQVNPTl9VTlNQRUNJRklFRBAAEhEKDVJFQVNPTl9GRU5DRUQQARIPCgtSRUFTT05fQlVTWRACEhUKEVJFQVNPTl9VTlJFU09MVkVEEAMSEwoPUkVBU09OX0NPTkZMSUNUEAQSEAoMUkVBU09OX0RSSUZUEAUSFgoSUkVBU09OX09WRVJfQlVER0VUEAYSDwoLUkVBU09OX0tFUFQQBxIRCg1SRUFTT05fQ0xPU0VEEAgSEQoNUkVBU09OX1VORE9ORRAJEhAKDFJFQVNPTl9VTk1FVBAKEhQKEFJFQVNPTl9VTkZPVU5ERUQQCzLPCwoGTGVkZ2VyEkYKBUJlZ2luEh0uaW50ZW50bGVkZ2VyLnYxLkJlZ2luUmVxdWVzdBoeLmludGVudGxlZGdlci52MS5CZWdpblJlc3BvbnNlEkYKBVJlbmV3Eh0uaW50ZW50bGVkZ2VyLnYxLlJlbmV3UmVxdWVzdBoeLmludGVudGxlZGdlci52MS5SZW5ld1Jlc3BvbnNlEkkKBkRlY2lkZRIeLmludGVudGxlZGdlci52MS5EZWNpZGVSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLkRlY2lkZVJlc3BvbnNlEkkKBkZpbmlzaBIeLmludGVudGxlZGdlci52MS5GaW5pc2hSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLkZpbmlzaFJlc3BvbnNlEkwKB1JlbGVhc2USHy5pbnRlbnRsZWRnZXIudjEuUmVsZWFzZVJlcXVlc3QaIC5pbnRlbnRsZWRnZXIudjEuUmVsZWFzZVJlc3BvbnNlEkYKBUNsYWltEh0uaW50ZW50bGVkZ2VyLnYxLkNsYWltUmVxdWVzdBoeLmludGVudGxlZGdlci52MS5DbGFpbVJlc3BvbnNlEk8KCENsYWltQWxsEiAuaW50ZW50bGVkZ2VyLnYxLkNsYWltQWxsUmVxdWVzdBohLmludGVudGxlZGdlci52MS5DbGFpbUFsbFJlc3BvbnNlEkMKBE1hcmsSHC5pbnRlbnRsZWRnZXIudjEuTWFya1JlcXVlc3QaHS5pbnRlbnRsZWRnZXIudjEuTWFya1Jlc3BvbnNlEkkKBkNvbW1pdBIeLmludGVudGxlZGdlci52MS5Db21taXRSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLkNvbW1pdFJlc3BvbnNlEkMKBEZhaWwSHC5pbnRlbnRsZWRnZXIudjEuRmFpbFJlcXVlc3QaHS5pbnRlbnRsZWRnZXIudjEuRmFpbFJlc3BvbnNlEkwKB1Jlc29sdmUSHy5pbnRlbnRsZWRnZXIudjEuUmVzb2x2ZVJlcXVlc3QaIC5pbnRlbnRsZWRnZXIudjEuUmVzb2x2ZVJlc3BvbnNlEkkKBlJlcG9ydBIeLmludGVudGxlZGdlci52MS5SZXBvcnRSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLlJlcG9ydFJlc3BvbnNlEkwKB1NldFRhc2sSHy5pbnRlbnRsZWRnZXIudjEuU2V0VGFza1JlcXVlc3QaIC5pbnRlbnRsZWRnZXIudjEuU2V0VGFza1Jlc3BvbnNlEkwKB0dldFRhc2sSHy5pbnRlbnRsZWRnZXIudjEuR2V0VGFza1JlcXVlc3QaIC5pbnRlbnRsZWRnZXIudjEuR2V0VGFza1Jlc3BvbnNlElgKC0xpc3RFZmZlY3RzEiMuaW50ZW50bGVkZ2VyLnYxLkxpc3RFZmZlY3RzUmVxdWVzdBokLmludGVudGxlZGdlci52MS5MaXN0RWZmZWN0c1Jlc3BvbnNlElgKC0dldFN0YW5kaW5nEiMuaW50ZW50bGVkZ2VyLnYxLkdldFN0YW5kaW5nUmVxdWVzdBokLmludGVudGxlZGdlci52MS5HZXRTdGFuZGluZ1Jlc3BvbnNlElgKC1NldFByb3ZpZGVyEiMuaW50ZW50bGVkZ2VyLnYxLlNldFByb3ZpZGVyUmVxdWVzdBokLmludGVudGxlZGdlci52MS5TZXRQcm92aWRlclJlc3BvbnNlElUKClBvbGxDaG9yZXMSIi5pbnRlbnRsZWRnZXIudjEuUG9sbENob3Jlc1JlcXVlc3QaIy5pbnRlbnRsZWRnZXIudjEuUG9sbENob3Jlc1Jlc3BvbnNlEkkKBlNldHRsZRIeLmludGVudGxlZGdlci52MS5TZXR0bGVSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLlNldHRsZVJlc3BvbnNlQitaKWludGVudGxlZGdlci9hcGkvaW50ZW50bGVkZ2VyL3YxO2xlZGdlcnYxYgZwcm90bzM");
 
 /**
  * @generated from message intentledger.v1.Attempt
@@ -211,6 +211,53 @@ export type Claim = Message<"intentledger.v1.Claim"> & {
    * @generated from field: bool search_only = 17;
    */
   searchOnly: boolean;
+
+  /**
+   * The provider has accepted the call, and its result is still to come.
+   *
+   * @generated from field: bool pending = 18;
+   */
+  pending: boolean;
+
+  /**
+   * An effect that it needs has gone.
+   *
+   * @generated from field: bool unfounded = 19;
+   */
+  unfounded: boolean;
+
+  /**
+   * Its provider has said that it failed, lapsed or was cancelled there.
+   *
+   * @generated from field: bool ended = 20;
+   */
+  ended: boolean;
+
+  /**
+   * That was said of a part of this amended effect. A person must look.
+   *
+   * @generated from field: bool disputed = 21;
+   */
+  disputed: boolean;
+
+  /**
+   * It was granted by ClaimAll.
+   *
+   * @generated from field: bool grouped = 22;
+   */
+  grouped: boolean;
+
+  /**
+   * @generated from field: intentledger.v1.Follows follows = 23;
+   */
+  follows?: Follows | undefined;
+
+  /**
+   * For an amendment: the effects that it changes, the original first. Left out with the payloads.
+   *
+   * @generated from field: repeated intentledger.v1.Amended amended = 24;
+   */
+  amended: Amended[];
 };
 
 /**
@@ -219,6 +266,89 @@ export type Claim = Message<"intentledger.v1.Claim"> & {
  */
 export const ClaimSchema: GenMessage<Claim> = /*@__PURE__*/
   messageDesc(file_intentledger_v1_ledger, 3);
+
+/**
+ * The effect that a claim follows: its base. That must stand, have ended, or have been cancelled by
+ * this step, and have no other successor but VOID ones.
+ *
+ * @generated from message intentledger.v1.Follows
+ */
+export type Follows = Message<"intentledger.v1.Follows"> & {
+  /**
+   * @generated from field: string token = 1;
+   */
+  token: string;
+
+  /**
+   * @generated from field: intentledger.v1.Succession how = 2;
+   */
+  how: Succession;
+
+  /**
+   * In a request for REPLACE: as in a Resolve, whose seq it must not be below.
+   *
+   * @generated from field: uint64 seq = 3;
+   */
+  seq: bigint;
+};
+
+/**
+ * Describes the message intentledger.v1.Follows.
+ * Use `create(FollowsSchema)` to create a new message.
+ */
+export const FollowsSchema: GenMessage<Follows> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 4);
+
+/**
+ * @generated from message intentledger.v1.Amended
+ */
+export type Amended = Message<"intentledger.v1.Amended"> & {
+  /**
+   * @generated from field: string token = 1;
+   */
+  token: string;
+
+  /**
+   * @generated from field: bytes receipt = 2;
+   */
+  receipt: Uint8Array;
+
+  /**
+   * @generated from field: int64 amount = 3;
+   */
+  amount: bigint;
+};
+
+/**
+ * Describes the message intentledger.v1.Amended.
+ * Use `create(AmendedSchema)` to create a new message.
+ */
+export const AmendedSchema: GenMessage<Amended> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 5);
+
+/**
+ * One effect by its token, or else all that overlap an intent, of which there must be one.
+ *
+ * @generated from message intentledger.v1.Need
+ */
+export type Need = Message<"intentledger.v1.Need"> & {
+  /**
+   * @generated from field: string token = 1;
+   */
+  token: string;
+
+  /**
+   * @generated from field: intentledger.v1.Intent intent = 2;
+   */
+  intent?: Intent | undefined;
+};
+
+/**
+ * Describes the message intentledger.v1.Need.
+ * Use `create(NeedSchema)` to create a new message.
+ */
+export const NeedSchema: GenMessage<Need> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 6);
 
 /**
  * @generated from message intentledger.v1.BeginRequest
@@ -282,7 +412,7 @@ export type BeginRequest = Message<"intentledger.v1.BeginRequest"> & {
  * Use `create(BeginRequestSchema)` to create a new message.
  */
 export const BeginRequestSchema: GenMessage<BeginRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 4);
+  messageDesc(file_intentledger_v1_ledger, 7);
 
 /**
  * @generated from message intentledger.v1.BeginResponse
@@ -323,7 +453,7 @@ export type BeginResponse = Message<"intentledger.v1.BeginResponse"> & {
  * Use `create(BeginResponseSchema)` to create a new message.
  */
 export const BeginResponseSchema: GenMessage<BeginResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 5);
+  messageDesc(file_intentledger_v1_ledger, 8);
 
 /**
  * @generated from message intentledger.v1.RenewRequest
@@ -340,7 +470,7 @@ export type RenewRequest = Message<"intentledger.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 6);
+  messageDesc(file_intentledger_v1_ledger, 9);
 
 /**
  * @generated from message intentledger.v1.RenewResponse
@@ -364,7 +494,7 @@ export type RenewResponse = Message<"intentledger.v1.RenewResponse"> & {
  * Use `create(RenewResponseSchema)` to create a new message.
  */
 export const RenewResponseSchema: GenMessage<RenewResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 7);
+  messageDesc(file_intentledger_v1_ledger, 10);
 
 /**
  * @generated from message intentledger.v1.Decision
@@ -393,7 +523,7 @@ export type Decision = Message<"intentledger.v1.Decision"> & {
  * Use `create(DecisionSchema)` to create a new message.
  */
 export const DecisionSchema: GenMessage<Decision> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 8);
+  messageDesc(file_intentledger_v1_ledger, 11);
 
 /**
  * @generated from message intentledger.v1.DecideRequest
@@ -422,7 +552,7 @@ export type DecideRequest = Message<"intentledger.v1.DecideRequest"> & {
  * Use `create(DecideRequestSchema)` to create a new message.
  */
 export const DecideRequestSchema: GenMessage<DecideRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 9);
+  messageDesc(file_intentledger_v1_ledger, 12);
 
 /**
  * @generated from message intentledger.v1.DecideResponse
@@ -441,7 +571,7 @@ export type DecideResponse = Message<"intentledger.v1.DecideResponse"> & {
  * Use `create(DecideResponseSchema)` to create a new message.
  */
 export const DecideResponseSchema: GenMessage<DecideResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 10);
+  messageDesc(file_intentledger_v1_ledger, 13);
 
 /**
  * @generated from message intentledger.v1.FinishRequest
@@ -463,7 +593,7 @@ export type FinishRequest = Message<"intentledger.v1.FinishRequest"> & {
  * Use `create(FinishRequestSchema)` to create a new message.
  */
 export const FinishRequestSchema: GenMessage<FinishRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 11);
+  messageDesc(file_intentledger_v1_ledger, 14);
 
 /**
  * @generated from message intentledger.v1.FinishResponse
@@ -476,7 +606,7 @@ export type FinishResponse = Message<"intentledger.v1.FinishResponse"> & {
  * Use `create(FinishResponseSchema)` to create a new message.
  */
 export const FinishResponseSchema: GenMessage<FinishResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 12);
+  messageDesc(file_intentledger_v1_ledger, 15);
 
 /**
  * Gives the step up at once, as an expired lease would.
@@ -495,7 +625,7 @@ export type ReleaseRequest = Message<"intentledger.v1.ReleaseRequest"> & {
  * Use `create(ReleaseRequestSchema)` to create a new message.
  */
 export const ReleaseRequestSchema: GenMessage<ReleaseRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 13);
+  messageDesc(file_intentledger_v1_ledger, 16);
 
 /**
  * @generated from message intentledger.v1.ReleaseResponse
@@ -508,7 +638,7 @@ export type ReleaseResponse = Message<"intentledger.v1.ReleaseResponse"> & {
  * Use `create(ReleaseResponseSchema)` to create a new message.
  */
 export const ReleaseResponseSchema: GenMessage<ReleaseResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 14);
+  messageDesc(file_intentledger_v1_ledger, 17);
 
 /**
  * @generated from message intentledger.v1.ClaimRequest
@@ -593,6 +723,26 @@ export type ClaimRequest = Message<"intentledger.v1.ClaimRequest"> & {
    * @generated from field: intentledger.v1.DryRun dry = 12;
    */
   dry?: DryRun | undefined;
+
+  /**
+   * UNMET unless each stands and is final; wait_ms waits for one that is under way or pending. An
+   * amendment that gives none keeps those of its base that still stand.
+   *
+   * @generated from field: repeated intentledger.v1.Need needs = 13;
+   */
+  needs: Need[];
+
+  /**
+   * Cancel it unasked once it is unfounded.
+   *
+   * @generated from field: bool cancel_on_loss = 14;
+   */
+  cancelOnLoss: boolean;
+
+  /**
+   * @generated from field: intentledger.v1.Follows follows = 15;
+   */
+  follows?: Follows | undefined;
 };
 
 /**
@@ -600,7 +750,53 @@ export type ClaimRequest = Message<"intentledger.v1.ClaimRequest"> & {
  * Use `create(ClaimRequestSchema)` to create a new message.
  */
 export const ClaimRequestSchema: GenMessage<ClaimRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 15);
+  messageDesc(file_intentledger_v1_ledger, 18);
+
+/**
+ * Claims of one attempt at one provider, for one batch call. If any would be refused, that is the
+ * answer, and none is granted. They must not overlap, follow an effect or be dry.
+ *
+ * @generated from message intentledger.v1.ClaimAllRequest
+ */
+export type ClaimAllRequest = Message<"intentledger.v1.ClaimAllRequest"> & {
+  /**
+   * Their own wait_ms is ignored.
+   *
+   * @generated from field: repeated intentledger.v1.ClaimRequest claims = 1;
+   */
+  claims: ClaimRequest[];
+
+  /**
+   * @generated from field: uint32 wait_ms = 2;
+   */
+  waitMs: number;
+};
+
+/**
+ * Describes the message intentledger.v1.ClaimAllRequest.
+ * Use `create(ClaimAllRequestSchema)` to create a new message.
+ */
+export const ClaimAllRequestSchema: GenMessage<ClaimAllRequest> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 19);
+
+/**
+ * @generated from message intentledger.v1.ClaimAllResponse
+ */
+export type ClaimAllResponse = Message<"intentledger.v1.ClaimAllResponse"> & {
+  /**
+   * In the same order. Send only those that are granted.
+   *
+   * @generated from field: repeated intentledger.v1.ClaimResponse claims = 1;
+   */
+  claims: ClaimResponse[];
+};
+
+/**
+ * Describes the message intentledger.v1.ClaimAllResponse.
+ * Use `create(ClaimAllResponseSchema)` to create a new message.
+ */
+export const ClaimAllResponseSchema: GenMessage<ClaimAllResponse> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 20);
 
 /**
  * @generated from message intentledger.v1.DryRun
@@ -626,7 +822,7 @@ export type DryRun = Message<"intentledger.v1.DryRun"> & {
  * Use `create(DryRunSchema)` to create a new message.
  */
 export const DryRunSchema: GenMessage<DryRun> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 16);
+  messageDesc(file_intentledger_v1_ledger, 21);
 
 /**
  * @generated from message intentledger.v1.PlannedClaim
@@ -653,7 +849,7 @@ export type PlannedClaim = Message<"intentledger.v1.PlannedClaim"> & {
  * Use `create(PlannedClaimSchema)` to create a new message.
  */
 export const PlannedClaimSchema: GenMessage<PlannedClaim> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 17);
+  messageDesc(file_intentledger_v1_ledger, 22);
 
 /**
  * @generated from message intentledger.v1.ClaimResponse
@@ -674,11 +870,18 @@ export type ClaimResponse = Message<"intentledger.v1.ClaimResponse"> & {
   claim?: Claim | undefined;
 
   /**
-   * That effect's provider, request or amount is not what was asked.
+   * That effect's provider, request or amount is not what was asked, or it is unfounded.
    *
    * @generated from field: bool differs = 3;
    */
   differs: boolean;
+
+  /**
+   * With a grant: the effects that it needs, oldest first.
+   *
+   * @generated from field: repeated intentledger.v1.Claim needs = 5;
+   */
+  needs: Claim[];
 
   /**
    * With a grant: the provider's setting.
@@ -693,7 +896,7 @@ export type ClaimResponse = Message<"intentledger.v1.ClaimResponse"> & {
  * Use `create(ClaimResponseSchema)` to create a new message.
  */
 export const ClaimResponseSchema: GenMessage<ClaimResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 18);
+  messageDesc(file_intentledger_v1_ledger, 23);
 
 /**
  * For a provider with needs_token, where no call can leave before its token is read. Fencing voids
@@ -724,7 +927,7 @@ export type MarkRequest = Message<"intentledger.v1.MarkRequest"> & {
  * Use `create(MarkRequestSchema)` to create a new message.
  */
 export const MarkRequestSchema: GenMessage<MarkRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 19);
+  messageDesc(file_intentledger_v1_ledger, 24);
 
 /**
  * @generated from message intentledger.v1.MarkResponse
@@ -737,7 +940,7 @@ export type MarkResponse = Message<"intentledger.v1.MarkResponse"> & {
  * Use `create(MarkResponseSchema)` to create a new message.
  */
 export const MarkResponseSchema: GenMessage<MarkResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 20);
+  messageDesc(file_intentledger_v1_ledger, 25);
 
 /**
  * @generated from message intentledger.v1.CommitRequest
@@ -776,6 +979,14 @@ export type CommitRequest = Message<"intentledger.v1.CommitRequest"> & {
    * @generated from field: bytes result = 6;
    */
   result: Uint8Array;
+
+  /**
+   * The provider has only accepted the call. A swap then stays IN_DOUBT until it is confirmed, and
+   * the answer is UNRESOLVED: adopt it with a Resolve that waits.
+   *
+   * @generated from field: bool pending = 7;
+   */
+  pending: boolean;
 };
 
 /**
@@ -783,7 +994,7 @@ export type CommitRequest = Message<"intentledger.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 21);
+  messageDesc(file_intentledger_v1_ledger, 26);
 
 /**
  * @generated from message intentledger.v1.CommitResponse
@@ -807,7 +1018,7 @@ export type CommitResponse = Message<"intentledger.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 22);
+  messageDesc(file_intentledger_v1_ledger, 27);
 
 /**
  * The provider call did not succeed.
@@ -838,7 +1049,7 @@ export type FailRequest = Message<"intentledger.v1.FailRequest"> & {
  * Use `create(FailRequestSchema)` to create a new message.
  */
 export const FailRequestSchema: GenMessage<FailRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 23);
+  messageDesc(file_intentledger_v1_ledger, 28);
 
 /**
  * @generated from message intentledger.v1.FailResponse
@@ -855,7 +1066,7 @@ export type FailResponse = Message<"intentledger.v1.FailResponse"> & {
  * Use `create(FailResponseSchema)` to create a new message.
  */
 export const FailResponseSchema: GenMessage<FailResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 24);
+  messageDesc(file_intentledger_v1_ledger, 29);
 
 /**
  * Answers once the claim is COMMITTED (adopt), or COMPENSATED or VOID (either).
@@ -899,6 +1110,13 @@ export type ResolveRequest = Message<"intentledger.v1.ResolveRequest"> & {
    * @generated from field: uint64 seq = 6;
    */
   seq: bigint;
+
+  /**
+   * With ADOPT: keep the effect on these bases, in place of those that it had.
+   *
+   * @generated from field: intentledger.v1.Rebase rebase = 7;
+   */
+  rebase?: Rebase | undefined;
 };
 
 /**
@@ -906,7 +1124,26 @@ export type ResolveRequest = Message<"intentledger.v1.ResolveRequest"> & {
  * Use `create(ResolveRequestSchema)` to create a new message.
  */
 export const ResolveRequestSchema: GenMessage<ResolveRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 25);
+  messageDesc(file_intentledger_v1_ledger, 30);
+
+/**
+ * @generated from message intentledger.v1.Rebase
+ */
+export type Rebase = Message<"intentledger.v1.Rebase"> & {
+  /**
+   * May be empty.
+   *
+   * @generated from field: repeated intentledger.v1.Need needs = 1;
+   */
+  needs: Need[];
+};
+
+/**
+ * Describes the message intentledger.v1.Rebase.
+ * Use `create(RebaseSchema)` to create a new message.
+ */
+export const RebaseSchema: GenMessage<Rebase> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 31);
 
 /**
  * @generated from message intentledger.v1.ResolveResponse
@@ -923,7 +1160,71 @@ export type ResolveResponse = Message<"intentledger.v1.ResolveResponse"> & {
  * Use `create(ResolveResponseSchema)` to create a new message.
  */
 export const ResolveResponseSchema: GenMessage<ResolveResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 26);
+  messageDesc(file_intentledger_v1_ledger, 32);
+
+/**
+ * A provider's word, as from a webhook. It may come early, twice or out of order, and never commits.
+ *
+ * @generated from message intentledger.v1.ReportRequest
+ */
+export type ReportRequest = Message<"intentledger.v1.ReportRequest"> & {
+  /**
+   * @generated from field: string token = 1;
+   */
+  token: string;
+
+  /**
+   * @generated from field: intentledger.v1.Report outcome = 2;
+   */
+  outcome: Report;
+
+  /**
+   * With CONFIRMED, if it is new.
+   *
+   * @generated from field: bytes receipt = 3;
+   */
+  receipt: Uint8Array;
+
+  /**
+   * The same.
+   *
+   * @generated from field: optional int64 amount = 4;
+   */
+  amount?: bigint | undefined;
+
+  /**
+   * Needed only for a token that the first release granted, or that was imported.
+   *
+   * @generated from field: string task = 5;
+   */
+  task: string;
+};
+
+/**
+ * Describes the message intentledger.v1.ReportRequest.
+ * Use `create(ReportRequestSchema)` to create a new message.
+ */
+export const ReportRequestSchema: GenMessage<ReportRequest> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 33);
+
+/**
+ * @generated from message intentledger.v1.ReportResponse
+ */
+export type ReportResponse = Message<"intentledger.v1.ReportResponse"> & {
+  /**
+   * As it is now.
+   *
+   * @generated from field: intentledger.v1.Claim claim = 1;
+   */
+  claim?: Claim | undefined;
+};
+
+/**
+ * Describes the message intentledger.v1.ReportResponse.
+ * Use `create(ReportResponseSchema)` to create a new message.
+ */
+export const ReportResponseSchema: GenMessage<ReportResponse> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 34);
 
 /**
  * @generated from message intentledger.v1.Budget
@@ -959,7 +1260,7 @@ export type Budget = Message<"intentledger.v1.Budget"> & {
  * Use `create(BudgetSchema)` to create a new message.
  */
 export const BudgetSchema: GenMessage<Budget> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 27);
+  messageDesc(file_intentledger_v1_ledger, 35);
 
 /**
  * Optional: a task exists from its first Begin, with no budget and GATE_TASK.
@@ -998,7 +1299,7 @@ export type SetTaskRequest = Message<"intentledger.v1.SetTaskRequest"> & {
  * Use `create(SetTaskRequestSchema)` to create a new message.
  */
 export const SetTaskRequestSchema: GenMessage<SetTaskRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 28);
+  messageDesc(file_intentledger_v1_ledger, 36);
 
 /**
  * @generated from message intentledger.v1.SetTaskResponse
@@ -1015,7 +1316,7 @@ export type SetTaskResponse = Message<"intentledger.v1.SetTaskResponse"> & {
  * Use `create(SetTaskResponseSchema)` to create a new message.
  */
 export const SetTaskResponseSchema: GenMessage<SetTaskResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 29);
+  messageDesc(file_intentledger_v1_ledger, 37);
 
 /**
  * An unknown task reads as empty.
@@ -1034,7 +1335,7 @@ export type GetTaskRequest = Message<"intentledger.v1.GetTaskRequest"> & {
  * Use `create(GetTaskRequestSchema)` to create a new message.
  */
 export const GetTaskRequestSchema: GenMessage<GetTaskRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 30);
+  messageDesc(file_intentledger_v1_ledger, 38);
 
 /**
  * @generated from message intentledger.v1.GetTaskResponse
@@ -1046,7 +1347,7 @@ export type GetTaskResponse = Message<"intentledger.v1.GetTaskResponse"> & {
   budgets: Budget[];
 
   /**
-   * CLAIMED, unresolved and DUPLICATE claims.
+   * CLAIMED, unresolved, DUPLICATE, unfounded and disputed claims.
    *
    * @generated from field: repeated intentledger.v1.Claim open = 2;
    */
@@ -1063,7 +1364,7 @@ export type GetTaskResponse = Message<"intentledger.v1.GetTaskResponse"> & {
  * Use `create(GetTaskResponseSchema)` to create a new message.
  */
 export const GetTaskResponseSchema: GenMessage<GetTaskResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 31);
+  messageDesc(file_intentledger_v1_ledger, 39);
 
 /**
  * @generated from message intentledger.v1.ListEffectsRequest
@@ -1092,7 +1393,7 @@ export type ListEffectsRequest = Message<"intentledger.v1.ListEffectsRequest"> &
  * Use `create(ListEffectsRequestSchema)` to create a new message.
  */
 export const ListEffectsRequestSchema: GenMessage<ListEffectsRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 32);
+  messageDesc(file_intentledger_v1_ledger, 40);
 
 /**
  * Append-only, so every read is a prefix of every later one, across pages too.
@@ -1116,10 +1417,10 @@ export type ListEffectsResponse = Message<"intentledger.v1.ListEffectsResponse">
  * Use `create(ListEffectsResponseSchema)` to create a new message.
  */
 export const ListEffectsResponseSchema: GenMessage<ListEffectsResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 33);
+  messageDesc(file_intentledger_v1_ledger, 41);
 
 /**
- * A commit, or the compensation of an earlier commit.
+ * A commit, or the end of an earlier one. Adding these up overcharges: use GetStanding.
  *
  * @generated from message intentledger.v1.Effect
  */
@@ -1132,7 +1433,7 @@ export type Effect = Message<"intentledger.v1.Effect"> & {
   seq: bigint;
 
   /**
-   * As it was then: COMMITTED or COMPENSATED.
+   * As it was then: COMMITTED or COMPENSATED; or, just before its successor, AMENDED or CANCELLING.
    *
    * @generated from field: intentledger.v1.Claim claim = 2;
    */
@@ -1144,7 +1445,104 @@ export type Effect = Message<"intentledger.v1.Effect"> & {
  * Use `create(EffectSchema)` to create a new message.
  */
 export const EffectSchema: GenMessage<Effect> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 34);
+  messageDesc(file_intentledger_v1_ledger, 42);
+
+/**
+ * @generated from message intentledger.v1.GetStandingRequest
+ */
+export type GetStandingRequest = Message<"intentledger.v1.GetStandingRequest"> & {
+  /**
+   * @generated from field: string task = 1;
+   */
+  task: string;
+
+  /**
+   * The next_seq of the page before.
+   *
+   * @generated from field: uint64 after_seq = 2;
+   */
+  afterSeq: bigint;
+};
+
+/**
+ * Describes the message intentledger.v1.GetStandingRequest.
+ * Use `create(GetStandingRequestSchema)` to create a new message.
+ */
+export const GetStandingRequestSchema: GenMessage<GetStandingRequest> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 43);
+
+/**
+ * The effects in force, as they are now: those that were committed, and still hold a slot.
+ *
+ * @generated from message intentledger.v1.GetStandingResponse
+ */
+export type GetStandingResponse = Message<"intentledger.v1.GetStandingResponse"> & {
+  /**
+   * In the order of their commits.
+   *
+   * @generated from field: repeated intentledger.v1.StandingEffect effects = 1;
+   */
+  effects: StandingEffect[];
+
+  /**
+   * Of this page's actual amounts, by kind.
+   *
+   * @generated from field: map<string, int64> totals = 2;
+   */
+  totals: { [key: string]: bigint };
+
+  /**
+   * 0 on the last page.
+   *
+   * @generated from field: uint64 next_seq = 3;
+   */
+  nextSeq: bigint;
+
+  /**
+   * Pages with equal versions show one moment.
+   *
+   * @generated from field: uint64 version = 4;
+   */
+  version: bigint;
+
+  /**
+   * Claims that hold a slot and were never committed. Their effects may exist too.
+   *
+   * @generated from field: uint64 uncommitted = 5;
+   */
+  uncommitted: bigint;
+};
+
+/**
+ * Describes the message intentledger.v1.GetStandingResponse.
+ * Use `create(GetStandingResponseSchema)` to create a new message.
+ */
+export const GetStandingResponseSchema: GenMessage<GetStandingResponse> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 44);
+
+/**
+ * @generated from message intentledger.v1.StandingEffect
+ */
+export type StandingEffect = Message<"intentledger.v1.StandingEffect"> & {
+  /**
+   * @generated from field: intentledger.v1.Claim claim = 1;
+   */
+  claim?: Claim | undefined;
+
+  /**
+   * Tokens.
+   *
+   * @generated from field: repeated string needs = 2;
+   */
+  needs: string[];
+};
+
+/**
+ * Describes the message intentledger.v1.StandingEffect.
+ * Use `create(StandingEffectSchema)` to create a new message.
+ */
+export const StandingEffectSchema: GenMessage<StandingEffect> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 45);
 
 /**
  * A claim must name a provider that has been set; a node asks the directory before it
@@ -1223,6 +1621,20 @@ export type SetProviderRequest = Message<"intentledger.v1.SetProviderRequest"> &
    * @generated from field: uint64 version = 10;
    */
   version: bigint;
+
+  /**
+   * A batch call takes a key for each item. Otherwise grouped claims are search_only.
+   *
+   * @generated from field: bool keys_per_item = 11;
+   */
+  keysPerItem: boolean;
+
+  /**
+   * A pending effect is first checked after this long, then ever more seldom. Default 60,000.
+   *
+   * @generated from field: uint32 pending_check_ms = 12;
+   */
+  pendingCheckMs: number;
 };
 
 /**
@@ -1230,7 +1642,7 @@ export type SetProviderRequest = Message<"intentledger.v1.SetProviderRequest"> &
  * Use `create(SetProviderRequestSchema)` to create a new message.
  */
 export const SetProviderRequestSchema: GenMessage<SetProviderRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 35);
+  messageDesc(file_intentledger_v1_ledger, 46);
 
 /**
  * @generated from message intentledger.v1.SetProviderResponse
@@ -1247,7 +1659,7 @@ export type SetProviderResponse = Message<"intentledger.v1.SetProviderResponse">
  * Use `create(SetProviderResponseSchema)` to create a new message.
  */
 export const SetProviderResponseSchema: GenMessage<SetProviderResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 36);
+  messageDesc(file_intentledger_v1_ledger, 47);
 
 /**
  * @generated from message intentledger.v1.PollChoresRequest
@@ -1291,7 +1703,7 @@ export type PollChoresRequest = Message<"intentledger.v1.PollChoresRequest"> & {
  * Use `create(PollChoresRequestSchema)` to create a new message.
  */
 export const PollChoresRequestSchema: GenMessage<PollChoresRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 37);
+  messageDesc(file_intentledger_v1_ledger, 48);
 
 /**
  * @generated from message intentledger.v1.PollChoresResponse
@@ -1310,7 +1722,7 @@ export type PollChoresResponse = Message<"intentledger.v1.PollChoresResponse"> &
  * Use `create(PollChoresResponseSchema)` to create a new message.
  */
 export const PollChoresResponseSchema: GenMessage<PollChoresResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 38);
+  messageDesc(file_intentledger_v1_ledger, 49);
 
 /**
  * @generated from message intentledger.v1.Chore
@@ -1345,7 +1757,7 @@ export type Chore = Message<"intentledger.v1.Chore"> & {
  * Use `create(ChoreSchema)` to create a new message.
  */
 export const ChoreSchema: GenMessage<Chore> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 39);
+  messageDesc(file_intentledger_v1_ledger, 50);
 
 /**
  * @generated from message intentledger.v1.Finding
@@ -1411,6 +1823,13 @@ export type Finding = Message<"intentledger.v1.Finding"> & {
    * @generated from field: optional bytes corrects = 10;
    */
   corrects?: Uint8Array | undefined;
+
+  /**
+   * With EXISTS: the result is still to come. Without, a pending effect becomes final.
+   *
+   * @generated from field: bool pending = 11;
+   */
+  pending: boolean;
 };
 
 /**
@@ -1418,7 +1837,7 @@ export type Finding = Message<"intentledger.v1.Finding"> & {
  * Use `create(FindingSchema)` to create a new message.
  */
 export const FindingSchema: GenMessage<Finding> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 40);
+  messageDesc(file_intentledger_v1_ledger, 51);
 
 /**
  * Each finding lands or fails alone. One for a timed-out chore still counts.
@@ -1437,7 +1856,7 @@ export type SettleRequest = Message<"intentledger.v1.SettleRequest"> & {
  * Use `create(SettleRequestSchema)` to create a new message.
  */
 export const SettleRequestSchema: GenMessage<SettleRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 41);
+  messageDesc(file_intentledger_v1_ledger, 52);
 
 /**
  * @generated from message intentledger.v1.SettleResponse
@@ -1456,7 +1875,7 @@ export type SettleResponse = Message<"intentledger.v1.SettleResponse"> & {
  * Use `create(SettleResponseSchema)` to create a new message.
  */
 export const SettleResponseSchema: GenMessage<SettleResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 42);
+  messageDesc(file_intentledger_v1_ledger, 53);
 
 /**
  * The detail of every refusal. The error's message starts with the reason's short
@@ -1520,7 +1939,7 @@ export type Refusal = Message<"intentledger.v1.Refusal"> & {
  * Use `create(RefusalSchema)` to create a new message.
  */
 export const RefusalSchema: GenMessage<Refusal> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 43);
+  messageDesc(file_intentledger_v1_ledger, 54);
 
 /**
  * @generated from enum intentledger.v1.ClaimState
@@ -1563,7 +1982,7 @@ export enum ClaimState {
   CANCELLING = 5,
 
   /**
-   * Happened and was undone. The slot is free.
+   * Was undone, or has ended at its provider. The slot is free.
    *
    * @generated from enum value: CLAIM_STATE_COMPENSATED = 6;
    */
@@ -1584,11 +2003,18 @@ export enum ClaimState {
   STRAY = 8,
 
   /**
-   * A stray that the provider will not undo. Raises an alert.
+   * It should not stand, and the provider will not undo it. Raises an alert.
    *
    * @generated from enum value: CLAIM_STATE_DUPLICATE = 9;
    */
   DUPLICATE = 9,
+
+  /**
+   * A later claim has changed it in place, and holds its slot.
+   *
+   * @generated from enum value: CLAIM_STATE_AMENDED = 10;
+   */
+  AMENDED = 10,
 }
 
 /**
@@ -1596,6 +2022,44 @@ export enum ClaimState {
  */
 export const ClaimStateSchema: GenEnum<ClaimState> = /*@__PURE__*/
   enumDesc(file_intentledger_v1_ledger, 0);
+
+/**
+ * @generated from enum intentledger.v1.Succession
+ */
+export enum Succession {
+  /**
+   * @generated from enum value: SUCCESSION_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * If the claim would be granted, the base is cancelled first: UNRESOLVED until that has ended, and
+   * KEPT if it is refused. No other step can take the base's slot meanwhile.
+   *
+   * @generated from enum value: SUCCESSION_REPLACE = 1;
+   */
+  REPLACE = 1,
+
+  /**
+   * The claim may overlap its base, and both amounts count. Its commit begins to cancel the base.
+   *
+   * @generated from enum value: SUCCESSION_SWAP = 2;
+   */
+  SWAP = 2,
+
+  /**
+   * The call changes the base in place. amount is the new total. Provider, budget and kind are the base's.
+   *
+   * @generated from enum value: SUCCESSION_AMEND = 3;
+   */
+  AMEND = 3,
+}
+
+/**
+ * Describes the enum intentledger.v1.Succession.
+ */
+export const SuccessionSchema: GenEnum<Succession> = /*@__PURE__*/
+  enumDesc(file_intentledger_v1_ledger, 1);
 
 /**
  * @generated from enum intentledger.v1.Resolution
@@ -1621,7 +2085,44 @@ export enum Resolution {
  * Describes the enum intentledger.v1.Resolution.
  */
 export const ResolutionSchema: GenEnum<Resolution> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_ledger, 1);
+  enumDesc(file_intentledger_v1_ledger, 2);
+
+/**
+ * @generated from enum intentledger.v1.Report
+ */
+export enum Report {
+  /**
+   * @generated from enum value: REPORT_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * The effect exists, and is final. A claim in doubt becomes FOUND.
+   *
+   * @generated from enum value: REPORT_CONFIRMED = 1;
+   */
+  CONFIRMED = 1,
+
+  /**
+   * It has failed, lapsed or been cancelled. This is final, and frees the slot.
+   *
+   * @generated from enum value: REPORT_ENDED = 2;
+   */
+  ENDED = 2,
+
+  /**
+   * Its cancellation has failed after all. It becomes DUPLICATE.
+   *
+   * @generated from enum value: REPORT_UNDO_FAILED = 3;
+   */
+  UNDO_FAILED = 3,
+}
+
+/**
+ * Describes the enum intentledger.v1.Report.
+ */
+export const ReportSchema: GenEnum<Report> = /*@__PURE__*/
+  enumDesc(file_intentledger_v1_ledger, 3);
 
 /**
  * Whose new claims an unresolved claim holds up.
@@ -1651,7 +2152,7 @@ export enum Gate {
  * Describes the enum intentledger.v1.Gate.
  */
 export const GateSchema: GenEnum<Gate> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_ledger, 2);
+  enumDesc(file_intentledger_v1_ledger, 4);
 
 /**
  * @generated from enum intentledger.v1.ChoreKind
@@ -1677,7 +2178,7 @@ export enum ChoreKind {
  * Describes the enum intentledger.v1.ChoreKind.
  */
 export const ChoreKindSchema: GenEnum<ChoreKind> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_ledger, 3);
+  enumDesc(file_intentledger_v1_ledger, 5);
 
 /**
  * @generated from enum intentledger.v1.Outcome
@@ -1736,13 +2237,20 @@ export enum Outcome {
    * @generated from enum value: OUTCOME_THROTTLED = 7;
    */
   THROTTLED = 7,
+
+  /**
+   * As REPORT_ENDED.
+   *
+   * @generated from enum value: OUTCOME_ENDED = 8;
+   */
+  ENDED = 8,
 }
 
 /**
  * Describes the enum intentledger.v1.Outcome.
  */
 export const OutcomeSchema: GenEnum<Outcome> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_ledger, 4);
+  enumDesc(file_intentledger_v1_ledger, 6);
 
 /**
  * All are failed_precondition.
@@ -1803,13 +2311,27 @@ export enum Reason {
    * @generated from enum value: REASON_UNDONE = 9;
    */
   UNDONE = 9,
+
+  /**
+   * An effect that the claim needs does not stand, or is not final.
+   *
+   * @generated from enum value: REASON_UNMET = 10;
+   */
+  UNMET = 10,
+
+  /**
+   * The step has ended an effect that these claims need. Cancel, amend or rebase them.
+   *
+   * @generated from enum value: REASON_UNFOUNDED = 11;
+   */
+  UNFOUNDED = 11,
 }
 
 /**
  * Describes the enum intentledger.v1.Reason.
  */
 export const ReasonSchema: GenEnum<Reason> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_ledger, 5);
+  enumDesc(file_intentledger_v1_ledger, 7);
 
 /**
  * @generated from service intentledger.v1.Ledger
@@ -1868,6 +2390,14 @@ export const Ledger: GenService<{
     output: typeof ClaimResponseSchema;
   },
   /**
+   * @generated from rpc intentledger.v1.Ledger.ClaimAll
+   */
+  claimAll: {
+    methodKind: "unary";
+    input: typeof ClaimAllRequestSchema;
+    output: typeof ClaimAllResponseSchema;
+  },
+  /**
    * @generated from rpc intentledger.v1.Ledger.Mark
    */
   mark: {
@@ -1900,6 +2430,14 @@ export const Ledger: GenService<{
     output: typeof ResolveResponseSchema;
   },
   /**
+   * @generated from rpc intentledger.v1.Ledger.Report
+   */
+  report: {
+    methodKind: "unary";
+    input: typeof ReportRequestSchema;
+    output: typeof ReportResponseSchema;
+  },
+  /**
    * Tasks. Reads are linearizable.
    *
    * @generated from rpc intentledger.v1.Ledger.SetTask
@@ -1924,6 +2462,14 @@ export const Ledger: GenService<{
     methodKind: "unary";
     input: typeof ListEffectsRequestSchema;
     output: typeof ListEffectsResponseSchema;
+  },
+  /**
+   * @generated from rpc intentledger.v1.Ledger.GetStanding
+   */
+  getStanding: {
+    methodKind: "unary";
+    input: typeof GetStandingRequestSchema;
+    output: typeof GetStandingResponseSchema;
   },
   /**
    * Providers.

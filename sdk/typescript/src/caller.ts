@@ -1,0 +1,166 @@
+import { type Claim, claimOf } from "./claim.js";
+import type { Granted } from "./claimer.js";
+import { decodeReceipt, encode } from "./codec.js";
+import type { Grant } from "./effect.js";
+import { Declined, invalid, isCode, isControlFlow, LedgerError, messageOf, must } from "./errors.js";
+import { GrantState } from "./grant.js";
+import { integer } from "./inputs.js";
+import type { Flight, Life } from "./life.js";
+import { type Accepted, unwrap } from "./pending.js";
+import type { ProviderKind } from "./provider.js";
+import type { Resolver } from "./resolver.js";
+import { abortable, ignore, onAbort, Stop } from "./signals.js";
+
+/** Gives the step's result, if the commit of this receipt may also finish the step. */
+type LastWord = (receipt: unknown) => Uint8Array | undefined;
+
+/** What is left to do for a claim once its call is on record. It gives the committed claim, or throws. */
+type Rest = () => Promise<Claim>;
+
+/** Makes the one send that grants allow, and sees their claims to an end. */
+export class Caller {
+  constructor(
+    private readonly life: Life,
+    private readonly resolver: Resolver,
+  ) {}
+
+  /** Returns the committed claim. */
+  async call(flight: Flight, granted: Granted, kind: ProviderKind | undefined, call: (grant: Grant) => unknown, lastWord?: LastWord): Promise<Claim> {
+    const state = new GrantState([granted], kind, this.life, flight);
+    const sent = await this.#send(flight, [granted], state, () => call(state.grantFor(granted)));
+    const rest = await ("error" in sent
+      ? this.#recordFailure(flight, granted, sent.error, state.sentNothing(sent.error))
+      : this.#recordReceipt(flight, granted, sent.value, state, lastWord));
+    this.life.called(flight);
+    return rest();
+  }
+
+  /** Makes one call for several grants, which answers for each in order. */
+  async callAll(flight: Flight, group: Granted[], kind: ProviderKind | undefined, call: (grants: Grant[]) => unknown): Promise<PromiseSettledResult<Claim>[]> {
+    const state = new GrantState(group, kind, this.life, flight);
+    const sent = await this.#send(flight, group, state, async () => {
+      const outcomes = await call(group.map((granted) => state.grantFor(granted)));
+      if (Array.isArray(outcomes) && outcomes.length === group.length) return outcomes as unknown[];
+      state.assumeSent();
+      throw invalid(`the batch call must return an array with a receipt or an Error for each of its ${group.length} items`);
+    });
+    const records = group.map((granted, i) => {
+      if ("error" in sent) return this.#recordFailure(flight, granted, sent.error, state.sentNothing(sent.error));
+      const outcome = sent.value[i];
+      // A gap, as from a failed lookup in the provider's answer, is no proof of an effect.
+      const error = outcome === undefined ? invalid("the batch call gave no outcome for this item") : outcome;
+      if (error instanceof Error) return this.#recordFailure(flight, granted, error, error instanceof Declined);
+      return this.#recordReceipt(flight, granted, outcome, state);
+    });
+    await Promise.allSettled(records);
+    this.life.called(flight);
+    return Promise.allSettled(records.map(async (record) => (await record)()));
+  }
+
+  /** Gives up grants that no call has seen. */
+  async decline(flight: Flight, group: Granted[]): Promise<void> {
+    if (this.life.signal.aborted) return;
+    await Promise.all(group.map(({ claim: { token } }) => this.life.report("fail", { token, declined: true }, flight).catch(ignore)));
+  }
+
+  /** Throws only if the call was never started. */
+  async #send<T>(flight: Flight, group: Granted[], state: GrantState, call: () => T): Promise<{ value: Awaited<T> } | { error: unknown }> {
+    const progress: { started?: true } = {};
+    try {
+      const value = await this.life.whenFresh(flight, () => {
+        progress.started = true;
+        return runCall(flight, state, call);
+      });
+      return { value };
+    } catch (error) {
+      if (progress.started) return { error };
+      await this.decline(flight, group);
+      throw error;
+    }
+  }
+
+  async #recordReceipt(flight: Flight, granted: Granted, accepted: Accepted<unknown>, state: GrantState, lastWord?: LastWord): Promise<Rest> {
+    const { token } = granted.claim;
+    try {
+      const claim = await this.#commit(flight, granted, accepted, state.chargedFor(token), lastWord);
+      this.resolver.noteSuccession(claim);
+      return () => Promise.resolve(claim);
+    } catch (error) {
+      if (hasEnded(error)) throw ended(error.claims);
+      // A pending swap commits only once its provider confirms it, so that the old effect stays meanwhile.
+      if (isCode(error, "unresolved")) return () => this.#adopt(flight, token, (claim) => ended([claim]));
+      if (isCode(error, "invalid")) {
+        // The provider has acted, but this receipt cannot be stored. Its check will bring one.
+        this.resolver.loose = true;
+        await this.life.report("fail", { token, declined: false }, flight).catch(ignore);
+      }
+      throw error;
+    }
+  }
+
+  /** Sent even by an attempt that knows it is fenced: the receipt saves a check. */
+  async #commit(flight: Flight, granted: Granted, accepted: Accepted<unknown>, charged: number | undefined, lastWord?: LastWord): Promise<Claim> {
+    const { codec } = this.life.bridge;
+    const { receipt: value, pending } = unwrap(accepted);
+    const receipt = encode(codec, "receipt", value);
+    const amount = charged === undefined ? undefined : integer("the amount charged", charged);
+    const result = lastWord?.(decodeReceipt(codec, receipt));
+    const request = { token: granted.claim.token, receipt, amount, pending, finish: result !== undefined, result };
+    const answer = this.life.report("commit", request, flight).then(must);
+    if (result) await this.life.finishing(result, async () => (await answer).finished);
+    const { claim } = await answer; // It comes without its payloads.
+    return claimOf(codec, claim && { ...claim, ...granted.payloads, receipt });
+  }
+
+  /** The rest is to wait for the call's check, unless it is known that nothing happened. */
+  async #recordFailure(flight: Flight, { claim: { token } }: Granted, cause: unknown, declined: boolean): Promise<Rest> {
+    const unsent = declined && !(cause instanceof Declined);
+    const pauses = isControlFlow(cause);
+    const notPerformed = () => new LedgerError("not_performed", `the effect did not happen: ${messageOf(cause)}`, { cause });
+    const explain = (error: unknown): never => {
+      if (pauses) throw cause;
+      if (hasEnded(error)) throw notPerformed();
+      if (!(error instanceof LedgerError) || error.code === "not_performed") throw error;
+      const { code, message, claims, parked } = error;
+      throw new LedgerError(code, `${message} (the call failed: ${messageOf(cause)})`, { claims, parked, cause });
+    };
+    await this.life.report("fail", { token, declined }, flight).then(must).catch(explain);
+    if (pauses) this.resolver.loose = true; // Nobody waits for its check.
+    if (unsent || pauses) throw cause;
+    if (declined) throw notPerformed();
+    return () => this.#adopt(flight, token, notPerformed).catch(explain);
+  }
+
+  async #adopt(flight: Flight, token: string, failure: (claim: Claim) => LedgerError): Promise<Claim> {
+    const claim = await this.resolver.resolve(this.life.wait(flight), token, "keep");
+    if (claim.state !== "committed") throw failure(claim);
+    return claim;
+  }
+}
+
+/** Whether a Commit or Fail was refused because a report had already ended its claim. */
+function hasEnded(error: unknown): error is LedgerError {
+  return isCode(error, "conflict") && error.claims.some((claim) => claim.ended);
+}
+
+function ended(claims: readonly Claim[]): LedgerError {
+  return new LedgerError("not_performed", "the effect does not stand: its provider took the call, and it has since failed or been cancelled", { claims });
+}
+
+/**
+ * Leaves a call behind if the flight is aborted while its grant is unused. One that ignores its signal
+ * would otherwise outlast the lease, and a check would make the call that it never made.
+ */
+async function runCall<T>(flight: Flight, state: GrantState, call: () => T): Promise<Awaited<T>> {
+  const leftBehind = new Stop();
+  const unwatch = onAbort(flight, () => {
+    if (state.sealIfUnused()) leftBehind.abort(flight.reason);
+  });
+  const unwatchToken = state.watch();
+  try {
+    return await abortable(Promise.resolve(call()), leftBehind);
+  } finally {
+    unwatchToken();
+    unwatch();
+  }
+}
