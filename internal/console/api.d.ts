@@ -16,7 +16,12 @@ type Claim = {
   budget?: string;
   amount?: string;
   searchOnly?: boolean;
+  pending?: boolean;
+  unfounded?: boolean;
+  disputed?: boolean;
+  ended?: boolean;
 };
+type Standing = { effects?: { claim: Claim; needs?: string[] }[]; totals?: Record<string, string>; nextSeq?: string; uncommitted?: string };
 type WaitingClaim = { claim: Claim; wait: string; why: string; remedy: string; ageMs?: string };
 type TaskEvent = {
   id: string;
@@ -73,9 +78,11 @@ type ClusterStatus = {
 type Responses = {
   "Admin/ListKeys": { keys?: { namespace: string }[] };
   "Admin/Status": ClusterStatus;
+  "Ledger/GetStanding": Standing;
   "Ledger/GetTask": { budgets?: Budget[]; open?: Claim[] };
   "Ledger/Settle": { claims: [Claim] };
   "Review/DescribeTask": TaskSummary;
+  "Review/FenceAttempt": object;
   "Review/GetHistory": { events?: TaskEvent[]; nextCursor?: string };
   "Review/ListProviders": { providers?: Provider[] };
   "Review/ListWaiting": { claims?: WaitingClaim[]; nextCursor?: string; unreached?: number[]; total?: string };

@@ -134,7 +134,7 @@ test("a task shows what was charged, and a cancelled booking is not green", asyn
   await api.call("Ledger/Commit", { attempt, token, amount: 33900 });
   const page = await open(t, taskHash(task));
   await sees(page, "amount on record 33,900");
-  assert.deepEqual([await page.locator(".badge.good").count(), await page.locator(".tiles .bad").count()], [1, 1]);
+  assert.deepEqual([await page.locator(".timeline .badge.good").count(), await page.locator(".tiles .bad").count()], [1, 1]);
 
   await assert.rejects(api.call("Ledger/Resolve", { attempt, token, resolution: "RESOLUTION_CANCEL" }), /UNRESOLVED/);
   await api.work("inns", "OUTCOME_CANCELLED", { amount: 2500 });

@@ -2,8 +2,11 @@
 
 import { call } from "./api.js";
 import { badge, empty, field, form, h, href, line, link, muted, name, notice, pager, table } from "./dom.js";
+import { fenceButton } from "./fence.js";
 import { settleButton } from "./settle.js";
 import { count, counted, duration, effect, hold, stateBadge, timelineOf, token, unreached } from "./words.js";
+
+/** @typedef {{provider: string, age: string, pending: string}} Filter */
 
 const pageSize = 50;
 const namedNamespaces = 10;
@@ -14,10 +17,10 @@ const ages = new Map([["", "any time"], ["10000", "10 seconds"], ["60000", "a mi
 /** @param {Context} context */
 export async function queuePage(context) {
   const { params, who } = context;
-  const filter = { provider: params.get("provider") ?? "", age: params.get("age") ?? "" };
+  const filter = { provider: params.get("provider") ?? "", age: params.get("age") ?? "", pending: params.get("pending") ?? "" };
   const cursor = params.get("cursor") ?? "";
   const [page, unseen, unknownProvider, status] = await Promise.all([
-    call("Review/ListWaiting", { provider: filter.provider, minAgeMs: filter.age || 0, cursor, limit: pageSize }),
+    call("Review/ListWaiting", { provider: filter.provider, minAgeMs: filter.age || 0, pending: filter.pending !== "", cursor, limit: pageSize }),
     unseenNamespaces(who),
     filter.provider !== "" && isUnknown(filter.provider),
     call("Admin/Status").catch(() => undefined), // The claims matter more than the hold.
@@ -35,7 +38,7 @@ export async function queuePage(context) {
     unseen && notice("warn", h("strong", {}, `This key shows only the namespace ${who.namespace}. `), `Claims may wait in ${unseen}. Sign in with a key of each to see them.`),
     rows.length > 0 && who.role !== "operator" && notice("info", `This key has the ${who.role} role. Settling by hand needs an operator's.`),
     rows.length > 0 && h("div", { className: "queue" }, table(["Waiting", "Claim", "Why it waits", "What would free it", ""], rows)),
-    rows.length === 0 && !page.unreached && nothing(page.total, filter.provider, who, unseen !== ""),
+    rows.length === 0 && !page.unreached && nothing(page.total, filter, who, unseen !== ""),
     pager(cursor && link(href("queue", filter), "← Longest waiting"), page.nextCursor && link(href("queue", { ...filter, cursor: page.nextCursor }), "Next page →")),
   ];
 }
@@ -60,23 +63,25 @@ async function unseenNamespaces(who) {
   return others.join(", ") + (rest.length > 0 ? ` and ${count(rest.length)} more` : "");
 }
 
-/** @param {string | undefined} total @param {string} provider @param {Identity} who @param {boolean} partial */
-function nothing(total, provider, who, partial) {
+/** @param {string | undefined} total @param {Filter} filter @param {Identity} who @param {boolean} partial */
+function nothing(total, { provider, pending }, who, partial) {
   if (total) return empty("No claim matches", `${count(total)} wait, but for less long, or on an earlier page.`);
-  if (provider) return empty("No claim matches", "None at ", name(provider), " is unresolved or a duplicate. ", link(href("queue"), "Show all providers."));
+  if (pending) return empty("No claim matches", "No effect is pending.");
+  if (provider) return empty("No claim matches", "None at ", name(provider), " waits. ", link(href("queue"), "Show all providers."));
   if (partial) return empty(`No claim of ${who.namespace} waits`, "Other namespaces are not shown.");
-  return empty(who.keyless ? "Nothing waits" : `Nothing waits in ${who.namespace}`, "No claim is unresolved or a duplicate. Every partition answered.");
+  return empty(who.keyless ? "Nothing waits" : `Nothing waits in ${who.namespace}`, "No claim is unresolved, unfounded or a duplicate, and no call hangs. Every partition answered.");
 }
 
-/** @param {{provider: string, age: string}} filter @param {string} total */
+/** @param {Filter} filter @param {string} total */
 function filters(filter, total) {
   const provider = h("input", { value: filter.provider, placeholder: "all", spellcheck: false });
   const choices = ages.has(filter.age) ? [...ages] : [...ages, [filter.age, duration(filter.age)]];
   const age = h("select", {}, choices.map(([value, text]) => h("option", { value, selected: value === filter.age }, text)));
-  const apply = () => (location.hash = href("queue", { provider: provider.value, age: age.value }));
+  const apply = () => (location.hash = href("queue", { ...filter, provider: provider.value, age: age.value }));
+  const otherList = link(href("queue", { ...filter, pending: filter.pending ? "" : 1 }), filter.pending ? "Show claims that wait" : "Show pending effects");
   return h("div", { className: "filters" },
     form(apply, field("Provider", provider), field("Waiting for at least", age), h("button", {}, "Filter")),
-    muted(total));
+    muted(total, " ", otherList));
 }
 
 /** @param {WaitingClaim} waiting @param {Context} context */
@@ -86,6 +91,6 @@ function row({ claim, ageMs, wait, why, remedy }, context) {
     [line(link(timelineOf(claim), name(claim.task)), " ", muted(name(claim.step), `/${claim.epoch}`)), line(effect(claim)), token(claim)],
     [waitsForAPerson.has(wait) && line(badge("bad", waitsForAPerson.get(wait) ?? "")), why],
     remedy,
-    settleButton(claim, context),
+    [settleButton(claim, context), fenceButton(claim, context)],
   ];
 }

@@ -5,7 +5,7 @@ import { field, form, h, line, link, muted, name, nodes, notice } from "./dom.js
 import { count, effect, payload, stateBadge, stateMeaning, stateOf, timelineOf, token } from "./words.js";
 
 /**
- * `from` has the states that an outcome moves.
+ * `from` has the states that an outcome moves, and the marks of a COMMITTED claim that it settles.
  * @typedef {{outcome: string, from: string[], title: string, means: string, risk: string, amount?: string}} Choice
  * @type {Choice[]}
  */
@@ -24,7 +24,7 @@ const choices = [
     risk: "If you are wrong, or its call still lands, the effect is made twice.",
   },
   {
-    outcome: "CANCELLED", from: ["CANCELLING", "STRAY", "DUPLICATE"],
+    outcome: "CANCELLED", from: ["CANCELLING", "STRAY", "DUPLICATE", "unfounded", "disputed"],
     title: "It has been undone",
     means: "The effect is gone at the provider, for good. The ledger stops trying to cancel it, and it holds no slot.",
     risk: "If you are wrong, the effect stays at the provider, and nobody looks for it again.",
@@ -35,6 +35,25 @@ const choices = [
     title: "It cannot be undone",
     means: "The effect exists, and the provider will never undo it. The ledger stops trying to cancel it. A STRAY becomes a DUPLICATE.",
     risk: "If you are wrong, an effect stays that could have been cancelled.",
+  },
+  {
+    outcome: "KEPT", from: ["unfounded", "disputed"],
+    title: "It is right as it is",
+    means: "The effect stays and counts, and nobody has to deal with it any more.",
+    risk: "If you are wrong, something stays paid for that no longer exists.",
+  },
+  {
+    outcome: "EXISTS", from: ["pending"],
+    title: "It has gone through",
+    means: "The effect is final, and calls that need it may go ahead.",
+    risk: "If you are wrong, those calls count on an effect that may still fail.",
+    amount: "Actual amount",
+  },
+  {
+    outcome: "ENDED", from: ["pending"],
+    title: "It has failed",
+    means: "The slot is freed, and a retry may make the effect afresh.",
+    risk: "If you are wrong, the effect is made twice.",
   },
 ];
 
@@ -48,7 +67,13 @@ const correction = {
 };
 
 /** @param {Claim} claim */
-const choicesFor = (claim) => choices.filter((choice) => choice.from.includes(stateOf(claim)));
+function choicesFor(claim) {
+  const state = stateOf(claim);
+  const committed = state === "COMMITTED";
+  const waitsForWord = claim.pending && (committed || state === "IN_DOUBT");
+  const situations = [waitsForWord ? "pending" : state, committed && claim.unfounded && "unfounded", committed && claim.disputed && "disputed"];
+  return choices.filter((choice) => choice.from.some((from) => situations.includes(from)));
+}
 
 /** Nothing, unless the key may settle and some outcome would move the claim. @param {Claim} claim @param {Context} context */
 export function settleButton(claim, context) {

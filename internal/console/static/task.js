@@ -2,7 +2,9 @@
 
 import { call } from "./api.js";
 import { empty, h, href, line, link, muted, name, notice, pager, table, tiles } from "./dom.js";
+import { fenceButton } from "./fence.js";
 import { settleButton } from "./settle.js";
+import { whatStands } from "./standing.js";
 import { timeline } from "./timeline.js";
 import { count, counted, effect, moment, stateBadge, stateMeaning, timelineOf, token } from "./words.js";
 
@@ -23,7 +25,11 @@ export async function taskPage(context) {
   }
   const step = params.get("step") ?? "";
   const focus = params.get("claim") ?? "";
-  const [{ open = [], budgets = [] }, page] = await Promise.all([call("Ledger/GetTask", { task }), history(task, step, params)]);
+  const [{ open = [], budgets = [] }, standing, page] = await Promise.all([
+    call("Ledger/GetTask", { task }),
+    call("Ledger/GetStanding", { task }),
+    history(task, step, params),
+  ]);
   const here = { name: task, step, claim: focus };
   const elsewhere = !step && !page.events.some((e) => e.claim?.token === focus) && open.find((claim) => claim.token === focus);
   const paging = () => pager(
@@ -33,6 +39,7 @@ export async function taskPage(context) {
   return [
     totals(summary, budgets),
     summary.closure && closure(summary.closure),
+    whatStands(task, standing),
     open.length > 0 && openClaims(open, focus, context),
     h("h2", {}, "Timeline", step && [" of the step ", name(step), " ", link(href("task", { ...here, step: "" }), "Show all steps")]),
     elsewhere && notice("info", token(elsewhere), " is not on this page. ", link(href("task", { ...here, step: elsewhere.step }), "Show the events of its step.")),
@@ -94,7 +101,7 @@ function openClaims(open, focus, context) {
     [line(effect(claim)), link(timelineOf(claim), token(claim))],
     link(href("task", { name: claim.task, step: claim.step, claim: claim.token }), name(claim.step), `/${claim.epoch}`),
     [stateMeaning(claim), claim.searchOnly && " Its age cannot be told, so no check repeats its call."],
-    settleButton(claim, context),
+    [settleButton(claim, context), fenceButton(claim, context)],
   ]);
   return [
     h("h2", {}, "Open claims"),

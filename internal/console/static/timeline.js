@@ -3,7 +3,7 @@
 
 import { badge, h, href, line, link, muted, name } from "./dom.js";
 import { correctButton } from "./settle.js";
-import { count, duration, effect, moment, payload, stateBadge, stateOf, token } from "./words.js";
+import { count, duration, effect, moment, payload, stateBadge, stateOf, stateWords, token } from "./words.js";
 
 // Beyond this, attempts share lanes, and each event says whose it is.
 const maxLanes = 4;
@@ -55,11 +55,12 @@ function place(element, lane, first, last = first) {
 }
 
 /**
- * @param {string} task @param {TaskEvent[]} events @param {string} focus The token of a claim to mark.
+ * @param {string} task @param {TaskEvent[]} history @param {string} focus The token of a claim to mark.
  * @param {boolean} latest No later page follows, so each claim is still as its last event here left it.
  * @param {Context} context
  */
-export function timeline(task, events, focus, latest, context) {
+export function timeline(task, history, focus, latest, context) {
+  const events = withOwnersOfRelations(history);
   const present = new Map(latest ? events.flatMap(({ claim }) => (claim ? [/** @type {const} */ ([claim.token, claim])] : [])) : []);
   const correctable = correctableEvents(events);
   const { attempts, lanes } = layOut(events);
@@ -86,6 +87,16 @@ export function timeline(task, events, focus, latest, context) {
   return h("div", { className: "sheet" }, grid);
 }
 
+/** A relation names no attempt. It belongs to the one whose grant or rebase it follows. @param {TaskEvent[]} events */
+function withOwnersOfRelations(events) {
+  /** @type {TaskEvent | undefined} */
+  let owner;
+  return events.map((e) => {
+    if (e.kind !== "EVENT_KIND_RELATED") owner = e;
+    return { ...e, step: e.step ?? owner?.step, epoch: e.epoch ?? owner?.epoch };
+  });
+}
+
 /** For each effect that stands as far as the page shows, the event that brought its receipt. @param {TaskEvent[]} events */
 function correctableEvents(events) {
   /** @type {Map<string, TaskEvent>} */
@@ -101,7 +112,7 @@ function correctableEvents(events) {
   return new Set([...byToken].filter(([key]) => ["FOUND", "COMMITTED"].includes(lastState.get(key) ?? "")).map(([, e]) => e));
 }
 
-const effectCauses = ["CAUSE_COMMIT", "CAUSE_REFUSED_COMMIT", "CAUSE_IMPORTED"];
+const effectCauses = ["CAUSE_COMMIT", "CAUSE_REFUSED_COMMIT", "CAUSE_IMPORTED", "CAUSE_REPORT"];
 
 /** @param {TaskEvent} e */
 function tone(e) {
@@ -114,13 +125,14 @@ function tone(e) {
 const payloadNames = { EVENT_KIND_DECIDED: "value", EVENT_KIND_GRANTED: "request", EVENT_KIND_MOVED: "receipt", EVENT_KIND_ENDED: "result" };
 
 // An attempt's end has an event of its own, just after those of its claims.
-const endings = ["CAUSE_FINISHED", "CAUSE_RELEASED", "CAUSE_EXPIRED", "CAUSE_TAKEN_OVER", "CAUSE_CLOSED", "CAUSE_HELD"];
+const endings = ["CAUSE_FINISHED", "CAUSE_RELEASED", "CAUSE_EXPIRED", "CAUSE_TAKEN_OVER", "CAUSE_CLOSED", "CAUSE_HELD", "CAUSE_FENCED"];
 
 /** The server's sentence, less the token and the state, which get a line of their own. @param {TaskEvent} e @returns {Child} */
 function sentence({ kind, cause = "", claim, text, leaseMs }) {
   if (kind === "EVENT_KIND_BEGAN") return `began, with a lease of ${duration(leaseMs)}`;
   if (!claim) return text;
   if (kind === "EVENT_KIND_GRANTED") return ["claimed ", effect(claim)];
+  if (kind === "EVENT_KIND_RELATED") return text.slice(claim.token.length + 1);
   if (kind === "EVENT_KIND_ACCOUNTED") return `kept the effect that epoch ${claim.epoch} had claimed`;
   if (cause === "CAUSE_HELD" && stateOf(claim) === "IN_DOUBT") return "its call was unconfirmed when the ledger was held";
   if (endings.includes(cause) && stateOf(claim) === "VOID") return "ended with its token unread, so it made no call";
@@ -131,7 +143,8 @@ function sentence({ kind, cause = "", claim, text, leaseMs }) {
 
 /** Only a state that still holds gets its colour. @param {Claim} claim @param {Claim | undefined} now */
 function stateThen(claim, now) {
-  return now?.state === claim.state ? [muted(" is "), stateBadge(claim)] : [muted(" was "), badge("plain", stateOf(claim))];
+  const holds = now !== undefined && stateWords(now) === stateWords(claim);
+  return holds ? [muted(" is "), stateBadge(claim)] : [muted(" was "), badge("plain", stateWords(claim))];
 }
 
 /** The amount that a commit or a finding left on record, which need not be the one claimed. @param {TaskEvent} e */
@@ -145,7 +158,7 @@ function money({ kind, claim }) {
 function words(e, present) {
   return [
     h("span", { className: "text" }, sentence(e)),
-    e.claim && line(token(e.claim), stateThen(e.claim, present.get(e.claim.token)), e.kind === "EVENT_KIND_MOVED" && e.text.endsWith(", and watched") && muted(" and watched")),
+    e.claim && line(token(e.claim), stateThen(e.claim, present.get(e.claim.token)), e.kind === "EVENT_KIND_MOVED" && e.text.includes(`${stateOf(e.claim)}, and watched`) && muted(" and watched")),
     money(e),
     e.payload && line(muted(payloadNames[e.kind], " "), payload(e.payload)),
   ];

@@ -33,20 +33,38 @@ const states = {
   FOUND: ["warn", "The provider acted. A retry of its step, or closing its task, keeps or cancels the effect."],
   COMMITTED: ["good", "The effect stands."],
   CANCELLING: ["warn", "The effect is being cancelled."],
-  COMPENSATED: ["plain", "The effect was undone, and the slot is free."],
+  COMPENSATED: ["plain", "The effect was undone or has ended, and the slot is free."],
+  AMENDED: ["plain", "A later call has changed the effect in place, and holds its slot."],
   VOID: ["plain", "The effect never happened, and the slot is free."],
   STRAY: ["bad", "The effect turned up after its claim was voided, and is being cancelled."],
-  DUPLICATE: ["bad", "The effect turned up after its claim was voided, and the provider will not undo it."],
+  DUPLICATE: ["bad", "The effect should not stand, and the provider will not undo it."],
 };
 
 /** @param {Claim} claim */
 export const stateOf = (claim) => claim.state.replace("CLAIM_STATE_", "");
 
-/** @param {Claim} claim */
-export const stateMeaning = (claim) => states[stateOf(claim)]?.[1];
+/** What a claim may be beside its state. @type {["pending" | "unfounded" | "disputed" | "ended", Parameters<typeof badge>[0], string][]} */
+const marks = [
+  ["pending", "warn", "The provider's last word is still to come."],
+  ["unfounded", "bad", "An effect that it needs has gone."],
+  ["disputed", "bad", "It was amended, and the provider says that a part of it has ended."],
+  ["ended", "plain", "The provider says that it has failed, lapsed or been cancelled."],
+];
 
 /** @param {Claim} claim */
-export const stateBadge = (claim) => Object.assign(badge(states[stateOf(claim)]?.[0] ?? "plain", stateOf(claim)), { title: stateMeaning(claim) ?? "" });
+const marksOf = (claim) => marks.filter(([mark]) => claim[mark]);
+
+/** @param {Claim} claim */
+export const stateWords = (claim) => [stateOf(claim), ...marksOf(claim).map(([mark]) => mark)].join(", ");
+
+/** @param {Claim} claim */
+export const stateMeaning = (claim) => [states[stateOf(claim)]?.[1], ...marksOf(claim).map(([, , meaning]) => meaning)].join(" ");
+
+/** @param {Claim} claim */
+export function stateBadge(claim) {
+  const state = Object.assign(badge(states[stateOf(claim)]?.[0] ?? "plain", stateOf(claim)), { title: stateMeaning(claim) });
+  return [state, marksOf(claim).map(([mark, tone, title]) => [" ", Object.assign(badge(tone, mark), { title })])];
+}
 
 /** @param {Claim} claim */
 export const token = (claim) => h("code", { className: "token" }, claim.token);

@@ -1,0 +1,68 @@
+// Effects that depend, change and wait, and calls that hang.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { bytes, Caller, open, sees, shoot, taskHash } from "./harness.js";
+
+const api = new Caller();
+
+/** @param {import("./harness.js").Attempt} attempt @param {object} claim @param {object} [commit] */
+async function make(attempt, claim, commit) {
+  await api.call("Ledger/SetProvider", { name: "desk" });
+  const token = await api.claim(attempt, "desk", claim);
+  await api.call("Ledger/Commit", { attempt, token, receipt: bytes("ok"), ...commit });
+  return token;
+}
+
+/** @param {import("./harness.js").Page} page @param {string} choice @param {string} outcome */
+async function settle(page, choice, outcome) {
+  await page.getByRole("button", { name: "Settle…" }).click();
+  assert.equal(await page.getByRole("radio").count(), 2);
+  await page.getByLabel(choice).check();
+  await page.getByLabel("Note").fill("rang the desk");
+  await page.getByRole("button", { name: `Settle as ${outcome}` }).click();
+}
+
+test("what stands counts an amended effect once, and an unfounded charge is settled", async (t) => {
+  const attempt = await api.begin("trip-1", "all");
+  const room = await make(attempt, { amount: 300 });
+  const charge = await make(attempt, { intent: { kind: "payment" }, amount: 300, needs: [{ token: room }] });
+  await make(attempt, { amount: 450, follows: { token: room, how: "SUCCESSION_AMEND" } });
+  const task = await open(t, taskHash("trip-1"));
+  await sees(task, "What stands: 2 effects. Totals: lodging 450, payment 300.");
+  await sees(task, `needs ${room}`);
+  await sees(task, `amends ${room}`);
+  await task.getByText("What stands").click();
+  await shoot(task, "standing");
+
+  const queue = await open(t, "");
+  await sees(queue, "An effect that it needs has been cancelled");
+  await settle(queue, "It is right as it is", "KEPT");
+  await sees(queue, `${charge} is now COMMITTED`);
+  await sees(queue, "Nothing waits");
+});
+
+for (const [choice, outcome, state] of [["It has failed", "ENDED", "COMPENSATED"], ["It has gone through", "EXISTS", "COMMITTED"]]) {
+  test(`a pending effect has a list of its own, and is settled as ${outcome}`, async (t) => {
+    const debit = await make(await api.begin(`trip-${outcome}`, "pay"), { intent: { kind: "payment" } }, { pending: true });
+    const page = await open(t, "");
+    await sees(page, "Nothing waits");
+    await page.getByRole("link", { name: "Show pending effects" }).click();
+    await sees(page, "whose result is still to come");
+    await settle(page, choice ?? "", outcome ?? "");
+    await sees(page, `${debit} is now ${state}`);
+    await sees(page, "No effect is pending");
+  });
+}
+
+test("an attempt is fenced in the middle of its call", async (t) => {
+  const attempt = await api.begin("trip-2", "hotel");
+  const token = await api.claim(attempt, "desk");
+  const page = await open(t, taskHash("trip-2"));
+  await page.getByRole("button", { name: "Fence…" }).click();
+  await page.getByLabel("Note").fill("stuck since noon");
+  await page.getByRole("button", { name: "Fence", exact: true }).click();
+  await sees(page, "hotel/1 has ended");
+  await sees(page, "was fenced by keyless (stuck since noon)");
+  await assert.rejects(api.call("Ledger/Commit", { attempt, token }), /FENCED/);
+});
