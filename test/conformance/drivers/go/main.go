@@ -24,7 +24,8 @@ type command struct {
 	Op, Attempt, Task, Step, Kind, Subject, Budget          string
 	Provider, Request, Receipt, Result, Key, Value          string
 	Token, Outcome, Error, Fail, Requires, Cancel, Corrects string
-	Takeover, Revise, Declined, Wait, Reopen                bool
+	Needs, Replaces, Amends, Subjects                       string
+	Takeover, Revise, Declined, Wait, Reopen, Pending       bool
 	Rank, Version                                           uint64
 	Amount                                                  *int64
 	LeaseMs                                                 int64  `json:"lease_ms"`
@@ -39,6 +40,9 @@ type command struct {
 	RequiresSubject                                         string `json:"requires_subject"`
 	RequiresIn                                              string `json:"requires_in"`
 	RequiresOut                                             string `json:"requires_out"`
+	NeedsKind                                               string `json:"needs_kind"`
+	OnLoss                                                  string `json:"on_loss"`
+	PendingCheckMs                                          int64  `json:"pending_check_ms"`
 	IfDiffers                                               string `json:"if_differs"`
 }
 
@@ -160,8 +164,15 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 		p, err := a.Perform(ctx, d.effect(c))
 		return object{
 			"provider": p.GetProvider(), "receipt": string(p.GetReceipt()), "amount": p.GetAmount(),
-			"existed": p.Existed, "differs": p.Differs,
+			"existed": p.Existed, "differs": p.Differs, "pending": p.GetPending(),
 		}, err
+	case "perform_all":
+		return d.performAll(ctx, a, c)
+	case "standing":
+		return d.standing(ctx, c.Task)
+	case "report":
+		outcome := v1.Report(v1.Report_value["REPORT_"+strings.ToUpper(c.Outcome)])
+		_, err = d.ledger.Report(ctx, client.Report{Token: c.Token, Outcome: outcome, Amount: c.Amount})
 	case "run":
 		result, err := d.ledger.Run(ctx, step, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 			_, _ = d.ask(object{"ask": "work", "id": c.ID})
@@ -207,6 +218,10 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	case "release":
 		err = a.Release(ctx)
 	case "keep":
+		if c.Needs != "" {
+			_, err = a.KeepOn(ctx, c.Token, client.NeedToken(c.Needs))
+			break
+		}
 		_, err = a.Keep(ctx, c.Token)
 	case "cancel":
 		_, err = a.Cancel(ctx, c.Token)
@@ -243,7 +258,8 @@ func (d *driver) effect(c command) client.Effect {
 	e := client.Effect{
 		Intent:   &client.Intent{Kind: c.Kind, Subject: c.Subject, Span: span(c.CheckIn, c.CheckOut)},
 		Provider: c.Provider, Request: []byte(c.Request), Budget: c.Budget,
-		IfDiffers: map[string]client.Policy{"keep": client.Keep, "replace": client.Replace}[c.IfDiffers],
+		IfDiffers: map[string]client.Policy{"keep": client.Keep, "replace": client.Replace, "swap": client.Swap}[c.IfDiffers],
+		Replaces:  c.Replaces, Amends: c.Amends, CancelOnLoss: c.OnLoss == "cancel",
 		Call: func(ctx context.Context, g *client.Grant) ([]byte, error) {
 			if c.Fail == "unread" {
 				d.unread.Store(g)
@@ -257,7 +273,14 @@ func (d *driver) effect(c command) client.Effect {
 				return nil, err
 			}
 			defer context.AfterFunc(ctx, func() { d.write(object{"ask": "interrupted", "id": c.ID}) })()
-			answer, err := d.ask(object{"ask": "call", "id": c.ID, "token": token})
+			amended := []string{}
+			for _, earlier := range g.Amended {
+				amended = append(amended, string(earlier.Receipt))
+			}
+			answer, err := d.ask(object{"ask": "call", "id": c.ID, "token": token, "needs": receipts(g.Needs), "amended": amended})
+			if answer.Pending {
+				g.Pending()
+			}
 			if answer.Declined {
 				return nil, client.Declined(nil)
 			}
@@ -266,6 +289,12 @@ func (d *driver) effect(c command) client.Effect {
 			}
 			return []byte(answer.Receipt), err
 		},
+	}
+	if c.Needs != "" {
+		e.Needs = append(e.Needs, client.NeedToken(c.Needs))
+	}
+	if c.NeedsKind != "" {
+		e.Needs = append(e.Needs, client.NeedIntent(&client.Intent{Kind: c.NeedsKind}))
 	}
 	if c.Fail == "guard" {
 		e.Before = func(context.Context) error { return errOwn }
@@ -276,9 +305,55 @@ func (d *driver) effect(c command) client.Effect {
 	return e
 }
 
+func (d *driver) performAll(ctx context.Context, a *client.Attempt, c command) (object, error) {
+	call := d.effect(c).Call
+	batch := client.Batch{Call: func(ctx context.Context, items []*client.Item) error {
+		for _, item := range items {
+			receipt, err := call(ctx, item.Grant)
+			if err != nil {
+				item.Fail(err)
+			} else {
+				item.Done(receipt)
+			}
+		}
+		return nil
+	}}
+	for subject := range strings.SplitSeq(c.Subjects, ",") {
+		e := d.effect(c)
+		e.Intent.Subject, e.Call = subject, nil
+		batch.Effects = append(batch.Effects, e)
+	}
+	results, err := a.PerformAll(ctx, batch)
+	outcomes := make([]string, len(results))
+	for i, result := range results {
+		outcomes[i] = string(result.GetReceipt())
+		if result.Err != nil {
+			outcomes[i] = nameOf(result.Err)
+		}
+	}
+	return object{"outcomes": outcomes}, err
+}
+
+func (d *driver) standing(ctx context.Context, task string) (object, error) {
+	standing, err := d.ledger.Standing(ctx, task)
+	if err != nil {
+		return nil, err
+	}
+	var claims []*client.Claim
+	for _, effect := range standing.Effects {
+		claims = append(claims, effect.Claim)
+	}
+	var total int64
+	for _, ofKind := range standing.Totals {
+		total += ofKind
+	}
+	return object{"receipts": receipts(claims), "total": total}, nil
+}
+
 func (d *driver) provider(c command) client.Provider {
 	p := client.Provider{
 		Name: c.Provider, LateCallBound: ms(c.LateCallBoundMs), Version: c.Version, ChoreTimeout: ms(c.ChoreTimeoutMs), Check: d.check(c),
+		PendingCheck: ms(c.PendingCheckMs),
 	}
 	if c.Cancel != "none" {
 		p.Cancel = d.chore("cancel")
@@ -288,7 +363,14 @@ func (d *driver) provider(c command) client.Provider {
 
 func (d *driver) chore(kind string) func(context.Context, *client.Claim) (client.Finding, error) {
 	return func(_ context.Context, c *client.Claim) (client.Finding, error) {
-		answer, err := d.ask(object{"ask": kind, "provider": c.Provider, "token": c.Token, "request": string(c.Request)})
+		amended := []string{}
+		for _, earlier := range c.Amended {
+			amended = append(amended, earlier.Token)
+		}
+		answer, err := d.ask(object{"ask": kind, "provider": c.Provider, "token": c.Token, "request": string(c.Request), "amended": amended})
+		if answer.Outcome == "pending" {
+			return client.Finding{Outcome: client.Exists, Receipt: []byte(answer.Receipt), Pending: true}, err
+		}
 		return client.Finding{Outcome: outcomeOf(answer.Outcome), Receipt: []byte(answer.Receipt)}, err
 	}
 }
@@ -297,11 +379,11 @@ func (d *driver) chore(kind string) func(context.Context, *client.Claim) (client
 func (d *driver) check(settings command) checks.Func {
 	search := func(ctx context.Context, c *client.Claim) ([]byte, bool, error) {
 		finding, err := d.chore("check")(ctx, c)
-		return finding.Receipt, finding.Outcome == client.Exists, err
+		return finding.Receipt, finding.Outcome == client.Exists, cmp.Or(err, lateAnswer(finding))
 	}
 	repeat := func(ctx context.Context, c *client.Claim) ([]byte, error) {
 		finding, err := d.chore("repeat")(ctx, c)
-		return finding.Receipt, err
+		return finding.Receipt, cmp.Or(err, lateAnswer(finding))
 	}
 	switch settings.Kind {
 	case "fencing":
@@ -310,6 +392,17 @@ func (d *driver) check(settings command) checks.Func {
 		return checks.Idempotent{KeyLifetime: cmp.Or(ms(settings.KeyLifeMs), 24*time.Hour), Margin: ms(settings.MarginMs), Repeat: repeat, Search: search}.Check
 	}
 	return d.chore("check")
+}
+
+// lateAnswer is how a ready check hears that an effect is pending or has ended.
+func lateAnswer(f client.Finding) error {
+	switch {
+	case f.Pending:
+		return checks.ErrPending
+	case f.Outcome == client.Ended:
+		return checks.ErrEnded
+	}
+	return nil
 }
 
 func outcomeOf(word string) v1.Outcome {
@@ -329,7 +422,7 @@ func nameOf(err error) string {
 		{"over_budget", client.ErrOverBudget}, {"kept", client.ErrKept}, {"differs", client.ErrDiffers},
 		{"not_performed", client.ErrNotPerformed}, {"invalid", client.ErrInvalid}, {"not_found", client.ErrNotFound},
 		{"denied", client.ErrDenied}, {"ended", client.ErrEnded}, {"undone", client.ErrUndone},
-		{"unmet", client.ErrUnmet}, {"aborted", context.Canceled},
+		{"unmet", client.ErrUnmet}, {"unfounded", client.ErrUnfounded}, {"aborted", context.Canceled},
 	} {
 		if errors.Is(err, e.err) {
 			return e.name
