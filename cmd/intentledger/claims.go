@@ -97,7 +97,8 @@ func needProvider(ctx context.Context, client *apiclient.Client, name string) er
 // It is empty for any other key.
 func unseenNamespaces(ctx context.Context, client *apiclient.Client) string {
 	listed, err := client.Admin.ListKeys(ctx, &v1.ListKeysRequest{})
-	if connect.CodeOf(err) == connect.CodePermissionDenied {
+	keyless := connect.CodeOf(err) == connect.CodeFailedPrecondition // Such a cluster has one namespace.
+	if keyless || connect.CodeOf(err) == connect.CodePermissionDenied {
 		return ""
 	}
 	if err != nil {
