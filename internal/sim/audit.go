@@ -28,6 +28,7 @@ func (a *actor) audit() {
 		a.auditTrip(t)
 		a.auditClosure(t)
 	}
+	a.auditTours()
 	a.closed = true
 	a.demand(healWithin, a.unansweredCall)
 	a.demand(healWithin, a.levelToRise)

@@ -39,6 +39,7 @@ type stepRun struct {
 	running    int
 	done       bool
 
+	tour    *tour    // It is a step of this, and a traveller runs it.
 	wants   *booking // It claims exactly this one's slot.
 	changes *booking // It cancels this, and books another of its kind.
 	reopens bool     // It runs again, once, if it is UNDONE.
@@ -64,6 +65,9 @@ func (w *world) startClients() {
 	w.employ("sitter", (*actor).sit)
 	if w.chance(0.5) {
 		w.employ("abandoner", (*actor).abandonCalls)
+	}
+	if w.touring {
+		w.employ("tour desk", (*actor).planTours)
 	}
 	w.spawn("reader", (*actor).read)
 	if w.closes {
@@ -164,7 +168,11 @@ func (w *world) deliver(s *stepRun) {
 	s.deliveries++
 	rank := s.deliveries
 	w.employ(fmt.Sprintf("%s/%s.%d", s.task, s.step, rank), func(a *actor) {
-		(&agent{actor: a, stepRun: s, clock: a.IntN(2)}).run(rank)
+		if g := (&agent{actor: a, stepRun: s, clock: a.IntN(2)}); s.tour != nil {
+			traveller{g}.run()
+		} else {
+			g.run(rank)
+		}
 		s.running--
 	})
 }

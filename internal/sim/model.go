@@ -44,6 +44,7 @@ type window struct {
 }
 
 type claimLife struct {
+	task      string
 	state     v1.ClaimState
 	doubted   bool
 	doubtedAt time.Duration
@@ -160,9 +161,14 @@ func (m *model) expect(c *wire.Command) func(*process, *wire.Reply) {
 	switch {
 	case op.GetRenew() != nil:
 		return m.expectRenewal(op.GetRenew())
-	case op.GetGetTask() != nil || op.GetListEffects() != nil || review.GetDescribe() != nil || review.GetHistory() != nil:
+	case op.GetGetTask() != nil || op.GetListEffects() != nil || op.GetGetStanding() != nil || review.GetDescribe() != nil || review.GetHistory() != nil:
 		t := m.task(name)
 		windows = []*window{{task: t, read: c, answers: []*wire.Reply{t.answer(c)}}}
+	case op.GetReport() != nil:
+		logged := c.CloneVT() // The leader finds the task, and fills it in.
+		report := logged.GetOp().GetReport()
+		report.Task = m.claims[report.Token].task
+		windows = []*window{{task: m.task(report.Task), matches: logged.EqualVT}}
 	case name != "":
 		windows = []*window{{task: m.task(name), matches: c.CloneVT().EqualVT}}
 	}
@@ -237,10 +243,10 @@ func (m *model) judgeSettle(p *process, c *wire.Command, windows []*window, got 
 }
 
 // ClaimMoved implements ledger.Observer.
-func (m *model) ClaimMoved(_ *ledger.Task, c ledger.ClaimView) {
+func (m *model) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
 	life := m.claims[c.Token]
 	if life == nil {
-		m.claims[c.Token] = &claimLife{state: c.State}
+		m.claims[c.Token] = &claimLife{task: t.Key().Name, state: c.State}
 		return
 	}
 	m.count("claim: " + short(life.state) + " to " + short(c.State))

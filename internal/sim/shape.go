@@ -38,6 +38,7 @@ type shape struct {
 	// lateCalls lets calls reach the lookup provider past its stated bound.
 	lateCalls bool
 	rejoins   bool // removed nodes join again
+	touring   bool // tours run beside the other tasks
 	closes    bool // tasks are closed, at any point of their work
 }
 

@@ -31,6 +31,7 @@ type world struct {
 	providers []*provider
 	promises  *promises
 	firm
+	tourism
 	office
 	restoration
 	clocks
@@ -44,6 +45,7 @@ func newWorld(seed uint64, o Options) *world {
 	w.shape = drawShape(w.dice)
 	w.closes = seed%3 == 0 // A closed task stops early, so most runs leave theirs open.
 	w.rejoins = seed%2 == 1
+	w.touring = seed%4 >= 2
 	if o.Length != 0 {
 		w.length = o.Length
 	}
