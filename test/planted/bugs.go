@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // A bug is a few replacements of exact text in the shipping code.
 type bug struct {
 	name  string
@@ -164,4 +166,4 @@ var bugs = append([]bug{
 	{"a tombstone that is lost when it leaves memory", []edit{
 		{"ledger/tombstone.go", "w.Put(t.numberedKey(familyChunk, 0), c.buf)", "w.Delete(t.numberedKey(familyChunk, 0))"},
 	}},
-}, append(damageBugs, ruleBugs...)...)
+}, slices.Concat(damageBugs, ruleBugs, tourBugs)...)

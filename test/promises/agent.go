@@ -217,7 +217,7 @@ func (a *agent) awaitApproval(ctx context.Context, c claim) bool {
 		return a.ask(ctx, "Mark", request{Attempt: a.me, Token: c.Token, Read: true}).Outcome == ok
 	}
 	if unread.Outcome == ok {
-		a.providers.note(toolNeverRead, c)
+		a.client.note(toolNeverRead, c)
 	}
 	if a.rng.chance(0.3) {
 		a.ask(ctx, "Fail", request{Attempt: a.me, Token: c.Token})

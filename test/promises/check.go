@@ -26,7 +26,11 @@ func check(history []event) (violations []error) {
 		for i := lane; i < len(tasks); i += cores {
 			events := byTask[tasks[i]]
 			slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Sent, b.Sent) })
-			results[i] = []error{checkOrder(events, byToken), checkBookings(events), checkUnread(events), checkEnd(events)}
+			if isTour(tasks[i]) {
+				results[i] = checkTour(events)
+			} else {
+				results[i] = []error{checkOrder(events, byToken), checkBookings(events), checkUnread(events), checkEnd(events)}
+			}
 		}
 	})
 	for i, errs := range results {
@@ -137,6 +141,10 @@ func tally(history []event) map[string]int {
 	counts, seen := map[string]int{}, map[string]bool{}
 	finished := map[attempt]bool{} // With no epoch.
 	for _, e := range history {
+		if isTour(e.Task) {
+			tallyTour(e, counts)
+			continue
+		}
 		counts[e.Method+" "+e.Outcome]++
 		if e.Streamed && e.Outcome != unknown {
 			counts[onAStream]++

@@ -49,6 +49,12 @@ func (c *client) record(e event) {
 	c.history = append(c.history, e)
 }
 
+// note records something that became of a claim outside the cluster.
+func (c *client) note(method string, about claim) {
+	now := c.now()
+	c.record(event{Task: about.Task, Method: method, Sent: now, Answered: now, Outcome: ok, Reply: reply{Claim: about}})
+}
+
 // send makes one exchange. A request that never left is not recorded.
 func (c *client) send(ctx context.Context, task, method string, req request) event {
 	e := event{Task: task, Method: method, Node: c.urls[rand.N(len(c.urls))], Request: req, Sent: c.now()}
@@ -102,7 +108,7 @@ func (c *client) exchange(ctx context.Context, e *event) error {
 		Details       []struct{ Value string }
 	}
 	switch {
-	case res.StatusCode == http.StatusOK && json.Unmarshal(body, &e.Reply) == nil:
+	case res.StatusCode == http.StatusOK && e.readReply(body) == nil:
 		e.Outcome = ok
 	case json.Unmarshal(body, &failure) != nil || failure.Code == "":
 		e.Outcome, e.Message = malformed, string(body)

@@ -60,6 +60,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 		"Commit ok", "Claim FENCED", "Claim CONFLICT", "Claim UNRESOLVED", "Begin unknown", inDoubt,
 		"CloseTask ok", onAStream, atAFinishedStep, withAnOldClaim,
 		"Begin UNDONE", "Mark ok", toolNeverRead + " ok", dryGrants, reopened,
+		"tour: " + replace, "tour: " + swap, "tour: " + amend, "tour: Report ok", "tour: ClaimAll ok", "tour: a charge granted on its base",
 	} {
 		if counts[what] == 0 {
 			t.Errorf("the run had no %q, so it shows too little", what)

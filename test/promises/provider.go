@@ -59,17 +59,12 @@ func (p *providers) with(c claim, do func(*booking)) booking {
 	return *tokens[c.Token]
 }
 
-func (p *providers) note(method string, c claim) {
-	now := p.client.now()
-	p.client.record(event{Task: c.Task, Method: method, Sent: now, Answered: now, Outcome: ok, Reply: reply{Claim: c}})
-}
-
 // call acts, unless the token is barred or used.
 func (p *providers) call(c claim) booking {
 	return p.with(c, func(b *booking) {
 		if !b.acted && !b.barred {
 			b.acted, b.charge = true, c.Amount+surcharge(c.Token)
-			p.note(providerActed, c)
+			p.client.note(providerActed, c)
 		}
 	})
 }
@@ -83,7 +78,7 @@ func (p *providers) undo(c claim) {
 	p.with(c, func(b *booking) {
 		if b.acted && !b.undone {
 			b.undone = true
-			p.note(providerUndid, c)
+			p.client.note(providerUndid, c)
 		}
 	})
 }

@@ -21,16 +21,18 @@ type run struct {
 	name      string
 	client    *client
 	providers *providers
+	vendor    *vendor
 }
 
-// generate keeps `width` tasks under way for `length`, ends them all, and returns what happened.
+// generate keeps `width` tasks and a quarter as many tours under way for `length`, ends them all, and returns what happened.
 func generate(ctx context.Context, c *client, seed uint64, width int, length time.Duration) ([]event, error) {
 	c.start = time.Now()
 	ctx, stop := context.WithTimeout(ctx, length+grace)
 	defer stop()
 	r := &run{name: "promises-" + rand.Text()[:8], client: c, providers: &providers{client: c, tasks: map[string]map[string]*booking{}}}
 	rng := newDice(seed, 0)
-	for _, kind := range providerKinds {
+	r.vendor = &vendor{name: r.name + ".vendor", client: c, deals: map[string]*deal{}}
+	for _, kind := range append([]string{"vendor"}, providerKinds...) {
 		req := request{Name: r.name + "." + kind, ChoreTimeoutMs: 500, Capacity: 1000, NeedsToken: needsToken(kind)}
 		if kind == lookup {
 			req.LateCallBoundMs = int(lateCallBound.Milliseconds())
@@ -45,6 +47,23 @@ func generate(ctx context.Context, c *client, seed uint64, width int, length tim
 		workers.Go(func() { r.providers.work(ctx, rng, r.name+"."+providerKinds[i%len(providerKinds)]) })
 	}
 
+	for range workersPerKind {
+		rng := rng.fork()
+		workers.Go(func() { r.vendor.work(ctx, rng) })
+	}
+
+	var touring sync.WaitGroup
+	tours := make([][]string, (width+3)/4)
+	for lane := range tours {
+		rng := rng.fork()
+		touring.Go(func() {
+			for c.loading(length) {
+				task := fmt.Sprintf("%s%s%d.%d", r.name, tourMark, lane, len(tours[lane]))
+				tours[lane] = append(tours[lane], task)
+				r.tour(ctx, rng, task, length)
+			}
+		})
+	}
 	lanes := make([][]*agent, width)
 	inLanes(width, func(lane int) {
 		rng := newDice(seed, uint64(lane)+1)
@@ -58,6 +77,13 @@ func generate(ctx context.Context, c *client, seed uint64, width int, length tim
 			if n%4 == i%4 {
 				a.end(ctx)
 			}
+		}
+	})
+	touring.Wait()
+	r.vendor.webhooks.Wait()
+	inLanes(len(tours), func(lane int) {
+		for _, task := range tours[lane] {
+			r.endTour(ctx, task)
 		}
 	})
 	stop()

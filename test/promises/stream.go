@@ -132,7 +132,7 @@ func (s *stream) exchange(ctx context.Context, e *event, body []byte) error {
 		}
 		var fields map[string]json.RawMessage
 		text := protojson.Format(result)
-		if e.Outcome = ok; json.Unmarshal([]byte(text), &fields) != nil || json.Unmarshal(fields[field], &e.Reply) != nil {
+		if e.Outcome = ok; json.Unmarshal([]byte(text), &fields) != nil || e.readReply(fields[field]) != nil {
 			e.Outcome, e.Message = malformed, text
 		}
 		return nil

@@ -1,6 +1,9 @@
 package main
 
-import "time"
+import (
+	"encoding/json"
+	"time"
+)
 
 // The JSON of the API, written out here so that the check depends on no logic of the product.
 // One request type and one reply type have the fields of every method.
@@ -38,6 +41,21 @@ type finding struct {
 	Manual   bool   `json:"manual,omitempty"`
 	Note     string `json:"note,omitempty"`
 	Corrects []byte `json:"corrects,omitempty"`
+	Pending  bool   `json:"pending,omitempty"`
+}
+
+type follows struct {
+	Token string `json:"token"`
+	How   string `json:"how"`
+	Seq   int    `json:"seq,string,omitempty"`
+}
+
+type need struct {
+	Token string `json:"token"`
+}
+
+type rebase struct {
+	Needs []need `json:"needs"`
 }
 
 type planned struct {
@@ -94,23 +112,35 @@ type request struct {
 	NeedsToken      bool           `json:"needsToken,omitempty"`
 	Cancel          bool           `json:"cancel,omitempty"`
 	Note            string         `json:"note,omitempty"`
+	Needs           []need         `json:"needs,omitempty"`
+	CancelOnLoss    bool           `json:"cancelOnLoss,omitempty"`
+	Follows         follows        `json:"follows,omitzero"`
+	Rebase          rebase         `json:"rebase,omitzero"`
+	Claims          []request      `json:"claims,omitempty"`
+	Pending         bool           `json:"pending,omitempty"`
+	Outcome         string         `json:"outcome,omitempty"`
+	HeedsSearchOnly bool           `json:"heedsSearchOnly,omitempty"`
 }
 
 type claim struct {
-	Token       string `json:"token"`
-	Task        string `json:"task"`
-	Step        string `json:"step"`
-	Epoch       int    `json:"epoch,string"`
-	Intent      intent `json:"intent"`
-	Fence       int    `json:"fence,string"`
-	State       string `json:"state"`
-	Provider    string `json:"provider"`
-	Request     []byte `json:"request"`
-	Receipt     []byte `json:"receipt,omitempty"`
-	Budget      string `json:"budget,omitempty"`
-	Amount      int    `json:"amount,string"`
-	CommitSeq   int    `json:"commitSeq,string,omitempty"`
-	CommitEpoch int    `json:"commitEpoch,string,omitempty"`
+	Token       string  `json:"token"`
+	Task        string  `json:"task"`
+	Step        string  `json:"step"`
+	Epoch       int     `json:"epoch,string"`
+	Intent      intent  `json:"intent"`
+	Fence       int     `json:"fence,string"`
+	State       string  `json:"state"`
+	Provider    string  `json:"provider"`
+	Request     []byte  `json:"request"`
+	Receipt     []byte  `json:"receipt,omitempty"`
+	Budget      string  `json:"budget,omitempty"`
+	Amount      int     `json:"amount,string"`
+	CommitSeq   int     `json:"commitSeq,string,omitempty"`
+	CommitEpoch int     `json:"commitEpoch,string,omitempty"`
+	Pending     bool    `json:"pending,omitempty"`
+	Unfounded   bool    `json:"unfounded,omitempty"`
+	Follows     follows `json:"follows,omitzero"`
+	Amended     []need  `json:"amended,omitempty"`
 }
 
 type budget struct {
@@ -132,25 +162,39 @@ type chore struct {
 }
 
 type reply struct {
-	Attempt         attempt    `json:"attempt,omitzero"`
-	Done            bool       `json:"done,omitempty"`
-	Result          []byte     `json:"result,omitempty"`
-	Decision        decision   `json:"decision,omitzero"`
-	Decisions       []decision `json:"decisions,omitempty"`
-	Inherited       []claim    `json:"inherited,omitempty"`
-	Granted         bool       `json:"granted,omitempty"`
-	Claim           claim      `json:"claim,omitzero"`
-	NeedsToken      bool       `json:"needsToken,omitempty"`
-	Differs         bool       `json:"differs,omitempty"`
-	Finish          int        `json:"finish,omitempty"` // Of an UNDONE refusal, as Result may be.
-	Finished        bool       `json:"finished,omitempty"`
-	SettingsVersion int        `json:"settingsVersion,string,omitempty"`
-	Budgets         []budget   `json:"budgets,omitempty"`
-	Open            []claim    `json:"open,omitempty"`
-	Effects         []effect   `json:"effects,omitempty"`
-	More            bool       `json:"more,omitempty"`
-	Chores          []chore    `json:"chores,omitempty"`
-	Claims          []claim    `json:"claims,omitempty"`
+	Attempt         attempt           `json:"attempt,omitzero"`
+	Done            bool              `json:"done,omitempty"`
+	Result          []byte            `json:"result,omitempty"`
+	Decision        decision          `json:"decision,omitzero"`
+	Decisions       []decision        `json:"decisions,omitempty"`
+	Inherited       []claim           `json:"inherited,omitempty"`
+	Granted         bool              `json:"granted,omitempty"`
+	Claim           claim             `json:"claim,omitzero"`
+	NeedsToken      bool              `json:"needsToken,omitempty"`
+	Differs         bool              `json:"differs,omitempty"`
+	Finish          int               `json:"finish,omitempty"` // Of an UNDONE refusal, as Result may be.
+	Finished        bool              `json:"finished,omitempty"`
+	SettingsVersion int               `json:"settingsVersion,string,omitempty"`
+	Budgets         []budget          `json:"budgets,omitempty"`
+	Open            []claim           `json:"open,omitempty"`
+	Effects         []effect          `json:"effects,omitempty"`
+	More            bool              `json:"more,omitempty"`
+	Chores          []chore           `json:"chores,omitempty"`
+	Claims          []claim           `json:"claims,omitempty"`
+	Needs           []claim           `json:"needs,omitempty"`
+	Totals          map[string]string `json:"totals,omitempty"`
+	Members         []reply           `json:"members,omitempty"` // The claims of ClaimAll.
+}
+
+// readReply takes the JSON of a response.
+func (e *event) readReply(body []byte) error {
+	if e.Method != "ClaimAll" {
+		return json.Unmarshal(body, &e.Reply)
+	}
+	var group struct{ Claims []reply }
+	err := json.Unmarshal(body, &group)
+	e.Reply.Members = group.Claims
+	return err
 }
 
 // everyClaim returns the claims that the reply shows, wherever they are.
@@ -165,6 +209,9 @@ func (r *reply) everyClaim() (all []*claim) {
 	}
 	for i := range r.Effects {
 		all = append(all, &r.Effects[i].Claim)
+	}
+	for i := range r.Members {
+		all = append(all, &r.Members[i].Claim)
 	}
 	for i := range r.Chores {
 		all = append(all, &r.Chores[i].Claim)
@@ -194,10 +241,12 @@ const (
 	malformed = "malformed"
 
 	// Methods of events that are not requests. Reply.Claim says which call they are about.
-	providerActed  = "ProviderActed"
-	providerUndid  = "ProviderUndid"
-	toolNeverRead  = "ToolNeverRead" // It was given up, with its token unread and that acknowledged.
-	taskNeverEnded = "TaskNeverEnded"
+	providerActed     = "ProviderActed"
+	providerUndid     = "ProviderUndid"
+	providerConfirmed = "ProviderConfirmed"
+	providerEnded     = "ProviderEnded"
+	toolNeverRead     = "ToolNeverRead" // It was given up, with its token unread and that acknowledged.
+	taskNeverEnded    = "TaskNeverEnded"
 )
 
 const (
@@ -219,4 +268,11 @@ const (
 
 	adopt  = "RESOLUTION_ADOPT"
 	cancel = "RESOLUTION_CANCEL"
+
+	replace = "SUCCESSION_REPLACE"
+	swap    = "SUCCESSION_SWAP"
+	amend   = "SUCCESSION_AMEND"
+
+	reportConfirmed = "REPORT_CONFIRMED"
+	reportEnded     = "REPORT_ENDED"
 )
