@@ -173,6 +173,10 @@ func (m *model) expect(c *wire.Command) func(*process, *wire.Reply) {
 		windows = []*window{{task: m.task(name), matches: c.CloneVT().EqualVT}}
 	}
 	for _, f := range op.GetSettle().GetFindings() {
+		if f.Outcome == v1.Outcome_OUTCOME_ENDED && m.cancelChores[f.ChoreId] {
+			f = f.CloneVT()
+			f.Outcome = v1.Outcome_OUTCOME_CANCELLED // In answer to a cancellation, the two mean the same.
+		}
 		windows = append(windows, &window{task: m.task(f.Task), matches: func(logged *wire.Command) bool {
 			return logged.GetSettlement().GetFinding().EqualVT(f)
 		}})

@@ -32,6 +32,12 @@ var rareBranches = []string{
 	"answer: UNDONE", "agent: reopened a step", "check: an effect's one successor", "claim: CLAIMED to VOID", "claim: STRAY to DUPLICATE",
 	"check: a waiting claim's age", "check: time in doubt carried over", "check: a shorter bound refused", "worker: did not repeat a call",
 	"answer: CLOSED", "closed: keeping", "closed: cancelling", "closed: an effect cancelled", "closed: an effect kept", "closed: tombstone",
+	"answer: UNMET", "answer: UNFOUNDED", "tour: audited", "tour: a group granted", "tour: a group refused",
+	"tour: made with SUCCESSION_REPLACE", "tour: made with SUCCESSION_SWAP", "tour: made with SUCCESSION_AMEND",
+	"tour: REPORT_CONFIRMED", "tour: REPORT_ENDED", "tour: REPORT_UNDO_FAILED", "tour: a report before the commit",
+	"tour: a swap waited for its confirmation", "tour: cancelled after its swap", "tour: a chain cancelled",
+	"tour: cancelled on the loss of its base", "tour: a charge kept on a new base", "tour: an unfounded charge listed",
+	"tour: a dispute settled", "tour: a failed amendment listed",
 }
 
 func TestSeeds(t *testing.T) {

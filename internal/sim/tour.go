@@ -21,10 +21,11 @@ type tour struct {
 
 // tourism is the part of the firm that runs tours.
 type tourism struct {
-	tours     []*tour
-	inn, bank *vendor
-	wishes    map[string]*wish // by request
-	heard     int              // counts the answers, so it orders them
+	tours        []*tour
+	inn, bank    *vendor
+	wishes       map[string]*wish // by request
+	cancelChores map[string]bool  // the ids of those that vendors have done
+	heard        int              // counts the answers, so it orders them
 }
 
 type tokenRecord struct {
@@ -53,7 +54,8 @@ func (t *tour) deal(token string) *deal {
 
 // planTours runs one tour after another, each in a few rounds of steps that race.
 func (a *actor) planTours() {
-	a.inn, a.bank, a.wishes = a.newVendor("inn"), a.newVendor("bank"), map[string]*wish{}
+	a.inn, a.bank = a.newVendor("inn"), a.newVendor("bank")
+	a.wishes, a.cancelChores = map[string]*wish{}, map[string]bool{}
 	for _, v := range []*vendor{a.inn, a.bank} {
 		a.ask(v.settings)
 		a.spawn("worker "+v.settings.Name, v.work)

@@ -110,7 +110,7 @@ func (v *vendor) followUp(a *actor, d *deal) {
 		return
 	}
 	a.sleep(a.between(0, pick(a.dice, 20*ms, 1500*ms)))
-	if s.stands() && !s.undoFailed {
+	if s.stands() {
 		v.tracef(v, "ends the whole of %s", s.deals[0].token)
 		s.ended = true
 		v.report(s.deals[0], v1.Report_REPORT_ENDED)
@@ -209,6 +209,7 @@ func (v *vendor) doChore(chore *v1.Chore) *v1.Finding {
 	case !v.healed && v.chance(v.flakiness):
 		return &v1.Finding{Outcome: v1.Outcome_OUTCOME_UNKNOWN}
 	case chore.Kind == v1.ChoreKind_CHORE_KIND_CANCEL:
+		v.cancelChores[chore.Id] = true
 		return v.cancel(c)
 	case v.wishes[string(c.Request)].grouped && !v.settings.KeysPerItem && !c.SearchOnly:
 		v.fail(checkGroup, "a check may repeat %v, though %v takes one key for a whole batch", c, v)

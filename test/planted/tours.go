@@ -6,7 +6,7 @@ var tourBugs = []bug{
 		{"ledger/needs.go", "f.status.flags |= flagUnfounded", "_ = flagUnfounded"},
 	}},
 	{"needs: a grant on a base that is still pending", []edit{
-		{"ledger/needs.go", "if c.state != committed || c.flags.has(flagPending) {", "if c.state != committed {"},
+		{"ledger/needs.go", "c.flags.has(flagPending|flagDisputed) ||", "c.flags.has(flagDisputed) ||"},
 	}},
 	{"needs: a step that finishes over an unfounded charge", []edit{
 		{"ledger/attempt.go", " && len(t.unfoundedBy(s)) == 0", ""},
