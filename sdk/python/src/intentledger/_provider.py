@@ -7,6 +7,7 @@ from typing import Any, Literal, get_args
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._input import millis, payload, whole
 from ._model import Claim
+from ._values import Pending
 from .errors import Invalid
 
 Outcome = Literal["exists", "pending", "ended", "barred", "absent", "cancelled", "kept", "unknown", "throttled"]
@@ -30,6 +31,8 @@ class Finding:
 
 
 def finding_message(task: str, token: str, finding: Finding) -> pb.Finding:
+    if finding.outcome == "exists" and isinstance(finding.receipt, Pending):  # It must not pass for final.
+        finding = Finding("pending", finding.receipt.receipt, finding.amount)
     pending = finding.outcome == "pending"
     if finding.outcome not in get_args(Outcome):
         raise Invalid(f"{finding.outcome!r} is not an outcome")

@@ -230,11 +230,18 @@ class NeedsUnmet(Unmet):
     def __reduce__(self) -> tuple[Any, ...]:
         return NeedsUnmet, (self.args[0], self.claims)
 
+    @property
+    def may_pass(self) -> bool:
+        """What it needs is under way or pending, so the same call may succeed later."""
+        return any(c.pending or c.state in ("claimed", "in_doubt", "found") for c in self.claims)
+
     def _headline(self) -> str:
         if not self.claims:  # The ledger's message names the kind.
             return f"Not done: something else must be done first. {self.args[0]}"
-        if self.claims[0].state in ("claimed", "in_doubt", "found", "committed"):
+        if self.may_pass:
             return "Not done: it needs what is below, which is not confirmed yet. Try again later."
+        if any(c.disputed for c in self.claims):
+            return "Not done: it needs what is below, part of which may have failed. Tell the user."
         return "Not done: it needs what is below, which no longer stands. Name what stands now, or book that first."
 
 

@@ -62,7 +62,28 @@ def receipt_of(grant, answer):
     if "error" in answer:
         raise TimeoutError(answer["error"])
     grant.charged = answer.get("amount")
-    return answer["receipt"]
+    return il.Pending(answer["receipt"]) if answer.get("pending") else answer["receipt"]
+
+
+def ask_call(c, grant):
+    seen = {name: [effect.receipt for effect in getattr(grant, name)] for name in ("needs", "amended")}
+    return ask(ask="call", id=c["id"], token=grant.token, **seen)
+
+
+def batch_of(c):
+    def blocking(grants):
+        answers = []
+        for grant in grants:
+            try:
+                answers.append(receipt_of(grant, ask_call(c, grant).result()))
+            except (il.Declined, TimeoutError) as e:
+                answers.append(e)
+        return answers
+
+    async def awaiting(grants):
+        return await asyncio.to_thread(blocking, grants)
+
+    return blocking if BLOCKING else awaiting
 
 
 def call_of(c):
@@ -73,7 +94,7 @@ def call_of(c):
         if c.get("wait"):
             ask(ask="wait", id=c["id"]).result()
         grant.on_cancel(interrupted)
-        answer = ask(ask="call", id=c["id"], token=grant.token)
+        answer = ask_call(c, grant)
         try:
             return receipt_of(grant, answer.result())
         except Abort:
@@ -84,7 +105,7 @@ def call_of(c):
     async def awaiting(grant):
         if c.get("wait"):
             await asyncio.wrap_future(ask(ask="wait", id=c["id"]))
-        answer, cancelled = asyncio.wrap_future(ask(ask="call", id=c["id"], token=grant.token)), None
+        answer, cancelled = asyncio.wrap_future(ask_call(c, grant)), None
         while not answer.done():
             try:
                 await asyncio.shield(answer)
@@ -109,11 +130,19 @@ def provider_of(c):
     """With a kind, the questions go through the SDK's ready check."""
 
     def about(kind):
-        return lambda claim: ask(ask=kind, provider=claim.provider, token=claim.token, request=claim.request)
+        def question(claim):
+            amended = [part.token for part in claim.amended]
+            return ask(ask=kind, provider=claim.provider, token=claim.token, request=claim.request, amended=amended)
+
+        return question
 
     def receipt(_, answer):
         if "error" in answer:
             raise ConnectionError(answer["error"])
+        if answer.get("outcome") == "pending" or answer.get("pending"):
+            return il.Pending(answer.get("receipt"))
+        if answer.get("outcome") == "ended":
+            return il.Finding("ended")
         return answer.get("receipt") if answer.get("outcome", "exists") == "exists" else None
 
     search, repeat = asking(about("check"), receipt), asking(about("repeat"), receipt)
@@ -123,7 +152,7 @@ def provider_of(c):
         "idempotent": il.checks.idempotent(repeat, search=search, **keys),
     }
     check = checks.get(c.get("kind"), asking(about("check"), finding))
-    settings = options(c, "late_call_bound_ms", "chore_timeout_ms")
+    settings = options(c, "late_call_bound_ms", "chore_timeout_ms", "pending_check_ms")
     cancel = None if c.get("cancel") == "none" else asking(about("cancel"), finding)
     return il.Provider(c["provider"], check=check, cancel=cancel, **settings)
 
@@ -153,7 +182,17 @@ def perform(attempt, c):
     if c.get("fail") == "guard":
         return guarded(attempt, il.protect(provider=c["provider"], intent=intent, before=refuse)(call_of(c)))
     call = (refuse if BLOCKING else arefuse) if c.get("fail") == "unread" else call_of(c)
-    return attempt.perform(intent, call, **options(c, "provider", "request", "budget", "amount", "if_differs"))
+    return attempt.perform(intent, call, **terms_of(c), **options(c, "provider", "replaces", "amends"))
+
+
+def terms_of(c):
+    """The options that a single call and an item of a batch share."""
+    needs = [c["needs"]] if "needs" in c else [il.Intent(c["needs_kind"])] if "needs_kind" in c else []
+    return options(c, "request", "budget", "amount", "if_differs", "on_loss") | {"needs": needs}
+
+
+def item_of(c, subject):
+    return il.Item(intent_of(c | {"subject": subject}, "kind", "subject", "check_in", "check_out"), **terms_of(c))
 
 
 def guarded(attempt, tool):
@@ -210,7 +249,16 @@ async def do(c):
         case "perform":
             p = await (abortable(c, perform, a, c) if BLOCKING else perform(a, c))
             reply = {"provider": p.claim.provider, "receipt": p.receipt, "amount": p.claim.amount}
-            return reply | {"existed": p.existed, "differs": p.differs}
+            return reply | {"existed": p.existed, "differs": p.differs, "pending": p.pending}
+        case "perform_all":
+            items = [item_of(c, subject) for subject in c["subjects"].split(",")]
+            results = await sdk(a.perform_all, items, batch_of(c), provider=c["provider"])
+            return {"outcomes": [r.receipt if isinstance(r, il.Performed) else name_of(r) for r in results]}
+        case "report":
+            await sdk(ledger.report, c["token"], c["outcome"], **options(c, "amount"))
+        case "standing":
+            standing = await sdk(ledger.standing, c["task"])
+            return {"receipts": [claim.receipt for claim in standing.effects], "total": sum(standing.totals.values())}
         case "run":
             return {"result": await sdk(ledger.run, c["task"], c["step"], work_of(c), **step)}
         case "decide":
@@ -230,8 +278,10 @@ async def do(c):
             await sdk(a.finish, c.get("result"))
         case "release":
             await sdk(a.release)
-        case "keep" | "cancel":
-            await sdk(getattr(a, c["op"]), c["token"])
+        case "keep":
+            await sdk(a.keep, c["token"], needs=terms_of(c)["needs"] or None)
+        case "cancel":
+            await sdk(a.cancel, c["token"])
         case "set_task":
             await sdk(ledger.set_task, c["task"], budgets={c["budget"]: c["limit"]})
         case "serve":
@@ -257,6 +307,8 @@ async def do(c):
 def name_of(error):
     if isinstance(error, Own):
         return "own"
+    if isinstance(error, il.Unmet):
+        return "unmet"
     if isinstance(error, asyncio.CancelledError | il.DeadlineExceeded):
         return "aborted"
     if isinstance(error, il.LedgerError) and not isinstance(error, il.Unavailable):

@@ -15,7 +15,7 @@ from protobuf import Message
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._input import checked_intent, millis, whole
 from .._model import Claim, Intent
-from ..errors import Conflict, Ended, Fenced, Invalid, TaskClosed, Unavailable, Undone
+from ..errors import Ended, Fenced, Invalid, TaskClosed, Unavailable, Undone
 from .cluster import Cluster, R
 from .drift import DriftGuard
 from .leases import Lease
@@ -146,12 +146,7 @@ class AttemptState:
         # A check can make up for any other report, but it would make the call that a lost decline had ruled out.
         linger = max(GRACE, self.step.lease) if declined else GRACE
         request = pb.FailRequest(attempt=self.ref, token=token, declined=declined)
-        try:
-            return Claim((await self.report(scope, request, pb.FailResponse, linger)).claim)
-        except Conflict as refusal:
-            if not any(c.ended for c in refusal.claims):
-                raise
-            return refusal.claims[0]  # Its provider's word came first.
+        return Claim((await self.report(scope, request, pb.FailResponse, linger)).claim)
 
     def succeeded(self, claim: Claim) -> None:
         """Forgets the effect whose place a committed claim has taken."""

@@ -118,8 +118,8 @@ def _is_cancelling(base: pb.Follows | None, refusal: Refused) -> bool:
 def _passing(refusal: Refused) -> bool:
     """Whether waiting may lift a refusal. A slot that is still being booked may come free."""
     states = {c.state for c in refusal.claims}
-    if isinstance(refusal, NeedsUnmet):  # A base that is committed and yet in the way is pending.
-        return bool(states & {"claimed", "in_doubt", "found", "committed"})
+    if isinstance(refusal, NeedsUnmet):
+        return refusal.may_pass
     # A conflict over a succession names the effect that has gone.
     lasting = states & {"committed", "duplicate", "compensated", "amended", "void"}
     return isinstance(refusal, Unresolved) or (bool(states) and not lasting)

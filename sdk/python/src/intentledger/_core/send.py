@@ -110,7 +110,8 @@ async def _record(a: AttemptState, call: Call, grant: Grant, outcome: Outcome, s
 
 async def _commit(a: AttemptState, scope: Scope, token: str, receipt: Receipt, *, finish: bool) -> Claim:
     # Finishing must cut off none of the attempt's other work, and skip no test of what it requires.
-    finish = finish and len(a.flights) == 1 and not a.closing and not a.required
+    # A pending receipt would pass for a final one as the step's result.
+    finish = finish and not receipt.pending and len(a.flights) == 1 and not a.closing and not a.required
     request = pb.CommitRequest(
         attempt=a.ref,
         token=token,

@@ -84,7 +84,12 @@ async def standing(cluster: Cluster, task: str) -> Standing:
     for page in pages:
         totals.update(dict(page.totals))
     listed = [(Claim(effect.claim), list(effect.needs)) for page in pages for effect in page.effects]
-    return Standing([c for c, _ in listed], dict(totals), {c.token: needs for c, needs in listed}, pages[0].uncommitted)
+    return Standing(
+        [c for c, _ in listed],
+        dict(sorted(totals.items())),
+        {c.token: needs for c, needs in listed},
+        pages[0].uncommitted,
+    )
 
 
 async def report(cluster: Cluster, token: str, outcome: Report, receipt: Any, amount: int | None, task: str) -> Claim:
