@@ -25,9 +25,17 @@ def check_page(page, python, folder):
     assert run(python, "page.py", cwd=folder) == output
 
 
-@pytest.mark.parametrize("page", ["README.md", "sdk/python/README.md", "docs/python-sdk.md", "docs/frameworks.md"])
+@pytest.mark.parametrize(
+    "page", ["README.md", "sdk/python/README.md", "docs/python-sdk.md", "docs/frameworks.md", "docs/trips.md"]
+)
 def test_page(page, tmp_path):
     check_page(page, sys.executable, tmp_path)
+
+
+def test_the_guide_shows_all_of_its_example():
+    shown = "".join(re.findall(r"^```python\n(.*?)^```$", (ROOT / "docs/trips.md").read_text(), re.S | re.M))
+    _docstring, *code = filter(None, (ROOT / "examples/python/trip.py").read_text().splitlines())
+    assert list(filter(None, shown.splitlines())) == code
 
 
 @pytest.mark.parametrize("framework", ["langgraph", "temporal"])
