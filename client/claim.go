@@ -20,7 +20,11 @@ type order struct {
 // claim returns, for each effect, a grant that f has taken or the committed effect in its place.
 func (a *Attempt) claim(f *flight, o order) ([]*v1.ClaimResponse, error) {
 	ctx := f.ctx
-	if err := a.sendNotes(ctx, notesPerClaim, maxPayload); err != nil {
+	notesAlong := notesPerClaim
+	if o.grouped {
+		notesAlong = 0 // Any member may be the only one granted, and each would have to carry them.
+	}
+	if err := a.sendNotes(ctx, notesAlong, maxPayload); err != nil {
 		return nil, err
 	}
 	w := newWait(ctx, &a.step)

@@ -37,7 +37,7 @@ func TestOnACluster(t *testing.T) {
 		aChargeNeedsAFinalBooking, aChangeMustDealWithItsCharge, manyDependentsAreCancelledOnLoss, aFailedReplacementSaysWhatIsGone,
 		aSwapNeverLeavesNoRoom, aSwapThatLeavesBothSaysSo, aPendingSwapWaitsForItsProvider, anAmendmentIsMadeOnceAndCancelledWhole,
 		aReportMayComeBeforeTheCallReturns, aCheckFollowsAPendingEffect, aBatchSucceedsInPart, oneTokenSendsTheWholeBatch,
-		whatStandsIsAddedUpOverPages)
+		aLateCopyOfARefusedReplacementCancelsNothing, whatStandsIsAddedUpOverPages)
 	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -154,6 +154,20 @@ func aFailedReplacementSaysWhatIsGone(tr *trip) {
 	tr.perform(a, moved)
 }
 
+func aLateCopyOfARefusedReplacementCancelsNothing(tr *trip) {
+	old := tr.alone("hotel", tr.a.stay(1, 4))
+	moved := tr.b.stay(5, 8)
+	moved.Replaces, moved.Budget = old.Token, "trip"
+	_, err := tr.begin(tr.step("change")).Perform(tr.ctx, moved)
+	wantErr(tr, err, client.ErrNotFound)
+	_, err = tr.client.SetTask(tr.ctx, tr.task, client.TaskSettings{Budgets: map[string]int64{"trip": 100}})
+	must(tr, err)
+	late := tr.where(func(e client.TraceEvent) bool { return e.Op.GetClaim().GetFollows() != nil })[0]
+	_, err = tr.client.Do(tr.ctx, late.Op)
+	wantErr(tr, err, client.ErrConflict)
+	equal(tr, "rooms", tr.a.rooms(), 1)
+}
+
 func aSwapNeverLeavesNoRoom(tr *trip) {
 	tr.perform(tr.begin(tr.step("hotel")), tr.a.stay(1, 4))
 	a, other := tr.begin(tr.step("hotel")), tr.b.stay(1, 4)
