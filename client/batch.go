@@ -103,7 +103,7 @@ func (a *Attempt) claimAll(f *flight, o order) (answers []*v1.ClaimResponse, res
 	if err != nil {
 		return nil, nil, err
 	}
-	answers, err = a.claim(f, o)
+	answers, err = a.claim(f, o, nil)
 	if err != nil {
 		return nil, nil, err
 	}

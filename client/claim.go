@@ -14,11 +14,10 @@ import (
 type order struct {
 	effects []*Effect
 	grouped bool
-	follows *v1.Follows
 }
 
 // claim returns, for each effect, a grant that f has taken or the committed effect in its place.
-func (a *Attempt) claim(f *flight, o order) ([]*v1.ClaimResponse, error) {
+func (a *Attempt) claim(f *flight, o order, follows *v1.Follows) ([]*v1.ClaimResponse, error) {
 	ctx := f.ctx
 	notesAlong := notesPerClaim
 	if o.grouped {
@@ -41,7 +40,7 @@ func (a *Attempt) claim(f *flight, o order) ([]*v1.ClaimResponse, error) {
 		if !look {
 			waitMs = w.next()
 		}
-		op := a.claimOp(o, id, notes, waitMs)
+		op := a.claimOp(o, follows, id, notes, waitMs)
 		answers, err := a.sendClaim(ctx, op)
 		if err == nil {
 			if slices.ContainsFunc(answers, (*v1.ClaimResponse).GetGranted) {
@@ -80,10 +79,10 @@ func (a *Attempt) claim(f *flight, o order) ([]*v1.ClaimResponse, error) {
 	}
 }
 
-func (a *Attempt) claimOp(o order, id string, notes []*v1.Decision, waitMs uint32) *v1.Op {
+func (a *Attempt) claimOp(o order, follows *v1.Follows, id string, notes []*v1.Decision, waitMs uint32) *v1.Op {
 	if !o.grouped {
 		req := a.claimRequest(id, o.effects[0], notes)
-		req.Follows, req.WaitMs = o.follows.CloneVT(), waitMs
+		req.Follows, req.WaitMs = follows.CloneVT(), waitMs
 		return &v1.Op{Request: &v1.Op_Claim{Claim: req}}
 	}
 	all := &v1.ClaimAllRequest{WaitMs: waitMs}

@@ -161,19 +161,19 @@ func (a *Attempt) fill(f *flight, e *Effect) (done Performed, err error) {
 	if err != nil {
 		return Performed{}, err
 	}
-	o := order{effects: []*Effect{e}, follows: e.follows()}
+	follows := e.follows()
 	var base *Claim // What is known of the effect that it follows.
-	if o.follows != nil {
-		base = &Claim{Token: o.follows.Token}
+	if follows != nil {
+		base = &Claim{Token: follows.Token}
 	}
 	for {
-		answers, err := a.claim(f, o)
+		answers, err := a.claim(f, order{effects: []*Effect{e}}, follows)
 		granted := err == nil && answers[0].Granted
 		if granted {
 			endTurn()
 			done.Claim, err = a.call(f, e, answers[0])
 		}
-		if err != nil && o.follows.GetHow() == replacing {
+		if err != nil && follows.GetHow() == replacing {
 			err = a.explainReplacement(f.ctx, base, granted, err)
 		}
 		if err != nil || granted {
@@ -184,7 +184,7 @@ func (a *Attempt) fill(f *flight, e *Effect) (done Performed, err error) {
 			return Performed{}, errorf(connect.CodeUnimplemented, "the cluster is too old to replace, swap or amend an effect: upgrade it first")
 		}
 		if res.Differs && e.displaces() {
-			base, o.follows = res.Claim, e.inPlaceOf(res.Claim.Token)
+			base, follows = res.Claim, e.inPlaceOf(res.Claim.Token)
 			continue
 		}
 		held, err := a.existing(f.ctx, e, res)

@@ -34,12 +34,9 @@ func runTaskStanding(ctx context.Context, args []string) error {
 		return err
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
-		about, err := client.Review.DescribeTask(ctx, &v1.DescribeTaskRequest{Task: name})
+		_, err := describeKnownTask(ctx, client, name)
 		if err != nil {
 			return err
-		}
-		if !about.Known {
-			return unknownTask(name)
 		}
 		return listStanding(ctx, client, name, *asJSON)
 	})

@@ -44,6 +44,14 @@ func unknownTask(name string) error {
 	return fmt.Errorf("nothing is recorded for a task named %q in this key's namespace", name)
 }
 
+func describeKnownTask(ctx context.Context, client *apiclient.Client, name string) (*v1.DescribeTaskResponse, error) {
+	about, err := client.Review.DescribeTask(ctx, &v1.DescribeTaskRequest{Task: name})
+	if err == nil && !about.Known {
+		return nil, unknownTask(name)
+	}
+	return about, err
+}
+
 func runTaskShow(ctx context.Context, args []string) error {
 	f := newFlags("task show", taskShowHelp)
 	node := addClientFlags(f, reviewTimeout)
@@ -53,11 +61,9 @@ func runTaskShow(ctx context.Context, args []string) error {
 		return err
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
-		about, err := client.Review.DescribeTask(ctx, &v1.DescribeTaskRequest{Task: name})
+		about, err := describeKnownTask(ctx, client, name)
 		if err != nil {
 			return err
-		} else if !about.Known {
-			return unknownTask(name)
 		}
 		var task *v1.GetTaskResponse
 		var standing *v1.GetStandingResponse
