@@ -47,6 +47,7 @@ type claimLife struct {
 	task      string
 	state     v1.ClaimState
 	doubted   bool
+	forPerson bool // committed, and unfounded or disputed
 	doubtedAt time.Duration
 	movedAt   time.Duration
 	// The longest time in doubt that has been logged, and the last leader to log one.
@@ -254,6 +255,11 @@ func (m *model) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
 		return
 	}
 	m.count("claim: " + short(life.state) + " to " + short(c.State))
+	forPerson := c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && (c.Unfounded || c.Disputed)
+	if forPerson && !life.forPerson {
+		life.movedAt = m.now // A committed effect waits only from here on.
+	}
+	life.forPerson = forPerson
 	if life.state == c.State {
 		return
 	}
