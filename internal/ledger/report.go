@@ -62,7 +62,11 @@ func (x *call) report(r *v1.ReportRequest) *v1.Result {
 			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, so there was nothing to undo; if the effect itself has failed, report that it ended", c)
 		}
 		if undone && !c.flags.has(flagUndoFailed) {
-			f := x.move(c, duplicate, causeReport)
+			to := duplicate
+			if c.flags.has(flagEnded) && !x.committedAmendment(c) {
+				to = c.state // It has ended all the same, in whichever order the two reports came.
+			}
+			f := x.move(c, to, causeReport)
 			f.status.flags |= flagUndoFailed | flagKept
 			x.record(&f, nil, c)
 		}
@@ -97,7 +101,7 @@ func (x *call) confirm(c *claim, r *v1.ReportRequest) {
 func (x *call) endAtProvider(c *claim, move func(*claim, state) fact) {
 	// The word may be of one part of an amended effect or of the whole, so a person must look.
 	// A cancellation that is under way goes on, since the rest may still stand.
-	inChain := c.state == amended || c.state.holds() && c.commitSeq != 0 && x.graph.amendedBy(c.at) != 0
+	inChain := c.state == amended || c.state.holds() && x.committedAmendment(c)
 	switch {
 	case c.flags.has(flagEnded):
 	case inChain:
@@ -116,10 +120,15 @@ func (x *call) endAtProvider(c *claim, move func(*claim, state) fact) {
 			f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
 		}
 		x.record(&f, nil, c)
-	case c.state == void:
-		// It may have come before word that the effect exists, which must not make a stray of it.
-		f := move(c, void)
+	default:
+		// It may have overtaken word that the effect exists, or that its cancellation has failed.
+		f := move(c, c.state)
 		f.status.flags = f.status.flags&^flagWatched | flagEnded
 		x.record(&f, nil, c)
 	}
+}
+
+// committedAmendment reports whether a claim stands, or stood, for a whole chain of calls.
+func (t *Task) committedAmendment(c *claim) bool {
+	return c.commitSeq != 0 && t.graph.amendedBy(c.at) != 0
 }
