@@ -81,13 +81,14 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	}
 	d.inTask = t.byTask[task].PushBack(d)
 	l.duties++
-	if job == jobWatch {
+	switch job {
+	case jobWatch:
 		d.beginWatch(now, elapsed(c.MovedAtMs, unixMs), t.term)
 		t.sleep(d, d.nextRecheck(now))
-	} else if job == jobPending {
+	case jobPending:
 		d.firstCheck = millis(cmp.Or(t.src.Settings(l.provider).GetPendingCheckMs(), ledger.DefaultPendingCheckMs))
 		t.sleep(d, now+max(d.firstCheck-elapsed(c.MovedAtMs, unixMs), 0))
-	} else {
+	default:
 		t.wake(now, d)
 	}
 	switch job {

@@ -47,10 +47,10 @@ func (t *Task) foldClosure(f *fact, c *claim) {
 	}
 	cl := t.closure
 	cl.changedMs = f.ms
-	switch {
-	case f.kind == factPassed:
+	switch f.kind {
+	case factPassed:
 		cl.cursor, cl.kept = f.number, cl.kept+f.kept
-	case f.kind == factMoved:
+	case factMoved:
 		// One whose cancellation has failed after all may be compensated twice, and counts once.
 		first := c.state != compensated && !c.flags.has(flagEndListed)
 		cl.cancelled += uint64(count(f.status.state == compensated && first))

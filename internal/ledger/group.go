@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"connectrpc.com/connect/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 )
 
@@ -44,6 +46,9 @@ func (x *call) claimAll(r *v1.ClaimAllRequest) *v1.Result {
 		last := len(verdicts) - 1
 		return x.actOnClaim(r.Claims[last], &verdicts[last], 0)
 	}
+	if !x.groupFitsReply(verdicts) {
+		return x.errorf(connect.CodeInvalidArgument, "claims: the effects that they meet and need have over %d bytes; send smaller groups", MaxGroupReplyBytes)
+	}
 	response := &v1.ClaimAllResponse{}
 	for i, member := range r.Claims {
 		response.Claims = append(response.Claims, x.actOnClaim(member, &verdicts[i], flagGrouped).GetClaim())
@@ -52,4 +57,17 @@ func (x *call) claimAll(r *v1.ClaimAllRequest) *v1.Result {
 		return nil
 	}
 	return &v1.Result{Response: &v1.Result_ClaimAll{ClaimAll: response}}
+}
+
+// groupFitsReply is asked before any grant. Leaving payloads out would hand a caller an empty receipt.
+func (t *Task) groupFitsReply(verdicts []claimVerdict) bool {
+	room := MaxGroupReplyBytes
+	for i := 0; i < len(verdicts) && room >= 0; i++ {
+		shown := &v1.ClaimResponse{Needs: t.showList(verdicts[i].needs, MaxListedClaims, MaxListedPayloadBytes)}
+		if c := verdicts[i].claim; c != nil {
+			shown.Claim = t.show(c)
+		}
+		room -= shown.SizeVT()
+	}
+	return room >= 0
 }

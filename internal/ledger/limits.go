@@ -62,6 +62,9 @@ const (
 	MaxRefusalClaims       = 32
 	MaxRefusalPayloadBytes = 4 << 10
 
+	// A group is refused if the effects that its answer would show are larger than this.
+	MaxGroupReplyBytes = 32 << 20
+
 	// MaxReplyBytes is above any one result of a Task. The largest is a Begin: its
 	// decisions, the payloads of its claims, and at most 1,700 other bytes for each claim.
 	MaxReplyBytes = 64 << 20

@@ -133,13 +133,17 @@ type call struct {
 // like a Resolve, and a Settlement like a Settle of one finding.
 func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	defer t.history.release()
-	before := t.history.end
+	before, upkeepIsComing := t.history.end, t.Stalled() && cmd.GetReview().GetUpkeep() == ""
 	x := call{Task: t, unixMs: unixMs, answer: answer}
 	result := x.perform(cmd)
 	if x.finished {
 		t.shelve()
 	}
-	return Outcome{Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: t.history.end != before}
+	changed := t.history.end != before
+	return Outcome{
+		Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: changed,
+		NeedsUpkeep: changed && !upkeepIsComing && t.Stalled(),
+	}
 }
 
 func (x *call) perform(cmd *wire.Command) *v1.Result {

@@ -80,7 +80,7 @@ func (t *Task) saveTombstone(w Writer) {
 	w.Put(t.numberedKey(familyChunk, 0), c.buf)
 }
 
-// The store lists the closed tasks that will need an upkeep command, so that none of them
+// The store lists the tasks that will need an upkeep command, so that none of them
 // has to stay in memory:
 //
 //	'u' | Unix ms from which on: 8 bytes, big-endian | namespace: text | name: text  ->  empty

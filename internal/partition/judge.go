@@ -196,7 +196,9 @@ func (l *leadership) deliver(v *verdict) {
 	q, e, now := v.request, v.entry, l.host.Now()
 	if v.outcome.Changed {
 		l.changed(e)
-		l.continueClosing(e)
+		if v.outcome.NeedsUpkeep { // Only once this is committed, so that long work takes one turn in a round.
+			l.proposeUpkeep(e.task.Key())
+		}
 	} else if repeated := v.outcome.Result.GetBegin().GetAttempt(); repeated != nil {
 		// The first answer was lost, so the client starts renewing only now.
 		l.renew(q.Command.Namespace, &v1.RenewRequest{Attempts: []*v1.Attempt{repeated}})

@@ -29,14 +29,8 @@ func (p *Partition) readReview(c *wire.Command) *wire.Reply {
 	return &wire.Reply{Review: &wire.ReviewReply{Task: task.Describe()}}
 }
 
-// continueClosing follows each committed change, so that a long cancellation takes one turn in a round.
-func (l *leadership) continueClosing(e *entry) {
-	if e.task.Stalled() {
-		l.proposeUpkeep(e.task.Key())
-	}
-}
-
-// A sweep walks the store's list of closed tasks that are due for upkeep, a few each tick.
+// A sweep walks the store's list of tasks that are due for upkeep, a few each tick. It also takes
+// up the work that an earlier leader left.
 type sweep struct {
 	at     time.Duration
 	cursor []byte
