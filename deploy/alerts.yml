@@ -3,13 +3,30 @@
 groups:
   - name: intentledger-claims
     rules:
-      # Claims are counted at no node while their partition changes leader, so these two look back a little.
+      # Claims are counted at no node while their partition changes leader, so these look back a little.
       - alert: IntentledgerDuplicateEffect
         expr: max(max_over_time(intentledger_claims_waiting{state="duplicate"}[2m])) > 0
         labels: { severity: page }
         annotations:
-          summary: An effect turned up after its claim was voided, and its provider will not undo it.
+          summary: An effect stands that should not, and its provider will not undo it.
           action: Get it undone some other way, then settle it as CANCELLED in the console.
+
+      # A step usually deals with an unfounded effect in seconds, so only one that stays is worth a ticket.
+      - alert: IntentledgerEffectUnfounded
+        expr: sum(max_over_time(intentledger_effects_unfounded[2m])) > 0 and max(max_over_time(intentledger_oldest_claim_seconds[2m])) > 300
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: An effect has lost what it was for, or a part of it has ended, so a trip's money may be wrong.
+          action: intentledger claims lists it. Cancel or amend it, or settle it as CANCELLED or KEPT.
+
+      - alert: IntentledgerCallHangs
+        expr: sum(max_over_time(intentledger_calls_hanging[2m])) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Calls have been hanging for minutes, while their attempts keep their leases.
+          action: intentledger claims lists them, and intentledger fence ends an attempt.
 
       - alert: IntentledgerClaimParked
         expr: max by (ledger_namespace, provider) (max_over_time(intentledger_provider_oldest_claim_seconds[2m])) > 600

@@ -23,12 +23,15 @@ tests:
       - { series: 'intentledger_log_sync_seconds_bucket{le="+Inf"}', values: 0+100x60 }
       - { series: intentledger_attempts_shed_total, values: 0x30 9+9x30 }
       - { series: intentledger_damage_found_total, values: 0x30 1x30 }
+      - { series: intentledger_effects_unfounded, values: 1x30 1x30 } # At first, each for a moment only.
+      - { series: intentledger_oldest_claim_seconds, values: 2x30 60+60x30 }
+      - { series: intentledger_calls_hanging, values: 0x30 1x30 }
       - { series: intentledger_holes, values: 0x30 3x30 }
     promql_expr_test:
       - { expr: "count_over_time(ALERTS[30m])", eval_time: 30m, exp_samples: [] }
       - expr: count(ALERTS{alertstate="firing", alertname!="IntentledgerAllNodesDown"})
         eval_time: 60m
-        exp_samples: [{ value: 13 }]
+        exp_samples: [{ value: 15 }]
       - expr: count(ALERTS{alertstate="firing", alertname="IntentledgerAllNodesDown"})
         eval_time: 65m
         exp_samples: [{ value: 1 }]

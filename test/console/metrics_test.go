@@ -200,6 +200,54 @@ func TestMetricsFollowAClaimAndTheLossOfNodes(t *testing.T) {
 	c.reaches("replicas_waiting", 13)
 }
 
+func TestMetricsAndListsFollowAPendingAndAnUnfoundedEffect(t *testing.T) {
+	t.Parallel()
+	c, ctx := watched{clustertest.Start(t, 3), t}, t.Context()
+	api := must(apiclient.New(c.Nodes[0].Addr, c.Credentials))
+	defer api.Close()
+	listed := func(pending bool, want v1.Wait) {
+		t.Helper()
+		if claims := must(api.Review.ListWaiting(ctx, &v1.ListWaitingRequest{Pending: pending})).Claims; len(claims) != 1 || claims[0].Wait != want {
+			t.Errorf("listed are %v, want one with %v", claims, want)
+		}
+	}
+	hotel, a := claim(t, api, "trip", "p", 600_000), &v1.Attempt{Task: "trip", Step: "s", Epoch: 1}
+	must(api.Ledger.Commit(ctx, &v1.CommitRequest{Attempt: a, Token: hotel}))
+	request := &v1.ClaimRequest{Attempt: a, ClaimId: "pay", Provider: "p", Intent: &v1.Intent{Kind: "charge"}, Needs: []*v1.Need{{Token: hotel}}}
+	charge := must(api.Ledger.Claim(ctx, request)).Claim.Token
+	must(api.Ledger.Commit(ctx, &v1.CommitRequest{Attempt: a, Token: charge, Pending: true, Finish: true}))
+	c.stays(map[string]float64{"effects_pending": 1, "effects_unfounded": 0, "provider_claims_waiting": 0})
+	listed(true, v1.Wait_WAIT_PENDING)
+
+	must(api.Ledger.Report(ctx, &v1.ReportRequest{Token: charge, Outcome: v1.Report_REPORT_CONFIRMED}))
+	must(api.Ledger.Report(ctx, &v1.ReportRequest{Token: hotel, Outcome: v1.Report_REPORT_ENDED}))
+	c.stays(map[string]float64{"effects_pending": 0, "effects_unfounded": 1, `operations_total{method="Report",outcome="ok"}`: 2})
+	listed(false, v1.Wait_WAIT_UNFOUNDED)
+
+	accepted := &v1.Finding{Task: "trip", Token: charge, Outcome: v1.Outcome_OUTCOME_KEPT, Manual: true, Note: "a fee"}
+	must(api.Ledger.Settle(ctx, &v1.SettleRequest{Findings: []*v1.Finding{accepted}}))
+	c.stays(map[string]float64{"effects_unfounded": 0, "provider_claims_waiting": 0})
+}
+
+func TestACallThatHangsIsListedUntilItIsFenced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a call is listed only after a minute")
+	}
+	t.Parallel()
+	c := watched{clustertest.StartWith(t, localcluster.Options{Nodes: 1}), t}
+	api := must(apiclient.New(c.Nodes[0].Addr, c.Credentials))
+	defer api.Close()
+	claim(t, api, "trip", "hotels", 600_000)
+	c.stays(map[string]float64{"calls_hanging": 0})
+	time.Sleep(time.Minute)
+	c.reaches("calls_hanging", 1)
+	if claims := must(api.Review.ListWaiting(t.Context(), &v1.ListWaitingRequest{})).Claims; len(claims) != 1 || claims[0].Wait != v1.Wait_WAIT_CALL_HANGS {
+		t.Errorf("listed are %v", claims)
+	}
+	must(api.Review.FenceAttempt(t.Context(), &v1.FenceAttemptRequest{Attempt: &v1.Attempt{Task: "trip", Step: "s", Epoch: 1}, Note: "it hangs"}))
+	c.stays(map[string]float64{"calls_hanging": 0, `claims_waiting{state="in_doubt"}`: 1, "attempts_live": 0})
+}
+
 // checkNames holds a scrape to Prometheus's conventions, and the alerts and the manual to the scrape.
 func checkNames(t *testing.T, text string) {
 	if problems := must(promlint.New(strings.NewReader(text)).Lint()); len(problems) > 0 {
