@@ -90,10 +90,12 @@ func needProvider(ctx context.Context, client *apiclient.Client, name string) er
 }
 
 // unseenNamespaces names those that an operator of the whole cluster answers for, but does not read.
-// It is empty for any other key.
+// It is empty for any other key, and on a cluster without keys.
 func unseenNamespaces(ctx context.Context, client *apiclient.Client) string {
 	listed, err := client.Admin.ListKeys(ctx, &v1.ListKeysRequest{})
-	if connect.CodeOf(err) == connect.CodePermissionDenied {
+	notAnOperator := connect.CodeOf(err) == connect.CodePermissionDenied
+	keyless := connect.CodeOf(err) == connect.CodeFailedPrecondition
+	if notAnOperator || keyless {
 		return ""
 	}
 	if err != nil {

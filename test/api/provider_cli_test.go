@@ -62,3 +62,8 @@ func TestClaimsNeverPassesForEmpty(t *testing.T) {
 	s.want(1, "claims may wait in acme", "%s %s", claims, root.key)
 	s.want(1, "claims may wait in acme", "%s %s --json", claims, root.key)
 }
+
+func TestClaimsSucceedsOnAClusterWithoutKeys(t *testing.T) {
+	k := callerOf(t, clustertest.Start(t, 1), 0)
+	newShell(t).want(0, "Listed 0 of 0 waiting claims.", "claims --addr %s", k.addr)
+}
