@@ -285,15 +285,15 @@ func pausedProxy(w *world) {
 }
 
 func parallelCalls(w *world) {
-	first := w.start()
+	first, twin := w.start(), w.start()
 	// The second proxy's calls race with the first's, in place of waiting for their turn at its step.
 	w.set("tools.harbour_book.step", `"another"`)
 	w.set("tools.summit_reserve.step", `"another"`)
-	agents, answers := []*agent{first, w.start()}, make([]string, 24)
+	agents, answers := []*agent{first, twin, w.start()}, make([]string, 24)
 	var calls sync.WaitGroup
 	for i := range answers {
 		book := []func(string, ...object) *mcp.CallToolParams{harbour, summit}[i/2%2]
-		calls.Go(func() { answers[i] = agents[i%2].call(w.Context(), book(fmt.Sprint("hotel ", i))) })
+		calls.Go(func() { answers[i] = agents[i%3].call(w.Context(), book(fmt.Sprint("hotel ", i))) })
 	}
 	calls.Wait()
 	var booked []string
