@@ -42,6 +42,10 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 		return v1.Wait_WAIT_SEARCH_ONLY,
 			"It was open at a restore, or stamped by a wrong clock. Its call is never repeated, and no search at " + p + " has found it.",
 			"To free it, " + byHand + "."
+	case (w.Restored || c.SearchOnly) && doubt && last == v1.Outcome_OUTCOME_ABSENT && w.BoundMs != nil && w.BoundLeftMs == 0:
+		return v1.Wait_WAIT_SEARCH_ONLY,
+			"It was open at a restore, or stamped by a wrong clock. No search at " + p + " has found it, but a miss by a worker of the first release voids nothing.",
+			"Upgrade the workers of " + p + ", or " + byHand + "."
 	case w.NoWorker:
 		return v1.Wait_WAIT_NO_WORKER,
 			fmt.Sprintf("It needs a %s, and no worker polls for the chores of %s.", chore, p),
