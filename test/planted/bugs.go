@@ -141,7 +141,7 @@ var bugs = append([]bug{
 		{"ledger/attempt.go", "return s.pending == 0 && s.owed == 0", "return s.owed == 0"},
 	}},
 	{"no gate", []edit{
-		{"ledger/claim.go", "if s.unresolved > ownResolved || t.unresolved > resolved && !t.stepGate {", "if false {"},
+		{"ledger/claim.go", "if s.unresolved > ownResolved || t.unresolved > resolved && !t.stepGate {", "if _, _ = resolved, ownResolved; false {"},
 	}},
 	{"slots that must match rather than overlap", []edit{
 		{"ledger/claim.go", "if len(v.others) > 0 {\n\t\treturn claimOverlaps", "if slices.ContainsFunc(v.others, func(c *claim) bool { return c.slot == v.slot }) {\nreturn claimOverlaps"},
