@@ -128,8 +128,13 @@ func (n *Node) Terminate() error {
 	return r.err
 }
 
-// Pause freezes the node.
-func (n *Node) Pause() error { return n.setPaused(true, syscall.SIGSTOP) }
+// Pause freezes the node. Its threads run on until they meet the signal, so it waits for that.
+func (n *Node) Pause() error {
+	if err := n.setPaused(true, syscall.SIGSTOP); err != nil {
+		return err
+	}
+	return awaitStop(n.Pid())
+}
 
 // Resume lets a paused node go on.
 func (n *Node) Resume() error { return n.setPaused(false, syscall.SIGCONT) }

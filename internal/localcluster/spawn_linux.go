@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"syscall"
@@ -22,4 +23,17 @@ func spawn(cmd *exec.Cmd, cpus []int) error {
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return cmd.Start()
+}
+
+// awaitStop returns once every thread of a child has stopped, or it has ended. It leaves the child to be waited for.
+func awaitStop(pid int) error {
+	for {
+		var info unix.Siginfo
+		switch err := unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil); {
+		case errors.Is(err, unix.ECHILD):
+			return nil
+		case !errors.Is(err, unix.EINTR):
+			return err
+		}
+	}
 }

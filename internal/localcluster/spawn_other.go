@@ -16,3 +16,6 @@ func spawn(cmd *exec.Cmd, cpus []int) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	return cmd.Start()
 }
+
+// awaitStop cannot wait here without taking the child's exit from its owner.
+func awaitStop(int) error { return nil }
