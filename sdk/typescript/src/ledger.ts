@@ -202,7 +202,8 @@ export class Ledger {
       life.signal.throwIfAborted();
       return await this.#bridge.holding(abortable(this.#current.run(attempt, work), life.givenUp));
     } catch (error) {
-      // The work may have seen only that something of its own was aborted.
+      // The work may have seen only that something of its own was aborted, or what its successor has done.
+      await life.hearOfFreeze();
       const { reason } = life.signal;
       throw isCode(reason, "fenced") && !isCode(error, "fenced") ? reason : error;
     } finally {

@@ -2,7 +2,7 @@ import { randomUUID } from "node:crypto";
 import type { Bridge, Method, RequestOf, ResponseOf } from "./bridge.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
-import { abortable, follow, lingering, now, onAbort, type Signal, Stop, within } from "./signals.js";
+import { abortable, follow, GRACE_MS, ignore, lingering, now, onAbort, type Signal, Stop, within } from "./signals.js";
 import type { StepSettings } from "./step.js";
 import { freshUntil } from "./thread/messages.js";
 import { Wait } from "./wait.js";
@@ -149,6 +149,11 @@ export class Life {
       if (now() < this.#freshUntil) return await send();
       this.#freshUntil = await this.bridge.confirmLease(this.#lease, signal);
     }
+  }
+
+  /** After a freeze, waits briefly to hear whether the attempt was fenced meanwhile. With a fresh lease it sends nothing. */
+  async hearOfFreeze(): Promise<void> {
+    if (!this.result) await within(GRACE_MS, this.signal, (signal) => this.whenFresh(signal, ignore)).catch(ignore);
   }
 
   /** Stops the renewals and aborts all calls. The first reason stands. */

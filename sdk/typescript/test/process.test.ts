@@ -53,3 +53,16 @@ test("2,000 attempts that share a signal outlive their leases", async () => {
   const results = await Promise.all(attempts.map(async (attempt) => !attempt.done && attempt.finish(true)));
   assert.equal(results.filter(Boolean).length, 2_000);
 });
+
+test("work that throws just after a freeze is told that it was fenced", async () => {
+  const { step } = await trip();
+  const retry = `import { Ledger } from "intentledger"; await new Ledger().run(${JSON.stringify(step)}, () => "retried")`;
+  const freeze = ["-c", 'kill -STOP $PPID; "$0" --input-type=module -e "$1"; kill -CONT $PPID', process.execPath, retry];
+  const { stdout } = await program(`
+    import { execFileSync } from "node:child_process";
+    await ledger.run({ ...${JSON.stringify(step)}, leaseMs: 1000 }, () => {
+      execFileSync("sh", ${JSON.stringify(freeze)});
+      throw new Error("what it read is stale");
+    }).catch((error) => console.log(error.code));`);
+  assert.equal(stdout, "fenced\n");
+});
