@@ -119,7 +119,6 @@ export class Caller {
     const notPerformed = () => new LedgerError("not_performed", `the effect did not happen: ${messageOf(cause)}`, { cause });
     const explain = (error: unknown): never => {
       if (pauses) throw cause;
-      if (hasEnded(error)) throw notPerformed();
       if (!(error instanceof LedgerError) || error.code === "not_performed") throw error;
       const { code, message, claims, parked } = error;
       throw new LedgerError(code, `${message} (the call failed: ${messageOf(cause)})`, { claims, parked, cause });
@@ -138,7 +137,7 @@ export class Caller {
   }
 }
 
-/** Whether a Commit or Fail was refused because a report had already ended its claim. */
+/** Whether a Commit was refused because a report had already ended its claim. */
 function hasEnded(error: unknown): error is LedgerError {
   return isCode(error, "conflict") && error.claims.some((claim) => claim.ended);
 }

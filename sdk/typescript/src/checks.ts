@@ -1,7 +1,7 @@
 // Ready checks for the four kinds of provider. Whatever their functions throw is "unknown",
-// but for a Throttled or an Ended: a failure never means that nothing happened.
+// but for a Throttled or an EndedAtProvider: a failure never means that nothing happened.
 import type { Claim } from "./claim.js";
-import { Ended, invalid, Throttled } from "./errors.js";
+import { EndedAtProvider, invalid, Throttled } from "./errors.js";
 import { toBeAwaited } from "./grant.js";
 import { integer } from "./inputs.js";
 import { type Accepted, unwrap } from "./pending.js";
@@ -91,7 +91,7 @@ export function idempotentCheck<Request = unknown, Receipt = unknown>(keys: Idem
       const receipt = await within(limitMs, signal, async (limited) => keys.repeat(request, { readToken, token, signal: limited.native }));
       return { outcome: "exists", ...unwrap(receipt) };
     } catch (error) {
-      if (error instanceof Ended) throw error;
+      if (error instanceof EndedAtProvider) throw error;
       if (keys.isStoredDecline?.(error) === true) return { outcome: "barred" };
       const found = error instanceof Throttled ? undefined : await search?.(claim, signal);
       if (found?.outcome === "exists") return found;

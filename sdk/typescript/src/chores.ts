@@ -1,7 +1,7 @@
 import { stampedInFuture, withAge } from "./age.js";
 import type { Bridge } from "./bridge.js";
 import { type Claim, claimOf } from "./claim.js";
-import { Ended, isCode, messageOf, must, Throttled } from "./errors.js";
+import { EndedAtProvider, isCode, messageOf, must, Throttled } from "./errors.js";
 import { type Chore, ChoreKind, Outcome } from "./gen/intentledger/v1/ledger_pb.js";
 import { count, MAX_PAYLOAD, millis, text } from "./inputs.js";
 import { type Finding, kindsOfChecks, type Provider, wireFinding } from "./provider.js";
@@ -199,6 +199,6 @@ export class ChoreWorker {
 }
 
 function findingIfEnded(error: unknown): Finding {
-  if (error instanceof Ended) return { outcome: "ended" };
+  if (error instanceof EndedAtProvider) return { outcome: "ended" };
   throw error;
 }

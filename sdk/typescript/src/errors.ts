@@ -109,8 +109,8 @@ export class Throttled extends Error {
 }
 
 /** Thrown by a `check` or `cancel` if the provider took the call, and the effect has since failed, lapsed or been cancelled, for good. */
-export class Ended extends Error {
-  override readonly name = "Ended";
+export class EndedAtProvider extends Error {
+  override readonly name = "EndedAtProvider";
 }
 
 /** The names of the errors by which LangGraph and Temporal pause, hand over or cancel. */

@@ -7,7 +7,7 @@ export type { Amended, Claim, ClaimState, Intent, Span } from "./claim.js";
 export { type Codec, json } from "./codec.js";
 export { type CalendarDate, dateOf, day, free, nights } from "./dates.js";
 export type { Batch, Effect, Grant, Item, Member, Performed, Policy } from "./effect.js";
-export { Declined, Ended, type ErrorCode, LedgerError, Throttled, type Undone } from "./errors.js";
+export { Declined, EndedAtProvider, type ErrorCode, LedgerError, Throttled, type Undone } from "./errors.js";
 export { type Finished, Ledger, type TaskSettings } from "./ledger.js";
 export type { EffectRef, Need } from "./needs.js";
 export type { LedgerOptions } from "./options.js";

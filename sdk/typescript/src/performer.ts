@@ -2,7 +2,7 @@ import { Caller } from "./caller.js";
 import { type Claim, wireIntent } from "./claim.js";
 import type { Answer, Claimer, Slot } from "./claimer.js";
 import { encode } from "./codec.js";
-import { type Batch, type Effect, type Member, type Performed, POLICIES, type Policy } from "./effect.js";
+import { type Batch, type Effect, type Grant, type Member, type Performed, POLICIES, type Policy } from "./effect.js";
 import { Declined, invalid, LedgerError } from "./errors.js";
 import { Succession } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, oneOf, text } from "./inputs.js";
@@ -68,7 +68,7 @@ export class Performer {
       const answers = await this.turns.claiming(intents, undefined, flight, () => this.#claimAll(flight, members));
       const group = answers.filter(({ granted }) => granted);
       const indexes = answers.flatMap(({ granted }, index) => (granted ? [index] : []));
-      const call = (grants: object[]) => batch.call(grants.map((grant, i) => Object.assign(grant, { index: indexes[i] }) as never));
+      const call = (grants: Grant[]) => batch.call(grants.map((grant, i) => Object.assign(grant, { index: indexes[i] as number })));
       const called = group.length > 0 ? await this.#caller.callAll(flight, group, kind, call) : [];
       return answers.map((answer, index) => {
         const result = (answer.granted ? called.shift() : undefined) ?? { status: "fulfilled", value: answer.claim };

@@ -1,7 +1,7 @@
 // The conformance driver of the TypeScript SDK. ../../README.md has the protocol.
 // `npm run conformance` in sdk/typescript builds and runs it.
 import { createInterface } from "node:readline";
-import { type Attempt, type Claim, Declined, type Effect, Ended, fencingCheck, type Finding, type Grant, idempotentCheck } from "intentledger";
+import { type Attempt, type Claim, Declined, type Effect, EndedAtProvider, fencingCheck, type Finding, type Grant, idempotentCheck } from "intentledger";
 import { Ledger, LedgerError, nights, Pending, type Policy, type Provider, type ReportOutcome, type Step } from "intentledger";
 
 type Text = "op" | "attempt" | "task" | "step" | "kind" | "provider" | "request" | "receipt" | "key" | "value" | "token" | "outcome" | "subjects";
@@ -114,7 +114,7 @@ function chore(kind: string) {
 function checkOf({ kind, provider, key_life_ms, margin_ms }: Command): Provider["check"] {
   const search = async ({ token, request }: Claim) => {
     const { outcome, receipt } = await ask({ ask: "check", provider, token, request });
-    if (outcome === "ended") throw new Ended();
+    if (outcome === "ended") throw new EndedAtProvider();
     if (outcome === "pending") return [new Pending(receipt)];
     return outcome === "exists" ? [receipt] : [];
   };
