@@ -55,6 +55,10 @@ function startWorker(job: Job, fault: Order["fault"]) {
   return { child, lines, thaw, stopped: Promise.race([reached, exited]) };
 }
 
+function isEnding(line: string): boolean {
+  return line.startsWith("ending: ");
+}
+
 async function checkBooks(task: string, books: Books, stage: Stage): Promise<void> {
   const { rooms, owed, charged } = books.totals();
   const paid = stage !== "book" && stage !== "debitFailed";
@@ -84,7 +88,7 @@ async function travel(faulty: Stage, fault?: Order["fault"], changedMind = false
         await stopServing(); // So that the worker is the one to check and to cancel.
         worker = startWorker(job, fault);
         await worker.stopped;
-        assert.ok(worker.lines.includes(fault?.point ?? "done"), `the worker only got to ${worker.lines.at(-1) ?? "its start"}`);
+        assert.ok(worker.lines.includes(fault?.point ?? "ending: done"), `the worker only got to ${worker.lines.at(-1) ?? "its start"}`);
       }
       serve();
       await agent.do({ ...job, changedMind: changedMind && stage === faulty });
@@ -93,8 +97,8 @@ async function travel(faulty: Stage, fault?: Order["fault"], changedMind = false
       if (worker && (stage !== faulty || stage === "refund")) await worker.thaw();
       await checkBooks(task, books, stage);
     }
-    const ending = worker?.lines.at(-1) ?? "";
-    if (fault?.signal === "SIGSTOP") assert.match(ending, /^(done|fenced|undone)$/);
+    // A chore's request may return after the job has ended, so the ending need not be the last line.
+    if (fault?.signal === "SIGSTOP") assert.match(worker?.lines.find(isEnding) ?? "none", /^ending: (done|fenced|undone)$/);
     return worker?.lines ?? [];
   } finally {
     worker?.child.kill("SIGKILL");
@@ -104,7 +108,7 @@ async function travel(faulty: Stage, fault?: Order["fault"], changedMind = false
 
 for (const stage of STAGES) {
   test(`a worker dies or freezes at each point of ${stage}`, { concurrency: TRIPS_AT_ONCE }, async (t) => {
-    const points = (await travel(stage)).slice(0, -1);
+    const points = (await travel(stage)).filter((line) => !isEnding(line));
     assert.ok(points.length >= 2);
     const choosesHotel = stage === "book" || stage === "swap";
     const trips = points.flatMap((point) =>

@@ -54,4 +54,4 @@ const ending = await agent.do(order).then(
   (error: unknown) => (error instanceof LedgerError ? error.code : String(error)),
 );
 await Promise.all(workers.map((worker) => worker.stop()));
-writeSync(1, `${ending}\n`);
+writeSync(1, `ending: ${ending}\n`);
