@@ -57,6 +57,8 @@ them by a mistake in its own check. Those that were traced all lay where late wo
 - ENDED for a COMPENSATED claim was dropped, and an UNDO_FAILED that it had overtaken then listed an effect that was gone. The
   second reading had seen that the order of the two mattered, and wrongly let it pass as the safe side.
 
+It also found that the listed age of an unfounded or disputed effect began again with each leader. That time is now logged.
+
 ## Cost
 
 For 20,000 effects that use none of this, in `internal/ledger` (`TestAnEffectThatStandsAloneCostsNoMoreThanItDid`):

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -188,4 +189,26 @@ func TestAGroupWhoseAnswerWouldBeTooLargeIsRefused(t *testing.T) {
 		t.Errorf("the answer has %d bytes", outcome.Result.SizeVT())
 	}
 	r.must(&v1.ClaimAllRequest{Claims: group.Claims[:31]})
+}
+
+func TestANewLeaderKnowsSinceWhenAnEffectIsUnfounded(t *testing.T) {
+	t.Parallel()
+	s := newScript(newReplica(t, eager))
+	for line := range strings.Lines(`begin s a
+		claim s/1 H hotel
+		commit s/1 H
+		claim s/1 F flight
+		commit s/1 F
+		claim s/1 P charge needs=H,F
+		commit s/1 P finish
+		clock 5000
+		report H ENDED
+		clock 700
+		report F ENDED`) {
+		s.line(strings.Fields(line))
+	}
+	s.reopen()
+	if heard := s.replay(); len(heard) != 1 || s.nowMs-heard[0].claim.MovedAtMs != 700 {
+		t.Errorf("at %d a new leader hears %+v", s.nowMs, heard)
+	}
 }

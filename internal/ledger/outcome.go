@@ -36,6 +36,10 @@ func (x *call) completeMove(c *claim, next *status) {
 		next.flags &^= flagPending | flagUnfounded | flagDisputed
 		next.blamed = 0
 	}
+	const forPerson = flagUnfounded | flagDisputed
+	if next.state == committed && next.flags.has(forPerson) && !c.flags.has(forPerson) {
+		next.movedMs = x.unixMs - x.bornMs // It is listed by the age of its trouble, which every leader must know.
+	}
 	if x.graph != nil {
 		x.moved = append(x.moved, c)
 	}

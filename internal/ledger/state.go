@@ -92,7 +92,7 @@ type status struct {
 	commitSeq   uint64
 	commitEpoch uint64
 	cancelledBy offset // The attempt that began to cancel it.
-	movedMs     int64  // When the state last changed.
+	movedMs     int64  // When the state last changed, or an effect became unfounded or disputed.
 	waitedMs    uint64 // In doubt, as leaders have measured on their monotonic clocks.
 	workerLagMs uint64 // How much earlier its worker's clock put the grant.
 	blamed      offset // The attempt that left it unfounded, while that step must deal with it.

@@ -111,7 +111,6 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 	}
 	switch {
 	case committed && forPerson:
-		view.MovedAtMs = s.host.UnixMs() // The effect may be far older than its trouble.
 		s.add(now, t, view, false)
 	case committed && view.Pending:
 		s.add(now, t, view, true)
