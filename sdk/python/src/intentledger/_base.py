@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any, Never, Self, TypedDict, TypeVar
 
+from ._briefing import briefing
 from ._core import outcomes, resolve
 from ._core import step as steps
 from ._core.attempt import AttemptState, Step
@@ -129,7 +130,16 @@ class BaseAttempt:
     def decisions(self) -> dict[str, Any]:
         """The step's journaled decisions, earlier attempts' included."""
         decisions = self._state.decisions.copy()
-        return {key: decode(d.value) for key, d in decisions.items() if not key.startswith(outcomes.KEY_PREFIX)}
+        return {key: decode(d.value) for key, d in decisions.items() if not outcomes.is_own(key)}
+
+    @property
+    def briefing(self) -> str:
+        """For a model, before it acts: what earlier attempts decided, what stands and what is in doubt.
+
+        It is as of this attempt's beginning, and empty if they left nothing.
+        """
+        decided = {key: d.value for key, d in self._state.earlier_decisions.items() if not outcomes.is_own(key)}
+        return briefing(decided, self.earlier)
 
     def check(self) -> None:
         """Raises the reason why the attempt is over, if it is. Long blocking work can call it to stop early."""

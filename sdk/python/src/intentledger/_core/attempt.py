@@ -63,7 +63,8 @@ class AttemptState:
         assert begun.attempt is not None
         self.cluster, self.step, self.ref = cluster, step, begun.attempt
         self.lease = Lease(self.ref, step.lease, sent, self._lease_lost)
-        self.decisions = {d.key: d for d in begun.decisions}
+        self.earlier_decisions = {d.key: d for d in begun.decisions}
+        self.decisions = self.earlier_decisions.copy()
         self.earlier = [Claim(c) for c in begun.inherited]
         self.inherited = {c.token: c for c in self.earlier}  # Each as last seen.
         self.unsettled = [c.token for c in self.inherited.values() if c.state != "committed"]

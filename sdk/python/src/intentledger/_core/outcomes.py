@@ -29,6 +29,10 @@ class Outcome:
     undone: MissedCall | None = None
 
 
+def is_own(key: str) -> bool:
+    return key.startswith(KEY_PREFIX)
+
+
 async def obtained(a: AttemptState, scope: Scope, claim: Claim, place: Any) -> None:
     await _journal(a, scope, Outcome(place, token=claim.token))
 
