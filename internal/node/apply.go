@@ -17,17 +17,44 @@ type applier struct {
 	followedAt time.Duration // when followers last had nothing left to apply
 }
 
-// apply runs a slice of the committed entries, and reports whether more wait. Without the
+// A leader has judged its entries already, so it applies this many in the time that it judges one.
+const appliedPerJudged = 4
+
+// runSlices does a slice of each kind of long work, and reports whether more waits. Without the
 // bound, requests bunch into one convoy that is at the loop, the disk or the client in turn,
-// and keeps only one of them busy.
-func (n *Node) apply() (behind bool) {
+// and keeps only one of them busy. What is ready for the disk or a peer leaves before each slice.
+func (n *Node) runSlices() (more bool) {
 	slice := cmp.Or(n.Replica.MessageBytes, replica.SliceBytes)
 	n.applyTurn++
-	behind = n.applySlice(true, slice)
+	if n.gathered() < fullRound {
+		n.judgeSlice(slice) // So few gain more from sharing this pass's sync and packets.
+	}
+	n.writeLog()
+	n.sendEnvelopes()
+	unapplied := n.applySlice(true, appliedPerJudged*slice)
+	unjudged := n.judgeSlice(slice)
+	n.writeLog()
+	n.sendEnvelopes()
+	leadersBusy := unapplied || unjudged
+	return n.follow(slice, leadersBusy) || leadersBusy
+}
+
+func (n *Node) judgeSlice(budget int) (more bool) {
+	replicas := n.replicas
+	for i := range replicas {
+		r := replicas[(n.applyTurn+i)%len(replicas)]
+		budget = r.Judge(budget)
+		more = more || r.Due()
+	}
+	return more
+}
+
+// follow applies the followers' share of a slice, and reports whether more waits.
+func (n *Node) follow(slice int, leadersBusy bool) (behind bool) {
 	switch {
 	case n.now-n.followedAt > followersYieldFor:
 		slice *= 4 // With five replicas, a node follows four groups for each that it leads.
-	case behind || len(n.awake) > 0:
+	case leadersBusy || len(n.awake) > 0:
 		slice = 0
 	default:
 		slice = slice/3 + 1
@@ -36,7 +63,7 @@ func (n *Node) apply() (behind bool) {
 		return true
 	}
 	n.followedAt = n.now
-	return behind
+	return false
 }
 
 // applySlice counts a replica that has just been elected as leading.

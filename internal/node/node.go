@@ -194,9 +194,7 @@ func (n *Node) Flush() (more bool) {
 			g.replica.Flush(!n.inRound)
 		}
 	}
-	n.writeLog()
-	n.sendEnvelopes()
-	behind := n.apply()
+	behind := n.runSlices()
 	n.weighBacklog()
 	n.writeLog()
 	n.sendEnvelopes()

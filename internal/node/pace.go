@@ -18,11 +18,7 @@ const fullRound = 96
 // pace needs no timer: acknowledgements and new requests bring passes, and at worst the next tick does.
 func (n *Node) pace() {
 	was := n.inRound
-	gathered := 0
-	for _, r := range n.replicas {
-		gathered += r.Gathered()
-	}
-	n.inRound = (gathered < fullRound || n.writing != nil) && slices.ContainsFunc(n.replicas, func(r *replica.Replica) bool { return r.ProposedWithin(roundAtMost) })
+	n.inRound = (n.gathered() < fullRound || n.writing != nil) && slices.ContainsFunc(n.replicas, func(r *replica.Replica) bool { return r.ProposedWithin(roundAtMost) })
 	if was && !n.inRound {
 		for _, r := range n.replicas {
 			if r.Queued() {
@@ -30,4 +26,12 @@ func (n *Node) pace() {
 			}
 		}
 	}
+}
+
+// gathered counts the writes that have yet to be judged.
+func (n *Node) gathered() (writes int) {
+	for _, r := range n.replicas {
+		writes += r.Gathered()
+	}
+	return writes
 }

@@ -76,14 +76,14 @@ func (r *Replica) startRaft() {
 	r.host.Wake(r)
 }
 
-// Flush carries out what Raft has decided since the last call. It starts the queued
-// writes and reads only if propose is true. What is committed waits for Apply.
+// Flush carries out what Raft has decided since the last call. Only if propose is true does it start
+// the queued reads, and make the queued writes due for Judge. What is committed waits for Apply.
 func (r *Replica) Flush(propose bool) {
 	if !r.running() {
 		return
 	}
 	if r.serving && propose {
-		r.proposeQueued()
+		r.due = len(r.queued)
 		r.confirmReads()
 	}
 	if !r.raft.HasReady() {

@@ -17,8 +17,6 @@ const (
 	SliceBytes = 48 << 10
 	// With this many entries uncommitted, requests queue and the next entry grows.
 	maxProposals = 32
-	// Judging more than this at once would keep the first of them from the disk and the network.
-	proposalsPerFlush = 2
 	// A leader that hears its followers yet commits nothing for this long, because their
 	// disks hang or they are being rebuilt, stops serving until its entries land.
 	stuckAfter = 2 * time.Second
@@ -63,6 +61,7 @@ func (q *Request) Bounce() {
 // requests is what a leader has been asked and has not answered yet.
 type requests struct {
 	queued []*Request
+	due    int // of those, how many belong to a round that has begun
 	// proposals are the entries that the machine has judged and that are not applied yet, in log
 	// order. They outlast the leadership, since most still commit. Proposals are never forwarded,
 	// so every entry of their term with data in it is the first of these.
@@ -137,30 +136,38 @@ func (r *Replica) AnswerOnceCommitted(q *Request, reply *wire.Reply) {
 	last.reads = append(last.reads, heldRead{q, reply})
 }
 
-func (r *Replica) proposeQueued() {
-	if len(r.queued) == 0 || !r.mayPropose() {
-		return
+// Due reports whether writes wait for Judge.
+func (r *Replica) Due() bool {
+	return r.due > 0 && len(r.proposals) < maxProposals && r.running() && r.mayPropose()
+}
+
+// Judge proposes the writes that are due until it has used a budget of bytes, and returns what is left.
+func (r *Replica) Judge(budget int) int {
+	for budget > 0 && r.Due() {
+		budget -= r.proposeEntry()
+		r.Flush(false)
 	}
-	limit := min(len(r.proposals)+proposalsPerFlush, maxProposals)
-	for len(r.queued) > 0 && len(r.proposals) < limit {
-		n := 0
-		for size := 0; size < SliceBytes && n < len(r.queued); n++ {
-			size += r.queued[n].Command.SizeVT()
-		}
-		requests := r.queued[:n:n]
-		r.queued, r.proposed = r.queued[n:], r.proposed+n
-		// A batch of refusals is logged too, with no facts: they need a majority's word as well.
-		entry, committed := r.machine.Judge(requests)
-		r.proposals = append(r.proposals, proposal{at: r.host.Now(), term: r.term, committed: committed, writes: n, requests: requests})
-		if err := r.raft.Propose(entry); err != nil {
-			panic(fmt.Errorf("group %d: Raft refused an entry that was judged already: %w", r.group, err))
-		}
+	return budget
+}
+
+// proposeEntry makes an entry of the oldest queued writes, and returns the size of their commands.
+func (r *Replica) proposeEntry() (size int) {
+	n := 0
+	for ; size < SliceBytes && n < len(r.queued); n++ {
+		size += r.queued[n].Command.SizeVT()
 	}
+	requests := r.queued[:n:n]
+	r.queued, r.due, r.proposed = r.queued[n:], max(0, r.due-n), r.proposed+n
 	if len(r.queued) == 0 {
 		r.queued = nil
-	} else if len(r.proposals) < maxProposals {
-		r.host.Wake(r)
 	}
+	// A batch of refusals is logged too, with no facts: they need a majority's word as well.
+	entry, committed := r.machine.Judge(requests)
+	r.proposals = append(r.proposals, proposal{at: r.host.Now(), term: r.term, committed: committed, writes: n, requests: requests})
+	if err := r.raft.Propose(entry); err != nil {
+		panic(fmt.Errorf("group %d: Raft refused an entry that was judged already: %w", r.group, err))
+	}
+	return size
 }
 
 // mayPropose reports whether Raft would take an entry, and into the term that the replica knows.
@@ -264,7 +271,7 @@ func (r *Replica) stopServing() {
 		bounceAll(batch.requests)
 	}
 	bounceAll(r.newReads)
-	r.queued, r.reads, r.newReads = nil, nil, nil
+	r.queued, r.due, r.reads, r.newReads = nil, 0, nil, nil
 }
 
 func (r *Replica) stopLeading() {
