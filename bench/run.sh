@@ -7,6 +7,7 @@
 # It needs Linux, jq, 12 cores, and for "history" 70 GB of disk. BIN names a folder with another
 # build to measure. OUT names the folder for reports and logs. SCALES replaces the rates of
 # "throughput" and "tls", in multiples of 6,000 effects/s, and HISTORY_SCALE that of "history".
+# EDIT is a jq filter for every workload, such as '.duration_s = 20'.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -28,7 +29,7 @@ status=0
 # run NAME WORKLOAD JQ_EDIT [wayfarer's flags]
 run() {
   local file=$OUT/$1
-  jq "$3" "workloads/$2.json" >"$file.workload.json"
+  jq "$3 | ${EDIT:-.}" "workloads/$2.json" >"$file.workload.json"
   rm -f "$file.json"
   "$BIN/wayfarer" run "$file.workload.json" --seed "$RANDOM" --report "$file.json" "${@:4}" >"$file.log" 2>&1 || status=1
   [[ -f $file.json ]] || { tail -n 3 "$file.log"; return; }
