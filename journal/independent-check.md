@@ -264,3 +264,47 @@ of these attempts, and none had made a claim. recovery.md allows this in a failo
 
 **A node exited with 1 on SIGTERM.** In run 12, during the surge and with three busy loops for the first 4 s, it did not stop within its 10 s, and said only
 "context deadline exceeded". It had won an election 8 s after the signal. cli.md promises 0 unless the disk fails. It restarted and served.
+
+## A seventh time: releases, damage, restores and clocks
+
+A seventh model checked commits from 4a28182 to 0d726a8. **Every run was on one machine, over loopback,** because no VMs could be had. So
+there was no real power cut, slow disk, lossy link or TLS, and no real clock was set. A reboot was a SIGKILL with the witness deleted.
+A wrong clock was a build whose `time.Now` adds an offset, and the same in Python. Most runs had `wayfarer` at about 1,000 effects/s with crashes
+and zombies, and `test/promises`. Those for damage, restores and upgrades also had a plain JSON client that recorded each acknowledged commit and read it back.
+
+| promise | what was done | result |
+| --- | --- | --- |
+| The five, with leaders that run ahead | Leaders were cut off, frozen, killed, or left alone and then deposed. Disks were wiped and rolled back. 3 and 5 nodes. | Clean |
+| A record with one good copy is kept | Bits were flipped and sectors zeroed in the logs and states of all nodes, running and across reboots. Two nodes at a time lost up to 300 KB in a row. | Clean, and whole within 8 s each time |
+| The same, while a peer is rebuilt | Unread damage on two nodes, and an empty disk on the third | Clean |
+| `--follow` misses at most 5 s, and nothing before its time | Kills and pauses, also of the backup; then 3 nodes were restored into 5, with 7 partitions | 0.5 to 0.6 s behind. A flipped bit in it was caught, and an interrupted restore went on. |
+| The hold, after a restore, `--restored` and `vouch` | Begins and old attempts were tried, nodes restarted, the missing effects imported twice, and every paid job retried | No grant while held or for a paid job, and no epoch, fence or token twice |
+| No repeat or cancel while held, and no repeat later | Python workers of both releases | Held |
+| The upgrade from 001f5b8 | Under the released `wayfarer`, with kills in the first 0.6 s of each start; also with a random bit flipped on each node | Nothing lost. The released generator exits with 1 if it meets `UNDONE`. |
+| Erasure within its bound | 60 tombstones with `--erase-within 30s`, a node down, a restart and damage | No payload in any file, from b6ccf85 on |
+| One wrong clock charges nothing twice | A node's or the worker's clock was 30 hours off, either way, through restarts. Five jobs a second lost their replies, and keys lasted 20 s. | None twice, of about 420 a run. No repeat came after 15 s, and `claims --min-age` was within 8 s of the real age. As a control, the released SDK with its clock 15 s off did charge twice. |
+| Known faults of the first release | Invisible characters, a later Pebble format, bounds, typed receipts, two operators, MCP's -32602 with the official server, and the console in a browser | All mended. Not tried here: hidden resends, an operator of `*`, and two releases with different rulings. |
+
+**One flipped bit on each of two nodes can still stop an upgrade.** If it is in the first block of a format 1 table, that node sets its whole folder
+aside. With two such nodes the partitions wait for `vouch`, though the third is whole; a sample of 308 tasks was all there afterwards. With three there is no cluster. Nothing wrong is answered.
+
+Two more faults were mended. `claims` exited with 1 on a keyless cluster where nothing waited. backup.md said that a miss never voids a claim that was open in the backup, though
+a new worker's does, past the bound.
+
+The check itself raised six false alarms in four records: it took a finish from before a reopening as proof that the reopened attempt had ended. Those
+records are clean once that is corrected. It also expects epochs from 1, so records from after a hold were checked with the floor subtracted. One node died
+of a SIGHUP from my shell while it was paused.
+
+| Changed test | Verdict |
+| --- | --- |
+| `TestReleasedFolderWithBadKeys` and `…BadMarksIsRebuilt` | **Weaker** than demanding a repair of any block of keys: the flip avoids the first block, and for that one a discard passes. It is the fault above. |
+| MCP's `parallelCalls` | It had lost two proxies contending for one step. e22d60c put that back. |
+| memdisk's failed write, a third and not half | Right, but narrower: no failed write now leaves a whole frame. With half, only the test that needs a torn frame fails, and the simulator's tests pass. |
+| The simulated operator's import under another step | Follows the manual. It believes the refusal without checking that the step is finished. |
+| Damage to Pebble's files | Stricter in outcome, a repair in place of a discard, at fewer places in each file. |
+| Damage to the log, its model and fuzzers; a folder with no log | Stricter: every bit, and only the entries that were hit may be missing. |
+| The simulator's damage, `vouch` and handover; `TestVouchAsksFirst` | As strict or stricter. |
+| `drift.txt` | As strict. The order had to change with the rule, and `at_odds.txt` has the other order. |
+| `stepForEachGuest`, the zombie in `test/workers`, Stripe's 429, the fork, Temporal's rank, the key's deadline, the shrinking of a big task | As strict. The zombie reads its token before it stops, which is the worst case. |
+| `test/promises` and the ledger's property test, for the new rules; format 1's fixtures | As strict, but the fixtures compare events and not digests, and ignore a token's last six characters. |
+| Not announced: `BatchDecoder`'s test, and a TypeScript test that books once more | The decoder is gone. The booking fills a slot that a step may no longer leave empty. |
