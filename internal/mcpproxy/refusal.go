@@ -147,6 +147,11 @@ func (p *Proxy) claims(ctx context.Context, task string) ([]*client.Claim, error
 	if err != nil {
 		return nil, err
 	}
+	// An effect that ended between the last two reads would seem to stand.
+	later, err := p.ledger.Effects(ctx, task, uint64(len(effects)))
+	if err != nil {
+		return nil, err
+	}
 	byToken := map[string]*client.Claim{}
 	for _, claim := range state.GetOpen() {
 		byToken[claim.Token] = claim
@@ -155,6 +160,9 @@ func (p *Proxy) claims(ctx context.Context, task string) ([]*client.Claim, error
 		byToken[effect.Claim.Token] = effect.Claim
 	}
 	for _, effect := range standing.Effects { // The log has them only as they were.
+		byToken[effect.Claim.Token] = effect.Claim
+	}
+	for _, effect := range later {
 		byToken[effect.Claim.Token] = effect.Claim
 	}
 	var claims []*client.Claim
