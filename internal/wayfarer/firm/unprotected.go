@@ -58,7 +58,7 @@ func (u *unprotected) bookAll() error {
 		if slices.ContainsFunc(known, func(c *client.Claim) bool { return intentOf(c.Intent).Overlaps(w.Intent) }) {
 			continue
 		}
-		if _, err := u.send(order{Want: w}, i); err != nil {
+		if err := u.send(order{Want: w}, i); err != nil {
 			return err
 		}
 	}
@@ -88,8 +88,7 @@ func (u *unprotected) closeTrip() error {
 	default:
 		u.cancel(old)
 	}
-	_, err = u.send(order{Want: charge}, chargeSpot)
-	return err
+	return u.send(order{Want: charge}, chargeSpot)
 }
 
 // change returns what it has added to the trip's cost.
@@ -99,7 +98,7 @@ func (u *unprotected) change(base *client.Claim) (added int64, err error) {
 	case plan.Amend:
 		return w.Amount - base.Amount, u.amend(base, w, changeSpot)
 	case plan.Swap:
-		if _, err := u.send(swapOf(base, w), changeSpot); err != nil {
+		if err := u.send(swapOf(base, w), changeSpot); err != nil {
 			return 0, err
 		}
 		added = w.Amount
@@ -109,11 +108,10 @@ func (u *unprotected) change(base *client.Claim) (added int64, err error) {
 }
 
 func (u *unprotected) amend(base *client.Claim, w plan.Want, index int) error {
-	c, err := u.send(u.f.amendmentOf(base, w), index)
-	if err != nil {
+	if err := u.send(u.f.amendmentOf(base, w), index); err != nil {
 		return err
 	}
-	c.Amended = append(base.Amended, &v1.Amended{Receipt: base.Receipt})
+	u.made[len(u.made)-1].Amended = append(base.Amended, &v1.Amended{Receipt: base.Receipt})
 	u.gone = append(u.gone, base)
 	return nil
 }
@@ -127,32 +125,33 @@ func (u *unprotected) cancel(c *client.Claim) {
 }
 
 // send repeats a call until it is answered.
-func (u *unprotected) send(o order, index int) (*client.Claim, error) {
+func (u *unprotected) send(o order, index int) error {
 	request := u.f.request(u.step, o)
-	hash := sha256.New()
-	hash.Write(request)
+	keyed := request
 	if u.delivery.redo != nil { // The old key would only be answered with the effect that failed.
-		hash.Write([]byte(u.delivery.redo.token))
+		keyed = append(slices.Clip(request), u.delivery.redo.token...)
 	}
-	key := base32.StdEncoding.EncodeToString(hash.Sum(nil))[:len(audit.Token{})]
+	hash := sha256.Sum256(keyed)
+	key := base32.StdEncoding.EncodeToString(hash[:])[:len(audit.Token{})]
 	u.samples = append(u.samples, report.Sample{})
 	sample := &u.samples[len(u.samples)-1]
 	for at := (spot{want: index}); !u.f.stopped.Load(); at.call++ {
 		effect, err := u.call(o.Provider, key, request, at, sample)
 		if errors.Is(err, client.ErrCrashed) {
-			return nil, err
+			return err
 		} else if err != nil {
 			u.backOff(at, err, sample)
 			continue
 		}
 		u.record(audit.Event{What: audit.Commit, Since: u.f.Now(), Token: audit.TokenOf(key)})
 		u.f.counts.commits.Add(1)
-		c := &client.Claim{
-			Token: key, Intent: intentMessage(o.Intent), Provider: u.f.names[o.Provider], Amount: o.Amount,
-			Receipt: effect.Receipt, Pending: effect.Status == provider.Pending,
+		if u.f.wholeTrips { // Nothing else reads a step's result.
+			u.made = append(u.made, &client.Claim{
+				Token: key, Intent: intentMessage(o.Intent), Provider: u.f.names[o.Provider], Amount: o.Amount,
+				Receipt: effect.Receipt, Pending: effect.Status == provider.Pending,
+			})
 		}
-		u.made = append(u.made, c)
-		return c, u.pass(workload.AfterCommit, at)
+		return u.pass(workload.AfterCommit, at)
 	}
-	return nil, client.ErrClosed
+	return client.ErrClosed
 }
