@@ -257,6 +257,15 @@ func (a *attempt) call(index int, token string, request []byte, at spot, sample 
 	}
 	sample.Provider.For, sample.Provider.To = sample.Provider.For+queued, sent+queued
 
+	a.recordCall(index, token, sent, err)
+	if err := a.pass(workload.AfterCall, at); err != nil {
+		return provider.Effect{}, err
+	}
+	return effect, err
+}
+
+// recordCall keeps its large event out of call's frame. With it there, every attempt's stack doubles once more.
+func (a *attempt) recordCall(index int, token string, sent time.Duration, err error) {
 	called := audit.Event{What: audit.Called, Since: sent, Token: audit.TokenOf(token), Provider: index, Zombie: a.woken}
 	if errors.Is(err, provider.ErrFailed) {
 		called.Outcome = audit.Unknown
@@ -264,10 +273,6 @@ func (a *attempt) call(index int, token string, request []byte, at spot, sample 
 		called.Outcome = audit.Refused
 	}
 	a.record(called)
-	if err := a.pass(workload.AfterCall, at); err != nil {
-		return provider.Effect{}, err
-	}
-	return effect, err
 }
 
 // backOff spaces out the calls for one effect after a provider's refusal or error.

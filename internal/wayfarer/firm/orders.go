@@ -23,7 +23,7 @@ type order struct {
 
 // request makes a call's arguments: about a dozen bytes that say what is ordered, then
 // random ones. The same choice gives the same bytes.
-func (f *Firm) request(s *step, w order) []byte {
+func (f *Firm) request(s *step, w *order) []byte {
 	var room [6 * binary.MaxVarintLen64]byte
 	b := room[:0]
 	for _, n := range [...]int64{int64(s.trip.task.number), w.Intent.First, w.Intent.Nights, w.Amount, int64(w.ResultBytes), int64(w.Provider)} {
@@ -43,48 +43,58 @@ type reference struct {
 	Follows audit.Follows
 }
 
-func (f *Firm) readReference(rest []byte) (_ reference, ok bool) {
-	if !f.wholeTrips {
-		return reference{}, true
-	}
-	var ref reference
-	_, err := binary.Decode(rest, binary.LittleEndian, &ref)
-	return ref, err == nil
+// received is a call as its provider reads it.
+type received struct {
+	provider.Order
+	reference
+	intent audit.Intent
+	amount int64
 }
 
-// place sends a request to a provider, which reads the order from it and from nothing else.
-func (f *Firm) place(index int, token string, request []byte, zombie bool, luck dice.Dice) (provider.Effect, time.Duration, error) {
+// receive reads the order from a request and from nothing else.
+func (f *Firm) receive(token string, request []byte) (*received, error) {
+	unreadable := func() error {
+		return fmt.Errorf("%w: no stub sent the %d bytes journaled under %s", provider.ErrInvalid, len(request), token)
+	}
 	var fields [6]int64
 	rest := request
 	for i := range fields {
 		n, size := binary.Uvarint(rest)
 		if size <= 0 {
-			return provider.Effect{}, 0, unreadable(token, request)
+			return nil, unreadable()
 		}
 		fields[i], rest = int64(n), rest[size:]
 	}
-	task, intent, amount := uint32(fields[0]), audit.Intent{First: fields[1], Nights: fields[2]}, fields[3]
-	o := provider.Order{Token: token, Account: task, ResultBytes: int(fields[4])}
-	ref, ok := f.readReference(rest)
-	if !ok {
-		return provider.Effect{}, 0, unreadable(token, request)
+	r := &received{
+		Order:  provider.Order{Token: token, Account: uint32(fields[0]), ResultBytes: int(fields[4])},
+		intent: audit.Intent{First: fields[1], Nights: fields[2]}, amount: fields[3],
 	}
-	o.Acted = func(e provider.Effect) {
-		f.audit.Record(task, audit.Event{
+	if f.wholeTrips {
+		if _, err := binary.Decode(rest, binary.LittleEndian, &r.reference); err != nil {
+			return nil, unreadable()
+		}
+	}
+	return r, nil
+}
+
+// place sends a request to a provider.
+func (f *Firm) place(index int, token string, request []byte, zombie bool, luck dice.Dice) (provider.Effect, time.Duration, error) {
+	r, err := f.receive(token, request)
+	if err != nil {
+		return provider.Effect{}, 0, err
+	}
+	r.Acted = func(e provider.Effect) {
+		f.audit.Record(r.Account, audit.Event{
 			What: audit.Booked, At: f.Now(), Token: audit.TokenOf(token), Provider: index, Booking: uint64(e.ID),
-			Intent: intent, Amount: amount, Zombie: zombie, Sum: sum(f.names[index], intent, amount, request, e.Receipt),
-			Pending: e.Status == provider.Pending, Follows: ref.Follows,
+			Intent: r.intent, Amount: r.amount, Zombie: zombie, Sum: sum(f.names[index], r.intent, r.amount, request, e.Receipt),
+			Pending: e.Status == provider.Pending, Follows: r.Follows,
 		})
 	}
 	// An amendment is answered at once: one that failed late would go to a person, and the firm has none.
-	if f.wholeTrips && !ref.Follows.Amends {
-		o.Decided = func(e provider.Effect) { f.decided(ref.Step, index, token, e) }
+	if f.wholeTrips && !r.Follows.Amends {
+		r.Decided = func(e provider.Effect) { f.decided(r.Step, index, token, e) }
 	}
-	return f.providers[index].Place(o, luck)
-}
-
-func unreadable(token string, request []byte) error {
-	return fmt.Errorf("%w: no stub sent the %d bytes journaled under %s", provider.ErrInvalid, len(request), token)
+	return f.providers[index].Place(r.Order, luck)
 }
 
 // undo cancels an effect at its provider, with all that it has amended. The original goes first, so

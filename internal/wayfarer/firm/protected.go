@@ -233,7 +233,7 @@ func (a *attempt) perform(ctx context.Context, e client.Effect, sample *report.S
 }
 
 func (a *attempt) effect(w order, at *spot, sample *report.Sample) client.Effect {
-	request := a.f.request(a.step, w)
+	request := a.f.request(a.step, &w)
 	e := client.Effect{
 		Intent: intentMessage(w.Intent), Provider: a.f.names[w.Provider], Request: request, Amount: w.Amount, IfDiffers: client.Keep,
 		Call: func(_ context.Context, g *client.Grant) ([]byte, error) {

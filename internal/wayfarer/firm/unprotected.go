@@ -34,9 +34,10 @@ func (u *unprotected) run() (done bool) {
 	if u.closing != nil {
 		work = u.closeTrip
 	}
-	if work() != nil {
-		return false
-	}
+	return work() == nil && u.finishStep()
+}
+
+func (u *unprotected) finishStep() (done bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.crashed {
@@ -50,19 +51,22 @@ func (u *unprotected) run() (done bool) {
 }
 
 func (u *unprotected) bookAll() error {
-	var known []*client.Claim
 	if u.delivery.redo != nil {
-		known = u.step.trip.itinerary.list()
+		u.dropKnownWants()
 	}
-	for i, w := range u.wants {
-		if slices.ContainsFunc(known, func(c *client.Claim) bool { return intentOf(c.Intent).Overlaps(w.Intent) }) {
-			continue
-		}
-		if err := u.send(order{Want: w}, i); err != nil {
+	for i := range u.wants {
+		if err := u.send(&order{Want: u.wants[i]}, i); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// dropKnownWants leaves a step that runs again only what it has lost.
+func (u *unprotected) dropKnownWants() {
+	for _, c := range u.step.trip.itinerary.list() {
+		u.wants = slices.DeleteFunc(u.wants, func(w plan.Want) bool { return intentOf(c.Intent).Overlaps(w.Intent) })
+	}
 }
 
 func (u *unprotected) closeTrip() error {
@@ -88,7 +92,7 @@ func (u *unprotected) closeTrip() error {
 	default:
 		u.cancel(old)
 	}
-	return u.send(order{Want: charge}, chargeSpot)
+	return u.send(&order{Want: charge}, chargeSpot)
 }
 
 // change returns what it has added to the trip's cost.
@@ -98,7 +102,7 @@ func (u *unprotected) change(base *client.Claim) (added int64, err error) {
 	case plan.Amend:
 		return w.Amount - base.Amount, u.amend(base, w, changeSpot)
 	case plan.Swap:
-		if err := u.send(swapOf(base, w), changeSpot); err != nil {
+		if err := u.send(new(swapOf(base, w)), changeSpot); err != nil {
 			return 0, err
 		}
 		added = w.Amount
@@ -108,7 +112,7 @@ func (u *unprotected) change(base *client.Claim) (added int64, err error) {
 }
 
 func (u *unprotected) amend(base *client.Claim, w plan.Want, index int) error {
-	if err := u.send(u.f.amendmentOf(base, w), index); err != nil {
+	if err := u.send(new(u.f.amendmentOf(base, w)), index); err != nil {
 		return err
 	}
 	u.made[len(u.made)-1].Amended = append(base.Amended, &v1.Amended{Receipt: base.Receipt})
@@ -125,33 +129,40 @@ func (u *unprotected) cancel(c *client.Claim) {
 }
 
 // send repeats a call until it is answered.
-func (u *unprotected) send(o order, index int) error {
+func (u *unprotected) send(o *order, index int) error {
 	request := u.f.request(u.step, o)
-	keyed := request
-	if u.delivery.redo != nil { // The old key would only be answered with the effect that failed.
-		keyed = append(slices.Clip(request), u.delivery.redo.token...)
-	}
-	hash := sha256.Sum256(keyed)
-	key := base32.StdEncoding.EncodeToString(hash[:])[:len(audit.Token{})]
+	key := u.keyOf(request)
 	u.samples = append(u.samples, report.Sample{})
 	sample := &u.samples[len(u.samples)-1]
 	for at := (spot{want: index}); !u.f.stopped.Load(); at.call++ {
 		effect, err := u.call(o.Provider, key, request, at, sample)
 		if errors.Is(err, client.ErrCrashed) {
 			return err
-		} else if err != nil {
-			u.backOff(at, err, sample)
-			continue
+		} else if err == nil {
+			u.remember(o, key, effect)
+			return u.pass(workload.AfterCommit, at)
 		}
-		u.record(audit.Event{What: audit.Commit, Since: u.f.Now(), Token: audit.TokenOf(key)})
-		u.f.counts.commits.Add(1)
-		if u.f.wholeTrips { // Nothing else reads a step's result.
-			u.made = append(u.made, &client.Claim{
-				Token: key, Intent: intentMessage(o.Intent), Provider: u.f.names[o.Provider], Amount: o.Amount,
-				Receipt: effect.Receipt, Pending: effect.Status == provider.Pending,
-			})
-		}
-		return u.pass(workload.AfterCommit, at)
+		u.backOff(at, err, sample)
 	}
 	return client.ErrClosed
+}
+
+func (u *unprotected) keyOf(request []byte) string {
+	if u.delivery.redo != nil { // The old key would only be answered with the effect that failed.
+		request = append(slices.Clip(request), u.delivery.redo.token...)
+	}
+	hash := sha256.Sum256(request)
+	return base32.StdEncoding.EncodeToString(hash[:])[:len(audit.Token{})]
+}
+
+// remember stands for a commit.
+func (u *unprotected) remember(o *order, key string, effect provider.Effect) {
+	u.record(audit.Event{What: audit.Commit, Since: u.f.Now(), Token: audit.TokenOf(key)})
+	u.f.counts.commits.Add(1)
+	if u.f.wholeTrips { // Nothing else reads a step's result.
+		u.made = append(u.made, &client.Claim{
+			Token: key, Intent: intentMessage(o.Intent), Provider: u.f.names[o.Provider], Amount: o.Amount,
+			Receipt: effect.Receipt, Pending: effect.Status == provider.Pending,
+		})
+	}
 }

@@ -62,7 +62,7 @@ func (b *book) effect(index uint64, place uint32) Effect {
 }
 
 // add makes an effect, unless the token is barred, or is used and good only once.
-func (b *book) add(o Order, lag time.Duration, once bool, status Status) (effect Effect, made bool, err error) {
+func (b *book) add(o *Order, lag time.Duration, once bool, status Status) (effect Effect, made bool, err error) {
 	index, key := b.locate(o.Token)
 	s := &b.shards[index]
 	s.Lock()

@@ -166,14 +166,14 @@ func (p *Provider) Place(o Order, luck dice.Dice) (effect Effect, queued time.Du
 	queued, err = p.serve(service, func() (err error) {
 		switch p.drawFate(&luck) {
 		case succeeds:
-			effect, err = p.act(o, lag, luck)
+			effect, err = p.act(&o, lag, luck)
 			return err
 		case failsAfter:
-			_, _ = p.act(o, lag, luck)
+			_, _ = p.act(&o, lag, luck)
 		case delayed:
 			p.pending.Add(1)
 			time.AfterFunc(delay, func() {
-				_, _ = p.act(o, lag, luck)
+				_, _ = p.act(&o, lag, luck)
 				p.pending.Add(-1)
 			})
 		}
@@ -183,7 +183,7 @@ func (p *Provider) Place(o Order, luck dice.Dice) (effect Effect, queued time.Du
 }
 
 // act makes a call's effect, which may be pending at first.
-func (p *Provider) act(o Order, lag time.Duration, luck dice.Dice) (Effect, error) {
+func (p *Provider) act(o *Order, lag time.Duration, luck dice.Dice) (Effect, error) {
 	status := Final
 	if o.Decided != nil && !p.calm.Load() && luck.Chance(p.PendingChance) {
 		status = Pending
