@@ -267,8 +267,8 @@ of these attempts, and none had made a claim. recovery.md allows this in a failo
 
 ## A seventh time: releases, damage, restores and clocks
 
-A seventh model checked commits from 4a28182 to 0d726a8. **Every run was on one machine, over loopback,** because no VMs could be had. So
-there was no real power cut, slow disk, lossy link or TLS, and no real clock was set. A reboot was a SIGKILL with the witness deleted.
+A seventh model checked commits from 4a28182 to 0d726a8. VMs could be had only at the end, for [one run](#one-run-on-separate-machines), **which failed.**
+The runs in this table were on one machine, over loopback, with no real power cut, slow disk, lossy link or TLS. A reboot was a SIGKILL with the witness deleted.
 A wrong clock was a build whose `time.Now` adds an offset, and the same in Python. Most runs had `wayfarer` at about 1,000 effects/s with crashes
 and zombies, and `test/promises`. Those for damage, restores and upgrades also had a plain JSON client that recorded each acknowledged commit and read it back.
 
@@ -308,3 +308,19 @@ of a SIGHUP from my shell while it was paused.
 | `stepForEachGuest`, the zombie in `test/workers`, Stripe's 429, the fork, Temporal's rank, the key's deadline, the shrinking of a big task | As strict. The zombie reads its token before it stops, which is the worst case. |
 | `test/promises` and the ledger's property test, for the new rules; format 1's fixtures | As strict, but the fixtures compare events and not digests, and ignore a token's last six characters. |
 | Not announced: `BatchDecoder`'s test, and a TypeScript test that books once more | The decoder is gone. The booking fills a slot that a step may no longer leave empty. |
+
+### One run on separate machines
+
+Commit 0d726a8, on five 2-core VMs with TLS and keys, at 2,500 effects/s for 140 s (seed 51). It had partitions, pauses, power cuts and one round of damage
+before the following.
+
+**A power cut and then one bad bit can cost a node its whole folder.** At 76 s all nodes lost power. Each then had two bits flipped and a sector zeroed in its state, and a bit
+flipped in its log. Parities are not synced, so the newest were empty, among them those of the small tables that hold the groups' marks. Three nodes set everything aside.
+Twelve of 20 partitions did not serve again, and four of those had no replica left. A SIGKILL keeps the parities, so no run above could show this.
+
+So the run has no clean verdict. `wayfarer`'s audit was not waited for, and of 64,993 events in the outside check, 404 tasks never ended. One task was **not linearizable**: just before that power
+cut, a `Finish` was refused over a claim that the model did not know. Probably its `Claim` had no answer, and the check rules out a grant that no later answer shows. But I
+gave the machines back without the record, so that is a guess.
+
+On three more VMs, `date -s` put one clock at a time 30 hours off. None of 532 charges was made twice. A node that is 30 hours behind will not start with a certificate
+that is under 6 hours old, which left one node down and later two. With one down and another's clock wrong, `claims` showed ages that were 30 hours too great, though it hid none.
