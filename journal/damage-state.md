@@ -72,3 +72,9 @@ The p99 wait was 356 ms, against 18 to 38 ms in the stretches with no reopening.
 
 A large table that is lost whole is a hole as wide as its bounds. If that happens to overlapping tables on every replica, those keys cannot be read, even where each record has a good copy.
 An unreadable sector is an I/O error, so it stops the node, though the parity could mend it.
+
+## Parities are synced
+
+At first they were not, to spare each flush two syncs: the scrub would make a lost one again. That was wrong, and no SIGKILL could show it. On real machines a power cut left
+the newest parities empty, and the newest tables are the ones that hold the marks. One flipped bit on each node then cost three of five nodes their whole folders.
+`TestParitiesOutlastAPowerCut` fails without the sync.

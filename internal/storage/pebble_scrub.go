@@ -128,7 +128,7 @@ func (p *pebbleKV) judge(name string, step *ScrubStep) error {
 		if damage != nil {
 			return p.suspect(name, damage)
 		}
-		if len(s.stored) > 0 { // A power cut may leave none, or an empty one.
+		if len(s.stored) > 0 { // Format 1 had none.
 			step.Mended = append(step.Mended, damaged("the parity of %s was bad, and has been made again", name))
 		}
 		return p.dir.writeParity(name, &s.seen)

@@ -491,3 +491,38 @@ func TestEveryKindOfReadNamesTheFileThatFailedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestParitiesOutlastAPowerCut(t *testing.T) {
+	t.Parallel()
+	mem := vfs.NewCrashableMem()
+	d, err := storage.OpenOn(mem, "/data", tiny)
+	must(t, err)
+	for round := range uint64(3) {
+		must(t, errors.Join(put(d.State.Group(1), round+1, sampleKey(int(round)), "value"), d.State.Flush()))
+	}
+	d.Log.Group(1).Reset(mark(3).Point)
+	must(t, syncLog(d.Log))
+	left := mem.CrashClone(vfs.CrashCloneCfg{})
+	must(t, d.Close())
+
+	names, err := left.List("/data/state")
+	must(t, err)
+	hit := 0
+	for _, name := range names {
+		if strings.HasSuffix(name, ".sst") {
+			file, err := left.OpenReadWrite("/data/state/"+name, vfs.WriteCategoryUnspecified)
+			must(t, err)
+			_, err = file.WriteAt([]byte("damage"), 20)
+			must(t, errors.Join(err, file.Close()))
+			hit++
+		}
+	}
+	d, _ = reopenUntil(t, func() (*storage.Disk, error) { return storage.OpenOn(left, "/data", tiny) }, func(d *storage.Disk) error {
+		_, err := scrubState(d)
+		return err
+	})
+	if state := d.State.Group(1); hit == 0 || len(state.Holes()) > 0 || state.Mark().Index != 3 {
+		t.Errorf("with %d tables damaged, the holes are %v and the mark is %v", hit, state.Holes(), state.Mark())
+	}
+	must(t, d.Close())
+}

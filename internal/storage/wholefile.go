@@ -118,9 +118,11 @@ func (f folder) removeIfThere(name string) error {
 	return nil
 }
 
-// writeParity does not sync: a parity that a power cut takes is made again by the scrub.
+// writeParity leaves the folder unsynced. Pebble syncs it before a new file counts.
 func (f folder) writeParity(name string, p *parity) error {
-	return f.replace(name+paritySuffix, func(file vfs.File) error { return p.writeTo(file) })
+	return f.replace(name+paritySuffix, func(file vfs.File) error {
+		return errors.Join(p.writeTo(file), file.Sync())
+	})
 }
 
 // readParity returns nil if the file has no usable parity.
