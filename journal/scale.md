@@ -54,3 +54,5 @@ test that a restart moves no data tripped over that, and uses 6 nodes.
 Stopping nodes now say so in their envelopes, so that they do not wait on each other: three stop in 0.14 s.
 
 Under `hot-neighbours.json` on 3 nodes, one node went down to leading 1 of the 12 partitions within 9 s, and stayed there.
+
+The figures in docs/scale.md are of c71b71a on machines A, and of 2e0e3a9 on B and C.
