@@ -72,7 +72,9 @@ func (a *Attempt) PerformAll(ctx context.Context, b Batch) ([]BatchResult, error
 		}
 	}
 	if len(items) > 0 {
-		a.callAll(f, b.Call, items, results)
+		if err := a.callAll(f, b.Call, items, results); err != nil {
+			return nil, err
+		}
 	}
 	return results, nil
 }
@@ -134,16 +136,24 @@ func (a *Attempt) existingItem(ctx context.Context, e *Effect, answer *v1.ClaimR
 	return BatchResult{Performed: Performed{Claim: held, Existed: true, Differs: answer.Differs}}, err
 }
 
-// callAll makes the batch call, and sees each item's claim to its end.
-func (a *Attempt) callAll(f *flight, call func(context.Context, []*Item) error, items []*Item, results []BatchResult) {
+// callAll makes the batch call, and sees each item's claim to its end. It fails only if a hook crashes the attempt.
+func (a *Attempt) callAll(f *flight, call func(context.Context, []*Item) error, items []*Item, results []BatchResult) error {
 	readTogether(items)
 	defer inParallel(items, func(item *Item) { a.recordAbandoned(&item.sending) })
+	if err := a.reach(BeforeCall, items[0].Grant); err != nil {
+		return err
+	}
 	err := call(f.ctx, append([]*Item(nil), items...)) // It may reorder its list.
 	acted := false
 	for _, item := range items {
 		acted = acted || item.sending.callErr == nil
 		if err != nil && errors.Is(item.sending.callErr, errNoOutcome) {
 			item.sending.callErr = err
+		}
+	}
+	if acted {
+		if err := a.reach(AfterCall, items[0].Grant); err != nil {
+			return err
 		}
 	}
 	inParallel(items, func(item *Item) {
@@ -156,6 +166,10 @@ func (a *Attempt) callAll(f *flight, call func(context.Context, []*Item) error, 
 	inParallel(items, func(item *Item) {
 		results[item.Index].Claim, results[item.Index].Err = a.conclude(&item.sending)
 	})
+	if !acted {
+		return nil
+	}
+	return a.reach(AfterCommit, items[0].Grant)
 }
 
 // readTogether has the items' tokens read all at once. A request that carries only one of them

@@ -31,10 +31,22 @@ func (a *Attempt) call(f *flight, e *Effect, granted *v1.ClaimResponse) (*Claim,
 	}
 	s := sending{grant: a.newGrant(f.ctx, e, granted)}
 	defer a.recordAbandoned(&s)
+	if err := a.reach(BeforeCall, s.grant); err != nil {
+		return nil, err
+	}
 	s.receipt, s.callErr = e.Call(f.ctx, s.grant)
+	if s.callErr == nil {
+		if err := a.reach(AfterCall, s.grant); err != nil {
+			return nil, err
+		}
+	}
 	a.record(&s, e.Finish)
 	a.called(f)
-	return a.conclude(&s)
+	claim, err := a.conclude(&s)
+	if err == nil && s.callErr == nil {
+		err = a.reach(AfterCommit, s.grant)
+	}
+	return claim, err
 }
 
 // decline gives back a grant under which nothing was sent.

@@ -56,6 +56,7 @@ type core struct {
 	trace     func(context.Context, TraceEvent)
 	log       *slog.Logger
 	wallClock func() time.Time
+	hooks     Hooks
 	unread    unreadWatch
 
 	tokenProviders sync.Map // The names of the providers that this client has set or served, and that need the token.
@@ -72,7 +73,7 @@ func New(o Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &core{trace: o.Trace, log: o.Log, wallClock: o.WallClock}
+	c := &core{trace: o.Trace, log: o.Log, wallClock: o.WallClock, hooks: o.Hooks}
 	if c.wallClock == nil {
 		c.wallClock = time.Now
 	}

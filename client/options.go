@@ -44,6 +44,8 @@ type Options struct {
 	Log *slog.Logger
 	// WallClock replaces time.Now where a claim is stamped or its age is judged. It is for tests.
 	WallClock func() time.Time
+	// Hooks let a test stop an agent in the middle of a call. Package ledgertest is built on them.
+	Hooks Hooks
 }
 
 // Transport is how operations travel to a node.

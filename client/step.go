@@ -115,7 +115,9 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 		case res.GetBegin().GetDone():
 			return nil, &Finished{res.GetBegin().GetResult()}
 		default:
-			return newAttempt(ctx, c, s, res.GetBegin(), sent), nil
+			a := newAttempt(ctx, c, s, res.GetBegin(), sent)
+			c.hooks.begun(s, a)
+			return a, nil
 		}
 	}
 }

@@ -20,7 +20,7 @@ var builds sync.Map // By program: a func() (path string, err error) that runs o
 // bin/ folder, with the race detector if the test has it.
 func Binary(t testing.TB, name string) string {
 	t.Helper()
-	once, _ := builds.LoadOrStore(name, sync.OnceValues(func() (string, error) { return build(name) }))
+	once, _ := builds.LoadOrStore(name, sync.OnceValues(func() (string, error) { return Build(name) }))
 	path, err := once.(func() (string, error))()
 	if err != nil {
 		t.Fatalf("build %s: %v", name, err)
@@ -28,7 +28,8 @@ func Binary(t testing.TB, name string) string {
 	return path
 }
 
-func build(name string) (string, error) {
+// Build is Binary for a TestMain, which has no test to fail.
+func Build(name string) (string, error) {
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", err

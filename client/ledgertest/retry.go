@@ -1,0 +1,163 @@
+package ledgertest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
+)
+
+// The points at which a run can be halted.
+const (
+	BeforeCall  = client.BeforeCall
+	AfterCall   = client.AfterCall
+	AfterCommit = client.AfterCommit
+)
+
+// Fault is what befalls an agent's first run. The zero value is a crash just after its first call.
+type Fault struct {
+	At   client.Point // Default AfterCall.
+	Call int          // The run halts when this many calls have got to the point. Default 1.
+	// Freeze only pauses the run. It wakes after the retry, and goes on to its end.
+	Freeze bool
+}
+
+// Retry runs the agent with its first choice until the fault, and then with its second. Each run has a new
+// client. It returns the retry's error, and fails the test if the first run ends before the fault.
+func Retry[Choice any](l *Ledger, f Fault, agent func(context.Context, *client.Client, Choice) error, first, second Choice) error {
+	l.t.Helper()
+	f.At, f.Call = cmp.Or(f.At, AfterCall), cmp.Or(f.Call, 1)
+	if !slices.Contains([]client.Point{BeforeCall, AfterCall, AfterCommit}, f.At) || f.Call < 1 {
+		l.t.Fatalf("the fault %+v needs one of this package's points, and a call from 1 up", f)
+	}
+	r := l.start(f, func(ctx context.Context, c *client.Client) error { return agent(ctx, c, first) })
+	select {
+	case <-r.halted:
+	case <-r.ended:
+		l.t.Fatalf("the first run ended before %s of call %d, so nothing was tested; its error was: %v", f.At, f.Call, r.err)
+	}
+	if f.Freeze {
+		defer r.resume()
+	} else {
+		r.resume()
+	}
+	for _, a := range r.begun() {
+		l.endLease(a.ref)
+	}
+	return agent(l.t.Context(), l.connect(client.Hooks{}), second)
+}
+
+// endLease sends a Release, which fences an attempt just as the end of its lease does, and spares the test that wait.
+func (l *Ledger) endLease(a *v1.Attempt) {
+	l.t.Helper()
+	_, err := l.Client.Do(l.t.Context(), &v1.Op{Request: &v1.Op_Release{Release: &v1.ReleaseRequest{Attempt: a}}})
+	if err != nil && !errors.Is(err, client.ErrFenced) && !errors.Is(err, client.ErrTaskClosed) {
+		l.t.Fatalf("end the lease of %s/%s: %v", a.Task, a.Step, err)
+	}
+}
+
+// A run is an agent on a goroutine and a client of its own.
+type run struct {
+	fault                  Fault
+	client                 *client.Client
+	cancel                 context.CancelCauseFunc
+	halted, resumed, ended chan struct{}
+	err                    error // The agent's, once it has ended.
+
+	mu       sync.Mutex
+	passes   int  // Calls that have got to the fault's point.
+	silent   bool // It has crashed, or is frozen.
+	attempts []attempt
+}
+
+type attempt struct {
+	*client.Attempt
+	ref *v1.Attempt
+}
+
+func (l *Ledger) start(f Fault, agent func(context.Context, *client.Client) error) *run {
+	l.t.Helper()
+	r := &run{fault: f, halted: make(chan struct{}), resumed: make(chan struct{}), ended: make(chan struct{})}
+	r.client = l.connect(client.Hooks{Begun: r.onBegin, Reached: r.onPoint})
+	ctx, cancel := context.WithCancelCause(l.t.Context())
+	r.cancel = cancel
+	go func() {
+		defer close(r.ended)
+		r.err = agent(ctx, r.client)
+	}()
+	return r
+}
+
+func (r *run) begun() []attempt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.attempts)
+}
+
+func (r *run) onBegin(s client.Step, a *client.Attempt) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.attempts = append(r.attempts, attempt{a, &v1.Attempt{Task: s.Task, Step: s.Name, Epoch: a.Epoch()}})
+	if r.silent {
+		r.silence(a)
+	}
+}
+
+// onPoint holds up every call that gets to any point while the run is halted.
+func (r *run) onPoint(p client.Point, g *client.Grant) {
+	if p == r.fault.At && r.countPass() == r.fault.Call {
+		_, _ = g.ReadToken() // The worst case: nothing that the SDK does can hold this call back any more.
+		r.halt()
+	}
+	select {
+	case <-r.halted:
+		<-r.resumed
+	default:
+	}
+}
+
+func (r *run) countPass() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.passes++
+	return r.passes
+}
+
+func (r *run) halt() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.silent = true
+	close(r.halted) // First, or a crashed agent's end could be seen before its halt.
+	for _, a := range r.attempts {
+		r.silence(a.Attempt)
+	}
+}
+
+func (r *run) silence(a *client.Attempt) {
+	if r.fault.Freeze {
+		a.Freeze()
+	} else {
+		a.Crash()
+	}
+}
+
+// resume lets a frozen run carry on, or a crashed one unwind, and waits for its end.
+func (r *run) resume() {
+	r.mu.Lock()
+	if r.fault.Freeze {
+		r.silent = false
+		for _, a := range r.attempts {
+			a.Thaw()
+		}
+	} else {
+		r.cancel(client.ErrCrashed)
+		r.client.Close()
+	}
+	r.mu.Unlock()
+	close(r.resumed)
+	<-r.ended
+}

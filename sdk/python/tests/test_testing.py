@@ -1,0 +1,205 @@
+"""The kit with which authors test their own names."""
+
+import asyncio
+import os
+import re
+import socket
+import subprocess
+import sys
+import uuid
+
+import pytest
+from conftest import ROOT
+
+import intentledger as il
+from intentledger.testing import LocalLedger
+
+FAULTS = ["crash_and_retry", "freeze_and_retry"]
+LODGING = il.Intent("lodging")
+
+
+@pytest.fixture(scope="module")
+def local(binary):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("INTENTLEDGER_BIN", str(binary))
+        with LocalLedger() as local:
+            yield local
+
+
+@pytest.fixture
+def hotels(local, task):
+    return local.fake_provider(f"hotels-of-{task}")
+
+
+def blocking_agent(hotels, names):
+    """`names(hotel)` gives the task, the step and the intent."""
+
+    def agent(ledger, hotel):
+        task, step, intent = names(hotel)
+
+        def book(grant):
+            return hotels.act(grant.token, hotel)
+
+        def work(attempt):
+            return attempt.perform(intent, book, provider=hotels.provider, request=hotel, if_differs="keep").receipt
+
+        return ledger.run(task, step, work, lease=600)  # A kit that waited for the lease would time out.
+
+    return agent
+
+
+def async_agent(hotels, names, lease=600):
+    async def agent(ledger, hotel):
+        task, step, intent = names(hotel)
+
+        @il.protect(provider=hotels.provider, intent=intent, if_differs="keep")
+        async def book(grant, hotel):
+            return hotels.act(grant.token, hotel)
+
+        return await ledger.run(task, step, lambda _: book(hotel), lease=lease)
+
+    return agent
+
+
+@pytest.mark.parametrize("make_agent", [blocking_agent, async_agent])
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize(
+    ("at", "stands"), [("before_call", "Station"), ("after_call", "Harbour"), ("after_commit", "Harbour")]
+)
+def test_a_good_name_books_once(local, hotels, task, make_agent, fault, at, stands):
+    agent = make_agent(hotels, lambda _: (task, "hotel", LODGING))
+    assert getattr(local, fault)(agent, "Harbour", "Station", at=at) == stands
+    assert hotels.standing() == [stands]
+
+
+@pytest.mark.parametrize("make_agent", [blocking_agent, async_agent])
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_task_named_after_its_run_books_twice(local, hotels, make_agent, fault):
+    agent = make_agent(hotels, lambda _: (f"run-{uuid.uuid4()}", "hotel", LODGING))
+    getattr(local, fault)(agent, "Harbour", "Station")
+    assert hotels.standing() == ["Harbour", "Station"]
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_an_intent_named_after_the_choice_books_twice(local, hotels, task, fault):
+    agent = blocking_agent(hotels, lambda hotel: (task, "hotel", il.Intent(f"book_{hotel}")))
+    with pytest.raises(il.Drift):
+        getattr(local, fault)(agent, "Harbour", "Station")
+    assert hotels.standing() == ["Harbour", "Station"]
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize(
+    ("at", "made", "committed"), [("before_call", 1, 1), ("after_call", 2, 1), ("after_commit", 2, 2)]
+)
+def test_the_run_halts_exactly_at_its_point(local, hotels, task, fault, at, made, committed):
+    def agent(ledger, guests):
+        with ledger.begin(task, "rooms") as attempt:
+            for guest in guests:
+                attempt.perform(il.Intent("lodging", guest), lambda g: hotels.act(g.token, 0), provider=hotels.provider)
+            return len(hotels.standing()), [claim.state for claim in attempt.earlier].count("committed")
+
+    assert getattr(local, fault)(agent, ["a", "b", "c"], [], at=at, call=2) == (made, committed)
+
+
+def test_a_frozen_run_makes_its_call_after_the_retry(local, hotels, task):
+    events = []
+
+    def agent(ledger, hotel):
+        def book(grant):
+            token = grant.token
+            events.append(f"sent {hotel}")
+            return hotels.act(token, hotel)
+
+        return ledger.run(task, "hotel", lambda a: a.perform(LODGING, book, provider=hotels.provider).receipt)
+
+    local.freeze_and_retry(agent, "Harbour", "Station", at="before_call")
+    assert events == ["sent Station", "sent Harbour"]
+    assert hotels.standing() == ["Station"]
+
+
+def test_a_crashed_run_cannot_handle_its_crash(local, hotels, task):
+    handled = []
+
+    def agent(ledger, hotel):
+        try:
+            return blocking_agent(hotels, lambda _: (task, "hotel", LODGING))(ledger, hotel)
+        except Exception as error:
+            handled.append(error)
+
+    assert local.crash_and_retry(agent, "Harbour", "Station") == "Harbour"
+    assert handled == []
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_parallel_steps_halt_together(local, hotels, task, fault):
+    async def agent(ledger, hotel):
+        guests = [il.Intent("lodging", f"guest-{n}") for n in range(4)]
+        # The kit cannot end a lease whose Begin is still on its way, so these are short.
+        runs = [async_agent(hotels, lambda _, guest=guest: (task, guest.subject, guest), lease=5) for guest in guests]
+        return await asyncio.gather(*(run(ledger, hotel) for run in runs))
+
+    results = getattr(local, fault)(agent, "Harbour", "Station")
+    assert "Harbour" in results
+    assert sorted(hotels.standing()) == sorted(results)
+
+
+def test_a_batch_is_one_call(local, hotels, task):
+    def agent(ledger, hotel):
+        items = [il.Item(il.Intent("lodging", guest)) for guest in ("a", "b")]
+        with ledger.begin(task, "rooms") as attempt:
+            attempt.perform_all(items, lambda grants: [hotels.act(g.token, hotel) for g in grants], provider=name)
+
+    name = hotels.provider.name
+    local.crash_and_retry(agent, "Harbour", "Station")
+    assert hotels.standing() == ["Harbour", "Harbour"]
+
+
+def test_a_point_that_is_not_reached_fails_the_test(local, hotels, task):
+    agent = blocking_agent(hotels, lambda _: (task, "hotel", LODGING))
+    with pytest.raises(AssertionError, match=r"before after_call of call 2.* 1 calls got there"):
+        local.crash_and_retry(agent, "Harbour", "Station", call=2)
+    with pytest.raises(AssertionError, match="nothing was tested") as failure:
+        local.freeze_and_retry(lambda ledger, choice: 1 / choice, 0, 1)
+    assert isinstance(failure.value.__cause__, ZeroDivisionError)
+
+
+@pytest.mark.parametrize("wrong", [{"at": "after-call"}, {"call": 0}])
+def test_a_wrong_point_is_named(local, wrong):
+    with pytest.raises(ValueError, match=repr(*wrong.values())):
+        local.crash_and_retry(print, 1, 2, **wrong)
+
+
+def test_a_node_that_cannot_start_says_why(monkeypatch):
+    monkeypatch.setenv("INTENTLEDGER_BIN", "/no/such/intentledger")
+    with pytest.raises(FileNotFoundError, match="/no/such/intentledger"):
+        LocalLedger()
+    monkeypatch.setenv("INTENTLEDGER_BIN", sys.executable)
+    with pytest.raises(RuntimeError, match=r"did not start.*dev"):
+        LocalLedger()
+
+
+def test_closing_stops_the_node(local):
+    with LocalLedger() as other:
+        assert other.ledger.standing("trip-9").effects == []
+    host, port = other.address.split(":")
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection((host, int(port)))
+
+
+def test_the_guide_passes_and_fails_with_a_bad_name(local, tmp_path):
+    guide = "".join(re.findall(r"^```python\n(.*?)^```$", (ROOT / "docs/testing.md").read_text(), re.S | re.M))
+    (tmp_path / "test_good.py").write_text(guide)
+    (tmp_path / "test_bad.py").write_text(guide.replace('il.Intent("lodging")', "lambda hotel: il.Intent(hotel)"))
+    ran = subprocess.run(
+        [sys.executable, "-m", "pytest", "-q", "-rA"],
+        cwd=tmp_path,
+        env=os.environ | {"INTENTLEDGER_KEY": "of-a-real-cluster"},
+        capture_output=True,
+        text=True,
+    )
+    assert re.findall(r"^(PASSED|FAILED|ERROR) (\w+)", ran.stdout, re.M) == [
+        ("PASSED", "test_good"),
+        ("FAILED", "test_bad"),
+    ], ran.stdout
+    assert "errors.Drift" in ran.stdout
