@@ -26,6 +26,8 @@ type Attempt struct {
 	earlier []*Claim // Inherited, as Begin showed them.
 	lease   lease
 
+	earlierDecisions []*v1.Decision // As Begin showed them.
+
 	over      atomic.Bool  // ended is set.
 	halted    atomic.Bool  // It is frozen or crashed.
 	finishing atomic.Int32 // Requests are out that would fence this epoch by succeeding.
@@ -53,7 +55,8 @@ type flight struct {
 func newAttempt(ctx context.Context, c *Client, s Step, res *v1.BeginResponse, sent time.Duration) *Attempt {
 	a := &Attempt{client: c, step: s, ref: res.GetAttempt(), earlier: res.GetInherited()}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
-	a.journal.standing = slices.Clone(res.GetDecisions())
+	a.earlierDecisions = res.GetDecisions()
+	a.journal.standing = slices.Clone(a.earlierDecisions)
 	for _, claim := range a.earlier {
 		a.tokens.inherited = append(a.tokens.inherited, inheritance{claim: claim, settled: claim.State == committed})
 	}
