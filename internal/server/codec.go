@@ -35,7 +35,7 @@ func (binaryCodec) Name() string { return connect.CodecNameProto }
 
 func (binaryCodec) MarshalWrite(ctx context.Context, dst io.Writer, msg any) error {
 	m, ok := msg.(vtMessage)
-	if !ok { // gRPC's error status.
+	if !ok { // gRPC's error status, or an answer of its reflection service.
 		return connectproto.NewBinaryCodec().MarshalWrite(ctx, dst, msg)
 	}
 	buffer, size := dst.(*bytes.Buffer), m.SizeVT()
@@ -48,8 +48,12 @@ func (binaryCodec) MarshalWrite(ctx context.Context, dst io.Writer, msg any) err
 	return err
 }
 
-func (binaryCodec) UnmarshalRead(_ context.Context, src io.Reader, msg any) error {
-	m, data := msg.(vtMessage), src.(*bytes.Buffer).Bytes()
+func (binaryCodec) UnmarshalRead(ctx context.Context, src io.Reader, msg any) error {
+	m, ok := msg.(vtMessage)
+	if !ok { // A request to gRPC's reflection service, which has no lists to count.
+		return connectproto.NewBinaryCodec().UnmarshalRead(ctx, src, msg)
+	}
+	data := src.(*bytes.Buffer).Bytes()
 	var found census
 	if err := found.add(data, shapeOf(m.ProtoReflect().Descriptor())); err != nil {
 		return err

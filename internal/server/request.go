@@ -86,10 +86,10 @@ func refuse(w http.ResponseWriter, r *http.Request, err error) {
 	_ = errorWriter.Write(w, r, err) // It fails only if the client has gone.
 }
 
-// connectError returns nil for nil.
 // maxRefusalResultBytes keeps a refusal within the trailer that gRPC clients accept.
 const maxRefusalResultBytes = 2 << 10
 
+// connectError returns nil for nil.
 func connectError(e *v1.Error) error {
 	if e == nil {
 		return nil

@@ -17,6 +17,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/grpcreflect/v2"
 	"golang.org/x/time/rate"
 
 	"intentledger/api/intentledger/v1/ledgerv1connect"
@@ -91,6 +92,7 @@ func newServer(c Config, l limits) *Server {
 	ledgerv1connect.RegisterAdminHandler(services, adminService{s})
 	ledgerv1connect.RegisterReviewHandler(services, reviewService{s})
 	ledgerv1connect.RegisterBackupHandler(services, backupService{s})
+	grpcreflect.Register(services)
 	rpc := http.NewServeMux()
 	connecthttp.Mount(rpc, services,
 		connecthttp.WithCodecs(binaryCodec{}, newJSONCodec()),
