@@ -32,22 +32,27 @@ def service() -> Iterator[None]:
             process.terminate()
 
 
-def _request(path: str, body: object = None) -> Any:
+def ask(path: str, body: object = None) -> Any:
     data = None if body is None else json.dumps(body).encode()
     with _http.open(os.environ["HOTELS_URL"] + path, data, timeout=10) as response:
         return json.load(response)
 
 
+def standing_requests() -> list[dict[str, Any]]:
+    """The requests whose effects stand, by the providers' own records."""
+    return [e["request"] for e in ask("/records")["effects"] or () if e["standing"]]
+
+
 def standing() -> list[str]:
-    """The hotels with a booking, by the providers' own records."""
-    return [e["request"]["hotel"] for e in _request("/records")["effects"] or () if e["standing"]]
+    """The hotels with a booking."""
+    return [request["hotel"] for request in standing_requests() if "hotel" in request]
 
 
 def book(reference: str, hotel: str, check_in: str, check_out: str) -> dict[str, str]:
     """Calls the provider. With DIE_AFTER_BOOKING set, the process is killed before it can tell anyone."""
     request = {"hotel": hotel, "check_in": check_in, "check_out": check_out}
     try:
-        booking = _request(f"/providers/{PROVIDER_OF[hotel]}/call", {"token": reference, "request": request})
+        booking = ask(f"/providers/{PROVIDER_OF[hotel]}/call", {"token": reference, "request": request})
     except urllib.error.HTTPError as e:
         # A 409 holds for every send under the token. A 429 may answer a second send after a first that acted.
         if e.code == 409:
@@ -59,12 +64,12 @@ def book(reference: str, hotel: str, check_in: str, check_out: str) -> dict[str,
 
 
 def _find(claim: Claim) -> dict[str, str] | None:
-    found = _request(f"/providers/{claim.provider}/check", {"tokens": [claim.token]})["results"][0]
+    found = ask(f"/providers/{claim.provider}/check", {"tokens": [claim.token]})["results"][0]
     return {"hotel": claim.request["hotel"], "id": found["ids"][0]} if found["outcome"] == "exists" else None
 
 
 def _cancel(claim: Claim) -> Finding:
-    _request(f"/providers/{claim.provider}/cancel", {"id": claim.receipt["id"]})
+    ask(f"/providers/{claim.provider}/cancel", {"id": claim.receipt["id"]})
     return Finding("cancelled")
 
 

@@ -58,6 +58,7 @@ def dev_cluster(binary, folder, nodes):
 @pytest.fixture(scope="session", autouse=True)
 def cluster(binary, tmp_path_factory):
     os.environ.update(INTENTLEDGER_KEY="", INTENTLEDGER_CA="", LANGSMITH_TRACING="false", no_proxy="127.0.0.1")
+    os.environ.update(OPENAI_AGENTS_DISABLE_TRACING="1", PYDANTIC_AI_NO_VERSION_CHECK="1", PYDANTIC_AI_NO_BANNER="1")
     with dev_cluster(binary, tmp_path_factory.mktemp("cluster"), 3) as addresses:
         os.environ["INTENTLEDGER_ADDR"] = ",".join(addresses)
         yield addresses

@@ -46,6 +46,15 @@ def test_a_killed_worker_books_twice_without_the_ledger_and_once_with_it(framewo
     ]
 
 
+@pytest.mark.parametrize("demo", ["openai_agents.demo", "pydantic_ai.demo"])
+def test_a_killed_worker_s_retry_pauses_and_pays_for_the_one_booking(demo):
+    assert run(sys.executable, "-m", f"examples.{demo}").splitlines() == [
+        "killed after its booking: booked ['Harbour'], charged []",
+        "the retry chose the Station, and paused: booked ['Harbour'], charged []",
+        "approved: booked ['Harbour'], charged [36000]",
+    ]
+
+
 @pytest.mark.skipif(not os.environ.get("TEST_INSTALLS"), reason="downloads packages; set TEST_INSTALLS=1")
 @pytest.mark.parametrize("source", ["wheel", "git"])
 def test_a_fresh_install_runs_the_readme(source, tmp_path):

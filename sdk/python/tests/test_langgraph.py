@@ -67,8 +67,8 @@ class Agent:
         calls = [{"id": f"{len(self.heard)}-{i}", "name": name, "args": args} for i, (name, args) in enumerate(turn)]
         return {"messages": [AIMessage("", tool_calls=calls)]}
 
-    def __call__(self, given=ASK):
-        return self.run(self.graph, given, {"configurable": {"thread_id": "1"}})
+    def __call__(self, given=ASK, **more):
+        return self.run(self.graph, given, {"configurable": {"thread_id": "1"}}, **more)
 
 
 def book(name, dates):
@@ -79,12 +79,14 @@ def book(name, dates):
 def agent(request, ledger, task, hotel):
     names = {"task": task, "step": "plan", "lease": 60, "patience": 10}  # So only a release lets a retry in.
 
-    async def arun(*args):
+    async def arun(*args, **more):
         async with il.AsyncLedger() as client:
-            return await arun_graph(client, *args, **names)
+            return await arun_graph(client, *args, **names, **more)
 
-    def run(*args):
-        return run_graph(ledger, *args, **names) if request.param == "blocking" else asyncio.run(arun(*args))
+    def run(*args, **more):
+        if request.param == "blocking":
+            return run_graph(ledger, *args, **names, **more)
+        return asyncio.run(arun(*args, **more))
 
     return lambda *script, **options: Agent(run, hotel, *script, is_async=request.param == "asyncio", **options)
 
@@ -115,6 +117,16 @@ def test_a_retry_that_forgets_a_booking_cannot_finish(agent):
         agent([book("Harbour", MAY)], crash)()
     with pytest.raises(il.Drift):
         agent("Nothing to do.")()
+
+
+def test_a_briefed_retry_need_not_repeat_anything(agent, hotel):
+    with pytest.raises(Crash):
+        agent([book("Harbour", MAY)], crash)(brief=True)
+    retry = agent("You are at the Harbour.")
+    assert retry(brief=True).result == "You are at the Harbour."
+    briefing, ask, _ = retry.graph.get_state({"configurable": {"thread_id": "1"}}).values["messages"]
+    assert "from 2030-05-03 until 2030-05-06" in briefing.content and ask.content == "Plan my trip."
+    assert hotel.standing() == ["Harbour"]
 
 
 @pytest.mark.parametrize("rest", [[], [[book("Station", JUNE)]]])

@@ -138,8 +138,7 @@ class BaseAttempt:
 
         It is as of this attempt's beginning, and empty if they left nothing.
         """
-        decided = {key: d.value for key, d in self._state.earlier_decisions.items() if not outcomes.is_own(key)}
-        return briefing(decided, self.earlier)
+        return briefing(outcomes.earlier_decisions(self._state), self.earlier)
 
     def check(self) -> None:
         """Raises the reason why the attempt is over, if it is. Long blocking work can call it to stop early."""

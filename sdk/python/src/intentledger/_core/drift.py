@@ -26,7 +26,7 @@ class DriftGuard:
         self._slots = Counter(slot_of(c.intent) for c in self.owed.values())
         self._kinds = Counter(slot.kind for slot in self._slots.elements())
         self.shown: set[str] = set()
-        """The effects that a Differs has named."""
+        """The effects that a Differs or a model's briefing has named."""
         self._asking: Counter[int] = Counter()
 
     def accounted(self, token: str) -> None:

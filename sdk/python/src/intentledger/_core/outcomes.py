@@ -33,6 +33,11 @@ def is_own(key: str) -> bool:
     return key.startswith(KEY_PREFIX)
 
 
+def earlier_decisions(a: AttemptState) -> dict[str, bytes]:
+    """What the application decided in earlier attempts."""
+    return {key: d.value for key, d in a.earlier_decisions.items() if not is_own(key)}
+
+
 async def obtained(a: AttemptState, scope: Scope, claim: Claim, place: Any) -> None:
     await _journal(a, scope, Outcome(place, token=claim.token))
 
@@ -77,9 +82,15 @@ def journaled(a: AttemptState) -> dict[str, Outcome]:
 def _outcome(stored: dict[str, Any]) -> Outcome:
     if (undone := stored["undone"]) is None:
         return Outcome(stored["place"], stored["token"])
-    kind, subject, span = (undone["intent"][name] for name in ("kind", "subject", "span"))
-    intent = Intent(kind, subject, span and Span(*span))
-    return Outcome(stored["place"], undone=MissedCall(intent, undone["blockers"], undone["rivals"]))
+    return Outcome(stored["place"], undone=missed_call(undone))
+
+
+def missed_call(stored: dict[str, Any]) -> MissedCall:
+    """The inverse of `asdict`."""
+    if stored["intent"] is None:
+        return MissedCall(None)
+    kind, subject, span = (stored["intent"][name] for name in ("kind", "subject", "span"))
+    return MissedCall(Intent(kind, subject, span and Span(*span)), stored["blockers"], stored["rivals"])
 
 
 async def forget(a: AttemptState, scope: Scope, keys: list[str]) -> None:

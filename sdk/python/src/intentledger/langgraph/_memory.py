@@ -15,11 +15,11 @@ from langgraph.checkpoint.base import WRITES_IDX_MAP, CheckpointTuple
 from langgraph.config import get_config
 from langgraph.types import Command
 
+from .._adapter import memory
 from .._asyncio import AsyncAttempt
 from .._base import BaseAttempt
 from .._blocking import Attempt
 from .._core import outcomes
-from .._core.required import MissedCall
 from ..errors import Conflict, NotPerformed
 
 TOKENS = "intentledger_tokens"  # In a ToolMessage's response_metadata.
@@ -67,24 +67,8 @@ def recall(attempt: Attempt, read: Reader, input: Any, config: RunnableConfig) -
     for undone in filter(None, (o.undone for o in remembered.values())):
         state.required.left_undone(undone)
     if history.resumes:  # With new input, the graph starts again, and knows only what its state shows.
-        for token in {o.token for o in remembered.values() if o.token is not None}:
-            _count_on(attempt, token)
-
-
-def _count_on(attempt: Attempt, token: str) -> None:
-    """The graph believes that this effect stands. If another step has cancelled it meanwhile, its need is open."""
-    state = attempt._state
-    if outcomes.was_cancelled(state, token):
-        keep(attempt, [token])  # Its provider may have refused.
-        return
-    try:
-        attempt.keep(token)
-    except NotPerformed as gone:
-        # Unless the graph itself went on to replace it.
-        if not any(c.follows and c.follows.token == token and c.state == "committed" for c in attempt.inherited()):
-            state.required.left_undone(MissedCall(gone.claims[0].intent))
-    except Conflict:
-        pass  # It was amended, and stands under another token.
+        tokens = {o.token for o in remembered.values() if o.token is not None}
+        attempt._engine.run(memory.count_on_job(attempt, tokens))
 
 
 class _History:

@@ -5,14 +5,16 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Unpack
 
+from langchain_core.messages import HumanMessage, convert_to_messages
 from langchain_core.runnables import Runnable, RunnableConfig
 from langchain_core.runnables.config import ensure_config, merge_configs
 from langgraph.callbacks import GraphCallbackHandler, GraphInterruptEvent
 from langgraph.checkpoint.base import BaseCheckpointSaver, CheckpointTuple
 from langgraph.types import Interrupt
 
+from .._adapter import memory
 from .._asyncio import AsyncLedger
-from .._base import StepOptions
+from .._base import BaseAttempt, StepOptions
 from .._blocking import Attempt, Ledger
 from ..errors import Finished
 from ._memory import akeep, current_task, keep, messages_of, recall, told
@@ -44,12 +46,14 @@ def run_graph(
     task: str,
     step: str,
     result: Callable[[Any], Any] = _last_message,
+    brief: bool = False,
     **options: Unpack[StepOptions],
 ) -> Run:
     """Invokes a graph as one attempt at a step, unless the step is done.
 
     `result` takes the step's result from the final state. Take `task` and `step` from the business,
-    never from a thread, run or tool-call id: a retry must use the same.
+    never from a thread, run or tool-call id: a retry must use the same. With `brief`, if the input's
+    `messages` end with the user's, a retry's briefing goes before that one, and so into the graph's state.
 
     If a protected call was left undone and nothing has filled its slot since, this releases the step
     and raises Unmet. If the step is done but an effect of it has been cancelled since, it raises Undone.
@@ -62,6 +66,8 @@ def run_graph(
         attempt._state.required.by_adapter = True
         if saver := _saver(graph):
             recall(attempt, saver.get_tuple, input, _whole_config(graph, config))
+        if brief and _takes_briefing(attempt, input):
+            input = _briefed(input, attempt._engine.run(memory.briefing_job(attempt)))
         pauses = _Pauses()
         state = graph.invoke(input, pauses.added_to(config))
         if interrupts := pauses.of(state):
@@ -79,6 +85,7 @@ async def arun_graph(
     task: str,
     step: str,
     result: Callable[[Any], Any] = _last_message,
+    brief: bool = False,
     **options: Unpack[StepOptions],
 ) -> Run:
     """`run_graph` for asyncio."""
@@ -95,12 +102,33 @@ async def arun_graph(
                 return asyncio.run_coroutine_threadsafe(saver.aget_tuple(address), loop).result()
 
             await asyncio.to_thread(recall, Attempt.current(), read, input, _whole_config(graph, config))
+        if brief and _takes_briefing(attempt, input):
+            input = _briefed(input, await attempt._engine.arun(memory.briefing_job(attempt)))
         pauses = _Pauses()
         state = await graph.ainvoke(input, pauses.added_to(config))
         if interrupts := pauses.of(state):
             return Run(interrupts=interrupts)
         await akeep(attempt, told(state))
         return Run(await attempt.finish(result(state)))
+
+
+def _takes_briefing(attempt: BaseAttempt, input: Any) -> bool:
+    messages = input.get("messages") if isinstance(input, Mapping) else None
+    if not (memory.has_news(attempt) and isinstance(messages, list) and messages):
+        return False
+    try:
+        return isinstance(convert_to_messages(messages[-1:])[0], HumanMessage)
+    except (ValueError, NotImplementedError):  # The graph has a kind of message of its own.
+        return False
+
+
+def _briefed(input: Mapping[str, Any], briefing: str) -> Mapping[str, Any]:
+    """It takes the form of the message beside it, since a graph need not convert its messages."""
+    if not briefing:
+        return input
+    *earlier, latest = input["messages"]
+    forms: dict[type, Any] = {str: briefing, tuple: ("user", briefing), dict: {"role": "user", "content": briefing}}
+    return {**input, "messages": [*earlier, forms.get(type(latest), HumanMessage(briefing)), latest]}
 
 
 def _saver(graph: Runnable[Any, Any]) -> BaseCheckpointSaver[Any] | None:

@@ -1,0 +1,295 @@
+"""The adapters of the OpenAI Agents SDK and Pydantic AI, held to the same behaviour."""
+
+import asyncio
+import re
+
+import agents
+import pydantic_ai
+import pytest
+from scripted_agents import ASK, OpenAI, Pydantic
+
+import intentledger as il
+
+MAY, JUNE = {"start": "2030-05-03", "end": "2030-05-06"}, {"start": "2030-06-03", "end": "2030-06-06"}
+
+
+class Crash(Exception):
+    pass
+
+
+def crash(_):
+    raise Crash
+
+
+def book(name, dates=MAY):
+    return "book", {"name": name, **dates}
+
+
+def pay(cents):
+    return "pay", {"cents": cents}
+
+
+def stay(start, end):
+    return il.Intent("lodging", span=il.nights(start, end))
+
+
+@pytest.fixture(params=[OpenAI, Pydantic])
+def framework(request):
+    return request.param
+
+
+@pytest.fixture(params=["blocking tools", "streamed, with async tools"])
+def agent(request, framework, task, hotel, bank):
+    streamed = request.param != "blocking tools"
+
+    def make(*script, if_differs="refuse", approved=(), more=(), budget=""):
+        def book(grant: il.Grant, name: str, start: str, end: str) -> str:
+            return hotel.book(grant, name)
+
+        async def abook(grant: il.Grant, name: str, start: str, end: str) -> str:
+            return hotel.book(grant, name)
+
+        @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=lambda cents: cents, budget=budget)
+        def pay(grant: il.Grant, cents: int) -> str:
+            return bank.charge(grant.token, cents)
+
+        abook.__name__ = "book"
+        booking = il.protect(provider=hotel.provider, intent=stay, if_differs=if_differs)(abook if streamed else book)
+        tools = [booking, pay, framework.adapter.keep_effect, framework.adapter.cancel_effect, *more]
+        return framework(task, streamed, tools, script, approved)
+
+    return make
+
+
+@pytest.fixture
+def crashed(agent):
+    """An attempt has booked the Harbour for May, and failed."""
+    with pytest.raises(Crash):
+        agent([book("Harbour")], crash)()
+
+
+def test_a_finished_step_does_not_run_again(agent, hotel):
+    first = agent([book("Harbour")], "Done.")
+    assert first().result == "Done." and first.prompts == [[ASK], [ASK]] and first.heard[1] == ["Harbour"]
+    assert bool(first.events) == first.streamed
+    again = agent()()
+    assert (again.result, again.paused, again.native) == ("Done.", False, None)
+    assert hotel.standing() == ["Harbour"]
+
+
+def test_a_retry_is_briefed_before_it_acts_and_need_not_repeat_anything(crashed, agent, hotel):
+    retry = agent("You are at the Harbour.")
+    assert retry().result == "You are at the Harbour."
+    briefing, ask = retry.prompts[0]
+    assert "These stand" in briefing and "from 2030-05-03 until 2030-05-06" in briefing and ask == ASK
+    assert hotel.standing() == ["Harbour"]
+
+
+def test_a_retry_that_was_not_briefed_cannot_forget_a_booking(crashed, agent):
+    with pytest.raises(il.Drift):
+        agent("Nothing to do.")(brief=False)
+
+
+def test_refusals_reach_the_model_however_often(crashed, agent, hotel):
+    retry = agent(*[[book("Station")]] * 3, "You are at the Harbour.")
+    assert retry().result
+    assert all(answer.startswith("Not done: this need is already met") for (answer,) in retry.heard[1:])
+    assert [len(prompts) for prompts in retry.prompts] == [2] * 4
+    assert hotel.standing() == ["Harbour"]
+
+
+def test_the_model_is_told_when_another_booking_stands(crashed, agent, hotel):
+    retry = agent([book("Station")], "Done.", if_differs="keep")
+    assert retry().result and retry.heard[1][0].startswith("Harbour\nYour request was not carried out")
+
+
+@pytest.mark.parametrize(("choice", "standing"), [("cancel", ["Station"]), ("keep", ["Harbour", "Station"])])
+def test_the_model_can_act_on_drift(crashed, agent, hotel, choice, standing):
+    def follow(answers):
+        return [(f"{choice}_effect", {"token": re.search(r"token (\w{20})", answers[0])[1]})]
+
+    assert agent([book("Station", JUNE)], follow, [book("Station", JUNE)], "Done.")().result == "Done."
+    assert hotel.standing() == standing
+
+
+def test_an_approval_releases_the_step_and_the_resume_remembers(agent, hotel, bank):
+    trip = agent([book("Harbour")], [pay(300)], [book("Station", JUNE)], "Done.", approved=["pay"])
+    paused = trip()
+    assert paused.paused and bank.total() == 0
+    assert trip(paused, [True]).result == "Done."
+    assert (hotel.standing(), bank.total()) == (["Harbour", "Station"], 300)
+    assert trip.prompts[-1] == [ASK]
+
+
+def test_two_pauses_in_a_row(agent, hotel, bank):
+    trip = agent([book("Harbour")], [pay(300)], [book("Station", JUNE)], "Done.", approved=["book", "pay"])
+    run = trip()
+    for _ in range(3):
+        assert run.paused
+        run = trip(run, [True])
+    assert (run.result, hotel.standing(), bank.total()) == ("Done.", ["Harbour", "Station"], 300)
+
+
+def test_a_fresh_run_after_a_pause_has_forgotten(agent, hotel):
+    assert agent([book("Harbour")], [pay(300)], approved=["pay"])().paused
+    fresh = agent([book("Station", JUNE)], crash)
+    with pytest.raises(Crash):
+        fresh()
+    assert fresh.heard[1][0].startswith("Not done: an earlier run already did") and hotel.standing() == ["Harbour"]
+
+
+def test_a_resume_that_is_repeated_charges_once(agent, bank):
+    trip = agent([pay(300)], crash, "Done.", approved=["pay"])
+    paused = trip()
+    with pytest.raises(Crash):
+        trip(paused, [True])
+    assert trip(paused, [True]).result == "Done." and bank.total() == 300
+
+
+def test_a_rejected_call_is_left_undone(agent, bank):
+    trip = agent([pay(300)], "Sorry.", approved=["pay"])
+    with pytest.raises(il.Unmet) as unmet:
+        trip(trip(), [False])
+    assert (unmet.value.intents, unmet.value.result, bank.total()) == ([il.Intent("payment")], "Sorry.", 0)
+
+
+def test_a_rejected_call_does_not_hold_back_the_approved_one(agent, ledger, task, hotel):
+    ledger.set_task(task, budgets={"trip": 100})
+    trip = agent([book("Harbour"), pay(300)], "Done.", approved=["book", "pay"], budget="trip")
+    assert trip(trip(), [True, False], allow_undone=True).result == "Done."
+    assert hotel.standing() == ["Harbour"]
+
+
+def test_a_refusal_is_remembered_across_a_pause(agent, ledger, task):
+    ledger.set_task(task, budgets={"trip": 100})
+    trip = agent([pay(300)], [book("Harbour")], "Sorry.", approved=["book"], budget="trip")
+    with pytest.raises(il.Unmet):
+        trip(trip(), [True])
+
+
+def test_a_booking_that_is_cancelled_during_a_pause_is_missed(agent, ledger, task, hotel):
+    trip = agent([book("Harbour")], [pay(300)], "Done.", approved=["pay"])
+    paused = trip()
+    ledger.run(task, "change", lambda attempt: attempt.cancel(next(iter(hotel.rooms))).state)
+    with pytest.raises(il.Unmet):
+        trip(paused, [True])
+
+
+def test_parallel_calls_are_all_made_and_equal_ones_once(agent, hotel, bank):
+    assert agent([book("Harbour"), book("Harbour"), book("Station", JUNE), pay(300)], "Done.")().result
+    assert (hotel.standing(), bank.total()) == (["Harbour", "Station"], 300)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_retry_does_not_pay_for_a_booking_that_is_refused_in_the_same_turn(crashed, agent, bank, order):
+    retry = agent([pay(500), book("Station")][::order], [book("Harbour"), pay(300)], "Done.")
+    assert retry().result and bank.total() == 300
+    assert retry.heard[1][::order][0].startswith("Not done: another action of this turn was refused")
+
+
+@pytest.mark.parametrize("bad", [{"name": "Harbour"}, {"name": "Harbour", **MAY, "start": "next Friday"}])
+def test_bad_arguments_hold_back_the_turn_and_an_apology_is_no_result(agent, bank, bad):
+    with pytest.raises(il.Unmet):
+        agent([pay(300), ("book", bad)], "Sorry.")()
+    assert bank.total() == 0
+
+
+def test_being_fenced_ends_the_run(agent, hotel, ledger, task):
+    def superseded(_):
+        ledger.begin(task, "plan", takeover=True)
+        return [book("Harbour")]
+
+    trip = agent(superseded, "Done.")
+    with pytest.raises(il.Fenced):
+        trip()
+    assert trip.script == ["Done."] and hotel.standing() == []
+
+
+def test_a_cancelled_run_releases_its_step_and_its_booking_is_found(agent, hotel):
+    booked = asyncio.Event()
+
+    @il.protect(provider=hotel.provider, intent=stay)
+    async def slow(grant: il.Grant, start: str, end: str) -> str:
+        hotel.book(grant, "Harbour")
+        booked.set()
+        await asyncio.Event().wait()
+
+    async def cancel():
+        running = asyncio.create_task(agent([("slow", MAY)], "Done.", more=[slow]).run())
+        await booked.wait()
+        running.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await running
+
+    asyncio.run(cancel())
+    retry = agent([book("Station")], "Done.")
+    assert retry().result and "These stand" in retry.prompts[0][0]
+    assert hotel.standing() == ["Harbour"]
+
+
+def test_a_tool_may_take_the_context_and_a_retry_is_the_same_call(agent, framework, hotel):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    def mine(grant: il.Grant, ctx: framework.Context[str], name: str) -> str:
+        return hotel.book(grant, f"{name} for {getattr(ctx, framework.context_option)}")
+
+    call, context = ("mine", {"name": "Harbour"}), {framework.context_option: "Ann"}
+    with pytest.raises(Crash):
+        agent([call], crash, more=[mine])(**context)
+    retry = agent([call], "Done.", more=[mine])
+    assert retry(**context).result and retry.heard[1] == hotel.standing() == ["Harbour for Ann"]
+
+
+def test_pydantic_ai_may_ask_for_approval_in_a_guard_and_return_a_tool_return(task, bank):
+    def approved(ctx):
+        if not ctx.tool_call_approved:
+            raise pydantic_ai.ApprovalRequired
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), before=approved)
+    def pay(grant: il.Grant, ctx: pydantic_ai.RunContext[None], cents: int) -> pydantic_ai.ToolReturn:
+        return pydantic_ai.ToolReturn(bank.charge(grant.token, cents), metadata={"cents": cents})
+
+    trip = Pydantic(task, False, [pay], [[("pay", {"cents": 300})], "Done."])
+    paused = trip()
+    assert paused.paused and bank.total() == 0
+    assert trip(paused, [True]).result and trip.heard[1] == ["charged"] and bank.total() == 300
+
+
+def test_openai_s_approval_policy_is_not_passed_by_a_coerced_argument(task, bank):
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"))
+    def pay(grant: il.Grant, cents: int) -> str:
+        return bank.charge(grant.token, cents)
+
+    async def is_dear(_context, arguments, _call):
+        return arguments["cents"] == 5000
+
+    trip = OpenAI(task, False, [], [[("pay", {"cents": "5000"})], [("pay", {"cents": 300})], "Done."])
+    trip.agent.tools = OpenAI.adapter.agent_tools([agents.function_tool(pay, needs_approval=is_dear)])
+    assert trip().paused and bank.total() == 0
+    assert trip().result and bank.total() == 300
+
+
+def test_openai_keeps_the_caller_s_hooks_filter_and_error_handling(task, ledger):
+    seen = []
+
+    class Hooks(agents.RunHooks):
+        async def on_tool_start(self, *_):
+            seen.append("tool")
+
+        async def on_llm_end(self, *_):
+            seen.append("model")
+
+    def broken() -> str:
+        raise Crash
+
+    def own_filter(data):
+        seen.append("filter")
+        return data.model_data
+
+    with ledger.begin(task, "plan") as first:
+        first.decide("city", "Oslo")
+    trip = OpenAI(task, False, [], [[("broken", {})], "Done."])
+    tool = agents.function_tool(broken, failure_error_function=lambda _, error: f"Mine: {error!r}")
+    trip.agent.tools = OpenAI.adapter.agent_tools([tool])
+    assert trip(hooks=Hooks(), run_config={"call_model_input_filter": own_filter}).result
+    assert seen == ["filter", "model", "tool", "filter", "model"]
+    assert trip.heard[1] == ["Mine: Crash()"] and "Oslo" in trip.prompts[0][0]
