@@ -118,6 +118,24 @@ def test_a_frozen_run_makes_its_call_after_the_retry(local, hotels, task):
     assert hotels.standing() == ["Station"]
 
 
+@pytest.mark.parametrize(
+    ("fault", "booked"), [("crash_and_retry", ["Station"]), ("freeze_and_retry", ["Station", "Harbour"])]
+)
+def test_a_provider_that_is_only_searched_takes_a_call_that_outlasts_its_bound(local, task, fault, booked):
+    rooms = {}
+    local.serve(il.Provider(task, check=il.checks.lookup(lambda claim: rooms.get(claim.token)), late_call_bound=0.1))
+
+    @il.protect(provider=task, intent=LODGING)
+    def book(grant, hotel):
+        return rooms.setdefault(grant.token, hotel)
+
+    def agent(ledger, hotel):
+        return ledger.run(task, "hotel", lambda _: book(hotel))
+
+    getattr(local, fault)(agent, "Harbour", "Station", at="before_call")
+    assert list(rooms.values()) == booked
+
+
 def test_a_crashed_run_cannot_handle_its_crash(local, hotels, task):
     handled = []
 
