@@ -134,7 +134,7 @@ func (d duties) repeat(ctx context.Context, claim *client.Claim) ([]byte, error)
 	if err != nil || t == nil || t.Provider != claim.Provider {
 		return nil, errors.New("the claim is not for one of this provider's configured tools")
 	}
-	a := d.send(ctx, req.Tool, t.withToken(req.Arguments, claim.Token), nil)
+	a := d.sendForChore(ctx, req.Tool, t.withToken(req.Arguments, claim.Token))
 	// A decline alone is not enough: unless it is stored, the first call could still succeed.
 	switch barred := d.Check.Barred.matchNegative(a); {
 	case d.throttled(a):
@@ -163,7 +163,7 @@ func (d duties) ask(ctx context.Context, claim *client.Claim, tool string, args 
 	if err != nil {
 		return answer{}, false, fmt.Errorf("the arguments of %s: %w", tool, err)
 	}
-	a := d.send(ctx, tool, filled, nil)
+	a := d.sendForChore(ctx, tool, filled)
 	switch {
 	case d.throttled(a):
 		return a, false, checks.ErrThrottled

@@ -21,6 +21,7 @@ type Config struct {
 	Providers          map[string]*provider `json:"providers"`
 	ReadOnly           []string             `json:"read_only"`
 	TrustReadOnlyHints bool                 `json:"trust_read_only_hints"`
+	Pass               []string             `json:"pass"`
 	Wait               duration             `json:"wait"`
 	Timeout            duration             `json:"timeout"`
 	Lease              duration             `json:"lease"`
@@ -147,6 +148,9 @@ func (c *Config) validate() error {
 		m.add(slices.Contains(c.ReadOnly, name), "read_only", "%q is also under tools", name)
 	}
 	c.validateSteps(&m)
+	for _, name := range c.Pass {
+		m.add(!slices.Contains(features, name), "pass", "%q is not one of %s", name, strings.Join(features, ", "))
+	}
 	for _, name := range sorted(c.Providers) {
 		c.Providers[name].validate(&m, "providers."+name, c)
 	}

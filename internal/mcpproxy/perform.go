@@ -163,7 +163,7 @@ func (c *call) keepKnown(ctx context.Context, a *client.Attempt, token string) e
 var errUnclear = errors.New("the tool's answer shows neither success nor a decline")
 
 func (c *call) sendOnce(ctx context.Context, token string) ([]byte, error) {
-	a := c.send(ctx, c.params.Name, c.tool.withToken(c.args, token), c.params.Meta)
+	a := c.sendForAgent(ctx, c.params, c.tool.withToken(c.args, token))
 	c.answer = &a
 	switch {
 	case a.neverRan != nil:

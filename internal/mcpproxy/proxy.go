@@ -32,6 +32,7 @@ type Proxy struct {
 	ledger   *client.Client                  // Set by Run.
 	schemas  map[string]*jsonschema.Resolved // Of protected tools, as they were at the start.
 	calls    chan struct{}                   // Has an element for each protected call in progress.
+	open     openCalls
 	releases sync.WaitGroup
 
 	ready  chan struct{} // Closed once server is set.
@@ -43,7 +44,8 @@ type Proxy struct {
 func Connect(ctx context.Context, c *Config, log *slog.Logger) (*Proxy, error) {
 	p := &Proxy{config: c, log: log, schemas: map[string]*jsonschema.Resolved{}, calls: make(chan struct{}, maxCalls), ready: make(chan struct{})}
 	var err error
-	if p.upstream, err = mcp.NewClient(identity, p.clientOptions()).Connect(ctx, c.Upstream.transport(), nil); err != nil {
+	newest := &mcp.ClientSessionOptions{ProtocolVersion: c.protocols()[0]}
+	if p.upstream, err = mcp.NewClient(identity, p.clientOptions()).Connect(ctx, c.Upstream.transport(), newest); err != nil {
 		return nil, fmt.Errorf("upstream: %w", withoutURL(err))
 	}
 	tools, err := p.upstreamTools(ctx)

@@ -13,10 +13,12 @@ func (p *Proxy) newServer() *mcp.Server {
 	hello := p.upstream.InitializeResult()
 	has := cmp.Or(hello.Capabilities, &mcp.ServerCapabilities{})
 	options := &mcp.ServerOptions{
-		Instructions: hello.Instructions,
+		Instructions:              hello.Instructions,
+		SupportedProtocolVersions: p.config.protocols(),
 		Capabilities: &mcp.ServerCapabilities{
 			Tools:   cmp.Or(has.Tools, &mcp.ToolCapabilities{}),
 			Prompts: has.Prompts, Resources: has.Resources, Completions: has.Completions,
+			Logging: p.loggingCapability(),
 		},
 	}
 	if has.Resources != nil && has.Resources.Subscribe {
@@ -28,7 +30,7 @@ func (p *Proxy) newServer() *mcp.Server {
 		}
 	}
 	server := mcp.NewServer(cmp.Or(hello.ServerInfo, identity), options)
-	server.AddReceivingMiddleware(p.relay)
+	server.AddReceivingMiddleware(p.relay, p.passLogLevel)
 	return server
 }
 
@@ -92,10 +94,10 @@ func unwrapped(err error) error {
 	return withoutURL(err)
 }
 
-// clientOptions pass the upstream's notifications on. They announce no capabilities, and
+// clientOptions pass the upstream's notifications on. They announce only the configured features, and
 // turn off the SDK's own repeats of a call, which must be sent only once under its token.
 func (p *Proxy) clientOptions() *mcp.ClientOptions {
-	return &mcp.ClientOptions{
+	options := &mcp.ClientOptions{
 		Capabilities:   &mcp.ClientCapabilities{},
 		MultiRoundTrip: &mcp.MultiRoundTripOptions{Disabled: true},
 		ToolListChangedHandler: func(ctx context.Context, _ *mcp.ToolListChangedRequest) {
@@ -120,6 +122,8 @@ func (p *Proxy) clientOptions() *mcp.ClientOptions {
 			p.tell(func(s *mcp.ServerSession) error { return s.NotifyProgress(ctx, req.Params) })
 		},
 	}
+	p.offerFeatures(options)
+	return options
 }
 
 // tell notifies the agent, if one has connected.

@@ -95,6 +95,6 @@ func (p *Proxy) callReadOnly(ctx context.Context, params *mcp.CallToolParamsRaw)
 	if !allowed {
 		return notDone("%q is not available: the proxy's configuration has it under neither tools nor read_only. Use a listed tool, or tell the user.", clip(params.Name)), nil
 	}
-	a := p.send(ctx, params.Name, params.Arguments, params.Meta)
+	a := p.sendForAgent(ctx, params, params.Arguments)
 	return a.result, a.err
 }

@@ -35,12 +35,24 @@ func (u *upstreamConfig) transport() mcp.Transport {
 
 var errNeedsInput = errors.New("the tool asked for more input, which this proxy cannot pass on")
 
-// send calls an upstream tool once.
-func (p *Proxy) send(ctx context.Context, name string, args any, meta mcp.Meta) answer {
+// sendForAgent makes the agent's call, once.
+func (p *Proxy) sendForAgent(ctx context.Context, params *mcp.CallToolParamsRaw, args any) answer {
+	return p.send(ctx, &mcp.CallToolParams{Meta: forwardable(params.Meta), Name: params.Name, Arguments: args}, false)
+}
+
+// sendForChore makes a call of a check or a cancellation, once.
+func (p *Proxy) sendForChore(ctx context.Context, name string, args any) answer {
+	return p.send(ctx, &mcp.CallToolParams{Name: name, Arguments: args}, true)
+}
+
+func (p *Proxy) send(ctx context.Context, params *mcp.CallToolParams, chore bool) answer {
 	ctx, cancel := context.WithTimeout(ctx, p.config.Timeout.Duration)
 	defer cancel()
 	ctx, delivery := withDelivery(ctx)
-	result, err := p.upstream.CallTool(ctx, &mcp.CallToolParams{Meta: forwardable(meta), Name: name, Arguments: args})
+	deadline, _ := ctx.Deadline()
+	end := p.open.add(chore, deadline)
+	result, err := p.upstream.CallTool(ctx, params)
+	end(err == nil || upstreamError(err) != nil)
 	a := answer{result: result, err: withoutURL(err)}
 	switch wire := upstreamError(err); {
 	case err == nil && result.NeedsInput():

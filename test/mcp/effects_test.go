@@ -61,6 +61,10 @@ func TestProxy(t *testing.T) {
 		"a stored server error is searched past":        storedServerError,
 		"the budget counts what was charged":            chargedAmount,
 		"a bad line does not end the session":           badLines,
+		"a question is answered within the one call":    questionInACall,
+		"no question passes unless configured":          noQuestionByDefault,
+		"a late answer books nothing":                   lateAnswer,
+		"a chore's question is not put to the agent":    choreAsks,
 		"notifications pass":                            notifications,
 		"a fencing check bars the token":                fencing,
 		"chores run with no agent":                      choresOnly,
@@ -70,6 +74,7 @@ func TestProxy(t *testing.T) {
 		"a command as the upstream":                     commandUpstream,
 		"an old file does not shorten the bound":        oldFile,
 		"a corrected receipt is replayed and shown":     correctedReceipt,
+		"a corrected receipt picks what is cancelled":   cancelByCorrectedReceipt,
 		"a step that an SDK finished is not run again":  finishedElsewhere,
 		"the file must fit the upstream":                misfit,
 	} {

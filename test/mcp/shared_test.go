@@ -45,6 +45,22 @@ func correctedReceipt(w *world) {
 	a.expect(harbour("Dockside"), instead+`.*To cancel: harbour_cancel \{"id":"HB-9921"\}`)
 }
 
+// The provider knows the booking as B1, and the ledger is first given a wrong id for it.
+func cancelByCorrectedReceipt(w *world) {
+	w.answeredWith(`"result": {"content": [], "structuredContent": {"id": "typo"}}`, true)
+	a, ledger := w.start(), w.ledger()
+	a.expect(harbour("Quayside"), `ok`)
+	effects, err := ledger.Effects(w.Context(), "trip-"+w.trip, 0)
+	w.must(err)
+	_, err = ledger.Correct(w.Context(), effects[0].Claim, []byte(`{"id":"B1"}`), nil, "the id was wrong")
+	w.must(err)
+	a.expect(tool("harbour_cancel", object{"id": "typo"}), `error: Not done: nothing on record.*"id":"B1"`)
+	w.holds("Quayside")
+	a.expect(tool("harbour_cancel", object{"id": "B1"}), `ok: Cancelled`)
+	w.holds()
+	a.expect(tool("harbour_cancel", object{"id": "B1"}), `ok: It was already cancelled`)
+}
+
 func TestAHoldIsNamed(t *testing.T) {
 	cluster := clustertest.Start(t, 1)
 	w := newWorld(t, cluster.Addrs())

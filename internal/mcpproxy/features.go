@@ -1,0 +1,109 @@
+//lint:file-ignore SA1019 MCP's newest revision deprecates sampling and logging, but servers use them.
+
+package mcpproxy
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+)
+
+// The features by which an upstream speaks to the agent. Each is passed only if the configuration
+// names it, because an upstream that is offered one may behave otherwise, in chores too.
+const (
+	elicitation = "elicitation"
+	sampling    = "sampling"
+	logging     = "logging"
+)
+
+var features = []string{elicitation, sampling, logging}
+
+// lastProtocolWithQuestions is the newest revision in which a server asks during a call. In later
+// ones it ends the call and has the client send it again, which a protected call never is.
+const lastProtocolWithQuestions = "2025-11-25"
+
+func (c *Config) passes(feature string) bool { return slices.Contains(c.Pass, feature) }
+
+// protocols returns the revisions that the proxy speaks on both sides, the newest first.
+func (c *Config) protocols() []string {
+	return slices.DeleteFunc(mcp.SupportedProtocolVersions(), func(revision string) bool {
+		return len(c.Pass) > 0 && revision > lastProtocolWithQuestions
+	})
+}
+
+// offerFeatures adds the configured features to the options of the upstream's client.
+func (p *Proxy) offerFeatures(options *mcp.ClientOptions) {
+	if p.config.passes(elicitation) {
+		options.ElicitationHandler = p.elicit
+	}
+	if p.config.passes(sampling) {
+		options.CreateMessageHandler = p.sample
+	}
+	if p.config.passes(logging) {
+		options.LoggingMessageHandler = func(ctx context.Context, req *mcp.LoggingMessageRequest) {
+			p.tell(func(s *mcp.ServerSession) error { return s.Log(ctx, req.Params) })
+		}
+	}
+}
+
+func (p *Proxy) elicit(ctx context.Context, req *mcp.ElicitRequest) (*mcp.ElicitResult, error) {
+	if req.Params.Mode == "url" { // The user would answer on a web page, at any later time.
+		return nil, errors.New("the proxy passes on no elicitation by URL")
+	}
+	return askAgent(ctx, p, func(ctx context.Context, agent *mcp.ServerSession) (*mcp.ElicitResult, error) {
+		return agent.Elicit(ctx, req.Params)
+	})
+}
+
+func (p *Proxy) sample(ctx context.Context, req *mcp.CreateMessageRequest) (*mcp.CreateMessageResult, error) {
+	return askAgent(ctx, p, func(ctx context.Context, agent *mcp.ServerSession) (*mcp.CreateMessageResult, error) {
+		hello := agent.InitializeParams()
+		if hello == nil || hello.Capabilities == nil || hello.Capabilities.Sampling == nil {
+			return nil, errors.New("client does not support sampling")
+		}
+		return agent.CreateMessage(ctx, req.Params)
+	})
+}
+
+func askAgent[R any](ctx context.Context, p *Proxy, ask func(context.Context, *mcp.ServerSession) (*R, error)) (*R, error) {
+	var reply *R
+	err := p.open.ask(ctx, func(ctx context.Context) (err error) {
+		for agent := range p.server.Sessions() { // There is at most one.
+			reply, err = ask(ctx, agent)
+			return err
+		}
+		return errNoCall
+	})
+	if err != nil {
+		return nil, unwrapped(err)
+	}
+	return reply, nil
+}
+
+// offersLogging reports whether the upstream has log messages for the agent.
+func (p *Proxy) offersLogging() bool {
+	has := p.upstream.InitializeResult().Capabilities
+	return p.config.passes(logging) && has != nil && has.Logging != nil
+}
+
+func (p *Proxy) loggingCapability() *mcp.LoggingCapabilities {
+	if !p.offersLogging() {
+		return nil
+	}
+	return &mcp.LoggingCapabilities{}
+}
+
+// passLogLevel tells the upstream of a level that the agent sets. The SDK's server needs it as well.
+func (p *Proxy) passLogLevel(next mcp.MethodHandler) mcp.MethodHandler {
+	return func(ctx context.Context, method string, req mcp.Request) (mcp.Result, error) {
+		params, setsLevel := req.GetParams().(*mcp.SetLoggingLevelParams)
+		if setsLevel && params != nil && p.offersLogging() {
+			if err := p.upstream.SetLoggingLevel(ctx, &mcp.SetLoggingLevelParams{Level: params.Level}); err != nil {
+				return nil, unwrapped(err)
+			}
+		}
+		return next(ctx, method, req)
+	}
+}
