@@ -5,6 +5,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,7 @@ type request struct {
 	who     *identity
 	body    meteredBody
 	control *http.ResponseController
+	grpc    bool
 	unsent  cost // Of a unary call's result.
 }
 
@@ -44,6 +46,7 @@ func (s *Server) door(next http.Handler) http.Handler {
 			return
 		}
 		req := &request{who: who, body: meteredBody{ReadCloser: r.Body, quota: s.arriving}, control: http.NewResponseController(w)}
+		req.grpc = strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
 		defer func() {
 			req.body.arrived()
 			s.room.give(req.unsent)
@@ -86,8 +89,13 @@ func refuse(w http.ResponseWriter, r *http.Request, err error) {
 	_ = errorWriter.Write(w, r, err) // It fails only if the client has gone.
 }
 
-// maxRefusalResultBytes keeps a refusal within the trailer that gRPC clients accept.
-const maxRefusalResultBytes = 2 << 10
+// failure is connectError for the result of a command, whose refusal may list many claims.
+func (r *request) failure(e *v1.Error) error {
+	if r.grpc {
+		e = fitTrailer(e)
+	}
+	return connectError(e)
+}
 
 // connectError returns nil for nil.
 func connectError(e *v1.Error) error {
@@ -98,9 +106,7 @@ func connectError(e *v1.Error) error {
 	if e.Refusal == nil {
 		return err
 	}
-	if len(e.Refusal.Result) > maxRefusalResultBytes {
-		e.Refusal.Result = nil
-	}
+	dropLargeResult(e.Refusal)
 	detail, marshalErr := connectproto.NewErrorDetail(e.Refusal)
 	if marshalErr != nil {
 		panic(marshalErr)

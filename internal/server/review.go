@@ -35,7 +35,7 @@ func (v reviewService) ask(ctx context.Context, role v1.Role, r *wire.Review) (*
 	}
 	var full *v1.Result
 	full, req.unsent = v.s.room.hold(nil, reply.Review.SizeVT())
-	return reply.Review, connectError(full.GetError())
+	return reply.Review, requestOf(ctx).failure(full.GetError())
 }
 
 func (v reviewService) DescribeTask(ctx context.Context, r *v1.DescribeTaskRequest) (*v1.DescribeTaskResponse, error) {

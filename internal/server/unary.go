@@ -45,7 +45,7 @@ func (s *Server) command(ctx context.Context, cmd *wire.Command) (*wire.Reply, e
 	if err != nil {
 		return nil, err
 	}
-	return reply, connectError(reply.GetResult().GetError())
+	return reply, requestOf(ctx).failure(reply.GetResult().GetError())
 }
 
 // operate serves one unary operation, and picks its response out of the result.
@@ -67,7 +67,7 @@ func operate[Response any](ctx context.Context, s *Server, op *v1.Op, pick func(
 	}
 	var result *v1.Result
 	result, req.unsent = s.room.hold(reply.Result, reply.Result.SizeVT())
-	return pick(result), connectError(result.GetError())
+	return pick(result), req.failure(result.GetError())
 }
 
 type ledgerService struct{ s *Server }

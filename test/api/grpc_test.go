@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -48,6 +49,33 @@ func overGRPC(t *testing.T, c *localcluster.Cluster) {
 	if err := invoke("Commit", &v1.CommitRequest{Attempt: begun.Attempt, Token: claimed.Claim.Token}, &committed); err != nil || committed.Claim.CommitSeq != 1 {
 		t.Fatal(&committed, err)
 	}
+}
+
+// A claim is refused over 32 others, by a client that takes as little metadata as grpcio does.
+func longRefusal(t *testing.T, c *localcluster.Cluster) {
+	conn := must(grpc.NewClient(c.Addrs()[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithMaxHeaderListSize(8<<10)))
+	defer conn.Close()
+	caller, task := callerOf(t, c, 0), strings.Repeat("long", 40)
+	attempt := caller.begin(task, "hotel", "a1")
+	const nights = `{"attempt":%s,"claim_id":"c%d","provider":"hotels","request":"%s","intent":{"kind":"lodging","span":{"from":%d,"to":%d}}}`
+	request := strings.Repeat("AAAA", 40)
+	for night := range 32 {
+		token := caller.ok("Ledger/Claim", nights, attempt, night, request, night, night+1).get("claim.token")
+		caller.ok("Ledger/Commit", `{"attempt":%s,"token":%q}`, attempt, token)
+	}
+	all := &v1.ClaimRequest{
+		Attempt: &v1.Attempt{Task: task, Step: "hotel", Epoch: 1}, ClaimId: "all", Provider: "hotels",
+		Intent: &v1.Intent{Kind: "lodging", Span: &v1.Span{From: 0, To: 32}},
+	}
+	refused := status.Convert(conn.Invoke(t.Context(), "/intentledger.v1.Ledger/Claim", all, new(v1.ClaimResponse)))
+	if refused.Code() != codes.FailedPrecondition || len(refused.Details()) != 1 {
+		t.Fatalf("the claim got %v", refused)
+	}
+	if detail := refused.Details()[0].(*v1.Refusal); detail.Reason != v1.Reason_REASON_CONFLICT || len(detail.Claims) < 10 {
+		t.Errorf("the detail is %v", detail)
+	}
+	inJSON := caller.call("Ledger/Claim", nights, attempt, 99, request, 0, 32)
+	inJSON.has("details.0.debug.claims.0.request", request, "details.0.debug.claims.31.task", task)
 }
 
 // roundTrip sends a message and reads until it has n results.

@@ -26,6 +26,7 @@ func TestKeylessCluster(t *testing.T) {
 		"JSON as people send it":          jsonAsPeopleSendIt,
 		"browsers are kept out":           browsersAreKeptOut,
 		"gRPC":                            overGRPC,
+		"a long refusal over gRPC":        longRefusal,
 		"a stream":                        overAStream,
 		"a stream under contention":       streamsContend,
 	} {
