@@ -18,9 +18,19 @@ type clientFlags struct {
 	timeout                time.Duration
 }
 
+// defaultAddrs are the nodes that the Python and TypeScript SDKs would use. There is at least one.
+func defaultAddrs() list {
+	var addrs list
+	_ = addrs.Set(os.Getenv("INTENTLEDGER_ADDR")) // It never fails.
+	if len(addrs) == 0 {
+		return list{"127.0.0.1:7400"}
+	}
+	return addrs
+}
+
 func addClientFlags(f flags, timeout time.Duration) *clientFlags {
 	c := &clientFlags{}
-	f.StringVar(&c.addr, "addr", "127.0.0.1:7400", "any node's `HOST:PORT`; https:// before it means TLS")
+	f.StringVar(&c.addr, "addr", defaultAddrs()[0], "any node's `HOST:PORT`; https:// before it means TLS; the first in $INTENTLEDGER_ADDR, if that is set")
 	f.StringVar(&c.ca, "ca", "", "`FILE` of the cluster's certificate authority; means TLS (default $INTENTLEDGER_CA)")
 	f.StringVar(&c.key, "key", "", "API `KEY`; other users of the machine can see a flag (default $INTENTLEDGER_KEY)")
 	f.StringVar(&c.keyFile, "key-file", "", "`FILE` that holds the API key")

@@ -30,7 +30,7 @@ func runMCP(ctx context.Context, args []string) error {
 	check := f.Bool("check", false, "check FILE against the upstream's tools, and exit; needs no cluster")
 	choresOnly := f.Bool("chores-only", false, "serve no agent, only the providers' checks and cancellations")
 	var addrs list
-	f.Var(&addrs, "addr", "some nodes' `HOST:PORT,...`; https:// before one means TLS (default 127.0.0.1:7400)")
+	f.Var(&addrs, "addr", "some nodes' `HOST:PORT,...`; https:// before one means TLS (default $INTENTLEDGER_ADDR, or 127.0.0.1:7400)")
 	ca := f.String("ca", "", "`FILE` of the cluster's certificate authority; means TLS (default $INTENTLEDGER_CA)")
 	keyFile := f.String("key-file", "", "`FILE` that holds the API key (default: the key is $INTENTLEDGER_KEY)")
 	timeout := f.Duration("timeout", time.Minute, "give the upstream this `TIME` to start")
@@ -64,7 +64,7 @@ func runMCP(ctx context.Context, args []string) error {
 		}
 	}
 	if len(addrs) == 0 {
-		addrs = list{"127.0.0.1:7400"}
+		addrs = defaultAddrs()
 	}
 	ledger, err := client.New(client.Options{Addrs: addrs, Key: string(key), CAFile: *ca, Log: log})
 	if err != nil {

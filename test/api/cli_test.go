@@ -257,3 +257,11 @@ func TestVouchAsksFirst(t *testing.T) {
 	s.awaitStatus(k.addr, 0, "down")
 	k.book("trip-9")
 }
+
+func TestTheAddressComesFromTheEnvironment(t *testing.T) {
+	s, addr := newShell(t), clustertest.Start(t, 1).Addrs()[0]
+	closed := fmt.Sprint("127.0.0.1:", clustertest.FreePorts(t, 1))
+	s.env = []string{"INTENTLEDGER_ADDR= " + addr + ", " + closed}
+	s.want(0, addr, "status")
+	s.want(1, closed, "status --addr %s", closed)
+}

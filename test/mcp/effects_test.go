@@ -67,6 +67,7 @@ func TestProxy(t *testing.T) {
 		"a chore's question is not put to the agent":    choreAsks,
 		"notifications pass":                            notifications,
 		"a fencing check bars the token":                fencing,
+		"the nodes may come from the environment":       addrFromEnvironment,
 		"chores run with no agent":                      choresOnly,
 		"a signal lets calls end":                       terminated,
 		"headers go upstream, and its URL nowhere":      headersAndURL,

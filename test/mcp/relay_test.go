@@ -157,6 +157,12 @@ func commandUpstream(w *world) {
 	}
 }
 
+func addrFromEnvironment(w *world) {
+	w.env, w.addrs = []string{"INTENTLEDGER_ADDR=" + strings.Join(w.addrs, ",")}, nil
+	w.start().expect(harbour("Quayside"), `ok`)
+	w.holds("Quayside")
+}
+
 func misfit(w *world) {
 	if out, err := w.command("--check").CombinedOutput(); err != nil {
 		w.Fatalf("%v: %s", err, out)
