@@ -1,5 +1,4 @@
-//lint:file-ignore SA1019 MCP's newest revision deprecates sampling and logging, but servers use them.
-
+//nolint:staticcheck // MCP's newest revision deprecates sampling and logging, but servers use them.
 package mcpproxy
 
 import (
@@ -88,11 +87,10 @@ func (p *Proxy) offersLogging() bool {
 	return p.config.passes(logging) && has != nil && has.Logging != nil
 }
 
-func (p *Proxy) loggingCapability() *mcp.LoggingCapabilities {
-	if !p.offersLogging() {
-		return nil
+func (p *Proxy) announceLogging(to *mcp.ServerCapabilities) {
+	if p.offersLogging() {
+		to.Logging = &mcp.LoggingCapabilities{}
 	}
-	return &mcp.LoggingCapabilities{}
 }
 
 // passLogLevel tells the upstream of a level that the agent sets. The SDK's server needs it as well.

@@ -18,7 +18,6 @@ func (p *Proxy) newServer() *mcp.Server {
 		Capabilities: &mcp.ServerCapabilities{
 			Tools:   cmp.Or(has.Tools, &mcp.ToolCapabilities{}),
 			Prompts: has.Prompts, Resources: has.Resources, Completions: has.Completions,
-			Logging: p.loggingCapability(),
 		},
 	}
 	if has.Resources != nil && has.Resources.Subscribe {
@@ -29,6 +28,7 @@ func (p *Proxy) newServer() *mcp.Server {
 			return p.upstream.Unsubscribe(ctx, &mcp.UnsubscribeParams{URI: req.Params.URI})
 		}
 	}
+	p.announceLogging(options.Capabilities)
 	server := mcp.NewServer(cmp.Or(hello.ServerInfo, identity), options)
 	server.AddReceivingMiddleware(p.relay, p.passLogLevel)
 	return server

@@ -140,7 +140,10 @@ func (s site) callInJSON(t *testing.T) {
 		for key, want := range map[string]int{s.clientKey: http.StatusOK, "wrong": http.StatusUnauthorized} {
 			req := must(http.NewRequest(http.MethodPost, "https://"+s.addr+"/intentledger.v1.Ledger/GetTask", strings.NewReader(`{"task": "json"}`)))
 			req.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + key}}
-			res := must(transport.RoundTrip(req))
+			res, err := transport.RoundTrip(req)
+			if err != nil {
+				t.Fatal(err)
+			}
 			body := must(io.ReadAll(res.Body))
 			res.Body.Close()
 			if res.StatusCode != want || res.ProtoMajor != version {
