@@ -25,7 +25,10 @@ for (const page of ["README.md", ...readdirSync(join(checkout, "docs")).map((nam
   if (blocks.length > 0) programs.set(basename(page, ".md"), blocks.map(([, code]) => code).join("\n"));
 }
 assert.ok(programs.has("typescript-sdk"));
-programs.set("retry", readFileSync(join(examples, "retry.ts"), "utf8"));
+for (const name of ["retry", "vercel"]) programs.set(name, readFileSync(join(examples, `${name}.ts`), "utf8"));
+
+const manifestOf = (dir: string) => JSON.parse(readFileSync(join(dir, "package.json"), "utf8")) as Record<string, Record<string, string> | undefined>;
+const framework = ["ai", "zod"].map((name) => `${name}@${manifestOf(examples).dependencies?.[name] ?? ""}`);
 
 async function tryInstall(name: string, spec: string): Promise<void> {
   const app = join(scratch, name);
@@ -34,6 +37,8 @@ async function tryInstall(name: string, spec: string): Promise<void> {
   cpSync(join(examples, "tsconfig.json"), join(app, "tsconfig.json"));
   for (const [program, source] of programs) writeFileSync(join(app, `${program}.ts`), source);
   await run(app, "npm", ["install", "--no-audit", "--no-fund", spec]);
+  await run(app, process.execPath, ["--input-type=module", "--eval", 'import "intentledger";']); // It needs no framework.
+  await run(app, "npm", ["install", "--no-audit", "--no-fund", ...framework]);
   await run(app, join(sdk, "node_modules/.bin/tsc"), ["--typeRoots", join(sdk, "node_modules/@types")]);
   for (const [program, source] of programs) {
     const cluster = await startCluster(1);
@@ -44,8 +49,8 @@ async function tryInstall(name: string, spec: string): Promise<void> {
 }
 
 const [root, own] = [checkout, sdk].map((dir) => {
-  const { version, engines, dependencies } = JSON.parse(readFileSync(join(dir, "package.json"), "utf8")) as Record<string, unknown>;
-  return { version, engines, dependencies };
+  const { version, engines, dependencies, peerDependencies, exports = {} } = manifestOf(dir);
+  return { version, engines, dependencies, peerDependencies, entries: Object.keys(exports) };
 });
 assert.deepEqual(root, own, "the root's package.json, which serves installs from git, has fallen behind the SDK's");
 

@@ -1,5 +1,5 @@
 import type { Claim } from "./claim.js";
-import { dateOf } from "./dates.js";
+import { dateOf, looksLikeDay } from "./dates.js";
 import { Declined, type LedgerError } from "./errors.js";
 
 const MAX_CLAIMS = 3;
@@ -46,6 +46,8 @@ function adviseOnCode(error: LedgerError): string | undefined {
       return `Not done: it needs ${error.claims.length > 0 ? held : "something"} that is not in place, or not confirmed yet. See to that first.`;
     case "unfounded":
       return `Not finished: ${held} was for something that has since been changed or cancelled. Amend or cancel it first.`;
+    case "withheld":
+      return "Not done: another action of this turn was refused. Deal with that first, then ask again if need be.";
     case "task_closed":
       return "This task has been closed. Do nothing more for it.";
     case "busy":
@@ -69,16 +71,14 @@ function describeAll(claims: readonly Claim[]): string {
   return claims.slice(0, MAX_CLAIMS).map(describe).join(", ") + more || "an earlier call";
 }
 
-function describe({ intent: { kind, subject, span }, provider, token }: Claim): string {
+export function describe({ intent: { kind, subject, span }, provider, token }: Claim): string {
   const whose = subject ? ` for ${quote(subject)}` : "";
   const when = span ? ` from ${point(span.from)} to ${point(span.to)}` : "";
   return `${quote(kind)}${whose}${when} at ${quote(provider)} (token ${token})`;
 }
 
-/** The ledger does not know a span's unit. Numbers that would be days of 2000 to 2099 are shown as both. */
 function point(n: number | bigint): string {
-  const isDay = n >= 10_957 && n < 47_482;
-  return isDay ? `${n} (${dateOf(n)})` : String(n);
+  return looksLikeDay(n) ? `${n} (${dateOf(n)})` : String(n);
 }
 
 /** Keeps a name on one line, and visibly apart from the advice. */

@@ -1,3 +1,4 @@
+import { briefing } from "./briefing.js";
 import { type Claim, claimOf } from "./claim.js";
 import { Claimer } from "./claimer.js";
 import { type Codec, encode } from "./codec.js";
@@ -35,6 +36,7 @@ export class Attempt {
   readonly #life: Life;
   readonly #codec: Codec;
   readonly #journal: Journal;
+  readonly #decidedEarlier: readonly Note[];
   readonly #resolver: Resolver;
   readonly #claimer: Claimer;
   readonly #performer: Performer;
@@ -49,12 +51,34 @@ export class Attempt {
     this.#use = use;
     this.epoch = Number(life.ref.epoch);
     this.earlier = begun.inherited.map((claim) => claimOf(this.#codec, claim));
+    this.#decidedEarlier = begun.decisions;
     this.#journal = new Journal(life, begun.decisions);
-    this.#resolver = new Resolver(life, this.earlier);
+    this.#resolver = new Resolver(life, begun.inherited);
     this.#claimer = new Claimer(life, this.#journal, this.#resolver);
     this.#turns = new Turns(() => this.#resolver.standing());
     this.#requirements = new Requirements(life);
     this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#turns, this.#requirements);
+  }
+
+  /**
+   * A few lines that tell a model what earlier attempts decided, what stands and what is in doubt. It is empty if
+   * there is nothing to tell. It shows the start of requests and receipts. After `inherited`, it has the checks' findings.
+   */
+  get briefing(): string {
+    return briefing(this.#decidedEarlier, this.#resolver.lastShown());
+  }
+
+  /** @internal For the frameworks' adapters. */
+  get parts() {
+    return {
+      life: this.#life,
+      journal: this.#journal,
+      resolver: this.#resolver,
+      claimer: this.#claimer,
+      performer: this.#performer,
+      turns: this.#turns,
+      decidedEarlier: this.#decidedEarlier,
+    };
   }
 
   /** Aborts when the attempt ends. If it was fenced, the reason is a LedgerError with that code. */

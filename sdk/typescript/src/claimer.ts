@@ -36,6 +36,9 @@ export interface Answer {
   payloads: Pick<WireClaim, "request" | "amended">;
 }
 
+/** How a dry claim is judged. docs/protocol.md has the fields. */
+export type DryRun = Pick<RequestOf<"claim">, "dry" | "strict">;
+
 export type Granted = Omit<Answer, "granted" | "differs">;
 
 /**
@@ -70,6 +73,20 @@ export class Claimer {
     return this.#claim(flight, slots, true);
   }
 
+  /** Answers or throws as `claim` would, but takes no slot. */
+  async claimDry(signal: Signal, slot: Slot, how: DryRun): Promise<ClaimResponse> {
+    const wait = this.life.wait(signal);
+    for (let look = true; ; look = false) {
+      const request = { ...slot, ...how, claimId: randomUUID(), follows: this.#sequenced(slot.follows), waitMs: look ? 0 : wait.next() };
+      const answer = await this.life.send("claim", request, signal);
+      if (!(answer instanceof LedgerError)) return answer;
+      if (!mayBeCleared(answer)) throw answer;
+      if (await this.clear(wait, answer.claims, false)) continue;
+      if (!mayPass(answer)) throw answer;
+      if (!look) await wait.again(answer);
+    }
+  }
+
   async #claim(flight: Flight, slots: Slot[], grouped: boolean): Promise<Answer[]> {
     const wait = this.life.wait(flight);
     const withNewIds = () => slots.map((slot) => ({ ...slot, claimId: randomUUID() }));
@@ -95,7 +112,7 @@ export class Claimer {
         return answers;
       }
       this.resolver.loose = true;
-      if (!["unresolved", "conflict", "unmet"].includes(answer.code)) throw answer;
+      if (!mayBeCleared(answer)) throw answer;
       // The ledger itself waits for the cancellation that a replacement has begun.
       const others = answer.claims.filter(({ token, state }) => state !== "cancelling" || token !== slots[0]?.follows?.token);
       if ((await this.clear(wait, others, false)) || disowned !== this.#disowned.size) look = true;
@@ -186,6 +203,10 @@ export class Claimer {
 
 function isSettled({ state }: Claim): boolean {
   return state === "committed" || state === "duplicate" || state === "compensated" || state === "amended" || state === "void";
+}
+
+function mayBeCleared(refusal: LedgerError): boolean {
+  return ["unresolved", "conflict", "unmet"].includes(refusal.code);
 }
 
 /** Whether waiting may lift a refusal of a claim. A slot that is still being booked may come free. */

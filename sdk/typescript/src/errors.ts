@@ -25,6 +25,7 @@ export type ErrorCode =
   // What the SDK finds by itself.
   | "differs"
   | "not_performed"
+  | "withheld"
   | "sealed"
   | "deadline"
   | "ended"

@@ -23,7 +23,11 @@ export function sameKind(a: Intent, b: Intent): boolean {
 
 export function sameSlot(a: Intent, b: Intent): boolean {
   const bounds = ({ span }: Intent) => span && `${span.from},${span.to}`;
-  return bounds(a) === bounds(b) && sameKind(a, b) && fold(a.subject) === fold(b.subject);
+  return bounds(a) === bounds(b) && sameKind(a, b) && sameSubject(a, b);
+}
+
+export function sameSubject(a: Intent, b: Intent): boolean {
+  return fold(a.subject) === fold(b.subject);
 }
 
 function overlapsButForSpan(a: Intent, b: Intent): boolean {

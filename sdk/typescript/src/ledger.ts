@@ -15,7 +15,7 @@ import { report, type ReportOptions, type ReportOutcome } from "./report.js";
 import { correctByHand, type Correction, settleByHand } from "./settle.js";
 import { abortable } from "./signals.js";
 import { settingsOfStep, type Step } from "./step.js";
-import { effectOf, type Tool, valueFor } from "./tool.js";
+import { effectOf, foresight, type Tool, valueFor } from "./tool.js";
 
 /** What `begin` returns for a step that is already done. */
 export interface Finished {
@@ -70,7 +70,7 @@ export class Ledger {
    * result takes the tool's arguments, and returns the receipt of the effect in its slot.
    */
   protect<Args, Receipt>(tool: Tool<Args, Receipt>): (args: Args, options?: CallOptions) => Promise<Receipt> {
-    return async (args, options) => {
+    const protectedTool = async (args: Args, options?: CallOptions) => {
       const effect = effectOf(tool, args, options?.signal);
       const current = this.#current.getStore();
       if (current) return (await current.perform(effect)).receipt;
@@ -82,6 +82,13 @@ export class Ledger {
       // The step is never finished, so that a later call with other arguments is judged, and not handed this receipt.
       return this.#during(life, attempt, async () => (await attempt.perform(effect)).receipt);
     };
+    foresight.set(protectedTool, (args) => effectOf(tool, args as Args));
+    return protectedTool;
+  }
+
+  /** @internal Runs work as part of an attempt, from a callback that a framework may have detached from its `run`. */
+  within<T>(attempt: Attempt, work: () => T): T {
+    return this.#current.run(attempt, work);
   }
 
   /**

@@ -20,7 +20,7 @@ export function wireNeeds(needs: readonly Need[]) {
   return needs.map((need) => (isIntent(need) ? { intent: wireIntent(need) } : { token: tokenOf("each of needs that is not an intent", need) }));
 }
 
-function isIntent(need: unknown): need is Intent {
+export function isIntent(need: unknown): need is Intent {
   return typeof need === "object" && need !== null && "kind" in need;
 }
 

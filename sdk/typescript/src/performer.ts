@@ -1,5 +1,6 @@
+import { toolCallOf } from "./agent/call.js";
 import { Caller } from "./caller.js";
-import { type Claim, wireIntent } from "./claim.js";
+import { type Claim, type Intent, wireIntent } from "./claim.js";
 import type { Answer, Claimer, Slot } from "./claimer.js";
 import { encode } from "./codec.js";
 import { type Batch, type Effect, type Grant, type Member, type Performed, POLICIES, type Policy } from "./effect.js";
@@ -8,13 +9,23 @@ import { Succession } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, oneOf, text } from "./inputs.js";
 import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
-import { wireNeeds } from "./needs.js";
+import { isIntent, wireNeeds } from "./needs.js";
 import type { ProviderKind } from "./provider.js";
 import type { Requirements } from "./requires.js";
 import type { Resolver } from "./resolver.js";
-import { abortable } from "./signals.js";
+import { abortable, follow } from "./signals.js";
 import { afterCancelling, afterSwapping, displaces, type Follows, followsOf, inPlaceOf } from "./succession.js";
 import type { Turns } from "./turns.js";
+
+/** An effect that has been checked and encoded, and is ready to be claimed. */
+export interface Plan {
+  intent: Intent;
+  /** Those of its needs that are intents, which another call may be about to meet. */
+  neededIntents: Intent[];
+  slot: Slot;
+  policy: Policy;
+  follows: Follows | undefined;
+}
 
 /** How far one perform has got with the effect that it follows. */
 interface Course {
@@ -38,23 +49,36 @@ export class Performer {
     this.#caller = new Caller(life, resolver);
   }
 
-  async perform<R>(flight: Flight, effect: Effect<R>, kind: ProviderKind | undefined): Promise<Performed<R>> {
+  plan<R>(effect: Effect<R>): Plan {
     if (typeof effect.call !== "function") throw invalid("the effect has no call");
     const slot = this.#slotOf(effect, effect.provider);
     const policy = oneOf("ifDiffers", effect.ifDiffers ?? "refuse", POLICIES);
-    const course: Course = { follows: followsOf(effect, policy) };
+    return { intent: effect.intent, neededIntents: (effect.needs ?? []).filter(isIntent), slot, policy, follows: followsOf(effect, policy) };
+  }
+
+  async perform<R>(flight: Flight, effect: Effect<R>, kind: ProviderKind | undefined): Promise<Performed<R>> {
+    const plan = this.plan(effect);
+    const { slot, policy } = plan;
+    const course: Course = { follows: plan.follows };
+    const toolCall = toolCallOf(this.life);
+    const unfollow = follow(flight, toolCall?.signal);
     try {
       await this.#prepare(flight, effect);
+      if (toolCall) await toolCall.admit(plan, flight);
       const answer = await this.turns.claiming([effect.intent], course.follows?.token, flight, () => this.#claim(flight, slot, policy, course));
       // A swap's caller must hear whether the old effect went, so its commit does not finish the step.
       const lastWord = effect.finish && policy !== "swap" ? (receipt: unknown) => this.#lastWord(effect, receipt as R) : undefined;
       const held = answer.granted ? await this.#caller.call(flight, answer, kind, (grant) => effect.call(grant), lastWord) : answer.claim;
       if (policy === "swap") await this.#awaitSwap(flight, held);
-      return performed(answer, held);
+      const result = performed<R>(answer, held);
+      toolCall?.performed(result);
+      return result;
     } catch (cause) {
       const error = course.cancelled ? afterCancelling(course.cancelled, cause) : cause;
-      this.requirements.failed(effect.intent, error);
+      this.#failed(effect.intent, error);
       throw error;
+    } finally {
+      unfollow();
     }
   }
 
@@ -63,8 +87,11 @@ export class Performer {
     const members = Array.from(batch.effects, (effect) => ({ slot: this.#slotOf(effect, batch.provider), policy: policyInBatch(effect) }));
     if (members.length === 0) return [];
     const intents = batch.effects.map(({ intent }) => intent);
+    const toolCall = toolCallOf(this.life);
+    const unfollow = follow(flight, toolCall?.signal);
     try {
       await this.#prepare(flight, batch);
+      if (toolCall) await toolCall.admit(undefined, flight);
       const answers = await this.turns.claiming(intents, undefined, flight, () => this.#claimAll(flight, members));
       const group = answers.filter(({ granted }) => granted);
       const indexes = answers.flatMap(({ granted }, index) => (granted ? [index] : []));
@@ -72,14 +99,25 @@ export class Performer {
       const called = group.length > 0 ? await this.#caller.callAll(flight, group, kind, call) : [];
       return answers.map((answer, index) => {
         const result = (answer.granted ? called.shift() : undefined) ?? { status: "fulfilled", value: answer.claim };
-        if (result.status === "fulfilled") return { ...result, value: performed<R>(answer, result.value) };
-        this.requirements.failed(intents[index] ?? answer.claim.intent, result.reason);
-        return result;
+        if (result.status === "rejected") {
+          this.#failed(intents[index] ?? answer.claim.intent, result.reason);
+          return result;
+        }
+        const value = performed<R>(answer, result.value);
+        toolCall?.performed(value);
+        return { ...result, value };
       });
     } catch (error) {
-      for (const intent of intents) this.requirements.failed(intent, error);
+      for (const intent of intents) this.#failed(intent, error);
       throw error;
+    } finally {
+      unfollow();
     }
+  }
+
+  #failed(intent: Intent, error: unknown): void {
+    this.requirements.failed(intent, error);
+    toolCallOf(this.life)?.failed(intent, error);
   }
 
   /** Does what must come before any claim. */
@@ -154,12 +192,8 @@ export class Performer {
 
   /** Refuses or keeps the effect in the slot, and returns its claim as it then is. */
   async #existing(flight: Flight, { claim: held, differs }: Answer, policy: Policy): Promise<Claim> {
-    const { intent, provider, token } = held;
-    if (differs && policy !== "keep") {
-      const what = `${JSON.stringify(intent.kind)} is already committed at ${JSON.stringify(provider)} under token ${token}`;
-      const why = held.unfounded ? "and an effect that it needs has gone" : "with another provider, request or amount";
-      throw new LedgerError("differs", `DIFFERS: ${what}, ${why}; keep or replace it`, { claims: [held] });
-    }
+    const { token } = held;
+    if (differs && policy !== "keep") throw differing(held);
     // A claim that differs does not account for an inherited effect.
     const owed = differs && this.turns.owed().some((claim) => claim.token === token);
     // Only a Resolve with a higher seq disarms a late copy of a cancel.
@@ -190,6 +224,12 @@ export class Performer {
       return undefined; // A bad result must not cost the commit. The step finishes in the usual way.
     }
   }
+}
+
+export function differing(held: Claim): LedgerError {
+  const what = `${JSON.stringify(held.intent.kind)} is already committed at ${JSON.stringify(held.provider)} under token ${held.token}`;
+  const why = held.unfounded ? "and an effect that it needs has gone" : "with another provider, request or amount";
+  return new LedgerError("differs", `DIFFERS: ${what}, ${why}; keep or replace it`, { claims: [held] });
 }
 
 function performed<R>({ granted, differs }: Answer, held: Claim): Performed<R> {

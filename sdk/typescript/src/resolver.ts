@@ -17,7 +17,7 @@ export class Resolver {
   /** A claim of this attempt may be open with nobody attending to it. */
   loose = false;
   /** Earlier attempts' claims as last seen. A settled one needs no more waiting or adopting. */
-  readonly #inherited = new Map<string, { claim: Claim; settled: boolean }>();
+  readonly #inherited = new Map<string, { claim: Claim; shown: WireClaim; settled: boolean }>();
   readonly #underWay = new Map<string, Promise<unknown>>();
   /** A cancel was given up, and a copy of it may yet land. */
   readonly #unsure = new Set<string>();
@@ -27,9 +27,17 @@ export class Resolver {
 
   constructor(
     private readonly life: Life,
-    earlier: readonly Claim[],
+    earlier: readonly WireClaim[],
   ) {
-    for (const claim of earlier) this.#inherited.set(claim.token, { claim, settled: claim.state === "committed" });
+    for (const shown of earlier) {
+      const claim = claimOf(life.bridge.codec, shown);
+      this.#inherited.set(claim.token, { claim, shown, settled: claim.state === "committed" });
+    }
+  }
+
+  /** Earlier attempts' claims as the ledger last showed them, less those that have a successor. */
+  lastShown(): WireClaim[] {
+    return [...this.#inherited.values()].map(({ shown }) => shown).filter(({ token }) => !this.#succeeded.has(token));
   }
 
   /** Waits for the facts about earlier attempts' claims, and returns the effects that stand. */
@@ -110,7 +118,7 @@ export class Resolver {
   #resolved(shown: WireClaim | undefined): Claim {
     const claim = claimOf(this.life.bridge.codec, shown);
     this.#unsure.delete(claim.token);
-    if (this.#inherited.has(claim.token)) this.#inherited.set(claim.token, { claim, settled: true });
+    if (shown && this.#inherited.has(claim.token)) this.#inherited.set(claim.token, { claim, shown, settled: true });
     this.noteSuccession(claim);
     return claim;
   }

@@ -31,6 +31,9 @@ export interface Tool<Args, Receipt> {
   step?: From<Args, Step>;
 }
 
+/** For each protected tool, the effect that a call would ask for. An adapter judges calls by it before they start. */
+export const foresight = new WeakMap<object, (args: unknown, context: unknown) => Omit<Effect<unknown>, "finish">>();
+
 export function valueFor<Args, T>(from: From<Args, T>, args: Args): T {
   return typeof from === "function" ? (from as (args: Args) => T)(args) : from;
 }

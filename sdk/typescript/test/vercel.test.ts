@@ -1,0 +1,303 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { isStepCount, type ModelMessage, Output, tool, ToolLoopAgent, type ToolSet } from "ai";
+import { Declined, nights, Pending, type Tool } from "intentledger";
+import { type AgentStep, cancelEffect, type Ending, generateAgent, generateText, streamAgent, streamText, withContext } from "intentledger/vercel";
+import { z } from "zod";
+import { eventually } from "./cluster.js";
+import { fixture, Hotel } from "./hotel.js";
+import { type Call, keepNamed, type Move, scripted } from "./model.js";
+
+const { ledger, trip } = await fixture();
+
+const staySchema = z.object({ hotel: z.string(), checkIn: z.string(), checkOut: z.string() });
+type Stay = z.infer<typeof staySchema>;
+const may = { checkIn: "2030-05-03", checkOut: "2030-05-06" };
+const harbour: Call = ["book", { hotel: "harbour", ...may }];
+const station: Call = ["book", { hotel: "station", ...may }];
+const june: Call = ["book", { hotel: "harbour", checkIn: "2030-06-03", checkOut: "2030-06-06" }];
+const pay: Call = ["charge", { cents: 300 }];
+const fail = () => Promise.reject(new Error("the model is down"));
+const request: ModelMessage = { role: "user", content: "Book my stay" };
+
+type Options = Parameters<typeof generateText<ToolSet>>[2];
+type Ended = Ending & { messages: ModelMessage[] };
+
+/** Each way to call the AI SDK, giving how the run ended and the messages that it added. */
+const ways: Record<string, (step: AgentStep, options: Options) => Promise<Ended>> = {
+  async generateText(step, options) {
+    const run = await generateText(ledger, step, options);
+    return { ...run, messages: run.response?.responseMessages ?? [] };
+  },
+  async streamText(step, options) {
+    const run = await streamText(ledger, step, { ...options, onError: () => undefined });
+    return { ...(await run.ended), messages: (await run.response?.responseMessages) ?? [] };
+  },
+  async generateAgent(step, { messages = [], abortSignal, ...settings }) {
+    const run = await generateAgent(ledger, step, new ToolLoopAgent(settings as never), { messages, abortSignal });
+    return { ...run, messages: run.response?.responseMessages ?? [] };
+  },
+  async streamAgent(step, { messages = [], abortSignal, ...settings }) {
+    const run = await streamAgent(ledger, step, new ToolLoopAgent({ ...settings, onError: () => undefined } as never), { messages, abortSignal });
+    return { ...(await run.ended), messages: (await run.response?.responseMessages) ?? [] };
+  },
+};
+
+/** The conversation so far, with an answer to each of the run's requests for approval. */
+function answering({ messages }: Ended, approved: (tool: string) => boolean, before = [request]): ModelMessage[] {
+  const parts = messages.flatMap(({ role, content }) => (role === "assistant" && Array.isArray(content) ? content : []));
+  const toolOf = (id: string) => parts.filter((part) => part.type === "tool-call").find(({ toolCallId }) => toolCallId === id)?.toolName ?? "";
+  const content = parts
+    .filter((part) => part.type === "tool-approval-request")
+    .map(({ approvalId, toolCallId }) => ({ type: "tool-approval-response" as const, approvalId, approved: approved(toolOf(toolCallId)) }));
+  return [...before, ...messages, { role: "tool", content }];
+}
+const yes = () => true;
+
+for (const [way, call] of Object.entries(ways)) {
+  const it = (name: string, body: (agency: Awaited<ReturnType<typeof open>>) => Promise<void>) => void test(`${way}: ${name}`, async () => body(await open()));
+
+  async function open() {
+    const { hotel, step } = await trip();
+    const bank = new Hotel();
+    await ledger.setProvider(bank);
+    const book = (more: Partial<Tool<Stay, string>> = {}) =>
+      ledger.protect({ intent: (stay: Stay) => ({ kind: "lodging", span: nights(stay.checkIn, stay.checkOut) }), provider: hotel, call: (_, grant) => hotel.book(grant), ...more });
+    const charge = (more: Partial<Tool<{ cents: number }, string>> = {}) =>
+      ledger.protect({ intent: { kind: "payment" }, provider: bank, amount: ({ cents }: { cents: number }) => cents, call: (_, grant) => bank.book(grant), ...more });
+    const tools = (booking: Parameters<typeof book>[0] = {}, charging: Parameters<typeof charge>[0] = {}) => ({
+      book: tool({ inputSchema: staySchema, execute: book(booking) }),
+      charge: tool({ inputSchema: z.object({ cents: z.number() }), execute: charge(charging) }),
+      cancel_effect: cancelEffect,
+    });
+    const run = (moves: Move[], options: object = {}, more: Partial<AgentStep> = {}) => {
+      const model = scripted(...moves);
+      const ended = call({ ...step, ...more }, { model, tools: tools(), messages: [request], stopWhen: isStepCount(9), ...options });
+      return Object.assign(ended, { model });
+    };
+    const bookAndFail = () => assert.rejects(run([[harbour], fail]), /the model is down/);
+    return { hotel, bank, step, book, tools, run, bookAndFail };
+  }
+
+  it("a finished step calls no model", async ({ hotel, run }) => {
+    assert.equal((await run([[harbour], (heard) => heard])).result, "book: room-1");
+    const again = run([[station], "other"]);
+    assert.deepEqual([(await again).result, again.model.asked(), hotel.calls], ["book: room-1", 0, 1]);
+  });
+
+  it("a retry is briefed, and can keep what stands", async ({ hotel, run, bookAndFail }) => {
+    await bookAndFail();
+    await assert.rejects(run(["nothing to do"]), { code: "drift" });
+    const retry = run([keepNamed, "kept"], { instructions: "Be brief.", activeTools: ["book"] });
+    assert.equal((await retry).result, "kept");
+    assert.match(retry.model.heard(), /^Be brief\.\n\nAn earlier run .*\nThese stand.*\n.*from 2030-05-03 until 2030-05-06 .*harbour.*room-1.*\nkeep_effect: Kept/);
+    assert.equal(hotel.calls, 1);
+  });
+
+  for (const [order, turn] of Object.entries({ "booking first": [station, pay], "charge first": [pay, station], "other dates": [pay, june] })) {
+    for (const toolCallConcurrency of [undefined, 1]) {
+      it(`a refused booking holds back its charge (${order}, concurrency ${toolCallConcurrency ?? "any"})`, async ({ hotel, bank, run, bookAndFail }) => {
+        await bookAndFail();
+        const retry = run([turn, [pay], (heard) => (assert.equal(bank.calls, 0), keepNamed(heard)), [pay], "paid"], { toolCallConcurrency });
+        assert.equal((await retry).result, "paid");
+        assert.match(retry.model.heard(), /^charge: Not done: another action of this turn was refused.*\n(.*\n)*charge: Not done: an earlier try/m);
+        assert.deepEqual([hotel.calls, bank.calls], [1, 1]);
+      });
+    }
+  }
+
+  it("a first attempt's turn is judged as a whole, and equal intents count once", async ({ hotel, bank, step, tools, run }) => {
+    await ledger.setTask(step.task, { budgets: { trip: 400 } });
+    const budgeted = { tools: tools({ budget: "trip", amount: 300 }) };
+    await assert.rejects(run([[pay, harbour, june], "sorry"], budgeted), { code: "unmet" });
+    assert.deepEqual([hotel.calls, bank.calls], [0, 0]);
+    await run([[pay, harbour, harbour], "done"], budgeted);
+    assert.deepEqual([hotel.calls, bank.calls], [1, 1]);
+  });
+
+  it("bad arguments and a guard hold back the turn, and leave the step open until mended", async ({ hotel, bank, tools, run }) => {
+    await assert.rejects(run([[pay, ["book", { hotel: 7 }]], "sorry"]), { code: "unmet" });
+    await assert.rejects(run([[pay, ["book", { ...harbour[1], checkIn: "May" }]], "sorry"]), { code: "unmet" });
+    await assert.rejects(run([[pay, harbour], "sorry"], { tools: tools({ before: fail }) }), { code: "unmet" });
+    await assert.rejects(run([[["book", { hotel: 7 }]], "sorry"]), { code: "unmet", message: /a call of "book"/ });
+    assert.deepEqual([hotel.calls, bank.calls], [0, 0]);
+    assert.equal((await run([[["book", { hotel: 7 }]], [harbour], "done"])).result, "done");
+  });
+
+  it("a charge waits for the booking that it needs", async ({ hotel, tools, run }) => {
+    const needing = tools({}, { needs: [{ kind: "lodging" }], call: (_, grant) => `for ${String(grant.needs[0]?.receipt)}` });
+    assert.equal((await run([[pay, harbour], (heard) => heard], { tools: needing })).result, "charge: for room-1\nbook: room-1");
+    assert.equal(hotel.calls, 1);
+  });
+
+  it("a decline does not become the result, unless that is allowed", async ({ tools, run }) => {
+    const full = { tools: tools({ call: () => Promise.reject(new Declined("full")) }) };
+    await assert.rejects(run([[harbour], "sorry"], full), { code: "unmet" });
+    assert.match(String((await run([[harbour], (heard) => heard], full, { allowUndone: true })).result), /^book: Not done: the provider declined \("full"\)/);
+  });
+
+  const approvalsOf = (tools: ToolSet): Record<string, object> => ({
+    "a table": { toolApproval: { charge: "user-approval" } },
+    "a function": { toolApproval: ({ toolCall }: { toolCall: { toolName: string } }) => (toolCall.toolName === "charge" ? { type: "user-approval" } : undefined) },
+    needsApproval: { tools: { ...tools, charge: { ...tools.charge, needsApproval: true } } },
+  });
+  for (const kind of Object.keys(approvalsOf({}))) {
+    it(`an approval by ${kind} releases the step, and the resume remembers its booking`, async ({ hotel, bank, tools, run }) => {
+      const approvals = approvalsOf(tools())[kind];
+      const paused = await run([[harbour, pay]], approvals);
+      assert.deepEqual([paused.paused, hotel.calls, bank.calls], [true, 1, 0]);
+      const resume = { ...approvals, messages: answering(paused, yes) };
+      await assert.rejects(run([fail], resume), /the model is down/);
+      assert.equal((await run(["paid"], resume)).result, "paid");
+      assert.deepEqual([hotel.calls, bank.calls], [1, 1]);
+    });
+  }
+
+  it("an approval does not free a charge whose booking was refused before the pause", async ({ bank, run, bookAndFail }) => {
+    const toolApproval = { charge: "user-approval" };
+    const resumeOf = async (moves: Move[]) => ({ toolApproval, messages: answering(await run(moves, { toolApproval }), yes) });
+    await assert.rejects(run(["sorry"], await resumeOf([[["book", { hotel: 7 }], pay]])), { code: "unmet" });
+    await bookAndFail();
+    await assert.rejects(run(["sorry"], await resumeOf([[station, pay]])), { code: "unmet" });
+    await assert.rejects(run(["sorry"], await resumeOf([[station], [pay]])), { code: "unmet" });
+    assert.equal(bank.calls, 0);
+    assert.equal((await run(["paid"], await resumeOf([[station], keepNamed, [pay]]))).result, "paid");
+    assert.equal(bank.calls, 1);
+  });
+
+  it("another conversation remembers nothing of a pause", async ({ run }) => {
+    await run([[harbour, pay]], { toolApproval: { charge: "user-approval" } });
+    await assert.rejects(run(["done"]), { code: "drift" });
+  });
+
+  it("a charge does not overtake a booking that awaits approval, and is still owed afterwards", async ({ hotel, bank, run }) => {
+    const toolApproval = { book: "user-approval" };
+    const resume = { toolApproval, messages: answering(await run([[harbour, pay]], { toolApproval }), yes) };
+    await assert.rejects(run(["booked"], resume), { code: "unmet", message: /payment/ });
+    assert.deepEqual([hotel.calls, bank.calls], [1, 0]);
+    assert.equal((await run([[pay], "paid"], resume)).result, "paid");
+    assert.deepEqual([hotel.calls, bank.calls], [1, 1]);
+  });
+
+  it("a denied booking holds back its charge", async ({ hotel, bank, run }) => {
+    await assert.rejects(run([[pay, harbour], "sorry"], { toolApproval: { book: "denied" } }), { code: "unmet" });
+    const toolApproval = () => "user-approval";
+    const messages = answering(await run([[pay, harbour]], { toolApproval }), (name) => name === "charge");
+    await assert.rejects(run(["sorry"], { toolApproval, messages }), { code: "unmet" });
+    assert.deepEqual([hotel.calls, bank.calls], [0, 0]);
+  });
+
+  it("an approved charge is not made for a booking that was cancelled during the pause", async ({ bank, step, run }) => {
+    const toolApproval = { charge: "user-approval" };
+    const messages = answering(await run([[harbour], [pay]], { toolApproval }), yes);
+    const { effects } = await ledger.standing(step.task);
+    await ledger.run({ ...step, step: "cancel" }, async (attempt) => (await attempt.cancel(effects[0] ?? "")).state);
+    const resume = run(["paid"], { toolApproval, messages });
+    await assert.rejects(resume, { code: "unmet" });
+    assert.match(resume.model.heard(), /charge: .* has since been cancelled/);
+    assert.equal(bank.calls, 0);
+  });
+
+  it("a tool without execute pauses the run", async ({ tools, run }) => {
+    const withQuestion = { tools: { ...tools(), ask: tool({ inputSchema: z.object({}) }) } };
+    const { paused, messages } = await run([[harbour], [["ask", {}]]], withQuestion);
+    const { toolCallId } = messages.at(-1)?.content[0] as { toolCallId: string };
+    const answer = { role: "tool", content: [{ type: "tool-result", toolCallId, toolName: "ask", output: { type: "text", value: "fine" } }] };
+    assert.deepEqual([paused, (await run(["done"], { ...withQuestion, messages: [request, ...messages, answer] })).result], [true, "done"]);
+  });
+
+  it("an abort reaches the provider's call and the caller, and frees the step", async ({ hotel, tools, run }) => {
+    const caller = new AbortController();
+    const hanging = tools({
+      async call(_, grant) {
+        await hotel.book(grant);
+        caller.abort(new Error("the user left"));
+        grant.signal.throwIfAborted();
+        return "not aborted";
+      },
+    });
+    const first = run([[harbour], "done"], { tools: hanging, abortSignal: caller.signal }, { leaseMs: 60_000 });
+    await assert.rejects(first, /the user left/);
+    const retry = await run([[harbour], (heard) => heard], {}, { patienceMs: 20_000 });
+    assert.match(String(retry.result), /These stand.*\n.*room-1.*\nbook: room-1$/);
+    assert.deepEqual([first.model.asked(), hotel.calls], [1, 1]);
+  });
+
+  it("being fenced ends the run, and is not the model's to handle", async ({ hotel, step, run }) => {
+    const fenced = run([async () => (await ledger.begin({ ...step, takeover: true }), [harbour]), "sorry"]);
+    await assert.rejects(fenced, { code: "fenced" });
+    assert.deepEqual([fenced.model.asked(), hotel.calls], [1, 0]);
+  });
+
+  it("the model hears what was kept instead, what is pending and what has lost its base", async ({ hotel, tools, run }) => {
+    const pending = tools({ ifDiffers: "keep", call: async (_, grant) => new Pending(await hotel.book(grant)) });
+    const told = run([[harbour], [station], fail], { tools: pending });
+    await assert.rejects(told);
+    assert.match(told.model.heard(), /room-1\nThe provider has yet.*\nbook: room-1\nYour request was not carried out/);
+    const other = await open();
+    const moved = other.run([[harbour], [pay], [station], "moved"], { tools: other.tools({ ifDiffers: "swap" }, { needs: [{ kind: "lodging" }] }) });
+    await assert.rejects(moved, { code: "unfounded" });
+    assert.match(moved.model.heard(), /room-2\nNot finished: "payment"/);
+  });
+
+  it("a retry may cancel and choose again", async ({ hotel, bank, run, bookAndFail }) => {
+    await bookAndFail();
+    await run([(heard) => [station, pay, ["cancel_effect", keepNamed(heard)[0]?.[1] ?? {}]], "moved"]);
+    assert.deepEqual([[...hotel.rooms.values()], bank.calls], [["room-2"], 1]);
+  });
+
+  it("a tool takes a context, or streams its output", async ({ hotel, bank, step, book, tools, run }) => {
+    const bookStay = book();
+    const contextual = {
+      tools: {
+        ...tools(),
+        book: tool({
+          inputSchema: staySchema.omit({ hotel: true }),
+          contextSchema: z.object({ chain: z.string() }),
+          execute: withContext(bookStay, (dates, context) => ({ ...dates, hotel: context.chain })),
+        }),
+        streamed: tool({
+          inputSchema: staySchema,
+          async *execute(stay) {
+            yield "booking";
+            yield await bookStay(stay);
+          },
+        }),
+      },
+      toolsContext: { book: { chain: "station" } },
+      toolCallConcurrency: 1,
+    };
+    await assert.rejects(run([[["book", may]], [pay, ["book", { ...may, checkOut: "2030-05-09" }]], "sorry"], contextual), { code: "unmet" });
+    assert.deepEqual([(await ledger.standing(step.task)).effects.map(({ request }) => request), bank.calls], [[station[1]], 0]);
+    const retry = await run([[["streamed", harbour[1]]], [["streamed", station[1]]], (heard) => heard], contextual);
+    assert.match(String(retry.result), /streamed: Not done: .* already exists.*\nstreamed: room-1$/);
+    assert.equal(hotel.calls, 1);
+  });
+
+  it("a structured output is the step's result", async ({ run }) => {
+    const output = Output.object({ schema: z.object({ room: z.number() }) });
+    assert.deepEqual((await run([[harbour], '{"room": 1}'], { output })).result, { room: 1 });
+  });
+}
+
+test("a stream that its reader drops still finishes its step, and a failure to finish is reported", async () => {
+  const { step, stay } = await trip();
+  const tools = { book: tool({ inputSchema: z.object({}), execute: ledger.protect({ ...stay, call: (_: object, grant) => stay.call(grant) }) }) };
+  const errors: unknown[] = [];
+  const options = () => ({ model: scripted([["book", {}]], "booked"), tools, prompt: "go", stopWhen: isStepCount(9), onError: ({ error }: { error: unknown }) => void errors.push(error) });
+  const unmet = await streamText(ledger, { ...step, requires: [{ kind: "flight" }] }, options());
+  assert.equal(await unmet.response?.text, "booked");
+  await eventually(() => errors.length > 0);
+  assert.match(String(errors), /need is unmet/);
+  const { response, ended } = await streamText(ledger, step, options());
+  void response?.textStream.cancel();
+  assert.deepEqual(await ended, { paused: false, result: "booked" });
+});
+
+test("an answer that was cut off does not finish the step", async () => {
+  const { step } = await trip();
+  const model = scripted("half an ans");
+  const cut = { ...model, doGenerate: async (call: Parameters<typeof model.doGenerate>[0]) => ({ ...(await model.doGenerate(call)), finishReason: { unified: "length" as const, raw: "" } }) };
+  await assert.rejects(generateText(ledger, step, { model: cut, prompt: "go" }), /cut off \(length\)/);
+  assert.equal((await generateText(ledger, step, { model: scripted("whole"), prompt: "go" })).result, "whole");
+});
