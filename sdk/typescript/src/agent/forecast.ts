@@ -24,6 +24,8 @@ export function isBaseOf(base: Plan, dependent: Plan): boolean {
 
 /** The verdicts on claims that are all to be made. */
 export async function judgeTogether(attempt: Attempt, asked: Plan[], signal: Signal): Promise<Verdict[]> {
+  const quick = await judgeAtOnce(attempt, asked, signal);
+  if (quick) return quick;
   const first = await judgeEach(attempt, asked, [], signal);
   const plans = asked.map((plan, i) => asItWillClaim(plan, first[i]));
   const replaced = plans.flatMap(({ follows }, i) => (follows?.how === Succession.REPLACE && !(first[i] instanceof LedgerError) ? [follows.token] : []));
@@ -39,6 +41,23 @@ export async function judgeTogether(attempt: Attempt, asked: Plan[], signal: Sig
   return verdicts;
 }
 
+/**
+ * Settles the usual turn, in which every call is new and would be granted, in one round trip. Requests are left out,
+ * since they matter only to a slot that is taken. It returns nothing if the calls must be judged one by one.
+ */
+async function judgeAtOnce(attempt: Attempt, plans: Plan[], signal: Signal): Promise<Verdict[] | undefined> {
+  if (plans.some(({ follows }) => follows)) return undefined;
+  const judge = (plan: Plan) => {
+    const slot = { ...plan.slot, request: new Uint8Array(), needs: needsOutside(plans, plan) };
+    const beside = plans.filter((other) => other !== plan).map(withAmount);
+    return attempt.parts.claimer.claimDry(signal, slot, { strict: false, dry: { beside } }).catch(asVerdict);
+  };
+  const answers = await Promise.all(plans.map(judge));
+  const unresolved = answers.find((answer) => isCode(answer, "unresolved"));
+  if (unresolved) return plans.map(() => unresolved);
+  return answers.every((answer) => !(answer instanceof LedgerError) && answer.granted) ? plans.map(() => ({})) : undefined;
+}
+
 async function judgeEach(attempt: Attempt, plans: Plan[], cancelled: string[], signal: Signal): Promise<Verdict[]> {
   const { claimer, life } = attempt.parts;
   const verdicts: Verdict[] = [];
@@ -52,7 +71,7 @@ async function judgeEach(attempt: Attempt, plans: Plan[], cancelled: string[], s
       verdicts.push(answer);
     } else if (answer.granted) {
       verdicts.push({});
-      granted.push({ intent: slot.intent, budget: slot.budget, amount: slot.amount });
+      granted.push(withAmount(plan));
     } else {
       verdicts.push(verdictOnHeld(plan, claimOf(life.bridge.codec, answer.claim), answer.differs));
     }
@@ -75,6 +94,10 @@ function needsOutside(plans: Plan[], plan: Plan): Plan["slot"]["needs"] {
   const byToken = (plan.slot.needs ?? []).filter((need) => !need.intent);
   const byIntent = plan.neededIntents.filter((need) => !plans.some((other) => other !== plan && overlap(other.intent, need)));
   return [...byToken, ...wireNeeds(byIntent)];
+}
+
+function withAmount({ slot: { intent, budget, amount } }: Plan) {
+  return { intent, budget, amount };
 }
 
 function slotsOf(plans: Plan[]) {

@@ -71,7 +71,7 @@ export function stream<Response extends Streamed>(ledger: Ledger, step: AgentSte
       throw failure.error;
     });
     // A caller that only pipes the stream must neither crash on a rejection nor miss it.
-    const failed = async (error: unknown) => {
+    const failed = async (error: Error) => {
       reject(error);
       if (!signal?.aborted) await report?.({ error });
     };
