@@ -45,8 +45,8 @@ def binary(tmp_path_factory):
 
 
 @contextmanager
-def dev_cluster(binary, folder, nodes):
-    base = free_ports(2 * nodes)
+def dev_cluster(binary, folder, nodes, base=None):
+    base = base or free_ports(2 * nodes)
     with subprocess.Popen([binary, "dev", "--dir", folder, "--nodes", str(nodes), "--base-port", str(base)]) as dev:
         try:
             eventually((folder / "cluster.json").exists)

@@ -4,7 +4,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import dev_cluster, eventually, free_ports
+from conftest import Hotel, dev_cluster, eventually, free_ports
 
 from intentledger import Denied, Intent, Invalid, Ledger, Unavailable
 from intentledger._core.link import Link
@@ -127,3 +127,14 @@ def test_addresses_of_two_clusters_are_refused(binary, cluster, tmp_path):
 
     with dev_cluster(binary, tmp_path, 1) as other, Ledger([cluster[0], *other]) as ledger:
         eventually(refused)
+
+
+def test_a_worker_that_starts_in_an_outage_serves_once_it_is_over(binary, tmp_path, task):
+    base, hotel = free_ports(2), Hotel("hotel")
+    with Ledger(f"127.0.0.1:{base}", timeout=0.3) as early:
+        early.serve(hotel.provider)
+        with dev_cluster(binary, tmp_path, 1, base) as addresses, Ledger(addresses) as ledger:
+            ledger.set_provider(hotel.provider)
+            with ledger.begin(task, "plan") as attempt:
+                attempt.cancel(attempt.perform(Intent("lodging"), hotel.book, provider=hotel.provider).token)
+    assert hotel.standing() == []

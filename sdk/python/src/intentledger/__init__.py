@@ -5,7 +5,7 @@ from ._asyncio import AsyncAttempt, AsyncLedger, AsyncWorker
 from ._base import StepOptions
 from ._blocking import Attempt, Ledger, Worker
 from ._grant import Grant
-from ._model import Amended, Budget, Claim, Follows, Intent, Performed, Span, Standing, Task, day, free, nights
+from ._model import Amended, Budget, Claim, Event, Follows, Intent, Performed, Span, Standing, Task, day, free, nights
 from ._options import EffectOptions, Item
 from ._protect import protect
 from ._provider import Finding, Provider
@@ -58,6 +58,7 @@ __all__ = [
     "Drift",
     "EffectOptions",
     "Ended",
+    "Event",
     "Fenced",
     "Finding",
     "Finished",

@@ -8,14 +8,14 @@ from typing import Any, Self, Unpack
 
 from . import _base
 from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
-from ._core import resolve
+from ._core import resolve, review
 from ._core import step as steps
 from ._core import task as tasks
 from ._core.worker import Server
 from ._engine import Engine, interrupted_by
 from ._grant import Grant
 from ._input import payload
-from ._model import Claim, Intent, Performed, Standing, Task
+from ._model import Claim, Event, Intent, Performed, Standing, Task
 from ._options import EffectOptions, Item, Need
 from ._provider import Finding, Provider
 from ._values import decode
@@ -137,6 +137,14 @@ class AsyncLedger(BaseLedger):
     async def get_task(self, task: str) -> Task:
         """As `Ledger.get_task`."""
         return await self._engine.arun(cluster_job(tasks.get_task, task))
+
+    async def history(self, task: str) -> list[Event]:
+        """As `Ledger.history`."""
+        return await self._engine.arun(cluster_job(review.history, task))
+
+    async def close_task(self, task: str, *, cancel: bool = False, note: str = "", retention: float = 0) -> None:
+        """As `Ledger.close_task`."""
+        await self._engine.arun(cluster_job(review.close_task, task, cancel, note, retention))
 
     async def effects(self, task: str, after: int = 0) -> list[Claim]:
         """As `Ledger.effects`."""

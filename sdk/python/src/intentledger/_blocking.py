@@ -8,14 +8,14 @@ from typing import Any, Self, Unpack
 
 from . import _base
 from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
-from ._core import resolve
+from ._core import resolve, review
 from ._core import step as steps
 from ._core import task as tasks
 from ._core.worker import Server
 from ._engine import Engine
 from ._grant import Grant
 from ._input import payload
-from ._model import Claim, Intent, Performed, Standing, Task
+from ._model import Claim, Event, Intent, Performed, Standing, Task
 from ._options import EffectOptions, Item, Need
 from ._provider import Finding, Provider
 from ._values import decode
@@ -168,6 +168,18 @@ class Ledger(BaseLedger):
     def get_task(self, task: str) -> Task:
         """An unknown task is empty."""
         return self._engine.run(cluster_job(tasks.get_task, task))
+
+    def history(self, task: str) -> list[Event]:
+        """All that has happened in a task, oldest first. One that has shrunk to a tombstone raises TaskClosed."""
+        return self._engine.run(cluster_job(review.history, task))
+
+    def close_task(self, task: str, *, cancel: bool = False, note: str = "", retention: float = 0) -> None:
+        """Ends a task for good, and fences its attempts. The first close stands: another that differs is a Conflict.
+
+        With `cancel`, which takes an operator's key and a note, its effects are then cancelled in the background.
+        With `retention`, it shrinks to a tombstone once it has been settled for that many seconds.
+        """
+        self._engine.run(cluster_job(review.close_task, task, cancel, note, retention))
 
     def effects(self, task: str, after: int = 0) -> list[Claim]:
         """The task's commits and their ends in order, less the first `after`. The read is linearizable."""

@@ -188,3 +188,21 @@ class Task:
     budgets: dict[str, Budget]
     open: list[Claim]
     version: int
+
+
+@dataclass(frozen=True)
+class Event:
+    """One entry of a task's history."""
+
+    at: float
+    """Unix time, by the clock of the leader then."""
+    kind: str
+    """One of set, began, ended, decided, granted, moved, accounted, related and closed."""
+    text: str
+    """The event in words. It holds users' text."""
+    step: str
+    epoch: int
+    claim: Claim | None
+    """As it was afterwards, without its request and receipt."""
+    payload: Any
+    """The decision's value, the grant's request, the receipt that came, or the step's result."""

@@ -2,6 +2,8 @@
 
 import asyncio
 import random
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
 from protobuf import Message, Oneof
@@ -12,7 +14,7 @@ from .._gen.intentledger.v1 import stream_pb as wire
 from .._model import Claim
 from .._settings import Address, Settings
 from .._values import decode
-from .link import TICK, Link
+from .link import TICK, Link, ReviewCall
 from .routes import Routes
 from .scope import spawn
 
@@ -38,13 +40,19 @@ _REFUSALS = {
 }
 
 
-def wrap(request: Message[Any]) -> tuple[wire.Op, int]:
-    """Returns the operation and its size. One that would break the shared stream fails here, alone."""
+@contextmanager
+def _checking(request: Message[Any]) -> Iterator[None]:
     try:
-        op = wire.Op(request=Oneof(_FIELDS[type(request).__name__], request))  # type: ignore[arg-type]
-        size = len(op.to_binary())
+        yield
     except (TypeError, ValueError, OverflowError) as e:
         raise errors.Invalid(f"{type(request).__name__}: {e}") from None
+
+
+def wrap(request: Message[Any]) -> tuple[wire.Op, int]:
+    """Returns the operation and its size. One that would break the shared stream fails here, alone."""
+    with _checking(request):
+        op = wire.Op(request=Oneof(_FIELDS[type(request).__name__], request))  # type: ignore[arg-type]
+        size = len(op.to_binary())
     if size > _MAX_OP_BYTES:
         raise errors.Invalid(f"the request is {size} bytes, and the limit is {_MAX_OP_BYTES}")
     return op, size
@@ -145,17 +153,36 @@ class Cluster:
         op, size = wrap(request)
         first = request.claims[0] if isinstance(request, pb.ClaimAllRequest) else request
         task: str = getattr(getattr(first, "attempt", first), "task", "")
+
+        async def ask(link: Link, failures: int) -> object:
+            result = await link.exchange(op, size, failures)
+            if result is None or result.response is None:
+                return None
+            if result.served_by and isinstance(result.response.value, response):
+                self._routes.learn(task, result.served_by)
+            return result.response.value
+
+        return await self._repeat(ask, response, task, getattr(request, "wait_ms", 0) / 1000)
+
+    async def review(self, call: ReviewCall, request: Any, response: type[R]) -> R:
+        """As `do`, for a call of the Review service that is safe to repeat."""
+        with _checking(request):
+            request.to_binary()
+        return await self._repeat(
+            lambda link, failures: link.review(call, request, failures), response, request.task, 0
+        )
+
+    async def _repeat(
+        self, ask: Callable[[Link, int], Awaitable[object]], response: type[R], task: str, wait: float
+    ) -> R:
         last: errors.LedgerError | None = None
         failures = 0
         try:
-            async with asyncio.timeout(self._settings.timeout + getattr(request, "wait_ms", 0) / 1000):
+            async with asyncio.timeout(self._settings.timeout + wait):
                 while True:
                     link = await self._link(task)
-                    result = await link.exchange(op, size, failures)
-                    answer = None if result is None or result.response is None else result.response.value
+                    answer = await ask(link, failures)
                     if isinstance(answer, response):
-                        if result is not None and result.served_by:
-                            self._routes.learn(task, result.served_by)
                         return answer
                     pause = _backoff(failures)
                     if not isinstance(answer, wire.Error):

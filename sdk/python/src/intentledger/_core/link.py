@@ -4,14 +4,16 @@ import asyncio
 import itertools
 import ssl
 from collections import deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import closing
 
 from connectrpc.code import Code
 from connectrpc.errors import ConnectError
 from pyqwest import Client
 
+from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import stream_pb as wire
+from .._gen.intentledger.v1.review_connect import ReviewClient
 from .._gen.intentledger.v1.stream_connect import StreamClient
 from .._settings import Address, Settings
 from ..errors import Denied, LedgerError, Unavailable
@@ -21,6 +23,16 @@ TICK = 0.02
 _DIAL_TIMEOUT = 3.0
 # A message is cut once it passes either limit, so only its last operation makes it larger.
 _MESSAGE_BYTES, _MESSAGE_OPS = 256 << 10, 1000
+
+ReviewCall = Callable[..., Awaitable[object]]
+"""A method of ReviewClient."""
+
+
+def _as_error(failure: ConnectError) -> wire.Error:
+    """The form that a failure has on the stream. Code lists its members in the order of gRPC's numbers, from 1."""
+    details = (detail for detail in failure.details if detail.type_name == pb.Refusal.desc().type_name)
+    refusal = next((pb.Refusal.from_binary(detail.message_bytes) for detail in details), None)
+    return wire.Error(code=list(Code).index(failure.code) + 1, message=failure.message, refusal=refusal)
 
 
 class Link:
@@ -70,6 +82,8 @@ class Link:
         with closing(http):
             url, headers = f"{'https' if tls else 'http'}://{node}", {"authorization": f"Bearer {key}"} if key else {}
             client = StreamClient(url, http_client=Client(http), accept_compression=(), send_compression=None)
+            self._reviewer = ReviewClient(url, http_client=Client(http), accept_compression=(), send_compression=None)
+            self._headers = headers
             async with asyncio.timeout(_DIAL_TIMEOUT):
                 routes = await client.get_routes(wire.GetRoutesRequest(), headers=headers)
             self.cluster = routes.cluster
@@ -113,6 +127,16 @@ class Link:
             if self._waiting.pop(op_id, None) is not None:
                 self._abandoned.append(op_id)
                 self._wake.set()
+
+    async def review(self, call: ReviewCall, request: object, failures: int) -> object:
+        """Returns the response or an Error. Such a call has no heartbeats, so each try is given longer."""
+        try:
+            async with asyncio.timeout(_DIAL_TIMEOUT * (1 + failures)):
+                return await call(self._reviewer, request, headers=self._headers)
+        except TimeoutError:
+            return _as_error(ConnectError(Code.UNAVAILABLE, f"node {self.address} was silent"))
+        except ConnectError as e:
+            return _as_error(e)
 
     async def _outgoing(self) -> AsyncIterator[wire.ExchangeRequest]:
         while self.failure is None:

@@ -18,7 +18,7 @@ from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim
 from .._provider import Finding, Provider, finding_message, remember, traits_of
 from .._values import MAX_PAYLOAD
-from ..errors import Invalid, LedgerError
+from ..errors import Invalid, LedgerError, Unavailable
 from .cluster import Cluster
 from .scope import GRACE, spawn
 from .wait import MIN_ROUND
@@ -62,7 +62,10 @@ class Server:
         if self._user_loop is None and any(map(inspect.iscoroutinefunction, (p.check, p.cancel, p.check_batch))):
             raise Invalid(f"provider {p.name!r} has async functions, so serve it from an AsyncLedger")
         remember(p)
-        await self._poll(0)
+        try:
+            await self._poll(0)
+        except Unavailable as e:  # A worker that starts in an outage is needed most when that ends.
+            self._warn("polling failed, and will be repeated", e)
         self._pulse = spawn(self._keep_working())
         self._top_up()
 

@@ -1,0 +1,43 @@
+"""Closing a task and reading its history. These are calls of their own, outside the shared stream."""
+
+import math
+
+from .._gen.intentledger.v1 import review_pb as pb
+from .._gen.intentledger.v1.review_connect import ReviewClient
+from .._model import Claim, Event
+from .._values import decode
+from ..errors import Invalid
+from .cluster import Cluster
+
+_PAGE = 1000
+
+
+async def close_task(cluster: Cluster, task: str, cancel: bool, note: str, retention: float) -> None:
+    if isinstance(retention, bool) or not isinstance(retention, int | float) or not 0 <= retention < 1e12:
+        raise Invalid(f"retention must be a number of seconds, or 0 for never, not {retention!r}")
+    request = pb.CloseTaskRequest(task=task, cancel=cancel, note=note, retention_ms=math.ceil(retention * 1000))
+    await cluster.review(ReviewClient.close_task, request, pb.CloseTaskResponse)
+
+
+async def history(cluster: Cluster, task: str) -> list[Event]:
+    events: list[Event] = []
+    cursor = 0
+    while True:
+        request = pb.GetHistoryRequest(task=task, cursor=cursor, limit=_PAGE)
+        page = await cluster.review(ReviewClient.get_history, request, pb.GetHistoryResponse)
+        events += map(_event, page.events)
+        cursor = page.next_cursor
+        if not cursor:
+            return events
+
+
+def _event(message: pb.Event) -> Event:
+    return Event(
+        at=message.at_ms / 1000,
+        kind=message.kind.name.lower(),
+        text=message.text,
+        step=message.step,
+        epoch=message.epoch,
+        claim=None if message.claim is None else Claim(message.claim),
+        payload=decode(message.payload),
+    )
