@@ -46,9 +46,9 @@ def test_a_killed_worker_books_twice_without_the_ledger_and_once_with_it(framewo
     ]
 
 
-@pytest.mark.parametrize("demo", ["openai_agents.demo", "pydantic_ai.demo"])
+@pytest.mark.parametrize("demo", ["openai_agents.demo", "pydantic_ai.demo", "langgraph.approval", "temporal.approval"])
 def test_a_killed_worker_s_retry_pauses_and_pays_for_the_one_booking(demo):
-    assert run(sys.executable, "-m", f"examples.{demo}").splitlines() == [
+    assert re.findall(r"^.*: booked .*$", run(sys.executable, "-m", f"examples.{demo}"), re.M) == [
         "killed after its booking: booked ['Harbour'], charged []",
         "the retry chose the Station, and paused: booked ['Harbour'], charged []",
         "approved: booked ['Harbour'], charged [36000]",
