@@ -293,3 +293,27 @@ def test_openai_keeps_the_caller_s_hooks_filter_and_error_handling(task, ledger)
     assert trip(hooks=Hooks(), run_config={"call_model_input_filter": own_filter}).result
     assert seen == ["filter", "model", "tool", "filter", "model"]
     assert trip.heard[1] == ["Mine: Crash()"] and "Oslo" in trip.prompts[0][0]
+
+
+def test_a_payment_does_not_overtake_the_booking_that_it_needs_and_that_waits_for_approval(agent, hotel, bank):
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")])
+    def settle(grant: il.Grant) -> str:
+        return bank.charge(grant.token, 300)
+
+    trip = agent([("settle", {}), book("Harbour")], [("settle", {})], "Done.", approved=["book"], more=[settle])
+    paused = trip()
+    assert paused.paused and bank.total() == 0
+    assert trip(paused, [True]).result and (hotel.standing(), bank.total()) == (["Harbour"], 300)
+
+
+def test_openai_briefs_and_advises_an_agent_that_it_hands_off_to(task, hotel):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    def book(grant: il.Grant, name: str) -> str:
+        return hotel.book(grant, name)
+
+    with pytest.raises(Crash):
+        OpenAI(task, False, [book], [[("book", {"name": "Harbour"})], crash])()
+    retry = OpenAI(task, False, [book], [[("transfer_to_planner", {})], [("book", {"name": "Station"})], "Done."])
+    retry.agent = agents.Agent("desk", model=retry.agent.model, handoffs=[retry.agent])
+    assert retry().result and "These stand" in retry.prompts[1][0]
+    assert retry.heard[2][0].startswith("Not done: this need is already met")
