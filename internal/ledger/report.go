@@ -56,19 +56,8 @@ func (x *call) report(r *v1.ReportRequest) *v1.Result {
 	case v1.Report_REPORT_ENDED:
 		x.endAtProvider(c, func(c *claim, to state) fact { return x.move(c, to, causeReport) })
 	case v1.Report_REPORT_UNDO_FAILED:
-		c = x.heir(c) // A cancel undoes a whole chain, so its provider may name any token of it.
-		undone := c.state == cancelling || c.state == compensated || c.state.late()
-		if !undone && !c.flags.has(flagKept) {
-			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, so there was nothing to undo; if the effect itself has failed, report that it ended", c)
-		}
-		if undone && !c.flags.has(flagUndoFailed) {
-			to := duplicate
-			if c.flags.has(flagEnded) && !x.committedAmendment(c) {
-				to = c.state // It has ended all the same, in whichever order the two reports came.
-			}
-			f := x.move(c, to, causeReport)
-			f.status.flags |= flagUndoFailed | flagKept
-			x.record(&f, nil, c)
+		if refusal := x.failUndo(c); refusal != nil {
+			return refusal
 		}
 	}
 	if x.history.end != before {
@@ -78,6 +67,27 @@ func (x *call) report(r *v1.ReportRequest) *v1.Result {
 		return nil
 	}
 	return &v1.Result{Response: &v1.Result_Report{Report: &v1.ReportResponse{Claim: x.show(c)}}}
+}
+
+// failUndo acts on the last amendment: a cancel undoes a whole chain, so its provider may name any token of it.
+func (x *call) failUndo(named *claim) (refusal *v1.Result) {
+	c := x.heir(named)
+	undone := c.state == cancelling || c.state == compensated || c.state.late()
+	// A check may have said so first, and the effect have been amended since.
+	knownKept := named.flags.has(flagKept) || c.flags.has(flagKept)
+	if !undone && !knownKept {
+		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, so there was nothing to undo; if the effect itself has failed, report that it ended", c)
+	}
+	if undone && !c.flags.has(flagUndoFailed) {
+		to := duplicate
+		if c.flags.has(flagEnded) && !x.committedAmendment(c) {
+			to = c.state // It has ended all the same, in whichever order the two reports came.
+		}
+		f := x.move(c, to, causeReport)
+		f.status.flags |= flagUndoFailed | flagKept
+		x.record(&f, nil, c)
+	}
+	return nil
 }
 
 func (x *call) confirm(c *claim, r *v1.ReportRequest) {
