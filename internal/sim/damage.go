@@ -134,26 +134,36 @@ func (w *world) spoilAnotherEntry(m *machine, group uint32, spoiled []storage.Po
 		return spoiled
 	}
 	if copies == 0 {
-		w.spawn("operator", func(a *actor) { a.giveUpIfUndecidable(m, group) })
+		w.spawn("operator", func(a *actor) { a.giveUpIfUndecidable(m) })
 	}
 	return append(spoiled, victim)
 }
 
-// giveUpIfUndecidable follows the loss of an entry's only copy. If a power cut then leaves a peer
+// giveUpIfUndecidable follows damage that may have taken an entry's only copy. If a power cut has left a peer
 // unable to say what its log ended with, the two may have committed the entry for all that they can
 // know. Only then may the group wait for an operator.
-func (a *actor) giveUpIfUndecidable(m *machine, group uint32) {
-	since := a.now
+func (a *actor) giveUpIfUndecidable(m *machine) {
 	for !a.healed {
 		a.sleep(time.Second)
 	}
 	a.sleep(10 * time.Second)
-	unsure := slices.ContainsFunc(a.others(m), func(peer *machine) bool { return peer.lostRecordsAt >= since })
-	if p := m.process; unsure && p != nil && p.view(group) != nil && !p.view(group).Active() {
+	if p := m.process; p != nil && slices.ContainsFunc(p.views, m.waitsOnUndecidableEntry) {
 		a.count("person: gave up an entry that nobody could rule out")
 		p.submit(vouchCommand(m, true), func(*wire.Reply) {})
 		a.releaseHolds()
 	}
+}
+
+func (m *machine) waitsOnUndecidableEntry(v *view) bool {
+	peers := slices.DeleteFunc(m.w.others(m), func(peer *machine) bool { return peer.process == nil || peer.process.view(v.Group()) == nil })
+	unsure := func(peer *machine) bool {
+		return peer.lostRecordsAt > 0 && !peer.process.view(v.Group()).InGoodStanding()
+	}
+	hasNoCopy := func(entry storage.Point) bool {
+		held := func(peer *machine) bool { return peer.process.view(v.Group()).log.Has(entry) }
+		return entry.Index > v.Applied().Index && !slices.ContainsFunc(peers, held)
+	}
+	return !v.Active() && slices.ContainsFunc(v.log.Missing(), hasNoCopy) && slices.ContainsFunc(peers, unsure)
 }
 
 func without(machines []*machine, m *machine) []*machine {
