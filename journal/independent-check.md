@@ -324,3 +324,59 @@ gave the machines back without the record, so that is a guess.
 
 On three more VMs, `date -s` put one clock at a time 30 hours off. None of 532 charges was made twice. A node that is 30 hours behind will not start with a certificate
 that is under 6 hours old, which left one node down and later two. With one down and another's clock wrong, `claims` showed ages that were 30 hours too great, though it hid none.
+
+## An eighth time: whole trips
+
+An eighth model checked c25cad4, and repeated one fault run and one restore at 47c0bf8. No VMs could be started, so all of this was on one busy
+machine, over loopback. **The fix for the seventh check's failure has still met no real power cut.** A trace showed each of 18 parities synced before its rename.
+Three nodes also came back whole from a flipped bit in every small table and manifest, even with the manifest's parity one version old.
+
+The seventh check's scenarios were run again, once each, except the one that empties parities by hand. Eighteen passed. The upgrade with a bad first block on two
+nodes still fails, and so did this one.
+
+**Damage near the ends of two logs can stop a partition until `vouch`.** All three nodes were killed and rebooted with damaged logs. One had lost entry 2449, which
+no other held, and another had its last sector zeroed, so it could not swear that it never had that entry. The partition had no leader for the 60 s allowed, nor after a restart.
+`vouch` brought it back, held. The wait is safe and meant. But recovery.md says that the word of every other voter drops such an entry, and `status` claims to wait
+for that word, though all have answered. It is also more careful than it need be: the leader of that term had its log's end, and lacked the entry.
+
+### Issue 14
+
+A plain JSON client played short stories against a vendor of its own, recorded each request, and judged the answers and the vendor's books. Beside it ran
+`test/promises`, and whole-trips.json at about 620 effects/s, on 3 or 5 nodes that were killed, paused, cut off, wiped and rolled back. Three runs had 1,575 stories and 56,228
+requests, of which 3,187 went unanswered or were shed. No story failed. The audits of 210,529 effects and the outside check of 242,108 events were clean.
+
+Twice more, 106 stories were stopped halfway, backed up, and restored into 7 partitions. They went on through the hold, a restart and the release. A build with three planted bugs failed that run on all three.
+
+| promise | awkward cases, all clean |
+| --- | --- |
+| A claim is granted only while its needs stand and are final | A pending base, a disputed one, and a report that races the claim |
+| An effect whose base has gone is dealt with or listed | A retry of the step that ended the base; losses two deep; a call under way; a base cancelled by hand in a hold, and its successor imported |
+| A swap cancels the old effect only once the new one is final | Pending and then confirmed or failed; a crash before the commit; a base that is kept; a close of either kind meanwhile |
+| One committed successor | Four steps race to swap, amend or replace one booking |
+| Word of one part frees no slot, and a cancel carries the chain | A close over a disputed chain, and over an amendment in doubt |
+| A report never commits, and an early one is remembered | Before the commit, out of order, across a restore, and at a tombstone |
+| A group is granted whole or not at all | Three groups race for one seat; a group over its budget; a batch that succeeds in part |
+| A call that hangs is listed, and can be fenced | Not listed at 45 s, and listed later |
+| No cancellation goes out in a hold; a close is not settled while anything is open | Checked in the stories above |
+| 10,000 dependents hold up no other task | The slowest other write in the partition took 37 ms, against 15 ms before. All were marked, also when every node was killed just after the loss. |
+
+The guide's program prints what the guide says. One line of protocol.md is stale: UNDO_FAILED for an amended token now answers with the claim that it names, not the latest amendment.
+Not tried: TLS, slow disks, lossy links, and issue 14 through the TypeScript SDK, the MCP proxy, the console or the metrics. Python's part was only the guide.
+
+The check had faults of its own. Its vendor settled a claim between two reads that were compared across a restore; the vendor now waits, and the same seed was run again.
+One scenario met ports that were taken, and seven ran twice at once in the same folders, so those eight were stopped and started afresh. In the spoiled seven, a tombstone did not
+answer CLOSED, which I did not trace, and a hold answered an old `Commit` with success. That was probably a repeat, since no history there has a commit after the hold.
+
+| Changed test | Verdict |
+| --- | --- |
+| The audit's allowance for swaps | **Two doctored duplicates pass.** In one, a swap's base is never cancelled, and the new booking later is. In the other, an amendment adds a night that another booking has, which no workload does yet. |
+| The audit's allowance for reopened steps | It still caught a second booking, and a commit by the old epoch. |
+| The simulated operator's `vouch` for an undecidable entry | Looser on paper, since a peer's loss at any earlier time now counts. A planted needless wait failed the same 5 of 8,000 seeds before and after. |
+| The simulator's age of an unfounded claim | As strict. Seed 8398 still fails on the unfixed server. |
+| ENDED for a cancel chore; the tours' three corrections | ENDED is matched as protocol.md says. Later answers must still show a report, and the vendor no longer confirms a deal that failed. A cancel from under an amendment now passes, but only at a sale that cannot be undone. |
+| Python's lock round starts and joins | The exit code must still be 0, and a token sent twice now fails. The earlier version was never committed, so I read only this one. |
+| TypeScript's labelled ending | As strict: the same three endings, and none is a failure. |
+| The next release's budget edit; `Node.Pause` | The same ruling; and stricter, since a node has really stopped. |
+| The console's count of green badges | Narrower only for the first count, which a stray badge outside the timeline would pass. After the cancellation the whole page must still have none. |
+
+I ran probes for the first four rows, and only read the rest.
