@@ -59,6 +59,9 @@ them by a mistake in its own check. Those that were traced all lay where late wo
 
 It also found that the listed age of an unfounded or disputed effect began again with each leader. That time is now logged.
 
+Larger sweeps found two more, about one seed in 20,000 each. A late UNDO_FAILED was refused if a check had said KEPT and the effect had been
+amended since. And a repeated grant showed its tool a pending amendment of its base.
+
 ## Cost
 
 For 20,000 effects that use none of this, in `internal/ledger` (`TestAnEffectThatStandsAloneCostsNoMoreThanItDid`):

@@ -308,7 +308,7 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	a.result.Response, a.kind.Claim = &a.kind, &a.response
 	a.response.Granted, a.response.Claim, a.response.Differs = granted, x.showWhole(&a.part, c), !granted && x.differs(c, r)
 	if granted && x.graph != nil {
-		a.response.Needs = x.showList(x.standingNeeds(c), MaxListedClaims, MaxListedPayloadBytes)
+		a.response.Needs = x.showList(x.confirmedNeeds(c), MaxListedClaims, MaxListedPayloadBytes)
 	}
 	return &a.result
 }
