@@ -57,7 +57,8 @@ func (b *booking) rightlySwaps(old *booking, open map[Token]OpenClaim) bool {
 		return false
 	}
 	undecided := !b.claim.committed() && open[b.claim.token].State != NoState
-	return !old.standing() || !b.standing() || undecided || open[base.token].State == Duplicate
+	givenUp := !b.claim.committed() && !b.standing()
+	return !old.standing() || givenUp || undecided || open[base.token].State == Duplicate
 }
 
 // checkSwaps finds the swaps that gave the old effect up before the new one was certain.

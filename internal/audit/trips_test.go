@@ -75,6 +75,14 @@ var tripScenes = map[string]verdict{
 		s.amend("Q", "P", audit.Charge, 100, 150)
 		s.finish()
 	}},
+	"a base outlives its swap, which is cancelled later": {want: counts{audit.Duplicates: 1}, play: func(s *scene) {
+		s.effect("A", stay)
+		s.swapA(false)
+		s.add("B", audit.Event{What: audit.Cancel, Outcome: audit.Refused})
+		s.atProvider(audit.Undone, "B")
+		s.listEnd("B")
+		s.finish()
+	}},
 	"a charge that stays as it was": {want: counts{audit.WrongMoney: 1}, play: func(s *scene) {
 		s.effect("A", stay)
 		s.charge("P", 100)
