@@ -273,6 +273,8 @@ func (r *Replica) markAhead(mark storage.Mark) storage.Mark {
 func (r *Replica) describeDamage() string {
 	m := r.mending
 	switch {
+	case m == nil && len(r.refetch.unsure) > 0:
+		return fmt.Sprintf("a good copy of entry %d of its log; a peer that has lost data too cannot say that it was never committed", r.refetch.sought.Index)
 	case m == nil:
 		return fmt.Sprintf("a good copy of entry %d of its log, or word from every voter that it was never committed", r.refetch.sought.Index)
 	case m.renewal != nil:
