@@ -8,7 +8,7 @@ import { tmpdir } from "node:os";
 import { basename, join } from "node:path";
 import { pathToFileURL } from "node:url";
 import { promisify } from "node:util";
-import { checkout, startCluster } from "../test/cluster.js";
+import { binary, checkout, startCluster } from "../test/cluster.js";
 
 const sdk = join(checkout, "sdk/typescript");
 const examples = join(checkout, "examples/typescript");
@@ -42,7 +42,7 @@ async function tryInstall(name: string, spec: string): Promise<void> {
   await run(app, join(sdk, "node_modules/.bin/tsc"), ["--typeRoots", join(sdk, "node_modules/@types")]);
   for (const [program, source] of programs) {
     const cluster = await startCluster(1);
-    const printed = await run(app, process.execPath, [`build/${program}.js`], { INTENTLEDGER_ADDR: cluster.addrs.join() }).finally(() => cluster.stop());
+    const printed = await run(app, process.execPath, [`build/${program}.js`], { INTENTLEDGER_ADDR: cluster.addrs.join(), INTENTLEDGER_BIN: binary }).finally(() => cluster.stop());
     assert.equal(printed, [...source.matchAll(/\/\/ Prints: (.*)/g)].map(([, line = ""]) => `${line}\n`).join(""));
     console.log(`ok: ${program}, installed from the ${name}`);
   }

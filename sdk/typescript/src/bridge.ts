@@ -6,6 +6,7 @@ import type { Codec } from "./codec.js";
 import { type ErrorCode, isCode, LedgerError, messageOf } from "./errors.js";
 import { Reason } from "./gen/intentledger/v1/ledger_pb.js";
 import { type Error as WireError, type Op, OpSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
+import type { Probe } from "./probe.js";
 import { onAbort, type Signal, Stop } from "./signals.js";
 import { batching, type LeaseOrder, type Notice, type Reply, type Request, type Settings, type Start } from "./thread/messages.js";
 
@@ -31,6 +32,9 @@ const CODES: Partial<Record<number, ErrorCode>> = {
 
 /** The caller's side of the network thread. It keeps the process alive only while someone waits. */
 export class Bridge {
+  probe: Probe | undefined;
+  /** While a test has the client frozen: the sending and hearing that is put off. */
+  #putOff: (() => void)[] | undefined;
   readonly #thread: Worker;
   readonly #port: MessagePort;
   readonly #post: (request: Request) => void;
@@ -46,7 +50,8 @@ export class Bridge {
   ) {
     const { port1, port2 } = new MessageChannel();
     this.#port = port1;
-    this.#post = batching(port1);
+    const post = batching(port1);
+    this.#post = (request) => (this.#putOff ? this.#putOff.push(() => post(request)) : post(request));
     port1.on("message", (notices: Notice[]) => this.#hear(notices)).unref();
     // The program's own flags, such as --input-type or a loader, are not meant for this thread.
     const workerData: Start = { settings, port: port2 };
@@ -105,6 +110,23 @@ export class Bridge {
     await this.#thread.terminate();
   }
 
+  /** For tests: from now on the client's code sends nothing and hears nothing. */
+  freeze(): void {
+    this.#putOff = [];
+  }
+
+  thaw(): void {
+    const putOff = this.#putOff ?? [];
+    this.#putOff = undefined;
+    for (const resume of putOff) resume();
+  }
+
+  /** For tests: ends a frozen client, and leaves all that waits on it waiting. */
+  async kill(): Promise<void> {
+    this.#port.close();
+    await this.#thread.terminate();
+  }
+
   async #ask(request: Extract<Request, { kind: "send" | "confirm" }>, { signal, idle }: SendOptions): Promise<Reply> {
     this.closed.throwIfAborted();
     signal?.throwIfAborted();
@@ -120,6 +142,10 @@ export class Bridge {
   }
 
   #hear(notices: Notice[]): void {
+    if (this.#putOff) {
+      this.#putOff.push(() => this.#hear(notices));
+      return;
+    }
     for (const notice of notices) {
       if (notice.kind === "fenced") {
         this.#fenceWatchers.get(notice.lease)?.();

@@ -7,6 +7,7 @@ import { GrantState } from "./grant.js";
 import { integer } from "./inputs.js";
 import type { Flight, Life } from "./life.js";
 import { type Accepted, unwrap } from "./pending.js";
+import type { PassPoint } from "./probe.js";
 import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
 import { abortable, ignore, onAbort, Stop } from "./signals.js";
@@ -27,10 +28,12 @@ export class Caller {
   /** Returns the committed claim. */
   async call(flight: Flight, granted: Granted, kind: ProviderKind | undefined, call: (grant: Grant) => unknown, lastWord?: LastWord): Promise<Claim> {
     const state = new GrantState([granted], kind, this.life, flight);
-    const sent = await this.#send(flight, [granted], state, () => call(state.grantFor(granted)));
+    const pass = this.life.bridge.probe?.calling();
+    const sent = await this.#send(flight, [granted], state, pass, () => call(state.grantFor(granted)));
     const rest = await ("error" in sent
       ? this.#recordFailure(flight, granted, sent.error, state.sentNothing(sent.error))
-      : this.#recordReceipt(flight, granted, sent.value, state, lastWord));
+      : this.#recordReceipt(flight, granted, sent.value, state, pass ? undefined : lastWord));
+    if (pass && "value" in sent) await pass("after_commit");
     this.life.called(flight);
     return rest();
   }
@@ -38,7 +41,8 @@ export class Caller {
   /** Makes one call for several grants, which answers for each in order. */
   async callAll(flight: Flight, group: Granted[], kind: ProviderKind | undefined, call: (grants: Grant[]) => unknown): Promise<PromiseSettledResult<Claim>[]> {
     const state = new GrantState(group, kind, this.life, flight);
-    const sent = await this.#send(flight, group, state, async () => {
+    const pass = this.life.bridge.probe?.calling();
+    const sent = await this.#send(flight, group, state, pass, async () => {
       const outcomes = await call(group.map((granted) => state.grantFor(granted)));
       if (Array.isArray(outcomes) && outcomes.length === group.length) return outcomes as unknown[];
       state.assumeSent();
@@ -53,6 +57,7 @@ export class Caller {
       return this.#recordReceipt(flight, granted, outcome, state);
     });
     await Promise.allSettled(records);
+    if (pass && "value" in sent) await pass("after_commit");
     this.life.called(flight);
     return Promise.allSettled(records.map(async (record) => (await record)()));
   }
@@ -64,13 +69,14 @@ export class Caller {
   }
 
   /** Throws only if the call was never started. */
-  async #send<T>(flight: Flight, group: Granted[], state: GrantState, call: () => T): Promise<{ value: Awaited<T> } | { error: unknown }> {
+  async #send<T>(flight: Flight, group: Granted[], state: GrantState, pass: PassPoint | undefined, call: () => T): Promise<{ value: Awaited<T> } | { error: unknown }> {
     const progress: { started?: true } = {};
     try {
       const value = await this.life.whenFresh(flight, () => {
         progress.started = true;
-        return runCall(flight, state, call);
+        return pass ? pass("before_call").then(() => runCall(flight, state, call)) : runCall(flight, state, call);
       });
+      if (pass) await pass("after_call");
       return { value };
     } catch (error) {
       if (progress.started) return { error };

@@ -86,6 +86,11 @@ export class Ledger {
     return protectedTool;
   }
 
+  /** @internal For intentledger/testing. */
+  get parts() {
+    return { bridge: this.#bridge, workers: this.#workers };
+  }
+
   /** @internal Runs work as part of an attempt, from a callback that a framework may have detached from its `run`. */
   within<T>(attempt: Attempt, work: () => T): T {
     return this.#current.run(attempt, work);

@@ -69,6 +69,7 @@ export class Life {
       // With `unresolved`, the step has finished and an effect of it is being cancelled.
       if (!isCode(answer, "busy", "unresolved")) {
         this.ref.epoch = must(answer).attempt?.epoch ?? 0n;
+        if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref);
         return answer;
       }
       await wait.again(answer);

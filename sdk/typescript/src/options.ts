@@ -22,12 +22,15 @@ export interface LedgerOptions {
   codec?: Codec;
   /** Hears of failures in the background, such as a provider's check throwing. Default: console.warn. */
   warn?: (message: string) => void;
+  /** @internal A test's own ledger must not be given the key and the CA of a real one. */
+  ignoreEnvironment?: boolean;
 }
 
 /** A node's heartbeat is 100 ms, so with less than this healthy nodes would look dead. */
 const MIN_SILENCE_MS = 200;
 
 export function settingsOf(options: LedgerOptions): Settings {
+  const variable = options.ignoreEnvironment ? () => undefined : environment;
   const given = options.addrs ?? variable("INTENTLEDGER_ADDR") ?? "127.0.0.1:7400";
   const addrs = (typeof given === "string" ? given.split(",") : given).map(parseAddr);
   if (addrs.length === 0) throw invalid("addrs is empty: give the address of at least one node");
@@ -48,7 +51,7 @@ export function settingsOf(options: LedgerOptions): Settings {
   };
 }
 
-function variable(name: string): string | undefined {
+function environment(name: string): string | undefined {
   return process.env[name] === "" ? undefined : process.env[name];
 }
 

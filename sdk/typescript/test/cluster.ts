@@ -1,46 +1,26 @@
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
-import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { existsSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { type Cluster, startCluster as start } from "intentledger/testing";
+
+export type { Cluster };
 
 /** From build/test. `make build` puts the binary in its bin/. */
 export const checkout = fileURLToPath(new URL("../../../..", import.meta.url));
 export const binary = join(checkout, "bin", "intentledger");
-
-export interface Cluster {
-  nodes: { addr: string; pid: number }[];
-  addrs: string[];
-  stop(): Promise<void>;
-}
 
 /** A port below the range that the system hands out, so that it and its neighbours are probably free. */
 export function quietPort(): number {
   return randomInt(10_000, 30_000);
 }
 
-/** Starts real nodes on loopback. If a port turns out to be taken, it tries others. */
-export async function startCluster(size: number, tries = 5): Promise<Cluster> {
+/** Starts real nodes of this checkout's build. */
+export function startCluster(nodes: number): Promise<Cluster> {
   assert.ok(existsSync(binary), `${binary} is missing: run make build`);
-  const dir = mkdtempSync(join(tmpdir(), "intentledger-ts-"));
-  const args = ["dev", "--dir", dir, "--nodes", `${size}`, "--racks", `${size}`, "--base-port", `${quietPort()}`];
-  const dev = spawn(binary, args, { stdio: ["ignore", "ignore", tries === 1 ? "inherit" : "ignore"] });
-  const exited = once(dev, "exit");
-  process.on("exit", () => dev.kill());
-  const stop = async () => {
-    dev.kill();
-    await exited;
-    rmSync(dir, { recursive: true });
-  };
-  const file = join(dir, "cluster.json");
-  await eventually(() => existsSync(file) || dev.exitCode !== null);
-  if (dev.exitCode !== null && tries > 1) return stop().then(() => startCluster(size, tries - 1));
-  const { nodes } = JSON.parse(readFileSync(file, "utf8")) as Pick<Cluster, "nodes">;
-  return { nodes, addrs: nodes.map((node) => node.addr), stop };
+  return start({ nodes, binary });
 }
 
 export async function eventually(holds: () => boolean | Promise<boolean>): Promise<void> {
