@@ -87,11 +87,19 @@ for (const [way, call] of Object.entries(ways)) {
 
   it("a retry is briefed, and can keep what stands", async ({ hotel, run, bookAndFail }) => {
     await bookAndFail();
-    await assert.rejects(run(["nothing to do"]), { code: "drift" });
     const retry = run([keepNamed, "kept"], { instructions: "Be brief.", activeTools: ["book"] });
     assert.equal((await retry).result, "kept");
     assert.match(retry.model.heard(), /^Be brief\.\n\nAn earlier run .*\nThese stand.*\n.*from 2030-05-03 until 2030-05-06 .*harbour.*room-1.*\nkeep_effect: Kept/);
     assert.equal(hotel.calls, 1);
+  });
+
+  it("a model that heeds its briefing finishes the step, unless an effect was left out of that", async ({ run, bookAndFail }) => {
+    await bookAndFail();
+    assert.equal((await run(["it is booked already"])).result, "it is booked already");
+    const many = await open();
+    const nightly = [1, 2, 3, 4, 5, 6].map((n): Call => ["book", { hotel: "harbour", checkIn: `2030-05-0${n}`, checkOut: `2030-05-0${n + 1}` }]);
+    await assert.rejects(many.run([nightly, fail]), /the model is down/);
+    await assert.rejects(many.run(["all is booked"]), { code: "drift" });
   });
 
   for (const [order, turn] of Object.entries({ "booking first": [station, pay], "charge first": [pay, station], "other dates": [pay, june] })) {
@@ -167,7 +175,7 @@ for (const [way, call] of Object.entries(ways)) {
 
   it("another conversation remembers nothing of a pause", async ({ run }) => {
     await run([[harbour, pay]], { toolApproval: { charge: "user-approval" } });
-    await assert.rejects(run(["done"]), { code: "drift" });
+    await assert.rejects(run([[june], (heard) => Promise.reject(new Error(heard))]), /These stand.*\n.*\nbook: Not done: an earlier try/);
   });
 
   it("a charge does not overtake a booking that awaits approval, and is still owed afterwards", async ({ hotel, bank, run }) => {

@@ -19,6 +19,8 @@ export class Conversation {
   /** What the calls that were approved during the pause get, if they must not be sent after all. */
   refusalOfApproved: LedgerError | undefined;
   #lastTurnRefused = false;
+  /** The effects that the briefing showed as standing. */
+  #briefed = new Set<string>();
 
   constructor(readonly attempt: Attempt) {}
 
@@ -37,7 +39,9 @@ export class Conversation {
     const lost = await Promise.all((pause?.told ?? []).map((token) => this.#countOn(token)));
     await this.#noteLost(lost.filter((claim) => claim !== undefined));
     await this.#restoreDrift();
-    return briefing(decidedEarlier, resolver.lastShown().filter(({ token }) => !this.told.has(token)));
+    const text = briefing(decidedEarlier, resolver.lastShown().filter(({ token }) => !this.told.has(token)));
+    this.#briefed = new Set(resolver.standing().map(({ token }) => token).filter((token) => text.includes(token)));
+    return text;
   }
 
   /** Notes the calls of a turn that the framework never ran. */
@@ -64,6 +68,15 @@ export class Conversation {
     const { task, step } = this.attempt.parts.life.ref;
     const what = missed.intent ? `for ${describeIntent(missed.intent)}` : `of ${JSON.stringify(missed.tool)}`;
     throw new LedgerError("unmet", `the step's need is unmet: a call ${what} was left undone in ${task}/${step}`, { cause: this.lastFailure });
+  }
+
+  /**
+   * A model that was briefed on an effect, and has ended its work without cancelling it, has kept it.
+   * Only the finish may count on that: any sooner, it would lift the drift guard.
+   */
+  async keepBriefed(): Promise<void> {
+    const owed = this.attempt.parts.turns.owed().filter(({ token }) => this.#briefed.has(token));
+    await Promise.all(owed.map((claim) => this.attempt.keep(claim)));
   }
 
   async #standing(): Promise<Claim[]> {

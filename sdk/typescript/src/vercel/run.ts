@@ -106,6 +106,7 @@ async function resultOf(session: Session, step: AgentStep, outcome: Outcome): Pr
     throw new Paused();
   }
   if (!step.allowUndone) await session.conversation.checkNothingMissed();
+  await session.conversation.keepBriefed();
   return session.settings.output ? outcome.output : text;
 }
 

@@ -160,7 +160,7 @@ export class Session {
   }
 }
 
-/** Without it, a model that heeds its briefing and books nothing could never finish the step. */
+/** Without it, a model that was refused over an inherited effect could not go on to pay for that one. */
 function withKeepTool(settings: Settings): Settings {
   const { tools = {}, activeTools } = settings;
   if (Object.values(tools).includes(keepEffect) || "keep_effect" in tools) return settings;
