@@ -1,0 +1,40 @@
+# The adapter for the Vercel AI SDK
+
+## The problem
+
+The AI SDK returns normally when a call awaits approval, hands every tool's error to the model, and runs a turn's
+calls without regard to each other. Under a plain `ledger.run` a pause or an apology therefore finishes the step.
+
+## What a resume remembers
+
+A resume is a new attempt that does not repeat its finished calls, so it must keep their effects.
+
+| Option | Cost | Outcome |
+| --- | --- | --- |
+| Journal each call's outcome, as for LangGraph | A write for every call | Not built: the AI SDK has no checkpointer, so only a pause is resumed |
+| Put tokens in the messages | None | Not built: messages pass through browsers, which may drop or change them |
+| One decision at the pause, found again by the approval's id | A write for every pause | Chosen |
+
+A conversation that is saved by other means and resumed after a crash is briefed like any retry.
+
+The first version passed its tests and had a hole. The ledger holds an *attempt* to its refusals, so a retry that was refused
+over a hotel, and then paused for the charge's approval, was free to charge once resumed. A test showed it. The pause now records
+whether its turn was refused, and the resume renews the drift guard with a dry claim that differs.
+
+## A turn in which one call pauses
+
+A tool cannot pause its siblings. Holding all of them back would let an approved charge come before its booking, and holding
+none lets a charge go for a booking that is then denied. So calls wait only if the model put them after the paused one, or if they need
+it. A charge that is put first and declares no `needs` still goes.
+
+## Dry claims
+
+Time added to a turn of two calls, as medians of 500 runs of `npm run bench:vercel`. The machine's load average was about 110
+for the first row and 60 to 80 for the second, so the comparison is rough.
+
+| Dry claims | 256 bytes | 100 KB |
+| --- | --- | --- |
+| One after another, with their requests | 4.9 ms | 6.6 ms |
+| All at once without requests, and one by one only if one is not granted | 3.0 ms | 3.2 ms |
+
+A turn of one call has no dry claim. It gained 0.6 to 0.7 ms in the first measurement, and 0.2 to 0.3 ms in the second.
