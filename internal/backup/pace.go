@@ -9,8 +9,8 @@ import (
 // that the node serves. So an idle cluster is copied at full speed, and a node that is slow to
 // answer is asked less. journal/backup.md has the measurements.
 const (
-	restPerWrites = 500
-	mostRests     = 6
+	restPerWrites = 250
+	mostRests     = 24
 	longestRest   = 200 * time.Millisecond
 )
 
