@@ -6,7 +6,7 @@ With all three disks put back from cold copies, a retried job was charged again 
 no backup. One had to be taken at the peak, stay within 5 s, go into a cluster of another size, and fit in bounded
 memory at 20 million effects.
 
-All figures here are from a 32-core machine that other work kept at a load average of 20 to 70. They compare options.
+Unless they say otherwise, figures here are from a 32-core machine that other work kept at a load average of 20 to 70. They compare options.
 docs/backup.md has the ones to quote.
 
 ## What is copied
@@ -60,12 +60,28 @@ within one run, eight times each. The waits are medians of about 29 single secon
 | --- | --: | --: | --: | --: |
 | No backup | | 12.8 ms | 32.5 ms | 110% |
 | None | 128 MB/s | 15.9 ms | 47.2 ms | 123% |
-| 6 times the page's time (chosen) | 22 MB/s | 14.2 ms | 33.8 ms | 109% |
+| 6 times the page's time (chosen at first) | 22 MB/s | 14.2 ms | 33.8 ms | 109% |
 | 18 times | 9 MB/s | 14.6 ms | 41.5 ms | 110% |
 
 The last row shows how large the noise still was. No rest is close to the limit of half, and more rest showed no gain. A
 fixed rate was not tried: it would be too slow for an idle cluster, which is copied at 200 to 380 MB/s. So the rest grows
 with the node's rate of writes.
+
+The noise had hidden a miss. On a quiet machine, with `bench/backup.sh peak`, six rests more than doubled the p99. Cells are p50/p99 in ms.
+
+| Rests | Effects loaded, and time measured | Alone | With a first backup | Copied |
+| --- | --- | --- | --- | --- |
+| 6, at 8d13ad2 | 2 million, 40 s | 7.1/16.6 | 9.2/46.8 | 2.4 GB in 52 s |
+| 6, again | 2 million, 40 s | 7.8/16.9 | 9.0/38.4 | 2.0 GB in 49 s |
+| 24 (chosen) | 400,000, 30 s | 7.6/17.8 | 9.8/24.2 | 0.6 GB in 41 s |
+| 24, to a folder in memory | the same cluster, later | the same | 9.3/21.7 | 1.1 GB in 45 s |
+
+The runs with 24 had a smaller store and a later server, with trips, so the rests may not be all of the gain. A large store has yet to be
+run with them. In them the log's pages also rested 24 times. That was put back to six afterwards, unmeasured, so that `--follow` keeps the pace
+that was measured at 8d13ad2: 0.74 s behind on average and 0.99 s at most, with waits of 8.3/23.4.
+
+`bench/backup.sh size` ran once there, on 20,047,827 effects and 18.4 GB a replica. A first backup of 16.0 GB took 49.0 s, adding
+the last 15% took 41.2 s, and the restore 155.2 s, in which the nodes used 2,181, 1,026 and 1,139 MiB. The machine's cores waited for the host for 17 s in all.
 
 ## Restoring
 

@@ -50,7 +50,7 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 		if err := take(changes); err != nil || page.Current {
 			return err
 		}
-		if err := rest(ctx, took, page.WritesPerS); err != nil {
+		if err := rest(ctx, took/logHurry, page.WritesPerS); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,8 @@ const (
 	restPerWrites = 250
 	mostRests     = 24
 	longestRest   = 200 * time.Millisecond
+	// The log must be read as fast as it grows, so its pages rest this many times less.
+	logHurry = 4
 )
 
 func rest(ctx context.Context, took time.Duration, writesPerS uint64) error {
