@@ -9,9 +9,11 @@ import (
 // that the node serves. So an idle cluster is copied at full speed, and a node that is slow to
 // answer is asked less. journal/backup.md has the measurements.
 const (
-	restPerWrites = 500
-	mostRests     = 6
+	restPerWrites = 250
+	mostRests     = 24
 	longestRest   = 200 * time.Millisecond
+	// The log must be read as fast as it grows, so its pages rest this many times less.
+	logHurry = 4
 )
 
 func rest(ctx context.Context, took time.Duration, writesPerS uint64) error {
