@@ -36,6 +36,9 @@ peer that could campaign sets a floor, or a learner with the longest log would k
 enough: one seed in 8,500 had a voter that set floors and only then learned that it had left. Its floor is now dropped. That is safe, because
 leaving takes a majority of the new voters, and so does every later commit.
 
+A newcomer used to give no vote until it had reached its floors, but the leader promotes it once it holds the Config that welcomed it. One seed in 100,000 cut the
+power in between and then wiped another voter, and the group never elected again. A newcomer now votes from that Config on, still only for logs that reach its floors.
+
 **The planner is greedy, and runs on the directory's leader only.** Recomputing the ideal ring after each join
 would move most replicas of a large cluster. Planning inside the state machine would need no timer, but two
 releases that plan differently would diverge in a rolling upgrade. For a lost rack of 38 in 300 nodes the planner's

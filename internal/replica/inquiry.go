@@ -129,6 +129,7 @@ func (r *Replica) receiveReport(from uint64, report *wire.Report) {
 		r.dropReachedFloors()
 	}
 	if welcomed && !r.vouched {
+		r.welcomedAt = report.Config.Index
 		r.vouch(r.topTerm)
 	}
 	r.vouchIfAllReported()

@@ -38,3 +38,19 @@ func TestAFloorIsDroppedOnceItsPeerHasLeftTheGroup(t *testing.T) {
 		t.Errorf("after node 4 has left, the floors are %v", r.floors)
 	}
 }
+
+// The leader makes it a voter at that point, whatever its peers' logs have grown to.
+func TestANewcomerCanVoteOnceItHoldsItsWelcome(t *testing.T) {
+	newcomer := &Replica{standing: standing{blank: true, vouched: true, welcomedAt: 28}}
+	wiped := &Replica{standing: standing{blank: true, vouched: true}}
+	const floorsAhead = 2
+	if !newcomer.staysBlank(storage.Point{Term: 4, Index: 27}, floorsAhead) {
+		t.Error("a newcomer votes before it holds its welcome")
+	}
+	if newcomer.staysBlank(storage.Point{Term: 4, Index: 28}, floorsAhead) {
+		t.Error("a newcomer that holds its welcome gives no vote")
+	}
+	if !wiped.staysBlank(storage.Point{Term: 4, Index: 28}, floorsAhead) {
+		t.Error("a wiped replica votes before it has reached its floors")
+	}
+}

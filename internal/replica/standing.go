@@ -42,6 +42,8 @@ const (
 type standing struct {
 	vouched bool
 	blank   bool // it lost its data, and gives no vote until it has been rebuilt
+	// welcomedAt is the index of the Config that made this very start a learner, or 0.
+	welcomedAt uint64
 	// lostRecords says that damage may have taken the end of its log. Until it has reached its floors,
 	// the absence of an entry there proves nothing.
 	lostRecords bool
@@ -92,9 +94,17 @@ func (r *Replica) storeStanding() {
 			s.Floors = append(s.Floors, &wire.Floor{Peer: id, Last: position(r.floors[id])})
 		}
 	}
-	s.Blank = r.blank && (len(s.Floors) > 0 || !r.vouched || last.Index == 0)
+	s.Blank = r.staysBlank(last, len(s.Floors))
 	s.LostRecords = r.lostRecords && (len(s.Floors) > 0 || !r.vouched)
 	r.log.SetStanding(wire.Encode(&s))
+}
+
+// staysBlank takes a log's end, and how many floors that leaves. A newcomer has lost nothing, so it need
+// not reach them. It may be made a voter before it does, and the group must then be able to count on its vote.
+func (r *Replica) staysBlank(last storage.Point, floors int) bool {
+	holdsItsWelcome := r.welcomedAt != 0 && last.Index >= r.welcomedAt
+	rebuilt := r.vouched && last.Index > 0 && (floors == 0 || holdsItsWelcome)
+	return r.blank && !rebuilt
 }
 
 func (r *Replica) floorPeers() []uint64 { return slices.Sorted(maps.Keys(r.floors)) }
@@ -128,7 +138,7 @@ func (r *Replica) dropReachedFloors() {
 			delete(r.floors, id)
 		}
 	}
-	r.blank = r.blank && (len(r.floors) > 0 || !r.vouched || r.synced.Index == 0)
+	r.blank = r.staysBlank(r.synced, len(r.floors))
 	if len(r.floors) != before || r.blank != wasBlank {
 		r.storeStanding()
 	}
