@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,6 +13,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/host"
+	"intentledger/internal/localcluster"
 	"intentledger/internal/ledger"
 	"intentledger/internal/node"
 	"intentledger/internal/wire"
@@ -43,13 +43,13 @@ func newCluster(t *testing.T, nodes int) *cluster {
 }
 
 func (c *cluster) add() {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, held, err := localcluster.ReservePorts(0, 1)
 	if err != nil {
 		c.Fatal(err)
 	}
+	c.Cleanup(func() { _ = held[0].Close() })
 	i := len(c.hosts)
-	addr, name := listener.Addr().String(), fmt.Sprint("n", i)
-	listener.Close()
+	addr, name := fmt.Sprint("127.0.0.1:", port), fmt.Sprint("n", i)
 	c.configs, c.hosts = append(c.configs, host.Config{
 		Dir: c.TempDir(), Name: name, Rack: name, Addr: name, PeerListen: addr, PeerAddr: addr, RepairAfter: 3 * time.Second,
 		ScrubEvery: time.Second,
