@@ -177,10 +177,13 @@ func (a *archive) logged(n *localcluster.Node, text string) bool {
 	return bytes.Contains(log, []byte(text))
 }
 
-func (a *archive) untilAllLog(text string) {
+// untilAllLog waits until every node has logged one of the texts.
+func (a *archive) untilAllLog(texts ...string) {
 	a.t.Helper()
-	until(a.t, "every node logs "+text, func() bool {
-		return !slices.ContainsFunc(a.Nodes, func(n *localcluster.Node) bool { return !a.logged(n, text) })
+	until(a.t, fmt.Sprintf("every node logs one of %q", texts), func() bool {
+		return !slices.ContainsFunc(a.Nodes, func(n *localcluster.Node) bool {
+			return !slices.ContainsFunc(texts, func(text string) bool { return a.logged(n, text) })
+		})
 	})
 }
 
@@ -232,7 +235,8 @@ func TestDamageToStateAndLogOnAllNodesLosesNothing(t *testing.T) {
 				damagedAt := time.Now()
 				a.onAll((*localcluster.Node).Start)
 
-				a.untilAllLog("fetched the lost entries")
+				// On a slow machine the states were flushed before the kill, and nobody needs the entries.
+				a.untilAllLog("fetched the lost entries", "dropped lost entries that no replica needs")
 				if !parity {
 					a.untilAllLog("mended the state")
 				}

@@ -26,14 +26,14 @@ func clientOf(t *testing.T, cluster *localcluster.Cluster) *client {
 	return c
 }
 
-func TestPromisesHoldWhileNodesFail(t *testing.T) {
-	cluster := clustertest.Start(t, 3)
+// recordThroughFaults kills, pauses and restarts nodes under load. All are running when it returns.
+func recordThroughFaults(t *testing.T, cluster *localcluster.Cluster, seed uint64) []event {
 	c := clientOf(t, cluster)
 	var history []event
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		history, err = generate(t.Context(), c, 1, 16, 8*time.Second)
+		history, err = generate(t.Context(), c, seed, 16, 8*time.Second)
 		done <- err
 	}()
 	each := func(do func(*localcluster.Node) error, nodes ...int) {
@@ -51,20 +51,29 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	each((*localcluster.Node).Start, 1, 2)
 	each((*localcluster.Node).Start, 0)
 	must(t, <-done)
+	return history
+}
 
-	for _, v := range check(history) {
-		t.Error(v)
-	}
-	counts := tally(history)
-	for _, what := range []string{
+// A slow machine gets less done in a round, so it may need several to show everything. Each must be clean.
+func TestPromisesHoldWhileNodesFail(t *testing.T) {
+	const maxRounds = 4
+	cluster := clustertest.Start(t, 3)
+	unseen := []string{
 		"Commit ok", "Claim FENCED", "Claim CONFLICT", "Claim UNRESOLVED", "Begin unknown", inDoubt,
 		"CloseTask ok", onAStream, atAFinishedStep, withAnOldClaim,
 		"Begin UNDONE", "Mark ok", toolNeverRead + " ok", dryGrants, reopened,
 		"tour: " + replace, "tour: " + swap, "tour: " + amend, "tour: Report ok", "tour: ClaimAll ok", "tour: a charge granted on its base",
-	} {
-		if counts[what] == 0 {
-			t.Errorf("the run had no %q, so it shows too little", what)
+	}
+	for seed := uint64(1); seed <= maxRounds && len(unseen) > 0; seed++ {
+		history := recordThroughFaults(t, cluster, seed)
+		for _, v := range check(history) {
+			t.Error(v)
 		}
+		counts := tally(history)
+		unseen = slices.DeleteFunc(unseen, func(what string) bool { return counts[what] > 0 })
+	}
+	if len(unseen) > 0 {
+		t.Errorf("the run had none of %q, so it shows too little", unseen)
 	}
 }
 
