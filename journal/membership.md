@@ -38,6 +38,10 @@ leaving takes a majority of the new voters, and so does every later commit.
 
 A newcomer used to give no vote until it had reached its floors, but the leader promotes it once it holds the Config that welcomed it. One seed in 100,000 cut the
 power in between and then wiped another voter, and the group never elected again. A newcomer now votes from that Config on, still only for logs that reach its floors.
+That is not stored, so a newcomer that restarts before it holds the Config falls back to the older rule.
+
+Another seed in 100,000 (2166486) left a move of the directory unfinished for good. Opening the directory's replica brought a newer version, which was passed to every
+replica but that one, so its leader kept the old plan.
 
 **The planner is greedy, and runs on the directory's leader only.** Recomputing the ideal ring after each join
 would move most replicas of a large cluster. Planning inside the state machine would need no timer, but two

@@ -29,6 +29,7 @@ func (n *Node) open(id uint32, trust replica.Trust) {
 		}
 		return partition.New(n.dir.Cluster, r, store, n.Ledger, n.Probe, partitionHost{replicaHost{n}})
 	})
+	r.Place(n.dir.Placements[id]) // Opening the directory's replica may have brought a newer version.
 	n.groups[id].replica = r
 	n.replicas = append(n.replicas, r)
 }

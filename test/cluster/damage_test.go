@@ -177,13 +177,10 @@ func (a *archive) logged(n *localcluster.Node, text string) bool {
 	return bytes.Contains(log, []byte(text))
 }
 
-// untilAllLog waits until every node has logged one of the texts.
-func (a *archive) untilAllLog(texts ...string) {
+func (a *archive) untilAllLog(text string) {
 	a.t.Helper()
-	until(a.t, fmt.Sprintf("every node logs one of %q", texts), func() bool {
-		return !slices.ContainsFunc(a.Nodes, func(n *localcluster.Node) bool {
-			return !slices.ContainsFunc(texts, func(text string) bool { return a.logged(n, text) })
-		})
+	until(a.t, "every node logs "+text, func() bool {
+		return !slices.ContainsFunc(a.Nodes, func(n *localcluster.Node) bool { return !a.logged(n, text) })
 	})
 }
 
@@ -235,8 +232,7 @@ func TestDamageToStateAndLogOnAllNodesLosesNothing(t *testing.T) {
 				damagedAt := time.Now()
 				a.onAll((*localcluster.Node).Start)
 
-				// On a slow machine the states were flushed before the kill, and nobody needs the entries.
-				a.untilAllLog("fetched the lost entries", "dropped lost entries that no replica needs")
+				a.untilAllLog("fetched the lost entries")
 				if !parity {
 					a.untilAllLog("mended the state")
 				}
