@@ -89,13 +89,13 @@ func (t *Task) standingNeeds(c *claim) (bases []*claim) {
 	return bases
 }
 
-// confirmedNeeds is standingNeeds for a tool, which must not count on an amendment that may yet fail.
+// confirmedNeeds is standingNeeds for a tool, which must not count on an amendment that has failed, or may yet.
 // One can come between a grant and its repeat.
 func (t *Task) confirmedNeeds(c *claim) []*claim {
 	bases := t.standingNeeds(c)
 	for i, base := range bases {
 		at := t.graph.amendedBy(base.at)
-		if at != 0 && base.flags.has(flagPending) && !t.claimAt(at).flags.has(flagChanged) {
+		if at != 0 && base.flags.has(flagPending|flagEnded) && !t.claimAt(at).flags.has(flagChanged) {
 			bases[i] = t.claimAt(at)
 		}
 	}
