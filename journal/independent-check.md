@@ -380,3 +380,11 @@ answer CLOSED, which I did not trace, and a hold answered an old `Commit` with s
 | The console's count of green badges | Narrower only for the first count, which a stray badge outside the timeline would pass. After the cancellation the whole page must still have none. |
 
 I ran probes for the first four rows, and only read the rest.
+
+## A ninth check, at f474a52
+
+A helper who wrote none of the code repeated part of the above on loopback, on a busy machine. Seven of eight scenarios passed. Whole trips under faults gave 45,320 events
+with no violation, and leaders cut off on five nodes gave 28,643 with none; both audits were clean. The eighth scenario again met the wait for `vouch` that follows damage to the ends of all three logs.
+
+It also found that a replacement in `TestDamageToStateAndLogOnAllNodesLosesNothing` was weaker: with the fetching of lost entries disabled, it still passed. The test's load set a
+provider, which flushed the states before the kill. The provider is now set first, as that helper proposed and tried, and the first assertion is back.

@@ -13,8 +13,8 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/host"
-	"intentledger/internal/localcluster"
 	"intentledger/internal/ledger"
+	"intentledger/internal/localcluster"
 	"intentledger/internal/node"
 	"intentledger/internal/wire"
 )

@@ -215,9 +215,10 @@ func TestDamageToStateAndLogOnAllNodesLosesNothing(t *testing.T) {
 				t.Parallel()
 				a := newArchive(t, partitions)
 				old := a.add("old", 18, largeResult, 1)
+				setHotel(t, a.ledger)
 				a.store(old)
 				recent := a.add("recent", 18, largeResult, 1)
-				l := startLoad(t, a.Addrs())
+				l := startLoadOn(t, a.ledger)
 				l.awaitProgress()
 				a.onAll((*localcluster.Node).Kill) // so that only the logs hold the recent tasks
 

@@ -41,7 +41,17 @@ func startLoad(t *testing.T, addrs []string) *load {
 	ledger, err := client.New(client.Options{Addrs: addrs})
 	must(t, err)
 	t.Cleanup(ledger.Close)
+	setHotel(t, ledger)
+	return startLoadOn(t, ledger)
+}
+
+// setHotel changes the directory, which makes every node flush its state.
+func setHotel(t *testing.T, ledger *client.Client) {
 	must(t, ledger.SetProvider(t.Context(), client.Provider{Name: "hotel"}))
+}
+
+// startLoadOn needs setHotel first.
+func startLoadOn(t *testing.T, ledger *client.Client) *load {
 	ctx, cancel := context.WithCancel(t.Context())
 	l := &load{t: t, ledger: ledger, cancel: cancel, tokens: map[string]string{}}
 	t.Cleanup(l.stop)
