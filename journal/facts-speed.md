@@ -63,3 +63,15 @@ nine runs, against one.
 
 Looking a new task up in the store cost 0.66 s of the profile, against 0.35 s, although only leaders now do it. Keys that begin
 with a hash may be why. That is a quarter of judging, and the next thing to try.
+
+## With whole trips
+
+d62dc36 and 001f5b8 in turn, three runs of 15 s each. Cells are p50/p99 in ms.
+
+| | 001f5b8 | d62dc36 |
+| --- | --- | --- |
+| 42,000/s | 40/219, 22/44, 19/40 | 35/65, 25/50, 27/52 |
+| 54,000/s | 44/181, 43/145, 37/71 | 54/102, 43/89, 39/70 |
+| CPU at 54,000/s, µs an effect | 86, 82, 80 | 81, 79, 78 |
+
+The p99 during a first backup of 1.9 GB was 20, 43 and 20 ms, against 16, 21 and 19 without.
