@@ -10,7 +10,7 @@ test:
 	go test ./...
 
 race:
-	go test -race ./client/... ./internal/backup ./internal/host ./internal/server ./internal/storage/... ./internal/transport
+	go test -race ./client/... ./internal/tools/backup ./internal/server/host ./internal/server/frontend ./internal/server/storage/... ./internal/server/transport
 
 lint:
 	go vet ./...

@@ -1,10 +1,10 @@
 version: v2
 modules:
   - path: api
-  - path: internal
+  - path: internal/server
 lint:
   use:
     - MINIMAL
   ignore_only:
     PACKAGE_DIRECTORY_MATCH:
-      - internal/wire
+      - internal/server/wire

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"intentledger/client"
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // benchClient uses the cluster at $BENCH_ADDRS, so that it can have CPUs of its own, or

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"intentledger/client"
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // TestFailover has agents book, and others only hold leases, while nodes fail. No agent may

@@ -16,7 +16,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/client"
-	"intentledger/internal/duplex"
+	"intentledger/internal/common/duplex"
 )
 
 // fakeNode speaks the Stream service with scripted answers, for what a real cluster

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"intentledger/client"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // TestOnACluster runs every scenario on one real cluster, each with its own task.

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"intentledger/client"
-	"intentledger/internal/certs"
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/common/certs"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func TestKeysAndCertificates(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
-	"intentledger/internal/duplex"
+	"intentledger/internal/common/duplex"
 )
 
 const (

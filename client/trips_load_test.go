@@ -12,7 +12,7 @@ import (
 
 	"intentledger/client"
 	"intentledger/client/checks"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // books is a fencing provider's own account of what it has sold, in all trips.

@@ -8,7 +8,7 @@ All figures are from two cores of a shared VM, on ext4 over one virtual disk tha
 
 ## A log in Pebble, or segment files
 
-Commit 368f689 has both: `go test ./internal/storage -run - -bench 'Log$|BareFile' -benchtime 1000x`.
+Commit 368f689 has both: `go test ./internal/server/storage -run - -bench 'Log$|BareFile' -benchtime 1000x`.
 The Pebble log had a store of its own, one synced batch for each write, and range deletions at the same
 512 MiB retention. It covered the write path only (append, hard state, sync, compact). I tried it with and
 without value separation. Writes were paced to at most 80 MB/s. This table is past the retention:

@@ -25,7 +25,7 @@ at a time, and has a floor of one check and one cancellation, 10.65 s at most.
 
 ## The model
 
-internal/chores/model_test.go runs 24 real Trackers and a real Queue in virtual time, around a stand-in
+internal/server/chores/model_test.go runs 24 real Trackers and a real Queue in virtual time, around a stand-in
 ledger and provider. At the crash a third of the partitions and the provider's owner are gone for 650 ms,
 so the owner meets the storm with no memory. Every figure here is from that model, not from a cluster.
 It leaves out disk and CPU time, and the wait for a lookup provider's bound.
@@ -53,7 +53,7 @@ It leaves out disk and CPU time, and the wait for a lookup provider's bound.
    stated, or inferred from latency.
 
 I tuned on seeds 1 to 8. The tables are seeds 101 to 110, from
-`go test ./internal/chores -run '^$' -bench Storm -benchtime 10x` at that commit.
+`go test ./internal/server/chores -run '^$' -bench Storm -benchtime 10x` at that commit.
 
 Seconds until 99% are resolved, the median (and until all are, in the worst seed):
 

@@ -25,7 +25,7 @@ calendar from the taken ones, so there is also a *horizon*, the latest end of an
 
 ## Measurements
 
-`go test -run '^$' -bench Effect -benchtime 100000x -cpu 2 -count 3 ./internal/ledger`, on four cores of a shared
+`go test -run '^$' -bench Effect -benchtime 100000x -cpu 2 -count 3 ./internal/server/ledger`, on four cores of a shared
 Xeon VM that had other jobs. An effect is Begin, Decide, Claim, Commit and Finish in a step of its own, with four
 payloads of 256 bytes, and three in ten are stays. Times include filling the store's batch and reading from Pebble,
 but not writing the batch. They are µs for one command, over three runs. A follower builds no answers.

@@ -64,7 +64,7 @@ amended since. And a repeated grant showed its tool a pending amendment of its b
 
 ## Cost
 
-For 20,000 effects that use none of this, in `internal/ledger` (`TestAnEffectThatStandsAloneCostsNoMoreThanItDid`):
+For 20,000 effects that use none of this, in `internal/server/ledger` (`TestAnEffectThatStandsAloneCostsNoMoreThanItDid`):
 
 | tasks of | | reads | puts | bytes of history | allocations | bytes allocated |
 | --- | --- | --: | --: | --: | --: | --: |

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"intentledger/client"
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // Ledger is an empty ledger for one test.

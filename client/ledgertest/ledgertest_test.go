@@ -17,7 +17,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/client/ledgertest"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // TestMain builds the program that a user of the package would have installed.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"intentledger/internal/apiclient"
-	"intentledger/internal/backup"
+	"intentledger/internal/tools/apiclient"
+	"intentledger/internal/tools/backup"
 )
 
 const backupHelp = `Usage: intentledger backup --addr ADDR --to DIR [--follow]

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"intentledger/internal/certs"
+	"intentledger/internal/common/certs"
 )
 
 const certsHelp = `Usage: intentledger certs --dir DIR HOST[,HOST...]...

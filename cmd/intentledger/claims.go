@@ -12,9 +12,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
-	"intentledger/internal/ledger"
-	"intentledger/internal/server"
+	"intentledger/internal/server/frontend"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/tools/apiclient"
 )
 
 const claimsHelp = `Usage: intentledger claims [--provider NAME] [--pending] [--min-age TIME] [--limit N] [--json]
@@ -109,11 +109,11 @@ func unseenNamespaces(ctx context.Context, client *apiclient.Client) string {
 	for _, key := range listed.Keys {
 		namespaces[key.Namespace] = true
 	}
-	if !namespaces[server.ClusterNamespace] { // Only such an operator is shown such keys.
+	if !namespaces[frontend.ClusterNamespace] { // Only such an operator is shown such keys.
 		return ""
 	}
-	delete(namespaces, server.ClusterNamespace)
-	delete(namespaces, server.DefaultNamespace)
+	delete(namespaces, frontend.ClusterNamespace)
+	delete(namespaces, frontend.DefaultNamespace)
 	return strings.Join(slices.Sorted(maps.Keys(namespaces)), ", ")
 }
 
@@ -143,7 +143,7 @@ func waitingWords(list *v1.ListWaitingResponse, onlyDefault bool) string {
 			intentWords(c.Intent), plain(c.Provider), plain(w.Why), plain(w.Remedy))
 	}
 	fmt.Fprintf(&b, "Listed %d of %d waiting claims%s%s.", len(list.Claims), list.Total,
-		either(onlyDefault, " of the namespace "+server.DefaultNamespace, ""), either(len(list.Unreached) > 0, " in the partitions that answered", ""))
+		either(onlyDefault, " of the namespace "+frontend.DefaultNamespace, ""), either(len(list.Unreached) > 0, " in the partitions that answered", ""))
 	if list.NextCursor != "" {
 		fmt.Fprintf(&b, " For more, add --after %s", list.NextCursor)
 	}

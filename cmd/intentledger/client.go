@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"intentledger/internal/apiclient"
-	"intentledger/internal/certs"
+	"intentledger/internal/common/certs"
+	"intentledger/internal/tools/apiclient"
 )
 
 // clientFlags say how to reach a node.

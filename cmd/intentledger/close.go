@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
+	"intentledger/internal/tools/apiclient"
 )
 
 const taskCloseHelp = `Usage: intentledger task close TASK --keep|--cancel [--note TEXT] [--retention TIME] [--json]

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"intentledger/internal/localcluster"
+	"intentledger/internal/tools/localcluster"
 )
 
 const devHelp = `Usage: intentledger dev --dir DIR [--nodes 3] [--racks 3] [--base-port 7400]

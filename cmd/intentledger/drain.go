@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
+	"intentledger/internal/tools/apiclient"
 )
 
 const drainHelp = `Usage: intentledger drain NODE --addr ADDR [--undo]

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
+	"intentledger/internal/tools/apiclient"
 )
 
 const fenceHelp = `Usage: intentledger fence TASK ATTEMPT --note TEXT

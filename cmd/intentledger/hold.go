@@ -7,7 +7,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
+	"intentledger/internal/tools/apiclient"
 )
 
 const releaseHoldHelp = `Usage: intentledger release-hold --addr ADDR [--accept-data-loss]

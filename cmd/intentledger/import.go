@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"intentledger/internal/backup"
+	"intentledger/internal/tools/backup"
 )
 
 const importHelp = `Usage: intentledger import --task TASK --kind KIND --provider NAME [flags]

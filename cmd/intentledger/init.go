@@ -8,7 +8,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
+	"intentledger/internal/tools/apiclient"
 )
 
 const initHelp = `Usage: intentledger init --addr ADDR [--partitions N] [--replicas 3]

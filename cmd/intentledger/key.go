@@ -8,8 +8,8 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
-	"intentledger/internal/server"
+	"intentledger/internal/server/frontend"
+	"intentledger/internal/tools/apiclient"
 )
 
 const keyTimeout = 15 * time.Second
@@ -53,7 +53,7 @@ func runKeyCreate(ctx context.Context, args []string) error {
 			return err
 		}
 		fmt.Fprintf(os.Stderr, "Created the %s key %s in the namespace %s. Its secret is shown only now.\n",
-			server.RoleName(role), name, created.Key.GetNamespace())
+			frontend.RoleName(role), name, created.Key.GetNamespace())
 		_, err = fmt.Println(created.Secret)
 		return err
 	})
@@ -84,7 +84,7 @@ func runKeyList(ctx context.Context, args []string) error {
 		w := newTable()
 		fmt.Fprintln(w, "NAME\tNAMESPACE\tROLE\tSTATE")
 		for _, k := range listed.Keys {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", k.Name, k.Namespace, server.RoleName(k.Role), either(k.Revoked, "revoked", "active"))
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", k.Name, k.Namespace, frontend.RoleName(k.Role), either(k.Revoked, "revoked", "active"))
 		}
 		return w.Flush()
 	})

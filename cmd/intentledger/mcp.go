@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"intentledger/client"
-	"intentledger/internal/certs"
-	"intentledger/internal/mcpproxy"
+	"intentledger/internal/common/certs"
+	"intentledger/internal/tools/mcpproxy"
 )
 
 const mcpHelp = `Usage: intentledger mcp --config FILE [--addr ADDR,...]

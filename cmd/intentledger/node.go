@@ -11,8 +11,8 @@ import (
 	"os"
 	"time"
 
-	"intentledger/internal/host"
-	"intentledger/internal/server"
+	"intentledger/internal/server/frontend"
+	"intentledger/internal/server/host"
 )
 
 const stopTimeout = 10 * time.Second
@@ -58,13 +58,13 @@ func runNode(ctx context.Context, args []string) error {
 		if err != nil {
 			return fmt.Errorf("--pprof: %w", err)
 		}
-		go func() { failed <- http.Serve(profiles, server.LocalOnly(http.DefaultServeMux)) }()
+		go func() { failed <- http.Serve(profiles, frontend.LocalOnly(http.DefaultServeMux)) }()
 	}
 	h, err := host.Start(o.host)
 	if err != nil {
 		return err
 	}
-	api := server.New(server.Config{Host: h, Certs: o.certs, Log: log})
+	api := frontend.New(frontend.Config{Host: h, Certs: o.certs, Log: log})
 	go func() { failed <- api.Serve(listener) }()
 	log.Info("listening", "name", o.host.Name, "clients", o.listen, "peers", o.host.PeerListen, "tls_and_keys", o.certs != nil)
 

@@ -11,11 +11,11 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"intentledger/internal/certs"
-	"intentledger/internal/host"
-	"intentledger/internal/netaddr"
-	"intentledger/internal/node"
-	"intentledger/internal/server"
+	"intentledger/internal/common/certs"
+	"intentledger/internal/common/netaddr"
+	"intentledger/internal/server/frontend"
+	"intentledger/internal/server/host"
+	"intentledger/internal/server/node"
 )
 
 type nodeOptions struct {
@@ -120,8 +120,8 @@ func (o *nodeOptions) resolve(join, joinPeer []string) (err error) {
 }
 
 func checkLabel(flag, label string) error {
-	if len(label) > server.MaxNodeNameBytes || !utf8.ValidString(label) || strings.ContainsFunc(label, unicode.IsControl) {
-		return fmt.Errorf("--%s must be at most %d bytes of text, without control characters", flag, server.MaxNodeNameBytes)
+	if len(label) > frontend.MaxNodeNameBytes || !utf8.ValidString(label) || strings.ContainsFunc(label, unicode.IsControl) {
+		return fmt.Errorf("--%s must be at most %d bytes of text, without control characters", flag, frontend.MaxNodeNameBytes)
 	}
 	return nil
 }

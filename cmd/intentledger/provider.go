@@ -10,7 +10,7 @@ import (
 	"strconv"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
+	"intentledger/internal/tools/apiclient"
 )
 
 func runProvider(ctx context.Context, args []string) error {

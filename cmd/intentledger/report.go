@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
+	"intentledger/internal/tools/apiclient"
 )
 
 const reportHelp = `Usage: intentledger report TOKEN --outcome OUTCOME [--receipt TEXT] [--amount N] [--json]

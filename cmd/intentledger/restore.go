@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"intentledger/internal/backup"
+	"intentledger/internal/tools/backup"
 )
 
 const restoreHelp = `Usage: intentledger restore --from DIR --addr ADDR [--partitions N] [--replicas 3]

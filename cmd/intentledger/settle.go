@@ -12,7 +12,7 @@ import (
 	"connectrpc.com/connect/v2/connectproto"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
+	"intentledger/internal/tools/apiclient"
 )
 
 const settleHelp = `Usage: intentledger settle TASK TOKEN --outcome OUTCOME --note TEXT [--json]

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
+	"intentledger/internal/tools/apiclient"
 )
 
 const taskStandingHelp = `Usage: intentledger task standing TASK [--json]

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
-	"intentledger/internal/ledger"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/tools/apiclient"
 )
 
 const reviewTimeout = 15 * time.Second

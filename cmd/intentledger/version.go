@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"intentledger/internal/release"
+	"intentledger/internal/common/release"
 )
 
 const versionHelp = `Usage: intentledger version

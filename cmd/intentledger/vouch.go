@@ -7,7 +7,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
+	"intentledger/internal/tools/apiclient"
 )
 
 const vouchHelp = `Usage: intentledger vouch NODE --addr ADDR [--accept-data-loss]

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"intentledger/internal/sim"
+	"intentledger/internal/rigs/sim"
 )
 
 const usage = `simulate runs clusters under faults in virtual time, and checks every promise.

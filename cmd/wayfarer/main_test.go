@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"intentledger/internal/localcluster/clustertest"
-	"intentledger/internal/wayfarer/report"
+	"intentledger/internal/rigs/wayfarer/report"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 const smoke = "../../workloads/smoke.json"

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"intentledger/internal/wayfarer/report"
+	"intentledger/internal/rigs/wayfarer/report"
 )
 
 const mergeHelp = `Usage: wayfarer merge REPORT.json... [--report FILE]

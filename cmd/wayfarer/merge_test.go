@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func TestShardsShareOneRun(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"os"
 
-	"intentledger/internal/wayfarer/report"
+	"intentledger/internal/rigs/wayfarer/report"
 )
 
 const plotHelp = `Usage: wayfarer plot REPORT.json [--out FILE.svg]

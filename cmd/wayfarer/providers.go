@@ -8,9 +8,9 @@ import (
 	"net/http"
 	"time"
 
-	"intentledger/internal/wayfarer/dice"
-	"intentledger/internal/wayfarer/provider"
-	"intentledger/internal/wayfarer/workload"
+	"intentledger/internal/rigs/wayfarer/dice"
+	"intentledger/internal/rigs/wayfarer/provider"
+	"intentledger/internal/rigs/wayfarer/workload"
 )
 
 const providersHelp = `Usage: wayfarer providers [WORKLOAD.json] [--listen 127.0.0.1:0]

@@ -11,9 +11,9 @@ import (
 	"runtime/pprof"
 	"strings"
 
-	"intentledger/internal/wayfarer"
-	"intentledger/internal/wayfarer/report"
-	"intentledger/internal/wayfarer/workload"
+	"intentledger/internal/rigs/wayfarer"
+	"intentledger/internal/rigs/wayfarer/report"
+	"intentledger/internal/rigs/wayfarer/workload"
 )
 
 func runCommand(ctx context.Context, args []string) error {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"intentledger/client"
-	"intentledger/internal/wayfarer"
+	"intentledger/internal/rigs/wayfarer"
 )
 
 const runHelp = `Usage: wayfarer run WORKLOAD.json [flags]

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func TestTwoBookingsWithoutTheLedgerAndOneWithIt(t *testing.T) {

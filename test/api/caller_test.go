@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
-	"intentledger/internal/certs"
-	"intentledger/internal/localcluster"
+	"intentledger/internal/common/certs"
+	"intentledger/internal/tools/localcluster"
 )
 
 // A caller speaks to one node, with one key, as curl would.

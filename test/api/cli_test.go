@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"testing"
 
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // A shell runs the program in a folder of its own.

@@ -11,7 +11,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // A desk is a fencing provider that notes the order of bookings and cancellations in each task.

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/localcluster"
+	"intentledger/internal/tools/localcluster"
 )
 
 func overGRPC(t *testing.T, c *localcluster.Cluster) {

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // A scenario runs on a cluster that it shares with others, in tasks of its own.

@@ -3,8 +3,8 @@ package api
 import (
 	"testing"
 
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func TestABoundOfZeroIsRefused(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apikey"
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/common/apikey"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func TestSecuredCluster(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // charge claims a payment of 300 for the lodging.

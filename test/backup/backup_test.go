@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"intentledger/internal/localcluster"
+	"intentledger/internal/tools/localcluster"
 )
 
 var oneNode = localcluster.Options{Nodes: 1, Partitions: 2}

@@ -18,9 +18,9 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
-	"intentledger/internal/apiclient"
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/apiclient"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func must(t *testing.T, err error) {

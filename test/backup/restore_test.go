@@ -14,9 +14,9 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
-	"intentledger/internal/backup"
-	"intentledger/internal/facts"
-	"intentledger/internal/localcluster"
+	"intentledger/internal/server/facts"
+	"intentledger/internal/tools/backup"
+	"intentledger/internal/tools/localcluster"
 )
 
 func flipMiddle(path string) error {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func TestKillingAnyNodeUnderLoadLosesNothing(t *testing.T) {

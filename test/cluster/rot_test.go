@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // rot flips a bit or zeroes a sector in each of a node's tables, blob files and manifests.

@@ -15,9 +15,9 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/client"
-	"intentledger/internal/apiclient"
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/apiclient"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 const (

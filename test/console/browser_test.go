@@ -8,8 +8,8 @@ import (
 	"os/exec"
 	"testing"
 
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // TestInABrowser gives each script a cluster of its own, as harness.js expects it.

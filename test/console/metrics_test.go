@@ -17,10 +17,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
-	"intentledger/internal/certs"
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/common/certs"
+	"intentledger/internal/tools/apiclient"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func must[T any](value T, err error) T {

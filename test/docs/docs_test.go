@@ -79,13 +79,13 @@ func TestTheReadmeLinksToEveryPage(t *testing.T) {
 
 func TestTheArchitectureMatchesTheFolders(t *testing.T) {
 	page := prose(t, "docs/architecture.md")
-	folders := glob("internal/*", "test/*")
+	folders := glob("internal/*/*", "test/*")
 	for _, folder := range folders {
 		if info, err := fs.Stat(repository, folder); err == nil && info.IsDir() && !strings.Contains(page, "`"+folder+"`") {
 			t.Errorf("docs/architecture.md leaves out %s", folder)
 		}
 	}
-	for _, match := range regexp.MustCompile("`((?:internal|test)/[a-z]+)`").FindAllStringSubmatch(page, -1) {
+	for _, match := range regexp.MustCompile("`((?:internal/[a-z]+|test)/[a-z0-9]+)`").FindAllStringSubmatch(page, -1) {
 		if !slices.Contains(folders, match[1]) {
 			t.Errorf("docs/architecture.md names %s, which does not exist", match[1])
 		}

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"intentledger/internal/localcluster"
+	"intentledger/internal/tools/localcluster"
 )
 
 var (

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"intentledger/client"
-	"intentledger/internal/localcluster"
+	"intentledger/internal/tools/localcluster"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"intentledger/client"
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 type cluster struct {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // TestOneRoomEachWhileProxiesAndANodeDie has callers race for the rooms of many trips, each

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"intentledger/client"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // These scenarios share the ledger with other programs, and with other versions of the file.

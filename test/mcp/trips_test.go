@@ -15,7 +15,7 @@ import (
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func TestProxyKeepsATripsMoneyRight(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"intentledger/examples/mcp/hotels"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // TestMain lets this program be an upstream on standard input and output.

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAnEditThatNoLongerFitsIsAnError(t *testing.T) {
-	const file = "internal/node/node.go"
+	const file = "internal/server/node/node.go"
 	for _, old := range []string{"no such text", "func "} {
 		_, err := overlay.Apply([]overlay.Edit{{File: file, Old: old}})
 		if err == nil || !strings.Contains(err.Error(), file) {

@@ -8,7 +8,7 @@ type bug struct {
 	edits []edit
 }
 
-// An edit's old text must occur exactly once in its file, which is under internal/.
+// An edit's old text must occur exactly once in its file, which is under internal/server/.
 type edit struct{ file, old, new string }
 
 var bugs = append([]bug{

@@ -74,7 +74,7 @@ func run(seeds uint64, filter string) error {
 func (b bug) overlay() []overlay.Edit {
 	var edits []overlay.Edit
 	for _, e := range b.edits {
-		edits = append(edits, overlay.Edit{File: "internal/" + e.file, Old: e.old, New: e.new})
+		edits = append(edits, overlay.Edit{File: "internal/server/" + e.file, Old: e.old, New: e.new})
 	}
 	return edits
 }

@@ -2,7 +2,7 @@ package main
 
 import "intentledger/test/overlay"
 
-// A bug is one replacement of exact text in a file of internal/ledger.
+// A bug is one replacement of exact text in a file of internal/server/ledger.
 type bug struct {
 	name string
 	// shows is the audit's item that must rise above 0, or listedTrips.
@@ -40,5 +40,5 @@ func (b bug) edits() []overlay.Edit {
 	if b.file == "" {
 		return nil
 	}
-	return []overlay.Edit{{File: "internal/ledger/" + b.file, Old: b.old, New: b.new}}
+	return []overlay.Edit{{File: "internal/server/ledger/" + b.file, Old: b.old, New: b.new}}
 }

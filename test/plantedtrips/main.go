@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"intentledger/internal/wayfarer/report"
+	"intentledger/internal/rigs/wayfarer/report"
 	"intentledger/test/overlay"
 )
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func must(t *testing.T, err error) {

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func TestGrpcurl(t *testing.T) {

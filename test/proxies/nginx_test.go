@@ -16,8 +16,8 @@ import (
 	"strings"
 	"testing"
 
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 // nginxFrame is what a system's nginx.conf gives, with every file in the test's folder.

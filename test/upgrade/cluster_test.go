@@ -12,8 +12,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/apiclient"
-	"intentledger/internal/localcluster"
+	"intentledger/internal/tools/apiclient"
+	"intentledger/internal/tools/localcluster"
 )
 
 // patience bounds every wait. It is long, so that only a cluster that is stuck reaches it.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/release"
+	"intentledger/internal/common/release"
 	"intentledger/test/overlay"
 )
 
@@ -18,27 +18,27 @@ const (
 
 // nextRelease is what a later release might change.
 var nextRelease = []overlay.Edit{
-	{File: "internal/release/release.go", Old: fmt.Sprint("const Level = ", release.Level), New: fmt.Sprint("const Level = ", nextLevel)},
-	{File: "internal/release/release.go", Old: fmt.Sprintf("%q", release.Version()), New: fmt.Sprintf("%q", nextVersion)},
+	{File: "internal/common/release/release.go", Old: fmt.Sprint("const Level = ", release.Level), New: fmt.Sprint("const Level = ", nextLevel)},
+	{File: "internal/common/release/release.go", Old: fmt.Sprintf("%q", release.Version()), New: fmt.Sprintf("%q", nextVersion)},
 
 	// A changed ruling, which needs no level: a tip may go over its budget.
-	{File: "internal/ledger/claim.go", Old: "!t.fitsBudget(", New: `r.Intent.Kind != "tip" && !t.fitsBudget(`},
+	{File: "internal/server/ledger/claim.go", Old: "!t.fitsBudget(", New: `r.Intent.Kind != "tip" && !t.fitsBudget(`},
 
 	// A new kind of fact, which this release cannot decode.
-	{File: "internal/ledger/fact.go", Old: "\tcase factClosed:\n", New: "case 99:\nc.ref(&f.attempt, f.at)\nc.ref(&f.claim, f.at)\ncase factClosed:\n"},
-	{File: "internal/ledger/events.go", Old: "\tcase factClosed:\n", New: "case 99:\ne.Text = `flagged ` + t.claimAt(f.claim).tokenText()\ncase factClosed:\n"},
+	{File: "internal/server/ledger/fact.go", Old: "\tcase factClosed:\n", New: "case 99:\nc.ref(&f.attempt, f.at)\nc.ref(&f.claim, f.at)\ncase factClosed:\n"},
+	{File: "internal/server/ledger/events.go", Old: "\tcase factClosed:\n", New: "case 99:\ne.Text = `flagged ` + t.claimAt(f.claim).tokenText()\ncase factClosed:\n"},
 
 	// The operation that writes it, and the level that it needs.
 	{
-		File: "internal/ledger/prepare.go", Old: "int32(r.Resolve.GetResolution()), v1.Resolution_name)",
+		File: "internal/server/ledger/prepare.go", Old: "int32(r.Resolve.GetResolution()), v1.Resolution_name)",
 		New: "int32(r.Resolve.GetResolution()), map[int32]string{1: `adopt`, 2: `cancel`, 99: `flag`})",
 	},
 	{
-		File: "internal/ledger/resolve.go", Old: "\tif seen := s.seq(c);",
+		File: "internal/server/ledger/resolve.go", Old: "\tif seen := s.seq(c);",
 		New: "if r.Resolution == 99 {\nx.record(&fact{kind: 99, attempt: s.began, claim: c.at}, s, nil)\n}\nif seen := s.seq(c);",
 	},
 	{
-		File: "internal/wire/level.go", Old: "\tswitch {\n",
+		File: "internal/server/wire/level.go", Old: "\tswitch {\n",
 		New: fmt.Sprintf("switch {\ncase x.GetOp().GetResolve().GetResolution() == 99:\nreturn %d\n", nextLevel),
 	},
 }

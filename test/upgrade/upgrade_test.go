@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/localcluster"
-	"intentledger/internal/localcluster/clustertest"
-	"intentledger/internal/release"
+	"intentledger/internal/common/release"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
 	"intentledger/test/overlay"
 )
 

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"intentledger/client"
-	"intentledger/internal/localcluster/clustertest"
-	"intentledger/internal/wayfarer/provider"
+	"intentledger/internal/rigs/wayfarer/provider"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 const patience = time.Minute

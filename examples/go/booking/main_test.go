@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"intentledger/internal/localcluster/clustertest"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func TestTheRetryGetsTheFirstRoom(t *testing.T) {

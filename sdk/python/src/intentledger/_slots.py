@@ -7,7 +7,7 @@ from functools import lru_cache
 
 from ._model import Claim, Intent, free
 
-# As in internal/ledger/normalize.go. Both sides of a comparison pass through here, so a rare
+# As in internal/server/ledger/normalize.go. Both sides of a comparison pass through here, so a rare
 # character that only the ledger folds makes two names look different, never alike.
 _HYPHENS = "\u02d7\u2043\u2053\u2212"  # Besides the category Pd.
 _APOSTROPHES = "`\u02b9\u02bb\u02bc\u02bd\u055a\u05f3\u2018\u2019\u201b\u2032\u2035\ua78c"

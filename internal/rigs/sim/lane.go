@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"intentledger/internal/server/node"
+	"intentledger/internal/server/storage"
+)
+
+// lane does jobs in order, and none after one has failed. A job takes effect at some moment
+// between its start and the loop's hearing of it.
+type lane struct {
+	jobs   []job
+	stuck  bool // the first job waits for a hung disk
+	failed error
+}
+
+type job struct {
+	work func() error
+	done func()
+	ran  bool
+	ends []logEnd // what a write to the log makes durable
+}
+
+type logEnd struct {
+	group uint32
+	last  storage.Point
+}
+
+func logEnds(log *storage.Log) []logEnd {
+	var ends []logEnd
+	for _, id := range log.Groups() {
+		ends = append(ends, logEnd{id, log.Group(id).Last()})
+	}
+	return ends
+}
+
+// Run implements node.Env.
+func (p *process) Run(which node.Lane, work func() error, done func()) {
+	j := job{work: work, done: done}
+	if which == node.LogLane {
+		j.ends = logEnds(p.store.Log)
+	}
+	l := &p.lanes[which]
+	if l.jobs = append(l.jobs, j); len(l.jobs) == 1 {
+		p.beginJob(which)
+	}
+}
+
+func (p *process) beginJob(which node.Lane) {
+	w, l := p.w, &p.lanes[which]
+	took := w.around(w.diskTime)
+	if p.slow[which] > 0 {
+		took = w.between(20*ms, 600*ms)
+	}
+	w.after(took*7/8, func() {
+		if l.stuck = p.hung[which] > 0; p.ended || l.stuck {
+			return
+		}
+		p.work(l)
+		w.after(took/8, func() { p.endJob(which) })
+	})
+}
+
+func (p *process) work(l *lane) {
+	j := &l.jobs[0]
+	if j.ran || l.failed != nil {
+		return
+	}
+	j.ran = true
+	if l.failed = storage.CatchDamage(j.work); l.failed == nil {
+		p.w.history.synced(p.machine, j.ends)
+	}
+}
+
+func (p *process) endJob(which node.Lane) {
+	if p.ended {
+		return
+	}
+	l := &p.lanes[which]
+	done, err := l.jobs[0].done, l.failed
+	p.post(func() {
+		switch {
+		case p.err != nil:
+		case err != nil:
+			p.err = err
+		default:
+			done()
+		}
+	})
+	if l.jobs = l.jobs[1:]; len(l.jobs) > 0 {
+		p.beginJob(which)
+	}
+}
+
+func (m *machine) hang(which node.Lane) { m.hung[which]++ }
+
+func (m *machine) unhang(which node.Lane) {
+	m.hung[which]--
+	if p := m.process; p != nil && m.hung[which] == 0 && p.lanes[which].stuck {
+		p.lanes[which].stuck = false
+		p.beginJob(which)
+	}
+}
+
+// interruptLanes does a part of the jobs that are under way. The process must then end.
+func (p *process) interruptLanes() {
+	for which := range p.lanes {
+		if l := &p.lanes[which]; len(l.jobs) > 0 && !l.jobs[0].ran && p.w.chance(0.7) {
+			p.w.count("disk: crash in the middle of a job")
+			p.disk.Fail(p.w.IntN(5))
+			p.work(l)
+		}
+	}
+}

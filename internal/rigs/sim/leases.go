@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+type attemptKey struct {
+	task, step string
+	epoch      uint64
+}
+
+func keyOf(a *v1.Attempt) attemptKey { return attemptKey{a.Task, a.Step, a.Epoch} }
+
+type lease struct {
+	length    time.Duration
+	renewedAt time.Duration
+}
+
+// AttemptBegan implements ledger.Observer.
+func (m *model) AttemptBegan(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
+	m.leases[attemptKey{t.Key().Name, step, epoch}] = &lease{time.Duration(leaseMs) * ms, m.now}
+}
+
+// AttemptEnded implements ledger.Observer.
+func (m *model) AttemptEnded(t *ledger.Task, step string, epoch uint64) {
+	delete(m.leases, attemptKey{t.Key().Name, step, epoch})
+}
+
+func (m *model) expectRenewal(r *v1.RenewRequest) func(*process, *wire.Reply) {
+	arrived := m.now
+	return func(p *process, reply *wire.Reply) {
+		response := reply.Result.GetRenew()
+		for _, a := range r.Attempts {
+			switch held := m.leases[keyOf(a)]; {
+			case response == nil || held == nil || slices.ContainsFunc(response.Unreached, a.EqualVT):
+			case slices.ContainsFunc(response.Fenced, a.EqualVT):
+				m.fail(checkLease, "%v calls %v fenced, but it is live", p, a)
+			case m.history.group(m.history.dir.Partition(a.Task)).rivalAt < arrived:
+				// The word of a deposed leader is only a hint.
+				held.renewedAt = max(held.renewedAt, arrived)
+			}
+		}
+	}
+}
+
+// judgeExpiry demands that the leader who logged an expiry was awake, and heard no renewal,
+// for a whole lease.
+func (m *model) judgeExpiry(by reign, a *v1.Attempt) {
+	held := m.leases[keyOf(a)]
+	if held == nil {
+		return
+	}
+	m.count("check: expiry justified")
+	if waited := by.leader.awake(max(held.renewedAt, by.since)); float64(waited)*m.fastestClock() < float64(held.length) {
+		m.fail(checkLease, "%v expired %v after %v of its lease of %v. It was renewed at %v, and that leader elected at %v",
+			by.leader, a, waited, held.length, held.renewedAt, by.since)
+	}
+}

@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/node"
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/storage/memdisk"
+)
+
+// firstUnixMs is the wall clock at the start of every run.
+const firstUnixMs = 1_800_000_000_000
+
+// machine is what outlives a process: the disk, the clocks and the faults that they have.
+type machine struct {
+	w      *world
+	member *v1.Member
+	join   []string
+	disk   *memdisk.Disk
+	tuning node.Tuning
+	// A short one makes the node drop its log early, and 0 is the default.
+	eraseWithin time.Duration
+	release     build    // what its next process runs
+	process     *process // nil while none runs
+	dark        bool     // it has no power, so its port refuses nothing
+
+	ranNextRelease bool
+	restored       bool // its next process is told that the disk was put back
+
+	rate   float64 // of its monotonic clock
+	wallMs int64   // how far its wall clock is off
+
+	// Faults may overlap, so these count them.
+	paused, full int
+	hung, slow   [node.Lanes]int
+
+	suspect  bool // it lost data, and has not been in good standing since
+	spoiled  bool // its disk has had damage since it was last opened
+	ruined   bool // it has had damage of any extent, which may be beyond repair
+	backup   *backup
+	storedID uint64 // the member that its disk belongs to, or 0
+	stalls   []span // in which its loop did not run
+
+	lostRecordsAt time.Duration // when its log last opened with an end that it could not vouch for
+}
+
+type span struct{ from, to time.Duration }
+
+func (m *machine) String() string { return m.member.Name }
+
+// addMachine starts a node on an empty disk.
+func (w *world) addMachine(join ...string) {
+	i := len(w.machines)
+	m := &machine{
+		w: w, join: join, disk: memdisk.New(w.Uint64()), tuning: w.drawTuning(), rate: 1, wallMs: w.Int64N(100),
+		eraseWithin: pick(w.dice, 0, time.Second),
+		member:      &v1.Member{Name: nodeName(i), Rack: fmt.Sprint("r", i%w.racks), Addr: nodeName(i), PeerAddr: nodeName(i)},
+	}
+	w.machines = append(w.machines, m)
+	w.byAddr[m.member.PeerAddr] = m
+	m.start()
+}
+
+func nodeName(i int) string { return fmt.Sprint("n", i+1) }
+
+// start runs a process, unless one runs already. It treats the disk as package host does.
+func (m *machine) start() {
+	if m.process != nil {
+		return
+	}
+	w := m.w
+	if m.dark = false; m.full > 0 {
+		m.disk.Fail(w.IntN(4))
+	}
+	w.tracef(m, "starts")
+	p := &process{machine: m, runs: m.release, passedAt: w.now}
+	m.ranNextRelease = m.ranNextRelease || m.release == nextRelease
+	m.process = p
+	err := storage.CatchDamage(func() (err error) {
+		if p.store, err = m.disk.Open(w.logOptions); err != nil {
+			return err
+		}
+		if p.store.Log.LostRecords() {
+			m.lostRecordsAt = w.now
+		}
+		m.spoiled = false                         // Opening isolates all damage, so no later read may meet any.
+		w.history.synced(m, logEnds(p.store.Log)) // recovery syncs what it finds
+		p.node, err = node.New(node.Config{
+			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Tuning: m.tuning, RepairAfter: w.repairAfter,
+			EraseWithin: m.eraseWithin, Level: m.release.level(), Probe: &probe{process: p}, Restored: m.restored,
+			Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: slog.New(&logHandler{m: m}),
+		}, 0, m.unixMs())
+		return err
+	})
+	if err != nil {
+		m.died(err)
+		return
+	}
+	p.startTicking()
+	w.moment(momentStart, m)
+}
+
+func (m *machine) unixMs() int64 { return firstUnixMs + m.w.now.Milliseconds() + m.wallMs }
+
+// died ends a process that met an error. Something like systemd starts the next.
+func (m *machine) died(err error) {
+	w := m.w
+	w.tracef(m, "stops: %v", err)
+	m.end(m.disk.Kill)
+	switch {
+	case errors.Is(err, node.ErrUnknownLevel):
+		m.upgradeTooOld()
+	case errors.Is(err, node.ErrFormerMember):
+		if now := w.history.dir.Named(m.member.Name).GetId(); m.storedID == now {
+			w.fail(checkDurable, "%v gives up the disk of member %d, which it still is", m, now)
+		}
+		w.count("node: a former member's disk discarded")
+		m.wipe()
+		m.start()
+	case errors.Is(err, storage.ErrHole):
+		w.fail(checkPanic, "%v reads what it knows to be damaged: %v", m, err)
+	case errors.Is(err, storage.ErrBeyondRepair):
+		if !m.ruined {
+			w.fail(checkDurable, "%v gives up a disk that could be mended: %v", m, err)
+		}
+		w.count("node: a disk beyond repair discarded")
+		m.wipe()
+		m.start()
+	case errors.Is(err, storage.ErrDamaged):
+		if !m.spoiled {
+			w.fail(checkDurable, "%v finds damage on a disk that nobody damaged: %v", m, err)
+		}
+		w.count("node: damage found, disk opened again")
+		m.start()
+	case errors.Is(err, memdisk.ErrInjected), m.spoiled && errors.Is(err, fs.ErrNotExist):
+		w.count("node: stopped by a disk error")
+		w.after(w.between(50*ms, 500*ms), m.start)
+	default:
+		w.fail(checkPanic, "%v stops: %v", m, err)
+	}
+}
+
+// end stops the process, if there is one. loss says what that does to the disk.
+func (m *machine) end(loss func(*rand.Rand)) {
+	if p := m.process; p != nil {
+		m.process, p.ended = nil, true
+		if !m.dark {
+			m.w.hangUp(m)
+		}
+	}
+	loss(m.w.Rand)
+}
+
+// strike ends the process without warning, often in the middle of its lanes' work.
+func (m *machine) strike(loss func(*rand.Rand)) {
+	if p := m.process; p != nil {
+		p.interruptLanes()
+		p.unsent = m.w.chance(0.5)
+	}
+	m.end(loss)
+}
+
+// terminate is SIGTERM. Some time after the process has exited, the next is started.
+func (m *machine) terminate() {
+	if p := m.process; p != nil {
+		p.leaveBy = m.w.now + handOverWithin
+	}
+}
+
+func (m *machine) kill() { m.strike(m.disk.Kill) }
+
+// crash loses unsynced writes, but not the witness.
+func (m *machine) crash() { m.strike(m.disk.Crash) }
+
+func (m *machine) cutPower() {
+	m.dark = true
+	m.strike(m.disk.Reboot)
+}
+
+func (m *machine) pause() { m.paused++ }
+
+func (m *machine) resume() {
+	if m.paused--; m.process != nil {
+		m.process.wake()
+	}
+}
+
+// awake is how long the machine's loop has been running since a time. A node cannot tell the
+// first part of a stall from a slow pass, so that part counts.
+func (m *machine) awake(since time.Duration) time.Duration {
+	total := m.w.now - since
+	for _, s := range m.stalls {
+		total -= max(0, s.to-max(s.from, since)-unnoticedStall)
+	}
+	return total
+}

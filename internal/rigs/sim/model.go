@@ -1,0 +1,270 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/facts"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/partition"
+	"intentledger/internal/server/wire"
+)
+
+// model is one copy of the ledger that judges each entry's commands as it is committed, and never saves,
+// loads or forgets. An answer is linearizable if the model gave it at some moment between the
+// call's arrival and its reply. Knowing the log spares the search that a black box would need.
+type model struct {
+	*world
+	env    ledger.Env
+	tasks  map[string]*modelTask
+	order  []*modelTask
+	leases map[attemptKey]*lease // of live attempts
+	claims map[string]*claimLife // by token
+	holds  map[uint32]*wire.Hold
+}
+
+type modelTask struct {
+	*ledger.Task
+	open []*window
+	// What a tombstone last held.
+	lastEffects *v1.ListEffectsResponse
+	lastState   *v1.GetTaskResponse
+}
+
+// window collects the answers that an open call may be given.
+type window struct {
+	task    *modelTask
+	read    *wire.Command
+	matches func(*wire.Command) bool // for a write: is this a copy of it?
+	answers []*wire.Reply
+}
+
+type claimLife struct {
+	task      string
+	state     v1.ClaimState
+	doubted   bool
+	forPerson bool // committed, and unfounded or disputed
+	doubtedAt time.Duration
+	movedAt   time.Duration
+	// The longest time in doubt that has been logged, and the last leader to log one.
+	noted   time.Duration
+	notedBy reign
+}
+
+func newModel(w *world) *model {
+	m := &model{world: w, tasks: map[string]*modelTask{}, leases: map[attemptKey]*lease{}, claims: map[string]*claimLife{}, holds: map[uint32]*wire.Hold{}}
+	m.env.Observer = m
+	return m
+}
+
+func (m *model) task(name string) *modelTask {
+	t := m.tasks[name]
+	if t == nil {
+		t = &modelTask{Task: ledger.New(&m.env, ledger.Key{Namespace: m.namespace, Name: name})}
+		m.tasks[name] = t
+		m.order = append(m.order, t)
+	}
+	return t
+}
+
+// apply judges again, by the rules of its leader's release, the commands that made a committed entry.
+func (m *model) apply(by reign, group uint32, entry *facts.Entry, asked judgedEntry) {
+	if entry.Record != nil {
+		m.applyHold(group, decode[wire.Hold](entry.Record), asked.unixMs)
+	}
+	for _, judged := range asked.commands {
+		c := judged.command
+		name := partition.Task(c)
+		if expiry := c.GetExpiry(); expiry != nil {
+			m.judgeExpiry(by, expiry.Attempt)
+		}
+		if s := c.GetSettlement(); s.GetWaitedMs() > 0 {
+			m.judgeNote(by, s)
+		}
+		t := m.task(name)
+		if c.GetReview().GetUpkeep() != "" && !t.Shrunk() {
+			t.lastEffects = t.Read(wire.OpOf(&v1.ListEffectsRequest{Task: name, Limit: ledger.MaxListLimit})).GetListEffects()
+			t.lastState = t.Read(wire.OpOf(&v1.GetTaskRequest{Task: name})).GetGetTask()
+		}
+		m.env.Floor, m.env.Held = judged.floor, judged.held
+		m.env.CannotCancel = func(_, provider string) bool { return slices.Contains(judged.cannotCancel, provider) }
+		outcome := judged.release.apply(t.Task, c, asked.unixMs)
+		for _, w := range t.open {
+			if w.read == nil && w.matches(c) {
+				w.answers = append(w.answers, t.written(c, outcome))
+			}
+		}
+		if outcome.Changed {
+			t.noteChange()
+		}
+	}
+}
+
+// noteChange lets the reads that are open see the task as it is now.
+func (t *modelTask) noteChange() {
+	for _, w := range t.open {
+		if w.read != nil {
+			w.answers = append(w.answers, t.answer(w.read))
+		}
+	}
+}
+
+func (m *model) applyHold(group uint32, hold *wire.Hold, unixMs int64) {
+	begins := hold.Floor != m.holds[group].GetFloor()
+	m.holds[group] = hold
+	if !begins {
+		return
+	}
+	m.count("hold: begun")
+	for _, t := range m.order {
+		if m.history.dir.Partition(t.Key().Name) == group {
+			t.Fence(unixMs)
+			t.noteChange()
+		}
+	}
+}
+
+// written is the reply to a write that has just been applied.
+func (t *modelTask) written(c *wire.Command, outcome ledger.Outcome) *wire.Reply {
+	switch r, result := c.GetReview(), outcome.Result; {
+	case r == nil, r.GetImport() != nil && result.GetError() != nil:
+		return &wire.Reply{Result: result}
+	case r.GetImport() != nil:
+		return &wire.Reply{Review: &wire.ReviewReply{Import: &v1.ImportResponse{Claim: result.GetResolve().Claim, Imported: outcome.Changed}}}
+	}
+	return &wire.Reply{Result: outcome.Result, Review: &wire.ReviewReply{Task: t.Describe()}}
+}
+
+// answer is the reply to a read.
+func (t *modelTask) answer(c *wire.Command) *wire.Reply {
+	switch r := c.GetReview(); {
+	case r.GetHistory() != nil:
+		page, refusal := t.History(r.GetHistory())
+		return &wire.Reply{Result: refusal, Review: &wire.ReviewReply{History: page}}
+	case r != nil:
+		return t.written(c, ledger.Outcome{})
+	}
+	return &wire.Reply{Result: t.Read(c.GetOp())}
+}
+
+// expect is called when a call reaches a node, and returns what judges its reply.
+func (m *model) expect(c *wire.Command) func(*process, *wire.Reply) {
+	if m.restoring {
+		return func(*process, *wire.Reply) {}
+	}
+	op, review := c.GetOp(), c.GetReview()
+	name := op.Task() + review.Task()
+	var windows []*window
+	switch {
+	case op.GetRenew() != nil:
+		return m.expectRenewal(op.GetRenew())
+	case op.GetGetTask() != nil || op.GetListEffects() != nil || op.GetGetStanding() != nil || review.GetDescribe() != nil || review.GetHistory() != nil:
+		t := m.task(name)
+		windows = []*window{{task: t, read: c, answers: []*wire.Reply{t.answer(c)}}}
+	case op.GetReport() != nil:
+		logged := c.CloneVT() // The leader finds the task, and fills it in.
+		report := logged.GetOp().GetReport()
+		report.Task = m.claims[report.Token].task
+		windows = []*window{{task: m.task(report.Task), matches: logged.EqualVT}}
+	case name != "":
+		windows = []*window{{task: m.task(name), matches: c.CloneVT().EqualVT}}
+	}
+	for _, f := range op.GetSettle().GetFindings() {
+		if f.Outcome == v1.Outcome_OUTCOME_ENDED && m.cancelChores[f.ChoreId] {
+			f = f.CloneVT()
+			f.Outcome = v1.Outcome_OUTCOME_CANCELLED // In answer to a cancellation, the two mean the same.
+		}
+		windows = append(windows, &window{task: m.task(f.Task), matches: func(logged *wire.Command) bool {
+			return logged.GetSettlement().GetFinding().EqualVT(f)
+		}})
+	}
+	for _, w := range windows {
+		w.task.open = append(w.task.open, w)
+	}
+	providerSet := m.history.dir != nil && slices.ContainsFunc(m.history.dir.Providers, func(p *wire.Provider) bool {
+		return p.Settings.Name == op.GetClaim().GetProvider()+op.GetPollChores().GetProvider()
+	})
+	return func(p *process, reply *wire.Reply) {
+		for _, w := range windows {
+			w.task.open = slices.DeleteFunc(w.task.open, func(other *window) bool { return other == w })
+		}
+		switch {
+		case !definite(reply):
+		case unknownProvider(reply.Result):
+			if m.count("answer: unknown provider"); providerSet {
+				m.fail(checkLinearizable, "%v knows no such provider, though it had been set: %v", p, c)
+			}
+		case op.GetSettle() != nil:
+			m.judgeSettle(p, c, windows, reply.Result)
+		case len(windows) > 0:
+			m.judge(p, c, windows[0], reply)
+		}
+	}
+}
+
+func unknownProvider(r *v1.Result) bool {
+	return r.GetError().GetCode() == uint32(connect.CodeNotFound) && strings.HasPrefix(r.GetError().Message, "provider ")
+}
+
+func (m *model) judge(p *process, c *wire.Command, w *window, got *wire.Reply) {
+	result := &v1.Result{Response: got.Result.GetResponse()}
+	if result.GetClaim().GetNeedsToken() { // That is the directory's word, which the promises judge.
+		result = result.CloneVT()
+		result.GetClaim().NeedsToken = false
+	}
+	if !slices.ContainsFunc(w.answers, func(allowed *wire.Reply) bool {
+		return result.EqualVT(&v1.Result{Response: allowed.Result.GetResponse()}) && got.Review.EqualVT(allowed.Review)
+	}) {
+		m.fail(checkLinearizable, "%v answers %v\nwith %v\nbut while that call was open the log allowed only %v", p, c, got, w.answers)
+	}
+	m.count("check: answer linearized")
+	if reason := reasonOf(result); reason != 0 {
+		m.count("answer: " + short(reason))
+	}
+	if w.read == nil {
+		m.moment(momentAck, p.machine)
+	}
+}
+
+func (m *model) judgeSettle(p *process, c *wire.Command, windows []*window, got *v1.Result) {
+	// A finding for a tombstone fails the call, whatever became of the others.
+	if i := slices.IndexFunc(windows, func(w *window) bool {
+		return slices.ContainsFunc(w.answers, func(allowed *wire.Reply) bool { return allowed.Result.GetError().EqualVT(got.GetError()) })
+	}); i >= 0 && got.GetError() != nil && windows[i].task.Shrunk() {
+		m.count("answer: a finding for a tombstone")
+		return
+	}
+	claims := got.GetSettle().GetClaims()
+	if len(claims) != len(windows) {
+		m.fail(checkLinearizable, "%v answers %v\nwith %v", p, c, got)
+	}
+	for i, w := range windows {
+		m.judge(p, c, w, &wire.Reply{Result: &v1.Result{Response: &v1.Result_Settle{Settle: &v1.SettleResponse{Claims: claims[i : i+1]}}}})
+	}
+}
+
+// ClaimMoved implements ledger.Observer.
+func (m *model) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
+	life := m.claims[c.Token]
+	if life == nil {
+		m.claims[c.Token] = &claimLife{task: t.Key().Name, state: c.State}
+		return
+	}
+	m.count("claim: " + short(life.state) + " to " + short(c.State))
+	forPerson := c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && (c.Unfounded || c.Disputed)
+	if forPerson && !life.forPerson {
+		life.movedAt = m.now // A committed effect waits only from here on.
+	}
+	life.forPerson = forPerson
+	if life.state == c.State {
+		return
+	}
+	life.state, life.movedAt = c.State, m.now
+	if c.State == v1.ClaimState_CLAIM_STATE_IN_DOUBT {
+		life.doubted, life.doubtedAt = true, m.now
+	}
+}

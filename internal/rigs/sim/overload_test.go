@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/node"
+	"intentledger/internal/server/wire"
+)
+
+func TestOverloadShedsNewTasksAndNothingElse(t *testing.T) {
+	t.Parallel()
+	take(t, 1, set(3, 3, 1), func(s scene) {
+		trip := s.tripIn(1)
+		agent := s.begin(trip, "hotel", time.Minute)
+		commit := s.claim(agent, "fencing", night(1)).send()
+
+		leader, b, c := s.trio()
+		results := map[string]*v1.Result{}
+		ask := func(name string, request any) {
+			s.request("crowd", leader, s.command(request), 5*time.Second, func(r *wire.Reply) { results[name] = r.GetResult() })
+		}
+		open := func(task, step string) *v1.BeginRequest {
+			return &v1.BeginRequest{Task: task, Step: step, AttemptId: "a", LeaseMs: 1000}
+		}
+		b.hang(node.LogLane)
+		c.hang(node.LogLane)
+		for i := range 1500 {
+			ask(fmt.Sprint(i), open(fmt.Sprint("crowd", i), "s"))
+		}
+		s.sleep(300 * ms)
+		s.expect(len(results) == 0, "a burst was shed")
+		ask("new task", open("late", "s"))
+		ask("next step", open(commit.Attempt.Task, "flight"))
+		ask("commit", commit)
+		s.sleep(200 * ms)
+		b.unhang(node.LogLane)
+		c.unhang(node.LogLane)
+		s.within(5*time.Second, "all are answered", func() bool { return len(results) == 1503 })
+
+		shed := results["new task"].GetError()
+		s.expect(shed.GetCode() == uint32(connect.CodeResourceExhausted) && shed.Refusal.GetRetryAfterMs() > 0, "a new task got %v", results["new task"])
+		s.expect(results["next step"].GetBegin() != nil, "a task under way got %v", results["next step"])
+		s.expect(results["commit"].GetCommit() != nil, "a commit got %v", results["commit"])
+		s.expect(s.via(leader, patience, open("late", "s")).GetBegin() != nil, "the task that was shed is not let in afterwards")
+		agent.finish()
+	})
+}
+
+func TestALeaderThatIsSlowButGetsWritesThroughKeepsServing(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		leader, b, c := s.trio()
+		asked, answered := 0, 0
+		b.hang(node.LogLane)
+		c.hang(node.LogLane)
+		// Each sync of the followers takes 1.5 s, so a write that just misses one takes 3.
+		for range 4 {
+			for range 15 {
+				asked++
+				s.request("crowd", leader, s.command(&v1.SetTaskRequest{Task: s.tripIn(1).task}), 10*time.Second, func(r *wire.Reply) {
+					s.expect(r.GetResult().GetSetTask() != nil, "a write got %v", r)
+					answered++
+				})
+				s.sleep(100 * ms)
+			}
+			for _, m := range []*machine{b, c} {
+				m.unhang(node.LogLane)
+				for log := &m.process.lanes[node.LogLane]; len(log.jobs) > 0 && !log.jobs[0].ran; {
+					s.sleep(10 * us)
+				}
+				m.hang(node.LogLane)
+			}
+		}
+		b.unhang(node.LogLane)
+		c.unhang(node.LogLane)
+		s.within(time.Second, "all are answered", func() bool { return answered == asked })
+	})
+}
+
+func TestAnAttemptWhoseGrantWasLostIsNeitherShedNorLeftToExpire(t *testing.T) {
+	t.Parallel()
+	take(t, 1, set(3, 3, 1), func(s scene) {
+		begin := &v1.BeginRequest{Task: "lost", Step: "s", AttemptId: "a", LeaseMs: 2000}
+		attempt := &v1.Attempt{Task: "lost", Step: "s", Epoch: 1}
+		leader, b, c := s.trio()
+		s.request("agent", leader, s.command(begin), ms, func(*wire.Reply) {})
+		s.sleep(time.Second)
+
+		b.hang(node.LogLane)
+		c.hang(node.LogLane)
+		crowd := &v1.SetTaskRequest{Task: s.tripIn(1).task}
+		for range 4000 {
+			s.request("crowd", leader, s.command(crowd), 5*time.Second, func(*wire.Reply) {})
+		}
+		s.sleep(300 * ms)
+		var repeat *v1.Result
+		s.post(leader, s.command(begin), 5*time.Second, func(r *v1.Result) { repeat = r })
+		s.sleep(100 * ms)
+		b.unhang(node.LogLane)
+		c.unhang(node.LogLane)
+		s.within(time.Second, "the repeat is answered", func() bool { return repeat != nil })
+		s.expect(repeat.GetBegin().GetAttempt().EqualVT(attempt), "the repeat got %v", repeat)
+		s.sleep(1500 * ms)
+		finished := s.do(&v1.FinishRequest{Attempt: attempt})
+		s.expect(finished.GetFinish() != nil, "within a lease of the repeat, Finish got %v", finished)
+	})
+}

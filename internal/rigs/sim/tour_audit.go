@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// auditTours waits for the tours to settle, has a person look at the disputes, and holds the ledger to the vendors' books.
+func (a *actor) auditTours() {
+	a.demand(healWithin, a.unsettledTour)
+	for _, t := range a.tours {
+		t.settleDisputes(a)
+	}
+	a.demand(healWithin, a.unsettledTour)
+	for _, t := range a.tours {
+		standing := a.askOnTour(&v1.GetStandingRequest{Task: t.task}).GetGetStanding()
+		state := a.askOnTour(&v1.GetTaskRequest{Task: t.task}).GetGetTask()
+		t.auditBooks(standing, state)
+		for _, e := range standing.Effects {
+			t.auditNeeds(e.Claim, state.Open)
+		}
+	}
+}
+
+func (w *world) unsettledTour() string {
+	for _, t := range w.tours {
+		task := w.model.task(t.task)
+		for _, c := range task.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask().GetOpen() {
+			if c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE && c.State != v1.ClaimState_CLAIM_STATE_COMMITTED {
+				return sprintf("%v is not settled", c)
+			}
+		}
+		if what := w.unfinishedClosure(task); what != "" {
+			return what
+		}
+	}
+	return ""
+}
+
+// settleDisputes is a person who rings the vendor about each effect that is listed as disputed.
+func (t *tour) settleDisputes(a *actor) {
+	for _, c := range a.askOnTour(&v1.GetTaskRequest{Task: t.task}).GetGetTask().GetOpen() {
+		doubtful := c.Disputed || c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE && len(c.Amended) > 0
+		if doubtful && t.deal(c.Token).sale.ended {
+			t.count("tour: a dispute settled")
+			a.askOnTour(&v1.SettleRequest{Findings: []*v1.Finding{{
+				Task: t.task, Token: c.Token, Outcome: v1.Outcome_OUTCOME_CANCELLED, Manual: true, Note: "all of it has ended",
+			}}})
+		}
+	}
+}
+
+// auditBooks demands that what stands, and the budget, are as the vendors have them. The one excuse
+// is an amendment that failed after its commit, and that is listed for a person.
+func (t *tour) auditBooks(standing *v1.GetStandingResponse, state *v1.GetTaskResponse) {
+	listed := map[*sale]*v1.Claim{}
+	var committed, uncommitted, fees int64
+	list := func(c *v1.Claim) {
+		d := t.deal(c.Token)
+		if d == nil || listed[d.sale] != nil {
+			t.fail(checkStanding, "%v stands, but its vendor has made no such effect, or another claim stands for it", c)
+		}
+		listed[d.sale] = c
+	}
+	for _, e := range standing.Effects {
+		list(e.Claim)
+		committed += e.Claim.Amount
+	}
+	for _, c := range state.Open {
+		if c.CommitSeq == 0 {
+			list(c)
+			uncommitted += c.Amount
+		}
+	}
+	for _, s := range t.sales {
+		c, d := listed[s], s.current()
+		fees += s.fee
+		forPerson := c != nil && slices.ContainsFunc(state.Open, c.EqualVT) && (c.Disputed || c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE)
+		switch {
+		case s.stands() != (c != nil):
+			t.fail(checkStanding, "%s of %s stands at %v: %v; the ledger has %v", d.token, t.task, d.vendor, s.stands(), c)
+		case c == nil:
+		case forPerson && s.partlyFailed():
+			t.count("tour: a failed amendment listed")
+		case c.Token != d.token || c.Amount != d.price || !slices.Equal(c.Receipt, d.receipt()) || c.Pending != d.pending:
+			t.fail(checkStanding, "%v has %s at %d, pending: %v; the ledger has %v, pending: %v", d.vendor, d.token, d.price, d.pending, c, c.Pending)
+		case t.closure.GetCancel() && !s.firm:
+			t.fail(checkClosing, "%s was closed with cancellation, and %v still stands", t.task, c)
+		case t.swappedFor(d) && !forPerson && t.successorCommitted(d, standing):
+			t.fail(checkSwap, "%v stands beside its swap, and is not listed", c)
+		}
+	}
+	if standing.Totals[tourKind] != committed {
+		t.fail(checkStanding, "the effects of %s come to %d, and their total reads %d", t.task, committed, standing.Totals[tourKind])
+	}
+	want := &v1.Budget{Name: budgetName, Limit: t.limit, Spent: committed + fees, Reserved: uncommitted}
+	if len(state.Budgets) != 1 || !state.Budgets[0].EqualVT(want) {
+		t.fail(checkBudget, "%s reads %v, but the vendors' books come to %v", t.task, state, want)
+	}
+	t.count("tour: audited")
+}
+
+func (t *tour) successorCommitted(old *deal, standing *v1.GetStandingResponse) bool {
+	return slices.ContainsFunc(standing.Effects, func(e *v1.StandingEffect) bool { return t.deal(e.Claim.Token).base == old.token })
+}
+
+// auditNeeds demands that a charge which stands has all its bases, or is listed, and that no step
+// has walked away from one that it left unfounded.
+func (t *tour) auditNeeds(c *v1.Claim, open []*v1.Claim) {
+	d := t.deal(c.Token)
+	founded := slices.ContainsFunc(t.token(c.Token).bases, func(bases []string) bool {
+		return !slices.ContainsFunc(bases, func(token string) bool { return t.deal(token).lost() && !t.deal(token).sale.partlyFailed() })
+	})
+	listed := slices.ContainsFunc(open, c.EqualVT)
+	byVendor := func(base *deal) bool { return base.sale.ended || base.sale.undoFailed }
+	switch {
+	case !founded && !listed:
+		t.fail(checkNeeds, "%v stands and is not listed, though it has lost one of %v", c, t.token(c.Token).bases)
+	case !c.Unfounded:
+	case !t.anyBase(d, t.shaken):
+		t.fail(checkNeeds, "%v is listed as unfounded, though all that it needs stands", c)
+	case d.sale.firm:
+		t.count("tour: an unfounded charge listed")
+	case d.sale.deals[0].cancelOnLoss:
+		t.fail(checkNeeds, "%v is unfounded, and has not been cancelled as it asked", c)
+	case t.closure == nil && !t.anyBase(d, byVendor):
+		t.fail(checkNeeds, "%v is unfounded, and the step that ended its base has finished", c)
+	default:
+		t.count("tour: an unfounded charge listed")
+	}
+}

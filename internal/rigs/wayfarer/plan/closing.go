@@ -1,0 +1,68 @@
+package plan
+
+import (
+	"intentledger/internal/rigs/audit"
+	"intentledger/internal/rigs/wayfarer/dice"
+	"intentledger/internal/rigs/wayfarer/workload"
+)
+
+// Change is what a step does to one of its trip's bookings.
+type Change int
+
+// The changes.
+const (
+	NoChange Change = iota
+	Swap
+	Amend
+	Cancel
+)
+
+// Closing is a step that works on what the trip's agents have booked: its payment, or its change.
+type Closing struct {
+	Pays   bool
+	Change Change
+	// Pick, modulo the number of bookings, is the one to change.
+	Pick int
+	// Booking is the changed booking, but for its intent. With Rebook, an earlier attempt's change
+	// is changed again.
+	Booking Want
+	// Charge is a new charge, but for its amount.
+	Charge Want
+	// AmendsCharge: a wrong charge is amended if it is final. Otherwise it is replaced.
+	AmendsCharge bool
+}
+
+func (p *Planner) closing(number uint32, shape *workload.Shape) (steps []Closing) {
+	d := p.seed.Fork(forClosing, uint64(number))
+	pays, changes := d.Chance(shape.Pay), d.Chance(shape.Change)
+	if pays {
+		steps = append(steps, Closing{Pays: true, Charge: p.want(shape, audit.Charge, &d), AmendsCharge: d.Chance(0.5)})
+	}
+	if changes {
+		steps = append(steps, Closing{
+			Change: drawChange(&d), Pick: d.Between(0, shape.MostEffects()), Booking: p.want(shape, audit.Intent{}, &d),
+			Charge: p.want(shape, audit.Charge, &d), AmendsCharge: d.Chance(0.5),
+		})
+	}
+	return steps
+}
+
+func drawChange(d *dice.Dice) Change { return Change(d.Between(int(Swap), int(Cancel))) }
+
+// DivergeClosing returns what a later attempt at a closing step wants instead of the first plan.
+func (p *Planner) DivergeClosing(c Closing, d dice.Dice) Closing {
+	p.reconsider(&c.Charge, &d)
+	c.AmendsCharge = d.Chance(0.5)
+	if c.Pays {
+		return c
+	}
+	p.reconsider(&c.Booking, &d)
+	c.Booking.Rebook = d.Chance(p.w.Diverge.Rebook)
+	if c.Booking.Rebook {
+		c.Change = drawChange(&d)
+	}
+	if d.Chance(p.w.Diverge.Drop) {
+		c.Change = NoChange
+	}
+	return c
+}

@@ -1,0 +1,62 @@
+package wayfarer
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"intentledger/internal/rigs/wayfarer/nodes"
+	"intentledger/internal/rigs/wayfarer/report"
+)
+
+const ticksPerSecond = 10
+
+// reading is the meters at one moment.
+type reading struct {
+	at         time.Duration
+	nodes, own nodes.Usage
+}
+
+func (r *run) read() reading {
+	now := reading{at: r.firm.Now(), own: nodes.UsageOf(os.Getpid())}
+	if r.cluster != nil {
+		now.nodes = r.cluster.Usage()
+	}
+	return now
+}
+
+// sample writes the series and the means, and shows progress, until ctx ends.
+func (r *run) sample(ctx context.Context) {
+	out, w := &r.report, r.w
+	every := max(1, min(5, int(w.Duration/(10*time.Second))))
+	var first, last reading // of the measured time
+	var liveSum, ticks, counted int64
+	for tick, running := 0, true; running; tick++ {
+		due := time.Duration(tick) * time.Second / ticksPerSecond
+		running = r.sleepUntil(ctx, due)
+		now := r.read()
+		commits, live, orphans := r.firm.Gauges()
+		out.NodeRSSMiBMax, out.Generator.RSSMiBMax = max(out.NodeRSSMiBMax, now.nodes.PeakRSS), now.own.PeakRSS
+		if due >= w.Warmup && due <= w.Duration {
+			if last = now; ticks == 0 {
+				first = now
+			}
+			liveSum, ticks = liveSum+live, ticks+1
+		}
+		if running && (tick == 0 || tick%ticksPerSecond != 0) {
+			continue
+		}
+		at := len(out.Series) + 1
+		out.Series = append(out.Series, report.Second{AtS: at, Commits: commits - counted, LiveAttempts: live, Orphans: orphans, NodeRSSMiB: now.nodes.RSS})
+		if running && at%every == 0 {
+			fmt.Fprintf(r.Progress, "%4d s %7d commits/s %7d live %5d orphans   ledger wait %v\n",
+				at, commits-counted, live, orphans, r.firm.Meter.Recent(at-every, at))
+		}
+		counted = commits
+	}
+	out.LiveAttemptsMean = float64(liveSum) / float64(max(ticks, 1))
+	if seconds := (last.at - first.at).Seconds(); seconds > 0 {
+		r.nodeCores, out.Generator.Cores = (last.nodes.CPU-first.nodes.CPU)/seconds, (last.own.CPU-first.own.CPU)/seconds
+	}
+}

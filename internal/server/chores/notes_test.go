@@ -1,0 +1,87 @@
+package chores_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+// A notebook is a Tracker with no workers, whose notes a test reads.
+type notebook struct {
+	*world
+	tracker  *chores.Tracker
+	noCancel bool
+}
+
+func newNotebook(t *testing.T, settings *v1.SetProviderRequest) *notebook {
+	n := &notebook{world: small(t, settings)}
+	n.tracker = chores.NewTracker(1, 1, n)
+	return n
+}
+
+func (n *notebook) CannotCancel(chores.Provider) bool { return n.noCancel }
+
+func (n *notebook) moved(token string, state v1.ClaimState, waited time.Duration) {
+	view := ledger.ClaimView{Token: token, Provider: "p", State: state, WaitedMs: uint64(waited.Milliseconds())}
+	n.tracker.Moved(n.now, 0, ledger.Key{Namespace: "ns", Name: token}, view)
+}
+
+func (n *notebook) notesIn(d time.Duration) (notes []*wire.Settlement) {
+	for until := n.now + d; n.now < until; n.now += 100 * ms {
+		for _, command := range n.tracker.Notes(n.now) {
+			notes = append(notes, command.GetSettlement())
+		}
+	}
+	return notes
+}
+
+func TestTimeInDoubtIsLoggedSeldomAndCountsOnFromTheLog(t *testing.T) {
+	n := newNotebook(t, &v1.SetProviderRequest{})
+	n.moved("new", inDoubt, 0)
+	notes, logged := n.notesIn(time.Hour), uint64(0)
+	for _, s := range notes {
+		if s.WaitedMs <= logged || s.WaitedMs > max(logged+2000, logged*3/2)+100 || s.Finding.Outcome != unknown {
+			t.Fatalf("after %d ms, the next note is %v", logged, s)
+		}
+		logged = s.WaitedMs
+	}
+	if len(notes) > 20 || logged < 40*60_000 || logged > 60*60_000 {
+		t.Errorf("an hour has %d notes, up to %d ms", len(notes), logged)
+	}
+	n.moved("new", found, 0)
+	n.moved("inherited", inDoubt, 10*time.Second)
+	if notes := n.notesIn(3 * time.Second); len(notes) != 1 || notes[0].WaitedMs != 12_000 {
+		t.Errorf("a claim that was logged with 10 s gets %v", notes)
+	}
+}
+
+func TestAStormOfDoubtsIsLoggedAFewAtATime(t *testing.T) {
+	n := newNotebook(t, &v1.SetProviderRequest{})
+	for i := range 1000 {
+		n.moved(fmt.Sprint(i), inDoubt, 0)
+	}
+	n.now += 2 * time.Second
+	first := len(n.notesIn(100 * ms))
+	if all := first + len(n.notesIn(1900*ms)); first > 64 || all != 1000 {
+		t.Errorf("one tick has %d notes, and all have %d", first, all)
+	}
+}
+
+func TestACancellationEndsOnceNoWorkerCanMakeIt(t *testing.T) {
+	for _, state := range []v1.ClaimState{cancelling, stray} {
+		n := newNotebook(t, &v1.SetProviderRequest{})
+		n.moved("token", state, 0)
+		if notes := n.notesIn(time.Minute); len(notes) > 0 {
+			t.Fatalf("while workers can cancel, a claim that is %v gets %v", state, notes)
+		}
+		n.noCancel = true
+		if notes := n.notesIn(2 * time.Second); len(notes) != 1 || !notes[0].NoCancel || notes[0].Finding.Outcome != v1.Outcome_OUTCOME_KEPT {
+			t.Errorf("a claim that is %v gets %v", state, notes)
+		}
+	}
+}

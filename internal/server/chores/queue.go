@@ -1,0 +1,191 @@
+package chores
+
+import (
+	"container/list"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// maxPolls may be parked at once. One more sends the oldest home empty.
+const maxPolls = 1 << 14
+
+// A Queue hands one provider's chores to workers, for one term of their owner.
+type Queue struct {
+	term     uint64
+	born     time.Duration
+	settings func() *v1.SetProviderRequest
+
+	sessions map[uint32]*session // by partition
+	silences agenda[*session]
+	charged  [lanes]int // bytes offered or reserved
+
+	chores map[string]*chore // by token
+	lanes  [lanes]list.List  // of *chore
+	turn   int
+
+	batches  map[stamp]*batch
+	serial   uint64
+	timeouts agenda[*chore] // of all chores that are out
+
+	yieldsUntil time.Duration
+
+	polls    list.List // of *poll, oldest first
+	waits    agenda[*poll]
+	polledAt time.Duration
+
+	limiter limiter
+	pacer   pacer
+}
+
+// A chore is what the Queue knows about a token. It is in a lane if it is offered and in no
+// batch, and is forgotten if it is neither. So a token has one worker at a time, even when its
+// offer is replaced or withdrawn meanwhile.
+type chore struct {
+	token  string
+	from   *session // nil if it is not offered
+	offer  *wire.Offer
+	claim  *v1.Claim
+	ageMs  uint64 // of the claim, when the Queue's clock showed agedAt
+	agedAt time.Duration
+	paidBy lane // the lane that it was first offered in
+	cost   int
+	inLane *list.Element
+
+	batch   *batch
+	timeout alarm[*chore]
+}
+
+type poll struct {
+	heedsSearchOnly bool
+	deliver         func(*v1.PollChoresResponse)
+	parked          *list.Element
+	wait            alarm[*poll]
+}
+
+// NewQueue returns an empty Queue. settings is read at every use, and never returns nil.
+func NewQueue(term uint64, now time.Duration, settings func() *v1.SetProviderRequest) *Queue {
+	q := &Queue{
+		term:     term,
+		born:     now,
+		settings: settings,
+		sessions: map[uint32]*session{},
+		chores:   map[string]*chore{},
+		batches:  map[stamp]*batch{},
+		polledAt: now,
+	}
+	q.limiter.tick(now, 0, settings().Capacity)
+	return q
+}
+
+// Poll calls deliver once, now or later, with one batch or none, unless abandon is called first.
+func (q *Queue) Poll(now time.Duration, r *v1.PollChoresRequest, deliver func(*v1.PollChoresResponse)) (abandon func()) {
+	q.polledAt = now
+	if len(r.Working) > 0 {
+		for _, id := range r.Working {
+			q.extend(now, parseID(id))
+		}
+		deliver(&v1.PollChoresResponse{})
+		return func() {}
+	}
+	p := &poll{deliver: deliver, heedsSearchOnly: r.HeedsSearchOnly}
+	p.parked = q.polls.PushBack(p)
+	q.waits.set(&p.wait, now+millis(r.WaitMs), p)
+	q.dispatch(now)
+	if r.WaitMs == 0 {
+		q.answer(p, nil)
+	} else if q.polls.Len() > maxPolls {
+		q.answer(q.polls.Front().Value.(*poll), nil)
+	}
+	return func() { q.unpark(p) }
+}
+
+func (q *Queue) answer(p *poll, chores []*v1.Chore) {
+	if q.unpark(p) {
+		p.deliver(&v1.PollChoresResponse{Chores: chores})
+	}
+}
+
+func (q *Queue) unpark(p *poll) (wasParked bool) {
+	if p.parked == nil {
+		return false
+	}
+	q.polls.Remove(p.parked)
+	p.parked = nil
+	q.waits.clear(&p.wait)
+	return true
+}
+
+// Tick lets time pass.
+func (q *Queue) Tick(now time.Duration) {
+	q.silences.ring(now, func(s *session) { q.forget(now, s) })
+	q.timeouts.ring(now, func(c *chore) { q.release(now, c, v1.Outcome_OUTCOME_UNSPECIFIED) })
+	q.waits.ring(now, func(p *poll) { q.answer(p, nil) })
+	q.limiter.tick(now, len(q.batches), q.settings().Capacity)
+	q.dispatch(now)
+}
+
+// Status counts the chores that wait here for a worker, and the batches that are out and that
+// may be. The limit is 0 if there is none.
+func (q *Queue) Status() (queued, batchesOut, limit int) {
+	s := q.settings()
+	limit = int(s.MaxChecks)
+	if adaptive := q.limiter.limit(); !s.StormControlOff && (limit == 0 || adaptive < limit) {
+		limit = adaptive
+	}
+	return q.queued(), len(q.batches), limit
+}
+
+func (q *Queue) queued() (n int) {
+	for i := range q.lanes {
+		n += q.lanes[i].Len()
+	}
+	return n
+}
+
+// dispatch hands out batches while there are chores, polls and room at the provider.
+func (q *Queue) dispatch(now time.Duration) {
+	for q.polls.Len() > 0 && q.queued() > 0 && now >= q.yieldsUntil {
+		s := q.settings()
+		_, out, limit := q.Status()
+		if limit > 0 && out >= limit {
+			if out >= q.limiter.limit() {
+				q.limiter.pressed(now)
+			}
+			return
+		}
+		if !q.pacer.start(now, out, s) {
+			return
+		}
+		// The newest poll is the likeliest to have a live worker behind it.
+		p := q.polls.Back().Value.(*poll)
+		q.answer(p, q.nextBatch(now, s, p))
+	}
+}
+
+// choreOf finds or adds a token's chore, which must then be placed.
+func (q *Queue) choreOf(token string) *chore {
+	if q.chores[token] == nil {
+		q.chores[token] = &chore{token: token}
+	}
+	return q.chores[token]
+}
+
+// place restores a chore's invariant after its offer or batch has changed.
+func (q *Queue) place(c *chore) {
+	switch {
+	case c.batch != nil:
+	case c.from == nil:
+		delete(q.chores, c.token)
+	case c.inLane == nil:
+		c.inLane = q.lanes[c.offer.Lane].PushBack(c)
+	}
+}
+
+func (q *Queue) leaveLane(c *chore) {
+	if c.inLane != nil {
+		q.lanes[c.offer.Lane].Remove(c.inLane)
+		c.inLane = nil
+	}
+}

@@ -1,0 +1,261 @@
+package chores
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"strings"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+// A task counts as awaited for one to two periods after a request was parked on it. A period
+// ends early once it has seen maxAwaited tasks.
+const (
+	awaitedPeriod = 30 * time.Second
+	maxAwaited    = 1 << 16
+)
+
+// A Tracker follows the claims of one partition for one term of its leader. It holds one
+// small record for each claim that has a chore or a call in flight, and no payloads.
+type Tracker struct {
+	partition uint32
+	term      uint64
+	src       Source
+	serial    uint64 // numbers duties, offers and announcements
+
+	duties        map[claimKey]*duty
+	byTask        map[ledger.Key]*list.List // of *duty
+	alarms, notes agenda[*duty]
+
+	links     map[Provider]*link
+	linkOrder []*link
+
+	awaited, awaitedBefore map[ledger.Key]bool
+	awaitedSince           time.Duration
+}
+
+type claimKey struct{ namespace, token string }
+
+// NewTracker returns a Tracker that knows no claims. A new leader replays its live tasks into it.
+func NewTracker(partition uint32, term uint64, src Source) *Tracker {
+	return &Tracker{
+		partition: partition,
+		term:      term,
+		src:       src,
+		duties:    map[claimKey]*duty{},
+		byTask:    map[ledger.Key]*list.List{},
+		links:     map[Provider]*link{},
+		awaited:   map[ledger.Key]bool{},
+	}
+}
+
+// Moved takes note of a claim's state. It asks the Source for settings only.
+func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledger.ClaimView) {
+	l := t.link(now, Provider{task.Namespace, c.Provider})
+	if c.State == v1.ClaimState_CLAIM_STATE_CLAIMED {
+		l.calls.began(now, c.Token, elapsed(c.ClaimedAtMs, unixMs))
+		return
+	}
+	l.calls.ended(now, c.Token, c.State)
+
+	job := jobFor(c)
+	if d := t.duties[claimKey{task.Namespace, c.Token}]; d != nil {
+		if d.job == job && d.searchOnly == c.SearchOnly { // An offer that stands would not show it.
+			return
+		}
+		t.drop(d)
+	}
+	if job == jobNone {
+		return
+	}
+	d := &duty{task: task, token: c.Token, job: job, link: l, born: t.next(), searchOnly: c.SearchOnly}
+	d.since = now - time.Duration(c.WaitedMs)*time.Millisecond
+	d.grantedAt = d.since - elapsed(c.ClaimedAtMs, c.MovedAtMs)
+	t.duties[claimKey{task.Namespace, c.Token}] = d
+	if t.byTask[task] == nil {
+		t.byTask[task] = list.New()
+	}
+	d.inTask = t.byTask[task].PushBack(d)
+	l.duties++
+	switch job {
+	case jobWatch:
+		d.beginWatch(now, elapsed(c.MovedAtMs, unixMs), t.term)
+		t.sleep(d, d.nextRecheck(now))
+	case jobPending:
+		d.firstCheck = millis(cmp.Or(t.src.Settings(l.provider).GetPendingCheckMs(), ledger.DefaultPendingCheckMs))
+		t.sleep(d, now+max(d.firstCheck-elapsed(c.MovedAtMs, unixMs), 0))
+	default:
+		t.wake(now, d)
+	}
+	switch job {
+	case jobCheck:
+		t.notes.set(&d.note, now+firstNoteAfter, d) // Soon, or short-lived leaders would never add to the log.
+	case jobCancel:
+		t.notes.set(&d.note, now, d)
+	}
+}
+
+// Awaited moves a task's checks ahead of the others, because a request was parked on it.
+func (t *Tracker) Awaited(now time.Duration, task ledger.Key) {
+	if t.awaited[task] {
+		return
+	}
+	if len(t.awaited) >= maxAwaited {
+		t.ageAwaited(now)
+	}
+	t.awaited[ledger.Key{Namespace: strings.Clone(task.Namespace), Name: strings.Clone(task.Name)}] = true
+	if duties := t.byTask[task]; duties != nil {
+		for e := duties.Front(); e != nil; e = e.Next() {
+			d := e.Value.(*duty)
+			if d.job == jobCheck && d.stage != asleep && d.lane != laneAwaited {
+				d.link.put(d, laneAwaited)
+			}
+		}
+	}
+}
+
+// Found takes note of a finding that was applied, whether or not it moved its claim.
+func (t *Tracker) Found(now time.Duration, task ledger.Key, f *v1.Finding) {
+	id, ok := idOf(f)
+	if !ok {
+		return
+	}
+	d := t.duties[claimKey{task.Namespace, f.Token}]
+	if d == nil || d.task != task {
+		if c := t.src.Claim(task, f.Token); c != nil {
+			t.link(now, Provider{task.Namespace, c.Provider}).report(f)
+		}
+		return
+	}
+	d.link.report(f)
+	if d.takenAs == f.ChoreId {
+		d.takenAs = ""
+	}
+	// A repeated finding, or one for an earlier offer, must not put off the present one.
+	if d.stage != asleep && id.offer == (stamp{t.term, d.serial}) {
+		t.sleep(d, d.dueAgain(now, f.Outcome))
+	}
+}
+
+// Flush returns the announcements to send, at most one for each provider. Each must be
+// Answered. A Tracker with no chore due and no calls returns none.
+func (t *Tracker) Flush(now time.Duration) []*wire.Command {
+	if now-t.awaitedSince >= awaitedPeriod {
+		t.ageAwaited(now)
+	}
+	t.linkOrder = slices.DeleteFunc(t.linkOrder, func(l *link) bool {
+		if l.idle(now) {
+			delete(t.links, l.provider)
+			return true
+		}
+		if l.duties > 0 {
+			t.followBound(now, l)
+		}
+		return false
+	})
+	t.alarms.ring(now, func(d *duty) { t.wake(now, d) })
+
+	var out []*wire.Command
+	for _, l := range t.linkOrder {
+		if l.due(now) {
+			out = append(out, t.announce(now, l))
+		}
+	}
+	return out
+}
+
+// wake makes a chore due under a new serial, with the mark that it has earned by now.
+func (t *Tracker) wake(now time.Duration, d *duty) {
+	d.serial = t.next()
+	markAt := d.markAt()
+	d.marked = now >= markAt
+	if d.marked || markAt == never {
+		t.alarms.clear(&d.alarm)
+	} else {
+		t.alarms.set(&d.alarm, markAt, d) // to replace it if it has not been answered by then
+	}
+	switch {
+	case d.stage != asleep:
+		d.link.put(d, d.lane)
+	case d.job == jobCancel:
+		d.link.put(d, laneCancel)
+	case d.job == jobCheck && (t.awaited[d.task] || t.awaitedBefore[d.task]):
+		d.link.put(d, laneAwaited)
+	case d.job == jobCheck && d.misses == 0:
+		d.link.put(d, laneCheck)
+	default:
+		d.link.put(d, laneRecheck)
+	}
+}
+
+func (t *Tracker) sleep(d *duty, until time.Duration) {
+	d.link.take(d)
+	t.alarms.set(&d.alarm, until, d)
+}
+
+func (t *Tracker) drop(d *duty) {
+	d.link.take(d)
+	d.link.duties--
+	t.alarms.clear(&d.alarm)
+	t.notes.clear(&d.note)
+	delete(t.duties, claimKey{d.task.Namespace, d.token})
+	siblings := t.byTask[d.task]
+	if siblings.Remove(d.inTask); siblings.Len() == 0 {
+		delete(t.byTask, d.task)
+	}
+}
+
+// followBound plans a provider's checks again if its late-call bound has changed.
+func (t *Tracker) followBound(now time.Duration, l *link) {
+	bound := never
+	if s := t.src.Settings(l.provider); s != nil && s.LateCallBoundMs != nil {
+		bound = millis(*s.LateCallBoundMs)
+	}
+	if bound == l.bound {
+		return
+	}
+	l.bound = bound
+	var checks []*duty
+	for _, d := range t.duties {
+		if d.link == l && d.job == jobCheck {
+			checks = append(checks, d)
+		}
+	}
+	slices.SortFunc(checks, func(a, b *duty) int { return int(a.born) - int(b.born) })
+	for _, d := range checks {
+		if d.stage == asleep {
+			t.sleep(d, min(d.alarm.at, d.markAt()))
+		} else {
+			t.wake(now, d)
+		}
+	}
+}
+
+func (t *Tracker) link(now time.Duration, p Provider) *link {
+	l := t.links[p]
+	if l == nil {
+		l = newLink(now, Provider{strings.Clone(p.Namespace), strings.Clone(p.Name)})
+		t.links[l.provider] = l
+		t.linkOrder = append(t.linkOrder, l)
+	}
+	l.usedAt = now
+	return l
+}
+
+func (t *Tracker) ageAwaited(now time.Duration) {
+	t.awaitedBefore, t.awaited, t.awaitedSince = t.awaited, map[ledger.Key]bool{}, now
+}
+
+func (t *Tracker) next() uint64 {
+	t.serial++
+	return t.serial
+}
+
+// elapsed is the time between two readings of wall clocks, kept within what a watch can use.
+func elapsed(fromMs, toMs int64) time.Duration {
+	return time.Duration(min(max(toMs-fromMs, 0), watchFor.Milliseconds())) * time.Millisecond
+}

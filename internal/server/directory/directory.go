@@ -1,0 +1,284 @@
+// Package directory holds what the whole cluster shares: its members, the partition map,
+// the providers and the API keys. It is one more Raft group, and every node keeps a copy,
+// so partitions serve and elect without it.
+package directory
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/facts"
+	"intentledger/internal/server/format1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+// Group is the directory's Raft group. Partitions are numbered from 1.
+const Group uint32 = 0
+
+// Every node holds the whole directory, so it must stay small.
+const (
+	MaxProviders = 10_000
+	MaxKeys      = 10_000
+)
+
+var stateKey = []byte("directory")
+
+// Put adds a directory to a batch of the state.
+func Put(w ledger.Writer, d *wire.Directory) { w.Put(stateKey, wire.Encode(d)) }
+
+// Get reads what Put wrote, or returns nil.
+func Get(store ledger.Store) *wire.Directory {
+	data := store.Get(stateKey)
+	if data == nil {
+		return nil
+	}
+	d := &wire.Directory{}
+	if err := d.UnmarshalVT(data); err != nil {
+		panic(fmt.Errorf("directory: %w: %w", storage.ErrDamaged, err))
+	}
+	return d
+}
+
+// planEvery is how often the leader looks for replicas to move, if anything has changed.
+const planEvery = 200 * time.Millisecond
+
+// Host is the node, as the directory sees it.
+type Host interface {
+	Now() time.Duration
+	// Learn is called with each new version.
+	Learn(d *wire.Directory)
+	// Probe starts to ping a member, and reports whether it has been silent since an
+	// earlier call.
+	Probe(member uint64) (silent bool)
+}
+
+// Machine implements replica.Machine.
+type Machine struct {
+	replica *replica.Replica
+	store   ledger.Store
+	host    Host
+	// state is never changed once the host has learned it. It is nil on a replica without data.
+	state *wire.Directory
+	// judged is state with the changes that this leader has proposed.
+	judged *wire.Directory
+	known  map[uint64]knownLevel // by member; see level.go
+
+	planAt  time.Duration
+	planned uint64 // the version
+	// absent lists the members that have held up a move, for as long as they stay silent and
+	// are not lost. Only the leader knows them. Its successor is told again.
+	absent []uint64
+}
+
+// NewMachine returns the machine of a replica whose records are in store.
+func NewMachine(r *replica.Replica, store ledger.Store, host Host) *Machine {
+	return &Machine{replica: r, store: store, host: host}
+}
+
+// Load implements replica.Machine.
+func (m *Machine) Load() {
+	m.judged = Get(m.store)
+	m.commit(m.judged)
+}
+
+// Forget implements replica.Machine.
+func (m *Machine) Forget() { m.Load() }
+
+func (m *Machine) commit(d *wire.Directory) {
+	m.state = d
+	if d != nil {
+		m.host.Learn(d)
+	}
+}
+
+// Save implements replica.Machine.
+func (m *Machine) Save(b *storage.Batch) {
+	if m.judged != nil {
+		Put(b, m.judged)
+	}
+}
+
+// Judge implements replica.Machine. The entry holds the difference that the commands made.
+func (m *Machine) Judge(requests []*replica.Request) ([]byte, func(answer bool)) {
+	base, next := m.judged, m.judged.CloneVT()
+	results := make([]*v1.Result, len(requests))
+	for i, q := range requests {
+		// The command is copied through its encoding, because its strings may alias a large buffer.
+		var own wire.Command
+		if err := own.UnmarshalVT(wire.Encode(q.Command)); err != nil {
+			panic(err)
+		}
+		// A plan holds only for the very state that it was made for.
+		if plan := own.GetReplan(); plan == nil || plan.Version == next.Version && next.EqualVT(base) {
+			results[i] = change(next, &own)
+		}
+	}
+	m.raiseLevel(next)
+	// The entry that raises the level is of that level, so a node that was rolled back stops at it.
+	entry := facts.Entry{Level: LevelOf(next)}
+	if !next.EqualVT(base) {
+		next.Version++
+		m.judged, entry.Record = next, wire.Encode(Diff(base, next))
+	}
+	judged := m.judged
+	return entry.Encode(), func(answer bool) {
+		m.commit(judged)
+		for i := 0; answer && i < len(requests); i++ {
+			q, reply := requests[i], &wire.Reply{Result: results[i]}
+			if c := q.Command; c.GetSettled() == nil && c.GetSighting() == nil && c.GetKnownLevel() == nil { // their senders can wait for gossip
+				reply.Directory = judged
+			}
+			q.Answer(reply)
+		}
+	}
+}
+
+// Fold implements replica.Machine.
+func (m *Machine) Fold(_ uint64, data []byte, mayRepeat bool) error {
+	next, err := fold(m.state, data, mayRepeat)
+	if err == nil {
+		m.judged = next
+		m.commit(next)
+	}
+	return err
+}
+
+func fold(d *wire.Directory, data []byte, mayRepeat bool) (*wire.Directory, error) {
+	if facts.IsFormat1(data) {
+		return format1.Directory(d, data)
+	}
+	var entry facts.Entry
+	if err := entry.Decode(data); err != nil || entry.Record == nil {
+		return d, err
+	}
+	var delta wire.Delta
+	if err := delta.UnmarshalVT(entry.Record); err != nil {
+		return nil, err
+	}
+	if mayRepeat && delta.Base < d.GetVersion() {
+		return d, nil
+	}
+	if delta.Base != d.GetVersion() {
+		return nil, fmt.Errorf("a change to version %d of the directory, which is at %d", delta.Base, d.GetVersion())
+	}
+	return Patch(d, &delta), nil
+}
+
+// Honours implements replica.Machine. The directory grants nothing, so it needs no hold.
+func (m *Machine) Honours(uint64) bool { return true }
+
+func change(d *wire.Directory, c *wire.Command) *v1.Result {
+	switch kind := c.Kind.(type) {
+	case *wire.Command_PutKey:
+		return putKey(d, kind.PutKey)
+	case *wire.Command_RevokeKey:
+		i := findKey(d, kind.RevokeKey)
+		if i < 0 {
+			return wire.Errorf(connect.CodeNotFound, "there is no key named %q", kind.RevokeKey)
+		}
+		d.Keys[i].Key.Revoked = true
+	case *wire.Command_Op:
+		return setProvider(d, c.Namespace, kind.Op.GetSetProvider())
+	case *wire.Command_WorkerSeen:
+		if p := findProvider(d, kind.WorkerSeen.Namespace, kind.WorkerSeen.Settings.Name); p != nil {
+			p.Cancels = kind.WorkerSeen.Cancels
+		}
+	case *wire.Command_Join:
+		join(d, kind.Join)
+	case *wire.Command_Drain:
+		return drain(d, kind.Drain)
+	case *wire.Command_Remove:
+		return remove(d, kind.Remove)
+	case *wire.Command_Sighting:
+		d.Members[kind.Sighting.Member-1].Lost = kind.Sighting.Lost
+	case *wire.Command_Replan:
+		for _, target := range kind.Replan.Targets {
+			retarget(d.Placements[target.Group], target.Members)
+		}
+	case *wire.Command_Settled:
+		settle(d.Placements[kind.Settled.Group], kind.Settled.Plan)
+	}
+	return nil
+}
+
+func findKey(d *wire.Directory, name string) int {
+	return slices.IndexFunc(d.Keys, func(k *wire.StoredKey) bool { return k.Key.GetName() == name })
+}
+
+func putKey(d *wire.Directory, key *wire.StoredKey) *v1.Result {
+	switch i := findKey(d, key.Key.GetName()); {
+	case i >= 0 && !bytes.Equal(d.Keys[i].Hash, key.Hash):
+		return wire.Errorf(connect.CodeAlreadyExists, "a key named %q exists, or once did", key.Key.GetName())
+	case i >= 0: // a repeat, which must not undo a revocation
+	case len(d.Keys) >= MaxKeys:
+		return wire.Errorf(connect.CodeInvalidArgument, "the cluster already has its limit of %d keys", MaxKeys)
+	default:
+		d.Keys = append(d.Keys, key)
+	}
+	return nil
+}
+
+// Serve implements replica.Machine.
+func (m *Machine) Serve(q *replica.Request) {
+	switch {
+	case m.state == nil:
+		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "every copy of the directory was lost")})
+	case q.Command.GetReadDirectory() != nil || q.Command.GetInspect() != nil:
+		m.replica.Read(q)
+	case q.Command.GetKnownLevel() != nil:
+		m.noteLevel(q)
+	case q.Command.GetSighting().GetStalls():
+		if id := q.Command.GetSighting().Member; m.host.Probe(id) && !slices.Contains(m.absent, id) {
+			m.absent, m.planned = append(m.absent, id), 0
+		}
+		q.Answer(&wire.Reply{})
+	case q.Command.GetSighting().GetLost() && !m.host.Probe(q.Command.GetSighting().Member):
+		q.Answer(&wire.Reply{}) // one broken link is no reason to move data
+	default:
+		m.replica.Propose(q)
+	}
+}
+
+// Read implements replica.Machine.
+func (m *Machine) Read(q *replica.Request) { q.Answer(&wire.Reply{Directory: m.state}) }
+
+// Saved implements replica.Machine.
+func (m *Machine) Saved() {}
+
+// Lead implements replica.Machine.
+func (m *Machine) Lead(uint64, *wire.Bequest) {
+	m.planned, m.absent, m.known = 0, nil, map[uint64]knownLevel{}
+}
+
+// Bequeath implements replica.Machine.
+func (m *Machine) Bequeath(time.Duration) *wire.Bequest { return nil }
+
+// Tick implements replica.Machine.
+func (m *Machine) Tick() {
+	m.absent = slices.DeleteFunc(m.absent, func(id uint64) bool {
+		over := !m.host.Probe(id) || !usable(m.state.Members[id-1])
+		if over {
+			m.planned = 0
+		}
+		return over
+	})
+	if m.state == nil || m.planned == m.state.Version || m.host.Now() < m.planAt {
+		return
+	}
+	m.planned, m.planAt = m.state.Version, m.host.Now()+planEvery
+	if targets := Plan(m.state, m.absent...); len(targets) > 0 {
+		plan := &wire.Replan{Version: m.state.Version, Targets: targets}
+		m.replica.Propose(&replica.Request{Command: &wire.Command{Kind: &wire.Command_Replan{Replan: plan}}})
+	}
+}
+
+// Follow implements replica.Machine.
+func (m *Machine) Follow() {}

@@ -1,0 +1,124 @@
+package directory
+
+import (
+	"fmt"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
+	"intentledger/internal/server/wire"
+)
+
+// Map is one version of the directory, indexed. It is never changed.
+type Map struct {
+	*wire.Directory
+	Routes    []*v1.Route
+	providers map[chores.Provider]*wire.Provider
+}
+
+// NewMap indexes d.
+func NewMap(d *wire.Directory) *Map {
+	m := &Map{Directory: d, providers: map[chores.Provider]*wire.Provider{}}
+	for i, p := range d.Placements[1:] {
+		m.Routes = append(m.Routes, &v1.Route{Partition: uint32(i) + 1, FirstHash: p.FirstHash, Replicas: p.Holders()})
+	}
+	for _, p := range d.Providers {
+		m.providers[chores.Provider{Namespace: p.Namespace, Name: p.Settings.Name}] = &wire.Provider{Settings: heeded(p.Settings), Cancels: p.Cancels}
+	}
+	return m
+}
+
+// Member is nil for an unknown id. Removed members are known.
+func (m *Map) Member(id uint64) *v1.Member {
+	if id == 0 || id > uint64(len(m.Members)) {
+		return nil
+	}
+	return m.Members[id-1]
+}
+
+// Named is nil unless a present member has that name.
+func (m *Map) Named(name string) *v1.Member { return named(m.Directory, name) }
+
+func named(d *wire.Directory, name string) *v1.Member {
+	if i := slices.IndexFunc(d.Members, func(m *v1.Member) bool { return m.Name == name && !m.Removed }); i >= 0 {
+		return d.Members[i]
+	}
+	return nil
+}
+
+// Present lists the members that have not been removed.
+func (m *Map) Present() []*v1.Member {
+	return slices.DeleteFunc(slices.Clone(m.Members), (*v1.Member).GetRemoved)
+}
+
+// Name is how people know a member.
+func (m *Map) Name(id uint64) string { return m.Member(id).GetName() }
+
+// Settings is nil for an unknown provider.
+func (m *Map) Settings(p chores.Provider) *v1.SetProviderRequest { return m.providers[p].GetSettings() }
+
+// Cancels says whether a provider's workers have a cancel function.
+func (m *Map) Cancels(p chores.Provider) wire.Cancels { return m.providers[p].GetCancels() }
+
+// Groups is the number of Raft groups, whose ids start at 0.
+func (m *Map) Groups() uint32 { return uint32(len(m.Placements)) }
+
+// Replicas lists the members that hold a group, the preferred leader first.
+func (m *Map) Replicas(group uint32) []uint64 {
+	if group == Group {
+		return m.Placements[Group].Holders()
+	}
+	return m.Routes[group-1].Replicas
+}
+
+// Partition is the group that holds a task, or hands out a provider's chores.
+func (m *Map) Partition(name string) uint32 {
+	return m.Routes[v1.FindRoute(m.Routes, name)].Partition
+}
+
+// PartitionAt is Partition for the hash of a name.
+func (m *Map) PartitionAt(hash uint64) uint32 {
+	return m.Routes[v1.FindRouteOfHash(m.Routes, hash)].Partition
+}
+
+// GroupName is how people know a group.
+func GroupName(group uint32) string {
+	if group == Group {
+		return "the directory"
+	}
+	return fmt.Sprintf("partition %d", group)
+}
+
+// Warnings says in words what the cluster's shape does not protect against.
+func (m *Map) Warnings() []string {
+	if len(m.Placements[Group].Target) == 1 {
+		return []string{"each partition has one replica, so the loss of a disk loses data"}
+	}
+	exposed := 0
+	for _, p := range m.Placements {
+		if crowding(m.Directory, p.Target) > len(p.Target)/2 {
+			exposed++
+		}
+	}
+	if exposed == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("too few racks: %d of %d Raft groups have a majority in one rack, and would stop with it", exposed, m.Groups())}
+}
+
+// crowding is the most members of a set that share a rack.
+func crowding(d *wire.Directory, set []uint64) (most int) {
+	for _, id := range set {
+		most = max(most, inRack(d, set, d.Members[id-1].Rack))
+	}
+	return most
+}
+
+func inRack(d *wire.Directory, set []uint64, rack string) (count int) {
+	for _, id := range set {
+		if d.Members[id-1].Rack == rack {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,243 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+const (
+	// maxMoves is how many groups that are on the move a node may be asked to join.
+	maxMoves = 3
+	// maxChains bounds a round's hand-overs of leaderships. Each chain costs a pass over all groups.
+	maxChains = 24
+)
+
+func usable(m *v1.Member) bool { return !m.Draining && !m.Lost && !m.Removed }
+
+// planner works on a copy of the targets. Its slices are indexed by member id.
+type planner struct {
+	d       *wire.Directory
+	targets [][]uint64
+	busy    []bool // by group: moving, or changed in this round
+	load    []int  // replicas of partitions; the directory weighs little
+	joining []int  // groups on the move
+	peers   []map[uint64]int
+	rack    []int    // numbered, since the inner loops compare racks
+	usable  []uint64 // may be given replicas
+	filling bool     // a node below the mean is on its way up
+}
+
+// Plan returns the next targets to set, most urgent first: replicas leave nodes that are
+// lost or draining; then racks that hold too many of a group; then the fullest nodes. Once
+// nothing moves, leaders are evened out. It returns none when the cluster is in order.
+// Absent members keep what they hold, but are given nothing, and moves to them go elsewhere.
+func Plan(d *wire.Directory, absent ...uint64) []*wire.Target {
+	p := newPlanner(d, absent...)
+	p.repair()
+	if p.fill(); !p.filling {
+		p.balance()
+	}
+	if !slices.Contains(p.busy, true) {
+		for chains := 0; chains < maxChains && p.balanceLeaders(); chains++ {
+		}
+	}
+	var changed []*wire.Target
+	for group, target := range p.targets {
+		if !slices.Equal(target, d.Placements[group].Target) {
+			changed = append(changed, &wire.Target{Group: uint32(group), Members: target})
+		}
+	}
+	return changed
+}
+
+func newPlanner(d *wire.Directory, absent ...uint64) *planner {
+	size := len(d.Members) + 1
+	p := &planner{d: d, load: make([]int, size), joining: make([]int, size), peers: make([]map[uint64]int, size)}
+	p.rack = make([]int, size)
+	racks := map[string]int{}
+	for _, m := range d.Members {
+		racks[m.Rack] = cmp.Or(racks[m.Rack], len(racks)+1)
+		p.peers[m.Id], p.rack[m.Id] = map[uint64]int{}, racks[m.Rack]
+		if usable(m) && !slices.Contains(absent, m.Id) {
+			p.usable = append(p.usable, m.Id)
+		}
+	}
+	for group, placement := range d.Placements {
+		p.targets, p.busy = append(p.targets, slices.Clone(placement.Target)), append(p.busy, placement.Moving())
+		p.count(group, 1)
+		p.joining[placement.Joining]++
+	}
+	return p
+}
+
+func (p *planner) count(group, by int) {
+	for _, a := range p.targets[group] {
+		if uint32(group) != Group {
+			p.load[a] += by
+		}
+		for _, b := range p.targets[group] {
+			p.peers[a][b] += by
+		}
+	}
+}
+
+func (p *planner) member(id uint64) *v1.Member { return p.d.Members[id-1] }
+
+// replacement picks the node to take a member's place in a group, or returns 0. It must
+// leave no more of the group in its rack than the best node could, even one that is too
+// busy for now, and must hold at most maxLoad replicas. The emptiest wins, and then the one
+// that needs the fewest new peers, which keeps every node's peers few.
+func (p *planner) replacement(group int, old uint64, maxLoad int) (best uint64, crowd int) {
+	rest := slices.DeleteFunc(slices.Clone(p.targets[group]), func(id uint64) bool { return id == old })
+	minority := max(len(p.targets[group])/2, 1)
+	friends := make([]uint8, len(p.load)) // how many of the rest a node has as peers
+	for _, other := range rest {
+		for id, groups := range p.peers[other] {
+			friends[id] += uint8(min(groups, 1))
+		}
+	}
+	crowd = len(rest) + 2
+	for _, id := range p.usable {
+		free := p.load[id] <= maxLoad && p.joining[id] < maxMoves
+		better := free && (best == 0 || p.load[id] < p.load[best] || p.load[id] == p.load[best] && friends[id] > friends[best])
+		if !better && crowd == minority || id == old || slices.Contains(rest, id) {
+			continue
+		}
+		switch shared := max(p.rackmates(id, rest)+1, minority); {
+		case shared == crowd && better, shared < crowd && free:
+			best, crowd = id, shared
+		case shared < crowd:
+			best, crowd = 0, shared
+		}
+	}
+	return best, crowd
+}
+
+// rackmates counts those of a set that are in a node's rack.
+func (p *planner) rackmates(id uint64, set []uint64) (count int) {
+	for _, other := range set {
+		if p.rack[other] == p.rack[id] {
+			count++
+		}
+	}
+	return count
+}
+
+// strangers counts the new peers that a node would have beside others.
+func (p *planner) strangers(id uint64, others []uint64) (count int) {
+	for _, other := range others {
+		if p.peers[id][other] == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// move puts the newcomer last, so that a member with the data leads meanwhile.
+func (p *planner) move(group int, old, fresh uint64) {
+	p.count(group, -1)
+	p.targets[group] = append(slices.DeleteFunc(p.targets[group], func(id uint64) bool { return id == old }), fresh)
+	p.count(group, 1)
+	p.busy[group] = true
+	p.joining[fresh]++
+}
+
+func (p *planner) repair() {
+	for group, target := range p.targets {
+		// A group that is moving waits, unless it moves to a member that should be given nothing.
+		i := slices.IndexFunc(target, func(id uint64) bool {
+			if p.busy[group] {
+				return id == p.d.Placements[group].Joining && !slices.Contains(p.usable, id)
+			}
+			return p.member(id).Lost
+		})
+		if i < 0 && !p.busy[group] {
+			i = slices.IndexFunc(target, func(id uint64) bool { return !usable(p.member(id)) })
+		}
+		if i < 0 {
+			continue
+		}
+		// With too few racks left this crowds one, which is still safer than a missing replica.
+		if fresh, _ := p.replacement(group, target[i], len(p.targets)); fresh != 0 {
+			p.move(group, target[i], fresh)
+		}
+	}
+}
+
+func (p *planner) balance() {
+	if len(p.usable) == 0 {
+		return
+	}
+	least := p.load[slices.MinFunc(p.usable, func(a, b uint64) int { return cmp.Compare(p.load[a], p.load[b]) })]
+	for group, target := range p.targets {
+		if p.busy[group] || slices.ContainsFunc(target, func(id uint64) bool { return !usable(p.member(id)) }) {
+			continue
+		}
+		// The preferred leader goes last, other things being equal.
+		fullest := slices.Clone(target)
+		slices.Reverse(fullest)
+		slices.SortStableFunc(fullest, func(a, b uint64) int { return cmp.Compare(p.load[b], p.load[a]) })
+		for _, old := range fullest {
+			shared := max(p.rackmates(old, target), len(target)/2)
+			var fresh uint64
+			if shared > max(len(target)/2, 1) {
+				if id, crowd := p.replacement(group, old, len(p.targets)); crowd < shared {
+					fresh = id
+				}
+			}
+			if fresh == 0 && uint32(group) != Group && p.load[old] >= least+2 {
+				if id, crowd := p.replacement(group, old, p.load[old]-2); crowd <= shared {
+					fresh = id
+				}
+			}
+			if fresh != 0 {
+				p.move(group, old, fresh)
+				break
+			}
+		}
+	}
+}
+
+// balanceLeaders passes leaderships along one chain of partitions, from a node to one that
+// leads at least two fewer, and reports whether it found such a chain.
+func (p *planner) balanceLeaders() bool {
+	leads := make([][]int, len(p.load))
+	for group := 1; group < len(p.targets); group++ {
+		leads[p.targets[group][0]] = append(leads[p.targets[group][0]], group)
+	}
+	busiest := slices.SortedStableFunc(slices.Values(p.usable), func(a, b uint64) int { return cmp.Compare(len(leads[b]), len(leads[a])) })
+	// What a busier node cannot use, no other can, so nothing is searched twice.
+	reachedBy := map[uint64]int{}
+	for _, start := range busiest {
+		if _, seen := reachedBy[start]; seen {
+			continue
+		}
+		reachedBy[start] = 0
+		for queue := []uint64{start}; len(queue) > 0; queue = queue[1:] {
+			for _, group := range leads[queue[0]] {
+				for _, id := range p.targets[group] {
+					if _, seen := reachedBy[id]; seen || !usable(p.member(id)) {
+						continue
+					}
+					reachedBy[id], queue = group, append(queue, id)
+					if len(leads[id]) <= len(leads[start])-2 {
+						p.passAlong(id, reachedBy)
+						return true
+					}
+				}
+			}
+		}
+	}
+	return false
+}
+
+func (p *planner) passAlong(to uint64, reachedBy map[uint64]int) {
+	for reachedBy[to] != 0 {
+		target := p.targets[reachedBy[to]]
+		at := slices.Index(target, to)
+		to, target[0], target[at] = target[0], to, target[0]
+	}
+}

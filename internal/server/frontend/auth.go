@@ -1,0 +1,227 @@
+package frontend
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/api/intentledger/v1/ledgerv1connect"
+	"intentledger/internal/common/apikey"
+	"intentledger/internal/server/node"
+	"intentledger/internal/server/wire"
+)
+
+const (
+	// ClusterNamespace is the namespace of a key that administers the whole cluster.
+	ClusterNamespace = "*"
+	// DefaultNamespace holds the tasks and providers of such keys, and of keyless callers.
+	DefaultNamespace = "default"
+)
+
+// An identity is who sent a request.
+type identity struct {
+	key  *v1.Key
+	hash apikey.Hash
+}
+
+var keyless = &identity{key: &v1.Key{Name: "keyless", Namespace: ClusterNamespace, Role: v1.Role_ROLE_OPERATOR}}
+
+// RoleName is a role as people write it.
+func RoleName(role v1.Role) string {
+	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
+}
+
+// need returns an error unless the key has role, or one that includes it.
+func (who *identity) need(role v1.Role) *v1.Error {
+	if who.key.Role >= role {
+		return nil
+	}
+	return &v1.Error{
+		Code:    uint32(connect.CodePermissionDenied),
+		Message: fmt.Sprintf("this needs the %s role, and the key %q has the %s role", RoleName(role), who.key.Name, RoleName(who.key.Role)),
+	}
+}
+
+// sees reports whether the key may know of things in a namespace.
+func (who *identity) sees(namespace string) bool {
+	return who.key.Namespace == ClusterNamespace || who.key.Namespace == namespace
+}
+
+// needOperator returns an error unless the key is an operator's, over namespace.
+func (who *identity) needOperator(namespace string) error {
+	if denied := who.need(v1.Role_ROLE_OPERATOR); denied != nil || who.sees(namespace) {
+		return connectError(denied)
+	}
+	return connect.Errorf(connect.CodePermissionDenied,
+		"this needs an operator of the whole cluster, and the key %q operates only the namespace %q", who.key.Name, who.key.Namespace)
+}
+
+func (who *identity) ledgerNamespace() string {
+	if who.key.Namespace == ClusterNamespace {
+		return DefaultNamespace
+	}
+	return who.key.Namespace
+}
+
+// A keyring checks keys against the node's cache of the directory. A nil keyring is that of
+// a keyless node.
+//
+// The first key, whose hash comes with the node's certificates, counts as being in the
+// directory until the directory has its own entry for it, which it gets on being revoked.
+type keyring struct {
+	host  Host
+	first *wire.StoredKey
+	index atomic.Pointer[keyIndex]
+	// informed is false from a start on an empty disk until a lookup has succeeded. The directory
+	// that such a node is first shown may be a peer's from before a key was revoked.
+	informed atomic.Bool
+
+	waiting *quota
+	turn    sync.Mutex // Held for a lookup and the pause after it.
+	mu      sync.Mutex
+	next    *lookup // The one that has not been sent yet.
+}
+
+type keyIndex struct {
+	of     *wire.Directory
+	byHash map[apikey.Hash]*v1.Key
+}
+
+// A lookup is one read of the directory, for all who asked before it was sent.
+type lookup struct {
+	done   chan struct{}
+	failed *v1.Error
+}
+
+var (
+	errNoKey      = connect.NewError(connect.CodeUnauthenticated, "this node needs an API key, in the header Authorization: Bearer KEY")
+	errUnknownKey = connect.NewError(connect.CodeUnauthenticated, "the API key is unknown")
+	errRevokedKey = connect.NewError(connect.CodeUnauthenticated, "the API key has been revoked")
+	errNoCluster  = connect.NewError(connect.CodeUnavailable, "this node is in no cluster yet; if there is none, run intentledger init")
+)
+
+func newKeyring(host Host, first apikey.Hash) *keyring {
+	k := &keyring{
+		host: host,
+		first: &wire.StoredKey{
+			Key:  &v1.Key{Name: apikey.FirstName(first), Namespace: ClusterNamespace, Role: v1.Role_ROLE_OPERATOR},
+			Hash: first[:],
+		},
+		waiting: newQuota("node", maxKeyLookups, "requests with keys that it has to look up"),
+	}
+	k.informed.Store(host.Directory() != nil)
+	return k
+}
+
+// getInformed does not wait for a request, by when the directory might have no majority.
+func (k *keyring) getInformed(ctx context.Context) {
+	for ; !k.informed.Load() && ctx.Err() == nil; time.Sleep(keyLookupEvery) {
+		if k.host.Directory() != nil {
+			_ = k.refresh(ctx)
+		}
+	}
+}
+
+// authenticate judges a request's Authorization header.
+func (k *keyring) authenticate(r *http.Request) (*identity, error) {
+	if k == nil {
+		return keyless, nil
+	}
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, errNoKey
+	}
+	if secret = strings.TrimSpace(secret); !apikey.WellFormed(secret) {
+		return nil, errUnknownKey
+	}
+	// Without a directory, as on an emptied disk, nothing says whether the first key was revoked.
+	forOutsiders := r.URL.Path == ledgerv1connect.AdminInitProcedure || r.URL.Path == ledgerv1connect.AdminStatusProcedure
+	if k.host.Directory() == nil && !forOutsiders {
+		return nil, errNoCluster
+	}
+	who := &identity{hash: apikey.HashOf(secret)}
+	if who.key = k.find(who.hash); who.key == nil || !k.informed.Load() && !forOutsiders {
+		// The key may have been made a moment ago, through another node.
+		if err := k.refresh(r.Context()); err != nil {
+			return nil, err
+		}
+		who.key = k.find(who.hash)
+	}
+	return who, k.check(who)
+}
+
+// check returns an error unless the key is good at this moment.
+func (k *keyring) check(who *identity) error {
+	if k == nil {
+		return nil
+	}
+	switch key := k.find(who.hash); {
+	case key == nil || who.key == nil:
+		return errUnknownKey
+	case key.Revoked:
+		return errRevokedKey
+	}
+	return nil
+}
+
+// find takes no care over timing, which could reveal only part of a hash.
+func (k *keyring) find(hash apikey.Hash) *v1.Key {
+	directory, index := k.host.Directory(), k.index.Load()
+	if index == nil || index.of != directory {
+		index = &keyIndex{of: directory, byHash: map[apikey.Hash]*v1.Key{apikey.Hash(k.first.Hash): k.first.Key}}
+		for _, stored := range directory.GetKeys() {
+			index.byHash[apikey.Hash(stored.Hash)] = stored.Key
+		}
+		k.index.Store(index)
+	}
+	return index.byHash[hash]
+}
+
+// refresh returns once the cache has every key that existed when it was called.
+func (k *keyring) refresh(ctx context.Context) error {
+	if full := k.waiting.take(1, urgent); full != nil {
+		return connectError(full)
+	}
+	defer k.waiting.give(1)
+	k.mu.Lock()
+	if k.next == nil {
+		k.next = &lookup{done: make(chan struct{})}
+		go k.look(k.next)
+	}
+	l := k.next
+	k.mu.Unlock()
+	select {
+	case <-l.done:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if l.failed != nil {
+		return connect.NewError(connect.CodeUnavailable, "this node cannot tell whether the API key is good, and cannot ask the directory at present")
+	}
+	return nil
+}
+
+func (k *keyring) look(l *lookup) {
+	k.turn.Lock()
+	k.mu.Lock()
+	k.next = nil
+	k.mu.Unlock()
+	k.host.Submit(&node.Call{Command: readDirectory(), Done: func(reply *wire.Reply) {
+		if l.failed = reply.GetResult().GetError(); l.failed == nil {
+			k.informed.Store(true)
+		}
+		close(l.done)
+		time.AfterFunc(keyLookupEvery, k.turn.Unlock)
+	}})
+}
+
+func readDirectory() *wire.Command {
+	return &wire.Command{Kind: &wire.Command_ReadDirectory{ReadDirectory: &wire.ReadDirectory{}}}
+}

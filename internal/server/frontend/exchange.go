@@ -1,0 +1,238 @@
+package frontend
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/api/intentledger/v1/ledgerv1connect"
+	"intentledger/internal/server/node"
+	"intentledger/internal/server/wire"
+)
+
+type streamService struct{ s *Server }
+
+func (svc streamService) GetRoutes(ctx context.Context, r *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error) {
+	reply, err := svc.s.command(ctx, &wire.Command{Kind: &wire.Command_Routes{Routes: r}})
+	return reply.GetRoutes(), err
+}
+
+// An exchange is one stream. It has three goroutines, however many operations it carries:
+// one reads and submits, one writes results, and the handler's own watches those two.
+//
+// Every operation gets exactly one result while the stream lasts, abandoned or not. The
+// reader never waits for the writer: a client that does not read runs out of room instead.
+type exchange struct {
+	*Server
+	request *request
+	stream  ledgerv1connect.StreamExchangeServerStream
+	room    *allowance
+	outbox  outbox
+	sending stopwatch
+	// behind is set from a dropped result until the client has taken a message. Meanwhile
+	// the node does not build more results that it would only drop.
+	behind atomic.Bool
+
+	// The host's loop never takes this lock.
+	mu          sync.Mutex
+	outstanding map[uint64]*pending // Submitted, and not yet taken by the writer.
+	tick        *time.Ticker        // Runs only while the client is owed signs of life.
+	ticking     bool
+	halfClosed  bool
+}
+
+// A pending is an operation that the host has been given.
+type pending struct {
+	call      node.Call
+	exchange  *exchange
+	id        uint64
+	cost      cost
+	abandoned bool // Under exchange.mu.
+}
+
+var errDrained = errors.New("the client has finished, and has all its results")
+
+func (svc streamService) Exchange(ctx context.Context, stream ledgerv1connect.StreamExchangeServerStream) error {
+	s, req := svc.s, requestOf(ctx)
+	if full := s.streams.take(1, urgent); full != nil {
+		return connectError(full)
+	}
+	defer s.streams.give(1)
+	if err := errors.Join(req.control.SetReadDeadline(time.Time{}), req.control.SetWriteDeadline(time.Time{})); err != nil {
+		return err
+	}
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	x := &exchange{
+		Server:      s,
+		request:     req,
+		stream:      stream,
+		room:        newAllowance("stream", s.limits.stream, s.room),
+		outbox:      outbox{wake: make(chan struct{}, 1)},
+		outstanding: make(map[uint64]*pending),
+		tick:        time.NewTicker(keepAliveEvery),
+		ticking:     true,
+	}
+	defer x.tick.Stop()
+
+	var working sync.WaitGroup
+	working.Go(func() {
+		if err := x.read(ctx); err != nil {
+			end(err)
+		}
+	})
+	working.Go(func() { end(x.write(ctx)) })
+	end(x.supervise(ctx))
+	// Unblock both, leaving a client that does read the time to learn why.
+	_ = req.control.SetReadDeadline(time.Now())
+	_ = req.control.SetWriteDeadline(time.Now().Add(time.Second))
+	working.Wait()
+
+	for _, left := range x.outbox.close() {
+		x.room.give(left.cost)
+	}
+	for _, p := range x.outstanding {
+		s.host.Abandon(&p.call)
+	}
+	if err := context.Cause(ctx); !errors.Is(err, errDrained) {
+		return err
+	}
+	return nil
+}
+
+// supervise returns why the stream must end.
+func (x *exchange) supervise(ctx context.Context) error {
+	tick := time.NewTicker(superviseEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-tick.C:
+		}
+		if err := x.keys.check(x.request.who); err != nil {
+			return err
+		}
+		if max(x.request.body.began.elapsed(), x.sending.elapsed()) > x.limits.transfer {
+			return connect.Errorf(connect.CodeUnavailable, "a message took longer than the limit of %v to arrive or to be read", x.limits.transfer)
+		}
+	}
+}
+
+// read returns nil when the client has no more to send.
+func (x *exchange) read(ctx context.Context) error {
+	for ctx.Err() == nil {
+		message, err := x.stream.Receive()
+		x.request.body.began.stop()
+		if errors.Is(err, io.EOF) {
+			x.mu.Lock()
+			x.halfClosed = true
+			x.mu.Unlock()
+			x.outbox.signal()
+			return nil
+		}
+		if err = cmp.Or(x.request.body.refusal, err, x.keys.check(x.request.who)); err != nil {
+			return err
+		}
+		if len(message.Ops) > maxBatchOps {
+			return connect.Errorf(connect.CodeInvalidArgument, "ops: %d in one message, and the limit is %d", len(message.Ops), maxBatchOps)
+		}
+		if err := x.submit(message); err != nil {
+			return err
+		}
+		x.request.body.arrived()
+	}
+	return nil
+}
+
+// submit hands the host every operation of a message that is admitted, and refuses the
+// others one by one. It fails if there is no room even for the refusals.
+func (x *exchange) submit(message *v1.ExchangeRequest) (err error) {
+	calls := make([]*node.Call, 0, len(message.Ops))
+	x.mu.Lock()
+	for _, op := range message.Ops {
+		id := op.Id
+		op.Id = 0 // It means nothing beyond this stream, and would take room in the log.
+		if call, refused := x.accept(id, op); refused == nil {
+			calls = append(calls, call)
+		} else if err = x.refuse(id, op, refused); err != nil {
+			break
+		}
+	}
+	var abandoned []*node.Call
+	for _, id := range message.Abandon {
+		if p := x.outstanding[id]; p != nil && !p.abandoned {
+			p.abandoned = true
+			abandoned = append(abandoned, &p.call)
+		}
+	}
+	if !x.ticking && len(calls) > 0 {
+		x.tick.Reset(keepAliveEvery)
+		x.ticking = true
+	}
+	x.mu.Unlock()
+
+	if len(calls) > 0 {
+		x.host.Submit(calls...)
+	}
+	for _, call := range abandoned {
+		x.host.Abandon(call)
+	}
+	return err
+}
+
+var errIDInUse = &v1.Error{Code: uint32(connect.CodeInvalidArgument), Message: "id: an outstanding operation of this stream has it"}
+
+func (x *exchange) accept(id uint64, op *v1.Op) (*node.Call, *v1.Error) {
+	if x.outstanding[id] != nil {
+		return nil, errIDInUse
+	}
+	if x.behind.Load() {
+		if _, p := classify(op); p != urgent {
+			return nil, x.room.quotas[costUnsentBytes].full
+		}
+	}
+	cmd, c, refused := admit(x.request.who, op, x.room)
+	if refused != nil {
+		return nil, refused
+	}
+	p := &pending{exchange: x, id: id, cost: c}
+	p.call.Command, p.call.Done = cmd, p.done
+	x.outstanding[id] = p
+	return &p.call, nil
+}
+
+func (x *exchange) refuse(id uint64, op *v1.Op, refused *v1.Error) error {
+	x.metrics.TurnedAway(op, refused)
+	result := wire.Failed(refused)
+	result.Id = id
+	c := cost{costRefusals: 1}
+	if full := x.room.take(c, urgent); full != nil {
+		return connectError(full)
+	}
+	x.outbox.put(outgoing{result: result, size: result.SizeVT(), cost: c}) // It closes only after the reader has ended.
+	return nil
+}
+
+// done runs on the host's loop.
+func (p *pending) done(reply *wire.Reply) {
+	x, size := p.exchange, reply.Result.SizeVT()
+	result, held := x.room.hold(reply.Result, size)
+	if result != reply.Result {
+		size = result.SizeVT()
+		x.behind.Store(true)
+	}
+	result.Id = p.id
+	out := outgoing{result: result, size: size, cost: p.cost}
+	out.cost[costUnsentBytes] = held[costUnsentBytes]
+	if !x.outbox.put(out) {
+		x.room.give(out.cost)
+	}
+}

@@ -1,0 +1,97 @@
+package frontend
+
+import (
+	"fmt"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// explain says why a claim waits, and what would free it.
+func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
+	c := w.Claim.Claim
+	p := c.Provider
+	doubt := c.State == v1.ClaimState_CLAIM_STATE_IN_DOUBT
+	chore, byHand := "cancellation", "cancel it at "+p+" yourself and settle it as CANCELLED, or as KEPT if that is impossible"
+	if doubt {
+		chore, byHand = "check", "stop the caller, look the token up at "+p+" and settle it as EXISTS or BARRED"
+	}
+	switch last := w.Claim.LastOutcome; {
+	case c.State == v1.ClaimState_CLAIM_STATE_CLAIMED:
+		return v1.Wait_WAIT_CALL_HANGS,
+			"Its call to " + p + " has run for over a minute, and its attempt is still alive.",
+			"Wait, or end the attempt with intentledger fence. The call is then checked like any other in doubt."
+	case c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && c.Disputed:
+		return v1.Wait_WAIT_DISPUTED,
+			"The effect was amended, and " + p + " has reported that a part of it has ended.",
+			"Look it up at " + p + ". Settle it as CANCELLED if nothing is left, and otherwise correct its amount and settle it as KEPT."
+	case c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && c.Unfounded:
+		return v1.Wait_WAIT_UNFOUNDED,
+			"An effect that it needs has been cancelled, replaced or changed, or has ended.",
+			"Have a step cancel it, amend it or keep it on a new base. Or put it right at " + p + ", and settle it as CANCELLED or KEPT."
+	case c.Pending && (doubt || c.State == v1.ClaimState_CLAIM_STATE_COMMITTED):
+		return v1.Wait_WAIT_PENDING,
+			"The call was accepted by " + p + ", whose result is still to come.",
+			"Wait for its report or a check, or look it up and settle it as EXISTS or ENDED."
+	case c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE && (c.CommitSeq != 0 || c.Follows != nil):
+		return v1.Wait_WAIT_DUPLICATE,
+			"The effect should no longer stand, and it could not be undone at " + p + ".",
+			"Get it undone some other way, then settle it as CANCELLED, with any fee."
+	case c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE && w.NoCancel:
+		return v1.Wait_WAIT_DUPLICATE,
+			"The effect turned up after its claim was voided, and the workers of " + p + " have no cancel function.",
+			"Undo it by hand, then settle it as CANCELLED, with any fee."
+	case c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE:
+		return v1.Wait_WAIT_DUPLICATE,
+			"The effect turned up after its claim was voided, and " + p + " will not undo it.",
+			"Get it undone some other way, then settle it as CANCELLED, with any fee."
+	case c.State == v1.ClaimState_CLAIM_STATE_FOUND && w.Closed:
+		return v1.Wait_WAIT_TURN_TO_CANCEL,
+			"The task is closed, and its effects are cancelled one after another. This one's turn has not come.",
+			"Free the task's other waiting claims."
+	case c.State == v1.ClaimState_CLAIM_STATE_FOUND:
+		return v1.Wait_WAIT_NOT_ADOPTED,
+			"The effect exists at " + p + ", and no attempt has adopted or cancelled it.",
+			"Retry the step " + c.Step + ", or close the task, which keeps or cancels it."
+	case w.Held && !doubt:
+		return v1.Wait_WAIT_HELD,
+			"The ledger is held after a restore, so no cancellation goes out.",
+			"Reconcile with the providers and run intentledger release-hold, or " + byHand + "."
+	case (w.Restored || c.SearchOnly) && doubt && last == v1.Outcome_OUTCOME_UNKNOWN:
+		return v1.Wait_WAIT_SEARCH_ONLY,
+			"It was open at a restore, or stamped by a wrong clock. Its call is never repeated, and no search at " + p + " has found it.",
+			"To free it, " + byHand + "."
+	case (w.Restored || c.SearchOnly) && doubt && last == v1.Outcome_OUTCOME_ABSENT && w.BoundMs != nil && w.BoundLeftMs == 0:
+		return v1.Wait_WAIT_SEARCH_ONLY,
+			"It was open at a restore, or stamped by a wrong clock. No search at " + p + " has found it, but a miss by a worker of the first release voids nothing.",
+			"Upgrade the workers of " + p + ", or " + byHand + "."
+	case w.NoWorker:
+		return v1.Wait_WAIT_NO_WORKER,
+			fmt.Sprintf("It needs a %s, and no worker polls for the chores of %s.", chore, p),
+			fmt.Sprintf("Start a worker for %s, or %s.", p, byHand)
+	case last == v1.Outcome_OUTCOME_UNKNOWN:
+		return v1.Wait_WAIT_PROVIDER_UNSURE,
+			fmt.Sprintf("The last %s at %s was answered UNKNOWN. It is repeated.", chore, p),
+			fmt.Sprintf("Wait for a definite answer, or %s.", byHand)
+	case last == v1.Outcome_OUTCOME_THROTTLED:
+		return v1.Wait_WAIT_PROVIDER_THROTTLES,
+			fmt.Sprintf("The last %s at %s was answered THROTTLED. It is repeated, more slowly.", chore, p),
+			fmt.Sprintf("Wait until %s has room, or %s.", p, byHand)
+	case !doubt:
+		return v1.Wait_WAIT_CANCELLATION_PENDING,
+			"Its cancellation is queued or under way, and " + p + " has not answered yet.",
+			"Wait for the answer, or " + byHand + "."
+	case last == v1.Outcome_OUTCOME_ABSENT && w.BoundMs == nil:
+		return v1.Wait_WAIT_NO_BOUND,
+			"The effect has not been seen at " + p + ", which has no late-call bound, so the call could still land.",
+			fmt.Sprintf("Set a late-call bound for %s, or %s.", p, byHand)
+	case last == v1.Outcome_OUTCOME_ABSENT && w.BoundLeftMs > 0:
+		return v1.Wait_WAIT_BOUND_NOT_PASSED,
+			fmt.Sprintf("The effect has not been seen at %s, but its late-call bound of %v has not passed.", p, time.Duration(*w.BoundMs)*time.Millisecond),
+			fmt.Sprintf("Wait %v for the check that can void it, or %s.", time.Duration((int64(w.BoundLeftMs)+999)/1000)*time.Second, byHand)
+	}
+	return v1.Wait_WAIT_CHECK_PENDING,
+		"Nobody knows whether " + p + " acted. A check is queued or under way.",
+		"Wait for the answer, or " + byHand + "."
+}

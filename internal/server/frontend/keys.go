@@ -1,0 +1,134 @@
+package frontend
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"regexp"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/apikey"
+	"intentledger/internal/server/wire"
+)
+
+func (a adminService) CreateKey(ctx context.Context, r *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error) {
+	who := requestOf(ctx).who
+	key := &v1.Key{Name: r.Name, Namespace: cmp.Or(r.Namespace, who.ledgerNamespace()), Role: r.Role}
+	if err := cmp.Or(who.needOperator(key.Namespace), checkKey(key)); err != nil {
+		return nil, err
+	}
+	all, err := a.allKeys(ctx)
+	if err != nil {
+		return nil, err
+	}
+	neighbours := slices.DeleteFunc(slices.Clone(all), func(k *v1.Key) bool { return k.Namespace != key.Namespace })
+	if len(neighbours) >= maxKeysPerNamespace || len(all) >= maxKeys && key.Namespace != ClusterNamespace {
+		return nil, connect.Errorf(connect.CodeResourceExhausted,
+			"a namespace may have %d keys and a cluster %d, revoked ones included", maxKeysPerNamespace, maxKeys)
+	}
+	secret := apikey.New()
+	hash := apikey.HashOf(secret)
+	if err := a.putKey(ctx, &wire.StoredKey{Key: key, Hash: hash[:]}); err != nil {
+		return nil, err
+	}
+	a.s.log.Info("created a key", "name", key.Name, "namespace", key.Namespace, "role", RoleName(key.Role), "by", who.key.Name)
+	return &v1.CreateKeyResponse{Key: key, Secret: secret}, nil
+}
+
+func (a adminService) RevokeKey(ctx context.Context, r *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error) {
+	if err := checkName("name", r.Name); err != nil {
+		return nil, err
+	}
+	visible, err := a.ListKeys(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	at := slices.IndexFunc(visible.Keys, func(k *v1.Key) bool { return k.Name == r.Name })
+	if at < 0 {
+		return nil, connect.Errorf(connect.CodeNotFound, "no key is named %q", r.Name)
+	}
+	successor := func(k *v1.Key) bool { return k.Namespace == ClusterNamespace && !k.Revoked && k.Name != r.Name }
+	if visible.Keys[at].Namespace == ClusterNamespace && !slices.ContainsFunc(visible.Keys, successor) {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition,
+			"%q is the last key that operates the cluster; first create another operator's key in the namespace %q", r.Name, ClusterNamespace)
+	}
+	if first := a.s.keys.first; r.Name == first.Key.Name {
+		if err := a.putKey(ctx, first.CloneVT()); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_RevokeKey{RevokeKey: r.Name}}); err != nil {
+		return nil, err
+	}
+	a.s.log.Info("revoked a key", "name", r.Name, "by", requestOf(ctx).who.key.Name)
+	return &v1.RevokeKeyResponse{}, nil
+}
+
+func (a adminService) ListKeys(ctx context.Context, _ *v1.ListKeysRequest) (*v1.ListKeysResponse, error) {
+	who := requestOf(ctx).who
+	if err := who.needOperator(who.key.Namespace); err != nil {
+		return nil, err
+	}
+	keys, err := a.allKeys(ctx)
+	keys = slices.DeleteFunc(keys, func(k *v1.Key) bool { return !who.sees(k.Namespace) })
+	slices.SortFunc(keys, func(a, b *v1.Key) int { return strings.Compare(a.Name, b.Name) })
+	return &v1.ListKeysResponse{Keys: keys}, err
+}
+
+// allKeys reads the directory, and so also finds out whether the caller's key still stands:
+// a node that is behind must not let a revoked key make another.
+func (a adminService) allKeys(ctx context.Context) ([]*v1.Key, error) {
+	ring := a.s.keys
+	if ring == nil {
+		// Anyone on the machine could leave a key behind that works once the cluster is secured.
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "this node asks for no key, so it manages none; start the nodes with --certs")
+	}
+	if _, err := a.s.command(ctx, readDirectory()); err != nil {
+		return nil, err
+	}
+	if err := ring.check(requestOf(ctx).who); err != nil {
+		return nil, err
+	}
+	var keys []*v1.Key
+	stored := a.s.host.Directory().GetKeys()
+	for _, k := range stored {
+		keys = append(keys, k.Key)
+	}
+	if !slices.ContainsFunc(stored, func(k *wire.StoredKey) bool { return bytes.Equal(k.Hash, ring.first.Hash) }) {
+		keys = append(keys, ring.first.Key)
+	}
+	return keys, nil
+}
+
+func (a adminService) putKey(ctx context.Context, key *wire.StoredKey) error {
+	_, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_PutKey{PutKey: key}})
+	return err
+}
+
+func checkKey(key *v1.Key) error {
+	switch {
+	case strings.HasPrefix(key.Name, apikey.FirstPrefix):
+		return connect.Errorf(connect.CodeInvalidArgument, "name: %q begins only the name of a first key", apikey.FirstPrefix)
+	case key.Role < v1.Role_ROLE_READER || key.Role > v1.Role_ROLE_OPERATOR:
+		return connect.NewError(connect.CodeInvalidArgument, "role: must be ROLE_READER, ROLE_AGENT or ROLE_OPERATOR")
+	case key.Namespace != ClusterNamespace:
+		return cmp.Or(checkName("name", key.Name), checkName("namespace", key.Namespace))
+	case key.Role != v1.Role_ROLE_OPERATOR:
+		return connect.Errorf(connect.CodeInvalidArgument, "namespace: %q is for operators only", ClusterNamespace)
+	}
+	return checkName("name", key.Name)
+}
+
+// These names appear in logs and terminals, where two that differ must look different.
+var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+
+func checkName(field, name string) error {
+	if !plainName.MatchString(name) {
+		return connect.Errorf(connect.CodeInvalidArgument, "%s: must be 1 to 64 of A-Z, a-z, 0-9 and ._@-, and begin with a letter or digit", field)
+	}
+	return nil
+}

@@ -1,0 +1,47 @@
+package frontend
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"intentledger/internal/server/console"
+)
+
+// mountPages adds all that is fetched with GET.
+func (s *Server) mountPages(mux *http.ServeMux) {
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
+	mux.HandleFunc("GET /readyz", s.metrics.Ready)
+	// Any key may scrape, so that a monitoring system need hold no more than a reader's.
+	mux.Handle("GET /metrics", s.keyed(func(w http.ResponseWriter, r *http.Request, who *identity) {
+		s.metrics.Scrape(w, r, who.key.Namespace, who.sees)
+	}))
+	console.Mount(mux)
+	mux.Handle("GET /console/whoami", s.keyed(whoami))
+}
+
+// whoami lets the console offer only what the key may do. Each call is checked all the same.
+func whoami(w http.ResponseWriter, _ *http.Request, who *identity) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(map[string]any{ // It fails only if the client has gone.
+		"name": who.key.Name, "role": RoleName(who.key.Role), "namespace": who.ledgerNamespace(), "keyless": who == keyless,
+	})
+}
+
+// keyed is the door for pages that need a key. They count as urgent: it is under overload that
+// operators look.
+func (s *Server) keyed(serve func(http.ResponseWriter, *http.Request, *identity)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		who, err := s.keys.authenticate(r)
+		if err == nil {
+			err = connectError(s.requests.take(1, urgent))
+		}
+		if err != nil {
+			s.refuseAtDoor(w, r, err)
+			return
+		}
+		defer s.requests.give(1)
+		w.Header().Set("Cache-Control", "no-store")
+		serve(w, r, who)
+	}
+}

@@ -1,0 +1,92 @@
+package frontend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/errgroup"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/apikey"
+	"intentledger/internal/server/facts"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+// maxRestoredAtOnce bounds the providers and keys of one RestoreCatalog.
+const maxRestoredAtOnce = 100
+
+func (b backupService) RestoreTasks(ctx context.Context, r *v1.RestoreTasksRequest) (*v1.RestoreTasksResponse, error) {
+	if err := b.enterPartition(ctx, r.Cluster, r.Partition); err != nil {
+		return nil, err
+	}
+	restore := &wire.Restore{Partition: r.Partition, Finish: r.Finish}
+	var entry facts.Entry
+	if len(r.Entry) > 0 {
+		if err := entry.Decode(r.Entry); err != nil {
+			return nil, connect.Errorf(connect.CodeInvalidArgument, "entry: %v", err)
+		}
+	}
+	for _, c := range entry.Changes {
+		restore.Changes = append(restore.Changes, &wire.RestoredFacts{Namespace: c.Namespace, Task: c.Task, Offset: c.Offset, Facts: c.Facts})
+	}
+	reply, err := b.s.command(ctx, &wire.Command{Kind: &wire.Command_Restore{Restore: restore}})
+	if err != nil {
+		return nil, err
+	}
+	return &v1.RestoreTasksResponse{ServedBy: reply.GetResult().GetServedBy(), UnsavedBytes: reply.Load.GetUnsavedBytes()}, nil
+}
+
+func (b backupService) RestoreCatalog(ctx context.Context, r *v1.RestoreCatalogRequest) (*v1.RestoreCatalogResponse, error) {
+	d, err := b.enter(ctx, r.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	if d.RestoredFrom == "" {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "this cluster was not made to take a backup")
+	}
+	if err := checkCatalog(r.Catalog); err != nil {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "catalog: %v", err)
+	}
+	response := &v1.RestoreCatalogResponse{}
+	var commands errgroup.Group // They share entries of the directory's log.
+	run := func(command *wire.Command) error {
+		_, err := b.s.command(ctx, command)
+		return err
+	}
+	for _, p := range r.Catalog.GetProviders() {
+		commands.Go(func() error { return run(wire.ForOp(p.Namespace, wire.OpOf(p.Settings))) })
+	}
+	for _, k := range r.Catalog.GetKeys() {
+		if b.s.keys == nil { // As in allKeys.
+			response.KeysSkipped++
+			continue
+		}
+		commands.Go(func() error {
+			return run(&wire.Command{Kind: &wire.Command_PutKey{PutKey: &wire.StoredKey{Key: k.Key, Hash: k.Hash}}})
+		})
+	}
+	return response, commands.Wait()
+}
+
+func checkCatalog(c *v1.Catalog) error {
+	if count := len(c.GetProviders()) + len(c.GetKeys()); count > maxRestoredAtOnce {
+		return fmt.Errorf("it has %d providers and keys; the limit is %d", count, maxRestoredAtOnce)
+	}
+	for _, p := range c.GetProviders() {
+		if p.Settings == nil || !plainName.MatchString(p.Namespace) {
+			return errors.New("a provider needs a namespace and settings")
+		}
+		if bad := ledger.Prepare(wire.OpOf(p.Settings)); bad != nil {
+			return fmt.Errorf("provider %.64q: %s", p.Settings.Name, bad.Message)
+		}
+	}
+	for _, k := range c.GetKeys() {
+		if !plainName.MatchString(k.Key.GetName()) || len(k.Hash) != len(apikey.Hash{}) {
+			return errors.New("a key needs a name, and a hash of 32 bytes")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package frontend
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+// minAgentRetention keeps an agent from erasing the record of what it did before anyone can look.
+const minAgentRetention = 7 * 24 * time.Hour
+
+type reviewService struct{ s *Server }
+
+func (v reviewService) ask(ctx context.Context, role v1.Role, r *wire.Review) (*wire.ReviewReply, error) {
+	req := requestOf(ctx)
+	if refused := cmp.Or(req.who.need(role), ledger.PrepareReview(r)); refused != nil {
+		return nil, connectError(refused)
+	}
+	cmd := wire.ForReview(req.who.ledgerNamespace(), r)
+	cmd.Actor = req.who.key.Name
+	reply, err := v.s.command(ctx, cmd)
+	if err != nil {
+		return nil, err
+	}
+	var full *v1.Result
+	full, req.unsent = v.s.room.hold(nil, reply.Review.SizeVT())
+	return reply.Review, requestOf(ctx).failure(full.GetError())
+}
+
+func (v reviewService) DescribeTask(ctx context.Context, r *v1.DescribeTaskRequest) (*v1.DescribeTaskResponse, error) {
+	reply, err := v.ask(ctx, v1.Role_ROLE_READER, &wire.Review{Kind: &wire.Review_Describe{Describe: r}})
+	return reply.GetTask(), err
+}
+
+func (v reviewService) GetHistory(ctx context.Context, r *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
+	reply, err := v.ask(ctx, v1.Role_ROLE_READER, &wire.Review{Kind: &wire.Review_History{History: r}})
+	return reply.GetHistory(), err
+}
+
+func (v reviewService) CloseTask(ctx context.Context, r *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error) {
+	role := v1.Role_ROLE_AGENT
+	if r.Cancel || r.RetentionMs != 0 && r.RetentionMs < uint64(minAgentRetention.Milliseconds()) {
+		role = v1.Role_ROLE_OPERATOR
+	}
+	reply, err := v.ask(ctx, role, &wire.Review{Kind: &wire.Review_Close{Close: r}})
+	if err != nil {
+		return nil, err
+	}
+	return &v1.CloseTaskResponse{Closure: reply.GetTask().GetClosure()}, nil
+}
+
+func (v reviewService) Import(ctx context.Context, r *v1.ImportRequest) (*v1.ImportResponse, error) {
+	reply, err := v.ask(ctx, v1.Role_ROLE_OPERATOR, &wire.Review{Kind: &wire.Review_Import{Import: r}})
+	return reply.GetImport(), err
+}
+
+func (v reviewService) FenceAttempt(ctx context.Context, r *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error) {
+	if _, err := v.ask(ctx, v1.Role_ROLE_OPERATOR, &wire.Review{Kind: &wire.Review_Fence{Fence: r}}); err != nil {
+		return nil, err
+	}
+	return &v1.FenceAttemptResponse{}, nil
+}
+
+func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error) {
+	query := &wire.WaitingQuery{Provider: r.Provider, Limit: r.Limit, MinAgeMs: r.MinAgeMs, Pending: r.Pending}
+	if r.Cursor != "" {
+		since, token, ok := strings.Cut(r.Cursor, ".")
+		sinceMs, err := strconv.ParseInt(since, 10, 64)
+		if !ok || err != nil || len(token) > ledger.MaxNameBytes {
+			return nil, connect.NewError(connect.CodeInvalidArgument, "cursor is not the next_cursor of a page")
+		}
+		query.After = &wire.WaitingPlace{SinceMs: sinceMs, Token: token}
+	}
+	reply, err := v.ask(ctx, v1.Role_ROLE_READER, &wire.Review{Kind: &wire.Review_Waiting{Waiting: query}})
+	if err != nil {
+		return nil, err
+	}
+	page := reply.Waiting
+	response := &v1.ListWaitingResponse{Unreached: page.Unreached, Total: page.Total}
+	for _, w := range page.Waiters {
+		c := w.Claim
+		c.Wait, c.Why, c.Remedy = explain(w)
+		response.Claims = append(response.Claims, c)
+	}
+	if page.More {
+		last := response.Claims[len(response.Claims)-1]
+		response.NextCursor = fmt.Sprint(last.SinceMs, ".", last.Claim.Token)
+	}
+	return response, nil
+}
+
+func (v reviewService) ListProviders(ctx context.Context, _ *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error) {
+	reply, err := v.s.command(ctx, readDirectory())
+	if err != nil {
+		return nil, err
+	}
+	response := &v1.ListProvidersResponse{Providers: directory.Providers(reply.Directory, requestOf(ctx).who.ledgerNamespace())}
+	slices.SortFunc(response.Providers, func(a, b *v1.SetProviderRequest) int { return cmp.Compare(a.Name, b.Name) })
+	return response, nil
+}

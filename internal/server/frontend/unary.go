@@ -1,0 +1,149 @@
+package frontend
+
+import (
+	"context"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/node"
+	"intentledger/internal/server/wire"
+)
+
+// call has the host carry out a command for a unary request. It abandons the command if the
+// caller goes away or its key is revoked. release runs once the host has let go of it.
+func (s *Server) call(ctx context.Context, cmd *wire.Command, release func()) (*wire.Reply, error) {
+	done := make(chan *wire.Reply, 1)
+	call := &node.Call{Command: cmd, Done: func(reply *wire.Reply) {
+		release()
+		done <- reply
+	}}
+	s.host.Submit(call)
+	supervise := time.NewTicker(superviseEvery)
+	defer supervise.Stop()
+	var err error
+	for err == nil {
+		select {
+		case reply := <-done:
+			return reply, nil
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case <-supervise.C:
+			err = s.keys.check(requestOf(ctx).who)
+		}
+	}
+	s.host.Abandon(call)
+	return nil, err
+}
+
+// command is call for administration.
+func (s *Server) command(ctx context.Context, cmd *wire.Command) (*wire.Reply, error) {
+	c := cost{costOps: 1}
+	if full := s.room.take(c, newWork); full != nil {
+		return nil, connectError(full)
+	}
+	reply, err := s.call(ctx, cmd, func() { s.room.give(c) })
+	if err != nil {
+		return nil, err
+	}
+	return reply, requestOf(ctx).failure(reply.GetResult().GetError())
+}
+
+// operate serves one unary operation, and picks its response out of the result.
+func operate[Response any](ctx context.Context, s *Server, op *v1.Op, pick func(*v1.Result) *Response) (*Response, error) {
+	req := requestOf(ctx)
+	cmd, c, refused := admit(req.who, op, s.room)
+	req.body.arrived()
+	if refused != nil {
+		s.metrics.TurnedAway(op, refused)
+		return nil, connectError(refused)
+	}
+	if wait := time.Duration(op.WaitMs()) * time.Millisecond; wait > 0 {
+		// It fails only on a connection that is already broken.
+		_ = req.control.SetWriteDeadline(time.Now().Add(wait + answerTimeout + s.limits.transfer))
+	}
+	reply, err := s.call(ctx, cmd, func() { s.room.give(c) })
+	if err != nil {
+		return nil, err
+	}
+	var result *v1.Result
+	result, req.unsent = s.room.hold(reply.Result, reply.Result.SizeVT())
+	return pick(result), req.failure(result.GetError())
+}
+
+type ledgerService struct{ s *Server }
+
+func (l ledgerService) Begin(ctx context.Context, r *v1.BeginRequest) (*v1.BeginResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Begin{Begin: r}}, (*v1.Result).GetBegin)
+}
+
+func (l ledgerService) Renew(ctx context.Context, r *v1.RenewRequest) (*v1.RenewResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Renew{Renew: r}}, (*v1.Result).GetRenew)
+}
+
+func (l ledgerService) Decide(ctx context.Context, r *v1.DecideRequest) (*v1.DecideResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Decide{Decide: r}}, (*v1.Result).GetDecide)
+}
+
+func (l ledgerService) Finish(ctx context.Context, r *v1.FinishRequest) (*v1.FinishResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Finish{Finish: r}}, (*v1.Result).GetFinish)
+}
+
+func (l ledgerService) Release(ctx context.Context, r *v1.ReleaseRequest) (*v1.ReleaseResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Release{Release: r}}, (*v1.Result).GetRelease)
+}
+
+func (l ledgerService) Claim(ctx context.Context, r *v1.ClaimRequest) (*v1.ClaimResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Claim{Claim: r}}, (*v1.Result).GetClaim)
+}
+
+func (l ledgerService) Commit(ctx context.Context, r *v1.CommitRequest) (*v1.CommitResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Commit{Commit: r}}, (*v1.Result).GetCommit)
+}
+
+func (l ledgerService) ClaimAll(ctx context.Context, r *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_ClaimAll{ClaimAll: r}}, (*v1.Result).GetClaimAll)
+}
+
+func (l ledgerService) Report(ctx context.Context, r *v1.ReportRequest) (*v1.ReportResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Report{Report: r}}, (*v1.Result).GetReport)
+}
+
+func (l ledgerService) GetStanding(ctx context.Context, r *v1.GetStandingRequest) (*v1.GetStandingResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_GetStanding{GetStanding: r}}, (*v1.Result).GetGetStanding)
+}
+
+func (l ledgerService) Mark(ctx context.Context, r *v1.MarkRequest) (*v1.MarkResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Mark{Mark: r}}, (*v1.Result).GetMark)
+}
+
+func (l ledgerService) Fail(ctx context.Context, r *v1.FailRequest) (*v1.FailResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Fail{Fail: r}}, (*v1.Result).GetFail)
+}
+
+func (l ledgerService) Resolve(ctx context.Context, r *v1.ResolveRequest) (*v1.ResolveResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Resolve{Resolve: r}}, (*v1.Result).GetResolve)
+}
+
+func (l ledgerService) SetTask(ctx context.Context, r *v1.SetTaskRequest) (*v1.SetTaskResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_SetTask{SetTask: r}}, (*v1.Result).GetSetTask)
+}
+
+func (l ledgerService) GetTask(ctx context.Context, r *v1.GetTaskRequest) (*v1.GetTaskResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_GetTask{GetTask: r}}, (*v1.Result).GetGetTask)
+}
+
+func (l ledgerService) ListEffects(ctx context.Context, r *v1.ListEffectsRequest) (*v1.ListEffectsResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_ListEffects{ListEffects: r}}, (*v1.Result).GetListEffects)
+}
+
+func (l ledgerService) SetProvider(ctx context.Context, r *v1.SetProviderRequest) (*v1.SetProviderResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_SetProvider{SetProvider: r}}, (*v1.Result).GetSetProvider)
+}
+
+func (l ledgerService) PollChores(ctx context.Context, r *v1.PollChoresRequest) (*v1.PollChoresResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_PollChores{PollChores: r}}, (*v1.Result).GetPollChores)
+}
+
+func (l ledgerService) Settle(ctx context.Context, r *v1.SettleRequest) (*v1.SettleResponse, error) {
+	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Settle{Settle: r}}, (*v1.Result).GetSettle)
+}

@@ -1,0 +1,102 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"intentledger/internal/server/node"
+	"intentledger/internal/server/storage"
+)
+
+// A life that meets damage ends, and the next opens the same folder, which isolates the damage and
+// keeps the rest. These limits end the process where that could go on for ever.
+const (
+	// In a row, with no damage found by the opening.
+	maxFruitlessOpenings = 3
+	maxOpenings          = 100
+	// A life this long shows that the last opening helped, so the counts start again.
+	healthyAfter = 10 * time.Minute
+)
+
+// reopenings counts the lives that damage has ended since the node was last healthy.
+type reopenings struct {
+	all, fruitless int
+	lastAt         time.Time
+}
+
+// open starts the process's first life.
+func (h *Host) open() (*life, error) {
+	l, err := newLife(h)
+	if err != nil {
+		return h.reopen(err)
+	}
+	return l, nil
+}
+
+// reopen starts a life after one has ended with an error. Unless that is damage, it returns the
+// error and moves nothing.
+func (h *Host) reopen(err error) (l *life, _ error) {
+	for errors.Is(err, storage.ErrDamaged) {
+		if stop := h.reopenings.count(time.Now()); stop != nil {
+			return nil, fmt.Errorf("%w, so the node stops and leaves its data as it is: %w", stop, err)
+		}
+		if errors.Is(err, storage.ErrBeyondRepair) || errors.Is(err, node.ErrFormerMember) {
+			h.config.Log.Error("the data cannot be used; setting it aside, to be rebuilt from the other replicas", "error", err)
+			if failed := storage.Discard(h.config.Dir); failed != nil {
+				return nil, errors.Join(err, failed)
+			}
+		} else {
+			h.config.Log.Error("the data is damaged; opening it again, to keep all the rest", "error", err)
+		}
+		l, err = newLife(h)
+	}
+	return l, err
+}
+
+func (r *reopenings) count(now time.Time) error {
+	if now.Sub(r.lastAt) > healthyAfter {
+		*r = reopenings{}
+	}
+	r.all, r.fruitless, r.lastAt = r.all+1, r.fruitless+1, now
+	switch {
+	case r.fruitless > maxFruitlessOpenings:
+		return errors.New("opening the data folder again does not cure this")
+	case r.all > maxOpenings:
+		return errors.New("new damage keeps appearing on this disk")
+	}
+	return nil
+}
+
+// openDisk opens the folder, and reports the damage that this finds.
+func (h *Host) openDisk() (*storage.Disk, error) {
+	disk, err := storage.Open(h.config.Dir, h.config.PeerAddr)
+	if err != nil {
+		return nil, err
+	}
+	for _, damage := range disk.Damage() {
+		h.reopenings.fruitless = 0
+		h.config.Log.Error("found damage, and kept all the rest", "error", damage)
+	}
+	if holes := disk.State.Holes(); holes > 0 {
+		h.config.Log.Warn("some records must be mended from other replicas", "holes", holes)
+	}
+	return disk, nil
+}
+
+// catchFailure turns the panic of a read that the disk failed into an error. A bug's panic goes on,
+// with its stack.
+func catchFailure(f func() error) (err error) {
+	defer func() {
+		cause := recover()
+		if cause == nil {
+			return
+		}
+		err, _ = cause.(error)
+		if _, bug := cause.(runtime.Error); bug || err == nil {
+			panic(cause)
+		}
+	}()
+	return f()
+}

@@ -1,0 +1,234 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// A closure is what a closed task knows of its end. A closed task has no live attempt and
+// never gets one, so the close itself resolves what attempts would have.
+type closure struct {
+	cancel      bool
+	retentionMs uint64
+	actor, note string
+	closedMs    int64
+	changedMs   int64 // Of the latest fact. Retention counts from here.
+	// The cancellation walks the effects backwards. Each commit after this seq is compensated or kept.
+	cursor          uint64
+	cancelled, kept uint64
+}
+
+func (cl *closure) code(c *codec) {
+	c.bool(&cl.cancel)
+	c.uint(&cl.retentionMs)
+	c.text(&cl.actor)
+	c.text(&cl.note)
+	c.int(&cl.closedMs)
+	c.int(&cl.changedMs)
+	c.uint(&cl.cursor)
+	c.uint(&cl.cancelled)
+	c.uint(&cl.kept)
+}
+
+// foldClosure is the part of fold for a task that is closed, or closes with f. c is the
+// claim that f is about to move.
+func (t *Task) foldClosure(f *fact, c *claim) {
+	if f.kind == factClosed {
+		t.closure = &closure{
+			cancel: f.cancel, retentionMs: f.number, closedMs: f.ms,
+			actor: strings.Clone(f.actor), note: strings.Clone(f.note),
+		}
+		if f.cancel {
+			t.closure.cursor = t.lastEffect
+		}
+	}
+	cl := t.closure
+	cl.changedMs = f.ms
+	switch f.kind {
+	case factPassed:
+		cl.cursor, cl.kept = f.number, cl.kept+f.kept
+	case factMoved:
+		// One whose cancellation has failed after all may be compensated twice, and counts once.
+		first := c.state != compensated && !c.flags.has(flagEndListed)
+		cl.cancelled += uint64(count(f.status.state == compensated && first))
+		cl.kept += uint64(count(cl.keeps(&f.status)))
+		cl.kept -= uint64(count(cl.keeps(&c.status)))
+	}
+}
+
+// keeps reports whether a claim counts as kept: it stands, and is past the cursor.
+func (cl *closure) keeps(s *status) bool {
+	return cl.cancel && s.state == committed && s.commitSeq > cl.cursor
+}
+
+// Closed reports whether the task is closed. A tombstone is.
+func (t *Task) Closed() bool { return t.closure != nil }
+
+func (x *call) review(r *wire.Review, actor string) *v1.Result {
+	if request := r.GetClose(); request != nil {
+		return x.close(request, actor)
+	}
+	if request := r.GetImport(); request != nil {
+		return x.importEffect(request, actor)
+	}
+	if request := r.GetFence(); request != nil {
+		return x.fenceAttempt(request, actor)
+	}
+	if x.tomb == nil {
+		x.unwind()
+		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due {
+			x.shrink()
+		}
+	}
+	return x.done()
+}
+
+func (x *call) done() *v1.Result {
+	if !x.answer {
+		return nil
+	}
+	return &v1.Result{}
+}
+
+func (x *call) close(r *v1.CloseTaskRequest, actor string) *v1.Result {
+	switch cl := x.closure; {
+	case cl == nil:
+		x.record(&fact{kind: factClosed, cancel: r.Cancel, number: r.RetentionMs, actor: actor, note: r.Note}, nil, nil)
+		for _, s := range x.stepsWhere((*step).live) {
+			x.end(s, causeClosed, nil)
+		}
+		x.unwind()
+	case cl.cancel != r.Cancel:
+		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s was closed before, %s", x.key.Name, closingWords(cl.cancel))
+	case cl.retentionMs != r.RetentionMs:
+		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s was closed before, with a retention_ms of %d", x.key.Name, cl.retentionMs)
+	}
+	return x.done()
+}
+
+func closingWords(cancel bool) string {
+	if cancel {
+		return "cancelling its effects"
+	}
+	return "keeping its effects"
+}
+
+func (x *call) refuseClosed() *v1.Result {
+	return x.refuse(v1.Reason_REASON_CLOSED, nil, "%s is closed, and takes no more attempts or settings", x.key.Name)
+}
+
+// unwindEffects is how many effects one command looks at. Each may cost a few reads.
+const unwindEffects = 128
+
+// unwind does what lost bases and a close ask for. It follows each change that no attempt made.
+func (x *call) unwind() {
+	x.followMoves()
+	cl := x.closure
+	if cl == nil {
+		return
+	}
+	// An effect that stays belongs in the list of effects, although no attempt can adopt it now.
+	for _, c := range x.activeWhere(func(c *claim) bool { return c.state == found && (!cl.cancel || x.kept(c)) }) {
+		x.makeWayFor(c, c.amount)
+		f := x.move(c, committed, causeClosed)
+		f.status.commitSeq = x.lastEffect + 1
+		x.record(&f, nil, c)
+	}
+	if len(x.moved) > 0 {
+		x.followMoves()
+	}
+	if !cl.cancel {
+		return
+	}
+	if c := x.nextToCancel(); c != nil {
+		f := x.move(c, cancelling, causeClosed)
+		x.record(&f, nil, c)
+	}
+}
+
+// nextToCancel returns nil if there is none, or none yet. A claim that was never committed
+// counts as newer than every commit, and one in doubt holds up all that are older.
+func (x *call) nextToCancel() *claim {
+	var newest *claim
+	for _, c := range x.active {
+		if c.state == cancelling {
+			return nil
+		}
+		if (c.state == inDoubt || c.state == found) && (newest == nil || c.at > newest.at) {
+			newest = c
+		}
+	}
+	switch {
+	case newest == nil:
+		return x.nextCommitToCancel()
+	case newest.state == found:
+		return newest
+	}
+	return nil
+}
+
+// nextCommitToCancel moves the cursor back to a commit that can be cancelled, or by unwindEffects.
+func (x *call) nextCommitToCancel() (next *claim) {
+	cursor := x.closure.cursor
+	if cursor == 0 {
+		return nil
+	}
+	passed, n := fact{kind: factPassed, number: cursor}, min(cursor, unwindEffects)
+	for _, at := range slices.Backward(x.effectsAfter(cursor-n, int(n))) {
+		if then := x.claimAsOf(at); then.state == committed {
+			c := x.heir(x.findClaim(then.token)) // The close itself may have adopted an amendment.
+			if c.state == committed && !x.kept(c) {
+				next = c
+				break
+			}
+			passed.kept += uint64(count(c.state == committed && c.at == then.at))
+		}
+		passed.number--
+	}
+	if passed.number != cursor {
+		x.record(&passed, nil, nil)
+	}
+	return next
+}
+
+// Stalled reports that the task's cancellation, or the dependents of a lost base, wait for nothing
+// but an upkeep command.
+func (t *Task) Stalled() bool {
+	if t.graph != nil && len(t.graph.losses) > 0 {
+		return true
+	}
+	return t.closure != nil && t.closure.cursor > 0 &&
+		!slices.ContainsFunc(t.active, func(c *claim) bool { return c.state == cancelling || c.state == inDoubt })
+}
+
+// Describe says where the task stands.
+func (t *Task) Describe() *v1.DescribeTaskResponse {
+	r := &v1.DescribeTaskResponse{
+		Known: !t.Empty(), CreatedAtMs: t.bornMs, LiveAttempts: uint64(t.attempts), Claims: t.lastFence - t.skippedFences, Effects: t.lastEffect,
+	}
+	cl := t.closure
+	if cl == nil {
+		return r
+	}
+	r.Closure = &v1.Closure{
+		Cancel: cl.cancel, ClosedAtMs: t.bornMs + cl.closedMs, Actor: cl.actor, Note: cl.note, RetentionMs: cl.retentionMs,
+		EffectsLeft: cl.cursor, Cancelled: cl.cancelled, Kept: cl.kept,
+	}
+	for _, c := range t.active {
+		if c.state != void {
+			r.Closure.Waiting++
+		} else {
+			r.Closure.Watched++
+		}
+	}
+	r.Closure.Settled = cl.cursor == 0 && r.Closure.Waiting == 0
+	if t.tomb != nil {
+		r.Closure.ShrunkAtMs = t.tomb.shrunkAtMs
+	} else {
+		r.Closure.ShrinksAtMs = t.shrinksAtMs()
+	}
+	return r
+}

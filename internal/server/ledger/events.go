@@ -1,0 +1,224 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// A page of history also ends once it has read this much from the store. Events about old
+// claims cost a chunk each, and the node does nothing else meanwhile.
+const historyFetchBytes = 2 << 20
+
+// History returns a page of the task's facts as events, or else a refusal. An event's id is
+// its fact's offset, which is the same on every replica. Payloads are as in an Outcome.
+func (t *Task) History(r *v1.GetHistoryRequest) (*v1.GetHistoryResponse, *v1.Result) {
+	defer t.history.release()
+	if t.tomb != nil {
+		return nil, t.refuseRead()
+	}
+	cursor := offset(r.Cursor)
+	if cursor != 0 && (cursor >= t.history.end || !slices.Contains(t.factsAround(cursor), cursor)) {
+		return nil, wire.Errorf(connect.CodeInvalidArgument, "cursor %d is not from the history of %s", cursor, t.key.Name)
+	}
+	page, room, read := &v1.GetHistoryResponse{}, MaxHistoryBytes, 0
+	for at := range t.factsBeyond(cursor, r.NewestFirst) {
+		if len(page.Events) == int(r.Limit) || read == 2*MaxHistoryLimit || room <= 0 || read > 0 && t.history.fetchedBytes > historyFetchBytes {
+			page.NextCursor = uint64(cursor)
+			break
+		}
+		if e := t.event(at); e != nil {
+			page.Events = append(page.Events, e)
+			room -= e.SizeVT()
+		}
+		cursor, read = at, read+1
+	}
+	return page, nil
+}
+
+// factsAround returns the offsets of the facts in the block that holds at.
+func (t *Task) factsAround(at offset) (facts []offset) {
+	b := t.blockAt(at)
+	for c := decoder(b.data); len(c.buf) > 0; {
+		f := fact{at: b.end() - offset(len(c.buf))}
+		f.code(&c)
+		facts = append(facts, f.at)
+	}
+	return facts
+}
+
+// factsBeyond yields the offsets after a fact's, or before it, but never 0.
+func (t *Task) factsBeyond(at offset, backwards bool) func(yield func(offset) bool) {
+	if !backwards {
+		return func(yield func(offset) bool) {
+			for at < t.history.end {
+				if at = t.read(at, &fact{}); at == t.history.end || !yield(at) {
+					return
+				}
+			}
+		}
+	}
+	return func(yield func(offset) bool) {
+		for end := cmp.Or(at, t.history.end); end > 0; {
+			facts := t.factsAround(end - 1)
+			for _, at := range slices.Backward(facts) {
+				if at < end && (at == 0 || !yield(at)) {
+					return
+				}
+			}
+			end = facts[0]
+		}
+	}
+}
+
+// event is nil for a fact that is only bookkeeping.
+func (t *Task) event(at offset) *v1.Event {
+	var f fact
+	t.read(at, &f)
+	if f.cause == causeNoted {
+		return nil
+	}
+	e := &v1.Event{Id: uint64(at), AtMs: t.bornMs + f.ms, Payload: f.payload, Manual: f.manual, Actor: f.actor, Note: f.note}
+	if f.attempt != 0 {
+		var began fact
+		t.readKind(f.attempt, factBegan, &began)
+		e.Step, e.Epoch = began.name, began.epoch
+	}
+	switch f.kind {
+	case factSet:
+		e.Kind = v1.EventKind_EVENT_KIND_SET
+		e.Settings, e.Text = t.showSettings(&f)
+	case factBegan:
+		e.Kind, e.Step, e.Epoch, e.LeaseMs, e.Rank = v1.EventKind_EVENT_KIND_BEGAN, f.name, f.epoch, f.leaseMs, f.number
+		e.Text = fmt.Sprintf("began, with a lease of %d ms", f.leaseMs)
+	case factEnded:
+		e.Kind, e.Cause, e.Text = v1.EventKind_EVENT_KIND_ENDED, v1.Cause(f.cause), causeWords[f.cause]
+		if f.cause == causeFenced {
+			e.Text, e.Payload = e.Text+string(f.payload), nil
+		}
+	case factRelated:
+		return t.showRelation(&f, e)
+	case factDecided:
+		e.Kind, e.Key, e.Text = v1.EventKind_EVENT_KIND_DECIDED, f.name, "decided "+f.name
+	case factGranted:
+		c := t.claimAsOf(at)
+		e.Kind, e.Claim = v1.EventKind_EVENT_KIND_GRANTED, t.showBare(c)
+		e.Text = fmt.Sprintf("was granted %s: %s at %s", c.tokenText(), c.what(), c.provider)
+	case factMoved:
+		t.showMove(&f, e)
+	case factAccounted:
+		// The fact does not hold the claim's status, so it is shown as at its commit. A correction
+		// must not change an event that has been read.
+		c := t.claimAsOf(t.effectsAfter(t.claimAt(f.claim).commitSeq-1, 1)[0])
+		e.Kind, e.Claim = v1.EventKind_EVENT_KIND_ACCOUNTED, t.showBare(c)
+		e.Text = fmt.Sprintf("kept %s, which epoch %d had claimed", c.tokenText(), c.epoch)
+	case factClosed:
+		e.Kind, e.Text = v1.EventKind_EVENT_KIND_CLOSED, fmt.Sprintf("closed by %s, %s%s", f.actor, closingWords(f.cancel), noteWords(f.note))
+	default:
+		return nil
+	}
+	return e
+}
+
+// The causes below causeFinding have the numbers of v1.Cause.
+var causeWords = map[cause]string{
+	causeFinished:      "finished the step",
+	causeReleased:      "gave the step up",
+	causeExpired:       "lost its lease",
+	causeTakenOver:     "was taken over",
+	causeCommit:        "committed",
+	causeFail:          "reported a failed call",
+	causeAdopt:         "adopted",
+	causeCancel:        "asked for a cancellation",
+	causeRefusedCommit: "was refused a commit",
+	causeClosed:        "was fenced by the close",
+	causeHeld:          "was fenced by a restore",
+	causeImported:      "imported an effect",
+	causeReport:        "a report came",
+	causeBaseLost:      "an effect that it needs has gone",
+	causeRebased:       "kept it on a new base",
+	causeSucceeded:     "its successor takes its place",
+	causeFenced:        "was fenced by ",
+}
+
+func (t *Task) showMove(f *fact, e *v1.Event) {
+	c := t.claimAsOf(f.at)
+	e.Kind, e.Cause, e.Claim = v1.EventKind_EVENT_KIND_MOVED, v1.Cause(f.cause), t.showBare(c)
+	why := causeWords[f.cause]
+	switch {
+	case f.cause >= causeFinding:
+		e.Cause, e.Outcome, e.Fee = v1.Cause_CAUSE_FINDING, v1.Outcome(f.cause-causeFinding), f.fee
+		outcome := strings.TrimPrefix(e.Outcome.String(), "OUTCOME_")
+		if why = c.provider + " answered " + outcome; f.manual {
+			why = fmt.Sprintf("%s stated %s by hand", f.actor, outcome)
+		}
+		if f.fee != 0 {
+			why += fmt.Sprintf(", with a fee of %d", f.fee)
+		}
+		why += noteWords(f.note)
+	case f.cause == causeRefusedCommit:
+		e.Step, e.Epoch = f.name, f.epoch
+	case f.cause == causeClosed && c.state == committed:
+		why = "the close kept it"
+	case f.cause == causeClosed && c.state == cancelling:
+		why = "the close cancels it"
+	case c.state == void && c.flags.has(flagUnread) && !c.flags.has(flagDeclined):
+		why += ", with its token unread"
+	case f.cause == causeFail && c.state == void:
+		why = "reported a declined call"
+	}
+	e.Text = fmt.Sprintf("%s: %s is %v", why, c.tokenText(), c.state)
+	for _, shown := range flagWords {
+		if c.flags.has(shown.flag) {
+			e.Text += ", and " + shown.words
+		}
+	}
+}
+
+var flagWords = []struct {
+	flag  flags
+	words string
+}{
+	{flagWatched, "watched"}, {flagPending, "pending"}, {flagEnded, "ended at its provider"},
+	{flagUndoFailed, "its cancellation has failed"}, {flagUnfounded, "unfounded"}, {flagDisputed, "disputed"},
+}
+
+var relationWords = map[relation]string{relNeeds: "needs", relReplaces: "replaces", relSwaps: "swaps", relAmends: "amends"}
+
+// showRelation is nil for a relation that is only bookkeeping.
+func (t *Task) showRelation(f *fact, e *v1.Event) *v1.Event {
+	verb := relationWords[f.relation]
+	if verb == "" {
+		return nil
+	}
+	c := t.claimAsOf(f.claim)
+	e.Kind, e.Claim, e.Related = v1.EventKind_EVENT_KIND_RELATED, t.showBare(c), t.claimAsOf(f.other).tokenText()
+	e.Text = fmt.Sprintf("%s %s %s", c.tokenText(), verb, e.Related)
+	return e
+}
+
+func noteWords(note string) string {
+	if note == "" {
+		return ""
+	}
+	return " (" + note + ")"
+}
+
+func (t *Task) showSettings(f *fact) (*v1.SetTaskRequest, string) {
+	s := &v1.SetTaskRequest{Task: t.key.Name, SettingsVersion: f.number, Gate: v1.Gate_GATE_TASK, Budgets: map[string]int64{}}
+	if f.stepGate {
+		s.Gate = v1.Gate_GATE_STEP
+	}
+	words := []string{s.Gate.String()}
+	for _, l := range f.limits {
+		s.Budgets[l.name] = l.amount
+		words = append(words, fmt.Sprintf("budget %s of %d", l.name, l.amount))
+	}
+	return s, fmt.Sprintf("settings %d: %s", f.number, strings.Join(words, ", "))
+}

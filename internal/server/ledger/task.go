@@ -1,0 +1,250 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// Task is the state of one task.
+//
+// A step or claim is resident, which means held in steps or claims, if it is live or active
+// or has changed since the last summary, unless it is on the shelf. Any other is in the archive.
+// A lookup tries the residents first, and may return a copy from the shelf or the archive, which
+// only fold makes resident. So their record of something resident is never read, and may be stale.
+type Task struct {
+	// Keeper is for whoever holds the task, to find its own record from an Observer.
+	Keeper any
+
+	env     *Env
+	key     Key
+	history history
+	archive *archive // Nil until the task has a summary.
+	totals
+	tomb     *tombstone // Nil until the task has shrunk.
+	upkeepMs int64      // Under which the store lists it for upkeep, or 0.
+
+	residents
+	effects   []offset // The facts of the newest effects, up to lastEffect.
+	attempts  int      // Live ones.
+	facts     int      // Since the last summary.
+	shelf     []shelved
+	liveSteps map[offset]*step // By their attempts. Only those that began once the task was big.
+
+	room room
+}
+
+// room is where a task's parts start out, so that an ordinary one is a single object.
+type room struct {
+	step    step  // Free while its epoch is 0.
+	claim   claim // Free while it has no offset.
+	steps   [1]cell[string, step]
+	claims  [1]cell[token, claim]
+	active  [1]*claim
+	blocks  [3]block
+	slots   [6]slotEntry
+	effects [6]offset
+	shelf   [12]shelved
+}
+
+type residents struct {
+	steps      table[string, step]
+	claims     table[token, claim]
+	slots      slotIndex // Of the claims that hold a slot.
+	active     []*claim  // In no particular order.
+	unresolved int
+	weight     int // Bytes, roughly.
+}
+
+// totals are the results of the whole history, which a summary therefore stores.
+type totals struct {
+	bornMs          int64 // Unix time of the first fact. All other times count from it.
+	lastFence       uint64
+	skippedFences   uint64 // How many of those up to lastFence a hold has jumped over.
+	lastEffect      uint64
+	settingsVersion uint64
+	stepGate        bool
+	budgets         []budget // By name.
+	graph           *graph   // Nil unless some claim needs or follows another.
+	closure         *closure // Nil while the task is open.
+	// A bit for each span class that was ever claimed without a subject, and with one.
+	bareClasses, subjectClasses uint16
+	version                     uint8 // Of the first fact, which is read for it: no summary has it.
+}
+
+// New returns a task that is known to have no records. It does not read the store until it
+// has been saved.
+func New(env *Env, key Key) *Task {
+	t := &Task{}
+	t.Init(env, key)
+	return t
+}
+
+// Init is New for a zero task within something else, which must not be copied afterwards.
+func (t *Task) Init(env *Env, key Key) {
+	t.env, t.key = env, key
+	r := &t.room
+	t.steps.flat, t.claims.flat, t.active, t.history.blocks = r.steps[:0], r.claims[:0], r.active[:0], r.blocks[:0]
+	t.slots.flat, t.effects, t.shelf = r.slots[:0], r.effects[:0], r.shelf[:0]
+}
+
+// Key names the task.
+func (t *Task) Key() Key { return t.key }
+
+// Empty reports that nothing was ever recorded.
+func (t *Task) Empty() bool { return t.history.end == 0 && t.tomb == nil }
+
+// Live reports whether the task has a live attempt, or a claim that is CLAIMED, unresolved,
+// DUPLICATE, watched, pending, unfounded or disputed.
+func (t *Task) Live() bool { return t.attempts > 0 || len(t.active) > 0 }
+
+// Attempts counts the live ones.
+func (t *Task) Attempts() int { return t.attempts }
+
+// Footprint is roughly the task's bytes of memory.
+func (t *Task) Footprint() int {
+	n := taskWeight + t.weight + t.history.resident + 8*len(t.effects) + 32*len(t.shelf) + t.graph.weight()
+	if t.closure != nil {
+		n += len(t.closure.note)
+	}
+	if t.archive != nil {
+		n += 8 * len(t.archive.filter.words)
+	}
+	return n
+}
+
+// A call is one command being applied. Its methods return nil unless answer is set.
+type call struct {
+	*Task
+	unixMs   int64
+	answer   bool
+	waitable bool     // It was refused for a reason that may pass.
+	finished bool     // A step did.
+	moved    []*claim // Those that followMoves has yet to look at.
+	told     int      // Dependents that it has told of a lost base.
+}
+
+// Apply judges a prepared writing operation, an Expiry, a Settlement, an import, a close or an upkeep.
+// The last two succeed with an empty Result. Apply keeps no reference into cmd. The caller
+// has checked that a Claim's provider exists. An Expiry is answered like a Release, an import
+// like a Resolve, and a Settlement like a Settle of one finding.
+func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
+	defer t.history.release()
+	before, upkeepIsComing := t.history.end, t.Stalled() && cmd.GetReview().GetUpkeep() == ""
+	x := call{Task: t, unixMs: unixMs, answer: answer}
+	result := x.perform(cmd)
+	if x.finished {
+		t.shelve()
+	}
+	changed := t.history.end != before
+	return Outcome{
+		Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: changed,
+		NeedsUpkeep: changed && !upkeepIsComing && t.Stalled(),
+	}
+}
+
+func (x *call) perform(cmd *wire.Command) *v1.Result {
+	switch r := cmd.GetOp().GetRequest().(type) {
+	case *v1.Op_Begin:
+		return x.begin(r.Begin)
+	case *v1.Op_Decide:
+		return x.decide(r.Decide)
+	case *v1.Op_Finish:
+		return x.finish(r.Finish)
+	case *v1.Op_Release:
+		return x.release(r.Release.Attempt, causeReleased)
+	case *v1.Op_Claim:
+		return x.claim(r.Claim)
+	case *v1.Op_ClaimAll:
+		return x.claimAll(r.ClaimAll)
+	case *v1.Op_Report:
+		return x.report(r.Report)
+	case *v1.Op_Mark:
+		return x.mark(r.Mark)
+	case *v1.Op_Commit:
+		return x.commit(r.Commit)
+	case *v1.Op_Fail:
+		return x.fail(r.Fail)
+	case *v1.Op_Resolve:
+		return x.resolve(r.Resolve)
+	case *v1.Op_SetTask:
+		return x.setTask(r.SetTask)
+	}
+	switch k := cmd.Kind.(type) {
+	case *wire.Command_Expiry:
+		return x.release(k.Expiry.Attempt, causeExpired)
+	case *wire.Command_Settlement:
+		return x.settle(k.Settlement, cmd.Actor)
+	case *wire.Command_Review:
+		return x.review(k.Review, cmd.Actor)
+	}
+	panic(fmt.Sprintf("ledger: %T %T is not a write to a task", cmd.Kind, cmd.GetOp().GetRequest()))
+}
+
+// Blocked reports whether applying cmd now would leave it Blocked and change nothing. It is
+// false for a waiting cancel whose claim has been found, since that cancel must be logged.
+func (t *Task) Blocked(cmd *wire.Command) bool {
+	defer t.history.release()
+	if cmd.GetOp().WaitMs() == 0 {
+		return false
+	}
+	switch r := cmd.GetOp().Request.(type) {
+	case *v1.Op_Begin:
+		s := t.findStep(r.Begin.Step)
+		verdict := judgeBegin(s, r.Begin)
+		return verdict == beginBusy || verdict == beginDone && t.closure == nil && len(t.leavingEffects(s)) > 0
+	case *v1.Op_Claim:
+		return t.judgeClaim(r.Claim).waitable()
+	case *v1.Op_ClaimAll:
+		verdicts, _ := t.judgeGroup(r.ClaimAll)
+		return verdicts[len(verdicts)-1].waitable()
+	case *v1.Op_Resolve:
+		return t.resolveWaits(r.Resolve)
+	}
+	return false
+}
+
+// Repeats reports whether r has been granted, and its attempt is live. It reads no store.
+func (t *Task) Repeats(r *v1.BeginRequest) bool {
+	return judgeBegin(t.steps.get(r.Step), r) == beginRepeated
+}
+
+// Replay tells a new leader's observer of all that makes the task Live, oldest first.
+func (t *Task) Replay(o Observer) {
+	for _, s := range t.stepsWhere((*step).live) {
+		o.AttemptBegan(t, s.name, s.epoch, s.leaseMs)
+	}
+	for _, c := range t.activeWhere((*claim).active) {
+		o.ClaimMoved(t, t.brief(c))
+	}
+}
+
+// stepsWhere returns resident steps in a fixed order: by the start of their live attempts,
+// then by name.
+func (t *Task) stepsWhere(wanted func(*step) bool) []*step {
+	var steps []*step
+	for s := range t.steps.values() {
+		if wanted(s) {
+			steps = append(steps, s)
+		}
+	}
+	slices.SortFunc(steps, func(a, b *step) int {
+		return cmp.Or(cmp.Compare(a.began, b.began), cmp.Compare(a.name, b.name))
+	})
+	return steps
+}
+
+// activeWhere returns active claims, oldest first.
+func (t *Task) activeWhere(wanted func(*claim) bool) []*claim {
+	var claims []*claim
+	for _, c := range t.active {
+		if wanted(c) {
+			claims = append(claims, c)
+		}
+	}
+	slices.SortFunc(claims, byAge)
+	return claims
+}

@@ -1,0 +1,92 @@
+// Package metrics shows a node's vitals to Prometheus, and to load balancers.
+package metrics
+
+import (
+	"io"
+	"net/http"
+	"sync"
+
+	"connectrpc.com/connect/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/tally"
+)
+
+const prefix = "intentledger_"
+
+// Metrics are one node's. Its methods may be called from any goroutine.
+type Metrics struct {
+	sampler sampler
+	names   providerNames
+	process *prometheus.Registry
+	refused *prometheus.CounterVec
+
+	mu         sync.Mutex
+	turnedAway tally.Operations
+}
+
+// New returns the metrics of a node. ask has the node's loop call done with its vitals.
+func New(ask func(done func(*tally.Vitals))) *Metrics {
+	m := &Metrics{
+		sampler: sampler{ask: ask},
+		process: prometheus.NewRegistry(),
+		refused: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "requests_refused_total", Help: "HTTP requests refused on their headers alone, as for a bad key.",
+		}, []string{"code"}),
+	}
+	prometheus.WrapRegistererWithPrefix(prefix, m.process).MustRegister(
+		m.refused, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m
+}
+
+// TurnedAway counts an operation that was refused before it reached the loop.
+func (m *Metrics) TurnedAway(op *v1.Op, refused *v1.Error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.turnedAway.Add(op, refused)
+}
+
+// Refused counts an HTTP request whose body was never read.
+func (m *Metrics) Refused(code connect.Code) { m.refused.WithLabelValues(code.String()).Inc() }
+
+// Scrape answers a scraper in the namespace viewer. It names only providers whose namespace
+// the scraper sees.
+func (m *Metrics) Scrape(w http.ResponseWriter, r *http.Request, viewer string, sees func(namespace string) bool) {
+	v, err := m.sampler.sample(r.Context())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	s := &scrape{Vitals: v, backlogs: m.names.fold(viewer, sees, v.Providers)}
+	m.mu.Lock()
+	s.turnedAway = m.turnedAway
+	m.mu.Unlock()
+	node := prometheus.NewRegistry()
+	node.MustRegister(s)
+	promhttp.HandlerFor(prometheus.Gatherers{m.process, node}, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+}
+
+// Ready says whether clients should be sent to this node. Strangers may ask, so it names nothing.
+//
+// One partition with no leader does not count against a node: that is the same at every node,
+// and taking them all out of service would stop the other partitions too.
+func (m *Metrics) Ready(w http.ResponseWriter, r *http.Request) {
+	var why string
+	switch v, err := m.sampler.sample(r.Context()); {
+	case err != nil:
+		why = err.Error()
+	case !v.Member:
+		why = "this node is in no cluster"
+	case v.DiskStalled:
+		why = "a write to this node's disk hangs"
+	case v.Held > 0 && v.Leaderless == v.Held:
+		why = "none of this node's partitions knows a leader"
+	default:
+		_, _ = io.WriteString(w, "ok\n")
+		return
+	}
+	http.Error(w, why, http.StatusServiceUnavailable)
+}

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"fmt"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/wire"
+)
+
+func (n *Node) restore(c *Call, request *wire.Restore) {
+	if request.Partition == directory.Group || request.Partition >= n.dir.Groups() {
+		c.fail(connect.CodeInvalidArgument, "the cluster has no partition %d", request.Partition)
+		return
+	}
+	n.reportLoad(c)
+	c.group = &n.groups[request.Partition]
+	n.dispatch(c)
+}
+
+// releaseHold asks every partition whether it is held, and then releases those that are. It
+// releases none unless all have answered: the operator vouches for what they could see.
+func (n *Node) releaseHold(c *Call, request *v1.ReleaseHoldRequest) {
+	var partitions []uint32
+	for _, route := range n.dir.Routes {
+		partitions = append(partitions, route.Partition)
+	}
+	n.askPartitions(c, partitions, func(uint32) *wire.Command { return inspection() }, func(replies []*wire.Reply) {
+		response := &v1.ReleaseHoldResponse{}
+		for i, reply := range replies {
+			switch reply.Status.Partitions[0].Hold {
+			case v1.HoldState_HOLD_STATE_RESTORING:
+				c.fail(connect.CodeFailedPrecondition, "partition %d is still being restored; run intentledger restore again", partitions[i])
+				return
+			case v1.HoldState_HOLD_STATE_HELD:
+				response.Partitions = append(response.Partitions, partitions[i])
+			}
+		}
+		answer := func([]*wire.Reply) { c.finish(&wire.Reply{ReleaseHold: response}) }
+		if !request.AcceptDataLoss {
+			answer(nil)
+			return
+		}
+		n.askPartitions(c, response.Partitions, func(partition uint32) *wire.Command {
+			// A late copy must not release a later hold, so it names the one that was seen.
+			seen := replies[partition-1].HoldFloor
+			return &wire.Command{Kind: &wire.Command_ReleasePartition{ReleasePartition: &wire.ReleaseHold{Floor: seen}}}
+		}, answer)
+	})
+}
+
+// askPartitions gives then a reply from each, in order, or else ends c with the first error.
+func (n *Node) askPartitions(c *Call, partitions []uint32, command func(uint32) *wire.Command, then func([]*wire.Reply)) {
+	replies := make([]*wire.Reply, len(partitions))
+	all := newGather(func() {
+		for _, reply := range replies {
+			if err := reply.Result.GetError(); err != nil {
+				c.finish(&wire.Reply{Result: wire.Failed(err)})
+				return
+			}
+		}
+		then(replies)
+	})
+	for i, partition := range partitions {
+		part := n.part(all, command(partition), func(reply *wire.Reply) { replies[i] = reply })
+		part.group = &n.groups[partition]
+		n.dispatch(part)
+	}
+	all.end()
+}
+
+func warnOfHold(status *v1.StatusResponse) {
+	counts := map[v1.HoldState]int{}
+	for _, p := range status.Partitions {
+		counts[p.Hold]++
+	}
+	for _, kind := range []struct {
+		state v1.HoldState
+		words string
+	}{
+		{v1.HoldState_HOLD_STATE_RESTORING, "are being restored from a backup, and serve nothing; if intentledger restore has stopped, run it again"},
+		{v1.HoldState_HOLD_STATE_HELD, "are held after a restore, and grant nothing: they may have forgotten effects that exist. " +
+			"Reconcile with the providers, then run intentledger release-hold"},
+	} {
+		if count := counts[kind.state]; count > 0 {
+			status.Held = true
+			status.Warnings = append(status.Warnings, fmt.Sprintf("%d of %d partitions %s", count, len(status.Partitions), kind.words))
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package partition
+
+import (
+	"errors"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+func (p *Partition) serveBackup(q *replica.Request) { p.replica.Read(q) }
+
+func (p *Partition) readBackup(q *replica.Request) {
+	answer := func(reply *wire.BackupReply, err error) {
+		if err != nil {
+			q.Answer(&wire.Reply{Result: p.backupFailure(err)})
+			return
+		}
+		// A node that forwards the call notes the leader in the result.
+		q.Answer(&wire.Reply{Result: &v1.Result{}, Backup: reply})
+	}
+	request := q.Command.GetBackup()
+	if log := request.GetLog(); log != nil {
+		p.replica.ReadLog(log.After, func(page *v1.ReadLogResponse, err error) { answer(&wire.BackupReply{Log: page}, err) })
+		return
+	}
+	err := p.replica.CheckReached(request.GetTasks().GetMinIndex())
+	if err != nil {
+		answer(nil, err)
+		return
+	}
+	var page *v1.ReadTasksResponse
+	p.replica.ReadStore(
+		func(store *storage.GroupState) { page, err = readStoredTasks(store, request.GetTasks()) },
+		func() { answer(&wire.BackupReply{Tasks: page}, err) })
+}
+
+func (p *Partition) backupFailure(err error) *v1.Result {
+	code := connect.CodeUnavailable
+	if errors.Is(err, replica.ErrNotExtended) {
+		code = connect.CodeDataLoss
+	}
+	return wire.Errorf(code, "partition %d: %v", p.replica.Group(), err)
+}
+
+func readStoredTasks(store *storage.GroupState, request *v1.ReadTasksRequest) (*v1.ReadTasksResponse, error) {
+	mark := store.Mark()
+	switch {
+	case len(store.Holes()) > 0:
+		return nil, errors.New("its leader is mending damage")
+	case mark.Index == 0 || mark.Index < request.MinIndex: // The first, if the replica has been erased meanwhile.
+		return nil, errors.New("its leader has yet to store what the backup has")
+	}
+	page, err := readTaskPage(store, request, taskPageBytes)
+	if err != nil {
+		return nil, err
+	}
+	page.Stored = &v1.LogPosition{Index: mark.Index, Term: mark.Term}
+	return page, nil
+}

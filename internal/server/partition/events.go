@@ -1,0 +1,69 @@
+package partition
+
+import (
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+)
+
+// An event is a change that starts or ends a lease or a chore. The leader acts on it only once it
+// is committed: a cancellation that went out earlier might never reach the log.
+type event struct {
+	kind    eventKind
+	leaseMs uint32
+	task    *ledger.Task // It stays in memory, since it has unsaved changes.
+	epoch   uint64
+	claim   ledger.ClaimView // Of an attempt, only its Step.
+}
+
+type eventKind uint8
+
+const (
+	attemptBegan eventKind = iota
+	attemptEnded
+	claimMoved
+)
+
+// AttemptBegan implements ledger.Observer.
+func (l *leadership) AttemptBegan(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
+	l.observe(event{kind: attemptBegan, task: t, epoch: epoch, leaseMs: leaseMs, claim: ledger.ClaimView{Step: step}})
+}
+
+// AttemptEnded implements ledger.Observer.
+func (l *leadership) AttemptEnded(t *ledger.Task, step string, epoch uint64) {
+	l.observe(event{kind: attemptEnded, task: t, epoch: epoch, claim: ledger.ClaimView{Step: step}})
+}
+
+// ClaimMoved implements ledger.Observer.
+func (l *leadership) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
+	// The list of waiting claims is read with the tasks, so it runs ahead with them.
+	l.stuck.moved(l.host.Now(), t, c)
+	l.observe(event{kind: claimMoved, task: t, claim: c})
+}
+
+func (l *leadership) observe(e event) {
+	if l.judging != nil {
+		l.judging.events = append(l.judging.events, e)
+		return
+	}
+	l.act(&e) // A new leader replays what is committed.
+}
+
+func (l *leadership) act(e *event) {
+	switch e.kind {
+	case attemptBegan:
+		l.startLease(e.task, e.claim.Step, e.epoch, e.leaseMs)
+	case attemptEnded:
+		l.endLease(e.task, e.claim.Step, e.epoch)
+	case claimMoved:
+		l.scheduleChore(e.task.Key(), e.claim)
+	}
+}
+
+func (l *leadership) scheduleChore(task ledger.Key, c ledger.ClaimView) {
+	cancels := c.State == v1.ClaimState_CLAIM_STATE_CANCELLING || c.State == v1.ClaimState_CLAIM_STATE_STRAY
+	if cancels && l.committedHold.State == v1.HoldState_HOLD_STATE_HELD {
+		c.State = v1.ClaimState_CLAIM_STATE_FOUND // which has no chore
+	}
+	now := l.host.Now()
+	l.tracker.Moved(now, l.voids.unixMs(now, c.MovedAtMs, l.host.UnixMs()), task, c)
+}

@@ -1,0 +1,161 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"github.com/cespare/xxhash/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+// A partition that may have forgotten effects would grant their slots again, so it is held until
+// an operator has reconciled it with the providers. docs/backup.md has the rules.
+
+// holdKey is absent from a partition that was never held.
+var holdKey = []byte("hold")
+
+const heldMessage = "HELD: the ledger is held after a restore, and begins no attempt until an operator runs intentledger release-hold"
+
+// holds is a partition's wire.Hold, as judged and as committed. Neither is ever changed in place.
+type holds struct {
+	hold, committedHold *wire.Hold
+	holdUnsaved         bool
+}
+
+func (p *Partition) loadHold() {
+	hold, record := &wire.Hold{}, p.tasks.env.Store.Get(holdKey)
+	if err := hold.UnmarshalVT(record); err != nil {
+		panic(fmt.Errorf("the hold: %w: %w", storage.ErrDamaged, err))
+	}
+	if record == nil && p.host.MadeForRestore() {
+		hold.State = v1.HoldState_HOLD_STATE_RESTORING
+	}
+	p.setHold(hold)
+	p.committedHold, p.holdUnsaved = hold, false
+}
+
+func (p *Partition) saveHold(b *storage.Batch) {
+	if p.holdUnsaved {
+		b.Put(holdKey, wire.Encode(p.hold))
+		p.holdUnsaved = false
+	}
+}
+
+func (p *Partition) setHold(hold *wire.Hold) {
+	p.hold, p.holdUnsaved = hold, true
+	p.tasks.env.Floor, p.tasks.env.Held = hold.Floor, hold.State != v1.HoldState_HOLD_STATE_UNSPECIFIED
+}
+
+func (p *Partition) foldHold(record []byte) error {
+	if record == nil {
+		return nil
+	}
+	hold := &wire.Hold{}
+	if err := hold.UnmarshalVT(record); err != nil {
+		return err
+	}
+	p.setHold(hold)
+	p.committedHold = hold
+	return nil
+}
+
+func (p *Partition) logHold(j *judgement, hold *wire.Hold) {
+	p.setHold(hold)
+	j.hold, j.entry.Record = hold, wire.Encode(hold)
+}
+
+// Honours implements replica.Machine.
+func (p *Partition) Honours(cause uint64) bool {
+	return slices.Contains(p.committedHold.GetCauses(), cause)
+}
+
+func (p *Partition) restoring() bool { return p.hold.State == v1.HoldState_HOLD_STATE_RESTORING }
+
+// newCauses lists the replica's reasons for a hold that no entry has answered yet.
+func (p *Partition) newCauses() (causes []uint64) {
+	for _, cause := range p.replica.OwedHolds() {
+		if !slices.Contains(p.hold.Causes, cause) {
+			causes = append(causes, cause)
+		}
+	}
+	return causes
+}
+
+// holdChanging reports that a hold is owed or on its way through the log. No chore may go out.
+func (p *Partition) holdChanging() bool { return p.hold != p.committedHold || len(p.newCauses()) > 0 }
+
+// tickHold makes sure that an idle partition judges something, and so logs the hold that it owes.
+func (p *Partition) tickHold() {
+	if len(p.newCauses()) > 0 && p.replica.Gathered() == 0 {
+		p.replica.Propose(&replica.Request{Command: &wire.Command{Kind: &wire.Command_Inspect{Inspect: &wire.Inspect{}}}})
+	}
+}
+
+func (p *Partition) holdIfOwed(j *judgement) {
+	causes := p.newCauses()
+	if len(causes) == 0 {
+		return
+	}
+	hold := p.hold.CloneVT()
+	hold.Causes = append(hold.Causes, causes...)
+	if p.restoring() {
+		p.logHold(j, hold) // It will be held once it is whole.
+		return
+	}
+	p.beginHold(j, hold)
+}
+
+// nextFloor is the time in microseconds. No step has had an attempt in each of those, nor a task a
+// claim, so it is above all that the lost history issued. It also stays below 2^53, which
+// JavaScript's numbers can hold.
+func nextFloor(hold *wire.Hold, unixMs int64) uint64 {
+	if now := uint64(max(unixMs, 0)) * 1000; now > hold.Floor {
+		return now
+	}
+	// The clock has gone back. A fixed step would repeat a floor that only the lost history had.
+	return hold.Floor + 1 + xxhash.Sum64(wire.Encode(hold))>>28
+}
+
+// beginHold fences every attempt, and raises the floor.
+func (p *Partition) beginHold(j *judgement, hold *wire.Hold) {
+	hold.State, hold.Floor = v1.HoldState_HOLD_STATE_HELD, nextFloor(hold, j.unixMs)
+	for e := range p.tasks.busy.All() {
+		before := e.task.End()
+		e.task.Fence(j.unixMs)
+		p.logChange(j, e, before, e.task.End() != before)
+		hold.Floor = max(hold.Floor, e.task.LastFence())
+	}
+	p.logHold(j, hold)
+}
+
+func (p *Partition) release(j *judgement, r *wire.ReleaseHold) *wire.Reply {
+	switch {
+	case r.Floor != p.hold.Floor || p.restoring():
+		return &wire.Reply{Result: wire.Errorf(connect.CodeAborted, "partition %d was held again meanwhile; reconcile, and release it again", p.replica.Group())}
+	case p.tasks.env.Held:
+		p.logHold(j, &wire.Hold{Floor: p.hold.Floor, Causes: p.hold.Causes})
+	}
+	return &wire.Reply{}
+}
+
+func importReply(outcome ledger.Outcome) *wire.Reply {
+	if outcome.Result.GetError() != nil {
+		return &wire.Reply{Result: outcome.Result}
+	}
+	response := &v1.ImportResponse{Claim: outcome.Result.GetResolve().Claim, Imported: outcome.Changed}
+	return &wire.Reply{Review: &wire.ReviewReply{Import: response}}
+}
+
+// shownHold counts a hold as soon as it is owed, and until its release is committed.
+func (p *Partition) shownHold() v1.HoldState {
+	if p.committedHold.State == v1.HoldState_HOLD_STATE_UNSPECIFIED && p.holdChanging() {
+		return v1.HoldState_HOLD_STATE_HELD
+	}
+	return p.committedHold.State
+}

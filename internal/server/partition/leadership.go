@@ -1,0 +1,163 @@
+package partition
+
+import (
+	"strings"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/wire"
+)
+
+// leadership is the leader's soft state. A new leader builds it again from the live tasks.
+type leadership struct {
+	*Partition
+	term uint64
+	// reign is the applied index at which this began. Unlike the term, it differs for each
+	// leadership of the partition.
+	reign uint64
+
+	judging *judgement // during Judge
+
+	leases
+
+	waiting  map[ledger.Key][]*waiter
+	timeouts timers[*waiter]
+	stirred  []*entry // changed in this entry, with requests waiting on them
+
+	tracker   *chores.Tracker
+	queues    map[chores.Provider]*chores.Queue
+	workers   map[chores.Provider]*workersSeen // has the queues' keys
+	providers []chores.Provider                // the queues' keys, in a fixed order
+	// yieldsUntil is when a hand-over that has not ended this leadership has failed.
+	yieldsUntil time.Duration
+
+	stuck stuck
+	sweep sweep
+}
+
+func newLeadership(p *Partition, term uint64) *leadership {
+	l := &leadership{
+		Partition: p,
+		term:      term,
+		reign:     p.replica.Applied().Index,
+		leases:    leases{moreLeases: map[leaseKey]*lease{}, turnedTo: p.host.Now() / leaseTick},
+		waiting:   map[ledger.Key][]*waiter{},
+		queues:    map[chores.Provider]*chores.Queue{},
+		stuck:     newStuck(p.host),
+		workers:   map[chores.Provider]*workersSeen{},
+	}
+	l.tracker = chores.NewTracker(p.replica.Group(), l.reign, l)
+	return l
+}
+
+// Settings implements chores.Source.
+func (l *leadership) Settings(p chores.Provider) *v1.SetProviderRequest { return l.host.Settings(p) }
+
+// Claim implements chores.Source.
+func (l *leadership) Claim(task ledger.Key, token string) *v1.Claim {
+	c := l.tasks.get(task).task.Claim(token)
+	if c != nil {
+		// A repeat of a pending call would only replay its first answer. That of one item of a batch
+		// would be a new call, unless the provider has a key for the item.
+		unkeyed := c.Grouped && !l.Settings(chores.Provider{Namespace: task.Namespace, Name: c.Provider}).GetKeysPerItem()
+		c.SearchOnly = c.SearchOnly || c.Pending || unkeyed || l.tasks.env.Restored(c.Fence) || ledger.StampedInFuture(c.ClaimedAtMs, l.UnixMs())
+	}
+	return c
+}
+
+// UnixMs implements chores.Source.
+func (l *leadership) UnixMs() int64 { return l.host.UnixMs() }
+
+// Moving implements chores.Source.
+func (l *leadership) Moving(task ledger.Key, token string) bool {
+	e := l.tasks.get(task)
+	return e.uncommitted > 0 && e.task.ClaimMovedFrom(token, e.committedEnd)
+}
+
+// queue returns the chores of a provider that the node has checked to exist.
+func (l *leadership) queue(namespace, name string) *chores.Queue {
+	queue := l.queues[chores.Provider{Namespace: namespace, Name: name}]
+	if queue == nil {
+		p := chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(name)}
+		queue = chores.NewQueue(l.reign, l.host.Now(), func() *v1.SetProviderRequest { return l.host.Settings(p) })
+		queue.Yield(l.yieldsUntil)
+		l.queues[p], l.workers[p] = queue, &workersSeen{cancellerAt: l.host.Now()}
+		l.providers = append(l.providers, p)
+	}
+	return queue
+}
+
+func (l *leadership) bequeath(by time.Duration) *wire.Bequest {
+	l.yieldsUntil = by
+	bequest := &wire.Bequest{}
+	for _, p := range l.providers {
+		if out := l.queues[p].Yield(by); len(out) > 0 {
+			bequest.Providers = append(bequest.Providers, &wire.ChoresOut{Namespace: p.Namespace, Provider: p.Name, Ids: out})
+		}
+	}
+	return bequest
+}
+
+func (l *leadership) inherit(bequest *wire.Bequest) {
+	for _, out := range bequest.GetProviders() {
+		if l.Settings(chores.Provider{Namespace: out.Namespace, Name: out.Provider}) != nil {
+			l.queue(out.Namespace, out.Provider).Inherit(out.Ids)
+		}
+	}
+}
+
+func (l *leadership) poll(q *replica.Request, asked *v1.PollChoresRequest) {
+	now := l.host.Now()
+	request := &v1.PollChoresRequest{
+		Provider:        asked.Provider,
+		Working:         asked.Working,
+		HeedsSearchOnly: asked.HeedsSearchOnly,
+		WaitMs:          uint32(max(q.WaitUntil-now, 0).Milliseconds()),
+	}
+	w := &waiter{request: q}
+	l.hold(w, never) // the queue keeps the time
+	abandon := l.queue(q.Command.Namespace, asked.Provider).Poll(now, request, func(batch *v1.PollChoresResponse) {
+		l.release(w)
+		l.stuck.pollEnded(l.host.Now(), q.Command.Namespace, asked.Provider)
+		q.Answer(&wire.Reply{Result: &v1.Result{Response: &v1.Result_PollChores{PollChores: batch}}})
+	})
+	w.abandon = abandon
+	if len(asked.Working) == 0 {
+		l.noteWorker(chores.Provider{Namespace: q.Command.Namespace, Name: asked.Provider}, asked)
+	}
+}
+
+func (l *leadership) tickChores(now time.Duration) {
+	for _, note := range l.tracker.Notes(now) {
+		l.replica.Propose(&replica.Request{Command: note})
+	}
+	for _, command := range l.tracker.Flush(now) {
+		l.host.Send(command, func(reply *wire.Reply) {
+			if l.lead == l {
+				l.tracker.Answered(l.host.Now(), command, reply.Ack)
+			}
+		})
+	}
+	for _, p := range l.providers {
+		l.queues[p].Tick(now)
+	}
+}
+
+func (l *leadership) status() *v1.StatusResponse {
+	status := &v1.StatusResponse{Partitions: []*v1.PartitionStatus{{
+		Replicas: []*v1.ReplicaStatus{{LiveAttempts: uint64(l.liveAttempts)}},
+		Hold:     l.shownHold(),
+	}}}
+	for _, p := range l.providers {
+		if queued, out, limit := l.queues[p].Status(); queued+out > 0 {
+			status.Providers = append(status.Providers, &v1.ProviderStatus{
+				Namespace: p.Namespace, Name: p.Name,
+				Queued: uint64(queued), BatchesOut: uint64(out), Limit: uint64(limit),
+			})
+		}
+	}
+	return status
+}

@@ -1,0 +1,143 @@
+package partition
+
+import (
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/wire"
+)
+
+const (
+	leaseTick = 10 * time.Millisecond
+	// A lease is looked at at least once in this many ticks, so an ended one is soon let go.
+	wheelSlots = 512
+)
+
+// leases keeps the leader's attempts alive. Every running lease is in one slot of a wheel. A
+// renewal or an end only changes the lease, and is noticed when its slot comes up.
+type leases struct {
+	liveAttempts int
+	moreLeases   map[leaseKey]*lease // those that are not the one in their task's entry
+	wheel        [wheelSlots][]*lease
+	turnedTo     time.Duration // in ticks
+}
+
+// leaseKey can hold the task by address, because a live task stays in memory.
+type leaseKey struct {
+	entry *entry // nil once the attempt has ended
+	step  string
+	epoch uint64
+}
+
+type lease struct {
+	leaseKey
+	reign   uint64
+	length  time.Duration
+	until   time.Duration
+	expired bool // and its expiry is on its way through the log
+}
+
+// ownLease ignores one that an earlier leadership has left in the entry.
+func (l *leadership) ownLease(e *entry) *lease {
+	if e.lease == nil || e.lease.reign != l.reign {
+		return nil
+	}
+	return e.lease
+}
+
+func (l *leadership) findLease(key leaseKey) *lease {
+	if held := l.ownLease(key.entry); held != nil && held.leaseKey == key {
+		return held
+	}
+	return l.moreLeases[key]
+}
+
+func (l *leadership) startLease(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
+	e, length := t.Keeper.(*entry), time.Duration(leaseMs)*time.Millisecond
+	granted := &lease{leaseKey: leaseKey{e, step, epoch}, reign: l.reign, length: length, until: l.host.Now() + length}
+	if l.liveAttempts++; l.ownLease(e) == nil {
+		e.lease = granted
+	} else {
+		l.moreLeases[granted.leaseKey] = granted
+	}
+	l.watchLease(granted)
+}
+
+func (l *leadership) watchLease(held *lease) {
+	tick := min((held.until+leaseTick-1)/leaseTick, l.turnedTo+wheelSlots-1)
+	slot := &l.wheel[max(tick, l.turnedTo+1)%wheelSlots]
+	*slot = append(*slot, held)
+}
+
+func (l *leadership) endLease(t *ledger.Task, step string, epoch uint64) {
+	key := leaseKey{t.Keeper.(*entry), step, epoch}
+	held := l.findLease(key)
+	if l.liveAttempts--; held == key.entry.lease {
+		key.entry.lease = nil
+	} else {
+		delete(l.moreLeases, key)
+	}
+	held.leaseKey = leaseKey{}
+}
+
+func (l *leadership) renew(namespace string, request *v1.RenewRequest) *v1.RenewResponse {
+	now := l.host.Now()
+	response := &v1.RenewResponse{}
+	key := func(a *v1.Attempt) ledger.Key { return ledger.Key{Namespace: namespace, Name: a.Task} }
+	for i, a := range request.Attempts {
+		if i%warmAtOnce == 0 {
+			warm(&l.tasks.index, request.Attempts[i:], key, func(e *entry) byte { return ledger.Touch(e.lease) })
+		}
+		var held *lease
+		if e := l.tasks.find(key(a)); e != nil {
+			held = l.findLease(leaseKey{e, a.Step, a.Epoch})
+		}
+		switch {
+		case held == nil:
+			response.Fenced = append(response.Fenced, a)
+		case held.expired:
+			response.Unreached = append(response.Unreached, a)
+		default:
+			held.until = now + held.length
+		}
+	}
+	return response
+}
+
+func (l *leadership) extendLeases(now time.Duration) {
+	for _, slot := range &l.wheel {
+		for _, held := range slot {
+			held.until = now + held.length
+		}
+	}
+}
+
+func (l *leadership) expireLeases(now time.Duration) {
+	for l.turnedTo < now/leaseTick {
+		l.turnedTo++
+		slot := &l.wheel[l.turnedTo%wheelSlots]
+		for _, held := range *slot {
+			switch {
+			case held.entry == nil:
+			case held.until > now:
+				l.noteHangingCalls(&held.entry.task, held.step)
+				l.watchLease(held)
+			default:
+				l.expire(held)
+			}
+		}
+		*slot = nil
+	}
+}
+
+func (l *leadership) expire(held *lease) {
+	held.expired = true
+	l.host.LeaseExpired()
+	key := held.entry.task.Key()
+	expiry := &wire.Expiry{Attempt: &v1.Attempt{Task: key.Name, Step: held.step, Epoch: held.epoch}}
+	l.replica.Propose(&replica.Request{
+		Command: &wire.Command{Namespace: key.Namespace, Kind: &wire.Command_Expiry{Expiry: expiry}},
+	})
+}

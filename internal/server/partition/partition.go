@@ -1,0 +1,252 @@
+// Package partition is the replicated state of one range of tasks. The leader judges commands by
+// the ledger's rules, and the followers fold the facts that it logs. The leader also keeps what is never logged: leases, parked requests and chores.
+package partition
+
+import (
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
+	"intentledger/internal/server/facts"
+	"intentledger/internal/server/format1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+// Host is the node, as a partition sees it.
+type Host interface {
+	Now() time.Duration
+	UnixMs() int64
+	// Uptime is monotonic like Now, but skips no pause.
+	Uptime() time.Duration
+	Cancels(p chores.Provider) wire.Cancels
+	// Settings is nil for a provider that the node's copy of the directory lacks.
+	Settings(p chores.Provider) *v1.SetProviderRequest
+	// Send takes a command to whichever leader it is for. done is never called at once.
+	Send(command *wire.Command, done func(*wire.Reply))
+	// IdleBytes is how much memory a partition may spend on tasks with no work under way, with
+	// room for so many ordinary ones more.
+	IdleBytes(more int) int
+	// LeaseExpired reports that a lease ran out at this leader.
+	LeaseExpired()
+	// Level is the cluster's.
+	Level() uint32
+	// MadeForRestore reports whether the cluster began as the target of a restore.
+	MadeForRestore() bool
+	// Holds reports whether a task belongs to a partition.
+	Holds(partition uint32, task string) bool
+}
+
+// wideTask is how many live attempts make a task one that could crowd others out.
+const wideTask = 16
+
+// Partition implements replica.Machine.
+type Partition struct {
+	host    Host
+	replica *replica.Replica
+	tasks   cache
+	voids   voids
+	holds
+	lead  *leadership // nil on a follower
+	probe Probe       // nil outside a simulation
+
+	decoded facts.Entry    // reused by Fold
+	format1 *format1.Judge // nil once the log holds facts
+}
+
+// New returns the machine of a replica whose records are in store.
+func New(cluster string, r *replica.Replica, store ledger.Store, tuning *ledger.Tuning, probe Probe, host Host) *Partition {
+	p := &Partition{host: host, replica: r, probe: probe}
+	p.tasks.env = &ledger.Env{
+		Cluster: cluster, Store: store, Tuning: tuning,
+		CannotCancel: p.cannotCancel,
+		WatchBegan:   func(unixMs int64) { p.voids.note(host.Now(), unixMs) },
+	}
+	return p
+}
+
+// Load implements replica.Machine.
+func (p *Partition) Load() {
+	p.format1 = nil
+	p.loadHold()
+	p.tasks.load()
+}
+
+// Forget implements replica.Machine.
+func (p *Partition) Forget() {
+	p.format1 = nil
+	p.loadHold()
+	p.tasks.forget()
+}
+
+// Save implements replica.Machine.
+func (p *Partition) Save(b *storage.Batch) {
+	p.saveHold(b)
+	p.tasks.save(b)
+}
+
+// Saved implements replica.Machine.
+func (p *Partition) Saved() {
+	p.tasks.saved()
+	p.evict()
+}
+
+// evict lets idle tasks have the memory that busy ones had lately. Under overload many tasks wait
+// between two steps, and reading one back costs every replica more than several effects do.
+func (p *Partition) evict() { p.tasks.evict(p.host.IdleBytes(p.tasks.fewerBusy(p.host.Now()))) }
+
+// Digest summarizes a task, for comparing replicas.
+func (p *Partition) Digest(task ledger.Key) uint64 {
+	if e := p.tasks.find(task); e != nil {
+		return e.task.Digest()
+	}
+	return ledger.Open(p.tasks.env, task).Digest()
+}
+
+// Task names the one task that a command concerns, or is empty.
+func Task(c *wire.Command) string {
+	switch kind := c.Kind.(type) {
+	case *wire.Command_Op:
+		return kind.Op.Task()
+	case *wire.Command_Expiry:
+		return kind.Expiry.Attempt.GetTask()
+	case *wire.Command_Settlement:
+		return kind.Settlement.Finding.GetTask()
+	case *wire.Command_Review:
+		return kind.Review.Task()
+	}
+	return ""
+}
+
+func taskKey(c *wire.Command) ledger.Key {
+	return ledger.Key{Namespace: c.Namespace, Name: Task(c)}
+}
+
+// Serve implements replica.Machine.
+func (p *Partition) Serve(q *replica.Request) {
+	if c := q.Command; p.restoring() && c.GetRestore() == nil && c.GetInspect() == nil {
+		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "the ledger is being restored from a backup")})
+		return
+	}
+	switch kind := q.Command.Kind.(type) {
+	case *wire.Command_Announcement:
+		queue := p.lead.queue(q.Command.Namespace, kind.Announcement.Provider)
+		q.Answer(&wire.Reply{Ack: queue.Announce(p.host.Now(), kind.Announcement)})
+		return
+	case *wire.Command_Review:
+		p.serveReview(q)
+		return
+	case *wire.Command_Backup:
+		p.serveBackup(q)
+		return
+	case *wire.Command_Inspect:
+		p.replica.Read(q)
+		return
+	}
+	switch op := q.Command.GetOp().GetRequest().(type) {
+	case *v1.Op_GetTask, *v1.Op_GetStanding, *v1.Op_ListEffects:
+		p.replica.Read(q)
+	case *v1.Op_Renew:
+		// A deposed leader would call its successor's attempts fenced, so that word waits
+		// until a majority has confirmed this one.
+		if response := p.lead.renew(q.Command.Namespace, op.Renew); len(response.Fenced) == 0 {
+			q.Answer(renewed(response))
+		} else {
+			p.replica.Read(q)
+		}
+	case *v1.Op_PollChores:
+		p.lead.poll(q, op.PollChores)
+	default:
+		p.replica.Propose(q)
+	}
+}
+
+// Underway reports whether a command is for a task that is at work, in a few steps at once.
+func (p *Partition) Underway(c *wire.Command) bool {
+	e := p.tasks.find(taskKey(c))
+	return e != nil && !e.task.Empty() && e.task.Attempts() < wideTask
+}
+
+// Repeats reports whether a command is the Begin of an attempt that is live already.
+func (p *Partition) Repeats(c *wire.Command) bool {
+	e, begin := p.tasks.find(taskKey(c)), c.GetOp().GetBegin()
+	return e != nil && begin != nil && e.task.Repeats(begin)
+}
+
+// Read implements replica.Machine.
+func (p *Partition) Read(q *replica.Request) {
+	switch op := q.Command.GetOp(); {
+	case q.Command.GetReview() != nil:
+		p.answerRead(q, p.readReview(q.Command))
+	case q.Command.GetBackup() != nil:
+		p.readBackup(q)
+	case op == nil:
+		q.Answer(&wire.Reply{Status: p.lead.status(), HoldFloor: p.committedHold.Floor})
+	case op.GetRenew() != nil:
+		q.Answer(renewed(p.lead.renew(q.Command.Namespace, op.GetRenew())))
+	default:
+		p.answerRead(q, &wire.Reply{Result: p.tasks.get(taskKey(q.Command)).task.Read(op)})
+	}
+}
+
+// answerRead holds back a reply that may show what is not committed yet.
+func (p *Partition) answerRead(q *replica.Request, reply *wire.Reply) {
+	if e := p.tasks.find(taskKey(q.Command)); e != nil && e.uncommitted == 0 {
+		q.Answer(reply)
+		return
+	}
+	p.replica.AnswerOnceCommitted(q, reply)
+}
+
+func renewed(response *v1.RenewResponse) *wire.Reply {
+	return &wire.Reply{Result: &v1.Result{Response: &v1.Result_Renew{Renew: response}}}
+}
+
+// Lead implements replica.Machine.
+func (p *Partition) Lead(term uint64, inherited *wire.Bequest) {
+	p.lead = newLeadership(p, term)
+	p.lead.inherit(inherited)
+	if p.restoring() {
+		return // Its tasks are not whole yet, so they get no leases or chores.
+	}
+	p.tasks.env.Observer = p.lead
+	for e := range p.tasks.busy.All() {
+		e.task.Replay(p.lead)
+	}
+}
+
+// Bequeath implements replica.Machine.
+func (p *Partition) Bequeath(by time.Duration) *wire.Bequest { return p.lead.bequeath(by) }
+
+// Follow implements replica.Machine.
+func (p *Partition) Follow() {
+	lead := p.lead
+	p.tasks.env.Observer = nil
+	p.lead = nil
+	lead.bounceParked()
+}
+
+// Tick implements replica.Machine.
+func (p *Partition) Tick() {
+	now := p.host.Now()
+	p.tickHold()
+	p.evict()
+	if p.restoring() || p.holdChanging() {
+		return
+	}
+	p.lead.expireLeases(now)
+	p.lead.expireWaits(now)
+	p.lead.tickChores(now)
+	p.lead.sweepClosed(now)
+}
+
+// Resumed gives every lease a full term: the node was paused, and heard no renewals.
+func (p *Partition) Resumed() {
+	if p.lead != nil {
+		p.lead.extendLeases(p.host.Now())
+	}
+}

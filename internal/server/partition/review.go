@@ -1,0 +1,61 @@
+package partition
+
+import (
+	"time"
+
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/wire"
+)
+
+func (p *Partition) serveReview(q *replica.Request) {
+	if r := q.Command.GetReview(); r.GetClose() != nil || r.GetImport() != nil || r.GetFence() != nil {
+		p.replica.Propose(q)
+	} else {
+		p.replica.Read(q)
+	}
+}
+
+func (p *Partition) readReview(c *wire.Command) *wire.Reply {
+	r := c.GetReview()
+	if query := r.GetWaiting(); query != nil {
+		return &wire.Reply{Review: &wire.ReviewReply{Waiting: p.lead.listStuck(c.Namespace, query)}}
+	}
+	task := &p.tasks.get(taskKey(c)).task
+	if request := r.GetHistory(); request != nil {
+		page, refusal := task.History(request)
+		return &wire.Reply{Result: refusal, Review: &wire.ReviewReply{History: page}}
+	}
+	return &wire.Reply{Review: &wire.ReviewReply{Task: task.Describe()}}
+}
+
+// A sweep walks the store's list of tasks that are due for upkeep, a few each tick. It also takes
+// up the work that an earlier leader left.
+type sweep struct {
+	at     time.Duration
+	cursor []byte
+}
+
+const (
+	// The pause between sweeps lets the store catch up with the last, so few commands are repeats.
+	sweepEvery   = 2 * time.Second
+	sweepPerTick = 16
+)
+
+func (l *leadership) sweepClosed(now time.Duration) {
+	if now < l.sweep.at {
+		return
+	}
+	var due []ledger.Key
+	due, l.sweep.cursor = ledger.DueForUpkeep(l.tasks.env.Store, l.host.UnixMs(), l.sweep.cursor, sweepPerTick)
+	for _, task := range due {
+		l.proposeUpkeep(task)
+	}
+	if l.sweep.cursor == nil {
+		l.sweep.at = now + sweepEvery
+	}
+}
+
+func (l *leadership) proposeUpkeep(task ledger.Key) {
+	l.replica.Propose(&replica.Request{Command: wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}})})
+}

@@ -1,0 +1,217 @@
+package partition
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/tally"
+	"intentledger/internal/server/wire"
+)
+
+// stuck is the leader's index of waiting claims: those that are unresolved, DUPLICATE, unfounded or
+// disputed, and calls that hang. Effects that are only pending have lists of their own. A page
+// of them costs the same however many tasks are stored, and however many claims wait.
+type stuck struct {
+	byToken map[string]*stuckClaim
+	// Each claim is in two lists: its provider's, and its namespace's, which has no provider name.
+	lists    map[listName]*btree.BTreeG[*stuckClaim]
+	polledAt map[chores.Provider]time.Duration // when a poll last ended
+	began    time.Duration
+	host     Host
+	// Ages go by a clock that cannot jump: the wall clock as it was at first, plus the time since.
+	uptimeToUnixMs int64
+	counts         tally.ClaimCounts
+	pending        int
+}
+
+// stuckClaim can hold the task by address, because a live task stays in memory.
+type stuckClaim struct {
+	task            *ledger.Task
+	token, provider string
+	sinceMs         int64
+	learntAt        time.Duration // The late-call bound runs from here.
+	last            v1.Outcome
+	state           v1.ClaimState
+	onlyPending     bool
+}
+
+type listName struct {
+	chores.Provider
+	pending bool
+}
+
+func newStuck(host Host) stuck {
+	return stuck{
+		byToken:  map[string]*stuckClaim{},
+		lists:    map[listName]*btree.BTreeG[*stuckClaim]{},
+		polledAt: map[chores.Provider]time.Duration{},
+		began:    host.Now(),
+		host:     host, uptimeToUnixMs: host.UnixMs() - host.Uptime().Milliseconds(),
+	}
+}
+
+func (s *stuck) nowMs() int64 { return s.uptimeToUnixMs + s.host.Uptime().Milliseconds() }
+
+// sinceMs is when a claim entered its state. Its stamp may be from a clock that was wrong.
+func (s *stuck) sinceMs(view ledger.ClaimView) int64 {
+	age := max(s.host.UnixMs()-view.MovedAtMs, int64(view.WaitedMs))
+	since := s.nowMs() - age
+	if (time.Duration(since-view.MovedAtMs) * time.Millisecond).Abs() < time.Second {
+		return view.MovedAtMs // so that a cursor means the same to the next leader
+	}
+	return since
+}
+
+func (s *stuck) ageMs(c *stuckClaim) uint64 { return uint64(max(s.nowMs()-c.sinceMs, 0)) }
+
+func stuckBefore(a, b *stuckClaim) bool {
+	return cmp.Or(cmp.Compare(a.sinceMs, b.sinceMs), cmp.Compare(a.token, b.token)) < 0
+}
+
+func (c *stuckClaim) listNames() [2]listName {
+	namespace := chores.Provider{Namespace: c.task.Key().Namespace}
+	return [2]listName{{namespace, c.onlyPending}, {c.fullProvider(), c.onlyPending}}
+}
+
+func (c *stuckClaim) fullProvider() chores.Provider {
+	return chores.Provider{Namespace: c.task.Key().Namespace, Name: c.provider}
+}
+
+// count keeps the numbers for metrics.
+func (s *stuck) count(c *stuckClaim, change int) {
+	if c.onlyPending {
+		s.pending += change
+	} else {
+		s.counts[c.state] += change
+	}
+}
+
+func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) {
+	if view.State == v1.ClaimState_CLAIM_STATE_CLAIMED {
+		return
+	}
+	committed := view.State == v1.ClaimState_CLAIM_STATE_COMMITTED
+	forPerson := view.Unfounded || view.Disputed
+	if old := s.byToken[view.Token]; old != nil {
+		if old.state == view.State && !committed {
+			return
+		}
+		delete(s.byToken, old.token)
+		s.count(old, -1)
+		for _, name := range old.listNames() {
+			s.lists[name].Delete(old)
+		}
+	}
+	switch {
+	case committed && forPerson:
+		s.add(now, t, view, false)
+	case committed && view.Pending:
+		s.add(now, t, view, true)
+	case committed, view.State == v1.ClaimState_CLAIM_STATE_COMPENSATED,
+		view.State == v1.ClaimState_CLAIM_STATE_VOID, view.State == v1.ClaimState_CLAIM_STATE_AMENDED:
+	default:
+		s.add(now, t, view, false)
+	}
+}
+
+// hangsAfter is how long a call may run before it is listed.
+const hangsAfter = time.Minute
+
+// noteHangingCalls lists the long calls of an attempt that is still being renewed.
+func (l *leadership) noteHangingCalls(t *ledger.Task, step string) {
+	for _, call := range t.CallsGrantedBy(step, l.host.UnixMs()-hangsAfter.Milliseconds()) {
+		if l.stuck.byToken[call.Token] == nil {
+			l.stuck.add(l.host.Now(), t, call, false)
+		}
+	}
+}
+
+func (s *stuck) add(now time.Duration, t *ledger.Task, view ledger.ClaimView, onlyPending bool) {
+	c := &stuckClaim{task: t, token: view.Token, provider: view.Provider, sinceMs: s.sinceMs(view), state: view.State, onlyPending: onlyPending}
+	c.learntAt = now - time.Duration(view.WaitedMs)*time.Millisecond
+	s.count(c, +1)
+	s.byToken[c.token] = c
+	for _, name := range c.listNames() {
+		if s.lists[name] == nil {
+			s.lists[name] = btree.NewBTreeGOptions(stuckBefore, btree.Options{NoLocks: true})
+		}
+		s.lists[name].Set(c)
+	}
+}
+
+func (s *stuck) found(t *ledger.Task, f *v1.Finding) {
+	if c := s.byToken[f.Token]; c != nil && c.task == t && !f.Manual && f.ChoreId != "" {
+		c.last = f.Outcome
+	}
+}
+
+func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire.WaitingPage {
+	now := l.host.Now()
+	page := &wire.WaitingPage{Polled: l.polled(now, namespace), NewlyLed: now-l.stuck.began < pollGap}
+	list := l.stuck.lists[listName{chores.Provider{Namespace: namespace, Name: query.Provider}, query.Pending}]
+	if list == nil {
+		return page
+	}
+	page.Total = uint64(list.Len())
+	after := &stuckClaim{sinceMs: query.After.GetSinceMs(), token: query.After.GetToken()}
+	list.Ascend(after, func(c *stuckClaim) bool {
+		if l.stuck.ageMs(c) < query.MinAgeMs {
+			return false
+		}
+		if page.More = len(page.Waiters) == int(query.Limit); !page.More && stuckBefore(after, c) {
+			page.Waiters = append(page.Waiters, l.showStuck(now, c))
+		}
+		return !page.More
+	})
+	return page
+}
+
+func (l *leadership) showStuck(now time.Duration, c *stuckClaim) *wire.Waiter {
+	w := &wire.Waiter{
+		Claim:  &v1.WaitingClaim{Claim: c.task.ActiveClaim(c.token), SinceMs: c.sinceMs, LastOutcome: c.last, AgeMs: l.stuck.ageMs(c)},
+		Closed: c.task.Closed(),
+		Held:   l.tasks.env.Held,
+	}
+	w.NoCancel = l.CannotCancel(c.fullProvider())
+	w.Restored = l.tasks.env.Restored(w.Claim.Claim.Fence)
+	if s := l.host.Settings(c.fullProvider()); s != nil && s.LateCallBoundMs != nil {
+		w.BoundMs = s.LateCallBoundMs
+		w.BoundLeftMs = uint32(max(int64(*w.BoundMs)-(now-c.learntAt).Milliseconds(), 0))
+	}
+	return w
+}
+
+// pollGap is the longest that a worker is expected to stay away between two polls, or to take
+// to find a new leader.
+const pollGap = 3 * time.Second
+
+func (s *stuck) pollEnded(now time.Duration, namespace, provider string) {
+	s.polledAt[chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(provider)}] = now
+}
+
+// polled lists the namespace's providers whose queue is here and has a worker.
+func (l *leadership) polled(now time.Duration, namespace string) (names []string) {
+	if len(l.providers) == 0 {
+		return nil
+	}
+	for _, p := range l.providers {
+		at, ever := l.stuck.polledAt[p]
+		if _, out, _ := l.queues[p].Status(); p.Namespace == namespace && (out > 0 || ever && now-at < pollGap) {
+			names = append(names, p.Name)
+		}
+	}
+	for _, w := range l.timeouts {
+		if c := w.request.Command; c.Namespace == namespace && c.GetOp().GetPollChores() != nil {
+			names = append(names, c.GetOp().GetPollChores().Provider)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

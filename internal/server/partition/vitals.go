@@ -1,0 +1,38 @@
+package partition
+
+import (
+	"time"
+
+	"intentledger/internal/server/tally"
+)
+
+// AddVitals adds what a leader knows to v. It costs a step for each provider, however many
+// claims wait.
+func (p *Partition) AddVitals(v *tally.Vitals) {
+	l := p.lead
+	if l == nil {
+		return
+	}
+	v.Led++
+	v.LiveAttempts += l.liveAttempts
+	for state, count := range l.stuck.counts {
+		v.Claims[state] += count
+	}
+	v.PendingEffects += l.stuck.pending
+	for name, list := range l.stuck.lists {
+		provider := name.Provider
+		if provider.Name == "" || name.pending {
+			continue // A namespace's claims are in their providers' lists too, and pending effects are no backlog.
+		}
+		b := tally.Backlog{Claims: list.Len()}
+		if oldest, ok := list.Min(); ok {
+			b.Oldest = time.Duration(l.stuck.ageMs(oldest)) * time.Millisecond
+		}
+		v.Providers[provider] = v.Providers[provider].Plus(b)
+	}
+	for _, provider := range l.providers {
+		var b tally.Backlog
+		b.Chores, b.BatchesOut, b.Limit = l.queues[provider].Status()
+		v.Providers[provider] = v.Providers[provider].Plus(b)
+	}
+}

@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+// The state is written behind: the log alone makes a write durable. Many tasks begin and
+// end between two checkpoints, and are then written once. A checkpoint holds the loop up,
+// so a busy group takes small ones.
+const (
+	checkpointEvery = time.Second
+	checkpointBytes = 768 << 10
+)
+
+type checkpoint struct {
+	checkpointAt time.Duration
+	unsaved      int // bytes of the entries applied since the last
+	// A checkpoint is under way from the machine's Save to its Saved, and on the lane for the last part.
+	saving, writing bool
+	// The indexes that the store shows, and has on disk.
+	saved, durable uint64
+}
+
+// Dispensable is the index up to which the log is no longer needed. A damaged replica can give no
+// snapshot, so it keeps its log for a peer that lags and may have the only good copy of a record.
+func (r *Replica) Dispensable() uint64 {
+	if r.Damaged() {
+		return 0
+	}
+	return min(r.durable, r.pinnedIndex())
+}
+
+// AwaitFlush returns what to call after a flush of the state that begins now, or nil if
+// that would free none of the log.
+func (r *Replica) AwaitFlush() func() {
+	saved := r.saved
+	if min(saved, r.pinnedIndex()) <= r.durable {
+		return nil
+	}
+	return func() { r.durable = saved }
+}
+
+func (r *Replica) tickCheckpoint(now time.Duration) {
+	// A newcomer waits for a snapshot that shows it as a member, and so does any follower that is
+	// far behind. If the leader can commit nothing without them, it must checkpoint without its proposals.
+	if r.saved < r.config.Index && r.role == raft.StateLeader && !r.serving && len(r.proposals) > 0 {
+		r.rewind()
+	}
+	due := now >= r.checkpointAt || r.unsaved >= checkpointBytes || r.saved < r.config.Index
+	if !due || r.saving || r.stale || r.closed || r.saved == r.applied.Index {
+		return
+	}
+	r.checkpointAt, r.unsaved = now+r.jitter(r.tuning.CheckpointEvery), 0
+	r.saving = true
+	batch := r.state.NewBatch()
+	r.machine.Save(batch)
+	if len(r.proposals) == 0 {
+		r.writeCheckpoint(batch)
+	} else {
+		r.proposals[len(r.proposals)-1].checkpoint = batch
+	}
+}
+
+// markAt describes this replica's records, once they show the entries up to a point.
+func (r *Replica) markAt(at storage.Point, members *wire.Config) storage.Mark {
+	config := members.CloneVT()
+	config.Level, config.AheadUntil = r.level, 0
+	if r.aheadUntil > at.Index {
+		config.AheadUntil = r.aheadUntil
+	}
+	return storage.Mark{Point: at, Config: wire.Encode(config)}
+}
+
+// writeCheckpoint stores a batch that holds the state as of the applied entry.
+func (r *Replica) writeCheckpoint(batch *storage.Batch) {
+	mark := r.markAt(r.applied, r.config)
+	r.writing = true
+	r.host.Work(func() error { return r.state.Write(batch, mark) }, func() {
+		r.saving, r.writing, r.saved = false, false, mark.Index
+		r.machine.Saved()
+		r.refold()
+	})
+}

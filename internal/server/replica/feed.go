@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/facts"
+	"intentledger/internal/server/storage"
+)
+
+// A backup is fed from the store and from the committed log, never from the machine, whose memory
+// runs ahead of the commit on a leader. Both are read on the state lane.
+
+// logPageBytes bounds the time for which a page of the log holds the lane.
+const logPageBytes = 1 << 20
+
+// ErrNotExtended means that a backup holds a write that the group does not.
+var ErrNotExtended = errors.New("the backup has writes that the cluster lacks")
+
+// Unsaved is the size of the applied entries that wait for a checkpoint.
+func (r *Replica) Unsaved() int {
+	if !r.running() || r.saved == r.applied.Index { // None is coming, as after a snapshot.
+		return 0
+	}
+	return r.unsaved
+}
+
+// CheckReached returns ErrNotExtended if an index that was once committed no longer is. Only a
+// machine's Read may call it, since a deposed leader may be behind.
+func (r *Replica) CheckReached(index uint64) error {
+	if index > r.applied.Index {
+		return fmt.Errorf("%w: the backup has the log up to entry %d, and the log ends at %d", ErrNotExtended, index, r.applied.Index)
+	}
+	return nil
+}
+
+// ReadStore runs read on the lane, and then done on the loop. The store is written only on that
+// lane, so it stands still meanwhile.
+func (r *Replica) ReadStore(read func(*storage.GroupState), done func()) {
+	r.host.Work(func() error {
+		read(r.state)
+		return nil
+	}, done)
+}
+
+// ReadLog gives done a page of the committed entries that follow a position, or ErrNotExtended.
+// Only a machine's Read may call it.
+func (r *Replica) ReadLog(after *v1.LogPosition, done func(*v1.ReadLogResponse, error)) {
+	if err := r.CheckReached(after.GetIndex()); err != nil {
+		done(nil, err)
+		return
+	}
+	term, err := r.log.Term(after.GetIndex())
+	if err != nil {
+		done(&v1.ReadLogResponse{Compacted: true}, nil)
+		return
+	}
+	if term != after.GetTerm() {
+		done(nil, otherEntry(after))
+		return
+	}
+	// The entry at the position is read too, for its checksum, unless the log starts after it.
+	first, _ := r.log.FirstIndex()
+	committed := r.applied.Index
+	excerpt := r.log.Excerpt(max(first, after.GetIndex()), committed, logPageBytes)
+	var page *v1.ReadLogResponse
+	r.host.Work(func() error {
+		page, err = logPage(excerpt, after, committed)
+		return nil
+	}, func() { done(page, err) })
+}
+
+func logPage(excerpt *storage.Excerpt, after *v1.LogPosition, committed uint64) (*v1.ReadLogResponse, error) {
+	entries, ok := excerpt.Read()
+	if !ok {
+		return &v1.ReadLogResponse{Compacted: true}, nil
+	}
+	page := &v1.ReadLogResponse{Last: after}
+	for _, e := range entries {
+		switch {
+		case e.GetIndex() == after.GetIndex():
+			if after.Checksum != 0 && after.Checksum != xxhash.Sum64(e.Data) {
+				return nil, otherEntry(after)
+			}
+		case e.GetType() != pb.EntryNormal || len(e.Data) == 0:
+		case facts.IsFormat1(e.Data): // It holds commands. Their facts are only in the store.
+			return &v1.ReadLogResponse{Compacted: true}, nil
+		default:
+			page.Entries = append(page.Entries, e.Data)
+		}
+	}
+	if len(entries) > 0 {
+		last := entries[len(entries)-1]
+		page.Last = &v1.LogPosition{Index: last.GetIndex(), Term: last.GetTerm(), Checksum: xxhash.Sum64(last.Data)}
+	}
+	page.Current = page.Last.GetIndex() == committed
+	return page, nil
+}
+
+func otherEntry(at *v1.LogPosition) error {
+	return fmt.Errorf("%w: entry %d of the log is not the one that was copied", ErrNotExtended, at.GetIndex())
+}

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"intentledger/internal/server/facts"
+	"intentledger/internal/server/storage"
+)
+
+// A leader's machine runs ahead of the commit. If the entries that it judged are then overwritten,
+// its memory holds what never happened. The replica rewinds: the machine goes back to the store,
+// which only ever shows committed entries, and folds the log again from there.
+type folding struct {
+	// stale is set from the start of a rewind to its end, and while the replica is damaged. It goes on
+	// in Raft meanwhile, but its machine is given nothing, and is not saved.
+	stale bool
+	// aheadUntil is the last entry that records from a peer may show already. Beyond it, an entry
+	// that does not fit the state is an error.
+	aheadUntil uint64
+
+	// forgotten is the end of the log at the last rewind. Entries of this leader's that are still on
+	// their way are no longer in memory, so it must not judge before they are applied.
+	forgotten storage.Point
+	level     uint32 // the highest that the machine has met
+	failure   error  // why the replica has stopped for good
+}
+
+// InStep reports whether the machine holds exactly the applied entries.
+func (r *Replica) InStep() bool { return !r.stale && len(r.proposals) == 0 && !r.closed }
+
+func (r *Replica) apply(e *pb.Entry) {
+	if len(r.proposals) > 0 && r.proposals[0].term != e.GetTerm() {
+		r.rewind()
+		if r.closed {
+			return
+		}
+	}
+	r.applied = storage.Point{Index: e.GetIndex(), Term: e.GetTerm()}
+	r.unsaved += len(e.Data)
+	switch {
+	case e.GetType() == pb.EntryConfChangeV2:
+		r.applyConfig(e)
+	case len(r.proposals) > 0:
+		r.level = max(r.level, facts.LevelOf(e.Data))
+		r.commitProposal(len(e.Data))
+	case !r.stale:
+		r.fold(e)
+	}
+	r.serveIfReady()
+	if r.role != raft.StateLeader {
+		// One that lags far behind reads its entries back, rather than hold them all.
+		r.log.Release(max(r.applied.Index, r.synced.Index-min(r.synced.Index, maxInflightMessages)))
+	}
+}
+
+// fold gives the machine a committed entry that it has not judged.
+func (r *Replica) fold(e *pb.Entry) {
+	if e.GetType() != pb.EntryNormal || len(e.Data) == 0 { // A leader's first entry is empty.
+		return
+	}
+	if !facts.IsFormat1(e.Data) && !r.meetLevel(facts.LevelOf(e.Data)) {
+		return
+	}
+	mayRepeat := e.GetIndex() <= r.aheadUntil
+	if mayRepeat && facts.IsFormat1(e.Data) {
+		r.startRenewal(r.aheadUntil) // Commands mean something else in a later state.
+		return
+	}
+	if err := r.machine.Fold(e.GetTerm(), e.Data, mayRepeat); err != nil {
+		r.stop(fmt.Errorf("entry %d does not fit its state: %w", e.GetIndex(), err))
+	}
+}
+
+// meetLevel stops the replica, and returns false, at a level that this release cannot read.
+func (r *Replica) meetLevel(level uint32) bool {
+	if !r.host.Knows(level) {
+		r.stop(fmt.Errorf("its group is at level %d, which this release does not know", level))
+		return false
+	}
+	r.level = max(r.level, level)
+	return true
+}
+
+// stop takes the replica out of its group, and leaves its disk as it is.
+func (r *Replica) stop(why error) {
+	r.logger.Error("this replica stops, and changes nothing", "because", why)
+	r.failure = why
+	r.Close()
+	r.host.LeaderChanged(r)
+}
+
+func (r *Replica) rewind() {
+	r.dropUncommitted()
+	r.stale = true
+	r.refold()
+}
+
+// dropUncommitted gives up what the machine judged, and a checkpoint that waits for it.
+func (r *Replica) dropUncommitted() {
+	r.stopServing()
+	r.proposals, r.proposed, r.forgotten = nil, 0, r.log.Last()
+	r.saving = r.writing
+}
+
+// refold ends a rewind, unless the store is about to change. It is then called again.
+func (r *Replica) refold() {
+	if !r.stale || r.writing || !r.running() || r.Damaged() {
+		return
+	}
+	r.logger.Info("folding the log again", "from", r.saved+1, "to", r.applied.Index)
+	r.machine.Forget()
+	for next := r.saved + 1; next <= r.applied.Index && !r.closed && !r.Damaged(); next++ {
+		entries, err := r.log.Entries(next, next+1, 0)
+		if err != nil {
+			panic(fmt.Errorf("group %d, entry %d: %w", r.group, next, err))
+		}
+		r.fold(entries[0])
+	}
+	r.stale = r.Damaged()
+	r.serveIfReady()
+}

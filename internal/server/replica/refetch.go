@@ -1,0 +1,228 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+// A damaged log still knows the index and term of an entry whose data is lost, and any peer's entry
+// with the same two is the same entry.
+//
+// A lost entry that the state shows matters only to a peer that lags. One beyond the state's mark
+// may be a change of members, so the replica takes no part in its group until it has the entry
+// again, has a state that shows it, or knows that it was never committed.
+
+const (
+	maxEntriesAsked = 512
+	// Renewing the whole state is the last resort, so a peer's log gets this long to answer.
+	renewAfter = time.Second
+	// Nothing waits for lost entries that the state shows.
+	askForOldEvery = time.Second
+)
+
+// refetch is the search for lost entries.
+type refetch struct {
+	lost      []storage.Point // ascending
+	blocked   bool            // at Open, one lay beyond the mark
+	refetchAt time.Duration
+	savedBy   map[uint64]uint64 // the mark of each peer that has answered
+
+	// What is known about the first lost entry beyond the mark.
+	sought      storage.Point
+	soughtSince time.Duration
+	absentAt    []uint64 // peers that never had it
+	unsure      []uint64 // peers that lack it, but have lost data
+}
+
+func (r *Replica) startRefetch() {
+	f := &r.refetch
+	f.lost, f.savedBy = r.log.Missing(), map[uint64]uint64{}
+	f.blocked = len(r.lostAfter(r.saved)) > 0
+	if len(f.lost) > 0 {
+		r.logger.Warn("the log has lost entries; asking the other replicas for them", "entries", len(f.lost))
+	}
+}
+
+// lostAfter returns the lost entries beyond an index.
+func (r *Replica) lostAfter(index uint64) []storage.Point {
+	lost := r.refetch.lost
+	first, _ := slices.BinarySearchFunc(lost, index+1, func(p storage.Point, index uint64) int { return cmp.Compare(p.Index, index) })
+	return lost[first:]
+}
+
+// readableBefore returns hi, or the index of the first lost entry from lo on if that is lower.
+func (r *Replica) readableBefore(lo, hi uint64) uint64 {
+	if lost := r.lostAfter(lo - 1); len(lost) > 0 {
+		return min(hi, lost[0].Index)
+	}
+	return hi
+}
+
+func (r *Replica) tickRefetch(now time.Duration) {
+	if len(r.refetch.lost) > 0 && !r.closed && now >= r.refetch.refetchAt {
+		r.askForEntries(r.peers())
+	}
+}
+
+func (r *Replica) askForEntries(peers []uint64) {
+	f, now := &r.refetch, r.host.Now()
+	f.lost = r.log.Missing() // the log may have been shortened
+	var wanted []storage.Point
+	switch {
+	case !f.blocked:
+		wanted, f.refetchAt = r.lostAfter(r.lowestMark()), now+askForOldEvery
+	case len(r.lostAfter(r.saved)) == 0:
+		r.reopen("fetched the lost entries")
+		return
+	default:
+		wanted, f.refetchAt = r.lostAfter(r.saved), now+askEvery
+		if wanted[0] != f.sought {
+			f.sought, f.soughtSince, f.absentAt, f.unsure = wanted[0], now, nil, nil
+		}
+	}
+	request := &wire.EntryRequest{Nonce: r.nonce}
+	for _, p := range wanted[:min(len(wanted), maxEntriesAsked)] {
+		request.Entries = append(request.Entries, position(p))
+	}
+	for _, id := range peers {
+		r.send(id, &wire.GroupMessage{Kind: &wire.GroupMessage_EntryRequest{EntryRequest: request}})
+	}
+}
+
+func (r *Replica) answerEntries(to uint64, request *wire.EntryRequest) {
+	reply := &wire.EntryReply{Report: r.report(request.Nonce), Saved: r.saved, Unsure: r.mayHaveLostEntries()}
+	size := 0
+	for _, p := range request.Entries {
+		if size >= r.tuning.MessageBytes {
+			break
+		}
+		if e := r.log.Entry(point(p)); e != nil {
+			size += len(e.Data)
+			entry := &wire.RaftEntry{Term: p.Term, Type: int32(e.GetType()), Data: e.Data}
+			reply.Found = append(reply.Found, &wire.FoundEntry{Index: p.Index, Entry: entry})
+		}
+	}
+	if len(request.Entries) > 0 && r.lacks(point(request.Entries[0])) {
+		reply.Absent = request.Entries[0]
+	}
+	r.afterSync(func() { r.send(to, &wire.GroupMessage{Kind: &wire.GroupMessage_EntryReply{EntryReply: reply}}) })
+}
+
+// NoEntries answers an EntryRequest for a node that has no replica of the group, as ReportNothing
+// answers an Ask.
+func NoEntries(m *wire.GroupMessage) *wire.GroupMessage {
+	request := m.GetEntryRequest()
+	reply := &wire.EntryReply{Report: &wire.Report{Nonce: request.Nonce, Blank: true}, Unsure: true}
+	if len(request.Entries) > 0 {
+		reply.Absent = request.Entries[0]
+	}
+	return &wire.GroupMessage{Group: m.Group, Kind: &wire.GroupMessage_EntryReply{EntryReply: reply}}
+}
+
+func (r *Replica) mayHaveLostEntries() bool {
+	return r.blank || r.lostRecords && (!r.vouched || len(r.floors) > 0)
+}
+
+// lacks reports whether the log does not lead through an entry. A write that a power cut may have
+// torn counts as not made, or two replicas that were both making it would wait for each other.
+func (r *Replica) lacks(entry storage.Point) bool {
+	first, _ := r.log.FirstIndex()
+	// With a later term after it, the entry was in the log of that term's leader.
+	torn := r.log.MayBeTorn(entry) && r.log.Last().Term == entry.Term
+	return entry.Index >= first && (!r.log.Has(entry) || torn)
+}
+
+func (r *Replica) receiveEntries(from uint64, reply *wire.EntryReply) {
+	f := &r.refetch
+	if reply.Report.GetNonce() != r.nonce || len(f.lost) == 0 {
+		return
+	}
+	r.noteReported(reply.Report.Config, reply.Report.Pending)
+	for _, found := range reply.Found {
+		e := found.Entry
+		r.log.Supply(&pb.Entry{Index: &found.Index, Term: &e.Term, Type: (*pb.EntryType)(&e.Type), Data: e.Data})
+	}
+	f.savedBy[from] = reply.Saved
+	switch {
+	case len(reply.Found) > 0 && len(r.log.Missing()) < len(f.lost):
+		r.askForEntries([]uint64{from})
+	case f.blocked:
+		r.weighAnswer(from, reply)
+	case len(without(r.peers(), slices.Collect(maps.Keys(f.savedBy)))) == 0:
+		r.dropUnneededEntries()
+	}
+}
+
+// lowestMark is that of this replica and of the peers that have answered. None of them needs the
+// entries up to it.
+func (r *Replica) lowestMark() uint64 {
+	lowest := r.saved
+	for _, id := range r.peers() {
+		if saved, answered := r.refetch.savedBy[id]; answered {
+			lowest = min(lowest, saved)
+		}
+	}
+	return lowest
+}
+
+func (r *Replica) dropUnneededEntries() {
+	f := &r.refetch
+	unneeded := len(f.lost) - len(r.lostAfter(min(r.lowestMark(), r.Dispensable())))
+	if unneeded > 0 {
+		r.logger.Info("dropped lost entries that no replica needs")
+		r.log.DropThrough(f.lost[unneeded-1].Index)
+		f.lost = f.lost[unneeded:]
+	}
+}
+
+// weighAnswer looks for a way past the first lost entry, which a peer could not supply.
+func (r *Replica) weighAnswer(from uint64, reply *wire.EntryReply) {
+	f := &r.refetch
+	absent := reply.Absent != nil && point(reply.Absent) == f.sought
+	switch {
+	case absent && reply.Unsure:
+		f.unsure = union(f.unsure, []uint64{from})
+	case absent:
+		f.absentAt = union(f.absentAt, []uint64{from})
+	}
+	// The leader that wrote the end of that log came after all that this replica has acknowledged,
+	// and lacked the entry. It would have had it, were it committed.
+	superseded := absent && reply.Report.Last.GetTerm() > r.log.Last().Term
+	renewing := r.mending != nil && r.mending.renewal != nil
+	switch {
+	case superseded || r.neverCommitted():
+		r.cutLostEntries("dropped a lost entry that was never committed")
+	case reply.Saved >= f.sought.Index && !renewing && r.host.Now()-f.soughtSince > renewAfter:
+		r.startRenewal(f.sought.Index)
+	}
+}
+
+// neverCommitted needs the word of every other voter. A majority's would not do: the one that has not
+// answered may be a leader that still counts on this replica's copy.
+func (r *Replica) neverCommitted() bool {
+	f := &r.refetch
+	_, _, commit := r.log.HardState()
+	mayHaveHeld := union(f.unsure, []uint64{r.self})
+	if commit >= f.sought.Index || len(without(r.required(), union(f.absentAt, mayHaveHeld))) > 0 {
+		return false
+	}
+	if r.log.MayBeTorn(f.sought) {
+		return true // Nobody can have counted on this copy, so the peers' own losses hide nothing.
+	}
+	isMajority := func(of []uint64) bool { return len(of) > 0 && len(without(of, mayHaveHeld)) < (len(of)+1)/2 }
+	couldCommit := func(c *wire.Config) bool { return isMajority(c.Voters) || isMajority(c.Outgoing) }
+	return !couldCommit(r.newest) && !slices.ContainsFunc(r.pending, couldCommit)
+}
+
+// cutLostEntries ends the log before the first lost entry that the state does not show.
+func (r *Replica) cutLostEntries(news string) {
+	r.log.CutAfter(r.lostAfter(r.saved)[0].Index - 1)
+	r.reopen(news)
+}

@@ -1,0 +1,314 @@
+// Package replica runs one node's part in one Raft group: its log, its elections, its
+// snapshots, and the rules for a disk that may have gone back in time.
+//
+// Everything here runs on the node's loop. Time, randomness, disk and network come from
+// the Host.
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+// Host is the node, as its replicas see it.
+type Host interface {
+	// Now is monotonic, and stands nearly still while the process is paused.
+	Now() time.Duration
+	UnixMs() int64
+	Rand() *rand.Rand
+	Send(to uint64, m *wire.GroupMessage)
+	// AfterSync runs f once everything staged in the log is durable. Calls keep their order.
+	AfterSync(f func())
+	// Work runs work on the state lane, and then done on the loop.
+	Work(work func() error, done func())
+	// DiskStalled reports that a write has been out for too long to lead or to campaign.
+	DiskStalled() bool
+	// Wake asks for a call of Flush in this pass of the loop.
+	Wake(r *Replica)
+	// LeaderChanged reports that Leader or Serving has a new answer.
+	LeaderChanged(r *Replica)
+	// MayPull reports whether there is room to receive one more snapshot.
+	MayPull() bool
+	// MayCopy reports whether old entries may be sent now, and Copied how many bytes were.
+	MayCopy() bool
+	Copied(size int)
+	// Resting reports whether the node wants no leaderships: it has just caught up, or been slow.
+	Resting() bool
+	// Leaving reports that a member has said that it is stopping.
+	Leaving(member uint64) bool
+	// Diverged reports that the replica holds a history that the group has given up, which
+	// only an operator's Vouch can cause. It must be closed and rebuilt.
+	Diverged(r *Replica)
+	// Reopen opens the group again in place of a closed replica, once all that it wrote is durable.
+	Reopen(r *Replica)
+	// Knows reports whether this release can read a level. If not, the node is about to stop.
+	Knows(level uint32) bool
+	// Landed reports an entry of this leader that has been applied.
+	Landed(writes, size int, took time.Duration)
+	// Settled tells the directory that the group has carried out a plan.
+	Settled(r *Replica, plan uint64)
+	// MayHandBack reports whether the preferred leader has room for the group's load.
+	MayHandBack(r *Replica, to uint64) bool
+}
+
+// Machine is the replicated state.
+type Machine interface {
+	// Load replaces what is in memory with what is in the store.
+	Load()
+	// Forget is Load for a store that has not changed since the last Saved. A Save since then is void.
+	Forget()
+	// Fold applies a committed entry that is not in memory yet. After an error the machine is unusable.
+	// With mayRepeat, mended records may show the entry already, and those parts are passed over.
+	Fold(term uint64, entry []byte, mayRepeat bool) error
+	// Save adds all changes since the last Save to b, those of Judge too. Saved follows once they
+	// are committed and readable.
+	Save(b *storage.Batch)
+	Saved()
+	// Honours reports whether a hold for that cause is committed; see OweHold.
+	Honours(cause uint64) bool
+
+	// Lead is called when this replica leads and has applied every entry of its log. It may
+	// come more than once in a term, but never twice at one applied index. inherited is nil
+	// unless the last leader handed over to this one.
+	// The methods below are called only between Lead and Follow.
+	Lead(term uint64, inherited *wire.Bequest)
+	// Serve takes a request. It answers it, or passes it to Propose or to Read.
+	Serve(q *Request)
+	// Judge carries requests out in memory, ahead of the commit, and returns the entry that holds the
+	// result. Nobody may hear of that result before committed is called, which is then in place of
+	// Fold, and may be after Follow. It answers the requests, unless they have been bounced.
+	Judge(requests []*Request) (entry []byte, committed func(answer bool))
+	// Read answers a request that was passed to the replica's Read.
+	Read(q *Request)
+	Tick()
+	// Bequeath returns soft state for the successor, who takes over by the given time or not at all.
+	Bequeath(by time.Duration) *wire.Bequest
+	// Follow ends Lead. The machine bounces every request that it holds.
+	Follow()
+}
+
+// Config says which replica to open.
+type Config struct {
+	Group     uint32
+	Self      uint64
+	Placement *wire.Placement
+	Trust     Trust
+	Disk      *storage.Disk
+	Host      Host
+	Log       *slog.Logger
+	Tuning    Tuning
+	Tasks     ledger.Env // for laying out the tasks that are mended; it needs no store
+}
+
+// Tuning sizes what a leader sends, and spaces checkpoints. Zero is the default.
+type Tuning struct {
+	MessageBytes, PageBytes int
+	CheckpointEvery         time.Duration
+}
+
+// Replica is one member of a Raft group.
+//
+// Invariant: saved <= applied <= synced, except just after a snapshot, which is durable
+// in the state before the log hears of it.
+type Replica struct {
+	group   uint32
+	self    uint64
+	host    Host
+	machine Machine
+	log     *storage.GroupLog
+	state   *storage.GroupState
+	logger  *slog.Logger
+	tuning  Tuning
+	tasks   ledger.Env
+
+	raft    *raft.RawNode // nil until the replica is vouched for, and after Close
+	role    raft.StateType
+	term    uint64
+	leader  uint64
+	serving bool
+	closed  bool
+
+	synced    storage.Point // the end of the durable log
+	applied   storage.Point
+	committed []*pb.Message // for Apply; Raft bounds their bytes
+
+	lag
+	folding
+	membership
+	standing
+	election
+	handOver
+	requests
+	checkpoint
+	transfer
+	catchUp
+
+	mending *mending // nil unless the state is being mended
+	refetch refetch
+}
+
+// Origin is where the log of a new cluster's replicas starts.
+var Origin = storage.Point{Index: 1, Term: 1}
+
+// FirstMark is written to a new cluster's replicas before they are opened, so a replica
+// with no state at all has lost it, or is new to its group.
+func FirstMark(p *wire.Placement) storage.Mark {
+	config := &wire.Config{Index: Origin.Index, Plan: p.Plan, Settled: true, Voters: p.Target}
+	return storage.Mark{Point: Origin, Config: wire.Encode(config)}
+}
+
+// Open recovers a replica from the disk. build makes its machine.
+func Open(c Config, build func(*Replica) Machine) *Replica {
+	r := &Replica{
+		group:  c.Group,
+		self:   c.Self,
+		host:   c.Host,
+		log:    c.Disk.Log.Group(c.Group),
+		state:  c.Disk.State.Group(c.Group),
+		logger: c.Log.With("group", c.Group),
+		tasks:  c.Tasks,
+		tuning: Tuning{
+			cmp.Or(c.Tuning.MessageBytes, maxMessageBytes), cmp.Or(c.Tuning.PageBytes, pageBytes),
+			cmp.Or(c.Tuning.CheckpointEvery, checkpointEvery),
+		},
+	}
+	r.applied = r.state.Mark().Point
+	r.saved, r.durable = r.applied.Index, r.applied.Index
+	if term, err := r.log.Term(r.applied.Index); err != nil || term != r.applied.Term {
+		r.log.Reset(r.applied) // a crash came between a snapshot and the log's record of it
+	}
+	term, vote, commit := r.log.HardState()
+	if term < r.applied.Term {
+		term, vote = r.applied.Term, r.self
+	}
+	r.log.SetHardState(term, vote, max(commit, r.applied.Index))
+	r.synced = r.log.Last()
+
+	r.placement = c.Placement
+	r.startRefetch()
+	r.recoverConfig()
+	r.machine = build(r)
+	if !r.meetLevel(r.config.Level) {
+		return r
+	}
+	r.startMending()
+	r.aheadUntil, r.stale = r.config.AheadUntil, r.Damaged()
+	if !r.stale {
+		r.machine.Load()
+	}
+	r.recoverStanding(c.Trust, c.Disk.Log.LostRecords())
+	return r
+}
+
+// Close bounces the replica's requests and silences it.
+func (r *Replica) Close() {
+	r.stopLeading()
+	r.abandonPull()
+	r.raft, r.leader, r.closed = nil, 0, true
+}
+
+// Group is the id of the Raft group.
+func (r *Replica) Group() uint32 { return r.group }
+
+// Leader is the member that this replica follows, itself if it leads, or 0.
+func (r *Replica) Leader() uint64 { return r.leader }
+
+// Serving reports whether Serve may be called.
+func (r *Replica) Serving() bool { return r.serving }
+
+// Active reports whether the replica takes part in Raft, and so would know a leader.
+func (r *Replica) Active() bool { return r.raft != nil }
+
+// Applied is the last entry that the machine has run.
+func (r *Replica) Applied() storage.Point { return r.applied }
+
+// Machine returns what Open built.
+func (r *Replica) Machine() Machine { return r.machine }
+
+// Receive handles a message from another replica of the group.
+func (r *Replica) Receive(from uint64, m *wire.GroupMessage) {
+	if r.closed {
+		return
+	}
+	for _, cause := range m.OwedHolds {
+		r.OweHold(cause)
+	}
+	switch kind := m.Kind.(type) {
+	case *wire.GroupMessage_Raft:
+		if r.running() {
+			r.receiveRaft(from, kind.Raft)
+		}
+	case *wire.GroupMessage_Ask:
+		r.answerAsk(from, kind.Ask)
+	case *wire.GroupMessage_Report:
+		r.receiveReport(from, kind.Report)
+	case *wire.GroupMessage_PageRequest:
+		r.sendPage(from, kind.PageRequest)
+	case *wire.GroupMessage_Page:
+		r.receivePage(from, kind.Page)
+	case *wire.GroupMessage_SalvageRequest:
+		r.answerSalvage(from, kind.SalvageRequest)
+	case *wire.GroupMessage_Salvage:
+		r.receiveSalvage(kind.Salvage)
+	case *wire.GroupMessage_EntryRequest:
+		r.answerEntries(from, kind.EntryRequest)
+	case *wire.GroupMessage_EntryReply:
+		r.receiveEntries(from, kind.EntryReply)
+	}
+}
+
+// Tick runs the replica's timers. The node calls it every 10 ms.
+func (r *Replica) Tick() {
+	if r.closed {
+		return
+	}
+	now := r.host.Now()
+	r.tickStanding(now)
+	r.dropHonouredHolds()
+	r.tickMending(now)
+	r.tickRefetch(now)
+	if !r.running() {
+		return
+	}
+	if r.role == raft.StateLeader {
+		r.tickLeader(now)
+		r.tickRequests(now)
+		r.resumeCatchUp(now)
+	} else {
+		r.tickFollower(now)
+	}
+	r.tickTransfer(now)
+	r.tickCheckpoint(now)
+	if r.serving {
+		r.machine.Tick()
+	}
+}
+
+// running is false while Raft may not be stepped: before the replica is vouched for, while a lost
+// entry blocks it, while a snapshot is being installed, and after Close.
+func (r *Replica) running() bool { return r.raft != nil && !r.installing }
+
+func (r *Replica) send(to uint64, m *wire.GroupMessage) {
+	m.Group, m.OwedHolds = r.group, r.owedHolds
+	r.host.Send(to, m)
+}
+
+// step feeds Raft a message. Raft refuses only messages that are safe to lose.
+func (r *Replica) step(m *pb.Message) {
+	_ = r.raft.Step(m)
+	r.host.Wake(r)
+}
+
+// behind orders the ends of two logs as Raft's elections do.
+func behind(a, b storage.Point) bool {
+	return a.Term < b.Term || a.Term == b.Term && a.Index < b.Index
+}

@@ -1,0 +1,85 @@
+// Package tally holds what a node counts about itself. The values are plain, with no locks,
+// atomics or clock, so the loop keeps them at next to no cost and stays deterministic.
+// Package metrics shows copies of them to Prometheus.
+package tally
+
+import (
+	"math/bits"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
+)
+
+// Vitals is a copy of a node's counts, and its state at one moment.
+type Vitals struct {
+	Counts
+	LogSyncs Histogram
+
+	Member, DiskStalled, Overloaded bool
+	QueuedWrites, SilentPeers       int
+
+	ScrubProgress     float64 // From 0 to 1.
+	ScrubFinishedAtMs int64
+	DamageFound       uint64 // Since the data folder was made.
+	Holes             int
+	SetAside          bool
+
+	ErasureAge, EraseWithin time.Duration
+
+	// Of the cluster's partitions: all, those with a replica here, and of these the ones that
+	// are led here and the ones whose replica knows no leader.
+	Partitions, Held, Led, Leaderless int
+	DirectoryLed                      bool
+	// Of the replicas here, the directory's included.
+	Waiting, Moving int
+
+	// Of the partitions that are led here.
+	LiveAttempts   int
+	Claims         ClaimCounts
+	PendingEffects int
+	Providers      map[chores.Provider]Backlog
+}
+
+// Counts only grow.
+type Counts struct {
+	Operations                     Operations
+	Latency                        [len(Methods)]Histogram
+	Elections, LeaseExpiries, Shed uint64
+}
+
+// ClaimCounts are numbers of claims, by state.
+type ClaimCounts [v1.ClaimState_CLAIM_STATE_DUPLICATE + 1]int
+
+// A Backlog is what waits for one provider, or for several.
+type Backlog struct {
+	Claims                    int
+	Oldest                    time.Duration
+	Chores, BatchesOut, Limit int
+}
+
+// Plus joins two backlogs.
+func (b Backlog) Plus(o Backlog) Backlog {
+	return Backlog{b.Claims + o.Claims, max(b.Oldest, o.Oldest), b.Chores + o.Chores, b.BatchesOut + o.BatchesOut, b.Limit + o.Limit}
+}
+
+// Buckets is the number of a Histogram's bounds, which double from 250 µs to about 16 s.
+const Buckets = 17
+
+const firstBound = 250 * time.Microsecond
+
+// Bound is the longest time that a bucket takes.
+func Bound(bucket int) time.Duration { return firstBound << bucket }
+
+// A Histogram counts times. The last count is of those beyond every bound.
+type Histogram struct {
+	Counts [Buckets + 1]uint64
+	// Seconds is their sum. A Duration would overflow within weeks of thousands of long polls.
+	Seconds float64
+}
+
+// Observe adds a time.
+func (h *Histogram) Observe(d time.Duration) {
+	h.Counts[min(bits.Len64(uint64(max(d-1, 0)/firstBound)), Buckets)]++
+	h.Seconds += float64(d) * 1e-9
+}

@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net"
+	"slices"
+	"strings"
+
+	"intentledger/internal/server/wire"
+)
+
+// A frame holds one envelope. Numbers are little-endian, and the CRC covers all that follows it.
+//
+//	+------------+-----------+----------+
+//	| CRC-32C, 4 | length, 4 | envelope |
+//	+------------+-----------+----------+
+const (
+	frameHeaderSize = 8
+
+	// MaxEnvelopeSize bounds an encoded envelope. Send drops a larger one.
+	MaxEnvelopeSize = 64 << 20
+
+	// firstAllocation is all that a length can claim before its bytes arrive. After that a frame's
+	// buffer is at most four times what has arrived.
+	firstAllocation = 256 << 10
+
+	greeting          = "intentledger/2 "
+	greetingOfFormat1 = "intentledger/1 "
+	maxAddressSize    = 300
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+	errProtocol = errors.New("not intentledger's peer protocol")
+)
+
+func validAddress(addr string) bool {
+	_, _, err := net.SplitHostPort(addr)
+	return err == nil && len(addr) <= maxAddressSize && !strings.ContainsFunc(addr, func(r rune) bool { return r <= ' ' || r > '~' })
+}
+
+// readGreeting returns the sender's address. r's buffer bounds the line.
+func readGreeting(r *bufio.Reader) (string, error) {
+	line, err := r.ReadSlice('\n')
+	if len(line) == 0 {
+		return "", err
+	}
+	if strings.HasPrefix(string(line), greetingOfFormat1) {
+		return "", fmt.Errorf("%w: that node runs the first release, which cannot work beside later ones; upgrade it too", errProtocol)
+	}
+	addr, ok := strings.CutPrefix(string(line), greeting)
+	if addr = strings.TrimSuffix(addr, "\n"); err != nil || !ok || !validAddress(addr) {
+		return "", fmt.Errorf("%w: a wrong first line (a client, another version, or TLS on one side only?)", errProtocol)
+	}
+	return addr, nil
+}
+
+// appendFrame encodes e, whose encoding has size bytes.
+func appendFrame(b []byte, e *wire.Envelope, size int) []byte {
+	start := len(b)
+	b = slices.Grow(b, frameHeaderSize+size)[:start+frameHeaderSize+size]
+	frame := b[start:]
+	if n, err := e.MarshalToSizedBufferVT(frame[frameHeaderSize:]); err != nil || n != size {
+		panic(fmt.Sprintf("transport: an envelope changed after Send: %d bytes became %d (%v)", size, n, err))
+	}
+	binary.LittleEndian.PutUint32(frame[4:], uint32(size))
+	binary.LittleEndian.PutUint32(frame, crc32.Checksum(frame[4:], castagnoli))
+	return b
+}
+
+// readFrame decodes the next envelope, whose strings and bytes share a buffer of its own.
+func readFrame(r io.Reader) (*wire.Envelope, error) {
+	var header [frameHeaderSize]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return nil, err
+	}
+	length := binary.LittleEndian.Uint32(header[4:])
+	if length > MaxEnvelopeSize {
+		return nil, fmt.Errorf("%w: a frame of %d bytes, past the limit of %d", errProtocol, length, MaxEnvelopeSize)
+	}
+	var body []byte
+	for size := int(length); len(body) < size; {
+		grown := make([]byte, min(size, max(firstAllocation, 4*len(body))))
+		if _, err := io.ReadFull(r, grown[copy(grown, body):]); err != nil {
+			return nil, err
+		}
+		body = grown
+	}
+	if crc32.Update(crc32.Checksum(header[4:], castagnoli), castagnoli, body) != binary.LittleEndian.Uint32(header[:]) {
+		return nil, fmt.Errorf("%w: a frame with a wrong checksum", errProtocol)
+	}
+	e := &wire.Envelope{}
+	if err := e.UnmarshalVTUnsafe(body); err != nil {
+		return nil, fmt.Errorf("%w: %w", errProtocol, err)
+	}
+	return e, nil
+}

@@ -1,0 +1,157 @@
+// Package transport carries envelopes between nodes over TCP, with no promise of delivery.
+//
+// A connection carries one direction. Inside TLS, if there is any, it begins with the line
+// "intentledger/1 <the sender's peer address>\n", and goes on with frames.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"intentledger/internal/server/wire"
+)
+
+// Config says where a Transport listens and whom it tells. The callbacks run on the transport's
+// goroutines, several at a time, and never inside Send.
+type Config struct {
+	Listen string
+	// Advertise is the address at which peers reach this node. The default is the one it listens on.
+	Advertise string
+	// TLS, if set, serves both roles, and both ends must show a certificate. Without ClientCAs,
+	// clients are checked against RootCAs.
+	TLS *tls.Config
+	// Receive gets each envelope, with the address that its sender advertises. The envelope is the
+	// callee's to keep. While Receive blocks, no more is read from that connection.
+	Receive func(from string, e *wire.Envelope)
+	// Broken says that envelopes for addr may have been lost. With refused, nothing listens there:
+	// the peer's process is dead.
+	Broken func(addr string, refused bool)
+	Log    *slog.Logger
+}
+
+// limits are fixed, except in tests.
+type limits struct {
+	queueBytes int           // For each peer. Past it Send drops, unless the queue is empty.
+	inbound    int           // Connections. More are closed at once.
+	handshake  time.Duration // For TLS and the first line.
+	idle       time.Duration // Then the sender closes. The receiver waits half as long again.
+}
+
+var defaultLimits = limits{queueBytes: 32 << 20, inbound: 4096, handshake: 5 * time.Second, idle: time.Minute}
+
+const (
+	// dialTimeout is no longer than the kernel's first wait for a lost SYN, which then doubles.
+	dialTimeout = time.Second
+	// stuckTimeout is how long sent bytes may go unacknowledged. A peer behind a partition sends no
+	// reset, and TCP's own backoff would leave the connection silent long after it healed.
+	stuckTimeout = 2 * time.Second
+	// drainTimeout is how long Close waits for queued envelopes to leave.
+	drainTimeout = 200 * time.Millisecond
+)
+
+// Transport is a node's end of all its connections.
+type Transport struct {
+	config   Config
+	limits   limits
+	listener net.Listener
+	warnings rate.Sometimes
+
+	closing chan struct{}   // Senders are to finish.
+	closed  context.Context // Connections are to be cut.
+	cut     context.CancelFunc
+	senders sync.WaitGroup
+
+	mu    sync.Mutex
+	peers map[string]*peer // Nil after Close.
+}
+
+// Listen starts a transport.
+func Listen(c Config) (*Transport, error) { return listen(c, defaultLimits) }
+
+func listen(c Config, l limits) (*Transport, error) {
+	if c.TLS != nil {
+		c.TLS = c.TLS.Clone()
+		c.TLS.ClientAuth, c.TLS.ClientCAs = tls.RequireAndVerifyClientCert, cmp.Or(c.TLS.ClientCAs, c.TLS.RootCAs)
+		c.TLS.MinVersion, c.TLS.DynamicRecordSizingDisabled = tls.VersionTLS13, true
+		if c.TLS.ClientCAs == nil {
+			return nil, errors.New("TLS between nodes needs the cluster's certificate authority")
+		}
+	}
+	if c.Advertise != "" && !validAddress(c.Advertise) {
+		return nil, fmt.Errorf("the peer address %q is not a host:port", c.Advertise)
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	c.Advertise = cmp.Or(c.Advertise, listener.Addr().String())
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	t := &Transport{
+		config: c, limits: l, listener: listener,
+		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
+		closing:  make(chan struct{}),
+		peers:    map[string]*peer{},
+	}
+	t.closed, t.cut = context.WithCancel(context.Background())
+	go t.accept()
+	return t, nil
+}
+
+// Addr returns the address that the transport advertises.
+func (t *Transport) Addr() string { return t.config.Advertise }
+
+// Send queues e for the node at addr, or drops it. It never blocks. e is encoded later, so it must
+// not be changed afterwards.
+func (t *Transport) Send(addr string, e *wire.Envelope) {
+	size := e.SizeVT()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.peers == nil {
+		return
+	}
+	p := t.peers[addr]
+	if p == nil {
+		p = &peer{transport: t, addr: addr, wake: make(chan struct{}, 1)}
+		t.peers[addr] = p
+		t.senders.Go(p.run)
+	}
+	p.enqueue(e, size)
+}
+
+// Close gives what is queued a moment to leave, and closes every connection. It does not wait for
+// callbacks that are under way.
+func (t *Transport) Close() error {
+	t.mu.Lock()
+	again := t.peers == nil
+	t.peers = nil
+	t.mu.Unlock()
+	if again {
+		return nil
+	}
+	err := t.listener.Close()
+	close(t.closing)
+	go func() {
+		t.senders.Wait()
+		t.cut()
+	}()
+	select {
+	case <-t.closed.Done():
+	case <-time.After(drainTimeout):
+		t.cut()
+	}
+	return err
+}
+
+// warn logs a failure that may repeat many times a second.
+func (t *Transport) warn(message, addr string, err error) {
+	t.warnings.Do(func() { t.config.Log.Warn(message, "peer", addr, "error", err) })
+}

@@ -1,0 +1,262 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/wire"
+	"intentledger/internal/tools/apiclient"
+)
+
+const (
+	// A backup that follows lacks about twice saveEvery at most, and the time to write it.
+	readLogEvery = 200 * time.Millisecond
+	saveEvery    = 500 * time.Millisecond
+	// maxUnsavedBytes bounds the changes that wait in memory while the folder's disk is slow.
+	maxUnsavedBytes = 32 << 20
+	// So many partitions are scanned at once, for each node and in all.
+	scansPerNode, maxScans = 1, 16
+)
+
+// A copier brings a folder up to date. Each partition has a goroutine that reads its log, and
+// that scans its tasks first if the log no longer reaches back to what the folder has.
+type copier struct {
+	*cluster
+	folder *Folder
+	scans  *semaphore.Weighted
+
+	mu sync.Mutex
+	// partitions says how far the folder would be with the changes and the files below.
+	partitions []Partition
+	unsaved    logBuffer
+	catalog    catalogCopy
+
+	// Manifests must be written in the order in which their contents were taken. After one save has
+	// failed none may follow, since it would claim the changes that the first one dropped.
+	saving  sync.Mutex
+	saveErr error
+}
+
+type catalogCopy struct {
+	version uint64
+	level   uint32
+	data    []byte
+	time    time.Time
+}
+
+// Copy adds to the folder all that the cluster has acknowledged. With follow it goes on doing so,
+// through any outage, until ctx ends. However it ends, the folder is no older than before.
+func (f *Folder) Copy(ctx context.Context, o Options, follow bool) error {
+	began := time.Now()
+	cl, catalog, err := dial(ctx, o)
+	if err != nil {
+		return err
+	}
+	if err := f.claim(catalog.Routes); err != nil {
+		return err
+	}
+	cl.endless = follow
+	c := &copier{cluster: cl, folder: f, partitions: slices.Clone(f.Manifest().Partitions)}
+	c.scans = semaphore.NewWeighted(int64(min(scansPerNode*len(catalog.Routes.Members), maxScans)))
+	err = c.noteCatalog(catalog, began)
+	if err == nil {
+		err = c.run(ctx, follow)
+	}
+	if connect.CodeOf(err) == connect.CodeDataLoss {
+		return fmt.Errorf("the cluster has lost writes that the backup in %s holds, as it does when disks are put back. "+
+			"Keep that folder, since it may be their only record, and back up to a new one. The cause: %w", f.dir.Name(), err)
+	}
+	if err != nil {
+		return err
+	}
+	return f.mergeDue(ctx)
+}
+
+// claim gives an empty folder to a cluster, and refuses any other than the folder's own.
+func (f *Folder) claim(routes *v1.GetRoutesResponse) error {
+	var partitions []Partition
+	for i, tasks := range rangesOf(routes.Routes) {
+		partitions = append(partitions, Partition{ID: routes.Routes[i].Partition, Range: tasks})
+	}
+	switch m := f.Manifest(); {
+	case m.Cluster == "":
+		return f.update(func(m *Manifest) { *m = Manifest{Format: format, Cluster: routes.Cluster, Partitions: partitions} })
+	case m.Cluster != routes.Cluster:
+		return fmt.Errorf("%s holds a backup of another cluster: %s, not %s. A restored cluster counts as a new one. Back up to a new folder",
+			f.dir.Name(), m.Cluster, routes.Cluster)
+	case !slices.EqualFunc(m.Partitions, partitions, func(a, b Partition) bool { return a.ID == b.ID && a.Range == b.Range }):
+		return fmt.Errorf("the cluster's partitions are not those of the backup in %s. Back up to a new folder", f.dir.Name())
+	}
+	return nil
+}
+
+// errFinished ends the goroutines of a backup that does not follow.
+var errFinished = errors.New("the backup is finished")
+
+func (c *copier) run(ctx context.Context, follow bool) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for i, p := range c.partitions {
+		group.Go(func() error { return c.copyPartition(ctx, i, p) })
+	}
+	group.Go(func() error { return every(ctx, saveEvery, func() error { return c.readCatalog(ctx) }) })
+
+	// To add to a damaged backup would give a false sense of safety. The check runs beside the
+	// copying, so that a backup that follows is current again soon after a restart.
+	var checked atomic.Bool
+	group.Go(func() error {
+		if err := c.folder.Check(ctx, &Progress{}); err != nil {
+			return err
+		}
+		checked.Store(true)
+		return every(ctx, saveEvery, func() error { return c.folder.mergeDue(ctx) })
+	})
+	group.Go(func() error {
+		return every(ctx, saveEvery, func() error {
+			if !follow && checked.Load() && c.allReached() {
+				return errFinished
+			}
+			return c.save()
+		})
+	})
+	if err := group.Wait(); !errors.Is(err, errFinished) {
+		return err
+	}
+	return c.save()
+}
+
+// allReached reports whether every partition has been brought up to date since the copier began.
+func (c *copier) allReached() bool { return c.Progress.Partitions.Load() == int64(len(c.partitions)) }
+
+// copyPartition keeps the i-th partition up to date until ctx ends.
+func (c *copier) copyPartition(ctx context.Context, i int, p Partition) error {
+	countOnce := sync.OnceFunc(func() { c.Progress.Partitions.Add(1) })
+	return every(ctx, readLogEvery, func() error {
+		err := c.readLog(ctx, &p, func(changes []change) error { return c.add(i, p, changes, nil) })
+		if errors.Is(err, errCompacted) {
+			err = c.catchUp(ctx, i, &p)
+		}
+		if errors.Is(err, errCompacted) {
+			return nil // The log ran away during the scan. The next turn scans again.
+		}
+		if err == nil {
+			countOnce()
+		}
+		return err
+	})
+}
+
+func (c *copier) catchUp(ctx context.Context, i int, p *Partition) error {
+	if err := c.scans.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.scans.Release(1)
+	reached, files, err := c.scan(ctx, *p)
+	if err != nil {
+		return err
+	}
+	*p = reached
+	return c.add(i, reached, nil, files)
+}
+
+// add takes what brings the i-th partition to p.
+func (c *copier) add(i int, p Partition, changes []change, files []File) error {
+	c.mu.Lock()
+	c.partitions[i] = p
+	c.unsaved.add(changes)
+	c.unsaved.files = append(c.unsaved.files, files...)
+	full := c.unsaved.bytes > maxUnsavedBytes
+	c.mu.Unlock()
+	if full {
+		return c.save()
+	}
+	return nil
+}
+
+func (c *copier) readCatalog(ctx context.Context) error {
+	request := &v1.ReadCatalogRequest{Cluster: c.id, KnownVersion: c.catalog.version}
+	var asked time.Time
+	response, err := call(ctx, c.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.ReadCatalogResponse, error) {
+		asked = time.Now()
+		return client.Backup.ReadCatalog(ctx, request)
+	})
+	if err != nil {
+		return err
+	}
+	if response.Routes != nil {
+		c.learn(response.Routes.Members)
+	}
+	return c.noteCatalog(response, asked)
+}
+
+func (c *copier) noteCatalog(response *v1.ReadCatalogResponse, asked time.Time) error {
+	if response.Version < c.folder.Manifest().CatalogVersion {
+		return connect.NewError(connect.CodeDataLoss, "the directory is older than the backup's copy")
+	}
+	if err := checkLevel(response.Level); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if response.Catalog != nil {
+		c.catalog = catalogCopy{version: response.Version, level: response.Level, data: wire.Encode(response.Catalog)}
+	}
+	c.catalog.time = stamp(asked)
+	return nil
+}
+
+// stamp is a time as a manifest has it.
+func stamp(t time.Time) time.Time { return t.UTC().Truncate(time.Millisecond) }
+
+// save makes all that has been added part of the backup.
+func (c *copier) save() error {
+	c.saving.Lock()
+	defer c.saving.Unlock()
+	if c.saveErr == nil {
+		c.saveErr = c.writeUnsaved()
+	}
+	return c.saveErr
+}
+
+func (c *copier) writeUnsaved() error {
+	allReached := c.allReached()
+	c.mu.Lock()
+	unsaved, partitions, catalog := c.unsaved, slices.Clone(c.partitions), c.catalog
+	c.unsaved = logBuffer{}
+	c.mu.Unlock()
+
+	if err := unsaved.spill(c.folder, allTasks); err != nil {
+		return err
+	}
+	addTasks := func(m *Manifest) {
+		m.Files, m.Partitions, m.Level = append(m.Files, unsaved.files...), partitions, catalog.level
+	}
+	// A catalog replaces the last one. That waits until every partition has proved to extend the
+	// backup, or a cluster whose disks were put back could bring a revoked key back.
+	if !allReached {
+		return c.folder.update(addTasks)
+	}
+	catalogFile, err := c.folder.writeCatalog(catalog.data)
+	if err != nil {
+		return err
+	}
+	return c.folder.update(func(m *Manifest) {
+		addTasks(m)
+		m.Catalog, m.CatalogVersion, m.Time = catalogFile, catalog.version, catalog.time
+		for _, p := range partitions {
+			if p.Time.Before(m.Time) {
+				m.Time = p.Time
+			}
+		}
+	})
+}

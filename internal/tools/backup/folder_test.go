@@ -1,0 +1,181 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"intentledger/internal/server/facts"
+	"intentledger/internal/server/ledger"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newFolder returns a finished backup of two partitions with no tasks.
+func newFolder(t *testing.T) *Folder {
+	f, err := Create(t.TempDir())
+	must(t, err)
+	t.Cleanup(f.Close)
+	catalog, err := f.writeCatalog([]byte{0x0a, 0}) // One provider.
+	must(t, err)
+	must(t, f.update(func(m *Manifest) {
+		halves := []Partition{{ID: 1, Range: Range{0, math.MaxInt64}}, {ID: 2, Range: Range{math.MaxInt64 + 1, math.MaxUint64}}}
+		*m = Manifest{Format: format, Cluster: "c", Time: stamp(time.Now()), Catalog: catalog, Partitions: halves}
+	}))
+	return f
+}
+
+func addFile(t *testing.T, f *Folder, changes ...facts.Change) {
+	t.Helper()
+	var sortable []change
+	for _, c := range changes {
+		sortable = append(sortable, hashed(c))
+	}
+	files, err := f.writeSorted(sortable, allTasks)
+	must(t, err)
+	must(t, f.update(func(m *Manifest) { m.Files = append(m.Files, files...) }))
+}
+
+func histories(t *testing.T, f *Folder) map[ledger.Key]string {
+	t.Helper()
+	all := map[ledger.Key]string{}
+	for _, p := range f.Manifest().Partitions {
+		must(t, f.each(p.Range, func(c change) error {
+			if c.Offset != uint64(len(all[keyOf(c.Change)])) {
+				return fmt.Errorf("%q goes on at %d, after %d bytes", c.Task, c.Offset, len(all[keyOf(c.Change)]))
+			}
+			all[keyOf(c.Change)] += string(c.Facts)
+			return nil
+		}))
+	}
+	return all
+}
+
+func TestFilesGiveEachHistoryWholeHoweverTheyOverlapAndAreMerged(t *testing.T) {
+	t.Parallel()
+	const tombstone = "\xffgone"
+	f, rng := newFolder(t), rand.New(rand.NewPCG(1, 2))
+	want := map[ledger.Key]string{}
+	for round := range 150 {
+		var changes []facts.Change
+		for range 20 {
+			// Two namespaces share each name, and so each hash.
+			task := ledger.Key{Namespace: fmt.Sprint("ns", rng.IntN(2)), Name: fmt.Sprint("task-", rng.IntN(100))}
+			c := facts.Change{Namespace: task.Namespace, Task: task.Name}
+			switch history := want[task]; {
+			case history == tombstone:
+				continue
+			case rng.IntN(100) == 0:
+				c.Offset, c.Facts, want[task] = uint64(len(history)), []byte(tombstone), tombstone
+			default:
+				want[task] += strings.Repeat(string(rune('a'+rng.IntN(26))), 1+rng.IntN(4000))
+				c.Offset = uint64(len(history) - rng.IntN(2)*rng.IntN(len(history)+1)) // Half repeat some old bytes.
+				c.Facts = []byte(want[task][c.Offset:])
+			}
+			changes = append(changes, c)
+		}
+		addFile(t, f, changes...)
+		if round%3 == 0 {
+			must(t, f.mergeDue(t.Context()))
+		}
+		if round%10 == 9 && !maps.Equal(histories(t, f), want) {
+			t.Fatalf("after round %d the histories differ", round)
+		}
+	}
+	must(t, f.mergeDue(t.Context()))
+	entries, err := os.ReadDir(f.path(""))
+	must(t, err)
+	if len(entries) > 3*mergeAtLeast {
+		t.Fatalf("150 files were merged into %d", len(entries))
+	}
+}
+
+func check(t *testing.T, path string) error {
+	f, err := Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Check(t.Context(), &Progress{})
+}
+
+func TestEveryFlippedBitIsNoticed(t *testing.T) {
+	t.Parallel()
+	f := newFolder(t)
+	addFile(t, f, facts.Change{Namespace: "n", Task: "a", Facts: []byte("one")}, facts.Change{Namespace: "n", Task: "b", Facts: []byte("two")})
+	dir := f.path("")
+	f.Close()
+	must(t, check(t, dir))
+	for _, name := range []string{manifestName, f.manifest.Catalog.Name, f.manifest.Files[0].Name} {
+		data, err := os.ReadFile(f.path(name))
+		must(t, err)
+		file, err := os.OpenFile(f.path(name), os.O_WRONLY, 0)
+		must(t, err)
+		for bit := range 8 * len(data) {
+			data[bit/8] ^= 1 << (bit % 8)
+			_, err := file.WriteAt(data, 0)
+			must(t, err)
+			if err := check(t, dir); err == nil || !strings.Contains(err.Error(), name) {
+				t.Fatalf("bit %d of %s is flipped, and the check says: %v", bit, name, err)
+			}
+			data[bit/8] ^= 1 << (bit % 8)
+		}
+		_, err = file.WriteAt(data, 0)
+		must(t, errors.Join(err, file.Close()))
+	}
+}
+
+func TestAGapInAHistoryIsDamage(t *testing.T) {
+	f := newFolder(t)
+	addFile(t, f, facts.Change{Namespace: "n", Task: "a", Facts: []byte("one")})
+	addFile(t, f, facts.Change{Namespace: "n", Task: "a", Offset: 4, Facts: []byte("two")})
+	if err := f.Check(t.Context(), &Progress{}); !errors.Is(err, ErrDamaged) {
+		t.Fatal(err)
+	}
+}
+
+func TestAnUnfinishedFirstBackupCannotBeRestored(t *testing.T) {
+	f := newFolder(t)
+	must(t, f.update(func(m *Manifest) { m.Time = time.Time{} }))
+	f.Close()
+	if err := check(t, f.path("")); err == nil || !strings.Contains(err.Error(), "never finished") {
+		t.Fatal(err)
+	}
+}
+
+func TestABackupOfALaterLevelIsRefused(t *testing.T) {
+	f := newFolder(t)
+	must(t, f.update(func(m *Manifest) { m.Level = 1000 }))
+	f.Close()
+	if err := check(t, f.path("")); err == nil || !strings.Contains(err.Error(), "use a later release") {
+		t.Fatal(err)
+	}
+}
+
+func TestWhatAKilledBackupLeftIsRemoved(t *testing.T) {
+	f := newFolder(t)
+	w, err := f.newFile(allTasks)
+	must(t, err)
+	defer w.discard()
+	must(t, os.WriteFile(f.path("notes.txt"), nil, 0o600))
+	f.Close()
+	f, err = Create(f.path(""))
+	must(t, err)
+	defer f.Close()
+	_, leftover := os.Stat(f.path(w.listed.Name))
+	_, notes := os.Stat(f.path("notes.txt"))
+	if leftover == nil || notes != nil {
+		t.Fatalf("the leftover: %v; the operator's notes: %v", leftover, notes)
+	}
+}

@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/tools/apiclient"
+)
+
+// errCompacted means that a partition's log no longer reaches back to what has been copied.
+var errCompacted = errors.New("the log has been compacted")
+
+// readLog reads a partition's log from p up to the present. It moves p past each page, and then
+// gives take the page's changes.
+func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change) error) error {
+	if p.Index == 0 {
+		return errCompacted
+	}
+	for {
+		after := &v1.LogPosition{Index: p.Index, Term: p.Term, Checksum: uint64(p.Checksum)}
+		var asked time.Time
+		page, err := call(ctx, c, p.ID, func(ctx context.Context, client *apiclient.Client) (*v1.ReadLogResponse, error) {
+			asked = time.Now()
+			return client.Backup.ReadLog(ctx, &v1.ReadLogRequest{Cluster: c.id, Partition: p.ID, After: after})
+		})
+		if err != nil {
+			return err
+		}
+		took := time.Since(asked)
+		if page.Compacted {
+			return errCompacted
+		}
+		var changes []change
+		for _, entry := range page.Entries {
+			decoded, err := decode(entry)
+			if err != nil {
+				return err
+			}
+			for _, one := range decoded {
+				changes = append(changes, hashed(one))
+				c.Progress.Bytes.Add(int64(len(one.Facts)))
+			}
+		}
+		p.moveTo(page.Last)
+		if page.Current {
+			p.Time = stamp(asked)
+		}
+		if err := take(changes); err != nil || page.Current {
+			return err
+		}
+		if err := rest(ctx, took/logHurry, page.WritesPerS); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *Partition) moveTo(position *v1.LogPosition) {
+	p.Index, p.Term, p.Checksum = position.GetIndex(), position.GetTerm(), number(position.GetChecksum())
+}
+
+// A logBuffer gathers changes, which a log has in the order of time, into sorted files.
+type logBuffer struct {
+	changes []change
+	bytes   int
+	files   []File // No manifest lists them yet.
+}
+
+// changeBytes is about what a change costs in memory, besides its facts.
+const changeBytes = 128
+
+func (b *logBuffer) add(changes []change) {
+	b.changes = append(b.changes, changes...)
+	for _, c := range changes {
+		b.bytes += changeBytes + len(c.Facts)
+	}
+}
+
+// spill moves the changes, which are all to tasks in the range, to a file.
+func (b *logBuffer) spill(f *Folder, tasks Range) error {
+	files, err := f.writeSorted(b.changes, tasks)
+	*b = logBuffer{files: append(b.files, files...)}
+	return err
+}

@@ -1,0 +1,245 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/errgroup"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/apikey"
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/facts"
+	"intentledger/internal/tools/apiclient"
+)
+
+const (
+	// restoreBytes of histories make one entry of a partition's log.
+	restoreBytes = 256 << 10
+	// So many ranges of tasks are loaded at once, for each node and in all.
+	loadsPerNode, maxLoads = 4, 32
+	maxUnsavedAtNode       = 64 << 20
+	catalogPart            = 100
+)
+
+// ErrInUse means that a cluster exists already, and is not waiting for this backup.
+var ErrInUse = errors.New("the cluster is in use")
+
+// Restored describes the cluster that a restore has filled.
+type Restored struct {
+	Routes   *v1.GetRoutesResponse
+	Resumed  bool // An earlier restore had created it.
+	Warnings []string
+}
+
+type restorer struct {
+	*cluster
+	folder *Folder
+	result Restored
+	stores sync.RWMutex // Locked for writing while a store catches up.
+}
+
+// Restore creates a cluster of the given shape, loads the backup into it, and leaves it held. It
+// goes on with a cluster that an interrupted restore of this very backup left. Call Check first.
+func (f *Folder) Restore(ctx context.Context, o Options, shape *v1.InitRequest) (Restored, error) {
+	r := &restorer{folder: f}
+	catalog, err := f.readCatalog()
+	if err != nil {
+		return r.result, err
+	}
+	if err := r.create(ctx, o, shape); err != nil {
+		return r.result, err
+	}
+	// The key in use is a first key, which the old cluster may have revoked. It must work to the end.
+	ownKey := &v1.Catalog{}
+	if i := slices.IndexFunc(catalog.Keys, r.isOwnKey); i >= 0 && catalog.Keys[i].Key.Revoked {
+		ownKey.Keys = append(ownKey.Keys, catalog.Keys[i])
+		catalog.Keys = slices.Delete(catalog.Keys, i, i+1)
+	}
+	unfinished, err := r.unfinished(ctx)
+	if err != nil {
+		return r.result, err
+	}
+	if len(unfinished) == 0 {
+		err := fmt.Errorf("%w: it has been restored from this backup already", ErrInUse)
+		return r.result, errors.Join(err, r.loadCatalog(ctx, ownKey))
+	}
+	if err := r.loadCatalog(ctx, catalog); err != nil {
+		return r.result, err
+	}
+	if err := r.loadTasks(ctx, unfinished); err != nil {
+		return r.result, err
+	}
+	// No partition is finished before all are loaded, or the hold of half a ledger could be released.
+	for _, p := range unfinished {
+		if _, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: p.ID, Finish: true}); err != nil {
+			return r.result, err
+		}
+	}
+	if len(ownKey.Keys) > 0 {
+		r.warn("the key %q had been revoked, and now is again; go on with another operator's key from the old cluster", ownKey.Keys[0].Key.Name)
+	}
+	return r.result, r.loadCatalog(ctx, ownKey)
+}
+
+func (r *restorer) warn(format string, args ...any) {
+	r.result.Warnings = append(r.result.Warnings, fmt.Sprintf(format, args...))
+}
+
+func (r *restorer) isOwnKey(k *v1.CatalogKey) bool {
+	own := apikey.HashOf(r.Client.Key())
+	return bytes.Equal(k.Hash, own[:])
+}
+
+func (r *restorer) create(ctx context.Context, o Options, shape *v1.InitRequest) error {
+	m := r.folder.Manifest()
+	request := shape.CloneVT()
+	request.Restore = m.Name()
+	wait, cancel := context.WithTimeout(ctx, o.Timeout)
+	defer cancel()
+	created, err := o.Client.Init(wait, request)
+	r.result.Resumed, r.result.Warnings = connect.CodeOf(err) == connect.CodeAlreadyExists, created.GetWarnings()
+	if err != nil && !r.result.Resumed {
+		return err
+	}
+	cl, found, err := dial(ctx, o)
+	switch {
+	case err != nil && r.result.Resumed:
+		return fmt.Errorf("%w: it has been created already, and cannot say whether for this backup: %w", ErrInUse, err)
+	case err != nil:
+		return err
+	case found.RestoredFrom == "":
+		return fmt.Errorf("%w: a restore takes the place of init, so start the nodes on empty data folders", ErrInUse)
+	case found.RestoredFrom != m.Name():
+		return fmt.Errorf("%w: it was made from the backup %s, and this is %s; start the nodes on empty data folders", ErrInUse, found.RestoredFrom, m.Name())
+	case found.Level < m.Level:
+		return fmt.Errorf("the backup is of level %d, and the nodes know only level %d; start a later release on empty data folders", m.Level, found.Level)
+	}
+	cl.patience = writePatience
+	r.cluster, r.result.Routes = cl, found.Routes
+	return nil
+}
+
+// unfinished lists the cluster's partitions that are still being restored.
+func (r *restorer) unfinished(ctx context.Context) ([]Partition, error) {
+	status, err := call(ctx, r.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.StatusResponse, error) {
+		status, err := client.Admin.Status(ctx, &v1.StatusRequest{})
+		if err == nil && (status.Cluster != r.id || !status.Serving) {
+			return nil, errors.New("not every partition has a leader")
+		}
+		return status, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var partitions []Partition
+	for i, tasks := range rangesOf(r.result.Routes.Routes) {
+		if p := status.Partitions[i]; p.Hold == v1.HoldState_HOLD_STATE_RESTORING {
+			partitions = append(partitions, Partition{ID: p.Partition, Range: tasks})
+		}
+	}
+	return partitions, nil
+}
+
+func (r *restorer) loadCatalog(ctx context.Context, catalog *v1.Catalog) error {
+	var parts []*v1.Catalog
+	for providers := range slices.Chunk(catalog.Providers, catalogPart) {
+		parts = append(parts, &v1.Catalog{Providers: providers})
+	}
+	for keys := range slices.Chunk(catalog.Keys, catalogPart) {
+		parts = append(parts, &v1.Catalog{Keys: keys})
+	}
+	var skipped uint32
+	for _, part := range parts {
+		response, err := call(ctx, r.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.RestoreCatalogResponse, error) {
+			return client.Backup.RestoreCatalog(ctx, &v1.RestoreCatalogRequest{Cluster: r.id, Catalog: part})
+		})
+		if err != nil {
+			return fmt.Errorf("restore the providers and keys: %w", err)
+		}
+		skipped += response.KeysSkipped
+	}
+	if skipped > 0 {
+		r.warn("the backup's %d API keys were left out, because the nodes run without --certs", skipped)
+	}
+	return nil
+}
+
+// loadTasks cuts the tasks wherever a partition of the old cluster or of the new one ends, so that
+// each range comes from few files and goes to one leader.
+func (r *restorer) loadTasks(ctx context.Context, partitions []Partition) error {
+	var parts []Partition
+	old := r.folder.Manifest().Partitions
+	for _, to := range partitions {
+		for _, from := range old {
+			if tasks, overlaps := to.overlap(from.Range); overlaps {
+				parts = append(parts, Partition{ID: to.ID, Range: tasks})
+			}
+		}
+	}
+	// Neighbours share a leader. In order, they would keep one node busy at a time.
+	rand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(loadsPerNode*len(r.result.Routes.Members), maxLoads))
+	for _, part := range parts {
+		group.Go(func() error { return r.loadRange(ctx, part.ID, part.Range) })
+	}
+	return group.Wait()
+}
+
+func (r *restorer) loadRange(ctx context.Context, partition uint32, tasks Range) error {
+	entry, size := facts.Entry{Level: r.folder.Manifest().Level}, 0
+	send := func() error {
+		data := entry.Encode()
+		entry.Changes, size = entry.Changes[:0], 0
+		return r.load(ctx, partition, data)
+	}
+	err := r.folder.each(tasks, func(c change) error {
+		r.Progress.count(c)
+		entry.Changes = append(entry.Changes, c.Change)
+		size += changeBytes + len(c.Facts)
+		if size < restoreBytes {
+			return nil
+		}
+		return send()
+	})
+	if err != nil || size == 0 {
+		return err
+	}
+	return send()
+}
+
+// load sends an entry, and holds up all ranges while the node's store is far behind its log. Nothing
+// else would: a log takes writes faster than a store, and the difference waits in the node's memory.
+func (r *restorer) load(ctx context.Context, partition uint32, entry []byte) error {
+	r.stores.RLock()
+	response, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: partition, Entry: entry})
+	r.stores.RUnlock()
+	if err != nil || response.UnsavedBytes <= maxUnsavedAtNode {
+		return err
+	}
+	r.stores.Lock()
+	defer r.stores.Unlock()
+	for {
+		response, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: partition})
+		if err != nil || response.UnsavedBytes <= maxUnsavedAtNode {
+			return err
+		}
+		if err := sleep(ctx, retryPause); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *restorer) send(ctx context.Context, request *v1.RestoreTasksRequest) (*v1.RestoreTasksResponse, error) {
+	request.Cluster = r.id
+	return call(ctx, r.cluster, request.Partition, func(ctx context.Context, client *apiclient.Client) (*v1.RestoreTasksResponse, error) {
+		return client.Backup.RestoreTasks(ctx, request)
+	})
+}

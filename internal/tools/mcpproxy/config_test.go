@@ -1,0 +1,143 @@
+package mcpproxy
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"golang.org/x/text/encoding/unicode"
+)
+
+func sample(t *testing.T) string {
+	t.Setenv("HOTELS_URL", "http://127.0.0.1:1")
+	t.Setenv("TRIP_ID", "9")
+	data, err := os.ReadFile("../../../examples/mcp/hotels.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(data)
+}
+
+func TestAFileSavedOnWindowsReadsTheSame(t *testing.T) {
+	clean := sample(t)
+	want, err := parse([]byte(clean))
+	if err != nil {
+		t.Fatal(err)
+	}
+	crlf := strings.ReplaceAll(clean, "\n", "\r\n")
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(crlf)
+	for _, saved := range []string{"\ufeff" + crlf, wide} {
+		if got, err := parse([]byte(saved)); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%.12q: %v", saved, err)
+		}
+	}
+}
+
+func TestMistakesNameTheirKey(t *testing.T) {
+	clean := sample(t)
+	for _, c := range [][3]string{
+		{`"subject"`, `"subjet"`, "tools.harbour_book.subjet: unknown key"},
+		{`"summit_reserve"`, `"harbour_book"`, "tools.harbour_book: is given twice"},
+		{`"{args.guest}"`, `"{guest}"`, "tools.harbour_book.subject: {guest} is none of"},
+		{`"{args.guest}"`, `"{args.guest"`, "tools.harbour_book.subject: {args.guest is none of"},
+		{`"{args.guest}"`, `"{token}"`, "tools.harbour_book.subject: {token} is not available"},
+		{`"{args.guest}"`, `"{args.reference}"`, "tools.harbour_book.subject: reads the token's argument"},
+		{`"{args.guest}"`, `null`, "tools.harbour_book.subject: is null"},
+		{`"{args.guest}"`, "\"caf\xe9\"", "line 10 is not UTF-8"},
+		{`env.TRIP_ID`, `env.NO_SUCH_VARIABLE`, "task: the environment variable NO_SUCH_VARIABLE is not set"},
+		{`"provider": "summit"`, `"provider": "sumit"`, `tools.summit_reserve.provider: "sumit" is not under providers`},
+		{`"provider": "summit"`, `"provider": "summit", "task": "9"`, "tools.summit_reserve.task: may differ"},
+		{`"decimals": 2,`, ``, "tools.harbour_book.decimals: is needed"},
+		{`"token": "reference",`, ``, "tools.harbour_book.token: is needed"},
+		{`200000`, `"200000"`, "budgets.travel: must be a whole number"},
+		{`"30m"`, `30`, "providers.harbour.late_call_bound: 30 is not a time"},
+		{`, "text": "^sold out"`, ``, "tools.harbour_book.declined[0]: needs text"},
+		{`"error": true, "text": "^sold out"`, `"code": -32603`, "tools.harbour_book.declined[0].code: -32603 is any failure"},
+		{`"provider": "summit"`, `"provider": "summit", "step": "other"`, "tools.summit_reserve.step: must be that of tools.harbour_book"},
+		{`"decimals": 2,`, `"decimals": 2, "charged": "{args.price}",`, "tools.harbour_book.charged: {args.price} is not available"},
+		{`"decimals": 2,`, `"decimals": 2, "needs": [{"subject": "x"}],`, "tools.harbour_book.needs[0].kind: is needed"},
+		{`"decimals": 2,`, `"decimals": 2, "needs": [{"kind": "flight", "from": "{token}"}],`, "tools.harbour_book.needs[0].from: {token} is not available"},
+		{`"decimals": 2,`, `"decimals": 2, "on_loss": "refund",`, `tools.harbour_book.on_loss: must be "cancel"`},
+		{`"decimals": 2,`, `"decimals": 2, "adds": "{args.price}",`, "tools.harbour_book.amends: is needed"},
+		{`"decimals": 2,`, `"decimals": 2, "amends": {"id": "B1"},`, "tools.harbour_book.amends: must name the effect"},
+		{`"decimals": 2,`, `"decimals": 2, "amends": {"id": "{token}"}, "adds": "1",`, "tools.harbour_book.amount: give only one"},
+		{`"decimals": 2,`, `"decimals": 2, "pending": [{"path": "wait"}],`, "tools.harbour_book.pending: needs providers.harbour.check.pending"},
+		{`^sold out`, `(`, "tools.harbour_book.declined[0].text: error parsing regexp"},
+		{`["search_hotels"]`, `["harbour_cancel"]`, "providers.harbour.cancel.tool:"},
+		{`["search_hotels"]`, `["harbour_book"]`, `read_only: "harbour_book" is also under tools`},
+		{`["search_hotels"]`, `["search_hotels",]`, "line 5 is not valid JSON"},
+		{`"{token}"`, `"token"`, "providers.harbour.check.arguments: must pass {token}"},
+		{`"{result.id}"`, `"{args.guest}"`, "providers.harbour.cancel.arguments: must name the effect"},
+		{`"absent"`, `"barred"`, "providers.harbour.late_call_bound: applies only"},
+		{clean, ``, "line 1 is not valid JSON"},
+		{clean, `[]`, "must be an object"},
+	} {
+		if _, err := parse([]byte(strings.Replace(clean, c[0], c[1], 1))); err == nil || !strings.Contains(err.Error(), c[2]) {
+			t.Errorf("with %s: got %v, want %s", c[1], err, c[2])
+		}
+	}
+}
+
+func TestMatchersTakeOnlyTheUpstreamsOwnWord(t *testing.T) {
+	invalid := &jsonrpc.Error{Code: -32602, Message: "sold out"}
+	for i, c := range []struct {
+		matcher string
+		answer  answer
+		want    bool
+	}{
+		{`{"path": "n", "equals": 0}`, answer{result: textResult(`{"n": 0.0}`)}, true},
+		{`{"path": "n", "equals": 0}`, answer{result: failure(`{"n": 0}`)}, false},
+		{`{"path": "b", "equals": null}`, answer{result: textResult(`{"b": null}`)}, true},
+		{`{"path": "b", "equals": null}`, answer{result: textResult(`{"busy": true}`)}, false},
+		{`{"equals": []}`, answer{result: textResult(`[]`)}, true},
+		{`{"equals": []}`, answer{result: textResult(`[] (partial)`)}, false},
+		{`{"path": "b.0"}`, answer{result: textResult(`{"b": []}`)}, false},
+		{`{"error": true, "text": "."}`, answer{err: context.DeadlineExceeded}, false},
+		{`{"error": true, "text": "sold out"}`, answer{err: invalid}, false},
+		{`{"code": -32602, "text": "^sold"}`, answer{err: fmt.Errorf("calling: %w", invalid)}, true},
+		{`{"code": -32005}`, answer{err: &jsonrpc.Error{Code: -32005}}, false},
+	} {
+		var m matcher
+		if err := decode([]byte(c.matcher), reflect.ValueOf(&m).Elem(), ""); err != nil || m.match(c.answer) != c.want {
+			t.Errorf("case %d, %s: %v; want %v", i, c.matcher, err, c.want)
+		}
+	}
+}
+
+func TestAResultTooLargeToStoreKeepsItsFields(t *testing.T) {
+	result := &mcp.CallToolResult{Content: []mcp.Content{&mcp.ImageContent{Data: make([]byte, maxPayload)}}, StructuredContent: object{"id": "B1"}}
+	if receipt := (answer{result: result}).receipt(); len(receipt) > maxPayload || at(stored(receipt).document(), "id") != "B1" {
+		t.Errorf("the receipt is %.200s", receipt)
+	}
+}
+
+func TestARequestIsJournaledInOneSpellingWithEveryDigit(t *testing.T) {
+	var args object
+	if err := parseJSON([]byte(`{"z": {"b": 9007199254740993, "a": "\u00e9"}, "a": 1}`), &args); err != nil {
+		t.Fatal(err)
+	}
+	if got, want := string(encode(args)), `{"a":1,"z":{"a":"é","b":9007199254740993}}`; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestATokenBehindARefIsNotAskedOfTheModel(t *testing.T) {
+	var schema object
+	order := `{"properties":{"key":{},"size":{}},"required":["key","size"]}`
+	text := `{"$defs": {"Order": ` + order + `}, "properties": {"order": {"anyOf": [{"$ref": "#/$defs/Order"}]}, "loop": {"$ref": "#/properties/loop"}}}`
+	if err := parseJSON([]byte(text), &schema); err != nil {
+		t.Fatal(err)
+	}
+	shown := without(without(schema, "order.key"), "loop.key")
+	if got := string(encode(at(shown, "properties.order.anyOf.0"))); got != `{"properties":{"size":{}},"required":["size"]}` {
+		t.Errorf("the order is shown as %s", got)
+	}
+	if got := string(encode(at(shown, "$defs.Order"))); got != order {
+		t.Errorf("the shared definition became %s", got)
+	}
+}
