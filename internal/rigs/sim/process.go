@@ -15,6 +15,7 @@ const (
 	handOverWithin = 2 * time.Second
 	// A node that asks for this many passes in a row would burn a core.
 	maxEagerPasses = 5000
+	pieceOfWork    = 20 * time.Microsecond
 )
 
 // process is one node on one opening of a disk. It stands in for package host, and
@@ -29,6 +30,7 @@ type process struct {
 
 	clock    time.Duration
 	passedAt time.Duration
+	spent    time.Duration // in this pass
 	inbox    []func()
 	due      bool // a pass is on the agenda
 	eager    int
@@ -79,7 +81,7 @@ func (p *process) pass() {
 		p.stalls = append(p.stalls, span{p.passedAt, w.now})
 	}
 	p.clock += time.Duration(float64(w.now-p.passedAt) * p.rate)
-	p.passedAt = w.now
+	p.passedAt, p.spent = w.now, 0
 
 	var more, left bool
 	damage := storage.CatchDamage(func() error {
@@ -136,6 +138,12 @@ func (p *process) exit() {
 
 // Send implements node.Env.
 func (p *process) Send(addr string, e *wire.Envelope) { p.w.send(p, addr, e) }
+
+// Spent implements node.Env. The node asks between pieces of work, so each question is charged for one.
+func (p *process) Spent() time.Duration {
+	p.spent += pieceOfWork
+	return p.spent
+}
 
 // Publish implements node.Env.
 func (p *process) Publish(d *wire.Directory) {

@@ -17,13 +17,14 @@ import (
 // It implements node.Env.
 type life struct {
 	*Host
-	node  *node.Node
-	disk  *storage.Disk
-	began time.Time
-	lanes [node.Lanes]lane
-	batch []event // taken from the inbox, and not yet handled
-	err   error
-	syncs tally.Histogram
+	node      *node.Node
+	disk      *storage.Disk
+	began     time.Time
+	passBegan time.Time
+	lanes     [node.Lanes]lane
+	batch     []event // taken from the inbox, and not yet handled
+	err       error
+	syncs     tally.Histogram
 }
 
 func newLife(h *Host) (*life, error) {
@@ -90,6 +91,7 @@ func (l *life) loop() error {
 		l.inbox = spare
 		l.mu.Unlock()
 		now := time.Now()
+		l.passBegan = now
 		if !busy {
 			breather.lastAt = now
 		}
@@ -120,6 +122,9 @@ func (l *life) close() error {
 
 // Send implements node.Env.
 func (l *life) Send(addr string, e *wire.Envelope) { l.transport.Send(addr, e) }
+
+// Spent implements node.Env.
+func (l *life) Spent() time.Duration { return time.Since(l.passBegan) }
 
 // Publish implements node.Env.
 func (l *life) Publish(d *wire.Directory) { l.directory.Store(d) }

@@ -47,6 +47,8 @@ type Lane int
 const (
 	LogLane Lane = iota
 	StateLane
+	// ReadLane only reads the state. Its jobs may run side by side, and end in any order.
+	ReadLane
 	Lanes
 )
 
@@ -56,6 +58,8 @@ type Env interface {
 	Send(peerAddr string, e *wire.Envelope)
 	// Run does work on a lane, and then calls done on the loop. An error ends the node.
 	Run(lane Lane, work func() error, done func())
+	// Spent is how long the current pass has taken so far.
+	Spent() time.Duration
 	// Publish shows others each new version of the directory.
 	Publish(d *wire.Directory)
 }

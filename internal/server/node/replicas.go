@@ -97,14 +97,16 @@ func (n *Node) wake(g *group) {
 // replicaHost implements replica.Host.
 type replicaHost struct{ n *Node }
 
-func (h replicaHost) Now() time.Duration                  { return h.n.now }
-func (h replicaHost) UnixMs() int64                       { return h.n.unixMs }
-func (h replicaHost) Rand() *rand.Rand                    { return h.n.Rand }
-func (h replicaHost) AfterSync(f func())                  { h.n.afterSync(f) }
-func (h replicaHost) Work(work func() error, done func()) { h.n.work(work, done) }
-func (h replicaHost) DiskStalled() bool                   { return h.n.stalled() }
-func (h replicaHost) Reopen(r *replica.Replica)           { h.n.reopen(r) }
-func (h replicaHost) Wake(r *replica.Replica)             { h.n.wake(&h.n.groups[r.Group()]) }
+func (h replicaHost) Now() time.Duration                   { return h.n.now }
+func (h replicaHost) UnixMs() int64                        { return h.n.unixMs }
+func (h replicaHost) Rand() *rand.Rand                     { return h.n.Rand }
+func (h replicaHost) AfterSync(f func())                   { h.n.afterSync(f) }
+func (h replicaHost) Work(work func() error, done func())  { h.n.work(work, done) }
+func (h replicaHost) Fetch(work func() error, done func()) { h.n.Env.Run(ReadLane, work, done) }
+func (h replicaHost) Spent() time.Duration                 { return h.n.Env.Spent() }
+func (h replicaHost) DiskStalled() bool                    { return h.n.stalled() }
+func (h replicaHost) Reopen(r *replica.Replica)            { h.n.reopen(r) }
+func (h replicaHost) Wake(r *replica.Replica)              { h.n.wake(&h.n.groups[r.Group()]) }
 
 func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
 	if h.n.silent(to) {

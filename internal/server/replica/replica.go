@@ -30,6 +30,10 @@ type Host interface {
 	AfterSync(f func())
 	// Work runs work on the state lane, and then done on the loop.
 	Work(work func() error, done func())
+	// Fetch runs reads of the state beside the loop, and then done on it. Jobs may end in any order.
+	Fetch(work func() error, done func())
+	// Spent is how long the current pass of the loop has taken so far. Long work stops by it.
+	Spent() time.Duration
 	// DiskStalled reports that a write has been out for too long to lead or to campaign.
 	DiskStalled() bool
 	// Wake asks for a call of Flush in this pass of the loop.
