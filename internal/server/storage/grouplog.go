@@ -12,6 +12,7 @@ import (
 
 // GroupLog is one group's part of the Log.
 type GroupLog struct {
+	*locks
 	log *Log // Nil once dropped.
 	id  uint32
 	index
@@ -28,16 +29,32 @@ type GroupLog struct {
 }
 
 // FirstIndex is as in raft.Storage.
-func (g *GroupLog) FirstIndex() (uint64, error) { return g.base.Index + 1, nil }
+func (g *GroupLog) FirstIndex() (uint64, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.base.Index + 1, nil
+}
 
 // LastIndex is as in raft.Storage.
-func (g *GroupLog) LastIndex() (uint64, error) { return g.lastIndex(), nil }
+func (g *GroupLog) LastIndex() (uint64, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.lastIndex(), nil
+}
 
 // Last returns the last entry's position, staged or not. With no entries, it is where they resume.
-func (g *GroupLog) Last() Point { return g.point(g.lastIndex()) }
+func (g *GroupLog) Last() Point {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.last()
+}
+
+func (g *GroupLog) last() Point { return g.point(g.lastIndex()) }
 
 // Term is as in raft.Storage.
 func (g *GroupLog) Term(i uint64) (uint64, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	switch {
 	case i < g.base.Index:
 		return 0, raft.ErrCompacted
@@ -50,6 +67,8 @@ func (g *GroupLog) Term(i uint64) (uint64, error) {
 // Entries is as in raft.Storage. If an entry cannot be read back it panics with an error, because
 // the Raft library would turn that error into text.
 func (g *GroupLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	switch {
 	case lo <= g.base.Index:
 		return nil, raft.ErrCompacted
@@ -59,7 +78,13 @@ func (g *GroupLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	entries := make([]*raftpb.Entry, 0, min(hi-lo, 64))
 	var size uint64
 	for i := lo; i < hi; i++ {
-		e := g.entry(i)
+		e := g.readUnlocked(i)
+		if e == nil && i <= g.base.Index {
+			return nil, raft.ErrCompacted
+		}
+		if e == nil {
+			e = g.entry(i)
+		}
 		if maxSize != math.MaxUint64 {
 			if size += uint64(proto.Size(e)); size > maxSize && i > lo {
 				break
@@ -68,6 +93,21 @@ func (g *GroupLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		entries = append(entries, e)
 	}
 	return entries, nil
+}
+
+// readUnlocked lets other groups use the log while it reads a file. So the log may be compacted
+// meanwhile, and a nil result need not mean damage.
+func (g *GroupLog) readUnlocked(i uint64) *raftpb.Entry {
+	if i <= g.base.Index {
+		return nil
+	}
+	e := g.excerpt(i)
+	if e.cached != nil {
+		return e.cached
+	}
+	g.mu.Unlock()
+	defer g.mu.Lock()
+	return e.read(g.id)
 }
 
 func (g *GroupLog) firstCached() uint64 { return g.lastIndex() + 1 - uint64(len(g.cached)) }
@@ -112,6 +152,8 @@ func (g *GroupLog) read(i uint64) (*raftpb.Entry, error) {
 // Append adds consecutive entries, in place of any at the same or a later index. Those before
 // FirstIndex are skipped. It keeps the entries, which must not change, but not the slice.
 func (g *GroupLog) Append(entries []*raftpb.Entry) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	for len(entries) > 0 && entries[0].GetIndex() <= g.base.Index {
 		entries = entries[1:]
 	}
@@ -139,12 +181,16 @@ func (g *GroupLog) replaceAfter(after uint64, entries []*raftpb.Entry) {
 
 // Reset forgets every entry, and resumes after to. The group's state must be durable up to there.
 func (g *GroupLog) Reset(to Point) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	g.touch(true).stage(recordReset, uint64(g.id), to.Index, to.Term)
 	g.index, g.cached = index{base: to}, nil
 }
 
 // Release lets the entries up to index leave memory once they are written.
 func (g *GroupLog) Release(index uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	g.released = index
 	g.evict()
 }
@@ -170,10 +216,20 @@ func (g *GroupLog) forget(n int) {
 }
 
 // HardState returns what was last set, staged or not.
-func (g *GroupLog) HardState() (term, vote, commit uint64) { return g.term, g.vote, g.commit }
+func (g *GroupLog) HardState() (term, vote, commit uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.term, g.vote, g.commit
+}
 
 // SetHardState stages a hard state.
 func (g *GroupLog) SetHardState(term, vote, commit uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.setHardState(term, vote, commit)
+}
+
+func (g *GroupLog) setHardState(term, vote, commit uint64) {
 	if mustSync := term != g.term || vote != g.vote; mustSync || commit != g.commit {
 		g.touch(mustSync)
 		g.term, g.vote, g.commit, g.hardStateChanged = term, vote, commit, true
@@ -181,10 +237,16 @@ func (g *GroupLog) SetHardState(term, vote, commit uint64) {
 }
 
 // Standing returns what SetStanding last stored, which must not be changed.
-func (g *GroupLog) Standing() []byte { return g.standing }
+func (g *GroupLog) Standing() []byte {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.standing
+}
 
 // SetStanding stages a copy of a few bytes. Every segment repeats them.
 func (g *GroupLog) SetStanding(standing []byte) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	g.touch(true)
 	g.standing, g.hardStateChanged = bytes.Clone(standing), true
 }

@@ -28,8 +28,11 @@ type segment struct {
 // Log holds the Raft logs of all groups in one run of files, so that one write and one sync serve
 // them all. Changes are staged in the next frame, and are visible to readers at once.
 //
+// Any goroutine may use it, but only one at a time may use each GroupLog.
+//
 // The staged frame has no bound of its own: the caller limits what it appends while a Write is out.
 type Log struct {
+	locks
 	options   Options
 	random    func() uint64
 	id        uint64
@@ -47,6 +50,7 @@ type Log struct {
 	touched  []*GroupLog // The groups with staged changes.
 	dropped  []*segment  // Those that the staged frame leaves behind.
 	out      *Write
+	sealed   uint64 // How many Writes there have been since Open.
 	idle     []byte // The buffer for the frame after this one.
 
 	summaries summaries
@@ -98,15 +102,23 @@ func (l *Log) LostRecords() bool { return l.incomplete || l.droppedEnd }
 
 // Groups returns, in order, the groups that something was stored for.
 func (l *Log) Groups() []uint32 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.usedGroups()
+}
+
+func (l *Log) usedGroups() []uint32 {
 	ids := slices.Sorted(maps.Keys(l.groups))
 	return slices.DeleteFunc(ids, func(id uint32) bool { return !l.groups[id].used })
 }
 
 // Group returns a group's log, which is empty if the group is new.
 func (l *Log) Group(id uint32) *GroupLog {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	g := l.groups[id]
 	if g == nil {
-		g = &GroupLog{log: l, id: id}
+		g = &GroupLog{locks: &l.locks, log: l, id: id}
 		l.groups[id] = g
 	}
 	return g
@@ -114,8 +126,10 @@ func (l *Log) Group(id uint32) *GroupLog {
 
 // Drop forgets a group. Its GroupLog must not be changed afterwards.
 func (l *Log) Drop(id uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if g := l.groups[id]; g != nil {
-		*g = GroupLog{id: id}
+		*g = GroupLog{locks: &l.locks, id: id}
 		delete(l.groups, id)
 		l.stage(recordDrop, uint64(id))
 		l.mustSync = true
@@ -124,7 +138,26 @@ func (l *Log) Drop(id uint32) {
 
 // Staged reports whether a change is waiting for a sync. A new commit index or a Compact does not
 // count: it rides along with the next Write.
-func (l *Log) Staged() bool { return l.mustSync }
+func (l *Log) Staged() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.mustSync
+}
+
+// Progress counts Writes since Open: those that are done, and those that must be done before all
+// that is staged now is durable.
+func (l *Log) Progress() (done, needed uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	done, needed = l.sealed, l.sealed
+	if l.out != nil {
+		done--
+	}
+	if l.mustSync {
+		needed++
+	}
+	return done, needed
+}
 
 func (l *Log) stage(numbers ...uint64) { l.frame = appendNumbers(l.frame, numbers...) }
 
@@ -152,6 +185,10 @@ func (l *Log) next() location {
 // Seal takes all that is staged, possibly nothing, as one atomic frame. Done must be called before
 // the next Seal.
 func (l *Log) Seal() *Write {
+	l.apart.Lock()
+	defer l.apart.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.out != nil {
 		panic("storage: Seal while a Write is out")
 	}
@@ -174,6 +211,7 @@ func (l *Log) Seal() *Write {
 		writer: &l.writer, segment: s, offset: s.size, blocks: l.frame, frameSize: frameSize, end: l.next(),
 		touched: l.touched, dropped: l.dropped, eraseThrough: l.expiry.eraseThrough, removesFile: l.expiry.removeFile,
 	}
+	l.sealed++
 	s.size += int64(len(l.frame))
 	l.frame, l.idle = append(l.idle[:0], zeros[:frameHeaderSize]...), nil
 	l.mustSync, l.touched, l.dropped, l.expiry.removeFile = false, nil, nil, false
@@ -191,6 +229,8 @@ func (l *Log) activeIsDone() bool {
 
 // Done tells the log that w has run without error.
 func (l *Log) Done(w *Write) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if w != l.out {
 		panic("storage: Done with a Write that is not out")
 	}
@@ -208,8 +248,8 @@ func (l *Log) Done(w *Write) {
 func (l *Log) startSegment(number uint32) {
 	l.segments = append(l.segments, &segment{number: number, salt: segmentSalt(l.id, number)})
 	l.stage(recordSegment, l.id, uint64(number))
-	for _, id := range l.Groups() {
-		last := l.groups[id].Last()
+	for _, id := range l.usedGroups() {
+		last := l.groups[id].last()
 		l.stage(recordResume, uint64(id), last.Index, last.Term)
 	}
 	l.summaries.due = true
@@ -217,6 +257,12 @@ func (l *Log) startSegment(number uint32) {
 
 // Size returns how many bytes of frames the log holds.
 func (l *Log) Size() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.size()
+}
+
+func (l *Log) size() int64 {
 	var size int64
 	for _, s := range l.segments {
 		size += s.size
@@ -227,16 +273,26 @@ func (l *Log) Size() int64 {
 // Needs reports whether the oldest segment is past the retention, or has expired. If that is so
 // after Compact, only a newer durable state lets the log shrink.
 func (l *Log) Needs() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.needs()
+}
+
+func (l *Log) needs() bool {
 	oldest := l.segments[0]
-	unwanted := oldest.number <= l.expiry.expireThrough || l.Size()-oldest.size >= l.options.Retention
+	unwanted := oldest.number <= l.expiry.expireThrough || l.size()-oldest.size >= l.options.Retention
 	return oldest.number < l.written.segment && unwanted
 }
 
 // Compact drops the segments past the retention whose entries are all at or below their group's
 // durable index. Their files go in a later Write.
 func (l *Log) Compact(durable func(group uint32) uint64) {
-	for l.Needs() {
-		oldest, ids := l.segments[0], l.Groups()
+	l.apart.Lock()
+	defer l.apart.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.needs() {
+		oldest, ids := l.segments[0], l.usedGroups()
 		for _, id := range ids {
 			g := l.groups[id]
 			if n := g.countThrough(oldest.number); n > 0 && g.base.Index+uint64(n) > durable(id) {

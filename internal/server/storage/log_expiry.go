@@ -12,6 +12,8 @@ type expiry struct {
 // EndSegment makes the next Write the last of its segment, whose number it returns. No file that
 // holds anything staged so far is recycled afterwards.
 func (l *Log) EndSegment() uint32 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.expiry.eraseThrough, l.mustSync = l.active().number, true
 	return l.active().number
 }
@@ -19,11 +21,15 @@ func (l *Log) EndSegment() uint32 {
 // Expire lets Compact drop the segments up to one that EndSegment or DamagedThrough returned. A
 // peer that still lacks their entries will need a snapshot.
 func (l *Log) Expire(through uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.expiry.expireThrough = max(l.expiry.expireThrough, through)
 }
 
 // Erased reports whether no file holds any of what was staged before EndSegment returned through.
 func (l *Log) Erased(through uint32) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	filesLeft := len(l.dropped) > 0 && l.dropped[0].number <= through ||
 		l.out != nil && len(l.out.dropped) > 0 || l.expiry.unwantedFiles > 0
 	return l.segments[0].number > through && !filesLeft
@@ -32,6 +38,8 @@ func (l *Log) Erased(through uint32) bool {
 // Tidy asks for a Write if ended segments wait for one, and has it remove one file. The caller
 // paces the removals by how often it calls.
 func (l *Log) Tidy() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	e := &l.expiry
 	successorIsUnwritten := e.eraseThrough > 0 && l.written.segment <= e.eraseThrough
 	dropIsUnwritten := len(l.dropped) > 0 && l.dropped[0].number <= e.eraseThrough
@@ -45,6 +53,8 @@ func (l *Log) Damage() []error { return l.damage }
 
 // DamagedThrough returns the number of the newest damaged segment, or 0 if there is none.
 func (l *Log) DamagedThrough() uint32 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	var number uint32
 	for _, s := range l.segments {
 		if s.damaged {

@@ -30,6 +30,8 @@ type LogScrubResult struct {
 // Scrub returns the next step, which reads about budget bytes. Call its Run and then its Done
 // before asking for another. Segments that are known to be damaged are left out.
 func (l *Log) Scrub(budget int) *LogScrub {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.scrubbed == (location{}) {
 		l.scrubThrough = l.written.segment
 	}
@@ -95,6 +97,8 @@ func (s *LogScrub) check() error {
 // Done takes the step's result. Its error is an I/O error, and never damage.
 func (s *LogScrub) Done() (LogScrubResult, error) {
 	l := s.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if s.segment == nil {
 		l.scrubbed = location{}
 		return LogScrubResult{Finished: true}, nil

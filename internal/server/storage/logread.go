@@ -18,17 +18,24 @@ type excerpted struct {
 // Excerpt notes where the entries from first to last lie, and reads nothing. It takes at least two
 // if there are, and no more after maxBytes. The log must have them all.
 func (g *GroupLog) Excerpt(first, last uint64, maxBytes int) *Excerpt {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	x := &Excerpt{group: g.id}
 	for i, size := first, 0; i <= last && (size < maxBytes || len(x.entries) < 2); i++ {
-		e := excerpted{point: g.point(i)}
-		e.cached, e.at = g.locate(i)
-		if e.cached == nil && !e.at.vacant() {
-			e.file = g.log.segment(e.at.segment).file
-		}
+		e := g.excerpt(i)
 		x.entries = append(x.entries, e)
 		size += int(e.at.size) + len(e.cached.GetData())
 	}
 	return x
+}
+
+func (g *GroupLog) excerpt(i uint64) excerpted {
+	e := excerpted{point: g.point(i)}
+	e.cached, e.at = g.locate(i)
+	if e.cached == nil && !e.at.vacant() {
+		e.file = g.log.segment(e.at.segment).file
+	}
+	return e
 }
 
 // Read returns the entries, or false if one is gone. That need not be new damage: the log may have

@@ -20,6 +20,8 @@ type copies struct {
 
 // Missing lists the missing entries in order. Entries panics if it is asked for one.
 func (g *GroupLog) Missing() []Point {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if !g.vacancies {
 		return nil
 	}
@@ -37,12 +39,20 @@ func (g *GroupLog) Missing() []Point {
 }
 
 // Has reports whether the log has an entry at p, missing or not.
-func (g *GroupLog) Has(p Point) bool { return p.Index > g.base.Index && g.spans(p) }
+func (g *GroupLog) Has(p Point) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.has(p)
+}
+
+func (g *GroupLog) has(p Point) bool { return p.Index > g.base.Index && g.spans(p) }
 
 // MayBeTorn reports that the entry at p is missing from the last frame before a reboot. A power cut
 // can do that to a sound disk, and then the entry was never acknowledged. So if no peer has a copy,
 // it can be cut without an operator.
 func (g *GroupLog) MayBeTorn(p Point) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if !g.isMissing(p) {
 		return false
 	}
@@ -52,13 +62,15 @@ func (g *GroupLog) MayBeTorn(p Point) bool {
 }
 
 func (g *GroupLog) isMissing(p Point) bool {
-	return g.Has(p) && g.location(p.Index).vacant() && g.elsewhere[p].vacant()
+	return g.has(p) && g.location(p.Index).vacant() && g.elsewhere[p].vacant()
 }
 
 // Entry returns the entry at p, or nil if the log has no such entry or no good copy of it. It
 // panics only with an I/O error.
 func (g *GroupLog) Entry(p Point) *raftpb.Entry {
-	if !g.Has(p) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.has(p) {
 		return nil
 	}
 	e, err := g.read(p.Index)
@@ -71,6 +83,8 @@ func (g *GroupLog) Entry(p Point) *raftpb.Entry {
 // Locate tells fault tests where in the log's folder an entry's bytes were first written. It
 // returns false for an entry that is absent, lost or not yet written.
 func (g *GroupLog) Locate(index uint64) (file string, offset, size int64, ok bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if index <= g.base.Index || index > g.lastIndex() {
 		return "", 0, 0, false
 	}
@@ -81,6 +95,8 @@ func (g *GroupLog) Locate(index uint64) (file string, offset, size int64, ok boo
 // Supply stages a peer's copy of a missing entry, and ignores any other entry. It keeps e, which
 // must not change.
 func (g *GroupLog) Supply(e *raftpb.Entry) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	p := Point{e.GetIndex(), e.GetTerm()}
 	if !g.isMissing(p) {
 		return
@@ -96,6 +112,8 @@ func (g *GroupLog) Supply(e *raftpb.Entry) {
 
 // DropThrough forgets the entries up to index. The group's state must be durable up to there.
 func (g *GroupLog) DropThrough(index uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	index = min(index, g.lastIndex())
 	if index <= g.base.Index {
 		return
@@ -106,12 +124,14 @@ func (g *GroupLog) DropThrough(index uint64) {
 
 // CutAfter forgets the entries after index, none of which may be committed.
 func (g *GroupLog) CutAfter(index uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	index = max(index, g.base.Index)
 	if index >= g.lastIndex() {
 		return
 	}
 	g.replaceAfter(index, nil)
-	g.SetHardState(g.term, g.vote, min(g.commit, index))
+	g.setHardState(g.term, g.vote, min(g.commit, index))
 }
 
 func (g *GroupLog) noteCopy(p Point, at location) {

@@ -32,7 +32,7 @@ func (l *Log) summarizeIfDue() {
 
 func (l *Log) stageSummary() {
 	l.stage(recordSummary, uint64(l.segments[0].number))
-	for _, id := range l.Groups() {
+	for _, id := range l.usedGroups() {
 		g := l.groups[id]
 		l.stage(recordShape, uint64(id), g.base.Index, g.base.Term, g.lastIndex(), uint64(len(g.terms)))
 		for _, p := range g.terms {
@@ -50,6 +50,8 @@ func (l *Log) stageSummary() {
 // Reinforce protects the end of a log that has been quiet since the last call, by asking for a
 // Write with a summary on a new page. Until then, a bad last frame can be taken for a torn one.
 func (l *Log) Reinforce() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	s := &l.summaries
 	quiet := !s.appended && !l.mustSync && l.out == nil
 	s.appended = false
