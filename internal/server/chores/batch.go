@@ -98,41 +98,7 @@ func (q *Queue) join(c *chore, b *batch, until time.Duration) {
 }
 
 func (q *Queue) timeout() time.Duration {
-	return millis(cmp.Or(q.settings().ChoreTimeoutMs, ledger.DefaultChoreTimeoutMs))
-}
-
-// inherit leaves a chore with the worker that an earlier owner gave it to, for as long as
-// that owner could have.
-func (q *Queue) inherit(now time.Duration, c *chore, id choreID) {
-	until := q.born + q.timeout()
-	if c.batch != nil || id.token != c.token || id.batch.term >= q.term || now >= until {
-		return
-	}
-	if q.batches[id.batch] == nil {
-		q.batches[id.batch] = &batch{stamp: id.batch, started: q.born}
-	}
-	q.join(c, q.batches[id.batch], until)
-}
-
-// Yield returns ids for the chores that are out, which the next owner should Inherit. The Queue
-// hands out no more until a time by which that owner has taken over, or never will.
-func (q *Queue) Yield(until time.Duration) (out []string) {
-	q.yieldsUntil = until
-	for _, timeout := range q.timeouts.heap {
-		c := timeout.value
-		out = append(out, choreID{token: c.token, mark: markNone, batch: c.batch.stamp}.String())
-	}
-	return out
-}
-
-// Inherit leaves with their workers the chores that the last owner's Yield named. The Queue must be new.
-func (q *Queue) Inherit(out []string) {
-	for _, text := range out {
-		id := parseID(text)
-		c := q.choreOf(id.token)
-		q.inherit(q.born, c, id)
-		q.place(c)
-	}
+	return millis(cmp.Or(q.settings().GetChoreTimeoutMs(), ledger.DefaultChoreTimeoutMs))
 }
 
 // outAs returns the chore that is out under an id, if one is.

@@ -64,7 +64,8 @@ type poll struct {
 	wait            alarm[*poll]
 }
 
-// NewQueue returns an empty Queue. settings is read at every use, and never returns nil.
+// NewQueue returns an empty Queue. settings is read at every use. It returns nil while this node has
+// not heard of the provider, and the node passes on no polls or announcements until it has.
 func NewQueue(term uint64, now time.Duration, settings func() *v1.SetProviderRequest) *Queue {
 	q := &Queue{
 		term:     term,
@@ -75,7 +76,7 @@ func NewQueue(term uint64, now time.Duration, settings func() *v1.SetProviderReq
 		batches:  map[stamp]*batch{},
 		polledAt: now,
 	}
-	q.limiter.tick(now, 0, settings().Capacity)
+	q.limiter.tick(now, 0, settings().GetCapacity())
 	return q
 }
 
@@ -122,7 +123,7 @@ func (q *Queue) Tick(now time.Duration) {
 	q.silences.ring(now, func(s *session) { q.forget(now, s) })
 	q.timeouts.ring(now, func(c *chore) { q.release(now, c, v1.Outcome_OUTCOME_UNSPECIFIED) })
 	q.waits.ring(now, func(p *poll) { q.answer(p, nil) })
-	q.limiter.tick(now, len(q.batches), q.settings().Capacity)
+	q.limiter.tick(now, len(q.batches), q.settings().GetCapacity())
 	q.dispatch(now)
 }
 
@@ -130,8 +131,8 @@ func (q *Queue) Tick(now time.Duration) {
 // may be. The limit is 0 if there is none.
 func (q *Queue) Status() (queued, batchesOut, limit int) {
 	s := q.settings()
-	limit = int(s.MaxChecks)
-	if adaptive := q.limiter.limit(); !s.StormControlOff && (limit == 0 || adaptive < limit) {
+	limit = int(s.GetMaxChecks())
+	if adaptive := q.limiter.limit(); !s.GetStormControlOff() && (limit == 0 || adaptive < limit) {
 		limit = adaptive
 	}
 	return q.queued(), len(q.batches), limit

@@ -77,7 +77,7 @@ func (l *leadership) Moving(task ledger.Key, token string) bool {
 	return e.uncommitted > 0 && e.task.ClaimMovedFrom(token, e.committedEnd)
 }
 
-// queue returns the chores of a provider that the node has checked to exist.
+// queue returns the chores of a provider that exists, though this node may not have heard of it yet.
 func (l *leadership) queue(namespace, name string) *chores.Queue {
 	queue := l.queues[chores.Provider{Namespace: namespace, Name: name}]
 	if queue == nil {
@@ -94,8 +94,10 @@ func (l *leadership) bequeath(by time.Duration) *wire.Bequest {
 	l.yieldsUntil = by
 	bequest := &wire.Bequest{}
 	for _, p := range l.providers {
-		if out := l.queues[p].Yield(by); len(out) > 0 {
-			bequest.Providers = append(bequest.Providers, &wire.ChoresOut{Namespace: p.Namespace, Provider: p.Name, Ids: out})
+		out := l.queues[p].Yield(by)
+		if len(out.Ids) > 0 {
+			out.Namespace, out.Provider = p.Namespace, p.Name
+			bequest.Providers = append(bequest.Providers, out)
 		}
 	}
 	return bequest
@@ -103,9 +105,7 @@ func (l *leadership) bequeath(by time.Duration) *wire.Bequest {
 
 func (l *leadership) inherit(bequest *wire.Bequest) {
 	for _, out := range bequest.GetProviders() {
-		if l.Settings(chores.Provider{Namespace: out.Namespace, Name: out.Provider}) != nil {
-			l.queue(out.Namespace, out.Provider).Inherit(out.Ids)
-		}
+		l.queue(out.Namespace, out.Provider).Inherit(out)
 	}
 }
 

@@ -552,6 +552,7 @@ type ChoresOut struct {
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Provider      string                 `protobuf:"bytes,2,opt,name=provider,proto3" json:"provider,omitempty"`
 	Ids           []string               `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty"`
+	TimeoutMs     uint32                 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"` // The chore timeout that the workers go by.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +608,13 @@ func (x *ChoresOut) GetIds() []string {
 	return nil
 }
 
+func (x *ChoresOut) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
 var File_wire_chores_proto protoreflect.FileDescriptor
 
 const file_wire_chores_proto_rawDesc = "" +
@@ -658,11 +666,13 @@ const file_wire_chores_proto_rawDesc = "" +
 	"\n" +
 	"horizon_ms\x18\x05 \x01(\rR\thorizonMs\"E\n" +
 	"\aBequest\x12:\n" +
-	"\tproviders\x18\x01 \x03(\v2\x1c.intentledger.wire.ChoresOutR\tproviders\"W\n" +
+	"\tproviders\x18\x01 \x03(\v2\x1c.intentledger.wire.ChoresOutR\tproviders\"v\n" +
 	"\tChoresOut\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\tR\bprovider\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\tR\x03idsB#Z!intentledger/internal/server/wireb\x06proto3"
+	"\x03ids\x18\x03 \x03(\tR\x03ids\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMsB#Z!intentledger/internal/server/wireb\x06proto3"
 
 var (
 	file_wire_chores_proto_rawDescOnce sync.Once
