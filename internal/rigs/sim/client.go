@@ -48,7 +48,7 @@ func (w *world) request(who string, m *machine, command *wire.Command, timeout t
 // submit hands the node a call, and has its reply judged.
 func (p *process) submit(command *wire.Command, answer func(*wire.Reply)) (abandon func()) {
 	w, answered := p.w, false
-	judge := w.model.expect(command)
+	judge, restored := w.model.expect(command), w.restoring
 	call := &node.Call{Command: command, Done: func(reply *wire.Reply) {
 		if answered {
 			w.fail(checkOneReply, "%v answers twice: %v", p, command)
@@ -60,6 +60,9 @@ func (p *process) submit(command *wire.Command, answer func(*wire.Reply)) (aband
 		p.replies = append(p.replies, func() {
 			copied := decode[wire.Reply](data)
 			judge(p, copied)
+			if restored {
+				w.restoredReplies[copied] = true
+			}
 			answer(copied)
 		})
 	}}
@@ -129,9 +132,16 @@ func (w *world) anyServer() *machine {
 func (a *actor) do(request any) *v1.Result {
 	command := a.command(request)
 	heard := a.promises.sending(command.GetOp())
-	result := a.insist(command).Result
-	heard(result)
-	return result
+	reply := a.insist(command)
+	a.holdToPromises(reply, heard)
+	return reply.Result
+}
+
+// holdToPromises judges a reply, unless it comes from disks that were put back and may have forgotten.
+func (w *world) holdToPromises(reply *wire.Reply, judge func(*v1.Result)) {
+	if !w.restoredReplies[reply] {
+		judge(reply.Result)
+	}
 }
 
 // post is do with one try and no waiting. done gets nil if the outcome is unknown.
@@ -142,7 +152,7 @@ func (a *actor) post(m *machine, command *wire.Command, timeout time.Duration, d
 			done(nil)
 			return
 		}
-		heard(reply.Result)
+		a.holdToPromises(reply, heard)
 		done(reply.Result)
 	})
 }

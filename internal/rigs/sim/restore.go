@@ -20,6 +20,9 @@ type restoration struct {
 	copies    map[*machine]*backup
 	restoring bool // the copies are back, and the history and the model judge nothing
 	released  bool // the operator has begun to release the hold
+	// restoredReplies answer calls that reached a node after the copies were back. A request that was
+	// sent earlier may be held up on the network for that long.
+	restoredReplies map[*wire.Reply]bool
 }
 
 func (a *actor) copyAllDisks() {
@@ -35,7 +38,7 @@ func (a *actor) copyAllDisks() {
 
 func (a *actor) restoreAllDisks() {
 	a.count("restore: all disks put back")
-	a.restoring = true
+	a.restoring, a.restoredReplies = true, map[*wire.Reply]bool{}
 	for _, m := range a.machines {
 		m.cutPower()
 	}
