@@ -704,6 +704,7 @@ type Claim struct {
 	Follows    *Follows `protobuf:"bytes,23,opt,name=follows,proto3" json:"follows,omitempty"`
 	// For an amendment: the effects that it changes, the original first. Left out with the payloads.
 	Amended       []*Amended `protobuf:"bytes,24,rep,name=amended,proto3" json:"amended,omitempty"`
+	TraceId       string     `protobuf:"bytes,25,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"` // Of the request that was granted, if it had one.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +905,13 @@ func (x *Claim) GetAmended() []*Amended {
 		return x.Amended
 	}
 	return nil
+}
+
+func (x *Claim) GetTraceId() string {
+	if x != nil {
+		return x.TraceId
+	}
+	return ""
 }
 
 // The effect that a claim follows: its base. That must stand, have ended, or have been cancelled by
@@ -1707,9 +1715,12 @@ type ClaimRequest struct {
 	Dry *DryRun `protobuf:"bytes,12,opt,name=dry,proto3" json:"dry,omitempty"`
 	// UNMET unless each stands and is final; wait_ms waits for one that is under way or pending. An
 	// amendment that gives none keeps those of its base that still stand.
-	Needs         []*Need  `protobuf:"bytes,13,rep,name=needs,proto3" json:"needs,omitempty"`
-	CancelOnLoss  bool     `protobuf:"varint,14,opt,name=cancel_on_loss,json=cancelOnLoss,proto3" json:"cancel_on_loss,omitempty"` // Cancel it unasked once it is unfounded.
-	Follows       *Follows `protobuf:"bytes,15,opt,name=follows,proto3" json:"follows,omitempty"`
+	Needs        []*Need  `protobuf:"bytes,13,rep,name=needs,proto3" json:"needs,omitempty"`
+	CancelOnLoss bool     `protobuf:"varint,14,opt,name=cancel_on_loss,json=cancelOnLoss,proto3" json:"cancel_on_loss,omitempty"` // Cancel it unasked once it is unfounded.
+	Follows      *Follows `protobuf:"bytes,15,opt,name=follows,proto3" json:"follows,omitempty"`
+	// The caller's W3C trace id: 32 lower-case hex digits, or empty. All zeros counts as empty. A grant
+	// keeps it. It is not compared: a repeat or a retry with another is answered with the first.
+	TraceId       string `protobuf:"bytes,16,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1847,6 +1858,13 @@ func (x *ClaimRequest) GetFollows() *Follows {
 		return x.Follows
 	}
 	return nil
+}
+
+func (x *ClaimRequest) GetTraceId() string {
+	if x != nil {
+		return x.TraceId
+	}
+	return ""
 }
 
 // Claims of one attempt at one provider, for one batch call. If any would be refused, that is the
@@ -4131,7 +4149,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xec\x05\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\x87\x06\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -4159,7 +4177,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\bdisputed\x18\x15 \x01(\bR\bdisputed\x12\x18\n" +
 	"\agrouped\x18\x16 \x01(\bR\agrouped\x122\n" +
 	"\afollows\x18\x17 \x01(\v2\x18.intentledger.v1.FollowsR\afollows\x122\n" +
-	"\aamended\x18\x18 \x03(\v2\x18.intentledger.v1.AmendedR\aamended\"`\n" +
+	"\aamended\x18\x18 \x03(\v2\x18.intentledger.v1.AmendedR\aamended\x12\x19\n" +
+	"\btrace_id\x18\x19 \x01(\tR\atraceId\"`\n" +
 	"\aFollows\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12-\n" +
 	"\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n" +
@@ -4208,7 +4227,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\xb6\x04\n" +
+	"\x0fReleaseResponse\"\xd1\x04\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -4225,7 +4244,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x03dry\x18\f \x01(\v2\x17.intentledger.v1.DryRunR\x03dry\x12+\n" +
 	"\x05needs\x18\r \x03(\v2\x15.intentledger.v1.NeedR\x05needs\x12$\n" +
 	"\x0ecancel_on_loss\x18\x0e \x01(\bR\fcancelOnLoss\x122\n" +
-	"\afollows\x18\x0f \x01(\v2\x18.intentledger.v1.FollowsR\afollows\"a\n" +
+	"\afollows\x18\x0f \x01(\v2\x18.intentledger.v1.FollowsR\afollows\x12\x19\n" +
+	"\btrace_id\x18\x10 \x01(\tR\atraceId\"a\n" +
 	"\x0fClaimAllRequest\x125\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"J\n" +

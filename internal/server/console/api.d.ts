@@ -16,6 +16,7 @@ type Claim = {
   budget?: string;
   amount?: string;
   searchOnly?: boolean;
+  traceId?: string;
   pending?: boolean;
   unfounded?: boolean;
   disputed?: boolean;

@@ -205,9 +205,10 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 	for _, d := range r.Decisions {
 		x.journal(s, d, true)
 	}
+	trace, _ := parseTraceID(r.TraceId) // Prepare has checked it.
 	x.record(&fact{
 		kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: r.Amount},
-		terms: terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget},
+		terms: terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget, trace: trace},
 	}, s, nil)
 	c := s.claims[len(s.claims)-1].resident
 	v.claim = c

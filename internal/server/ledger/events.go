@@ -110,6 +110,9 @@ func (t *Task) event(at offset) *v1.Event {
 		c := t.claimAsOf(at)
 		e.Kind, e.Claim = v1.EventKind_EVENT_KIND_GRANTED, t.showBare(c)
 		e.Text = fmt.Sprintf("was granted %s: %s at %s", c.tokenText(), c.what(), c.provider)
+		if e.Claim.TraceId != "" {
+			e.Text += ", in trace " + e.Claim.TraceId
+		}
 	case factMoved:
 		t.showMove(&f, e)
 	case factAccounted:

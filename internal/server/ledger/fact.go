@@ -26,7 +26,9 @@ const formatVersion = 2
 //	4 ended      attempt: ref, cause: byte                                    result
 //	5 decided    attempt: ref, epoch: uint, key: text                         value
 //	6 granted    attempt: ref, token: 13 bytes, fence: uint, kind: text,      request
-//	             subject: text, spanned: bool, [from: int, length: uint],
+//	             subject: text, optional parts: byte,
+//	             with partSpan: from: int, length: uint,
+//	             with partTrace: trace id: 16 bytes,
 //	             provider: text, budget: text, amount: int
 //	7 moved      claim: ref, cause: byte, state: byte, flags: uint,           receipt
 //	             amount: int, receipt: ref, commit seq: uint,
@@ -241,18 +243,33 @@ func (s *state) code(c *codec) {
 	}
 }
 
+// The optional parts of a grant. Format 1 stored a bool here, which reads as partSpan.
+const (
+	partSpan = 1 << iota
+	partTrace
+)
+
 func (t *terms) code(c *codec) {
 	c.fixed(t.token[:])
 	c.uint(&t.fence)
 	c.alias(&t.kind)
 	c.alias(&t.subject)
-	if c.bool(&t.spanned); t.spanned {
+	parts := uint8(partSpan*count(t.spanned) | partTrace*count(t.trace != traceID{}))
+	c.byte(&parts)
+	if parts > partSpan|partTrace {
+		panic(corrupt("a grant has the unknown parts %d", parts))
+	}
+	t.spanned = parts&partSpan != 0
+	if t.spanned {
 		length := t.length()
 		c.int(&t.from)
 		c.uint(&length)
 		t.to = t.from + int64(length)
 	} else {
 		t.from, t.to = math.MinInt64, math.MaxInt64
+	}
+	if parts&partTrace != 0 {
+		c.fixed(t.trace[:])
 	}
 	c.alias(&t.provider)
 	c.alias(&t.budget)

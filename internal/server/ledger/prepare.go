@@ -126,6 +126,9 @@ func (c *checker) claim(r *v1.ClaimRequest) {
 		c.payload(".value", d.GetValue())
 	})
 	c.needs("needs", r.GetNeeds())
+	if _, ok := parseTraceID(r.GetTraceId()); !ok {
+		c.fail("trace_id", "must be 32 lower-case hex digits, or empty")
+	}
 	if follows := r.GetFollows(); follows != nil {
 		c.name("follows.token", follows.Token)
 		c.enum("follows.how", int32(follows.How), v1.Succession_name)

@@ -152,7 +152,7 @@ func (t *Task) showIn(s *shownClaim, c *claim) *v1.Claim {
 		CommitSeq: c.commitSeq, CommitEpoch: c.commitEpoch, ClaimedAtMs: t.bornMs + c.claimedMs,
 		WorkerLagMs: c.workerLagMs, SearchOnly: c.flags.has(flagFuture),
 		Pending: c.flags.has(flagPending), Unfounded: c.flags.has(flagUnfounded), Ended: c.flags.has(flagEnded),
-		Disputed: c.flags.has(flagDisputed), Grouped: c.flags.has(flagGrouped),
+		Disputed: c.flags.has(flagDisputed), Grouped: c.flags.has(flagGrouped), TraceId: c.trace.String(),
 	}
 	if n := t.graph.at(c.at); n.follows != 0 {
 		var base fact

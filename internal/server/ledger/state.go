@@ -81,6 +81,7 @@ type terms struct {
 	fence            uint64
 	slot             // As stored and shown. Compare heldSlot, or a retry would miss an old spelling.
 	provider, budget string
+	trace            traceID
 }
 
 // A status is the part of a claim that changes.

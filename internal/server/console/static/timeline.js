@@ -160,6 +160,7 @@ function words(e, present) {
     h("span", { className: "text" }, sentence(e)),
     e.claim && line(token(e.claim), stateThen(e.claim, present.get(e.claim.token)), e.kind === "EVENT_KIND_MOVED" && e.text.includes(`${stateOf(e.claim)}, and watched`) && muted(" and watched")),
     money(e),
+    e.kind === "EVENT_KIND_GRANTED" && e.claim?.traceId && line(muted("trace "), h("code", {}, e.claim.traceId)),
     e.payload && line(muted(payloadNames[e.kind], " "), payload(e.payload)),
   ];
 }
