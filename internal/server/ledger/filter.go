@@ -69,17 +69,22 @@ func (t *Task) mayHave(m mark) bool {
 		return false
 	}
 	if a.filter.room <= 0 {
-		var runs [][]byte
-		size := 0
-		t.env.Store.Scan(t.familyKey(familyMarks), t.numberedKey(familyMarks, uint64(a.end)+1), func(_, marks []byte) bool {
-			runs, size = append(runs, bytes.Clone(marks)), size+len(marks)
-			return true
-		})
-		a.filter = newFilter(size / 4)
-		for _, marks := range runs {
-			a.filter.add(marks)
-		}
+		t.buildFilter()
 	}
 	bits := m.bits()
 	return *a.filter.word(m)&bits == bits
+}
+
+func (t *Task) buildFilter() {
+	a := t.archive
+	var runs [][]byte
+	size := 0
+	t.env.Store.Scan(t.familyKey(familyMarks), t.numberedKey(familyMarks, uint64(a.end)+1), func(_, marks []byte) bool {
+		runs, size = append(runs, bytes.Clone(marks)), size+len(marks)
+		return true
+	})
+	a.filter = newFilter(size / 4)
+	for _, marks := range runs {
+		a.filter.add(marks)
+	}
 }

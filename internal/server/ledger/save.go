@@ -12,6 +12,18 @@ func Open(env *Env, key Key) *Task {
 	return t
 }
 
+// LoadFrom is Load for another goroutine than the Env's, which must leave the task alone meanwhile.
+// Of the Env it reads only the tuning. store must show the task as of one Save throughout.
+func (t *Task) LoadFrom(store Store) {
+	shared := t.env
+	t.env = &Env{Store: store, Tuning: shared.Tuning}
+	defer func() { t.env = shared }()
+	t.Load()
+	if t.summarized() > 0 {
+		t.buildFilter() // Or the first command would.
+	}
+}
+
 // Load reads a new task from the store: its summary, if it has one, and the facts after that. An
 // unknown task stays empty, and costs one Get.
 func (t *Task) Load() {
