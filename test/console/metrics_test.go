@@ -256,10 +256,15 @@ func checkNames(t *testing.T, text string) {
 	if strings.Contains(text, "private") {
 		t.Error("a task is named")
 	}
+	if !strings.Contains(text, "\ngo_goroutines ") {
+		t.Error("the runtime's series lack their usual names")
+	}
 	manual := string(must(os.ReadFile("../../docs/monitoring.md")))
 	for _, family := range regexp.MustCompile(`# TYPE (\S+)`).FindAllStringSubmatch(text, -1) {
 		name, ours := strings.CutPrefix(family[1], "intentledger_")
-		if !ours || !strings.HasPrefix(name, "go_") && !strings.HasPrefix(name, "process_") && !strings.Contains(manual, "`"+name+"`") {
+		ofRuntime := strings.HasPrefix(family[1], "go_") || strings.HasPrefix(family[1], "process_")
+		documented := ours && strings.Contains(manual, "`"+name+"`")
+		if !ofRuntime && !documented {
 			t.Errorf("%s lacks the prefix, or is not in the manual", family[1])
 		}
 	}

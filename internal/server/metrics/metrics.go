@@ -2,6 +2,8 @@
 package metrics
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -34,11 +36,11 @@ func New(ask func(done func(*tally.Vitals))) *Metrics {
 		sampler: sampler{ask: ask},
 		process: prometheus.NewRegistry(),
 		refused: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "requests_refused_total", Help: "HTTP requests refused on their headers alone, as for a bad key.",
+			Name: prefix + "requests_refused_total", Help: "HTTP requests refused on their headers alone, as for a bad key.",
 		}, []string{"code"}),
 	}
-	prometheus.WrapRegistererWithPrefix(prefix, m.process).MustRegister(
-		m.refused, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	// The runtime's series have no prefix, so that stock dashboards find them.
+	m.process.MustRegister(m.refused, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
@@ -69,24 +71,30 @@ func (m *Metrics) Scrape(w http.ResponseWriter, r *http.Request, viewer string, 
 	promhttp.HandlerFor(prometheus.Gatherers{m.process, node}, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 }
 
-// Ready says whether clients should be sent to this node. Strangers may ask, so it names nothing.
+// Ready says whether clients should be sent to this node.
+func (m *Metrics) Ready(w http.ResponseWriter, r *http.Request) {
+	if why := m.Unready(r.Context()); why != nil {
+		http.Error(w, why.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = io.WriteString(w, "ok\n")
+}
+
+// Unready says why clients should not be sent to this node, or is nil. Strangers may ask, so it names nothing.
 //
 // One partition with no leader does not count against a node: that is the same at every node,
 // and taking them all out of service would stop the other partitions too.
-func (m *Metrics) Ready(w http.ResponseWriter, r *http.Request) {
-	var why string
-	switch v, err := m.sampler.sample(r.Context()); {
+func (m *Metrics) Unready(ctx context.Context) error {
+	v, err := m.sampler.sample(ctx)
+	switch {
 	case err != nil:
-		why = err.Error()
+		return err
 	case !v.Member:
-		why = "this node is in no cluster"
+		return errors.New("this node is in no cluster")
 	case v.DiskStalled:
-		why = "a write to this node's disk hangs"
+		return errors.New("a write to this node's disk hangs")
 	case v.Held > 0 && v.Leaderless == v.Held:
-		why = "none of this node's partitions knows a leader"
-	default:
-		_, _ = io.WriteString(w, "ok\n")
-		return
+		return errors.New("none of this node's partitions knows a leader")
 	}
-	http.Error(w, why, http.StatusServiceUnavailable)
+	return nil
 }
