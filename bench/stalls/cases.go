@@ -1,0 +1,81 @@
+package main
+
+import "context"
+
+// A benchCase is one way to stall a cluster.
+type benchCase struct {
+	name  string
+	about string // With a %d for the size.
+	size  int
+	most  int // If not 0, -times takes the size no further: a limit of the ledger's, or of one machine's.
+
+	bystanders bool
+	tenants    bool // The cluster has TLS and keys, and the bystanders have a namespace of their own.
+	memoryMiB  int  // If not 0, each node's limit.
+
+	// prepare runs before the bystanders start, and returns the part that is measured.
+	prepare func(ctx context.Context, r *rig, n int) (work, error)
+}
+
+// work returns the case's own figure. It fails if the figure is past its limit, or if the cluster did
+// not do what was asked.
+type work func(ctx context.Context) (figure string, err error)
+
+const smallNodeMiB = 768
+
+var cases = []benchCase{
+	{name: "doubts", size: 5000, bystanders: true, prepare: doubts,
+		about: "%d claims of one task are in doubt, and as many attempts each claim once"},
+	{name: "settle-closed", size: 50_000, bystanders: true, prepare: settleClosed,
+		about: "settle %d claims of a closed task"},
+	{name: "cancel-close", size: 2000, bystanders: true, prepare: cancelClose,
+		about: "a close cancels %d effects"},
+	{name: "list-effects", size: 5000, bystanders: true, prepare: listEffects,
+		about: "%d ListEffects at once, of 1,000 effects each"},
+	{name: "get-task", size: 400, bystanders: true, prepare: getTask,
+		about: "%d GetTask at once, of 400 tasks of 3 MB that are not cached"},
+	{name: "payloads", size: 1000, bystanders: true, prepare: payloads,
+		about: "%d callers claim with requests of 1 MiB, for 5 s"},
+	{name: "late-claims", size: 100_000, bystanders: true, prepare: lateClaims,
+		about: "late claims, 1 for each 100 effects, on a finished step of %d effects"},
+	{name: "checks", size: 100_000, bystanders: true, prepare: checks,
+		about: "%d claims are in doubt on separate tasks, and 32 chore workers arrive"},
+	{name: "tenant", size: 20_000, bystanders: true, tenants: true, prepare: tenant,
+		about: "one namespace has %d callers, for 10 s"},
+	{name: "waiters", size: 2000, bystanders: true, prepare: waiters,
+		about: "%d attempts wait for one slot, and each declines it in turn"},
+	{name: "providers", size: 9000, most: 9990, bystanders: true, tenants: true, prepare: providers,
+		about: "one namespace sets %d providers, or as many as it may"},
+
+	{name: "provider-quota", size: 10_000, most: 10_000, tenants: true, prepare: providerQuota,
+		about: "one namespace tries to set %d providers, and then another needs one"},
+	{name: "flood", size: 400_000, most: 1_000_000, prepare: flood,
+		about: "%d tasks at once, against the same from 2,000 callers"},
+	{name: "stutter", size: 1, prepare: stutter,
+		about: "%d dead attempt of a 5 s lease, whose leader pauses for 250 ms every 3 s"},
+	{name: "starved", size: 20_000, prepare: starved,
+		about: "%d callers with leases of 2 s, while one node runs a tenth of the time"},
+	{name: "stop", size: 50_000, prepare: stopOverloaded,
+		about: "SIGTERM a node under %d callers"},
+	{name: "ulimit", size: 10_000, prepare: underUlimit,
+		about: "nodes under ulimit -v 4000000 carry %d effects"},
+	{name: "memory", size: 874_000, memoryMiB: smallNodeMiB, prepare: fillMemory,
+		about: "offer %d claims that stay in doubt to nodes of 768 MiB"},
+	{name: "keep-alive", size: 5000, most: 15_000, prepare: keepAlive,
+		about: "%d keep-alive clients at one node"},
+	{name: "restart", size: 500_000, most: 1_000_000, prepare: restart,
+		about: "restart a node with %d live attempts, while plain clients call it"},
+	{name: "frozen-workers", size: 4, prepare: frozenWorkers,
+		about: "%d chore workers freeze, and then claims fall in doubt"},
+	{name: "patience", size: 5, most: 25, prepare: patience,
+		about: "the leader dies while a claim waits with a patience of %d s"},
+	{name: "rack-trip", size: 10_000, prepare: rackTrip,
+		about: "a rack loss orphans a trip of %d sub-agents, against the same on separate tasks"},
+}
+
+func (c benchCase) sizeAt(times int) int {
+	if c.most > 0 {
+		return min(c.size*times, c.most)
+	}
+	return c.size * times
+}

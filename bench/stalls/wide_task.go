@@ -1,0 +1,123 @@
+package main
+
+// The cases in which one task is very wide or very long.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
+)
+
+const trip = "trip"
+
+func doubts(ctx context.Context, r *rig, n int) (work, error) {
+	claims, err := r.holdMany(ctx, trip, n)
+	if err != nil {
+		return nil, err
+	}
+	err = each(ctx, n, gently, func(ctx context.Context, i int) error { return claims[i].release(ctx) })
+	return timed(func(ctx context.Context) error {
+		return each(ctx, n, n, func(ctx context.Context, i int) error {
+			step := name("newcomer", i)
+			_, err := hold(ctx, r.client(i), trip, step, &v1.ClaimRequest{Intent: slot(step)})
+			return expect(err, client.ErrUnresolved)
+		})
+	}), err
+}
+
+func settleClosed(ctx context.Context, r *rig, n int) (work, error) {
+	const mostFindings = 1000
+	claims, err := r.holdMany(ctx, trip, n)
+	batches := slices.Collect(slices.Chunk(claims, mostFindings))
+	settle := func(ctx context.Context, i int) error {
+		req := new(v1.SettleRequest)
+		for _, h := range batches[i] {
+			req.Findings = append(req.Findings, &v1.Finding{Task: trip, Token: h.token, Outcome: client.Barred, Manual: true, Note: "by phone"})
+		}
+		_, err := r.client(i).Do(ctx, &v1.Op{Request: &v1.Op_Settle{Settle: req}})
+		return err
+	}
+	return timed(func(ctx context.Context) error {
+		// The close puts every claim in doubt.
+		if _, err := r.client(0).CloseTask(ctx, trip, client.Closing{}); err != nil {
+			return err
+		}
+		if err := each(ctx, len(batches), loadClients, settle); err != nil {
+			return err
+		}
+		_, err := awaitSettled(ctx, r, client.Closing{})
+		return err
+	}), err
+}
+
+func awaitSettled(ctx context.Context, r *rig, how client.Closing) (closure *v1.Closure, err error) {
+	err = until(ctx, func() (bool, error) {
+		closure, err = r.client(0).CloseTask(ctx, trip, how)
+		return closure.GetSettled(), err
+	})
+	return closure, err
+}
+
+func cancelClose(ctx context.Context, r *rig, n int) (work, error) {
+	return func(ctx context.Context) (string, error) {
+		if err := serve(ctx, r.clientOptions(), client.Provider{Cancel: answer(client.Cancelled)}); err != nil {
+			return "", err
+		}
+		began := time.Now()
+		closure, err := awaitSettled(ctx, r, client.Closing{Cancel: true, Note: "called off"})
+		if err != nil {
+			return "", err
+		}
+		if closure.Cancelled != uint64(n) {
+			return "", fmt.Errorf("only %d effects were cancelled", closure.Cancelled)
+		}
+		return fmt.Sprintf("%.0f cancels/s", float64(n)/time.Since(began).Seconds()), nil
+	}, r.bookMany(ctx, trip, n)
+}
+
+func lateClaims(ctx context.Context, r *rig, n int) (work, error) {
+	a, err := begin(ctx, r.client(0), trip, "long")
+	if err != nil {
+		return nil, err
+	}
+	err = each(ctx, n, gently, func(ctx context.Context, i int) error { return a.perform(ctx, name("guest", i), nil) })
+	if err != nil {
+		return nil, err
+	}
+	if err := a.finish(ctx); err != nil {
+		return nil, err
+	}
+	// The restart leaves the step only in the store.
+	return timed(func(ctx context.Context) error {
+		return each(ctx, n/100, n, func(ctx context.Context, i int) error {
+			_, err := attempt{r.client(i), a.ref}.claim(ctx, &v1.ClaimRequest{Intent: slot(name("late", i))})
+			return expect(err, client.ErrFenced)
+		})
+	}), r.restartAll(ctx)
+}
+
+func waiters(ctx context.Context, r *rig, n int) (work, error) {
+	attempts := make([]attempt, n)
+	err := each(ctx, n, gently, func(ctx context.Context, i int) (err error) {
+		attempts[i], err = begin(ctx, r.client(i), trip, name("agent", i))
+		return err
+	})
+	return timed(func(ctx context.Context) error {
+		return each(ctx, n, n, func(ctx context.Context, i int) error {
+			for {
+				token, err := attempts[i].claim(ctx, &v1.ClaimRequest{Intent: slot("the suite"), WaitMs: longMs})
+				if err == nil {
+					return attempts[i].fail(ctx, token, true)
+				}
+				if !errors.Is(err, client.ErrConflict) { // A node may cut a wait short.
+					return err
+				}
+			}
+		})
+	}), err
+}
