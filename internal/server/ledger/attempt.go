@@ -44,6 +44,12 @@ func (s *step) placeOf(attemptID string) int {
 	return slices.Index(s.attemptIDs, xxhash.Sum64String(attemptID)) + 1
 }
 
+func (t *Task) beginWaits(r *v1.BeginRequest) bool {
+	s := t.findStep(r.Step)
+	verdict := judgeBegin(s, r)
+	return verdict == beginBusy || verdict == beginDone && t.closure == nil && len(t.leavingEffects(s)) > 0
+}
+
 func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 	if x.closure != nil {
 		return x.refuseClosed()
@@ -104,7 +110,9 @@ func (x *call) end(s *step, why cause, result []byte) {
 	x.finished = x.finished || s.done()
 }
 
-func (x *call) release(a *v1.Attempt, why cause) *v1.Result {
+func (x *call) release(r *v1.ReleaseRequest) *v1.Result { return x.endIfLive(r.Attempt, causeReleased) }
+
+func (x *call) endIfLive(a *v1.Attempt, why cause) *v1.Result {
 	s := x.findStep(a.Step)
 	if !s.runs(a.Epoch) {
 		return x.fenced(s, a.Step, a.Epoch)

@@ -173,6 +173,8 @@ func (v claimVerdict) waitable() bool {
 		v.ruling == claimOverlaps && !slices.ContainsFunc(v.others, func(c *claim) bool { return c.state != claimed })
 }
 
+func (t *Task) claimWaits(r *v1.ClaimRequest) bool { return t.judgeClaim(r).waitable() }
+
 func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 	v := x.judgeClaim(r)
 	return x.actOnClaim(r, &v, 0)

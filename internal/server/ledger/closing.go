@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/wire"
 )
 
 // A closure is what a closed task knows of its end. A closed task has no live attempt and
@@ -67,16 +66,8 @@ func (cl *closure) keeps(s *status) bool {
 // Closed reports whether the task is closed. A tombstone is.
 func (t *Task) Closed() bool { return t.closure != nil }
 
-func (x *call) review(r *wire.Review, actor string) *v1.Result {
-	if request := r.GetClose(); request != nil {
-		return x.close(request, actor)
-	}
-	if request := r.GetImport(); request != nil {
-		return x.importEffect(request, actor)
-	}
-	if request := r.GetFence(); request != nil {
-		return x.fenceAttempt(request, actor)
-	}
+// upkeep goes on with work that was too much for one command, and shrinks the task if that is due.
+func (x *call) upkeep() *v1.Result {
 	if x.tomb == nil {
 		x.unwind()
 		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due {
@@ -93,10 +84,10 @@ func (x *call) done() *v1.Result {
 	return &v1.Result{}
 }
 
-func (x *call) close(r *v1.CloseTaskRequest, actor string) *v1.Result {
+func (x *call) close(r *v1.CloseTaskRequest) *v1.Result {
 	switch cl := x.closure; {
 	case cl == nil:
-		x.record(&fact{kind: factClosed, cancel: r.Cancel, number: r.RetentionMs, actor: actor, note: r.Note}, nil, nil)
+		x.record(&fact{kind: factClosed, cancel: r.Cancel, number: r.RetentionMs, actor: x.actor, note: r.Note}, nil, nil)
 		for _, s := range x.stepsWhere((*step).live) {
 			x.end(s, causeClosed, nil)
 		}

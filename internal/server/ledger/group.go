@@ -39,6 +39,11 @@ func (t *Task) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, refus
 	return verdicts, false
 }
 
+func (t *Task) groupWaits(r *v1.ClaimAllRequest) bool {
+	verdicts, _ := t.judgeGroup(r)
+	return verdicts[len(verdicts)-1].waitable()
+}
+
 // claimAll grants several claims together or not at all, so that one batch call can carry them.
 func (x *call) claimAll(r *v1.ClaimAllRequest) *v1.Result {
 	verdicts, refused := x.judgeGroup(r)

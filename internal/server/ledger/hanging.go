@@ -20,11 +20,11 @@ func (t *Task) CallsGrantedBy(step string, unixMs int64) (calls []ClaimView) {
 }
 
 // fenceAttempt succeeds too if the attempt has ended already.
-func (x *call) fenceAttempt(r *v1.FenceAttemptRequest, actor string) *v1.Result {
+func (x *call) fenceAttempt(r *v1.FenceAttemptRequest) *v1.Result {
 	a := r.Attempt
 	switch s := x.findStep(a.Step); {
 	case s.runs(a.Epoch):
-		x.end(s, causeFenced, fmt.Appendf(nil, "%s%s", actor, noteWords(r.Note)))
+		x.end(s, causeFenced, fmt.Appendf(nil, "%s%s", x.actor, noteWords(r.Note)))
 	case !s.issued(a.Epoch):
 		return x.fenced(s, a.Step, a.Epoch)
 	}

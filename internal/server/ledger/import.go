@@ -11,7 +11,7 @@ import (
 
 // importEffect records an effect that was made outside the ledger, as the one claim of an attempt
 // that begins and ends in this write. So the step's next attempt inherits it like any other.
-func (x *call) importEffect(r *v1.ImportRequest, actor string) *v1.Result {
+func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if x.closure != nil {
 		return x.refuseClosed()
 	}
@@ -48,7 +48,7 @@ func (x *call) importEffect(r *v1.ImportRequest, actor string) *v1.Result {
 	}, s, nil)
 	c := s.claims[len(s.claims)-1].resident
 	f := x.moveBy(s, c, committed, causeFinding+cause(v1.Outcome_OUTCOME_EXISTS))
-	f.attempt, f.manual, f.actor, f.note = 0, true, actor, r.Note
+	f.attempt, f.manual, f.actor, f.note = 0, true, x.actor, r.Note
 	x.learn(&f, r.Receipt, nil)
 	x.record(&f, nil, c)
 	x.end(s, causeImported, nil)

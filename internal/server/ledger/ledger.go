@@ -70,6 +70,7 @@ type Env struct {
 	scratch []byte // Reused for encoding. Nothing refers to it between two encodings.
 
 	parts [][]byte // Reused for saving.
+	call  call     // Reused by Apply, which would otherwise allocate one for each command.
 }
 
 // Tuning says how much of a task stays in memory. It changes no answer, so replicas may

@@ -18,7 +18,8 @@ import (
 // is idempotent and safe on any goroutine.
 func Prepare(op *v1.Op) *v1.Error {
 	var c checker
-	c.op(op)
+	c.request(op.Message())
+	c.atMost("wait_ms", op.WaitMs(), MaxWaitMs)
 	if size := op.SizeVT(); size > MaxRequestBytes {
 		c.fail("the request", "is %d bytes; the limit is %d", size, MaxRequestBytes)
 	}
@@ -36,71 +37,73 @@ func (c *checker) err() *v1.Error {
 // one of its fields has passed, so fields are read with getters and set only after ok.
 type checker struct{ problem string }
 
-func (c *checker) op(op *v1.Op) {
-	switch r := op.GetRequest().(type) {
-	case *v1.Op_Begin:
-		c.begin(r.Begin)
-	case *v1.Op_Renew:
-		each(c, "attempts", r.Renew.GetAttempts(), MaxRenewAttempts, func(a *v1.Attempt) {
-			c.name(".task", a.GetTask())
-			c.name(".step", a.GetStep())
-		})
-	case *v1.Op_Decide:
-		c.attempt(r.Decide.GetAttempt())
-		c.name("decision.key", r.Decide.GetDecision().GetKey())
-		c.payload("decision.value", r.Decide.GetDecision().GetValue())
-	case *v1.Op_Finish:
-		c.attempt(r.Finish.GetAttempt())
-		c.payload("result", r.Finish.GetResult())
-	case *v1.Op_Release:
-		c.attempt(r.Release.GetAttempt())
-	case *v1.Op_Claim:
-		c.claim(r.Claim)
-	case *v1.Op_Commit:
-		c.attempt(r.Commit.GetAttempt())
-		c.name("token", r.Commit.GetToken())
-		c.payload("receipt", r.Commit.GetReceipt())
-		c.amount("amount", r.Commit.GetAmount())
-		c.payload("result", r.Commit.GetResult())
-	case *v1.Op_ClaimAll:
-		c.claimAll(r.ClaimAll)
-	case *v1.Op_Report:
-		c.report(r.Report)
-	case *v1.Op_GetStanding:
-		c.name("task", r.GetStanding.GetTask())
-	case *v1.Op_Mark:
-		c.attempt(r.Mark.GetAttempt())
-		c.name("token", r.Mark.GetToken())
-	case *v1.Op_Fail:
-		c.attempt(r.Fail.GetAttempt())
-		c.name("token", r.Fail.GetToken())
-	case *v1.Op_Resolve:
-		c.attempt(r.Resolve.GetAttempt())
-		c.name("token", r.Resolve.GetToken())
-		c.enum("resolution", int32(r.Resolve.GetResolution()), v1.Resolution_name)
-		c.needs("rebase.needs", r.Resolve.GetRebase().GetNeeds())
-		if r.Resolve.GetRebase() != nil && r.Resolve.Resolution != v1.Resolution_RESOLUTION_ADOPT {
-			c.fail("rebase", "goes only with ADOPT")
-		}
-	case *v1.Op_SetTask:
-		c.setTask(r.SetTask)
-	case *v1.Op_GetTask:
-		c.name("task", r.GetTask.GetTask())
-	case *v1.Op_ListEffects:
-		if c.name("task", r.ListEffects.GetTask()); c.ok() {
-			r.ListEffects.Limit = min(cmp.Or(r.ListEffects.Limit, DefaultListLimit), MaxListLimit)
-		}
-	case *v1.Op_SetProvider:
-		c.setProvider(r.SetProvider)
-	case *v1.Op_PollChores:
-		c.name("provider", r.PollChores.GetProvider())
-		each(c, "working", r.PollChores.GetWorking(), MaxWorkingChores, func(id string) { c.name("", id) })
-	case *v1.Op_Settle:
-		each(c, "findings", r.Settle.GetFindings(), MaxFindings, c.finding)
-	default:
-		c.fail("request", "is missing")
+func (c *checker) request(request any) { OperationOf(request).check(c, request) }
+
+// checkTask is for a request that only names a task.
+func checkTask[R interface{ GetTask() string }](c *checker, r R) { c.name("task", r.GetTask()) }
+
+func (c *checker) renew(r *v1.RenewRequest) {
+	each(c, "attempts", r.GetAttempts(), MaxRenewAttempts, func(a *v1.Attempt) {
+		c.name(".task", a.GetTask())
+		c.name(".step", a.GetStep())
+	})
+}
+
+func (c *checker) decide(r *v1.DecideRequest) {
+	c.attempt(r.GetAttempt())
+	c.name("decision.key", r.GetDecision().GetKey())
+	c.payload("decision.value", r.GetDecision().GetValue())
+}
+
+func (c *checker) finish(r *v1.FinishRequest) {
+	c.attempt(r.GetAttempt())
+	c.payload("result", r.GetResult())
+}
+
+func (c *checker) release(r *v1.ReleaseRequest) { c.attempt(r.GetAttempt()) }
+
+func (c *checker) commit(r *v1.CommitRequest) {
+	c.attempt(r.GetAttempt())
+	c.name("token", r.GetToken())
+	c.payload("receipt", r.GetReceipt())
+	c.amount("amount", r.GetAmount())
+	c.payload("result", r.GetResult())
+}
+
+func (c *checker) mark(r *v1.MarkRequest) {
+	c.attempt(r.GetAttempt())
+	c.name("token", r.GetToken())
+}
+
+func (c *checker) failRequest(r *v1.FailRequest) {
+	c.attempt(r.GetAttempt())
+	c.name("token", r.GetToken())
+}
+
+func (c *checker) resolve(r *v1.ResolveRequest) {
+	c.attempt(r.GetAttempt())
+	c.name("token", r.GetToken())
+	c.enum("resolution", int32(r.GetResolution()), v1.Resolution_name)
+	c.needs("rebase.needs", r.GetRebase().GetNeeds())
+	if r.GetRebase() != nil && r.Resolution != v1.Resolution_RESOLUTION_ADOPT {
+		c.fail("rebase", "goes only with ADOPT")
 	}
-	c.atMost("wait_ms", op.WaitMs(), MaxWaitMs)
+}
+
+func (c *checker) listEffects(r *v1.ListEffectsRequest) {
+	c.name("task", r.GetTask())
+	if c.ok() {
+		r.Limit = min(cmp.Or(r.Limit, DefaultListLimit), MaxListLimit)
+	}
+}
+
+func (c *checker) pollChores(r *v1.PollChoresRequest) {
+	c.name("provider", r.GetProvider())
+	each(c, "working", r.GetWorking(), MaxWorkingChores, func(id string) { c.name("", id) })
+}
+
+func (c *checker) settle(r *v1.SettleRequest) {
+	each(c, "findings", r.GetFindings(), MaxFindings, c.finding)
 }
 
 func (c *checker) begin(r *v1.BeginRequest) {

@@ -11,34 +11,37 @@ import (
 // PrepareReview is Prepare for the commands of the Review service.
 func PrepareReview(r *wire.Review) *v1.Error {
 	var c checker
-	switch k := r.Kind.(type) {
-	case *wire.Review_Close:
-		c.name("task", k.Close.Task)
-		c.text("note", k.Close.Note, MaxNoteBytes)
-		if k.Close.Cancel && strings.TrimSpace(k.Close.Note) == "" {
-			c.fail("note", "is needed to cancel a task's effects")
-		}
-		if k.Close.RetentionMs > MaxRetentionMs {
-			c.fail("retention_ms", "is %d; the limit is %d", k.Close.RetentionMs, uint64(MaxRetentionMs))
-		}
-	case *wire.Review_Import:
-		c.importRequest(k.Import)
-	case *wire.Review_Fence:
-		c.attempt(k.Fence.Attempt)
-		c.text("note", k.Fence.Note, MaxNoteBytes)
-		if strings.TrimSpace(k.Fence.Note) == "" {
-			c.fail("note", "is needed to fence an attempt")
-		}
-	case *wire.Review_Describe:
-		c.name("task", k.Describe.Task)
-	case *wire.Review_History:
-		c.name("task", k.History.Task)
-		k.History.Limit = min(cmp.Or(k.History.Limit, DefaultHistoryLimit), MaxHistoryLimit)
-	case *wire.Review_Waiting:
-		c.text("provider", k.Waiting.Provider, MaxNameBytes)
-		k.Waiting.Limit = min(cmp.Or(k.Waiting.Limit, DefaultWaitingLimit), MaxWaitingLimit)
-	}
+	c.request(r.Message())
 	return c.err()
+}
+
+func (c *checker) closeTask(r *v1.CloseTaskRequest) {
+	c.name("task", r.Task)
+	c.text("note", r.Note, MaxNoteBytes)
+	if r.Cancel && strings.TrimSpace(r.Note) == "" {
+		c.fail("note", "is needed to cancel a task's effects")
+	}
+	if r.RetentionMs > MaxRetentionMs {
+		c.fail("retention_ms", "is %d; the limit is %d", r.RetentionMs, uint64(MaxRetentionMs))
+	}
+}
+
+func (c *checker) fenceAttempt(r *v1.FenceAttemptRequest) {
+	c.attempt(r.Attempt)
+	c.text("note", r.Note, MaxNoteBytes)
+	if strings.TrimSpace(r.Note) == "" {
+		c.fail("note", "is needed to fence an attempt")
+	}
+}
+
+func (c *checker) getHistory(r *v1.GetHistoryRequest) {
+	c.name("task", r.Task)
+	r.Limit = min(cmp.Or(r.Limit, DefaultHistoryLimit), MaxHistoryLimit)
+}
+
+func (c *checker) listWaiting(r *wire.WaitingQuery) {
+	c.text("provider", r.Provider, MaxNameBytes)
+	r.Limit = min(cmp.Or(r.Limit, DefaultWaitingLimit), MaxWaitingLimit)
 }
 
 func (c *checker) importRequest(r *v1.ImportRequest) {

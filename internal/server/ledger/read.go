@@ -14,15 +14,12 @@ func (t *Task) Read(op *v1.Op) *v1.Result {
 	if t.tomb != nil {
 		return t.refuseRead()
 	}
-	switch r := op.Request.(type) {
-	case *v1.Op_GetTask:
-		return &v1.Result{Response: &v1.Result_GetTask{GetTask: t.getTask()}}
-	case *v1.Op_GetStanding:
-		return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: t.getStanding(r.GetStanding)}}
-	case *v1.Op_ListEffects:
-		return &v1.Result{Response: &v1.Result_ListEffects{ListEffects: t.listEffects(r.ListEffects)}}
+	request := op.Message()
+	read := OperationOf(request).read
+	if read == nil {
+		panic(fmt.Sprintf("ledger: %T is not a read of a task", request))
 	}
-	panic(fmt.Sprintf("ledger: %T is not a read of a task", op.Request))
+	return read(t, request)
 }
 
 // Claim returns the claim as it is now, or nil if the token is unknown.
@@ -44,7 +41,7 @@ func (t *Task) ClaimMovedFrom(token string, from uint64) bool {
 // ActiveClaim is Claim without the payloads, for one that makes the task Live. It reads nothing.
 func (t *Task) ActiveClaim(token string) *v1.Claim { return t.showBare(t.findClaimByText(token)) }
 
-func (t *Task) getTask() *v1.GetTaskResponse {
+func (t *Task) getTask(*v1.GetTaskRequest) *v1.Result {
 	r := &v1.GetTaskResponse{SettingsVersion: t.settingsVersion}
 	for _, b := range t.budgets {
 		if !b.hidden {
@@ -53,10 +50,10 @@ func (t *Task) getTask() *v1.GetTaskResponse {
 	}
 	open := t.activeWhere((*claim).listed)
 	r.Open = t.showList(open, MaxListedClaims, MaxListedPayloadBytes)
-	return r
+	return &v1.Result{Response: &v1.Result_GetTask{GetTask: r}}
 }
 
-func (t *Task) listEffects(r *v1.ListEffectsRequest) *v1.ListEffectsResponse {
+func (t *Task) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 	page := &v1.ListEffectsResponse{}
 	seq, room := r.AfterSeq, MaxPageBytes
 	for _, at := range t.effectsAfter(seq, int(r.Limit)) {
@@ -69,7 +66,7 @@ func (t *Task) listEffects(r *v1.ListEffectsRequest) *v1.ListEffectsResponse {
 		seq++
 	}
 	page.More = seq < t.lastEffect
-	return page
+	return &v1.Result{Response: &v1.Result_ListEffects{ListEffects: page}}
 }
 
 // Digest is equal on replicas that applied the same commands, whenever they saved. It covers

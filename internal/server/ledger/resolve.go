@@ -142,18 +142,18 @@ func (x *call) carryOut(s *step, c *claim, r *v1.ResolveRequest, bases []*claim)
 }
 
 // settle applies a finding. One that moves nothing is not recorded, so repeats cost nothing.
-func (x *call) settle(s *wire.Settlement, actor string) *v1.Result {
+func (x *call) settle(s *wire.Settlement) *v1.Result {
 	finding := s.Finding
 	c := x.findClaimByText(finding.Token)
 	if c == nil {
 		return x.unknownToken(finding.Token)
 	}
 	if finding.Corrects != nil {
-		if refusal, refused := x.correct(c, finding, actor); refused {
+		if refusal, refused := x.correct(c, finding); refused {
 			return refusal
 		}
 	} else {
-		x.moveByFinding(c, s, actor)
+		x.moveByFinding(c, s)
 		x.noteClocks(c, s)
 	}
 	if !x.answer {
@@ -162,11 +162,11 @@ func (x *call) settle(s *wire.Settlement, actor string) *v1.Result {
 	return &v1.Result{Response: &v1.Result_Settle{Settle: &v1.SettleResponse{Claims: []*v1.Claim{x.show(c)}}}}
 }
 
-func (x *call) moveByFinding(c *claim, s *wire.Settlement, actor string) {
+func (x *call) moveByFinding(c *claim, s *wire.Settlement) {
 	finding := s.Finding
 	if finding.Outcome == v1.Outcome_OUTCOME_ENDED {
 		before := x.history.end
-		x.endAtProvider(c, func(c *claim, to state) fact { return x.findingFact(c, to, finding, actor) })
+		x.endAtProvider(c, func(c *claim, to state) fact { return x.findingFact(c, to, finding) })
 		if x.history.end != before {
 			x.unwind()
 		}
@@ -188,7 +188,7 @@ func (x *call) moveByFinding(c *claim, s *wire.Settlement, actor string) {
 	if to == c.state && flags == c.flags {
 		return
 	}
-	f := x.findingFact(c, to, finding, actor)
+	f := x.findingFact(c, to, finding)
 	f.status.flags = flags
 	switch {
 	case finding.Outcome == v1.Outcome_OUTCOME_EXISTS:
@@ -208,15 +208,15 @@ func (x *call) moveByFinding(c *claim, s *wire.Settlement, actor string) {
 	x.unwind()
 }
 
-func (x *call) findingFact(c *claim, to state, finding *v1.Finding, actor string) fact {
+func (x *call) findingFact(c *claim, to state, finding *v1.Finding) fact {
 	f := x.move(c, to, causeFinding+cause(finding.Outcome))
-	f.payload, f.manual, f.actor, f.note = finding.Receipt, finding.Manual, actor, finding.Note
+	f.payload, f.manual, f.actor, f.note = finding.Receipt, finding.Manual, x.actor, finding.Note
 	return f
 }
 
 // correct replaces a receipt or an amount that was wrong. The finding names the receipt that its
 // author saw, so neither a late copy nor a second operator undoes a correction unawares.
-func (x *call) correct(c *claim, finding *v1.Finding, actor string) (refusal *v1.Result, refused bool) {
+func (x *call) correct(c *claim, finding *v1.Finding) (refusal *v1.Result, refused bool) {
 	receipt := x.payload(c.receipt)
 	sameReceipt := len(finding.Receipt) == 0 || bytes.Equal(receipt, finding.Receipt)
 	switch {
@@ -226,7 +226,7 @@ func (x *call) correct(c *claim, finding *v1.Finding, actor string) (refusal *v1
 	case !bytes.Equal(receipt, finding.Corrects):
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, and its receipt is no longer the one to be corrected", c), true
 	default:
-		f := x.findingFact(c, c.state, finding, actor)
+		f := x.findingFact(c, c.state, finding)
 		x.learn(&f, finding.Receipt, finding.Amount)
 		x.record(&f, nil, c)
 	}

@@ -8,7 +8,7 @@ import (
 const standingPerPage = 500
 
 // getStanding lists the effects in force, as they are now, in the order of their commits.
-func (t *Task) getStanding(r *v1.GetStandingRequest) *v1.GetStandingResponse {
+func (t *Task) getStanding(r *v1.GetStandingRequest) *v1.Result {
 	page := &v1.GetStandingResponse{Version: t.End(), Totals: map[string]int64{}}
 	totals := map[string]sum{}
 	seq, room, needs := r.AfterSeq, MaxPageBytes, 0
@@ -41,5 +41,5 @@ func (t *Task) getStanding(r *v1.GetStandingRequest) *v1.GetStandingResponse {
 	for _, c := range t.active {
 		page.Uncommitted += uint64(count(c.state.open() && c.commitSeq == 0))
 	}
-	return page
+	return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: page}}
 }

@@ -120,6 +120,7 @@ func (t *Task) Footprint() int {
 type call struct {
 	*Task
 	unixMs   int64
+	actor    string // The name of the key that sent it, if that is to be recorded.
 	answer   bool
 	waitable bool     // It was refused for a reason that may pass.
 	finished bool     // A step did.
@@ -134,7 +135,9 @@ type call struct {
 func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	defer t.history.release()
 	before, upkeepIsComing := t.history.end, t.Stalled() && cmd.GetReview().GetUpkeep() == ""
-	x := call{Task: t, unixMs: unixMs, answer: answer}
+	x := &t.env.call
+	*x = call{Task: t, unixMs: unixMs, actor: cmd.Actor, answer: answer}
+	defer func() { *x = call{} }() // Or it would keep the task and the command in memory.
 	result := x.perform(cmd)
 	if x.finished {
 		t.shelve()
@@ -147,41 +150,20 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 }
 
 func (x *call) perform(cmd *wire.Command) *v1.Result {
-	switch r := cmd.GetOp().GetRequest().(type) {
-	case *v1.Op_Begin:
-		return x.begin(r.Begin)
-	case *v1.Op_Decide:
-		return x.decide(r.Decide)
-	case *v1.Op_Finish:
-		return x.finish(r.Finish)
-	case *v1.Op_Release:
-		return x.release(r.Release.Attempt, causeReleased)
-	case *v1.Op_Claim:
-		return x.claim(r.Claim)
-	case *v1.Op_ClaimAll:
-		return x.claimAll(r.ClaimAll)
-	case *v1.Op_Report:
-		return x.report(r.Report)
-	case *v1.Op_Mark:
-		return x.mark(r.Mark)
-	case *v1.Op_Commit:
-		return x.commit(r.Commit)
-	case *v1.Op_Fail:
-		return x.fail(r.Fail)
-	case *v1.Op_Resolve:
-		return x.resolve(r.Resolve)
-	case *v1.Op_SetTask:
-		return x.setTask(r.SetTask)
+	request := cmd.Request()
+	if apply := OperationOf(request).apply; apply != nil {
+		return apply(x, request)
 	}
-	switch k := cmd.Kind.(type) {
-	case *wire.Command_Expiry:
-		return x.release(k.Expiry.Attempt, causeExpired)
-	case *wire.Command_Settlement:
-		return x.settle(k.Settlement, cmd.Actor)
-	case *wire.Command_Review:
-		return x.review(k.Review, cmd.Actor)
+	// The rest are a leader's own commands.
+	switch {
+	case cmd.GetExpiry() != nil:
+		return x.endIfLive(cmd.GetExpiry().Attempt, causeExpired)
+	case cmd.GetSettlement() != nil:
+		return x.settle(cmd.GetSettlement())
+	case cmd.GetReview() != nil && request == nil:
+		return x.upkeep()
 	}
-	panic(fmt.Sprintf("ledger: %T %T is not a write to a task", cmd.Kind, cmd.GetOp().GetRequest()))
+	panic(fmt.Sprintf("ledger: %T %T is not a write to a task", cmd.Kind, request))
 }
 
 // Blocked reports whether applying cmd now would leave it Blocked and change nothing. It is
@@ -191,20 +173,9 @@ func (t *Task) Blocked(cmd *wire.Command) bool {
 	if cmd.GetOp().WaitMs() == 0 {
 		return false
 	}
-	switch r := cmd.GetOp().Request.(type) {
-	case *v1.Op_Begin:
-		s := t.findStep(r.Begin.Step)
-		verdict := judgeBegin(s, r.Begin)
-		return verdict == beginBusy || verdict == beginDone && t.closure == nil && len(t.leavingEffects(s)) > 0
-	case *v1.Op_Claim:
-		return t.judgeClaim(r.Claim).waitable()
-	case *v1.Op_ClaimAll:
-		verdicts, _ := t.judgeGroup(r.ClaimAll)
-		return verdicts[len(verdicts)-1].waitable()
-	case *v1.Op_Resolve:
-		return t.resolveWaits(r.Resolve)
-	}
-	return false
+	request := cmd.Request()
+	blocked := OperationOf(request).blocked
+	return blocked != nil && blocked(t, request)
 }
 
 // Repeats reports whether r has been granted, and its attempt is live. It reads no store.

@@ -7,13 +7,16 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
 )
 
-// Methods names the operations, in the order of their fields. The first stands for an empty one.
-var Methods = [...]string{
-	"none", "Begin", "Renew", "Decide", "Finish", "Release", "Claim", "Commit", "Fail", "Resolve",
-	"SetTask", "GetTask", "ListEffects", "SetProvider", "PollChores", "Settle", "Mark", "ClaimAll", "Report", "GetStanding",
-}
+// Methods names the operations, by ledger.MethodNumber.
+var Methods = func() (names [ledger.Methods]string) {
+	for number := range names {
+		names[number] = ledger.Method(number).Name
+	}
+	return names
+}()
 
 // An outcome is 0 for success, an error's code, or lastCode plus a refusal's reason.
 const (
@@ -25,11 +28,11 @@ const (
 type Operations [len(Methods)][outcomes]uint64
 
 // Add counts an operation. failed is nil if it succeeded.
-func (o *Operations) Add(op *v1.Op, failed *v1.Error) { o[method(op)][outcome(failed)]++ }
+func (o *Operations) Add(op *v1.Op, failed *v1.Error) { o[ledger.MethodNumber(op)][outcome(failed)]++ }
 
 // Answered counts an operation, and the time that it took.
 func (c *Counts) Answered(op *v1.Op, failed *v1.Error, took time.Duration) {
-	m := method(op)
+	m := ledger.MethodNumber(op)
 	c.Operations[m][outcome(failed)]++
 	c.Latency[m].Observe(took)
 }
@@ -57,48 +60,4 @@ func OutcomeName(outcome int) string {
 		return connect.Code(outcome).String()
 	}
 	return strings.ToLower(strings.TrimPrefix(v1.Reason(outcome-lastCode).String(), "REASON_"))
-}
-
-func method(op *v1.Op) int {
-	switch op.GetRequest().(type) {
-	case *v1.Op_Begin:
-		return 1
-	case *v1.Op_Renew:
-		return 2
-	case *v1.Op_Decide:
-		return 3
-	case *v1.Op_Finish:
-		return 4
-	case *v1.Op_Release:
-		return 5
-	case *v1.Op_Claim:
-		return 6
-	case *v1.Op_Commit:
-		return 7
-	case *v1.Op_Fail:
-		return 8
-	case *v1.Op_Resolve:
-		return 9
-	case *v1.Op_SetTask:
-		return 10
-	case *v1.Op_GetTask:
-		return 11
-	case *v1.Op_ListEffects:
-		return 12
-	case *v1.Op_SetProvider:
-		return 13
-	case *v1.Op_PollChores:
-		return 14
-	case *v1.Op_Settle:
-		return 15
-	case *v1.Op_Mark:
-		return 16
-	case *v1.Op_ClaimAll:
-		return 17
-	case *v1.Op_Report:
-		return 18
-	case *v1.Op_GetStanding:
-		return 19
-	}
-	return 0
 }

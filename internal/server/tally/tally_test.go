@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
 )
 
 func TestEveryOperationHasItsName(t *testing.T) {
@@ -15,7 +16,7 @@ func TestEveryOperationHasItsName(t *testing.T) {
 	for i := range fields.Len() {
 		op, field := &v1.Op{}, fields.Get(i)
 		op.ProtoReflect().Mutable(field)
-		if got := Methods[method(op)]; got+"Request" != string(field.Message().Name()) {
+		if got := Methods[ledger.MethodNumber(op)]; got+"Request" != string(field.Message().Name()) {
 			t.Errorf("%s is counted as %s", field.Name(), got)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 // UnknownLevel is that of a command from a later release, whose kind this one cannot decode.
 const UnknownLevel = math.MaxUint32
 
-// Level is the lowest cluster level at which the command may be carried out. A release that adds
-// an operation, or a field that an earlier leader must not ignore, adds a case here.
+// Level is the part of ledger.LevelFor that the table of operations cannot say. A release adds a
+// case here for a new field that an earlier leader must not ignore, or for a command of the nodes' own.
 func (x *Command) Level() uint32 {
 	switch {
 	case x.Kind == nil, x.GetOp() != nil && x.GetOp().Request == nil, x.GetReview() != nil && x.GetReview().Kind == nil:

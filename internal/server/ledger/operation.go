@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"reflect"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// An Operation is what the server must know of one kind of request. They are listed in operations.go.
+type Operation struct {
+	Name     string // Of its method, and its label in the metrics.
+	Priority Priority
+	Access   Access
+	Home     Home
+
+	role  v1.Role // The least that may send it.
+	level uint32  // The lowest cluster level at which it may be carried out.
+
+	request reflect.Type
+	rules[any]
+}
+
+// Priority says what a node that lacks room turns away first.
+type Priority uint8
+
+// The priorities, lowest first.
+const (
+	NewWork Priority = iota + 1 // Turning it away loses nothing.
+	Ongoing                     // It carries on an attempt.
+	Urgent                      // Turning it away would lose a lease, or leave a claim in doubt.
+)
+
+// Access says how a leader serves an operation.
+type Access uint8
+
+// The kinds of access.
+const (
+	Writes    Access = iota + 1 // Through the log.
+	Reads                       // Once a majority has confirmed the leader.
+	SoftState                   // From what only the leader keeps: leases and chores.
+)
+
+// Home says which leader serves an operation.
+type Home uint8
+
+// The homes.
+const (
+	AtTask      Home = iota + 1 // That of the partition of the request's task, or of its attempt's.
+	AtProvider                  // That of the partition which hands out the provider's chores.
+	AtDirectory                 // The directory's.
+	AtSeveral                   // The node splits it, and joins the answers.
+)
+
+// rules are the functions of an operation whose request is an R. All but check may be nil.
+type rules[R any] struct {
+	check         func(*checker, R)         // Validates and normalizes. The request may be a nil pointer.
+	needsOperator func(R) bool              // Raises the role, for some requests.
+	apply         func(*call, R) *v1.Result // For a write to a task.
+	read          func(*Task, R) *v1.Result // For a read of a task.
+	blocked       func(*Task, R) bool       // For a request with wait_ms. See Task.Blocked.
+}
+
+// describe completes an entry of the table.
+func describe[R any](o Operation, r rules[R]) Operation {
+	o.request = reflect.TypeFor[R]()
+	o.check = func(c *checker, request any) { r.check(c, request.(R)) }
+	o.apply, o.read, o.blocked = untyped(r.apply), untyped(r.read), untyped(r.blocked)
+	if r.needsOperator != nil {
+		o.needsOperator = func(request any) bool { return r.needsOperator(request.(R)) }
+	}
+	return o
+}
+
+func untyped[Receiver, R, Result any](rule func(Receiver, R) Result) func(Receiver, any) Result {
+	if rule == nil {
+		return nil
+	}
+	return func(receiver Receiver, request any) Result { return rule(receiver, request.(R)) }
+}
+
+// noOperation stands for an empty request, or one of a later release. Anyone may be told so.
+var noOperation = Operation{
+	Name: "none", Priority: NewWork, role: reader,
+	rules: rules[any]{check: func(c *checker, _ any) { c.fail("request", "is missing") }},
+}
+
+// OperationOf describes a request, as Op.Message or Command.Request returns it. For anything else
+// it returns an operation with no access and no home.
+func OperationOf(request any) *Operation {
+	if i := place(operations[:], request); i >= 0 {
+		return &operations[i]
+	}
+	if i := place(reviews[:], request); i >= 0 {
+		return &reviews[i]
+	}
+	return &noOperation
+}
+
+// place is -1 for a request that the table lacks. A map would take longer to find the first few.
+func place(table []Operation, request any) int {
+	wanted := reflect.TypeOf(request)
+	for i := range table {
+		if table[i].request == wanted {
+			return i
+		}
+	}
+	return -1
+}
+
+// RoleFor returns the least role that may send a request.
+func RoleFor(request any) v1.Role {
+	o := OperationOf(request)
+	if o.needsOperator != nil && o.needsOperator(request) {
+		return operator
+	}
+	return o.role
+}
+
+// LevelFor returns the lowest cluster level at which a command may be carried out.
+func LevelFor(c *wire.Command) uint32 {
+	return max(c.Level(), OperationOf(c.Request()).level)
+}
+
+// Methods is how many numbers MethodNumber has.
+const Methods = 1 + len(operations)
+
+// MethodNumber numbers the operations of the Ledger service, for counting them. An empty one is 0.
+func MethodNumber(op *v1.Op) int { return 1 + place(operations[:], op.Message()) }
+
+// Method is the inverse of MethodNumber.
+func Method(number int) *Operation {
+	if number == 0 {
+		return &noOperation
+	}
+	return &operations[number-1]
+}
