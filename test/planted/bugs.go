@@ -61,10 +61,10 @@ var bugs = append([]bug{
 
 	// Leaders and routing.
 	{"a stale leader's read", []edit{
-		{"partition/partition.go", "*v1.Op_ListEffects:\n\t\tp.replica.Read(q)", "*v1.Op_ListEffects:\n\t\tp.Read(q)"},
+		{"partition/partition.go", "*v1.Op_ListEffects:\n\t\tp.read(q)", "*v1.Op_ListEffects:\n\t\tp.Read(q)"},
 	}},
 	{"a read that joins a round of confirmation under way", []edit{
-		{"replica/requests.go", "if len(r.newReads) == 0 || unconfirmed {", "if unconfirmed {\nlast := &r.reads[len(r.reads)-1]\n" +
+		{"replica/reads.go", "if len(r.newReads) == 0 || roundIsOut {", "if roundIsOut {\nlast := &r.readRounds[len(r.readRounds)-1]\n" +
 			"last.requests, r.newReads = append(last.requests, r.newReads...), nil\n}\nif len(r.newReads) == 0 {"},
 	}},
 	{"an unknown outcome reported as a refusal", []edit{
@@ -73,7 +73,7 @@ var bugs = append([]bug{
 	{"an expiry by the leases of an old term", []edit{
 		{"partition/partition.go", "\tholds\n", "\tholds\ndeposed *leadership\n"},
 		{"partition/partition.go", "p.lead = nil\n", "p.lead, p.deposed = nil, lead\n"},
-		{"partition/partition.go", "p.lead.expireWaits(now)", "p.lead.expireWaits(now)\nif p.deposed != nil {\np.deposed.expireLeases(now)\n}"},
+		{"partition/partition.go", "p.waiters.tick(now)", "p.waiters.tick(now)\nfor p.deposed != nil && !p.deposed.checkNextLease(now) {\n}"},
 	}},
 	{"a paused leader that expires every lease", []edit{
 		{"node/node.go", "n.now += min(gap, longestGap)", "n.now += gap"},

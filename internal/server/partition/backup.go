@@ -11,7 +11,7 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-func (p *Partition) serveBackup(q *replica.Request) { p.replica.Read(q) }
+func (p *Partition) serveBackup(q *replica.Request) { p.read(q) }
 
 func (p *Partition) readBackup(q *replica.Request) {
 	answer := func(reply *wire.BackupReply, err error) {

@@ -28,6 +28,13 @@ type cache struct {
 	idleTasks int
 	dirty     []*entry
 	saving    []*entry
+	// A save goes on in steps, while tasks change. See beginSave.
+	saves     uint64        // how many have begun
+	batch     ledger.Writer // of the one under way, or nil
+	savedUpTo int           // in saving
+	unopened  []ledger.Key  // see forget
+	// opened, which may be nil, hears of each task that comes into memory.
+	opened func(ledger.Key)
 	// These are parallel to dirty and saving, and can be searched without touching the tasks.
 	dirtyRoutes, savingRoutes []ledger.Route
 
@@ -45,10 +52,11 @@ type entry struct {
 	// On a leader: how many of its changes are not committed, and where the history ends without them.
 	uncommitted  int
 	committedEnd uint64
+	replayedIn   uint64 // the last leadership that was told of it
 	dirty        bool
-	listed       bool // as live, in the store
-	relist       bool // mending may have left it wrongly listed for upkeep
-	stirred      bool // the leader has yet to look at its parked requests
+	dirtyAfter   uint64 // how many saves had begun when it became so
+	listed       bool   // as live, in the store
+	relist       bool   // mending may have left it wrongly listed for upkeep
 }
 
 const (
@@ -69,7 +77,7 @@ func parseLiveKey(key []byte) ledger.Key {
 }
 
 func (c *cache) load() {
-	*c = cache{env: c.env, index: index{byHash: map[uint64]*entry{}}}
+	*c = cache{env: c.env, index: index{byHash: map[uint64]*entry{}}, opened: c.opened}
 	var live []ledger.Key
 	c.env.Store.Scan([]byte{livePrefix}, []byte{livePrefix + 1}, func(key, _ []byte) bool {
 		live = append(live, parseLiveKey(key))
@@ -80,11 +88,11 @@ func (c *cache) load() {
 	}
 }
 
-// forget reads again the tasks that differ from the store, whose index of live tasks says which
-// of them must stay in memory.
+// forget drops the tasks that differ from the store. The cache must not be used again until
+// reopenStep is done.
 func (c *cache) forget() {
 	unsaved := slices.Concat(c.saving, c.dirty)
-	c.saving, c.dirty, c.savingRoutes, c.dirtyRoutes = nil, nil, nil, nil
+	c.saving, c.dirty, c.savingRoutes, c.dirtyRoutes, c.batch = nil, nil, nil, nil, nil
 	for _, old := range unsaved {
 		key := old.task.Key()
 		if c.find(key) != old {
@@ -92,10 +100,22 @@ func (c *cache) forget() {
 		}
 		c.busy.Remove(old)
 		c.remove(old)
-		if c.env.Store.Get(liveKey(key)) != nil {
-			c.openLive(key)
-		}
+		c.unopened = append(c.unopened, key)
 	}
+}
+
+// reopenStep reads a forgotten task again, if the store lists it as live.
+func (c *cache) reopenStep() (done bool) {
+	if len(c.unopened) == 0 {
+		c.unopened = nil
+		return true
+	}
+	key := c.unopened[0]
+	c.unopened = c.unopened[1:]
+	if c.env.Store.Get(liveKey(key)) != nil {
+		c.openLive(key)
+	}
+	return false
 }
 
 func (c *cache) openLive(key ledger.Key) {
@@ -104,18 +124,32 @@ func (c *cache) openLive(key ledger.Key) {
 	c.busy.Push(e)
 }
 
-// open copies the key.
 func (c *cache) open(key ledger.Key, unstored bool) *entry {
-	if key.Namespace != c.namespace {
-		c.namespace = strings.Clone(key.Namespace)
-	}
-	e := &entry{}
-	name := append(e.name[:0], key.Name...)
-	e.task.Init(c.env, ledger.Key{Namespace: c.namespace, Name: unsafe.String(unsafe.SliceData(name), len(name))})
-	if e.task.Keeper = e; !unstored {
+	e := newEntry(c.env, c.sharingNamespace(key))
+	if !unstored {
 		e.task.Load()
 	}
 	c.add(e)
+	if c.opened != nil {
+		c.opened(key)
+	}
+	return e
+}
+
+// sharingNamespace returns the key with a namespace that keeps no request in memory.
+func (c *cache) sharingNamespace(key ledger.Key) ledger.Key {
+	if key.Namespace != c.namespace {
+		c.namespace = strings.Clone(key.Namespace)
+	}
+	return ledger.Key{Namespace: c.namespace, Name: key.Name}
+}
+
+// newEntry returns an empty task. It copies the task's name, but not its namespace.
+func newEntry(env *ledger.Env, key ledger.Key) *entry {
+	e := &entry{}
+	name := append(e.name[:0], key.Name...)
+	e.task.Init(env, ledger.Key{Namespace: key.Namespace, Name: unsafe.String(unsafe.SliceData(name), len(name))})
+	e.task.Keeper = e
 	return e
 }
 
@@ -127,22 +161,22 @@ func (c *cache) fetch(key ledger.Key, unstored bool) *entry {
 	switch {
 	case e == nil:
 		e = c.open(key, unstored)
-		c.rest(e)
+		c.pushIdle(e)
 	case e.idleBytes > 0:
-		c.rouse(e)
-		c.rest(e)
+		c.removeIdle(e)
+		c.pushIdle(e)
 	}
 	return e
 }
 
-func (c *cache) rest(e *entry) {
+func (c *cache) pushIdle(e *entry) {
 	e.idleBytes = entryBytes + e.task.Footprint()
 	c.idleBytes += e.idleBytes
 	c.idleTasks++
 	c.idle.Push(e)
 }
 
-func (c *cache) rouse(e *entry) {
+func (c *cache) removeIdle(e *entry) {
 	c.idleBytes -= e.idleBytes
 	e.idleBytes = 0
 	c.idleTasks--
@@ -151,46 +185,75 @@ func (c *cache) rouse(e *entry) {
 
 func (c *cache) changed(e *entry) {
 	if e.idleBytes > 0 {
-		c.rouse(e)
+		c.removeIdle(e)
 		c.busy.Push(e)
 	}
 	if !e.dirty {
-		e.dirty = true
+		e.dirty, e.dirtyAfter = true, c.saves
 		c.dirty = append(c.dirty, e)
 		c.dirtyRoutes = append(c.dirtyRoutes, ledger.RouteOf(e.task.Key().Name))
 	}
 }
 
-func (c *cache) save(w ledger.Writer) {
+// beginSave starts to write the dirty tasks as they are now. saveStep does the writing, so whoever
+// is about to change a task must call beforeChange.
+func (c *cache) beginSave(w ledger.Writer) {
 	c.saving, c.dirty = c.dirty, c.saving
 	c.savingRoutes, c.dirtyRoutes = c.dirtyRoutes, c.savingRoutes[:0]
-	for i, e := range c.saving {
-		c.warmAhead(i)
-		e.dirty = false
-		e.task.Save(w)
-		if e.relist {
-			e.task.Relist(w)
-			e.relist = false
-		}
-		switch live := e.task.Live(); {
-		case live && !e.listed:
-			w.Put(liveKey(e.task.Key()), nil)
-		case !live && e.listed:
-			w.Delete(liveKey(e.task.Key()))
-		}
-		e.listed = e.task.Live()
+	c.batch, c.savedUpTo = w, 0
+	c.saves++
+}
+
+// savedInStep is how many small tasks are worth one look at the clock.
+const savedInStep = 4
+
+func (c *cache) saveStep() (done bool) {
+	end := min(c.savedUpTo+savedInStep, len(c.saving))
+	for ; c.savedUpTo < end; c.savedUpTo++ {
+		c.warmAhead(c.savedUpTo)
+		c.saveIfOwed(c.saving[c.savedUpTo])
 	}
+	done = end == len(c.saving)
+	if done {
+		c.batch = nil
+	}
+	return done
+}
+
+// beforeChange keeps a change out of the save under way, which must show one index of the log.
+func (c *cache) beforeChange(e *entry) { c.saveIfOwed(e) }
+
+func (c *cache) saveIfOwed(e *entry) {
+	owed := e.dirty && e.dirtyAfter < c.saves
+	if !owed {
+		return
+	}
+	e.dirty = false
+	e.task.Save(c.batch)
+	if e.relist {
+		e.task.Relist(c.batch)
+		e.relist = false
+	}
+	live := e.task.Live()
+	switch {
+	case live && !e.listed:
+		c.batch.Put(liveKey(e.task.Key()), nil)
+	case !live && e.listed:
+		c.batch.Delete(liveKey(e.task.Key()))
+	}
+	e.listed = live
 }
 
 func (c *cache) saved() {
 	for i, e := range c.saving {
 		c.warmAhead(i)
-		if e.task.Saved(); e.task.Purging() {
+		e.task.Saved()
+		if e.task.Purging() {
 			c.changed(e)
 		}
 		if !e.dirty && !e.listed {
 			c.busy.Remove(e)
-			c.rest(e)
+			c.pushIdle(e)
 		}
 	}
 	clear(c.saving)
@@ -215,10 +278,19 @@ func (c *cache) fewerBusy(now time.Duration) int {
 	return max(c.mostBusy-busy, 0)
 }
 
-func (c *cache) evict(limit int) {
-	for c.idleBytes > limit {
+// maxSpared ends an eviction that finds only tasks in demand.
+const maxSpared = 64
+
+// evict spares the tasks that requests wait for, which would only be read again on the loop.
+func (c *cache) evict(limit int, inDemand func(ledger.Key) bool) {
+	for spared := 0; c.idleBytes > limit && spared < min(maxSpared, c.idleTasks); {
 		e := c.idle.First()
-		c.rouse(e)
-		c.remove(e)
+		c.removeIdle(e)
+		if inDemand(e.task.Key()) {
+			c.pushIdle(e)
+			spared++
+		} else {
+			c.remove(e)
+		}
 	}
 }

@@ -35,8 +35,10 @@ func (l *leadership) AttemptEnded(t *ledger.Task, step string, epoch uint64) {
 
 // ClaimMoved implements ledger.Observer.
 func (l *leadership) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
-	// The list of waiting claims is read with the tasks, so it runs ahead with them.
-	l.stuck.moved(l.host.Now(), t, c)
+	if l.judging != nil {
+		// The list of waiting claims is read with the tasks, so it runs ahead with them.
+		l.stuck.moved(l.host.Now(), t, c)
+	}
 	l.observe(event{kind: claimMoved, task: t, claim: c})
 }
 
@@ -45,7 +47,39 @@ func (l *leadership) observe(e event) {
 		l.judging.events = append(l.judging.events, e)
 		return
 	}
-	l.act(&e) // A new leader replays what is committed.
+	l.replay.events = append(l.replay.events, e)
+}
+
+// A replay tells a new leader of the live attempts and claims. No task changes meanwhile.
+type replay struct {
+	events []event // of one task
+	acted  int     // on so many of them
+}
+
+// replayStep acts on one event, or else takes those of the next task. It moves that task to the end
+// of the busy list. A place in the list would be lost when a checkpoint takes a task out of it.
+func (l *leadership) replayStep() (done bool) {
+	r := l.replay
+	if r.acted < len(r.events) {
+		e := &r.events[r.acted]
+		r.acted++
+		if e.kind == claimMoved {
+			l.stuck.moved(l.host.Now(), e.task, e.claim)
+		}
+		l.act(e)
+		return false
+	}
+	next := l.tasks.busy.First()
+	if next == nil || next.replayedIn == l.reign {
+		l.replay = nil
+		return true
+	}
+	next.replayedIn = l.reign
+	l.tasks.busy.Remove(next)
+	l.tasks.busy.Push(next)
+	r.events, r.acted = r.events[:0], 0
+	next.task.Replay(l)
+	return false
 }
 
 func (l *leadership) act(e *event) {

@@ -34,6 +34,7 @@ func (p *Partition) follow(changes []facts.Change) error {
 		}
 		// A task that the leader found new has no records here either.
 		e := p.tasks.fetch(changeKey(c), c.Offset == 0)
+		p.tasks.beforeChange(e)
 		if err := e.task.Follow(c.Offset, c.Facts); err != nil {
 			return err
 		}
@@ -47,6 +48,7 @@ func (p *Partition) follow(changes []facts.Change) error {
 func (p *Partition) followMended(changes []facts.Change) error {
 	for _, c := range changes {
 		e := p.tasks.get(changeKey(c))
+		p.tasks.beforeChange(e)
 		e.relist = true
 		p.tasks.changed(e)
 		if e.task.Shows(c.Offset, c.Facts) {

@@ -93,7 +93,7 @@ func (p *Partition) holdChanging() bool { return p.hold != p.committedHold || le
 // tickHold makes sure that an idle partition judges something, and so logs the hold that it owes.
 func (p *Partition) tickHold() {
 	if len(p.newCauses()) > 0 && p.replica.Gathered() == 0 {
-		p.replica.Propose(&replica.Request{Command: &wire.Command{Kind: &wire.Command_Inspect{Inspect: &wire.Inspect{}}}})
+		p.propose(&replica.Request{Command: &wire.Command{Kind: &wire.Command_Inspect{Inspect: &wire.Inspect{}}}})
 	}
 }
 
@@ -126,6 +126,7 @@ func nextFloor(hold *wire.Hold, unixMs int64) uint64 {
 func (p *Partition) beginHold(j *judgement, hold *wire.Hold) {
 	hold.State, hold.Floor = v1.HoldState_HOLD_STATE_HELD, nextFloor(hold, j.unixMs)
 	for e := range p.tasks.busy.All() {
+		p.tasks.beforeChange(e)
 		before := e.task.End()
 		e.task.Fence(j.unixMs)
 		p.logChange(j, e, before, e.task.End() != before)

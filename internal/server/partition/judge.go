@@ -76,6 +76,9 @@ func (p *Partition) Judge(requests []*replica.Request) ([]byte, func(answer bool
 		p.tasks.env.Level = j.entry.Level
 		j.verdicts = append(j.verdicts, verdict{request: q})
 		p.judge(j, &j.verdicts[i])
+		if p.replica.Postpone(len(requests) - i - 1) {
+			break
+		}
 	}
 	p.lead.judging = nil
 	if p.probe != nil {
@@ -113,6 +116,7 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 		}
 	}
 	e, answer := p.tasks.get(taskKey(command)), v.request.Owner != nil
+	p.tasks.beforeChange(e)
 	before := e.task.End()
 	if p.probe != nil {
 		v.outcome = p.probe.Apply(p.tasks.env, &e.task, command, j.unixMs)
@@ -187,7 +191,6 @@ func (p *Partition) commit(j *judgement, answer bool) {
 		for i := range j.verdicts {
 			j.lead.deliver(&j.verdicts[i])
 		}
-		j.lead.wake()
 	}
 }
 
@@ -195,7 +198,7 @@ func (p *Partition) commit(j *judgement, answer bool) {
 func (l *leadership) deliver(v *verdict) {
 	q, e, now := v.request, v.entry, l.host.Now()
 	if v.outcome.Changed {
-		l.changed(e)
+		l.waiters.changed(e.task.Key())
 		if v.outcome.NeedsUpkeep { // Only once this is committed, so that long work takes one turn in a round.
 			l.proposeUpkeep(e.task.Key())
 		}
@@ -208,8 +211,10 @@ func (l *leadership) deliver(v *verdict) {
 		l.stuck.found(&e.task, settlement.Finding)
 	}
 	if v.outcome.Blocked && q.Owner != nil && now < q.WaitUntil {
-		l.park(e, q)
+		l.waiters.park(q)
+		l.tracker.Awaited(now, e.task.Key())
 		return
 	}
+	l.waiters.answered(q)
 	q.Answer(v.reply)
 }

@@ -22,6 +22,8 @@ type leases struct {
 	moreLeases   map[leaseKey]*lease // those that are not the one in their task's entry
 	wheel        [wheelSlots][]*lease
 	turnedTo     time.Duration // in ticks
+	unchecked    []*lease      // the rest of that slot
+	resumedAt    time.Duration // when the node's last pause ended, or 0
 }
 
 // leaseKey can hold the task by address, because a live task stays in memory.
@@ -33,10 +35,11 @@ type leaseKey struct {
 
 type lease struct {
 	leaseKey
-	reign   uint64
-	length  time.Duration
-	until   time.Duration
-	expired bool // and its expiry is on its way through the log
+	reign    uint64
+	length   time.Duration
+	until    time.Duration
+	extended bool // by a pause, since its last renewal
+	expired  bool // and its expiry is on its way through the log
 }
 
 // ownLease ignores one that an earlier leadership has left in the entry.
@@ -57,7 +60,8 @@ func (l *leadership) findLease(key leaseKey) *lease {
 func (l *leadership) startLease(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
 	e, length := t.Keeper.(*entry), time.Duration(leaseMs)*time.Millisecond
 	granted := &lease{leaseKey: leaseKey{e, step, epoch}, reign: l.reign, length: length, until: l.host.Now() + length}
-	if l.liveAttempts++; l.ownLease(e) == nil {
+	l.liveAttempts++
+	if l.ownLease(e) == nil {
 		e.lease = granted
 	} else {
 		l.moreLeases[granted.leaseKey] = granted
@@ -74,7 +78,8 @@ func (l *leadership) watchLease(held *lease) {
 func (l *leadership) endLease(t *ledger.Task, step string, epoch uint64) {
 	key := leaseKey{t.Keeper.(*entry), step, epoch}
 	held := l.findLease(key)
-	if l.liveAttempts--; held == key.entry.lease {
+	l.liveAttempts--
+	if held == key.entry.lease {
 		key.entry.lease = nil
 	} else {
 		delete(l.moreLeases, key)
@@ -100,36 +105,53 @@ func (l *leadership) renew(namespace string, request *v1.RenewRequest) *v1.Renew
 		case held.expired:
 			response.Unreached = append(response.Unreached, a)
 		default:
-			held.until = now + held.length
+			held.until, held.extended = now+held.length, false
 		}
 	}
 	return response
 }
 
-func (l *leadership) extendLeases(now time.Duration) {
-	for _, slot := range &l.wheel {
-		for _, held := range slot {
-			held.until = now + held.length
-		}
+// extendAfterPause gives a lease a full term from the end of the node's last pause: its holder may
+// have given up on this node meanwhile, and need time to come back. It does so once for each
+// renewal, or frequent pauses would keep a dead attempt for ever. Further pauses still take next to
+// nothing from the lease, since the node's clock skips them.
+func (held *lease) extendAfterPause(resumedAt time.Duration) {
+	renewedAt := held.until - held.length
+	if !held.extended && resumedAt > renewedAt {
+		held.until, held.extended = resumedAt+held.length, true
 	}
 }
 
 func (l *leadership) expireLeases(now time.Duration) {
-	for l.turnedTo < now/leaseTick {
+	l.replica.Start(replica.JobLeases, func() bool { return l.checkNextLease(now) })
+}
+
+// checkNextLease turns the wheel up to now, one lease at a time.
+func (l *leadership) checkNextLease(now time.Duration) (done bool) {
+	for len(l.unchecked) == 0 {
+		if l.turnedTo >= now/leaseTick {
+			l.unchecked = nil
+			return true
+		}
 		l.turnedTo++
 		slot := &l.wheel[l.turnedTo%wheelSlots]
-		for _, held := range *slot {
-			switch {
-			case held.entry == nil:
-			case held.until > now:
-				l.noteHangingCalls(&held.entry.task, held.step)
-				l.watchLease(held)
-			default:
-				l.expire(held)
-			}
-		}
-		*slot = nil
+		l.unchecked, *slot = *slot, nil
 	}
+	held := l.unchecked[0]
+	l.unchecked = l.unchecked[1:]
+	if held.entry == nil {
+		return false
+	}
+	if held.until <= now {
+		held.extendAfterPause(l.resumedAt)
+	}
+	if held.until <= now {
+		l.expire(held)
+		return false
+	}
+	l.noteHangingCalls(&held.entry.task, held.step)
+	l.watchLease(held)
+	return false
 }
 
 func (l *leadership) expire(held *lease) {
@@ -137,7 +159,7 @@ func (l *leadership) expire(held *lease) {
 	l.host.LeaseExpired()
 	key := held.entry.task.Key()
 	expiry := &wire.Expiry{Attempt: &v1.Attempt{Task: key.Name, Step: held.step, Epoch: held.epoch}}
-	l.replica.Propose(&replica.Request{
+	l.propose(&replica.Request{
 		Command: &wire.Command{Namespace: key.Namespace, Kind: &wire.Command_Expiry{Expiry: expiry}},
 	})
 }

@@ -51,8 +51,13 @@ type Partition struct {
 	tasks   cache
 	voids   voids
 	holds
-	lead  *leadership // nil on a follower
-	probe Probe       // nil outside a simulation
+	// These are nil on a follower.
+	lead    *leadership
+	loader  *loader
+	waiters *waiters
+	replay  *replay // also once a new leader has been told of all its tasks
+
+	probe Probe // nil outside a simulation
 
 	decoded facts.Entry    // reused by Fold
 	format1 *format1.Judge // nil once the log holds facts
@@ -81,12 +86,14 @@ func (p *Partition) Forget() {
 	p.format1 = nil
 	p.loadHold()
 	p.tasks.forget()
+	p.replica.Start(replica.JobForget, p.tasks.reopenStep)
 }
 
 // Save implements replica.Machine.
 func (p *Partition) Save(b *storage.Batch) {
 	p.saveHold(b)
-	p.tasks.save(b)
+	p.tasks.beginSave(b)
+	p.replica.Start(replica.JobSave, p.tasks.saveStep)
 }
 
 // Saved implements replica.Machine.
@@ -97,7 +104,16 @@ func (p *Partition) Saved() {
 
 // evict lets idle tasks have the memory that busy ones had lately. Under overload many tasks wait
 // between two steps, and reading one back costs every replica more than several effects do.
-func (p *Partition) evict() { p.tasks.evict(p.host.IdleBytes(p.tasks.fewerBusy(p.host.Now()))) }
+// It returns by how many bytes the idle tasks are still over their limit.
+func (p *Partition) evict() (excess int) {
+	limit := p.host.IdleBytes(p.tasks.fewerBusy(p.host.Now()))
+	p.tasks.evict(limit, p.inDemand)
+	return p.tasks.idleBytes - limit
+}
+
+func (p *Partition) inDemand(task ledger.Key) bool {
+	return p.lead != nil && (p.replica.Awaits(task) || p.waiters.has(task))
+}
 
 // Digest summarizes a task, for comparing replicas.
 func (p *Partition) Digest(task ledger.Key) uint64 {
@@ -144,24 +160,43 @@ func (p *Partition) Serve(q *replica.Request) {
 		p.serveBackup(q)
 		return
 	case *wire.Command_Inspect:
-		p.replica.Read(q)
+		p.read(q)
 		return
 	}
 	switch op := q.Command.GetOp().GetRequest().(type) {
 	case *v1.Op_GetTask, *v1.Op_GetStanding, *v1.Op_ListEffects:
-		p.replica.Read(q)
+		p.read(q)
 	case *v1.Op_Renew:
 		// A deposed leader would call its successor's attempts fenced, so that word waits
 		// until a majority has confirmed this one.
 		if response := p.lead.renew(q.Command.Namespace, op.Renew); len(response.Fenced) == 0 {
 			q.Answer(renewed(response))
 		} else {
-			p.replica.Read(q)
+			p.read(q)
 		}
 	case *v1.Op_PollChores:
 		p.lead.poll(q, op.PollChores)
 	default:
-		p.replica.Propose(q)
+		p.propose(q)
+	}
+}
+
+// propose queues a write behind the others of its task.
+func (p *Partition) propose(q *replica.Request) {
+	p.needTask(q, forWrite)
+	p.replica.Propose(q)
+}
+
+// read is propose for a read.
+func (p *Partition) read(q *replica.Request) {
+	p.needTask(q, forRead)
+	p.replica.Read(q)
+}
+
+func (p *Partition) needTask(q *replica.Request, why purpose) {
+	q.Task = taskKey(q.Command)
+	if q.Task.Name != "" && p.tasks.find(q.Task) == nil {
+		p.loader.want(q.Task, why)
 	}
 }
 
@@ -210,13 +245,15 @@ func renewed(response *v1.RenewResponse) *wire.Reply {
 func (p *Partition) Lead(term uint64, inherited *wire.Bequest) {
 	p.lead = newLeadership(p, term)
 	p.lead.inherit(inherited)
+	p.loader = newLoader(&p.tasks, p.replica, p.evict)
+	blocked := func(q *replica.Request) bool { return p.tasks.get(q.Task).task.Blocked(q.Command) }
+	p.waiters = newWaiters(blocked, p.propose, p.replica.Start)
 	if p.restoring() {
 		return // Its tasks are not whole yet, so they get no leases or chores.
 	}
 	p.tasks.env.Observer = p.lead
-	for e := range p.tasks.busy.All() {
-		e.task.Replay(p.lead)
-	}
+	p.replay = &replay{}
+	p.replica.Start(replica.JobLead, p.lead.replayStep)
 }
 
 // Bequeath implements replica.Machine.
@@ -227,7 +264,10 @@ func (p *Partition) Follow() {
 	lead := p.lead
 	p.tasks.env.Observer = nil
 	p.lead = nil
-	lead.bounceParked()
+	p.loader.close()
+	p.waiters.bounce()
+	lead.bouncePolls()
+	p.loader, p.waiters, p.replay = nil, nil, nil
 }
 
 // Tick implements replica.Machine.
@@ -235,18 +275,19 @@ func (p *Partition) Tick() {
 	now := p.host.Now()
 	p.tickHold()
 	p.evict()
-	if p.restoring() || p.holdChanging() {
+	p.loader.schedule()
+	if p.restoring() || p.holdChanging() || p.replay != nil {
 		return
 	}
 	p.lead.expireLeases(now)
-	p.lead.expireWaits(now)
+	p.waiters.tick(now)
 	p.lead.tickChores(now)
 	p.lead.sweepClosed(now)
 }
 
-// Resumed gives every lease a full term: the node was paused, and heard no renewals.
+// Resumed says that the node was paused, and heard no renewals. See extendAfterPause.
 func (p *Partition) Resumed() {
 	if p.lead != nil {
-		p.lead.extendLeases(p.host.Now())
+		p.lead.resumedAt = p.host.Now()
 	}
 }

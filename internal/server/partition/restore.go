@@ -36,6 +36,7 @@ func (p *Partition) restoreFacts(j *judgement, c *wire.RestoredFacts) error {
 		return err
 	}
 	e := p.tasks.get(ledger.Key{Namespace: c.Namespace, Name: c.Task})
+	p.tasks.beforeChange(e)
 	end, from, facts := e.task.End(), c.Offset, c.Facts
 	switch {
 	case e.task.Shrunk():

@@ -10,9 +10,9 @@ import (
 
 func (p *Partition) serveReview(q *replica.Request) {
 	if r := q.Command.GetReview(); r.GetClose() != nil || r.GetImport() != nil || r.GetFence() != nil {
-		p.replica.Propose(q)
+		p.propose(q)
 	} else {
-		p.replica.Read(q)
+		p.read(q)
 	}
 }
 
@@ -34,6 +34,7 @@ func (p *Partition) readReview(c *wire.Command) *wire.Reply {
 type sweep struct {
 	at     time.Duration
 	cursor []byte
+	out    bool // A page is being read.
 }
 
 const (
@@ -43,19 +44,26 @@ const (
 )
 
 func (l *leadership) sweepClosed(now time.Duration) {
-	if now < l.sweep.at {
+	if now < l.sweep.at || l.sweep.out {
 		return
 	}
 	var due []ledger.Key
-	due, l.sweep.cursor = ledger.DueForUpkeep(l.tasks.env.Store, l.host.UnixMs(), l.sweep.cursor, sweepPerTick)
-	for _, task := range due {
-		l.proposeUpkeep(task)
-	}
-	if l.sweep.cursor == nil {
-		l.sweep.at = now + sweepEvery
-	}
+	store, unixMs, cursor := l.tasks.env.Store, l.host.UnixMs(), l.sweep.cursor
+	l.sweep.out = true
+	l.replica.Fetch(func() { due, cursor = ledger.DueForUpkeep(store, unixMs, cursor, sweepPerTick) }, func() {
+		if l.lead != l {
+			return
+		}
+		l.sweep = sweep{cursor: cursor}
+		if cursor == nil {
+			l.sweep.at = now + sweepEvery
+		}
+		for _, task := range due {
+			l.proposeUpkeep(task)
+		}
+	})
 }
 
 func (l *leadership) proposeUpkeep(task ledger.Key) {
-	l.replica.Propose(&replica.Request{Command: wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}})})
+	l.propose(&replica.Request{Command: wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}})})
 }

@@ -10,8 +10,8 @@ import (
 )
 
 // The state is written behind: the log alone makes a write durable. Many tasks begin and
-// end between two checkpoints, and are then written once. A checkpoint holds the loop up,
-// so a busy group takes small ones.
+// end between two checkpoints, and are then written once. A busy group takes small ones,
+// which bounds what a rewind has to fold again.
 const (
 	checkpointEvery = time.Second
 	checkpointBytes = 768 << 10
@@ -22,8 +22,15 @@ type checkpoint struct {
 	unsaved      int // bytes of the entries applied since the last
 	// A checkpoint is under way from the machine's Save to its Saved, and on the lane for the last part.
 	saving, writing bool
+	// unwritten is one whose entry is committed. It waits for the machine to finish its Save.
+	unwritten *markedBatch
 	// The indexes that the store shows, and has on disk.
 	saved, durable uint64
+}
+
+type markedBatch struct {
+	batch *storage.Batch
+	mark  storage.Mark
 }
 
 // Dispensable is the index up to which the log is no longer needed. A damaged replica can give no
@@ -60,7 +67,7 @@ func (r *Replica) tickCheckpoint(now time.Duration) {
 	batch := r.state.NewBatch()
 	r.machine.Save(batch)
 	if len(r.proposals) == 0 {
-		r.writeCheckpoint(batch)
+		r.commitCheckpoint(batch)
 	} else {
 		r.proposals[len(r.proposals)-1].checkpoint = batch
 	}
@@ -76,9 +83,19 @@ func (r *Replica) markAt(at storage.Point, members *wire.Config) storage.Mark {
 	return storage.Mark{Point: at, Config: wire.Encode(config)}
 }
 
-// writeCheckpoint stores a batch that holds the state as of the applied entry.
-func (r *Replica) writeCheckpoint(batch *storage.Batch) {
-	mark := r.markAt(r.applied, r.config)
+// commitCheckpoint takes a batch that holds the state as of the applied entry, or soon will.
+func (r *Replica) commitCheckpoint(batch *storage.Batch) {
+	r.unwritten = &markedBatch{batch, r.markAt(r.applied, r.config)}
+	r.writeCheckpointIfReady()
+}
+
+// writeCheckpointIfReady writes nothing for a stale replica, whose store mending may have changed.
+func (r *Replica) writeCheckpointIfReady() {
+	if r.unwritten == nil || r.jobs.underway(JobSave) || r.stale || !r.running() {
+		return
+	}
+	batch, mark := r.unwritten.batch, r.unwritten.mark
+	r.unwritten = nil
 	r.writing = true
 	r.host.Work(func() error { return r.state.Write(batch, mark) }, func() {
 		r.saving, r.writing, r.saved = false, false, mark.Index

@@ -102,23 +102,35 @@ func (r *Replica) rewind() {
 func (r *Replica) dropUncommitted() {
 	r.stopServing()
 	r.proposals, r.proposed, r.forgotten = nil, 0, r.log.Last()
-	r.saving = r.writing
+	r.saving, r.unwritten = r.writing, nil
+	clear(r.jobs[:])
 }
 
-// refold ends a rewind, unless the store is about to change. It is then called again.
+// refold starts the end of a rewind, unless the store is about to change. It is then called again.
 func (r *Replica) refold() {
-	if !r.stale || r.writing || !r.running() || r.Damaged() {
+	if !r.stale || r.writing || !r.running() || r.Damaged() || r.jobs.underway(jobRefold) {
 		return
 	}
 	r.logger.Info("folding the log again", "from", r.saved+1, "to", r.applied.Index)
 	r.machine.Forget()
-	for next := r.saved + 1; next <= r.applied.Index && !r.closed && !r.Damaged(); next++ {
-		entries, err := r.log.Entries(next, next+1, 0)
-		if err != nil {
-			panic(fmt.Errorf("group %d, entry %d: %w", r.group, next, err))
+	next := r.saved + 1
+	// Entries that are applied meanwhile are not folded, since the replica is stale. This catches up with them.
+	r.Start(jobRefold, func() (done bool) {
+		if next <= r.applied.Index && !r.Damaged() {
+			r.fold(r.loggedEntry(next))
+			next++
+			return false
 		}
-		r.fold(entries[0])
+		r.stale = r.Damaged()
+		r.serveIfReady()
+		return true
+	})
+}
+
+func (r *Replica) loggedEntry(index uint64) *pb.Entry {
+	entries, err := r.log.Entries(index, index+1, 0)
+	if err != nil {
+		panic(fmt.Errorf("group %d, entry %d: %w", r.group, index, err))
 	}
-	r.stale = r.Damaged()
-	r.serveIfReady()
+	return entries[0]
 }

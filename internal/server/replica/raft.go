@@ -83,8 +83,7 @@ func (r *Replica) Flush(propose bool) {
 		return
 	}
 	if r.serving && propose {
-		r.due = len(r.queued)
-		r.confirmReads()
+		r.beginRound()
 	}
 	if !r.raft.HasReady() {
 		return
@@ -119,8 +118,10 @@ func (r *Replica) Flush(propose bool) {
 // Behind reports whether committed entries wait for Apply.
 func (r *Replica) Behind() bool { return len(r.committed) > 0 && r.running() }
 
-// Apply runs committed entries until it has used a budget of bytes, and returns what is left.
+// Apply runs committed entries until it has used a budget of bytes or a slice of time, and returns
+// what is left of the budget. With math.MaxInt it runs them all, however long that takes.
 func (r *Replica) Apply(budget int) int {
+	all, slice := budget == math.MaxInt, r.beginSlice()
 	for budget > 0 && r.Behind() {
 		m := r.committed[0]
 		budget -= len(m.Entries[0].Data)
@@ -133,6 +134,9 @@ func (r *Replica) Apply(budget int) int {
 			r.deliver(m.Responses)
 		}
 		r.serveReads(nil)
+		if !all && slice.over() {
+			break
+		}
 	}
 	return budget
 }

@@ -1,12 +1,12 @@
 package replica
 
 import (
-	"encoding/binary"
 	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -17,6 +17,9 @@ const (
 	SliceBytes = 48 << 10
 	// With this many entries uncommitted, requests queue and the next entry grows.
 	maxProposals = 32
+	// Nor is more proposed with this much uncommitted. A small request would wait in the log
+	// behind all of it, where in the queue it waits for one turn.
+	maxProposedBytes = 2 << 20
 	// A leader that hears its followers yet commits nothing for this long, because their
 	// disks hang or they are being rebuilt, stops serving until its entries land.
 	stuckAfter = 2 * time.Second
@@ -25,6 +28,9 @@ const (
 // Request is a command on its way through a leader.
 type Request struct {
 	Command *wire.Command
+	// Task is set by the machine before Propose or Read. Tasks take turns, and requests that are for
+	// no one task share the turns of the zero value.
+	Task ledger.Key
 	// WaitUntil is how long the machine may park the request.
 	WaitUntil time.Duration
 	// Owner hears the outcome. It is nil for the machine's own commands.
@@ -34,6 +40,8 @@ type Request struct {
 	Unpark func()
 	// Loose says that a copy of the command may land, or have landed, unanswered.
 	Loose bool
+
+	next *Request // of the same task, in a taskQueue
 }
 
 // Owner hears once what became of a Request.
@@ -60,7 +68,7 @@ func (q *Request) Bounce() {
 
 // requests is what a leader has been asked and has not answered yet.
 type requests struct {
-	queued []*Request
+	queued taskQueue
 	due    int // of those, how many belong to a round that has begun
 	// proposals are the entries that the machine has judged and that are not applied yet, in log
 	// order. They outlast the leadership, since most still commit. Proposals are never forwarded,
@@ -69,15 +77,18 @@ type requests struct {
 	proposed  int           // commands in them
 	landedAt  time.Duration // when the last was applied
 
-	newReads  []*Request
-	reads     []readBatch
-	readCount uint64
+	judging  timeSlice // of the entry that is being made
+	unjudged int       // see Postpone
+
+	reads
+	jobs jobs
 }
 
 type proposal struct {
 	at        time.Duration
 	term      uint64
 	committed func(answer bool)
+	bytes     int
 	writes    int        // its part of the backlog
 	requests  []*Request // nil once they have been bounced
 	reads     []heldRead // that have seen it
@@ -85,38 +96,47 @@ type proposal struct {
 	checkpoint *storage.Batch
 }
 
-type heldRead struct {
-	request *Request
-	reply   *wire.Reply
-}
-
-// readBatch is the reads that one round of heartbeats confirms.
-type readBatch struct {
-	id       uint64
-	index    uint64 // 0 until a majority has answered
-	requests []*Request
-}
-
 // Serve gives the machine a request. The replica must be Serving.
 func (r *Replica) Serve(q *Request) { r.machine.Serve(q) }
 
 // Propose queues a request for the log. The machine's Judge gets it back.
 func (r *Replica) Propose(q *Request) {
-	r.queued = append(r.queued, q)
+	r.queued.push(q)
 	r.host.Wake(r)
 }
 
-// Read hands a request to the machine's Read once the state is known to be current.
-func (r *Replica) Read(q *Request) {
-	r.newReads = append(r.newReads, q)
+// Pause holds a task's requests back from Judge and Read, while the machine fetches it. The machine
+// must Resume it before it pauses it again, and at the latest in its Follow.
+func (r *Replica) Pause(task ledger.Key) {
+	r.queued.pause(task)
+	r.confirmed.pause(task)
+}
+
+// Resume ends a Pause.
+func (r *Replica) Resume(task ledger.Key) {
+	r.queued.resume(task)
+	r.confirmed.resume(task)
 	r.host.Wake(r)
+}
+
+// Awaits reports whether a request for a task has yet to reach the machine's Judge or Read.
+func (r *Replica) Awaits(task ledger.Key) bool {
+	return r.queued.has(task) || r.confirmed.has(task) || r.unconfirmed[task] > 0
+}
+
+// Fetch is the Host's.
+func (r *Replica) Fetch(read func(), done func()) {
+	r.host.Fetch(func() error {
+		read()
+		return nil
+	}, done)
 }
 
 // Queued reports whether requests wait for a Flush that may propose.
-func (r *Replica) Queued() bool { return len(r.queued)+len(r.newReads) > 0 }
+func (r *Replica) Queued() bool { return r.queued.ready() || len(r.newReads) > 0 }
 
-// Gathered counts the writes among those.
-func (r *Replica) Gathered() int { return len(r.queued) }
+// Gathered counts the writes that have yet to be judged.
+func (r *Replica) Gathered() int { return r.queued.count }
 
 // ProposedWithin reports whether an entry that is younger than d has yet to be applied.
 func (r *Replica) ProposedWithin(d time.Duration) bool {
@@ -124,46 +144,84 @@ func (r *Replica) ProposedWithin(d time.Duration) bool {
 }
 
 // Backlog counts the commands that are queued, or proposed and not yet applied.
-func (r *Replica) Backlog() int { return len(r.queued) + r.proposed }
+func (r *Replica) Backlog() int { return r.queued.count + r.proposed }
 
-// AnswerOnceCommitted answers a read when all that the machine has judged is committed.
-func (r *Replica) AnswerOnceCommitted(q *Request, reply *wire.Reply) {
-	if len(r.proposals) == 0 {
-		q.Answer(reply)
-		return
+// beginRound makes the queued writes due, and asks a majority to confirm the new reads.
+func (r *Replica) beginRound() {
+	if r.queued.ready() {
+		r.due = r.queued.count
 	}
-	last := &r.proposals[len(r.proposals)-1]
-	last.reads = append(last.reads, heldRead{q, reply})
+	r.confirmReads()
 }
 
-// Due reports whether writes wait for Judge.
+// Due reports whether work waits for Judge. A follower may have some too.
 func (r *Replica) Due() bool {
-	return r.due > 0 && len(r.proposals) < maxProposals && r.running() && r.mayPropose()
+	return r.running() && (r.jobs.any() || r.readsDue() || r.writesDue())
 }
 
-// Judge proposes the writes that are due until it has used a budget of bytes, and returns what is left.
+func (r *Replica) writesDue() bool {
+	return r.due > 0 && r.running() && !r.jobs.underway(JobLead) && r.roomForEntry() && r.mayPropose()
+}
+
+func (r *Replica) roomForEntry() bool {
+	bytes := 0
+	for i := range r.proposals {
+		bytes += r.proposals[i].bytes
+	}
+	return len(r.proposals) < maxProposals && bytes < maxProposedBytes
+}
+
+// Judge gives a slice of time to each job, to the confirmed reads, and to the writes that are due.
+// The writes also stop at a budget of bytes. It returns what is left of that.
 func (r *Replica) Judge(budget int) int {
-	for budget > 0 && r.Due() {
+	if !r.running() {
+		return budget
+	}
+	r.runJobs()
+	r.answerReads()
+	if budget <= 0 || !r.writesDue() {
+		return budget
+	}
+	r.judging = r.beginSlice()
+	for {
 		budget -= r.proposeEntry()
 		r.Flush(false)
+		if budget <= 0 || !r.writesDue() || r.judging.over() {
+			return budget
+		}
 	}
-	return budget
 }
 
-// proposeEntry makes an entry of the oldest queued writes, and returns the size of their commands.
+// Postpone is for the machine's Judge to call after a request, with the number that are left. If it
+// returns true, the entry has taken long enough: those stay queued, and must not be judged.
+func (r *Replica) Postpone(left int) bool {
+	if left > 0 && r.judging.over() {
+		r.unjudged = left
+	}
+	return r.unjudged > 0
+}
+
+// proposeEntry makes an entry of the writes whose turn it is, and returns the size of their commands.
 func (r *Replica) proposeEntry() (size int) {
-	n := 0
-	for ; size < SliceBytes && n < len(r.queued); n++ {
-		size += r.queued[n].Command.SizeVT()
-	}
-	requests := r.queued[:n:n]
-	r.queued, r.due, r.proposed = r.queued[n:], max(0, r.due-n), r.proposed+n
-	if len(r.queued) == 0 {
-		r.queued = nil
-	}
+	requests := r.queued.peek(SliceBytes)
 	// A batch of refusals is logged too, with no facts: they need a majority's word as well.
 	entry, committed := r.machine.Judge(requests)
-	r.proposals = append(r.proposals, proposal{at: r.host.Now(), term: r.term, committed: committed, writes: n, requests: requests})
+	requests = requests[:len(requests)-r.unjudged]
+	r.unjudged = 0
+	for _, q := range requests {
+		if r.queued.pop() != q {
+			panic(fmt.Errorf("group %d: the machine changed the queue while it judged", r.group))
+		}
+		size += q.Command.SizeVT()
+	}
+	r.proposed += len(requests)
+	r.due = max(0, r.due-len(requests))
+	if !r.queued.ready() {
+		r.due = 0 // The rest are paused, and join a later round.
+	}
+	r.proposals = append(r.proposals, proposal{
+		at: r.host.Now(), term: r.term, committed: committed, bytes: len(entry), writes: len(requests), requests: requests,
+	})
 	if err := r.raft.Propose(entry); err != nil {
 		panic(fmt.Errorf("group %d: Raft refused an entry that was judged already: %w", r.group, err))
 	}
@@ -191,38 +249,7 @@ func (r *Replica) commitProposal(size int) {
 		read.request.Answer(read.reply)
 	}
 	if p.checkpoint != nil {
-		r.writeCheckpoint(p.checkpoint)
-	}
-}
-
-// confirmReads starts a round for the reads that came since the last. A read never joins
-// a round that is under way, which may have been confirmed before the read arrived.
-func (r *Replica) confirmReads() {
-	unconfirmed := len(r.reads) > 0 && r.reads[len(r.reads)-1].index == 0
-	if len(r.newReads) == 0 || unconfirmed {
-		return
-	}
-	r.readCount++
-	r.reads = append(r.reads, readBatch{id: r.readCount, requests: r.newReads})
-	r.newReads = nil
-	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.readCount))
-}
-
-func (r *Replica) serveReads(confirmed []raft.ReadState) {
-	for _, state := range confirmed {
-		for i := range r.reads {
-			if r.reads[i].id == binary.BigEndian.Uint64(state.RequestCtx) {
-				r.reads[i].index = state.Index
-				r.host.Wake(r) // for the next round
-			}
-		}
-	}
-	for len(r.reads) > 0 && r.reads[0].index != 0 && r.reads[0].index <= r.applied.Index {
-		ready := r.reads[0].requests
-		r.reads = r.reads[1:]
-		for _, q := range ready {
-			r.machine.Read(q)
-		}
+		r.commitCheckpoint(p.checkpoint)
 	}
 }
 
@@ -266,12 +293,10 @@ func (r *Replica) stopServing() {
 		}
 		r.proposals[i].requests, r.proposals[i].reads = nil, nil
 	}
-	bounceAll(r.queued)
-	for _, batch := range r.reads {
-		bounceAll(batch.requests)
-	}
-	bounceAll(r.newReads)
-	r.queued, r.due, r.reads, r.newReads = nil, 0, nil, nil
+	r.queued.bounce()
+	r.due = 0
+	r.bounceReads()
+	clear(r.jobs[JobLead:])
 }
 
 func (r *Replica) stopLeading() {
@@ -281,10 +306,4 @@ func (r *Replica) stopLeading() {
 	}
 	r.proposed, r.heldAcks = 0, nil
 	r.EndOffers()
-}
-
-func bounceAll(requests []*Request) {
-	for _, q := range requests {
-		q.Bounce()
-	}
 }

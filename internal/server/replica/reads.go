@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3"
+
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+// reads wait for a majority to confirm that this replica still leads, and then for their turn.
+type reads struct {
+	newReads    []*Request // in no round yet
+	readRounds  []readRound
+	lastRoundID uint64
+	unconfirmed map[ledger.Key]int // counts the reads above, by task
+	confirmed   taskQueue
+}
+
+// A readRound is the reads that one round of heartbeats confirms.
+type readRound struct {
+	id       uint64
+	index    uint64 // 0 until a majority has answered
+	requests []*Request
+}
+
+type heldRead struct {
+	request *Request
+	reply   *wire.Reply
+}
+
+// Read hands a request to the machine's Read once the state is known to be current.
+func (r *Replica) Read(q *Request) {
+	if r.unconfirmed == nil {
+		r.unconfirmed = map[ledger.Key]int{}
+	}
+	r.unconfirmed[q.Task]++
+	r.newReads = append(r.newReads, q)
+	r.host.Wake(r)
+}
+
+// AnswerOnceCommitted answers a read when all that the machine has judged is committed.
+func (r *Replica) AnswerOnceCommitted(q *Request, reply *wire.Reply) {
+	if len(r.proposals) == 0 {
+		q.Answer(reply)
+		return
+	}
+	last := &r.proposals[len(r.proposals)-1]
+	last.reads = append(last.reads, heldRead{q, reply})
+}
+
+// confirmReads starts a round for the reads that came since the last. A read never joins
+// a round that is under way, which may have been confirmed before the read arrived.
+func (r *Replica) confirmReads() {
+	roundIsOut := len(r.readRounds) > 0 && r.readRounds[len(r.readRounds)-1].index == 0
+	if len(r.newReads) == 0 || roundIsOut {
+		return
+	}
+	r.lastRoundID++
+	r.readRounds = append(r.readRounds, readRound{id: r.lastRoundID, requests: r.newReads})
+	r.newReads = nil
+	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.lastRoundID))
+}
+
+// serveReads queues the reads whose round is confirmed and whose index is applied.
+func (r *Replica) serveReads(states []raft.ReadState) {
+	for _, state := range states {
+		for i := range r.readRounds {
+			if r.readRounds[i].id == binary.BigEndian.Uint64(state.RequestCtx) {
+				r.readRounds[i].index = state.Index
+				r.host.Wake(r) // for the next round
+			}
+		}
+	}
+	for len(r.readRounds) > 0 && r.readRounds[0].index != 0 && r.readRounds[0].index <= r.applied.Index {
+		for _, q := range r.readRounds[0].requests {
+			r.unconfirmed[q.Task]--
+			if r.unconfirmed[q.Task] == 0 {
+				delete(r.unconfirmed, q.Task)
+			}
+			r.confirmed.push(q)
+		}
+		r.readRounds[0] = readRound{}
+		r.readRounds = r.readRounds[1:]
+	}
+}
+
+func (r *Replica) readsDue() bool { return r.confirmed.ready() && !r.jobs.underway(JobLead) }
+
+// answerReads works for one slice. A read that waits for its turn only sees a later state, which
+// is as linearizable: this replica has served without a break since it was confirmed.
+func (r *Replica) answerReads() {
+	if !r.readsDue() {
+		return
+	}
+	slice := r.beginSlice()
+	for r.readsDue() {
+		r.machine.Read(r.confirmed.pop())
+		if slice.over() {
+			return
+		}
+	}
+}
+
+func (r *Replica) bounceReads() {
+	r.confirmed.bounce()
+	for _, round := range r.readRounds {
+		bounceAll(round.requests)
+	}
+	bounceAll(r.newReads)
+	r.reads = reads{lastRoundID: r.lastRoundID}
+}
+
+func bounceAll(requests []*Request) {
+	for _, q := range requests {
+		q.Bounce()
+	}
+}
