@@ -13,12 +13,17 @@ import (
 
 	"intentledger/internal/server/frontend"
 	"intentledger/internal/server/host"
+	"intentledger/internal/server/memory"
 )
 
-const stopTimeout = 10 * time.Second
+// A node that has not closed its data folder by then exits without, which loses nothing. With the
+// moment that its clients get first, it is gone within 3 s of SIGTERM.
+const stopTimeout = 2200 * time.Millisecond
+
+var errStopTimeout = errors.New("the data folder was not closed in time")
 
 const nodeHelp = `Usage: intentledger node --data DIR --listen HOST:PORT [--advertise HOST:PORT]
-                         [--name N] [--rack R] [--join ADDR,...] [--certs DIR]
+                         [--name N] [--rack R] [--join ADDR,...] [--certs DIR] [--memory SIZE]
 
 Runs one node. Clients use PORT, and other nodes PORT+1. The same line serves a first start,
 a restart and an emptied disk. Nodes form a cluster only on intentledger init. A new node
@@ -26,7 +31,7 @@ whose --join names a member of a cluster joins it, and is given a share of the r
 
 Off loopback a node needs --certs, and then demands TLS and API keys; see intentledger certs.
 If the data folders were put back from copies, start each node once with --restored.
-On SIGTERM it hands over the partitions that it leads, and stops.
+On SIGTERM it hands over the partitions that it leads, and stops within 3 s.
 
 Examples:
   intentledger node --data n0 --listen 127.0.0.1:7400 --join 127.0.0.1:7402,127.0.0.1:7404
@@ -44,14 +49,13 @@ func runNode(ctx context.Context, args []string) error {
 		log = slog.New(slog.NewJSONHandler(os.Stderr, level))
 	}
 	o.host.Log = log
-	defer prepareHeap()()
+	governor := memory.Govern(ctx, o.memory, log)
+	o.host.MemoryShort = governor.Short
 
 	// A taken port is found before the disk is touched.
-	listener, err := net.Listen("tcp", o.listen)
-	if err != nil {
+	if err := checkPort(o.listen); err != nil {
 		return err
 	}
-	defer listener.Close()
 	failed := make(chan error, 2)
 	if o.pprof != "" {
 		profiles, err := net.Listen("tcp", o.pprof)
@@ -60,13 +64,19 @@ func runNode(ctx context.Context, args []string) error {
 		}
 		go func() { failed <- http.Serve(profiles, frontend.LocalOnly(http.DefaultServeMux)) }()
 	}
-	h, err := host.Start(o.host)
-	if err != nil {
+	h, err := startHost(ctx, o.host)
+	if h == nil {
 		return err
 	}
-	api := frontend.New(frontend.Config{Host: h, Certs: o.certs, Log: log})
+	// Until now clients were refused, and went to another node. A listener would have kept them waiting.
+	listener, err := net.Listen("tcp", o.listen)
+	if err != nil {
+		return errors.Join(err, stopHost(h, log))
+	}
+	api := frontend.New(frontend.Config{Host: h, Certs: o.certs, Memory: o.memory.Limit, Log: log})
 	go func() { failed <- api.Serve(listener) }()
-	log.Info("listening", "name", o.host.Name, "clients", o.listen, "peers", o.host.PeerListen, "tls_and_keys", o.certs != nil)
+	log.Info("listening", "name", o.host.Name, "clients", o.listen, "peers", o.host.PeerListen,
+		"tls_and_keys", o.certs != nil, "memory_mib", o.memory.Limit>>20)
 
 	select {
 	case err := <-h.Failed():
@@ -77,8 +87,45 @@ func runNode(ctx context.Context, args []string) error {
 	log.Info("stopping")
 	// Clients move to other nodes first, which forward to this one until it has handed over.
 	api.Close()
-	ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), stopTimeout,
-		errors.New("the node took over "+stopTimeout.String()+" to stop, so it exits without closing its data folder; nothing acknowledged is lost"))
+	return errors.Join(err, stopHost(h, log))
+}
+
+func checkPort(addr string) error {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// startHost returns neither a host nor an error if ctx ends first. Loading can take long, and is
+// as safe to break off as to crash in.
+func startHost(ctx context.Context, c host.Config) (*host.Host, error) {
+	type outcome struct {
+		host *host.Host
+		err  error
+	}
+	started := make(chan outcome, 1)
+	go func() {
+		h, err := host.Start(c)
+		started <- outcome{h, err}
+	}()
+	select {
+	case o := <-started:
+		return o.host, o.err
+	case <-ctx.Done():
+		c.Log.Info("stopping before the data was loaded")
+		return nil, nil
+	}
+}
+
+func stopHost(h *host.Host, log *slog.Logger) error {
+	ctx, cancel := context.WithTimeoutCause(context.Background(), stopTimeout, errStopTimeout)
 	defer cancel()
-	return errors.Join(err, h.Stop(ctx))
+	err := h.Stop(ctx)
+	if errors.Is(err, errStopTimeout) {
+		log.Warn("exiting without closing the data folder; nothing acknowledged is lost, but the next start replays more of the log")
+		return nil
+	}
+	return err
 }

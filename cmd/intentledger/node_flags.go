@@ -11,10 +11,13 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/dustin/go-humanize"
+
 	"intentledger/internal/common/certs"
 	"intentledger/internal/common/netaddr"
 	"intentledger/internal/server/frontend"
 	"intentledger/internal/server/host"
+	"intentledger/internal/server/memory"
 	"intentledger/internal/server/node"
 )
 
@@ -22,6 +25,7 @@ type nodeOptions struct {
 	host          host.Config
 	listen, pprof string
 	certs         *certs.Node // Nil if keyless.
+	memory        memory.Budget
 	logLevel      slog.Level
 	logFormat     string
 }
@@ -44,6 +48,7 @@ func parseNode(args []string) (*nodeOptions, error) {
 	f.DurationVar(&o.host.ScrubEvery, "scrub-every", node.DefaultScrubEvery, "read all files once in this `TIME`, to find damage")
 	f.DurationVar(&o.host.EraseWithin, "erase-within", node.DefaultEraseWithin, "leave a tombstoned task's payloads in no file after this `TIME`")
 	f.BoolVar(&o.host.Restored, "restored", false, "the data folder was put back from a copy: hold its partitions until release-hold")
+	memoryLimit := f.String("memory", "", "keep the process within this `SIZE`, such as 768MiB or 4GiB (default: the container's or the machine's)")
 	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
 	f.StringVar(&o.pprof, "pprof", "", "serve Go's profiles at this loopback `HOST:PORT`")
 	f.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
@@ -56,6 +61,10 @@ func parseNode(args []string) (*nodeOptions, error) {
 	}
 	if err := o.resolve(join, joinPeer); err != nil {
 		return nil, f.mistake("%w", err)
+	}
+
+	if err := o.divideMemory(*memoryLimit); err != nil {
+		return nil, f.mistake("--memory: %w", err)
 	}
 
 	if *certsDir == "" {
@@ -72,6 +81,27 @@ func parseNode(args []string) (*nodeOptions, error) {
 	}
 	o.host.PeerTLS = o.certs.PeerTLS
 	return &o, nil
+}
+
+// divideMemory sizes the heap and the caches. An empty limit is all that the process may have.
+func (o *nodeOptions) divideMemory(text string) error {
+	available := uint64(memory.Available())
+	limit := available
+	if text != "" {
+		var err error
+		if limit, err = humanize.ParseBytes(text); err != nil {
+			return fmt.Errorf("%q is not a size, such as 768MiB or 4GiB", text)
+		}
+	}
+	switch {
+	case limit < memory.LeastLimit:
+		return fmt.Errorf("a node needs at least %s, and has %s", humanize.IBytes(memory.LeastLimit), humanize.IBytes(limit))
+	case limit > available:
+		return fmt.Errorf("%s is more than the %s that the machine, the container and ulimit -v allow", text, humanize.IBytes(available))
+	}
+	o.memory = memory.Divide(int64(limit))
+	o.host.StoreCacheBytes, o.host.IdleBytes = o.memory.StoreCache, int(o.memory.IdleTasks)
+	return nil
 }
 
 // resolve checks the addresses and names, and fills in those that follow from others.

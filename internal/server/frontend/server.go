@@ -44,7 +44,9 @@ type Config struct {
 	// Certs turns on TLS and keys together. Without them the server serves only on
 	// loopback, and every caller is the cluster's operator.
 	Certs *certs.Node
-	Log   *slog.Logger
+	// Memory is the node's limit, in bytes. It sizes the limits on clients.
+	Memory int64
+	Log    *slog.Logger
 }
 
 // A Server serves one node's clients.

@@ -39,6 +39,9 @@ type Config struct {
 	RepairAfter             time.Duration // 0 for the default
 	ScrubEvery, EraseWithin time.Duration // 0 for the defaults
 	Restored                bool          // the data folder was put back from a copy
+	StoreCacheBytes         int64         // 0 for the default
+	IdleBytes               int           // for tasks with no work under way; 0 for the default
+	MemoryShort             func() bool   // called from any goroutine; nil means never
 	PeerTLS                 *tls.Config
 	Log                     *slog.Logger
 }

@@ -43,6 +43,7 @@ func newLife(h *Host) (*life, error) {
 			Self: h.self(), Join: h.config.Join, RepairAfter: h.config.RepairAfter, Disk: disk, Env: l,
 			ScrubEvery: h.config.ScrubEvery, EraseWithin: h.config.EraseWithin, Restored: h.restored,
 			Rand: rand.New(rand.NewChaCha8(seed)), Log: h.config.Log,
+			MemoryShort: h.config.MemoryShort, Tuning: node.Tuning{IdleBytes: h.config.IdleBytes},
 		}, 0, l.began.UnixMilli())
 		return err
 	})

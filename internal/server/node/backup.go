@@ -1,10 +1,6 @@
 package node
 
-import (
-	"time"
-
-	"intentledger/internal/server/wire"
-)
+import "intentledger/internal/server/wire"
 
 // backup takes a backup's request to a partition that exists.
 func (n *Node) backup(c *Call) {
@@ -17,7 +13,7 @@ func (n *Node) backup(c *Call) {
 func (n *Node) reportLoad(c *Call) {
 	done := c.Done
 	c.Done = func(reply *wire.Reply) {
-		load := &wire.NodeLoad{WritesPerS: uint64(max(n.lately[0], n.lately[1])) * uint64(time.Second/gaugeEvery)}
+		load := &wire.NodeLoad{WritesPerS: uint64(n.admission.WritesPerS())}
 		for _, r := range n.replicas {
 			load.UnsavedBytes += uint64(r.Unsaved())
 		}

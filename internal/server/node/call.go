@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/admission"
 	"intentledger/internal/server/chain"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/directory"
@@ -29,6 +30,7 @@ type Call struct {
 	node     *Node
 	listed   bool // among the submitted
 	request  replica.Request
+	ticket   admission.Ticket
 	group    *group // nil if the call is for a node, not a leader
 	deadline time.Duration
 	finished bool
@@ -102,7 +104,7 @@ func (n *Node) route(c *Call) {
 	n.dispatch(c)
 }
 
-// Abandon ends a call that is parked or still looking for its leader. One that is on its
+// Abandon ends a call that is parked, not yet admitted, or still looking for its leader. One that is on its
 // way through the log ends when it gets there.
 func (n *Node) Abandon(c *Call) {
 	if c.finished || c.node != n {
@@ -114,6 +116,7 @@ func (n *Node) Abandon(c *Call) {
 		c.request.Unpark()
 	case c.target != nil:
 		n.recall(c)
+	case c.ticket.Waiting():
 	default:
 		return
 	}
@@ -124,6 +127,7 @@ func (n *Node) Abandon(c *Call) {
 // sends that node elsewhere.
 func (c *Call) finish(reply *wire.Reply) {
 	c.finished = true
+	c.node.admission.Done(&c.ticket, c.node.now)
 	// A refusal must leave no trace, and the client never sent a repeat. So once another copy
 	// may land, only the answer of a copy that took effect is the truth.
 	if err := reply.GetResult().GetError(); c.request.Loose && (reply.GetUnchanged() || err != nil && definite(err)) {
@@ -158,6 +162,7 @@ func (o *owner) Answered(reply *wire.Reply) { (*Call)(o).finish(reply) }
 
 func (o *owner) Bounced() {
 	c := (*Call)(o)
+	c.node.admission.Done(&c.ticket, c.node.now)
 	c.node.deferred = append(c.node.deferred, c)
 }
 

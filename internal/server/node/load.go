@@ -61,6 +61,8 @@ func slower(own, other, times time.Duration) bool {
 // The gap between these keeps a partition from going back and forth.
 const slowerToLeave, slowerToStayAway = 3, 2
 
+func (h replicaHost) Landed(_, size int, _ time.Duration) { h.n.landedBytes += size }
+
 func (h replicaHost) MayCopy() bool   { return h.n.copyCredit > 0 }
 func (h replicaHost) Copied(size int) { h.n.copyCredit -= size }
 
@@ -88,7 +90,17 @@ func (n *Node) shownLoad() uint32 {
 	return uint32(n.load)
 }
 
-func (n *Node) strained() bool { return n.shedAt != 0 && n.now-n.shedAt < strainedFor }
+func (n *Node) strained() bool { return n.admission.OverloadedWithin(strainedFor, n.now) }
+
+func (n *Node) ownMemoryShort() bool { return n.MemoryShort != nil && n.MemoryShort() }
+
+// memoryShort asks every node that holds a group, since followers keep its live tasks in memory too.
+func (n *Node) memoryShort(g *group) bool {
+	return n.ownMemoryShort() || slices.ContainsFunc(n.dir.Placements[g.id].Target, func(id uint64) bool {
+		p := n.byID[id]
+		return p != nil && p.memoryShort && !n.silent(id)
+	})
+}
 
 func (n *Node) tickLoad() {
 	if slices.ContainsFunc(n.replicas, (*replica.Replica).CatchingUp) {

@@ -19,6 +19,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
+	"intentledger/internal/server/admission"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/partition"
@@ -74,6 +75,8 @@ type Config struct {
 	ScrubEvery, EraseWithin time.Duration
 	// Restored says that the disk was put back from a copy, so its partitions must be held.
 	Restored bool
+	// MemoryShort reports whether the process is near its limit of memory. Nil means never.
+	MemoryShort func() bool
 	// Level is the highest that the node knows. Only a simulation sets it, or Probe.
 	Level uint32
 	Probe partition.Probe
@@ -143,6 +146,7 @@ func New(c Config, now time.Duration, unixMs int64) (*Node, error) {
 	c.Level = cmp.Or(c.Level, release.Level)
 	n := &Node{Config: c, run: c.Rand.Uint64(), lastPass: now, unixMs: unixMs}
 	n.byID, n.forwarded, n.met = map[uint64]*peer{}, map[uint64]*Call{}, map[string]*acquaintance{}
+	n.admission = admission.New()
 	n.joining = map[string]bool{}
 	n.wallMs, n.agreedOffset = unixMs, n.offsetOf(unixMs)
 	record := c.Disk.State.Group(ownRecords)
@@ -199,7 +203,7 @@ func (n *Node) Flush() (more bool) {
 		}
 	}
 	behind := n.runSlices()
-	n.weighBacklog()
+	n.admitWaiting()
 	n.writeLog()
 	n.sendEnvelopes()
 	n.pace()

@@ -36,6 +36,7 @@ type peer struct {
 	heard       bool // ever
 	leaving     bool
 	strained    bool
+	memoryShort bool
 	usedAt      time.Duration
 	probeUntil  time.Duration // it is watched until then, used or not
 	heardAt     time.Duration
@@ -104,6 +105,7 @@ func (n *Node) send(p *peer) {
 func (n *Node) post(addr string, e *wire.Envelope) {
 	e.From, e.Run, e.Load, e.Leaving = n.id, n.run, n.shownLoad(), n.leaving
 	e.WriteUs, e.Strained, e.WallMs = uint32(n.writeTime.Microseconds()), n.strained(), n.wallMs
+	e.MemoryShort = n.ownMemoryShort()
 	if n.dir != nil {
 		e.Cluster, e.DirectoryVersion = n.dir.Cluster, n.dir.Version
 	}
@@ -181,6 +183,7 @@ func (n *Node) Receive(from string, e *wire.Envelope) {
 	}
 	p := n.peer(e.From)
 	p.heard, p.heardAt, p.owesSince, p.down, p.load = true, n.now, 0, false, int(e.Load)
+	p.memoryShort = e.MemoryShort
 	p.leaving, p.strained, p.writeTime = e.Leaving, e.Strained, time.Duration(e.WriteUs)*time.Microsecond
 	p.clockOffset = n.offsetOf(e.WallMs)
 	if e.Ping {

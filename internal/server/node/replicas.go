@@ -163,6 +163,9 @@ func (h directoryHost) Probe(member uint64) bool {
 type partitionHost struct{ replicaHost }
 
 func (h partitionHost) IdleBytes(more int) int {
+	if h.n.ownMemoryShort() {
+		more = 0
+	}
 	return h.n.IdleBytes/max(len(h.n.replicas), 1) + more*(h.n.IdleBytes/idleTasks)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"intentledger/internal/server/admission"
 	"intentledger/internal/server/chain"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
@@ -26,7 +27,8 @@ type router struct {
 	lastID          uint64
 	checkForwardsAt time.Duration
 
-	admission
+	admission     *admission.Queue
+	wasOverloaded bool
 }
 
 func (n *Node) dispatchDeferred() {

@@ -25,8 +25,8 @@ func (n *Node) Vitals() *tally.Vitals {
 	if n.dir == nil {
 		return v
 	}
-	v.Member, v.DiskStalled, v.Overloaded = !n.removed(), n.stalled(), n.overloadedAt != 0
-	v.Partitions, v.QueuedWrites = int(n.dir.Groups())-1, n.backlog
+	v.Member, v.DiskStalled, v.Overloaded = !n.removed(), n.stalled(), n.admission.Overloaded(n.now) || n.ownMemoryShort()
+	v.Partitions, v.QueuedWrites = int(n.dir.Groups())-1, n.admission.Len()
 	for _, p := range n.all {
 		if p.neighbour && n.silent(p.id) {
 			v.SilentPeers++

@@ -34,7 +34,7 @@ func beyondRepair(format string, args ...any) error {
 // Point is the position of an entry in a group's log.
 type Point struct{ Index, Term uint64 }
 
-// Options size the log. A zero field takes its default.
+// Options size the log and the cache. A zero field takes its default.
 type Options struct {
 	// Retention is how many bytes of log stay after the state has caught up, so that a peer can
 	// return from a short absence without a snapshot. The default is 512 MiB.
@@ -42,6 +42,8 @@ type Options struct {
 	// SegmentSize is the size past which the next frame starts a new file. The default is a
 	// sixteenth of Retention.
 	SegmentSize int64
+	// CacheBytes is the memory for the state's blocks and unflushed writes. The default is 128 MiB.
+	CacheBytes int64
 }
 
 func (o Options) withDefaults() Options {

@@ -157,6 +157,9 @@ func (f folder) mount(witness *Witness, o Options) (*Disk, error) {
 	var found []error
 	for try := 1; ; try++ {
 		kv := newPebble(f.sub(stateDir), found)
+		if o.CacheBytes > 0 {
+			kv.options.CacheSize, kv.options.MemTableSize = o.CacheBytes, uint64(o.CacheBytes/4)
+		}
 		d, err := f.mountWith(kv, witness, o)
 		repairable := errors.Is(err, ErrDamaged) && !errors.Is(err, ErrBeyondRepair)
 		if !repairable || try == maxTries {

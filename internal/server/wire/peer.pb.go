@@ -38,13 +38,14 @@ type Envelope struct {
 	Messages         []*GroupMessage        `protobuf:"bytes,8,rep,name=messages,proto3" json:"messages,omitempty"`
 	Forwards         []*Forward             `protobuf:"bytes,9,rep,name=forwards,proto3" json:"forwards,omitempty"`
 	Answers          []*Answer              `protobuf:"bytes,10,rep,name=answers,proto3" json:"answers,omitempty"`
-	Abandoned        []uint64               `protobuf:"varint,11,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`     // Ids of forwards.
-	Delta            *Delta                 `protobuf:"bytes,12,opt,name=delta,proto3" json:"delta,omitempty"`                     // In place of directory, for a node that is only a little behind.
-	Load             uint32                 `protobuf:"varint,13,opt,name=load,proto3" json:"load,omitempty"`                      // Requests a second at the sender's leaders.
-	Leaving          bool                   `protobuf:"varint,20,opt,name=leaving,proto3" json:"leaving,omitempty"`                // The sender is stopping, and will lead nothing.
-	WriteUs          uint32                 `protobuf:"varint,21,opt,name=write_us,json=writeUs,proto3" json:"write_us,omitempty"` // The mean time of a write to the sender's log, in the last second. 0: it had none.
-	Strained         bool                   `protobuf:"varint,22,opt,name=strained,proto3" json:"strained,omitempty"`              // The sender has been overloaded of late.
-	WallMs           int64                  `protobuf:"varint,23,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`    // By the sender's own clock.
+	Abandoned        []uint64               `protobuf:"varint,11,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`                 // Ids of forwards.
+	Delta            *Delta                 `protobuf:"bytes,12,opt,name=delta,proto3" json:"delta,omitempty"`                                 // In place of directory, for a node that is only a little behind.
+	Load             uint32                 `protobuf:"varint,13,opt,name=load,proto3" json:"load,omitempty"`                                  // Requests a second at the sender's leaders.
+	Leaving          bool                   `protobuf:"varint,20,opt,name=leaving,proto3" json:"leaving,omitempty"`                            // The sender is stopping, and will lead nothing.
+	WriteUs          uint32                 `protobuf:"varint,21,opt,name=write_us,json=writeUs,proto3" json:"write_us,omitempty"`             // The mean time of a write to the sender's log, in the last second. 0: it had none.
+	Strained         bool                   `protobuf:"varint,22,opt,name=strained,proto3" json:"strained,omitempty"`                          // The sender has been overloaded of late.
+	WallMs           int64                  `protobuf:"varint,23,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                // By the sender's own clock.
+	MemoryShort      bool                   `protobuf:"varint,30,opt,name=memory_short,json=memoryShort,proto3" json:"memory_short,omitempty"` // The sender is near its limit of memory, so its groups should open no tasks.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -196,6 +197,13 @@ func (x *Envelope) GetWallMs() int64 {
 		return x.WallMs
 	}
 	return 0
+}
+
+func (x *Envelope) GetMemoryShort() bool {
+	if x != nil {
+		return x.MemoryShort
+	}
+	return false
 }
 
 // From a node that belongs to no cluster.
@@ -1632,7 +1640,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xf6\x04\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\x99\x05\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x10\n" +
@@ -1651,7 +1659,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\aleaving\x18\x14 \x01(\bR\aleaving\x12\x19\n" +
 	"\bwrite_us\x18\x15 \x01(\rR\awriteUs\x12\x1a\n" +
 	"\bstrained\x18\x16 \x01(\bR\bstrained\x12\x17\n" +
-	"\awall_ms\x18\x17 \x01(\x03R\x06wallMs\"\xe0\x01\n" +
+	"\awall_ms\x18\x17 \x01(\x03R\x06wallMs\x12!\n" +
+	"\fmemory_short\x18\x1e \x01(\bR\vmemoryShort\"\xe0\x01\n" +
 	"\bGreeting\x12+\n" +
 	"\x04self\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x04self\x12\x10\n" +
 	"\x03met\x18\x02 \x03(\tR\x03met\x12\x16\n" +

@@ -40,6 +40,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.WriteUs = m.WriteUs
 	r.Strained = m.Strained
 	r.WallMs = m.WallMs
+	r.MemoryShort = m.MemoryShort
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*GroupMessage, len(rhs))
 		for k, v := range rhs {
@@ -713,6 +714,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.WallMs != that.WallMs {
+		return false
+	}
+	if this.MemoryShort != that.MemoryShort {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1625,6 +1629,18 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemoryShort {
+		i--
+		if m.MemoryShort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.WallMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallMs))
@@ -3292,6 +3308,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.WallMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallMs))
 	}
+	if m.MemoryShort {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4399,6 +4418,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryShort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MemoryShort = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8232,6 +8271,26 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryShort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MemoryShort = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,49 @@
+// Package memory keeps a node within one limit. It divides the limit between the heap and the
+// caches, paces the collector, and says when the node must stop taking new work.
+package memory
+
+import (
+	"math"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+const (
+	mib = 1 << 20
+	// LeastLimit is the smallest limit that leaves a node room to work.
+	LeastLimit = 256 * mib
+	// outsideBytes covers the program itself, and the store's batches and compactions.
+	outsideBytes = 48 * mib
+)
+
+// A Budget divides a limit. All are in bytes.
+type Budget struct {
+	Limit int64
+	// StoreCache lies outside Go's heap.
+	StoreCache int64
+	// Heap is all that Go's runtime may hold, garbage and stacks included.
+	Heap int64
+	// IdleTasks is the part of the heap for tasks with no work under way.
+	IdleTasks int64
+}
+
+// Divide returns the budget for a limit of at least LeastLimit. The caches stop growing at the
+// sizes that were measured, since the system's page cache uses the rest as well as they would.
+func Divide(limit int64) Budget {
+	cache := min(limit/8, 128*mib)
+	// Go's limit is soft, and huge pages stay resident around memory that it has given back.
+	margin := limit / 16
+	return Budget{Limit: limit, StoreCache: cache, Heap: limit - cache - outsideBytes - margin, IdleTasks: min(limit/24, 48*mib)}
+}
+
+// Available is the least of the machine's memory, the container's, and what the process's limit
+// of address space leaves.
+func Available() int64 {
+	least := uint64(math.MaxInt64)
+	for _, limit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup, fromAddressSpace} {
+		if bytes, err := limit(); err == nil { // An error means that there is no such limit.
+			least = min(least, bytes)
+		}
+	}
+	return int64(least)
+}
