@@ -106,6 +106,7 @@ func newServer(c Config, l limits) *Server {
 	// An upgrade clears the connection's deadlines, and only Exchange keeps time by itself.
 	mux.Handle(ledgerv1connect.StreamExchangeProcedure, duplex.Serve(s.door(rpc)))
 	s.mountPages(mux)
+	s.mountHealth(mux, services)
 	handler := sameOrigin(mux)
 	if c.Certs == nil {
 		handler = LocalOnly(handler)
