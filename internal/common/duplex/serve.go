@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -30,20 +31,20 @@ func Serve(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		conn, early, err := http.NewResponseController(w).Hijack()
+		conn, buffered, err := http.NewResponseController(w).Hijack()
 		if err != nil {
 			return
 		}
 		defer conn.Close()
-		out := &response{conn: conn, Writer: bufio.NewWriterSize(conn, bufferBytes), header: http.Header{}}
-		_, _ = out.WriteString("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n\r\n")
+		out := &response{conn: conn, header: http.Header{}}
+		_, _ = io.WriteString(out, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+Protocol+"\r\n\r\n")
 		out.Flush()
 		defer out.Flush()
 
 		r = r.Clone(r.Context())
 		r.ProtoMajor, r.ProtoMinor, r.ContentLength = 2, 0, -1
-		sent := io.LimitReader(early, int64(early.Reader.Buffered()))
-		r.Body = io.NopCloser(bufio.NewReaderSize(io.MultiReader(sent, conn, hungUp{}), bufferBytes))
+		// A read of more than the small buffer that net/http keeps anyway goes straight to the connection.
+		r.Body = io.NopCloser(io.MultiReader(buffered, hungUp{}))
 		next.ServeHTTP(out, r)
 	})
 }
@@ -55,13 +56,36 @@ func (hungUp) Read([]byte) (int, error) { return 0, errHungUp }
 
 // response is an http.ResponseWriter, with what an http.ResponseController looks for.
 type response struct {
-	*bufio.Writer // It keeps an error for the next Write.
-	conn          net.Conn
-	header        http.Header
+	conn    net.Conn
+	header  http.Header
+	pending *bufio.Writer // Nil after a Flush, so that an idle stream holds no buffer.
+	failed  error         // Of a Flush, kept for the next Write.
+}
+
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferBytes) }}
+
+func (r *response) Write(p []byte) (int, error) {
+	if r.failed != nil {
+		return 0, r.failed
+	}
+	if r.pending == nil {
+		r.pending = writers.Get().(*bufio.Writer)
+		r.pending.Reset(r.conn)
+	}
+	return r.pending.Write(p)
+}
+
+func (r *response) Flush() {
+	if r.pending == nil {
+		return
+	}
+	r.failed = r.pending.Flush()
+	r.pending.Reset(nil)
+	writers.Put(r.pending)
+	r.pending = nil
 }
 
 func (r *response) Header() http.Header                { return r.header }
 func (r *response) WriteHeader(int)                    {}
-func (r *response) Flush()                             { _ = r.Writer.Flush() }
 func (r *response) SetReadDeadline(t time.Time) error  { return r.conn.SetReadDeadline(t) }
 func (r *response) SetWriteDeadline(t time.Time) error { return r.conn.SetWriteDeadline(t) }

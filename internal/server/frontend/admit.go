@@ -19,7 +19,12 @@ func admit(who *identity, op *v1.Op, room *allowance) (*wire.Command, cost, *v1.
 	if bad := ledger.Prepare(op); bad != nil {
 		return nil, cost{}, bad
 	}
-	c := cost{costOps: 1, costOpBytes: int64(op.SizeVT())}
+	c := cost{costOps: 1}
+	if size := int64(op.SizeVT()); size > smallMessageBytes {
+		c[costLargeOpBytes] = size
+	} else {
+		c[costSmallOpBytes] = size
+	}
 	if op.WaitMs() > 0 && p != urgent {
 		c[costWaiters] = 1
 	}

@@ -103,6 +103,7 @@ func (b backupService) ask(ctx context.Context, cluster string, request *wire.Ba
 		return nil, err
 	}
 	var full *v1.Result
-	full, requestOf(ctx).unsent = b.s.room.hold(nil, reply.Backup.SizeVT())
+	req := requestOf(ctx)
+	full, req.unsent = req.share.room.hold(nil, reply.Backup.SizeVT())
 	return reply, connectError(full.GetError())
 }

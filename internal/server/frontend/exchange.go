@@ -24,8 +24,8 @@ func (svc streamService) GetRoutes(ctx context.Context, r *v1.GetRoutesRequest) 
 	return reply.GetRoutes(), err
 }
 
-// An exchange is one stream. It has three goroutines, however many operations it carries:
-// one reads and submits, one writes results, and the handler's own watches those two.
+// An exchange is one stream. The handler's goroutine reads and submits. A second writes
+// results, and runs only while there are operations, so that an idle stream costs little.
 //
 // Every operation gets exactly one result while the stream lasts, abandoned or not. The
 // reader never waits for the writer: a client that does not read runs out of room instead.
@@ -36,6 +36,8 @@ type exchange struct {
 	room    *allowance
 	outbox  outbox
 	sending stopwatch
+	end     context.CancelCauseFunc
+	writer  sync.WaitGroup
 	// behind is set from a dropped result until the client has taken a message. Meanwhile
 	// the node does not build more results that it would only drop.
 	behind atomic.Bool
@@ -43,8 +45,7 @@ type exchange struct {
 	// The host's loop never takes this lock.
 	mu          sync.Mutex
 	outstanding map[uint64]*pending // Submitted, and not yet taken by the writer.
-	tick        *time.Ticker        // Runs only while the client is owed signs of life.
-	ticking     bool
+	writing     bool
 	halfClosed  bool
 }
 
@@ -61,10 +62,10 @@ var errDrained = errors.New("the client has finished, and has all its results")
 
 func (svc streamService) Exchange(ctx context.Context, stream ledgerv1connect.StreamExchangeServerStream) error {
 	s, req := svc.s, requestOf(ctx)
-	if full := s.streams.take(1, urgent); full != nil {
+	if full := req.share.streams.take(1, urgent); full != nil {
 		return connectError(full)
 	}
-	defer s.streams.give(1)
+	defer req.share.streams.give(1)
 	if err := errors.Join(req.control.SetReadDeadline(time.Time{}), req.control.SetWriteDeadline(time.Time{})); err != nil {
 		return err
 	}
@@ -74,26 +75,25 @@ func (svc streamService) Exchange(ctx context.Context, stream ledgerv1connect.St
 		Server:      s,
 		request:     req,
 		stream:      stream,
-		room:        newAllowance("stream", s.limits.stream, s.room),
+		room:        s.streamRoom.within(req.share.room),
 		outbox:      outbox{wake: make(chan struct{}, 1)},
 		outstanding: make(map[uint64]*pending),
-		tick:        time.NewTicker(keepAliveEvery),
-		ticking:     true,
+		end:         end,
 	}
-	defer x.tick.Stop()
-
-	var working sync.WaitGroup
-	working.Go(func() {
-		if err := x.read(ctx); err != nil {
-			end(err)
-		}
+	s.supervisor.add(x)
+	defer s.supervisor.remove(x)
+	unblocked := make(chan struct{})
+	context.AfterFunc(ctx, func() {
+		// A client that does read is left the time to learn why the stream ends.
+		_ = req.control.SetReadDeadline(time.Now())
+		_ = req.control.SetWriteDeadline(time.Now().Add(time.Second))
+		close(unblocked)
 	})
-	working.Go(func() { end(x.write(ctx)) })
-	end(x.supervise(ctx))
-	// Unblock both, leaving a client that does read the time to learn why.
-	_ = req.control.SetReadDeadline(time.Now())
-	_ = req.control.SetWriteDeadline(time.Now().Add(time.Second))
-	working.Wait()
+	if err := x.read(ctx); err != nil {
+		end(err)
+	}
+	<-unblocked
+	x.writer.Wait()
 
 	for _, left := range x.outbox.close() {
 		x.room.give(left.cost)
@@ -107,35 +107,22 @@ func (svc streamService) Exchange(ctx context.Context, stream ledgerv1connect.St
 	return nil
 }
 
-// supervise returns why the stream must end.
-func (x *exchange) supervise(ctx context.Context) error {
-	tick := time.NewTicker(superviseEvery)
-	defer tick.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-tick.C:
-		}
-		if err := x.keys.check(x.request.who); err != nil {
-			return err
-		}
-		if max(x.request.body.began.elapsed(), x.sending.elapsed()) > x.limits.transfer {
-			return connect.Errorf(connect.CodeUnavailable, "a message took longer than the limit of %v to arrive or to be read", x.limits.transfer)
-		}
-	}
-}
-
 // read returns nil when the client has no more to send.
 func (x *exchange) read(ctx context.Context) error {
+	x.sending.start()
+	if err := x.stream.SendHeaders(); err != nil {
+		return err
+	}
+	x.sending.stop()
 	for ctx.Err() == nil {
 		message, err := x.stream.Receive()
 		x.request.body.began.stop()
 		if errors.Is(err, io.EOF) {
 			x.mu.Lock()
 			x.halfClosed = true
-			x.mu.Unlock()
 			x.outbox.signal()
+			x.startWriter(ctx)
+			x.mu.Unlock()
 			return nil
 		}
 		if err = cmp.Or(x.request.body.refusal, err, x.keys.check(x.request.who)); err != nil {
@@ -144,7 +131,7 @@ func (x *exchange) read(ctx context.Context) error {
 		if len(message.Ops) > maxBatchOps {
 			return connect.Errorf(connect.CodeInvalidArgument, "ops: %d in one message, and the limit is %d", len(message.Ops), maxBatchOps)
 		}
-		if err := x.submit(message); err != nil {
+		if err := x.submit(ctx, message); err != nil {
 			return err
 		}
 		x.request.body.arrived()
@@ -154,7 +141,7 @@ func (x *exchange) read(ctx context.Context) error {
 
 // submit hands the host every operation of a message that is admitted, and refuses the
 // others one by one. It fails if there is no room even for the refusals.
-func (x *exchange) submit(message *v1.ExchangeRequest) (err error) {
+func (x *exchange) submit(ctx context.Context, message *v1.ExchangeRequest) (err error) {
 	calls := make([]*node.Call, 0, len(message.Ops))
 	x.mu.Lock()
 	for _, op := range message.Ops {
@@ -173,9 +160,8 @@ func (x *exchange) submit(message *v1.ExchangeRequest) (err error) {
 			abandoned = append(abandoned, &p.call)
 		}
 	}
-	if !x.ticking && len(calls) > 0 {
-		x.tick.Reset(keepAliveEvery)
-		x.ticking = true
+	if len(message.Ops) > 0 {
+		x.startWriter(ctx)
 	}
 	x.mu.Unlock()
 

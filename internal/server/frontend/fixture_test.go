@@ -107,7 +107,7 @@ type setup struct {
 func start(t testing.TB, s setup) *fixture {
 	f := &fixture{t: t, fake: &fakeHost{answer: s.answer, held: map[*node.Call]bool{}}}
 	f.fake.directory.Store(&wire.Directory{})
-	config, l := Config{Host: f.fake, Log: slog.New(slog.DiscardHandler)}, defaultLimits
+	config, l := Config{Host: f.fake, Log: slog.New(slog.DiscardHandler)}, limitsFor(4<<30, 1<<20)
 	if s.limits != nil {
 		s.limits(&l)
 	}
@@ -127,11 +127,21 @@ func start(t testing.TB, s setup) *fixture {
 		if err := <-served; err != nil {
 			t.Error(err)
 		}
-		for _, q := range append(f.room.quotas[:], f.connections, f.requests, f.streams, f.arriving) {
+		for _, q := range append(f.room.quotas[:], f.monitors, f.requests, f.streams, f.arriving) {
 			f.eventually("nothing counts towards: "+q.full.Message, func() bool { return q.used.Load() == 0 })
 		}
+		f.awaitConnections(0, 0)
 	})
 	return f
+}
+
+func (f *fixture) awaitConnections(open, busy int64) {
+	f.t.Helper()
+	f.eventually("the expected connections are open, and busy", func() bool {
+		f.connections.mu.Lock()
+		defer f.connections.mu.Unlock()
+		return f.connections.open == open && f.connections.busy == busy
+	})
 }
 
 func must[T any](value T, err error) T {

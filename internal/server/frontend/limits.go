@@ -48,6 +48,8 @@ const (
 	maxFrameBytes            = 64 * kib
 	headerTimeout            = 5 * time.Second
 	idleTimeout              = 2 * time.Minute
+	// maxMonitors bounds the open requests for status and metrics, which count against nothing else.
+	maxMonitors = 256
 	// pingAfter this much silence, an HTTP/2 client has as long again to show that it exists.
 	pingAfter = 15 * time.Second
 )
@@ -74,6 +76,8 @@ const (
 	closeGrace = 250 * time.Millisecond
 	// retryAfterMs is the advice in a refusal for want of room.
 	retryAfterMs = 100
+	// retryLargeAfterMs is longer, since a large message is read whole each time that it is refused.
+	retryLargeAfterMs = 1000
 )
 
 // A priority is how much of a quota may be in use, in eighths, before a request is refused.
@@ -83,18 +87,25 @@ const (
 	newWork priority = 6 // Begin, reads, settings and administration.
 	ongoing priority = 7 // Claim, Decide and Resolve.
 	urgent  priority = 8 // What ends work, or keeps it from being orphaned.
+	// lightUser is any request of a namespace that holds less than one assuredPart of the quota.
+	lightUser priority = 10
 )
+
+const assuredPart = 16
+
+// of returns how much of a limit may be in use.
+func (p priority) of(limit int64) int64 { return limit * int64(p) / int64(urgent) }
 
 // workLimits bound what a node, or one stream, has in hand. Bytes are counted as encoded.
 type workLimits struct {
 	ops         int64 // Operations whose results have not been sent.
 	waiters     int64 // Those of them with a wait_ms. PollChores is exempt: it ends waits.
-	opBytes     int64
+	opBytes     int64 // Of small operations, and as many again of large ones.
 	unsentBytes int64 // Results that the client has not taken.
 	refusals    int64 // Those that it has not taken. With no room for one, its stream ends.
 }
 
-// limits are those that tests lower.
+// limits are those that depend on the node, or that tests lower.
 type limits struct {
 	connections   int64
 	requests      int64 // Unary calls and streams.
@@ -105,12 +116,26 @@ type limits struct {
 	transfer time.Duration
 }
 
-var defaultLimits = limits{
-	connections:   4096,
-	requests:      16_384,
-	streams:       2048,
-	arrivingBytes: 128 * mib,
-	node:          workLimits{ops: 1 << 18, waiters: 1 << 17, opBytes: 256 * mib, unsentBytes: 256 * mib, refusals: 1 << 18},
-	stream:        workLimits{ops: 1 << 16, waiters: 1 << 15, opBytes: 64 * mib, unsentBytes: 64 * mib, refusals: 1 << 16},
-	transfer:      10 * time.Second,
+const (
+	// About what an open request takes, with a connection of its own and TLS.
+	bytesPerConnection = 48 * kib
+	// An outstanding operation takes under 1 KiB, besides its own bytes. So they get an eighth of the memory.
+	bytesPerOp = 8 * kib
+	// The store and the peers need this many open files, or half of what there are.
+	filesForOthers = 5 << 10
+)
+
+// limitsFor sizes the limits by the node's memory, in bytes, and the files that it may open.
+func limitsFor(memory, files int64) limits {
+	requests := memory / bytesPerConnection
+	ops, bytes := min(memory/bytesPerOp, 1<<18), min(memory/16, 256*mib)
+	return limits{
+		connections:   min(requests, files-min(filesForOthers, files/2)),
+		requests:      requests,
+		streams:       requests * 5 / 8, // Less than the share of new work, so that unary calls find room.
+		arrivingBytes: bytes / 2,
+		node:          workLimits{ops: ops, waiters: ops / 2, opBytes: bytes, unsentBytes: bytes, refusals: ops},
+		stream:        workLimits{ops: 1 << 16, waiters: 1 << 15, opBytes: 64 * mib, unsentBytes: 64 * mib, refusals: 1 << 16},
+		transfer:      10 * time.Second,
+	}
 }

@@ -241,7 +241,7 @@ func TestHalfSentMessagesCannotCrowdOutSmallOnes(t *testing.T) {
 func TestConnectionsPastTheLimitAreClosed(t *testing.T) {
 	f := start(t, setup{answer: answerAll, limits: func(l *limits) { l.connections = 1 }})
 	first := f.beginBody(100, 0)
-	f.eventually("the first is counted", func() bool { return f.connections.used.Load() == 1 })
+	f.awaitConnections(1, 1)
 	if code, text := f.post(t.Context(), getTask, "", getTaskBody); code != 0 {
 		t.Fatalf("a second connection got %d %s", code, text)
 	}

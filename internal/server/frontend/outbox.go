@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"sync"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -61,14 +62,25 @@ func (o *outbox) close() []outgoing {
 	return left
 }
 
-// write sends whatever has queued as soon as the last message has gone, so batches grow
-// with the load and nothing waits for a timer. It returns why it stopped.
-func (x *exchange) write(ctx context.Context) error {
-	x.sending.start()
-	if err := x.stream.SendHeaders(); err != nil {
-		return err
+// startWriter needs x.mu.
+func (x *exchange) startWriter(ctx context.Context) {
+	if x.writing {
+		return
 	}
-	x.sending.stop()
+	x.writing = true
+	x.writer.Go(func() {
+		if err := x.write(ctx); err != nil {
+			x.end(err)
+		}
+	})
+}
+
+// write sends whatever has queued as soon as the last message has gone, so batches grow
+// with the load and nothing waits for a timer. It returns nil once the stream is idle, or why
+// the stream must end.
+func (x *exchange) write(ctx context.Context) error {
+	tick := time.NewTicker(keepAliveEvery)
+	defer tick.Stop()
 	var (
 		batch []outgoing
 		sent  bool // Since the last tick.
@@ -77,8 +89,11 @@ func (x *exchange) write(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-x.tick.C:
-			if x.keepTicking() && !sent {
+		case <-tick.C:
+			if !x.keepWriting() {
+				return nil
+			}
+			if !sent {
 				if err := x.send(nil); err != nil {
 					return err
 				}
@@ -98,14 +113,12 @@ func (x *exchange) write(ctx context.Context) error {
 	}
 }
 
-func (x *exchange) keepTicking() bool {
+// keepWriting is false if nothing more can reach the outbox before the reader starts another writer.
+func (x *exchange) keepWriting() bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if len(x.outstanding) == 0 {
-		x.tick.Stop()
-		x.ticking = false
-	}
-	return x.ticking
+	x.writing = len(x.outstanding) > 0 || len(x.outbox.wake) > 0
+	return x.writing
 }
 
 // take empties the outbox. It frees the operations' ids and room before their results go

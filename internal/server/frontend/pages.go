@@ -28,19 +28,19 @@ func whoami(w http.ResponseWriter, _ *http.Request, who *identity) {
 	})
 }
 
-// keyed is the door for pages that need a key. They count as urgent: it is under overload that
-// operators look.
+// keyed is the door for pages that need a key. They have a quota of their own: it is under
+// overload that operators look.
 func (s *Server) keyed(serve func(http.ResponseWriter, *http.Request, *identity)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		who, err := s.keys.authenticate(r)
 		if err == nil {
-			err = connectError(s.requests.take(1, urgent))
+			err = connectError(s.monitors.take(1, urgent))
 		}
 		if err != nil {
 			s.refuseAtDoor(w, r, err)
 			return
 		}
-		defer s.requests.give(1)
+		defer s.monitors.give(1)
 		w.Header().Set("Cache-Control", "no-store")
 		serve(w, r, who)
 	}

@@ -21,6 +21,7 @@ import (
 // A request is an HTTP request that got past the door: one unary call, or one stream.
 type request struct {
 	who     *identity
+	share   *share
 	body    meteredBody
 	control *http.ResponseController
 	grpc    bool
@@ -38,24 +39,44 @@ func (s *Server) door(next http.Handler) http.Handler {
 		if err == nil {
 			err = checkEnvelope(r)
 		}
-		if err == nil {
-			err = connectError(s.requests.take(1, requestPriority(r.URL.Path)))
-		}
 		if err != nil {
 			s.refuseAtDoor(w, r, err)
 			return
 		}
-		req := &request{who: who, body: meteredBody{ReadCloser: r.Body, quota: s.arriving}, control: http.NewResponseController(w)}
+		share := s.shareOf(who.ledgerNamespace())
+		place, full := s.takePlace(r, share)
+		if full != nil {
+			s.refuseAtDoor(w, r, connectError(full))
+			return
+		}
+		req := &request{who: who, share: share, body: meteredBody{ReadCloser: r.Body, quota: share.arriving}, control: http.NewResponseController(w)}
 		req.grpc = strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
 		defer func() {
 			req.body.arrived()
-			s.room.give(req.unsent)
-			s.requests.give(1)
+			share.room.give(req.unsent)
+			place.give(1)
 		}()
 		r = r.WithContext(context.WithValue(r.Context(), requestKey{}, req))
 		r.Body = &req.body
 		next.ServeHTTP(w, r)
 	})
+}
+
+// takePlace counts an open request, and returns the quota that is owed.
+func (s *Server) takePlace(r *http.Request, share *share) (*quota, *v1.Error) {
+	if r.URL.Path == ledgerv1connect.AdminStatusProcedure {
+		return s.monitors, s.monitors.take(1, urgent)
+	}
+	p := requestPriority(r.URL.Path)
+	if share.requests.light() {
+		p = urgent
+	}
+	if holdsConnection := r.ProtoMajor == 1 || r.URL.Path == ledgerv1connect.StreamExchangeProcedure; holdsConnection {
+		if full := s.connections.mayStayBusy(p); full != nil {
+			return nil, full
+		}
+	}
+	return share.requests, share.requests.take(1, p)
 }
 
 func (s *Server) refuseAtDoor(w http.ResponseWriter, r *http.Request, err error) {
@@ -141,7 +162,13 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 	if b.read > maxMessageBytes+envelopeBytes {
 		b.refusal = errTooLarge
 	} else if due := b.read - smallMessageBytes - b.charged; due > 0 {
-		if b.refusal = connectError(b.quota.take(due, urgent)); b.refusal == nil {
+		// Messages that are under way go first, or a crowd of them would all be refused halfway.
+		p := urgent
+		if b.charged == 0 {
+			p = newWork
+		}
+		b.refusal = connectError(b.quota.take(due, p))
+		if b.refusal == nil {
 			b.charged += due
 		}
 	}

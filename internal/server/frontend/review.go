@@ -34,7 +34,7 @@ func (v reviewService) ask(ctx context.Context, role v1.Role, r *wire.Review) (*
 		return nil, err
 	}
 	var full *v1.Result
-	full, req.unsent = v.s.room.hold(nil, reply.Review.SizeVT())
+	full, req.unsent = req.share.room.hold(nil, reply.Review.SizeVT())
 	return reply.Review, requestOf(ctx).failure(full.GetError())
 }
 

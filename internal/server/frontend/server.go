@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -58,8 +59,12 @@ type Server struct {
 	limits  limits
 	metrics *metrics.Metrics
 
-	connections, requests, streams, arriving *quota
-	room                                     *allowance
+	connections                           *connections
+	requests, streams, arriving, monitors *quota
+	room                                  *allowance
+	shares                                sync.Map   // Of *share, by namespace.
+	streamRoom                            *allowance // Never used itself. Each stream's is made from it.
+	supervisor                            supervisor
 
 	http    *http.Server
 	cut     context.CancelCauseFunc // Ends every request.
@@ -69,7 +74,7 @@ type Server struct {
 var errClosing = connect.NewError(connect.CodeUnavailable, "this node is stopping; a write may or may not have landed")
 
 // New returns a server that is ready to Serve.
-func New(c Config) *Server { return newServer(c, defaultLimits) }
+func New(c Config) *Server { return newServer(c, limitsFor(c.Memory, maxOpenFiles())) }
 
 func newServer(c Config, l limits) *Server {
 	s := &Server{
@@ -77,13 +82,17 @@ func newServer(c Config, l limits) *Server {
 		log:         c.Log,
 		limits:      l,
 		metrics:     metrics.New(c.Host.Vitals),
-		connections: newQuota("node", l.connections, "connections"),
+		connections: newConnections(l.connections),
 		requests:    newQuota("node", l.requests, "open requests"),
 		streams:     newQuota("node", l.streams, "streams"),
 		arriving:    newQuota("node", l.arrivingBytes, "bytes of arriving messages"),
-		room:        newAllowance("node", l.node, nil),
+		room:        newAllowance("node", l.node),
+		monitors:    newQuota("node", maxMonitors, "open requests for status and metrics"),
+		streamRoom:  newAllowance("stream", l.stream),
+		supervisor:  supervisor{exchanges: map[*exchange]struct{}{}},
 		crowded:     rate.Sometimes{Interval: 10 * time.Second},
 	}
+	s.arriving.full.Refusal.RetryAfterMs = retryLargeAfterMs
 	if c.Certs != nil {
 		s.tls, s.keys = c.Certs.ClientTLS.Clone(), newKeyring(c.Host, c.Certs.FirstKey)
 	}
@@ -118,6 +127,7 @@ func newServer(c Config, l limits) *Server {
 	protocols.SetUnencryptedHTTP2(c.Certs == nil)
 	var life context.Context
 	life, s.cut = context.WithCancelCause(context.Background())
+	go s.supervisor.run(life)
 	if s.keys != nil {
 		go s.keys.getInformed(life)
 	}
@@ -126,6 +136,7 @@ func newServer(c Config, l limits) *Server {
 		Protocols:         &protocols,
 		TLSConfig:         s.tls,
 		BaseContext:       func(net.Listener) context.Context { return life },
+		ConnState:         s.connections.follow,
 		ErrorLog:          log.New(&httpLog{log: c.Log, noise: rate.Sometimes{Interval: time.Second}}, "", 0),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,

@@ -37,11 +37,14 @@ func (s *Server) call(ctx context.Context, cmd *wire.Command, release func()) (*
 
 // command is call for administration.
 func (s *Server) command(ctx context.Context, cmd *wire.Command) (*wire.Reply, error) {
-	c := cost{costOps: 1}
-	if full := s.room.take(c, newWork); full != nil {
+	room, c := requestOf(ctx).share.room, cost{costOps: 1}
+	if cmd.GetStatus() != nil {
+		c = cost{} // It must be answered however much work is in hand.
+	}
+	if full := room.take(c, newWork); full != nil {
 		return nil, connectError(full)
 	}
-	reply, err := s.call(ctx, cmd, func() { s.room.give(c) })
+	reply, err := s.call(ctx, cmd, func() { room.give(c) })
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +54,7 @@ func (s *Server) command(ctx context.Context, cmd *wire.Command) (*wire.Reply, e
 // operate serves one unary operation, and picks its response out of the result.
 func operate[Response any](ctx context.Context, s *Server, op *v1.Op, pick func(*v1.Result) *Response) (*Response, error) {
 	req := requestOf(ctx)
-	cmd, c, refused := admit(req.who, op, s.room)
+	cmd, c, refused := admit(req.who, op, req.share.room)
 	req.body.arrived()
 	if refused != nil {
 		s.metrics.TurnedAway(op, refused)
@@ -61,12 +64,12 @@ func operate[Response any](ctx context.Context, s *Server, op *v1.Op, pick func(
 		// It fails only on a connection that is already broken.
 		_ = req.control.SetWriteDeadline(time.Now().Add(wait + answerTimeout + s.limits.transfer))
 	}
-	reply, err := s.call(ctx, cmd, func() { s.room.give(c) })
+	reply, err := s.call(ctx, cmd, func() { req.share.room.give(c) })
 	if err != nil {
 		return nil, err
 	}
 	var result *v1.Result
-	result, req.unsent = s.room.hold(reply.Result, reply.Result.SizeVT())
+	result, req.unsent = req.share.room.hold(reply.Result, reply.Result.SizeVT())
 	return pick(result), req.failure(result.GetError())
 }
 

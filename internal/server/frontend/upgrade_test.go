@@ -110,7 +110,7 @@ func TestUpgradedStreamThatStopsReadingIsEnded(t *testing.T) {
 	if err := s.Send(frameOf(series(1, 40, read)...)); err != nil {
 		t.Fatal(err)
 	}
-	f.eventually("the connection is closed", func() bool { return f.connections.used.Load() == 0 })
+	f.awaitConnections(0, 0)
 }
 
 func TestUpgradedStreamRunsNothingOnceItsKeyIsRevoked(t *testing.T) {

@@ -1,0 +1,127 @@
+package frontend
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chain"
+)
+
+// connections bounds a server's open connections. At the limit a new one takes the place of the one
+// that has been idle for longest, so any number of keep-alive clients are served in turn.
+type connections struct {
+	limit int64
+	full  *v1.Error
+
+	mu         sync.Mutex
+	open, busy int64
+	idle       chain.List[connection, *connection] // Those that are not busy, longest first.
+}
+
+type connection struct {
+	net.Conn
+	chain.Link[connection]
+	of           *connections
+	busy, closed bool // Under connections.mu.
+}
+
+func newConnections(limit int64) *connections {
+	return &connections{limit: limit, full: limitError("node", limit, "connections")}
+}
+
+// add returns nil if the limit is reached and every connection is busy.
+func (cs *connections) add(conn net.Conn) *connection {
+	cs.mu.Lock()
+	full, longestIdle := cs.open >= cs.limit, cs.idle.First()
+	cs.mu.Unlock()
+	if full && longestIdle == nil {
+		return nil
+	}
+	if full {
+		_ = longestIdle.Close() // Its client dials again, as after the idle timeout.
+	}
+	c := &connection{Conn: conn, of: cs}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.open++
+	cs.idle.Push(c)
+	return c
+}
+
+// follow is the server's ConnState hook.
+func (cs *connections) follow(conn net.Conn, state http.ConnState) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	c, busy := conn.(*connection), state == http.StateActive || state == http.StateHijacked
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if !c.closed {
+		c.setBusy(busy)
+	}
+}
+
+func (c *connection) setBusy(busy bool) {
+	switch {
+	case busy && !c.busy:
+		c.of.busy++
+		c.of.idle.Remove(c)
+	case !busy && c.busy:
+		c.of.busy--
+		c.of.idle.Push(c)
+	}
+	c.busy = busy
+}
+
+// mayStayBusy refuses a request that would keep its connection from being idle, while too many
+// others do. A sixteenth of the places are thus always to be had, by health checks and operators.
+func (cs *connections) mayStayBusy(p priority) *v1.Error {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if others := cs.busy - 1; others > p.of(cs.limit*15/16) {
+		return cs.full
+	}
+	return nil
+}
+
+func (c *connection) Close() error {
+	c.of.mu.Lock()
+	if !c.closed {
+		c.setBusy(false)
+		c.of.idle.Remove(c)
+		c.of.open--
+		c.closed = true
+	}
+	c.of.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// CloseWrite lets net/http deliver a refusal to a client that is still sending.
+func (c *connection) CloseWrite() error {
+	return c.Conn.(*net.TCPConn).CloseWrite()
+}
+
+// A boundedListener closes a connection at once if there is no place for it. Leaving it in the
+// kernel's backlog would make its client wait instead of trying another node.
+type boundedListener struct {
+	net.Listener
+	server *Server
+}
+
+func (l *boundedListener) Accept() (net.Conn, error) {
+	s := l.server
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if c := s.connections.add(conn); c != nil {
+			return c, nil
+		}
+		conn.Close()
+		s.crowded.Do(func() { s.log.Warn("refusing connections", "why", s.connections.full.Message) })
+	}
+}
