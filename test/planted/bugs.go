@@ -31,23 +31,23 @@ var bugs = append([]bug{
 
 	// Disks that come back.
 	{"an old disk voting", []edit{
-		{"replica/standing.go", "trust == Witnessed && stored.Vouched", "stored.Vouched"},
+		{"replica/standing/standing.go", "start.Trust == Witnessed && stored.Vouched", "stored.Vouched"},
 	}},
 	{"an empty disk voting", []edit{
-		{"replica/standing.go", "r.vouched = trust == Founding ||", "r.vouched = trust == Founding || r.blank ||"},
-		{"replica/standing.go", "return !r.blank\n", "return true\n"},
+		{"replica/standing/standing.go", "s.vouched = start.Trust == Founding ||", "s.vouched = start.Trust == Founding || s.blank ||"},
+		{"replica/standing/standing.go", "return !s.blank\n", "return true\n"},
 	}},
 	{"voting below the floor", []edit{
-		{"replica/standing.go", "if behind(candidate, floor) {", "if false && behind(candidate, floor) {"},
+		{"replica/standing/standing.go", "if Behind(candidate, floor) {", "if false && Behind(candidate, floor) {"},
 	}},
 	{"a witness that vouches for a replica that was waiting", []edit{
-		{"replica/standing.go", "trust == Witnessed && stored.Vouched", "trust == Witnessed"},
+		{"replica/standing/standing.go", "start.Trust == Witnessed && stored.Vouched", "start.Trust == Witnessed"},
 	}},
 	{"committing before the leader's own sync", []edit{
-		{"replica/standing.go", "hold := r.role ==", "hold := false && r.role =="},
+		{"replica/acks.go", "hold := accepts &&", "hold := false && accepts &&"},
 	}},
 	{"a leader that counts on entries that were lost", []edit{
-		{"replica/standing.go", "return beat.Match > 0 &&", "return false &&"},
+		{"replica/acks.go", "return beat.Match > 0 &&", "return false &&"},
 	}},
 
 	// Members.
@@ -56,7 +56,7 @@ var bugs = append([]bug{
 		{"replica/messages.go", "r.learnCommitted(from, in.Applied)", ""}, // which would mostly hide it
 	}},
 	{"a Config taken for current before its plan is settled", []edit{
-		{"replica/inquiry.go", " && c.GetSettled()", ""},
+		{"replica/standing/inquiry.go", " && c.GetSettled()", ""},
 	}},
 
 	// Leaders and routing.

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"intentledger/internal/server/replica/raftdriver"
 )
 
 // A busy follower applies its entries in runs. A task's commands come a few milliseconds
@@ -14,27 +16,26 @@ const (
 	runBytes = 192 << 10
 )
 
-type lag struct {
-	runAt    time.Duration
+type applyRuns struct {
+	nextAt   time.Duration
 	gathered int // bytes of entries since the last run
 }
 
-// delayCommit hides a leader's commit index until the next run is due. To Raft that is a
-// leader that has yet to learn of the commit, and every append and heartbeat repeats it.
+// delayCommit hides a leader's commit index until the next run is due.
 //
 // It never hides one beside a Config. Whoever holds a Config must know that the one before is
 // committed, or it could be elected by voters who have long since left.
 func (r *Replica) delayCommit(m *pb.Message) {
 	changing := len(r.unapplied) > 0
 	for _, e := range m.Entries {
-		r.gathered += len(e.Data)
+		r.applyRuns.gathered += len(e.Data)
 		changing = changing || e.GetType() == pb.EntryConfChangeV2
 	}
 	switch now := r.host.Now(); {
 	case m.GetCommit() <= r.applied.Index || changing:
-	case now < r.runAt && r.gathered < runBytes:
-		m.Commit = nil
+	case now < r.applyRuns.nextAt && r.applyRuns.gathered < runBytes:
+		raftdriver.HideCommit(m)
 	default:
-		r.runAt, r.gathered = now+r.jitter(runEvery), 0
+		r.applyRuns = applyRuns{nextAt: now + r.jitter(runEvery)}
 	}
 }

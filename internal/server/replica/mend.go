@@ -11,6 +11,7 @@ import (
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/mend"
+	"intentledger/internal/server/replica/members"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -108,13 +109,13 @@ func (r *Replica) beginAssembly(m *mending) {
 	count := min(len(m.todo), maxRangesAtOnce)
 	m.taken, m.todo = m.todo[:count], m.todo[count:]
 	m.assembly = mend.NewAssembly(m.taken, m.recentIndex, m.ends)
-	m.sources = slices.Concat([]uint64{r.self}, without(r.peers(), m.silent))
+	m.sources = slices.Concat([]uint64{r.self}, members.Without(r.peers(), m.silent))
 	r.askSource(m, m.taken)
 }
 
 // peers lists the other members that may hold a replica.
 func (r *Replica) peers() []uint64 {
-	return without(union(r.placement.Holders(), r.required()), []uint64{r.self})
+	return members.Without(members.Union(r.placement.Holders(), r.standing.Voters()), []uint64{r.self})
 }
 
 func (r *Replica) askSource(m *mending, keys []storage.KeyRange) {
@@ -167,7 +168,7 @@ func (r *Replica) contradictsApplied(mark storage.Point) bool {
 }
 
 func (r *Replica) addPage(m *mending, request *wire.SalvageRequest, page *wire.Salvage) {
-	config := decodeConfig(page.Config)
+	config := members.Decode(page.Config)
 	if !r.meetLevel(config.Level) {
 		return
 	}
@@ -266,7 +267,7 @@ func (r *Replica) reopen(news string) {
 
 // markAhead adds to a mark what the records from peers require.
 func (r *Replica) markAhead(mark storage.Mark) storage.Mark {
-	return r.markAt(mark.Point, decodeConfig(mark.Config))
+	return r.markAt(mark.Point, members.Decode(mark.Config))
 }
 
 // describeDamage says what a damaged replica waits for.

@@ -2,77 +2,48 @@ package replica
 
 import (
 	"fmt"
-	"io"
-	"log"
 	"math"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
-	"intentledger/internal/server/storage"
+	"intentledger/internal/server/replica/members"
+	"intentledger/internal/server/replica/raftdriver"
 )
 
 const (
 	// maxMessageBytes bounds an append, so that a replica that catches up holds no other up.
 	// One entry may be larger.
-	maxMessageBytes = 256 << 10
-	// A follower is sent at most this much that it has not acknowledged.
-	maxInflightBytes    = 4 << 20
-	maxInflightMessages = 256
+	maxMessageBytes     = 256 << 10
+	maxInflightMessages = raftdriver.MaxInflightMessages
 )
 
-// raftStorage shows Raft the group's part of the shared log.
-type raftStorage struct {
-	*storage.GroupLog
-	r *Replica
-}
+// driverOwner implements raftdriver.Replica.
+type driverOwner struct{ r *Replica }
 
-func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	term, vote, commit := s.HardState()
-	return &pb.HardState{Term: &term, Vote: &vote, Commit: &commit}, confState(s.r.config), nil
-}
-
-func (s raftStorage) Snapshot() (*pb.Snapshot, error) {
-	return s.r.offer()
-}
-
-// quietLogger drops Raft's commentary without formatting it, and keeps its panics.
-type quietLogger struct{ *raft.DefaultLogger }
-
-func (quietLogger) Infof(string, ...any)    {}
-func (quietLogger) Warningf(string, ...any) {}
+func (o driverOwner) Wake()                               { o.r.host.Wake(o.r) }
+func (o driverOwner) Snapshot() (*pb.Snapshot, error)     { return o.r.offer() }
+func (o driverOwner) ReadableBefore(lo, hi uint64) uint64 { return o.r.readableBefore(lo, hi) }
+func (o driverOwner) OldThrough() uint64                  { return o.r.heartbeat.applied }
+func (o driverOwner) MayCopy() bool                       { return o.r.host.MayCopy() }
+func (o driverOwner) Copied(size int)                     { o.r.copied(size) }
 
 func (r *Replica) startRaft() {
 	if r.refetch.blocked {
 		return
 	}
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        r.self,
-		ElectionTick:              quorumCheckTicks,
-		HeartbeatTick:             1,
-		Storage:                   raftStorage{r.log, r},
-		Applied:                   r.applied.Index,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             uint64(r.tuning.MessageBytes),
-		MaxCommittedSizePerReady:  uint64(4 * r.tuning.MessageBytes),
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
+	driver, err := raftdriver.New(raftdriver.Config{
+		Self: r.self, Applied: r.applied.Index, Members: members.ConfState(r.config),
+		MessageBytes: r.tuning.MessageBytes, Log: r.log, Replica: driverOwner{r},
 	})
 	if err != nil {
 		panic(fmt.Errorf("start group %d: %w", r.group, err))
 	}
-	r.raft = node
+	r.raft = driver
 	r.term, _, _ = r.log.HardState()
 	r.acked = r.log.Last()
-	r.dropReachedFloors()
-	r.campaignAfter(0)
+	r.standing.Synced()
+	r.timer.NoLeader(r.turn())
 	r.host.Wake(r)
 }
 
@@ -129,7 +100,8 @@ func (r *Replica) Apply(budget int) int {
 		if r.closed {
 			break
 		}
-		if m.Entries = m.Entries[1:]; len(m.Entries) == 0 {
+		m.Entries = m.Entries[1:]
+		if len(m.Entries) == 0 {
 			r.committed = slices.Delete(r.committed, 0, 1)
 			r.deliver(m.Responses)
 		}
@@ -162,7 +134,7 @@ func (r *Replica) store(m *pb.Message) {
 	}
 	if len(m.Entries) > 0 {
 		r.log.Append(m.Entries)
-		r.noteConfigs(m.Entries)
+		r.unapplied = r.unapplied.Append(m.Entries)
 	}
 	if m.Term != nil {
 		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
@@ -170,13 +142,11 @@ func (r *Replica) store(m *pb.Message) {
 	if len(m.Responses) == 0 {
 		return
 	}
-	if r.blank || len(r.floors) > 0 {
-		r.storeStanding()
-	}
+	r.standing.Appended()
 	last := r.log.Last()
 	r.afterSync(func() {
 		r.synced = last
-		r.dropReachedFloors()
+		r.standing.Synced()
 		r.deliver(m.Responses)
 		r.releaseAcks()
 	})
@@ -185,18 +155,9 @@ func (r *Replica) store(m *pb.Message) {
 func (r *Replica) deliver(responses []*pb.Message) {
 	for _, m := range responses {
 		if m.GetTo() == r.self {
-			r.step(m)
+			r.raft.Step(m)
 		} else {
 			r.sendRaft(m)
 		}
 	}
-}
-
-func (r *Replica) progress(peer uint64) (found tracker.Progress) {
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == peer {
-			found = p
-		}
-	})
-	return found
 }

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
+	"intentledger/internal/server/replica/members"
+	"intentledger/internal/server/replica/raftdriver"
+	"intentledger/internal/server/replica/standing"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -82,14 +83,14 @@ func (r *Replica) askForEntries(peers []uint64) {
 		r.reopen("fetched the lost entries")
 		return
 	default:
-		wanted, f.refetchAt = r.lostAfter(r.saved), now+askEvery
+		wanted, f.refetchAt = r.lostAfter(r.saved), now+standing.AskEvery
 		if wanted[0] != f.sought {
 			f.sought, f.soughtSince, f.absentAt, f.unsure = wanted[0], now, nil, nil
 		}
 	}
-	request := &wire.EntryRequest{Nonce: r.nonce}
+	request := &wire.EntryRequest{Nonce: r.standing.Nonce()}
 	for _, p := range wanted[:min(len(wanted), maxEntriesAsked)] {
-		request.Entries = append(request.Entries, position(p))
+		request.Entries = append(request.Entries, standing.Position(p))
 	}
 	for _, id := range peers {
 		r.send(id, &wire.GroupMessage{Kind: &wire.GroupMessage_EntryRequest{EntryRequest: request}})
@@ -97,19 +98,19 @@ func (r *Replica) askForEntries(peers []uint64) {
 }
 
 func (r *Replica) answerEntries(to uint64, request *wire.EntryRequest) {
-	reply := &wire.EntryReply{Report: r.report(request.Nonce), Saved: r.saved, Unsure: r.mayHaveLostEntries()}
+	reply := &wire.EntryReply{Report: r.report(request.Nonce), Saved: r.saved, Unsure: r.standing.MayHaveLostEntries()}
 	size := 0
 	for _, p := range request.Entries {
 		if size >= r.tuning.MessageBytes {
 			break
 		}
-		if e := r.log.Entry(point(p)); e != nil {
+		if e := r.log.Entry(standing.Point(p)); e != nil {
 			size += len(e.Data)
 			entry := &wire.RaftEntry{Term: p.Term, Type: int32(e.GetType()), Data: e.Data}
 			reply.Found = append(reply.Found, &wire.FoundEntry{Index: p.Index, Entry: entry})
 		}
 	}
-	if len(request.Entries) > 0 && r.lacks(point(request.Entries[0])) {
+	if len(request.Entries) > 0 && r.lacks(standing.Point(request.Entries[0])) {
 		reply.Absent = request.Entries[0]
 	}
 	r.afterSync(func() { r.send(to, &wire.GroupMessage{Kind: &wire.GroupMessage_EntryReply{EntryReply: reply}}) })
@@ -126,10 +127,6 @@ func NoEntries(m *wire.GroupMessage) *wire.GroupMessage {
 	return &wire.GroupMessage{Group: m.Group, Kind: &wire.GroupMessage_EntryReply{EntryReply: reply}}
 }
 
-func (r *Replica) mayHaveLostEntries() bool {
-	return r.blank || r.lostRecords && (!r.vouched || len(r.floors) > 0)
-}
-
 // lacks reports whether the log does not lead through an entry. A write that a power cut may have
 // torn counts as not made, or two replicas that were both making it would wait for each other.
 func (r *Replica) lacks(entry storage.Point) bool {
@@ -141,13 +138,12 @@ func (r *Replica) lacks(entry storage.Point) bool {
 
 func (r *Replica) receiveEntries(from uint64, reply *wire.EntryReply) {
 	f := &r.refetch
-	if reply.Report.GetNonce() != r.nonce || len(f.lost) == 0 {
+	if reply.Report.GetNonce() != r.standing.Nonce() || len(f.lost) == 0 {
 		return
 	}
-	r.noteReported(reply.Report.Config, reply.Report.Pending)
+	r.standing.NoteConfigs(reply.Report.Config, reply.Report.Pending)
 	for _, found := range reply.Found {
-		e := found.Entry
-		r.log.Supply(&pb.Entry{Index: &found.Index, Term: &e.Term, Type: (*pb.EntryType)(&e.Type), Data: e.Data})
+		r.log.Supply(raftdriver.DecodeEntry(found.Index, found.Entry))
 	}
 	f.savedBy[from] = reply.Saved
 	switch {
@@ -155,7 +151,7 @@ func (r *Replica) receiveEntries(from uint64, reply *wire.EntryReply) {
 		r.askForEntries([]uint64{from})
 	case f.blocked:
 		r.weighAnswer(from, reply)
-	case len(without(r.peers(), slices.Collect(maps.Keys(f.savedBy)))) == 0:
+	case len(members.Without(r.peers(), slices.Collect(maps.Keys(f.savedBy)))) == 0:
 		r.dropUnneededEntries()
 	}
 }
@@ -185,12 +181,12 @@ func (r *Replica) dropUnneededEntries() {
 // weighAnswer looks for a way past the first lost entry, which a peer could not supply.
 func (r *Replica) weighAnswer(from uint64, reply *wire.EntryReply) {
 	f := &r.refetch
-	absent := reply.Absent != nil && point(reply.Absent) == f.sought
+	absent := reply.Absent != nil && standing.Point(reply.Absent) == f.sought
 	switch {
 	case absent && reply.Unsure:
-		f.unsure = union(f.unsure, []uint64{from})
+		f.unsure = members.Union(f.unsure, []uint64{from})
 	case absent:
-		f.absentAt = union(f.absentAt, []uint64{from})
+		f.absentAt = members.Union(f.absentAt, []uint64{from})
 	}
 	// The leader that wrote the end of that log came after all that this replica has acknowledged,
 	// and lacked the entry. It would have had it, were it committed.
@@ -209,16 +205,16 @@ func (r *Replica) weighAnswer(from uint64, reply *wire.EntryReply) {
 func (r *Replica) neverCommitted() bool {
 	f := &r.refetch
 	_, _, commit := r.log.HardState()
-	mayHaveHeld := union(f.unsure, []uint64{r.self})
-	if commit >= f.sought.Index || len(without(r.required(), union(f.absentAt, mayHaveHeld))) > 0 {
+	mayHaveHeld := members.Union(f.unsure, []uint64{r.self})
+	if commit >= f.sought.Index || len(members.Without(r.standing.Voters(), members.Union(f.absentAt, mayHaveHeld))) > 0 {
 		return false
 	}
 	if r.log.MayBeTorn(f.sought) {
 		return true // Nobody can have counted on this copy, so the peers' own losses hide nothing.
 	}
-	isMajority := func(of []uint64) bool { return len(of) > 0 && len(without(of, mayHaveHeld)) < (len(of)+1)/2 }
+	isMajority := func(of []uint64) bool { return len(of) > 0 && len(members.Without(of, mayHaveHeld)) < (len(of)+1)/2 }
 	couldCommit := func(c *wire.Config) bool { return isMajority(c.Voters) || isMajority(c.Outgoing) }
-	return !couldCommit(r.newest) && !slices.ContainsFunc(r.pending, couldCommit)
+	return !slices.ContainsFunc(r.standing.Configs(), couldCommit)
 }
 
 // cutLostEntries ends the log before the first lost entry that the state does not show.

@@ -1,8 +1,12 @@
-// Package replica runs one node's part in one Raft group: its log, its elections, its
-// snapshots, and the rules for a disk that may have gone back in time.
+// Package replica runs one node's part in one Raft group. It joins these parts, none of which knows
+// the Replica, to the log, the state machine and the peers:
 //
-// Everything here runs on the node's loop. Time, randomness, disk and network come from
-// the Host.
+//   - raftdriver adapts the Raft library.
+//   - election keeps the deadlines of followers and leaders.
+//   - standing has the rules for a disk that may have gone back in time.
+//   - members takes the group from one set of voters to another.
+//
+// A replica is only ever called on one loop. Time, randomness, disk and network come from the Host.
 package replica
 
 import (
@@ -15,6 +19,10 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/replica/election"
+	"intentledger/internal/server/replica/members"
+	"intentledger/internal/server/replica/raftdriver"
+	"intentledger/internal/server/replica/standing"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -134,27 +142,38 @@ type Replica struct {
 	tuning  Tuning
 	tasks   ledger.Env
 
-	raft    *raft.RawNode // nil until the replica is vouched for, and after Close
+	raft    *raftdriver.Driver // nil until the replica is vouched for, and after Close
 	role    raft.StateType
 	term    uint64
 	leader  uint64
 	serving bool
+	leaving bool // the node is stopping
 	closed  bool
 
-	synced    storage.Point // the end of the durable log
-	applied   storage.Point
-	committed []*pb.Message // for Apply; Raft bounds their bytes
+	synced       storage.Point // the end of the durable log
+	applied      storage.Point
+	committed    []*pb.Message // for Apply; Raft bounds their bytes
+	leaderCommit uint64        // as of the last append
+	acked        storage.Point // a leader's term, and how much of its log this replica holds
+	heldAcks     []*pb.Message // see holdAck
 
-	lag
+	placement       *wire.Placement
+	config          *wire.Config // as applied; empty until a new replica has its snapshot
+	unapplied       members.Unapplied
+	mover           members.Mover
+	reportSettledAt time.Duration
+
+	standing  *standing.Standing
+	timer     *election.Timer
+	followers *election.Followers // nil until the replica first leads
+	heartbeat heartbeat
+	handoff   handoff
+	applyRuns applyRuns
+
 	folding
-	membership
-	standing
-	election
-	handOver
 	requests
 	checkpoint
 	transfer
-	catchUp
 
 	mending *mending // nil unless the state is being mended
 	refetch refetch
@@ -185,6 +204,8 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 			cmp.Or(c.Tuning.CheckpointEvery, checkpointEvery),
 		},
 	}
+	r.standing = standing.New(r.self, r.log, standingOwner{r.host, r}, r.logger)
+	r.timer = election.NewTimer(r.host)
 	r.applied = r.state.Mark().Point
 	r.saved, r.durable = r.applied.Index, r.applied.Index
 	if term, err := r.log.Term(r.applied.Index); err != nil || term != r.applied.Term {
@@ -276,19 +297,19 @@ func (r *Replica) Tick() {
 		return
 	}
 	now := r.host.Now()
-	r.tickStanding(now)
-	r.dropHonouredHolds()
+	r.askForReports()
+	r.standing.DropHolds(r.machine.Honours)
 	r.tickMending(now)
 	r.tickRefetch(now)
 	if !r.running() {
 		return
 	}
-	if r.role == raft.StateLeader {
+	if r.leads() {
 		r.tickLeader(now)
 		r.tickRequests(now)
-		r.resumeCatchUp(now)
+		r.resumeCatchUp()
 	} else {
-		r.tickFollower(now)
+		r.tickFollower()
 	}
 	r.tickTransfer(now)
 	r.tickCheckpoint(now)
@@ -302,17 +323,8 @@ func (r *Replica) Tick() {
 func (r *Replica) running() bool { return r.raft != nil && !r.installing }
 
 func (r *Replica) send(to uint64, m *wire.GroupMessage) {
-	m.Group, m.OwedHolds = r.group, r.owedHolds
+	m.Group, m.OwedHolds = r.group, r.standing.OwedHolds()
 	r.host.Send(to, m)
 }
 
-// step feeds Raft a message. Raft refuses only messages that are safe to lose.
-func (r *Replica) step(m *pb.Message) {
-	_ = r.raft.Step(m)
-	r.host.Wake(r)
-}
-
-// behind orders the ends of two logs as Raft's elections do.
-func behind(a, b storage.Point) bool {
-	return a.Term < b.Term || a.Term == b.Term && a.Index < b.Index
-}
+func behind(a, b storage.Point) bool { return standing.Behind(a, b) }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"intentledger/internal/server/replica/members"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -53,7 +54,7 @@ type pull struct {
 func snapshotAt(m storage.Mark) *pb.Snapshot {
 	return &pb.Snapshot{
 		Data:     m.Config,
-		Metadata: &pb.SnapshotMetadata{Index: &m.Index, Term: &m.Term, ConfState: confState(decodeConfig(m.Config))},
+		Metadata: &pb.SnapshotMetadata{Index: &m.Index, Term: &m.Term, ConfState: members.ConfState(members.Decode(m.Config))},
 	}
 }
 
@@ -125,7 +126,7 @@ func (r *Replica) tickTransfer(now time.Duration) {
 			if now-r.offeredAt[id] > offerLapses {
 				// Raft offers again if the follower still needs it. The view stays open
 				// meanwhile, so that a pull that was only slow can go on.
-				r.raft.ReportSnapshot(id, raft.SnapshotFailure)
+				r.raft.SnapshotFailed(id)
 				delete(r.offeredAt, id)
 			}
 		}
@@ -153,12 +154,12 @@ func (r *Replica) pullSnapshot(offer *pb.Message) {
 	offer.Snapshot = snapshotAt(at)
 	r.Flush(false) // so that the log shows all that Raft holds
 	r.Apply(math.MaxInt)
-	if r.closed || !r.meetLevel(decodeConfig(at.Config).Level) {
+	if r.closed || !r.meetLevel(members.Decode(at.Config).Level) {
 		return
 	}
 	if term, err := r.log.Term(at.Index); at.Index < r.applied.Index || err == nil && term == at.Term {
 		r.heardLeader(offer.GetTerm())
-		r.step(offer) // Raft only acknowledges it
+		r.raft.Step(offer) // Raft only acknowledges it
 		return
 	}
 	if p := r.pull; p != nil {
@@ -205,7 +206,7 @@ func (r *Replica) receivePage(from uint64, page *wire.Page) {
 		default:
 			p.complete = true
 			r.heardLeader(p.request.Term)
-			r.step(p.offer)
+			r.raft.Step(p.offer)
 			r.Flush(false)
 			r.abandonPull() // unless Raft has begun to install it
 		}
@@ -232,7 +233,7 @@ func (r *Replica) install(then func()) {
 		r.logger.Info("installed a snapshot", "index", p.at.Index)
 		r.log.Reset(p.at.Point)
 		r.applied, r.saved = p.at.Point, p.at.Index
-		r.config, r.unapplied = decodeConfig(p.at.Config), nil
+		r.config, r.unapplied = members.Decode(p.at.Config), nil
 		r.dropUncommitted()
 		r.stale, r.aheadUntil = false, r.config.AheadUntil
 		r.mending, r.refetch = nil, refetch{} // The snapshot was read whole, so it is a good copy of everything.

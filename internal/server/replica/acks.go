@@ -1,0 +1,57 @@
+package replica
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+// Two rules on acknowledgements that Raft needs only because a disk may go back in time.
+
+// holdAck keeps an acknowledgement from Raft until the leader's own log has the entry.
+// Every committed entry is then in the leader's report to a restarted peer.
+func (r *Replica) holdAck(m *pb.Message) bool {
+	accepts := r.leads() && m.GetTerm() == r.term && !m.GetReject()
+	hold := accepts && behind(r.synced, storage.Point{Term: r.term, Index: m.GetIndex()})
+	if hold {
+		r.heldAcks = append(r.heldAcks, m)
+	}
+	return hold
+}
+
+func (r *Replica) releaseAcks() {
+	held := r.heldAcks
+	r.heldAcks = nil
+	for _, m := range held {
+		if !r.holdAck(m) {
+			r.raft.Step(m)
+		}
+	}
+}
+
+// noteAck follows this replica's answer to an append.
+func (r *Replica) noteAck(m *pb.Message) {
+	ack := storage.Point{Term: m.GetTerm(), Index: m.GetIndex()}
+	if !m.GetReject() && ack.Index > 0 && behind(r.acked, ack) {
+		r.acked = ack
+	}
+}
+
+// lostAcknowledged reports whether a heartbeat counts on entries that this replica once
+// acknowledged and no longer has.
+func (r *Replica) lostAcknowledged(beat *wire.RaftMessage) bool {
+	return beat.Match > 0 && (r.acked.Term != beat.Term || r.acked.Index < beat.Match)
+}
+
+// forceNewTerm unseats a leader, which is the only way to lower its count of this log.
+func (r *Replica) forceNewTerm(term uint64) {
+	r.logger.Warn("the disk lacks entries that it once acknowledged; forcing an election", "term", term)
+	r.raft.RaiseTerm(term + 1)
+}
+
+// rejectsAcknowledged reports whether a follower rejects what it once acknowledged, and so has lost
+// it. Raft would send the same append again at once, for ever. The next heartbeat brings an election.
+func (r *Replica) rejectsAcknowledged(from uint64, m *wire.RaftMessage) bool {
+	return m.Reject && m.Term == r.term && m.Index <= r.raft.Progress(from).Match
+}

@@ -1,0 +1,50 @@
+package election
+
+import "time"
+
+// A leader that hears from no majority for this long steps down, so that its clients
+// move on at about the time that the majority has a new one.
+const resignAfter = 500 * time.Millisecond
+
+// Followers is what a leader has heard from its followers in one term.
+type Followers struct {
+	host    Host
+	self    uint64
+	heardAt map[uint64]time.Duration
+	damaged map[uint64]bool
+}
+
+// NewFollowers counts the voters as heard just now, so that a new leader has time to reach them.
+func NewFollowers(host Host, self uint64, voters []uint64) *Followers {
+	f := &Followers{host: host, self: self, heardAt: map[uint64]time.Duration{}, damaged: map[uint64]bool{}}
+	for _, id := range voters {
+		f.heardAt[id] = host.Now()
+	}
+	return f
+}
+
+// Heard notes a follower's answer to an append or a heartbeat.
+func (f *Followers) Heard(id uint64, damaged bool) {
+	f.heardAt[id] = f.host.Now()
+	f.damaged[id] = damaged
+}
+
+// Damaged reports whether a follower last said that it could not serve.
+func (f *Followers) Damaged(id uint64) bool { return f.damaged[id] }
+
+// Responsive reports whether a follower has answered one of the last two heartbeats.
+func (f *Followers) Responsive(id uint64) bool { return f.silence(id) < 2*HeartbeatEvery }
+
+// HearsMajority reports whether the leader may stay, as far as one set of voters goes. An empty set
+// has no say.
+func (f *Followers) HearsMajority(voters []uint64) bool {
+	heard := 0
+	for _, id := range voters {
+		if id == f.self || f.silence(id) <= resignAfter {
+			heard++
+		}
+	}
+	return len(voters) == 0 || heard > len(voters)/2
+}
+
+func (f *Followers) silence(id uint64) time.Duration { return f.host.Now() - f.heardAt[id] }

@@ -1,0 +1,121 @@
+// Package election decides when a follower gives up on its leader and campaigns, and when a leader
+// gives up on its followers. It knows nothing of Raft but the events that it is told of.
+//
+// The Raft library has timers of its own, but they are slow, unordered, and draw on a source of
+// randomness that the simulator cannot seed.
+package election
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// HeartbeatEvery is how often a leader sends to its followers.
+	HeartbeatEvery = 100 * time.Millisecond
+	// A follower forgets a silent leader a little before anyone campaigns, because it
+	// ignores requests for its vote until then.
+	forgetAfter  = 340 * time.Millisecond
+	suspectAfter = 400 * time.Millisecond
+	// stagger separates the campaigns of a group's followers.
+	stagger = 50 * time.Millisecond
+	// An election has this long to finish, doubled for each that failed, up to 16 times:
+	// slow disks must still be able to elect.
+	electionTime = 200 * time.Millisecond
+	// The preferred leader asks for its place back after following this long.
+	reclaimAfter = 2 * time.Second
+)
+
+// Host is the node, as elections see it.
+type Host interface {
+	Now() time.Duration
+	Rand() *rand.Rand
+}
+
+// Jitter draws a time from d to twice d.
+func Jitter(random *rand.Rand, d time.Duration) time.Duration {
+	return d + time.Duration(random.Int64N(int64(d)))
+}
+
+// Turn is a member's place in the order of campaigns, from 0. That is the placement's order, without
+// the leader that may be lost. A damaged member comes last: it leads only so that its log reaches
+// the others.
+func Turn(order []uint64, self, leader uint64, damaged bool) int {
+	turn := 0
+	for _, id := range order {
+		if id == self {
+			break
+		}
+		if id != leader {
+			turn++
+		}
+	}
+	if damaged {
+		turn += len(order)
+	}
+	return turn
+}
+
+// Timer keeps the deadlines of a member that does not lead.
+type Timer struct {
+	host        Host
+	heardAt     time.Duration // from the leader
+	campaignAt  time.Duration
+	reclaimAt   time.Duration
+	failedTerms int // terms begun since there was last a leader
+}
+
+// NewTimer returns a Timer whose deadlines have all passed.
+func NewTimer(host Host) *Timer { return &Timer{host: host} }
+
+// HeardLeader puts off the next campaign.
+func (t *Timer) HeardLeader(turn int) {
+	t.heardAt = t.host.Now()
+	t.campaignAt = t.heardAt + suspectAfter + time.Duration(turn)*stagger
+}
+
+// NoLeader waits only for the members whose turn comes first.
+func (t *Timer) NoLeader(turn int) { t.campaignAt = t.host.Now() + time.Duration(turn)*stagger }
+
+// CampaignNow waits for nobody.
+func (t *Timer) CampaignNow() { t.campaignAt = t.host.Now() }
+
+// WeakCandidate notes a candidate whose log is behind this member's, so that its turn is not waited
+// out. After a failed election the back-off stands, or slow disks could never finish one.
+func (t *Timer) WeakCandidate() {
+	if t.failedTerms == 0 {
+		t.campaignAt = min(t.campaignAt, t.host.Now())
+	}
+}
+
+// ElectionBegan gives an election, this member's or a rival's, time to finish.
+func (t *Timer) ElectionBegan() {
+	t.campaignAt = t.after(electionTime << min(t.failedTerms, 4))
+	t.failedTerms++
+}
+
+// ElectionEnded notes that the group has a leader.
+func (t *Timer) ElectionEnded() { t.failedTerms = 0 }
+
+// NewLeader notes that this member has begun to follow another.
+func (t *Timer) NewLeader() { t.reclaimAt = t.after(reclaimAfter) }
+
+// Ineligible notes that this member may not lead at present.
+func (t *Timer) Ineligible() { t.reclaimAt = t.host.Now() + reclaimAfter }
+
+// LeaderLost reports whether it is time to forget the leader.
+func (t *Timer) LeaderLost() bool { return t.host.Now()-t.heardAt > forgetAfter }
+
+// CampaignDue reports whether it is time to campaign.
+func (t *Timer) CampaignDue() bool { return t.host.Now() >= t.campaignAt }
+
+// Campaigned sets the next campaign. A pre-vote disturbs nobody, so it can be repeated often.
+func (t *Timer) Campaigned() { t.campaignAt = t.after(stagger) }
+
+// ReclaimDue reports whether the preferred leader should ask for its place back.
+func (t *Timer) ReclaimDue() bool { return t.host.Now() >= t.reclaimAt }
+
+// PostponeReclaim sets the next time to ask.
+func (t *Timer) PostponeReclaim() { t.reclaimAt = t.after(reclaimAfter / 2) }
+
+func (t *Timer) after(d time.Duration) time.Duration { return t.host.Now() + Jitter(t.host.Rand(), d) }

@@ -1,0 +1,146 @@
+// Package raftdriver adapts the etcd Raft library to a replica that keeps its own time.
+//
+// It is the only package that holds a raft.RawNode or makes up a Raft message. Whatever the replica
+// needs and the library does not promise is in tricks.go and storage.go, each with a test that fails
+// if a new version of the library behaves otherwise.
+package raftdriver
+
+import (
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// MaxInflightBytes and MaxInflightMessages bound what a follower is sent and has not acknowledged.
+	MaxInflightBytes    = 4 << 20
+	MaxInflightMessages = 256
+	// QuorumCheckTicks is how often the library checks that a leader hears a majority. It gives up a
+	// hand-over after as many.
+	QuorumCheckTicks = 7
+)
+
+// Config says which member to run, and from which state.
+type Config struct {
+	Self    uint64
+	Applied uint64        // the last entry that the replica has applied
+	Members *pb.ConfState // as of that entry
+	// MessageBytes bounds an append. One entry may be larger.
+	MessageBytes int
+	Log          Log
+	Replica      Replica
+}
+
+// Driver runs one member's Raft. Storage is asynchronous: Ready's messages carry the appends to
+// make and the entries to apply, each with the responses to deliver afterwards.
+type Driver struct {
+	self    uint64
+	node    *raft.RawNode
+	replica Replica
+	// withheld is set once a follower has been denied entries that it needs.
+	withheld bool
+}
+
+// New starts as a follower with no leader. It never campaigns of its own accord.
+func New(c Config) (*Driver, error) {
+	d := &Driver{self: c.Self, replica: c.Replica}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        c.Self,
+		ElectionTick:              QuorumCheckTicks,
+		HeartbeatTick:             1,
+		Storage:                   libraryStorage{Log: c.Log, driver: d, members: c.Members},
+		Applied:                   c.Applied,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             uint64(c.MessageBytes),
+		MaxCommittedSizePerReady:  uint64(4 * c.MessageBytes),
+		MaxInflightMsgs:           MaxInflightMessages,
+		MaxInflightBytes:          MaxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	d.node = node
+	return d, nil
+}
+
+// quietLogger drops the library's commentary without formatting it, and keeps its panics.
+type quietLogger struct{ *raft.DefaultLogger }
+
+func (quietLogger) Infof(string, ...any)    {}
+func (quietLogger) Warningf(string, ...any) {}
+
+// Step takes a message from a peer or from the replica's own storage.
+func (d *Driver) Step(m *pb.Message) {
+	_ = d.node.Step(m) // The library refuses only messages that are safe to lose.
+	d.replica.Wake()
+}
+
+// HasReady reports whether Ready has anything to return.
+func (d *Driver) HasReady() bool { return d.node.HasReady() }
+
+// Ready returns what Raft has decided since the last call.
+func (d *Driver) Ready() raft.Ready { return d.node.Ready() }
+
+// BasicStatus is Raft's own view, which may be ahead of the last Ready.
+func (d *Driver) BasicStatus() raft.BasicStatus { return d.node.BasicStatus() }
+
+// Progress is a leader's record of one follower, or the zero value for a stranger.
+func (d *Driver) Progress(peer uint64) (found tracker.Progress) {
+	d.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == peer {
+			found = p
+		}
+	})
+	return found
+}
+
+// TickLeader sends a round of heartbeats, and counts towards QuorumCheckTicks. A follower must not
+// be ticked: it would campaign at a time drawn from the library's own source of randomness.
+func (d *Driver) TickLeader() {
+	d.node.Tick()
+	d.replica.Wake()
+}
+
+// Campaign starts a round of pre-votes.
+func (d *Driver) Campaign() {
+	_ = d.node.Campaign() // It cannot fail.
+	d.replica.Wake()
+}
+
+// Propose appends an entry. It fails unless this member leads and is not handing over.
+func (d *Driver) Propose(entry []byte) error { return d.node.Propose(entry) }
+
+// ProposeChange appends a change of members, unless a hand-over is under way.
+func (d *Driver) ProposeChange(change *pb.ConfChangeV2) {
+	_ = d.node.ProposeConfChange(change) // The caller learns of the outcome from the log.
+}
+
+// ApplyChange puts a committed change of members into effect.
+func (d *Driver) ApplyChange(change *pb.ConfChangeV2) { d.node.ApplyConfChange(change) }
+
+// ReadIndex asks a majority to confirm that this member still leads. Ready reports that, with id.
+func (d *Driver) ReadIndex(id []byte) { d.node.ReadIndex(id) }
+
+// SnapshotFailed lets the leader offer a follower a snapshot again.
+func (d *Driver) SnapshotFailed(peer uint64) { d.node.ReportSnapshot(peer, raft.SnapshotFailure) }
+
+// ForgetLeader lets a follower answer requests for its vote, which it ignores while it has a leader.
+func (d *Driver) ForgetLeader() {
+	d.Step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
+}
+
+// HandTo starts to hand this member's leadership to a follower.
+func (d *Driver) HandTo(peer uint64) {
+	d.Step(&pb.Message{Type: pb.MsgTransferLeader.Enum(), From: &peer})
+}
+
+// AskToLead asks the leader to hand over to this follower.
+func (d *Driver) AskToLead() { d.HandTo(d.self) }

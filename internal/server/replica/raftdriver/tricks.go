@@ -1,0 +1,45 @@
+package raftdriver
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// The library has no call for any of these. Each shows it a message that no peer sent, or hides part
+// of one. A message from raft.LocalAppendThread passes the library's check for unknown senders.
+
+// RaiseTerm makes this member a follower with no leader and no vote in a later term. Any response
+// of a higher term does that.
+func (d *Driver) RaiseTerm(term uint64) {
+	d.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+}
+
+// Resign makes a leader a follower in the same term. A quorum check clears the library's record of
+// who is active, so a second one finds nobody. The only voter of a group cannot resign.
+func (d *Driver) Resign() {
+	for range 2 {
+		d.Step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+}
+
+// LearnCommitted raises the commit index of a member that has no leader, on a peer's word. The
+// library hears of commits only from a leader, so it is shown that peer as one for a moment. The
+// caller must have checked that its own entry at that index is the committed one.
+func (d *Driver) LearnCommitted(peer, term, index uint64) {
+	d.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &peer, Term: &term, Commit: &index})
+	d.ForgetLeader()
+}
+
+// ResumeAppends sends these followers the entries that were withheld from them. The library tries
+// again whenever a follower answers a heartbeat. It also counts that follower as active, so name
+// only those that were heard from lately.
+func (d *Driver) ResumeAppends(term uint64, peers []uint64) {
+	d.withheld = false
+	for _, peer := range peers {
+		d.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &peer, Term: &term})
+	}
+}
+
+// HideCommit removes the commit index from a leader's append or heartbeat. To the library that is a
+// leader that has yet to learn of the commit, and every later message repeats the index.
+func HideCommit(m *pb.Message) { m.Commit = nil }

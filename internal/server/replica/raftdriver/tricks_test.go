@@ -1,0 +1,104 @@
+package raftdriver
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+func TestRaiseTermLeavesAFollowerWithItsVoteUnspent(t *testing.T) {
+	c := newCluster(t)
+	for _, id := range []uint64{1, 2} {
+		m := c.members[id]
+		m.woken = false
+		m.RaiseTerm(70)
+		if !m.woken {
+			t.Error("the owner is not asked to flush")
+		}
+		if sent := m.flush(t); len(sent) > 0 {
+			t.Errorf("member %d answers the made-up message: %v", id, sent)
+		}
+		c.expect(id, raft.StateFollower, 70, raft.None)
+		if term, vote, _ := (memoryLog{m.log}).HardState(); term != 70 || vote != raft.None {
+			t.Errorf("member %d stores term %d and vote %d", id, term, vote)
+		}
+	}
+}
+
+func TestALeaderThatHearsEveryoneCanResignInItsTerm(t *testing.T) {
+	c := newCluster(t)
+	c.heartbeat()
+	c.members[1].Resign()
+	c.expect(1, raft.StateFollower, 1, raft.None)
+	if vote := c.members[1].BasicStatus().GetVote(); vote != 1 {
+		t.Errorf("its vote in that term is now for %d", vote)
+	}
+}
+
+func TestAFollowerVotesOnlyOnceItHasForgottenItsLeader(t *testing.T) {
+	c := newCluster(t)
+	c.deliver = allButTo(1)
+	c.members[2].Campaign()
+	c.run()
+	c.expect(2, raft.StatePreCandidate, 1, raft.None)
+
+	c.members[3].ForgetLeader()
+	c.members[2].Campaign()
+	c.run()
+	c.expect(2, raft.StateLeader, 2, 2)
+}
+
+func TestLearnCommittedLeavesNoLeaderBehind(t *testing.T) {
+	c := newCluster(t)
+	c.deliver = func(m *pb.Message) bool { return m.GetTo() != 3 || len(m.Entries) > 0 }
+	c.propose("a")
+	c.expectLog(3, 2, 1)
+
+	c.deliver = func(*pb.Message) bool { return false }
+	c.members[3].Campaign()
+	c.members[3].LearnCommitted(2, 1, 2)
+	c.run()
+	c.expectLog(3, 2, 2)
+	c.expect(3, raft.StateFollower, 1, raft.None)
+}
+
+func TestAHiddenCommitArrivesWithTheNextHeartbeat(t *testing.T) {
+	c := newCluster(t)
+	c.deliver = func(m *pb.Message) bool {
+		if m.GetTo() == 3 {
+			HideCommit(m)
+		}
+		return true
+	}
+	c.propose("a", "b")
+	c.heartbeat()
+	c.expectLog(3, 3, 1)
+
+	c.deliver = deliverAll
+	c.heartbeat()
+	c.expectLog(3, 3, 3)
+}
+
+func TestAFollowerIsHandedTheLeadershipThatItAsksFor(t *testing.T) {
+	c := newCluster(t)
+	c.members[3].AskToLead()
+	c.run()
+	c.expect(3, raft.StateLeader, 2, 3)
+}
+
+// A leader tells its machine by when a successor takes over, or not at all.
+func TestAHandOverIsGivenUpAfterQuorumCheckTicks(t *testing.T) {
+	c := newCluster(t)
+	c.heartbeat()
+	c.deliver = allButTo(3)
+	c.members[1].HandTo(3)
+	for tick := range QuorumCheckTicks {
+		if c.members[1].Propose([]byte("a")) == nil {
+			t.Fatalf("the leader takes an entry %d ticks into the hand-over", tick)
+		}
+		c.heartbeat()
+	}
+	c.propose("a")
+	c.expectLog(1, 2, 2)
+}

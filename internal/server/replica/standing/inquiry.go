@@ -1,0 +1,160 @@
+package standing
+
+import (
+	"slices"
+	"time"
+
+	"intentledger/internal/server/replica/members"
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+// AskEvery is how often a replica asks its peers for the reports that it needs.
+const AskEvery = 100 * time.Millisecond
+
+// inquiry is what a replica has learned from its peers since this start.
+//
+// It needs a report from every other voter. An old disk has an old idea of who they are,
+// so it goes by the newest committed Config that anyone reports, and by every later one
+// in anyone's log: an entry under a still later Config would need one of those committed
+// first, by a majority that includes one of the reporters.
+type inquiry struct {
+	nonce      uint64
+	askAt      time.Duration
+	reportedAt map[uint64]time.Duration
+	topTerm    uint64
+	newest     *wire.Config
+	pending    []*wire.Config
+}
+
+// Nonce identifies this start of the replica. An answer to an earlier start proves nothing, since
+// the disk may have been replaced after it was given.
+func (s *Standing) Nonce() uint64 { return s.inquiry.nonce }
+
+// NoteConfigs takes a peer's newest committed Config, which may be nil, and the later ones in its log.
+func (s *Standing) NoteConfigs(committed *wire.Config, pending []*wire.Config) {
+	q := &s.inquiry
+	if committed != nil && (q.newest == nil || committed.Index > q.newest.Index) {
+		q.newest = committed
+	}
+	for _, c := range pending {
+		if !slices.ContainsFunc(q.pending, c.EqualVT) {
+			q.pending = append(q.pending, c)
+		}
+	}
+	q.pending = slices.DeleteFunc(q.pending, func(c *wire.Config) bool { return c.Index <= q.newest.GetIndex() })
+}
+
+// Configs lists those under which an entry may have been committed: the newest that is known to be
+// committed, and the later ones.
+func (s *Standing) Configs() []*wire.Config {
+	return append([]*wire.Config{s.inquiry.newest}, s.inquiry.pending...)
+}
+
+// Voters lists the voters of all Configs. The replica needs the word of each, apart from itself.
+func (s *Standing) Voters() (ids []uint64) {
+	for _, c := range s.Configs() {
+		ids = members.Union(ids, members.Voters(c))
+	}
+	return ids
+}
+
+// Unreported lists the other voters that have not answered this start.
+func (s *Standing) Unreported() []uint64 {
+	return slices.DeleteFunc(s.Voters(), func(id uint64) bool {
+		_, reported := s.inquiry.reportedAt[id]
+		return reported || id == s.self
+	})
+}
+
+// PeersToAsk returns those to send an Ask now, and counts them as asked.
+func (s *Standing) PeersToAsk() []uint64 {
+	now := s.replica.Now()
+	needsReports := !s.vouched || len(s.floors) > 0
+	if !needsReports || now < s.inquiry.askAt {
+		return nil
+	}
+	s.inquiry.askAt = now + AskEvery
+	ids := s.FloorPeers()
+	if !s.vouched {
+		// Those that have answered may yet report a Config without a voter that is gone.
+		ids = members.Union(ids, members.Union(s.Voters(), s.replica.Placement().Holders()))
+	}
+	return members.Without(ids, []uint64{s.self})
+}
+
+// Receive takes a peer's answer to an Ask. It returns true if that answer vouches for the replica,
+// which may then start Raft once the log is synced.
+func (s *Standing) Receive(from uint64, report *wire.Report) (vouches bool) {
+	q := &s.inquiry
+	if report.Nonce != q.nonce {
+		return false
+	}
+	_, repeated := q.reportedAt[from]
+	q.reportedAt[from] = s.replica.Now()
+	q.topTerm = max(q.topTerm, report.Term)
+	s.NoteConfigs(report.Config, report.Pending)
+	s.moveFloor(from, report, repeated)
+
+	switch {
+	case s.vouched:
+		return false
+	case s.welcomedBy(report.Config):
+		s.welcomedAt = report.Config.Index
+		s.vouch(q.topTerm)
+	default:
+		s.vouchIfAllReported()
+	}
+	return s.vouched
+}
+
+// moveFloor raises a peer's floor at most once in a start, and lowers it at any time.
+//
+// A floor from an earlier start may be too low for this one. Only a peer that can campaign sets
+// one, or no log might ever reach it. A peer's log shrinks when a leader overwrites what was never
+// committed, or when it loses its data, and the floor follows it down. Every peer that still holds
+// a committed entry keeps its own floor up.
+func (s *Standing) moveFloor(peer uint64, report *wire.Report, repeated bool) {
+	last := Point(report.Last)
+	if !slices.Contains(s.Voters(), peer) {
+		// It has left, and will never lead. Whatever it committed, a majority of the new voters took.
+		last = storage.Point{}
+	}
+	mayRise := !s.vouched && !repeated && members.Votes(report.Config, peer)
+	rises := mayRise && Behind(s.floors[peer], last)
+	falls := Behind(last, s.floors[peer])
+	if falls && report.Blank {
+		s.logger.Warn("a peer has lost entries that this replica was waiting for", "peer", peer)
+	}
+	if rises || falls {
+		s.floors[peer] = last
+		s.store()
+		s.Synced()
+	}
+}
+
+// welcomedBy reports whether a committed Config made this very start a learner. No vote or
+// acknowledgement from before it counts any more. That is how a replica joins while a voter is gone
+// for good.
+func (s *Standing) welcomedBy(c *wire.Config) bool {
+	return slices.ContainsFunc(c.GetLearners(), func(l *wire.Learner) bool {
+		return l.Id == s.self && l.Nonce == s.inquiry.nonce
+	})
+}
+
+// knownVoter distrusts a Config from before the last plan that the directory has
+// seen settled: its voters may have erased their replicas since, and have new ones now.
+// That includes the plan's own Configs, up to the one that settled it.
+func (s *Standing) knownVoter() bool {
+	settled := s.replica.Placement().Settled
+	settles := func(c *wire.Config) bool { return c.GetPlan() == settled && c.GetSettled() }
+	current := s.inquiry.newest.GetPlan() > settled || slices.ContainsFunc(s.Configs(), settles)
+	// One that has just left counts too: voters that have not heard so may need its vote.
+	return current && (slices.Contains(s.Voters(), s.self) || !s.blank)
+}
+
+func (s *Standing) vouchIfAllReported() {
+	if s.knownVoter() && len(s.Unreported()) == 0 {
+		s.vouch(s.inquiry.topTerm)
+	}
+}

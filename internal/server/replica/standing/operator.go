@@ -1,0 +1,59 @@
+package standing
+
+import (
+	"maps"
+	"slices"
+
+	"intentledger/internal/server/storage"
+)
+
+const (
+	// An operator's word skips this many terms, so that no term of the history that may
+	// have been lost is used again.
+	termsSkipped = 1 << 16
+	// An operator's word drops the floor of a peer that has not reported for this long.
+	goneAfter = 10 * AskEvery
+)
+
+// Newcomer reports whether the replica is joining its group. It has lost nothing, and needs nobody's
+// word but its leader's. Nor may an operator vouch for it: it may have erased an earlier replica,
+// whose vote a peer with an old Config would still count.
+func (s *Standing) Newcomer() bool {
+	return s.blank && s.replica.Placement().Moving() && !s.knownVoter()
+}
+
+// Overrule takes an operator's word that the replica may take part without the peers that do not
+// answer. Whatever only they and this replica's lost past held is gone, so OweHold must come first.
+// It returns the term in which to go on. If Raft is not running, VouchIn must follow.
+func (s *Standing) Overrule() (term uint64) {
+	maps.DeleteFunc(s.floors, func(peer uint64, _ storage.Point) bool {
+		at, reported := s.inquiry.reportedAt[peer]
+		return !reported || s.replica.Now()-at > goneAfter
+	})
+	s.blank = false
+	s.store()
+	own, _, _ := s.log.HardState()
+	return max(own, s.inquiry.topTerm) + termsSkipped
+}
+
+// VouchIn lets Raft start in the term that Overrule returned, once the log is synced.
+func (s *Standing) VouchIn(term uint64) { s.vouch(term) }
+
+// OweHold notes a cause for a hold, durably with the next write to the log.
+func (s *Standing) OweHold(cause uint64) {
+	if !slices.Contains(s.owedHolds, cause) {
+		s.owedHolds = append(slices.Clip(s.owedHolds), cause)
+		s.store()
+	}
+}
+
+// OwedHolds lists the causes for which the replica has seen no hold committed. The list never changes.
+func (s *Standing) OwedHolds() []uint64 { return s.owedHolds }
+
+// DropHolds forgets the causes for which a hold is committed.
+func (s *Standing) DropHolds(committed func(cause uint64) bool) {
+	if slices.ContainsFunc(s.owedHolds, committed) {
+		s.owedHolds = slices.DeleteFunc(slices.Clone(s.owedHolds), committed)
+		s.store()
+	}
+}

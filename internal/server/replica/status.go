@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"strings"
+
+	"go.etcd.io/raft/v3"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/replica/members"
+)
+
+// InGoodStanding reports whether the replica votes and campaigns like any other.
+func (r *Replica) InGoodStanding() bool {
+	return r.failure == nil && r.standing.Good() && !r.refetch.blocked
+}
+
+// WaitsFor says in words what keeps the replica from taking full part, or is empty.
+func (r *Replica) WaitsFor(name func(uint64) string) string {
+	names := func(ids []uint64) string {
+		words := make([]string, len(ids))
+		for i, id := range ids {
+			words[i] = name(id)
+		}
+		return strings.Join(words, " and ")
+	}
+	vouched := r.standing.Vouched()
+	switch {
+	case r.failure != nil:
+		return "an operator, because it has stopped: " + r.failure.Error()
+	case r.refetch.blocked || r.mending != nil && vouched:
+		return r.describeDamage()
+	case !vouched && len(r.standing.Unreported()) == 0:
+		return "word of who belongs to its group"
+	case !vouched:
+		return "word from " + names(r.standing.Unreported()) + ", in case its disk is old or empty"
+	case r.standing.Blank():
+		return "a leader to give it the group's data"
+	case !r.standing.Good():
+		return "its log to catch up with " + names(r.standing.FloorPeers())
+	case r.host.DiskStalled():
+		return "a write to its disk"
+	}
+	return ""
+}
+
+// Status describes the replica to an operator.
+func (r *Replica) Status(name func(uint64) string) *v1.ReplicaStatus {
+	role := "candidate"
+	switch {
+	case r.raft == nil:
+		role = "waiting"
+	case r.leads():
+		role = "leader"
+	case !members.Votes(r.config, r.self):
+		role = "learner"
+	case r.role == raft.StateFollower:
+		role = "follower"
+	}
+	term, _, _ := r.log.HardState()
+	return &v1.ReplicaStatus{
+		Node: r.self, Role: role, Term: term,
+		LastIndex: r.log.Last().Index, AppliedIndex: r.applied.Index, WaitsFor: r.WaitsFor(name),
+	}
+}
