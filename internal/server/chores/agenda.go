@@ -41,9 +41,9 @@ func (g *agenda[T]) next(now time.Duration) (value T, due bool) {
 	return g.heap[0].value, true
 }
 
-// ring clears the alarms that are due and passes on their values, earliest first.
+// ring clears up to maxPerStep alarms that are due and passes on their values, earliest first.
 func (g *agenda[T]) ring(now time.Duration, visit func(T)) {
-	for len(g.heap) > 0 && g.heap[0].at <= now {
+	for rung := 0; rung < maxPerStep && len(g.heap) > 0 && g.heap[0].at <= now; rung++ {
 		visit(heap.Pop(&g.heap).(*alarm[T]).value)
 	}
 }

@@ -45,7 +45,8 @@ func (q *Queue) nextBatch(now time.Duration, s *v1.SetProviderRequest, to *poll)
 	var chores []*v1.Chore
 	size, own := int(max(s.BatchSize, 1)), lane(c.offer.Lane)
 	for bytes := 0; c != nil && len(chores) < size; c = q.first(own, laneAwaited, laneCheck, laneRecheck) {
-		if bytes += c.cost; bytes > batchBytes && len(chores) > 0 {
+		bytes += c.cost
+		if bytes > batchBytes && len(chores) > 0 {
 			break
 		}
 		chores = append(chores, q.handOut(now, c, b, s, to))
@@ -110,9 +111,7 @@ func (q *Queue) outAs(id choreID) *chore {
 }
 
 func (q *Queue) extend(now time.Duration, id choreID) {
-	if c := q.chores[id.token]; c != nil {
-		q.inherit(now, c, id)
-	}
+	q.named(now, id)
 	if c := q.outAs(id); c != nil {
 		q.timeouts.set(&c.timeout, now+q.timeout(), c)
 	}
@@ -132,8 +131,9 @@ func (q *Queue) release(now time.Duration, c *chore, outcome v1.Outcome) {
 	b := c.batch
 	c.batch = nil
 	q.timeouts.clear(&c.timeout)
-	if q.place(c); c.inLane != nil {
-		q.lanes[c.offer.Lane].MoveToFront(c.inLane) // it has had its wait
+	q.place(c)
+	if c.waitsIn != nil {
+		c.waitsIn.MoveToFront(c.inLane) // it has had its wait
 	}
 
 	if outcome == v1.Outcome_OUTCOME_THROTTLED && q.limiter.throttled(now, b.started, len(q.batches)) {
@@ -141,7 +141,8 @@ func (q *Queue) release(now time.Duration, c *chore, outcome v1.Outcome) {
 	}
 	b.served = b.served || served(outcome)
 	b.full = b.full && served(outcome)
-	if b.open--; b.open > 0 {
+	b.open--
+	if b.open > 0 {
 		return
 	}
 	delete(q.batches, b.stamp)

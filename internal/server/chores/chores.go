@@ -52,6 +52,9 @@ const (
 	freeBytes = 16 << 10
 	// choreOverhead is charged on top of a claim's size, for what a Queue keeps beside it.
 	choreOverhead = 512
+	// maxPerStep bounds the chores, polls or alarms that one call goes through, which keeps it to
+	// about a millisecond of the node's loop. The rest wait for the next tick.
+	maxPerStep = 512
 )
 
 func cost(c *v1.Claim) int { return c.SizeVT() + choreOverhead }

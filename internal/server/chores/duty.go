@@ -71,7 +71,6 @@ type duty struct {
 	token string
 	job   job
 	link  *link
-	born  uint64
 
 	since      time.Duration // when the Tracker learnt of the doubt, or when the watch began
 	watchEnd   time.Duration
@@ -83,6 +82,10 @@ type duty struct {
 	serial  uint64
 	marked  bool
 	takenAs string
+	// markedBy is the late-call bound by which a check is marked. The provider's may have grown since.
+	markedBy time.Duration
+	// mayBeOut says that this or an earlier leader may have offered the chore since its last finding.
+	mayBeOut bool
 
 	searchOnly bool
 	// grantedAt is the latest that the claim can have been granted, going by how long it has waited.
@@ -90,6 +93,7 @@ type duty struct {
 
 	alarm, note    alarm[*duty]
 	inLink, inTask *list.Element
+	inChecks       *list.Element // nil unless its job is jobCheck
 }
 
 // ageMs is the greatest age that the leader's wall clock, the claiming worker's and the monotonic

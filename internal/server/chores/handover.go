@@ -1,10 +1,49 @@
 package chores
 
 import (
+	"strings"
 	"time"
 
 	"intentledger/internal/server/wire"
 )
+
+// An owner that was not told what is out waits this long, or a chore timeout if that is shorter,
+// for workers to name what they have. The SDKs do so within two fifths of the timeout.
+const AwaitWorkersFor = 2 * time.Second
+
+// maxNamed bounds the chores that workers' word alone can make a Queue remember.
+const maxNamed = 1 << 17
+
+// AwaitWorkers tells a new Queue that its owner took over at the given time, and was not told what
+// was out. For a while it holds back the chores that may be. Chores that are new go out at once.
+func (q *Queue) AwaitWorkers(since time.Duration) {
+	q.awaitingWorkers, q.tookOverAt = true, since
+}
+
+// endHoldBack queues the chores that no worker has named in time.
+func (q *Queue) endHoldBack(now time.Duration) {
+	if now < q.tookOverAt+min(q.timeout(), AwaitWorkersFor) {
+		return
+	}
+	q.awaitingWorkers = false
+	for range min(q.heldBack.Len(), maxPerStep) {
+		c := q.heldBack.Front().Value.(*chore)
+		q.leaveLane(c)
+		q.place(c)
+	}
+}
+
+// named takes note that a worker has a chore, which an earlier owner may have given it.
+func (q *Queue) named(now time.Duration, id choreID) {
+	c := q.chores[id.token]
+	if c == nil && q.awaitingWorkers && id.token != "" && len(q.chores) < maxNamed {
+		c = q.choreOf(strings.Clone(id.token)) // Its offer may come later than its worker's word.
+	}
+	if c != nil {
+		q.inherit(now, c, id)
+		q.place(c)
+	}
+}
 
 // Yield names the chores that are out, which the next owner should Inherit. The Queue hands out
 // no more until a time by which that owner has taken over, or never will.

@@ -39,6 +39,9 @@ type link struct {
 	calls    calls
 	usedAt   time.Duration
 
+	checks   list.List // of *duty: all whose job is jobCheck
+	toReplan int       // at the head of checks, that may be planned by an earlier bound
+
 	ready            [lanes]list.List // of *duty, as are the next two
 	offered, amended list.List
 	withdrawn        []string
@@ -190,10 +193,11 @@ func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 
 func (l *link) offer(d *duty, claim *v1.Claim) *wire.Offer {
 	l.move(d, offered, d.lane)
-	o := &wire.Offer{Token: d.token, Claim: claim, Serial: d.serial, Lane: uint32(d.lane), TakenAs: d.takenAs}
+	o := &wire.Offer{Token: d.token, Claim: claim, Serial: d.serial, Lane: uint32(d.lane), TakenAs: d.takenAs, MayBeOut: d.mayBeOut}
+	d.mayBeOut = true
 	o.LastRecheck = d.marked && d.job == jobWatch
 	if d.marked && d.job == jobCheck {
-		o.PassedBoundMs = new(uint32(l.bound.Milliseconds()))
+		o.PassedBoundMs = new(uint32(d.markedBy.Milliseconds()))
 	}
 	return o
 }

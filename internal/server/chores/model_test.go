@@ -334,7 +334,7 @@ func (m *model) work(batch []*v1.Chore) {
 	var keepAlive func()
 	keepAlive = func() {
 		if !finished && m.queue != nil {
-			m.queue.Poll(m.now, &v1.PollChoresRequest{Working: ids}, func(*v1.PollChoresResponse) {})
+			m.queue.Poll(m.now, 0, &v1.PollChoresRequest{Working: ids}, func(*v1.PollChoresResponse) {})
 			m.after(2*time.Second, keepAlive)
 		}
 	}

@@ -16,13 +16,17 @@ const (
 	notesPerCall = 64
 )
 
-// nextNote leaves at most a third of the wait unlogged, and at most a quarter of a long bound.
-func (d *duty) nextNote(now time.Duration) time.Duration {
+// nextNote leaves at most a third of the wait unlogged, and at most a quarter of a long bound. A change
+// of leader adds what is unlogged to the wait of a parked request, so less is left if there is one.
+func (d *duty) nextNote(now time.Duration, awaited bool) time.Duration {
 	if d.job == jobCancel {
 		return now + firstNoteAfter
 	}
 	gap := (now - d.since) / 2
-	if now < d.markAt() {
+	switch beforeBound := now < d.markAt(); {
+	case beforeBound && awaited:
+		gap = min(gap, d.link.bound/32)
+	case beforeBound:
 		gap = min(gap, d.link.bound/4)
 	}
 	return now + max(gap, firstNoteAfter)
@@ -35,7 +39,7 @@ func (t *Tracker) Notes(now time.Duration) (commands []*wire.Command) {
 		if !due {
 			break
 		}
-		t.notes.set(&d.note, d.nextNote(now), d)
+		t.notes.set(&d.note, d.nextNote(now, t.isAwaited(d.task)), d)
 		s := &wire.Settlement{Finding: &v1.Finding{Task: d.task.Name, Token: d.token}}
 		switch {
 		case d.job == jobCheck:

@@ -85,3 +85,17 @@ func TestACancellationEndsOnceNoWorkerCanMakeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeOfLeaderAddsLittleToTheWaitOfAParkedRequest(t *testing.T) {
+	n := newNotebook(t, bounded(60_000))
+	n.moved("token", inDoubt, 0)
+	n.tracker.Awaited(n.now, ledger.Key{Namespace: "ns", Name: "token"})
+	for logged := time.Duration(0); n.now < time.Minute; {
+		for _, s := range n.notesIn(100 * ms) {
+			logged = time.Duration(s.WaitedMs) * ms
+		}
+		if n.now-logged > 2100*ms {
+			t.Fatalf("after %v a new leader would count on from %v", n.now, logged)
+		}
+	}
+}

@@ -37,8 +37,8 @@ type pacer struct {
 	startedAt time.Duration
 }
 
-// start reports whether a batch may start beside those that are out, and if so counts it.
-func (p *pacer) start(now time.Duration, out int, s *v1.SetProviderRequest) bool {
+// mayStart reports whether a batch may start beside those that are out.
+func (p *pacer) mayStart(now time.Duration, out int, s *v1.SetProviderRequest) bool {
 	if since := now - p.stepAt; since >= rampStep {
 		if since >= 2*rampStep {
 			p.peak = 0
@@ -47,17 +47,16 @@ func (p *pacer) start(now time.Duration, out int, s *v1.SetProviderRequest) bool
 	}
 	tooSoon := now < p.resumeAt || out >= 2*p.peakBefore+openingBatches ||
 		p.failures >= downAfter && now < p.startedAt+probeGap
-	if tooSoon && !s.StormControlOff {
-		return false
-	}
+	overRate := s.MaxChecksPerS > 0 && now < p.rateAt
+	return !overRate && (!tooSoon || s.StormControlOff)
+}
+
+// started counts a batch that mayStart has just allowed.
+func (p *pacer) started(now time.Duration, out int, s *v1.SetProviderRequest) {
 	if s.MaxChecksPerS > 0 {
-		if now < p.rateAt {
-			return false
-		}
 		p.rateAt = max(p.rateAt, now-rateSlack) + time.Second/time.Duration(s.MaxChecksPerS)
 	}
 	p.peak, p.startedAt = max(p.peak, out+1), now
-	return true
 }
 
 func (p *pacer) throttled(now time.Duration) {

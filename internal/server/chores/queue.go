@@ -8,9 +8,6 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// maxPolls may be parked at once. One more sends the oldest home empty.
-const maxPolls = 1 << 14
-
 // A Queue hands one provider's chores to workers, for one term of their owner.
 type Queue struct {
 	term     uint64
@@ -31,9 +28,14 @@ type Queue struct {
 
 	yieldsUntil time.Duration
 
+	awaitingWorkers bool
+	tookOverAt      time.Duration
+	heldBack        list.List // of *chore, which an earlier owner may have handed out
+
 	polls    list.List // of *poll, oldest first
 	waits    agenda[*poll]
 	polledAt time.Duration
+	recall   recall
 
 	limiter limiter
 	pacer   pacer
@@ -51,17 +53,14 @@ type chore struct {
 	agedAt time.Duration
 	paidBy lane // the lane that it was first offered in
 	cost   int
-	inLane *list.Element
+	// mayBeOut is as the first offer had it. An amendment says so of any chore.
+	mayBeOut bool
+
+	waitsIn *list.List // its lane, or heldBack
+	inLane  *list.Element
 
 	batch   *batch
 	timeout alarm[*chore]
-}
-
-type poll struct {
-	heedsSearchOnly bool
-	deliver         func(*v1.PollChoresResponse)
-	parked          *list.Element
-	wait            alarm[*poll]
 }
 
 // NewQueue returns an empty Queue. settings is read at every use. It returns nil while this node has
@@ -80,49 +79,12 @@ func NewQueue(term uint64, now time.Duration, settings func() *v1.SetProviderReq
 	return q
 }
 
-// Poll calls deliver once, now or later, with one batch or none, unless abandon is called first.
-func (q *Queue) Poll(now time.Duration, r *v1.PollChoresRequest, deliver func(*v1.PollChoresResponse)) (abandon func()) {
-	q.polledAt = now
-	if len(r.Working) > 0 {
-		for _, id := range r.Working {
-			q.extend(now, parseID(id))
-		}
-		deliver(&v1.PollChoresResponse{})
-		return func() {}
-	}
-	p := &poll{deliver: deliver, heedsSearchOnly: r.HeedsSearchOnly}
-	p.parked = q.polls.PushBack(p)
-	q.waits.set(&p.wait, now+millis(r.WaitMs), p)
-	q.dispatch(now)
-	if r.WaitMs == 0 {
-		q.answer(p, nil)
-	} else if q.polls.Len() > maxPolls {
-		q.answer(q.polls.Front().Value.(*poll), nil)
-	}
-	return func() { q.unpark(p) }
-}
-
-func (q *Queue) answer(p *poll, chores []*v1.Chore) {
-	if q.unpark(p) {
-		p.deliver(&v1.PollChoresResponse{Chores: chores})
-	}
-}
-
-func (q *Queue) unpark(p *poll) (wasParked bool) {
-	if p.parked == nil {
-		return false
-	}
-	q.polls.Remove(p.parked)
-	p.parked = nil
-	q.waits.clear(&p.wait)
-	return true
-}
-
 // Tick lets time pass.
 func (q *Queue) Tick(now time.Duration) {
 	q.silences.ring(now, func(s *session) { q.forget(now, s) })
 	q.timeouts.ring(now, func(c *chore) { q.release(now, c, v1.Outcome_OUTCOME_UNSPECIFIED) })
 	q.waits.ring(now, func(p *poll) { q.answer(p, nil) })
+	q.endHoldBack(now)
 	q.limiter.tick(now, len(q.batches), q.settings().GetCapacity())
 	q.dispatch(now)
 }
@@ -135,7 +97,7 @@ func (q *Queue) Status() (queued, batchesOut, limit int) {
 	if adaptive := q.limiter.limit(); !s.GetStormControlOff() && (limit == 0 || adaptive < limit) {
 		limit = adaptive
 	}
-	return q.queued(), len(q.batches), limit
+	return q.queued() + q.heldBack.Len(), len(q.batches), limit
 }
 
 func (q *Queue) queued() (n int) {
@@ -147,7 +109,7 @@ func (q *Queue) queued() (n int) {
 
 // dispatch hands out batches while there are chores, polls and room at the provider.
 func (q *Queue) dispatch(now time.Duration) {
-	for q.polls.Len() > 0 && q.queued() > 0 && now >= q.yieldsUntil {
+	for handedOut := 0; handedOut < maxPerStep && q.polls.Len() > 0 && q.queued() > 0 && now >= q.yieldsUntil; {
 		s := q.settings()
 		_, out, limit := q.Status()
 		if limit > 0 && out >= limit {
@@ -156,12 +118,19 @@ func (q *Queue) dispatch(now time.Duration) {
 			}
 			return
 		}
-		if !q.pacer.start(now, out, s) {
+		if !q.pacer.mayStart(now, out, s) {
 			return
 		}
-		// The newest poll is the likeliest to have a live worker behind it.
-		p := q.polls.Back().Value.(*poll)
-		q.answer(p, q.nextBatch(now, s, p))
+		p := q.freshPoll(now)
+		if p == nil {
+			q.recallPolls(now)
+			return
+		}
+		q.pacer.started(now, out, s)
+		batch := q.nextBatch(now, s, p)
+		handedOut += len(batch)
+		q.recall = recall{}
+		q.answer(p, batch)
 	}
 }
 
@@ -180,13 +149,17 @@ func (q *Queue) place(c *chore) {
 	case c.from == nil:
 		delete(q.chores, c.token)
 	case c.inLane == nil:
-		c.inLane = q.lanes[c.offer.Lane].PushBack(c)
+		c.waitsIn = &q.lanes[c.offer.Lane]
+		if q.awaitingWorkers && c.mayBeOut {
+			c.waitsIn = &q.heldBack
+		}
+		c.inLane = c.waitsIn.PushBack(c)
 	}
 }
 
 func (q *Queue) leaveLane(c *chore) {
 	if c.inLane != nil {
-		q.lanes[c.offer.Lane].Remove(c.inLane)
-		c.inLane = nil
+		c.waitsIn.Remove(c.inLane)
+		c.waitsIn, c.inLane = nil, nil
 	}
 }

@@ -15,7 +15,7 @@ func (w *world) working(chores ...*v1.Chore) {
 	for _, chore := range chores {
 		r.Working = append(r.Working, chore.Id)
 	}
-	w.queue.Poll(w.now, r, func(r *v1.PollChoresResponse) { answered = len(r.Chores) == 0 })
+	w.queue.Poll(w.now, 0, r, func(r *v1.PollChoresResponse) { answered = len(r.Chores) == 0 })
 	if !answered {
 		w.Fatal("a working poll must be answered at once, with no batch")
 	}
@@ -213,7 +213,7 @@ func TestAPollIsAnsweredOnce(t *testing.T) {
 	var answers [3][]int
 	var abandon [3]func()
 	for i := range answers {
-		abandon[i] = w.queue.Poll(w.now, &v1.PollChoresRequest{WaitMs: 1000}, func(r *v1.PollChoresResponse) {
+		abandon[i] = w.queue.Poll(w.now, 0, &v1.PollChoresRequest{WaitMs: 1000}, func(r *v1.PollChoresResponse) {
 			answers[i] = append(answers[i], len(r.Chores))
 		})
 	}
@@ -235,7 +235,7 @@ func TestParkedPollsAreBounded(t *testing.T) {
 	parked := 0
 	for range 20_000 {
 		parked++
-		w.queue.Poll(w.now, &v1.PollChoresRequest{WaitMs: 1000}, func(*v1.PollChoresResponse) { parked-- })
+		w.queue.Poll(w.now, 0, &v1.PollChoresRequest{WaitMs: 1000}, func(*v1.PollChoresResponse) { parked-- })
 	}
 	if parked != 16_384 {
 		t.Errorf("%d polls are parked", parked)

@@ -88,7 +88,7 @@ func (q *Queue) accept(now time.Duration, s *session, o *wire.Offer) {
 		q.withdraw(q.chores[o.Token])
 		c := q.choreOf(o.Token)
 		c.from, c.offer, c.claim, c.paidBy, c.cost = s, o, o.Claim, lane(o.Lane), cost(o.Claim)
-		c.ageMs, c.agedAt = o.AgeMs, now
+		c.ageMs, c.agedAt, c.mayBeOut = o.AgeMs, now, o.MayBeOut
 		q.charged[c.paidBy] += c.cost
 		s.offers[o.Token] = c
 	}

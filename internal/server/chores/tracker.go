@@ -25,7 +25,8 @@ type Tracker struct {
 	partition uint32
 	term      uint64
 	src       Source
-	serial    uint64 // numbers duties, offers and announcements
+	serial    uint64 // numbers offers and announcements
+	flushed   bool   // Until then, claims come from the log of an earlier leader.
 
 	duties        map[claimKey]*duty
 	byTask        map[ledger.Key]*list.List // of *duty
@@ -72,7 +73,7 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	if job == jobNone {
 		return
 	}
-	d := &duty{task: task, token: c.Token, job: job, link: l, born: t.next(), searchOnly: c.SearchOnly}
+	d := &duty{task: task, token: c.Token, job: job, link: l, searchOnly: c.SearchOnly, mayBeOut: !t.flushed}
 	d.since = now - time.Duration(c.WaitedMs)*time.Millisecond
 	d.grantedAt = d.since - elapsed(c.ClaimedAtMs, c.MovedAtMs)
 	t.duties[claimKey{task.Namespace, c.Token}] = d
@@ -80,6 +81,9 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 		t.byTask[task] = list.New()
 	}
 	d.inTask = t.byTask[task].PushBack(d)
+	if l.duties == 0 {
+		l.bound = t.boundOf(l.provider)
+	}
 	l.duties++
 	switch job {
 	case jobWatch:
@@ -93,6 +97,7 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	}
 	switch job {
 	case jobCheck:
+		d.inChecks = l.checks.PushBack(d)
 		t.notes.set(&d.note, now+firstNoteAfter, d) // Soon, or short-lived leaders would never add to the log.
 	case jobCancel:
 		t.notes.set(&d.note, now, d)
@@ -137,6 +142,7 @@ func (t *Tracker) Found(now time.Duration, task ledger.Key, f *v1.Finding) {
 	}
 	// A repeated finding, or one for an earlier offer, must not put off the present one.
 	if d.stage != asleep && id.offer == (stamp{t.term, d.serial}) {
+		d.mayBeOut = false
 		t.sleep(d, d.dueAgain(now, f.Outcome))
 	}
 }
@@ -144,6 +150,7 @@ func (t *Tracker) Found(now time.Duration, task ledger.Key, f *v1.Finding) {
 // Flush returns the announcements to send, at most one for each provider. Each must be
 // Answered. A Tracker with no chore due and no calls returns none.
 func (t *Tracker) Flush(now time.Duration) []*wire.Command {
+	t.flushed = true
 	if now-t.awaitedSince >= awaitedPeriod {
 		t.ageAwaited(now)
 	}
@@ -172,7 +179,7 @@ func (t *Tracker) Flush(now time.Duration) []*wire.Command {
 func (t *Tracker) wake(now time.Duration, d *duty) {
 	d.serial = t.next()
 	markAt := d.markAt()
-	d.marked = now >= markAt
+	d.marked, d.markedBy = now >= markAt, d.link.bound
 	if d.marked || markAt == never {
 		t.alarms.clear(&d.alarm)
 	} else {
@@ -183,7 +190,7 @@ func (t *Tracker) wake(now time.Duration, d *duty) {
 		d.link.put(d, d.lane)
 	case d.job == jobCancel:
 		d.link.put(d, laneCancel)
-	case d.job == jobCheck && (t.awaited[d.task] || t.awaitedBefore[d.task]):
+	case d.job == jobCheck && t.isAwaited(d.task):
 		d.link.put(d, laneAwaited)
 	case d.job == jobCheck && d.misses == 0:
 		d.link.put(d, laneCheck)
@@ -200,33 +207,36 @@ func (t *Tracker) sleep(d *duty, until time.Duration) {
 func (t *Tracker) drop(d *duty) {
 	d.link.take(d)
 	d.link.duties--
+	if d.inChecks != nil {
+		d.link.checks.Remove(d.inChecks)
+	}
 	t.alarms.clear(&d.alarm)
 	t.notes.clear(&d.note)
 	delete(t.duties, claimKey{d.task.Namespace, d.token})
 	siblings := t.byTask[d.task]
-	if siblings.Remove(d.inTask); siblings.Len() == 0 {
+	siblings.Remove(d.inTask)
+	if siblings.Len() == 0 {
 		delete(t.byTask, d.task)
 	}
 }
 
-// followBound plans a provider's checks again if its late-call bound has changed.
+func (t *Tracker) boundOf(p Provider) time.Duration {
+	if s := t.src.Settings(p); s != nil && s.LateCallBoundMs != nil {
+		return millis(*s.LateCallBoundMs)
+	}
+	return never
+}
+
+// followBound plans a provider's checks again, some at each call, if its late-call bound has changed.
 func (t *Tracker) followBound(now time.Duration, l *link) {
-	bound := never
-	if s := t.src.Settings(l.provider); s != nil && s.LateCallBoundMs != nil {
-		bound = millis(*s.LateCallBoundMs)
+	if bound := t.boundOf(l.provider); bound != l.bound {
+		l.bound, l.toReplan = bound, l.checks.Len()
 	}
-	if bound == l.bound {
-		return
-	}
-	l.bound = bound
-	var checks []*duty
-	for _, d := range t.duties {
-		if d.link == l && d.job == jobCheck {
-			checks = append(checks, d)
-		}
-	}
-	slices.SortFunc(checks, func(a, b *duty) int { return int(a.born) - int(b.born) })
-	for _, d := range checks {
+	l.toReplan = min(l.toReplan, l.checks.Len())
+	for range min(l.toReplan, maxPerStep) {
+		d := l.checks.Front().Value.(*duty)
+		l.checks.MoveToBack(d.inChecks)
+		l.toReplan--
 		if d.stage == asleep {
 			t.sleep(d, min(d.alarm.at, d.markAt()))
 		} else {
@@ -245,6 +255,8 @@ func (t *Tracker) link(now time.Duration, p Provider) *link {
 	l.usedAt = now
 	return l
 }
+
+func (t *Tracker) isAwaited(task ledger.Key) bool { return t.awaited[task] || t.awaitedBefore[task] }
 
 func (t *Tracker) ageAwaited(now time.Duration) {
 	t.awaitedBefore, t.awaited, t.awaitedSince = t.awaited, map[ledger.Key]bool{}, now

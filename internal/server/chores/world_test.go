@@ -270,7 +270,7 @@ func (w *world) settle(chore *v1.Chore, outcome v1.Outcome) {
 
 // take polls without waiting.
 func (w *world) take() (batch []*v1.Chore) {
-	w.queue.Poll(w.now, &v1.PollChoresRequest{}, func(r *v1.PollChoresResponse) { batch = r.Chores })
+	w.queue.Poll(w.now, 0, &v1.PollChoresRequest{}, func(r *v1.PollChoresResponse) { batch = r.Chores })
 	return batch
 }
 
@@ -297,7 +297,7 @@ func (w *world) workers(n int, work func([]*v1.Chore)) {
 	var poll func()
 	poll = func() {
 		if q := w.queue; q != nil {
-			q.Poll(w.now, &v1.PollChoresRequest{WaitMs: 30_000}, func(r *v1.PollChoresResponse) {
+			q.Poll(w.now, 0, &v1.PollChoresRequest{WaitMs: 30_000}, func(r *v1.PollChoresResponse) {
 				w.after(ms, func() {
 					if len(r.Chores) > 0 {
 						work(r.Chores)

@@ -33,6 +33,9 @@ type leadership struct {
 	providers []chores.Provider                // the queues' keys, in a fixed order
 	// yieldsUntil is when a hand-over that has not ended this leadership has failed.
 	yieldsUntil time.Duration
+	beganAt     time.Duration
+	// toldOfChores says that the last leader named all the chores that were with workers.
+	toldOfChores bool
 
 	stuck stuck
 	sweep sweep
@@ -42,6 +45,7 @@ func newLeadership(p *Partition, term uint64) *leadership {
 	l := &leadership{
 		Partition: p,
 		term:      term,
+		beganAt:   p.host.Now(),
 		reign:     p.replica.Applied().Index,
 		leases:    leases{moreLeases: map[leaseKey]*lease{}, turnedTo: p.host.Now() / leaseTick},
 		waiting:   map[ledger.Key][]*waiter{},
@@ -84,15 +88,23 @@ func (l *leadership) queue(namespace, name string) *chores.Queue {
 		p := chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(name)}
 		queue = chores.NewQueue(l.reign, l.host.Now(), func() *v1.SetProviderRequest { return l.host.Settings(p) })
 		queue.Yield(l.yieldsUntil)
+		if l.awaitsWorkers() {
+			queue.AwaitWorkers(l.beganAt)
+		}
 		l.queues[p], l.workers[p] = queue, &workersSeen{cancellerAt: l.host.Now()}
 		l.providers = append(l.providers, p)
 	}
 	return queue
 }
 
+// awaitsWorkers reports whether workers may have chores that this leader has not heard of.
+func (l *leadership) awaitsWorkers() bool {
+	return !l.toldOfChores && l.host.Now() < l.beganAt+chores.AwaitWorkersFor
+}
+
 func (l *leadership) bequeath(by time.Duration) *wire.Bequest {
 	l.yieldsUntil = by
-	bequest := &wire.Bequest{}
+	bequest := &wire.Bequest{Incomplete: l.awaitsWorkers()}
 	for _, p := range l.providers {
 		out := l.queues[p].Yield(by)
 		if len(out.Ids) > 0 {
@@ -104,6 +116,7 @@ func (l *leadership) bequeath(by time.Duration) *wire.Bequest {
 }
 
 func (l *leadership) inherit(bequest *wire.Bequest) {
+	l.toldOfChores = bequest != nil && !bequest.Incomplete
 	for _, out := range bequest.GetProviders() {
 		l.queue(out.Namespace, out.Provider).Inherit(out)
 	}
@@ -117,9 +130,10 @@ func (l *leadership) poll(q *replica.Request, asked *v1.PollChoresRequest) {
 		HeedsSearchOnly: asked.HeedsSearchOnly,
 		WaitMs:          uint32(max(q.WaitUntil-now, 0).Milliseconds()),
 	}
+	waited := time.Duration(asked.WaitMs-min(request.WaitMs, asked.WaitMs)) * time.Millisecond
 	w := &waiter{request: q}
 	l.hold(w, never) // the queue keeps the time
-	abandon := l.queue(q.Command.Namespace, asked.Provider).Poll(now, request, func(batch *v1.PollChoresResponse) {
+	abandon := l.queue(q.Command.Namespace, asked.Provider).Poll(now, waited, request, func(batch *v1.PollChoresResponse) {
 		l.release(w)
 		l.stuck.pollEnded(l.host.Now(), q.Command.Namespace, asked.Provider)
 		q.Answer(&wire.Reply{Result: &v1.Result{Response: &v1.Result_PollChores{PollChores: batch}}})

@@ -151,8 +151,9 @@ type Offer struct {
 	Lane          uint32                 `protobuf:"varint,4,opt,name=lane,proto3" json:"lane,omitempty"`                                                // 0 awaited checks, 1 cancellations, 2 first checks, 3 repeated checks.
 	PassedBoundMs *uint32                `protobuf:"varint,5,opt,name=passed_bound_ms,json=passedBoundMs,proto3,oneof" json:"passed_bound_ms,omitempty"` // This late-call bound has passed.
 	LastRecheck   bool                   `protobuf:"varint,6,opt,name=last_recheck,json=lastRecheck,proto3" json:"last_recheck,omitempty"`
-	TakenAs       string                 `protobuf:"bytes,7,opt,name=taken_as,json=takenAs,proto3" json:"taken_as,omitempty"` // The id under which an owner last said that it had handed this out.
-	AgeMs         uint64                 `protobuf:"varint,8,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`      // With claim.
+	TakenAs       string                 `protobuf:"bytes,7,opt,name=taken_as,json=takenAs,proto3" json:"taken_as,omitempty"`       // The id under which an owner last said that it had handed this out.
+	AgeMs         uint64                 `protobuf:"varint,8,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`            // With claim.
+	MayBeOut      bool                   `protobuf:"varint,9,opt,name=may_be_out,json=mayBeOut,proto3" json:"may_be_out,omitempty"` // It may have been offered before, and no finding has come since.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +242,13 @@ func (x *Offer) GetAgeMs() uint64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *Offer) GetMayBeOut() bool {
+	if x != nil {
+		return x.MayBeOut
+	}
+	return false
 }
 
 type ChoreResult struct {
@@ -505,6 +513,7 @@ func (x *AnnouncementAck) GetHorizonMs() uint32 {
 type Bequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Providers     []*ChoresOut           `protobuf:"bytes,1,rep,name=providers,proto3" json:"providers,omitempty"`
+	Incomplete    bool                   `protobuf:"varint,2,opt,name=incomplete,proto3" json:"incomplete,omitempty"` // The leader was told nothing itself, and may not have heard from all workers yet.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +553,13 @@ func (x *Bequest) GetProviders() []*ChoresOut {
 		return x.Providers
 	}
 	return nil
+}
+
+func (x *Bequest) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 // One provider's chores that are with workers.
@@ -632,7 +648,7 @@ const file_wire_chores_proto_rawDesc = "" +
 	"\n" +
 	"want_bytes\x18\t \x03(\rR\twantBytes\x12/\n" +
 	"\x04load\x18\n" +
-	" \x01(\v2\x1b.intentledger.wire.CallLoadR\x04load\"\x8d\x02\n" +
+	" \x01(\v2\x1b.intentledger.wire.CallLoadR\x04load\"\xab\x02\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n" +
@@ -641,7 +657,9 @@ const file_wire_chores_proto_rawDesc = "" +
 	"\x0fpassed_bound_ms\x18\x05 \x01(\rH\x00R\rpassedBoundMs\x88\x01\x01\x12!\n" +
 	"\flast_recheck\x18\x06 \x01(\bR\vlastRecheck\x12\x19\n" +
 	"\btaken_as\x18\a \x01(\tR\atakenAs\x12\x15\n" +
-	"\x06age_ms\x18\b \x01(\x04R\x05ageMsB\x12\n" +
+	"\x06age_ms\x18\b \x01(\x04R\x05ageMs\x12\x1c\n" +
+	"\n" +
+	"may_be_out\x18\t \x01(\bR\bmayBeOutB\x12\n" +
 	"\x10_passed_bound_ms\"\\\n" +
 	"\vChoreResult\x12\x19\n" +
 	"\bchore_id\x18\x01 \x01(\tR\achoreId\x122\n" +
@@ -664,9 +682,12 @@ const file_wire_chores_proto_rawDesc = "" +
 	"\vinterval_ms\x18\x04 \x01(\rR\n" +
 	"intervalMs\x12\x1d\n" +
 	"\n" +
-	"horizon_ms\x18\x05 \x01(\rR\thorizonMs\"E\n" +
+	"horizon_ms\x18\x05 \x01(\rR\thorizonMs\"e\n" +
 	"\aBequest\x12:\n" +
-	"\tproviders\x18\x01 \x03(\v2\x1c.intentledger.wire.ChoresOutR\tproviders\"v\n" +
+	"\tproviders\x18\x01 \x03(\v2\x1c.intentledger.wire.ChoresOutR\tproviders\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x02 \x01(\bR\n" +
+	"incomplete\"v\n" +
 	"\tChoresOut\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\tR\bprovider\x12\x10\n" +
