@@ -23,9 +23,7 @@ type leadership struct {
 
 	leases
 
-	waiting  map[ledger.Key][]*waiter
 	timeouts timers[*waiter]
-	stirred  []*entry // changed in this entry, with requests waiting on them
 
 	tracker   *chores.Tracker
 	queues    map[chores.Provider]*chores.Queue
@@ -48,7 +46,6 @@ func newLeadership(p *Partition, term uint64) *leadership {
 		beganAt:   p.host.Now(),
 		reign:     p.replica.Applied().Index,
 		leases:    leases{moreLeases: map[leaseKey]*lease{}, turnedTo: p.host.Now() / leaseTick},
-		waiting:   map[ledger.Key][]*waiter{},
 		queues:    map[chores.Provider]*chores.Queue{},
 		stuck:     newStuck(p.host),
 		workers:   map[chores.Provider]*workersSeen{},
@@ -146,7 +143,7 @@ func (l *leadership) poll(q *replica.Request, asked *v1.PollChoresRequest) {
 
 func (l *leadership) tickChores(now time.Duration) {
 	for _, note := range l.tracker.Notes(now) {
-		l.replica.Propose(&replica.Request{Command: note})
+		l.propose(&replica.Request{Command: note})
 	}
 	for _, command := range l.tracker.Flush(now) {
 		l.host.Send(command, func(reply *wire.Reply) {
