@@ -122,7 +122,7 @@ func (n *Node) Terminate() error {
 	r := n.last.Load()
 	// These fail only if the process has just ended, and then r.err says how.
 	_ = r.process.Signal(syscall.SIGTERM)
-	_ = r.process.Signal(syscall.SIGCONT)
+	_ = r.process.Signal(resumeSignal)
 	defer time.AfterFunc(stopTimeout, func() { _ = r.process.Kill() }).Stop()
 	<-r.ended
 	return r.err
@@ -130,14 +130,14 @@ func (n *Node) Terminate() error {
 
 // Pause freezes the node. Its threads run on until they meet the signal, so it waits for that.
 func (n *Node) Pause() error {
-	if err := n.setPaused(true, syscall.SIGSTOP); err != nil {
+	if err := n.setPaused(true, pauseSignal); err != nil {
 		return err
 	}
 	return awaitStop(n.Pid())
 }
 
 // Resume lets a paused node go on.
-func (n *Node) Resume() error { return n.setPaused(false, syscall.SIGCONT) }
+func (n *Node) Resume() error { return n.setPaused(false, resumeSignal) }
 
 func (n *Node) setPaused(paused bool, signal os.Signal) error {
 	r := n.last.Load()
