@@ -75,6 +75,18 @@ func TestEveryEvent(t *testing.T) {
 	}
 }
 
+func TestWholeWorkersDie(t *testing.T) {
+	t.Parallel()
+	o := run(t, "testdata/fleet.json")
+	o.mustBeClean(t)
+	// On a slow machine the first event may leave the second no worker. Most attempts are thinking,
+	// so a worker takes more with it than those that hold a claim.
+	killed, silent := o.Events[0], o.Events[1]
+	if killed.Workers == 0 || killed.Orphans+silent.Orphans <= killed.Claims+silent.Claims {
+		t.Error(o.output)
+	}
+}
+
 func TestDemo(t *testing.T) {
 	t.Parallel()
 	output, exit := command(t, "demo")

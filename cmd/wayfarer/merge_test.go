@@ -40,7 +40,8 @@ func TestShardsShareOneRun(t *testing.T) {
 	a.mustBeClean(t)
 	b.mustBeClean(t)
 	if all.EffectsBooked != a.EffectsBooked+b.EffectsBooked || all.LedgerWait.Count != a.LedgerWait.Count+b.LedgerWait.Count ||
-		all.Events[1].Orphans != 5 || all.Events[0].Service == nil || all.Events[0].ServingAgainMs < 100 {
+		all.Events[1].Orphans != 5 || all.Events[0].Service == nil || all.Events[0].ServingAgainMs == 0 ||
+		all.Events[0].Probes == 0 || b.Events[0].Service != nil {
 		t.Error(all.output)
 	}
 	if output, exit := command(t, "merge", a.file); exit != 1 || !strings.Contains(output, "shard 1/2 is missing") {

@@ -95,12 +95,12 @@ func (r *run) carryOut(ctx context.Context, e workload.Event, snapshot string) {
 	var err error
 	switch {
 	case e.Do == workload.Orphan:
-		r.firm.Orphan(e.Count, out)
+		r.firm.Orphan(e.Count, e.How, out)
 	case e.Do == workload.Outage:
 		r.firm.Outage(e.Provider, e.For)
 	case r.cluster == nil:
 		if out.Nodes = e.Nodes; r.prober != nil {
-			out.Service = r.prober.watchForGaps(ctx, e.For)
+			out.Service = r.prober.watchUnannounced(ctx, e.For)
 		}
 	default:
 		out.Nodes, _ = r.targets(e)

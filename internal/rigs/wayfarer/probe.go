@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -14,10 +15,10 @@ import (
 )
 
 const (
-	// All partitions together get one probe in each probeGap, and none more than one in minProbeGap.
-	probeGap, minProbeGap = 4 * time.Millisecond, 50 * time.Millisecond
-	// blindProbeGap is between the probes of each partition when the moment of an event is not known.
-	blindProbeGap = 100 * time.Millisecond
+	// Partitions are read in turn: one in each probeGap, and none more often than every minRound.
+	probeGap, minRound = 4 * time.Millisecond, 50 * time.Millisecond
+	// A read that takes slowProbe shows that an event has struck whose moment is not known.
+	slowProbe = 100 * time.Millisecond
 	// probeAfter is how long probes go on after an event has ended: long enough to see a
 	// returning node take its leaderships back.
 	probeAfter = 10 * time.Second
@@ -25,28 +26,32 @@ const (
 
 // prober times linearizable reads of one empty task in each partition.
 type prober struct {
-	client *client.Client
-	tasks  []string
-	// A probe is waiting until its partition first answers.
-	waiting, running sync.WaitGroup
+	read    func(ctx context.Context, task string) error
+	close   func()
+	tasks   []string
+	running sync.WaitGroup
 }
 
-// newProber takes a shard's share of the partitions, and connects to their leaders.
-func newProber(ctx context.Context, o client.Options, shard report.Shard) (*prober, error) {
+// newProber connects to the partitions' leaders.
+func newProber(ctx context.Context, o client.Options) (*prober, error) {
 	routes, err := nodes.Routes(ctx, o)
 	if err != nil {
 		return nil, fmt.Errorf("list the partitions: %w", err)
 	}
-	p := new(prober)
-	if p.client, err = client.New(o); err != nil {
+	ledger, err := client.New(o)
+	if err != nil {
 		return nil, err
 	}
+	p := &prober{close: ledger.Close, read: func(ctx context.Context, task string) error {
+		_, err := ledger.GetTask(ctx, task)
+		return err
+	}}
 	for n, found := 0, map[int]bool{}; len(found) < len(routes); n++ {
 		name := "probe-" + strconv.Itoa(n)
 		i := v1.FindRoute(routes, name)
-		if !found[i] && i%max(shard.Of, 1) == shard.Index {
+		if !found[i] {
 			p.tasks = append(p.tasks, name)
-			p.running.Go(func() { _, _ = p.client.GetTask(ctx, name) }) // A failure shows in the probes.
+			p.running.Go(func() { _ = p.read(ctx, name) }) // A failure shows in the probes.
 		}
 		found[i] = true
 	}
@@ -54,46 +59,93 @@ func newProber(ctx context.Context, o client.Options, shard report.Shard) (*prob
 	return p, nil
 }
 
+// A watch is the probes of one event. Its service is complete once the prober's running is.
+type watch struct {
+	*prober
+	ctx context.Context
+
+	mu      sync.Mutex
+	service report.Service
+}
+
 // watch probes after an event that began at began, has just struck, and lasts for length.
-// The result is complete once p.running is.
 func (p *prober) watch(ctx context.Context, began time.Time, length time.Duration) *report.Service {
-	return p.watchAll(ctx, began, length, max(minProbeGap, probeGap*time.Duration(len(p.tasks))), false)
+	w := &watch{prober: p, ctx: ctx}
+	p.running.Go(func() { w.sweep(began) })
+	p.running.Go(func() { w.goRound(length, func(task string) { w.probe(task) }) })
+	return &w.service
 }
 
-// watchForGaps is watch for an event that an operator carries out, now or a little later.
-// It gives the longest time between two answers of one partition, which no outage exceeds.
-func (p *prober) watchForGaps(ctx context.Context, length time.Duration) *report.Service {
-	return p.watchAll(ctx, time.Now(), length, blindProbeGap, true)
-}
-
-func (p *prober) watchAll(ctx context.Context, began time.Time, length, gap time.Duration, blind bool) *report.Service {
-	s := new(report.Service)
-	var mu sync.Mutex
-	for _, task := range p.tasks {
+// watchUnannounced is watch for an event that an operator carries out, now or a little later. It takes
+// the first read that is slow for the moment of the event.
+func (p *prober) watchUnannounced(ctx context.Context, length time.Duration) *report.Service {
+	w := &watch{prober: p, ctx: ctx}
+	var sweeping atomic.Bool
+	probe := func(task string) {
+		sent := time.Now()
+		answered := make(chan struct{})
 		p.running.Go(func() {
-			serving, longest := p.probe(ctx, task, began, length+probeAfter, gap, blind)
-			mu.Lock()
-			defer mu.Unlock()
-			s.ServingAgainMs = max(s.ServingAgainMs, report.In(time.Millisecond, serving))
-			s.LongestProbeMs = max(s.LongestProbeMs, report.In(time.Millisecond, longest))
+			defer close(answered)
+			w.probe(task)
+			w.note(&w.service.ServingAgainMs, time.Since(sent))
+		})
+		select {
+		case <-answered:
+		case <-time.After(slowProbe):
+			if sweeping.CompareAndSwap(false, true) {
+				w.sweep(sent)
+				sweeping.Store(false)
+			}
+			<-answered
+		}
+	}
+	p.running.Go(func() { w.goRound(length, probe) })
+	return &w.service
+}
+
+// goRound passes over a partition whose last read has not been answered.
+func (w *watch) goRound(length time.Duration, probe func(task string)) {
+	busy := make([]atomic.Bool, len(w.tasks))
+	turns := time.NewTicker(max(probeGap, minRound/time.Duration(len(w.tasks))))
+	defer turns.Stop()
+	end := time.Now().Add(length + probeAfter)
+	for i := 0; time.Now().Before(end) && w.ctx.Err() == nil; i = (i + 1) % len(w.tasks) {
+		if busy[i].CompareAndSwap(false, true) {
+			w.running.Go(func() {
+				defer busy[i].Store(false)
+				probe(w.tasks[i])
+			})
+		}
+		<-turns.C
+	}
+}
+
+// sweep reads every partition at once, and notes how long after struck the last one answered.
+func (w *watch) sweep(struck time.Time) {
+	var reads sync.WaitGroup
+	for _, task := range w.tasks {
+		reads.Go(func() {
+			if !w.probe(task) {
+				w.note(&w.service.ServingAgainMs, report.Forever)
+			}
+			w.note(&w.service.ServingAgainMs, time.Since(struck))
 		})
 	}
-	return s
+	reads.Wait()
 }
 
-func (p *prober) probe(ctx context.Context, task string, began time.Time, length, gap time.Duration, blind bool) (serving, longest time.Duration) {
-	for answered := began; serving == 0 || time.Since(began) < length; time.Sleep(gap) {
-		sent := time.Now()
-		_, err := p.client.GetTask(ctx, task)
-		longest = max(longest, time.Since(sent))
-		if serving == 0 || blind {
-			if serving = max(serving, time.Since(answered)); err != nil {
-				serving = report.Forever
-			}
-		}
-		if answered = time.Now(); err != nil {
-			break
-		}
-	}
-	return serving, longest
+func (w *watch) probe(task string) (answered bool) {
+	sent := time.Now()
+	err := w.read(w.ctx, task)
+	w.mu.Lock()
+	w.service.Probes++
+	w.mu.Unlock()
+	w.note(&w.service.LongestProbeMs, time.Since(sent))
+	return err == nil
+}
+
+func (w *watch) note(longestMs *float64, d time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	*longestMs = max(*longestMs, report.In(time.Millisecond, d))
 }

@@ -89,7 +89,7 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 		}
 	}
 	if r.prober != nil {
-		defer r.prober.client.Close()
+		defer r.prober.close()
 	}
 	if err := r.awaitStart(ctx); err != nil {
 		return nil, err
@@ -143,8 +143,9 @@ func (r *run) connect(ctx context.Context, o client.Options) (err error) {
 	if err := r.firm.Connect(ctx, o); err != nil {
 		return fmt.Errorf("prepare the cluster at %s: %w", strings.Join(o.Addrs, ","), err)
 	}
-	if r.RandomFaults > 0 || r.has(workload.Action.OnNodes) {
-		r.prober, err = newProber(ctx, o, r.Shard)
+	hasNodeEvents := r.RandomFaults > 0 || r.has(workload.Action.OnNodes)
+	if hasNodeEvents && r.Shard.Index == 0 { // One generator probes for all.
+		r.prober, err = newProber(ctx, o)
 	}
 	return err
 }
@@ -161,9 +162,7 @@ func (r *run) play(ctx context.Context) {
 		faults.Go(func() { r.playRandomFaults(working) })
 	}
 	r.sleepUntil(working, r.w.Duration)
-	if faults.Wait(); r.prober != nil {
-		r.prober.waiting.Wait()
-	}
+	faults.Wait()
 	r.firm.Drain(working)
 	r.report.DrainedS = report.In(time.Second, r.firm.Now()-r.w.Duration)
 	timeUp()

@@ -30,7 +30,7 @@ type attempt struct {
 
 	// These belong to the goroutine that runs the attempt.
 	epoch    uint64
-	worker   *client.Client
+	worker   *worker
 	woken    bool
 	samples  []report.Sample
 	overhead time.Duration // the step's own waits, which each of its effects shares
@@ -45,6 +45,7 @@ type attempt struct {
 	sdk      *client.Attempt
 	live     bool
 	crashed  bool
+	leaving  bool // its worker's death no longer concerns it
 	replaced bool // the next delivery is scheduled
 	holding  holding
 }
@@ -183,6 +184,10 @@ func (a *attempt) retry() {
 func (a *attempt) silence(how audit.What, r *recovery) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	return a.silenceLocked(how, r)
+}
+
+func (a *attempt) silenceLocked(how audit.What, r *recovery) bool {
 	if !a.live {
 		return false
 	}
@@ -197,6 +202,25 @@ func (a *attempt) silence(how audit.What, r *recovery) bool {
 	a.f.orphans.add(a.step, a.holding, r)
 	a.retry()
 	return true
+}
+
+// dieWithWorker also crashes an attempt that is not live: one that is paused, or waits for its Begin.
+func (a *attempt) dieWithWorker(r *recovery) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.leaving || a.silenceLocked(audit.Crashed, r) {
+		return
+	}
+	a.crashed = true
+	a.retry()
+}
+
+// leaveWorker comes before the attempt lets go of its task, which a retry needs.
+func (a *attempt) leaveWorker() {
+	a.worker.leave(a)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.leaving = true
 }
 
 // spot tells apart the times that one attempt passes a point.

@@ -56,11 +56,12 @@ type Firm struct {
 	steps      sync.Map // by audit.Step, for webhooks to find; only with whole trips
 
 	// The agents have a client for each worker. Other parties, which must outlast them, have another.
-	agents      []*client.Client
-	others      *client.Client
-	readers     []*client.Client // views of others, one for each node
-	stopWorkers context.CancelFunc
-	workers     sync.WaitGroup
+	fleet        fleet
+	killsWorkers bool
+	others       *client.Client
+	readers      []*client.Client // views of others, one for each node
+	stopWorkers  context.CancelFunc
+	workers      sync.WaitGroup
 
 	// Tasks are numbered with the shared ones first, then by the trip that may open them.
 	shared      [][]*task
@@ -101,19 +102,19 @@ func New(w *workload.Workload, o Options, prefix string, fail func(error)) *Firm
 		}
 		f.shared = append(f.shared, tasks)
 	}
-	f.orphans.wanted = slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Do == workload.Orphan })
+	f.orphans.wanted = slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.How == workload.Attempts })
+	f.killsWorkers = slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.How.OfWorkers() })
+	if o.Unprotected { // It has no workers, so its attempts crash one by one.
+		f.orphans.wanted, f.killsWorkers = f.orphans.wanted || f.killsWorkers, false
+	}
 	return f
 }
 
 // Connect makes the clients, and tells the ledger of the providers and the shared tasks.
 func (f *Firm) Connect(ctx context.Context, o client.Options) (err error) {
 	o.Trace = f.observe
-	for range f.w.Workers {
-		worker, err := client.New(o)
-		if err != nil {
-			return err
-		}
-		f.agents = append(f.agents, worker)
+	if err := f.fleet.start(f.w.Workers, o, f.fail); err != nil {
+		return err
 	}
 	if f.others, err = client.New(o); err != nil {
 		return err
@@ -126,7 +127,7 @@ func (f *Firm) Connect(ctx context.Context, o client.Options) (err error) {
 		f.readers = append(f.readers, reader)
 	}
 	for i := range f.providers {
-		if err := f.agents[0].SetProvider(ctx, f.describe(i)); err != nil {
+		if err := f.fleet.first().SetProvider(ctx, f.describe(i)); err != nil {
 			return fmt.Errorf("set provider %s: %w", f.names[i], err)
 		}
 	}
@@ -150,7 +151,7 @@ func (f *Firm) setTask(ctx context.Context, name string, budget int64, wide bool
 	} else if budget == 0 {
 		return nil
 	}
-	_, err := f.agents[0].SetTask(ctx, name, s)
+	_, err := f.fleet.first().SetTask(ctx, name, s)
 	return err
 }
 
@@ -172,15 +173,9 @@ func (f *Firm) Start() {
 // Close drops the clients.
 func (f *Firm) Close() {
 	f.stopped.Store(true)
-	f.closeAgents()
+	f.fleet.close()
 	if f.others != nil {
 		f.others.Close()
-	}
-}
-
-func (f *Firm) closeAgents() {
-	for _, worker := range f.agents {
-		worker.Close()
 	}
 }
 

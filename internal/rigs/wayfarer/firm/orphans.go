@@ -10,6 +10,7 @@ import (
 	"intentledger/client"
 	"intentledger/internal/rigs/audit"
 	"intentledger/internal/rigs/wayfarer/report"
+	"intentledger/internal/rigs/wayfarer/workload"
 )
 
 // orphanage follows what crashed and paused attempts leave behind, and knows the live
@@ -37,6 +38,7 @@ type recovery struct {
 	event   *report.Event
 	at      time.Duration
 	orphans []*orphan
+	claims  int // how many of them held one
 }
 
 func (o *orphanage) enlist(a *attempt, live bool) {
@@ -56,10 +58,14 @@ func (o *orphanage) enlist(a *attempt, live bool) {
 	}
 }
 
-// Orphan crashes count live attempts at once, those holding a claim first.
-func (f *Firm) Orphan(count int, event *report.Event) {
+// Orphan crashes count live attempts at once, those holding a claim first; or whole workers that hold count claims.
+func (f *Firm) Orphan(count int, how workload.Death, event *report.Event) {
 	r := &recovery{event: event, at: f.Now()}
 	f.orphans.recoveries = append(f.orphans.recoveries, r)
+	if how.OfWorkers() && f.killsWorkers {
+		f.fleet.kill(count, how, r)
+		return
+	}
 	var live []*attempt
 	for i := range f.orphans.live {
 		shard := &f.orphans.live[i]
@@ -89,6 +95,9 @@ func (o *orphanage) add(s *step, h holding, r *recovery) {
 	one := &orphan{holding: h}
 	if r != nil {
 		r.orphans = append(r.orphans, one)
+	}
+	if r != nil && h.token != "" {
+		r.claims++
 	}
 	if h.token != "" {
 		// An attempt that pauses twice under one claim has left it once.

@@ -37,6 +37,9 @@ func (a *attempt) runProtected() {
 }
 
 func (a *attempt) conclude(err error) {
+	if a.f.killsWorkers {
+		a.leaveWorker()
+	}
 	if a.sdk != nil {
 		// A request that was cut short may not say that a renewal had found the attempt fenced.
 		if cause := context.Cause(a.sdk.Context()); err != nil && errors.Is(cause, client.ErrFenced) {
@@ -57,8 +60,7 @@ func (a *attempt) conclude(err error) {
 // begin waits out a live attempt instead of taking over, so that a step that is delivered
 // twice costs no healthy attempt its work.
 func (a *attempt) begin() (*client.Attempt, error) {
-	d := a.dice.Fork(forWorker)
-	a.worker = a.f.agents[d.Between(0, len(a.f.agents)-1)]
+	a.worker = a.f.fleet.assign(a, a.dice.Fork(forWorker), a.f.killsWorkers)
 	step := client.Step{Task: a.step.trip.task.name, Name: a.step.id.String(), Lease: a.f.w.Lease}
 	for {
 		sdk, err := a.worker.Begin(a, step)

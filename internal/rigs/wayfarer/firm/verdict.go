@@ -31,7 +31,7 @@ func (f *Firm) Drain(ctx context.Context) {
 	if f.Unprotected {
 		return
 	}
-	f.closeAgents()
+	f.fleet.close()
 	f.stopWorkers()
 	// Those that were waiting on the ledger now account for it.
 	for before := int64(-1); f.busy.Load() > 0 && f.busy.Load() != before; time.Sleep(4 * drainPoll) {

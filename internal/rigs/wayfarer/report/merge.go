@@ -137,6 +137,7 @@ func (d *Drawn) add(s Drawn) {
 func (e *Event) add(s *Event) {
 	e.LateS = max(e.LateS, s.LateS)
 	e.ChecksPerClaim = blend(e.ChecksPerClaim, e.Claims, s.ChecksPerClaim, s.Claims)
+	e.Workers += s.Workers
 	e.Orphans += s.Orphans
 	e.Claims += s.Claims
 	e.ResolvedAllS, e.StepsDoneS = max(e.ResolvedAllS, s.ResolvedAllS), max(e.StepsDoneS, s.StepsDoneS)
@@ -146,5 +147,6 @@ func (e *Event) add(s *Event) {
 	if e.Service == nil {
 		e.Service = new(Service)
 	}
+	e.Probes += s.Probes
 	e.ServingAgainMs, e.LongestProbeMs = max(e.ServingAgainMs, s.ServingAgainMs), max(e.LongestProbeMs, s.LongestProbeMs)
 }

@@ -89,6 +89,7 @@ type Event struct {
 
 // Recovery follows the attempts that an orphan event crashed. It is zero for other events.
 type Recovery struct {
+	Workers                  int                `json:"workers,omitzero"` // that died
 	Orphans                  int                `json:"orphans"`
 	Claims                   int                `json:"claims"`
 	ResolvedP99S             float64            `json:"resolved_p99_s"`
@@ -103,6 +104,7 @@ type Recovery struct {
 type Service struct {
 	ServingAgainMs float64 `json:"serving_again_ms"`
 	LongestProbeMs float64 `json:"longest_probe_ms"`
+	Probes         int     `json:"probes"`
 }
 
 // Drawn shows that the rare paths ran.

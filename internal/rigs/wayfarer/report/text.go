@@ -90,8 +90,12 @@ func (e *Event) Label() string {
 func (e *Event) print(out io.Writer) {
 	fmt.Fprintf(out, "\n%.1f s, %s: p99 in the 30 s before and after: ledger %s, %s ms; provider %s, %s ms\n", e.AtS, e.Label(),
 		figure(e.LedgerWaitPrior.P99), figure(e.LedgerWaitNext.P99), figure(e.ProviderWaitPrior.P99), figure(e.ProviderWaitNext.P99))
+	fmt.Fprintf(out, "  the ledger's p99.9: %s, %s ms\n", figure(e.LedgerWaitPrior.P999), figure(e.LedgerWaitNext.P999))
 	if e.Service != nil {
-		fmt.Fprintf(out, "  every partition served within %s ms; the longest probe took %s ms\n", figure(e.ServingAgainMs), figure(e.LongestProbeMs))
+		fmt.Fprintf(out, "  every partition served within %s ms; the longest of %d probes took %s ms\n", figure(e.ServingAgainMs), e.Probes, figure(e.LongestProbeMs))
+	}
+	if e.Workers > 0 {
+		fmt.Fprintf(out, "  %d workers died\n", e.Workers)
 	}
 	if e.Orphans > 0 {
 		fmt.Fprintf(out, "  %d orphans, %d claims: 99%% resolved in %s s, all in %s s, steps done in %s s; %.2f checks per claim\n",

@@ -17,7 +17,6 @@ const (
 	maxPayload = 1 << 20 // the ledger's limit
 	maxName    = 200     // leaves room for a run's id in the ledger's 256 bytes
 	maxParts   = 1_000_000
-	maxWorkers = 10_000 // each has its own connections
 	maxCount   = 1_000_000_000
 )
 
@@ -55,7 +54,7 @@ func (w *Workload) read(o *object) {
 		w.Bursts = append(w.Bursts, Burst{o.seconds("at_s", 0), o.seconds("for_s", 0), o.amount("times", 1)})
 	})
 	w.ClosedTrips = o.count("closed_trips", 0, 0, maxCount)
-	w.Workers = o.count("workers", 1, 1, maxWorkers)
+	w.Workers = o.count("workers", 1, 1, maxParts)
 	w.Lease = time.Duration(o.count("lease_ms", 5000, 1, maxCount)) * time.Millisecond
 	w.Retry = o.millis("retry_ms", 5000)
 	w.Duplicate, w.DuplicateAfter = o.chance("duplicate", 0), o.millis("duplicate_ms", 0)
@@ -189,6 +188,10 @@ func (w *Workload) readEvent(o *object) {
 	case Orphan:
 		o.need("count")
 		e.Count = o.count("count", 0, 0, maxCount)
+		e.How = choice(o, "how", Attempts, Attempts, Killed, Silent)
+		if e.How.OfWorkers() && w.Workers == 1 {
+			o.reject("how", "it needs workers above 1")
+		}
 	case RollBack:
 		o.need("to_s")
 		if e.To = o.seconds("to_s", 0); e.To > e.At {

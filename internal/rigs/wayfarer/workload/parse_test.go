@@ -98,6 +98,7 @@ func TestMistakesNameTheKeyAndValue(t *testing.T) {
 		`{"trips": [{"budget": 1, "shared_tasks": 2}]}`:                          `trips[0].shared_tasks is 2`,
 		`{"providers": [{"fail_before": 0.6, "delay": 0.6}]}`:                    `providers[0].fail_before is 0.6`,
 		`{"pause": {"ms": 100, "after_call": 0.1}}`:                              `pause.ms is 100`,
+		`{"events": [{"at_s": 1, "do": "orphan", "count": 1, "how": "silent"}]}`: `events[0].how is "silent": it needs workers above 1`,
 		`{"events": [{"at_s": 1, "do": "kill"}]}`:                                `needs an index in nodes or racks`,
 		`{"events": [{"at_s": 99, "do": "kill", "nodes": [0]}]}`:                 `events[0].at_s is 99`,
 		`{"events": [{"at_s": 1, "do": "kill", "nodes": [-1]}]}`:                 `events[0].nodes is [-1]`,

@@ -132,12 +132,26 @@ const (
 // OnNodes is true for the actions that name nodes or racks.
 func (a Action) OnNodes() bool { return a != Orphan && a != Outage }
 
+// Death is what an orphan event kills, and how.
+type Death string
+
+// The ways to make orphans.
+const (
+	Attempts Death = "attempts" // Single attempts crash, and their workers go on.
+	Killed   Death = "killed"   // Whole workers die, and their connections are reset.
+	Silent   Death = "silent"   // Whole workers die, and their connections stay open.
+)
+
+// OfWorkers is true if whole workers die.
+func (d Death) OfWorkers() bool { return d == Killed || d == Silent }
+
 // Event is something done to a run at a set time.
 type Event struct {
 	At           time.Duration
 	Do           Action
 	Nodes, Racks []int
 	Count        int
+	How          Death
 	For, To      time.Duration
 	Provider     int // index
 }
