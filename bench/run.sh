@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Reruns the figures in docs/performance.md and docs/failures.md, and prints a line for each run.
 #
-#   bench/run.sh                  every case, in about 75 minutes
+#   bench/run.sh                  every case, in about 100 minutes
 #   bench/run.sh json reads       some cases
 #
-# It needs Linux, jq, 12 cores, and for "history" 70 GB of disk. BIN names a folder with another
+# It needs Linux, jq, 12 cores (32 for "cores" and "crowd"), and for "history" 70 GB of disk. BIN names a folder with another
 # build to measure. OUT names the folder for reports and logs. SCALES replaces the rates of
 # "throughput" and "tls", in multiples of 6,000 effects/s, and HISTORY_SCALE that of "history".
 # EDIT is a jq filter for every workload, such as '.duration_s = 20'.
@@ -12,7 +12,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 cases=(throughput tls peak peak5 caller json reads large idle history micro
-  down kill silent unchecked hot neighbours gates zombies overload)
+  down kill silent fleet crowd unchecked hot neighbours gates zombies overload cores small)
 for name; do
   [[ " ${cases[*]} " == *" $name "* ]] || { echo "no case \"$name\"; there are: ${cases[*]}" >&2; exit 2; }
 done
@@ -32,10 +32,15 @@ run() {
   jq "$3 | ${EDIT:-.}" "workloads/$2.json" >"$file.workload.json"
   rm -f "$file.json"
   "$BIN/wayfarer" run "$file.workload.json" --seed "$RANDOM" --report "$file.json" "${@:4}" >"$file.log" 2>&1 || status=1
+  summarize "$1"
+}
+
+summarize() {
+  local file=$OUT/$1
   [[ -f $file.json ]] || { tail -n 3 "$file.log"; return; }
   jq -r --arg name "$1" '
     def ms: . * 100 | round / 100;
-    def wait: "p50 \(.p50 | ms) p99 \(.p99 | ms) ms";
+    def wait: "p50 \(.p50 | ms) p99 \(.p99 | ms) p99.9 \(.p999 | ms) ms";
     [ "\($name): \(.effects_per_s | round) effects/s", (.ledger_wait | wait),
       "\(.server_cpu_s_per_1000_effects * 1000 | round) us CPU", "\(.node_rss_mib_max | round) MiB",
       (select(.read_wait.count > 0) | "\(.read_wait.count / (.duration_s - .warmup_s) | round) reads/s \(.read_wait | wait)"),
@@ -51,6 +56,70 @@ run() {
 
 sweep() {
   for scale in ${SCALES:-6 7 8 9 10 11}; do run "$1-$scale" throughput . --scale "$scale" "${@:2}"; done
+}
+
+# overload measures what nodes of one core can carry, and then offers them three times that. With
+# more cores, one generator could not.
+overload() {
+  run capacity overload '.closed_trips = 2000 | .duration_s = 20 | .bursts = [] | .events = []' --node-cpus 1
+  local capacity
+  capacity=$(jq '.effects_per_s | round' "$OUT/capacity.json")
+  run overload overload ".effects_per_s = 3 * $capacity / .bursts[0].times" --node-cpus 1
+  jq -r --argjson capacity "$capacity" --slurpfile workload "$OUT/overload.workload.json" '
+    $workload[0].bursts[0] as {at_s: $from, for_s: $length} | ($from + $length) as $to
+    | (.series[$from:$to] | map(.commits) | add / $length) as $rate
+    | .series[$to:.duration_s] as $after
+    | "  in the surge \($rate / $capacity * 100 | round)% of capacity; p99 of fresh work \(.series[$from - 2].ledger_wait_begun.p99) ms before," +
+      " \($after[5].ledger_wait_begun.p99) ms 5 s after; last over 50 ms \($after | map(select(.ledger_wait_begun.p99 > 50).at_s - $to) | max // 0) s after"
+    ' "$OUT/overload.json"
+}
+
+# highest CORES raises the rate by a sixth at a time, until p99 passes 50 ms or the run fails.
+highest() {
+  local best=0 rate=$(($1 * 12000)) name
+  while true; do
+    name=cores$1-$rate
+    run "$name" throughput ".effects_per_s = $rate | .duration_s = 25 | .warmup_s = 5" --node-cpus "$1"
+    jq -e '.passed and .ledger_wait.p99 <= 50' "$OUT/$name.json" >/dev/null || break
+    best=$rate rate=$((rate * 7 / 6))
+  done
+  echo "  $1 cores a node: $best effects/s within a p99 of 50 ms"
+}
+
+# crowd runs the peak from 40,000 workers, with TLS, on 6 nodes of 2 cores. It takes many generators,
+# so that none needs 20,000 open files.
+crowd() {
+  local shards=${SHARDS:-16} port=${PORT:-7600} data=$OUT/crowd.data nodes=() generators=() addrs i
+  addrs=$(seq -s, -f 127.0.0.1:%g "$port" 2 $((port + 10)))
+  "$BIN/intentledger" certs --dir "$data/certs" 127.0.0.1 >/dev/null
+  local -x INTENTLEDGER_CA=$data/certs/ca.crt INTENTLEDGER_KEY
+  INTENTLEDGER_KEY=$(<"$data/certs/first.key")
+  for i in {0..5}; do
+    taskset -c $((2 * i)),$((2 * i + 1)) "$BIN/intentledger" node --data "$data/n$i" --listen "127.0.0.1:$((port + 2 * i))" \
+      --rack "r$((i % 3))" --join "$addrs" --certs "$data/certs/nodes/127.0.0.1" >"$OUT/crowd-n$i.log" 2>&1 &
+    nodes+=($!)
+  done
+  # shellcheck disable=SC2064 # The list is local, so it must be expanded now.
+  trap "kill ${nodes[*]}" EXIT
+  "$BIN/intentledger" init --addr "${addrs%%,*}" >/dev/null
+
+  jq ".workers = 40000 | ${EDIT:-.}" workloads/wayfarer-peak.json >"$OUT/crowd.workload.json"
+  rm -f "$OUT"/crowd.json "$OUT"/crowd-*.json
+  local start seed=$RANDOM
+  start=$(date -Iseconds -d '+40 seconds')
+  for ((i = 0; i < shards; i++)); do
+    GOGC=100 taskset -c "12-$(($(nproc) - 1))" "$BIN/wayfarer" run "$OUT/crowd.workload.json" --seed "$seed" --addr "$addrs" \
+      --shard "$i/$shards" --start-at "$start" --report "$OUT/crowd-$i.json" >"$OUT/crowd-$i.log" 2>&1 &
+    generators+=($!)
+  done
+  wait "${generators[@]}" || status=1
+  "$BIN/wayfarer" merge "$OUT"/crowd-*.json --report "$OUT/crowd.json" >"$OUT/crowd.log" 2>&1 || status=1
+  summarize crowd
+  echo "  the nodes' peak memory in MiB: $(for i in "${nodes[@]}"; do awk '/VmHWM/ { printf "%d ", $2 / 1024 }' "/proc/$i/status"; done)"
+  trap - EXIT
+  kill "${nodes[@]}"
+  wait "${nodes[@]}" || status=1
+  rm -r "$data"
 }
 
 for name; do
@@ -71,6 +140,8 @@ for name; do
   down) run down peak-one-down . ;;
   kill) run kill rack-loss . ;;
   silent) run silent rack-silent . ;;
+  fleet) run fleet fleet-rack-loss . ;;
+  crowd) crowd ;;
   unchecked) run unchecked rack-loss . --no-storm-control ;;
   hot) run hot hot-trip . ;;
   neighbours)
@@ -82,7 +153,9 @@ for name; do
     run zombies zombies .
     run late zombies '.pause.ms = 20000'
     ;;
-  overload) run overload overload . --scale 2 --node-cpus 1 ;; # so that one generator can offer thrice the capacity
+  overload) overload ;;
+  cores) highest 2 && highest 8 ;;
+  small) run small wayfarer-peak . --node-arg --memory=768MiB ;;
   micro) go test -run '^$' -bench . ./... | grep -E '^(Benchmark|FAIL|pkg:)' || status=1 ;;
   esac
 done

@@ -73,7 +73,7 @@ func stutter(_ context.Context, r *rig, n int) (work, error) {
 
 func starved(_ context.Context, r *rig, n int) (work, error) {
 	const lasting, pause, gap = 10 * time.Second, 90 * time.Millisecond, 10 * time.Millisecond
-	victim := func(context.Context) (*localcluster.Node, error) { return r.cluster.Nodes[1], nil }
+	victim := func(ctx context.Context) (*localcluster.Node, error) { return r.cluster.Nodes[1], ctx.Err() }
 	bookBriefly := func(ctx context.Context, i int) error {
 		return book(ctx, r.client(i), client.Step{Task: name("task", i), Name: "book", Lease: 2 * time.Second})
 	}
