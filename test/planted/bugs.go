@@ -61,7 +61,7 @@ var bugs = append([]bug{
 
 	// Leaders and routing.
 	{"a stale leader's read", []edit{
-		{"partition/partition.go", "*v1.Op_ListEffects:\n\t\tp.read(q)", "*v1.Op_ListEffects:\n\t\tp.Read(q)"},
+		{"partition/partition.go", "== ledger.Reads {\n\t\tp.read(q)", "== ledger.Reads {\n\t\tp.Read(q)"},
 	}},
 	{"a read that joins a round of confirmation under way", []edit{
 		{"replica/reads.go", "if len(r.newReads) == 0 || roundIsOut {", "if roundIsOut {\nlast := &r.readRounds[len(r.readRounds)-1]\n" +

@@ -11,8 +11,6 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-func (p *Partition) serveBackup(q *replica.Request) { p.read(q) }
-
 func (p *Partition) readBackup(q *replica.Request) {
 	answer := func(reply *wire.BackupReply, err error) {
 		if err != nil {

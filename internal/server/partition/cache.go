@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -32,7 +33,10 @@ type cache struct {
 	saves     uint64        // how many have begun
 	batch     ledger.Writer // of the one under way, or nil
 	savedUpTo int           // in saving
-	unopened  []ledger.Key  // see forget
+	// What loadStep has yet to do:
+	forgotten []ledger.Key // tasks that may be live
+	unopened  []ledger.Key // tasks that are
+	unlisted  []byte       // where the scan of the live tasks goes on, or nil
 	// opened, which may be nil, hears of each task that comes into memory.
 	opened func(ledger.Key)
 	// These are parallel to dirty and saving, and can be searched without touching the tasks.
@@ -76,20 +80,13 @@ func parseLiveKey(key []byte) ledger.Key {
 	return ledger.Key{Namespace: names[:length], Name: names[length:]}
 }
 
+// load empties the cache, which must not be used again until loadStep is done.
 func (c *cache) load() {
-	*c = cache{env: c.env, index: index{byHash: map[uint64]*entry{}}, opened: c.opened}
-	var live []ledger.Key
-	c.env.Store.Scan([]byte{livePrefix}, []byte{livePrefix + 1}, func(key, _ []byte) bool {
-		live = append(live, parseLiveKey(key))
-		return true
-	})
-	for _, key := range live {
-		c.openLive(key)
-	}
+	*c = cache{env: c.env, index: index{byHash: map[uint64]*entry{}}, unlisted: []byte{livePrefix}}
 }
 
 // forget drops the tasks that differ from the store. The cache must not be used again until
-// reopenStep is done.
+// loadStep is done.
 func (c *cache) forget() {
 	unsaved := slices.Concat(c.saving, c.dirty)
 	c.saving, c.dirty, c.savingRoutes, c.dirtyRoutes, c.batch = nil, nil, nil, nil, nil
@@ -100,22 +97,44 @@ func (c *cache) forget() {
 		}
 		c.busy.Remove(old)
 		c.remove(old)
-		c.unopened = append(c.unopened, key)
+		c.forgotten = append(c.forgotten, key)
 	}
 }
 
-// reopenStep reads a forgotten task again, if the store lists it as live.
-func (c *cache) reopenStep() (done bool) {
-	if len(c.unopened) == 0 {
-		c.unopened = nil
+// loadStep opens one task that the store lists as live, or reads a page of that list.
+func (c *cache) loadStep() (done bool) {
+	switch {
+	case len(c.forgotten) > 0:
+		key := c.forgotten[0]
+		c.forgotten = c.forgotten[1:]
+		if c.env.Store.Get(liveKey(key)) != nil {
+			c.openLive(key)
+		}
+	case len(c.unopened) > 0:
+		c.openLive(c.unopened[0])
+		c.unopened = c.unopened[1:]
+	case c.unlisted != nil:
+		c.listLive()
+	default:
+		c.forgotten, c.unopened = nil, nil
 		return true
 	}
-	key := c.unopened[0]
-	c.unopened = c.unopened[1:]
-	if c.env.Store.Get(liveKey(key)) != nil {
-		c.openLive(key)
-	}
 	return false
+}
+
+const livePerPage = 512
+
+func (c *cache) listLive() {
+	from := c.unlisted
+	c.unlisted = nil
+	c.env.Store.Scan(from, []byte{livePrefix + 1}, func(key, _ []byte) bool {
+		if len(c.unopened) == livePerPage {
+			c.unlisted = bytes.Clone(key)
+			return false
+		}
+		c.unopened = append(c.unopened, parseLiveKey(key))
+		return true
+	})
 }
 
 func (c *cache) openLive(key ledger.Key) {

@@ -72,7 +72,7 @@ func (p *Partition) Judge(requests []*replica.Request) ([]byte, func(answer bool
 			warm(&p.tasks.index, requests[i:], requestKey, func(e *entry) byte { return e.task.Warm() })
 		}
 		// The node that took the request may have heard of a new level before this one.
-		j.entry.Level = max(j.entry.Level, q.Command.Level())
+		j.entry.Level = max(j.entry.Level, ledger.LevelFor(q.Command))
 		p.tasks.env.Level = j.entry.Level
 		j.verdicts = append(j.verdicts, verdict{request: q})
 		p.judge(j, &j.verdicts[i])

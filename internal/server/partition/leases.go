@@ -35,11 +35,11 @@ type leaseKey struct {
 
 type lease struct {
 	leaseKey
-	reign    uint64
-	length   time.Duration
-	until    time.Duration
-	extended bool // by a pause, since its last renewal
-	expired  bool // and its expiry is on its way through the log
+	reign  uint64
+	length time.Duration
+	// At its last renewal: when it was to end, and for how long the node had been paused in all.
+	until, pausedBefore time.Duration
+	expired             bool // and its expiry is on its way through the log
 }
 
 // ownLease ignores one that an earlier leadership has left in the entry.
@@ -59,18 +59,19 @@ func (l *leadership) findLease(key leaseKey) *lease {
 
 func (l *leadership) startLease(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
 	e, length := t.Keeper.(*entry), time.Duration(leaseMs)*time.Millisecond
-	granted := &lease{leaseKey: leaseKey{e, step, epoch}, reign: l.reign, length: length, until: l.host.Now() + length}
+	granted := &lease{leaseKey: leaseKey{e, step, epoch}, reign: l.reign, length: length}
+	granted.until, granted.pausedBefore = l.host.Now()+length, l.pausedInAll()
 	l.liveAttempts++
 	if l.ownLease(e) == nil {
 		e.lease = granted
 	} else {
 		l.moreLeases[granted.leaseKey] = granted
 	}
-	l.watchLease(granted)
+	l.watchLease(granted, granted.until)
 }
 
-func (l *leadership) watchLease(held *lease) {
-	tick := min((held.until+leaseTick-1)/leaseTick, l.turnedTo+wheelSlots-1)
+func (l *leadership) watchLease(held *lease, until time.Duration) {
+	tick := min((until+leaseTick-1)/leaseTick, l.turnedTo+wheelSlots-1)
 	slot := &l.wheel[max(tick, l.turnedTo+1)%wheelSlots]
 	*slot = append(*slot, held)
 }
@@ -88,7 +89,7 @@ func (l *leadership) endLease(t *ledger.Task, step string, epoch uint64) {
 }
 
 func (l *leadership) renew(namespace string, request *v1.RenewRequest) *v1.RenewResponse {
-	now := l.host.Now()
+	now, paused := l.host.Now(), l.pausedInAll()
 	response := &v1.RenewResponse{}
 	key := func(a *v1.Attempt) ledger.Key { return ledger.Key{Namespace: namespace, Name: a.Task} }
 	for i, a := range request.Attempts {
@@ -105,21 +106,24 @@ func (l *leadership) renew(namespace string, request *v1.RenewRequest) *v1.Renew
 		case held.expired:
 			response.Unreached = append(response.Unreached, a)
 		default:
-			held.until, held.extended = now+held.length, false
+			held.until, held.pausedBefore = now+held.length, paused
 		}
 	}
 	return response
 }
 
-// extendAfterPause gives a lease a full term from the end of the node's last pause: its holder may
-// have given up on this node meanwhile, and need time to come back. It does so once for each
-// renewal, or frequent pauses would keep a dead attempt for ever. Further pauses still take next to
-// nothing from the lease, since the node's clock skips them.
-func (held *lease) extendAfterPause(resumedAt time.Duration) {
-	renewedAt := held.until - held.length
-	if !held.extended && resumedAt > renewedAt {
-		held.until, held.extended = resumedAt+held.length, true
-	}
+// pausedInAll is the time that the node's clock has skipped.
+func (l *leadership) pausedInAll() time.Duration { return l.host.Uptime() - l.host.Now() }
+
+// gracePerPause is how much longer a lease runs for each moment that the node was paused.
+const gracePerPause = 4
+
+// end is when a lease runs out, given the node's pauses. Its clock skips those, but the holder may
+// have given up on this node meanwhile, and needs time to come back: after a long pause, a full term.
+// The grace is at most one term for each renewal, or frequent pauses would keep a dead attempt for ever.
+func (held *lease) end(pausedInAll, resumedAt time.Duration) time.Duration {
+	grace := min(gracePerPause*(pausedInAll-held.pausedBefore), held.length)
+	return max(held.until, min(held.until+grace, resumedAt+held.length))
 }
 
 func (l *leadership) expireLeases(now time.Duration) {
@@ -142,15 +146,13 @@ func (l *leadership) checkNextLease(now time.Duration) (done bool) {
 	if held.entry == nil {
 		return false
 	}
-	if held.until <= now {
-		held.extendAfterPause(l.resumedAt)
-	}
-	if held.until <= now {
+	end := held.end(l.pausedInAll(), l.resumedAt)
+	if end <= now {
 		l.expire(held)
 		return false
 	}
 	l.noteHangingCalls(&held.entry.task, held.step)
-	l.watchLease(held)
+	l.watchLease(held, end)
 	return false
 }
 

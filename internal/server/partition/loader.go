@@ -7,19 +7,20 @@ import (
 	"intentledger/internal/server/replica"
 )
 
-// A loader reads the tasks that a leader's requests need into the cache, beside the loop. Their
-// requests are paused meanwhile, in order.
+// A loader reads tasks into the cache beside the loop: for a leader's requests, or for the entries
+// that a follower is about to fold.
 //
-// It only ever saves the loop a read. Whatever goes wrong, the requests are resumed without their
+// It only ever saves the loop a read. Whatever goes wrong, the load ends without its
 // task, and the cache then reads it on the loop and reports any damage in the usual way.
 //
 // A task that is not in memory has no unsaved change. So what was read is current, unless the task
-// was in memory at some time since it was wanted, or the leadership has ended. In either case the
+// was in memory at some time since it was wanted, or the loader has been closed. In either case the
 // store may have changed under the read, and the result is dropped.
 type loader struct {
 	cache   *cache
 	replica loadHost
 	evict   func() (excess int)
+	ended   func(ledger.Key) // hears once of each load
 
 	loads map[ledger.Key]*load
 	// Most loads are of new tasks, and must not wait behind a burst of reads or of big tasks. So
@@ -31,8 +32,6 @@ type loader struct {
 // loadHost is what a loader needs of a replica.
 type loadHost interface {
 	Fetch(read func(), done func())
-	Pause(task ledger.Key)
-	Resume(task ledger.Key)
 	Start(job replica.Job, step func() (done bool))
 }
 
@@ -41,6 +40,8 @@ type purpose int
 const (
 	forWrite purpose = iota
 	forRead
+	// forLater is only worth its memory if the task is small.
+	forLater
 	purposes
 )
 
@@ -55,8 +56,9 @@ const (
 
 type loadQueue struct {
 	waiting   []*load
-	out       []*load    // the first of those, while a reader has them
-	overflow  *loadQueue // for those that prove big, or nil if this takes any size
+	out       []*load // the first of those, while a reader has them
+	onlySmall bool
+	overflow  *loadQueue // for those that prove big, or nil if they are given up
 	maxExcess int
 }
 
@@ -69,34 +71,35 @@ type load struct {
 	tooBig bool
 }
 
-func newLoader(c *cache, host loadHost, evict func() (excess int)) *loader {
-	l := &loader{cache: c, replica: host, evict: evict, loads: map[ledger.Key]*load{}}
+func newLoader(c *cache, host loadHost, evict func() (excess int), ended func(ledger.Key)) *loader {
+	l := &loader{cache: c, replica: host, evict: evict, ended: ended, loads: map[ledger.Key]*load{}}
 	for why := range purposes {
-		l.small[why] = loadQueue{overflow: &l.big[why], maxExcess: maxExcess}
+		l.small[why] = loadQueue{onlySmall: true, overflow: &l.big[why], maxExcess: maxExcess}
 		l.big[why] = loadQueue{maxExcess: maxExcess}
 	}
 	l.small[forWrite].maxExcess = maxExcessForSmallWrites
+	l.small[forLater].overflow = nil
 	c.opened = l.overtake
 	return l
 }
 
-func (l *loader) queues() [4]*loadQueue {
-	return [...]*loadQueue{&l.small[forWrite], &l.small[forRead], &l.big[forWrite], &l.big[forRead]}
+func (l *loader) queues() [5]*loadQueue {
+	return [...]*loadQueue{&l.small[forWrite], &l.small[forRead], &l.small[forLater], &l.big[forWrite], &l.big[forRead]}
 }
 
-// want takes a task that is not in memory.
-func (l *loader) want(task ledger.Key, why purpose) {
+// want takes a task that is not in memory. It returns false if that is being loaded already.
+func (l *loader) want(task ledger.Key, why purpose) (began bool) {
 	if l.loads[task] != nil {
-		return
+		return false
 	}
 	wanted := &load{key: l.cache.sharingNamespace(task)}
 	l.loads[wanted.key] = wanted
-	l.replica.Pause(wanted.key)
 	queue := &l.small[why]
 	queue.waiting = append(queue.waiting, wanted)
 	if len(queue.waiting) == 1 {
 		l.schedule()
 	}
+	return true
 }
 
 func (l *loader) overtake(task ledger.Key) {
@@ -107,12 +110,15 @@ func (l *loader) overtake(task ledger.Key) {
 
 // schedule has batches started at the end of the pass, so that each holds all of the pass's tasks.
 func (l *loader) schedule() {
-	if len(l.loads) > 0 {
+	if !l.idle() {
 		l.replica.Start(replica.JobFetch, l.startBatches)
 	}
 }
 
 func (l *loader) startBatches() (done bool) {
+	if l.closed {
+		return true
+	}
 	excess := l.evict()
 	for _, queue := range l.queues() {
 		if len(queue.out) == 0 && len(queue.waiting) > 0 && excess < queue.maxExcess {
@@ -126,7 +132,7 @@ func (l *loader) startBatch(queue *loadQueue) {
 	batch := queue.waiting[:min(len(queue.waiting), batchTasks)]
 	queue.out = batch
 	env, tried := l.cache.env, 0
-	store := &meteredStore{Store: env.Store, limited: queue.overflow != nil}
+	store := &meteredStore{Store: env.Store, limited: queue.onlySmall}
 	l.replica.Fetch(func() {
 		for bytes := 0; tried < len(batch) && bytes < batchBytes; tried++ {
 			store.bytes = 0
@@ -152,7 +158,7 @@ func (l *loader) endBatch(queue *loadQueue, tried int) {
 		return
 	}
 	for _, wanted := range queue.out[:tried] {
-		if wanted.tooBig && !wanted.overtaken {
+		if wanted.tooBig && queue.overflow != nil {
 			queue.overflow.waiting = append(queue.overflow.waiting, wanted)
 			continue
 		}
@@ -160,20 +166,26 @@ func (l *loader) endBatch(queue *loadQueue, tried int) {
 			l.cache.add(wanted.entry)
 			l.cache.pushIdle(wanted.entry)
 		}
-		delete(l.loads, wanted.key)
-		l.replica.Resume(wanted.key)
+		l.end(wanted)
 	}
 	clear(queue.waiting[:tried])
 	queue.waiting, queue.out = queue.waiting[tried:], nil
 	l.schedule()
 }
 
-// close resumes all requests, for the replica to bounce.
+func (l *loader) end(wanted *load) {
+	delete(l.loads, wanted.key)
+	l.ended(wanted.key)
+}
+
+func (l *loader) idle() bool { return len(l.loads) == 0 }
+
+// close ends every load.
 func (l *loader) close() {
 	l.closed, l.cache.opened = true, nil
 	for _, queue := range l.queues() {
 		for _, wanted := range queue.waiting {
-			l.replica.Resume(wanted.key)
+			l.end(wanted)
 		}
 	}
 }

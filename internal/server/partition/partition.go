@@ -51,15 +51,15 @@ type Partition struct {
 	tasks   cache
 	voids   voids
 	holds
+	loader *loader // nil on a follower that has read nothing ahead
 	// These are nil on a follower.
 	lead    *leadership
-	loader  *loader
 	waiters *waiters
 	replay  *replay // also once a new leader has been told of all its tasks
 
 	probe Probe // nil outside a simulation
 
-	decoded facts.Entry    // reused by Fold
+	decoded facts.Entry    // reused by Fold and Prefetch
 	format1 *format1.Judge // nil once the log holds facts
 }
 
@@ -78,15 +78,25 @@ func New(cluster string, r *replica.Replica, store ledger.Store, tuning *ledger.
 func (p *Partition) Load() {
 	p.format1 = nil
 	p.loadHold()
+	p.closeLoader()
 	p.tasks.load()
+	p.replica.Start(replica.JobLoad, p.tasks.loadStep)
 }
 
 // Forget implements replica.Machine.
 func (p *Partition) Forget() {
 	p.format1 = nil
 	p.loadHold()
+	p.closeLoader()
 	p.tasks.forget()
-	p.replica.Start(replica.JobForget, p.tasks.reopenStep)
+	p.replica.Start(replica.JobLoad, p.tasks.loadStep)
+}
+
+func (p *Partition) closeLoader() {
+	if p.loader != nil {
+		p.loader.close()
+		p.loader = nil
+	}
 }
 
 // Save implements replica.Machine.
@@ -153,19 +163,15 @@ func (p *Partition) Serve(q *replica.Request) {
 		queue := p.lead.queue(q.Command.Namespace, kind.Announcement.Provider)
 		q.Answer(&wire.Reply{Ack: queue.Announce(p.host.Now(), kind.Announcement)})
 		return
-	case *wire.Command_Review:
-		p.serveReview(q)
+	case *wire.Command_Backup, *wire.Command_Inspect:
+		p.read(q)
 		return
-	case *wire.Command_Backup:
-		p.serveBackup(q)
-		return
-	case *wire.Command_Inspect:
+	}
+	if ledger.OperationOf(q.Command.Request()).Access == ledger.Reads {
 		p.read(q)
 		return
 	}
 	switch op := q.Command.GetOp().GetRequest().(type) {
-	case *v1.Op_GetTask, *v1.Op_GetStanding, *v1.Op_ListEffects:
-		p.read(q)
 	case *v1.Op_Renew:
 		// A deposed leader would call its successor's attempts fenced, so that word waits
 		// until a majority has confirmed this one.
@@ -195,8 +201,9 @@ func (p *Partition) read(q *replica.Request) {
 
 func (p *Partition) needTask(q *replica.Request, why purpose) {
 	q.Task = taskKey(q.Command)
-	if q.Task.Name != "" && p.tasks.find(q.Task) == nil {
-		p.loader.want(q.Task, why)
+	absent := q.Task.Name != "" && p.tasks.find(q.Task) == nil
+	if absent && p.loader.want(q.Task, why) {
+		p.replica.Pause(q.Task)
 	}
 }
 
@@ -245,7 +252,8 @@ func renewed(response *v1.RenewResponse) *wire.Reply {
 func (p *Partition) Lead(term uint64, inherited *wire.Bequest) {
 	p.lead = newLeadership(p, term)
 	p.lead.inherit(inherited)
-	p.loader = newLoader(&p.tasks, p.replica, p.evict)
+	p.closeLoader()
+	p.loader = newLoader(&p.tasks, p.replica, p.evict, p.replica.Resume)
 	blocked := func(q *replica.Request) bool { return p.tasks.get(q.Task).task.Blocked(q.Command) }
 	p.waiters = newWaiters(blocked, p.propose, p.replica.Start)
 	if p.restoring() {
@@ -264,10 +272,10 @@ func (p *Partition) Follow() {
 	lead := p.lead
 	p.tasks.env.Observer = nil
 	p.lead = nil
-	p.loader.close()
+	p.closeLoader() // This resumes the paused requests, for the replica to bounce.
 	p.waiters.bounce()
 	lead.bouncePolls()
-	p.loader, p.waiters, p.replay = nil, nil, nil
+	p.waiters, p.replay = nil, nil
 }
 
 // Tick implements replica.Machine.
@@ -285,7 +293,7 @@ func (p *Partition) Tick() {
 	p.lead.sweepClosed(now)
 }
 
-// Resumed says that the node was paused, and heard no renewals. See extendAfterPause.
+// Resumed says that the node was paused, and heard no renewals. See lease.end.
 func (p *Partition) Resumed() {
 	if p.lead != nil {
 		p.lead.resumedAt = p.host.Now()

@@ -8,14 +8,6 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-func (p *Partition) serveReview(q *replica.Request) {
-	if r := q.Command.GetReview(); r.GetClose() != nil || r.GetImport() != nil || r.GetFence() != nil {
-		p.propose(q)
-	} else {
-		p.read(q)
-	}
-}
-
 func (p *Partition) readReview(c *wire.Command) *wire.Reply {
 	r := c.GetReview()
 	if query := r.GetWaiting(); query != nil {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"iter"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -26,10 +27,55 @@ type folding struct {
 	forgotten storage.Point
 	level     uint32 // the highest that the machine has met
 	failure   error  // why the replica has stopped for good
+
+	prefetching bool   // The next entry waits for the machine's Prefetch.
+	prefetched  uint64 // the last entry that has been offered to it
+}
+
+// A Prefetcher is a Machine that can read what Fold needs beside the loop.
+type Prefetcher interface {
+	// Prefetch is given the committed entries, from the next to be folded. If that one needs reads,
+	// it returns true, and calls ready later. Fold must work all the same if it comes sooner.
+	Prefetch(entries iter.Seq[[]byte], ready func()) (waits bool)
+}
+
+// waitsForReads reports whether the next entry would have to read the store on the loop.
+func (r *Replica) waitsForReads() bool { return r.Loading() || r.prefetching }
+
+func (r *Replica) readyToApply(next *pb.Entry) bool {
+	if !r.waitsForReads() {
+		r.prefetch(next)
+	}
+	return !r.waitsForReads()
+}
+
+// prefetch offers an entry only once, so that it is folded even if the machine has lost what it read.
+func (r *Replica) prefetch(next *pb.Entry) {
+	machine, ok := r.machine.(Prefetcher)
+	willFold := len(r.proposals) == 0 && !r.stale
+	if !ok || !willFold || next.GetIndex() == r.prefetched || !hasFacts(next) {
+		return
+	}
+	r.prefetched = next.GetIndex()
+	r.prefetching = machine.Prefetch(r.committedFacts, func() { r.prefetching = false })
+}
+
+func (r *Replica) committedFacts(yield func([]byte) bool) {
+	for _, m := range r.committed {
+		for _, e := range m.Entries {
+			if hasFacts(e) && !yield(e.Data) {
+				return
+			}
+		}
+	}
+}
+
+func hasFacts(e *pb.Entry) bool {
+	return e.GetType() == pb.EntryNormal && len(e.Data) > 0 && !facts.IsFormat1(e.Data)
 }
 
 // InStep reports whether the machine holds exactly the applied entries.
-func (r *Replica) InStep() bool { return !r.stale && len(r.proposals) == 0 && !r.closed }
+func (r *Replica) InStep() bool { return !r.stale && !r.Loading() && len(r.proposals) == 0 && !r.closed }
 
 func (r *Replica) apply(e *pb.Entry) {
 	if len(r.proposals) > 0 && r.proposals[0].term != e.GetTerm() {

@@ -20,14 +20,14 @@ type Job int
 
 // The jobs from JobLead on belong to a leadership, and are dropped with it.
 const (
-	// JobForget finishes the machine's Forget. Nothing is folded until it is done.
-	JobForget Job = iota
+	// JobLoad finishes the machine's Load or Forget. Nothing is applied or folded until it is done.
+	JobLoad Job = iota
 	jobRefold
+	JobFetch
 	// JobSave finishes the machine's Save. The checkpoint is not written until it is done.
 	JobSave
 	// JobLead finishes the machine's Lead. Requests queue until it is done.
 	JobLead
-	JobFetch
 	JobWaiters
 	JobLeases
 	jobKinds
@@ -50,11 +50,21 @@ func (j *jobs) any() bool {
 	return false
 }
 
+// Loading reports whether the machine has yet to read its live tasks. It would be slow to serve as leader.
+func (r *Replica) Loading() bool { return r.jobs.underway(JobLoad) }
+
+// finishLoading takes as long as it must.
+func (r *Replica) finishLoading() {
+	for r.Loading() && r.running() {
+		r.runJob(JobLoad)
+	}
+}
+
 // runJobs gives each job a slice. A step may end its own job, or any other, by closing the replica.
 func (r *Replica) runJobs() {
 	for job := range jobKinds {
-		waitsForForget := job == jobRefold && r.jobs.underway(JobForget)
-		if r.jobs.underway(job) && !waitsForForget {
+		waitsForLoad := job == jobRefold && r.Loading()
+		if r.jobs.underway(job) && !waitsForLoad {
 			r.runJob(job)
 		}
 	}

@@ -87,14 +87,21 @@ func (r *Replica) Flush(propose bool) {
 }
 
 // Behind reports whether committed entries wait for Apply.
-func (r *Replica) Behind() bool { return len(r.committed) > 0 && r.running() }
+func (r *Replica) Behind() bool { return r.hasCommitted() && !r.waitsForReads() }
+
+func (r *Replica) hasCommitted() bool { return len(r.committed) > 0 && r.running() }
 
 // Apply runs committed entries until it has used a budget of bytes or a slice of time, and returns
 // what is left of the budget. With math.MaxInt it runs them all, however long that takes.
 func (r *Replica) Apply(budget int) int {
 	all, slice := budget == math.MaxInt, r.beginSlice()
-	for budget > 0 && r.Behind() {
+	for budget > 0 && r.hasCommitted() {
 		m := r.committed[0]
+		if all {
+			r.finishLoading()
+		} else if !r.readyToApply(m.Entries[0]) {
+			break
+		}
 		budget -= len(m.Entries[0].Data)
 		r.apply(m.Entries[0])
 		if r.closed {
