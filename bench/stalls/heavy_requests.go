@@ -12,20 +12,22 @@ import (
 
 const mebibyte = 1 << 20
 
+// fullPage is how many effects a ListEffects returns by default.
+const fullPage = 1000
+
 func listEffects(ctx context.Context, r *rig, n int) (work, error) {
-	const effects = 1000
-	return timed(func(ctx context.Context) error {
-		return each(ctx, n, n, func(ctx context.Context, i int) error {
-			res, err := r.client(i).Do(ctx, &v1.Op{Request: &v1.Op_ListEffects{ListEffects: &v1.ListEffectsRequest{Task: trip}}})
-			page := res.GetListEffects()
-			whole := len(page.GetEffects()) == effects
-			cut := len(page.GetEffects()) > 0 && page.GetMore()
-			if err == nil && !whole && !cut {
-				err = fmt.Errorf("a list has %d effects", len(page.GetEffects()))
-			}
-			return err
-		})
-	}), r.bookMany(ctx, trip, effects)
+	return timed(func(ctx context.Context) error { return each(ctx, n, n, r.listTrip) }), r.bookMany(ctx, trip, fullPage)
+}
+
+func (r *rig) listTrip(ctx context.Context, i int) error {
+	res, err := r.client(i).Do(ctx, &v1.Op{Request: &v1.Op_ListEffects{ListEffects: &v1.ListEffectsRequest{Task: trip}}})
+	page := res.GetListEffects()
+	whole := len(page.GetEffects()) == fullPage
+	cut := len(page.GetEffects()) > 0 && page.GetMore()
+	if err == nil && !whole && !cut {
+		err = fmt.Errorf("a list has %d effects", len(page.GetEffects()))
+	}
+	return err
 }
 
 // getTask reads the same tasks more often at greater sizes, since they already fill 4 GB of disk.

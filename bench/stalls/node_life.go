@@ -15,15 +15,24 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-func stopOverloaded(_ context.Context, r *rig, n int) (work, error) {
+func stopOverloaded(ctx context.Context, r *rig, n int) (work, error) {
 	const loadedFor, stopLimit = 5 * time.Second, 3 * time.Second
-	victim := r.cluster.Nodes[1]
+	if err := r.bookMany(ctx, trip, fullPage); err != nil {
+		return nil, err
+	}
+	victim, err := r.leaderOf(ctx, trip)
+	bookOrList := func(ctx context.Context, i int) error {
+		if i%10 == 0 {
+			return r.listTrip(ctx, i/10)
+		}
+		return r.bookTask(ctx, i)
+	}
 	return func(ctx context.Context) (string, error) {
 		load, endLoad := context.WithCancel(ctx)
 		var loading errgroup.Group
 		var done int64
 		loading.Go(func() (err error) {
-			done, err = repeat(load, n, r.timeout, countFenced(new(atomic.Int64), r.bookTask))
+			done, err = repeat(load, n, r.timeout, countFenced(new(atomic.Int64), bookOrList))
 			return err
 		})
 		_ = sleep(ctx, loadedFor) // The load reports a context that has ended.
@@ -33,9 +42,9 @@ func stopOverloaded(_ context.Context, r *rig, n int) (work, error) {
 		took := time.Since(began)
 		endLoad()
 		err := expect(loading.Wait(), context.Canceled)
-		figure := fmt.Sprintf("stopped in %s after %d effects", ms(took), done)
+		figure := fmt.Sprintf("stopped in %s after %d calls", ms(took), done)
 		return figure, errors.Join(err, exit, within("the stop", took, stopLimit), victim.Start())
-	}, nil
+	}, err
 }
 
 func underUlimit(ctx context.Context, r *rig, n int) (work, error) {
