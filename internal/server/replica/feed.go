@@ -54,24 +54,37 @@ func (r *Replica) ReadLog(after *v1.LogPosition, done func(*v1.ReadLogResponse, 
 		done(nil, err)
 		return
 	}
-	term, err := r.log.Term(after.GetIndex())
-	if err != nil {
+	committed := r.applied.Index
+	var excerpt *storage.Excerpt
+	var err error
+	// A compaction between the check and the excerpt would leave a gap in the backup.
+	r.log.Together(func() { excerpt, err = r.excerptFrom(after, committed) })
+	switch {
+	case errors.Is(err, ErrNotExtended):
+		done(nil, err)
+		return
+	case err != nil:
 		done(&v1.ReadLogResponse{Compacted: true}, nil)
 		return
 	}
-	if term != after.GetTerm() {
-		done(nil, otherEntry(after))
-		return
-	}
-	// The entry at the position is read too, for its checksum, unless the log starts after it.
-	first, _ := r.log.FirstIndex()
-	committed := r.applied.Index
-	excerpt := r.log.Excerpt(max(first, after.GetIndex()), committed, logPageBytes)
 	var page *v1.ReadLogResponse
 	r.host.Work(func() error {
 		page, err = logPage(excerpt, after, committed)
 		return nil
 	}, func() { done(page, err) })
+}
+
+// excerptFrom includes the entry at the position, for its checksum, unless the log starts after it.
+func (r *Replica) excerptFrom(at *v1.LogPosition, last uint64) (*storage.Excerpt, error) {
+	term, err := r.log.Term(at.GetIndex())
+	if err != nil {
+		return nil, err
+	}
+	if term != at.GetTerm() {
+		return nil, otherEntry(at)
+	}
+	first, _ := r.log.FirstIndex()
+	return r.log.Excerpt(max(first, at.GetIndex()), last, logPageBytes), nil
 }
 
 func logPage(excerpt *storage.Excerpt, after *v1.LogPosition, committed uint64) (*v1.ReadLogResponse, error) {

@@ -136,20 +136,24 @@ func (r *Replica) store(m *pb.Message) {
 		if r.closed {
 			return
 		}
-		r.install(func() { r.store(m) })
+		r.install(m)
 		return
 	}
 	if len(m.Entries) > 0 {
-		r.log.Append(m.Entries)
 		r.unapplied = r.unapplied.Append(m.Entries)
 	}
-	if m.Term != nil {
-		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
-	}
+	// In one frame, or a crash could leave entries of a term that the log has never heard of, or
+	// acknowledged entries in a replica that counts as blank.
+	r.log.Together(func() {
+		r.log.Append(m.Entries)
+		r.stageHardState(m)
+		if len(m.Responses) > 0 {
+			r.standing.Appended()
+		}
+	})
 	if len(m.Responses) == 0 {
 		return
 	}
-	r.standing.Appended()
 	last := r.log.Last()
 	r.afterSync(func() {
 		r.synced = last
@@ -157,6 +161,13 @@ func (r *Replica) store(m *pb.Message) {
 		r.deliver(m.Responses)
 		r.releaseAcks()
 	})
+}
+
+// stageHardState stages the term, vote and commit index of an append, if they have changed.
+func (r *Replica) stageHardState(m *pb.Message) {
+	if m.Term != nil {
+		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
+	}
 }
 
 func (r *Replica) deliver(responses []*pb.Message) {

@@ -86,19 +86,21 @@ func (r *Replica) Vouch() {
 		return
 	}
 	r.OweHold(r.host.Rand().Uint64())
+	if r.refetch.blocked {
+		r.log.Together(func() {
+			r.standing.Overrule()
+			r.cutLostEntries()
+		})
+		r.reopen("gave up the lost entries")
+		return
+	}
+	wasVouched := r.standing.Vouched()
+	term := r.standing.Overrule()
 	switch {
-	case r.refetch.blocked:
-		r.standing.VouchIn(r.standing.Overrule())
+	case !wasVouched:
 		r.afterSync(r.startRaft)
-		r.cutLostEntries("gave up the lost entries")
-	case !r.standing.Vouched():
-		r.standing.VouchIn(r.standing.Overrule())
-		r.afterSync(r.startRaft)
-	default:
-		term := r.standing.Overrule()
-		if r.running() {
-			r.raft.RaiseTerm(term)
-		}
+	case r.running():
+		r.raft.RaiseTerm(term)
 	}
 }
 

@@ -130,10 +130,13 @@ func NoEntries(m *wire.GroupMessage) *wire.GroupMessage {
 // lacks reports whether the log does not lead through an entry. A write that a power cut may have
 // torn counts as not made, or two replicas that were both making it would wait for each other.
 func (r *Replica) lacks(entry storage.Point) bool {
-	first, _ := r.log.FirstIndex()
 	// With a later term after it, the entry was in the log of that term's leader.
 	torn := r.log.MayBeTorn(entry) && r.log.Last().Term == entry.Term
-	return entry.Index >= first && (!r.log.Has(entry) || torn)
+	absent := !r.log.Has(entry) || torn
+	// This comes last because the log may be compacted at any moment. A committed entry that has
+	// just gone must not pass for one that was never here, or the asker would drop it.
+	first, _ := r.log.FirstIndex()
+	return absent && entry.Index >= first
 }
 
 func (r *Replica) receiveEntries(from uint64, reply *wire.EntryReply) {
@@ -194,7 +197,8 @@ func (r *Replica) weighAnswer(from uint64, reply *wire.EntryReply) {
 	renewing := r.mending != nil && r.mending.renewal != nil
 	switch {
 	case superseded || r.neverCommitted():
-		r.cutLostEntries("dropped a lost entry that was never committed")
+		r.cutLostEntries()
+		r.reopen("dropped a lost entry that was never committed")
 	case reply.Saved >= f.sought.Index && !renewing && r.host.Now()-f.soughtSince > renewAfter:
 		r.startRenewal(f.sought.Index)
 	}
@@ -218,7 +222,6 @@ func (r *Replica) neverCommitted() bool {
 }
 
 // cutLostEntries ends the log before the first lost entry that the state does not show.
-func (r *Replica) cutLostEntries(news string) {
+func (r *Replica) cutLostEntries() {
 	r.log.CutAfter(r.lostAfter(r.saved)[0].Index - 1)
-	r.reopen(news)
 }

@@ -189,7 +189,8 @@ func FirstMark(p *wire.Placement) storage.Mark {
 	return storage.Mark{Point: Origin, Config: wire.Encode(config)}
 }
 
-// Open recovers a replica from the disk. build makes its machine.
+// Open recovers a replica from the disk. build makes its machine. A node must open all its stored
+// replicas before the log's first write; see standing.Recover.
 func Open(c Config, build func(*Replica) Machine) *Replica {
 	r := &Replica{
 		group:  c.Group,
@@ -208,14 +209,7 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 	r.timer = election.NewTimer(r.host)
 	r.applied = r.state.Mark().Point
 	r.saved, r.durable = r.applied.Index, r.applied.Index
-	if term, err := r.log.Term(r.applied.Index); err != nil || term != r.applied.Term {
-		r.log.Reset(r.applied) // a crash came between a snapshot and the log's record of it
-	}
-	term, vote, commit := r.log.HardState()
-	if term < r.applied.Term {
-		term, vote = r.applied.Term, r.self
-	}
-	r.log.SetHardState(term, vote, max(commit, r.applied.Index))
+	r.log.Together(r.fitLogToState)
 	r.synced = r.log.Last()
 
 	r.placement = c.Placement
@@ -232,6 +226,19 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 	}
 	r.recoverStanding(c.Trust, c.Disk.Log.LostRecords())
 	return r
+}
+
+// fitLogToState finishes what a crash left undone between a snapshot and the log's record of it.
+func (r *Replica) fitLogToState() {
+	logged, err := r.log.Term(r.applied.Index)
+	if err != nil || logged != r.applied.Term {
+		r.log.Reset(r.applied)
+	}
+	term, vote, commit := r.log.HardState()
+	if term < r.applied.Term {
+		term, vote = r.applied.Term, r.self
+	}
+	r.log.SetHardState(term, vote, max(commit, r.applied.Index))
 }
 
 // Close bounces the replica's requests and silences it.

@@ -58,8 +58,18 @@ func snapshotAt(m storage.Mark) *pb.Snapshot {
 	}
 }
 
-// pinnedIndex is the index past which the log must be kept for a follower being rebuilt.
+// pinnedIndex is the index past which the log must be kept, whatever the state shows.
 func (r *Replica) pinnedIndex() uint64 {
+	pinned := r.pinnedForFollower()
+	if r.Behind() {
+		// Raft hears of a batch only once all of it is applied, and reads it again in order to campaign.
+		pinned = min(pinned, r.raft.BasicStatus().Applied)
+	}
+	return pinned
+}
+
+// pinnedForFollower keeps the entries that follow a snapshot, for the follower that is pulling it.
+func (r *Replica) pinnedForFollower() uint64 {
 	switch {
 	case r.export != nil:
 		return r.export.Mark().Index
@@ -221,8 +231,8 @@ func (r *Replica) abandonPull() {
 }
 
 // install puts the pulled state in place, durably, and only then empties the log. The
-// replica takes no part in Raft meanwhile.
-func (r *Replica) install(then func()) {
+// replica takes no part in Raft meanwhile. m is the append that came with the snapshot.
+func (r *Replica) install(m *pb.Message) {
 	p := r.pull
 	r.installing = true
 	r.host.Work(func() error { return p.into.Install(p.at) }, func() {
@@ -231,7 +241,10 @@ func (r *Replica) install(then func()) {
 			return
 		}
 		r.logger.Info("installed a snapshot", "index", p.at.Index)
-		r.log.Reset(p.at.Point)
+		r.log.Together(func() {
+			r.log.Reset(p.at.Point)
+			r.stageHardState(m)
+		})
 		r.applied, r.saved = p.at.Point, p.at.Index
 		r.config, r.unapplied = members.Decode(p.at.Config), nil
 		r.dropUncommitted()
@@ -239,6 +252,6 @@ func (r *Replica) install(then func()) {
 		r.mending, r.refetch = nil, refetch{} // The snapshot was read whole, so it is a good copy of everything.
 		r.machine.Load()
 		r.heardLeader(r.term)
-		then()
+		r.store(m)
 	})
 }

@@ -24,20 +24,18 @@ func (s *Standing) Newcomer() bool {
 
 // Overrule takes an operator's word that the replica may take part without the peers that do not
 // answer. Whatever only they and this replica's lost past held is gone, so OweHold must come first.
-// It returns the term in which to go on. If Raft is not running, VouchIn must follow.
+// It stages a far later term, and returns it. If Raft is running, it must be raised to that term.
 func (s *Standing) Overrule() (term uint64) {
 	maps.DeleteFunc(s.floors, func(peer uint64, _ storage.Point) bool {
 		at, reported := s.inquiry.reportedAt[peer]
 		return !reported || s.replica.Now()-at > goneAfter
 	})
 	s.blank = false
-	s.store()
 	own, _, _ := s.log.HardState()
-	return max(own, s.inquiry.topTerm) + termsSkipped
+	term = max(own, s.inquiry.topTerm) + termsSkipped
+	s.vouch(term)
+	return term
 }
-
-// VouchIn lets Raft start in the term that Overrule returned, once the log is synced.
-func (s *Standing) VouchIn(term uint64) { s.vouch(term) }
 
 // OweHold notes a cause for a hold, durably with the next write to the log.
 func (s *Standing) OweHold(cause uint64) {

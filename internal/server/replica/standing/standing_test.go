@@ -239,7 +239,7 @@ func TestAnOperatorOverrulesOnlyThePeersThatAreGone(t *testing.T) {
 	report(s, 3, 30, founders)
 	o.now += goneAfter + 1
 	report(s, 2, 20, founders)
-	s.VouchIn(s.Overrule())
+	s.Overrule()
 
 	s = o.start(Witnessed)
 	expectPeers(t, "floors", s.FloorPeers(), 2)
