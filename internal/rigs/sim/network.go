@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"intentledger/internal/server/wire"
@@ -15,6 +16,8 @@ type network struct {
 	links  map[[2]*machine]*link
 	// The weather between nodes, and between them and their clients.
 	peerWeather, clientWeather weather
+	// drops, if set, picks messages between replicas to lose.
+	drops func(from, to *machine, m *wire.GroupMessage) bool
 }
 
 // link is one direction between two machines. In fair weather it keeps order, as TCP does.
@@ -72,6 +75,10 @@ func (w *world) send(from *process, addr string, e *wire.Envelope) {
 	l := w.link(from.machine, to)
 	if l.cuts > 0 {
 		return
+	}
+	if w.drops != nil {
+		e = e.CloneVT()
+		e.Messages = slices.DeleteFunc(e.Messages, func(m *wire.GroupMessage) bool { return w.drops(from.machine, to, m) })
 	}
 	data, audited := wire.Encode(e), w.chance(0.05)
 	w.fingerprint(data)

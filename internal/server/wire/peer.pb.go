@@ -1201,138 +1201,6 @@ func (x *Learner) GetNonce() uint64 {
 	return 0
 }
 
-// What a replica stores about its right to take part.
-type Standing struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Vouched bool                   `protobuf:"varint,1,opt,name=vouched,proto3" json:"vouched,omitempty"`
-	Blank   bool                   `protobuf:"varint,2,opt,name=blank,proto3" json:"blank,omitempty"` // It lost its data and has not been rebuilt yet.
-	Floors  []*Floor               `protobuf:"bytes,3,rep,name=floors,proto3" json:"floors,omitempty"`
-	// A random number for each time that an operator said that the group may have lost writes, until
-	// this replica has stored a hold for it.
-	OwedHolds     []uint64 `protobuf:"fixed64,4,rep,packed,name=owed_holds,json=owedHolds,proto3" json:"owed_holds,omitempty"`
-	LostRecords   bool     `protobuf:"varint,15,opt,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"` // Damage may have taken the end of its log, and it has not caught up since.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Standing) Reset() {
-	*x = Standing{}
-	mi := &file_wire_peer_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Standing) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Standing) ProtoMessage() {}
-
-func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
-func (*Standing) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Standing) GetVouched() bool {
-	if x != nil {
-		return x.Vouched
-	}
-	return false
-}
-
-func (x *Standing) GetBlank() bool {
-	if x != nil {
-		return x.Blank
-	}
-	return false
-}
-
-func (x *Standing) GetFloors() []*Floor {
-	if x != nil {
-		return x.Floors
-	}
-	return nil
-}
-
-func (x *Standing) GetOwedHolds() []uint64 {
-	if x != nil {
-		return x.OwedHolds
-	}
-	return nil
-}
-
-func (x *Standing) GetLostRecords() bool {
-	if x != nil {
-		return x.LostRecords
-	}
-	return false
-}
-
-// A peer's report that the replica's own log has not reached yet.
-type Floor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Peer          uint64                 `protobuf:"varint,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	Last          *Position              `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Floor) Reset() {
-	*x = Floor{}
-	mi := &file_wire_peer_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Floor) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Floor) ProtoMessage() {}
-
-func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Floor.ProtoReflect.Descriptor instead.
-func (*Floor) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *Floor) GetPeer() uint64 {
-	if x != nil {
-		return x.Peer
-	}
-	return 0
-}
-
-func (x *Floor) GetLast() *Position {
-	if x != nil {
-		return x.Last
-	}
-	return nil
-}
-
 // A follower pulls a snapshot page by page.
 type PageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1345,7 +1213,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1225,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1238,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PageRequest) GetTerm() uint64 {
@@ -1405,7 +1273,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1285,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1298,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Page) GetRequest() *PageRequest {
@@ -1465,7 +1333,7 @@ type EntryRequest struct {
 
 func (x *EntryRequest) Reset() {
 	*x = EntryRequest{}
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1345,7 @@ func (x *EntryRequest) String() string {
 func (*EntryRequest) ProtoMessage() {}
 
 func (x *EntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1358,7 @@ func (x *EntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRequest.ProtoReflect.Descriptor instead.
 func (*EntryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EntryRequest) GetNonce() uint64 {
@@ -1521,7 +1389,7 @@ type EntryReply struct {
 
 func (x *EntryReply) Reset() {
 	*x = EntryReply{}
-	mi := &file_wire_peer_proto_msgTypes[17]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1401,7 @@ func (x *EntryReply) String() string {
 func (*EntryReply) ProtoMessage() {}
 
 func (x *EntryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[17]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1414,7 @@ func (x *EntryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryReply.ProtoReflect.Descriptor instead.
 func (*EntryReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EntryReply) GetReport() *Report {
@@ -1594,7 +1462,7 @@ type FoundEntry struct {
 
 func (x *FoundEntry) Reset() {
 	*x = FoundEntry{}
-	mi := &file_wire_peer_proto_msgTypes[18]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1474,7 @@ func (x *FoundEntry) String() string {
 func (*FoundEntry) ProtoMessage() {}
 
 func (x *FoundEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[18]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1487,7 @@ func (x *FoundEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundEntry.ProtoReflect.Descriptor instead.
 func (*FoundEntry) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FoundEntry) GetIndex() uint64 {
@@ -1743,17 +1611,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05level\x18\a \x01(\rR\x05level\"/\n" +
 	"\aLearner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xae\x01\n" +
-	"\bStanding\x12\x18\n" +
-	"\avouched\x18\x01 \x01(\bR\avouched\x12\x14\n" +
-	"\x05blank\x18\x02 \x01(\bR\x05blank\x120\n" +
-	"\x06floors\x18\x03 \x03(\v2\x18.intentledger.wire.FloorR\x06floors\x12\x1d\n" +
-	"\n" +
-	"owed_holds\x18\x04 \x03(\x06R\towedHolds\x12!\n" +
-	"\flost_records\x18\x0f \x01(\bR\vlostRecords\"L\n" +
-	"\x05Floor\x12\x12\n" +
-	"\x04peer\x18\x01 \x01(\x04R\x04peer\x12/\n" +
-	"\x04last\x18\x02 \x01(\v2\x1b.intentledger.wire.PositionR\x04last\"O\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"O\n" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -1789,7 +1647,7 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),       // 0: intentledger.wire.Envelope
 	(*Greeting)(nil),       // 1: intentledger.wire.Greeting
@@ -1803,61 +1661,57 @@ var file_wire_peer_proto_goTypes = []any{
 	(*Report)(nil),         // 9: intentledger.wire.Report
 	(*Config)(nil),         // 10: intentledger.wire.Config
 	(*Learner)(nil),        // 11: intentledger.wire.Learner
-	(*Standing)(nil),       // 12: intentledger.wire.Standing
-	(*Floor)(nil),          // 13: intentledger.wire.Floor
-	(*PageRequest)(nil),    // 14: intentledger.wire.PageRequest
-	(*Page)(nil),           // 15: intentledger.wire.Page
-	(*EntryRequest)(nil),   // 16: intentledger.wire.EntryRequest
-	(*EntryReply)(nil),     // 17: intentledger.wire.EntryReply
-	(*FoundEntry)(nil),     // 18: intentledger.wire.FoundEntry
-	(*Directory)(nil),      // 19: intentledger.wire.Directory
-	(*Delta)(nil),          // 20: intentledger.wire.Delta
-	(*v1.Member)(nil),      // 21: intentledger.v1.Member
-	(*Command)(nil),        // 22: intentledger.wire.Command
-	(*Reply)(nil),          // 23: intentledger.wire.Reply
-	(*SalvageRequest)(nil), // 24: intentledger.wire.SalvageRequest
-	(*Salvage)(nil),        // 25: intentledger.wire.Salvage
-	(*Bequest)(nil),        // 26: intentledger.wire.Bequest
+	(*PageRequest)(nil),    // 12: intentledger.wire.PageRequest
+	(*Page)(nil),           // 13: intentledger.wire.Page
+	(*EntryRequest)(nil),   // 14: intentledger.wire.EntryRequest
+	(*EntryReply)(nil),     // 15: intentledger.wire.EntryReply
+	(*FoundEntry)(nil),     // 16: intentledger.wire.FoundEntry
+	(*Directory)(nil),      // 17: intentledger.wire.Directory
+	(*Delta)(nil),          // 18: intentledger.wire.Delta
+	(*v1.Member)(nil),      // 19: intentledger.v1.Member
+	(*Command)(nil),        // 20: intentledger.wire.Command
+	(*Reply)(nil),          // 21: intentledger.wire.Reply
+	(*SalvageRequest)(nil), // 22: intentledger.wire.SalvageRequest
+	(*Salvage)(nil),        // 23: intentledger.wire.Salvage
+	(*Bequest)(nil),        // 24: intentledger.wire.Bequest
 }
 var file_wire_peer_proto_depIdxs = []int32{
-	19, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
+	17, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
 	1,  // 1: intentledger.wire.Envelope.greeting:type_name -> intentledger.wire.Greeting
 	4,  // 2: intentledger.wire.Envelope.messages:type_name -> intentledger.wire.GroupMessage
 	2,  // 3: intentledger.wire.Envelope.forwards:type_name -> intentledger.wire.Forward
 	3,  // 4: intentledger.wire.Envelope.answers:type_name -> intentledger.wire.Answer
-	20, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
-	21, // 6: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
-	22, // 7: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
-	23, // 8: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
+	18, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
+	19, // 6: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
+	20, // 7: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
+	21, // 8: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
 	5,  // 9: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
 	8,  // 10: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
 	9,  // 11: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
-	14, // 12: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
-	15, // 13: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
-	24, // 14: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
-	25, // 15: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
-	16, // 16: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
-	17, // 17: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
+	12, // 12: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
+	13, // 13: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
+	22, // 14: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
+	23, // 15: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
+	14, // 16: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
+	15, // 17: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
 	6,  // 18: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
 	7,  // 19: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
-	26, // 20: intentledger.wire.RaftMessage.bequest:type_name -> intentledger.wire.Bequest
+	24, // 20: intentledger.wire.RaftMessage.bequest:type_name -> intentledger.wire.Bequest
 	7,  // 21: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
 	10, // 22: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
 	10, // 23: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
 	11, // 24: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
-	13, // 25: intentledger.wire.Standing.floors:type_name -> intentledger.wire.Floor
-	7,  // 26: intentledger.wire.Floor.last:type_name -> intentledger.wire.Position
-	14, // 27: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
-	7,  // 28: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
-	9,  // 29: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
-	18, // 30: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
-	7,  // 31: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
-	6,  // 32: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	12, // 25: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
+	7,  // 26: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
+	9,  // 27: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
+	16, // 28: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
+	7,  // 29: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
+	6,  // 30: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1887,7 +1741,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

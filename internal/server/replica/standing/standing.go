@@ -61,7 +61,8 @@ type Standing struct {
 
 	vouched bool
 	blank   bool // it lost its data, and gives no vote until it has been rebuilt
-	// welcomedAt is the index of the Config that made this very start a learner, or 0.
+	// welcomedAt is the index of the Config that made this replica a learner, or 0. It outlasts a
+	// restart, which the leader may not hear of before it makes the replica a voter.
 	welcomedAt uint64
 	// lostRecords says that damage may have taken the end of its log. Until it has reached its floors,
 	// the absence of an entry there proves nothing.
@@ -106,7 +107,7 @@ func (s *Standing) Recover(start Start) (trusted bool) {
 	s.blank = stored.Blank || s.log.Last().Index == 0
 	s.vouched = start.Trust == Founding || start.Trust == Witnessed && stored.Vouched
 	s.lostRecords = stored.LostRecords || start.LostRecords && !s.vouched
-	s.owedHolds = stored.OwedHolds
+	s.welcomedAt, s.owedHolds = stored.WelcomedAt, stored.OwedHolds
 	if start.Trust == Restored {
 		s.owedHolds = append(s.owedHolds, s.replica.Rand().Uint64())
 	}
@@ -133,6 +134,9 @@ func (s *Standing) store() {
 		}
 	}
 	stored.Blank = s.staysBlank(last, len(stored.Floors))
+	if stored.Blank {
+		stored.WelcomedAt = s.welcomedAt
+	}
 	stored.LostRecords = s.lostRecords && (len(stored.Floors) > 0 || !s.vouched)
 	s.log.SetStanding(wire.Encode(&stored))
 }

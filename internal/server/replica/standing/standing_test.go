@@ -222,6 +222,7 @@ func TestANewcomerVotesOnceItHoldsItsWelcome(t *testing.T) {
 	if !report(s, 2, 40, welcome(28, s.Nonce())) {
 		t.Fatal("its own welcome does not vouch")
 	}
+	s = o.start(Witnessed)
 	o.appendThrough(s, 27)
 	if s.MayVoteFor(at(40)) {
 		t.Error("it votes before it holds its welcome")
@@ -229,6 +230,16 @@ func TestANewcomerVotesOnceItHoldsItsWelcome(t *testing.T) {
 	o.appendThrough(s, 28)
 	if !s.MayVoteFor(at(40)) || s.MayVoteFor(at(39)) {
 		t.Error("it holds its welcome, and does not vote by its floors")
+	}
+}
+
+// The disk may be a copy from before it became a voter, so that old welcome is no substitute for reports.
+func TestAStoredWelcomeVouchesForNoLaterStart(t *testing.T) {
+	o := newNewcomer()
+	first := o.start(Unknown)
+	report(first, 2, 40, welcome(28, first.Nonce()))
+	if report(o.start(Unknown), 2, 40, welcome(28, first.Nonce())) {
+		t.Error("a disk that may be old takes part")
 	}
 }
 
