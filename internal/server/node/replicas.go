@@ -138,6 +138,8 @@ func (h replicaHost) MayPull() bool {
 
 func (h replicaHost) Leaving(member uint64) bool { return h.n.peer(member).leaving }
 
+func (h replicaHost) Busy(uint64) bool { return false }
+
 func (h replicaHost) Diverged(r *replica.Replica) {
 	h.n.Log.Error("this replica holds entries that its group gave up; erasing it to be rebuilt", "group", r.Group())
 	h.n.erase(r.Group())

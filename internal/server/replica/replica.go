@@ -57,6 +57,8 @@ type Host interface {
 	Resting() bool
 	// Leaving reports that a member has said that it is stopping.
 	Leaving(member uint64) bool
+	// Busy reports that a member's node has just said that one of its shards is held up.
+	Busy(member uint64) bool
 	// Diverged reports that the replica holds a history that the group has given up, which
 	// only an operator's Vouch can cause. It must be closed and rebuilt.
 	Diverged(r *Replica)

@@ -103,8 +103,11 @@ func (r *Replica) mayCampaign() bool {
 }
 
 func (r *Replica) tickFollower() {
-	if r.leader != 0 && r.timer.LeaderLost() {
-		r.raft.ForgetLeader()
+	if r.leader != 0 {
+		r.timer.ExcuseIfBusy(r.leader, r.turn())
+		if r.timer.LeaderLost() {
+			r.raft.ForgetLeader()
+		}
 	}
 	switch {
 	case !r.mayCampaign():
@@ -131,21 +134,25 @@ func (r *Replica) reclaim() {
 }
 
 func (r *Replica) tickLeader(now time.Duration) {
-	hearsMajority := r.followers.HearsMajority(r.config.Voters) && r.followers.HearsMajority(r.config.Outgoing)
+	quorum := min(r.followers.Quorum(r.config.Voters), r.followers.Quorum(r.config.Outgoing))
 	replaceable := len(r.config.Voters) > 1
 	switch {
-	case !hearsMajority || replaceable && r.host.DiskStalled():
+	case quorum == election.Lost || replaceable && r.host.DiskStalled():
 		r.raft.Resign()
 	case now >= r.heartbeat.dueAt:
-		r.sendHeartbeats(now)
+		r.sendHeartbeats(now, quorum)
 	}
 }
 
 // sendHeartbeats also does a leader's other regular work.
-func (r *Replica) sendHeartbeats(now time.Duration) {
+func (r *Replica) sendHeartbeats(now time.Duration, quorum election.Quorum) {
 	// At the same moments in all groups, so that they share their packets.
 	r.heartbeat.dueAt = now.Truncate(election.HeartbeatEvery) + election.HeartbeatEvery
-	r.raft.TickLeader()
+	if quorum == election.Heard {
+		r.raft.TickLeader()
+	} else {
+		r.raft.TickWithoutQuorumCheck()
+	}
 	r.advanceMove()
 	if r.Damaged() {
 		r.handToAny()

@@ -9,14 +9,17 @@ import (
 const ms = time.Millisecond
 
 type host struct {
-	now    time.Duration
-	random *rand.Rand
+	now       time.Duration
+	random    *rand.Rand
+	busyUntil map[uint64]time.Duration
 }
 
 func newHost() *host { return &host{now: time.Hour, random: rand.New(rand.NewPCG(1, 1))} }
 
 func (h *host) Now() time.Duration { return h.now }
 func (h *host) Rand() *rand.Rand   { return h.random }
+
+func (h *host) Busy(member uint64) bool { return h.now < h.busyUntil[member] }
 
 // until moves the clock on until something holds, and returns how long that took.
 func (h *host) until(holds func() bool) time.Duration {
@@ -97,10 +100,47 @@ func TestALeaderNeedsAMajorityWithinHalfASecond(t *testing.T) {
 	resigned := h.until(func() bool {
 		followers.Heard(2, false)
 		followers.Heard(6, false) // a learner
-		return !followers.HearsMajority(voters)
+		return followers.Quorum(voters) == Lost
 	})
 	expectBetween(t, "it resigns", resigned, 500*ms, 501*ms)
-	if !followers.HearsMajority(nil) {
+	if followers.Quorum(nil) != Heard {
 		t.Error("a group that is not joint needs its outgoing voters")
 	}
+}
+
+func TestAFollowerWaitsForABusyLeaderButNotForEver(t *testing.T) {
+	const leader, other = 7, 8
+	for name, c := range map[string]struct {
+		busy          uint64
+		lasts, forgot time.Duration
+	}{
+		"another node is busy":      {other, time.Minute, 340 * ms},
+		"it was busy only at first": {leader, 200 * ms, 340 * ms},
+		"it is busy, and then gone": {leader, 900 * ms, 899 * ms},
+		"it is stuck":               {leader, time.Minute, 1500 * ms},
+	} {
+		h := newHost()
+		h.busyUntil = map[uint64]time.Duration{c.busy: h.now + c.lasts}
+		timer := NewTimer(h)
+		timer.HeardLeader(1)
+		forgot := h.until(func() bool {
+			timer.ExcuseIfBusy(leader, 1)
+			return timer.LeaderLost() || timer.CampaignDue()
+		})
+		expectBetween(t, name+": the leader is forgotten", forgot, c.forgot, c.forgot+ms)
+		expectBetween(t, name+": it then campaigns", h.until(timer.CampaignDue), 109*ms, 110*ms)
+	}
+}
+
+func TestALeaderWaitsForBusyFollowersButNotForEver(t *testing.T) {
+	h := newHost()
+	h.busyUntil = map[uint64]time.Duration{2: h.now + time.Minute}
+	followers := NewFollowers(h, 1, []uint64{1, 2, 3, 4, 5})
+	three := []uint64{1, 2, 3}
+	late := h.until(func() bool { return followers.Quorum(three) == Busy })
+	expectBetween(t, "it counts on the busy one", late, 500*ms, 501*ms)
+	if followers.Quorum([]uint64{1, 2, 3, 4, 5}) != Lost {
+		t.Error("two of five make a majority")
+	}
+	expectBetween(t, "it resigns", late+h.until(func() bool { return followers.Quorum(three) == Lost }), 1500*ms, 1501*ms)
 }

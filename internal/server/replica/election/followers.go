@@ -35,16 +35,36 @@ func (f *Followers) Damaged(id uint64) bool { return f.damaged[id] }
 // Responsive reports whether a follower has answered one of the last two heartbeats.
 func (f *Followers) Responsive(id uint64) bool { return f.silence(id) < 2*HeartbeatEvery }
 
-// HearsMajority reports whether the leader may stay, as far as one set of voters goes. An empty set
-// has no say.
-func (f *Followers) HearsMajority(voters []uint64) bool {
-	heard := 0
+// Quorum says how well a leader hears a set of voters. A better state is greater.
+type Quorum int
+
+const (
+	// Lost: the leader must step down.
+	Lost Quorum = iota
+	// Busy: it has a majority only with followers that are late, and whose nodes say that they are busy.
+	Busy
+	// Heard: a majority has answered lately.
+	Heard
+)
+
+// Quorum judges one set of voters. An empty set has no say, and counts as heard.
+func (f *Followers) Quorum(voters []uint64) Quorum {
+	heard, busy := 0, 0
 	for _, id := range voters {
-		if id == f.self || f.silence(id) <= resignAfter {
+		switch silence := f.silence(id); {
+		case id == f.self || silence <= resignAfter:
 			heard++
+		case silence <= busyAtMost && f.host.Busy(id):
+			busy++
 		}
 	}
-	return len(voters) == 0 || heard > len(voters)/2
+	switch majority := len(voters)/2 + 1; {
+	case len(voters) == 0 || heard >= majority:
+		return Heard
+	case heard+busy >= majority:
+		return Busy
+	}
+	return Lost
 }
 
 func (f *Followers) silence(id uint64) time.Duration { return f.host.Now() - f.heardAt[id] }

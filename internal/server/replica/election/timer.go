@@ -17,6 +17,9 @@ const (
 	// ignores requests for its vote until then.
 	forgetAfter  = 340 * time.Millisecond
 	suspectAfter = 400 * time.Millisecond
+	// A member whose node says that it is busy is waited for this long, by its followers and by its
+	// leader. An election would only move the work that keeps it busy, and add to it.
+	busyAtMost = 1500 * time.Millisecond
 	// stagger separates the campaigns of a group's followers.
 	stagger = 50 * time.Millisecond
 	// An election has this long to finish, doubled for each that failed, up to 16 times:
@@ -30,6 +33,8 @@ const (
 type Host interface {
 	Now() time.Duration
 	Rand() *rand.Rand
+	// Busy reports that a member's node has just said that one of its shards is held up.
+	Busy(member uint64) bool
 }
 
 // Jitter draws a time from d to twice d.
@@ -60,6 +65,7 @@ func Turn(order []uint64, self, leader uint64, damaged bool) int {
 type Timer struct {
 	host        Host
 	heardAt     time.Duration // from the leader
+	forgetAt    time.Duration
 	campaignAt  time.Duration
 	reclaimAt   time.Duration
 	failedTerms int // terms begun since there was last a leader
@@ -71,7 +77,22 @@ func NewTimer(host Host) *Timer { return &Timer{host: host} }
 // HeardLeader puts off the next campaign.
 func (t *Timer) HeardLeader(turn int) {
 	t.heardAt = t.host.Now()
-	t.campaignAt = t.heardAt + suspectAfter + time.Duration(turn)*stagger
+	t.expectLeaderBy(t.heardAt+forgetAfter, turn)
+}
+
+// ExcuseIfBusy waits a little longer for a leader whose heartbeats are late because it is busy. That
+// takes its node's word, not only a sign of life: a node also lives whose replica has restarted,
+// stepped down or gone deaf, and waiting for those would slow their failover.
+func (t *Timer) ExcuseIfBusy(leader uint64, turn int) {
+	now := t.host.Now()
+	if now > t.forgetAt && now-t.heardAt <= busyAtMost && t.host.Busy(leader) {
+		t.expectLeaderBy(now, turn)
+	}
+}
+
+func (t *Timer) expectLeaderBy(deadline time.Duration, turn int) {
+	t.forgetAt = deadline
+	t.campaignAt = deadline + (suspectAfter - forgetAfter) + time.Duration(turn)*stagger
 }
 
 // NoLeader waits only for the members whose turn comes first.
@@ -104,7 +125,7 @@ func (t *Timer) NewLeader() { t.reclaimAt = t.after(reclaimAfter) }
 func (t *Timer) Ineligible() { t.reclaimAt = t.host.Now() + reclaimAfter }
 
 // LeaderLost reports whether it is time to forget the leader.
-func (t *Timer) LeaderLost() bool { return t.host.Now()-t.heardAt > forgetAfter }
+func (t *Timer) LeaderLost() bool { return t.host.Now() > t.forgetAt }
 
 // CampaignDue reports whether it is time to campaign.
 func (t *Timer) CampaignDue() bool { return t.host.Now() >= t.campaignAt }

@@ -22,6 +22,17 @@ func (d *Driver) Resign() {
 	}
 }
 
+// TickWithoutQuorumCheck sends a round of heartbeats and stops the library's clock, so that a leader
+// can wait for its followers beyond QuorumCheckTicks. During a hand-over the clock runs all the
+// same, since the successor was promised a deadline.
+func (d *Driver) TickWithoutQuorumCheck() {
+	if d.BasicStatus().LeadTransferee != raft.None {
+		d.TickLeader()
+		return
+	}
+	d.Step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+}
+
 // LearnCommitted raises the commit index of a member that has no leader, on a peer's word. The
 // library hears of commits only from a leader, so it is shown that peer as one for a moment. The
 // caller must have checked that its own entry at that index is the committed one.

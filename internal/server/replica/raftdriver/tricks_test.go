@@ -36,6 +36,30 @@ func TestALeaderThatHearsEveryoneCanResignInItsTerm(t *testing.T) {
 	}
 }
 
+func TestALeaderCanWaitForItsFollowersBeyondTheLibrarysCheck(t *testing.T) {
+	c := newCluster(t)
+	heartbeats := 0
+	c.deliver = func(m *pb.Message) bool {
+		if m.GetType() == pb.MsgHeartbeat {
+			heartbeats++
+		}
+		return false
+	}
+	const rounds = 2 * QuorumCheckTicks
+	for range rounds {
+		c.members[1].TickWithoutQuorumCheck()
+		c.run()
+	}
+	c.expect(1, raft.StateLeader, 1, 1)
+	if heartbeats != 2*rounds {
+		t.Errorf("it sent %d heartbeats in %d rounds", heartbeats, rounds)
+	}
+	for range rounds {
+		c.heartbeat()
+	}
+	c.expect(1, raft.StateFollower, 1, raft.None)
+}
+
 func TestAFollowerVotesOnlyOnceItHasForgottenItsLeader(t *testing.T) {
 	c := newCluster(t)
 	c.deliver = allButTo(1)
@@ -97,7 +121,8 @@ func TestAHandOverIsGivenUpAfterQuorumCheckTicks(t *testing.T) {
 		if c.members[1].Propose([]byte("a")) == nil {
 			t.Fatalf("the leader takes an entry %d ticks into the hand-over", tick)
 		}
-		c.heartbeat()
+		c.members[1].TickWithoutQuorumCheck()
+		c.run()
 	}
 	c.propose("a")
 	c.expectLog(1, 2, 2)
