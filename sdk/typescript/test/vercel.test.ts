@@ -152,7 +152,7 @@ for (const [way, call] of Object.entries(ways)) {
   for (const kind of Object.keys(approvalsOf({}))) {
     it(`an approval by ${kind} releases the step, and the resume remembers its booking`, async ({ hotel, bank, tools, run }) => {
       const approvals = approvalsOf(tools())[kind];
-      const paused = await run([[harbour, pay]], approvals);
+      const paused = await run([[harbour], [pay]], approvals);
       assert.deepEqual([paused.paused, hotel.calls, bank.calls], [true, 1, 0]);
       const resume = { ...approvals, messages: answering(paused, yes) };
       await assert.rejects(run([fail], resume), /the model is down/);
@@ -174,17 +174,37 @@ for (const [way, call] of Object.entries(ways)) {
   });
 
   it("another conversation remembers nothing of a pause", async ({ run }) => {
-    await run([[harbour, pay]], { toolApproval: { charge: "user-approval" } });
+    await run([[harbour], [pay]], { toolApproval: { charge: "user-approval" } });
     await assert.rejects(run([[june], (heard) => Promise.reject(new Error(heard))]), /These stand.*\n.*\nbook: Not done: an earlier try/);
   });
 
-  it("a charge does not overtake a booking that awaits approval, and is still owed afterwards", async ({ hotel, bank, run }) => {
-    const toolApproval = { book: "user-approval" };
-    const resume = { toolApproval, messages: answering(await run([[harbour, pay]], { toolApproval }), yes) };
-    await assert.rejects(run(["booked"], resume), { code: "unmet", message: /payment/ });
-    assert.deepEqual([hotel.calls, bank.calls], [1, 0]);
-    assert.equal((await run([[pay], "paid"], resume)).result, "paid");
-    assert.deepEqual([hotel.calls, bank.calls], [1, 1]);
+  for (const gated of ["book", "charge"]) {
+    for (const turn of [[harbour, pay], [pay, harbour]]) {
+      it(`a turn waits as a whole for one approval (of ${gated}, ${turn[0]?.[0] ?? ""} first)`, async ({ hotel, bank, run }) => {
+        const toolApproval = { [gated]: "user-approval" };
+        const paused = await run([turn], { toolApproval });
+        await assert.rejects(run(["sorry"], { toolApproval, messages: answering(paused, () => false) }), { code: "unmet" });
+        assert.deepEqual([hotel.calls, bank.calls], [0, 0]);
+        const resume = { toolApproval, messages: answering(paused, yes) };
+        await assert.rejects(run([fail], resume), /the model is down/);
+        assert.match(String((await run([(heard) => heard], resume)).result), /waited for this approval. It has now been made, and answered: "room-1"/);
+        assert.deepEqual([hotel.calls, bank.calls], [1, 1]);
+      });
+    }
+  }
+
+  it("an approved charge does not go if the booking before it is sold out", async ({ bank, tools, run }) => {
+    const options = { toolApproval: { charge: "user-approval" }, tools: tools({ call: () => Promise.reject(new Declined("full")) }) };
+    const resume = run(["sorry"], { ...options, messages: answering(await run([[harbour, pay]], options), yes) });
+    await assert.rejects(resume, { code: "unmet" });
+    assert.match(resume.model.heard(), /"book" waited for this approval. It failed: Not done/);
+    assert.equal(bank.calls, 0);
+  });
+
+  it("a run that its limit stops before any effect does not finish the step", async ({ hotel, tools, run }) => {
+    const options = { stopWhen: isStepCount(1), tools: { ...tools(), search: tool({ inputSchema: z.object({}), execute: () => "harbour" }) } };
+    await assert.rejects(run([[["search", {}]]], options), { code: "unmet", message: /stopWhen/ });
+    assert.deepEqual([(await run([[harbour]], options)).paused, hotel.calls], [false, 1]);
   });
 
   it("a denied booking holds back its charge", async ({ hotel, bank, run }) => {

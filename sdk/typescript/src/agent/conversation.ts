@@ -6,7 +6,7 @@ import { isCode, LedgerError } from "../errors.js";
 import { describeIntent, overlap } from "../intents.js";
 import { readStanding } from "../reads.js";
 import { MissedCalls } from "./missed.js";
-import { journalPause, recallPause } from "./pause.js";
+import { journalPause, type Pause, recallPause } from "./pause.js";
 import { type Turn, withheld } from "./turn.js";
 
 /** What a model has been told of an attempt's effects, and what it has left undone. It knows of no framework. */
@@ -18,7 +18,8 @@ export class Conversation {
   lastFailure: unknown;
   /** What the calls that were approved during the pause get, if they must not be sent after all. */
   refusalOfApproved: LedgerError | undefined;
-  #lastTurnRefused = false;
+  /** The latest turn: at first the one that paused, if the conversation resumes. */
+  lastTurn: Pick<Pause, "turnRefused" | "order" | "deferred"> = { turnRefused: false, order: [], deferred: [] };
   /** The effects that the briefing showed as standing. */
   #briefed = new Set<string>();
 
@@ -35,6 +36,7 @@ export class Conversation {
     });
     const pause = recallPause(this.attempt, marks);
     for (const missed of pause?.missed ?? []) this.missed.add(missed);
+    if (pause) this.lastTurn = pause;
     if (pause?.turnRefused) this.refusalOfApproved = withheld();
     const lost = await Promise.all((pause?.told ?? []).map((token) => this.#countOn(token)));
     await this.#noteLost(lost.filter((claim) => claim !== undefined));
@@ -46,7 +48,8 @@ export class Conversation {
 
   /** Notes the calls of a turn that the framework never ran. */
   closeTurn({ members, refused }: Turn): void {
-    this.#lastTurnRefused = refused;
+    const deferred = members.filter((member) => member.deferred).map(({ id, tool, input }) => ({ id, tool, input }));
+    this.lastTurn = { turnRefused: refused, order: members.map(({ id }) => id), deferred };
     for (const { id, tool, state, foresee } of members.filter(({ role }) => role === "claims")) {
       const neverRan = state === "waiting" || state === "paused" || state === "rejected";
       if (neverRan) this.missed.add({ tool, intent: foresee()?.intent, about: state === "paused" ? id : undefined });
@@ -57,7 +60,7 @@ export class Conversation {
     // What the model has itself cancelled or replaced is not missed on the resume.
     const standing = this.told.size > 0 ? await this.#standing() : [];
     const told = standing.map(({ token }) => token).filter((token) => this.told.has(token));
-    await journalPause(this.attempt, { marks, told, missed: this.missed.all, turnRefused: this.#lastTurnRefused });
+    await journalPause(this.attempt, { ...this.lastTurn, marks, told, missed: this.missed.all });
   }
 
   /** Throws `unmet` if a call was left undone, and nothing has filled its slot since. */

@@ -14,6 +14,10 @@ export interface Pause {
   missed: MissedCall[];
   /** A call of the turn that paused was refused, so those that await approval must not be sent either. */
   turnRefused: boolean;
+  /** The ids of that turn's calls, in the model's order. */
+  order: string[];
+  /** Those that were not sent because another awaits approval. Messages pass through browsers, so they are no source for these. */
+  deferred: { id: string; tool: string; input: unknown }[];
 }
 
 export async function journalPause(attempt: Attempt, pause: Pause): Promise<void> {

@@ -13,6 +13,7 @@ const PLAIN_WAIT_MS = 1_000;
 export interface Member {
   readonly id: string;
   readonly tool: string;
+  readonly input: unknown;
   /** "resolves" is for a keep or a cancel. A "plain" tool may still turn out to make a protected call. */
   readonly role: "claims" | "resolves" | "plain";
   /** What its arguments say that it will claim. It is undefined if they do not tell. */
@@ -26,6 +27,8 @@ export interface Member {
   plan?: Plan;
   /** A protected call of it ended without its effect. */
   missed?: boolean;
+  /** It was not sent, because another call awaits an approval. The resume sends it. */
+  deferred?: boolean;
 }
 
 /** The tool calls of one turn of a model, of which none is sent if one would be refused. */
@@ -37,8 +40,8 @@ export class Turn {
   constructor(
     private readonly attempt: Attempt,
     readonly members: readonly Member[],
-    /** Set if every call is to be refused, for a reason from before a pause or during it. */
-    private readonly refusal?: LedgerError,
+    /** Set if the turn is from before a pause. With a `refusal`, every call gets that. */
+    private readonly resume?: { refusal: LedgerError | undefined },
   ) {}
 
   /** Whether a protected call of the turn has been turned down, by anyone. */
@@ -56,7 +59,7 @@ export class Turn {
     if (member.state !== "started") return;
     member.plan = plan;
     this.move(member, "asked");
-    if (this.refusal) throw this.refusal;
+    if (this.resume?.refusal) throw this.resume.refusal;
     if (this.members.length === 1) return;
     // The verdicts are for all, so one member's timeout must not abort them.
     this.#judging ??= this.attempt.parts.life.fly(undefined, (flight) => this.#judge(flight));
@@ -64,30 +67,31 @@ export class Turn {
     if (verdict instanceof LedgerError) throw verdict;
     if (verdict?.existing) return;
     if (this.#held) throw withheld();
-    if (this.#followsPause(member)) throw new AwaitsApproval();
-    // A payment that comes in one turn with its booking must not overtake it.
-    const isBase = (other: Member) => other.state === "asked" && other.plan && plan && isBaseOf(other.plan, plan);
-    await this.#waitFor((other) => (isBase(other) ? this.#patienceMs : 0), signal);
+    // Nothing tells a charge from its booking, so neither may go while a person could still deny the other.
+    member.deferred = this.members.some(({ role, state }) => role !== "plain" && state === "paused");
+    if (member.deferred) throw new AwaitsApproval();
+    const earlier = this.#earlierThan(member);
+    const ahead = new Set([...this.#basesOf(member), ...earlier]);
+    await this.#waitFor((other) => (ahead.has(other) && other.state === "asked" ? this.#patienceMs : 0), signal);
+    if (earlier.some(({ missed }) => missed)) throw withheld();
   }
 
   get #patienceMs(): number {
     return this.attempt.parts.life.step.patienceMs;
   }
 
+  /** A payment that comes in one turn with its booking must not overtake it. */
+  #basesOf({ plan }: Member): Member[] {
+    return this.members.filter((other) => plan && other.plan && isBaseOf(other.plan, plan));
+  }
+
   /**
-   * A framework that pauses one call runs the rest. Those that the model put later wait, as the charge for a booking
-   * that is yet to be approved. Those that it put earlier do not, or an approved charge would come before its booking.
+   * A booking that waited for its charge's approval may be sold out by now, so a resumed turn keeps the model's order.
+   * Calls that wait for a base are left out, since that might be this one.
    */
-  #followsPause(member: Member): boolean {
-    const { plan } = member;
-    const isPaused = (other: Member) => other.role !== "plain" && other.state === "paused";
-    const place = this.members.indexOf(member);
-    return this.members.some((other, otherPlace) => {
-      if (!isPaused(other)) return false;
-      if (plan && other.plan && isBaseOf(other.plan, plan)) return true;
-      const neededByOther = plan && other.plan && isBaseOf(plan, other.plan);
-      return otherPlace < place && !neededByOther;
-    });
+  #earlierThan(member: Member): Member[] {
+    const earlier = this.resume ? this.members.slice(0, this.members.indexOf(member)) : [];
+    return earlier.filter((other) => other.role !== "plain" && this.#basesOf(other).length === 0);
   }
 
   async #judge(signal: Signal): Promise<Map<Member, Verdict>> {
@@ -142,6 +146,6 @@ export class AwaitsApproval extends LedgerError {
   }
 
   override get advice(): string {
-    return "Not done: another action of this turn had to be approved first. Ask again if that was done.";
+    return "Not done yet: another action of this turn awaits an approval. If that is given, this is done too, and its answer comes with that one's.";
   }
 }

@@ -12,6 +12,8 @@ export interface Execution {
   enter: <T>(work: () => T) => T;
   /** Takes what the model must hear beside the tool's output. */
   note: (notes: string[]) => void;
+  /** What the model must hear of the deferred calls that were started along with this one. */
+  ofDeferred: Promise<string[]>;
   /** Ends the whole run. The AI SDK would hand any error to the model, and go on. */
   stop: (error: unknown) => void;
 }
@@ -40,7 +42,7 @@ export function execute(execution: Execution, tool: () => unknown): Promise<unkn
 async function awaitOutput(execution: Execution, pending: unknown): Promise<unknown> {
   try {
     const output = await pending;
-    execution.note(await execution.call.answered());
+    await answered(execution);
     return output;
   } catch (error) {
     return fail(execution, error);
@@ -56,7 +58,7 @@ async function* iterate(execution: Execution, outputs: AsyncIterable<unknown>): 
       if (next.done) break;
       yield next.value;
     }
-    execution.note(await execution.call.answered());
+    await answered(execution);
   } catch (error) {
     await fail(execution, error);
   } finally {
@@ -64,15 +66,21 @@ async function* iterate(execution: Execution, outputs: AsyncIterable<unknown>): 
   }
 }
 
-async function fail({ call, stop }: Execution, error: unknown): Promise<never> {
+async function answered({ call, note, ofDeferred }: Execution): Promise<void> {
+  const own = await call.answered();
+  note([...own, ...(await ofDeferred)]);
+}
+
+async function fail({ call, stop, ofDeferred }: Execution, error: unknown): Promise<never> {
   const endsRun = isControlFlow(error) || (error instanceof LedgerError && !isForTheModel(error));
   if (endsRun) stop(error);
   const notes = await call.threw(error).catch((failure: unknown) => {
     stop(failure);
     return [];
   });
+  const others = await ofDeferred;
   if (!isForTheModel(error)) throw error;
-  throw new Advice([error.advice ?? `Not done: ${error.message}`, ...notes].join("\n"), { cause: error });
+  throw new Advice([error.advice ?? `Not done: ${error.message}`, ...notes, ...others].join("\n"), { cause: error });
 }
 
 /** What the model would have heard, with the notes after it. The application still gets the tool's own output. */

@@ -1,5 +1,6 @@
 // Runs a call of the AI SDK as an attempt, and decides whether it has finished the step.
 import type { FinishReason, StoppedBy } from "ai";
+import { LedgerError } from "../errors.js";
 import type { Ledger } from "../ledger.js";
 import type { Step } from "../step.js";
 import { Session } from "./session.js";
@@ -105,7 +106,12 @@ async function resultOf(session: Session, step: AgentStep, outcome: Outcome): Pr
     await session.conversation.pause(marksOfPause(content));
     throw new Paused();
   }
+  const stoppedEmptyHanded = stoppedBy === "stop-condition" && session.conversation.told.size === 0;
   if (!step.allowUndone) await session.conversation.checkNothingMissed();
+  // The default stopWhen ends a run after one message, which may have been only a search.
+  if (stoppedEmptyHanded && !step.allowUndone && !step.requires?.length) {
+    throw new LedgerError("unmet", `stopWhen ended the run before it had made any effect, so ${step.task}/${step.step} is not finished: raise its limit, or give the step allowUndone`);
+  }
   await session.conversation.keepBriefed();
   return session.settings.output ? outcome.output : text;
 }

@@ -8,6 +8,7 @@ import type { Ledger } from "../ledger.js";
 import { follow, Stop } from "../signals.js";
 import { foresight } from "../tool.js";
 import { type Approvals, overhearing, overhearingTool } from "./approvals.js";
+import { type AskedCall, deferredCalls, tellOf } from "./deferred.js";
 import { execute, modelOutput } from "./execute.js";
 import { answeredCalls, marksOf, messagesOf } from "./messages.js";
 import { keepEffect, resolving } from "./tools.js";
@@ -33,13 +34,6 @@ export interface Settings {
   experimental_onLanguageModelCallEnd?: OnModelCallEnd;
 }
 
-interface AskedCall {
-  toolCallId: string;
-  toolName: string;
-  input: unknown;
-  invalid?: boolean;
-}
-
 /** Ties one call of the AI SDK to one attempt. */
 export class Session {
   readonly conversation: Conversation;
@@ -55,6 +49,8 @@ export class Session {
   readonly #blocked = new Map<string, "paused" | "rejected">();
   /** The calls that a person has approved. The AI SDK asks about them again, and only a denial then counts. */
   readonly #approved = new Set<string>();
+  /** The calls that waited for another's approval, and have yet to start. */
+  #deferred: AskedCall[] = [];
   readonly #notes = new Map<string, string[]>();
 
   constructor(
@@ -71,12 +67,7 @@ export class Session {
     const messages = messagesOf(given);
     const briefing = await this.conversation.open(marksOf(messages));
     this.settings = this.attempt.earlier.length > 0 ? withKeepTool(given) : given;
-    for (const { call, approved } of answeredCalls(messages)) {
-      this.#asked.push(call);
-      this.conversation.missed.forget(call.toolCallId); // It is missed again if it does not succeed now.
-      if (approved) this.#approved.add(call.toolCallId);
-      else this.#blocked.set(call.toolCallId, "rejected");
-    }
+    await this.#resumeTurn(messages);
     const onModelCallStart = given.onLanguageModelCallStart ?? given.experimental_onLanguageModelCallStart;
     const onModelCallEnd = given.onLanguageModelCallEnd ?? given.experimental_onLanguageModelCallEnd;
     const adapted: Settings = {
@@ -97,9 +88,26 @@ export class Session {
     return adapted as Options;
   }
 
+  /** The calls that the last message answers, and those that waited for them, are a resumed run's first turn. */
+  async #resumeTurn(messages: ModelMessage[]): Promise<void> {
+    const answered = answeredCalls(messages);
+    if (answered.length === 0) return;
+    for (const { call, approved } of answered) {
+      this.conversation.missed.forget(call.toolCallId); // It is missed again if it does not succeed now.
+      if (approved) this.#approved.add(call.toolCallId);
+      else this.#blocked.set(call.toolCallId, "rejected");
+    }
+    const { order, deferred } = this.conversation.lastTurn;
+    const isOfPausedTurn = answered.some(({ call }) => order.includes(call.toolCallId));
+    const waited = isOfPausedTurn ? await deferredCalls(deferred, this.settings.tools) : [];
+    this.#deferred = waited.filter(({ invalid }) => !invalid);
+    this.#asked = [...answered.map(({ call }) => call), ...waited].sort((a, b) => order.indexOf(a.toolCallId) - order.indexOf(b.toolCallId));
+  }
+
   closeTurn(): void {
     this.conversation.closeTurn(this.#currentTurn());
     this.#asked = [];
+    this.#deferred = [];
     this.#turn = undefined;
     this.#blocked.clear();
     this.#approved.clear();
@@ -111,8 +119,8 @@ export class Session {
   };
 
   #currentTurn(): Turn {
-    const refusal = this.#approved.size > 0 ? this.conversation.refusalOfApproved : undefined;
-    return (this.#turn ??= new Turn(this.attempt, this.#asked.map((call) => this.#memberOf(call)), refusal));
+    const resume = this.#approved.size > 0 ? { refusal: this.conversation.refusalOfApproved } : undefined;
+    return (this.#turn ??= new Turn(this.attempt, this.#asked.map((call) => this.#memberOf(call)), resume));
   }
 
   #memberOf({ toolCallId: id, toolName: name, input, invalid }: AskedCall): Member {
@@ -127,27 +135,39 @@ export class Session {
     };
     const role = effectOf ? "claims" : execute && resolving.has(execute) ? "resolves" : "plain";
     const state = invalid ? "rejected" : (this.#blocked.get(id) ?? (execute ? "waiting" : "ended"));
-    return { id, tool: name, role, state, foresee };
+    return { id, tool: name, input, role, state, foresee };
   }
 
   #adaptTool(name: string, tool: Tool): Tool {
-    const original = tool.execute;
-    if (!original) return tool;
+    if (!tool.execute) return tool;
     return {
       ...tool,
       ...overhearingTool(tool, this.#hearApproval),
-      execute: (input: unknown, options: ToolExecutionOptions<unknown>) => {
-        const call = this.#start({ toolCallId: options.toolCallId, toolName: name, input }, options.abortSignal);
-        const execution = {
-          call,
-          enter: <T>(work: () => T) => this.ledger.within(this.attempt, () => currentToolCall.run(call, work)),
-          note: (notes: string[]) => this.#notes.set(options.toolCallId, notes),
-          stop: (error: unknown) => this.stopped.abort(error),
-        };
-        return execute(execution, () => original.call(tool, input, options));
-      },
+      execute: (input: unknown, options: ToolExecutionOptions<unknown>) => this.#execute({ toolCallId: options.toolCallId, toolName: name, input }, options),
       toModelOutput: (result) => modelOutput(tool, result, this.#notes.get(result.toolCallId) ?? []),
     } as Tool;
+  }
+
+  #execute(asked: AskedCall, options: ToolExecutionOptions<unknown>): ReturnType<typeof execute> {
+    const tool = this.settings.tools?.[asked.toolName] as Tool;
+    const call = this.#start(asked, options.abortSignal);
+    const execution = {
+      call,
+      enter: <T>(work: () => T) => this.ledger.within(this.attempt, () => currentToolCall.run(call, work)),
+      note: (notes: string[]) => this.#notes.set(asked.toolCallId, notes),
+      stop: (error: unknown) => this.stopped.abort(error),
+      ofDeferred: this.#executeDeferred(options),
+    };
+    return execute(execution, () => tool.execute?.(asked.input, options));
+  }
+
+  /** The first approved call to start takes them along. If none is approved, they are never made. */
+  #executeDeferred(options: ToolExecutionOptions<unknown>): Promise<string[]> {
+    const told = this.#deferred.splice(0).map((asked) => {
+      const own = { ...options, toolCallId: asked.toolCallId, context: this.settings.toolsContext?.[asked.toolName] };
+      return tellOf(asked, this.#execute(asked, own), () => this.#notes.get(asked.toolCallId) ?? []);
+    });
+    return Promise.all(told);
   }
 
   /** A call that no message of the model shows, such as one that another tool makes, is a turn by itself. */
