@@ -42,7 +42,7 @@ def main(hotel: str, trip: str, saved: str) -> None:
         config = {"configurable": {"thread_id": hotel}}  # So the retry starts a conversation of its own.
         is_paused = bool(graph.get_state(config).interrupts)
         given = Command(resume=True) if is_paused else {"messages": [("user", approved_trip.ASK)]}
-        run_graph(ledger, graph, given, config, task=trip, step="hotel", lease=2, brief=True)
+        run_graph(ledger, graph, given, config, task=trip, step="hotel", lease=2)
 
 
 if __name__ == "__main__":

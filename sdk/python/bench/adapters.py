@@ -1,10 +1,11 @@
 """The time that each adapter adds to a protected call: `python sdk/python/bench/adapters.py`, with a cluster running.
 
-A run has a scripted model make CALLS protected calls, one a turn. It is timed with the adapter, and with the bare
-framework inside a plain `ledger.run`, in turn. Both pay for the framework, the claim and the commit.
+A run has a scripted model make CALLS protected calls, one or two a turn. It is timed with the adapter, and with the
+bare framework inside a plain `ledger.run`, in turn. Both pay for the framework, the claim and the commit.
 """
 
 import asyncio
+import itertools
 import os
 import statistics
 import time
@@ -18,12 +19,14 @@ from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode, tools_condition
 from pydantic_ai.messages import ModelResponse, TextPart, ToolCallPart
 from pydantic_ai.models.function import FunctionModel
+from temporalio.testing import ActivityEnvironment
 
 import intentledger as il
 from intentledger import langgraph, openai_agents
 from intentledger.pydantic_ai import run_agent
+from intentledger.temporal import as_step
 
-CALLS, RUNS, WARM_UP = 3, 150, 10
+CALLS, RUNS, WARM_UP = 4, 100, 10
 
 
 @il.protect(provider="bench", intent=lambda guest: il.Intent("lodging", guest))
@@ -33,24 +36,25 @@ async def book(grant: il.Grant, guest: str, note: str) -> str:
 
 
 def with_openai_agents(turns, adapted):
-    script = [[function_call("book", args, call_id=args["guest"])] for args in turns] + [[assistant_message("Done.")]]
+    script = [[function_call("book", args, call_id=args["guest"]) for args in turn] for turn in turns]
+    script.append([assistant_message("Done.")])
     tools = openai_agents.agent_tools([book]) if adapted else [agents.function_tool(book)]
     agent = agents.Agent("planner", model=ScriptedModel(script), tools=tools)
     return (openai_agents.run_agent if adapted else agents.Runner.run), agent, "Go."
 
 
 def with_pydantic_ai(turns, adapted):
-    script = iter([*(ToolCallPart("book", args) for args in turns), TextPart("Done.")])
+    script = iter([*([ToolCallPart("book", args) for args in turn] for turn in turns), [TextPart("Done.")]])
 
     async def respond(*_):
-        return ModelResponse([next(script)])
+        return ModelResponse(next(script))
 
     agent = pydantic_ai.Agent(FunctionModel(respond), tools=[book], name="planner")
     return (run_agent if adapted else pydantic_ai.Agent.run), agent, "Go."
 
 
 def with_langgraph(turns, adapted):
-    script = iter([*([{"id": args["guest"], "name": "book", "args": args}] for args in turns), []])
+    script = iter([*([{"id": args["guest"], "name": "book", "args": args} for args in turn] for turn in turns), []])
 
     async def model(_):
         return {"messages": [AIMessage("", tool_calls=next(script))]}
@@ -61,8 +65,20 @@ def with_langgraph(turns, adapted):
     return (langgraph.arun_graph if adapted else type(graph).ainvoke), graph, {"messages": [("user", "Go.")]}
 
 
-async def ms_a_call(ledger, framework, size, adapted):
-    run, agent, given = framework([{"guest": str(i), "note": "x" * size} for i in range(CALLS)], adapted)
+def with_temporal(turns, adapted):
+    async def activity():
+        for turn in turns:
+            await asyncio.gather(*(book(**args) for args in turn))
+
+    async def run(ledger, work, environment, *, task, step):
+        await environment.run(as_step(ledger, task=task, step=step)(work))
+
+    return (run if adapted else lambda work, environment: environment.run(work)), activity, ActivityEnvironment()
+
+
+async def ms_a_call(ledger, framework, size, width, adapted):
+    calls = [{"guest": str(i), "note": "x" * size} for i in range(CALLS)]
+    run, agent, given = framework([calls[i : i + width] for i in range(0, CALLS, width)], adapted)
     task = uuid.uuid4().hex
 
     async def bare(_):
@@ -78,14 +94,14 @@ async def ms_a_call(ledger, framework, size, adapted):
 async def main():
     async with il.AsyncLedger() as ledger:
         await ledger.set_provider(il.Provider("bench"))
-        for framework in (with_openai_agents, with_pydantic_ai, with_langgraph):
-            for size in (256, 100_000):
+        for framework in (with_openai_agents, with_pydantic_ai, with_langgraph, with_temporal):
+            for width, size in itertools.product((1, 2), (256, 100_000)):
                 times = {False: [], True: []}
                 for i in range(RUNS + WARM_UP):
                     for adapted in sorted(times, reverse=i % 2 == 1):
-                        times[adapted].append(await ms_a_call(ledger, framework, size, adapted))
+                        times[adapted].append(await ms_a_call(ledger, framework, size, width, adapted))
                 bare, adapted = (statistics.median(samples[WARM_UP:]) for samples in times.values())
-                print(f"{framework.__name__:>18} {size:>7} B: {bare:5.2f} ms bare, {adapted - bare:+.2f} ms adapted")
+                print(f"{framework.__name__:>18} {width} x {size:>6} B: {bare:5.2f} ms bare, {adapted - bare:+.2f} ms")
 
 
 if __name__ == "__main__":

@@ -61,6 +61,9 @@ class OpenAI(Scripted):
             return [assistant_message(turn)]
         return [function_call(name, args, call_id=call_id) for call_id, name, args in turn]
 
+    def approvals_asked(self, paused):
+        return len(paused.native.interruptions)
+
     def is_latest(self, call_id):
         return call_id.startswith(f"{len(self.heard)}-")
 
@@ -69,7 +72,8 @@ class OpenAI(Scripted):
         if paused is not None:
             given = await agents.RunState.from_string(self.agent, paused.native.to_state().to_string())
             for item, approved in zip(given.get_interruptions(), answers, strict=True):
-                (given.approve if approved else given.reject)(item)
+                if approved is not None:
+                    (given.approve if approved else given.reject)(item)
         on_event = self.events.append if self.streamed else None
         return await for_openai.run_agent(ledger, self.agent, given, on_event=on_event, **options)
 
@@ -105,13 +109,40 @@ class Pydantic(Scripted):
     async def on_events(self, _, events):
         self.events += [event async for event in events]
 
+    def approvals_asked(self, paused):
+        return len(self.deferred.approvals)
+
     async def invoke(self, ledger, paused, answers, options):
-        options["event_stream_handler"] = self.on_events if self.streamed else None
         if paused is None:
-            return await for_pydantic.run_agent(ledger, self.agent, ASK, **options)
-        waiting = [call.tool_call_id for call in paused.native.output.approvals]
+            return await self.start(ledger, ASK, options)
+        waiting = [call.tool_call_id for call in self.deferred.approvals]
         results = pydantic_ai.DeferredToolResults(approvals=dict(zip(waiting, answers, strict=True)))
         history = ModelMessagesTypeAdapter.validate_json(paused.native.all_messages_json())
-        return await for_pydantic.run_agent(
-            ledger, self.agent, message_history=history, deferred_tool_results=results, **options
-        )
+        return await self.start(ledger, None, options | {"message_history": history, "deferred_tool_results": results})
+
+    async def start(self, ledger, prompt, options):
+        handler = self.on_events if self.streamed else None
+        run = await for_pydantic.run_agent(ledger, self.agent, prompt, event_stream_handler=handler, **options)
+        if run.paused:
+            self.deferred = run.native.output
+        return run
+
+
+class PydanticStream(Pydantic):
+    async def start(self, ledger, prompt, options):
+        async with for_pydantic.stream_agent(ledger, self.agent, prompt, **options) as run:
+            if run.native is not None:
+                self.events += [output async for output in run.native.stream_output()]
+        if run.paused:
+            self.deferred = await run.native.get_output()
+        return run
+
+
+class PydanticIter(Pydantic):
+    async def start(self, ledger, prompt, options):
+        async with for_pydantic.iter_agent(ledger, self.agent, prompt, **options) as run:
+            if run.native is not None:
+                self.events += [node async for node in run.native]
+        if run.paused:
+            self.deferred = run.native.result.output
+        return run

@@ -6,7 +6,7 @@ import re
 import agents
 import pydantic_ai
 import pytest
-from scripted_agents import ASK, OpenAI, Pydantic
+from scripted_agents import ASK, OpenAI, Pydantic, PydanticIter, PydanticStream
 
 import intentledger as il
 
@@ -33,14 +33,24 @@ def stay(start, end):
     return il.Intent("lodging", span=il.nights(start, end))
 
 
-@pytest.fixture(params=[OpenAI, Pydantic])
-def framework(request):
+WAYS = [(OpenAI, False), (OpenAI, True), (Pydantic, False), (Pydantic, True)]
+WAYS += [(PydanticStream, True), (PydanticIter, True)]
+"""Each framework's ways to run, and whether they stream. Those that do are given async tools."""
+
+
+@pytest.fixture(params=WAYS, ids=lambda way: f"{way[0].__name__}, {'streamed' if way[1] else 'blocking'}")
+def way(request):
     return request.param
 
 
-@pytest.fixture(params=["blocking tools", "streamed, with async tools"])
-def agent(request, framework, task, hotel, bank):
-    streamed = request.param != "blocking tools"
+@pytest.fixture
+def framework(way):
+    return way[0]
+
+
+@pytest.fixture
+def agent(way, framework, task, hotel, bank):
+    _, streamed = way
 
     def make(*script, if_differs="refuse", approved=(), more=(), budget=""):
         def book(grant: il.Grant, name: str, start: str, end: str) -> str:
@@ -153,11 +163,11 @@ def test_a_rejected_call_is_left_undone(agent, bank):
     assert (unmet.value.intents, unmet.value.result, bank.total()) == ([il.Intent("payment")], "Sorry.", 0)
 
 
-def test_a_rejected_call_does_not_hold_back_the_approved_one(agent, ledger, task, hotel):
-    ledger.set_task(task, budgets={"trip": 100})
-    trip = agent([book("Harbour"), pay(300)], "Done.", approved=["book", "pay"], budget="trip")
-    assert trip(trip(), [True, False], allow_undone=True).result == "Done."
-    assert hotel.standing() == ["Harbour"]
+def test_a_rejected_booking_holds_back_its_approved_charge(agent, hotel, bank):
+    trip = agent([book("Harbour"), pay(300)], "Sorry.", approved=["book", "pay"])
+    with pytest.raises(il.Unmet):
+        trip(trip(), [False, True])
+    assert (hotel.standing(), bank.total()) == ([], 0)
 
 
 def test_a_refusal_is_remembered_across_a_pause(agent, ledger, task):
@@ -167,12 +177,13 @@ def test_a_refusal_is_remembered_across_a_pause(agent, ledger, task):
         trip(trip(), [True])
 
 
-def test_a_booking_that_is_cancelled_during_a_pause_is_missed(agent, ledger, task, hotel):
+def test_a_booking_that_is_cancelled_during_a_pause_is_missed(agent, ledger, task, hotel, bank):
     trip = agent([book("Harbour")], [pay(300)], "Done.", approved=["pay"])
     paused = trip()
     ledger.run(task, "change", lambda attempt: attempt.cancel(next(iter(hotel.rooms))).state)
     with pytest.raises(il.Unmet):
         trip(paused, [True])
+    assert bank.total() == 0 and "has since been cancelled" in trip.heard[-1][0]
 
 
 def test_parallel_calls_are_all_made_and_equal_ones_once(agent, hotel, bank):
@@ -300,10 +311,10 @@ def test_a_payment_does_not_overtake_the_booking_that_it_needs_and_that_waits_fo
     def settle(grant: il.Grant) -> str:
         return bank.charge(grant.token, 300)
 
-    trip = agent([("settle", {}), book("Harbour")], [("settle", {})], "Done.", approved=["book"], more=[settle])
+    trip = agent([("settle", {}), book("Harbour")], "Done.", approved=["book"], more=[settle])
     paused = trip()
     assert paused.paused and bank.total() == 0
-    assert trip(paused, [True]).result and (hotel.standing(), bank.total()) == (["Harbour"], 300)
+    assert trip(paused, [True, True]).result and (hotel.standing(), bank.total()) == (["Harbour"], 300)
 
 
 def test_openai_briefs_and_advises_an_agent_that_it_hands_off_to(task, hotel):
@@ -317,3 +328,100 @@ def test_openai_briefs_and_advises_an_agent_that_it_hands_off_to(task, hotel):
     retry.agent = agents.Agent("desk", model=retry.agent.model, handoffs=[retry.agent])
     assert retry().result and "These stand" in retry.prompts[1][0]
     assert retry.heard[2][0].startswith("Not done: this need is already met")
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("gated", ["book", "pay"])
+def test_a_turn_waits_as_a_whole_for_one_approval(agent, hotel, bank, gated, order):
+    trip = agent([book("Harbour"), pay(300)][::order], "Done.", approved=[gated])
+    paused = trip()
+    assert paused.paused and (hotel.standing(), bank.total()) == ([], 0)
+    assert trip(paused, [True, True]).result == "Done."
+    assert (hotel.standing(), bank.total()) == (["Harbour"], 300)
+
+
+@pytest.mark.parametrize("booking", [book("Station"), ("book", {"name": "Station"})], ids=["differs", "bad arguments"])
+def test_an_approval_does_not_free_a_charge_whose_turn_was_refused(crashed, agent, bank, booking):
+    trip = agent([booking, pay(500)], "Sorry.", approved=["pay"])
+    paused = trip()
+    with pytest.raises(il.Unmet):
+        trip(paused, [True] * trip.approvals_asked(paused))
+    assert bank.total() == 0
+
+
+def test_a_pause_does_not_lift_the_drift_guard(crashed, agent, bank):
+    trip = agent([book("Station")], [pay(500)], "Sorry.", approved=["pay"])
+    with pytest.raises(il.Unmet):
+        trip(trip(), [True])
+    assert bank.total() == 0
+
+
+def test_pydantic_ai_holds_a_charge_for_a_booking_that_a_toolset_or_a_handler_turns_down(task, hotel, bank):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    def book(grant: il.Grant) -> str:
+        return hotel.book(grant)
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"))
+    def pay(grant: il.Grant) -> str:
+        return bank.charge(grant.token, 300)
+
+    def only_the_charge(_, asked):
+        return pydantic_ai.DeferredToolResults(
+            approvals={c.tool_call_id: c.tool_name == "pay" for c in asked.approvals}
+        )
+
+    turn, gated = [("pay", {}), ("book", {})], pydantic_ai.FunctionToolset([book]).approval_required()
+    assert Pydantic(task, False, [pay], [turn])(toolsets=[gated]).paused
+    handler = pydantic_ai.capabilities.HandleDeferredToolCalls(only_the_charge)
+    with pytest.raises(il.Unmet):
+        Pydantic(task, False, [pay], [turn, "Sorry."])(toolsets=[gated], capabilities=[handler])
+    assert (hotel.standing(), bank.total()) == ([], 0)
+
+
+def test_openai_leaves_undone_a_call_that_a_guardrail_turns_down(task, hotel):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    def book(grant: il.Grant) -> str:
+        return hotel.book(grant)
+
+    refusing = agents.tool_input_guardrail(lambda _: agents.ToolGuardrailFunctionOutput.reject_content("No."))
+    trip = OpenAI(task, False, [], [[("book", {})], "Sorry."])
+    trip.agent.tools = OpenAI.adapter.agent_tools([agents.function_tool(book, tool_input_guardrails=[refusing])])
+    with pytest.raises(il.Unmet):
+        trip()
+
+
+def test_openai_does_not_send_a_charge_whose_booking_has_no_answer_yet(task, hotel, bank):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    def book(grant: il.Grant) -> str:
+        return hotel.book(grant)
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"))
+    def pay(grant: il.Grant) -> str:
+        return bank.charge(grant.token, 300)
+
+    trip = OpenAI(task, False, [book, pay], [[("book", {}), ("pay", {})], "Done."], approved=["pay"])
+    assert trip(trip(), [None, True]).paused
+    assert (hotel.standing(), bank.total()) == ([], 0)
+
+
+def test_pydantic_ai_does_not_finish_a_stream_that_was_left_early(task, hotel):
+    trip = Pydantic(task, True, [], ["Nothing yet.", "Done."])
+
+    async def leave():
+        async with il.AsyncLedger() as ledger, Pydantic.adapter.iter_agent(ledger, trip.agent, ASK, **trip.step) as run:
+            await anext(aiter(run.native))
+
+    with pytest.raises(il.Invalid, match="before the run had ended"):
+        asyncio.run(leave())
+    assert trip().result == "Nothing yet."
+
+
+def test_an_approved_charge_does_not_go_if_the_booking_before_it_is_sold_out(agent, hotel, bank):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    def full(grant: il.Grant) -> str:
+        raise il.Declined("sold out")
+
+    trip = agent([("full", {}), pay(300)], "Sorry.", approved=["pay"], more=[full])
+    with pytest.raises(il.Unmet):
+        trip(trip(), [True, True])
+    assert bank.total() == 0

@@ -116,16 +116,16 @@ def test_a_retry_that_forgets_a_booking_cannot_finish(agent):
     with pytest.raises(Crash):
         agent([book("Harbour", MAY)], crash)()
     with pytest.raises(il.Drift):
-        agent("Nothing to do.")()
+        agent("Nothing to do.")(brief=False)
 
 
 def test_a_briefed_retry_need_not_repeat_anything(agent, hotel):
     with pytest.raises(Crash):
-        agent([book("Harbour", MAY)], crash)(brief=True)
+        agent([book("Harbour", MAY)], crash)()
     retry = agent("You are at the Harbour.")
-    assert retry(brief=True).result == "You are at the Harbour."
-    briefing, ask, _ = retry.graph.get_state({"configurable": {"thread_id": "1"}}).values["messages"]
-    assert "from 2030-05-03 until 2030-05-06" in briefing.content and ask.content == "Plan my trip."
+    assert retry().result == "You are at the Harbour."
+    ask, _ = retry.graph.get_state({"configurable": {"thread_id": "1"}}).values["messages"]
+    assert "from 2030-05-03 until 2030-05-06" in ask.content and ask.content.endswith("\n\nPlan my trip.")
     assert hotel.standing() == ["Harbour"]
 
 

@@ -11,7 +11,7 @@ from langchain_core.runnables import RunnableConfig
 from langchain_core.tools import InjectedToolCallId, tool
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import END, START, MessagesState, StateGraph
-from langgraph.prebuilt import InjectedState, ToolRuntime
+from langgraph.prebuilt import InjectedState, ToolRuntime, tools_condition
 from langgraph.types import Command, Send, interrupt
 
 import intentledger as il
@@ -235,3 +235,25 @@ def test_a_tool_with_an_artifact(trip, hotel):
 
     answer = retried(trip, book)
     assert (answer.content, answer.artifact) == ("Larch", b"%PDF\xff")
+
+
+def test_a_pause_does_not_lift_the_drift_guard(ledger, task, tools, bank):
+    ledger.set_task(task, budgets={"trip": 1000})
+    booked_before(Trip(ledger, task, "threads"), tools)
+    script = [[("book", {"name": "Quay"})], [("ask", {})], [("charge", {"cents": 450})], []]
+
+    def ask() -> str:
+        """Asks a person."""
+        return interrupt("Pay?")
+
+    def model(_):
+        calls = [{"id": uuid.uuid4().hex, "name": name, "args": args} for name, args in script.pop(0)]
+        return {"messages": [AIMessage("", tool_calls=calls)]}
+
+    builder = StateGraph(MessagesState).add_node(model).add_node("tools", tool_node([*tools, ask]))
+    builder.add_edge(START, "model").add_conditional_edges("model", tools_condition).add_edge("tools", "model")
+    graph, config = builder.compile(checkpointer=InMemorySaver()), {"configurable": {"thread_id": "1"}}
+    assert run_graph(ledger, graph, {"messages": [("user", "Go.")]}, config, task=task, step="trip").interrupts
+    with pytest.raises(il.Unmet):
+        run_graph(ledger, graph, Command(resume=True), config, task=task, step="trip")
+    assert bank.total() == 0

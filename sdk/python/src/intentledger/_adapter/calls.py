@@ -46,6 +46,11 @@ def running(
     mark = tool_call.set(call)
     try:
         yield call
+    except Exception as error:
+        member.error = error
+        if member.protected and not member.asked:  # Such as a toolset that asks for an approval.
+            member.failure = member.failure or error
+        raise
     finally:
         member.ended = True
         tool_call.reset(mark)
@@ -67,7 +72,7 @@ def unfounded_job(attempt: BaseAttempt) -> Work[list[Claim]]:
     """The finish would be refused over these when the model can no longer act, so it hears of them now."""
 
     async def read(job: Job) -> list[Claim]:
-        task = await job.scope.wait(tasks.get_task(job.cluster, attempt.task))
+        task = await job.scope.wait(tasks.get_task(attempt._state.cluster, attempt.task))
         return [c for c in task.open if c.unfounded and c.state == "committed"]
 
     return read

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim, intent_from
@@ -24,6 +25,7 @@ async def dry_claim(
     beside: Sequence[pb.PlannedClaim] = (),
     strict: bool = True,
     needs: Sequence[pb.Need] = (),
+    with_request: bool = True,
 ) -> pb.ClaimResponse:
     """Answers or raises as the claim would, had `cancelled` been cancelled and `beside` been claimed."""
     real = effect.request
@@ -31,7 +33,7 @@ async def dry_claim(
         attempt=real.attempt,
         intent=real.intent,
         provider=real.provider,
-        request=real.request,
+        request=real.request if with_request else b"",
         budget=real.budget,
         amount=real.amount,
         decisions=real.decisions,
@@ -45,6 +47,8 @@ async def dry_claim(
 
 async def judge_together(a: AttemptState, scope: Scope, effects: Sequence[Effect]) -> list[Verdict]:
     """The verdicts on claims that are all to be made."""
+    if usual := await _judge_at_once(a, scope, effects):
+        return usual
     verdicts = await _judge_each(a, scope, effects, [])
     planned = [_as_it_will_claim(a, effect, verdict) for effect, verdict in zip(effects, verdicts, strict=True)]
     replacing = [
@@ -61,6 +65,41 @@ async def judge_together(a: AttemptState, scope: Scope, effects: Sequence[Effect
             with suppress(Refused, NotFound):
                 await dry_claim(a, scope, effect, beside=_slots(effects))
     return verdicts
+
+
+async def _judge_at_once(a: AttemptState, scope: Scope, effects: Sequence[Effect]) -> list[Verdict]:
+    """Settles the usual turn, in which every call is new and would be granted, in one round trip.
+
+    Requests are left out, since they matter only to a slot that is taken. It is empty if the calls must be
+    judged one by one.
+    """
+    if any(effect.request.follows for effect in effects):
+        return []
+
+    async def judge(effect: Effect, own: Scope) -> Verdict:
+        beside = [_with_amount(other) for other in effects if other is not effect]
+        try:
+            return await dry_claim(
+                a, own, effect, beside=beside, strict=False, needs=_needs_outside(effects, effect), with_request=False
+            )
+        except (Refused, Invalid, NotFound) as refusal:
+            return refusal
+
+    verdicts = await scope.each([partial(judge, effect) for effect in effects])
+    for verdict in verdicts:
+        if isinstance(verdict, Unresolved):
+            return [verdict] * len(effects)  # Judging again would spend the same patience on it.
+    return verdicts if all(isinstance(v, pb.ClaimResponse) and v.granted for v in verdicts) else []
+
+
+def _needs_outside(effects: Sequence[Effect], effect: Effect) -> list[pb.Need]:
+    """What another of these calls is about to make cannot stand yet."""
+    return [need for need in effect.request.needs if not any(e is not effect and meets(e, need) for e in effects)]
+
+
+def _with_amount(effect: Effect) -> pb.PlannedClaim:
+    request = effect.request
+    return pb.PlannedClaim(intent=request.intent, budget=request.budget, amount=request.amount)
 
 
 def _as_it_will_claim(a: AttemptState, effect: Effect, verdict: Verdict) -> Effect:
@@ -88,8 +127,7 @@ async def _judge_each(a: AttemptState, scope: Scope, effects: Sequence[Effect], 
     for effect in effects:
         try:
             beside = granted + _slots(effects)
-            # What another of these calls is about to make cannot stand yet.
-            needs = [n for n in effect.request.needs if not any(e is not effect and meets(e, n) for e in effects)]
+            needs = _needs_outside(effects, effect)
             answer = await dry_claim(a, scope, effect, cancelled=replaced, beside=beside, strict=False, needs=needs)
         except Unresolved as refusal:
             return [refusal] * len(effects)  # Each of the others would spend the same patience on it.
@@ -101,6 +139,5 @@ async def _judge_each(a: AttemptState, scope: Scope, effects: Sequence[Effect], 
         )
         verdicts.append(differs(Claim(answer.claim)) if refused else answer)
         if answer.granted:
-            request = effect.request
-            granted.append(pb.PlannedClaim(intent=request.intent, budget=request.budget, amount=request.amount))
+            granted.append(_with_amount(effect))
     return verdicts

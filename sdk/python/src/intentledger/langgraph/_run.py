@@ -46,14 +46,14 @@ def run_graph(
     task: str,
     step: str,
     result: Callable[[Any], Any] = _last_message,
-    brief: bool = False,
+    brief: bool = True,
     **options: Unpack[StepOptions],
 ) -> Run:
     """Invokes a graph as one attempt at a step, unless the step is done.
 
     `result` takes the step's result from the final state. Take `task` and `step` from the business,
-    never from a thread, run or tool-call id: a retry must use the same. With `brief`, if the input's
-    `messages` end with the user's, a retry's briefing goes before that one, and so into the graph's state.
+    never from a thread, run or tool-call id: a retry must use the same. If the input's `messages` end
+    with the user's, a retry's briefing goes at the start of that one, unless `brief` is False.
 
     If a protected call was left undone and nothing has filled its slot since, this releases the step
     and raises Unmet. If the step is done but an effect of it has been cancelled since, it raises Undone.
@@ -85,7 +85,7 @@ async def arun_graph(
     task: str,
     step: str,
     result: Callable[[Any], Any] = _last_message,
-    brief: bool = False,
+    brief: bool = True,
     **options: Unpack[StepOptions],
 ) -> Run:
     """`run_graph` for asyncio."""
@@ -123,12 +123,29 @@ def _takes_briefing(attempt: BaseAttempt, input: Any) -> bool:
 
 
 def _briefed(input: Mapping[str, Any], briefing: str) -> Mapping[str, Any]:
-    """It takes the form of the message beside it, since a graph need not convert its messages."""
+    """It adds no message, since a graph may count them to tell its first turn."""
     if not briefing:
         return input
     *earlier, latest = input["messages"]
-    forms: dict[type, Any] = {str: briefing, tuple: ("user", briefing), dict: {"role": "user", "content": briefing}}
-    return {**input, "messages": [*earlier, forms.get(type(latest), HumanMessage(briefing)), latest]}
+    return {**input, "messages": [*earlier, _opening_with(briefing, latest)]}
+
+
+def _opening_with(briefing: str, message: Any) -> Any:
+    """The message keeps its form, since a graph need not convert its messages."""
+
+    def prefixed(content: Any) -> Any:
+        return (
+            f"{briefing}\n\n{content}" if isinstance(content, str) else [{"type": "text", "text": briefing}, *content]
+        )
+
+    if isinstance(message, str):
+        return prefixed(message)
+    if isinstance(message, HumanMessage):
+        return message.model_copy(update={"content": prefixed(message.content)})
+    if isinstance(message, Mapping):
+        return {**message, "content": prefixed(message["content"])}
+    role, content = message
+    return role, prefixed(content)
 
 
 def _saver(graph: Runnable[Any, Any]) -> BaseCheckpointSaver[Any] | None:

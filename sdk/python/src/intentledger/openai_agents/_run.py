@@ -22,10 +22,10 @@ from agents import (
 from agents.run_config import CallModelData, ModelInputData
 from openai.types.responses import ResponseFunctionToolCall
 
-from .._adapter.run import Conversation, Run, Waiting, run_step
-from .._adapter.turns import Planned
+from .._adapter.run import Run, Waiting, conversing, framework_options
 from .._asyncio import AsyncLedger
-from ._tools import RunInProgress, current_run, planned
+from ..errors import Finished
+from ._tools import Asked, RunInProgress, current_run
 
 Input = str | list[TResponseInputItem] | RunState[Any]
 Result = RunResult | RunResultStreaming
@@ -49,21 +49,20 @@ async def run_agent(
     With `on_event`, which may be async, the run is streamed. If it pauses, the step is released. If a protected
     call was left undone and nothing has filled its slot since, it is released and this raises Unmet.
     """
-
-    async def work(conversation: Conversation, rest: dict[str, Any]) -> Run[Result]:
+    async with conversing(ledger, task, step, options) as conversation:
+        if isinstance(conversation, Finished):
+            return Run(conversation.result)
         resumed = input.get_interruptions() if isinstance(input, RunState) else []
         await conversation.start(_waiting(resumed), brief=brief)
-        run = RunInProgress(conversation)
-        rest["hooks"] = _Hooks(run, resumed, rest.get("hooks"))
+        run, rest = RunInProgress(conversation, _asked(resumed)), framework_options(options)
+        rest["hooks"] = _Hooks(run, rest.get("hooks"))
         if conversation.briefing:
             rest["run_config"] = _briefed(rest.get("run_config"), conversation.briefing)
         ran = await _run(run, agent, input, on_event, rest)
         if not ran.interruptions and ran.checkpoint_reason is None:
             return Run(await conversation.finish(result(ran)), native=ran)
-        await conversation.pause(_waiting(ran.interruptions), _planned(ran.interruptions))
+        await conversation.pause(_waiting(ran.interruptions), [call.planned() for call in _asked(ran.interruptions)])
         return Run(paused=True, native=ran)
-
-    return await run_step(ledger, task, step, options, work)
 
 
 async def _run(
@@ -104,23 +103,22 @@ def _waiting(approvals: Sequence[ToolApprovalItem]) -> Waiting:
     return [(item.call_id or "", item.name or "", item.arguments or "") for item in approvals]
 
 
-def _planned(approvals: Sequence[ToolApprovalItem]) -> list[Planned]:
-    return [planned(i.agent, i.raw_item) for i in approvals if isinstance(i.raw_item, ResponseFunctionToolCall)]
+def _asked(approvals: Sequence[ToolApprovalItem]) -> list[Asked]:
+    return [Asked(i.agent, i.raw_item) for i in approvals if isinstance(i.raw_item, ResponseFunctionToolCall)]
 
 
 class _Hooks(RunHooks[Any]):
     """Learns each turn's calls before any of them starts, and passes every hook on to the caller's own."""
 
-    def __init__(self, run: RunInProgress, resumed: Sequence[ToolApprovalItem], own: RunHooks[Any] | None) -> None:
+    def __init__(self, run: RunInProgress, own: RunHooks[Any] | None) -> None:
         self._run, self._own = run, own or RunHooks()
-        run.turn, run.resumed = _planned(resumed), resumed
         for name in dir(RunHooks):
             if name.startswith("on_") and name not in vars(_Hooks):
                 setattr(self, name, getattr(self._own, name))
 
     async def on_llm_end(self, context: RunContextWrapper[Any], agent: Agent[Any], response: ModelResponse) -> None:
-        asked = (item for item in response.output if isinstance(item, ResponseFunctionToolCall))
-        self._run.turn, self._run.resumed = [planned(agent, call) for call in asked], []
+        calls = (item for item in response.output if isinstance(item, ResponseFunctionToolCall))
+        await self._run.new_turn(context, [Asked(agent, call) for call in calls])
         await self._own.on_llm_end(context, agent, response)
 
 
