@@ -166,4 +166,4 @@ var bugs = append([]bug{
 	{"a tombstone that is lost when it leaves memory", []edit{
 		{"ledger/tombstone.go", "w.Put(t.numberedKey(familyChunk, 0), c.buf)", "w.Delete(t.numberedKey(familyChunk, 0))"},
 	}},
-}, slices.Concat(damageBugs, ruleBugs, tourBugs)...)
+}, slices.Concat(damageBugs, ruleBugs, tourBugs, stepBugs)...)

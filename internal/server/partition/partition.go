@@ -254,8 +254,7 @@ func (p *Partition) Lead(term uint64, inherited *wire.Bequest) {
 	p.lead.inherit(inherited)
 	p.closeLoader()
 	p.loader = newLoader(&p.tasks, p.replica, p.evict, p.replica.Resume)
-	blocked := func(q *replica.Request) bool { return p.tasks.get(q.Task).task.Blocked(q.Command) }
-	p.waiters = newWaiters(blocked, p.propose, p.replica.Start)
+	p.waiters = newWaiters(&p.tasks, p.propose, p.replica.Start)
 	if p.restoring() {
 		return // Its tasks are not whole yet, so they get no leases or chores.
 	}

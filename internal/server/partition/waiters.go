@@ -30,7 +30,7 @@ const (
 )
 
 type waiters struct {
-	blocked func(*replica.Request) bool
+	rules   waitRules
 	propose func(*replica.Request)
 	start   func(replica.Job, func() (done bool))
 
@@ -43,13 +43,23 @@ type waiters struct {
 	checking, outOfCredit []*waitingTask
 }
 
+// waitRules go by the leader's memory, which runs ahead of the commit.
+type waitRules interface {
+	blocked(q *replica.Request) bool
+	// version is another after each change to a task, and never 0.
+	version(task ledger.Key) uint64
+}
+
+func (c *cache) blocked(q *replica.Request) bool { return c.get(q.Task).task.Blocked(q.Command) }
+
+func (c *cache) version(task ledger.Key) uint64 { return c.get(task).task.End() + 1 }
+
 type waitingTask struct {
-	key     ledger.Key
-	byWant  map[want]*waitQueue
-	queues  rescanList[*waitQueue]
-	all     rescanList[*parked]
-	changes uint64 // plus 1
-	credit  int
+	key    ledger.Key
+	byWant map[want]*waitQueue
+	queues rescanList[*waitQueue]
+	all    rescanList[*parked]
+	credit int
 
 	inChecking, inOutOfCredit bool
 }
@@ -75,13 +85,13 @@ type parked struct {
 	request         *replica.Request
 	queue           *waitQueue
 	inQueue, inTask *list.Element
-	checkedAt       uint64 // the task's changes then
+	checkedAt       uint64 // the task's version then
 	woken           bool
 }
 
-func newWaiters(blocked func(*replica.Request) bool, propose func(*replica.Request), start func(replica.Job, func() bool)) *waiters {
+func newWaiters(rules waitRules, propose func(*replica.Request), start func(replica.Job, func() bool)) *waiters {
 	return &waiters{
-		blocked: blocked, propose: propose, start: start,
+		rules: rules, propose: propose, start: start,
 		tasks: map[ledger.Key]*waitingTask{}, woken: map[*replica.Request]*parked{},
 	}
 }
@@ -126,7 +136,6 @@ func (ws *waiters) answered(q *replica.Request) {
 // changed says that a change to a task is committed.
 func (ws *waiters) changed(task ledger.Key) {
 	if t := ws.tasks[task]; t != nil {
-		t.changes++
 		ws.rescan(t)
 	}
 }
@@ -134,7 +143,7 @@ func (ws *waiters) changed(task ledger.Key) {
 func (ws *waiters) add(q *replica.Request) *parked {
 	t := ws.tasks[q.Task]
 	if t == nil {
-		t = &waitingTask{key: q.Task, byWant: map[want]*waitQueue{}, changes: 1}
+		t = &waitingTask{key: q.Task, byWant: map[want]*waitQueue{}}
 		ws.tasks[t.key] = t
 	}
 	wanted := wantOf(q.Command.GetOp())
@@ -262,7 +271,7 @@ func (ws *waiters) wakeHead(queue *waitQueue) {
 // wakeAnywhere finds a request that can pass although one before it in its queue cannot. It may
 // have been fenced, or that one may wait for something more.
 func (ws *waiters) wakeAnywhere(w *parked) {
-	if w.woken || !w.queue.hasRoom() || w.checkedAt == w.queue.task.changes {
+	if w.woken || !w.queue.hasRoom() {
 		return
 	}
 	ws.wakeHead(w.queue) // Those who came first go first.
@@ -275,12 +284,12 @@ func (queue *waitQueue) hasRoom() bool { return queue.woken < queue.window }
 
 // passes asks once for each change. The request must be woken if it returns true.
 func (ws *waiters) passes(w *parked) bool {
-	changes := w.queue.task.changes
-	if w.checkedAt == changes {
+	version := ws.rules.version(w.request.Task)
+	if w.checkedAt == version {
 		return false
 	}
-	w.checkedAt = changes
-	return !ws.blocked(w.request)
+	w.checkedAt = version
+	return !ws.rules.blocked(w.request)
 }
 
 // bounce ends the waits. The woken requests are the replica's to bounce.

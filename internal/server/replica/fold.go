@@ -75,7 +75,9 @@ func hasFacts(e *pb.Entry) bool {
 }
 
 // InStep reports whether the machine holds exactly the applied entries.
-func (r *Replica) InStep() bool { return !r.stale && !r.Loading() && len(r.proposals) == 0 && !r.closed }
+func (r *Replica) InStep() bool {
+	return !r.stale && !r.Loading() && len(r.proposals) == 0 && !r.closed
+}
 
 func (r *Replica) apply(e *pb.Entry) {
 	if len(r.proposals) > 0 && r.proposals[0].term != e.GetTerm() {

@@ -1,0 +1,75 @@
+package partition
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+const testLease = 5 * time.Second
+
+// pause is what a node does after standing still: its clock skips all but the first 100 ms.
+func (g *group) pause(d time.Duration) {
+	const unnoticed = 100 * time.Millisecond
+	g.now += unnoticed
+	g.paused += d - unnoticed
+	g.leader().partition.Resumed()
+}
+
+func (g *group) liveAttempts() int { return g.leader().partition.lead.liveAttempts }
+
+func (g *group) renews(a *v1.Attempt) bool {
+	response := g.do(&v1.RenewRequest{Attempts: []*v1.Attempt{a}}).GetRenew()
+	return len(response.Fenced)+len(response.Unreached) == 0
+}
+
+func TestRepeatedPausesEndADeadLeaseAndNoLiveOne(t *testing.T) {
+	for pause, mostAwake := range map[time.Duration]time.Duration{250 * time.Millisecond: 7 * time.Second, time.Minute: 2 * testLease} {
+		t.Run(pause.String(), func(t *testing.T) {
+			g := newGroup(t)
+			live := g.begin("live", "s", testLease)
+			g.begin("dead", "s", testLease)
+			for end := g.now + mostAwake; g.now < end; {
+				g.run(min(3*time.Second, end-g.now))
+				g.pause(pause)
+				if !g.renews(live) {
+					t.Fatal("the live attempt is fenced")
+				}
+			}
+			g.run(50 * time.Millisecond)
+			if got := g.liveAttempts(); got != 1 {
+				t.Fatalf("%d attempts are live", got)
+			}
+		})
+	}
+}
+
+func TestALongPauseGivesALeaseAFullTerm(t *testing.T) {
+	g := newGroup(t)
+	g.begin("trip", "s", testLease)
+	g.run(testLease - time.Second)
+	g.pause(2 * time.Second)
+	g.run(testLease - 50*time.Millisecond)
+	if g.liveAttempts() != 1 {
+		t.Fatal("it ended early")
+	}
+	g.run(100 * time.Millisecond)
+	if g.liveAttempts() != 0 {
+		t.Fatal("it has more than a term")
+	}
+}
+
+func TestLeasesThatEndTogetherExpireInSlices(t *testing.T) {
+	g := newGroup(t)
+	begun := g.sendMany(1000, func(i int) any { return g.beginning(fmt.Sprint(i), "s", testLease) })
+	g.await(begun...)
+	all := &v1.RenewRequest{}
+	for _, c := range begun {
+		all.Attempts = append(all.Attempts, c.result.GetBegin().Attempt)
+	}
+	g.do(all)
+	g.until("all have expired", func() bool { return g.liveAttempts() == 0 })
+	g.demandShortPasses()
+}

@@ -1,0 +1,150 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/wire"
+)
+
+// A waitingRoom is waiters with made-up rules, which counts the checks.
+type waitingRoom struct {
+	*waiters
+	isBlocked func(*replica.Request) bool
+	checks    int
+	changes   uint64
+	proposed  []*replica.Request
+}
+
+var waitedTask = ledger.Key{Name: "trip"}
+
+func newWaitingRoom() *waitingRoom {
+	r := &waitingRoom{isBlocked: func(*replica.Request) bool { return true }}
+	propose := func(q *replica.Request) { r.proposed = append(r.proposed, q) }
+	r.waiters = newWaiters(r, propose, func(replica.Job, func() bool) {})
+	return r
+}
+
+func (r *waitingRoom) parkClaims(n int, subject func(i int) string) (requests []*replica.Request) {
+	for i := range n {
+		op := wire.OpOf(&v1.ClaimRequest{Intent: &v1.Intent{Kind: "seat", Subject: subject(i)}})
+		q := &replica.Request{Task: waitedTask, Command: wire.ForOp(namespace, op), WaitUntil: time.Minute}
+		r.park(q)
+		requests = append(requests, q)
+	}
+	return requests
+}
+
+func (r *waitingRoom) blocked(q *replica.Request) bool {
+	r.checks++
+	return r.isBlocked(q)
+}
+
+func (r *waitingRoom) version(ledger.Key) uint64 { return r.changes + 1 }
+
+func (r *waitingRoom) change() {
+	r.changes++
+	r.changed(waitedTask)
+	finish(r.step)
+}
+
+func ownSlot(i int) string { return fmt.Sprint(i) }
+func oneSlot(int) string   { return "12a" }
+
+func TestAChangeCostsFewChecksHoweverManyWait(t *testing.T) {
+	const n = 10_000
+	r := newWaitingRoom()
+	r.parkClaims(n, ownSlot)
+	for range n { // The doubts are settled one by one, and the last opens the gate.
+		r.change()
+	}
+	if r.checks > n*checksPerChange || len(r.proposed) > 0 {
+		t.Fatalf("%d changes took %d checks, and woke %d", n, r.checks, len(r.proposed))
+	}
+	r.isBlocked = func(*replica.Request) bool { return false }
+	r.change()
+	if len(r.proposed) != n {
+		t.Fatalf("the open gate woke %d without a tick", len(r.proposed))
+	}
+}
+
+func TestARequestThatCanPassIsFoundBehindManyThatCannot(t *testing.T) {
+	const n = 10_000
+	for name, subject := range map[string]func(int) string{"one slot": oneSlot, "a slot each": ownSlot} {
+		r := newWaitingRoom()
+		last := r.parkClaims(n, subject)[n-1]
+		r.isBlocked = func(q *replica.Request) bool { return q != last }
+		r.change()
+		for range 2 * n / checksPerTick {
+			r.tick(0)
+			finish(r.step)
+		}
+		if !slices.Equal(r.proposed, []*replica.Request{last}) || r.checks > n {
+			t.Errorf("%s: %d checks woke %d", name, r.checks, len(r.proposed))
+		}
+	}
+}
+
+func TestAQueueThatCanAllPassTakesFewRounds(t *testing.T) {
+	const n = 20_000
+	r := newWaitingRoom()
+	requests := r.parkClaims(n, oneSlot)
+	r.isBlocked = func(*replica.Request) bool { return false }
+	r.change()
+	for rounds, answered := 0, 0; answered < n; rounds++ {
+		if rounds > 2*n/maxWindow {
+			t.Fatalf("%d rounds answered %d", rounds, answered)
+		}
+		for _, q := range r.proposed[answered:] {
+			r.answered(q)
+		}
+		answered = len(r.proposed)
+		finish(r.step)
+	}
+	if !slices.Equal(r.proposed, requests) || r.has(waitedTask) {
+		t.Fatal("they were not woken once each in order, or the task is still listed")
+	}
+}
+
+func TestAWaitEndsOnceByItsTimeOrItsCaller(t *testing.T) {
+	r := newWaitingRoom()
+	requests := r.parkClaims(3, oneSlot)
+	requests[1].Unpark()
+	r.tick(time.Minute)
+	finish(r.step)
+	gone := requests[1]
+	if len(r.proposed) != 2 || slices.Contains(r.proposed, gone) || r.has(waitedTask) {
+		t.Fatalf("%d are proposed", len(r.proposed))
+	}
+}
+
+func TestASlotPassesDownItsQueueInLinearTime(t *testing.T) {
+	const n = 500
+	g := newGroup(t)
+	begun := g.sendMany(n, func(i int) any { return g.beginning("trip", fmt.Sprint(i), time.Minute) })
+	g.await(begun...)
+	g.leader().judged = 0
+	claims := g.sendMany(n, func(i int) any {
+		return &v1.ClaimRequest{
+			Attempt: begun[i].result.GetBegin().Attempt, ClaimId: g.unique(), Provider: "air",
+			Intent: &v1.Intent{Kind: "seat"}, WaitMs: 30_000,
+		}
+	})
+	for i, c := range claims {
+		g.await(c)
+		if !c.result.GetClaim().Granted {
+			t.Fatalf("claim %d is answered %v", i, c.result)
+		}
+		g.do(&v1.FailRequest{Attempt: begun[i].result.GetBegin().Attempt, Token: c.result.GetClaim().Claim.Token, Declined: true})
+	}
+	// Each is refused, granted and declined, and may be woken in vain once.
+	if judged := g.leader().judged; judged > 4*n {
+		t.Errorf("%d commands were judged", judged)
+	}
+	g.demandShortPasses()
+}
