@@ -68,7 +68,7 @@ var bugs = append([]bug{
 			"last.requests, r.newReads = append(last.requests, r.newReads...), nil\n}\nif len(r.newReads) == 0 {"},
 	}},
 	{"an unknown outcome reported as a refusal", []edit{
-		{"node/router.go", "c.fail(connect.CodeUnavailable, \"no majority of", "c.fail(connect.CodeFailedPrecondition, \"no majority of"},
+		{"shard/router.go", "c.Fail(connect.CodeUnavailable, \"no majority of", "c.Fail(connect.CodeFailedPrecondition, \"no majority of"},
 	}},
 	{"an expiry by the leases of an old term", []edit{
 		{"partition/partition.go", "\tholds\n", "\tholds\ndeposed *leadership\n"},
@@ -76,11 +76,11 @@ var bugs = append([]bug{
 		{"partition/partition.go", "p.waiters.tick(now)", "p.waiters.tick(now)\nfor p.deposed != nil && !p.deposed.checkNextLease(now) {\n}"},
 	}},
 	{"a paused leader that expires every lease", []edit{
-		{"node/node.go", "n.now += min(gap, longestGap)", "n.now += gap"},
-		{"node/node.go", "n.resumed()", "_ = n.resumed"},
+		{"loop/clock.go", "c.Now += min(gap, longestGap)", "c.Now += gap"},
+		{"shard/shard.go", "s.resumed()", "_ = s.resumed"},
 	}},
 	{"an answer meant for an earlier start of the node", []edit{
-		{"node/forward.go", " && a.Run == n.run", ""},
+		{"shard/forward.go", " && a.Run == s.Run", ""},
 	}},
 	{"a parked call that is dropped when its leader steps down", []edit{
 		{"partition/waiters.go", "w.request.Bounce()", ""},
@@ -105,7 +105,7 @@ var bugs = append([]bug{
 		{"directory/level.go", "levelKnownFor:\n\t\t\treturn 0", "levelKnownFor || known.level == 0:\nif len(m.known) == 0 {\nreturn 0\n}"},
 	}},
 	{"a node that goes on at a level that it does not know", []edit{
-		{"node/level.go", "return level <= n.Level", "return true"},
+		{"shard/level.go", "return level <= s.Level", "return true"},
 	}},
 	{"a follower that puts its own release's lease in a fact", []edit{
 		{"ledger/follow.go", "t.refold(&f, t.env.Observer)", "f.leaseMs = min(f.leaseMs, 2000)\nt.refold(&f, t.env.Observer)"},

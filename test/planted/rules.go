@@ -12,7 +12,7 @@ var ruleBugs = []bug{
 		{"partition/judge.go", "ClaimedAt()}).GetNeedsToken()", "ClaimedAt()}) == nil"},
 	}},
 	{"a node that goes by its own wrong clock", []edit{
-		{"node/clock.go", "n.unixMs = (n.lastPass + time.Duration(n.agreedOffset)).Milliseconds()", "_ = n.agreedOffset"},
+		{"clock/clock.go", "return (uptime + time.Duration(o)).Milliseconds()", "return wallMs"},
 	}},
 	{"a chore that shows an old claim as new", []edit{
 		{"partition/leadership.go", "c.SearchOnly = c.SearchOnly ||", "c.ClaimedAtMs = l.UnixMs()\nc.SearchOnly = c.SearchOnly ||"},

@@ -66,11 +66,12 @@ func (p *process) submit(command *wire.Command, answer func(*wire.Reply)) (aband
 			answer(copied)
 		})
 	}}
-	p.post(func() {
+	l := p.loops[p.node.Assign(call)]
+	l.Post(func() {
 		p.openCalls++
-		p.node.Submit(call)
+		l.Submit(call)
 	})
-	return func() { p.post(func() { p.node.Abandon(call) }) }
+	return func() { l.Post(func() { l.Abandon(call) }) }
 }
 
 func decode[T any, P interface {

@@ -99,17 +99,22 @@ func (h *history) member(p *process) bool {
 	return p != nil && p.dir != nil && p.dir.Cluster == h.cluster
 }
 
-// observe looks at a node's replicas after a pass. Its reads may be the first to find damage.
-func (h *history) observe(p *process) error {
+// observe looks at a loop's replicas after its pass. Its reads may be the first to find damage.
+func (h *history) observe(l *simLoop) error {
+	p := l.p
 	if !h.member(p) || h.restoring {
 		return nil
 	}
 	return storage.CatchDamage(func() error {
-		replicas := p.node.Replicas()
-		if !slices.EqualFunc(p.views, replicas, func(v *view, r *replica.Replica) bool { return v.Replica == r }) {
-			p.views = h.renewViews(p, replicas)
+		replicas := l.Replicas()
+		if !slices.EqualFunc(l.views, replicas, func(v *view, r *replica.Replica) bool { return v.Replica == r }) {
+			l.views = h.renewViews(p, replicas)
+			p.views = nil
+			for _, each := range p.loops {
+				p.views = append(p.views, each.views...)
+			}
 		}
-		for _, v := range p.views {
+		for _, v := range l.views {
 			h.watchLeader(p, v)
 			h.watchLog(p, v)
 			if standing := v.InGoodStanding(); standing != v.standing {

@@ -16,6 +16,7 @@ type lane struct {
 type job struct {
 	work func() error
 	done func()
+	loop *simLoop
 	ran  bool
 	ends []logEnd // what a write to the log makes durable
 }
@@ -33,14 +34,15 @@ func logEnds(log *storage.Log) []logEnd {
 	return ends
 }
 
-// Run implements node.Env.
-func (p *process) Run(which node.Lane, work func() error, done func()) {
-	j := job{work: work, done: done}
+// Run implements loop.Env.
+func (l *simLoop) Run(which node.Lane, work func() error, done func()) {
+	p, j := l.p, job{work: work, done: done, loop: l}
 	if which == node.LogLane {
 		j.ends = logEnds(p.store.Log)
 	}
-	l := &p.lanes[which]
-	if l.jobs = append(l.jobs, j); len(l.jobs) == 1 {
+	queue := &p.lanes[which]
+	queue.jobs = append(queue.jobs, j)
+	if len(queue.jobs) == 1 {
 		p.beginJob(which)
 	}
 }
@@ -77,7 +79,7 @@ func (p *process) endJob(which node.Lane) {
 	}
 	l := &p.lanes[which]
 	done, err := l.jobs[0].done, l.failed
-	p.post(func() {
+	finish := func() {
 		switch {
 		case p.err != nil:
 		case err != nil:
@@ -85,7 +87,13 @@ func (p *process) endJob(which node.Lane) {
 		default:
 			done()
 		}
-	})
+	}
+	waiting := l.jobs[0].loop
+	if which == node.ReadLane { // Its jobs may end in any order.
+		p.w.after(p.w.around(p.w.diskTime), func() { waiting.Post(finish) })
+	} else {
+		waiting.Post(finish)
+	}
 	if l.jobs = l.jobs[1:]; len(l.jobs) > 0 {
 		p.beginJob(which)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/loop"
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/storage/memdisk"
@@ -33,19 +34,20 @@ type machine struct {
 	ranNextRelease bool
 	restored       bool // its next process is told that the disk was put back
 
-	rate   float64 // of its monotonic clock
-	wallMs int64   // how far its wall clock is off
+	pieceOfWork time.Duration // what its CPU takes for one
+	rate        float64       // of its monotonic clock
+	wallMs      int64         // how far its wall clock is off
 
 	// Faults may overlap, so these count them.
-	paused, full int
-	hung, slow   [node.Lanes]int
+	paused, shardsStalled, full int
+	hung, slow                  [node.Lanes]int
 
 	suspect  bool // it lost data, and has not been in good standing since
 	spoiled  bool // its disk has had damage since it was last opened
 	ruined   bool // it has had damage of any extent, which may be beyond repair
 	backup   *backup
 	storedID uint64 // the member that its disk belongs to, or 0
-	stalls   []span // in which its loop did not run
+	stalls   []span // in which one of its loops did not run, in order and apart
 
 	lostRecordsAt time.Duration // when its log last opened with an end that it could not vouch for
 }
@@ -59,6 +61,7 @@ func (w *world) addMachine(join ...string) {
 	i := len(w.machines)
 	m := &machine{
 		w: w, join: join, disk: memdisk.New(w.Uint64()), tuning: w.drawTuning(), rate: 1, wallMs: w.Int64N(100),
+		pieceOfWork: w.drawPieceOfWork(),
 		eraseWithin: pick(w.dice, 0, time.Second),
 		member:      &v1.Member{Name: nodeName(i), Rack: fmt.Sprint("r", i%w.racks), Addr: nodeName(i), PeerAddr: nodeName(i)},
 	}
@@ -79,7 +82,12 @@ func (m *machine) start() {
 		m.disk.Fail(w.IntN(4))
 	}
 	w.tracef(m, "starts")
-	p := &process{machine: m, runs: m.release, passedAt: w.now}
+	p := &process{machine: m, runs: m.release, clockReadAt: w.now}
+	var loops []loop.Env
+	for i := range 1 + w.drawShards() {
+		l := &simLoop{p: p, index: i, passedAt: w.now}
+		p.loops, loops = append(p.loops, l), append(loops, l)
+	}
 	m.ranNextRelease = m.ranNextRelease || m.release == nextRelease
 	m.process = p
 	err := storage.CatchDamage(func() (err error) {
@@ -92,7 +100,7 @@ func (m *machine) start() {
 		m.spoiled = false                         // Opening isolates all damage, so no later read may meet any.
 		w.history.synced(m, logEnds(p.store.Log)) // recovery syncs what it finds
 		p.node, err = node.New(node.Config{
-			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Tuning: m.tuning, RepairAfter: w.repairAfter,
+			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Loops: loops, Tuning: m.tuning, RepairAfter: w.repairAfter,
 			EraseWithin: m.eraseWithin, Level: m.release.level(), Probe: &probe{process: p}, Restored: m.restored,
 			Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: slog.New(&logHandler{m: m}),
 		}, 0, m.unixMs())
@@ -102,7 +110,10 @@ func (m *machine) start() {
 		m.died(err)
 		return
 	}
-	p.startTicking()
+	for i, l := range p.loops {
+		l.Loop = p.node.Loops()[i]
+		l.startTicking()
+	}
 	w.moment(momentStart, m)
 }
 
@@ -191,7 +202,27 @@ func (m *machine) resume() {
 	}
 }
 
-// awake is how long the machine's loop has been running since a time. A node cannot tell the
+// stallShards stops all loops but the control loop, as one endless request on each would.
+func (m *machine) stallShards() (resume func()) {
+	m.shardsStalled++
+	return func() {
+		m.shardsStalled--
+		if m.process != nil {
+			m.process.wake()
+		}
+	}
+}
+
+// noteStall takes a span that has just ended. Those of several loops may overlap.
+func (m *machine) noteStall(s span) {
+	for len(m.stalls) > 0 && m.stalls[len(m.stalls)-1].to > s.from {
+		s.from = min(s.from, m.stalls[len(m.stalls)-1].from)
+		m.stalls = m.stalls[:len(m.stalls)-1]
+	}
+	m.stalls = append(m.stalls, s)
+}
+
+// awake is how long the machine's loops have been running since a time. A node cannot tell the
 // first part of a stall from a slow pass, so that part counts.
 func (m *machine) awake(since time.Duration) time.Duration {
 	total := m.w.now - since

@@ -105,7 +105,7 @@ func (w *world) send(from *process, addr string, e *wire.Envelope) {
 			if w.Envelopes {
 				w.tracef(to, "from %v: %v", from, copied)
 			}
-			p.post(func() { p.node.Receive(from.member.PeerAddr, copied) })
+			p.receive(from.member.PeerAddr, copied)
 		default:
 			w.refuse(to, from)
 		}

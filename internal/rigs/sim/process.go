@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"intentledger/internal/server/directory"
@@ -13,9 +14,6 @@ import (
 const (
 	unnoticedStall = 100 * ms
 	handOverWithin = 2 * time.Second
-	// A node that asks for this many passes in a row would burn a core.
-	maxEagerPasses = 5000
-	pieceOfWork    = 20 * time.Microsecond
 )
 
 // process is one node on one opening of a disk. It stands in for package host, and
@@ -28,97 +26,69 @@ type process struct {
 	dir   *directory.Map // nil while the node is outside any cluster
 	id    uint64
 
-	clock    time.Duration
-	passedAt time.Duration
-	spent    time.Duration // in this pass
-	inbox    []func()
-	due      bool // a pass is on the agenda
-	eager    int
-	lanes    [node.Lanes]lane
-	err      error
-	leaveBy  time.Duration // set once it has been asked to stop
-	ended    bool
-	unsent   bool // its end took with it the envelopes that had not arrived
+	loops       []*simLoop
+	clock       time.Duration
+	clockReadAt time.Duration
+	lanes       [node.Lanes]lane
+	err         error
+	leaveBy     time.Duration // set once it has been asked to stop
+	ended       bool
+	unsent      bool // its end took with it the envelopes that had not arrived
 
 	openCalls int
 	replies   []func() // of this pass; they are judged once its commits are known
-	views     []*view
+	views     []*view  // of all its loops
 }
 
-func (p *process) startTicking() {
-	var tick func()
-	tick = func() {
-		if !p.ended {
-			p.w.after(time.Duration(float64(node.TickEvery)/p.rate), tick)
-			p.pass()
-		}
-	}
-	p.w.after(p.w.around(p.w.loopTime), tick)
+// readClock returns the process's monotonic clock.
+func (p *process) readClock() time.Duration {
+	p.clock += time.Duration(float64(p.w.now-p.clockReadAt) * p.rate)
+	p.clockReadAt = p.w.now
+	return p.clock
 }
 
-// post gives the loop something to do.
-func (p *process) post(do func()) {
-	p.inbox = append(p.inbox, do)
-	p.wake()
-}
+// post gives the control loop something to do.
+func (p *process) post(do func()) { p.loops[node.Control].Post(do) }
 
 func (p *process) wake() {
-	if !p.due {
-		p.due = true
-		p.w.after(p.w.around(p.w.loopTime), func() {
-			p.due = false
-			p.pass()
-		})
+	for _, l := range p.loops {
+		l.wake()
 	}
 }
 
-func (p *process) pass() {
-	w := p.w
-	if p.ended || p.paused > 0 {
-		return
+// receive gives an envelope to the loops that it concerns.
+func (p *process) receive(from string, e *wire.Envelope) {
+	recipients := p.node.Recipients(e)
+	for i, l := range p.loops {
+		receive := func() { l.Receive(from, e) }
+		switch {
+		case recipients&(1<<i) != 0:
+			l.Post(receive)
+		case i == node.Control:
+			l.inbox = append(l.inbox, receive)
+		}
 	}
-	if w.now-p.passedAt > unnoticedStall {
-		p.stalls = append(p.stalls, span{p.passedAt, w.now})
-	}
-	p.clock += time.Duration(float64(w.now-p.passedAt) * p.rate)
-	p.passedAt, p.spent = w.now, 0
+}
 
-	var more, left bool
-	damage := storage.CatchDamage(func() error {
-		p.node.Advance(p.clock, p.unixMs())
-		for _, do := range p.inbox {
-			do()
-		}
-		if left = p.leaveBy != 0 && (p.node.Leave() || w.now > p.leaveBy); !left {
-			more = p.node.Flush()
-		}
-		return nil
-	})
-	clear(p.inbox)
-	p.inbox = p.inbox[:0]
-	p.err = cmp.Or(p.err, damage, w.history.observe(p))
-	if left || p.err != nil {
-		if p.node.Close(); p.openCalls != 0 {
-			w.fail(checkOneReply, "%v closed with %d calls unanswered", p, p.openCalls)
-		}
+// leave has every loop lead nothing from now on.
+func (p *process) leave() {
+	for _, l := range p.loops {
+		l.Leave()
 	}
-	for _, judge := range p.replies {
-		judge()
-	}
-	p.replies = p.replies[:0]
+}
 
-	switch {
-	case p.err != nil:
-		p.died(p.err)
-	case left:
-		p.exit()
-	case !more:
-		p.eager = 0
-	default:
-		if p.eager++; p.eager > maxEagerPasses {
-			w.fail(checkProgress, "the loop of %v spins", p)
-		}
-		p.wake()
+func (p *process) hasLeft() bool {
+	handedOver := !slices.ContainsFunc(p.loops, func(l *simLoop) bool { return !l.left })
+	return p.leaveBy != 0 && (handedOver || p.w.now > p.leaveBy)
+}
+
+// closeLoops answers the open calls of a node that is ending.
+func (p *process) closeLoops() {
+	for _, l := range p.loops {
+		l.Close()
+	}
+	if p.openCalls != 0 {
+		p.w.fail(checkOneReply, "%v closed with %d calls unanswered", p, p.openCalls)
 	}
 }
 
@@ -138,12 +108,6 @@ func (p *process) exit() {
 
 // Send implements node.Env.
 func (p *process) Send(addr string, e *wire.Envelope) { p.w.send(p, addr, e) }
-
-// Spent implements node.Env. The node asks between pieces of work, so each question is charged for one.
-func (p *process) Spent() time.Duration {
-	p.spent += pieceOfWork
-	return p.spent
-}
 
 // Publish implements node.Env.
 func (p *process) Publish(d *wire.Directory) {

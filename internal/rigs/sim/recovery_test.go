@@ -278,7 +278,7 @@ func TestOneLostDiskNeedsNoOperatorAfterItsPeersRebooted(t *testing.T) {
 		s.writes(leader, 1, 100*ms)
 		leader.kill()
 		leader.start()
-		leader.process.node.Leave() // so that it reports its log, but does not campaign
+		leader.process.leave() // so that it reports its log, but does not campaign
 		each([]*machine{b, c}, (*machine).start)
 		s.within(time.Second, "both have a floor", func() bool {
 			return !slices.ContainsFunc([]*machine{b, c}, func(m *machine) bool {

@@ -90,6 +90,18 @@ func drawShape(d dice) shape {
 	return s
 }
 
+// drawShards differs from start to start. Most have few, because every loop's ticks cost time to simulate.
+func (w *world) drawShards() int { return pick(w.dice, 1, 1, 2, 3) }
+
+// drawPieceOfWork is sometimes so large that a slice of work ends after a step or two.
+func (w *world) drawPieceOfWork() time.Duration {
+	const usual = 2 * time.Microsecond
+	if !w.tiny {
+		return usual
+	}
+	return pick(w.dice, usual, 20*time.Microsecond, 400*time.Microsecond)
+}
+
 // drawTuning differs from node to node, which must change no answer.
 func (w *world) drawTuning() node.Tuning {
 	if !w.tiny {

@@ -1,12 +1,14 @@
-// Package host runs a node in the real world: it gives the core a goroutine, a clock, a
+// Package host runs a node in the real world: it gives the core goroutines, a clock, a
 // disk and sockets.
 package host
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,10 +24,12 @@ import (
 )
 
 const (
-	// Peers' connections are not read while this many envelopes wait for the loop.
-	maxEnvelopes = 256
 	// A stopping node tries this long to hand its leaderships over.
-	handOverWithin = 2 * time.Second
+	handOverWithin = 1200 * time.Millisecond
+	// Sockets, the disk and the collector need about as much CPU as the shards do.
+	coresPerShard = 2
+	// More shards than a node has partitions would only tick.
+	mostDefaultShards = 12
 )
 
 // Config describes a node's process.
@@ -42,6 +46,7 @@ type Config struct {
 	StoreCacheBytes         int64         // 0 for the default
 	IdleBytes               int           // for tasks with no work under way; 0 for the default
 	MemoryShort             func() bool   // called from any goroutine; nil means never
+	Shards                  int           // 0 for one to every two cores
 	PeerTLS                 *tls.Config
 	Log                     *slog.Logger
 }
@@ -52,77 +57,57 @@ type Host struct {
 	transport *transport.Transport
 	directory atomic.Pointer[wire.Directory]
 
-	// Only the loop uses these.
-	reopenings reopenings
-	// The holds of Config.Restored are not yet in the log. Once they are, a later life must not
+	// current is the run that takes calls and envelopes. While the folder is opened again, it has ended.
+	current    atomic.Pointer[nodeRun]
+	reopenings reopenings // for supervise alone
+	// The holds of Config.Restored are not yet in the log. Once they are, a later run must not
 	// hold again what an operator has released.
-	restored bool
+	restored atomic.Bool
 
-	mu    sync.Mutex
-	inbox []event
-	ended bool
-	kick  chan struct{}
-	room  chan struct{} // holds a token for each envelope in the inbox
+	vitalsMu      sync.Mutex
+	vitalsWaiters []func(*tally.Vitals)
 
-	stop     chan struct{}
-	stopOnce sync.Once
-	done     chan struct{}
-	failed   chan error
+	stopping   atomic.Bool
+	loopsEnded chan struct{}
+	done       chan struct{}
+	failed     chan error
 }
 
-// event is a call to submit, or something else to do on the loop.
-type event struct {
-	call *node.Call
-	do   func(*life)
-}
-
-// Start opens the data folder and the peer port, and starts the loop.
+// Start opens the data folder and the peer port, and starts the loops. The replicas are loaded by then.
 func Start(c Config) (*Host, error) {
-	h := &Host{
-		config:   c,
-		restored: c.Restored,
-		kick:     make(chan struct{}, 1),
-		room:     make(chan struct{}, maxEnvelopes),
-		stop:     make(chan struct{}),
-		done:     make(chan struct{}),
-		failed:   make(chan error, 1),
-	}
-	l, err := h.open()
+	c.Shards = cmp.Or(c.Shards, min(max(runtime.GOMAXPROCS(0)/coresPerShard, 1), mostDefaultShards))
+	h := &Host{config: c, loopsEnded: make(chan struct{}), done: make(chan struct{}), failed: make(chan error, 1)}
+	h.restored.Store(c.Restored)
+	run, err := h.open()
 	if err != nil {
 		return nil, err
 	}
+	h.current.Store(run)
 	h.transport, err = transport.Listen(transport.Config{
-		Listen: c.PeerListen, Advertise: c.PeerAddr, TLS: c.PeerTLS, Log: c.Log,
-		Receive: h.receive,
-		Broken:  func(addr string, refused bool) { h.post(func(l *life) { l.node.Broken(addr, refused) }) },
+		Listen: c.PeerListen, Advertise: c.PeerAddr, TLS: c.PeerTLS, Log: c.Log, Receive: h.receive, Broken: h.broken,
 	})
 	if err != nil {
-		return nil, errors.Join(err, l.close())
+		return nil, errors.Join(err, run.close())
 	}
-	go h.supervise(l)
+	go h.supervise(run)
 	return h, nil
 }
 
-func (h *Host) supervise(l *life) {
-	err := l.run()
+func (h *Host) supervise(run *nodeRun) {
+	err := run.wait()
 	for errors.Is(err, storage.ErrDamaged) {
-		_ = l.close() // it may well complain of the same damage
-		if l, err = h.reopen(err); err != nil {
+		_ = run.close() // it may well complain of the same damage
+		run, err = h.reopen(err)
+		if err != nil {
 			break
 		}
-		err = l.run()
-	}
-	h.mu.Lock()
-	h.ended = true
-	left := h.inbox
-	h.mu.Unlock()
-	for _, e := range left {
-		if e.call != nil {
-			refuse(e.call)
-		}
+		h.current.Store(run)
+		run.askVitals()
+		err = run.wait()
 	}
 	if err == nil {
-		err = l.close()
+		close(h.loopsEnded)
+		err = run.close()
 	}
 	if err != nil {
 		h.failed <- err
@@ -131,7 +116,7 @@ func (h *Host) supervise(l *life) {
 }
 
 func refuse(c *node.Call) {
-	c.Done(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "this node is stopping")})
+	c.Done(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "this node is stopping, or opening its data again")})
 }
 
 func (h *Host) self() *v1.Member {
@@ -139,76 +124,89 @@ func (h *Host) self() *v1.Member {
 }
 
 func (h *Host) receive(from string, e *wire.Envelope) {
-	select {
-	case h.room <- struct{}{}:
-		h.post(func(l *life) {
-			<-h.room
-			l.node.Receive(from, e)
-		})
-	case <-h.done:
+	run := h.current.Load()
+	recipients := run.node.Recipients(e)
+	for i, each := range run.runners {
+		urgent := recipients&(1<<i) != 0
+		if urgent || i == node.Control {
+			each.add(event{envelope: e, from: from})
+		}
+		if urgent {
+			each.wake()
+		}
 	}
 }
 
-func (h *Host) post(do func(*life)) {
-	h.mu.Lock()
-	if !h.ended {
-		h.inbox = append(h.inbox, event{do: do})
-	}
-	h.mu.Unlock()
-	h.wake()
-}
-
-func (h *Host) wake() {
-	select {
-	case h.kick <- struct{}{}:
-	default:
-	}
+func (h *Host) broken(addr string, refused bool) {
+	run := h.current.Load()
+	run.runners[node.Control].Post(func() { run.node.Broken(addr, refused) })
 }
 
 // Submit starts calls, and never blocks: the server bounds how many are open. Their ops
 // must have been through ledger.Prepare.
 func (h *Host) Submit(calls ...*node.Call) {
-	h.mu.Lock()
-	ended := h.ended
-	if !ended {
-		for _, c := range calls {
-			h.inbox = append(h.inbox, event{call: c})
+	run := h.current.Load()
+	var given uint64
+	for _, c := range calls {
+		i := run.node.Assign(c)
+		given |= 1 << i
+		if !run.runners[i].add(event{call: c}) {
+			go refuse(c)
 		}
 	}
-	h.mu.Unlock()
-	h.wake()
-	if ended {
-		for _, c := range calls {
-			go refuse(c)
+	for i, each := range run.runners {
+		if given&(1<<i) != 0 {
+			each.wake()
 		}
 	}
 }
 
-// Abandon stops a call's waiting. Its Done still runs.
-func (h *Host) Abandon(c *node.Call) { h.post(func(l *life) { l.node.Abandon(c) }) }
+// Abandon stops the waiting of a call whose Submit has returned. Its Done still runs.
+func (h *Host) Abandon(c *node.Call) {
+	run := h.current.Load()
+	if i, ok := run.node.AssignedTo(c); ok {
+		each := run.runners[i]
+		each.Post(func() { each.loop.Abandon(c) })
+	}
+}
 
 // Directory is the node's copy, which must not be changed. It is nil before Init.
 func (h *Host) Directory() *wire.Directory { return h.directory.Load() }
 
-// Vitals calls done on the loop, so done must not block. A host that has stopped never calls it.
+// Vitals calls done on the control loop, so done must not block, nor change its argument. A host
+// that has stopped never calls it.
 func (h *Host) Vitals(done func(*tally.Vitals)) {
-	h.post(func(l *life) {
-		v := l.node.Vitals()
-		v.LogSyncs = l.syncs
-		done(v)
-	})
+	h.vitalsMu.Lock()
+	h.vitalsWaiters = append(h.vitalsWaiters, done)
+	h.vitalsMu.Unlock()
+	h.current.Load().askVitals()
+}
+
+func (h *Host) takeVitalsWaiters() []func(*tally.Vitals) {
+	h.vitalsMu.Lock()
+	defer h.vitalsMu.Unlock()
+	waiters := h.vitalsWaiters
+	h.vitalsWaiters = nil
+	return waiters
 }
 
 // Failed delivers an error that the node cannot get over, such as a full disk. The process must then exit.
 func (h *Host) Failed() <-chan error { return h.failed }
 
-// Stop hands the node's leaderships over, answers its open calls and closes its disk.
+// Stop hands the node's leaderships over, answers its open calls and closes its disk. It is no
+// error if ctx ends during that last step: all that was acknowledged is in the log.
 func (h *Host) Stop(ctx context.Context) error {
-	h.stopOnce.Do(func() { close(h.stop) })
+	h.stopping.Store(true)
+	giveUp := time.AfterFunc(handOverWithin, func() { h.current.Load().end(nil) })
+	defer giveUp.Stop()
 	select {
 	case <-h.done:
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		select {
+		case <-h.loopsEnded:
+		default:
+			return context.Cause(ctx)
+		}
 	}
 	select {
 	case err := <-h.failed:

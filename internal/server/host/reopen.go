@@ -10,34 +10,34 @@ import (
 	"intentledger/internal/server/storage"
 )
 
-// A life that meets damage ends, and the next opens the same folder, which isolates the damage and
+// A run that meets damage ends, and the next opens the same folder, which isolates the damage and
 // keeps the rest. These limits end the process where that could go on for ever.
 const (
 	// In a row, with no damage found by the opening.
 	maxFruitlessOpenings = 3
 	maxOpenings          = 100
-	// A life this long shows that the last opening helped, so the counts start again.
+	// A run this long shows that the last opening helped, so the counts start again.
 	healthyAfter = 10 * time.Minute
 )
 
-// reopenings counts the lives that damage has ended since the node was last healthy.
+// reopenings counts the runs that damage has ended since the node was last healthy.
 type reopenings struct {
 	all, fruitless int
 	lastAt         time.Time
 }
 
-// open starts the process's first life.
-func (h *Host) open() (*life, error) {
-	l, err := newLife(h)
+// open starts the process's first run.
+func (h *Host) open() (*nodeRun, error) {
+	run, err := newRun(h)
 	if err != nil {
 		return h.reopen(err)
 	}
-	return l, nil
+	return run, nil
 }
 
-// reopen starts a life after one has ended with an error. Unless that is damage, it returns the
+// reopen starts a run after one has ended with an error. Unless that is damage, it returns the
 // error and moves nothing.
-func (h *Host) reopen(err error) (l *life, _ error) {
+func (h *Host) reopen(err error) (run *nodeRun, _ error) {
 	for errors.Is(err, storage.ErrDamaged) {
 		if stop := h.reopenings.count(time.Now()); stop != nil {
 			return nil, fmt.Errorf("%w, so the node stops and leaves its data as it is: %w", stop, err)
@@ -50,9 +50,9 @@ func (h *Host) reopen(err error) (l *life, _ error) {
 		} else {
 			h.config.Log.Error("the data is damaged; opening it again, to keep all the rest", "error", err)
 		}
-		l, err = newLife(h)
+		run, err = newRun(h)
 	}
-	return l, err
+	return run, err
 }
 
 func (r *reopenings) count(now time.Time) error {

@@ -1,14 +1,10 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
-
-	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
@@ -42,6 +38,7 @@ type bootstrap struct {
 	adopting    bool
 
 	initCall  *Call
+	initBy    time.Duration
 	initReply *v1.InitResponse
 }
 
@@ -56,7 +53,7 @@ type acquaintance struct {
 	inside    bool // it has spoken as a member, and will answer a greeting with the directory
 }
 
-func (n *Node) meet(addr string) *acquaintance {
+func (n *control) meet(addr string) *acquaintance {
 	a := n.met[addr]
 	if a == nil {
 		a = &acquaintance{heardAt: n.now}
@@ -67,22 +64,22 @@ func (n *Node) meet(addr string) *acquaintance {
 	return a
 }
 
-func (n *Node) fresh(a *acquaintance) bool {
+func (n *control) fresh(a *acquaintance) bool {
 	return a != nil && a.member != nil && n.now-a.heardAt < metFor
 }
 
 // acquaintances lists the other nodes that are known to be waiting for a cluster.
-func (n *Node) acquaintances() []*acquaintance {
+func (n *control) acquaintances() []*acquaintance {
 	var found []*acquaintance
 	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
-		if a := n.met[addr]; n.fresh(a) && a.member.PeerAddr == addr && a.run != n.run {
+		if a := n.met[addr]; n.fresh(a) && a.member.PeerAddr == addr && a.run != n.Run {
 			found = append(found, a)
 		}
 	}
 	return found
 }
 
-func (n *Node) tickBootstrap() {
+func (n *control) tickBootstrap() {
 	if n.now < n.greetAt || n.adopting {
 		return
 	}
@@ -94,32 +91,32 @@ func (n *Node) tickBootstrap() {
 		gap = greetEvery * time.Duration(len(n.met)/20)
 	}
 	n.greetAt = n.now + min(max(gap, greetEvery), metFor/4)
-	for _, addr := range n.Join {
+	for _, addr := range n.config.Join {
 		n.meet(addr)
 	}
 	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
-		switch a, joins := n.met[addr], slices.Contains(n.Join, addr); {
+		switch a, joins := n.met[addr], slices.Contains(n.config.Join, addr); {
 		case !joins && n.now-a.heardAt > 2*metFor:
 			delete(n.met, addr)
 		case joins || surveys || a.inside:
 			greeting := n.greeting(surveys)
 			greeting.Dialed, greeting.Joins = addr, joins
-			n.post(addr, &wire.Envelope{Greeting: greeting})
+			n.SendTo(addr, &wire.Envelope{Greeting: greeting})
 		}
 	}
 }
 
-func (n *Node) greeting(surveys bool) *wire.Greeting {
-	return &wire.Greeting{Self: n.Self, Surveys: surveys, Level: n.Level, HoldsData: n.holdsData()}
+func (n *control) greeting(surveys bool) *wire.Greeting {
+	return &wire.Greeting{Self: n.config.Self, Surveys: surveys, Level: n.Level, HoldsData: n.holdsData()}
 }
 
 // holdsData reports whether this node, which is in no cluster, still has the files of one.
-func (n *Node) holdsData() bool { return n.keptFiles() != storage.Kept{} }
+func (n *control) holdsData() bool { return n.upkeep.KeptFiles() != storage.Kept{} }
 
 // holdersOfData names the nodes on which a new cluster would book again what an old one has booked.
-func (n *Node) holdersOfData() (names []string) {
+func (n *control) holdersOfData() (names []string) {
 	if n.holdsData() {
-		names = append(names, n.Self.Name)
+		names = append(names, n.config.Self.Name)
 	}
 	for _, a := range n.acquaintances() {
 		if a.holdsData {
@@ -129,10 +126,10 @@ func (n *Node) holdersOfData() (names []string) {
 	return names
 }
 
-func (n *Node) surveying() bool { return !n.crowded || n.now < n.surveyUntil }
+func (n *control) surveying() bool { return !n.crowded || n.now < n.surveyUntil }
 
 // survey starts or prolongs the search for every node that is waiting for a cluster.
-func (n *Node) survey() {
+func (n *control) survey() {
 	if !n.surveying() {
 		n.greetAt = n.now
 		for _, a := range n.met {
@@ -143,18 +140,18 @@ func (n *Node) survey() {
 }
 
 // receiveOutside handles an envelope while this node belongs to no cluster.
-func (n *Node) receiveOutside(from string, e *wire.Envelope) {
+func (n *control) receiveOutside(from string, e *wire.Envelope) {
 	switch g := e.Greeting; {
 	case n.adopting:
-	case e.Directory != nil && (n.outdated(e.Directory) || !n.knows(directory.LevelOf(e.Directory))):
+	case e.Directory != nil && (n.outdated(e.Directory) || !n.Knows(directory.LevelOf(e.Directory))):
 	case e.Directory != nil:
-		if m := directory.NewMap(e.Directory).Named(n.Self.Name); m.GetPeerAddr() == n.Self.PeerAddr {
+		if m := directory.NewMap(e.Directory).Named(n.config.Self.Name); m.GetPeerAddr() == n.config.Self.PeerAddr {
 			n.adopt(e.Directory, m.Id)
-		} else if n.outsider = directory.CheckNewcomer(e.Directory, n.Self); n.outsider != nil {
+		} else if n.outsider = directory.CheckNewcomer(e.Directory, n.config.Self); n.outsider != nil {
 			n.refuse(from, n.outsider.Error())
 		} else {
-			n.Self = n.Self.CloneVT() // envelopes share the old one
-			n.Self.Id = directory.Predecessor(e.Directory, n.Self.Name)
+			n.config.Self = n.config.Self.CloneVT() // envelopes share the old one
+			n.config.Self.Id = directory.Predecessor(e.Directory, n.config.Self.Name)
 			n.outsider = fmt.Errorf("this node is not yet a member of cluster %s, which it can join through --join", e.Directory.Cluster)
 		}
 	case g.GetSelf() == nil:
@@ -171,12 +168,12 @@ func (n *Node) receiveOutside(from string, e *wire.Envelope) {
 				reply.Met = append(reply.Met, a.member.PeerAddr)
 			}
 		}
-		n.post(from, &wire.Envelope{Greeting: reply})
+		n.SendTo(from, &wire.Envelope{Greeting: reply})
 	default:
 		n.heard(from, e)
 		n.heard(g.Answers, e)
 		for _, addr := range g.Met {
-			if addr != n.Self.PeerAddr {
+			if addr != n.config.Self.PeerAddr {
 				n.meet(addr)
 			}
 		}
@@ -185,12 +182,12 @@ func (n *Node) receiveOutside(from string, e *wire.Envelope) {
 
 // outdated reports whether a directory is from before a removal that this node has seen. By
 // then it has asked to succeed that member, and must not take its id.
-func (n *Node) outdated(d *wire.Directory) bool {
-	id := directory.Predecessor(d, n.Self.Name)
-	return id < n.Self.Id || id != 0 && id == n.Self.Id && !d.Members[id-1].Removed
+func (n *control) outdated(d *wire.Directory) bool {
+	id := directory.Predecessor(d, n.config.Self.Name)
+	return id < n.config.Self.Id || id != 0 && id == n.config.Self.Id && !d.Members[id-1].Removed
 }
 
-func (n *Node) heard(addr string, e *wire.Envelope) {
+func (n *control) heard(addr string, e *wire.Envelope) {
 	a, g := n.meet(addr), e.Greeting
 	*a = acquaintance{
 		member: g.Self, run: e.Run, level: g.Level, holdsData: g.HoldsData, heardAt: n.now,
@@ -200,103 +197,31 @@ func (n *Node) heard(addr string, e *wire.Envelope) {
 
 // adopt stores the directory, and then enters its cluster. The node's own record is
 // written last, so a crash leaves either all of this or a node that is still outside.
-func (n *Node) adopt(d *wire.Directory, self uint64) {
+func (n *control) adopt(d *wire.Directory, self uint64) {
 	n.adopting = true
 	trust := replica.Unknown
-	if slices.Contains(d.Founders, n.run) {
+	if slices.Contains(d.Founders, n.Run) {
 		// Its groups may need it for their first majority, so a founder that hears of the
 		// cluster late starts where the others did.
 		trust, d = replica.Founding, directory.First(d)
 		m := directory.NewMap(d)
 		for id := range m.Groups() {
 			if slices.Contains(m.Replicas(id), self) {
-				state := n.Disk.State.Group(id)
+				state := n.Disk().State.Group(id)
 				batch := state.NewBatch()
 				if id == directory.Group {
 					directory.Put(batch, d)
 				}
-				n.work(func() error { return state.Write(batch, replica.FirstMark(d.Placements[id])) }, func() {})
+				n.Disk().Work(func() error { return state.Write(batch, replica.FirstMark(d.Placements[id])) }, func() {})
 			}
 		}
 	}
 	n.storeOwn(d, self, func() {
 		n.Log.Info("joined the cluster", "cluster", d.Cluster, "founder", trust == replica.Founding)
-		n.enter(d, self, trust)
+		stored := n.enter(d, self)
+		for _, s := range n.set.Shards[Control+1:] {
+			s.Post(func() { s.Enter(stored, trust) })
+		}
+		n.Enter(stored, trust)
 	})
-}
-
-// create answers Init: it makes a cluster of this node and all that it has met.
-func (n *Node) create(c *Call, request *v1.InitRequest) {
-	replicas := cmp.Or(request.Replicas, 3)
-	if err := directory.CheckShape(request.Partitions, replicas); err != nil {
-		c.fail(connect.CodeInvalidArgument, "%v", err)
-		return
-	}
-	if n.dir != nil || n.adopting || n.outsider != nil {
-		c.fail(connect.CodeAlreadyExists, "the cluster has been created already")
-		return
-	}
-	n.survey()
-	if holders := n.holdersOfData(); len(holders) > 0 {
-		c.fail(connect.CodeFailedPrecondition, "%s", refusalOverData(holders))
-		return
-	}
-	// A silent address may be a member of the very cluster whose data this node has lost.
-	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
-		if a := n.met[addr]; !n.fresh(a) || !a.surveyed {
-			c.fail(connect.CodeUnavailable, "the node with peer address %s has not answered yet", addr)
-			return
-		}
-	}
-	if n.now-n.metLastAt < settleFor {
-		c.fail(connect.CodeUnavailable, "nodes are still meeting")
-		return
-	}
-	members, runs, level := []*v1.Member{n.Self.CloneVT()}, []uint64{n.run}, n.Level
-	for _, a := range n.acquaintances() {
-		if slices.ContainsFunc(members, func(m *v1.Member) bool { return m.Name == a.member.Name }) {
-			c.fail(connect.CodeFailedPrecondition, "two nodes are named %q", a.member.Name)
-			return
-		}
-		members, runs, level = append(members, a.member.CloneVT()), append(runs, a.run), min(level, a.level)
-	}
-	if len(members) < int(replicas) {
-		c.fail(connect.CodeFailedPrecondition, "%d replicas need as many nodes, and only %d have met; start the others with --join", replicas, len(members))
-		return
-	}
-	d := directory.Create(fmt.Sprintf("%016x%016x", n.Rand.Uint64(), n.Rand.Uint64()), members, int(request.Partitions), int(replicas))
-	d.Founders, d.RestoredFrom = runs, strings.Clone(request.Restore)
-	d.Level, d.FoundingLevel = level, level
-	c.deadline = n.now + initWithin
-	n.initCall = c
-	n.initReply = &v1.InitResponse{Cluster: d.Cluster, Members: d.Members, Partitions: uint32(len(d.Placements) - 1), Warnings: directory.NewMap(d).Warnings()}
-	n.adopt(d, members[slices.IndexFunc(members, func(m *v1.Member) bool { return m.Name == n.Self.Name })].Id)
-}
-
-func refusalOverData(holders []string) string {
-	return fmt.Sprintf("the nodes %q still hold a cluster's data, set aside in the folder damaged/, and a new cluster would book its effects again. "+
-		"Start a member of that cluster. If it is gone for good, move damaged/ away and restart those nodes", holders)
-}
-
-// tickInit answers Init once every member has been heard from inside the cluster.
-func (n *Node) tickInit() {
-	c := n.initCall
-	if c == nil {
-		return
-	}
-	var missing []string
-	for _, m := range n.dir.Present() {
-		if m.Id != n.id && !n.peer(m.Id).heard {
-			n.probe(m.Id)
-			missing = append(missing, m.Name)
-		}
-	}
-	if len(missing) > 0 {
-		if n.now < c.deadline {
-			return
-		}
-		n.initReply.Warnings = append(n.initReply.Warnings, fmt.Sprintf("these nodes have not confirmed: %q", missing))
-	}
-	n.initCall = nil
-	c.finish(&wire.Reply{Init: n.initReply})
 }

@@ -6,39 +6,29 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/directory"
+	"intentledger/internal/server/shard"
 	"intentledger/internal/server/wire"
 )
 
-func (n *Node) restore(c *Call, request *wire.Restore) {
-	if request.Partition == directory.Group || request.Partition >= n.dir.Groups() {
-		c.fail(connect.CodeInvalidArgument, "the cluster has no partition %d", request.Partition)
-		return
-	}
-	n.reportLoad(c)
-	c.group = &n.groups[request.Partition]
-	n.dispatch(c)
-}
-
 // releaseHold asks every partition whether it is held, and then releases those that are. It
 // releases none unless all have answered: the operator vouches for what they could see.
-func (n *Node) releaseHold(c *Call, request *v1.ReleaseHoldRequest) {
+func (n *control) releaseHold(c *Call, request *v1.ReleaseHoldRequest) {
 	var partitions []uint32
 	for _, route := range n.dir.Routes {
 		partitions = append(partitions, route.Partition)
 	}
-	n.askPartitions(c, partitions, func(uint32) *wire.Command { return inspection() }, func(replies []*wire.Reply) {
+	n.askPartitions(c, partitions, func(uint32) *wire.Command { return shard.Inspection() }, func(replies []*wire.Reply) {
 		response := &v1.ReleaseHoldResponse{}
 		for i, reply := range replies {
 			switch reply.Status.Partitions[0].Hold {
 			case v1.HoldState_HOLD_STATE_RESTORING:
-				c.fail(connect.CodeFailedPrecondition, "partition %d is still being restored; run intentledger restore again", partitions[i])
+				c.Fail(connect.CodeFailedPrecondition, "partition %d is still being restored; run intentledger restore again", partitions[i])
 				return
 			case v1.HoldState_HOLD_STATE_HELD:
 				response.Partitions = append(response.Partitions, partitions[i])
 			}
 		}
-		answer := func([]*wire.Reply) { c.finish(&wire.Reply{ReleaseHold: response}) }
+		answer := func([]*wire.Reply) { c.Finish(&wire.Reply{ReleaseHold: response}) }
 		if !request.AcceptDataLoss {
 			answer(nil)
 			return
@@ -52,23 +42,21 @@ func (n *Node) releaseHold(c *Call, request *v1.ReleaseHoldRequest) {
 }
 
 // askPartitions gives then a reply from each, in order, or else ends c with the first error.
-func (n *Node) askPartitions(c *Call, partitions []uint32, command func(uint32) *wire.Command, then func([]*wire.Reply)) {
+func (n *control) askPartitions(c *Call, partitions []uint32, command func(uint32) *wire.Command, then func([]*wire.Reply)) {
 	replies := make([]*wire.Reply, len(partitions))
-	all := newGather(func() {
+	all := shard.NewGather(func() {
 		for _, reply := range replies {
 			if err := reply.Result.GetError(); err != nil {
-				c.finish(&wire.Reply{Result: wire.Failed(err)})
+				c.Finish(&wire.Reply{Result: wire.Failed(err)})
 				return
 			}
 		}
 		then(replies)
 	})
 	for i, partition := range partitions {
-		part := n.part(all, command(partition), func(reply *wire.Reply) { replies[i] = reply })
-		part.group = &n.groups[partition]
-		n.dispatch(part)
+		n.AskGroup(partition, command(partition), shard.Patiently, all.Part(func(reply *wire.Reply) { replies[i] = reply }))
 	}
-	all.end()
+	all.End()
 }
 
 func warnOfHold(status *v1.StatusResponse) {

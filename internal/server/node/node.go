@@ -1,68 +1,77 @@
-// Package node is the core of a server process: its replicas, its peers, and the routing
-// of every request to the leader that can answer it.
+// Package node is the core of a server process: a control loop, and a shard for each core or two.
 //
-// It is one goroutine's state, with no I/O, clock or randomness of its own, so the
-// simulator runs exactly what ships. A pass of the loop is Advance, any number of events
-// (Submit, Abandon, Receive, Broken, and the done functions given to Env.Run), and Flush.
+// The control loop looks after members, failure detection, the directory and the node's files. No
+// task's request runs on it, so none can delay those. Package shard has the other loops.
 package node
 
 import (
 	"cmp"
-	"encoding/binary"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
-
-	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
-	"intentledger/internal/server/admission"
-	"intentledger/internal/server/directory"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/loop"
 	"intentledger/internal/server/partition"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/shard"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/tally"
+	"intentledger/internal/server/upkeep"
 	"intentledger/internal/server/wire"
 )
 
+// These are all that a host needs of the packages behind a node.
+type (
+	// Call is a command and the means to answer it.
+	Call = shard.Call
+	// Lane is a queue of slow work.
+	Lane = loop.Lane
+)
+
+// See package loop.
 const (
-	// TickEvery is the longest that may pass between two passes of the loop.
-	TickEvery = 10 * time.Millisecond
-	// A longer gap between passes means that this node stood still, not that others fell
-	// silent, so the node's clock skips the rest of it.
-	longestGap = 100 * time.Millisecond
-	// defaultIdleBytes is the memory that a node spends on tasks with no work under way.
+	TickEvery = loop.TickEvery
+
+	LogLane   = loop.LogLane
+	StateLane = loop.StateLane
+	ReadLane  = loop.ReadLane
+	Lanes     = loop.Lanes
+)
+
+const (
+	// Control is the index of the control loop. The shards follow it.
+	Control = shard.Control
+	// MostShards is how many a node can have.
+	MostShards = shard.Most - 1
+
 	defaultIdleBytes = 48 << 20
-	// idleTasks is about how many ordinary ones fit in it.
-	idleTasks = 6 << 10
 )
 
-// Lane is a queue of slow work, done in order beside the loop.
-type Lane int
+// ErrUnknownLevel ends a node whose cluster uses what this release cannot read.
+var ErrUnknownLevel = shard.ErrUnknownLevel
 
-// The log has a lane to itself, so that no acknowledgement waits for the state.
-const (
-	LogLane Lane = iota
-	StateLane
-	// ReadLane only reads the state. Its jobs may run side by side, and end in any order.
-	ReadLane
-	Lanes
-)
-
-// Env is the world outside a node.
+// Env is the world outside a node. Any of its loops may call it.
 type Env interface {
 	// Send may lose, repeat or reorder envelopes.
 	Send(peerAddr string, e *wire.Envelope)
-	// Run does work on a lane, and then calls done on the loop. An error ends the node.
-	Run(lane Lane, work func() error, done func())
-	// Spent is how long the current pass has taken so far.
-	Spent() time.Duration
-	// Publish shows others each new version of the directory.
+	// Publish shows others each new version of the directory, in order.
 	Publish(d *wire.Directory)
+}
+
+// Loop is what a host runs on one goroutine. A pass is Advance, any number of events (Submit,
+// Abandon, Receive, and what was given to its loop.Env), and Flush. See shard.Shard for each.
+type Loop interface {
+	Advance(uptime time.Duration, wallMs int64)
+	Submit(c *Call)
+	Abandon(c *Call)
+	Receive(from string, e *wire.Envelope)
+	Flush() (more bool)
+	Leave() (done bool)
+	Close()
+	Replicas() []*replica.Replica
 }
 
 // Config describes a node.
@@ -82,6 +91,9 @@ type Config struct {
 	Probe partition.Probe
 	Disk  *storage.Disk
 	Env   Env
+	// Loops has the control loop's world, and then each shard's. Their number changes no answer, and
+	// may differ between nodes and between starts.
+	Loops []loop.Env
 	Rand  *rand.Rand
 	Log   *slog.Logger
 	Tuning
@@ -90,6 +102,7 @@ type Config struct {
 // Tuning holds sizes that change no answer. Zero is the default. The simulator uses tiny
 // ones, to make a little data behave like a lot.
 type Tuning struct {
+	// IdleBytes is the memory that a node spends on tasks with no work under way.
 	IdleBytes int
 	Ledger    *ledger.Tuning
 	Replica   replica.Tuning
@@ -97,161 +110,71 @@ type Tuning struct {
 
 // Node is one member of a cluster.
 type Node struct {
-	Config
-	run     uint64 // tells this start from all others
-	leaving bool
-
-	now      time.Duration
-	lastPass time.Duration // on the caller's clock
-	unixMs   int64
-	tickAt   time.Duration
-
-	groups   []group // by id
-	replicas []*replica.Replica
-	awake    []*group
-	inRound  bool
-
-	applier
-	membership
-	levels
-	clock
-	loads
-	disk
-	scrub   scrub
-	erasure erasure
-	peers
-	router
-	bootstrap
-
-	counts tally.Counts
+	control *control
+	loops   []Loop
 }
 
-// group is what a node knows about a Raft group, whether or not it holds a replica.
-type group struct {
-	id      uint32
-	replica *replica.Replica
-	awake   bool
-	hint    uint64 // the last known leader
-	turn    int    // the replica to try when there is no hint
-	waiting []*Call
-	erasing bool
-	served  int // requests since the load was last weighed
-	load    int
-}
-
-// New starts a node on what its disk holds. now is the clock that Advance will be given.
-func New(c Config, now time.Duration, unixMs int64) (*Node, error) {
-	c.IdleBytes, c.RepairAfter = cmp.Or(c.IdleBytes, defaultIdleBytes), cmp.Or(c.RepairAfter, DefaultRepairAfter)
-	c.ScrubEvery, c.EraseWithin = cmp.Or(c.ScrubEvery, DefaultScrubEvery), cmp.Or(c.EraseWithin, DefaultEraseWithin)
+// New starts a node on what its disk holds. uptime is the clock that Advance will be given.
+//
+// It opens all replicas before any loop runs. The first write to the log vouches for the whole
+// disk, so it must already record every replica's doubts about it.
+func New(c Config, uptime time.Duration, wallMs int64) (*Node, error) {
+	c.IdleBytes = cmp.Or(c.IdleBytes, defaultIdleBytes)
+	c.RepairAfter = cmp.Or(c.RepairAfter, DefaultRepairAfter)
+	c.ScrubEvery = cmp.Or(c.ScrubEvery, DefaultScrubEvery)
+	c.EraseWithin = cmp.Or(c.EraseWithin, DefaultEraseWithin)
 	c.Level = cmp.Or(c.Level, release.Level)
-	n := &Node{Config: c, run: c.Rand.Uint64(), lastPass: now, unixMs: unixMs}
-	n.byID, n.forwarded, n.met = map[uint64]*peer{}, map[uint64]*Call{}, map[string]*acquaintance{}
-	n.admission = admission.New()
-	n.joining = map[string]bool{}
-	n.wallMs, n.agreedOffset = unixMs, n.offsetOf(unixMs)
-	record := c.Disk.State.Group(ownRecords)
-	d := directory.Get(record)
-	if d == nil {
-		n.forgetAllGroups()
-		return n, nil
+
+	n := &Node{control: newControl(c, uptime, wallMs)}
+	n.loops = []Loop{n.control}
+	for _, s := range n.control.set.Shards[Control+1:] {
+		n.loops = append(n.loops, s)
 	}
-	id, _ := binary.Uvarint(record.Get(idKey))
-	if m := d.Members[id-1]; m.Name != c.Self.Name || m.PeerAddr != c.Self.PeerAddr {
-		return nil, fmt.Errorf("the data folder belongs to the node named %q at peer address %s, not to %q at %s",
-			m.Name, m.PeerAddr, c.Self.Name, c.Self.PeerAddr)
+	for _, l := range n.loops {
+		l.Advance(uptime, wallMs)
 	}
-	trust := replica.Unknown
-	if c.Disk.Log.Witnessed() {
-		trust = replica.Witnessed
+	if err := n.control.recover(); err != nil {
+		return nil, err
 	}
-	if c.Restored {
-		trust = replica.Restored
-	}
-	if level := directory.LevelOf(d); level > c.Level {
-		return nil, n.unknownLevel(level)
-	}
-	n.enter(d, id, trust)
 	return n, nil
 }
 
-// Advance begins a pass of the loop. now must be monotonic.
-func (n *Node) Advance(now time.Duration, unixMs int64) {
-	gap := now - n.lastPass
-	n.lastPass = now
-	n.readClock(unixMs)
-	n.now += min(gap, longestGap)
-	if gap > 2*longestGap {
-		n.resumed()
+// Loops lists the node's loops, as in Config.Loops.
+func (n *Node) Loops() []Loop { return n.loops }
+
+// Assign returns the index of the loop to which a call must be submitted. Any goroutine may call it.
+func (n *Node) Assign(c *Call) int { return n.control.set.Assign(c) }
+
+// AssignedTo repeats Assign's answer. It is false for a call that was assigned by another Node.
+func (n *Node) AssignedTo(c *Call) (index int, ok bool) { return n.control.set.AssignedTo(c) }
+
+// Recipients has a bit for each loop that must Receive an envelope at once. The control loop must
+// receive every envelope, but without its bit it need not be woken. Any goroutine may call it.
+func (n *Node) Recipients(e *wire.Envelope) (loops uint64) {
+	loops = n.control.set.Recipients(e)
+	dir := n.control.copy.newest.Load()
+	versionsDiffer := dir == nil || dir.Version != e.DirectoryVersion
+	if loops == 0 || e.Ping || versionsDiffer {
+		loops |= 1 << Control
+	}
+	return loops
+}
+
+// Broken reports that envelopes to a peer address may have been lost. refused means that no process
+// listens there. It is for the control loop.
+func (n *Node) Broken(addr string, refused bool) {
+	if refused {
+		n.control.refusedBy(addr)
 	}
 }
 
-// Flush ends a pass: it runs the timers, and starts the writes and messages that the pass
-// has caused. If it returns true, the next pass should follow at once.
-func (n *Node) Flush() (more bool) {
-	if n.now >= n.tickAt {
-		n.tickAt = n.now.Truncate(TickEvery) + TickEvery
-		n.tick()
-	}
-	n.dispatchDeferred()
-	n.pace()
-	awake := n.awake
-	n.awake = nil
-	for _, g := range awake {
-		g.awake = false
-		if g.replica != nil {
-			g.replica.Flush(!n.inRound)
-		}
-	}
-	behind := n.runSlices()
-	n.admitWaiting()
-	n.writeLog()
-	n.sendEnvelopes()
-	n.pace()
-	return behind || len(n.awake)+len(n.deferred) > 0
-}
+// Vitals describes the node from its memory. It is for the control loop, which also calls done.
+func (n *Node) Vitals(done func(*tally.Vitals)) { n.control.vitals(done) }
 
-func (n *Node) tick() {
-	n.tickClock()
-	if n.dir == nil {
-		n.tickBootstrap()
-		return
-	}
-	n.tickPeers()
-	n.tickLoad()
-	// They take turns at being first, and so at the credit for followers that are behind.
-	for i, first := 0, int(n.now/TickEvery); i < len(n.replicas); i++ {
-		n.replicas[(first+i)%len(n.replicas)].Tick()
-	}
-	n.tickRouter()
-	n.tickDisk()
-	n.tickScrub()
-	n.tickErasure()
-	n.tickMembership()
-	n.tickLevel()
-	n.tickInit()
-}
-
-// Leave starts or continues handing this node's leaderships over, and reports whether that
-// is done.
-func (n *Node) Leave() bool {
-	n.leaving = true
-	done := true
-	for _, r := range n.replicas {
-		done = r.Leave() && done
-	}
-	return done
-}
-
-// Close answers every call that is still open. It is safe after a panic in any other
-// method, and the node must not be used afterwards.
-func (n *Node) Close() {
-	for c := n.submitted.First(); c != nil; c = n.submitted.First() {
-		c.fail(connect.CodeUnavailable, "this node is stopping; a write may or may not have landed")
-	}
-	for _, r := range n.replicas {
-		r.EndOffers()
-	}
-}
-
-// Replicas lists the node's replicas, by group.
-func (n *Node) Replicas() []*replica.Replica { return slices.Clone(n.replicas) }
+// The defaults of Config.
+const (
+	DefaultScrubEvery  = upkeep.DefaultScrubEvery
+	DefaultEraseWithin = upkeep.DefaultEraseWithin
+	// DefaultRepairAfter outlasts a restart or a quick reboot.
+	DefaultRepairAfter = 2 * time.Minute
+)

@@ -7,57 +7,47 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
 	"intentledger/internal/server/directory"
+	"intentledger/internal/server/shard"
 	"intentledger/internal/server/wire"
 )
 
 const (
 	// inspectWithin is how long Status waits for a node.
 	inspectWithin = 1500 * time.Millisecond
-	// confirmWithin is how long it then waits for a leader that it has not found: through a hand-over.
+	// shardWithin is how long that node waits for a shard, so that it is seen to be up even if one is stuck.
+	shardWithin = 1200 * time.Millisecond
+	// confirmWithin is how long Status then waits for a leader that it has not found: through a hand-over.
 	confirmWithin = 250 * time.Millisecond
 
 	unreachable = "unreachable"
 )
 
-func inspection() *wire.Command {
-	return &wire.Command{Kind: &wire.Command_Inspect{Inspect: &wire.Inspect{}}}
-}
-
-// inspect describes this node's replicas. A leader counts as serving only once a majority
-// has confirmed it, as for any read.
-func (n *Node) inspect(c *Call) {
-	status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{{Version: release.Version(), Level: n.Level, Scrub: n.scrubStatus()}}}
-	for _, p := range n.all {
-		if p.neighbour {
-			status.Nodes[0].Peers++
+// inspect describes this node and its replicas.
+func (n *control) inspect(c *Call) {
+	own := &v1.NodeStatus{Version: release.Version(), Level: n.Level, Scrub: n.upkeep.ScrubStatus()}
+	for _, p := range n.Peers.All() {
+		if p.Neighbour {
+			own.Peers++
 		}
 	}
-	all := newGather(func() { c.finish(&wire.Reply{Status: status}) })
-	for _, r := range n.replicas {
-		own := r.Status(n.dir.Name)
-		entry := &v1.PartitionStatus{Partition: r.Group(), Replicas: []*v1.ReplicaStatus{own}}
-		status.Partitions = append(status.Partitions, entry)
-		if !r.Serving() {
-			continue
+	askShards(n, shardWithin, (*shard.Shard).Inspect, func(parts []*v1.StatusResponse) {
+		status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{own}}
+		for _, part := range parts {
+			status.Partitions = append(status.Partitions, part.GetPartitions()...)
+			status.Providers = append(status.Providers, part.GetProviders()...)
 		}
-		part := n.part(all, inspection(), func(reply *wire.Reply) {
-			entry.Serving = reply.Result.GetError() == nil
-			addLeadersView(status, entry, own, reply)
-		})
-		part.group, part.deadline = &n.groups[r.Group()], 0 // so a bounce ends it
-		r.Serve(&part.request)
-	}
-	all.end()
+		c.Finish(&wire.Reply{Status: status})
+	})
 }
 
-func (n *Node) status(c *Call) {
+func (n *control) status(c *Call) {
 	if n.dir == nil || n.removed() {
-		status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{{Member: n.Self, Up: true}}, Warnings: []string{n.whyOutside()}}
+		status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{{Member: n.config.Self, Up: true}}, Warnings: []string{n.whyOutside()}}
 		n.survey()
 		for _, a := range n.acquaintances() {
 			status.Nodes = append(status.Nodes, &v1.NodeStatus{Member: a.member, Up: true})
 		}
-		c.finish(&wire.Reply{Status: status})
+		c.Finish(&wire.Reply{Status: status})
 		return
 	}
 	status := &v1.StatusResponse{Cluster: n.dir.Cluster, Level: n.level(), Warnings: n.dir.Warnings()}
@@ -72,18 +62,18 @@ func (n *Node) status(c *Call) {
 		}
 	}
 	status.Directory, status.Partitions = groups[directory.Group], groups[1:]
-	all := newGather(func() {
+	all := shard.NewGather(func() {
 		n.confirmLeaders(status, groups, func() {
 			tidy(status, groups)
 			warnOfHold(status)
 			warnOfLevels(status)
-			c.finish(&wire.Reply{Status: status})
+			c.Finish(&wire.Reply{Status: status})
 		})
 	})
 	for _, member := range n.dir.Present() {
 		node := &v1.NodeStatus{Member: member}
 		status.Nodes = append(status.Nodes, node)
-		part := n.part(all, inspection(), func(reply *wire.Reply) {
+		n.AskNode(member.Id, shard.Inspection(), inspectWithin, all.Part(func(reply *wire.Reply) {
 			for _, own := range reply.Status.GetNodes() {
 				node.Up, node.Peers, node.Version, node.Level, node.Scrub = true, own.Peers, own.Version, own.Level, own.Scrub
 			}
@@ -91,11 +81,9 @@ func (n *Node) status(c *Call) {
 			for _, p := range reply.Status.GetPartitions() {
 				mergeReplica(groups[p.Partition], p)
 			}
-		})
-		part.deadline = n.now + inspectWithin
-		n.askNode(part, member.Id)
+		}))
 	}
-	all.end()
+	all.End()
 }
 
 func replicaAt(p *v1.PartitionStatus, node uint64) *v1.ReplicaStatus {
@@ -117,37 +105,21 @@ func mergeReplica(into, from *v1.PartitionStatus) {
 
 // confirmLeaders reads, as a client would, from each group for which no node spoke up. Nodes
 // answer at different moments, so a leadership that is handed over can fall between them.
-func (n *Node) confirmLeaders(status *v1.StatusResponse, groups []*v1.PartitionStatus, done func()) {
-	all := newGather(done)
+func (n *control) confirmLeaders(status *v1.StatusResponse, groups []*v1.PartitionStatus, done func()) {
+	all := shard.NewGather(done)
 	for _, p := range groups {
 		if p.Serving {
 			continue
 		}
-		g := &n.groups[p.Partition]
-		part := n.part(all, inspection(), func(reply *wire.Reply) {
+		n.AskGroup(p.Partition, shard.Inspection(), confirmWithin, all.Part(func(reply *wire.Reply) {
 			if reply.Result.GetError() != nil {
 				return
 			}
-			if p.Serving, p.Leader = true, g.hint; g.replica != nil && g.replica.Serving() {
-				p.Leader = n.id
-			}
-			addLeadersView(status, p, replicaAt(p, p.Leader), reply)
-		})
-		part.group, part.deadline = g, n.now+confirmWithin
-		n.dispatch(part)
+			p.Serving, p.Leader = true, n.Leader(p.Partition)
+			shard.AddLeadersView(status, p, replicaAt(p, p.Leader), reply)
+		}))
 	}
-	all.end()
-}
-
-// addLeadersView adds what only a leader knows. own may be nil.
-func addLeadersView(status *v1.StatusResponse, p *v1.PartitionStatus, own *v1.ReplicaStatus, reply *wire.Reply) {
-	for _, led := range reply.Status.GetPartitions() {
-		p.Hold = led.Hold
-		if own != nil {
-			own.LiveAttempts = led.Replicas[0].LiveAttempts
-		}
-	}
-	status.Providers = append(status.Providers, reply.Status.GetProviders()...)
+	all.End()
 }
 
 // tidy makes one picture of answers that were given at different moments.

@@ -1,54 +1,48 @@
 package node
 
 import (
+	"time"
+
 	"intentledger/internal/server/chores"
-	"intentledger/internal/server/partition"
+	"intentledger/internal/server/shard"
 	"intentledger/internal/server/tally"
-	"intentledger/internal/server/wire"
 )
 
-func (n *Node) count(c *Call, reply *wire.Reply) {
-	if op := c.Command.GetOp(); op != nil {
-		n.counts.Answered(op, reply.Result.GetError(), n.lastPass-c.submittedAt)
-	}
+// A shard that has not answered within this time is described as it last was.
+const vitalsWithin = 200 * time.Millisecond
+
+// vitals asks no other node, and changes nothing.
+func (n *control) vitals(done func(*tally.Vitals)) {
+	askShards(n, vitalsWithin, func(s *shard.Shard, answer func(*tally.Vitals)) { answer(s.Vitals()) }, func(parts []*tally.Vitals) {
+		v := n.ownVitals()
+		for i, part := range parts {
+			if part != nil {
+				n.lastVitals[i] = part
+			}
+			if n.lastVitals[i] != nil {
+				v.AddShard(n.lastVitals[i])
+			}
+		}
+		done(v)
+	})
 }
 
-func (h partitionHost) LeaseExpired() { h.n.counts.LeaseExpiries++ }
-
-// Vitals describes the node from its memory. It asks no other node, and changes nothing.
-func (n *Node) Vitals() *tally.Vitals {
-	v := &tally.Vitals{Counts: n.counts, Providers: map[chores.Provider]tally.Backlog{}}
-	scrub := n.scrubStatus()
+func (n *control) ownVitals() *tally.Vitals {
+	v := &tally.Vitals{Providers: map[chores.Provider]tally.Backlog{}}
+	scrub := n.upkeep.ScrubStatus()
 	v.ScrubProgress, v.ScrubFinishedAtMs, v.DamageFound = scrub.Progress, scrub.LastFinishedAtMs, scrub.Finds
-	v.Holes, v.SetAside = n.Disk.State.Holes(), n.keptFiles().SetAside
-	v.ErasureAge, v.EraseWithin = n.erasure.age, n.EraseWithin
+	v.Holes, v.SetAside = n.Disk().State.Holes(), n.upkeep.KeptFiles().SetAside
+	v.ErasureAge, v.EraseWithin = n.upkeep.ErasureAge(), n.config.EraseWithin
+	v.Overloaded = n.condition.Load().MemoryShort
 	if n.dir == nil {
 		return v
 	}
-	v.Member, v.DiskStalled, v.Overloaded = !n.removed(), n.stalled(), n.admission.Overloaded(n.now) || n.ownMemoryShort()
-	v.Partitions, v.QueuedWrites = int(n.dir.Groups())-1, n.admission.Len()
-	for _, p := range n.all {
-		if p.neighbour && n.silent(p.id) {
+	v.Member, v.DiskStalled = !n.removed(), n.condition.Load().DiskStalled
+	v.Partitions = int(n.dir.Groups()) - 1
+	for _, p := range n.Peers.All() {
+		if p.Neighbour && p.Status().Silent {
 			v.SilentPeers++
 		}
-	}
-	for _, r := range n.replicas {
-		if !r.InGoodStanding() {
-			v.Waiting++
-		}
-		if n.dir.Placements[r.Group()].Moving() {
-			v.Moving++
-		}
-		p, ok := r.Machine().(*partition.Partition)
-		if !ok {
-			v.DirectoryLed = r.Serving()
-			continue
-		}
-		v.Held++
-		if r.Leader() == 0 {
-			v.Leaderless++
-		}
-		p.AddVitals(v)
 	}
 	return v
 }

@@ -24,7 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// All that one node has for another after one pass of its loop. Any envelope is a sign
+// All that one node has for another after one pass of a loop. Any envelope is a sign
 // of life. Envelopes may be lost, repeated or reordered.
 type Envelope struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -38,13 +38,13 @@ type Envelope struct {
 	Messages         []*GroupMessage        `protobuf:"bytes,8,rep,name=messages,proto3" json:"messages,omitempty"`
 	Forwards         []*Forward             `protobuf:"bytes,9,rep,name=forwards,proto3" json:"forwards,omitempty"`
 	Answers          []*Answer              `protobuf:"bytes,10,rep,name=answers,proto3" json:"answers,omitempty"`
-	Abandoned        []uint64               `protobuf:"varint,11,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`                 // Ids of forwards.
 	Delta            *Delta                 `protobuf:"bytes,12,opt,name=delta,proto3" json:"delta,omitempty"`                                 // In place of directory, for a node that is only a little behind.
 	Load             uint32                 `protobuf:"varint,13,opt,name=load,proto3" json:"load,omitempty"`                                  // Requests a second at the sender's leaders.
 	Leaving          bool                   `protobuf:"varint,20,opt,name=leaving,proto3" json:"leaving,omitempty"`                            // The sender is stopping, and will lead nothing.
 	WriteUs          uint32                 `protobuf:"varint,21,opt,name=write_us,json=writeUs,proto3" json:"write_us,omitempty"`             // The mean time of a write to the sender's log, in the last second. 0: it had none.
 	Strained         bool                   `protobuf:"varint,22,opt,name=strained,proto3" json:"strained,omitempty"`                          // The sender has been overloaded of late.
 	WallMs           int64                  `protobuf:"varint,23,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                // By the sender's own clock.
+	Busy             bool                   `protobuf:"varint,24,opt,name=busy,proto3" json:"busy,omitempty"`                                  // One of the sender's shards is in a long pass, so its groups may be slow to answer.
 	MemoryShort      bool                   `protobuf:"varint,30,opt,name=memory_short,json=memoryShort,proto3" json:"memory_short,omitempty"` // The sender is near its limit of memory, so its groups should open no tasks.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -150,13 +150,6 @@ func (x *Envelope) GetAnswers() []*Answer {
 	return nil
 }
 
-func (x *Envelope) GetAbandoned() []uint64 {
-	if x != nil {
-		return x.Abandoned
-	}
-	return nil
-}
-
 func (x *Envelope) GetDelta() *Delta {
 	if x != nil {
 		return x.Delta
@@ -197,6 +190,13 @@ func (x *Envelope) GetWallMs() int64 {
 		return x.WallMs
 	}
 	return 0
+}
+
+func (x *Envelope) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 func (x *Envelope) GetMemoryShort() bool {
@@ -313,6 +313,7 @@ type Forward struct {
 	Group         *uint32                `protobuf:"varint,2,opt,name=group,proto3,oneof" json:"group,omitempty"`           // Absent: for the node itself.
 	Command       *Command               `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`              // Absent in a reminder of an earlier Forward.
 	WaitMs        uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"` // What is left of the command's own.
+	Abandons      bool                   `protobuf:"varint,5,opt,name=abandons,proto3" json:"abandons,omitempty"`           // The sender no longer waits for an earlier Forward.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +374,13 @@ func (x *Forward) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *Forward) GetAbandons() bool {
+	if x != nil {
+		return x.Abandons
+	}
+	return false
 }
 
 type Answer struct {
@@ -1508,7 +1516,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\x99\x05\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\x8f\x05\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x10\n" +
@@ -1520,14 +1528,14 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\bmessages\x18\b \x03(\v2\x1f.intentledger.wire.GroupMessageR\bmessages\x126\n" +
 	"\bforwards\x18\t \x03(\v2\x1a.intentledger.wire.ForwardR\bforwards\x123\n" +
 	"\aanswers\x18\n" +
-	" \x03(\v2\x19.intentledger.wire.AnswerR\aanswers\x12\x1c\n" +
-	"\tabandoned\x18\v \x03(\x04R\tabandoned\x12.\n" +
+	" \x03(\v2\x19.intentledger.wire.AnswerR\aanswers\x12.\n" +
 	"\x05delta\x18\f \x01(\v2\x18.intentledger.wire.DeltaR\x05delta\x12\x12\n" +
 	"\x04load\x18\r \x01(\rR\x04load\x12\x18\n" +
 	"\aleaving\x18\x14 \x01(\bR\aleaving\x12\x19\n" +
 	"\bwrite_us\x18\x15 \x01(\rR\awriteUs\x12\x1a\n" +
 	"\bstrained\x18\x16 \x01(\bR\bstrained\x12\x17\n" +
-	"\awall_ms\x18\x17 \x01(\x03R\x06wallMs\x12!\n" +
+	"\awall_ms\x18\x17 \x01(\x03R\x06wallMs\x12\x12\n" +
+	"\x04busy\x18\x18 \x01(\bR\x04busy\x12!\n" +
 	"\fmemory_short\x18\x1e \x01(\bR\vmemoryShort\"\xe0\x01\n" +
 	"\bGreeting\x12+\n" +
 	"\x04self\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x04self\x12\x10\n" +
@@ -1538,12 +1546,13 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\asurveys\x18\x06 \x01(\bR\asurveys\x12\x14\n" +
 	"\x05level\x18\a \x01(\rR\x05level\x12\x1d\n" +
 	"\n" +
-	"holds_data\x18\b \x01(\bR\tholdsData\"\x8d\x01\n" +
+	"holds_data\x18\b \x01(\bR\tholdsData\"\xa9\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x124\n" +
 	"\acommand\x18\x03 \x01(\v2\x1a.intentledger.wire.CommandR\acommand\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMsB\b\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1a\n" +
+	"\babandons\x18\x05 \x01(\bR\babandonsB\b\n" +
 	"\x06_group\"\x88\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +

@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"cmp"
+	"time"
+
+	"intentledger/internal/server/node"
+	"intentledger/internal/server/storage"
+)
+
+// A loop that asks for this many passes in a row would burn a core.
+const maxEagerPasses = 5000
+
+// simLoop is one of a process's loops, and implements loop.Env for it. Loops take turns pass by
+// pass, so any of them can fall behind the others.
+type simLoop struct {
+	node.Loop
+	p     *process
+	index int
+
+	inbox    []func()
+	due      bool // a pass is on the agenda
+	eager    int
+	passedAt time.Duration
+	left     bool
+	views    []*view
+
+	// A pass takes no time on the agenda, but the next cannot begin until what it has spent has gone by.
+	spent     time.Duration
+	busyUntil time.Duration
+}
+
+// Post implements loop.Env.
+func (l *simLoop) Post(do func()) {
+	l.inbox = append(l.inbox, do)
+	l.wake()
+}
+
+// Spent implements loop.Env. The node asks between pieces of work, so each question is charged for one.
+func (l *simLoop) Spent() time.Duration {
+	l.spent += l.p.pieceOfWork
+	return l.spent
+}
+
+func (l *simLoop) startTicking() {
+	w := l.p.w
+	var tick func()
+	tick = func() {
+		if !l.p.ended {
+			w.after(time.Duration(float64(node.TickEvery)/l.p.rate), tick)
+			l.pass()
+		}
+	}
+	w.after(w.around(w.loopTime), tick)
+}
+
+func (l *simLoop) wake() {
+	if l.due {
+		return
+	}
+	w := l.p.w
+	l.due = true
+	w.after(max(l.busyUntil-w.now, 0)+w.around(w.loopTime), func() {
+		l.due = false
+		l.pass()
+	})
+}
+
+func (l *simLoop) pass() {
+	p, w := l.p, l.p.w
+	stalled := p.paused > 0 || p.shardsStalled > 0 && l.index != node.Control
+	if p.ended || stalled {
+		return
+	}
+	if w.now < l.busyUntil {
+		l.wake()
+		return
+	}
+	if w.now-l.passedAt > unnoticedStall {
+		p.noteStall(span{l.passedAt, w.now})
+	}
+	l.passedAt, l.spent = w.now, 0
+
+	var more bool
+	damage := storage.CatchDamage(func() error {
+		more = l.step()
+		return nil
+	})
+	l.busyUntil = w.now + l.spent
+	p.err = cmp.Or(p.err, damage, w.history.observe(l))
+	left := p.hasLeft()
+	if left || p.err != nil {
+		p.closeLoops()
+	}
+	for _, judge := range p.replies {
+		judge()
+	}
+	p.replies = p.replies[:0]
+
+	switch {
+	case p.err != nil:
+		p.died(p.err)
+	case left:
+		p.exit()
+	case !more:
+		l.eager = 0
+	default:
+		l.eager++
+		if l.eager > maxEagerPasses {
+			w.fail(checkProgress, "loop %d of %v spins", l.index, p)
+		}
+		l.wake()
+	}
+}
+
+// step is what a real host does in a pass.
+func (l *simLoop) step() (more bool) {
+	events := l.inbox
+	l.inbox = nil
+	l.Advance(l.p.readClock(), l.p.unixMs())
+	for _, do := range events {
+		do()
+	}
+	if l.p.leaveBy != 0 && l.Leave() {
+		l.left = true
+	}
+	return l.Flush()
+}

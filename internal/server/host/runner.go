@@ -1,0 +1,165 @@
+package host
+
+import (
+	"sync"
+	"time"
+
+	"intentledger/internal/server/node"
+	"intentledger/internal/server/wire"
+)
+
+// A loop that has this many envelopes waiting loses the next ones, as a network might. If it held
+// up their connection instead, pings would wait too, and the node would look dead.
+const maxEnvelopes = 8192
+
+// runner is the goroutine of one loop. It implements loop.Env.
+type runner struct {
+	run       *nodeRun
+	loop      node.Loop
+	passBegan time.Time
+	batch     []event // taken from the inbox, and not yet handled
+	left      bool    // it has handed its leaderships over
+
+	mu        sync.Mutex
+	inbox     []event
+	envelopes int // in the inbox
+	ended     bool
+	kick      chan struct{}
+}
+
+// event is one of: a call to submit, an envelope and its sender's address, or something else to do.
+type event struct {
+	call     *node.Call
+	envelope *wire.Envelope
+	from     string
+	do       func()
+}
+
+// add never blocks. It is false once the loop has ended.
+func (r *runner) add(e event) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ended || e.envelope != nil && r.envelopes >= maxEnvelopes {
+		return false
+	}
+	if e.envelope != nil {
+		r.envelopes++
+	}
+	r.inbox = append(r.inbox, e)
+	return true
+}
+
+func (r *runner) wake() {
+	select {
+	case r.kick <- struct{}{}:
+	default:
+	}
+}
+
+// Post implements loop.Env.
+func (r *runner) Post(f func()) {
+	r.add(event{do: f})
+	r.wake()
+}
+
+// Spent implements loop.Env.
+func (r *runner) Spent() time.Duration { return time.Since(r.passBegan) }
+
+// Run implements loop.Env.
+func (r *runner) Run(which node.Lane, work func() error, done func()) {
+	r.run.lanes[which].add(func() error {
+		began := time.Now()
+		if err := catchFailure(work); err != nil {
+			r.run.end(err)
+			return err
+		}
+		if which == node.LogLane {
+			r.run.synced(time.Since(began))
+		}
+		r.Post(done)
+		return nil
+	})
+}
+
+// passes runs the loop until the node's run ends.
+func (r *runner) passes() error {
+	breather, err := newBreather()
+	if err != nil {
+		return err
+	}
+	defer breather.close()
+	ticker := time.NewTicker(node.TickEvery)
+	defer ticker.Stop()
+	var spare []event
+	for more := true; !r.run.ended.Load(); more = r.loop.Flush() {
+		busy := more || len(r.kick) > 0
+		if busy {
+			breather.breathe()
+		}
+		if !more {
+			select {
+			case <-r.kick:
+			case <-ticker.C:
+			}
+		}
+		taken := r.take(spare)
+		r.passBegan = time.Now()
+		if !busy {
+			breather.lastAt = r.passBegan
+		}
+		r.loop.Advance(r.passBegan.Sub(r.run.began), r.passBegan.UnixMilli())
+		r.handle(taken)
+		clear(taken)
+		spare = taken[:0]
+		r.leaveIfAsked()
+	}
+	return nil
+}
+
+func (r *runner) take(spare []event) []event {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	taken := r.inbox
+	r.inbox, r.envelopes = spare, 0
+	return taken
+}
+
+func (r *runner) handle(events []event) {
+	for r.batch = events; len(r.batch) > 0; {
+		e := r.batch[0]
+		r.batch = r.batch[1:]
+		switch {
+		case e.call != nil:
+			r.loop.Submit(e.call)
+		case e.envelope != nil:
+			r.loop.Receive(e.from, e.envelope)
+		default:
+			e.do()
+		}
+	}
+}
+
+func (r *runner) leaveIfAsked() {
+	if !r.run.stopping.Load() {
+		return
+	}
+	done := r.loop.Leave()
+	if done && !r.left {
+		r.left = true
+		r.run.loopLeft()
+	}
+}
+
+// close answers every call that the loop has, or has yet to take. No loop may be running.
+func (r *runner) close() {
+	r.loop.Close()
+	r.mu.Lock()
+	r.ended = true
+	unhandled := append(r.batch, r.inbox...)
+	r.mu.Unlock()
+	for _, e := range unhandled {
+		if e.call != nil {
+			refuse(e.call)
+		}
+	}
+}

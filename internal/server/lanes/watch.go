@@ -1,0 +1,73 @@
+package lanes
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// A write to the log that takes this long, and thrice as long as the one before, means
+	// that the disk hangs.
+	logStallsAfter = time.Second
+	// The state is written behind, so it gets longer.
+	stateStallsAfter = 10 * time.Second
+)
+
+// Watch tells a disk that hangs from one that is slow. It belongs to one loop.
+type Watch struct {
+	log, state progress
+}
+
+// progress notes since when a lane has had work and finished none.
+type progress struct {
+	busy  bool
+	done  uint64
+	since time.Duration
+}
+
+func (p *progress) stuckFor(now time.Duration, busy bool, done uint64) time.Duration {
+	if !busy || !p.busy || done != p.done {
+		*p = progress{busy: busy, done: done, since: now}
+	}
+	return now - p.since
+}
+
+// Stalled must be called in every tick. A node whose disk has stalled leads nothing.
+func (w *Watch) Stalled(d *Disk, now time.Duration) bool {
+	writes, _ := d.Log.Progress()
+	logLimit := max(logStallsAfter, 3*min(d.times.latest(), 3*logStallsAfter))
+	logStalled := w.log.stuckFor(now, d.Writing(), writes) > logLimit
+
+	jobs := d.stateJobsDone.Load()
+	stateStalled := w.state.stuckFor(now, d.stateJobs.Load() > jobs, jobs) > stateStallsAfter
+	return logStalled || stateStalled
+}
+
+// writeTimes gathers how long the log's writes take.
+type writeTimes struct {
+	mu        sync.Mutex
+	count     int
+	sum, last time.Duration
+}
+
+func (t *writeTimes) add(took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.count++
+	t.sum += took
+	t.last = took
+}
+
+func (t *writeTimes) latest() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.last
+}
+
+func (t *writeTimes) takeMean() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	mean := t.sum / time.Duration(max(t.count, 1))
+	t.count, t.sum = 0, 0
+	return mean
+}

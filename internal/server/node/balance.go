@@ -1,0 +1,72 @@
+package node
+
+import (
+	"time"
+
+	"intentledger/internal/server/balance"
+	"intentledger/internal/server/peers"
+	"intentledger/internal/server/shard"
+)
+
+// balancing weighs the node against its peers; see package balance.
+type balancing struct {
+	scales    balance.Scales
+	rest      balance.Rest
+	weighAt   time.Duration
+	weighing  bool
+	load      int
+	writeTime time.Duration
+}
+
+func (n *control) health() peers.Health {
+	return peers.Health{
+		Load: n.load, WriteTime: n.writeTime,
+		MemoryShort: n.config.MemoryShort != nil && n.config.MemoryShort(),
+		Strained:    n.anyReport(func(r shard.Report) bool { return r.Strained }),
+	}
+}
+
+func (n *control) tickBalance() {
+	if n.anyReport(func(r shard.Report) bool { return r.CatchingUp }) {
+		n.rest.CatchingUp(n.now)
+	}
+	if n.weighing || n.now < n.weighAt {
+		return
+	}
+	n.weighing, n.weighAt = true, n.now+balance.WeighEvery
+	n.writeTime = n.Disk().TakeWriteTime()
+	askShards(n, unlimited, func(s *shard.Shard, answer func(int)) { answer(s.Weigh()) }, func(loads []int) {
+		n.weighing, n.load = false, 0
+		for _, load := range loads {
+			n.load += load
+		}
+		n.shedLeaders(n.set.Shards, n.scales.Weigh(n.health(), n.Peers.All()))
+	})
+}
+
+// shedLeaders asks one shard after another, since only one partition may move to a lighter peer.
+func (n *control) shedLeaders(shards []*shard.Shard, verdict balance.Verdict) {
+	if len(shards) == 0 || !verdict.Any() {
+		return
+	}
+	s := shards[0]
+	s.Post(func() {
+		shed := s.ShedLeaders(verdict)
+		n.Post(func() {
+			if shed.ToFaster {
+				n.stayAway()
+			}
+			if !shed.ToLighter {
+				n.shedLeaders(shards[1:], verdict)
+			}
+		})
+	})
+}
+
+func (n *control) stayAway() {
+	away := n.rest.TooSlow(n.now)
+	if away > 0 {
+		n.publishCondition()
+		n.Log.Warn("much slower than its peers: handing leaderships over", "write_time", n.writeTime, "for_at_least", away)
+	}
+}

@@ -1,0 +1,83 @@
+// Package peers tells which other nodes are alive, and what they last said of themselves.
+//
+// The control loop feeds it, and no request runs there, so a busy node is never taken for a dead
+// one. Shards only read the verdicts.
+package peers
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Status is what is known of a peer at one moment.
+type Status struct {
+	// Silent: it has left a ping unanswered, or its port has refused a connection.
+	Silent bool
+	// Absent: it is a neighbour, and has been silent for longer than a restart takes.
+	Absent bool
+	// Busy: it has just said that one of its shards is in a long pass.
+	Busy bool
+	Health
+}
+
+// Health is what a node says of itself in every envelope.
+type Health struct {
+	Leaving     bool // It is stopping, and will lead nothing.
+	Strained    bool // It has been overloaded of late.
+	MemoryShort bool
+	Load        int           // Requests a second at its leaders.
+	WriteTime   time.Duration // The mean of its log's writes in the last second, or 0 if it had none.
+}
+
+// Peer is another member of the cluster.
+type Peer struct {
+	ID uint64
+
+	status atomic.Pointer[Status]
+	used   atomic.Bool // since the last Tick
+
+	watch
+}
+
+// Status may be called from any goroutine. The result must not be changed.
+func (p *Peer) Status() *Status { return p.status.Load() }
+
+// Use says that a call is out between this node and the peer, which must therefore be watched.
+// Any goroutine may call it, and must do so in every tick while that lasts.
+func (p *Peer) Use() {
+	if !p.used.Load() {
+		p.used.Store(true)
+	}
+}
+
+// Table holds the peers that a node has had to do with. Any goroutine may use it.
+type Table struct {
+	mu   sync.Mutex
+	byID map[uint64]*Peer
+	all  []*Peer
+}
+
+// Of returns a member's Peer, which is the same each time.
+func (t *Table) Of(id uint64) *Peer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.byID[id]; p != nil {
+		return p
+	}
+	p := &Peer{ID: id, watch: newWatch()}
+	p.status.Store(&Status{})
+	if t.byID == nil {
+		t.byID = map[uint64]*Peer{}
+	}
+	t.byID[id] = p
+	t.all = append(t.all, p)
+	return p
+}
+
+// All lists the peers in a fixed order. The result must not be changed.
+func (t *Table) All() []*Peer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.all
+}

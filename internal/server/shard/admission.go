@@ -1,0 +1,104 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/admission"
+	"intentledger/internal/server/partition"
+	"intentledger/internal/server/wire"
+)
+
+// Memory is freed as attempts end and claims are settled, which takes seconds.
+const memoryRetryAfter = time.Second
+
+// admit reports whether a call may go to its local leader now. If not, it has been refused, or
+// admitWaiting will see to it.
+func (s *Shard) admit(c *Call) bool {
+	c.group.served++
+	request, op := (*admitted)(c), c.Command.GetOp()
+	switch {
+	case op == nil && partition.Task(c.Command) == "", op.GetRenew() != nil, op.GetPollChores() != nil:
+		return true // Leases, chores and the cluster's own affairs must go on under any load.
+	case op.GetGetTask() != nil, op.GetGetStanding() != nil, op.GetListEffects() != nil:
+		return s.admission.OfferRead(&c.ticket, request, s.clock.Now)
+	case s.memoryShort(c.group) && request.Stage() == admission.NewTask:
+		request.refuse("a node is short of memory, so no new tasks begin for now", memoryRetryAfter)
+		return false
+	}
+	return s.admission.OfferWrite(&c.ticket, request, c.Command.SizeVT(), s.clock.Now)
+}
+
+// admitWaiting runs at the end of each pass.
+func (s *Shard) admitWaiting() {
+	s.admission.Advance(s.clock.Now)
+	overloaded := s.admission.Overloaded(s.clock.Now)
+	switch {
+	case overloaded && !s.wasOverloaded:
+		s.Log.Warn("overloaded: new attempts wait, or are shed", "queued", s.admission.Len())
+	case !overloaded && s.wasOverloaded:
+		s.Log.Info("no longer overloaded")
+	}
+	s.wasOverloaded = overloaded
+}
+
+// memoryShort asks every node that holds a group, since followers keep its live tasks in memory too.
+func (s *Shard) memoryShort(g *group) bool {
+	return s.Node.Condition().MemoryShort || slices.ContainsFunc(s.dir.Placements[g.id].Target, func(id uint64) bool {
+		if id == s.id {
+			return false
+		}
+		peer := s.link(id).Status()
+		return peer.MemoryShort && !peer.Silent
+	})
+}
+
+// admitted implements admission.Request.
+type admitted Call
+
+func (a *admitted) Owner() (namespace, task string) {
+	return a.Command.Namespace, partition.Task(a.Command)
+}
+
+func (a *admitted) Stage() admission.Stage {
+	op := a.Command.GetOp()
+	switch {
+	case a.Command.GetSettlement() != nil:
+		return admission.Chore
+	case op.GetBegin() == nil && op.GetSetTask() == nil:
+		return admission.Ongoing
+	}
+	switch p := a.group.replica.Machine().(*partition.Partition); {
+	case p.Repeats(a.Command):
+		return admission.Ongoing
+	case p.Underway(a.Command):
+		return admission.NextStep
+	}
+	return admission.NewTask
+}
+
+func (a *admitted) Parked() bool { return a.request.Unpark != nil }
+
+func (a *admitted) Start() {
+	if r := a.group.replica; r != nil && r.Serving() {
+		r.Serve(&a.request)
+		return
+	}
+	a.request.Bounce()
+}
+
+func (a *admitted) Shed(retryAfter time.Duration) {
+	a.refuse("the node is overloaded, and begins no new attempts for now", retryAfter)
+}
+
+func (a *admitted) refuse(why string, retryAfter time.Duration) {
+	a.shard.counts.Shed++
+	(*Call)(a).Finish(&wire.Reply{Result: wire.Failed(&v1.Error{
+		Code:    uint32(connect.CodeResourceExhausted),
+		Message: why,
+		Refusal: &v1.Refusal{RetryAfterMs: uint32(retryAfter.Milliseconds())},
+	})})
+}

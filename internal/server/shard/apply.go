@@ -1,0 +1,79 @@
+package shard
+
+import (
+	"cmp"
+	"time"
+
+	"intentledger/internal/server/replica"
+)
+
+// Clients wait for what leaders apply, and nobody for what followers do. So followers use the
+// loop's spare moments, and fall behind through a burst or a collection of garbage. They must be
+// ready to lead, though. Once they have been behind for this long they get their full share.
+const followersYieldFor = time.Second
+
+type applier struct {
+	applyTurn  int
+	followedAt time.Duration // when followers last had nothing left to apply
+}
+
+// A leader has judged its entries already, so it applies this many in the time that it judges one.
+const appliedPerJudged = 4
+
+// runSlices does a slice of each kind of long work, and reports whether more waits. Without the
+// bound, requests bunch into one convoy that is at the loop, the disk or the client in turn,
+// and keeps only one of them busy. What is ready for the disk or a peer leaves before each slice.
+func (s *Shard) runSlices() (more bool) {
+	slice := cmp.Or(s.Replica.MessageBytes, replica.SliceBytes)
+	s.applyTurn++
+	if s.gathered() < fullRound {
+		s.judgeSlice(slice) // So few gain more from sharing this pass's sync and packets.
+	}
+	s.disk.WriteLog()
+	s.sendEnvelopes()
+	unapplied := s.applySlice(true, appliedPerJudged*slice)
+	unjudged := s.judgeSlice(slice)
+	s.disk.WriteLog()
+	s.sendEnvelopes()
+	leadersBusy := unapplied || unjudged
+	return s.follow(slice, leadersBusy) || leadersBusy
+}
+
+func (s *Shard) judgeSlice(budget int) (more bool) {
+	replicas := s.replicas
+	for i := range replicas {
+		r := replicas[(s.applyTurn+i)%len(replicas)]
+		budget = r.Judge(budget)
+		more = more || r.Due()
+	}
+	return more
+}
+
+// follow applies the followers' share of a slice, and reports whether more waits.
+func (s *Shard) follow(slice int, leadersBusy bool) (behind bool) {
+	switch {
+	case s.clock.Now-s.followedAt > followersYieldFor:
+		slice *= 4 // With five replicas, a node follows four groups for each that it leads.
+	case leadersBusy || len(s.awake) > 0:
+		slice = 0
+	default:
+		slice = slice/3 + 1
+	}
+	if s.applySlice(false, slice) {
+		return true
+	}
+	s.followedAt = s.clock.Now
+	return false
+}
+
+// applySlice counts a replica that has just been elected as leading.
+func (s *Shard) applySlice(leading bool, budget int) (behind bool) {
+	replicas := s.replicas
+	for i := range replicas {
+		if r := replicas[(s.applyTurn+i)%len(replicas)]; r.Behind() && (r.Leader() == s.id) == leading {
+			budget = r.Apply(budget)
+			behind = behind || r.Behind()
+		}
+	}
+	return behind
+}

@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"math/rand/v2"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/loop"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/wire"
+)
+
+const (
+	// maxPulls is how many snapshots a node receives at once, though each shard may have one.
+	maxPulls = 2
+	// ordinaryTaskBytes is about what a finished task takes in memory.
+	ordinaryTaskBytes = 8 << 10
+	// idleTasks is how many of those fit in the default IdleBytes. A smaller one has its tasks count for less.
+	idleTasks = 6 << 10
+)
+
+// replicaHost implements replica.Host.
+type replicaHost struct{ s *Shard }
+
+func (h replicaHost) Now() time.Duration                   { return h.s.clock.Now }
+func (h replicaHost) UnixMs() int64                        { return h.s.unixMs }
+func (h replicaHost) Rand() *rand.Rand                     { return h.s.rand }
+func (h replicaHost) AfterSync(f func())                   { h.s.disk.AfterSync(f) }
+func (h replicaHost) Work(work func() error, done func())  { h.s.disk.Work(work, done) }
+func (h replicaHost) Fetch(work func() error, done func()) { h.s.env.Run(loop.ReadLane, work, done) }
+func (h replicaHost) Spent() time.Duration                 { return h.s.env.Spent() }
+func (h replicaHost) DiskStalled() bool                    { return h.s.Node.Condition().DiskStalled }
+func (h replicaHost) Reopen(r *replica.Replica)            { h.s.reopen(r) }
+func (h replicaHost) Wake(r *replica.Replica)              { h.s.wake(&h.s.groups[r.Group()]) }
+
+func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
+	if h.s.Silent(to) {
+		return // it would only pile up, to flood a peer that was paused; pings tell when it is back
+	}
+	out := h.s.Envelope(to)
+	out.Messages = append(out.Messages, m)
+}
+
+func (h replicaHost) LeaderChanged(r *replica.Replica) {
+	g := &h.s.groups[r.Group()]
+	g.hint.Store(r.Leader())
+	if r.Serving() {
+		h.s.counts.Elections++
+	}
+	h.s.deferred = append(h.s.deferred, g.waiting...)
+	g.waiting = nil
+}
+
+func (h replicaHost) MayPull() bool {
+	pulls := 0
+	for _, r := range h.s.replicas {
+		if r.Pulling() {
+			pulls++
+		}
+	}
+	return pulls < max(maxPulls/h.s.partitionShards(), 1)
+}
+
+func (h replicaHost) Leaving(member uint64) bool { return h.s.link(member).Status().Leaving }
+func (h replicaHost) Busy(member uint64) bool    { return h.s.link(member).Status().Busy }
+
+func (h replicaHost) Diverged(r *replica.Replica) {
+	h.s.Log.Error("this replica holds entries that its group gave up; erasing it to be rebuilt", "group", r.Group())
+	h.s.erase(r.Group())
+}
+
+func (h replicaHost) Settled(r *replica.Replica, plan uint64) {
+	h.s.TellDirectory(&wire.Command{Kind: &wire.Command_Settled{Settled: &wire.Settled{Group: r.Group(), Plan: plan}}})
+}
+
+// directoryHost implements directory.Host.
+type directoryHost struct{ replicaHost }
+
+func (h directoryHost) Learn(d *wire.Directory) { h.s.Learn(d) }
+
+func (h directoryHost) Probe(member uint64) bool {
+	if member != h.s.id {
+		h.s.Peers.Of(member).Probe(h.s.clock.Now) // The directory's shard is on the control loop.
+	}
+	return h.s.Silent(member)
+}
+
+// partitionHost implements partition.Host.
+type partitionHost struct{ replicaHost }
+
+func (h partitionHost) IdleBytes(more int) int {
+	if h.s.Node.Condition().MemoryShort {
+		more = 0
+	}
+	return h.s.IdleBytes/h.s.partitionShards()/max(len(h.s.replicas), 1) + more*min(ordinaryTaskBytes, h.s.IdleBytes/idleTasks)
+}
+
+func (h partitionHost) Uptime() time.Duration { return h.s.clock.Uptime }
+
+func (h partitionHost) Cancels(p chores.Provider) wire.Cancels { return h.s.dir.Cancels(p) }
+
+func (h partitionHost) MadeForRestore() bool { return h.s.dir.RestoredFrom != "" }
+
+func (h partitionHost) Holds(group uint32, task string) bool { return h.s.dir.Partition(task) == group }
+
+func (h partitionHost) Settings(p chores.Provider) *v1.SetProviderRequest { return h.s.dir.Settings(p) }
+
+func (h partitionHost) Send(command *wire.Command, done func(*wire.Reply)) {
+	group := uint32(directory.Group)
+	if a := command.GetAnnouncement(); a != nil {
+		group = h.s.dir.Partition(a.Provider)
+	}
+	h.s.askLater(group, command, done)
+}

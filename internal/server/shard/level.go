@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect/v2"
+
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+// ErrUnknownLevel ends a node whose cluster uses what this release cannot read.
+var ErrUnknownLevel = errors.New("this release is too old for its cluster")
+
+// UnknownLevel wraps ErrUnknownLevel.
+func UnknownLevel(level, known uint32) error {
+	return fmt.Errorf("%w: that is at level %d, and this release knows only level %d. The data folder is unharmed; start a newer release on it",
+		ErrUnknownLevel, level, known)
+}
+
+// level is the cluster's, as far as this shard has heard.
+func (s *Shard) level() uint32 { return directory.LevelOf(s.dir.Directory) }
+
+// Knows ends the node if the answer is no.
+func (s *Shard) Knows(level uint32) bool {
+	if level > s.Level && !s.tooOld {
+		s.tooOld = true
+		s.disk.EndNode(UnknownLevel(level, s.Level))
+	}
+	return level <= s.Level
+}
+
+// refuseAboveLevel keeps from the log a command that some member may not understand.
+func (s *Shard) refuseAboveLevel(c *Call, level uint32) (refused bool) {
+	switch needed := ledger.LevelFor(c.Command); {
+	case needed <= level:
+		return false
+	case needed == wire.UnknownLevel:
+		c.Fail(connect.CodeUnimplemented, "node %q runs a release that does not know this operation", s.Name)
+	default:
+		c.Fail(connect.CodeUnimplemented, "this operation needs cluster level %d, and the cluster is at level %d until every node is upgraded; see intentledger status", needed, level)
+	}
+	return true
+}
+
+func (h replicaHost) Knows(level uint32) bool { return h.s.Knows(level) }
+func (h partitionHost) Level() uint32         { return h.s.level() }

@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"fmt"
+
+	"connectrpc.com/connect/v2"
+
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/partition"
+	"intentledger/internal/server/wire"
+)
+
+// isForControl reports whether a command is for the directory, or for the node or cluster as a whole.
+func isForControl(c *wire.Command) bool {
+	switch c.Kind.(type) {
+	case *wire.Command_Op:
+		return ledger.OperationOf(c.Request()).Home == ledger.AtDirectory
+	case *wire.Command_Review, *wire.Command_Backup, *wire.Command_Restore:
+		return false
+	}
+	return true
+}
+
+// someGroupOf names the partition that a command is for, or one of them. It is only a guess at the
+// shard that will have the least to pass on, so it need not check the command.
+func someGroupOf(dir *directory.Map, c *wire.Command) uint32 {
+	switch kind := c.Kind.(type) {
+	case *wire.Command_Backup:
+		return max(kind.Backup.Partition, 1)
+	case *wire.Command_Restore:
+		return max(kind.Restore.Partition, 1)
+	}
+	switch op := c.GetOp(); {
+	case len(op.GetRenew().GetAttempts()) > 0:
+		return dir.Partition(op.GetRenew().Attempts[0].GetTask())
+	case len(op.GetSettle().GetFindings()) > 0:
+		return dir.Partition(op.GetSettle().Findings[0].GetTask())
+	case op.GetPollChores() != nil:
+		return dir.Partition(op.GetPollChores().Provider)
+	case op.GetReport() != nil && op.Task() == "":
+		route, _ := ledger.RouteOfToken(op.GetReport().Token)
+		return dir.PartitionAt(route.FirstHash())
+	}
+	return dir.Partition(partition.Task(c))
+}
+
+// route takes a call that has just been submitted to its group, or splits it among several.
+func (s *Shard) route(c *Call) {
+	if s.index == Control && s.Node.ServeOwn(c) {
+		return
+	}
+	if s.refuseOutside(c) || s.refuseAboveLevel(c, s.level()) {
+		return
+	}
+	command, op := c.Command, c.Command.GetOp()
+	switch {
+	case isForControl(command):
+		s.dispatchTo(directory.Group, c)
+	case command.GetRestore() != nil:
+		s.restore(c, command.GetRestore())
+	case command.GetBackup() != nil:
+		s.backup(c)
+	case command.GetReview().GetWaiting() != nil:
+		s.listWaiting(c, command.GetReview().GetWaiting())
+	case op.GetReport() != nil && op.Task() == "":
+		s.reportByToken(c, op.GetReport().Token)
+	case op.GetRenew() != nil:
+		s.renew(c, op.GetRenew())
+	case op.GetSettle() != nil:
+		s.settle(c, op.GetSettle())
+	default:
+		s.dispatchTo(someGroupOf(s.dir, command), c)
+	}
+}
+
+// refuseOutside ends a call if the node is not a member, or this shard has yet to hear that it is.
+func (s *Shard) refuseOutside(c *Call) (refused bool) {
+	switch {
+	case s.dir == nil:
+		c.Fail(connect.CodeUnavailable, "this node is still entering its cluster")
+	case s.removed():
+		c.Fail(connect.CodeUnavailable, "%s", WhyRemoved(s.Name))
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *Shard) removed() bool { return s.dir.Member(s.id).Removed }
+
+// WhyRemoved explains to an operator why a node serves nothing.
+func WhyRemoved(name string) string {
+	return fmt.Sprintf("%q has been removed from the cluster; to join again, start it on an empty data folder", name)
+}

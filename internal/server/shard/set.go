@@ -1,0 +1,159 @@
+package shard
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"intentledger/internal/server/admission"
+	"intentledger/internal/server/clock"
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/lanes"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/loop"
+	"intentledger/internal/server/partition"
+	"intentledger/internal/server/peers"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/wire"
+)
+
+const (
+	// Control is the index of the shard that runs on the node's control loop. It has the directory's
+	// group and no partition, so no task's request ever runs there.
+	Control = 0
+	// Most is how many shards a node can have, that one included.
+	Most = 64
+)
+
+// Node is what shards need of the rest of their node.
+type Node interface {
+	// Directory is the node's newest copy, or nil. Any goroutine may call it.
+	Directory() *directory.Map
+	// Learn takes a version of the directory. Any goroutine may call it.
+	Learn(d *wire.Directory)
+	// Condition must not be changed. Any goroutine may call it.
+	Condition() *Condition
+	// Send may lose, repeat or reorder envelopes. Any goroutine may call it.
+	Send(peerAddr string, e *wire.Envelope)
+	// ServeOwn takes the calls that need no leader. Only the control loop calls it.
+	ServeOwn(c *Call) (taken bool)
+}
+
+// Condition is what the control loop has last found out about its own node.
+type Condition struct {
+	peers.Health
+	Resting     bool // It wants no leaderships.
+	DiskStalled bool
+	Clock       clock.Offset
+}
+
+// Config describes the shards of a node.
+type Config struct {
+	Node  Node
+	Name  string
+	Run   uint64 // tells this start of the node from all others
+	Level uint32 // the highest that the node knows
+	Peers *peers.Table
+	Probe partition.Probe
+	Log   *slog.Logger
+	// IdleBytes is the memory that all shards together spend on tasks with no work under way.
+	IdleBytes int
+	Ledger    *ledger.Tuning
+	Replica   replica.Tuning
+}
+
+// Set is the shards of a node, and what they have in common.
+type Set struct {
+	Config
+	Shards []*Shard
+
+	// Join sets these, before any shard enters the cluster.
+	id     uint64
+	groups []group // by id
+}
+
+// group is what a node knows about a Raft group, whether or not it holds a replica. Other
+// shards than its own may use only the first three fields.
+type group struct {
+	id    uint32
+	shard *Shard
+	hint  atomic.Uint64 // the last known leader
+
+	replica *replica.Replica
+	awake   bool
+	turn    int // the replica to try when there is no hint
+	waiting []*Call
+	retired bool // its replica is closed, because a directory without it is being stored
+	erasing bool
+	served  int // requests since the load was last weighed
+	load    int
+}
+
+// NewSet makes a shard for each loop. There must be from 2 to Most.
+func NewSet(c Config, disk *lanes.Disk, loops []loop.Env, uptime time.Duration, seeds *rand.Rand) *Set {
+	set := &Set{Config: c}
+	for i, env := range loops {
+		s := &Shard{Set: set, index: i, env: env, rand: rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64()))}
+		s.clock.Uptime = uptime
+		s.admission = admission.New()
+		s.disk = disk.NewUser(env, &s.clock)
+		s.forwarded, s.linkByID = map[uint64]*Call{}, map[uint64]*link{}
+		s.passBeganAt.Store(int64(uptime))
+		s.report.Store(&Report{})
+		set.Shards = append(set.Shards, s)
+	}
+	return set
+}
+
+// Join gives the node its member id. Each shard must then Enter.
+func (set *Set) Join(id uint64, groups uint32) {
+	set.id = id
+	set.groups = make([]group, groups)
+	for i := range groups {
+		set.groups[i].id, set.groups[i].shard = i, set.Shards[set.IndexOf(i)]
+	}
+}
+
+// IndexOf names the shard that a group belongs to.
+func (set *Set) IndexOf(group uint32) int {
+	if group == directory.Group {
+		return Control
+	}
+	return 1 + int(group-1)%set.partitionShards()
+}
+
+func (set *Set) partitionShards() int { return len(set.Shards) - 1 }
+
+// Assign chooses the shard to which a call must be submitted, and returns its index. Any goroutine
+// may call it. A call for several partitions goes to the shard of one of them.
+func (set *Set) Assign(c *Call) int {
+	index := Control
+	dir := set.Node.Directory()
+	switch {
+	case dir == nil || isForControl(c.Command):
+	case set.partitionShards() == 1:
+		index = Control + 1
+	default:
+		index = set.IndexOf(someGroupOf(dir, c.Command))
+	}
+	c.shard = set.Shards[index]
+	return index
+}
+
+// Recipients has a bit for the index of each shard that must receive an envelope. Any goroutine may call it.
+func (set *Set) Recipients(e *wire.Envelope) (shards uint64) {
+	for _, m := range e.Messages {
+		shards |= 1 << set.IndexOf(m.Group)
+	}
+	for _, f := range e.Forwards {
+		shards |= 1 << set.IndexOf(f.GetGroup())
+	}
+	for _, a := range e.Answers {
+		shards |= 1 << forwardedBy(a.Id)
+	}
+	return shards & (1<<len(set.Shards) - 1) // An earlier run may have had more shards.
+}
+
+// Leader is the last known leader of a group, or 0. Any loop may call it, once it has entered.
+func (set *Set) Leader(group uint32) uint64 { return set.groups[group].hint.Load() }

@@ -1,0 +1,145 @@
+// Package shard is the loop that serves requests: it owns some of a node's replicas, and takes
+// each call for their groups to the leader that can answer it, here or on another node.
+//
+// Each Raft group belongs to one shard, whether or not the node holds a replica of it. A pass of
+// the loop is Advance, any number of events, and Flush. A Shard's methods may be called only on its
+// own loop, except where one says otherwise.
+package shard
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"intentledger/internal/server/admission"
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/lanes"
+	"intentledger/internal/server/loop"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/tally"
+)
+
+// Shard is one loop's part of a node.
+type Shard struct {
+	*Set
+	index int
+	env   loop.Env
+	disk  *lanes.User
+	rand  *rand.Rand
+
+	clock          loop.Clock
+	wallMs, unixMs int64
+	leaving        bool
+	tooOld         bool // It is ending the node with ErrUnknownLevel.
+
+	dir *directory.Map // nil until the node belongs to a cluster
+
+	holdings
+	router
+	links
+	rounds
+	applier
+	loads
+
+	admission     *admission.Queue
+	wasOverloaded bool
+
+	counts tally.Counts
+
+	// For other loops:
+	passBeganAt atomic.Int64 // as uptime
+	report      atomic.Pointer[Report]
+}
+
+// Advance begins a pass. uptime must be monotonic, and the same clock for all loops of the node.
+func (s *Shard) Advance(uptime time.Duration, wallMs int64) {
+	s.clock.Advance(uptime)
+	s.passBeganAt.Store(int64(uptime))
+	s.wallMs, s.unixMs = wallMs, s.Node.Condition().Clock.UnixMs(wallMs, uptime)
+	s.followDirectory()
+	if s.clock.Paused {
+		s.resumed()
+	}
+}
+
+// Flush ends a pass: it runs the timers, and starts the writes and messages that the pass
+// has caused. If it returns true, the next pass should follow at once.
+func (s *Shard) Flush() (more bool) {
+	s.disk.RunSynced()
+	ticks := s.clock.Tick()
+	if ticks && s.dir != nil {
+		s.tick()
+	}
+	s.dispatchDeferred()
+	s.pace()
+	awake := s.awake
+	s.awake = nil
+	for _, g := range awake {
+		g.awake = false
+		if g.replica != nil {
+			g.replica.Flush(!s.inRound)
+		}
+	}
+	behind := s.runSlices()
+	s.admitWaiting()
+	s.disk.WriteLog()
+	s.sendEnvelopes()
+	s.pace()
+	return behind || len(s.awake)+len(s.deferred) > 0
+}
+
+func (s *Shard) tick() {
+	s.tickLinks()
+	s.tickLoad()
+	// They take turns at being first, and so at the credit for followers that are behind.
+	first := int(s.clock.Now / loop.TickEvery)
+	for i := 0; i < len(s.replicas); i++ {
+		s.replicas[(first+i)%len(s.replicas)].Tick()
+	}
+	s.tickRouter()
+	s.tickLog()
+	s.tickMoves()
+	s.publishReport()
+}
+
+// Leave starts or continues handing the shard's leaderships over, and reports whether that is done.
+func (s *Shard) Leave() bool {
+	s.leaving = true
+	done := true
+	for _, r := range s.replicas {
+		done = r.Leave() && done
+	}
+	return done
+}
+
+// Close answers every call that is still open. It is safe after a panic in any other
+// method, and the shard must not be used afterwards.
+func (s *Shard) Close() {
+	for c := s.submitted.First(); c != nil; c = s.submitted.First() {
+		c.Fail(connect.CodeUnavailable, "this node is stopping; a write may or may not have landed")
+	}
+	for _, r := range s.replicas {
+		r.EndOffers()
+	}
+}
+
+// Replicas lists the shard's replicas.
+func (s *Shard) Replicas() []*replica.Replica { return slices.Clone(s.replicas) }
+
+// Post has the shard's loop call f. Any goroutine may call it.
+func (s *Shard) Post(f func()) { s.env.Post(f) }
+
+// PassBeganAt is the uptime at the start of the latest pass. Any goroutine may call it.
+func (s *Shard) PassBeganAt() time.Duration { return time.Duration(s.passBeganAt.Load()) }
+
+// Clock is the loop's.
+func (s *Shard) Clock() *loop.Clock { return &s.clock }
+
+// UnixMs is the agreed time at the start of this pass.
+func (s *Shard) UnixMs() int64 { return s.unixMs }
+
+// Disk is the loop's access to the node's disk.
+func (s *Shard) Disk() *lanes.User { return s.disk }

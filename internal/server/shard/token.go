@@ -1,0 +1,26 @@
+package shard
+
+import (
+	"connectrpc.com/connect/v2"
+
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+// reportByToken takes a report that names no task to the partition that its token leads to. A
+// route is a narrow range of hashes, which now and then has a boundary of partitions in it.
+func (s *Shard) reportByToken(c *Call, token string) {
+	route, _ := ledger.RouteOfToken(token)
+	first, last := s.dir.PartitionAt(route.FirstHash()), s.dir.PartitionAt(route.LastHash())
+	if first == last {
+		s.dispatchTo(first, c)
+		return
+	}
+	s.AskGroup(first, c.Command, Patiently, func(reply *wire.Reply) {
+		if connect.Code(reply.Result.GetError().GetCode()) != connect.CodeNotFound {
+			c.Finish(reply)
+			return
+		}
+		s.AskGroup(last, c.Command, Patiently, c.Finish)
+	})
+}

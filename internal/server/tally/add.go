@@ -1,0 +1,37 @@
+package tally
+
+// AddShard adds what one shard knows to the Vitals of its node.
+func (v *Vitals) AddShard(shard *Vitals) {
+	v.Counts.add(&shard.Counts)
+	v.Overloaded = v.Overloaded || shard.Overloaded
+	v.DirectoryLed = v.DirectoryLed || shard.DirectoryLed
+	v.QueuedWrites += shard.QueuedWrites
+	v.Held += shard.Held
+	v.Led += shard.Led
+	v.Leaderless += shard.Leaderless
+	v.Waiting += shard.Waiting
+	v.Moving += shard.Moving
+	v.LiveAttempts += shard.LiveAttempts
+	v.PendingEffects += shard.PendingEffects
+	addEach(v.Claims[:], shard.Claims[:])
+	for provider, backlog := range shard.Providers {
+		v.Providers[provider] = v.Providers[provider].Plus(backlog)
+	}
+}
+
+func (c *Counts) add(other *Counts) {
+	for method := range c.Operations {
+		addEach(c.Operations[method][:], other.Operations[method][:])
+		addEach(c.Latency[method].Counts[:], other.Latency[method].Counts[:])
+		c.Latency[method].Seconds += other.Latency[method].Seconds
+	}
+	c.Elections += other.Elections
+	c.LeaseExpiries += other.LeaseExpiries
+	c.Shed += other.Shed
+}
+
+func addEach[T int | uint64](sums, more []T) {
+	for i := range sums {
+		sums[i] += more[i]
+	}
+}

@@ -1,0 +1,42 @@
+// Package upkeep does the slow, paced work on a node's files: it reads them all to find damage,
+// erases deleted payloads from them, and deletes what was kept of damaged ones.
+package upkeep
+
+import (
+	"log/slog"
+	"time"
+
+	"intentledger/internal/server/lanes"
+)
+
+// Config describes the work.
+type Config struct {
+	Disk *lanes.User
+	Log  *slog.Logger
+	// ScrubEvery is how often all files are read. A tombstoned task's payloads are in no file after EraseWithin.
+	ScrubEvery, EraseWithin time.Duration
+	// Whole reports whether the node holds all the replicas that it should, in groups that work.
+	Whole func() bool
+}
+
+// Upkeep runs on the loop that its Disk belongs to.
+type Upkeep struct {
+	Config
+	now    time.Duration
+	unixMs int64
+
+	scrub   scrub
+	erasure erasure
+	kept    kept
+}
+
+// Tick starts whatever is due.
+func (u *Upkeep) Tick(now time.Duration, unixMs int64) {
+	u.now, u.unixMs = now, unixMs
+	u.tickKept()
+	u.tickScrub()
+	u.tickErasure()
+}
+
+// ErasureAge is how long the oldest deleted payload has waited to be erased.
+func (u *Upkeep) ErasureAge() time.Duration { return u.erasure.age }
