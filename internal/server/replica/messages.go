@@ -16,7 +16,7 @@ func (r *Replica) sendRaft(m *pb.Message) {
 		return // it only bears the commit index, and so will the next append or heartbeat
 	}
 	out := raftdriver.Encode(m)
-	out.Damaged = r.Damaged()
+	out.Damaged = r.couldNotServe()
 	switch m.GetType() {
 	case pb.MsgAppResp:
 		r.noteAck(m)

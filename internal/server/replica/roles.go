@@ -61,8 +61,11 @@ func (r *Replica) observe(rd raft.Ready) {
 // jitter draws a time from d to twice d.
 func (r *Replica) jitter(d time.Duration) time.Duration { return election.Jitter(r.host.Rand(), d) }
 
+// couldNotServe reports whether the replica, were it elected now, would keep its clients waiting.
+func (r *Replica) couldNotServe() bool { return r.Damaged() || r.Loading() }
+
 func (r *Replica) turn() int {
-	return election.Turn(r.placement.Target, r.self, r.leader, r.Damaged())
+	return election.Turn(r.placement.Target, r.self, r.leader, r.couldNotServe())
 }
 
 func (r *Replica) heardLeader(term uint64) {
@@ -122,7 +125,7 @@ func (r *Replica) tickFollower() {
 
 // reclaim asks for the leadership if this replica is the preferred leader, and could serve at once.
 func (r *Replica) reclaim() {
-	if r.placement.Target[0] != r.self || r.Damaged() {
+	if r.placement.Target[0] != r.self || r.couldNotServe() {
 		return
 	}
 	r.timer.PostponeReclaim()

@@ -43,9 +43,9 @@ func Jitter(random *rand.Rand, d time.Duration) time.Duration {
 }
 
 // Turn is a member's place in the order of campaigns, from 0. That is the placement's order, without
-// the leader that may be lost. A damaged member comes last: it leads only so that its log reaches
-// the others.
-func Turn(order []uint64, self, leader uint64, damaged bool) int {
+// the leader that may be lost. One that could not serve comes last: it leads only so that its log
+// reaches the others.
+func Turn(order []uint64, self, leader uint64, couldNotServe bool) int {
 	turn := 0
 	for _, id := range order {
 		if id == self {
@@ -55,7 +55,7 @@ func Turn(order []uint64, self, leader uint64, damaged bool) int {
 			turn++
 		}
 	}
-	if damaged {
+	if couldNotServe {
 		turn += len(order)
 	}
 	return turn
