@@ -94,7 +94,7 @@ func (r *Replica) tickMending(now time.Duration) {
 // mendOnLane does nothing once m has been overtaken. Work that followed a snapshot's installation
 // would put old records into the new state.
 func (r *Replica) mendOnLane(m *mending, work func() error, done func()) {
-	current := func() bool { return r.mending == m && !r.installing && !r.closed }
+	current := func() bool { return r.mending == m && !r.receiver.Installing() && !r.closed }
 	if !current() {
 		return
 	}
@@ -274,7 +274,7 @@ func (r *Replica) markAhead(mark storage.Mark) storage.Mark {
 func (r *Replica) describeDamage() string {
 	m := r.mending
 	switch {
-	case m == nil && len(r.refetch.unsure) > 0:
+	case m == nil && len(r.refetch.sought.unsure) > 0:
 		return fmt.Sprintf("a good copy of entry %d of its log; a peer that has lost data too cannot say that it was never committed", r.refetch.sought.Index)
 	case m == nil:
 		return fmt.Sprintf("a good copy of entry %d of its log, or word from every voter that it was never committed", r.refetch.sought.Index)

@@ -27,7 +27,7 @@ func (r *Replica) sendRaft(m *pb.Message) {
 	case pb.MsgTimeoutNow:
 		out.Bequest = r.makeHandoff()
 	case pb.MsgSnap:
-		r.offered(m.GetTo())
+		r.sender.Offered(m.GetTo())
 	}
 	r.send(m.GetTo(), &wire.GroupMessage{Kind: &wire.GroupMessage_Raft{Raft: out}})
 }
@@ -65,7 +65,7 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 		r.delayCommit(m)
 	case pb.MsgSnap:
 		if current {
-			r.pullSnapshot(m)
+			r.receiveOffer(from, in)
 		}
 		return
 	case pb.MsgAppResp:

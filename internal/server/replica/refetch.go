@@ -35,11 +35,7 @@ type refetch struct {
 	refetchAt time.Duration
 	savedBy   map[uint64]uint64 // the mark of each peer that has answered
 
-	// What is known about the first lost entry beyond the mark.
-	sought      storage.Point
-	soughtSince time.Duration
-	absentAt    []uint64 // peers that never had it
-	unsure      []uint64 // peers that lack it, but have lost data
+	sought soughtEntry // the first lost entry beyond the mark
 }
 
 func (r *Replica) startRefetch() {
@@ -84,8 +80,8 @@ func (r *Replica) askForEntries(peers []uint64) {
 		return
 	default:
 		wanted, f.refetchAt = r.lostAfter(r.saved), now+standing.AskEvery
-		if wanted[0] != f.sought {
-			f.sought, f.soughtSince, f.absentAt, f.unsure = wanted[0], now, nil, nil
+		if wanted[0] != f.sought.Point {
+			f.sought = soughtEntry{Point: wanted[0], since: now}
 		}
 	}
 	request := &wire.EntryRequest{Nonce: r.standing.Nonce()}
@@ -184,12 +180,9 @@ func (r *Replica) dropUnneededEntries() {
 // weighAnswer looks for a way past the first lost entry, which a peer could not supply.
 func (r *Replica) weighAnswer(from uint64, reply *wire.EntryReply) {
 	f := &r.refetch
-	absent := reply.Absent != nil && standing.Point(reply.Absent) == f.sought
-	switch {
-	case absent && reply.Unsure:
-		f.unsure = members.Union(f.unsure, []uint64{from})
-	case absent:
-		f.absentAt = members.Union(f.absentAt, []uint64{from})
+	absent := reply.Absent != nil && standing.Point(reply.Absent) == f.sought.Point
+	if absent {
+		f.sought.lackedBy(from, reply.Unsure)
 	}
 	// The leader that wrote the end of that log came after all that this replica has acknowledged,
 	// and lacked the entry. It would have had it, were it committed.
@@ -199,26 +192,15 @@ func (r *Replica) weighAnswer(from uint64, reply *wire.EntryReply) {
 	case superseded || r.neverCommitted():
 		r.cutLostEntries()
 		r.reopen("dropped a lost entry that was never committed")
-	case reply.Saved >= f.sought.Index && !renewing && r.host.Now()-f.soughtSince > renewAfter:
+	case reply.Saved >= f.sought.Index && !renewing && r.host.Now()-f.sought.since > renewAfter:
 		r.startRenewal(f.sought.Index)
 	}
 }
 
-// neverCommitted needs the word of every other voter. A majority's would not do: the one that has not
-// answered may be a leader that still counts on this replica's copy.
 func (r *Replica) neverCommitted() bool {
-	f := &r.refetch
+	sought := &r.refetch.sought
 	_, _, commit := r.log.HardState()
-	mayHaveHeld := members.Union(f.unsure, []uint64{r.self})
-	if commit >= f.sought.Index || len(members.Without(r.standing.Voters(), members.Union(f.absentAt, mayHaveHeld))) > 0 {
-		return false
-	}
-	if r.log.MayBeTorn(f.sought) {
-		return true // Nobody can have counted on this copy, so the peers' own losses hide nothing.
-	}
-	isMajority := func(of []uint64) bool { return len(of) > 0 && len(members.Without(of, mayHaveHeld)) < (len(of)+1)/2 }
-	couldCommit := func(c *wire.Config) bool { return isMajority(c.Voters) || isMajority(c.Outgoing) }
-	return !slices.ContainsFunc(r.standing.Configs(), couldCommit)
+	return commit < sought.Index && sought.neverCommitted(r.self, r.standing.Configs(), r.log.MayBeTorn(sought.Point))
 }
 
 // cutLostEntries ends the log before the first lost entry that the state does not show.

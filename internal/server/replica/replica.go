@@ -5,6 +5,7 @@
 //   - election keeps the deadlines of followers and leaders.
 //   - standing has the rules for a disk that may have gone back in time.
 //   - members takes the group from one set of voters to another.
+//   - snapshot copies the state to a follower.
 //
 // A replica is only ever called on one loop. Time, randomness, disk and network come from the Host.
 package replica
@@ -22,6 +23,7 @@ import (
 	"intentledger/internal/server/replica/election"
 	"intentledger/internal/server/replica/members"
 	"intentledger/internal/server/replica/raftdriver"
+	"intentledger/internal/server/replica/snapshot"
 	"intentledger/internal/server/replica/standing"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
@@ -168,6 +170,8 @@ type Replica struct {
 	standing  *standing.Standing
 	timer     *election.Timer
 	followers *election.Followers // nil until the replica first leads
+	sender    *snapshot.Sender
+	receiver  *snapshot.Receiver
 	heartbeat heartbeat
 	handoff   handoff
 	applyRuns applyRuns
@@ -175,7 +179,6 @@ type Replica struct {
 	folding
 	requests
 	checkpoint
-	transfer
 
 	mending *mending // nil unless the state is being mended
 	refetch refetch
@@ -209,6 +212,8 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 	}
 	r.standing = standing.New(r.self, r.log, standingOwner{r.host, r}, r.logger)
 	r.timer = election.NewTimer(r.host)
+	r.sender = snapshot.NewSender(snapshotHost{r.host, r}, r.state, r.tuning.PageBytes)
+	r.receiver = snapshot.NewReceiver(snapshotHost{r.host, r}, r.state)
 	r.applied = r.state.Mark().Point
 	r.saved, r.durable = r.applied.Index, r.applied.Index
 	r.log.Together(r.fitLogToState)
@@ -246,7 +251,7 @@ func (r *Replica) fitLogToState() {
 // Close bounces the replica's requests and silences it.
 func (r *Replica) Close() {
 	r.stopLeading()
-	r.abandonPull()
+	r.receiver.Abandon()
 	r.raft, r.leader, r.closed = nil, 0, true
 }
 
@@ -286,7 +291,9 @@ func (r *Replica) Receive(from uint64, m *wire.GroupMessage) {
 	case *wire.GroupMessage_Report:
 		r.receiveReport(from, kind.Report)
 	case *wire.GroupMessage_PageRequest:
-		r.sendPage(from, kind.PageRequest)
+		if kind.PageRequest.Term == r.term {
+			r.sender.SendPage(from, kind.PageRequest)
+		}
 	case *wire.GroupMessage_Page:
 		r.receivePage(from, kind.Page)
 	case *wire.GroupMessage_SalvageRequest:
@@ -320,7 +327,7 @@ func (r *Replica) Tick() {
 	} else {
 		r.tickFollower()
 	}
-	r.tickTransfer(now)
+	r.tickSnapshots()
 	r.tickCheckpoint(now)
 	if r.serving {
 		r.machine.Tick()
@@ -329,7 +336,7 @@ func (r *Replica) Tick() {
 
 // running is false while Raft may not be stepped: before the replica is vouched for, while a lost
 // entry blocks it, while a snapshot is being installed, and after Close.
-func (r *Replica) running() bool { return r.raft != nil && !r.installing }
+func (r *Replica) running() bool { return r.raft != nil && !r.receiver.Installing() }
 
 func (r *Replica) send(to uint64, m *wire.GroupMessage) {
 	m.Group, m.OwedHolds = r.group, r.standing.OwedHolds()

@@ -83,6 +83,12 @@ func (d *Driver) Step(m *pb.Message) {
 	d.replica.Wake()
 }
 
+// StepSnapshot takes a leader's offer of a snapshot. Unless the log has its last entry, Ready will ask
+// for it to be installed, so the replica must have all its data by now.
+func (d *Driver) StepSnapshot(from, term uint64, snapshot *pb.Snapshot) {
+	d.Step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &from, To: &d.self, Term: &term, Snapshot: snapshot})
+}
+
 // HasReady reports whether Ready has anything to return.
 func (d *Driver) HasReady() bool { return d.node.HasReady() }
 

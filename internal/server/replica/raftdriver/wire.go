@@ -34,7 +34,7 @@ func Encode(m *pb.Message) *wire.RaftMessage {
 	return out
 }
 
-// Decode undoes Encode, except that it leaves a snapshot for the caller to attach. The result points
+// Decode undoes Encode, except for a snapshot, which needs StepSnapshot. The result points
 // into in, rather than allocating each of the library's optional fields.
 func (d *Driver) Decode(from uint64, in *wire.RaftMessage) *pb.Message {
 	m := &pb.Message{
