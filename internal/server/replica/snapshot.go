@@ -36,7 +36,7 @@ func snapshotAt(m storage.Mark) *pb.Snapshot {
 // pinnedIndex is the index past which the log must be kept, whatever the state shows.
 func (r *Replica) pinnedIndex() uint64 {
 	pinned := r.sender.Pinned()
-	if r.Behind() {
+	if r.hasCommitted() {
 		// Raft hears of a batch only once all of it is applied, and reads it again in order to campaign.
 		pinned = min(pinned, r.raft.BasicStatus().Applied)
 	}
