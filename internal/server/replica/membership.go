@@ -72,8 +72,8 @@ func (r *Replica) learnCommitted(from uint64, entry *wire.Position) {
 	}
 }
 
-// advanceMove takes the next step towards the directory's target, if there is one to take. Raft
-// ignores a step during a hand-over, and the next heartbeat then tries again.
+// advanceMove takes the next step towards the directory's target, if there is one to take. If Raft
+// is not ready for it, the next heartbeat tries again.
 func (r *Replica) advanceMove() {
 	if !r.serving || len(r.unapplied) > 0 {
 		return
@@ -87,7 +87,7 @@ func (r *Replica) advanceMove() {
 	default:
 		change := r.mover.Next(r.config, r.placement, r.self, r.readyToVote)
 		if change != nil {
-			r.raft.ProposeChange(change)
+			r.raft.ProposeChange(change, r.config.Index)
 		}
 	}
 }
@@ -102,7 +102,7 @@ func (r *Replica) readyToVote(learner uint64) bool {
 // in the new set leaves that to one that is.
 func (r *Replica) leaveJoint() {
 	if slices.Contains(r.config.Voters, r.self) {
-		r.raft.ProposeChange(members.LeaveJoint(r.config))
+		r.raft.ProposeChange(members.LeaveJoint(r.config), r.config.Index)
 	} else {
 		r.handToFirst(r.config.Voters)
 	}

@@ -39,6 +39,7 @@ type Config struct {
 type Driver struct {
 	self    uint64
 	node    *raft.RawNode
+	log     Log
 	replica Replica
 	// withheld is set once a follower has been denied entries that it needs.
 	withheld bool
@@ -46,7 +47,7 @@ type Driver struct {
 
 // New starts as a follower with no leader. It never campaigns of its own accord.
 func New(c Config) (*Driver, error) {
-	d := &Driver{self: c.Self, replica: c.Replica}
+	d := &Driver{self: c.Self, log: c.Log, replica: c.Replica}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        c.Self,
 		ElectionTick:              QuorumCheckTicks,
@@ -124,9 +125,19 @@ func (d *Driver) Campaign() {
 // Propose appends an entry. It fails unless this member leads and is not handing over.
 func (d *Driver) Propose(entry []byte) error { return d.node.Propose(entry) }
 
-// ProposeChange appends a change of members, unless a hand-over is under way.
-func (d *Driver) ProposeChange(change *pb.ConfChangeV2) {
-	_ = d.node.ProposeConfChange(change) // The caller learns of the outcome from the log.
+// ProposeChange appends a change of members, or nothing if Raft is not ready for one. previous is the
+// index of the last change in the log.
+//
+// The library wants to have heard that the previous change and an entry of its own term are applied,
+// and it hears of a batch only once all of it is. Until then it would append an empty entry in place
+// of the change, which the replica would take for one of its own proposals.
+func (d *Driver) ProposeChange(change *pb.ConfChangeV2, previous uint64) {
+	status := d.BasicStatus()
+	appliedTerm, err := d.log.Term(status.Applied)
+	ready := err == nil && appliedTerm == status.GetTerm() && status.Applied >= previous
+	if ready {
+		_ = d.node.ProposeConfChange(change) // It is refused during a hand-over.
+	}
 }
 
 // ApplyChange puts a committed change of members into effect.

@@ -111,6 +111,27 @@ func TestAFollowerIsHandedTheLeadershipThatItAsksFor(t *testing.T) {
 	c.expect(3, raft.StateLeader, 2, 3)
 }
 
+func TestAChangeThatRaftIsNotReadyForLeavesNoEmptyEntry(t *testing.T) {
+	change := &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: pb.ConfChangeUpdateNode.Enum(), NodeId: new(uint64(1))}}}
+	c := newCluster(t)
+	c.members[1].applyLate = true
+	c.members[1].ProposeChange(change, 0)
+	c.run()
+	c.expectLog(1, 2, 2)
+
+	c.members[1].ProposeChange(change, 2) // Raft has not heard that the first is applied.
+	c.run()
+	c.expectLog(1, 2, 2)
+
+	c.members[2].applyLate = true
+	c.members[1].HandTo(2)
+	c.run()
+	c.expect(2, raft.StateLeader, 2, 2)
+	c.members[2].ProposeChange(change, 0) // Nor has it heard so of the new leader's first entry.
+	c.run()
+	c.expectLog(2, 3, 3)
+}
+
 // A leader tells its machine by when a successor takes over, or not at all.
 func TestAHandOverIsGivenUpAfterQuorumCheckTicks(t *testing.T) {
 	c := newCluster(t)
