@@ -143,7 +143,7 @@ var bugs = append([]bug{
 		{"ledger/attempt.go", "return s.pending == 0 && s.owed == 0", "return s.owed == 0"},
 	}},
 	{"no gate", []edit{
-		{"ledger/claim.go", "if s.unresolved > ownResolved || t.unresolved > resolved && !t.stepGate {", "if _, _ = resolved, ownResolved; false {"},
+		{"ledger/claim.go", "if s.unresolved > ownResolved || t.active.unresolved > resolved && !t.stepGate {", "if _, _ = resolved, ownResolved; false {"},
 	}},
 	{"slots that must match rather than overlap", []edit{
 		{"ledger/claim.go", "if len(v.others) > 0 {\n\t\treturn claimOverlaps", "if slices.ContainsFunc(v.others, func(c *claim) bool { return c.slot == v.slot }) {\nreturn claimOverlaps"},
@@ -152,7 +152,7 @@ var bugs = append([]bug{
 		{"ledger/budget.go", "total := b.reserved\n", "var total sum\n"},
 	}},
 	{"a close that leaves attempts running", []edit{
-		{"ledger/closing.go", "x.end(s, causeClosed, nil)", "_ = s"},
+		{"ledger/closing.go", "return t.closure != nil && t.Attempts() > 0", "return false"},
 	}},
 	{"a close that skips an effect", []edit{
 		{"ledger/closing.go", "t.closure.cursor = t.lastEffect", "t.closure.cursor = max(t.lastEffect, 1) - 1"},
@@ -161,7 +161,7 @@ var bugs = append([]bug{
 		{"ledger/closing.go", "next = c\n\t\t\t\tbreak\n\t\t\t}", "next = c\n}\nif next != nil {\ncontinue\n}"},
 	}},
 	{"a tombstone with a claim still open", []edit{
-		{"ledger/tombstone.go", " || len(t.active) > 0", ""},
+		{"ledger/tombstone.go", " || t.active.count > 0", ""},
 	}},
 	{"a tombstone that is lost when it leaves memory", []edit{
 		{"ledger/tombstone.go", "w.Put(t.numberedKey(familyChunk, 0), c.buf)", "w.Delete(t.numberedKey(familyChunk, 0))"},

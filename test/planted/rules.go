@@ -3,7 +3,7 @@ package main
 // ruleBugs are in the rules that keep the ledger from causing a wrong effect.
 var ruleBugs = []bug{
 	{"an unread claim that falls in doubt", []edit{
-		{"ledger/attempt.go", "e.resident.flags.has(flagUnread) &&", "false &&"},
+		{"ledger/attempt.go", "c.flags.has(flagUnread) &&", "false &&"},
 	}},
 	{"a late unread that undoes a read", []edit{
 		{"ledger/mark.go", "case !c.flags.has(flagRead):", "default:"},

@@ -2883,7 +2883,8 @@ type SetTaskRequest struct {
 	Budgets map[string]int64       `protobuf:"bytes,2,rep,name=budgets,proto3" json:"budgets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // Limits by name: the whole set. One in use cannot be dropped.
 	Gate    Gate                   `protobuf:"varint,3,opt,name=gate,proto3,enum=intentledger.v1.Gate" json:"gate,omitempty"`
 	// The settings_version being replaced: 0 the first time. With any other the request
-	// succeeds only if it would change nothing, and is otherwise CONFLICT.
+	// succeeds only if it would change nothing, and is otherwise CONFLICT. With 0, a repeat of the
+	// task's first settings succeeds too, and leaves later ones as they are.
 	SettingsVersion uint64 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -21,7 +21,8 @@ func (p *planner) fill() {
 			if group == 0 {
 				break
 			}
-			if p.filling = true; p.joining[id] >= maxMoves {
+			p.filling = true
+			if p.joining[id] >= maxMoves {
 				break
 			}
 			p.move(group, old, id)
@@ -42,7 +43,8 @@ func (p *planner) nearestSurplus(id uint64, mean int, held [][]int) (best int, o
 		}
 	}
 	for group := 1; old == 0 && group < len(p.targets); group++ {
-		if old, _ = p.surplus(group, id, mean); old != 0 {
+		old, _ = p.surplus(group, id, mean)
+		if old != 0 {
 			best = group
 		}
 	}

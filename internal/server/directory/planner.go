@@ -37,7 +37,8 @@ type planner struct {
 func Plan(d *wire.Directory, absent ...uint64) []*wire.Target {
 	p := newPlanner(d, absent...)
 	p.repair()
-	if p.fill(); !p.filling {
+	p.fill()
+	if !p.filling {
 		p.balance()
 	}
 	if !slices.Contains(p.busy, true) {

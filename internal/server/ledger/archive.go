@@ -9,6 +9,7 @@ import (
 // to keep a new step or a new slot from costing a read.
 type archive struct {
 	extent
+	changes
 	filter filter
 	next   *spill // Written by Save, and not yet known to be readable.
 }
@@ -16,7 +17,7 @@ type archive struct {
 // An extent describes the archive as of one summary.
 type extent struct {
 	end  offset // Of the history that the summary covers. 0 before the first.
-	size int    // Of the summary.
+	size int    // Of what it wrote whole, and the next may have to write again.
 	// For each span class, a point that no archived span reaches past. Calendars mostly fill
 	// forwards, and the filter cannot tell a calendar's free nights from its taken ones.
 	horizon [spanClasses]int64
@@ -36,15 +37,24 @@ func (t *Task) findStep(name string) *step {
 		return s
 	}
 	if t.archive == nil || !t.mayHave(stepMark(name)) {
-		return t.shelvedStep(name)
+		return t.finishedStep(name)
 	}
-	record := t.env.Store.Get(t.stepKey(name))
+	record := t.get(t.stepKey(familyStep, name))
 	if record == nil {
 		return nil
 	}
 	s, c := new(step).init(strings.Clone(name)), decoder(record)
 	s.code(&c)
+	if t.staysResident(s) { // Format 1 archived big steps too.
+		t.keepStep(s)
+	}
 	return s
+}
+
+// get reads a record of the archive.
+func (t *Task) get(key []byte) []byte {
+	t.history.reads++
+	return t.env.Store.Get(key)
 }
 
 func (t *Task) mustFindStep(name string) *step {
@@ -55,26 +65,9 @@ func (t *Task) mustFindStep(name string) *step {
 	return s
 }
 
-// indexLiveStep spares a big task's followers a read from the store for each fact of an attempt
-// that began long ago.
-func (t *Task) indexLiveStep(s *step) {
-	if t.history.end < smallHistoryBytes {
-		return
-	}
-	if t.liveSteps == nil {
-		t.liveSteps = map[offset]*step{}
-	}
-	t.liveSteps[s.began] = s
-}
-
 // stepOf returns the step of an attempt.
 func (t *Task) stepOf(attempt offset) *step {
-	for _, resident := range t.steps.flat {
-		if resident.value.began == attempt && attempt != 0 {
-			return resident.value
-		}
-	}
-	if s := t.liveSteps[attempt]; s != nil {
+	if s := t.live.get(attempt); s != nil {
 		return s
 	}
 	var began fact
@@ -88,9 +81,9 @@ func (t *Task) findClaim(k token) *claim {
 		return c
 	}
 	if t.summarized() == 0 {
-		return t.shelvedClaim(k)
+		return t.finishedClaim(k)
 	}
-	record := t.env.Store.Get(t.claimKey(k))
+	record := t.get(t.claimKey(k))
 	if record == nil {
 		return nil
 	}
@@ -122,6 +115,10 @@ func (t *Task) claimAt(at offset) *claim {
 			return resident.value
 		}
 	}
+	t.env.visits++
+	if c := t.activeAt(at); c != nil {
+		return c
+	}
 	var granted fact
 	t.readKind(at, factGranted, &granted)
 	c := t.findClaim(granted.terms.token)
@@ -141,7 +138,8 @@ func (t *Task) claimOf(e *stepClaim) *claim {
 // claimAsOf returns a copy of a claim as it was after one of its facts.
 func (t *Task) claimAsOf(at offset) *claim {
 	var latest, granted, began fact
-	if t.read(at, &latest); latest.kind == factMoved {
+	t.read(at, &latest)
+	if latest.kind == factMoved {
 		at = latest.claim
 	}
 	t.readKind(at, factGranted, &granted)
@@ -166,7 +164,8 @@ func (t *Task) archivedHolders(holders []*claim, s *slot, first slotEntry, limit
 		more = false
 		t.env.Store.Scan(t.slotKey(next), end, func(key, value []byte) bool {
 			next = parseSlotKey(next.bucket, key)
-			if more = len(hits) == room; more {
+			more = len(hits) == room
+			if more {
 				return false
 			}
 			if c := decoder(value); next.from+int64(codeLength(&c, 0)) > from {

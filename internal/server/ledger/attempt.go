@@ -90,24 +90,28 @@ func (x *call) grantAttempt(s *step, r *v1.BeginRequest) {
 
 // end fences the step's live attempt, and puts its CLAIMED claims in doubt, unless they made no call.
 func (x *call) end(s *step, why cause, result []byte) {
-	for i := 0; s.pending > 0 && i < len(s.claims); i++ {
-		e := s.claims[i]
-		if e.state != claimed {
-			continue
-		}
+	for _, c := range x.callsOf(s) {
 		to := inDoubt
 		// After a restore, the token may have been read in the history that was lost.
-		if e.resident.flags.has(flagUnread) && why != causeHeld {
+		if c.flags.has(flagUnread) && why != causeHeld {
 			to = void
 		}
-		f := x.moveBy(s, e.resident, to, why)
-		x.record(&f, nil, e.resident)
+		f := x.moveBy(s, c, to, why)
+		x.record(&f, nil, c)
 	}
 	x.record(&fact{kind: factEnded, attempt: s.began, cause: why, payload: result}, s, nil)
 	if len(x.moved) > 0 {
 		x.followMoves()
 	}
-	x.finished = x.finished || s.done()
+	x.stepFinished = x.stepFinished || s.done()
+}
+
+// callsOf returns the CLAIMED claims of a step's live attempt, oldest first.
+func (t *Task) callsOf(s *step) []*claim {
+	if s.pending == s.unresolved {
+		return nil
+	}
+	return t.concerning(s, anyClaimed, noLimit)
 }
 
 func (x *call) release(r *v1.ReleaseRequest) *v1.Result { return x.endIfLive(r.Attempt, causeReleased) }
@@ -138,7 +142,7 @@ func (x *call) finish(r *v1.FinishRequest) *v1.Result {
 		x.end(s, causeFinished, r.Result)
 	case !x.answer:
 	case s.pending > 0:
-		pending := x.activeWhere(func(c *claim) bool { return c.state.pending() && c.concerns(s) })
+		pending := x.concerning(s, anyClaimed|anyUnresolved, MaxRefusalClaims)
 		return x.refuse(v1.Reason_REASON_UNRESOLVED, pending, "%s/%s cannot finish while %v", x.key.Name, s.name, pending[0])
 	case s.owed == 0:
 		unfounded := x.unfoundedBy(s)
@@ -163,12 +167,16 @@ func (t *Task) owedClaims(s *step, kind string, dry *dryRun) []*claim {
 		return nil
 	}
 	var owed []*claim
-	hash := kindHash(kind)
-	for i := 0; i < len(s.claims) && len(owed) < MaxRefusalClaims; i++ {
-		if e := &s.claims[i]; e.owed() && (kind == "" || e.kind == hash) {
-			if c := t.claimOf(e); (kind == "" || c.heldSlot().kind == kind) && !dry.accountsFor(c) {
-				owed = append(owed, c)
-			}
+	hash, run := kindHash(kind), t.owedRun(s, kind)
+	for i := run.from; run.count > 0 && i < len(s.claims) && len(owed) < MaxRefusalClaims; i++ {
+		t.env.visits++
+		e := &s.claims[i]
+		if !e.owed() || kind != "" && e.kind != hash {
+			continue
+		}
+		run.count--
+		if c := t.claimOf(e); (kind == "" || c.heldSlot().kind == kind) && !dry.accountsFor(c) {
+			owed = append(owed, c)
 		}
 	}
 	return owed

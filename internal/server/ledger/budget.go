@@ -124,9 +124,13 @@ func (x *call) setTask(r *v1.SetTaskRequest) *v1.Result {
 			return x.refuse(v1.Reason_REASON_CONFLICT, nil, "budget %s of %s is in use, and cannot be dropped", b.name, x.key.Name)
 		}
 	}
-	if r.SettingsVersion == x.settingsVersion {
+	switch {
+	case r.SettingsVersion == x.settingsVersion:
 		x.record(&f, nil, nil)
-	} else if f.stepGate != x.stepGate || !slices.Equal(f.limits, current) {
+	case f.stepGate == x.stepGate && slices.Equal(f.limits, current):
+	case r.SettingsVersion == 0 && x.beganWith(&f):
+		// A retried job sets its task up as it always does, though a manager has changed that since.
+	default:
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "the settings of %s are at version %d, not %d",
 			x.key.Name, x.settingsVersion, r.SettingsVersion)
 	}
@@ -134,4 +138,19 @@ func (x *call) setTask(r *v1.SetTaskRequest) *v1.Result {
 		return nil
 	}
 	return &v1.Result{Response: &v1.Result_SetTask{SetTask: &v1.SetTaskResponse{SettingsVersion: x.settingsVersion}}}
+}
+
+// firstSettingsWithin is how many facts of a history are searched for its first settings.
+const firstSettingsWithin = 256
+
+// beganWith reports whether the task's first settings were these.
+func (t *Task) beganWith(settings *fact) bool {
+	for _, at := range take(t.factsBeyond(0, false), firstSettingsWithin) {
+		var f fact
+		t.read(at, &f)
+		if f.kind == factSet {
+			return f.stepGate == settings.stepGate && slices.Equal(f.limits, settings.limits)
+		}
+	}
+	return false
 }

@@ -83,7 +83,7 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 		}
 	}
 	resolved, ownResolved := v.dry.resolves(s)
-	if s.unresolved > ownResolved || t.unresolved > resolved && !t.stepGate {
+	if s.unresolved > ownResolved || t.active.unresolved > resolved && !t.stepGate {
 		return claimGated
 	}
 	v.others = slices.DeleteFunc(t.firstHolders(&v.slot, MaxRefusalClaims+len(v.dry.cancelled)), v.dry.cancels)
@@ -147,12 +147,7 @@ func (v *claimVerdict) leaving(r *v1.ClaimRequest) *claim {
 // only if format 1 took their spellings for different slots.
 func effectsIn(s *slot, holders []*claim) []*claim {
 	var effects []*claim
-	seen := 0
 	for _, c := range holders {
-		seen += count(c.state == committed)
-		if seen > MaxRefusalClaims {
-			break // The rest depend on what is resident, which must show in no answer.
-		}
 		if c.state == committed && c.heldSlot() == *s {
 			effects = append(effects, c)
 		}
@@ -260,10 +255,7 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, and cannot be granted again; a new call needs a new claim_id", c)
 		}
 	case claimGated:
-		asked := v.slot
-		unresolved := x.activeWhere(func(c *claim) bool {
-			return c.state.unresolved() && !v.dry.cancels(c) && (!x.stepGate || c.concerns(s) || c.overlaps(&asked))
-		})
+		unresolved := x.gatedBy(v)
 		return x.refuse(v1.Reason_REASON_UNRESOLVED, unresolved, "%v; it must be resolved before this claim", unresolved[0])
 	case claimOverlaps:
 		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "the slot overlaps one that is held: %v", v.others[0])
@@ -314,6 +306,17 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		a.response.Needs = x.showList(x.confirmedNeeds(c), MaxListedClaims, MaxListedPayloadBytes)
 	}
 	return &a.result
+}
+
+// gatedBy returns the oldest unresolved claims that keep a claim from being granted.
+func (t *Task) gatedBy(v *claimVerdict) []*claim {
+	limit := MaxRefusalClaims + len(v.dry.cancelled)
+	if !t.stepGate {
+		return slices.DeleteFunc(take(t.activeClaims(anyUnresolved, oldestFirst), limit), v.dry.cancels)
+	}
+	inTheWay := append(t.concerning(v.step, anyUnresolved, limit), t.firstHolders(&v.slot, limit)...)
+	harmless := func(c *claim) bool { return !c.state.unresolved() || v.dry.cancels(c) }
+	return oldestOf(slices.DeleteFunc(inTheWay, harmless), MaxRefusalClaims)
 }
 
 // reusesID reports whether a repeated claim asks for something else. A grant would cover a call

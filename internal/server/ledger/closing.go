@@ -7,8 +7,8 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 )
 
-// A closure is what a closed task knows of its end. A closed task has no live attempt and
-// never gets one, so the close itself resolves what attempts would have.
+// A closure is what a closed task knows of its end. No attempt acts in a closed task, so the
+// close itself resolves what attempts would have.
 type closure struct {
 	cancel      bool
 	retentionMs uint64
@@ -69,6 +69,7 @@ func (t *Task) Closed() bool { return t.closure != nil }
 // upkeep goes on with work that was too much for one command, and shrinks the task if that is due.
 func (x *call) upkeep() *v1.Result {
 	if x.tomb == nil {
+		x.fenceSome()
 		x.unwind()
 		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due {
 			x.shrink()
@@ -88,9 +89,7 @@ func (x *call) close(r *v1.CloseTaskRequest) *v1.Result {
 	switch cl := x.closure; {
 	case cl == nil:
 		x.record(&fact{kind: factClosed, cancel: r.Cancel, number: r.RetentionMs, actor: x.actor, note: r.Note}, nil, nil)
-		for _, s := range x.stepsWhere((*step).live) {
-			x.end(s, causeClosed, nil)
-		}
+		x.fenceSome()
 		x.unwind()
 	case cl.cancel != r.Cancel:
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s was closed before, %s", x.key.Name, closingWords(cl.cancel))
@@ -111,27 +110,43 @@ func (x *call) refuseClosed() *v1.Result {
 	return x.refuse(v1.Reason_REASON_CLOSED, nil, "%s is closed, and takes no more attempts or settings", x.key.Name)
 }
 
-// unwindEffects is how many effects one command looks at. Each may cost a few reads.
-const unwindEffects = 128
+// These bound what one command does for a close. Upkeep commands do the rest.
+const (
+	fencedPerCommand  = 256 // Attempts, and their open claims.
+	adoptedPerCommand = 32
+	unwindEffects     = 128 // Each may cost a few reads.
+)
+
+// fencing reports that the task is closed, and some of its attempts have yet to be ended.
+func (t *Task) fencing() bool { return t.closure != nil && t.Attempts() > 0 }
+
+func (x *call) fenceSome() {
+	for work := 0; work < fencedPerCommand && x.fencing(); {
+		s := x.live.next(0, oldestFirst)
+		work += 1 + s.pending
+		x.end(s, causeClosed, nil)
+	}
+}
+
+// fenceAhead ends the attempt at a request's step out of turn. Otherwise it could be granted a claim
+// after the close was acknowledged. a may be nil.
+func (x *call) fenceAhead(a *v1.Attempt) {
+	if s := x.steps.get(a.GetStep()); s != nil && s.live() {
+		x.end(s, causeClosed, nil)
+	}
+}
 
 // unwind does what lost bases and a close ask for. It follows each change that no attempt made.
 func (x *call) unwind() {
 	x.followMoves()
-	cl := x.closure
-	if cl == nil {
+	if x.closure == nil || x.fencing() { // A claim that is about to fall in doubt must hold up older ones.
 		return
 	}
-	// An effect that stays belongs in the list of effects, although no attempt can adopt it now.
-	for _, c := range x.activeWhere(func(c *claim) bool { return c.state == found && (!cl.cancel || x.kept(c)) }) {
-		x.makeWayFor(c, c.amount)
-		f := x.move(c, committed, causeClosed)
-		f.status.commitSeq = x.lastEffect + 1
-		x.record(&f, nil, c)
-	}
+	x.adoptWhatStays()
 	if len(x.moved) > 0 {
 		x.followMoves()
 	}
-	if !cl.cancel {
+	if !x.closure.cancel {
 		return
 	}
 	if c := x.nextToCancel(); c != nil {
@@ -140,25 +155,45 @@ func (x *call) unwind() {
 	}
 }
 
-// nextToCancel returns nil if there is none, or none yet. A claim that was never committed
-// counts as newer than every commit, and one in doubt holds up all that are older.
+// adoptWhatStays puts FOUND effects in the list of effects, although no attempt can adopt them now.
+// It looks at those that the close would come to first.
+func (x *call) adoptWhatStays() {
+	way := oldestFirst
+	if x.closure.cancel {
+		way = newestFirst
+	}
+	nearest := oldestOf(take(x.activeClaims(anyFound, way), adoptedPerCommand), noLimit)
+	for _, c := range nearest {
+		if x.closure.cancel && !x.kept(c) {
+			continue
+		}
+		x.makeWayFor(c, c.amount)
+		f := x.move(c, committed, causeClosed)
+		f.status.commitSeq = x.lastEffect + 1
+		x.record(&f, nil, c)
+	}
+}
+
+// cancellationWaits reports whether a provider must answer before anything more is cancelled. If not,
+// it returns the newest FOUND claim, if any. A claim that was never committed counts as newer than
+// every commit, and one in doubt holds up all that are older.
+func (t *Task) cancellationWaits() (newestFound *claim, waits bool) {
+	newest := t.nextActive(anyInDoubt|anyFound, newestFirst.start(), newestFirst)
+	return newest, t.countActive(anyCancelling) > 0 || newest != nil && newest.state == inDoubt
+}
+
+// nextToCancel returns nil if there is none, or none yet.
 func (x *call) nextToCancel() *claim {
-	var newest *claim
-	for _, c := range x.active {
-		if c.state == cancelling {
-			return nil
-		}
-		if (c.state == inDoubt || c.state == found) && (newest == nil || c.at > newest.at) {
-			newest = c
-		}
-	}
-	switch {
-	case newest == nil:
+	switch c, waits := x.cancellationWaits(); {
+	case waits:
+		return nil
+	case c == nil:
 		return x.nextCommitToCancel()
-	case newest.state == found:
-		return newest
+	case x.kept(c):
+		return nil // The next upkeep adopts it.
+	default:
+		return c
 	}
-	return nil
 }
 
 // nextCommitToCancel moves the cursor back to a commit that can be cancelled, or by unwindEffects.
@@ -185,20 +220,25 @@ func (x *call) nextCommitToCancel() (next *claim) {
 	return next
 }
 
-// Stalled reports that the task's cancellation, or the dependents of a lost base, wait for nothing
-// but an upkeep command.
+// Stalled reports that the task's close, or the dependents of a lost base, wait for nothing but an
+// upkeep command.
 func (t *Task) Stalled() bool {
-	if t.graph != nil && len(t.graph.losses) > 0 {
+	switch {
+	case t.graph != nil && len(t.graph.losses) > 0, t.fencing():
 		return true
+	case t.closure == nil:
+		return false
+	case !t.closure.cancel:
+		return t.countActive(anyFound) > 0
 	}
-	return t.closure != nil && t.closure.cursor > 0 &&
-		!slices.ContainsFunc(t.active, func(c *claim) bool { return c.state == cancelling || c.state == inDoubt })
+	newestFound, waits := t.cancellationWaits()
+	return !waits && (newestFound != nil || t.closure.cursor > 0)
 }
 
 // Describe says where the task stands.
 func (t *Task) Describe() *v1.DescribeTaskResponse {
 	r := &v1.DescribeTaskResponse{
-		Known: !t.Empty(), CreatedAtMs: t.bornMs, LiveAttempts: uint64(t.attempts), Claims: t.lastFence - t.skippedFences, Effects: t.lastEffect,
+		Known: !t.Empty(), CreatedAtMs: t.bornMs, LiveAttempts: uint64(t.Attempts()), Claims: t.lastFence - t.skippedFences, Effects: t.lastEffect,
 	}
 	cl := t.closure
 	if cl == nil {
@@ -208,14 +248,8 @@ func (t *Task) Describe() *v1.DescribeTaskResponse {
 		Cancel: cl.cancel, ClosedAtMs: t.bornMs + cl.closedMs, Actor: cl.actor, Note: cl.note, RetentionMs: cl.retentionMs,
 		EffectsLeft: cl.cursor, Cancelled: cl.cancelled, Kept: cl.kept,
 	}
-	for _, c := range t.active {
-		if c.state != void {
-			r.Closure.Waiting++
-		} else {
-			r.Closure.Watched++
-		}
-	}
-	r.Closure.Settled = cl.cursor == 0 && r.Closure.Waiting == 0
+	r.Closure.Waiting, r.Closure.Watched = uint64(t.countActive(anyActive&^anyWatched)), uint64(t.countActive(anyWatched))
+	r.Closure.Settled = cl.cursor == 0 && r.Closure.Waiting == 0 && !t.fencing()
 	if t.tomb != nil {
 		r.Closure.ShrunkAtMs = t.tomb.shrunkAtMs
 	} else {

@@ -74,7 +74,8 @@ func (c *codec) uint(p *uint64) {
 
 func (c *codec) int(p *int64) {
 	zigzag := uint64(*p<<1) ^ uint64(*p>>63)
-	if c.uint(&zigzag); c.reading {
+	c.uint(&zigzag)
+	if c.reading {
 		*p = int64(zigzag>>1) ^ -int64(zigzag&1)
 	}
 }
@@ -82,7 +83,8 @@ func (c *codec) int(p *int64) {
 // number codes any other non-negative integer as a uint.
 func number[T ~uint16 | ~uint32 | ~uint64 | ~int](c *codec, p *T) {
 	v := uint64(*p)
-	if c.uint(&v); c.reading {
+	c.uint(&v)
+	if c.reading {
 		*p = T(v)
 	}
 }
@@ -105,7 +107,8 @@ func (c *codec) byte(p *uint8) {
 
 func (c *codec) bool(p *bool) {
 	b := uint8(count(*p))
-	if c.byte(&b); c.reading {
+	c.byte(&b)
+	if c.reading {
 		*p = b != 0
 	}
 }
@@ -129,7 +132,8 @@ func (c *codec) word32(p *uint32) {
 // alias codes text. What it reads shares the record's memory, which must never change.
 func (c *codec) alias(p *string) {
 	n := uint64(len(*p))
-	if c.uint(&n); c.reading {
+	c.uint(&n)
+	if c.reading {
 		*p = unsafe.String(unsafe.SliceData(c.take(n)), n)
 	} else {
 		c.buf = append(c.buf, *p...)
@@ -138,7 +142,8 @@ func (c *codec) alias(p *string) {
 
 // text is alias for a string that will outlive the record.
 func (c *codec) text(p *string) {
-	if c.alias(p); c.reading {
+	c.alias(p)
+	if c.reading {
 		*p = strings.Clone(*p)
 	}
 }
@@ -148,7 +153,8 @@ func (c *codec) ref(p *offset, holder offset) {
 	if *p != 0 {
 		distance = uint64(holder-*p) + 1
 	}
-	if c.uint(&distance); c.reading && distance != 0 {
+	c.uint(&distance)
+	if c.reading && distance != 0 {
 		if distance > uint64(holder) {
 			panic(corrupt("the fact at %d refers to one before the first", holder))
 		}
@@ -159,7 +165,8 @@ func (c *codec) ref(p *offset, holder offset) {
 // list codes a list's count, and returns the items for the caller to code.
 func list[T any](c *codec, p *[]T) []T {
 	n := uint64(len(*p))
-	if c.uint(&n); c.reading {
+	c.uint(&n)
+	if c.reading {
 		if n > uint64(len(c.buf)) {
 			panic(corrupt("a list is longer than its record"))
 		}

@@ -58,7 +58,8 @@ func (t *Task) factsBeyond(at offset, backwards bool) func(yield func(offset) bo
 	if !backwards {
 		return func(yield func(offset) bool) {
 			for at < t.history.end {
-				if at = t.read(at, &fact{}); at == t.history.end || !yield(at) {
+				at = t.read(at, &fact{})
+				if at == t.history.end || !yield(at) {
 					return
 				}
 			}
@@ -158,7 +159,8 @@ func (t *Task) showMove(f *fact, e *v1.Event) {
 	case f.cause >= causeFinding:
 		e.Cause, e.Outcome, e.Fee = v1.Cause_CAUSE_FINDING, v1.Outcome(f.cause-causeFinding), f.fee
 		outcome := strings.TrimPrefix(e.Outcome.String(), "OUTCOME_")
-		if why = c.provider + " answered " + outcome; f.manual {
+		why = c.provider + " answered " + outcome
+		if f.manual {
 			why = fmt.Sprintf("%s stated %s by hand", f.actor, outcome)
 		}
 		if f.fee != 0 {

@@ -1,7 +1,13 @@
 package ledger
 
-// StepMark lets a test find two names that the shelf cannot tell apart by their marks.
+// StepMark lets a test find two names that the finished index cannot tell apart by their marks.
 func StepMark(name string) uint32 { return uint32(stepMark(name)) }
+
+// DefaultTuning returns a copy.
+func DefaultTuning() Tuning { return defaultTuning }
+
+// Visits counts the steps and claims that the tasks of an Env have looked at in loops.
+func (e *Env) Visits() int { return e.visits }
 
 // PutHistory stores a task's facts as one chunk, for a test to open.
 func PutHistory(w Writer, t *Task, facts []byte) { w.Put(t.numberedKey(familyChunk, 0), facts) }

@@ -188,7 +188,8 @@ func (f *fact) code(c *codec) {
 		panic(corrupt("the fact at %d is of the unknown kind %d", f.at, f.kind))
 	}
 	size := uint64(len(f.payload))
-	if c.uint(&size); c.reading && size > 0 {
+	c.uint(&size)
+	if c.reading && size > 0 {
 		f.payload = c.take(size)
 	}
 }
@@ -238,7 +239,8 @@ func (f *fact) codeMove(c *codec) {
 }
 
 func (s *state) code(c *codec) {
-	if c.byte((*uint8)(s)); *s < claimed || *s > amended {
+	c.byte((*uint8)(s))
+	if *s < claimed || *s > amended {
 		panic(corrupt("a claim is in the unknown state %d", uint8(*s)))
 	}
 }

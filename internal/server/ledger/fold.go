@@ -24,7 +24,8 @@ func (x *call) record(f *fact, s *step, c *claim) {
 	if f.kind == factMoved {
 		x.completeMove(c, &f.status)
 	}
-	if x.write(f); f.kind == factBegan || f.kind == factDecided || f.kind == factGranted {
+	x.write(f)
+	if f.kind == factBegan || f.kind == factDecided || f.kind == factGranted {
 		x.read(f.at, f) // Now its names are the history's.
 	}
 	x.fold(f, s, c, x.env.Observer)
@@ -64,7 +65,8 @@ func (t *Task) refold(f *fact, o Observer) {
 	case factMoved:
 		c = t.claimAt(f.claim)
 	default:
-		if s = t.stepOf(f.attempt); s.began != f.attempt {
+		s = t.stepOf(f.attempt)
+		if s.began != f.attempt {
 			panic(corrupt("the fact at %d is by an attempt that had ended", f.at))
 		}
 	}
@@ -79,7 +81,7 @@ func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 		t.foldClosure(f, c)
 	}
 	if s != nil {
-		s.last = f.at
+		t.stepChanged(s, f.at)
 		t.weight -= s.weight()
 	}
 	switch f.kind {
@@ -102,12 +104,11 @@ func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 	case factMoved:
 		t.foldMoved(f, c, o)
 	case factAccounted:
-		e := s.entry(f.claim)
-		if e == nil {
+		i, ok := s.place(f.claim)
+		if !ok {
 			panic(corrupt("the fact at %d accounts for another step's claim", f.at))
 		}
-		s.owed -= count(e.owed())
-		e.accounted = true
+		s.setEntry(i, s.claims[i].state, true)
 	case factSequenced:
 		i, ok := s.findSeq(f.claim)
 		if !ok {
@@ -133,29 +134,25 @@ func (t *Task) foldBegan(f *fact, s *step, o Observer) {
 		s.name = t.keepText(f.name)
 	}
 	t.keepStep(s)
-	t.attempts++
 	s.result = 0 // It may be reopened.
 	s.dropAttemptLinks()
 	s.began, s.epoch, s.leaseMs, s.rank = f.at, f.epoch, f.leaseMs, max(s.rank, f.number)
 	s.attemptIDs = append(s.attemptIDs, f.attemptID)
-	t.indexLiveStep(s)
-	for i := range s.claims {
-		s.claims[i].accounted = false
-	}
-	s.countOwed()
+	t.live.add(s.began, s)
+	s.oweAll()
 	if o != nil {
 		o.AttemptBegan(t, s.name, s.epoch, s.leaseMs)
 	}
 }
 
 func (t *Task) foldEnded(f *fact, s *step, o Observer) {
-	t.attempts--
-	delete(t.liveSteps, s.began)
+	t.live.remove(s.began)
 	s.began, s.seqs = 0, nil
 	if f.cause == causeFinished {
 		s.linkEarlyClaims(f.at)
 		t.foldFinished(s)
-		*s = step{name: s.name, epoch: s.epoch, result: f.at, last: f.at, links: s.links, pending: s.pending, unresolved: s.unresolved}
+		*s = step{name: s.name, epoch: s.epoch, result: f.at, last: f.at, links: s.links, residency: s.residency}
+		s.big.reset()
 	}
 	if o != nil {
 		o.AttemptEnded(t, s.name, s.epoch)
@@ -177,7 +174,7 @@ func (t *Task) foldGranted(f *fact, s *step, o Observer) {
 	} else {
 		t.subjectClasses |= 1 << c.class()
 	}
-	s.claims = append(s.claims, stepClaim{at: c.at, kind: kindHash(held.kind), state: claimed, accounted: true})
+	s.addEntry(stepClaim{at: c.at, kind: kindHash(held.kind), state: claimed, accounted: true})
 	t.keepClaim(c)
 	t.charge(c, +1)
 	if o != nil {
@@ -189,31 +186,34 @@ func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
 	if c.step == nil {
 		t.keepClaim(c)
 	}
+	t.queueClaim(c)
 	was := c.status
 	t.track(c, -1)
+	t.trackVacancy(c, -1)
 	t.charge(c, -1)
 	c.status, c.last = f.status, f.at
-	if c.cancelledBy != was.cancelledBy {
+	if c.cancelledBy != was.cancelledBy && c.canceller != nil {
+		c.canceller.referrers--
+		t.queueStep(c.canceller) // So that it may leave memory.
 		c.canceller = nil
 	}
 	t.linkCanceller(c)
 	if was.state == committed && c.state != committed {
-		foldLostEffect(c)
+		t.foldLostEffect(c)
 	}
 	t.track(c, +1)
+	t.trackVacancy(c, +1)
 	t.charge(c, +1)
 	t.chargeFee(c, f.fee)
 	if c.state.holds() != was.state.holds() {
-		t.indexSlot(c)
+		t.slots.track(c, count(c.state.holds())-count(was.state.holds()))
 	}
-	if e := c.step.entry(c.at); e != nil {
-		c.step.owed -= count(e.owed())
-		e.state = c.state
-		c.step.owed += count(e.owed())
-		c.step.last = f.at
+	if i, ok := c.step.place(c.at); ok {
+		c.step.setEntry(i, c.state, c.step.claims[i].accounted)
+		t.stepChanged(c.step, f.at)
 	}
 	if t.graph != nil {
-		t.graph.foldMove(c, f.cause)
+		t.foldMoveInGraph(c, f.cause)
 		t.creditAmendment(c)
 	}
 	undone := c.commitSeq != 0 && c.state == compensated && was.state != compensated && !c.flags.has(flagEndListed)
@@ -230,6 +230,7 @@ func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
 func (t *Task) keepStep(s *step) *step {
 	if t.steps.add(s.name, s) {
 		t.weight += s.weight()
+		t.queueStep(s)
 	}
 	return s
 }
@@ -241,42 +242,21 @@ func (t *Task) keepClaim(c *claim) {
 	if c.step == nil {
 		c.step = t.keepStep(t.mustFindStep(c.stepName))
 	}
+	c.step.referrers++
+	t.queueClaim(c)
 	if e := c.step.entry(c.at); e != nil {
 		e.resident = c
 	}
 	t.linkCanceller(c)
 	t.track(c, +1)
 	if c.state.holds() {
-		t.indexSlot(c)
+		t.slots.track(c, +1)
 	}
 }
 
 func (t *Task) linkCanceller(c *claim) {
 	if c.cancelledBy != 0 && c.canceller == nil {
 		c.canceller = t.keepStep(t.stepOf(c.cancelledBy))
-	}
-}
-
-// track adds a resident claim to the counts that its status puts it in, or takes it out.
-func (t *Task) track(c *claim, sign int) {
-	if !c.active() {
-		return
-	}
-	if sign > 0 {
-		c.activeIndex = len(t.active)
-		t.active = append(t.active, c)
-	} else {
-		last := len(t.active) - 1
-		t.active[c.activeIndex] = t.active[last]
-		t.active[c.activeIndex].activeIndex = c.activeIndex
-		t.active[last], t.active = nil, t.active[:last]
-	}
-	pending, unresolved := sign*count(c.state.pending()), sign*count(c.state.unresolved())
-	t.unresolved += unresolved
-	for _, s := range [...]*step{c.step, c.canceller} {
-		if s != nil {
-			s.pending += pending
-			s.unresolved += unresolved
-		}
+		c.canceller.referrers++
 	}
 }

@@ -61,7 +61,7 @@ func (t *Task) Follow(from uint64, facts []byte) error {
 		}
 	}
 	if finished {
-		t.shelve()
+		t.packFinished()
 	}
 	return nil
 }

@@ -8,11 +8,15 @@ import (
 // A graph is how a task's claims depend on and follow each other. Most tasks have none. It names
 // claims by their grants, so they need not be resident.
 type graph struct {
-	nodes map[offset]*node
+	nodes   map[offset]*node
+	changed []offset // The nodes that have changed since the last spill.
 	// losses are the bases that have gone, and whose dependents have not all been told.
 	losses []loss
-	// vacated are the effects that were cancelled for a replacement which is not committed yet.
-	vacated []offset
+	vacancies
+}
+
+func newGraph() *graph {
+	return &graph{nodes: map[offset]*node{}, vacancies: vacancies{vacatedBy: map[string][]offset{}}}
 }
 
 type node struct {
@@ -22,6 +26,9 @@ type node struct {
 	how       relation
 	credit    int64  // For an amendment: the amount that its base had already put in the budget.
 	successor offset // The latest claim to follow it.
+	vacated   bool   // See vacancies.
+
+	queued bool // It is among the graph's changed.
 }
 
 type loss struct {
@@ -52,11 +59,30 @@ func (g *graph) at(claim offset) *node {
 	return g.nodes[claim]
 }
 
+// edit is the only way to a node that will be changed, or the change would not be stored.
 func (g *graph) edit(claim offset) *node {
-	if g.nodes[claim] == nil {
-		g.nodes[claim] = &node{}
+	n := g.nodes[claim]
+	if n == nil {
+		n = &node{}
+		g.nodes[claim] = n
 	}
-	return g.nodes[claim]
+	if !n.queued {
+		n.queued = true
+		g.changed = append(g.changed, claim)
+	}
+	return n
+}
+
+// takeChanges is safe on a nil graph.
+func (g *graph) takeChanges() (changed []offset) {
+	if g == nil {
+		return nil
+	}
+	changed, g.changed = g.changed, nil
+	for _, at := range changed {
+		g.nodes[at].queued = false
+	}
+	return changed
 }
 
 // relate records a related fact.
@@ -66,7 +92,7 @@ func (x *call) relate(claim offset, how relation, other offset) {
 
 func (t *Task) foldRelated(f *fact) {
 	if t.graph == nil {
-		t.graph = &graph{nodes: map[offset]*node{}}
+		t.graph = newGraph()
 	}
 	g := t.graph
 	switch n := g.edit(f.claim); f.relation {
@@ -79,7 +105,7 @@ func (t *Task) foldRelated(f *fact) {
 		n.follows, n.how, g.edit(f.other).successor = f.other, f.relation, f.claim
 		t.creditAmendment(t.claimAt(f.other))
 	case relVacated:
-		g.vacated = withOffset(g.vacated, f.claim)
+		t.vacate(f.claim)
 	case relLost:
 		g.losses = append(g.losses, loss{f.claim, f.other})
 	}
@@ -88,8 +114,8 @@ func (t *Task) foldRelated(f *fact) {
 // creditAmendment has an effect's amendment, if it has one, reserve only what the effect has not
 // spent. That changes if the effect ends or is corrected during the call.
 func (t *Task) creditAmendment(base *claim) {
-	at := t.graph.at(base.at).successor
-	if t.graph.amendedBy(at) == 0 || base.state == amended {
+	at := t.graph.amendmentOf(base.at)
+	if at == 0 || base.state == amended {
 		return
 	}
 	c := t.claimAt(at)
@@ -98,8 +124,9 @@ func (t *Task) creditAmendment(base *claim) {
 	t.charge(c, +1)
 }
 
-// foldMove keeps the graph true after a claim has moved.
-func (g *graph) foldMove(c *claim, why cause) {
+// foldMoveInGraph keeps the graph true after a claim has moved.
+func (t *Task) foldMoveInGraph(c *claim, why cause) {
+	g := t.graph
 	switch n := g.at(c.at); {
 	case !c.state.holds() || c.state == duplicate:
 		g.dropNeeds(c.at, func(offset) bool { return true })
@@ -107,7 +134,8 @@ func (g *graph) foldMove(c *claim, why cause) {
 		g.dropNeeds(c.at, g.isLost)
 	case c.state == committed:
 		// Either it is the replacement, or its own cancellation was refused.
-		g.vacated = withoutOffset(withoutOffset(g.vacated, n.follows), c.at)
+		t.endVacancy(n.follows)
+		t.endVacancy(c.at)
 	}
 }
 
@@ -117,10 +145,10 @@ func (g *graph) isLost(base offset) bool {
 
 // dropNeeds parts a claim from some of its bases, and forgets the losses that are then dealt with.
 func (g *graph) dropNeeds(claim offset, dropped func(base offset) bool) {
-	n := g.nodes[claim]
-	if n == nil || len(n.needs) == 0 {
+	if len(g.at(claim).needs) == 0 {
 		return
 	}
+	n := g.edit(claim)
 	n.needs = slices.DeleteFunc(n.needs, func(base offset) bool {
 		if !dropped(base) {
 			return false
@@ -132,6 +160,9 @@ func (g *graph) dropNeeds(claim offset, dropped func(base offset) bool) {
 }
 
 func withOffset(sorted []offset, at offset) []offset {
+	if len(sorted) == 0 || sorted[len(sorted)-1] < at { // As it nearly always is.
+		return append(sorted, at)
+	}
 	if i, there := slices.BinarySearch(sorted, at); !there {
 		return slices.Insert(sorted, i, at)
 	}
@@ -148,23 +179,34 @@ func withoutOffset(sorted []offset, at offset) []offset {
 // graphTag begins the graph in a summary. What may come in its place, a closure, begins with a bool.
 const graphTag = 2
 
+// code leaves out the nodes, which have records of their own.
 func (g *graph) code(c *codec) {
-	claims := slices.Sorted(maps.Keys(g.nodes))
-	codeOffsets(c, &claims)
-	for _, at := range claims {
-		n := g.edit(at)
-		codeOffsets(c, &n.needs)
-		codeOffsets(c, &n.dependents)
-		number(c, &n.follows)
-		c.byte((*uint8)(&n.how))
-		c.int(&n.credit)
-		number(c, &n.successor)
-	}
 	for i := range list(c, &g.losses) {
 		number(c, &g.losses[i].base)
 		number(c, &g.losses[i].by)
 	}
-	codeOffsets(c, &g.vacated)
+}
+
+// code leaves out the dependents, which follow from the needs.
+func (n *node) code(c *codec) {
+	codeOffsets(c, &n.needs)
+	number(c, &n.follows)
+	c.byte((*uint8)(&n.how))
+	c.int(&n.credit)
+	number(c, &n.successor)
+	c.bool(&n.vacated)
+}
+
+// codeNodes writes them all, for Digest. It is safe on a nil graph.
+func (g *graph) codeNodes(c *codec) {
+	if g == nil {
+		return
+	}
+	for _, at := range slices.Sorted(maps.Keys(g.nodes)) {
+		number(c, &at)
+		g.nodes[at].code(c)
+		codeOffsets(c, &g.nodes[at].dependents)
+	}
 }
 
 // weight is roughly its bytes of memory.

@@ -11,9 +11,12 @@ import (
 // CallsGrantedBy returns the CLAIMED claims of a step's live attempt that were granted by a time.
 func (t *Task) CallsGrantedBy(step string, unixMs int64) (calls []ClaimView) {
 	s := t.steps.get(step)
-	for i := 0; s != nil && s.pending > 0 && i < len(s.claims); i++ {
-		if e := s.claims[i]; e.state == claimed && t.bornMs+e.resident.claimedMs <= unixMs {
-			calls = append(calls, t.brief(e.resident))
+	if s == nil {
+		return nil
+	}
+	for _, c := range t.callsOf(s) {
+		if t.bornMs+c.claimedMs <= unixMs {
+			calls = append(calls, t.brief(c))
 		}
 	}
 	return calls

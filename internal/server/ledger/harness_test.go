@@ -22,7 +22,7 @@ type memStore struct {
 	records          btree.Map[string, []byte]
 	pending          []func()
 	reads, readBytes int
-	puts             int
+	puts, putBytes   int
 	scanning         bool
 }
 
@@ -32,6 +32,7 @@ func (s *memStore) Put(key, value []byte) {
 		panic("a key does not start with t or u")
 	}
 	s.puts++
+	s.putBytes += len(k) + len(v)
 	s.pending = append(s.pending, func() { s.records.Set(k, v) })
 }
 

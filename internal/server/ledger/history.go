@@ -18,6 +18,7 @@ type history struct {
 	// Chunks read from the store during the current call, in order.
 	fetched      []block
 	fetchedBytes int
+	reads        int // Of the store, during the current call.
 }
 
 // A block is a run of whole facts.
@@ -43,7 +44,8 @@ func search(blocks []block, at offset) (int, bool) {
 
 func (h *history) add(b block) {
 	old := h.blocks
-	if h.blocks = append(old, b); len(old) == cap(old) {
+	h.blocks = append(old, b)
+	if len(old) == cap(old) {
 		clear(old) // The task's room must not keep them in memory.
 	}
 	h.resident += cap(b.data)
@@ -51,7 +53,7 @@ func (h *history) add(b block) {
 }
 
 // release forgets the chunks that a call has read.
-func (h *history) release() { h.fetched, h.fetchedBytes = nil, 0 }
+func (h *history) release() { h.fetched, h.fetchedBytes, h.reads = nil, 0, 0 }
 
 // write appends a fact to the history, and sets its offset.
 func (t *Task) write(f *fact) {
@@ -89,11 +91,12 @@ func (t *Task) blockAt(at offset) block {
 		return h.blocks[i]
 	}
 	if h.fetchedBytes > maxFetchedBytes {
-		h.release()
+		h.fetched, h.fetchedBytes = nil, 0
 	}
 	i, ok := search(h.fetched, at)
 	if !ok {
 		var b block
+		h.reads++
 		t.env.Store.ScanBack(t.numberedKey(familyChunk, 0), t.numberedKey(familyChunk, uint64(at)+1), func(key, value []byte) bool {
 			b = block{offset(keyNumber(key)), bytes.Clone(value)}
 			return false
@@ -119,7 +122,8 @@ func (t *Task) read(at offset, f *fact) offset {
 
 // readKind is read for a fact whose kind is known.
 func (t *Task) readKind(at offset, kind factKind, f *fact) {
-	if t.read(at, f); f.kind != kind {
+	t.read(at, f)
+	if f.kind != kind {
 		panic(corrupt("the fact at %d is of kind %d, not %d", at, f.kind, kind))
 	}
 }
@@ -156,16 +160,12 @@ func (t *Task) trimHistory() {
 	if h.saved <= recent {
 		return
 	}
-	pinned := make([]bool, len(h.blocks))
-	for _, c := range t.active {
-		if i, ok := search(h.blocks, c.at); ok && c.state == claimed {
-			pinned[i] = true
-		}
-	}
 	var kept []block
 	h.resident = 0
-	for i, b := range h.blocks {
-		if pinned[i] || b.end() > h.saved || b.at >= h.saved-recent {
+	for _, b := range h.blocks {
+		next := t.nextActive(anyClaimed, b.at, oldestFirst)
+		awaitsCommit := next != nil && next.at < b.end()
+		if awaitsCommit || b.end() > h.saved || b.at >= h.saved-recent {
 			kept = append(kept, b)
 			h.resident += cap(b.data)
 		}

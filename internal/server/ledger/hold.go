@@ -1,6 +1,10 @@
 package ledger
 
-import v1 "intentledger/api/intentledger/v1"
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
 
 // After a restore a task may have forgotten attempts and claims that the world still remembers.
 // Env.Floor divides its past from its future: what is issued from then on lies above the floor,
@@ -10,7 +14,7 @@ import v1 "intentledger/api/intentledger/v1"
 func (t *Task) Fence(unixMs int64) {
 	defer t.history.release()
 	x := call{Task: t, unixMs: unixMs}
-	for _, s := range t.stepsWhere((*step).live) {
+	for _, s := range slices.Collect(t.live.values()) {
 		x.end(s, causeHeld, nil)
 	}
 }

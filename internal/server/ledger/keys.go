@@ -22,7 +22,11 @@ import (
 // up to the summary's end:
 //
 //	'z' summary                         see summary.code
-//	's' step     its name               see step.code; for a step with no live attempt
+//	's' step     its name               see step.code; for a step that is read when it is asked for
+//	'v' resident its name               see residentStep.code; for a step that is live or big
+//	'p' page     its name: text, number see codeStepClaims; some claims of such a step
+//	'a' active   offset of its grant    offset of its latest fact; for an active claim
+//	'n' node     offset of its grant    see node.code; for a claim that needs, follows, or is needed or followed
 //	'c' claim    token                  offset of its latest fact; for one that is not active
 //	'i' slot     bucket, from, offset   see codeLength; for a COMMITTED claim, by its grant. See
 //	                                    slot.go for buckets. from has its sign bit flipped.
@@ -38,6 +42,11 @@ const (
 	familySlot    family = 'i'
 	familyEffects family = 'e'
 	familyMarks   family = 'm'
+
+	familyResidentStep family = 'v'
+	familyPage         family = 'p'
+	familyActive       family = 'a'
+	familyNode         family = 'n'
 )
 
 // TaskTag begins the keys of all tasks.
@@ -75,7 +84,13 @@ func (t *Task) numberedKey(f family, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(t.familyKey(f), n)
 }
 
-func (t *Task) stepKey(name string) []byte { return append(t.familyKey(familyStep), name...) }
+func (t *Task) stepKey(f family, name string) []byte { return append(t.familyKey(f), name...) }
+
+func (t *Task) pageKey(step string, number int) []byte {
+	c := codec{buf: t.familyKey(familyPage)}
+	c.alias(&step)
+	return binary.BigEndian.AppendUint64(c.buf, uint64(number))
+}
 
 func (t *Task) claimKey(k token) []byte { return append(t.familyKey(familyClaim), k[:]...) }
 

@@ -67,6 +67,8 @@ type Env struct {
 	// CannotCancel, which may be nil, reports whether a provider's workers have no cancel function.
 	CannotCancel func(namespace, provider string) bool
 
+	visits int // Counts the steps and claims that loops have looked at, so that a test can see one that scans.
+
 	scratch []byte // Reused for encoding. Nothing refers to it between two encodings.
 
 	parts [][]byte // Reused for saving.
@@ -80,12 +82,14 @@ type Tuning struct {
 	// after each NextSummaryFacts. SummaryBytes of new history also bring one on.
 	FirstSummaryFacts, NextSummaryFacts, SummaryBytes int
 	// Even then it waits until the history has grown by SummaryRatio times the size of the last
-	// summary, so that a task with much live work does not write mostly summaries.
+	// summary, so that a task with a large one does not write mostly summaries.
 	SummaryRatio int
 	// RecentBytes of the saved history stay in memory.
 	RecentBytes int
 	// Save starts a new chunk rather than let one grow past ChunkBytes.
 	ChunkBytes int
+	// A task with more active claims than this has an index of them.
+	UnindexedClaims int
 }
 
 // An effect in a step of its own is five facts, so a trip of 200 agents with three steps
@@ -97,6 +101,7 @@ var defaultTuning = Tuning{
 	SummaryRatio:      1,
 	RecentBytes:       128 << 10,
 	ChunkBytes:        16 << 10,
+	UnindexedClaims:   flatEntries,
 }
 
 func (e *Env) tuning() *Tuning { return cmp.Or(e.Tuning, &defaultTuning) }

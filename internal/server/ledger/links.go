@@ -24,6 +24,14 @@ const (
 	linkInherits = storedLinks
 )
 
+// len is safe on nil.
+func (l *links) len() (n int) {
+	for kind := 0; l != nil && kind < len(l); kind++ {
+		n += len(l[kind])
+	}
+	return n
+}
+
 // linked returns one of the step's lists.
 func (s *step) linked(kind linkKind) []offset {
 	if s.links == nil {
@@ -41,9 +49,7 @@ func (s *step) addLink(kind linkKind, claim offset) {
 	if s.links == nil {
 		s.links = &links{}
 	}
-	if i, there := slices.BinarySearch(s.links[kind], claim); !there {
-		s.links[kind] = slices.Insert(s.links[kind], i, claim)
-	}
+	s.links[kind] = withOffset(s.links[kind], claim)
 }
 
 func (s *step) removeLink(kind linkKind, claim offset) {
@@ -85,19 +91,18 @@ func (t *Task) foldLinked(f *fact, s *step) {
 	if c.step != nil {
 		entry.resident = c
 	}
-	s.claims = append(s.claims, entry)
-	s.owed += count(entry.owed())
+	s.addEntry(entry)
 }
 
 // foldLostEffect tells a claim's step that another is taking away an effect which it counts on.
 // It needs no fact, so it holds for steps that finished under format 1 too.
-func foldLostEffect(c *claim) {
+func (t *Task) foldLostEffect(c *claim) {
 	s := c.step
 	e := s.entry(c.at)
 	countsOnIt := s.done() || s.live() && e != nil && e.accounted
 	if countsOnIt && c.canceller != s {
 		s.addLink(linkRelies, c.at)
-		s.last = c.last
+		t.stepChanged(s, c.last)
 	}
 }
 

@@ -197,16 +197,9 @@ func (t *Task) unfoundedBy(s *step) []*claim {
 	if t.graph == nil {
 		return nil
 	}
-	own := map[offset]bool{0: false}
-	isOwn := func(attempt offset) bool {
-		if _, known := own[attempt]; !known {
-			own[attempt] = t.stepNameOf(attempt) == s.name
-		}
-		return own[attempt]
-	}
-	unfounded := t.activeWhere(func(c *claim) bool { return isOwn(c.blamed) })
+	unfounded := t.blamedOn(s, MaxRefusalClaims)
 	for _, l := range t.graph.losses {
-		if len(unfounded) == 0 && isOwn(l.by) {
+		if len(unfounded) == 0 && l.by != 0 && t.stepNameOf(l.by) == s.name {
 			unfounded = append(unfounded, t.claimAt(t.graph.at(l.base).dependents[0]))
 		}
 	}

@@ -159,11 +159,13 @@ func (c *checker) intent(prefix string, in *v1.Intent) {
 
 func (c *checker) setTask(r *v1.SetTaskRequest) {
 	c.name("task", r.GetTask())
-	if c.count("budgets", len(r.GetBudgets()), MaxBudgets); !c.ok() {
+	c.count("budgets", len(r.GetBudgets()), MaxBudgets)
+	if !c.ok() {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Budgets)) {
-		if c.name("a name in budgets", name); c.ok() && r.Budgets[name] < 0 {
+		c.name("a name in budgets", name)
+		if c.ok() && r.Budgets[name] < 0 {
 			c.amount(fmt.Sprintf("budgets[%q]", name), r.Budgets[name])
 		}
 	}
@@ -217,7 +219,8 @@ func (c *checker) attempt(a *v1.Attempt) {
 func each[T any](c *checker, field string, list []T, limit int, check func(T)) {
 	c.count(field, len(list), limit)
 	for i := 0; i < len(list) && c.ok(); i++ {
-		if check(list[i]); !c.ok() {
+		check(list[i])
+		if !c.ok() {
 			c.problem = fmt.Sprintf("%s[%d]%s", field, i, c.problem)
 		}
 	}
@@ -231,7 +234,8 @@ func (c *checker) name(field, s string) {
 }
 
 func (c *checker) text(field, s string, limit int) {
-	if c.size(field, len(s), limit); c.ok() && !utf8.ValidString(s) {
+	c.size(field, len(s), limit)
+	if c.ok() && !utf8.ValidString(s) {
 		c.fail(field, "is not valid UTF-8")
 	}
 }

@@ -37,6 +37,7 @@ func overlap(a, b *v1.Intent) bool {
 
 // A witness keeps its own plain record of a task, and checks each answer against it by brute force.
 type witness struct {
+	settingsVersion uint64
 	*replica
 	heard *recorder
 	seen  map[string]int // Moves and answers, over all seeds.
@@ -251,7 +252,8 @@ func (w *witness) learn(op *v1.Op, r *v1.Result, wasLive bool) {
 		w.require(w.expectFinish(a) == "ok", "a step finished too early")
 		w.done[a.Step] = true
 	}
-	if r.GetSetTask() != nil {
+	if set := r.GetSetTask(); set.GetSettingsVersion() > w.settingsVersion {
+		w.settingsVersion = set.SettingsVersion
 		w.settings = op.GetSetTask()
 	}
 	if b := r.GetBegin(); b != nil {

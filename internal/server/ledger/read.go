@@ -48,8 +48,8 @@ func (t *Task) getTask(*v1.GetTaskRequest) *v1.Result {
 			r.Budgets = append(r.Budgets, &v1.Budget{Name: b.name, Limit: b.amount, Reserved: b.reserved.shown(), Spent: b.spent.shown()})
 		}
 	}
-	open := t.activeWhere((*claim).listed)
-	r.Open = t.showList(open, MaxListedClaims, MaxListedPayloadBytes)
+	open := take(t.activeClaims(anyListed, oldestFirst), MaxListedClaims)
+	r.Open = t.showWithin(open, MaxListedPayloadBytes, MaxOpenClaimReads)
 	return &v1.Result{Response: &v1.Result_GetTask{GetTask: r}}
 }
 
@@ -64,6 +64,9 @@ func (t *Task) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 		}
 		page.Effects = append(page.Effects, effect)
 		seq++
+		if t.history.reads >= MaxPageReads {
+			break
+		}
 	}
 	page.More = seq < t.lastEffect
 	return &v1.Result{Response: &v1.Result_ListEffects{ListEffects: page}}
@@ -80,8 +83,7 @@ func (t *Task) Digest() uint64 {
 		at += offset(len(data))
 	}
 	var c codec
-	s := t.summarize()
-	s.codeState(&c)
+	t.codeWholeState(&c)
 	if t.tomb != nil {
 		t.codeTombstone(&c)
 	}

@@ -79,7 +79,8 @@ func (x *call) beginResult(s *step) *v1.Result {
 	a := new(answer[v1.Result_Begin, v1.BeginResponse, v1.Attempt])
 	r := &a.response
 	a.result.Response, a.kind.Begin = &a.kind, r
-	if r.Done, r.Result = s.done(), x.payload(s.result); !r.Done {
+	r.Done, r.Result = s.done(), x.payload(s.result)
+	if !r.Done {
 		r.Attempt = &a.part
 		a.part.Task, a.part.Step, a.part.Epoch = x.key.Name, s.name, s.epoch
 	}
@@ -165,9 +166,17 @@ func (t *Task) showIn(s *shownClaim, c *claim) *v1.Claim {
 
 // showList shows at most limit claims, with payloads for as long as they fit in room.
 func (t *Task) showList(claims []*claim, limit, room int) []*v1.Claim {
+	return t.showWithin(claims[:min(len(claims), limit)], room, noLimit)
+}
+
+// showWithin also leaves payloads out once the call has made so many reads.
+func (t *Task) showWithin(claims []*claim, room, reads int) []*v1.Claim {
 	var list []*v1.Claim
-	for _, c := range claims[:min(len(claims), limit)] {
+	for _, c := range claims {
 		var shown *v1.Claim
+		if t.history.reads >= reads {
+			room = -1
+		}
 		if room >= 0 {
 			shown = t.show(c)
 			room -= len(shown.Request) + len(shown.Receipt)

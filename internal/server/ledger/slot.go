@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -100,48 +101,58 @@ func byPlace(a, b slotEntry) int {
 	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.at, b.at))
 }
 
-// indexSlot adds a resident claim to the index, or removes it if it holds no slot.
-func (t *Task) indexSlot(c *claim) {
-	for _, e := range c.entries(make([]slotEntry, 0, 2)) {
-		if c.state.holds() {
-			t.slots.add(e)
-		} else {
-			t.slots.remove(e)
+// searches yields, for each bucket that may have overlaps of a slot, the entry from which to look.
+func (t *Task) searches(s *slot) iter.Seq[slotEntry] {
+	return func(yield func(slotEntry) bool) {
+		bare, _, subject := s.groups()
+		for _, g := range [...]struct {
+			group   uint64
+			classes uint16
+		}{{bare, t.bareClasses}, {subject, t.subjectClasses}} {
+			for classes := g.classes; classes != 0; classes &= classes - 1 {
+				class := bits.TrailingZeros16(classes)
+				reach := min(uint64(math.MaxUint64)>>(60-4*class), uint64(s.from)^signBit)
+				if !yield(slotEntry{bucket: bucket(g.group, class), from: s.from - int64(reach)}) {
+					return
+				}
+			}
 		}
 	}
 }
 
-// holders returns the claims that hold a slot which overlaps s: all that are in memory, and the
-// first MaxRefusalClaims of the archive's, which are all COMMITTED. The order is that of the
-// search, so the first MaxRefusalClaims of the result do not depend on what is resident.
+// holders returns the first MaxRefusalClaims claims that hold a slot which overlaps s. The order is
+// that of the search, so the result does not depend on what is resident.
 func (t *Task) holders(s *slot) []*claim { return t.firstHolders(s, MaxRefusalClaims) }
 
 // firstHolders is holders with another limit.
 func (t *Task) firstHolders(s *slot, limit int) []*claim {
 	var resident, archived []*claim
-	bare, _, subject := s.groups()
-	for _, g := range [...]struct {
-		group   uint64
-		classes uint16
-	}{{bare, t.bareClasses}, {subject, t.subjectClasses}} {
-		for classes := g.classes; classes != 0; classes &= classes - 1 {
-			class := bits.TrailingZeros16(classes)
-			reach := min(uint64(math.MaxUint64)>>(60-4*class), uint64(s.from)^signBit)
-			first := slotEntry{bucket: bucket(g.group, class), from: s.from - int64(reach)}
-			for _, at := range t.slots.reaching(first, s.from, s.to) {
-				if c := t.claimAt(at); c.overlaps(s) {
-					resident = append(resident, c)
-				}
-			}
-			archived = t.archivedHolders(archived, s, first, limit)
+	for first := range t.searches(s) {
+		resident = t.residentHolders(resident, s, first, limit)
+		archived = t.archivedHolders(archived, s, first, limit)
+	}
+	return firstInSearchOrder(append(resident, archived...), limit)
+}
+
+// residentHolders is archivedHolders for the claims that are in memory.
+func (t *Task) residentHolders(holders []*claim, s *slot, first slotEntry, limit int) []*claim {
+	for at := range t.slots.reaching(first, s.from, s.to) {
+		if len(holders) == limit {
+			break
+		}
+		if c := t.claimAt(at); c.overlaps(s) {
+			holders = append(holders, c)
 		}
 	}
-	all := append(resident, archived...)
+	return holders
+}
+
+func firstInSearchOrder(all []*claim, limit int) []*claim {
 	hasSubject := func(c *claim) int { return count(c.heldSlot().subject != "") }
 	slices.SortFunc(all, func(a, b *claim) int {
 		return cmp.Or(hasSubject(a)-hasSubject(b), a.class()-b.class(), cmp.Compare(a.from, b.from), byAge(a, b))
 	})
-	return all
+	return all[:min(len(all), limit)]
 }
 
 // effectsFilling returns the COMMITTED claims that hold exactly a slot. Unlike holders, it costs
@@ -153,9 +164,7 @@ func (t *Task) effectsFilling(s *slot) []*claim {
 	}
 	first, start := slotEntry{bucket: bucket(group, s.class()), from: s.from}, *s
 	start.to = s.from + 1
-	candidates := t.archivedHolders(nil, &start, first, MaxRefusalClaims)
-	for _, at := range t.slots.reaching(first, start.from, start.to) {
-		candidates = append(candidates, t.claimAt(at))
-	}
-	return effectsIn(s, candidates)
+	resident := t.residentHolders(nil, &start, first, MaxRefusalClaims)
+	archived := t.archivedHolders(nil, &start, first, MaxRefusalClaims)
+	return effectsIn(s, firstInSearchOrder(append(resident, archived...), MaxRefusalClaims))
 }

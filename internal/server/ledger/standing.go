@@ -13,7 +13,7 @@ func (t *Task) getStanding(r *v1.GetStandingRequest) *v1.Result {
 	totals := map[string]sum{}
 	seq, room, needs := r.AfterSeq, MaxPageBytes, 0
 	for _, at := range t.effectsAfter(seq, standingPerPage) {
-		if needs >= MaxNeeds { // Each may cost a read.
+		if needs >= MaxNeeds || t.history.reads >= MaxPageReads {
 			break
 		}
 		c := t.findClaim(t.claimAsOf(at).token)
@@ -38,8 +38,6 @@ func (t *Task) getStanding(r *v1.GetStandingRequest) *v1.Result {
 	if seq < t.lastEffect {
 		page.NextSeq = seq
 	}
-	for _, c := range t.active {
-		page.Uncommitted += uint64(count(c.state.open() && c.commitSeq == 0))
-	}
+	page.Uncommitted = uint64(t.active.uncommitted)
 	return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: page}}
 }

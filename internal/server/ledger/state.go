@@ -111,7 +111,7 @@ type claim struct {
 
 	// Set only while the claim is resident.
 	step, canceller *step
-	activeIndex     int
+	spillState
 }
 
 // initClaim takes the terms from a granted fact that was read from the history.
@@ -168,13 +168,21 @@ type step struct {
 
 	decisionBytes int
 	owed          int // Claims that the latest attempt has yet to account for.
-	// These two count the resident claims that concern the step.
-	pending, unresolved int
+	residency
 
 	// Most steps have one attempt, one decision and one claim, and so need no other memory.
 	firstAttemptID [1]uint64
 	firstDecision  [1]decision
 	firstClaim     [1]stepClaim
+}
+
+// residency is the part of a step that is about its being in memory, and so outlasts its finish.
+type residency struct {
+	// These count the resident claims that concern the step: all of them, and those in some states.
+	referrers, pending, unresolved int
+
+	big *bigStep // Nil for most.
+	spillState
 }
 
 // newStep is for a step that is about to begin, and then gets a name that it may keep.
@@ -216,9 +224,13 @@ type stepClaim struct {
 // owed is the drift guard's test.
 func (e *stepClaim) owed() bool { return e.state == committed && !e.accounted }
 
+func (s *step) place(at offset) (int, bool) {
+	return slices.BinarySearchFunc(s.claims, at, func(e stepClaim, at offset) int { return cmp.Compare(e.at, at) })
+}
+
 // entry returns nil if the step did not make the claim, or is done.
 func (s *step) entry(at offset) *stepClaim {
-	i, ok := slices.BinarySearchFunc(s.claims, at, func(e stepClaim, at offset) int { return cmp.Compare(e.at, at) })
+	i, ok := s.place(at)
 	if !ok {
 		return nil
 	}

@@ -28,6 +28,14 @@ func (g *graph) amendedBy(claim offset) offset {
 	return 0
 }
 
+// amendmentOf returns the latest claim to follow an effect, if that amends it, or else 0.
+func (g *graph) amendmentOf(base offset) offset {
+	if next := g.at(base).successor; g.amendedBy(next) != 0 {
+		return next
+	}
+	return 0
+}
+
 // successorOf is nil unless a claim follows c that has happened, or may yet.
 func (t *Task) successorOf(c *claim) *claim {
 	at := t.graph.at(c.at).successor
@@ -132,37 +140,6 @@ func (t *Task) fitsBudget(b *budget, r *v1.ClaimRequest, v *claimVerdict) bool {
 		change.add(sumOf(v.base.amount))
 	}
 	return b.allows(r.Amount, change)
-}
-
-// vacatedFor returns an effect whose slot overlaps s, and is kept for another step's replacement.
-// That ends with the replacement, or with the attempt if it has claimed none.
-func (t *Task) vacatedFor(s *slot, claimant *step) *claim {
-	if t.graph == nil {
-		return nil
-	}
-	for _, at := range t.graph.vacated {
-		c := t.claimAt(at)
-		if !c.overlaps(s) || c.cancelledBy == 0 {
-			continue
-		}
-		owner := t.stepOf(c.cancelledBy)
-		if owner.name != claimant.name && (owner.live() || t.openSuccessor(c) != nil) {
-			return c
-		}
-	}
-	return nil
-}
-
-// foldFinished gives up the slots that a step had kept for replacements which it never made.
-func (t *Task) foldFinished(s *step) {
-	if t.graph == nil {
-		return
-	}
-	for _, at := range append([]offset(nil), t.graph.vacated...) {
-		if t.cancellerOf(t.claimAt(at)) == s.name {
-			t.graph.vacated = withoutOffset(t.graph.vacated, at)
-		}
-	}
 }
 
 // cancelForReplacement is the first half of a replacement that would be granted.

@@ -1,21 +1,24 @@
 package ledger
 
-// A summary lets Open skip the history up to its end. It holds what cannot wait in the
-// archive until it is asked for.
+import "slices"
+
+// A summary lets Open skip the history up to its end.
 type summary struct {
 	extent
 	totals
+	// Only format 1 stored these here. Now each has a record of its own; see keys.go.
 	live   []*step
 	active []offset // The latest fact of each active claim.
 }
 
-// summarize leaves the extent to the caller.
-func (t *Task) summarize() summary {
-	s := summary{totals: t.totals, live: t.stepsWhere((*step).live)}
-	for _, c := range t.activeWhere((*claim).active) {
-		s.active = append(s.active, c.last)
+// codeWholeState writes all that is the same on every replica, for Digest.
+func (t *Task) codeWholeState(c *codec) {
+	s := summary{totals: t.totals, live: slices.Collect(t.live.values())}
+	for claim := range t.activeClaims(anyActive, oldestFirst) {
+		s.active = append(s.active, claim.last)
 	}
-	return s
+	s.codeState(c)
+	t.graph.codeNodes(c)
 }
 
 // code is the stored form: end: uint, 16 horizons: int, then codeState.
@@ -59,7 +62,7 @@ func (s *summary) codeState(c *codec) {
 	s.codeSkippedFences(c)
 	// Only the summary of a task with a graph, or of a closed one, goes on.
 	if c.reading && len(c.buf) > 0 && c.buf[0] == graphTag {
-		s.graph = &graph{nodes: map[offset]*node{}}
+		s.graph = newGraph()
 	}
 	if s.graph != nil {
 		c.byte(new(uint8(graphTag)))
@@ -77,7 +80,8 @@ func (s *summary) codeState(c *codec) {
 func (s *step) code(c *codec) {
 	s.codeLinks(c)
 	c.uint(&s.epoch)
-	if number(c, &s.result); s.done() {
+	number(c, &s.result)
+	if s.done() {
 		return
 	}
 	number(c, &s.began)
@@ -90,17 +94,12 @@ func (s *step) code(c *codec) {
 		d := &s.decisions[i]
 		c.text(&d.key)
 		number(c, &d.at)
-		if number(c, &d.size); c.reading {
+		number(c, &d.size)
+		if c.reading {
 			s.decisionBytes += d.size
 		}
 	}
-	for i := range list(c, &s.claims) {
-		e := &s.claims[i]
-		number(c, &e.at)
-		c.word32(&e.kind)
-		e.state.code(c)
-		c.bool(&e.accounted)
-	}
+	codeStepClaims(c, &s.claims)
 	for i := range list(c, &s.seqs) {
 		number(c, &s.seqs[i].claim)
 		c.uint(&s.seqs[i].seq)
@@ -108,6 +107,28 @@ func (s *step) code(c *codec) {
 	if c.reading {
 		s.countOwed()
 	}
+}
+
+func codeStepClaims(c *codec, claims *[]stepClaim) {
+	for i := range list(c, claims) {
+		e := &(*claims)[i]
+		number(c, &e.at)
+		c.word32(&e.kind)
+		e.state.code(c)
+		c.bool(&e.accounted)
+	}
+}
+
+// A residentStep is the record of a step that is loaded with its task. Its first claims are in pages.
+type residentStep struct {
+	pages, pageSize int
+	step
+}
+
+func (r *residentStep) code(c *codec) {
+	number(c, &r.pages)
+	number(c, &r.pageSize)
+	r.step.code(c)
 }
 
 // codeOffsets handles a list of rising offsets.

@@ -1,9 +1,7 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/wire"
@@ -12,8 +10,8 @@ import (
 // Task is the state of one task.
 //
 // A step or claim is resident, which means held in steps or claims, if it is live or active
-// or has changed since the last summary, unless it is on the shelf. Any other is in the archive.
-// A lookup tries the residents first, and may return a copy from the shelf or the archive, which
+// or has changed since the last summary, unless it is in the finished index. Any other is in the archive.
+// A lookup tries the residents first, and may return a copy from that index or the archive, which
 // only fold makes resident. So their record of something resident is never read, and may be stale.
 type Task struct {
 	// Keeper is for whoever holds the task, to find its own record from an Observer.
@@ -27,36 +25,31 @@ type Task struct {
 	tomb     *tombstone // Nil until the task has shrunk.
 	upkeepMs int64      // Under which the store lists it for upkeep, or 0.
 
-	residents
-	effects   []offset // The facts of the newest effects, up to lastEffect.
-	attempts  int      // Live ones.
-	facts     int      // Since the last summary.
-	shelf     []shelved
-	liveSteps map[offset]*step // By their attempts. Only those that began once the task was big.
+	steps    table[string, step]
+	claims   table[token, claim]
+	slots    slotIndex // Of the claims that hold a slot.
+	active   activeClaims
+	live     ordered[step] // By their attempts.
+	finished []finishedEntry
+	weight   int      // Bytes of the residents, roughly.
+	effects  []offset // The facts of the newest effects, up to lastEffect.
+	facts    int      // Since the last summary.
 
 	room room
 }
 
 // room is where a task's parts start out, so that an ordinary one is a single object.
 type room struct {
-	step    step  // Free while its epoch is 0.
-	claim   claim // Free while it has no offset.
-	steps   [1]cell[string, step]
-	claims  [1]cell[token, claim]
-	active  [1]*claim
-	blocks  [3]block
-	slots   [6]slotEntry
-	effects [6]offset
-	shelf   [12]shelved
-}
-
-type residents struct {
-	steps      table[string, step]
-	claims     table[token, claim]
-	slots      slotIndex // Of the claims that hold a slot.
-	active     []*claim  // In no particular order.
-	unresolved int
-	weight     int // Bytes, roughly.
+	step     step  // Free while its epoch is 0.
+	claim    claim // Free while it has no offset.
+	steps    [1]cell[string, step]
+	claims   [1]cell[token, claim]
+	active   [1]cell[offset, claim]
+	live     [1]cell[offset, step]
+	blocks   [3]block
+	slots    [6]slotEntry
+	effects  [6]offset
+	finished [12]finishedEntry
 }
 
 // totals are the results of the whole history, which a summary therefore stores.
@@ -87,8 +80,9 @@ func New(env *Env, key Key) *Task {
 func (t *Task) Init(env *Env, key Key) {
 	t.env, t.key = env, key
 	r := &t.room
-	t.steps.flat, t.claims.flat, t.active, t.history.blocks = r.steps[:0], r.claims[:0], r.active[:0], r.blocks[:0]
-	t.slots.flat, t.effects, t.shelf = r.slots[:0], r.effects[:0], r.shelf[:0]
+	t.steps.flat, t.claims.flat, t.history.blocks = r.steps[:0], r.claims[:0], r.blocks[:0]
+	t.active.few.flat, t.live.flat = r.active[:0], r.live[:0]
+	t.slots.flat, t.effects, t.finished = r.slots[:0], r.effects[:0], r.finished[:0]
 }
 
 // Key names the task.
@@ -99,14 +93,14 @@ func (t *Task) Empty() bool { return t.history.end == 0 && t.tomb == nil }
 
 // Live reports whether the task has a live attempt, or a claim that is CLAIMED, unresolved,
 // DUPLICATE, watched, pending, unfounded or disputed.
-func (t *Task) Live() bool { return t.attempts > 0 || len(t.active) > 0 }
+func (t *Task) Live() bool { return t.Attempts() > 0 || t.active.count > 0 }
 
 // Attempts counts the live ones.
-func (t *Task) Attempts() int { return t.attempts }
+func (t *Task) Attempts() int { return t.live.len() }
 
 // Footprint is roughly the task's bytes of memory.
 func (t *Task) Footprint() int {
-	n := taskWeight + t.weight + t.history.resident + 8*len(t.effects) + 32*len(t.shelf) + t.graph.weight()
+	n := taskWeight + t.weight + t.history.resident + 8*len(t.effects) + 32*len(t.finished) + t.graph.weight()
 	if t.closure != nil {
 		n += len(t.closure.note)
 	}
@@ -119,13 +113,13 @@ func (t *Task) Footprint() int {
 // A call is one command being applied. Its methods return nil unless answer is set.
 type call struct {
 	*Task
-	unixMs   int64
-	actor    string // The name of the key that sent it, if that is to be recorded.
-	answer   bool
-	waitable bool     // It was refused for a reason that may pass.
-	finished bool     // A step did.
-	moved    []*claim // Those that followMoves has yet to look at.
-	told     int      // Dependents that it has told of a lost base.
+	unixMs       int64
+	actor        string // The name of the key that sent it, if that is to be recorded.
+	answer       bool
+	waitable     bool // It was refused for a reason that may pass.
+	stepFinished bool
+	moved        []*claim // Those that followMoves has yet to look at.
+	told         int      // Dependents that it has told of a lost base.
 }
 
 // Apply judges a prepared writing operation, an Expiry, a Settlement, an import, a close or an upkeep.
@@ -139,8 +133,8 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	*x = call{Task: t, unixMs: unixMs, actor: cmd.Actor, answer: answer}
 	defer func() { *x = call{} }() // Or it would keep the task and the command in memory.
 	result := x.perform(cmd)
-	if x.finished {
-		t.shelve()
+	if x.stepFinished {
+		t.packFinished()
 	}
 	changed := t.history.end != before
 	return Outcome{
@@ -150,6 +144,9 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 }
 
 func (x *call) perform(cmd *wire.Command) *v1.Result {
+	if x.fencing() {
+		x.fenceAhead(cmd.GetOp().Attempt())
+	}
 	request := cmd.Request()
 	if apply := OperationOf(request).apply; apply != nil {
 		return apply(x, request)
@@ -170,7 +167,7 @@ func (x *call) perform(cmd *wire.Command) *v1.Result {
 // false for a waiting cancel whose claim has been found, since that cancel must be logged.
 func (t *Task) Blocked(cmd *wire.Command) bool {
 	defer t.history.release()
-	if cmd.GetOp().WaitMs() == 0 {
+	if cmd.GetOp().WaitMs() == 0 || t.fencing() {
 		return false
 	}
 	request := cmd.Request()
@@ -185,37 +182,10 @@ func (t *Task) Repeats(r *v1.BeginRequest) bool {
 
 // Replay tells a new leader's observer of all that makes the task Live, oldest first.
 func (t *Task) Replay(o Observer) {
-	for _, s := range t.stepsWhere((*step).live) {
+	for s := range t.live.values() {
 		o.AttemptBegan(t, s.name, s.epoch, s.leaseMs)
 	}
-	for _, c := range t.activeWhere((*claim).active) {
+	for c := range t.activeClaims(anyActive, oldestFirst) {
 		o.ClaimMoved(t, t.brief(c))
 	}
-}
-
-// stepsWhere returns resident steps in a fixed order: by the start of their live attempts,
-// then by name.
-func (t *Task) stepsWhere(wanted func(*step) bool) []*step {
-	var steps []*step
-	for s := range t.steps.values() {
-		if wanted(s) {
-			steps = append(steps, s)
-		}
-	}
-	slices.SortFunc(steps, func(a, b *step) int {
-		return cmp.Or(cmp.Compare(a.began, b.began), cmp.Compare(a.name, b.name))
-	})
-	return steps
-}
-
-// activeWhere returns active claims, oldest first.
-func (t *Task) activeWhere(wanted func(*claim) bool) []*claim {
-	var claims []*claim
-	for _, c := range t.active {
-		if wanted(c) {
-			claims = append(claims, c)
-		}
-	}
-	slices.SortFunc(claims, byAge)
-	return claims
 }

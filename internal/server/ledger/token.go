@@ -50,7 +50,8 @@ func parseToken(text string) (k token, ok bool) {
 		default:
 			return k, false
 		}
-		if bits += 5; bits >= 8 {
+		bits += 5
+		if bits >= 8 {
 			bits -= 8
 			k[n] = byte(pending >> bits)
 			n++

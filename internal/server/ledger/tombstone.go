@@ -41,7 +41,7 @@ func (t *Task) restoreTombstone(record []byte) {
 // shrinksAtMs is 0 unless the retention period is running, or has run.
 func (t *Task) shrinksAtMs() int64 {
 	cl := t.closure
-	if cl == nil || cl.retentionMs == 0 || cl.cursor > 0 || len(t.active) > 0 || t.Stalled() {
+	if cl == nil || cl.retentionMs == 0 || cl.cursor > 0 || t.active.count > 0 || t.Stalled() {
 		return 0
 	}
 	return max(t.bornMs+cl.changedMs+int64(cl.retentionMs), 1)
@@ -112,7 +112,8 @@ func (t *Task) saveUpkeep(w Writer) {
 	if t.upkeepMs != 0 {
 		w.Delete(upkeepKey(t.upkeepMs, t.key))
 	}
-	if t.upkeepMs = next; next != 0 {
+	t.upkeepMs = next
+	if next != 0 {
 		w.Put(upkeepKey(next, t.key), nil)
 	}
 }

@@ -12,18 +12,18 @@ import (
 
 // leavingEffects returns the effects that a finished step counts on, and that are being cancelled.
 // It reads no store, since a waiting Begin asks after each change to the task.
-func (t *Task) leavingEffects(s *step) []*claim {
-	if s.links == nil {
+func (t *Task) leavingEffects(s *step) (leaving []*claim) {
+	if s.links == nil || t.countActive(anyCancelling) == 0 {
 		return nil
 	}
-	return t.activeWhere(func(c *claim) bool {
-		for at := c.at; at != 0 && c.state == cancelling; at = t.graph.amendedBy(at) {
-			if s.hasLink(linkRelies, at) {
-				return true
+	for _, at := range s.linked(linkRelies) {
+		for ; at != 0; at = t.graph.amendmentOf(at) {
+			if c := t.activeAt(at); c != nil && c.state == cancelling {
+				leaving = append(leaving, c)
 			}
 		}
-		return false
-	})
+	}
+	return oldestOf(leaving, MaxRefusalClaims)
 }
 
 // lostEffects returns the first effects that a finished step counts on, and that others have cancelled.
@@ -52,6 +52,9 @@ func (t *Task) cancellerOf(c *claim) string {
 }
 
 func (t *Task) stepNameOf(attempt offset) string {
+	if s := t.live.get(attempt); s != nil {
+		return s.name
+	}
 	var began fact
 	t.readKind(attempt, factBegan, &began)
 	return began.name
@@ -125,8 +128,7 @@ func (t *Task) showStanding(gone []*claim) []*v1.Claim {
 			continue
 		}
 		searched = append(searched, anyTime)
-		holders := t.holders(&anyTime)
-		for _, c := range holders[:min(len(holders), MaxRefusalClaims)] {
+		for _, c := range t.holders(&anyTime) {
 			listed := slices.ContainsFunc(standing, func(other *claim) bool { return other.at == c.at })
 			if c.state == committed && !listed {
 				standing = append(standing, c)

@@ -27,7 +27,7 @@ func (r *replica) finishStep(step string, kinds ...string) (tokens []string) {
 	return tokens
 }
 
-func TestTheShelfTellsApartWhatSharesAMark(t *testing.T) {
+func TestTheFinishedIndexTellsApartWhatSharesAMark(t *testing.T) {
 	t.Parallel()
 	var done, fresh string
 	for seen := map[uint32]string{}; done == ""; seen[ledger.StepMark(fresh)] = fresh {
@@ -46,11 +46,11 @@ func TestTheShelfTellsApartWhatSharesAMark(t *testing.T) {
 	}
 }
 
-func TestAClaimThatMovedOnTheShelfIsArchivedAsItIsNow(t *testing.T) {
+func TestAClaimThatMovedInTheFinishedIndexIsArchivedAsItIsNow(t *testing.T) {
 	t.Parallel()
 	// With 40 effects in a step, the table of claims is no longer flat.
 	for _, effects := range []int{1, 40} {
-		for _, shelvedAgain := range []bool{false, true} {
+		for _, packedAgain := range []bool{false, true} {
 			r := newReplica(t, eager)
 			var kinds []string
 			for i := range effects {
@@ -64,7 +64,7 @@ func TestAClaimThatMovedOnTheShelfIsArchivedAsItIsNow(t *testing.T) {
 			}
 			r.must(&v1.FinishRequest{Attempt: bystander})
 			r.must(settlement(token, v1.Outcome_OUTCOME_CANCELLED))
-			if shelvedAgain {
+			if packedAgain {
 				r.must(&v1.FinishRequest{Attempt: undo})
 			}
 			r.Save(r.store)
@@ -74,14 +74,14 @@ func TestAClaimThatMovedOnTheShelfIsArchivedAsItIsNow(t *testing.T) {
 				next()
 				retry := r.run(&v1.BeginRequest{Task: key.Name, Step: "book", AttemptId: "second"})
 				if r.Claim(token).State != v1.ClaimState_CLAIM_STATE_COMPENSATED || verdict(retry) != "UNDONE" {
-					t.Fatalf("%d effects, shelved again %v: the step is not UNDONE, or the claim is %v", effects, shelvedAgain, r.Claim(token))
+					t.Fatalf("%d effects, packed again %v: the step is not UNDONE, or the claim is %v", effects, packedAgain, r.Claim(token))
 				}
 			}
 		}
 	}
 }
 
-func TestAWatchedClaimOfAFinishedStepStaysOffTheShelf(t *testing.T) {
+func TestAWatchedClaimOfAFinishedStepStaysResident(t *testing.T) {
 	t.Parallel()
 	r := newReplica(t, nil)
 	token := r.claimKind(r.begin("book", "first").Attempt, "room")
@@ -96,26 +96,26 @@ func TestAWatchedClaimOfAFinishedStepStaysOffTheShelf(t *testing.T) {
 	}
 }
 
-// One replica archives all the time, and so has no shelf. The other does only at the very end.
-func TestAShelfChangesNoAnswer(t *testing.T) {
+// One replica archives all the time, and so has no finished index. The other does only at the very end.
+func TestTheFinishedIndexChangesNoAnswer(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(200) {
-		g, bare, shelving := newTraffic(t, seed), newReplica(t, eager), newReplica(t, eager)
+		g, bare, packing := newTraffic(t, seed), newReplica(t, eager), newReplica(t, eager)
 		for i := range 150 {
 			cmd := g.next()
 			if len(g.attempts) > 0 && g.chance(15) {
 				cmd = command(t, &v1.FinishRequest{Attempt: recent(g, g.attempts)})
 			}
-			want, got := bare.applyFromLog(cmd, true).Result, shelving.applyFromLog(cmd, true).Result
+			want, got := bare.applyFromLog(cmd, true).Result, packing.applyFromLog(cmd, true).Result
 			if !got.EqualVT(want) {
 				t.Fatalf("seed %d, command %d: %v\ngot  %v\nwant %v", seed, i, cmd, got, want)
 			}
 			g.hear(want)
 			bare.flush()
 		}
-		shelving.reopen()
-		differs := func(c *v1.Claim) bool { return !bare.Claim(c.Token).EqualVT(shelving.Claim(c.Token)) }
-		if what := difference(bare, shelving, g); what != "" || slices.ContainsFunc(g.claims, differs) {
+		packing.reopen()
+		differs := func(c *v1.Claim) bool { return !bare.Claim(c.Token).EqualVT(packing.Claim(c.Token)) }
+		if what := difference(bare, packing, g); what != "" || slices.ContainsFunc(g.claims, differs) {
 			t.Fatalf("seed %d: once archived, a claim differs, or else %q", seed, what)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // containers in this file are one flat array until they have more than this many entries.
 const flatEntries = 32
 
-// A table is a map that only grows. Its zero value is empty.
+// A table is a map. Its zero value is empty.
 type table[K comparable, V any] struct {
 	flat []cell[K, V]
 	big  map[K]*V
@@ -51,6 +51,27 @@ func (t *table[K, V]) add(key K, value *V) bool {
 		t.flat = nil
 	}
 	return true
+}
+
+func (t *table[K, V]) len() int { return len(t.flat) + len(t.big) }
+
+// remove reports whether the key was there.
+func (t *table[K, V]) remove(key K) bool {
+	before := t.len()
+	delete(t.big, key)
+	t.flat = slices.DeleteFunc(t.flat, func(c cell[K, V]) bool { return c.key == key })
+	return t.len() < before
+}
+
+// shrink gives back the memory of a map that is nearly empty, which Go would keep.
+func (t *table[K, V]) shrink() {
+	if t.big == nil || len(t.big) > flatEntries {
+		return
+	}
+	for key, value := range t.big {
+		t.flat = append(t.flat, cell[K, V]{key, value})
+	}
+	t.big = nil
 }
 
 // drop removes the values of a flat table for which gone returns true.
@@ -103,23 +124,34 @@ func (x *slotIndex) remove(e slotEntry) {
 	}
 }
 
-// reaching returns the claims of first's bucket, from first on, whose spans overlap [from, to).
-func (x *slotIndex) reaching(first slotEntry, from, to int64) []offset {
-	var hits []offset
-	visit := func(e slotEntry) bool {
-		more := e.bucket == first.bucket && e.from < to
-		if more && e.to > from {
-			hits = append(hits, e.at)
+// track adds a claim's entries, or with a negative sign removes them.
+func (x *slotIndex) track(c *claim, sign int) {
+	for _, e := range c.entries(make([]slotEntry, 0, 2)) {
+		if sign > 0 {
+			x.add(e)
+		} else {
+			x.remove(e)
 		}
-		return more
 	}
+}
+
+// reaching yields the claims of first's bucket, from first on, whose spans overlap [from, to).
+func (x *slotIndex) reaching(first slotEntry, from, to int64) iter.Seq[offset] {
+	return func(yield func(offset) bool) {
+		x.ascend(first, func(e slotEntry) bool {
+			inRange := e.bucket == first.bucket && e.from < to
+			return inRange && (e.to <= from || yield(e.at))
+		})
+	}
+}
+
+func (x *slotIndex) ascend(first slotEntry, visit func(slotEntry) bool) {
 	if x.big != nil {
 		x.big.Ascend(first, visit)
-		return hits
+		return
 	}
 	i, _ := slices.BinarySearchFunc(x.flat, first, byPlace)
 	for i < len(x.flat) && visit(x.flat[i]) {
 		i++
 	}
-	return hits
 }
