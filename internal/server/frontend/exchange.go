@@ -180,10 +180,8 @@ func (x *exchange) accept(id uint64, op *v1.Op) (*node.Call, *v1.Error) {
 	if x.outstanding[id] != nil {
 		return nil, errIDInUse
 	}
-	if x.behind.Load() {
-		if _, p := classify(op); p != urgent {
-			return nil, x.room.quotas[costUnsentBytes].full
-		}
+	if x.behind.Load() && priorityOf(op) != urgent {
+		return nil, x.room.quotas[costUnsentBytes].full
 	}
 	cmd, c, refused := admit(x.request.who, op, x.room)
 	if refused != nil {

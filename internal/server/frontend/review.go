@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -17,14 +16,11 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// minAgentRetention keeps an agent from erasing the record of what it did before anyone can look.
-const minAgentRetention = 7 * 24 * time.Hour
-
 type reviewService struct{ s *Server }
 
-func (v reviewService) ask(ctx context.Context, role v1.Role, r *wire.Review) (*wire.ReviewReply, error) {
+func (v reviewService) ask(ctx context.Context, r *wire.Review) (*wire.ReviewReply, error) {
 	req := requestOf(ctx)
-	if refused := cmp.Or(req.who.need(role), ledger.PrepareReview(r)); refused != nil {
+	if refused := cmp.Or(req.who.need(ledger.RoleFor(r.Message())), ledger.PrepareReview(r)); refused != nil {
 		return nil, connectError(refused)
 	}
 	cmd := wire.ForReview(req.who.ledgerNamespace(), r)
@@ -39,21 +35,17 @@ func (v reviewService) ask(ctx context.Context, role v1.Role, r *wire.Review) (*
 }
 
 func (v reviewService) DescribeTask(ctx context.Context, r *v1.DescribeTaskRequest) (*v1.DescribeTaskResponse, error) {
-	reply, err := v.ask(ctx, v1.Role_ROLE_READER, &wire.Review{Kind: &wire.Review_Describe{Describe: r}})
+	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Describe{Describe: r}})
 	return reply.GetTask(), err
 }
 
 func (v reviewService) GetHistory(ctx context.Context, r *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
-	reply, err := v.ask(ctx, v1.Role_ROLE_READER, &wire.Review{Kind: &wire.Review_History{History: r}})
+	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_History{History: r}})
 	return reply.GetHistory(), err
 }
 
 func (v reviewService) CloseTask(ctx context.Context, r *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error) {
-	role := v1.Role_ROLE_AGENT
-	if r.Cancel || r.RetentionMs != 0 && r.RetentionMs < uint64(minAgentRetention.Milliseconds()) {
-		role = v1.Role_ROLE_OPERATOR
-	}
-	reply, err := v.ask(ctx, role, &wire.Review{Kind: &wire.Review_Close{Close: r}})
+	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Close{Close: r}})
 	if err != nil {
 		return nil, err
 	}
@@ -61,12 +53,12 @@ func (v reviewService) CloseTask(ctx context.Context, r *v1.CloseTaskRequest) (*
 }
 
 func (v reviewService) Import(ctx context.Context, r *v1.ImportRequest) (*v1.ImportResponse, error) {
-	reply, err := v.ask(ctx, v1.Role_ROLE_OPERATOR, &wire.Review{Kind: &wire.Review_Import{Import: r}})
+	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Import{Import: r}})
 	return reply.GetImport(), err
 }
 
 func (v reviewService) FenceAttempt(ctx context.Context, r *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error) {
-	if _, err := v.ask(ctx, v1.Role_ROLE_OPERATOR, &wire.Review{Kind: &wire.Review_Fence{Fence: r}}); err != nil {
+	if _, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Fence{Fence: r}}); err != nil {
 		return nil, err
 	}
 	return &v1.FenceAttemptResponse{}, nil
@@ -82,7 +74,7 @@ func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest
 		}
 		query.After = &wire.WaitingPlace{SinceMs: sinceMs, Token: token}
 	}
-	reply, err := v.ask(ctx, v1.Role_ROLE_READER, &wire.Review{Kind: &wire.Review_Waiting{Waiting: query}})
+	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Waiting{Waiting: query}})
 	if err != nil {
 		return nil, err
 	}

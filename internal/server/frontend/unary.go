@@ -76,77 +76,77 @@ func operate[Response any](ctx context.Context, s *Server, op *v1.Op, pick func(
 type ledgerService struct{ s *Server }
 
 func (l ledgerService) Begin(ctx context.Context, r *v1.BeginRequest) (*v1.BeginResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Begin{Begin: r}}, (*v1.Result).GetBegin)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetBegin)
 }
 
 func (l ledgerService) Renew(ctx context.Context, r *v1.RenewRequest) (*v1.RenewResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Renew{Renew: r}}, (*v1.Result).GetRenew)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetRenew)
 }
 
 func (l ledgerService) Decide(ctx context.Context, r *v1.DecideRequest) (*v1.DecideResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Decide{Decide: r}}, (*v1.Result).GetDecide)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetDecide)
 }
 
 func (l ledgerService) Finish(ctx context.Context, r *v1.FinishRequest) (*v1.FinishResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Finish{Finish: r}}, (*v1.Result).GetFinish)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetFinish)
 }
 
 func (l ledgerService) Release(ctx context.Context, r *v1.ReleaseRequest) (*v1.ReleaseResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Release{Release: r}}, (*v1.Result).GetRelease)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetRelease)
 }
 
 func (l ledgerService) Claim(ctx context.Context, r *v1.ClaimRequest) (*v1.ClaimResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Claim{Claim: r}}, (*v1.Result).GetClaim)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetClaim)
 }
 
 func (l ledgerService) Commit(ctx context.Context, r *v1.CommitRequest) (*v1.CommitResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Commit{Commit: r}}, (*v1.Result).GetCommit)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetCommit)
 }
 
 func (l ledgerService) ClaimAll(ctx context.Context, r *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_ClaimAll{ClaimAll: r}}, (*v1.Result).GetClaimAll)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetClaimAll)
 }
 
 func (l ledgerService) Report(ctx context.Context, r *v1.ReportRequest) (*v1.ReportResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Report{Report: r}}, (*v1.Result).GetReport)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetReport)
 }
 
 func (l ledgerService) GetStanding(ctx context.Context, r *v1.GetStandingRequest) (*v1.GetStandingResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_GetStanding{GetStanding: r}}, (*v1.Result).GetGetStanding)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetGetStanding)
 }
 
 func (l ledgerService) Mark(ctx context.Context, r *v1.MarkRequest) (*v1.MarkResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Mark{Mark: r}}, (*v1.Result).GetMark)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetMark)
 }
 
 func (l ledgerService) Fail(ctx context.Context, r *v1.FailRequest) (*v1.FailResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Fail{Fail: r}}, (*v1.Result).GetFail)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetFail)
 }
 
 func (l ledgerService) Resolve(ctx context.Context, r *v1.ResolveRequest) (*v1.ResolveResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Resolve{Resolve: r}}, (*v1.Result).GetResolve)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetResolve)
 }
 
 func (l ledgerService) SetTask(ctx context.Context, r *v1.SetTaskRequest) (*v1.SetTaskResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_SetTask{SetTask: r}}, (*v1.Result).GetSetTask)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetSetTask)
 }
 
 func (l ledgerService) GetTask(ctx context.Context, r *v1.GetTaskRequest) (*v1.GetTaskResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_GetTask{GetTask: r}}, (*v1.Result).GetGetTask)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetGetTask)
 }
 
 func (l ledgerService) ListEffects(ctx context.Context, r *v1.ListEffectsRequest) (*v1.ListEffectsResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_ListEffects{ListEffects: r}}, (*v1.Result).GetListEffects)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetListEffects)
 }
 
 func (l ledgerService) SetProvider(ctx context.Context, r *v1.SetProviderRequest) (*v1.SetProviderResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_SetProvider{SetProvider: r}}, (*v1.Result).GetSetProvider)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetSetProvider)
 }
 
 func (l ledgerService) PollChores(ctx context.Context, r *v1.PollChoresRequest) (*v1.PollChoresResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_PollChores{PollChores: r}}, (*v1.Result).GetPollChores)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetPollChores)
 }
 
 func (l ledgerService) Settle(ctx context.Context, r *v1.SettleRequest) (*v1.SettleResponse, error) {
-	return operate(ctx, l.s, &v1.Op{Request: &v1.Op_Settle{Settle: r}}, (*v1.Result).GetSettle)
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetSettle)
 }
