@@ -24,6 +24,9 @@ const (
 	// work that has begun, and for garbage: with none, the node would collect without pause.
 	shortAbove, shortUntil = 65, 60
 
+	// mostHugeBytes covers the heap of a node with 300,000 live tasks.
+	mostHugeBytes = 4 << 30
+
 	lookEvery = 50 * time.Millisecond
 )
 
@@ -38,6 +41,7 @@ type Governor struct {
 // in force if they are set.
 func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
 	g := &Governor{budget: b, log: log}
+	adviseHugePages(min(b.Heap, mostHugeBytes))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.Heap)
 	}
@@ -49,12 +53,10 @@ func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
 func (g *Governor) Short() bool { return g.short.Load() }
 
 func (g *Governor) follow(ctx context.Context) {
-	var pages hugePages
 	paced := os.Getenv("GOGC") == ""
 	collected := readHeap()
 	for ; ctx.Err() == nil; time.Sleep(lookEvery) {
 		h := readHeap()
-		pages.cover(h.mapped)
 		switch since := h.at.Sub(collected.at); {
 		case h.cycles != collected.cycles:
 			g.judge(h.live + h.stacks)
@@ -90,8 +92,8 @@ func gcPercent(live, wanted float64) int {
 }
 
 type heap struct {
-	at                                      time.Time
-	cycles, allocated, live, stacks, mapped uint64
+	at                              time.Time
+	cycles, allocated, live, stacks uint64
 }
 
 func readHeap() heap {
@@ -99,18 +101,9 @@ func readHeap() heap {
 		{Name: "/gc/cycles/total:gc-cycles"},
 		{Name: "/gc/heap/allocs:bytes"},
 		{Name: "/gc/heap/live:bytes"},
-		// These add up to the addresses that the heap has grown into.
 		{Name: "/memory/classes/heap/stacks:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"},
-		{Name: "/memory/classes/heap/unused:bytes"},
-		{Name: "/memory/classes/heap/free:bytes"},
-		{Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
 	value := func(i int) uint64 { return samples[i].Value.Uint64() }
-	h := heap{at: time.Now(), cycles: value(0), allocated: value(1), live: value(2), stacks: value(3)}
-	for i := 3; i < len(samples); i++ {
-		h.mapped += value(i)
-	}
-	return h
+	return heap{at: time.Now(), cycles: value(0), allocated: value(1), live: value(2), stacks: value(3)}
 }

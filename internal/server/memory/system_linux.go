@@ -1,7 +1,7 @@
 package memory
 
 import (
-	"unsafe"
+	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,25 +13,20 @@ func fromAddressSpace() (uint64, error) {
 	return limit.Cur / 4, err
 }
 
-const hugePageBytes = 2 * mib
-
-// early is allocated before main runs, so it lies near the heap's start. The heap grows upwards.
-var early = make([]byte, 64)
-
-// hugePages asks for huge pages for the heap as it grows. A node's reads are scattered, and in a
-// virtual machine each miss of the TLB is dear. The runtime leaves huge pages to the system, where
-// many distributions give them only on request.
-type hugePages struct{ covered uintptr }
-
-// cover only gives advice, so a kernel that refuses it or an address outside the heap does no harm.
-func (h *hugePages) cover(heapBytes uint64) {
-	start, size := uintptr(unsafe.Pointer(&early[0]))&^(hugePageBytes-1), uintptr(heapBytes)&^(hugePageBytes-1)
-	if size <= h.covered {
-		return
+// adviseHugePages asks for huge pages for the addresses that the heap will grow into. A node's reads
+// are scattered, and in a virtual machine each miss of the TLB is dear. The runtime leaves huge
+// pages to the system, where many distributions give them only on request.
+//
+// Advice sticks only to addresses that are mapped, so it allocates them once, and touches none.
+func adviseHugePages(heapBytes int64) {
+	// The runtime clears the whole of an object that overlaps memory it has used before, which
+	// would make all of one large object resident.
+	const pieceBytes = 16 * mib
+	pieces := make([][]byte, heapBytes/pieceBytes)
+	for i := range pieces {
+		pieces[i] = make([]byte, pieceBytes)
+		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // A kernel without them refuses.
 	}
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, size, unix.MADV_HUGEPAGE)
-	// What the heap has just grown into has small pages already.
-	for ; h.covered < size; h.covered += hugePageBytes {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+h.covered, hugePageBytes, unix.MADV_COLLAPSE)
-	}
+	clear(pieces)
+	debug.FreeOSMemory()
 }

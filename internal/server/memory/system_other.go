@@ -6,6 +6,4 @@ import "errors"
 
 func fromAddressSpace() (uint64, error) { return 0, errors.ErrUnsupported }
 
-type hugePages struct{}
-
-func (*hugePages) cover(uint64) {}
+func adviseHugePages(int64) {}
