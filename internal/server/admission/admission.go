@@ -72,6 +72,7 @@ type Ticket struct {
 	cost    int32
 	stage   Stage
 	lane    lane
+	overdue bool // It is in flight, but has given its place in the window up.
 }
 
 // Waiting reports whether the request is still held, so that no leader has seen it.
@@ -132,19 +133,17 @@ func (q *Queue) offer(t *Ticket, g *gate, now time.Duration) bool {
 	t.stage = t.request.Stage()
 	namespace, task := t.request.Owner()
 	key := taskKey(xxhash.Sum64String(task) + 31*xxhash.Sum64String(namespace))
-	waiting := &g.waiting
 	switch {
 	case t.stage == NewTask && g == &q.writes && q.away.mustYield(key):
-		waiting = &q.returning
+		q.returning.push(t, namespace, key)
 	case g.open():
 		q.enter(t, key, g, now)
 		return true
-	}
-	if t.stage == NewTask && waiting.newTaskWait(namespace, key, now) > shedAfter {
+	case t.stage == NewTask && g.waiting.newTaskWait(namespace, key, now) > shedAfter:
 		q.shed(t, key, now)
-		return false
+	default:
+		g.waiting.push(t, namespace, key)
 	}
-	waiting.push(t, namespace, key)
 	return false
 }
 

@@ -14,7 +14,7 @@ const (
 	mostInFlight     = 1 << 15
 
 	// targetDelay is how long requests may queue at the leaders. Some queue is needed for full batches.
-	targetDelay = 5 * time.Millisecond
+	targetDelay = 3 * time.Millisecond
 	// A request that has been in flight this long gives its place up. Otherwise one partition that
 	// cannot commit would fill the window, and stop the others.
 	overdueAfter = 200 * time.Millisecond
@@ -57,14 +57,16 @@ func (w *window) enter(t *Ticket, now time.Duration) {
 }
 
 func (w *window) leave(t *Ticket) {
-	t.window = nil
 	w.inFlight.Remove(t)
 	w.len--
 	w.cost -= int(t.cost)
 }
 
 func (w *window) finish(t *Ticket, now time.Duration) {
-	w.leave(t)
+	t.window = nil
+	if !t.overdue {
+		w.leave(t)
+	}
 	w.finished.count++
 	w.round.requests++
 	w.round.cost += int(t.cost)
@@ -83,9 +85,9 @@ func (w *window) resize() {
 		w.unloaded = mean
 	case w.round.mostCost < w.limit/2 || w.limit == w.least:
 		// The window did not cause this delay, so the disk or the network has become slower.
-		w.unloaded += (mean - w.unloaded) / 16
+		w.unloaded = min(mean, 2*w.unloaded)
 	}
-	goal := w.unloaded*3/2 + targetDelay
+	goal := w.unloaded*5/4 + targetDelay
 	wanted := int(time.Duration(w.limit) * goal / mean)
 	if !filled {
 		// Room that goes unused is given up, or the next burst would find a window that no round has tried.
@@ -106,9 +108,11 @@ func (w *window) sweep(now time.Duration) {
 		}
 	}
 	for _, t := range parked {
+		t.window = nil // Its time would say nothing about the leaders.
 		w.leave(t)
 	}
 	for t := w.inFlight.First(); t != nil && now-t.since > overdueAfter; t = w.inFlight.First() {
-		w.finish(t, now)
+		t.overdue = true
+		w.leave(t)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/admission"
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/partition"
 	"intentledger/internal/server/wire"
 )
@@ -19,12 +20,12 @@ const memoryRetryAfter = time.Second
 // admitWaiting will see to it.
 func (s *Shard) admit(c *Call) bool {
 	c.group.served++
-	request, op := (*admitted)(c), c.Command.GetOp()
+	request, access := (*admitted)(c), ledger.OperationOf(c.Command.Request()).Access
 	switch {
-	case op == nil && partition.Task(c.Command) == "", op.GetRenew() != nil, op.GetPollChores() != nil:
-		return true // Leases, chores and the cluster's own affairs must go on under any load.
-	case op.GetGetTask() != nil, op.GetGetStanding() != nil, op.GetListEffects() != nil:
+	case access == ledger.Reads:
 		return s.admission.OfferRead(&c.ticket, request, s.clock.Now)
+	case access != ledger.Writes && c.Command.GetSettlement() == nil:
+		return true // Leases, the handing out of chores and the cluster's own affairs go on under any load.
 	case s.memoryShort(c.group) && request.Stage() == admission.NewTask:
 		request.refuse("a node is short of memory, so no new tasks begin for now", memoryRetryAfter)
 		return false
