@@ -98,7 +98,7 @@ func (x *exchange) write(ctx context.Context) error {
 					return err
 				}
 			}
-			sent = false
+			sent = !sent // A sign of life lasts for two ticks, as a result does.
 		case <-x.outbox.wake:
 			var drained bool
 			batch, drained = x.take(batch)
