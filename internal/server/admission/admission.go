@@ -20,6 +20,9 @@ const (
 	// Larger writes have a window of their own. In a shared one, each would shut out hundreds of small ones.
 	largeBytes = 32 << 10
 
+	// mostUnjudged writes wait at the leaders for their turn, which is enough for full batches.
+	mostUnjudged = 256
+
 	// New work is shed on arrival while its kind has waited for longer than this. A shorter wait is
 	// a burst, such as follows an election, and costs less than being sent away.
 	shedAfter = 250 * time.Millisecond
@@ -29,8 +32,11 @@ const (
 	calmAfter  = time.Second
 	sweepEvery = 5 * time.Millisecond
 
-	// Tasks that come back get the room that fresh work leaves, and in any case one turn in so many.
+	// While fresh tasks arrive, those that come back get only the room that they leave: one starts if
+	// fewer than spareBelow writes are in flight. In any case they get one turn in returningTurn.
+	spareBelow    = 96
 	returningTurn = 64
+	freshWithin   = 250 * time.Millisecond
 )
 
 // Stage says how far a request's work has come, and so what delaying or shedding it would cost.
@@ -72,7 +78,6 @@ type Ticket struct {
 	cost    int32
 	stage   Stage
 	lane    lane
-	overdue bool // It is in flight, but has given its place in the window up.
 }
 
 // Waiting reports whether the request is still held, so that no leader has seen it.
@@ -84,16 +89,16 @@ type gate struct {
 	waiting fairQueue
 }
 
-func (g *gate) open() bool { return g.waiting.len == 0 && g.window.hasRoom() }
-
 // Queue admits the requests of one loop.
 type Queue struct {
 	// Reads and large writes can be slow, and must not take the places of small writes.
 	writes, largeWrites, reads gate
+	unjudged                   int // writes that the leaders have, or about
 
 	away      awayTasks
-	returning fairQueue // shares the window of writes
-	sinceTurn int       // writes let through since a returning task was
+	returning fairQueue     // shares the window of writes
+	freshAt   time.Duration // when a task last came that was never shed, while others were away
+	sinceTurn int           // writes let through since a returning task was
 
 	sweepAt      time.Duration
 	overloaded   bool // ever
@@ -103,9 +108,10 @@ type Queue struct {
 // New returns an empty Queue.
 func New() *Queue {
 	return &Queue{
-		writes:      gate{window: newWindow(leastWrites)},
-		largeWrites: gate{window: newWindow(leastLargeWrites)},
-		reads:       gate{window: newWindow(leastReads)},
+		// mostUnjudged is the usual bound on writes. This one holds when the disk or a follower is slow.
+		writes:      gate{window: newWindow(1024, 100*time.Millisecond)},
+		largeWrites: gate{window: newWindow(1<<20/unitBytes, 5*time.Millisecond)},
+		reads:       gate{window: newWindow(128, 10*time.Millisecond)},
 	}
 }
 
@@ -125,19 +131,30 @@ func (q *Queue) OfferWrite(t *Ticket, r Request, bytes int, now time.Duration) b
 	return q.offer(t, &q.writes, now)
 }
 
+func (q *Queue) hasRoom(g *gate) bool {
+	return g.window.hasRoom() && (g != &q.writes || q.unjudged < mostUnjudged)
+}
+
 func (q *Queue) offer(t *Ticket, g *gate, now time.Duration) bool {
-	if g.open() && q.away.len() == 0 {
-		g.window.enter(t, now)
+	open := g.waiting.len == 0 && q.hasRoom(g)
+	if open && q.away.len() == 0 {
+		q.enter(t, g, now)
 		return true
 	}
 	t.stage = t.request.Stage()
 	namespace, task := t.request.Owner()
 	key := taskKey(xxhash.Sum64String(task) + 31*xxhash.Sum64String(namespace))
-	switch {
-	case t.stage == NewTask && g == &q.writes && q.away.mustYield(key):
+	if t.stage == NewTask && g == &q.writes && q.away.mustYield(key) {
 		q.returning.push(t, namespace, key)
-	case g.open():
-		q.enter(t, key, g, now)
+		return false
+	}
+	if t.stage == NewTask {
+		q.freshAt = now
+	}
+	switch {
+	case open:
+		q.noteOpening(t, key)
+		q.enter(t, g, now)
 		return true
 	case t.stage == NewTask && g.waiting.newTaskWait(namespace, key, now) > shedAfter:
 		q.shed(t, key, now)
@@ -147,12 +164,18 @@ func (q *Queue) offer(t *Ticket, g *gate, now time.Duration) bool {
 	return false
 }
 
-func (q *Queue) enter(t *Ticket, key taskKey, g *gate, now time.Duration) {
+func (q *Queue) enter(t *Ticket, g *gate, now time.Duration) {
+	if g == &q.writes {
+		q.unjudged++
+		q.sinceTurn++
+	}
+	g.window.enter(t, now)
+}
+
+func (q *Queue) noteOpening(t *Ticket, key taskKey) {
 	if t.stage == NewTask {
 		q.away.opened(key)
 	}
-	q.sinceTurn++
-	g.window.enter(t, now)
 }
 
 func (q *Queue) shed(t *Ticket, key taskKey, now time.Duration) {
@@ -165,38 +188,45 @@ func (q *Queue) shed(t *Ticket, key taskKey, now time.Duration) {
 }
 
 // Done ends a request's part in the Queue, whether it waits, is in flight or is neither.
-func (q *Queue) Done(t *Ticket, now time.Duration) {
+func (q *Queue) Done(t *Ticket) {
 	switch {
 	case t.window != nil:
-		t.window.finish(t, now)
+		t.window.finish(t)
 	case t.task != nil:
 		t.task.remove(t)
 	}
 }
 
 // Advance starts the requests that now have room, and sheds those that have waited for too long.
-// It must be called after any Done, and every few milliseconds.
-func (q *Queue) Advance(now time.Duration) {
+// unjudged counts the writes that the leaders have been given, and have yet to begin on. It must be
+// called whenever they have made progress, and every few milliseconds.
+func (q *Queue) Advance(now time.Duration, unjudged int) {
 	if now >= q.sweepAt {
 		q.sweepAt = now + sweepEvery
 		q.sweep(now)
 	}
+	q.unjudged = min(unjudged, q.writes.window.len) // The overdue do not count.
 	for _, g := range [...]*gate{&q.writes, &q.largeWrites, &q.reads} {
-		for g.waiting.len > 0 && g.window.hasRoom() {
+		for g.waiting.len > 0 && q.hasRoom(g) {
 			q.start(g.waiting.next(), g, now)
 		}
 	}
-	for q.returning.len > 0 && (q.writes.window.mostlyEmpty() || q.sinceTurn >= returningTurn) {
+	for q.returning.len > 0 && (q.hasSpareRoom(now) || q.sinceTurn >= returningTurn) {
 		q.sinceTurn = max(q.sinceTurn-returningTurn, 0) - 1
 		q.start(q.returning.next(), &q.writes, now)
 	}
 	q.sinceTurn = min(q.sinceTurn, returningTurn)
 }
 
+func (q *Queue) hasSpareRoom(now time.Duration) bool {
+	freshTasksCome := now-q.freshAt < freshWithin
+	return q.hasRoom(&q.writes) && (q.writes.window.len < spareBelow || !freshTasksCome)
+}
+
 func (q *Queue) start(t *Ticket, g *gate, now time.Duration) {
-	key := t.task.key
+	q.noteOpening(t, t.task.key)
 	t.task.remove(t)
-	q.enter(t, key, g, now)
+	q.enter(t, g, now)
 	t.request.Start()
 }
 
@@ -231,7 +261,7 @@ func (q *Queue) Len() (n int) {
 	return n + q.returning.len
 }
 
-// WritesPerS is the rate at which writes have finished in the last moments.
+// WritesPerS is the rate at which writes have finished in the last moments. Large ones count by their cost.
 func (q *Queue) WritesPerS() int {
 	return q.writes.window.finished.perS() + q.largeWrites.window.finished.perS()
 }

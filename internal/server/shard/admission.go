@@ -35,7 +35,7 @@ func (s *Shard) admit(c *Call) bool {
 
 // admitWaiting runs at the end of each pass.
 func (s *Shard) admitWaiting() {
-	s.admission.Advance(s.clock.Now)
+	s.admission.Advance(s.clock.Now, s.gathered())
 	overloaded := s.admission.Overloaded(s.clock.Now)
 	switch {
 	case overloaded && !s.wasOverloaded:

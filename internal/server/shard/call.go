@@ -90,7 +90,7 @@ func (s *Shard) abandon(c *Call) {
 // sends that node elsewhere.
 func (c *Call) Finish(reply *wire.Reply) {
 	c.finished = true
-	c.shard.admission.Done(&c.ticket, c.shard.clock.Now)
+	c.shard.admission.Done(&c.ticket)
 	// A refusal must leave no trace, and the client never sent a repeat. So once another copy
 	// may land, only the answer of a copy that took effect is the truth.
 	if err := reply.GetResult().GetError(); c.request.Loose && (reply.GetUnchanged() || err != nil && definite(err)) {
@@ -134,7 +134,7 @@ func (o *owner) Answered(reply *wire.Reply) { (*Call)(o).Finish(reply) }
 
 func (o *owner) Bounced() {
 	c := (*Call)(o)
-	c.shard.admission.Done(&c.ticket, c.shard.clock.Now)
+	c.shard.admission.Done(&c.ticket)
 	c.shard.deferred = append(c.shard.deferred, c)
 }
 
