@@ -49,6 +49,7 @@ func parseNode(args []string) (*nodeOptions, error) {
 	f.DurationVar(&o.host.EraseWithin, "erase-within", node.DefaultEraseWithin, "leave a tombstoned task's payloads in no file after this `TIME`")
 	f.BoolVar(&o.host.Restored, "restored", false, "the data folder was put back from a copy: hold its partitions until release-hold")
 	memoryLimit := f.String("memory", "", "keep the process within this `SIZE`, such as 768MiB or 4GiB (default: the container's or the machine's)")
+	f.IntVar(&o.host.Shards, "shards", 0, "serve requests on `N` loops (default: one for every two cores)")
 	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
 	f.StringVar(&o.pprof, "pprof", "", "serve Go's profiles at this loopback `HOST:PORT`")
 	f.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
@@ -109,6 +110,9 @@ func (o *nodeOptions) resolve(join, joinPeer []string) (err error) {
 	h := &o.host
 	if min(h.RepairAfter, h.ScrubEvery, h.EraseWithin) < time.Second {
 		return errors.New("--repair-after, --scrub-every and --erase-within: must be at least 1s")
+	}
+	if h.Shards < 0 || h.Shards > node.MostShards {
+		return fmt.Errorf("--shards: must be from 1 to %d", node.MostShards)
 	}
 	if h.PeerListen, err = netaddr.Peer(o.listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
