@@ -4,7 +4,6 @@
 package directory
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -22,12 +21,6 @@ import (
 
 // Group is the directory's Raft group. Partitions are numbered from 1.
 const Group uint32 = 0
-
-// Every node holds the whole directory, so it must stay small.
-const (
-	MaxProviders = 10_000
-	MaxKeys      = 10_000
-)
 
 var stateKey = []byte("directory")
 
@@ -69,6 +62,7 @@ type Machine struct {
 	state *wire.Directory
 	// judged is state with the changes that this leader has proposed.
 	judged *wire.Directory
+	places *places               // in judged
 	known  map[uint64]knownLevel // by member; see level.go
 
 	planAt  time.Duration
@@ -85,7 +79,7 @@ func NewMachine(r *replica.Replica, store ledger.Store, host Host) *Machine {
 
 // Load implements replica.Machine.
 func (m *Machine) Load() {
-	m.judged = Get(m.store)
+	m.judged, m.places = Get(m.store), newPlaces()
 	m.commit(m.judged)
 }
 
@@ -108,7 +102,8 @@ func (m *Machine) Save(b *storage.Batch) {
 
 // Judge implements replica.Machine. The entry holds the difference that the commands made.
 func (m *Machine) Judge(requests []*replica.Request) ([]byte, func(answer bool)) {
-	base, next := m.judged, m.judged.CloneVT()
+	base, draft := m.judged, newDraft(m.judged, m.places)
+	next := draft.Directory
 	results := make([]*v1.Result, len(requests))
 	for i, q := range requests {
 		// The command is copied through its encoding, because its strings may alias a large buffer.
@@ -118,7 +113,7 @@ func (m *Machine) Judge(requests []*replica.Request) ([]byte, func(answer bool))
 		}
 		// A plan holds only for the very state that it was made for.
 		if plan := own.GetReplan(); plan == nil || plan.Version == next.Version && next.EqualVT(base) {
-			results[i] = change(next, &own)
+			results[i] = draft.change(&own)
 		}
 	}
 	m.raiseLevel(next)
@@ -133,12 +128,22 @@ func (m *Machine) Judge(requests []*replica.Request) ([]byte, func(answer bool))
 		m.commit(judged)
 		for i := 0; answer && i < len(requests); i++ {
 			q, reply := requests[i], &wire.Reply{Result: results[i]}
-			if c := q.Command; c.GetSettled() == nil && c.GetSighting() == nil && c.GetKnownLevel() == nil { // their senders can wait for gossip
+			if answeredWithDirectory(q.Command) {
 				reply.Directory = judged
 			}
 			q.Answer(reply)
 		}
 	}
+}
+
+// answeredWithDirectory is false for the commands that come in numbers, whose senders can wait for
+// gossip. A node that is asked for a provider that it does not know reads the directory first.
+func answeredWithDirectory(c *wire.Command) bool {
+	switch c.Kind.(type) {
+	case *wire.Command_Settled, *wire.Command_Sighting, *wire.Command_KnownLevel, *wire.Command_Op, *wire.Command_WorkerSeen:
+		return false
+	}
+	return true
 }
 
 // Fold implements replica.Machine.
@@ -175,28 +180,22 @@ func fold(d *wire.Directory, data []byte, mayRepeat bool) (*wire.Directory, erro
 // Honours implements replica.Machine. The directory grants nothing, so it needs no hold.
 func (m *Machine) Honours(uint64) bool { return true }
 
-func change(d *wire.Directory, c *wire.Command) *v1.Result {
+func (d draft) change(c *wire.Command) *v1.Result {
 	switch kind := c.Kind.(type) {
 	case *wire.Command_PutKey:
-		return putKey(d, kind.PutKey)
+		return d.putKey(kind.PutKey)
 	case *wire.Command_RevokeKey:
-		i := findKey(d, kind.RevokeKey)
-		if i < 0 {
-			return wire.Errorf(connect.CodeNotFound, "there is no key named %q", kind.RevokeKey)
-		}
-		d.Keys[i].Key.Revoked = true
+		return d.revokeKey(kind.RevokeKey)
 	case *wire.Command_Op:
-		return setProvider(d, c.Namespace, kind.Op.GetSetProvider())
+		return d.setProvider(c.Namespace, kind.Op.GetSetProvider())
 	case *wire.Command_WorkerSeen:
-		if p := findProvider(d, kind.WorkerSeen.Namespace, kind.WorkerSeen.Settings.Name); p != nil {
-			p.Cancels = kind.WorkerSeen.Cancels
-		}
+		d.noteWorker(kind.WorkerSeen)
 	case *wire.Command_Join:
-		join(d, kind.Join)
+		join(d.Directory, kind.Join)
 	case *wire.Command_Drain:
-		return drain(d, kind.Drain)
+		return drain(d.Directory, kind.Drain)
 	case *wire.Command_Remove:
-		return remove(d, kind.Remove)
+		return remove(d.Directory, kind.Remove)
 	case *wire.Command_Sighting:
 		d.Members[kind.Sighting.Member-1].Lost = kind.Sighting.Lost
 	case *wire.Command_Replan:
@@ -205,23 +204,6 @@ func change(d *wire.Directory, c *wire.Command) *v1.Result {
 		}
 	case *wire.Command_Settled:
 		settle(d.Placements[kind.Settled.Group], kind.Settled.Plan)
-	}
-	return nil
-}
-
-func findKey(d *wire.Directory, name string) int {
-	return slices.IndexFunc(d.Keys, func(k *wire.StoredKey) bool { return k.Key.GetName() == name })
-}
-
-func putKey(d *wire.Directory, key *wire.StoredKey) *v1.Result {
-	switch i := findKey(d, key.Key.GetName()); {
-	case i >= 0 && !bytes.Equal(d.Keys[i].Hash, key.Hash):
-		return wire.Errorf(connect.CodeAlreadyExists, "a key named %q exists, or once did", key.Key.GetName())
-	case i >= 0: // a repeat, which must not undo a revocation
-	case len(d.Keys) >= MaxKeys:
-		return wire.Errorf(connect.CodeInvalidArgument, "the cluster already has its limit of %d keys", MaxKeys)
-	default:
-		d.Keys = append(d.Keys, key)
 	}
 	return nil
 }
@@ -256,6 +238,7 @@ func (m *Machine) Saved() {}
 // Lead implements replica.Machine.
 func (m *Machine) Lead(uint64, *wire.Bequest) {
 	m.planned, m.absent, m.known = 0, nil, map[uint64]knownLevel{}
+	m.places = newPlaces() // An earlier leadership may have added what was never committed.
 }
 
 // Bequeath implements replica.Machine.

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -12,20 +13,44 @@ import (
 // Map is one version of the directory, indexed. It is never changed.
 type Map struct {
 	*wire.Directory
-	Routes    []*v1.Route
-	providers map[chores.Provider]*wire.Provider
+	Routes []*v1.Route
+	// Versions share the first map. The second overrides it, and is small enough to copy for each.
+	providers, recentProviders map[chores.Provider]*wire.Provider
 }
 
+const maxRecentProviders = 256
+
 // NewMap indexes d.
-func NewMap(d *wire.Directory) *Map {
-	m := &Map{Directory: d, providers: map[chores.Provider]*wire.Provider{}}
+func NewMap(d *wire.Directory) *Map { return new(Map).Next(d) }
+
+// Next indexes a later version. That is quick if it shares its unchanged providers with m, as after Patch.
+func (m *Map) Next(d *wire.Directory) *Map {
+	next := &Map{Directory: d, providers: m.providers, recentProviders: map[chores.Provider]*wire.Provider{}}
 	for i, p := range d.Placements[1:] {
-		m.Routes = append(m.Routes, &v1.Route{Partition: uint32(i) + 1, FirstHash: p.FirstHash, Replicas: p.Holders()})
+		next.Routes = append(next.Routes, &v1.Route{Partition: uint32(i) + 1, FirstHash: p.FirstHash, Replicas: p.Holders()})
 	}
-	for _, p := range d.Providers {
-		m.providers[chores.Provider{Namespace: p.Namespace, Name: p.Settings.Name}] = &wire.Provider{Settings: heeded(p.Settings), Cancels: p.Cancels}
+	maps.Copy(next.recentProviders, m.recentProviders)
+	old := m.GetProviders()
+	for i, p := range d.Providers {
+		if i >= len(old) || p != old[i] {
+			next.recentProviders[nameOf(p)] = &wire.Provider{Settings: heeded(p.Settings), Cancels: p.Cancels}
+		}
 	}
-	return m
+	if len(next.recentProviders) > maxRecentProviders {
+		all := make(map[chores.Provider]*wire.Provider, len(d.Providers))
+		maps.Copy(all, m.providers)
+		maps.Copy(all, next.recentProviders)
+		next.providers, next.recentProviders = all, nil
+	}
+	return next
+}
+
+// provider is nil for an unknown one.
+func (m *Map) provider(name chores.Provider) *wire.Provider {
+	if p := m.recentProviders[name]; p != nil {
+		return p
+	}
+	return m.providers[name]
 }
 
 // Member is nil for an unknown id. Removed members are known.
@@ -55,10 +80,10 @@ func (m *Map) Present() []*v1.Member {
 func (m *Map) Name(id uint64) string { return m.Member(id).GetName() }
 
 // Settings is nil for an unknown provider.
-func (m *Map) Settings(p chores.Provider) *v1.SetProviderRequest { return m.providers[p].GetSettings() }
+func (m *Map) Settings(p chores.Provider) *v1.SetProviderRequest { return m.provider(p).GetSettings() }
 
 // Cancels says whether a provider's workers have a cancel function.
-func (m *Map) Cancels(p chores.Provider) wire.Cancels { return m.providers[p].GetCancels() }
+func (m *Map) Cancels(p chores.Provider) wire.Cancels { return m.provider(p).GetCancels() }
 
 // Groups is the number of Raft groups, whose ids start at 0.
 func (m *Map) Groups() uint32 { return uint32(len(m.Placements)) }

@@ -2,35 +2,55 @@ package directory
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
 	"intentledger/internal/server/wire"
 )
 
-// findProvider is nil for one that has not been set.
-func findProvider(d *wire.Directory, namespace, name string) *wire.Provider {
-	i := slices.IndexFunc(d.Providers, func(p *wire.Provider) bool { return p.Namespace == namespace && p.Settings.Name == name })
-	if i < 0 {
-		return nil
+// Every node holds the whole directory, so it must stay small. Yet one namespace must not be able to
+// keep another from setting its providers. The limits hold in any order of setting, so a restore meets them too.
+const (
+	OwnProviders    = 100    // Each namespace may set so many.
+	SharedProviders = 10_000 // Further ones come out of these, whichever namespace sets them.
+	MaxProviders    = 20_000
+)
+
+func (d draft) addProvider(namespace string, asked *v1.SetProviderRequest) *v1.Result {
+	switch held := d.providersIn[namespace]; {
+	case len(d.Providers) >= MaxProviders:
+		return wire.Errorf(connect.CodeInvalidArgument, "name: the cluster already has its limit of %d providers", MaxProviders)
+	case held >= OwnProviders && d.sharedProviders >= SharedProviders:
+		return wire.Errorf(connect.CodeInvalidArgument, "name: the namespace has %d providers. It is sure of %d, and the further %d "+
+			"that all namespaces share are taken", held, OwnProviders, SharedProviders)
 	}
-	return d.Providers[i]
+	asked.Version = 1
+	d.Providers = append(d.Providers, &wire.Provider{Namespace: namespace, Settings: asked})
+	d.extend(d.Directory)
+	return providerSet(asked)
 }
 
-func setProvider(d *wire.Directory, namespace string, asked *v1.SetProviderRequest) *v1.Result {
-	p := findProvider(d, namespace, asked.Name)
-	if p == nil {
-		if len(d.Providers) >= MaxProviders {
-			return wire.Errorf(connect.CodeInvalidArgument, "name: the cluster already has its limit of %d providers", MaxProviders)
-		}
-		asked.Version = 1
-		d.Providers = append(d.Providers, &wire.Provider{Namespace: namespace, Settings: asked})
-		return providerSet(asked)
+// editProvider returns a copy that has taken the provider's place.
+func (d draft) editProvider(place int) *wire.Provider {
+	d.Providers[place] = d.Providers[place].CloneVT()
+	return d.Providers[place]
+}
+
+func (d draft) noteWorker(seen *wire.Provider) {
+	if place, known := d.ofProvider[nameOf(seen)]; known {
+		d.editProvider(place).Cancels = seen.Cancels
 	}
-	current := heeded(p.Settings)
+}
+
+func (d draft) setProvider(namespace string, asked *v1.SetProviderRequest) *v1.Result {
+	place, known := d.ofProvider[chores.Provider{Namespace: namespace, Name: asked.Name}]
+	if !known {
+		return d.addProvider(namespace, asked)
+	}
+	current := heeded(d.Providers[place].Settings)
 	// A shorter bound lets "not found" void a claim sooner. A late copy or an old worker must not bring one back.
 	if shortens(asked.LateCallBoundMs, current.LateCallBoundMs) && asked.Version != current.Version {
 		return wire.Failed(&v1.Error{
@@ -43,7 +63,7 @@ func setProvider(d *wire.Directory, namespace string, asked *v1.SetProviderReque
 	asked.Version = current.Version
 	if !asked.EqualVT(current) {
 		asked.Version++
-		p.Settings = asked
+		d.editProvider(place).Settings = asked
 	}
 	return providerSet(asked)
 }

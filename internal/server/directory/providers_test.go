@@ -1,9 +1,11 @@
 package directory
 
 import (
+	"fmt"
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
 	"intentledger/internal/server/wire"
 )
 
@@ -16,7 +18,7 @@ func withBound(boundMs uint32, version uint64) *v1.SetProviderRequest {
 }
 
 func TestABoundShortensOnlyWithTheCurrentVersion(t *testing.T) {
-	d := &wire.Directory{}
+	d := newDraft(&wire.Directory{}, newPlaces())
 	for _, step := range []struct {
 		what        string
 		asked       *v1.SetProviderRequest
@@ -35,24 +37,123 @@ func TestABoundShortensOnlyWithTheCurrentVersion(t *testing.T) {
 		{"a late copy of the shortening", withBound(1000, 2), true, 0, 4},
 		{"a bound where there is none", withBound(1000, 4), false, 1000, 5},
 	} {
-		result := setProvider(d, "ns", step.asked)
-		refusal, stored := result.GetError().GetRefusal(), Providers(d, "ns")[0]
+		result := d.setProvider("ns", step.asked)
+		refusal, stored := result.GetError().GetRefusal(), Providers(d.Directory, "ns")[0]
 		told := result.GetSetProvider().GetVersion() + refusal.GetVersion()
 		if (refusal != nil) != step.refused || told != step.wantVersion || !stored.EqualVT(withBound(step.wantBoundMs, step.wantVersion)) {
 			t.Fatalf("%s is answered %v, and leaves %v", step.what, result, stored)
 		}
 	}
-	if result := setProvider(d, "other", withBound(1, 0)); result.GetSetProvider().GetVersion() != 1 {
+	if result := d.setProvider("other", withBound(1, 0)); result.GetSetProvider().GetVersion() != 1 {
 		t.Errorf("another namespace's provider of that name is answered %v", result)
 	}
 }
 
 func TestAStoredBoundOfZeroCountsAsNone(t *testing.T) {
-	d := &wire.Directory{Providers: []*wire.Provider{{Settings: &v1.SetProviderRequest{Name: "p", LateCallBoundMs: new(uint32(0))}}}}
-	if got := Providers(d, "")[0]; !got.EqualVT(withBound(0, 1)) {
+	stored := &wire.Provider{Settings: &v1.SetProviderRequest{Name: "p", LateCallBoundMs: new(uint32(0))}}
+	d := newDraft(&wire.Directory{Providers: []*wire.Provider{stored}}, newPlaces())
+	if got := Providers(d.Directory, "")[0]; !got.EqualVT(withBound(0, 1)) {
 		t.Errorf("the settings read %v", got)
 	}
-	if result := setProvider(d, "", withBound(1000, 0)); result.GetError().GetRefusal().GetVersion() != 1 {
+	if result := d.setProvider("", withBound(1000, 0)); result.GetError().GetRefusal().GetVersion() != 1 {
 		t.Errorf("giving it a bound is answered %v", result)
+	}
+}
+
+func numbered(n int) *v1.SetProviderRequest { return &v1.SetProviderRequest{Name: fmt.Sprint("p", n)} }
+
+// fill sets providers until one is refused, and counts them.
+func (d draft) fill(namespace string) (n int) {
+	for d.setProvider(namespace, numbered(n)).GetError() == nil {
+		n++
+	}
+	return n
+}
+
+func TestNoNamespaceUsesUpAnothersProviders(t *testing.T) {
+	d := newDraft(&wire.Directory{}, newPlaces())
+	if first, second := d.fill("greedy"), d.fill("other"); first != OwnProviders+SharedProviders || second != OwnProviders {
+		t.Errorf("the first namespace sets %d providers, and the second %d", first, second)
+	}
+	for n := range 200 {
+		d.fill(fmt.Sprint("tenant ", n))
+	}
+	if len(d.Providers) != MaxProviders {
+		t.Errorf("the cluster has %d providers", len(d.Providers))
+	}
+}
+
+// A lineage makes versions as a leader does, and indexes each as every node does.
+type lineage struct {
+	*Map
+	places *places
+}
+
+func newLineage(providers int) *lineage {
+	l := &lineage{NewMap(Create("c", []*v1.Member{{Name: "n"}}, 1, 1)), newPlaces()}
+	l.next(func(d draft) {
+		for n := range providers {
+			d.setProvider("ns", numbered(n))
+		}
+	})
+	return l
+}
+
+func (l *lineage) next(change func(draft)) {
+	d := newDraft(l.Directory, l.places)
+	change(d)
+	l.Map = l.Next(Patch(l.Directory, Diff(l.Directory, d.Directory)))
+}
+
+func (l *lineage) resize(n int, batch uint32) {
+	l.next(func(d draft) { d.setProvider("ns", &v1.SetProviderRequest{Name: numbered(n).Name, BatchSize: batch}) })
+}
+
+func TestAChangeLeavesEarlierVersionsAsTheyWere(t *testing.T) {
+	const providers = 3 * maxRecentProviders
+	l := newLineage(providers)
+	l.next(func(d draft) { d.putKey(&wire.StoredKey{Key: &v1.Key{Name: "k"}}) })
+	first, asItWas := l.Map, l.CloneVT()
+	for n := range providers {
+		l.resize(n, 7)
+	}
+	l.next(func(d draft) {
+		d.revokeKey("k")
+		d.noteWorker(&wire.Provider{Namespace: "ns", Settings: numbered(0), Cancels: wire.Cancels_CANCELS_NO})
+	})
+	for n := range providers {
+		name := chores.Provider{Namespace: "ns", Name: numbered(n).Name}
+		if was, is := first.Settings(name), l.Settings(name); was.BatchSize != 0 || is.BatchSize != 7 {
+			t.Fatalf("the first version has %v, and the last %v", was, is)
+		}
+	}
+	changed := l.Keys[0].Key.Revoked && l.Cancels(chores.Provider{Namespace: "ns", Name: "p0"}) == wire.Cancels_CANCELS_NO
+	if !changed || !first.EqualVT(asItWas) {
+		t.Errorf("the last version has the changes: %v; the first is as it was: %v", changed, first.EqualVT(asItWas))
+	}
+}
+
+// This test cannot be parallel, since it counts all of the process's allocations.
+func TestSettingAProviderCopiesNoOthers(t *testing.T) {
+	allocations := func(providers int) float64 {
+		l, batch := newLineage(providers), uint32(0)
+		return testing.AllocsPerRun(20, func() {
+			batch++
+			l.resize(0, batch)
+		})
+	}
+	if few, many := allocations(1_000), allocations(10_000); many > 2*few {
+		t.Errorf("it makes %v allocations among 1,000 providers, and %v among 10,000", few, many)
+	}
+}
+
+func BenchmarkSetProvider(b *testing.B) {
+	for _, providers := range []int{100, 10_000} {
+		b.Run(fmt.Sprint(providers), func(b *testing.B) {
+			l := newLineage(providers)
+			for n := 0; b.Loop(); n++ {
+				l.resize(n%providers, uint32(n))
+			}
+		})
 	}
 }
