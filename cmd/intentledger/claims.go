@@ -138,9 +138,13 @@ func waitingWords(list *v1.ListWaitingResponse, onlyDefault bool) string {
 	var b strings.Builder
 	for _, w := range list.Claims {
 		c := w.Claim
-		fmt.Fprintf(&b, "%s  %s for %v\n  task     %s, attempt %s/%d\n  effect   %s at %s\n  why      %s\n  to free  %s\n\n",
+		fmt.Fprintf(&b, "%s  %s for %v\n  task     %s, attempt %s/%d\n  effect   %s at %s\n  why      %s\n  to free  %s\n",
 			c.Token, stateWords(c), time.Duration(w.AgeMs/1000)*time.Second, plain(c.Task), plain(c.Step), c.Epoch,
 			intentWords(c.Intent), plain(c.Provider), plain(w.Why), plain(w.Remedy))
+		if c.TraceId != "" {
+			fmt.Fprintf(&b, "  trace    %s\n", plain(c.TraceId))
+		}
+		b.WriteString("\n")
 	}
 	fmt.Fprintf(&b, "Listed %d of %d waiting claims%s%s.", len(list.Claims), list.Total,
 		either(onlyDefault, " of the namespace "+frontend.DefaultNamespace, ""), either(len(list.Unreached) > 0, " in the partitions that answered", ""))

@@ -1,4 +1,5 @@
 """The time that each adapter adds to a protected call: `python sdk/python/bench/adapters.py`, with a cluster running.
+Name frameworks after it, such as `langgraph`, to time only those.
 
 A run has a scripted model make CALLS protected calls, one or two a turn. It is timed with the adapter, and with the
 bare framework inside a plain `ledger.run`, in turn. Both pay for the framework, the claim and the commit.
@@ -8,6 +9,7 @@ import asyncio
 import itertools
 import os
 import statistics
+import sys
 import time
 import uuid
 
@@ -76,6 +78,14 @@ def with_temporal(turns, adapted):
     return (run if adapted else lambda work, environment: environment.run(work)), activity, ActivityEnvironment()
 
 
+FRAMEWORKS = {
+    "openai-agents": with_openai_agents,
+    "pydantic-ai": with_pydantic_ai,
+    "langgraph": with_langgraph,
+    "temporal": with_temporal,
+}
+
+
 async def ms_a_call(ledger, framework, size, width, adapted):
     calls = [{"guest": str(i), "note": "x" * size} for i in range(CALLS)]
     run, agent, given = framework([calls[i : i + width] for i in range(0, CALLS, width)], adapted)
@@ -94,14 +104,15 @@ async def ms_a_call(ledger, framework, size, width, adapted):
 async def main():
     async with il.AsyncLedger() as ledger:
         await ledger.set_provider(il.Provider("bench"))
-        for framework in (with_openai_agents, with_pydantic_ai, with_langgraph, with_temporal):
+        for name in sys.argv[1:] or FRAMEWORKS:
+            framework = FRAMEWORKS[name]
             for width, size in itertools.product((1, 2), (256, 100_000)):
                 times = {False: [], True: []}
                 for i in range(RUNS + WARM_UP):
                     for adapted in sorted(times, reverse=i % 2 == 1):
                         times[adapted].append(await ms_a_call(ledger, framework, size, width, adapted))
                 bare, adapted = (statistics.median(samples[WARM_UP:]) for samples in times.values())
-                print(f"{framework.__name__:>18} {width} x {size:>6} B: {bare:5.2f} ms bare, {adapted - bare:+.2f} ms")
+                print(f"{name:>13} {width} x {size:>6} B: {bare:5.2f} ms bare, {adapted - bare:+.2f} ms")
 
 
 if __name__ == "__main__":

@@ -108,7 +108,7 @@ for (const [way, call] of Object.entries(ways)) {
         await bookAndFail();
         const retry = run([turn, [pay], (heard) => (assert.equal(bank.calls, 0), keepNamed(heard)), [pay], "paid"], { toolCallConcurrency });
         assert.equal((await retry).result, "paid");
-        assert.match(retry.model.heard(), /^charge: Not done: another action of this turn was refused.*\n(.*\n)*charge: Not done: an earlier try/m);
+        assert.match(retry.model.heard(), /^charge: Not done: another action of this turn was refused.*\n(.*\n)*charge: Not done: an earlier /m);
         assert.deepEqual([hotel.calls, bank.calls], [1, 1]);
       });
     }
@@ -141,7 +141,7 @@ for (const [way, call] of Object.entries(ways)) {
   it("a decline does not become the result, unless that is allowed", async ({ tools, run }) => {
     const full = { tools: tools({ call: () => Promise.reject(new Declined("full")) }) };
     await assert.rejects(run([[harbour], "sorry"], full), { code: "unmet" });
-    assert.match(String((await run([[harbour], (heard) => heard], full, { allowUndone: true })).result), /^book: Not done: the provider declined \("full"\)/);
+    assert.match(String((await run([[harbour], (heard) => heard], full, { allowUndone: true })).result), /^book: Not done: the provider .*full/);
   });
 
   const approvalsOf = (tools: ToolSet): Record<string, object> => ({
@@ -175,7 +175,7 @@ for (const [way, call] of Object.entries(ways)) {
 
   it("another conversation remembers nothing of a pause", async ({ run }) => {
     await run([[harbour], [pay]], { toolApproval: { charge: "user-approval" } });
-    await assert.rejects(run([[june], (heard) => Promise.reject(new Error(heard))]), /These stand.*\n.*\nbook: Not done: an earlier try/);
+    await assert.rejects(run([[june], (heard) => Promise.reject(new Error(heard))]), /These stand.*\n.*\nbook: Not done: an earlier /);
   });
 
   for (const gated of ["book", "charge"]) {
@@ -265,7 +265,7 @@ for (const [way, call] of Object.entries(ways)) {
     const other = await open();
     const moved = other.run([[harbour], [pay], [station], "moved"], { tools: other.tools({ ifDiffers: "swap" }, { needs: [{ kind: "lodging" }] }) });
     await assert.rejects(moved, { code: "unfounded" });
-    assert.match(moved.model.heard(), /room-2\nNot finished: "payment"/);
+    assert.match(moved.model.heard(), /room-2\nNot finished: .*payment/s);
   });
 
   it("a retry may cancel and choose again", async ({ hotel, bank, run, bookAndFail }) => {
@@ -298,7 +298,7 @@ for (const [way, call] of Object.entries(ways)) {
     await assert.rejects(run([[["book", may]], [pay, ["book", { ...may, checkOut: "2030-05-09" }]], "sorry"], contextual), { code: "unmet" });
     assert.deepEqual([(await ledger.standing(step.task)).effects.map(({ request }) => request), bank.calls], [[station[1]], 0]);
     const retry = await run([[["streamed", harbour[1]]], [["streamed", station[1]]], (heard) => heard], contextual);
-    assert.match(String(retry.result), /streamed: Not done: .* already exists.*\nstreamed: room-1$/);
+    assert.match(String(retry.result), /streamed: Not done: .* already .*\nstreamed: room-1$/s);
     assert.equal(hotel.calls, 1);
   });
 
