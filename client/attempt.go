@@ -26,7 +26,10 @@ type Attempt struct {
 	earlier []*Claim // Inherited, as Begin showed them.
 	lease   lease
 
-	earlierDecisions []*v1.Decision // As Begin showed them.
+	standIn *standIn // Set in observe-only mode, where it answers in the ledger's place.
+
+	earlierDecisions []*v1.Decision                    // As Begin showed them.
+	commits          atomic.Pointer[map[string]*Claim] // The task's log, if it has been read.
 
 	over      atomic.Bool  // ended is set.
 	halted    atomic.Bool  // It is frozen or crashed.
@@ -43,6 +46,8 @@ type Attempt struct {
 	faults   faults
 	journal  journal
 	tokens   tokens
+
+	replacements []replacement
 }
 
 // flight is a call of one of the attempt's methods that has not returned yet.
@@ -52,15 +57,15 @@ type flight struct {
 	calling bool // It holds a grant, so Release must wait for it. Under Attempt.mu.
 }
 
-func newAttempt(ctx context.Context, c *Client, s Step, res *v1.BeginResponse, sent time.Duration) *Attempt {
+func newAttempt(ctx context.Context, c *Client, s Step, res *v1.BeginResponse) *Attempt {
 	a := &Attempt{client: c, step: s, ref: res.GetAttempt(), earlier: res.GetInherited()}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.earlierDecisions = res.GetDecisions()
+	a.replacements = replacementsIn(a.earlierDecisions)
 	a.journal.standing = slices.Clone(a.earlierDecisions)
 	for _, claim := range a.earlier {
 		a.tokens.inherited = append(a.tokens.inherited, inheritance{claim: claim, settled: claim.State == committed})
 	}
-	c.leases.add(a, sent)
 	return a
 }
 
@@ -72,6 +77,9 @@ func (a *Attempt) Context() context.Context { return a.ctx }
 
 // do sends an operation of this attempt.
 func (a *Attempt) do(ctx context.Context, op *v1.Op) (*v1.Result, error) {
+	if a.standIn != nil {
+		return a.standIn.answer(op)
+	}
 	res, err := a.client.do(ctx, op, a)
 	if e := refusalOf(err); e != nil && e.Reason == v1.Reason_REASON_FENCED {
 		a.end(e)

@@ -47,7 +47,9 @@ type BatchResult struct {
 // PerformAll claims a batch's effects together or not at all, and makes one call for those that do
 // not exist yet. It returns a result for each effect, in order, or else an error, and then no call
 // was made. A check repeats an item only if the provider has KeysPerItem.
-func (a *Attempt) PerformAll(ctx context.Context, b Batch) ([]BatchResult, error) {
+func (a *Attempt) PerformAll(ctx context.Context, b Batch) (_ []BatchResult, err error) {
+	ctx, span := startSpan(ctx, "perform_all", &a.step)
+	defer func() { span.end(err) }()
 	o, err := b.order()
 	if err != nil || len(o.effects) == 0 {
 		return nil, err

@@ -29,22 +29,25 @@ func (g goldenClaim) claim() *Claim {
 	return c
 }
 
-func TestTheBriefingHasTheWordsOfEverySDK(t *testing.T) {
-	var golden struct {
-		Cases []struct {
-			Name, Text string
-			Decisions  []struct{ Key, Value string }
-			Claims     []goldenClaim
-		}
-	}
-	file, err := os.ReadFile("../test/conformance/briefing.json")
+func goldenCases[Case any](t *testing.T, name string) []Case {
+	var golden struct{ Cases []Case }
+	file, err := os.ReadFile("../test/conformance/" + name)
 	if err == nil {
 		err = json.Unmarshal(file, &golden)
 	}
 	if err != nil || len(golden.Cases) == 0 {
 		t.Fatalf("read %d cases: %v", len(golden.Cases), err)
 	}
-	for _, c := range golden.Cases {
+	return golden.Cases
+}
+
+func TestTheBriefingHasTheWordsOfEverySDK(t *testing.T) {
+	type briefingCase struct {
+		Name, Text string
+		Decisions  []struct{ Key, Value string }
+		Claims     []goldenClaim
+	}
+	for _, c := range goldenCases[briefingCase](t, "briefing.json") {
 		var a Attempt
 		for _, d := range c.Decisions {
 			a.earlierDecisions = append(a.earlierDecisions, &v1.Decision{Key: d.Key, Value: []byte(d.Value)})

@@ -75,7 +75,7 @@ func (a *Attempt) record(s *sending, finish func([]byte) []byte) {
 		return
 	}
 	if refusal, refused := errors.AsType[*declined](s.callErr); refused {
-		s.callErr, s.refused = refusal.error, true
+		s.callErr, s.refused = refusal.reason(), true
 		g.seal()
 	}
 	s.unsent, s.recorded = !s.refused && g.sealIfUnused(), true
@@ -84,6 +84,9 @@ func (a *Attempt) record(s *sending, finish func([]byte) []byte) {
 
 // conclude returns the effect, and waits for its provider's word if the ledger needs that first.
 func (a *Attempt) conclude(s *sending) (*Claim, error) {
+	if a.standIn != nil && s.callErr != nil && !s.refused {
+		return nil, s.callErr // Nobody checks, so it is not known to have had no effect.
+	}
 	claim, err := s.claim, s.ledgerErr
 	unclear := s.callErr != nil && err == nil && claim.State != void
 	pendingSwap := s.callErr == nil && errors.Is(err, ErrUnresolved)
@@ -143,5 +146,5 @@ func (a *Attempt) commit(ctx context.Context, req *v1.CommitRequest, finish func
 func (a *Attempt) lastWord() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return len(a.flights) == 1 && len(a.journal.notes) == 0 && !a.closing
+	return len(a.flights) == 1 && len(a.journal.notes) == 0 && len(a.replacements) == 0 && !a.closing
 }

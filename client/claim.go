@@ -26,6 +26,14 @@ func (a *Attempt) claim(f *flight, o order, follows *v1.Follows) ([]*v1.ClaimRes
 	if err := a.sendNotes(ctx, notesAlong, maxPayload); err != nil {
 		return nil, err
 	}
+	for _, e := range o.effects {
+		a.takeUp(func(r replacement) bool { return overlap(r.intent, e.Intent) })
+	}
+	if follows.GetHow() == replacing {
+		if err := a.journalReplacement(ctx, follows.Token, o.effects[0].Intent); err != nil {
+			return nil, err
+		}
+	}
 	w := newWait(ctx, &a.step)
 	// The id outlives refusals, so that a late copy of a refused request is a mere repeat.
 	// The notes stay with it, since any copy may be the one that is granted.
@@ -40,7 +48,7 @@ func (a *Attempt) claim(f *flight, o order, follows *v1.Follows) ([]*v1.ClaimRes
 		if !look {
 			waitMs = w.next()
 		}
-		op := a.claimOp(o, follows, id, notes, waitMs)
+		op := a.claimOp(ctx, o, follows, id, notes, waitMs)
 		answers, err := a.sendClaim(ctx, op)
 		if err == nil {
 			if slices.ContainsFunc(answers, (*v1.ClaimResponse).GetGranted) {
@@ -79,24 +87,24 @@ func (a *Attempt) claim(f *flight, o order, follows *v1.Follows) ([]*v1.ClaimRes
 	}
 }
 
-func (a *Attempt) claimOp(o order, follows *v1.Follows, id string, notes []*v1.Decision, waitMs uint32) *v1.Op {
+func (a *Attempt) claimOp(ctx context.Context, o order, follows *v1.Follows, id string, notes []*v1.Decision, waitMs uint32) *v1.Op {
 	if !o.grouped {
-		req := a.claimRequest(id, o.effects[0], notes)
+		req := a.claimRequest(ctx, id, o.effects[0], notes)
 		req.Follows, req.WaitMs = follows.CloneVT(), waitMs
 		return &v1.Op{Request: &v1.Op_Claim{Claim: req}}
 	}
 	all := &v1.ClaimAllRequest{WaitMs: waitMs}
 	for i, e := range o.effects {
-		all.Claims = append(all.Claims, a.claimRequest(id+"-"+strconv.Itoa(i), e, notes))
+		all.Claims = append(all.Claims, a.claimRequest(ctx, id+"-"+strconv.Itoa(i), e, notes))
 	}
 	return &v1.Op{Request: &v1.Op_ClaimAll{ClaimAll: all}}
 }
 
-func (a *Attempt) claimRequest(id string, e *Effect, notes []*v1.Decision) *v1.ClaimRequest {
+func (a *Attempt) claimRequest(ctx context.Context, id string, e *Effect, notes []*v1.Decision) *v1.ClaimRequest {
 	return &v1.ClaimRequest{
 		Attempt: a.ref, ClaimId: id, Intent: e.Intent, Provider: e.Provider, Request: e.Request,
 		Budget: e.Budget, Amount: e.Amount, Strict: true, WorkerTimeMs: a.client.wallClock().UnixMilli(),
-		Decisions: notes, Needs: e.Needs, CancelOnLoss: e.CancelOnLoss,
+		Decisions: notes, Needs: e.Needs, CancelOnLoss: e.CancelOnLoss, TraceId: traceID(ctx),
 	}
 }
 
@@ -139,11 +147,7 @@ func (a *Attempt) withdraw(ctx context.Context, op *v1.Op, notes []*v1.Decision)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), grace)
 	defer cancel()
 	repeat := op.CloneVT()
-	if all := repeat.GetClaimAll(); all != nil {
-		all.WaitMs = 0
-	} else {
-		repeat.GetClaim().WaitMs = 0
-	}
+	*waitMsOf(repeat) = 0
 	if follows := repeat.GetClaim().GetFollows(); follows.GetHow() == replacing {
 		a.lookAt(ctx, follows.Token) // Its higher seq keeps the repeat from starting the cancellation.
 	}

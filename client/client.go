@@ -46,7 +46,8 @@ type (
 // process.
 type Client struct {
 	*core
-	first *node // Set by At.
+	first    *node     // Set by At.
+	observer *observer // Set in observe-only mode.
 }
 
 // core is what a Client shares with the views that At makes of it.
@@ -85,12 +86,18 @@ func New(o Options) (*Client, error) {
 	c.leases = &renewer{core: c, born: time.Now()}
 	c.loops.Go(c.cluster.watch)
 	c.loops.Go(c.leases.run)
+	if o.ObserveOnly {
+		return &Client{core: c, observer: newObserver(&Client{core: c})}, nil
+	}
 	return &Client{core: c}, nil
 }
 
 // Close fails all operations with ErrClosed. Live attempts are not released: their
-// leases run out.
+// leases run out. In observe-only mode it first waits up to two seconds for the last verdicts.
 func (c *Client) Close() {
+	if c.observer != nil && c.open.Err() == nil {
+		c.observer.drain()
+	}
 	c.close(ErrClosed)
 	c.loops.Wait()
 }
@@ -103,7 +110,7 @@ func (c *Client) At(addr string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{core: c.core, first: c.cluster.named(hostPort)}, nil
+	return &Client{core: c.core, first: c.cluster.named(hostPort), observer: c.observer}, nil
 }
 
 // sleep returns early, with the cause, if ctx ends or the client is closed.

@@ -64,6 +64,7 @@ func (c *core) report(ctx context.Context, e TraceEvent) {
 func (c *Client) persist(ctx context.Context, op *v1.Op, a *Attempt, sends *int) (*v1.Result, error) {
 	var (
 		name   = routeName(op)
+		start  = time.Now()
 		first  = c.first
 		avoid  *node
 		last   error
@@ -85,8 +86,12 @@ func (c *Client) persist(ctx context.Context, op *v1.Op, a *Attempt, sends *int)
 			return nil, giveUp(ctx, cause, last, *sends > 0)
 		}
 		first = nil
+		sending := op
+		if *sends > 0 {
+			sending = withWaitLeft(op, time.Since(start))
+		}
 		*sends++
-		res, err := l.exchange(ctx, op, failed.links)
+		res, err := l.exchange(ctx, sending, failed.links)
 		if err != nil {
 			if ctx.Err() != nil || c.open.Err() != nil {
 				continue
@@ -127,6 +132,32 @@ func (c *Client) persist(ctx context.Context, op *v1.Op, a *Attempt, sends *int)
 			return res, e
 		}
 	}
+}
+
+// withWaitLeft takes the time spent off a request's wait, which would otherwise start again at each node.
+func withWaitLeft(op *v1.Op, spent time.Duration) *v1.Op {
+	if waitMsOf(op) == nil {
+		return op
+	}
+	op = op.CloneVT()
+	wait := waitMsOf(op)
+	*wait -= min(*wait, millis(spent))
+	return op
+}
+
+// waitMsOf is nil unless the request spends a step's patience.
+func waitMsOf(op *v1.Op) *uint32 {
+	switch {
+	case op.GetBegin() != nil:
+		return &op.GetBegin().WaitMs
+	case op.GetClaim() != nil:
+		return &op.GetClaim().WaitMs
+	case op.GetClaimAll() != nil:
+		return &op.GetClaimAll().WaitMs
+	case op.GetResolve() != nil:
+		return &op.GetResolve().WaitMs
+	}
+	return nil
 }
 
 // obstacle returns the reason, if there is one, why nothing more may be sent.

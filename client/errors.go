@@ -117,6 +117,27 @@ var (
 	}
 )
 
+// errorNames are the same in every SDK. Where several fit an error, the first counts.
+var errorNames = []struct {
+	err  error
+	name string
+}{
+	{ErrNotPerformed, "not_performed"}, {ErrFenced, "fenced"}, {ErrBusy, "busy"}, {ErrUnresolved, "unresolved"},
+	{ErrConflict, "conflict"}, {ErrDrift, "drift"}, {ErrOverBudget, "over_budget"}, {ErrKept, "kept"},
+	{ErrTaskClosed, "task_closed"}, {ErrUndone, "undone"}, {ErrUnmet, "unmet"}, {ErrUnfounded, "unfounded"},
+	{ErrDiffers, "differs"}, {ErrInvalid, "invalid"}, {ErrNotFound, "not_found"}, {ErrDenied, "denied"},
+	{ErrOverloaded, "overloaded"}, {ErrUnavailable, "unavailable"}, {ErrEnded, "ended"},
+}
+
+func errorName(err error) string {
+	for _, known := range errorNames {
+		if errors.Is(err, known.err) {
+			return known.name
+		}
+	}
+	return "error"
+}
+
 func (e *Error) Error() string {
 	switch {
 	case errors.Is(e.also, ErrParked):

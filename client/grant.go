@@ -12,7 +12,8 @@ import (
 type Grant struct {
 	// Fence grows with every claim in the task.
 	Fence uint64
-	// Needs are the effects that Effect.Needs named, oldest first.
+	// Needs are the effects that Effect.Needs named, oldest first. In observe-only mode this and
+	// Amended have nil in the place of an effect that the attempt has not made itself.
 	Needs []*Claim
 	// Amended are, for an amendment, the effects that it changes, the original first.
 	Amended []*v1.Amended
@@ -31,6 +32,9 @@ type Grant struct {
 func (a *Attempt) newGrant(ctx context.Context, e *Effect, granted *v1.ClaimResponse) *Grant {
 	c := granted.Claim
 	g := &Grant{Fence: c.Fence, Needs: granted.Needs, Amended: c.Amended, attempt: a, ctx: ctx, token: c.Token}
+	if a.standIn != nil {
+		a.standIn.shadow.called(e, g.token)
+	}
 	g.needed = granted.NeedsToken || a.client.needsToken(e.Provider)
 	if g.needed {
 		a.client.unread.add(g)

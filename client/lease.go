@@ -2,11 +2,8 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -67,9 +64,23 @@ func (a *Attempt) checkLease(ctx context.Context) error {
 // done that itself by finishing, or is not listening. A later renewal would say it again.
 func (a *Attempt) fenced() {
 	if a.finishing.Load() == 0 && !a.over.Load() && !a.halted.Load() {
-		a.end(&Error{
-			Code: connect.CodeFailedPrecondition, Reason: v1.Reason_REASON_FENCED,
-			Message: fmt.Sprintf("FENCED: epoch %d of %s/%s was superseded or lost its lease", a.ref.Epoch, a.ref.Task, a.ref.Step),
-		})
+		a.end(leaseLost(a.ref))
 	}
+}
+
+func leaseLost(ref *v1.Attempt) error {
+	return refusef(v1.Reason_REASON_FENCED, nil, "FENCED: epoch %d of %s/%s was superseded or lost its lease", ref.Epoch, ref.Task, ref.Step)
+}
+
+// renewNow renews one lease, which was last confirmed at the given time, and returns that time as it is afterwards.
+func (c *Client) renewNow(ctx context.Context, ref *v1.Attempt, confirmed time.Duration) (time.Duration, error) {
+	sent := c.leases.now()
+	res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_Renew{Renew: &v1.RenewRequest{Attempts: []*v1.Attempt{ref}}}})
+	switch {
+	case len(res.GetRenew().GetFenced()) > 0:
+		return confirmed, leaseLost(ref)
+	case err != nil, len(res.GetRenew().GetUnreached()) > 0:
+		return confirmed, err
+	}
+	return sent, nil
 }

@@ -42,6 +42,10 @@ type Options struct {
 	// Log receives the failures of providers' Check and Cancel functions, and settings that
 	// were not applied. Default: slog.Default().
 	Log *slog.Logger
+	// ObserveOnly PROTECTS NOTHING. Every call goes out at once, whatever the ledger would say, and
+	// nothing is checked or cancelled. The calls that protection would have stopped are logged, and
+	// counted in Client.Observed. It is for a roll-out: see docs/observe-only.md.
+	ObserveOnly bool
 	// WallClock replaces time.Now where a claim is stamped or its age is judged. It is for tests.
 	WallClock func() time.Time
 	// Hooks let a test stop an agent in the middle of a call. Package ledgertest is built on them.

@@ -101,7 +101,7 @@ type Performed struct {
 // client may have sent the request twice, as net/http does: see package sendonce.
 func Declined(err error) error {
 	if err == nil {
-		err = errors.New("declined")
+		err = errDeclined
 	}
 	return &declined{err}
 }
@@ -111,6 +111,20 @@ func Declined(err error) error {
 type declined struct{ error }
 
 func (d *declined) Unwrap() error { return d.error }
+
+var errDeclined = errors.New("declined")
+
+// declineReason is what is left of a declined once it has left Perform: words that Advice may show.
+type declineReason struct{ error }
+
+func (r *declineReason) Unwrap() error { return r.error }
+
+func (d *declined) reason() error {
+	if errors.Is(d.error, errDeclined) {
+		return d.error
+	}
+	return &declineReason{d.error}
+}
 
 // Perform claims the effect's slot, makes the call and commits its receipt. If the slot
 // already holds a committed effect, there is no call.
@@ -122,7 +136,11 @@ func (d *declined) Unwrap() error { return d.error }
 // error the effect may exist, and performing it again is still safe.
 //
 // Perform may outlast ctx by two seconds, to record how its claim ended.
-func (a *Attempt) Perform(ctx context.Context, e Effect) (Performed, error) {
+func (a *Attempt) Perform(ctx context.Context, e Effect) (done Performed, err error) {
+	ctx, span := startSpan(ctx, "perform", &a.step)
+	defer func() { span.end(err) }()
+	span.set("kind", e.Intent.GetKind())
+	span.set("provider", e.Provider)
 	if err := e.validate(); err != nil {
 		return Performed{}, err
 	}
@@ -134,8 +152,12 @@ func (a *Attempt) Perform(ctx context.Context, e Effect) (Performed, error) {
 	if err := a.prepare(f.ctx, e.Before); err != nil {
 		return Performed{}, err
 	}
-	done, err := a.fill(f, &e)
-	if err == nil && e.IfDiffers == Swap {
+	done, err = a.fill(f, &e)
+	if err != nil {
+		return done, err
+	}
+	span.setPerformed(done)
+	if e.IfDiffers == Swap {
 		err = a.awaitSwap(f.ctx, done.Claim)
 	}
 	return done, err
@@ -149,19 +171,26 @@ func (a *Attempt) prepare(ctx context.Context, before func(context.Context) erro
 	}
 	err = before(ctx)
 	if refusal, ok := errors.AsType[*declined](err); ok {
-		return fmt.Errorf("%w: %w", ErrNotPerformed, refusal.error)
+		return fmt.Errorf("%w: %w", ErrNotPerformed, refusal.reason())
 	}
 	return err
 }
 
 // fill makes the effect, or returns the one that is in its slot.
 func (a *Attempt) fill(f *flight, e *Effect) (done Performed, err error) {
+	earlier, err := a.sinceAmended(f.ctx, e)
+	if earlier != nil || err != nil {
+		return Performed{Claim: earlier, Existed: earlier != nil}, err
+	}
 	endTurn, err := a.awaitTurn(f.ctx, e)
 	defer endTurn()
 	if err != nil {
 		return Performed{}, err
 	}
 	follows := e.follows()
+	if a.repeatsItsBase(e) {
+		follows = nil
+	}
 	var base *Claim // What is known of the effect that it follows.
 	if follows != nil {
 		base = &Claim{Token: follows.Token}
@@ -173,7 +202,7 @@ func (a *Attempt) fill(f *flight, e *Effect) (done Performed, err error) {
 			endTurn()
 			done.Claim, err = a.call(f, e, answers[0])
 		}
-		if err != nil && follows.GetHow() == replacing {
+		if err != nil && follows.GetHow() == replacing && a.standIn == nil {
 			err = a.explainReplacement(f.ctx, base, granted, err)
 		}
 		if err != nil || granted {

@@ -128,6 +128,10 @@ func (c *Client) SetProvider(ctx context.Context, p Provider) error {
 	if err := p.validate(); err != nil {
 		return err
 	}
+	if o := c.observer; o != nil && p.Version == 0 {
+		o.setLater("", func(ctx context.Context) error { return o.ledger.SetProvider(ctx, p) })
+		return nil
+	}
 	c.learnKind(&p)
 	req := &v1.SetProviderRequest{
 		Name: p.Name, MaxChecks: p.MaxChecks, MaxChecksPerS: p.MaxChecksPerSecond,

@@ -21,9 +21,21 @@ func (s *Step) validateRequires() error {
 	return nil
 }
 
-// checkRequires returns ErrUnmet unless the task's effects meet all that the step requires.
+// unmetRequirement is Finish's ErrUnmet.
+type unmetRequirement struct {
+	intent *Intent
+	why    string
+}
+
+func (e *unmetRequirement) Error() string { return ErrUnmet.Error() + ": " + e.why }
+
+func (e *unmetRequirement) Unwrap() error { return ErrUnmet }
+
+// checkRequires returns ErrUnmet unless the task's effects meet all that the step requires, and no
+// replacement has been left half done.
 func (a *Attempt) checkRequires(ctx context.Context) error {
-	if len(a.step.Requires) == 0 {
+	forgotten := a.forgottenReplacements()
+	if len(a.step.Requires) == 0 && len(forgotten) == 0 {
 		return nil
 	}
 	// One pass will do, and a busy task may never keep still for a whole one.
@@ -39,7 +51,12 @@ func (a *Attempt) checkRequires(ctx context.Context) error {
 	}
 	for _, need := range a.step.Requires {
 		if !met(need, standing) {
-			return fmt.Errorf("%w: %s/%s requires %s", ErrUnmet, a.ref.Task, a.ref.Step, describeIntent(need))
+			return &unmetRequirement{need, fmt.Sprintf("%s/%s requires %s", a.ref.Task, a.ref.Step, describeIntent(need))}
+		}
+	}
+	for _, r := range forgotten {
+		if err := a.checkReplacement(ctx, r, standing); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -47,16 +64,24 @@ func (a *Attempt) checkRequires(ctx context.Context) error {
 
 // met reports whether effects of the need's kind and subject together cover its span.
 func met(need *Intent, standing []*Claim) bool {
-	kind, subject := foldName(need.Kind), foldName(need.Subject)
-	fitting := slices.DeleteFunc(slices.Clone(standing), func(c *Claim) bool {
-		theirs := foldName(c.GetIntent().GetSubject())
-		otherSubject := subject != "" && theirs != "" && theirs != subject
-		return otherSubject || foldName(c.GetIntent().GetKind()) != kind
-	})
+	fitting := slices.DeleteFunc(slices.Clone(standing), func(c *Claim) bool { return !overlap(need, c.Intent) })
 	if need.Span == nil {
 		return len(fitting) > 0
 	}
 	return len(Free(need.Span, fitting)) == 0
+}
+
+func overlap(a, b *Intent) bool {
+	x, y := a.GetSpan(), b.GetSpan()
+	apart := x != nil && y != nil && (x.To <= y.From || y.To <= x.From)
+	ours, theirs := foldName(a.GetSubject()), foldName(b.GetSubject())
+	otherSubject := ours != "" && theirs != "" && ours != theirs
+	return !apart && !otherSubject && foldName(a.GetKind()) == foldName(b.GetKind())
+}
+
+func sameSlot(a, b *Intent) bool {
+	sameNames := foldName(a.GetKind()) == foldName(b.GetKind()) && foldName(a.GetSubject()) == foldName(b.GetSubject())
+	return sameNames && a.GetSpan().EqualVT(b.GetSpan())
 }
 
 // foldName makes a kind or subject comparable with one that the ledger has normalized. Both go

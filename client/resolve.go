@@ -108,7 +108,11 @@ func notStanding(c *Claim) error {
 // Cancel has any effect of the task undone by its provider's worker, and returns once the
 // slot is free: the claim is then COMPENSATED, or VOID if it never happened. If the
 // provider will not undo it, the error is ErrKept and the effect stands.
-func (a *Attempt) Cancel(ctx context.Context, token string) (*Claim, error) {
+func (a *Attempt) Cancel(ctx context.Context, token string) (_ *Claim, err error) {
+	ctx, span := startSpan(ctx, "cancel", &a.step)
+	defer func() { span.end(err) }()
+	span.set("token", token)
+	a.takeUp(func(r replacement) bool { return r.base == token })
 	return a.resolveNow(ctx, token, cancelIt, nil)
 }
 

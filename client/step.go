@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	defaultLease    = 5 * time.Second
-	defaultPatience = time.Minute
+	defaultLease = 5 * time.Second
+	// defaultPatience outlasts a dead attempt's lease and a late-call bound of a minute, with time for the check.
+	defaultPatience = 90 * time.Second
 	// NoWait as a Step's Patience returns every refusal at once.
 	NoWait time.Duration = -1
 )
@@ -32,7 +33,7 @@ type Step struct {
 	// granted before is ErrFenced.
 	Rank uint64
 	// Patience bounds each wait for a live attempt, a closed gate, a slot being booked, a
-	// check or a cancellation; the refusal is then returned. Default one minute.
+	// check or a cancellation; the refusal is then returned. Default 90 s.
 	Patience time.Duration
 	// Requires are the needs without which the step is not done. Finish is ErrUnmet unless the
 	// task's standing effects cover each, so that an apology cannot become the result for good.
@@ -96,18 +97,39 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 		return nil, err
 	}
 	s.Lease, s.Patience = cmp.Or(s.Lease, defaultLease), cmp.Or(s.Patience, defaultPatience)
-	id, w := rand.Text(), newWait(ctx, &s)
+	if c.observer != nil {
+		return c.beginObserved(ctx, s), nil
+	}
+	_, span := startSpan(ctx, "begin", &s)
+	a, err := c.begin(ctx, s, reopen)
+	span.end(err)
+	if err == nil {
+		c.hooks.begun(s, a)
+	}
+	return a, err
+}
+
+func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, error) {
+	id, takeover, w := rand.Text(), s.Takeover, newWait(ctx, &s)
 	for {
 		sent := c.leases.now()
 		res, err := c.exchange(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{
 			Task: s.Task, Step: s.Name, AttemptId: id, LeaseMs: millis(s.Lease),
-			Takeover: s.Takeover, Rank: s.Rank, Reopen: reopen, WaitMs: w.next(),
+			Takeover: takeover, Rank: s.Rank, Reopen: reopen, WaitMs: w.next(),
 		}}}, nil)
+		// A lease cannot be renewed until the answer has come, so a slow node can use it up.
+		late := c.leases.now()-sent > s.Lease/2
+		if ref := res.GetBegin().GetAttempt(); late && ref != nil {
+			sent, err = c.renewNow(ctx, ref, sent)
+		}
 		refusal := res.GetError().GetRefusal()
 		// UNRESOLVED: the step has finished, and an effect of it is being cancelled.
 		mayPass := refusal.GetReason() == v1.Reason_REASON_BUSY || refusal.GetReason() == v1.Reason_REASON_UNRESOLVED
 		switch {
 		case mayPass && w.again(ctx, c.core):
+		case late && errors.Is(err, ErrFenced) && w.again(ctx, c.core):
+			// That attempt has done nothing. Another may have followed it, which this one must not fence.
+			id, takeover = rand.Text(), false
 		case refusal.GetReason() == v1.Reason_REASON_UNDONE:
 			return nil, newUndone(&s, refusalOf(err), refusal)
 		case err != nil:
@@ -115,8 +137,8 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 		case res.GetBegin().GetDone():
 			return nil, &Finished{res.GetBegin().GetResult()}
 		default:
-			a := newAttempt(ctx, c, s, res.GetBegin(), sent)
-			c.hooks.begun(s, a)
+			a := newAttempt(ctx, c, s, res.GetBegin())
+			c.leases.add(a, sent)
 			return a, nil
 		}
 	}
@@ -125,9 +147,11 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 // Finish stores the step's result, once the attempt's other calls have returned. It is
 // ErrDrift while an inherited effect has been neither claimed again, kept nor cancelled,
 // ErrUnfounded while an effect needs one that the step has ended, and ErrUnmet while one of
-// Step.Requires has no effect. The attempt is then still alive.
+// Step.Requires has no effect or an earlier attempt's replacement is half done. The attempt is then still alive.
 // If an Effect has already finished the step, Finish changes nothing.
-func (a *Attempt) Finish(ctx context.Context, result []byte) error {
+func (a *Attempt) Finish(ctx context.Context, result []byte) (err error) {
+	ctx, span := startSpan(ctx, "finish", &a.step)
+	defer func() { span.end(err) }()
 	if err := a.idle(ctx); err != nil {
 		return err
 	}

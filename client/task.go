@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -19,13 +20,21 @@ type TaskSettings struct {
 	Budgets map[string]int64 // Limits by name, in minor units: the whole set.
 	Gate    v1.Gate
 	// Version is that of the settings being replaced: 0 the first time. With any other,
-	// SetTask succeeds only if it would change nothing, so every agent of a task may
-	// send the same settings.
+	// SetTask succeeds only if it would change nothing. So does a repeat of the task's first
+	// settings, so every agent of a task may send the same ones, even after they have been changed.
 	Version uint64
 }
 
 // SetTask returns the version of the settings that now stand.
 func (c *Client) SetTask(ctx context.Context, task string, s TaskSettings) (version uint64, err error) {
+	if o := c.observer; o != nil && s.Version == 0 {
+		s.Budgets = maps.Clone(s.Budgets)
+		o.setLater(task, func(ctx context.Context) error {
+			_, err := o.ledger.SetTask(ctx, task, s)
+			return err
+		})
+		return 0, nil
+	}
 	req := &v1.SetTaskRequest{Task: task, Budgets: s.Budgets, Gate: s.Gate, SettingsVersion: s.Version}
 	res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_SetTask{SetTask: req}})
 	return res.GetSetTask().GetSettingsVersion(), err

@@ -95,11 +95,9 @@ func (a *Attempt) turnBefore(r rank) *turn {
 func rankOf(e *Effect, inherited, owed []*Claim) rank {
 	intent := e.Intent
 	isBase := func(c *Claim) bool { return c.Token == e.Replaces || c.Token == e.Amends }
-	kind, subject := foldName(intent.GetKind()), foldName(intent.GetSubject())
+	kind := foldName(intent.GetKind())
 	ofKind := func(c *Claim) bool { return foldName(c.Intent.GetKind()) == kind }
-	inSlot := func(c *Claim) bool {
-		return c.Intent.GetSpan().EqualVT(intent.GetSpan()) && ofKind(c) && foldName(c.Intent.GetSubject()) == subject
-	}
+	inSlot := func(c *Claim) bool { return sameSlot(c.Intent, intent) }
 	switch {
 	case slices.ContainsFunc(inherited, inSlot), slices.ContainsFunc(inherited, isBase):
 		return accounting

@@ -134,15 +134,23 @@ func aReadThatRacesWithTheSealIsOneOrTheOther(t *trip) {
 	}
 	all.Wait()
 	for i := range calls {
-		task := fmt.Sprint(t.task, "/", i)
-		a := t.begin(client.Step{Task: task, Name: "pay", Takeover: true})
-		standing, err := a.Inherited(t.ctx)
-		must(t, err)
-		must(t, a.Release(t.ctx))
-		_, read := handedOut.Load(task)
-		_, paid := charged.Load(task)
-		equal(t, task+": charged, and on record", [2]bool{paid, len(standing) == 1}, [2]bool{read, read})
+		all.Go(func() {
+			task := fmt.Sprint(t.task, "/", i)
+			a, err := t.client.Begin(t.ctx, client.Step{Task: task, Name: "pay", Takeover: true})
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			standing, err := a.Inherited(t.ctx)
+			err = errors.Join(err, a.Release(t.ctx))
+			_, read := handedOut.Load(task)
+			_, paid := charged.Load(task)
+			if err != nil || paid != read || (len(standing) == 1) != read {
+				t.Errorf("%s: token read: %v, charged: %v, effects on record: %d, error: %v", task, read, paid, len(standing), err)
+			}
+		})
 	}
+	all.Wait()
 }
 
 func onlyACallThatWaitsIsMarked(t *trip) {

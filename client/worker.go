@@ -54,6 +54,9 @@ func (c *Client) Serve(ctx context.Context, p Provider) error {
 		return err
 	}
 	c.learnKind(&p)
+	if c.observer != nil { // It calls no provider by itself.
+		return c.idle(ctx)
+	}
 	p.MaxBatches = cmp.Or(p.MaxBatches, defaultMaxBatches)
 	p.ChoreTimeout = cmp.Or(p.ChoreTimeout, defaultChoreTimeout)
 	p.Timeout = cmp.Or(p.Timeout, defaultFunctionTimeout)
@@ -67,6 +70,16 @@ func (c *Client) Serve(ctx context.Context, p Provider) error {
 		return nil
 	}
 	return context.Cause(w.ctx)
+}
+
+// idle ends as Serve does, having done nothing.
+func (c *Client) idle(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-c.open.Done():
+		return ErrClosed
+	}
 }
 
 // update makes a change, and then starts the polls that are due. Every poll has room for

@@ -67,7 +67,7 @@ def test_advice_names_what_is_in_the_way_and_keeps_its_text_quoted(ledger, task,
         with pytest.raises(il.Conflict) as refusal:
             book("Station", "2030-05-01", "2030-05-08")
     advice, claims = refusal.value.advice, refusal.value.claims
-    assert claims[0].token in advice and len(advice.splitlines()) == 2 and len(advice) < 600
+    assert claims[0].token in advice and len(advice.splitlines()) == 3 and len(advice) < 700
     assert il.free(nights("2030-05-01", "2030-05-08"), claims) == [
         nights("2030-05-01", "2030-05-03"),
         nights("2030-05-06", "2030-05-08"),

@@ -132,8 +132,9 @@ def test_a_signal_reaches_the_caller_though_the_call_acted(ledger, task, hotel, 
 
 def test_a_signal_reaches_a_caller_that_was_fenced_meanwhile(ledger, task, hotel):
     def call(grant):
+        token = grant.token  # A read that came late would itself be refused as fenced.
         ledger.begin(task, "hotel", takeover=True)
-        raise Retry(grant.token)
+        raise Retry(token)
 
     with pytest.raises(Retry):
         ledger.run(task, "hotel", lambda a: a.perform(il.Intent("lodging"), call, provider=hotel.provider))

@@ -13,7 +13,9 @@ import { Performer } from "./performer.js";
 import type { AnyProvider, ProviderKind } from "./provider.js";
 import { Requirements } from "./requires.js";
 import { Resolver } from "./resolver.js";
+import { Resumption } from "./resume.js";
 import { ignore, type Signal } from "./signals.js";
+import { traced } from "./tracing.js";
 import { Turns } from "./turns.js";
 
 export interface CallOptions {
@@ -42,6 +44,7 @@ export class Attempt {
   readonly #performer: Performer;
   readonly #turns: Turns;
   readonly #requirements: Requirements;
+  readonly #resumption: Resumption;
   readonly #use: UseProvider;
 
   /** @internal */
@@ -56,8 +59,9 @@ export class Attempt {
     this.#resolver = new Resolver(life, begun.inherited);
     this.#claimer = new Claimer(life, this.#journal, this.#resolver);
     this.#turns = new Turns(() => this.#resolver.standing());
-    this.#requirements = new Requirements(life);
-    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#turns, this.#requirements);
+    this.#resumption = new Resumption(life, this.#journal, this.#resolver, begun.decisions);
+    this.#requirements = new Requirements(life, this.#resumption);
+    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#turns, this.#requirements, this.#resumption);
   }
 
   /**
@@ -96,7 +100,14 @@ export class Attempt {
    * fencing provider, what the call throws before it reads its token is thrown as it is.
    */
   perform<Receipt>(effect: Effect<Receipt>): Promise<Performed<Receipt>> {
-    return this.#life.fly(effect.signal, (flight) => this.#performer.perform(flight, effect, this.#use(effect.provider)));
+    return traced("perform", this.#life, (span) =>
+      this.#life.fly(effect.signal, async (flight) => {
+        flight.traceId = span.traceId;
+        const done = await this.#performer.perform(flight, effect, this.#use(effect.provider), span);
+        span.set({ token: done.claim.token, outcome: done.existed ? "existed" : "made" });
+        return done;
+      }),
+    );
   }
 
   /**
@@ -104,7 +115,12 @@ export class Attempt {
    * It returns what `perform` would have given for each, in order. If it throws, no call was made.
    */
   performAll<Receipt>(batch: Batch<Receipt>): Promise<PromiseSettledResult<Performed<Receipt>>[]> {
-    return this.#life.fly(batch.signal, (flight) => this.#performer.performAll(flight, batch, this.#use(batch.provider)));
+    return traced("perform_all", this.#life, (span) =>
+      this.#life.fly(batch.signal, (flight) => {
+        flight.traceId = span.traceId;
+        return this.#performer.performAll(flight, batch, this.#use(batch.provider));
+      }),
+    );
   }
 
   /**
@@ -128,7 +144,12 @@ export class Attempt {
 
   /** Has any effect of the task undone, and returns once its slot is free. If the provider refuses, this throws `kept`. */
   cancel(effect: EffectRef, options?: CallOptions): Promise<Claim> {
-    return this.#resolve(effect, "cancel", { signal: options?.signal });
+    return traced("cancel", this.#life, async (span) => {
+      const token = tokenOf("what to cancel", effect);
+      span.set({ token });
+      this.#resumption.giveUp(token);
+      return this.#resolve(token, "cancel", { signal: options?.signal });
+    });
   }
 
   /** The journaled value of a decision, which may be an earlier attempt's. */
@@ -160,7 +181,8 @@ export class Attempt {
   async finish<T = undefined>(result?: T): Promise<T> {
     const life = this.#life;
     await life.quiet(life.signal);
-    const stored = life.result ?? (await life.fly(undefined, (signal) => this.#finish(encode(this.#codec, "result", result), signal)));
+    const finish = () => life.fly(undefined, (signal) => this.#finish(encode(this.#codec, "result", result), signal));
+    const stored = life.result ?? (await traced("finish", life, finish));
     life.dispose();
     return this.#codec.decode(stored) as T;
   }

@@ -30,6 +30,9 @@ const CODES: Partial<Record<number, ErrorCode>> = {
   [Code.ResourceExhausted]: "overloaded",
 };
 
+/** As much of a Bridge as an attempt uses. */
+export type Channel = Pick<Bridge, "send" | "codec" | "closed" | "probe" | "background" | "newLease" | "dropLease" | "confirmLease" | "catchUp">;
+
 /** The caller's side of the network thread. It keeps the process alive only while someone waits. */
 export class Bridge {
   probe: Probe | undefined;
@@ -47,6 +50,8 @@ export class Bridge {
   constructor(
     settings: Settings,
     readonly codec: Codec,
+    /** Its work is the SDK's own, which is not traced and never keeps the process alive. */
+    readonly background = false,
   ) {
     const { port1, port2 } = new MessageChannel();
     this.#port = port1;
@@ -97,6 +102,7 @@ export class Bridge {
 
   /** Keeps the process alive until the promise settles. */
   async holding<T>(promise: Promise<T>): Promise<T> {
+    if (this.background) return promise;
     if (this.#holds++ === 0) this.#port.ref();
     try {
       return await promise;

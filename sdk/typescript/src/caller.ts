@@ -133,6 +133,7 @@ export class Caller {
     if (pauses) this.resolver.loose = true; // Nobody waits for its check.
     if (unsent || pauses) throw cause;
     if (declined) throw notPerformed();
+    if (this.life.observed) throw cause; // Nobody checks, so it is not known to have had no effect.
     return () => this.#adopt(flight, token, notPerformed).catch(explain);
   }
 

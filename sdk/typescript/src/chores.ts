@@ -36,14 +36,14 @@ export class ChoreWorker {
   #failure: Error | undefined;
   #warnedAt = -Infinity;
 
-  /** @internal */
-  constructor(bridge: Bridge, provider: Provider, report: (message: string) => void) {
+  /** @internal An idle worker has no room for a batch, so it never polls. */
+  constructor(bridge: Bridge, provider: Provider, report: (message: string) => void, idle: boolean) {
     text("the provider's name", provider.name);
     this.#bridge = bridge;
     this.#provider = provider;
     this.#report = report;
     this.#limits = {
-      maxBatches: count("maxBatches", provider.maxBatches ?? 2_048, 1),
+      maxBatches: idle ? 0 : count("maxBatches", provider.maxBatches ?? 2_048, 1),
       timeoutMs: millis("timeoutMs", provider.timeoutMs ?? 300_000, 1),
       choreTimeoutMs: millis("choreTimeoutMs", provider.choreTimeoutMs ?? 0) || 5_000,
     };

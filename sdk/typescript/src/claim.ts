@@ -58,6 +58,8 @@ export interface Claim<Request = unknown, Receipt = unknown> {
   readonly disputed: boolean;
   /** It was claimed by `performAll`. */
   readonly grouped: boolean;
+  /** Of the OpenTelemetry trace in which it was claimed, or empty. */
+  readonly traceId: string;
   /** The effect whose place it takes. */
   readonly follows: { token: string; how: "replace" | "swap" | "amend" } | undefined;
   /** For an amendment: the effects that it changes, the original first. A cancel must undo them all. */
@@ -69,13 +71,12 @@ export interface Claim<Request = unknown, Receipt = unknown> {
 /** Takes a claim that the ledger always sends. Payloads are decoded when they are read. */
 export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
   if (!claim?.intent) throw new Error("intentledger: an answer lacks its claim");
-  const { kind, subject, span } = claim.intent;
-  return {
+  const shown: Claim = {
     token: claim.token,
     task: claim.task,
     step: claim.step,
     epoch: Number(claim.epoch),
-    intent: { kind, ...(subject && { subject }), ...(span && { span: { from: exact(span.from), to: exact(span.to) } }) },
+    intent: intentOf(claim.intent),
     fence: Number(claim.fence),
     state: v1.ClaimState[claim.state].toLowerCase() as ClaimState,
     provider: claim.provider,
@@ -96,6 +97,7 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     ended: claim.ended,
     disputed: claim.disputed,
     grouped: claim.grouped,
+    traceId: claim.traceId,
     follows: claim.follows && { token: claim.follows.token, how: v1.Succession[claim.follows.how].toLowerCase() as "replace" | "swap" | "amend" },
     amended: claim.amended.map(({ token, receipt, amount }) => ({
       token,
@@ -105,6 +107,19 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
       amount: Number(amount),
     })),
   };
+  wires.set(shown, claim);
+  return shown;
+}
+
+const wires = new WeakMap<Claim, v1.Claim>();
+
+/** A claim as the ledger sent it, with its payloads as they are stored. A copy of a Claim has none. */
+export function wireOf(claim: Claim): v1.Claim | undefined {
+  return wires.get(claim);
+}
+
+export function intentOf({ kind, subject, span }: v1.Intent): Intent {
+  return { kind, ...(subject && { subject }), ...(span && { span: { from: exact(span.from), to: exact(span.to) } }) };
 }
 
 function exact(n: bigint): number | bigint {

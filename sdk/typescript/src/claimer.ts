@@ -16,7 +16,7 @@ import type { Wait } from "./wait.js";
 const NOTES_PER_CLAIM = 100;
 
 export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "budget" | "amount" | "needs" | "cancelOnLoss"> & { request: Uint8Array; follows?: Follows };
-type Member = Slot & { claimId: string; decisions: Note[]; follows?: { seq?: bigint } };
+type Member = Slot & { claimId: string; decisions: Note[]; traceId: string; follows?: { seq?: bigint } };
 
 /** A Claim, or if it is grouped, a ClaimAll. */
 interface Request {
@@ -98,7 +98,7 @@ export class Claimer {
     for (;;) {
       if (disowned !== this.#disowned.size) [named, disowned] = [withNewIds(), this.#disowned.size]; // An id's grant may be among them.
       const decisions = grouped ? [] : this.journal.unsent;
-      const members = named.map((slot) => ({ ...slot, decisions, follows: this.#sequenced(slot.follows) }));
+      const members = named.map((slot) => ({ ...slot, decisions, traceId: flight.traceId, follows: this.#sequenced(slot.follows) }));
       const answer = await this.#send({ members, grouped, waitMs: look ? 0 : wait.next() }, flight);
       if (!(answer instanceof LedgerError)) {
         const answers = answer.map((response, i) => this.#answerOf(response, slots[i]));

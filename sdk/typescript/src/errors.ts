@@ -1,5 +1,5 @@
 import { advise } from "./advice.js";
-import type { Claim } from "./claim.js";
+import type { Claim, Intent } from "./claim.js";
 
 /** Why a request failed. docs/typescript-sdk.md says what to do about each. */
 export type ErrorCode =
@@ -47,6 +47,7 @@ interface Details extends ErrorOptions {
   parked?: boolean;
   cancelled?: Claim;
   made?: Claim;
+  missing?: Intent;
   undone?: Undone;
   version?: number;
 }
@@ -68,6 +69,8 @@ export class LedgerError extends Error {
   readonly cancelled: Claim | undefined;
   /** The new effect of a swap, which stands, though the old one is not known to be cancelled. */
   readonly made: Claim | undefined;
+  /** With `unmet` from `finish`: what is still to be done. */
+  readonly missing: Intent | undefined;
 
   constructor(
     readonly code: ErrorCode,
@@ -79,6 +82,7 @@ export class LedgerError extends Error {
     this.parked = details.parked ?? false;
     this.cancelled = details.cancelled;
     this.made = details.made;
+    this.missing = details.missing;
     this.standing = details.standing ?? [];
     this.undone = details.undone;
     this.version = details.version;

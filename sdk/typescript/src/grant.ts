@@ -38,8 +38,12 @@ export class GrantState {
         return take();
       },
       fence,
-      needs,
-      amended,
+      get needs() {
+        return allKnown("needs", needs);
+      },
+      get amended() {
+        return allKnown("amended", amended);
+      },
       get signal() {
         return flight.native;
       },
@@ -102,6 +106,11 @@ export class GrantState {
   async #mark(read: boolean): Promise<void> {
     await Promise.all(this.group.map(async ({ claim: { token } }) => must(await this.life.send("mark", { token, read }, this.flight))));
   }
+}
+
+function allKnown<T extends { token: string }>(name: string, effects: readonly T[]): readonly T[] {
+  if (effects.every(({ token }) => token)) return effects;
+  throw invalid(`grant.${name} has an effect that this attempt did not make, so observe-only mode cannot show it`);
 }
 
 function sealed(cause?: unknown): LedgerError {

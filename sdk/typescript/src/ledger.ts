@@ -8,6 +8,9 @@ import { invalid, isCode, must } from "./errors.js";
 import { Gate } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, oneOf, text } from "./inputs.js";
 import { Life } from "./life.js";
+import { Observer } from "./observe/observer.js";
+import { Shadow } from "./observe/shadow.js";
+import { StandIn } from "./observe/standin.js";
 import { type LedgerOptions, settingsOf } from "./options.js";
 import { type AnyProvider, type Finding, kindOf, type Provider, type ProviderKind, wireSettings } from "./provider.js";
 import { type Entry, readEffects, readStanding, readTask, type Standing, type Task } from "./reads.js";
@@ -16,6 +19,7 @@ import { correctByHand, type Correction, settleByHand } from "./settle.js";
 import { abortable } from "./signals.js";
 import { settingsOfStep, type Step } from "./step.js";
 import { effectOf, foresight, type Tool, valueFor } from "./tool.js";
+import { traced } from "./tracing.js";
 
 /** What `begin` returns for a step that is already done. */
 export interface Finished {
@@ -36,6 +40,7 @@ export interface TaskSettings {
 export class Ledger {
   readonly #bridge: Bridge;
   readonly #warn: (message: string) => void;
+  readonly #observer: Observer | undefined;
   readonly #current = new AsyncLocalStorage<Attempt | undefined>();
   readonly #workers = new Map<string, ChoreWorker>();
   /** Of the providers that this client has set, served or called, by name. */
@@ -43,8 +48,20 @@ export class Ledger {
 
   /** Starts connecting in the background. It throws only for bad options; a wrong key fails the first request. */
   constructor(options: LedgerOptions = {}) {
-    this.#bridge = new Bridge(settingsOf(options), options.codec ?? json);
+    this.#bridge = new Bridge(settingsOf(options), options.codec ?? json, options.background);
     this.#warn = options.warn ?? console.warn;
+    if (options.observeOnly) {
+      const judge = new Ledger({ ...options, observeOnly: false, background: true, codec: json });
+      this.#observer = new Observer(judge, this.#bridge, this.#warn);
+    }
+  }
+
+  /**
+   * In observe-only mode, the number of calls by what protection would have done: "granted", "repeat", "finished", "replaced",
+   * a refusal's code such as "differs", or "unjudged" if the ledger could not tell. A call is counted a moment after it has started.
+   */
+  get observed(): Record<string, number> {
+    return { ...this.#observer?.counts };
   }
 
   /**
@@ -54,7 +71,7 @@ export class Ledger {
    * If an effect of a finished step has since been cancelled, it throws `undone`.
    */
   async run<T>(step: Step, work: (attempt: Attempt) => T | Promise<T>): Promise<T> {
-    const life = new Life(this.#bridge, settingsOfStep(step));
+    const life = this.#lifeOf(step);
     const attempt = await this.#begin(life);
     if (attempt.done) return attempt.result as T;
     return this.#during(life, attempt, async () => attempt.finish(await work(attempt)));
@@ -62,7 +79,7 @@ export class Ledger {
 
   /** Starts an attempt, for callers that `run` does not suit. The caller must finish or release it. */
   async begin(step: Step): Promise<Attempt | Finished> {
-    return this.#begin(new Life(this.#bridge, settingsOfStep(step)));
+    return this.#begin(this.#lifeOf(step));
   }
 
   /**
@@ -76,7 +93,7 @@ export class Ledger {
       if (current) return (await current.perform(effect)).receipt;
       if (!tool.step) throw invalid("a protected tool was called outside ledger.run, and names no step of its own");
       const step = valueFor(tool.step, args);
-      const life = new Life(this.#bridge, settingsOfStep({ ...step, signal: step.signal ?? options?.signal }));
+      const life = this.#lifeOf({ ...step, signal: step.signal ?? options?.signal });
       const attempt = await this.#begin(life);
       if (attempt.done) throw invalid(`${step.task}/${step.step} has finished, so the tool needs a step of its own`);
       // The step is never finished, so that a later call with other arguments is judged, and not handed this receipt.
@@ -103,6 +120,11 @@ export class Ledger {
    */
   async setProvider(provider: AnyProvider, options?: CallOptions): Promise<void> {
     this.#learnKind(provider);
+    const observer = this.#observer;
+    if (observer && !provider.version) {
+      observer.setLater("", (signal) => observer.ledger.setProvider(provider, { signal }));
+      return;
+    }
     const answer = await this.#bridge.send("setProvider", wireSettings(provider, this.#kinds.has(provider.name)), options);
     if (isCode(answer, "conflict") && !provider.version) this.#warn(`intentledger: the provider keeps its settings: ${answer.message}`);
     else must(answer);
@@ -116,7 +138,7 @@ export class Ledger {
     this.#learnKind(provider);
     let worker = this.#workers.get(provider.name);
     if (!worker?.running) {
-      worker = this.#current.run(undefined, () => new ChoreWorker(this.#bridge, provider as Provider, this.#warn));
+      worker = this.#current.run(undefined, () => new ChoreWorker(this.#bridge, provider as Provider, this.#warn, this.#observer !== undefined));
       this.#workers.set(provider.name, worker);
     }
     return worker;
@@ -131,6 +153,12 @@ export class Ledger {
       gate: oneOf("gate", settings.gate ?? "task", ["task", "step"]) === "step" ? Gate.STEP : Gate.TASK,
       settingsVersion: integer("version", settings.version ?? 0, 0n),
     };
+    const observer = this.#observer;
+    if (observer && !settings.version) {
+      const asked = structuredClone(settings);
+      observer.setLater(task, (signal) => observer.ledger.setTask(task, asked, { signal }));
+      return 0;
+    }
     return Number(must(await this.#bridge.send("setTask", request, options)).settingsVersion);
   }
 
@@ -174,8 +202,12 @@ export class Ledger {
     return correctByHand(this.#bridge, seen, right, note, options?.signal);
   }
 
-  /** Fails all requests with `closed`. Live attempts are not released: their leases run out. */
-  close(): Promise<void> {
+  /** Fails all requests with `closed`. Live attempts are not released: their leases run out. In observe-only mode it first waits up to two seconds for the last verdicts. */
+  async close(): Promise<void> {
+    if (this.#observer) {
+      await this.#observer.drain();
+      await this.#observer.ledger.close();
+    }
     return this.#bridge.close();
   }
 
@@ -196,9 +228,20 @@ export class Ledger {
     return this.#kinds.get(provider.name);
   }
 
+  #lifeOf(step: Step): Life {
+    const settings = settingsOfStep(step);
+    if (!this.#observer) return new Life(this.#bridge, settings);
+    const shadow = new Shadow(this.#observer, settings);
+    return new Life(new StandIn(this.#bridge, shadow), settings, shadow);
+  }
+
   async #begin(life: Life): Promise<Attempt | Finished> {
     try {
-      const begun = await life.begin();
+      const begun = await traced("begin", life, async (span) => {
+        const answer = await life.begin();
+        if (answer.done) span.set({ outcome: "finished" });
+        return answer;
+      });
       if (!begun.done) return new Attempt(life, begun, (provider) => this.#use(provider));
       life.dispose();
       return { done: true, result: this.#bridge.codec.decode(begun.result) };

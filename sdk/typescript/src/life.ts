@@ -1,7 +1,8 @@
 import { randomUUID } from "node:crypto";
-import type { Bridge, Method, RequestOf, ResponseOf } from "./bridge.js";
+import type { Channel, Method, RequestOf, ResponseOf } from "./bridge.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
+import type { Shadow } from "./observe/shadow.js";
 import { abortable, follow, GRACE_MS, ignore, lingering, now, onAbort, type Signal, Stop, within } from "./signals.js";
 import type { StepSettings } from "./step.js";
 import { freshUntil } from "./thread/messages.js";
@@ -11,6 +12,8 @@ import { Wait } from "./wait.js";
 export class Flight extends Stop {
   /** It holds a grant, so a release must wait for it. */
   calling = false;
+  /** For its claims. */
+  traceId = "";
 }
 
 const ENDED = new LedgerError("ended", "the attempt has finished or was released");
@@ -25,9 +28,9 @@ export class Life {
 
   readonly #ended = new Stop();
   readonly #deadline: number;
-  readonly #lease: number;
   readonly #flights = new Set<Flight>();
   readonly #cleanups: (() => void)[];
+  #lease: number;
   #onQuiet: (() => void)[] = [];
   #freshUntil = 0;
   /** Requests are out that would fence this epoch by succeeding. */
@@ -35,8 +38,10 @@ export class Life {
   #releasing = false;
 
   constructor(
-    readonly bridge: Bridge,
+    readonly bridge: Channel,
     readonly step: StepSettings,
+    /** Set in observe-only mode, where `bridge` is a stand-in for the ledger. It is told of each call. */
+    readonly observed?: Shadow,
   ) {
     this.ref = { task: step.task, step: step.step, epoch: 0n };
     this.#deadline = now() + step.deadlineMs;
@@ -61,19 +66,35 @@ export class Life {
 
   async begin(): Promise<BeginResponse> {
     const { task, step, leaseMs, takeover, rank, reopen } = this.step;
-    const request = { task, step, leaseMs, takeover, rank, reopen, attemptId: randomUUID() };
-    const options = { signal: this.signal, lease: { id: this.#lease, until: this.#deadline } };
+    let request = { task, step, leaseMs, takeover, rank, reopen, attemptId: randomUUID() };
     for (const wait = this.wait(this.signal); ; ) {
-      this.#freshUntil = freshUntil(now(), leaseMs);
-      const answer = await this.bridge.send("begin", { ...request, waitMs: wait.next() }, options);
-      // With `unresolved`, the step has finished and an effect of it is being cancelled.
-      if (!isCode(answer, "busy", "unresolved")) {
-        this.ref.epoch = must(answer).attempt?.epoch ?? 0n;
+      const sentAt = now();
+      this.#freshUntil = freshUntil(sentAt, leaseMs);
+      let answer = await this.bridge.send("begin", { ...request, waitMs: wait.next() }, { signal: this.signal, lease: { id: this.#lease, until: this.#deadline } });
+      // A lease cannot be renewed until the answer has come, so a slow node can use it up.
+      const late = now() - sentAt > leaseMs / 2;
+      if (late && !(answer instanceof LedgerError)) answer = await this.#unlessFenced(answer);
+      if (!(answer instanceof LedgerError)) {
+        this.ref.epoch = answer.attempt?.epoch ?? 0n;
         if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref);
         return answer;
       }
+      if (late && answer.code === "fenced") {
+        // That attempt has done nothing. Another may have followed it, which this one must not fence.
+        request = { ...request, takeover: false, attemptId: randomUUID() };
+        this.bridge.dropLease(this.#lease);
+        this.#lease = this.bridge.newLease(() => this.#hearFenced());
+      } else if (answer.code !== "busy" && answer.code !== "unresolved") {
+        throw answer; // With `unresolved`, the step has finished and an effect of it is being cancelled.
+      }
       await wait.again(answer);
     }
+  }
+
+  async #unlessFenced(begun: BeginResponse): Promise<BeginResponse | LedgerError> {
+    if (!begun.attempt) return begun;
+    const { fenced } = must(await this.bridge.send("renew", { attempts: [begun.attempt] }, { signal: this.signal }));
+    return fenced.length > 0 ? leaseLost(begun.attempt) : begun;
   }
 
   /** Sends an operation of this attempt, as Bridge.send does. */
@@ -200,9 +221,12 @@ export class Life {
     this.givenUp.abort(new LedgerError("deadline", `the attempt at ${task}/${step} passed its deadline of ${deadlineMs} ms`));
   }
 
-  /** Takes a renewal's word, unless the attempt may have fenced itself by finishing. A later renewal would say it again. */
+  /** Takes a renewal's word, unless the attempt is still beginning, or may have fenced itself by finishing. A later renewal would say it again. */
   #hearFenced(): void {
-    const { task, step, epoch } = this.ref;
-    if (this.#finishing === 0) this.end(new LedgerError("fenced", `FENCED: epoch ${epoch} of ${task}/${step} was superseded or lost its lease`));
+    if (this.#finishing === 0 && this.ref.epoch > 0n) this.end(leaseLost(this.ref));
   }
+}
+
+function leaseLost({ task, step, epoch }: Life["ref"]): LedgerError {
+  return new LedgerError("fenced", `FENCED: epoch ${epoch} of ${task}/${step} was superseded or lost its lease`);
 }

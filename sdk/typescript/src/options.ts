@@ -22,6 +22,13 @@ export interface LedgerOptions {
   codec?: Codec;
   /** Hears of failures in the background, such as a provider's check throwing. Default: console.warn. */
   warn?: (message: string) => void;
+  /**
+   * PROTECTS NOTHING. Every call goes out at once, whatever the ledger would say, and nothing is checked or cancelled. The calls
+   * that protection would have stopped go to `warn`, and are counted in `observed`. It is for a roll-out: see docs/observe-only.md.
+   */
+  observeOnly?: boolean;
+  /** @internal For the client that judges the calls of one in observe-only mode. */
+  background?: boolean;
   /** @internal A test's own ledger must not be given the key and the CA of a real one. */
   ignoreEnvironment?: boolean;
 }
@@ -31,6 +38,8 @@ const MIN_SILENCE_MS = 200;
 
 export function settingsOf(options: LedgerOptions): Settings {
   const variable = options.ignoreEnvironment ? () => undefined : environment;
+  // Such as the "false" of an environment variable.
+  if (![true, false, undefined].includes(options.observeOnly)) throw invalid("observeOnly must be true or false");
   const given = options.addrs ?? variable("INTENTLEDGER_ADDR") ?? "127.0.0.1:7400";
   const addrs = (typeof given === "string" ? given.split(",") : given).map(parseAddr);
   if (addrs.length === 0) throw invalid("addrs is empty: give the address of at least one node");

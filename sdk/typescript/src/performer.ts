@@ -13,8 +13,10 @@ import { isIntent, wireNeeds } from "./needs.js";
 import type { ProviderKind } from "./provider.js";
 import type { Requirements } from "./requires.js";
 import type { Resolver } from "./resolver.js";
+import type { Resumption } from "./resume.js";
 import { abortable, follow } from "./signals.js";
 import { afterCancelling, afterSwapping, displaces, type Follows, followsOf, inPlaceOf } from "./succession.js";
+import type { TraceSpan } from "./tracing.js";
 import type { Turns } from "./turns.js";
 
 /** An effect that has been checked and encoded, and is ready to be claimed. */
@@ -45,6 +47,7 @@ export class Performer {
     private readonly claimer: Claimer,
     private readonly turns: Turns,
     private readonly requirements: Requirements,
+    private readonly resumption: Resumption,
   ) {
     this.#caller = new Caller(life, resolver);
   }
@@ -56,16 +59,26 @@ export class Performer {
     return { intent: effect.intent, neededIntents: (effect.needs ?? []).filter(isIntent), slot, policy, follows: followsOf(effect, policy) };
   }
 
-  async perform<R>(flight: Flight, effect: Effect<R>, kind: ProviderKind | undefined): Promise<Performed<R>> {
+  async perform<R>(flight: Flight, effect: Effect<R>, kind: ProviderKind | undefined, span: TraceSpan): Promise<Performed<R>> {
     const plan = this.plan(effect);
     const { slot, policy } = plan;
+    span.set({ kind: plan.intent.kind, provider: slot.provider ?? "" });
     const course: Course = { follows: plan.follows };
     const toolCall = toolCallOf(this.life);
     const unfollow = follow(flight, toolCall?.signal);
     try {
       await this.#prepare(flight, effect);
-      if (toolCall) await toolCall.admit(plan, flight);
+      this.resumption.takeUp(effect.intent);
+      const earlier = await this.resumption.sinceAmended(plan, flight);
+      if (earlier) {
+        const handed = performed<R>({ granted: false, differs: false }, earlier);
+        toolCall?.performed(handed);
+        return handed;
+      }
+      if (this.resumption.repeatsItsBase(plan)) course.follows = undefined;
+      if (toolCall && !this.life.observed) await toolCall.admit({ ...plan, follows: course.follows }, flight);
       const answer = await this.turns.claiming([effect.intent], course.follows?.token, flight, () => this.#claim(flight, slot, policy, course));
+      this.life.observed?.called(plan, answer.claim.token);
       // A swap's caller must hear whether the old effect went, so its commit does not finish the step.
       const lastWord = effect.finish && policy !== "swap" ? (receipt: unknown) => this.#lastWord(effect, receipt as R) : undefined;
       const held = answer.granted ? await this.#caller.call(flight, answer, kind, (grant) => effect.call(grant), lastWord) : answer.claim;
@@ -84,15 +97,17 @@ export class Performer {
 
   async performAll<R>(flight: Flight, batch: Batch<R>, kind: ProviderKind | undefined): Promise<PromiseSettledResult<Performed<R>>[]> {
     if (typeof batch.call !== "function") throw invalid("the batch has no call");
-    const members = Array.from(batch.effects, (effect) => ({ slot: this.#slotOf(effect, batch.provider), policy: policyInBatch(effect) }));
+    const members = Array.from(batch.effects, (effect) => ({ intent: effect.intent, slot: this.#slotOf(effect, batch.provider), policy: policyInBatch(effect), follows: undefined }));
     if (members.length === 0) return [];
     const intents = batch.effects.map(({ intent }) => intent);
     const toolCall = toolCallOf(this.life);
     const unfollow = follow(flight, toolCall?.signal);
     try {
       await this.#prepare(flight, batch);
-      if (toolCall) await toolCall.admit(undefined, flight);
+      for (const intent of intents) this.resumption.takeUp(intent);
+      if (toolCall && !this.life.observed) await toolCall.admit(undefined, flight);
       const answers = await this.turns.claiming(intents, undefined, flight, () => this.#claimAll(flight, members));
+      for (const [i, member] of members.entries()) this.life.observed?.called(member, (answers[i] as Answer).claim.token);
       const group = answers.filter(({ granted }) => granted);
       const indexes = answers.flatMap(({ granted }, index) => (granted ? [index] : []));
       const call = (grants: Grant[]) => batch.call(grants.map((grant, i) => Object.assign(grant, { index: indexes[i] as number })));
@@ -145,6 +160,7 @@ export class Performer {
   async #claimOnce(flight: Flight, slot: Slot, course: Course): Promise<Answer> {
     const { follows } = course;
     if (follows?.how !== Succession.REPLACE) return this.claimer.claim(flight, { ...slot, follows });
+    await this.resumption.journalReplacement(follows.token, slot, flight);
     const lookAtBase = async () => {
       const base = await this.resolver.glance(follows.token);
       if (base?.state === "compensated") course.cancelled = base;
@@ -232,7 +248,7 @@ export function differing(held: Claim): LedgerError {
   return new LedgerError("differs", `DIFFERS: ${what}, ${why}; keep or replace it`, { claims: [held] });
 }
 
-function performed<R>({ granted, differs }: Answer, held: Claim): Performed<R> {
+function performed<R>({ granted, differs }: Pick<Answer, "granted" | "differs">, held: Claim): Performed<R> {
   return { receipt: held.receipt as R, claim: held as Claim<unknown, R>, existed: !granted, differs };
 }
 

@@ -1,5 +1,5 @@
 // Reads of a task's record, for the Ledger and for attempts.
-import type { Bridge } from "./bridge.js";
+import type { Channel } from "./bridge.js";
 import { type Claim, claimOf } from "./claim.js";
 import { must } from "./errors.js";
 import type { GetStandingResponse } from "./gen/intentledger/v1/ledger_pb.js";
@@ -30,7 +30,7 @@ export interface Entry {
   claim: Claim;
 }
 
-export async function readTask(bridge: Bridge, task: string, signal?: Signal): Promise<Task> {
+export async function readTask(bridge: Channel, task: string, signal?: Signal): Promise<Task> {
   const { budgets, open, settingsVersion } = must(await bridge.send("getTask", { task: text("task", task) }, { signal }));
   return {
     budgets: budgets.map(({ name, limit, reserved, spent }) => ({ name, limit: Number(limit), reserved: Number(reserved), spent: Number(spent) })),
@@ -39,7 +39,7 @@ export async function readTask(bridge: Bridge, task: string, signal?: Signal): P
   };
 }
 
-export async function readEffects(bridge: Bridge, task: string, after: number, signal?: Signal): Promise<Entry[]> {
+export async function readEffects(bridge: Channel, task: string, after: number, signal?: Signal): Promise<Entry[]> {
   const all: Entry[] = [];
   for (;;) {
     const request = { task: text("task", task), afterSeq: integer("after", all.at(-1)?.seq ?? after, 0n) };
@@ -49,7 +49,7 @@ export async function readEffects(bridge: Bridge, task: string, after: number, s
   }
 }
 
-export async function readStanding(bridge: Bridge, task: string, signal?: Signal): Promise<Standing> {
+export async function readStanding(bridge: Channel, task: string, signal?: Signal): Promise<Standing> {
   for (;;) {
     const pages: GetStandingResponse[] = [];
     for (let afterSeq = 0n; pages.length === 0 || afterSeq !== 0n; ) {
@@ -63,7 +63,7 @@ export async function readStanding(bridge: Bridge, task: string, signal?: Signal
   }
 }
 
-function standingOf(bridge: Bridge, pages: GetStandingResponse[]): Standing {
+function standingOf(bridge: Channel, pages: GetStandingResponse[]): Standing {
   const effects = pages.flatMap((page) => page.effects).map(({ claim, needs }) => Object.assign(claimOf(bridge.codec, claim), { needs }));
   const totals = new Map<string, number>();
   for (const { intent, amount } of effects) totals.set(intent.kind, (totals.get(intent.kind) ?? 0) + amount);

@@ -3,6 +3,7 @@ import { isControlFlow, LedgerError } from "./errors.js";
 import { covered, describeIntent, overlap } from "./intents.js";
 import type { Life } from "./life.js";
 import { readStanding } from "./reads.js";
+import type { Resumption } from "./resume.js";
 import type { Signal } from "./signals.js";
 
 /** For each failure of a perform, the ways to tell its attempt that the failure became advice. */
@@ -18,10 +19,14 @@ export class Requirements {
   /** The intents of calls that paused, or that failed where only a model was told. */
   readonly #undone: Intent[] = [];
 
-  constructor(private readonly life: Life) {}
+  constructor(
+    private readonly life: Life,
+    private readonly resumption: Resumption,
+  ) {}
 
   get any(): boolean {
-    return this.life.step.requires.length > 0 || this.#undone.length > 0;
+    if (this.life.observed) return false;
+    return this.life.step.requires.length > 0 || this.#undone.length > 0 || this.resumption.anyForgotten;
   }
 
   failed(intent: Intent, error: unknown): void {
@@ -37,8 +42,9 @@ export class Requirements {
     const { effects } = await readStanding(this.life.bridge, task, signal);
     const standing = effects.filter(({ state }) => state === "committed");
     const required = requires.find((need) => !covered(need, standing));
-    if (required) throw new LedgerError("unmet", `the step's need is unmet: ${task}/${step} requires ${describeIntent(required)}`);
+    if (required) throw new LedgerError("unmet", `the step's need is unmet: ${task}/${step} requires ${describeIntent(required)}`, { missing: required });
     const undone = this.#undone.find((intent) => !standing.some((effect) => overlap(intent, effect.intent)));
-    if (undone) throw new LedgerError("unmet", `the step's need is unmet: a call for ${describeIntent(undone)} was left undone in ${task}/${step}`);
+    if (undone) throw new LedgerError("unmet", `the step's need is unmet: a call for ${describeIntent(undone)} was left undone in ${task}/${step}`, { missing: undone });
+    await this.resumption.check(standing, signal);
   }
 }

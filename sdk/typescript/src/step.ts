@@ -17,7 +17,7 @@ export interface Step {
   rank?: number;
   /**
    * Bounds each wait for a live attempt, a closed gate, a slot being booked, a check or a
-   * cancellation; the refusal is then thrown. Default 60,000. With 0 nothing is waited for.
+   * cancellation; the refusal is then thrown. Default 90,000. With 0 nothing is waited for.
    */
   patienceMs?: number;
   /** Ends the attempt this long after it was asked for, even if it hangs or blocks the event loop. */
@@ -42,7 +42,7 @@ export function settingsOfStep(step: Step) {
     leaseMs: millis("leaseMs", step.leaseMs ?? 5_000, 1),
     takeover: step.takeover === true,
     rank: integer("rank", step.rank ?? 0, 0n),
-    patienceMs: millis("patienceMs", step.patienceMs ?? 60_000),
+    patienceMs: millis("patienceMs", step.patienceMs ?? 90_000),
     deadlineMs: step.deadlineMs === undefined ? Infinity : millis("deadlineMs", step.deadlineMs, 1),
     requires: Array.from(step.requires ?? [], checkedNeed),
     reopen: finishToReopen(step),

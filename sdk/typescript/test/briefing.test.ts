@@ -1,35 +1,21 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
-import { checkout } from "./cluster.js";
+import { casesOf, type GoldenClaim, internal, onTheWire } from "./golden.js";
 import { fixture } from "./hotel.js";
 
 interface Case {
   name: string;
   decisions: { key: string; value: string }[];
-  claims: { kind: string; subject?: string; span?: [number, number]; state: string; amount?: number; request?: string; receipt?: string }[];
+  claims: GoldenClaim[];
   text: string;
 }
 
-const internal = (file: string): Promise<unknown> => import(new URL(file, import.meta.resolve("intentledger")).href);
 const { briefing } = (await internal("briefing.js")) as { briefing: (decisions: object[], claims: object[]) => string };
-const { ClaimState } = (await internal("gen/intentledger/v1/ledger_pb.js")) as { ClaimState: Record<string, number> };
-const { cases } = JSON.parse(readFileSync(join(checkout, "test/conformance/briefing.json"), "utf8")) as { cases: Case[] };
 const { ledger, trip } = await fixture();
 
-assert.ok(cases.length > 0);
-for (const { name, decisions, claims, text } of cases) {
+for (const { name, decisions, claims, text } of casesOf("briefing.json") as Case[]) {
   test(`the briefing has the words of every SDK: ${name}`, () => {
-    const onTheWire = claims.map(({ kind, subject, span, state, amount = 0, request = "", receipt = "", ...rest }) => ({
-      ...rest,
-      intent: { kind, subject, span: span && { from: BigInt(span[0]), to: BigInt(span[1]) } },
-      state: ClaimState[state.toUpperCase()],
-      amount: BigInt(amount),
-      request: Buffer.from(request),
-      receipt: Buffer.from(receipt),
-    }));
-    assert.equal(briefing(decisions.map(({ key, value }) => ({ key, value: Buffer.from(value) })), onTheWire), text);
+    assert.equal(briefing(decisions.map(({ key, value }) => ({ key, value: Buffer.from(value) })), claims.map(onTheWire)), text);
   });
 }
 

@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager
 from typing import Any, Self, Unpack
 
 from . import _base
-from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
+from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job, settings_job
 from ._core import resolve, review
 from ._core import step as steps
 from ._core import task as tasks
@@ -18,6 +18,7 @@ from ._input import payload
 from ._model import Claim, Event, Intent, Performed, Standing, Task
 from ._options import EffectOptions, Item, Need
 from ._provider import Finding, Provider
+from ._tracing import span
 from ._values import decode
 from .errors import Finished, Refused
 
@@ -33,7 +34,8 @@ class AsyncAttempt(BaseAttempt):
         self, intent: Intent, call: Callable[[Grant], Awaitable[Any]], **options: Unpack[EffectOptions]
     ) -> Performed:
         """As `Attempt.perform`. `call` runs in this task."""
-        return await self._engine.arun(self._perform_job(intent, options), call)
+        with self._perform_span(intent, options) as traced:
+            return traced.performed(await self._engine.arun(self._perform_job(intent, options), call))
 
     async def perform_all(
         self,
@@ -43,7 +45,8 @@ class AsyncAttempt(BaseAttempt):
         provider: str | Provider,
     ) -> list[Performed | Refused]:
         """As `Attempt.perform_all`."""
-        return await self._engine.arun(self._perform_all_job(items, provider), call)
+        with self._span("perform_all"):
+            return await self._engine.arun(self._perform_all_job(items, provider), call)
 
     async def decide(self, key: str, value: Any, *, revise: bool = False) -> Any:
         """As `Attempt.decide`."""
@@ -59,13 +62,15 @@ class AsyncAttempt(BaseAttempt):
 
     async def cancel(self, token: str) -> Claim:
         """As `Attempt.cancel`."""
-        return await self._engine.arun(self._cancel_job(token))
+        with self._span("cancel", token=token):
+            return await self._engine.arun(self._cancel_job(token))
 
     async def finish(self, result: Any = None) -> Any:
         """As `Attempt.finish`."""
         stored = self._state.result
         if stored is None:
-            stored = await self._engine.arun(self._job(steps.finish, payload("result", result)))
+            with self._span("finish"):
+                stored = await self._engine.arun(self._job(steps.finish, payload("result", result)))
         return decode(stored)
 
     async def release(self) -> None:
@@ -118,11 +123,12 @@ class AsyncLedger(BaseLedger):
 
     async def begin(self, task: str, step: str, **options: Unpack[StepOptions]) -> AsyncAttempt:
         """As `Ledger.begin`."""
-        return AsyncAttempt(self._engine, await self._engine.arun(_base.begin_job(task, step, options)))
+        with span("begin", task, step):
+            return AsyncAttempt(self._engine, await self._engine.arun(_base.begin_job(task, step, options)))
 
     async def set_provider(self, provider: Provider, *, version: int | None = None) -> int:
         """As `Ledger.set_provider`."""
-        return await self._engine.arun(cluster_job(tasks.set_provider, provider, version))
+        return await self._engine.arun(settings_job("", version, tasks.set_provider, provider))
 
     async def serve(self, provider: Provider) -> AsyncWorker:
         """As `Ledger.serve`. The provider's coroutines run on this loop, and its other functions on threads."""
@@ -132,7 +138,7 @@ class AsyncLedger(BaseLedger):
         self, task: str, *, budgets: Mapping[str, int] | None = None, gate: tasks.Gate = "task", version: int = 0
     ) -> int:
         """As `Ledger.set_task`."""
-        return await self._engine.arun(cluster_job(tasks.set_task, task, budgets, gate, version))
+        return await self._engine.arun(settings_job(task, version, tasks.set_task, task, dict(budgets or {}), gate))
 
     async def get_task(self, task: str) -> Task:
         """As `Ledger.get_task`."""

@@ -1,28 +1,31 @@
 """What the blocking and the asyncio API share: their options, and the jobs that they hand to the core."""
 
 import asyncio
+import logging
 import os
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from contextvars import ContextVar
 from typing import Any, Never, Self, TypedDict, TypeVar
 
 from ._briefing import briefing
-from ._core import outcomes, resolve
+from ._core import observer, outcomes, resolve
 from ._core import step as steps
 from ._core.attempt import AttemptState, Step
 from ._core.effect import Effect
 from ._core.perform import perform, perform_all
 from ._core.scope import spawn
+from ._core.standin import begin_observed
 from ._core.turn import Member
 from ._core.worker import Server
 from ._engine import Engine, Job, Work
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._model import Claim, Intent, Performed
 from ._options import EffectOptions, Item, Need, effect_of, effects_of, need_messages
-from ._provider import Provider
+from ._provider import Provider, remember
 from ._settings import Settings
 from ._tool_call import tool_call
+from ._tracing import TraceSpan, span
 from ._values import decode
 from .errors import Ended, Invalid, LedgerError, Refused, Undone
 
@@ -39,7 +42,7 @@ class StepOptions(TypedDict, total=False):
     rank: int
     """The orchestrator's attempt number. One below a rank that was granted before is Fenced."""
     patience: float
-    """Bounds each wait for a live attempt, a gate, a slot, a check or a cancellation. Default 60."""
+    """Bounds each wait for a live attempt, a gate, a slot, a check or a cancellation. Default 90."""
     deadline: float | None
     """Ends the attempt this long after `begin` was called, so that one that hangs gives up its step."""
     reopen: Undone | int | None
@@ -63,6 +66,7 @@ class BaseLedger:
         ca: str | os.PathLike[str] | None = None,
         silence: float = 0.3,
         timeout: float = 30,
+        observe_only: bool = False,
     ) -> None:
         """Checks the options. It connects at first use.
 
@@ -73,13 +77,45 @@ class BaseLedger:
             ca: A PEM file to trust instead of the system's; it turns TLS on. Default: $INTENTLEDGER_CA.
             silence: How long a node may owe an answer and say nothing before its work goes to another.
             timeout: How long a request may go unanswered by all nodes before it is Unavailable.
+            observe_only: PROTECTS NOTHING. Every call goes out at once, whatever the ledger would say, and nothing
+                is checked or cancelled. The calls that protection would have stopped are logged, and counted in
+                `observed`. It is for a roll-out: see docs/observe-only.md.
         """
-        self._engine = Engine(Settings(addresses, key, ca, silence, timeout))
+        self._engine = Engine(Settings(addresses, key, ca, silence, timeout, observe_only))
+        if observe_only:
+            logging.getLogger("intentledger").warning(observer.WARNING)
+
+    @property
+    def observed(self) -> dict[str, int]:
+        """In observe-only mode, the number of calls by what protection would have done.
+
+        That is "granted", "repeat", "finished", "replaced", a refusal's name such as "differs", or "unjudged"
+        if the ledger could not tell. A call is counted a moment after it has started.
+        """
+        return dict(self._engine.observed)
 
 
 def begin_job(task: str, name: str, options: StepOptions) -> Work[AttemptState]:
     step = Step(task, name, **options)
-    return lambda job: steps.begin(job.cluster, job.renewer, job.scope, step)
+
+    async def begin(job: Job) -> AttemptState:
+        if job.observer is not None:
+            return await begin_observed(job.observer, job.scope, step)
+        return await steps.begin(job.cluster, job.renewer.add, job.scope, step)
+
+    return begin
+
+
+def settings_job(task: str, version: int | None, request: Callable[..., Awaitable[int]], *args: object) -> Work[int]:
+    """In observe-only mode, settings that name no version are sent in the background."""
+
+    async def send(job: Job) -> int:
+        if job.observer is None or version:
+            return await job.scope.wait(request(job.cluster, *args, version))
+        job.observer.set_later(task, lambda: request(job.cluster, *args, version))
+        return 0
+
+    return send
 
 
 def cluster_job(request: Callable[..., Awaitable[T]], *args: object) -> Work[T]:
@@ -89,6 +125,9 @@ def cluster_job(request: Callable[..., Awaitable[T]], *args: object) -> Work[T]:
 def serve_job(provider: Provider, user_loop: asyncio.AbstractEventLoop | None) -> Work[Server]:
     async def start(job: Job) -> Server:
         server = Server(job.cluster, provider, user_loop)
+        if job.observer is not None:  # It calls no provider by itself.
+            remember(provider)
+            return server
         await job.scope.wait(server.start())
         job.scope.on_cancel(lambda: spawn(server.stop()))  # The caller gave up before it had the worker.
         return server
@@ -152,6 +191,15 @@ class BaseAttempt:
 
     def _over(self) -> bool:
         return self._state.result is not None or self._engine.closed or self._state.pid != os.getpid()
+
+    def _span(self, name: str, **attributes: str) -> AbstractContextManager[TraceSpan]:
+        return span(name, self.task, self.step, **attributes)
+
+    def _perform_span(self, intent: Intent, options: EffectOptions) -> AbstractContextManager[TraceSpan]:
+        provider = options.get("provider")  # Neither it nor the intent has been checked yet.
+        return self._span(
+            "perform", kind=getattr(intent, "kind", ""), provider=getattr(provider, "name", str(provider))
+        )
 
     def _effect(self, intent: Intent, options: EffectOptions) -> Effect:
         return effect_of(self._state.ref, intent, options)

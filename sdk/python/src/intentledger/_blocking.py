@@ -7,7 +7,7 @@ from contextlib import ExitStack
 from typing import Any, Self, Unpack
 
 from . import _base
-from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
+from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job, settings_job
 from ._core import resolve, review
 from ._core import step as steps
 from ._core import task as tasks
@@ -18,6 +18,7 @@ from ._input import payload
 from ._model import Claim, Event, Intent, Performed, Standing, Task
 from ._options import EffectOptions, Item, Need
 from ._provider import Finding, Provider
+from ._tracing import span
 from ._values import decode
 from .errors import Finished, Invalid, Refused
 
@@ -41,7 +42,8 @@ class Attempt(BaseAttempt):
         """
         if inspect.iscoroutinefunction(call):
             raise Invalid("the call is async, so it needs an attempt from an AsyncLedger")
-        return self._engine.run(self._perform_job(intent, options), call)
+        with self._perform_span(intent, options) as traced:
+            return traced.performed(self._engine.run(self._perform_job(intent, options), call))
 
     def perform_all(
         self, items: Sequence[Item], call: Callable[[list[Grant]], Sequence[Any]], *, provider: str | Provider
@@ -55,7 +57,8 @@ class Attempt(BaseAttempt):
         """
         if inspect.iscoroutinefunction(call):
             raise Invalid("the call is async, so it needs an attempt from an AsyncLedger")
-        return self._engine.run(self._perform_all_job(items, provider), call)
+        with self._span("perform_all"):
+            return self._engine.run(self._perform_all_job(items, provider), call)
 
     def decide(self, key: str, value: Any, *, revise: bool = False) -> Any:
         """Journals a choice unless one is journaled under the key, and returns the one that stands.
@@ -81,7 +84,8 @@ class Attempt(BaseAttempt):
 
     def cancel(self, token: str) -> Claim:
         """Has any effect of the task undone, and returns once its slot is free. Raises Kept if it stands."""
-        return self._engine.run(self._cancel_job(token))
+        with self._span("cancel", token=token):
+            return self._engine.run(self._cancel_job(token))
 
     def finish(self, result: Any = None) -> Any:
         """Stores the step's result once the other calls have returned, and returns it as a retry would see it.
@@ -91,7 +95,8 @@ class Attempt(BaseAttempt):
         """
         stored = self._state.result
         if stored is None:
-            stored = self._engine.run(self._job(steps.finish, payload("result", result)))
+            with self._span("finish"):
+                stored = self._engine.run(self._job(steps.finish, payload("result", result)))
         return decode(stored)
 
     def release(self) -> None:
@@ -144,7 +149,8 @@ class Ledger(BaseLedger):
 
     def begin(self, task: str, step: str, **options: Unpack[StepOptions]) -> Attempt:
         """Starts an attempt, which the caller must finish or release. Raises Finished if the step is done."""
-        return Attempt(self._engine, self._engine.run(_base.begin_job(task, step, options)))
+        with span("begin", task, step):
+            return Attempt(self._engine, self._engine.run(_base.begin_job(task, step, options)))
 
     def set_provider(self, provider: Provider, *, version: int | None = None) -> int:
         """Creates a provider or replaces its settings. It takes an operator's key.
@@ -153,7 +159,7 @@ class Ledger(BaseLedger):
         that has none, takes that `version`. With none this logs a warning and changes nothing, so that an old
         worker can still start. With another it raises Conflict.
         """
-        return self._engine.run(cluster_job(tasks.set_provider, provider, version))
+        return self._engine.run(settings_job("", version, tasks.set_provider, provider))
 
     def serve(self, provider: Provider) -> Worker:
         """Runs a provider's checks and cancellations in the background. Any number of processes may."""
@@ -162,8 +168,11 @@ class Ledger(BaseLedger):
     def set_task(
         self, task: str, *, budgets: Mapping[str, int] | None = None, gate: tasks.Gate = "task", version: int = 0
     ) -> int:
-        """Replaces the settings of that `version`, and returns the new one. Repeating what stands always succeeds."""
-        return self._engine.run(cluster_job(tasks.set_task, task, budgets, gate, version))
+        """Replaces the settings of that `version`, and returns the new one.
+
+        Repeating what stands, or the task's first settings, changes nothing and always succeeds.
+        """
+        return self._engine.run(settings_job(task, version, tasks.set_task, task, dict(budgets or {}), gate))
 
     def get_task(self, task: str) -> Task:
         """An unknown task is empty."""

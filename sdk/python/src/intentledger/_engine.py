@@ -12,6 +12,7 @@ import queue
 import selectors
 import threading
 import weakref
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
 from concurrent.futures import Future
 from contextlib import asynccontextmanager, contextmanager, suppress
@@ -21,6 +22,7 @@ from typing import Any, NamedTuple, TypeVar
 from ._core.call import Abandoned, Call, Unsent
 from ._core.cluster import Cluster
 from ._core.leases import Renewer
+from ._core.observer import Observer
 from ._core.scope import GRACE, Scope
 from ._settings import Settings
 from .errors import Ended
@@ -37,6 +39,7 @@ class Job:
     renewer: Renewer
     scope: Scope
     post: Callable[[Mail], object]
+    observer: Observer | None
 
 
 Work = Callable[[Job], Coroutine[Any, Any, T]]
@@ -54,8 +57,9 @@ while_waiting: contextvars.ContextVar[Pulse] = contextvars.ContextVar("intentled
 class _CoreThread:
     """The core of one client in one process."""
 
-    def __init__(self, settings: Settings) -> None:
-        self._settings = settings
+    def __init__(self, settings: Settings, observed: Counter[str]) -> None:
+        self._settings, self._observed = settings, observed
+        self._observer: Observer | None = None
         self._jobs: dict[asyncio.Task[Any], Scope] = {}
         # A forked child would share an epoll instance, and its clean-up would unregister the parent's sockets.
         self._selector = getattr(selectors, "PollSelector", selectors.SelectSelector)()
@@ -72,8 +76,12 @@ class _CoreThread:
     async def _main(self) -> None:
         self._cluster = Cluster(self._settings)
         self._renewer = Renewer(self._cluster)
+        if self._settings.observe_only:
+            self._observer = Observer(self._cluster, self._renewer, self._observed)
         self._ready.set()
         await self._closing.wait()
+        if self._observer is not None:
+            await self._observer.drain()
         closed = Ended("the client is closed")
         self._renewer.close(closed)
         for scope in list(self._jobs.values()):
@@ -88,7 +96,7 @@ class _CoreThread:
                 task.exception()  # A caller that has gone leaves it unread, which is no cause for a log.
             post(task)
 
-        task = asyncio.create_task(work(Job(self._cluster, self._renewer, scope, post)))
+        task = asyncio.create_task(work(Job(self._cluster, self._renewer, scope, post, self._observer)))
         self._jobs[task] = scope
         task.add_done_callback(ended)
 
@@ -112,6 +120,7 @@ class Engine:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
         self.closed = False
+        self.observed: Counter[str] = Counter()
         self._core: _CoreThread | None = None
         self._enter_process()
         _engines.add(self)
@@ -150,7 +159,7 @@ class Engine:
                 if self.closed:
                     raise Ended("the client is closed")
                 if self._core is None:
-                    self._core = _CoreThread(self._settings)
+                    self._core = _CoreThread(self._settings, self.observed)
                     atexit.register(self.close)
                 core = self._core
                 core.loop.call_soon_threadsafe(core.launch, work, scope, post, context=contextvars.Context())

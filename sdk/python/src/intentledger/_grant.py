@@ -3,11 +3,19 @@
 import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from typing import Any
+from typing import Any, TypeVar
 
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._model import Amended, Claim
-from .errors import Ended
+from .errors import Ended, Invalid
+
+E = TypeVar("E", Claim, Amended)
+
+
+def _all_known(name: str, effects: list[E]) -> list[E]:
+    if not all(effect.token for effect in effects):
+        raise Invalid(f"grant.{name} has an effect that this attempt did not make, so observe-only mode cannot show it")
+    return effects
 
 
 class Grant:
@@ -29,10 +37,7 @@ class Grant:
         self.charged: int | None = None
         """Set this to the actual amount, if it is not the one that was claimed."""
         self._stop: Future[Exception] = Future()
-        self.needs: list[Claim] = []
-        """The effects that the call needs, oldest first, with their receipts and actual amounts."""
-        self.amended: list[Amended] = []
-        """For an amendment: the effect that it changes, and the amendments since, in order."""
+        self._needs: list[Claim] = []
         self._claim: Claim | None = None
 
     @classmethod
@@ -42,11 +47,21 @@ class Grant:
         for answer in answers:
             claim = Claim(answer.claim)
             grant = cls(claim.token, claim.fence, needs_token=needs_token)
-            grant._claim, grant.amended, grant.needs = claim, claim.amended, [Claim(c) for c in answer.needs]
+            grant._claim, grant._needs = claim, [Claim(c) for c in answer.needs]
             if grants:
                 grant._first, grant._stop = grants[0]._first, grants[0]._stop
             grants.append(grant)
         return grants
+
+    @property
+    def needs(self) -> list[Claim]:
+        """The effects that the call needs, oldest first, with their receipts and actual amounts."""
+        return _all_known("needs", self._needs)
+
+    @property
+    def amended(self) -> list[Amended]:
+        """For an amendment: the effect that it changes, and the amendments since, in order."""
+        return _all_known("amended", [] if self._claim is None else self._claim.amended)
 
     @property
     def request(self) -> Any:

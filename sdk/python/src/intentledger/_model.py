@@ -100,6 +100,8 @@ class Claim:
         self.disputed = message.disputed
         """That was said of a part of this amended effect, so a person must look."""
         self.grouped = message.grouped
+        self.trace_id = message.trace_id
+        """Of the OpenTelemetry trace in which it was claimed, or empty."""
         base = message.follows
         self.follows = None if base is None else Follows(base.token, cast(Any, base.how.name.lower()))
         self.amended = [Amended(part.token, decode(part.receipt), part.amount) for part in message.amended]

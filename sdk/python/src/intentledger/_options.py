@@ -9,6 +9,7 @@ from ._gen.intentledger.v1 import ledger_pb as pb
 from ._input import checked_intent, payload, whole
 from ._model import Claim, IfDiffers, Intent, Performed
 from ._provider import Provider, needs_token
+from ._tracing import trace_id
 from .errors import Invalid
 
 Ref = str | Claim | Performed
@@ -73,6 +74,7 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
         budget=options.get("budget", ""),
         amount=whole("amount", options.get("amount", 0)),
         strict=True,
+        trace_id=trace_id(),
         decisions=[pb.Decision(key=k, value=payload("decision", v)) for k, v in options.get("decisions", {}).items()],
         needs=need_messages(options.get("needs", ())),
         cancel_on_loss=on_loss == "cancel",

@@ -51,7 +51,11 @@ class Settings:
         ca: str | os.PathLike[str] | None,
         silence: float,
         timeout: float,
+        observe_only: bool = False,
     ) -> None:
+        if not isinstance(observe_only, bool):  # Such as the "false" of an environment variable.
+            raise Invalid(f"observe_only must be True or False, not {observe_only!r}")
+        self.observe_only = observe_only
         if addresses is None:
             addresses = os.environ.get("INTENTLEDGER_ADDR") or "127.0.0.1:7400"
         names = addresses.split(",") if isinstance(addresses, str) else addresses

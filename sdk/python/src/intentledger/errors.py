@@ -1,12 +1,15 @@
-"""What the SDK raises. `str(error)` is for logs, and a refusal's `advice` is for a model."""
+"""What the SDK raises. `str(error)` is for logs, and a refusal's `advice` is for a model.
 
-import json
+test/conformance/advice.json holds every SDK to the same advice.
+"""
+
+import re
 from collections.abc import Sequence
 from typing import Any, ClassVar
 
+from ._briefing import DATA_NOTICE, LINES_SHOWN, as_data, bullets, claim_line, intent_line
 from ._model import Claim, Intent
 
-_CLAIMS_SHOWN, _CHARACTERS_SHOWN = 5, 160
 MEND_UNFOUNDED = "Cancel it, amend it, or keep it and name what it is for now."
 
 
@@ -56,6 +59,8 @@ class Fenced(LedgerError):
 class TaskClosed(LedgerError):
     """The task has ended for good. Do not retry."""
 
+    advice = "This task has been closed. Do nothing more for it."
+
 
 class Finished(LedgerError):
     """`begin` found the step already done."""
@@ -88,12 +93,11 @@ class Refused(LedgerError):
     @property
     def advice(self) -> str:
         """What happened and what to do next, in words for a model."""
-        lines = [self._headline(), *(f"- {describe(c)}" for c in self.claims[:_CLAIMS_SHOWN])]
-        if len(self.claims) > _CLAIMS_SHOWN:
-            lines.append(f"- and {len(self.claims) - _CLAIMS_SHOWN} more")
-        lines += (f"This stands now: {describe(c)}" for c in self.standing[:_CLAIMS_SHOWN])
+        lines = [self._headline(), *bullets([describe(c) for c in self.claims])]
+        lines += (f"This stands now: {describe(c)}" for c in self.standing[:LINES_SHOWN])
         lines += (f"This was cancelled to make room, and no longer stands: {describe(c)}" for c in self.cancelled)
-        return "\n".join(lines)
+        text = "\n".join(lines)
+        return f"{text}\n{DATA_NOTICE}" if "<data>" in text else text
 
     def _headline(self) -> str:
         return self._advice
@@ -110,6 +114,11 @@ class Unresolved(Refused):
 
     _advice = "The outcome of the actions below is not known yet. Do not try an alternative; try again later."
 
+    def _headline(self) -> str:
+        if self.standing:
+            return "The new one was made, and the old one, below, is still being cancelled. Do not book again."
+        return self._advice
+
 
 class Parked(Unresolved):
     """An Unresolved that outlasted the step's patience with a claim still in doubt."""
@@ -125,7 +134,7 @@ class Conflict(Refused):
     """From `set_provider`: the version of the settings that stand."""
 
     def _headline(self) -> str:
-        if any(c.state in ("cancelling", "compensated") for c in self.claims):
+        if any(c.state in ("cancelling", "compensated", "amended") for c in self.claims):
             return "Not done: another request has already changed what is below. Do not book again; tell the user."
         if any(c.pending for c in self.claims):
             return "Not done: it conflicts with what is below, which its provider has yet to confirm. Try again later."
@@ -155,7 +164,7 @@ class OverBudget(Refused):
     _advice = "Not done: it is over the budget. Choose something cheaper, or cancel something else."
 
     def _headline(self) -> str:
-        return f"{self._advice} {self.args[0]}"  # The ledger's message has the figures.
+        return f"{self._advice} {as_data(self.args[0])}"  # The ledger's message has the figures.
 
 
 class Kept(Refused):
@@ -177,7 +186,7 @@ class NotPerformed(Refused):
     def _headline(self) -> str:
         # Only a decline's words were written to be shown. Other errors may hold URLs or keys.
         said = str(self.__cause__) if isinstance(self.__cause__, Declined) else ""
-        return f"{self._advice} Its reason: {_quote(said)}" if said else self._advice
+        return f"{self._advice} Its reason: {as_data(said)}" if said else self._advice
 
 
 class Undone(Refused):
@@ -206,8 +215,9 @@ class Unmet(Refused):
     _advice = "Not finished: this is still to be done:"
 
     def __init__(self, intents: Sequence[Intent | None], result: Any = None) -> None:
-        self._missing = "; ".join(map(_describe_need, intents[:_CLAIMS_SHOWN]))
-        super().__init__(f"UNMET: the step cannot finish without {self._missing}")
+        self._missing = "; ".join(map(_describe_need, intents[:LINES_SHOWN]))
+        in_plain_quotes = re.sub("</?data>", '"', self._missing)
+        super().__init__(f"UNMET: the step cannot finish without {in_plain_quotes}")
         self.intents = list(intents)
         """What is missing. None stands for a call whose arguments made no intent."""
         self.result = result
@@ -237,7 +247,7 @@ class NeedsUnmet(Unmet):
 
     def _headline(self) -> str:
         if not self.claims:  # The ledger's message names the kind.
-            return f"Not done: something else must be done first. {self.args[0]}"
+            return f"Not done: something else must be done first. {as_data(self.args[0])}"
         if self.may_pass:
             return "Not done: it needs what is below, which is not confirmed yet. Try again later."
         if any(c.disputed for c in self.claims):
@@ -252,27 +262,17 @@ class Unfounded(Refused):
 
 
 def _describe_need(intent: Intent | None) -> str:
-    if intent is None:
-        return "a call that was refused for its arguments"
-    return _describe_intent(intent) + ("" if intent.span is None else " from {} to {}".format(*intent.span))
-
-
-def _describe_intent(intent: Intent) -> str:
-    return _quote(intent.kind) + (f" for {_quote(intent.subject)}" if intent.subject else "")
-
-
-def _quote(value: object) -> str:
-    """As JSON, so that a provider's text cannot pass for a line of ours."""
-    text = json.dumps(value, ensure_ascii=False, default=repr)
-    return text if len(text) <= _CHARACTERS_SHOWN else text[:_CHARACTERS_SHOWN] + "…"
+    return "a call that was refused for its arguments" if intent is None else intent_line(intent)
 
 
 def describe(claim: Claim) -> str:
     """One line about a claim, for a model."""
-    text = _describe_intent(claim.intent)
-    flags = [flag for flag in ("pending", "unfounded", "ended", "disputed") if getattr(claim, flag)]
-    text += f" at {_quote(claim.provider)} ({', '.join([claim.state.replace('_', ' '), *flags])}), token {claim.token}"
-    for name, value in (("request", claim.request), ("receipt", claim.receipt)):
-        if value is not None:
-            text += f", {name} {_quote(value)}"
-    return text
+    return claim_line(claim, claim.state.replace("_", " "))
+
+
+def name_of(error: BaseException) -> str:
+    """A short name, such as "over_budget", that is the same in every SDK."""
+    if not isinstance(error, LedgerError):
+        return "error"
+    kind = next((kind for kind in (Unresolved, Unmet, Ended) if isinstance(error, kind)), type(error))
+    return re.sub(r"\B([A-Z])", r"_\1", kind.__name__).lower()

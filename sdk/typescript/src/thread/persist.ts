@@ -1,7 +1,7 @@
 import { Code } from "@connectrpc/connect";
 import { invalid, LedgerError } from "../errors.js";
 import type { Op, Result } from "../gen/intentledger/v1/stream_pb.js";
-import { type Signal, sleep, within } from "../signals.js";
+import { now, type Signal, sleep, within } from "../signals.js";
 import type { Cluster } from "./cluster.js";
 import type { Link } from "./link.js";
 import type { Settings } from "./messages.js";
@@ -24,8 +24,7 @@ export async function persist(cluster: Cluster, settings: Settings, op: Op, sign
   if (op.request.case === "setTask" && Object.keys(op.request.value.budgets).length > MAX_BUDGETS) {
     return invalid("budgets has far more entries than the limit");
   }
-  const waitMs = op.request.value && "waitMs" in op.request.value ? op.request.value.waitMs : 0;
-  const limitMs = Math.min(waitMs + settings.retryMs, 2 ** 31 - 1);
+  const limitMs = Math.min(waitMsOf(op) + settings.retryMs, 2 ** 31 - 1);
   const outcome = await within(limitMs, signal, (limited) => retry(cluster, settings, op, size, limited));
   return outcome ?? (signal.aborted ? undefined : new LedgerError("unavailable", `no node answered in ${limitMs} ms`));
 }
@@ -33,6 +32,7 @@ export async function persist(cluster: Cluster, settings: Settings, op: Op, sign
 async function retry(cluster: Cluster, settings: Settings, op: Op, size: number, signal: Signal): Promise<Result | LedgerError | undefined> {
   const failures = { links: 0, denials: 0, unavailable: 0, overloaded: 0 };
   const task = taskOf(op);
+  const waitUntil = now() + waitMsOf(op);
   let last: LedgerError | undefined;
   let avoid: Link | undefined;
   while (!signal.aborted) {
@@ -46,7 +46,7 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
     // Several nodes in a row are seldom dead. More likely the request takes longer to
     // upload than the silence limit, and would go round them for ever.
     if (failures.links > 1) link.excuse(settings.silenceMs << Math.min(failures.links - 2, 6));
-    const result = await link.exchange(op, size, signal);
+    const result = await link.exchange(last ? withWaitUntil(op, waitUntil) : op, size, signal);
     if (!result) break;
     if (result instanceof LedgerError) {
       last = result;
@@ -73,6 +73,17 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
     }
   }
   return last;
+}
+
+function waitMsOf({ request: { value } }: Op): number {
+  return value && "waitMs" in value ? value.waitMs : 0;
+}
+
+/** Takes the time spent off a request's wait, which would otherwise start again at each node. A poll spends nobody's patience. */
+function withWaitUntil(op: Op, until: number): Op {
+  if (waitMsOf(op) === 0 || op.request.case === "pollChores") return op;
+  const value = { ...op.request.value, waitMs: Math.max(Math.floor(until - now()), 0) };
+  return { ...op, request: { ...op.request, value } as Op["request"] };
 }
 
 function taskOf({ request: { value } }: Op): string | undefined {

@@ -20,7 +20,7 @@ import (
 )
 
 type command struct {
-	ID, N, Target, Ms, Limit                                int64
+	ID, N, Target, Ms, Limit, Calls                         int64
 	Op, Attempt, Task, Step, Kind, Subject, Budget          string
 	Provider, Request, Receipt, Result, Key, Value          string
 	Token, Outcome, Error, Fail, Requires, Cancel, Corrects string
@@ -63,11 +63,7 @@ var errOwn = errors.New("that needs a manager")
 
 func main() {
 	d := &driver{}
-	ledger, err := client.New(client.Options{Addrs: strings.Split(os.Getenv("INTENTLEDGER_ADDR"), ","), WallClock: d.wallClock})
-	if err != nil {
-		log.Fatal(err)
-	}
-	d.ledger = ledger
+	d.connect(false)
 	for in := json.NewDecoder(os.Stdin); ; {
 		var c command
 		if in.Decode(&c) != nil {
@@ -91,6 +87,28 @@ func main() {
 			reply["id"] = c.ID
 			d.write(reply)
 		}()
+	}
+}
+
+func (d *driver) connect(observeOnly bool) {
+	addrs := strings.Split(os.Getenv("INTENTLEDGER_ADDR"), ",")
+	ledger, err := client.New(client.Options{Addrs: addrs, WallClock: d.wallClock, ObserveOnly: observeOnly})
+	if err != nil {
+		log.Fatal(err)
+	}
+	d.ledger = ledger
+}
+
+// observed waits until that many calls have been counted.
+func (d *driver) observed(calls int64) object {
+	for ; ; time.Sleep(5 * time.Millisecond) {
+		counts, total := object{}, int64(0)
+		for verdict, n := range d.ledger.Observed() {
+			counts[verdict], total = n, total+int64(n)
+		}
+		if total >= calls {
+			return counts
+		}
 	}
 }
 
@@ -203,6 +221,10 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	case "late_read":
 		_, err := d.unread.Load().ReadToken()
 		return object{"sealed": errors.Is(err, client.ErrSealed)}, nil
+	case "observe":
+		d.connect(true)
+	case "observed":
+		return d.observed(c.Calls), nil
 	case "clock":
 		d.clockErrorMs.Store(c.Ms)
 	case "settle":
@@ -226,7 +248,7 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	case "cancel":
 		_, err = a.Cancel(ctx, c.Token)
 	case "set_task":
-		_, err = d.ledger.SetTask(ctx, c.Task, client.TaskSettings{Budgets: map[string]int64{c.Budget: c.Limit}})
+		_, err = d.ledger.SetTask(ctx, c.Task, client.TaskSettings{Budgets: map[string]int64{c.Budget: c.Limit}, Version: c.Version})
 	case "set_provider":
 		err = d.ledger.SetProvider(ctx, d.provider(c))
 	case "serve":

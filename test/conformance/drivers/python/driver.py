@@ -233,6 +233,7 @@ async def sdk(function, *args, **kwargs):
 
 
 async def do(c):
+    global ledger
     a = attempts.get(c.get("attempt"))
     step = options(c, "lease_ms", "takeover", "rank", "patience_ms", "deadline_ms")
     if "requires" in c:
@@ -283,13 +284,19 @@ async def do(c):
         case "cancel":
             await sdk(a.cancel, c["token"])
         case "set_task":
-            await sdk(ledger.set_task, c["task"], budgets={c["budget"]: c["limit"]})
+            await sdk(ledger.set_task, c["task"], budgets={c["budget"]: c["limit"]}, **options(c, "version"))
         case "serve":
             provider = provider_of(c)
             await sdk(ledger.set_provider, provider)
             await sdk(ledger.serve, provider)
         case "set_provider":
             await sdk(ledger.set_provider, provider_of(c), **options(c, "version"))
+        case "observe":
+            ledger = type(ledger)(observe_only=True)
+        case "observed":
+            while sum(ledger.observed.values()) < c["calls"]:
+                await asyncio.sleep(0.005)
+            return ledger.observed
         case "clock":
             time.time = lambda: true_time() + c.get("ms", 0) / 1000
         case "block":

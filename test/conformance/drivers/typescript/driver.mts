@@ -1,6 +1,7 @@
 // The conformance driver of the TypeScript SDK. ../../README.md has the protocol.
 // `npm run conformance` in sdk/typescript builds and runs it.
 import { createInterface } from "node:readline";
+import { setTimeout } from "node:timers/promises";
 import { type Attempt, type Claim, Declined, type Effect, EndedAtProvider, fencingCheck, type Finding, type Grant, idempotentCheck } from "intentledger";
 import { Ledger, LedgerError, nights, Pending, type Policy, type Provider, type ReportOutcome, type Step } from "intentledger";
 
@@ -9,13 +10,13 @@ type OptionalText = "subject" | "budget" | "result" | "check_in" | "check_out" |
 type TripText = "needs" | "needs_kind" | "replaces" | "amends";
 type OptionalNumber = "pending_check_ms" | "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms" | "version" | "key_life_ms" | "margin_ms";
 type Command = Record<Text, string> &
-  Record<"id" | "n" | "target" | "ms" | "limit", number> &
+  Record<"id" | "n" | "target" | "ms" | "limit" | "calls", number> &
   Partial<Record<OptionalText | TripText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined" | "wait" | "reopen" | "pending", boolean>> & {
     if_differs?: Policy;
     on_loss?: "cancel";
   };
 
-const ledger = new Ledger();
+let ledger = new Ledger();
 const attempts = new Map<string, Attempt>();
 const answers = new Map<number, (answer: Command) => void>();
 const aborts = new Map<number, AbortController>();
@@ -144,7 +145,7 @@ async function onLedger(c: Command): Promise<object | undefined> {
       return { result };
     }
     case "set_task":
-      await ledger.setTask(c.task, { budgets: { [c.budget ?? ""]: c.limit } });
+      await ledger.setTask(c.task, { budgets: { [c.budget ?? ""]: c.limit }, version: c.version });
       return;
     case "effects":
       return { states: (await ledger.effects(c.task)).map(({ claim }) => claim.state) };
@@ -162,6 +163,12 @@ async function onLedger(c: Command): Promise<object | undefined> {
       await ledger.setProvider(providerOf(c));
       ledger.serve(providerOf(c));
       return;
+    case "observe":
+      ledger = new Ledger({ observeOnly: true });
+      return;
+    case "observed":
+      while (Object.values(ledger.observed).reduce((sum, n) => sum + n, 0) < c.calls) await setTimeout(5);
+      return ledger.observed;
     case "clock":
       Date.now = () => trueNow() + c.ms;
       return;

@@ -18,6 +18,7 @@ from .._model import Claim, Intent
 from ..errors import Ended, Fenced, Invalid, TaskClosed, Unavailable, Undone
 from .cluster import Cluster, R
 from .drift import DriftGuard
+from .effect import Effect
 from .leases import Lease
 from .required import Required
 from .scope import GRACE, Scope
@@ -25,6 +26,9 @@ from .wait import Wait
 
 UNANSWERED = (Ended, Unavailable)
 """After these an operation may have landed, or may still."""
+
+REPLACING = "intentledger/replacing/"
+"""With an effect's token, the key of a decision that every SDK journals before it has that cancelled to make room."""
 
 
 @dataclass(frozen=True)
@@ -34,7 +38,7 @@ class Step:
     lease: float = 5
     takeover: bool = False
     rank: int = 0
-    patience: float = 60
+    patience: float = 90
     deadline: float | None = None
     requires: Sequence[Intent] = ()
     allow_undone: bool | None = None
@@ -58,6 +62,12 @@ class Step:
         return self.reopen.finish if isinstance(self.reopen, Undone) else self.reopen or 0
 
 
+def _replacements(decisions: Sequence[pb.Decision]) -> dict[str, pb.Intent]:
+    """The intent of each, by the token of the old effect."""
+    begun = (d for d in decisions if d.key.startswith(REPLACING))
+    return {d.key.removeprefix(REPLACING): pb.Intent.from_json(d.value) for d in begun}
+
+
 class AttemptState:
     def __init__(self, cluster: Cluster, step: Step, begun: pb.BeginResponse, sent: float) -> None:
         assert begun.attempt is not None
@@ -70,6 +80,12 @@ class AttemptState:
         self.unsettled = [c.token for c in self.inherited.values() if c.state != "committed"]
         self.drift = DriftGuard(self.earlier)
         self.required = Required([checked_intent(intent) for intent in step.requires], step.allow_undone)
+        self.replacements = {} if step.allow_undone else _replacements(begun.decisions)
+        """Those that earlier attempts began, and that this one has yet to ask for or give up. See `resume`."""
+        self.commits: dict[str, Claim] | None = None
+        """The task's log by token, if it has been read."""
+        self.observed: Callable[[Effect, str], None] | None = None
+        """Set in observe-only mode. It hears of each call, and its token."""
         self.pid = os.getpid()
         self.locate: Callable[[], Any] = lambda: None
         """An adapter's way to say where in a graph the calling thread is. See `outcomes`."""

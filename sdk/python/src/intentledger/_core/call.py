@@ -53,6 +53,8 @@ class Call:
         self.grant = grants[0]
         """It stands for all: they are read, sealed and stopped together."""
         self.argument: Any = list(grants) if batch else self.grant
+        self.threw = False
+        """The call as a whole raised, and did not answer for each grant."""
         self.unsent = False
         """The call raised, and it is certain that it had sent nothing."""
         self._once = threading.Lock()
@@ -86,6 +88,7 @@ class Call:
 
     def raised(self, error: BaseException) -> None:
         self.unsent = self.grant._seal()  # Here, before a thread that the tool left behind can read the token.
+        self.threw = True
         if is_signal(error):
             self.signal = error
         self._report([error] * len(self.grants))

@@ -1,7 +1,10 @@
 """Keeps a link to every address, and repeats an operation until some node gives a final answer."""
 
 import asyncio
+import copy
+import math
 import random
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, TypeVar
@@ -56,6 +59,14 @@ def wrap(request: Message[Any]) -> tuple[wire.Op, int]:
     if size > _MAX_OP_BYTES:
         raise errors.Invalid(f"the request is {size} bytes, and the limit is {_MAX_OP_BYTES}")
     return op, size
+
+
+def _with_wait_left(request: Message[Any], spent: float) -> wire.Op:
+    """Takes the time spent off a request's wait, which would otherwise start again at each node."""
+    if isinstance(request, pb.BeginRequest | pb.ClaimRequest | pb.ClaimAllRequest | pb.ResolveRequest):
+        request = copy.copy(request)
+        request.wait_ms = max(request.wait_ms - math.ceil(spent * 1000), 0)
+    return wrap(request)[0]
 
 
 def _final(e: wire.Error) -> errors.LedgerError:
@@ -154,8 +165,11 @@ class Cluster:
         first = request.claims[0] if isinstance(request, pb.ClaimAllRequest) else request
         task: str = getattr(getattr(first, "attempt", first), "task", "")
 
+        start = time.monotonic()
+
         async def ask(link: Link, failures: int) -> object:
-            result = await link.exchange(op, size, failures)
+            sending = _with_wait_left(request, time.monotonic() - start) if failures else op
+            result = await link.exchange(sending, size, failures)
             if result is None or result.response is None:
                 return None
             if result.served_by and isinstance(result.response.value, response):

@@ -38,6 +38,19 @@ def _key(ref: pb.Attempt) -> tuple[str, str, int]:
     return ref.task, ref.step, ref.epoch
 
 
+def _lost(ref: pb.Attempt) -> Fenced:
+    return Fenced("FENCED: {}/{} epoch {} was superseded or lost its lease".format(*_key(ref)))
+
+
+async def renew_now(cluster: Cluster, ref: pb.Attempt, confirmed: float) -> float:
+    """Renews one lease, which was last confirmed at the given time, and returns that time as it is afterwards."""
+    sent = now()
+    answer = await cluster.do(pb.RenewRequest(attempts=[ref]), pb.RenewResponse)
+    if answer.fenced:
+        raise _lost(ref)
+    return confirmed if answer.unreached else sent
+
+
 class Renewer:
     """Every live lease is in the heap once, and an ended one is dropped when it comes up.
 
@@ -94,7 +107,7 @@ class Renewer:
         unreached = set(map(_key, result.response.value.unreached))
         for lease in leases:
             if (key := _key(lease.ref)) in fenced:
-                lease.on_lost(Fenced("FENCED: {}/{} epoch {} was superseded or lost its lease".format(*key)))
+                lease.on_lost(_lost(lease.ref))
             elif key not in unreached:
                 lease.confirmed = max(lease.confirmed, sent)
         if len(unreached) == len(leases):

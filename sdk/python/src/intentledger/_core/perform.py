@@ -6,9 +6,8 @@ from typing import Any
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim, Performed
-from .._slots import slot_of
 from ..errors import Differs, LedgerError, Refused, describe
-from . import outcomes
+from . import outcomes, resume
 from .attempt import AttemptState
 from .call import Offer, Unsent
 from .claim import claim, claim_all
@@ -27,13 +26,7 @@ async def perform(
         cancelled: list[Claim] = []
         try:
             await adopt_inherited(a, scope)
-            if _repeats_its_base(a, effect):
-                effect = effect.following(None)
-            if member is not None:
-                await member.turn.admit(a, scope, member, effect)
-            async with a.drift.claiming(scope, effect):
-                answer = await _obtain(a, scope, effect, cancelled)
-            performed = Performed(await send(a, scope, offer, effect, answer)) if answer.granted else _handed(answer)
+            performed = await _fill(a, scope, offer, effect, member, cancelled)
         except Exception as error:
             _mention(cancelled, error.error if isinstance(error, Unsent) else error)
             await _note_failure(a, scope, effect, error, place)
@@ -44,14 +37,44 @@ async def perform(
         return performed
 
 
+async def _fill(
+    a: AttemptState, scope: Scope, offer: Offer, effect: Effect, member: Member | None, cancelled: list[Claim]
+) -> Performed:
+    """Makes the effect, or returns the one that was made before."""
+    resume.take_up(a, effect)
+    if (earlier := await resume.since_amended(a, scope, effect)) is not None:
+        if member is not None and not member.asked:
+            member.effect = None  # It claims nothing, so the rest of its turn must not be judged beside it.
+        return Performed(earlier, existed=True)
+    if resume.repeats_its_base(a, effect):
+        effect = effect.following(None)
+    if member is not None and not a.observed:
+        await member.turn.admit(a, scope, member, effect)
+    async with a.drift.claiming(scope, effect):
+        answer = await _obtain(a, scope, effect, cancelled)
+    if not answer.granted:
+        return _handed(answer)
+    _note_grants(a, [effect], [answer])
+    return Performed(await send(a, scope, offer, effect, answer))
+
+
+def _note_grants(a: AttemptState, effects: Sequence[Effect], answers: Sequence[pb.ClaimResponse]) -> None:
+    if a.observed:
+        for effect, answer in zip(effects, answers, strict=True):
+            a.observed(effect, Claim(answer.claim).token)
+
+
 async def perform_all(
     a: AttemptState, scope: Scope, offer: Offer, effects: Sequence[Effect], place: Any
 ) -> list[Performed | Refused]:
     with a.flight(scope):
         try:
             await adopt_inherited(a, scope)
+            for effect in effects:
+                resume.take_up(a, effect)
             async with a.drift.claiming(scope, *effects):
                 answers = await _obtain_all(a, scope, effects)
+            _note_grants(a, effects, answers)
             granted = [answer for answer in answers if answer.granted]
             sent = iter(await send_all(a, scope, offer, effects[0], granted) if granted else ())
         except Exception as error:
@@ -83,20 +106,6 @@ async def _note_failure(a: AttemptState, scope: Scope, effect: Effect, error: Ex
     await outcomes.left_undone(a, scope, effect.intent, error, place)
 
 
-def _repeats_its_base(a: AttemptState, effect: Effect) -> bool:
-    """Whether the base is this very change, as an earlier attempt made it.
-
-    A retry that looks up what stands finds that change, not the effect that it first followed. To follow it
-    would refund twice, or cancel a room and book it again.
-    """
-    asked = effect.request
-    base = None if asked.follows is None else a.inherited.get(asked.follows.token)
-    if base is None or base.follows is None or base.state != "committed" or base.unfounded:
-        return False
-    same_call = (base.provider, base.raw_request) == (asked.provider, asked.request)
-    return same_call and base.amount == asked.amount and slot_of(base.intent) == slot_of(effect.intent)
-
-
 async def _obtain(a: AttemptState, scope: Scope, effect: Effect, cancelled: list[Claim]) -> pb.ClaimResponse:
     """Returns the effect that exists, or else a claim that is granted. Adds what it replaces to `cancelled`."""
     while True:
@@ -119,6 +128,7 @@ async def _claim(a: AttemptState, scope: Scope, effect: Effect, cancelled: list[
         if gone.state == "compensated" and not gone.ended and all(c.token != base for c in cancelled):
             cancelled.append(gone)
 
+    await resume.journal_replacement(a, scope, base, effect)
     answer = await claim(a, scope, effect.request, await_cancellation)
     if answer.granted and base in a.unsure:  # An earlier attempt cancelled it, or the answer that said so was lost.
         with suppress(LedgerError):  # The grant must be seen to its end in any case.

@@ -121,5 +121,6 @@ async def keep(a: AttemptState, scope: Scope, token: str, rebase: pb.Rebase | No
 
 async def cancel(a: AttemptState, scope: Scope, token: str, place: Any) -> Claim:
     with a.flight(scope), a.drift.accounting():
+        a.replacements.pop(token, None)
         await outcomes.cancelling(a, scope, token, place)
         return await resolve(a, a.wait(scope), token, "cancel")

@@ -111,7 +111,8 @@ async def _record(a: AttemptState, call: Call, grant: Grant, outcome: Outcome, s
 async def _commit(a: AttemptState, scope: Scope, token: str, receipt: Receipt, *, finish: bool) -> Claim:
     # Finishing must cut off none of the attempt's other work, and skip no test of what it requires.
     # A pending receipt would pass for a final one as the step's result.
-    finish = finish and not receipt.pending and len(a.flights) == 1 and not a.closing and not a.required
+    finish = finish and not receipt.pending and len(a.flights) == 1 and not a.closing
+    finish = finish and not a.required and not a.replacements
     request = pb.CommitRequest(
         attempt=a.ref,
         token=token,
@@ -143,6 +144,10 @@ async def _conclude(a: AttemptState, wait: Wait, call: Call, claim: Claim, outco
     a.calling.discard(wait.scope)
     if error is not None and call.unsent and not isinstance(error, Declined):
         raise Unsent(error)
+    if error is not None and a.observed and not isinstance(error, Declined):
+        if call.threw:
+            raise Unsent(error)
+        raise Unresolved("the call's outcome is unclear, and observe-only mode checks nothing") from error
     if claim.state not in ("void", "compensated"):
         if error is not None and is_signal(error):
             raise Unresolved(f"claim {claim.token} is in doubt, since its call was interrupted")

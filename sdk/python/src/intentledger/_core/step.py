@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -23,16 +24,18 @@ from ..errors import (
     Unmet,
     Unresolved,
 )
-from . import leases, outcomes
+from . import outcomes, resume
 from . import task as tasks
 from .attempt import AttemptState, Step
 from .cluster import Cluster
+from .leases import Lease, renew_now
 from .resolve import adopt, adopt_inherited, clear
 from .scope import GRACE, Scope, spawn
 from .wait import Wait
 
 
-async def begin(cluster: Cluster, renewer: leases.Renewer, scope: Scope, step: Step) -> AttemptState:
+async def begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope, step: Step) -> AttemptState:
+    """`renew` is handed the attempt's lease, to keep it alive."""
     loop, timer = asyncio.get_running_loop(), None
     late = DeadlineExceeded(f"{step.task}/{step.name} ran past its deadline of {step.deadline} s")
     if step.deadline is not None:
@@ -44,7 +47,7 @@ async def begin(cluster: Cluster, renewer: leases.Renewer, scope: Scope, step: S
             timer.cancel()
     if timer is not None:
         a.deadline = loop.call_at(timer.when(), a.end, late)
-    renewer.add(a.lease)
+    renew(a.lease)
     # A caller that gives up before it has the attempt would leave it renewed for ever.
     scope.on_cancel(lambda: spawn(release(a)))
     return a
@@ -52,20 +55,31 @@ async def begin(cluster: Cluster, renewer: leases.Renewer, scope: Scope, step: S
 
 async def _begin(cluster: Cluster, scope: Scope, step: Step) -> AttemptState:
     attempt_id, wait = secrets.token_hex(16), Wait(scope, step.lease, step.patience)
+    takeover = step.takeover
     while True:
         sent = now()
+        # A lease cannot be renewed until the answer has come, so a slow node can use it up.
+        late_from = sent + step.lease / 2
         request = pb.BeginRequest(
             task=step.task,
             step=step.name,
             attempt_id=attempt_id,
             lease_ms=millis("lease", step.lease),
-            takeover=step.takeover,
+            takeover=takeover,
             rank=step.rank,
             reopen=step.finish_to_override(),
             wait_ms=wait.next_ms(),
         )
         try:
             answer = await scope.wait(cluster.do(request, pb.BeginResponse))
+            if answer.attempt is not None and now() > late_from:
+                sent = await scope.wait(renew_now(cluster, answer.attempt, sent))
+        except Fenced:
+            if now() <= late_from or wait.over():
+                raise
+            # That attempt has done nothing. Another may have followed it, which this one must not fence.
+            attempt_id, takeover = secrets.token_hex(16), False
+            continue
         except (Busy, Unresolved) as refusal:  # The second while an effect of the finished step is being cancelled.
             await wait.again(refusal)
             continue
@@ -115,12 +129,13 @@ async def _keep_shown(a: AttemptState, scope: Scope) -> None:
 
 
 async def _test_required(a: AttemptState, scope: Scope, result: bytes) -> None:
-    if not a.required:
+    if not a.required and not a.replacements:
         return
     # In this order, a claim that is adopted between the two reads shows in one of them.
     task = await scope.wait(tasks.get_task(a.cluster, a.step.task))
     standing = await scope.wait(tasks.committed(a.cluster, a.step.task))
-    if not (unmet := a.required.unmet(standing)):
+    unmet = list(dict.fromkeys([*a.required.unmet(standing), *await resume.half_done(a, scope, standing)]))
+    if not unmet:
         return
     # A call of this step that is still in doubt may yet prove to have filled a slot.
     if pending := [c for c in task.open if c.step == a.step.name and c.state in ("in_doubt", "found")]:

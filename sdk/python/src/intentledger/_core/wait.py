@@ -30,6 +30,9 @@ class Wait:
         self._round = self._elapsed()
         return math.ceil(1000 * max(min(self._slice, self._limit - self._round), 0))
 
+    def over(self) -> bool:
+        return self._elapsed() >= self._limit
+
     def long(self) -> bool:
         return self._elapsed() >= self._slice
 

@@ -53,6 +53,7 @@ class Server:
         self._polls: set[asyncio.Task[None]] = set()
         self._batches: dict[_Batch, asyncio.Task[None]] = {}
         self.pid = os.getpid()
+        self._pulses: list[asyncio.Task[None]] = []  # One, once it has started.
         self._stopped = False
         self._warned = -math.inf
 
@@ -66,13 +67,13 @@ class Server:
             await self._poll(0)
         except Unavailable as e:  # A worker that starts in an outage is needed most when that ends.
             self._warn("polling failed, and will be repeated", e)
-        self._pulse = spawn(self._keep_working())
+        self._pulses.append(spawn(self._keep_working()))
         self._top_up()
 
     async def stop(self) -> None:
         """Gives the chores in hand a moment, since a finding has cost a provider request."""
         self._stopped = True
-        for task in (self._pulse, *self._polls):
+        for task in (*self._pulses, *self._polls):
             task.cancel()
         if self._batches:
             for task in (await asyncio.wait(self._batches.values(), timeout=GRACE))[1]:

@@ -1,0 +1,77 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"intentledger/client"
+	"intentledger/internal/tools/localcluster/clustertest"
+)
+
+func bookTwice(t *testing.T, c *client.Client, task string) {
+	_, err := c.Run(t.Context(), client.Step{Task: task, Name: "hotel"}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+		for _, room := range []string{"card 4242, a room", "card 4242, a suite"} {
+			call := func(context.Context, *client.Grant) ([]byte, error) { return []byte(room), nil }
+			done, err := a.Perform(ctx, client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Request: []byte(room), Call: call})
+			if err != nil || string(done.Receipt) != room {
+				return nil, fmt.Errorf("asked for %q, and got %q: %w", room, done.GetReceipt(), err)
+			}
+		}
+		return nil, nil
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestObserversListWhatProtectionWouldHaveStopped(t *testing.T) {
+	const tasks = 20
+	addrs := clustertest.Start(t, 1).Addrs()
+	var log bytes.Buffer
+	observer := connectTo(t, client.Options{Addrs: addrs, ObserveOnly: true, Log: slog.New(slog.NewTextHandler(&log, nil))})
+	days := map[string]bool{time.Now().UTC().Format(time.DateOnly): true}
+	var all sync.WaitGroup
+	for i := range tasks {
+		all.Go(func() { bookTwice(t, observer, fmt.Sprint("trip-", i)) })
+	}
+	all.Wait()
+	eventually(t, "all verdicts", func() bool { return observer.Observed()["differs"] == tasks })
+	equal(t, "granted", observer.Observed()["granted"], tasks)
+	days[time.Now().UTC().Format(time.DateOnly)] = true
+
+	operator, listed := connectTo(t, client.Options{Addrs: addrs}), int64(0)
+	for day := range days {
+		list, err := operator.Standing(t.Context(), "observe-only:"+day)
+		must(t, err)
+		listed += list.Totals["differs"]
+	}
+	equal(t, "on the day's list", listed, tasks)
+	shadow, err := operator.Effects(t.Context(), "observe-only/trip-0", 0)
+	must(t, err)
+	equal(t, "effects in the shadow task", len(shadow), 1)
+	equal(t, "a payload reached the ledger", strings.Contains(shadow[0].String(), "4242"), false)
+	equal(t, "warnings at the start", strings.Count(log.String(), "PROTECTS NOTHING"), 1)
+	equal(t, "warnings of calls", strings.Count(log.String(), "UNPROTECTED"), tasks)
+}
+
+func TestAnObserverBoundsItsBacklogWhileTheLedgerIsSilent(t *testing.T) {
+	hang := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	observer := connectTo(t, client.Options{Addrs: []string{"127.0.0.1:1"}, Dial: hang, ObserveOnly: true})
+	const steps, stepsThatFit = 3000, 2500 // A step is four jobs.
+	for range steps {
+		bookTwice(t, observer, "trip")
+	}
+	if dropped := observer.Observed()["unjudged"]; dropped < 2*(steps-stepsThatFit)-8 {
+		t.Errorf("%d calls were dropped", dropped)
+	}
+}

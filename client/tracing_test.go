@@ -1,0 +1,52 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
+	"go.opentelemetry.io/otel/sdk/trace/tracetest"
+	"go.opentelemetry.io/otel/trace"
+
+	"intentledger/client"
+	"intentledger/internal/tools/localcluster/clustertest"
+)
+
+func TestSpansJoinTheCallersTraceAndTheClaimKeepsItsID(t *testing.T) {
+	c := connectTo(t, client.Options{Addrs: clustertest.Start(t, 1).Addrs()})
+	must(t, c.SetProvider(t.Context(), client.Provider{Name: "hotels"}))
+	spans := tracetest.NewSpanRecorder()
+	ctx, root := sdktrace.NewTracerProvider(sdktrace.WithSpanProcessor(spans)).Tracer("app").Start(t.Context(), "request")
+
+	var aroundCall trace.SpanID
+	stay := client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels"}
+	stay.Call = func(ctx context.Context, _ *client.Grant) ([]byte, error) {
+		aroundCall = trace.SpanContextFromContext(ctx).SpanID()
+		return nil, nil
+	}
+	_, err := c.Run(ctx, client.Step{Task: "trip", Name: "hotel"}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+		done, err := a.Perform(ctx, stay)
+		must(t, err)
+		equal(t, "the claim's trace", done.TraceId, root.SpanContext().TraceID().String())
+		stay.Request = []byte("a suite")
+		_, err = a.Perform(ctx, stay)
+		wantErr(t, err, client.ErrDiffers)
+		return nil, nil
+	})
+	must(t, err)
+
+	var seen []string
+	for _, span := range spans.Ended() {
+		equal(t, "the parent of "+span.Name(), span.Parent().SpanID(), root.SpanContext().SpanID())
+		attributes := map[string]string{}
+		for _, pair := range span.Attributes() {
+			attributes[string(pair.Key)] = pair.Value.AsString()
+		}
+		seen = append(seen, fmt.Sprint(span.Name(), ":", attributes["intentledger.step"], ":", attributes["intentledger.outcome"], ":", span.Status().Code))
+	}
+	equal(t, "spans", strings.Join(seen, " "), "intentledger.begin:hotel::Unset intentledger.perform:hotel:made:Unset "+
+		"intentledger.perform:hotel:differs:Error intentledger.finish:hotel::Unset")
+	equal(t, "the span around the call", aroundCall, spans.Ended()[1].SpanContext().SpanID())
+}

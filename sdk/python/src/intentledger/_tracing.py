@@ -1,0 +1,53 @@
+"""OpenTelemetry spans, if the application has a tracer. This never imports the package: one that traces already has."""
+
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from ._model import Performed
+from .errors import Finished, name_of
+
+
+class TraceSpan:
+    def __init__(self, span: Any = None) -> None:
+        self._span = span
+
+    def set(self, **attributes: str) -> None:
+        if self._span is not None:
+            self._span.set_attributes({f"intentledger.{name}": value for name, value in attributes.items()})
+
+    def performed(self, done: Performed) -> Performed:
+        self.set(token=done.token, outcome="existed" if done.existed else "made")
+        return done
+
+
+@contextmanager
+def span(name: str, task: str, step: str, **attributes: str) -> Iterator[TraceSpan]:
+    """It is the current span, so a provider call's own spans are its children."""
+    api = sys.modules.get("opentelemetry.trace")
+    if api is None or isinstance(api.get_tracer_provider(), api.ProxyTracerProvider | api.NoOpTracerProvider):
+        yield TraceSpan()
+        return
+    # Only an error's name is recorded, since its text may hold a provider's words or a key.
+    with api.get_tracer("intentledger").start_as_current_span(
+        f"intentledger.{name}", record_exception=False, set_status_on_exception=False
+    ) as started:
+        current = TraceSpan(started)
+        current.set(task=task, step=step, **attributes)
+        try:
+            yield current
+        except Finished:
+            current.set(outcome="finished")
+            raise
+        except BaseException as error:
+            current.set(outcome=name_of(error))
+            started.set_status(api.StatusCode.ERROR, name_of(error))
+            raise
+
+
+def trace_id() -> str:
+    """What a claim keeps of the caller's trace. It is empty if there is none."""
+    api = sys.modules.get("opentelemetry.trace")
+    number = 0 if api is None else api.get_current_span().get_span_context().trace_id
+    return f"{number:032x}" if number else ""

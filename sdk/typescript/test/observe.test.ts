@@ -1,0 +1,65 @@
+// What the conformance scenarios leave out: the adapter, and the parts that are TypeScript's own.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { type AddressInfo, createServer } from "node:net";
+import { after, test } from "node:test";
+import { promisify } from "node:util";
+import { isStepCount, tool } from "ai";
+import { Ledger } from "intentledger";
+import { generateText } from "intentledger/vercel";
+import { z } from "zod";
+import { eventually } from "./cluster.js";
+import { fixture } from "./hotel.js";
+import { scripted } from "./model.js";
+
+const { cluster, ledger, trip } = await fixture();
+const today = () => new Date().toISOString().replace(/T.*/, "");
+
+// It never answers, so whatever waited for it would fail as unavailable.
+const silent = createServer((socket) => socket.unref().on("error", () => undefined)).listen(0, "127.0.0.1").unref();
+await once(silent, "listening");
+const silentAddr = `127.0.0.1:${(silent.address() as AddressInfo).port}`;
+const cutOff = new Ledger({ addrs: silentAddr, observeOnly: true, warn: () => undefined });
+after(() => cutOff.close());
+
+test("a model's turn waits for no ledger, and none of its calls is held back", async () => {
+  const { hotel, step } = await trip();
+  const execute = cutOff.protect({ intent: { kind: "lodging" }, provider: hotel, call: (_: { name: string }, grant) => hotel.book(grant) });
+  const tools = { book: tool({ inputSchema: z.object({ name: z.string() }), execute }) };
+  const model = scripted([["book", { name: "harbour" }], ["book", { name: "station" }]], "Done.");
+  const { result } = await generateText(cutOff, step, { model, tools, prompt: "Book my stay", stopWhen: isStepCount(9) });
+  assert.deepEqual([result, hotel.calls], ["Done.", 2]);
+});
+
+test("a tool is not shown a total that may be too low", async () => {
+  const charge = { intent: { kind: "payment" }, provider: "bank", needs: [{ kind: "lodging" }] };
+  const run = cutOff.run({ task: "trip", step: "pay" }, (attempt) => attempt.perform({ ...charge, call: ({ needs }) => needs.length }));
+  await assert.rejects(run, { code: "invalid", message: /did not make/ });
+});
+
+test("a ledger that is silent does not keep the process from exiting", async () => {
+  const program = `
+    import { Ledger } from "intentledger";
+    const ledger = new Ledger({ addrs: "${silentAddr}", observeOnly: true, retryMs: 600_000 });
+    for (const step of "abcdefghij") await ledger.run({ task: "trip", step }, () => 0);
+    console.log("done");`;
+  const { stdout } = await promisify(execFile)(process.execPath, ["--input-type=module", "-e", program], { timeout: 120_000 });
+  assert.equal(stdout, "done\n");
+});
+
+test("it warns, and lists what protection would have stopped", async () => {
+  const { step, stay } = await trip();
+  const [warnings, days] = [[] as string[], new Set([today()])];
+  await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: (message) => warnings.push(message) });
+  await observer.run(step, async (attempt) => (await Promise.all([attempt.perform(stay), attempt.perform(stay)])).length);
+  await eventually(() => observer.observed.repeat === 1);
+  const lists = await Promise.all([...days.add(today())].map((day) => ledger.standing(`observe-only:${day}`)));
+  const listed = lists.flatMap(({ effects }) => effects).map(({ intent, request }) => [intent.kind, request]);
+  assert.deepEqual(listed, [["repeat", { ...step, kind: "lodging", provider: stay.provider.name }]]);
+  assert.match(warnings.join("\n"), /PROTECTS NOTHING.*UNPROTECTED/s);
+});
+
+test("text does not turn the mode on", () => {
+  assert.throws(() => new Ledger({ observeOnly: "false" as never }), { code: "invalid", message: /observeOnly/ });
+});
