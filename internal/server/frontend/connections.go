@@ -81,7 +81,7 @@ func (c *connection) setBusy(busy bool) {
 func (cs *connections) mayStayBusy(p priority) *v1.Error {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if others := cs.busy - 1; others > p.of(cs.limit*15/16) {
+	if others := cs.busy - 1; others >= max(p.of(cs.limit*15/16), 1) {
 		return cs.full
 	}
 	return nil

@@ -144,6 +144,15 @@ func (f *fixture) awaitConnections(open, busy int64) {
 	})
 }
 
+func (f *fixture) awaitBusy(busy int64) {
+	f.t.Helper()
+	f.eventually("the expected connections are busy", func() bool {
+		f.connections.mu.Lock()
+		defer f.connections.mu.Unlock()
+		return f.connections.busy == busy
+	})
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

@@ -1,0 +1,53 @@
+package memory
+
+import (
+	"log/slog"
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"time"
+)
+
+func TestABudgetFitsItsLimitAndLeavesMostToTheHeap(t *testing.T) {
+	for _, limit := range []int64{LeastLimit, 768 * mib, 4 << 30, 1 << 40} {
+		b := Divide(limit)
+		if b.Heap+b.StoreCache+outsideBytes > limit || b.Heap < limit/2 || b.IdleTasks > b.Heap/8 {
+			t.Errorf("%+v", b)
+		}
+	}
+}
+
+func TestGarbageIsAllowedForFewCollectionsButAtMostDoublesALargeHeap(t *testing.T) {
+	for _, c := range []struct{ liveMiB, wantedMiB, percent int }{
+		{liveMiB: 64, wantedMiB: 1, percent: 400},
+		{liveMiB: 100, wantedMiB: 400, percent: 400},
+		{liveMiB: 160, wantedMiB: 5000, percent: 300},
+		{liveMiB: 2000, wantedMiB: 5000, percent: 100},
+	} {
+		if got := gcPercent(float64(c.liveMiB*mib), float64(c.wantedMiB*mib)); got != c.percent {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
+func TestMemoryIsShortWhileTooMuchIsLive(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "")
+	b := Divide(LeastLimit)
+	g := Govern(t.Context(), b, slog.New(slog.DiscardHandler))
+	if limit := debug.SetMemoryLimit(-1); limit != b.Heap {
+		t.Errorf("the runtime's limit is %d", limit)
+	}
+	await := func(short bool, meanwhile func()) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); g.Short() != short; time.Sleep(lookEvery) {
+			meanwhile()
+			if time.Now().After(deadline) {
+				t.Fatalf("Short is still %v", !short)
+			}
+		}
+	}
+	live := make([]byte, b.Heap*3/4)
+	await(true, runtime.GC)
+	runtime.KeepAlive(live)
+	await(false, func() {}) // Nothing is allocated now, so the governor must collect by itself.
+}
