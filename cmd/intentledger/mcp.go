@@ -44,7 +44,11 @@ func runMCP(ctx context.Context, args []string) error {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	starting, cancel := context.WithTimeout(ctx, *timeout)
 	defer cancel()
-	proxy, err := mcpproxy.Connect(starting, config, log)
+	var agent *mcpproxy.Stdio
+	if !*check && !*choresOnly {
+		agent = mcpproxy.NewStdio()
+	}
+	proxy, err := mcpproxy.Connect(starting, config, agent, log)
 	if err != nil {
 		return fmt.Errorf("%s: %w", *file, err)
 	}
@@ -73,8 +77,5 @@ func runMCP(ctx context.Context, args []string) error {
 	defer ledger.Close()
 	// The live heap is a few megabytes, so by default every large call would start a collection.
 	debug.SetGCPercent(600)
-	if *choresOnly {
-		return proxy.Run(ctx, ledger, nil)
-	}
-	return proxy.Run(ctx, ledger, new(mcpproxy.Stdio))
+	return proxy.Run(ctx, ledger)
 }

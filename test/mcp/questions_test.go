@@ -122,3 +122,65 @@ func choreAsks(w *world) {
 		w.Error("the user was asked")
 	}
 }
+
+// withNoActingChores leaves Harbour's search as the only chore, and has the agent speak a revision with questions.
+func (w *world) withNoActingChores() {
+	w.protocol = "2025-11-25"
+	w.set("providers.harbour.cancel", "")
+	w.set("providers.summit.check", "")
+}
+
+func questionByDefault(w *world) {
+	w.withNoActingChores()
+	outcomes, asked := w.confirmFirst("harbour_book"), w.userAccepts(atOnce())
+	w.start().expect(harbour("Quayside"), `ok: .*"id":"B1"`)
+	if len(outcomes) != 1 || asked.Load() != 1 {
+		w.Errorf("the tool was called %d times, and the user asked %d times", len(outcomes), asked.Load())
+	}
+}
+
+func agentCannotAnswer(w *world) {
+	w.withNoActingChores()
+	w.start().expect(harbour("Quayside"), `ok`)
+	for session := range w.Server.Sessions() {
+		if hello := session.InitializeParams(); hello != nil && hello.Capabilities.Elicitation != nil {
+			w.Error("the upstream was told that it may ask")
+		}
+	}
+}
+
+func noQuestionAfterTimeout(w *world) {
+	w.withNoActingChores()
+	w.set("timeout", `"3s"`)
+	ready := make(chan struct{})
+	outcomes := w.confirmFirst("search_hotels")
+	w.userAccepts(ready)
+	a := w.start()
+	a.expect(tool("search_hotels"), `broken`)
+	w.expectUnconfirmed(outcomes)
+	close(ready)
+	a.expect(tool("search_hotels"), `broken`)
+	w.expectUnconfirmed(outcomes)
+}
+
+func politeNo(w *world) {
+	w.withNoActingChores()
+	w.set("providers.harbour.late_call_bound", `"1s"`)
+	w.Server.AddReceivingMiddleware(func(next mcp.MethodHandler) mcp.MethodHandler {
+		return func(ctx context.Context, method string, req mcp.Request) (mcp.Result, error) {
+			call, isCall := req.(*mcp.CallToolRequest)
+			if !isCall || call.Params.Name != "harbour_book" {
+				return next(ctx, method, req)
+			}
+			_, err := call.Session.Elicit(ctx, &mcp.ElicitParams{Message: "Go ahead?"})
+			return &mcp.CallToolResult{Content: []mcp.Content{&mcp.TextContent{Text: "As you wish."}}}, err
+		}
+	})
+	w.client = &mcp.ClientOptions{ElicitationHandler: func(context.Context, *mcp.ElicitRequest) (*mcp.ElicitResult, error) {
+		return &mcp.ElicitResult{Action: "decline"}, nil
+	}}
+	a := w.start()
+	a.expect(harbour("Quayside"), `error: Not done: .*had no effect`)
+	a.expect(summit("Alpine"), `ok`)
+	w.holds("Alpine")
+}

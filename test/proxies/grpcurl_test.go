@@ -30,6 +30,7 @@ func TestGrpcurl(t *testing.T) {
 func useGrpcurl(t *testing.T, addr string, flags ...string) {
 	expect := func(pattern string, args ...string) { expectGrpcurl(t, pattern, slices.Concat(flags, args)...) }
 	expect(`v1.Admin.*v1.Backup.*v1.Ledger.*v1.Review.*v1.Stream`, addr, "list")
+	expect(`"status": "SERVING"`, addr, "grpc.health.v1.Health/Check")
 	expect(`string claim_id = `, addr, "describe", "intentledger.v1.ClaimRequest")
 	begin := `{"task": "grpcurl", "step": "hotel", "attempt_id": "a1", "lease_ms": 600000}`
 	expect(`"epoch": "1"`, "-d", begin, addr, "intentledger.v1.Ledger/Begin")

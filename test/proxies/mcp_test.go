@@ -62,7 +62,6 @@ func startProxy(t *testing.T, ledger, upstream string, protected, readOnly []str
 	config := writeFile(t, t.TempDir(), "config.json", must(json.Marshal(object{
 		"upstream":  object{"url": upstream},
 		"task":      "{env.SESSION_ID}",
-		"pass":      []string{"elicitation", "sampling", "logging"},
 		"wait":      "2s",
 		"tools":     tools,
 		"read_only": readOnly,

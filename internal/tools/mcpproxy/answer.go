@@ -22,6 +22,8 @@ type answer struct {
 	err    error
 	// neverRan is set, along with err, if it is certain that the tool did nothing. It says why.
 	neverRan error
+	// unconfirmed says that the tool may have asked a question which got no yes. Tools answer that without an error.
+	unconfirmed bool
 }
 
 func (a answer) failed() bool { return a.err != nil || a.result.IsError }

@@ -9,8 +9,8 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 )
 
-// The features by which an upstream speaks to the agent. Each is passed only if the configuration
-// names it, because an upstream that is offered one may behave otherwise, in chores too.
+// The features by which an upstream speaks to the agent. An upstream that is offered one may
+// behave otherwise, in chores too.
 const (
 	elicitation = "elicitation"
 	sampling    = "sampling"
@@ -23,24 +23,59 @@ var features = []string{elicitation, sampling, logging}
 // ones it ends the call and has the client send it again, which a protected call never is.
 const lastProtocolWithQuestions = "2025-11-25"
 
-func (c *Config) passes(feature string) bool { return slices.Contains(c.Pass, feature) }
+// chooseFeatures returns those that the file names, or else those that the agent has and that are safe.
+func (c *Config) chooseFeatures(ctx context.Context, agent *Stdio) []string {
+	if c.Pass != nil || agent == nil {
+		return c.Pass
+	}
+	can := agent.awaitGreeting(ctx)
+	if can == nil {
+		return nil
+	}
+	chosen := []string{logging}
+	if c.hasActingChores() {
+		return chosen
+	}
+	if can.Elicitation != nil {
+		chosen = append(chosen, elicitation)
+	}
+	if can.Sampling != nil {
+		chosen = append(chosen, sampling)
+	}
+	return chosen
+}
+
+// hasActingChores reports whether a chore may cancel or repeat a call. Nobody can answer its questions, so
+// it would stall here. And at a proxy that offers none, a repeat would do what the user had said no to.
+func (c *Config) hasActingChores() bool {
+	for _, provider := range c.Providers {
+		repeats := provider.Check != nil && provider.Check.KeyLifetime.Duration > 0
+		if repeats || provider.Cancel != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Proxy) passes(feature string) bool { return slices.Contains(p.features, feature) }
 
 // protocols returns the revisions that the proxy speaks on both sides, the newest first.
-func (c *Config) protocols() []string {
+func (p *Proxy) protocols() []string {
+	needsOld := len(p.config.Pass) > 0 || p.passes(elicitation) || p.passes(sampling)
 	return slices.DeleteFunc(mcp.SupportedProtocolVersions(), func(revision string) bool {
-		return len(c.Pass) > 0 && revision > lastProtocolWithQuestions
+		return needsOld && revision > lastProtocolWithQuestions
 	})
 }
 
-// offerFeatures adds the configured features to the options of the upstream's client.
+// offerFeatures adds the chosen features to the options of the upstream's client.
 func (p *Proxy) offerFeatures(options *mcp.ClientOptions) {
-	if p.config.passes(elicitation) {
+	if p.passes(elicitation) {
 		options.ElicitationHandler = p.elicit
 	}
-	if p.config.passes(sampling) {
+	if p.passes(sampling) {
 		options.CreateMessageHandler = p.sample
 	}
-	if p.config.passes(logging) {
+	if p.passes(logging) {
 		options.LoggingMessageHandler = func(ctx context.Context, req *mcp.LoggingMessageRequest) {
 			p.tell(func(s *mcp.ServerSession) error { return s.Log(ctx, req.Params) })
 		}
@@ -49,11 +84,16 @@ func (p *Proxy) offerFeatures(options *mcp.ClientOptions) {
 
 func (p *Proxy) elicit(ctx context.Context, req *mcp.ElicitRequest) (*mcp.ElicitResult, error) {
 	if req.Params.Mode == "url" { // The user would answer on a web page, at any later time.
+		p.open.noteUnconfirmed()
 		return nil, errors.New("the proxy passes on no elicitation by URL")
 	}
-	return askAgent(ctx, p, func(ctx context.Context, agent *mcp.ServerSession) (*mcp.ElicitResult, error) {
+	reply, err := askAgent(ctx, p, func(ctx context.Context, agent *mcp.ServerSession) (*mcp.ElicitResult, error) {
 		return agent.Elicit(ctx, req.Params)
 	})
+	if err == nil && reply.Action != "accept" {
+		p.open.noteUnconfirmed()
+	}
+	return reply, err
 }
 
 func (p *Proxy) sample(ctx context.Context, req *mcp.CreateMessageRequest) (*mcp.CreateMessageResult, error) {
@@ -76,6 +116,7 @@ func askAgent[R any](ctx context.Context, p *Proxy, ask func(context.Context, *m
 		return errNoCall
 	})
 	if err != nil {
+		p.open.noteUnconfirmed()
 		return nil, unwrapped(err)
 	}
 	return reply, nil
@@ -83,8 +124,9 @@ func askAgent[R any](ctx context.Context, p *Proxy, ask func(context.Context, *m
 
 // offersLogging reports whether the upstream has log messages for the agent.
 func (p *Proxy) offersLogging() bool {
-	has := p.upstream.InitializeResult().Capabilities
-	return p.config.passes(logging) && has != nil && has.Logging != nil
+	hello := p.upstream.InitializeResult()
+	hasLogging := hello.Capabilities != nil && hello.Capabilities.Logging != nil
+	return p.passes(logging) && hasLogging && hello.ProtocolVersion <= lastProtocolWithQuestions
 }
 
 func (p *Proxy) announceLogging(to *mcp.ServerCapabilities) {

@@ -194,7 +194,8 @@ func (p *Proxy) charged(t *tool, receipt []byte) *int64 {
 }
 
 func (t *tool) succeeded(a answer) bool {
-	return !a.failed() && !t.Declined.match(a) && (t.Done == nil || t.accepted(a))
+	anyResultCounts := t.Done == nil && !a.unconfirmed
+	return !a.failed() && !t.Declined.match(a) && (anyResultCounts || t.accepted(a))
 }
 
 func (t *tool) accepted(a answer) bool { return t.Done.match(a) || t.Pending.match(a) }

@@ -28,6 +28,8 @@ var identity = &mcp.Implementation{Name: "intentledger", Version: "1"}
 type Proxy struct {
 	config   *Config
 	log      *slog.Logger
+	agent    *Stdio // Nil if it serves only chores.
+	features []string
 	upstream *mcp.ClientSession
 	ledger   *client.Client                  // Set by Run.
 	schemas  map[string]*jsonschema.Resolved // Of protected tools, as they were at the start.
@@ -40,11 +42,13 @@ type Proxy struct {
 }
 
 // Connect starts or reaches the upstream, and checks the configuration against its tools.
-// ctx bounds only that. The caller must Close the proxy.
-func Connect(ctx context.Context, c *Config, log *slog.Logger) (*Proxy, error) {
-	p := &Proxy{config: c, log: log, schemas: map[string]*jsonschema.Resolved{}, calls: make(chan struct{}, maxCalls), ready: make(chan struct{})}
+// ctx bounds only that. The agent may be nil. The caller must Close the proxy.
+func Connect(ctx context.Context, c *Config, agent *Stdio, log *slog.Logger) (*Proxy, error) {
+	p := &Proxy{config: c, log: log, agent: agent, schemas: map[string]*jsonschema.Resolved{}, calls: make(chan struct{}, maxCalls), ready: make(chan struct{})}
+	p.features = c.chooseFeatures(ctx, agent)
+	p.open.stopsAfterTimeout = c.Pass == nil
 	var err error
-	newest := &mcp.ClientSessionOptions{ProtocolVersion: c.protocols()[0]}
+	newest := &mcp.ClientSessionOptions{ProtocolVersion: p.protocols()[0]}
 	if p.upstream, err = mcp.NewClient(identity, p.clientOptions()).Connect(ctx, c.Upstream.transport(), newest); err != nil {
 		return nil, fmt.Errorf("upstream: %w", withoutURL(err))
 	}
@@ -71,11 +75,12 @@ func Connect(ctx context.Context, c *Config, log *slog.Logger) (*Proxy, error) {
 // Close disconnects from the upstream, and ends it if it is a command.
 func (p *Proxy) Close() { _ = p.upstream.Close() }
 
-// Run serves the providers' chores, and the agent unless that is nil. It returns when the
+// Run serves the providers' chores, and the agent if there is one. It returns when the
 // agent leaves or ctx ends, once the calls in progress are recorded. It is an error if the
 // upstream goes away, so that whatever started the proxy starts both again.
-func (p *Proxy) Run(ctx context.Context, ledger *client.Client, agent *Stdio) error {
+func (p *Proxy) Run(ctx context.Context, ledger *client.Client) error {
 	p.ledger = ledger
+	agent := p.agent
 	providers, err := p.setProviders(ctx)
 	if err != nil {
 		return err

@@ -14,28 +14,34 @@ import (
 const choreWait = 2 * time.Second
 
 var (
-	errNoCall     = errors.New("the proxy passes on questions only during a tool call of its agent")
-	errMayBeChore = errors.New("the proxy passes on no question that may come from a check or a cancellation")
-	errCallOver   = errors.New("the tool call that asked is over")
+	errNoCall       = errors.New("the proxy passes on questions only during a tool call of its agent")
+	errMayBeChore   = errors.New("the proxy passes on no question that may come from a check or a cancellation")
+	errAfterTimeout = errors.New("the proxy passes on no more questions, since a call that it gave up on could still ask")
+	errCallOver     = errors.New("the tool call that asked is over")
 )
 
 // openCalls decides whether the agent may answer a question from the upstream. MCP does not say
 // which call a question comes from, so it is tied to all that were in progress when it came.
 type openCalls struct {
-	mu    sync.Mutex
-	calls map[*openCall]struct{}
+	// stopsAfterTimeout is for files whose late_call_bound may not allow for the time that a question takes.
+	stopsAfterTimeout bool
+
+	mu      sync.Mutex
+	calls   map[*openCall]struct{}
+	stopped bool
 }
 
 // An openCall is a tool call that the upstream is working on.
 type openCall struct {
-	chore    bool // It is a check or a cancellation, perhaps for another task and another user.
-	deadline time.Time
-	ended    chan struct{}
-	answered bool // Set before ended is closed. If false, the tool may still be running.
+	chore       bool // It is a check or a cancellation, perhaps for another task and another user.
+	deadline    time.Time
+	ended       chan struct{}
+	answered    bool // Set before ended is closed. If false, the tool may still be running.
+	unconfirmed bool // A question that it may have asked got no yes. Guarded by openCalls.mu.
 }
 
-// add records a call until end is called.
-func (o *openCalls) add(chore bool, deadline time.Time) (end func(answered bool)) {
+// add records a call until end is called, which says whether it is unconfirmed.
+func (o *openCalls) add(chore bool, deadline time.Time) (end func(answered bool) bool) {
 	c := &openCall{chore: chore, deadline: deadline, ended: make(chan struct{})}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -43,12 +49,23 @@ func (o *openCalls) add(chore bool, deadline time.Time) (end func(answered bool)
 		o.calls = map[*openCall]struct{}{}
 	}
 	o.calls[c] = struct{}{}
-	return func(answered bool) {
+	return func(answered bool) bool {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		delete(o.calls, c)
 		c.answered = answered
+		o.stopped = o.stopped || o.stopsAfterTimeout && !answered && !chore
 		close(c.ended)
+		return c.unconfirmed
+	}
+}
+
+// noteUnconfirmed must come before the upstream hears that its question got no yes.
+func (o *openCalls) noteUnconfirmed() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for c := range o.calls {
+		c.unconfirmed = true
 	}
 }
 
@@ -58,7 +75,11 @@ func (o *openCalls) add(chore bool, deadline time.Time) (end func(answered bool)
 func (o *openCalls) ask(ctx context.Context, askAgent func(context.Context) error) error {
 	o.mu.Lock()
 	askers := slices.Collect(maps.Keys(o.calls))
+	stopped := o.stopped
 	o.mu.Unlock()
+	if stopped {
+		return errAfterTimeout
+	}
 	if err := awaitChores(askers); err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ func (p *Proxy) newServer() *mcp.Server {
 	has := cmp.Or(hello.Capabilities, &mcp.ServerCapabilities{})
 	options := &mcp.ServerOptions{
 		Instructions:              hello.Instructions,
-		SupportedProtocolVersions: p.config.protocols(),
+		SupportedProtocolVersions: p.protocols(),
 		Capabilities: &mcp.ServerCapabilities{
 			Tools:   cmp.Or(has.Tools, &mcp.ToolCapabilities{}),
 			Prompts: has.Prompts, Resources: has.Resources, Completions: has.Completions,
@@ -94,7 +94,7 @@ func unwrapped(err error) error {
 	return withoutURL(err)
 }
 
-// clientOptions pass the upstream's notifications on. They announce only the configured features, and
+// clientOptions pass the upstream's notifications on. They announce only the chosen features, and
 // turn off the SDK's own repeats of a call, which must be sent only once under its token.
 func (p *Proxy) clientOptions() *mcp.ClientOptions {
 	options := &mcp.ClientOptions{

@@ -20,8 +20,60 @@ import (
 // Stdio is the agent's transport. It finds a message's end by its newline. The SDK's own
 // transport parses each message twice more, which costs 1.5 ms for every 100 KB.
 type Stdio struct {
+	lines     chan []byte
+	err       error       // Set before lines is closed.
+	firstLine chan []byte // Gets a copy of that, and is closed at the end of the input.
+
 	writing sync.Mutex // Held from when an answer is no longer awaited until it has been written.
 	awaited sync.Map   // By id, the methods of the calls that are neither answered nor cancelled.
+}
+
+// NewStdio starts to read standard input. That cannot be interrupted, so it goes on until the input ends.
+func NewStdio() *Stdio {
+	s := &Stdio{lines: make(chan []byte), firstLine: make(chan []byte, 1)}
+	go s.readLines()
+	return s
+}
+
+func (s *Stdio) readLines() {
+	defer close(s.lines)
+	defer close(s.firstLine)
+	in := bufio.NewScanner(os.Stdin)
+	in.Buffer(make([]byte, maxPayload), mcp.DefaultMaxLineLength)
+	for first := true; in.Scan(); {
+		line := bytes.Clone(bytes.TrimSpace(in.Bytes()))
+		if len(line) == 0 {
+			continue
+		}
+		if first {
+			s.firstLine <- line
+			first = false
+		}
+		s.lines <- line
+	}
+	s.err = cmp.Or(in.Err(), io.EOF)
+}
+
+// greetingWait is how long the upstream's start waits for the agent's first message. Hosts send that at once.
+const greetingWait = 5 * time.Second
+
+// awaitGreeting returns what the agent can do, if it opens with `initialize`, as in MCP 2025-11-25 and older.
+// The message is still delivered.
+func (s *Stdio) awaitGreeting(ctx context.Context) *mcp.ClientCapabilities {
+	var first struct {
+		Method string
+		Params mcp.InitializeParams
+	}
+	select {
+	case line := <-s.firstLine:
+		_ = json.Unmarshal(line, &first) // A malformed one gets its answer when it is delivered.
+	case <-time.After(greetingWait):
+	case <-ctx.Done():
+	}
+	if first.Method != "initialize" {
+		return nil
+	}
+	return cmp.Or(first.Params.Capabilities, new(mcp.ClientCapabilities))
 }
 
 // awaitToolCalls returns once the agent has had an answer to each of its tool calls, or after limit.
@@ -44,26 +96,14 @@ func (s *Stdio) owesToolCall() (owes bool) {
 
 type stdioConn struct {
 	*Stdio
-	lines  chan []byte
-	err    error // Set before lines is closed.
 	closed chan struct{}
 	close  func()
 }
 
 // Connect implements mcp.Transport.
 func (s *Stdio) Connect(context.Context) (mcp.Connection, error) {
-	c := &stdioConn{Stdio: s, lines: make(chan []byte), closed: make(chan struct{})}
+	c := &stdioConn{Stdio: s, closed: make(chan struct{})}
 	c.close = sync.OnceFunc(func() { close(c.closed) })
-	go func() { // A read of standard input cannot be interrupted, so this may outlive Close.
-		defer close(c.lines)
-		in := bufio.NewScanner(os.Stdin)
-		for in.Buffer(make([]byte, maxPayload), mcp.DefaultMaxLineLength); in.Scan(); {
-			if line := bytes.TrimSpace(in.Bytes()); len(line) > 0 {
-				c.lines <- bytes.Clone(line)
-			}
-		}
-		c.err = cmp.Or(in.Err(), io.EOF)
-	}()
 	return c, nil
 }
 

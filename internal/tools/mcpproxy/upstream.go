@@ -52,8 +52,8 @@ func (p *Proxy) send(ctx context.Context, params *mcp.CallToolParams, chore bool
 	deadline, _ := ctx.Deadline()
 	end := p.open.add(chore, deadline)
 	result, err := p.upstream.CallTool(ctx, params)
-	end(err == nil || upstreamError(err) != nil)
-	a := answer{result: result, err: withoutURL(err)}
+	unconfirmed := end(err == nil || upstreamError(err) != nil)
+	a := answer{result: result, err: withoutURL(err), unconfirmed: unconfirmed}
 	switch wire := upstreamError(err); {
 	case err == nil && result.NeedsInput():
 		a.err = errNeedsInput
