@@ -38,7 +38,9 @@ leaving takes a majority of the new voters, and so does every later commit.
 
 A newcomer used to give no vote until it had reached its floors, but the leader promotes it once it holds the Config that welcomed it. One seed in 100,000 cut the
 power in between and then wiped another voter, and the group never elected again. A newcomer now votes from that Config on, still only for logs that reach its floors.
-That is not stored, so a newcomer that restarts before it holds the Config falls back to the older rule.
+At first that index was not stored, so a newcomer that restarted before it held the Config fell back to the older rule. No seed met that, since the leader must also
+miss the newcomer's next question. A scenario that drops chosen messages stages it, and stalled for good. The index is now part of the standing. It vouches for nothing: a disk that
+may be old still needs reports or a new welcome, and is then no worse than a copy taken just after that Config.
 
 Another seed in 100,000 (2166486) left a move of the directory unfinished for good. Opening the directory's replica brought a newer version, which was passed to every
 replica but that one, so its leader kept the old plan.

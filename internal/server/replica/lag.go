@@ -31,11 +31,14 @@ func (r *Replica) delayCommit(m *pb.Message) {
 		r.applyRuns.gathered += len(e.Data)
 		changing = changing || e.GetType() == pb.EntryConfChangeV2
 	}
-	switch now := r.host.Now(); {
-	case m.GetCommit() <= r.applied.Index || changing:
-	case now < r.applyRuns.nextAt && r.applyRuns.gathered < runBytes:
-		raftdriver.HideCommit(m)
-	default:
+	if m.GetCommit() <= r.applied.Index || changing {
+		return
+	}
+	now := r.host.Now()
+	runDue := now >= r.applyRuns.nextAt || r.applyRuns.gathered >= runBytes
+	if runDue {
 		r.applyRuns = applyRuns{nextAt: now + r.jitter(runEvery)}
+	} else {
+		raftdriver.HideCommit(m)
 	}
 }

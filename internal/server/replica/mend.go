@@ -61,6 +61,16 @@ type mending struct {
 
 func (m *mending) backOff(d time.Duration) time.Duration { return d << min(m.failedPasses, 4) }
 
+// drewOn keeps renewal at the lowest mark among the stores that are recent enough.
+func (m *mending) drewOn(page *wire.Salvage) {
+	if m.renewal == nil || page.Index < m.recentIndex {
+		return
+	}
+	if m.renewal.Index == 0 || page.Index < m.renewal.Index {
+		m.renewal = &storage.Mark{Point: storage.Point{Index: page.Index, Term: page.Term}, Config: slices.Clone(page.Config)}
+	}
+}
+
 // Damaged reports whether the replica must be mended before its machine can run.
 func (r *Replica) Damaged() bool { return r.mending != nil || r.refetch.blocked }
 
@@ -173,9 +183,7 @@ func (r *Replica) addPage(m *mending, request *wire.SalvageRequest, page *wire.S
 		return
 	}
 	r.aheadUntil = max(r.aheadUntil, page.Index, config.AheadUntil)
-	if m.renewal != nil && page.Index >= m.recentIndex && (m.renewal.Index == 0 || page.Index < m.renewal.Index) {
-		m.renewal = &storage.Mark{Point: storage.Point{Index: page.Index, Term: page.Term}, Config: slices.Clone(page.Config)}
-	}
+	m.drewOn(page)
 	var next, lacking []storage.KeyRange
 	assembly := m.assembly
 	r.mendOnLane(m, func() error {
@@ -203,7 +211,8 @@ func (r *Replica) nextSource(m *mending) {
 	assembly, mark := m.assembly, r.markAhead(r.state.Mark())
 	r.mendOnLane(m, func() error {
 		batch := r.state.NewBatch()
-		if err := assembly.Write(batch, r.tasks); err != nil || batch.Size() == 0 {
+		err := assembly.Write(batch, r.tasks)
+		if err != nil || batch.Size() == 0 {
 			return err
 		}
 		return r.state.Write(batch, mark)
@@ -227,7 +236,8 @@ func (r *Replica) endAssembly(m *mending) {
 	case m.renewal != nil:
 		m.resumeAt = math.MaxInt64
 		mark := r.markAhead(*m.renewal)
-		r.mendOnLane(m, func() error { return r.state.Write(r.state.NewBatch(), mark) }, func() { r.reopen("renewed the state") })
+		writeMark := func() error { return r.state.Write(r.state.NewBatch(), mark) }
+		r.mendOnLane(m, writeMark, func() { r.reopen("renewed the state") })
 	default:
 		r.reopen("mended the state")
 	}
@@ -238,7 +248,8 @@ func (r *Replica) endAssembly(m *mending) {
 // another one, because their marks differ.
 func (r *Replica) endsAtMark() map[ledger.Key]uint64 {
 	ends, first := map[ledger.Key]uint64{}, r.saved+1
-	entries, _ := r.log.Entries(first, r.readableBefore(first, r.log.Last().Index+1), maxLogBytesRead) // or none
+	end := r.readableBefore(first, r.log.Last().Index+1)
+	entries, _ := r.log.Entries(first, end, maxLogBytesRead) // An error means that there are none.
 	for _, e := range entries {
 		if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
 			continue
@@ -272,16 +283,17 @@ func (r *Replica) markAhead(mark storage.Mark) storage.Mark {
 
 // describeDamage says what a damaged replica waits for.
 func (r *Replica) describeDamage() string {
-	m := r.mending
+	m, sought := r.mending, r.refetch.sought
 	switch {
-	case m == nil && len(r.refetch.sought.unsure) > 0:
-		return fmt.Sprintf("a good copy of entry %d of its log; a peer that has lost data too cannot say that it was never committed", r.refetch.sought.Index)
+	case m == nil && len(sought.unsure) > 0:
+		return fmt.Sprintf("a good copy of entry %d of its log; a peer that has lost data too cannot say that it was never committed", sought.Index)
 	case m == nil:
-		return fmt.Sprintf("a good copy of entry %d of its log, or word from every voter that it was never committed", r.refetch.sought.Index)
+		return fmt.Sprintf("a good copy of entry %d of its log, or word from every voter that it was never committed", sought.Index)
 	case m.renewal != nil:
 		return "its peers' states, in place of entries that its log has lost"
 	case m.failedPasses < quietPasses:
 		return "its damaged records to be fetched from its peers"
 	}
-	return fmt.Sprintf("a good copy of its damaged records, which no running replica has; ranges of keys left: %d", len(m.todo)+len(m.taken)+len(m.unmended))
+	left := len(m.todo) + len(m.taken) + len(m.unmended)
+	return fmt.Sprintf("a good copy of its damaged records, which no running replica has; ranges of keys left: %d", left)
 }

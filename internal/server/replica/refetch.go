@@ -50,7 +50,8 @@ func (r *Replica) startRefetch() {
 // lostAfter returns the lost entries beyond an index.
 func (r *Replica) lostAfter(index uint64) []storage.Point {
 	lost := r.refetch.lost
-	first, _ := slices.BinarySearchFunc(lost, index+1, func(p storage.Point, index uint64) int { return cmp.Compare(p.Index, index) })
+	byIndex := func(p storage.Point, index uint64) int { return cmp.Compare(p.Index, index) }
+	first, _ := slices.BinarySearchFunc(lost, index+1, byIndex)
 	return lost[first:]
 }
 
@@ -145,12 +146,14 @@ func (r *Replica) receiveEntries(from uint64, reply *wire.EntryReply) {
 		r.log.Supply(raftdriver.DecodeEntry(found.Index, found.Entry))
 	}
 	f.savedBy[from] = reply.Saved
+	supplied := len(reply.Found) > 0 && len(r.log.Missing()) < len(f.lost)
+	unanswered := members.Without(r.peers(), slices.Collect(maps.Keys(f.savedBy)))
 	switch {
-	case len(reply.Found) > 0 && len(r.log.Missing()) < len(f.lost):
+	case supplied:
 		r.askForEntries([]uint64{from})
 	case f.blocked:
 		r.weighAnswer(from, reply)
-	case len(members.Without(r.peers(), slices.Collect(maps.Keys(f.savedBy)))) == 0:
+	case len(unanswered) == 0:
 		r.dropUnneededEntries()
 	}
 }
@@ -188,11 +191,12 @@ func (r *Replica) weighAnswer(from uint64, reply *wire.EntryReply) {
 	// and lacked the entry. It would have had it, were it committed.
 	superseded := absent && reply.Report.Last.GetTerm() > r.log.Last().Term
 	renewing := r.mending != nil && r.mending.renewal != nil
+	onlyInItsState := reply.Saved >= f.sought.Index && r.host.Now()-f.sought.since > renewAfter
 	switch {
 	case superseded || r.neverCommitted():
 		r.cutLostEntries()
 		r.reopen("dropped a lost entry that was never committed")
-	case reply.Saved >= f.sought.Index && !renewing && r.host.Now()-f.sought.since > renewAfter:
+	case onlyInItsState && !renewing:
 		r.startRenewal(f.sought.Index)
 	}
 }
