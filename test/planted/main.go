@@ -11,11 +11,18 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"intentledger/test/overlay"
 )
+
+// coresPerHunt is what one build keeps busy. Most bugs take far longer to build than to catch.
+const coresPerHunt = 3
 
 var failedSeed = regexp.MustCompile(`(?m)^seed (\d+) fails ([^:]+):`)
 
@@ -29,46 +36,47 @@ func main() {
 }
 
 func run(seeds uint64, filter string) error {
-	scratch, err := os.MkdirTemp("", "planted")
-	if err != nil {
+	chosen := slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return !strings.Contains(b.name, filter) })
+	if len(chosen) == 0 {
+		return fmt.Errorf("no bug's name contains %q", filter)
+	}
+	caughtAt := make([]uint64, len(chosen))
+	var hunts errgroup.Group
+	hunts.SetLimit(max(runtime.GOMAXPROCS(0)/coresPerHunt, 1))
+	for i, b := range chosen {
+		hunts.Go(func() (err error) {
+			caughtAt[i], err = b.report(seeds)
+			return err
+		})
+	}
+	if err := hunts.Wait(); err != nil {
 		return err
 	}
-	defer os.RemoveAll(scratch)
-
-	var tried, missed int
-	var last uint64
-	for _, b := range bugs {
-		if !strings.Contains(b.name, filter) {
-			continue
-		}
-		tried++
-		seed, check, err := b.hunt(scratch, seeds)
-		switch {
-		case err != nil:
-			return fmt.Errorf("%s: %w", b.name, err)
-		case check == "":
-			missed++
-			fmt.Printf("MISSED  %-58s in %d seeds\n", b.name, seeds)
-		default:
-			last = max(last, seed)
-			fmt.Printf("caught  %-58s seed %4d  %s\n", b.name, seed, check)
-		}
-	}
-	switch {
-	case tried == 0:
-		return fmt.Errorf("no bug's name contains %q", filter)
-	case missed > 0:
-		return fmt.Errorf("%d of %d bugs were not caught", missed, tried)
-	}
-	seed, check, err := bug{}.hunt(scratch, last)
+	last := slices.Max(caughtAt)
+	seed, check, err := bug{}.hunt(last)
 	if err != nil {
 		return err
 	}
 	if check != "" {
 		return fmt.Errorf("the unplanted build fails seed %d too, on %s", seed, check)
 	}
-	fmt.Printf("All %d bugs were caught, and the unplanted build passes seeds 1 to %d.\n", tried, last)
+	fmt.Printf("All %d bugs were caught, and the unplanted build passes seeds 1 to %d.\n", len(chosen), last)
 	return nil
+}
+
+// report prints what becomes of a bug, and returns the seed that catches it.
+func (b bug) report(seeds uint64) (uint64, error) {
+	seed, check, err := b.hunt(seeds)
+	switch {
+	case err != nil:
+		fmt.Printf("BROKEN  %-58s %v\n", b.name, err)
+		return 0, fmt.Errorf("%q could not be tried", b.name)
+	case check == "":
+		fmt.Printf("MISSED  %-58s in %d seeds\n", b.name, seeds)
+		return 0, fmt.Errorf("%q was not caught", b.name)
+	}
+	fmt.Printf("caught  %-58s seed %4d  %s\n", b.name, seed, check)
+	return seed, nil
 }
 
 func (b bug) overlay() []overlay.Edit {
@@ -80,7 +88,12 @@ func (b bug) overlay() []overlay.Edit {
 }
 
 // hunt returns the first seed that fails and the check that it breaks, or no check if none does.
-func (b bug) hunt(scratch string, seeds uint64) (seed uint64, check string, err error) {
+func (b bug) hunt(seeds uint64) (seed uint64, check string, err error) {
+	scratch, err := os.MkdirTemp("", "planted")
+	if err != nil {
+		return 0, "", err
+	}
+	defer os.RemoveAll(scratch)
 	binary, err := overlay.Build("simulate", scratch, b.overlay())
 	if err != nil {
 		return 0, "", err
