@@ -51,6 +51,10 @@ func (q *Queue) Poll(now, waited time.Duration, r *v1.PollChoresRequest, deliver
 	} else {
 		p.parked = q.polls.PushBack(p)
 	}
+	q.lonePoll = nil
+	if q.polls.Len() == 1 {
+		q.lonePoll = p
+	}
 	q.waits.set(&p.wait, now+millis(r.WaitMs), p)
 	q.dispatch(now)
 	if r.WaitMs == 0 {
@@ -61,10 +65,11 @@ func (q *Queue) Poll(now, waited time.Duration, r *v1.PollChoresRequest, deliver
 	return func() { q.unpark(p) }
 }
 
-// freshPoll returns the newest poll, of which there must be one, or nil if that is too old.
+// freshPoll returns the newest poll, of which there must be one, or nil if that is too old. A lone
+// poll is never too old: no other worker waits, and its sender may be a script that asks only once.
 func (q *Queue) freshPoll(now time.Duration) *poll {
 	newest := q.polls.Back().Value.(*poll)
-	if now-newest.sentAt > freshFor {
+	if now-newest.sentAt > freshFor && newest != q.lonePoll {
 		return nil
 	}
 	return newest

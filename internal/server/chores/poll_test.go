@@ -35,10 +35,21 @@ func TestFrozenWorkersGetNoChoreAndDelayNoneByASecond(t *testing.T) {
 
 func TestAFrozenWorkersPollIsNotFreshAtANewOwner(t *testing.T) {
 	w := small(t, &v1.SetProviderRequest{})
+	w.freeze(2, 3*time.Second)
+	w.doubt(1)
+	w.one()
+}
+
+func TestALonePollGetsAChoreHoweverLongItHasWaited(t *testing.T) {
+	w := small(t, &v1.SetProviderRequest{})
+	var got []*v1.Chore
+	w.queue.Poll(w.now, 0, &v1.PollChoresRequest{WaitMs: 20_000}, func(r *v1.PollChoresResponse) { got = r.Chores })
+	w.run(10 * time.Second)
 	w.doubt(1)
 	w.run(50 * ms)
-	w.freeze(2, 3*time.Second)
-	w.one()
+	if len(got) != 1 {
+		t.Errorf("it got %v", got)
+	}
 }
 
 func TestOneChoreRecallsFewOfManyIdleWorkers(t *testing.T) {

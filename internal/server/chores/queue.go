@@ -36,6 +36,7 @@ type Queue struct {
 	waits    agenda[*poll]
 	polledAt time.Duration
 	recall   recall
+	lonePoll *poll // no other has been parked beside it
 
 	limiter limiter
 	pacer   pacer
