@@ -12,16 +12,15 @@ import (
 // It also ends a cancellation that no worker could carry out.
 const (
 	firstNoteAfter = 2 * time.Second
-	// notesPerCall bounds what a great many doubts add to the log in one tick.
+	// These bound what a great many doubts add to the log: in one tick, and over time. A note that
+	// is late costs only some of the wait, and only if the leader changes.
 	notesPerCall = 64
+	noteGap      = 1500 * time.Microsecond
 )
 
 // nextNote leaves at most a third of the wait unlogged, and at most a quarter of a long bound. A change
 // of leader adds what is unlogged to the wait of a parked request, so less is left if there is one.
 func (d *duty) nextNote(now time.Duration, awaited bool) time.Duration {
-	if d.job == jobCancel {
-		return now + firstNoteAfter
-	}
 	gap := (now - d.since) / 2
 	switch beforeBound := now < d.markAt(); {
 	case beforeBound && awaited:
@@ -34,22 +33,25 @@ func (d *duty) nextNote(now time.Duration, awaited bool) time.Duration {
 
 // Notes returns the findings that are due, for the leader to propose.
 func (t *Tracker) Notes(now time.Duration) (commands []*wire.Command) {
-	for range notesPerCall {
-		d, due := t.notes.next(now)
-		if !due {
-			break
-		}
-		t.notes.set(&d.note, d.nextNote(now, t.isAwaited(d.task)), d)
-		s := &wire.Settlement{Finding: &v1.Finding{Task: d.task.Name, Token: d.token}}
-		switch {
-		case d.job == jobCheck:
-			s.Finding.Outcome, s.WaitedMs = v1.Outcome_OUTCOME_UNKNOWN, uint64((now - d.since).Milliseconds())
-		case t.src.CannotCancel(d.link.provider):
-			s.Finding.Outcome, s.NoCancel = v1.Outcome_OUTCOME_KEPT, true
-		default:
-			continue
-		}
-		commands = append(commands, &wire.Command{Namespace: d.task.Namespace, Kind: &wire.Command_Settlement{Settlement: s}})
+	allowed := min(int((now-t.notedAt)/noteGap), notesPerCall)
+	if allowed > 0 {
+		t.notedAt = now
 	}
+	t.notes.ring(now, allowed, func(d *duty) {
+		t.notes.set(&d.note, d.nextNote(now, t.isAwaited(d.task)), d)
+		waitedMs := uint64((now - d.since).Milliseconds())
+		commands = append(commands, d.settlement(v1.Outcome_OUTCOME_UNKNOWN, &wire.Settlement{WaitedMs: waitedMs}))
+	})
+	t.cancellations.ring(now, notesPerCall, func(d *duty) {
+		t.cancellations.set(&d.note, now+firstNoteAfter, d)
+		if t.src.CannotCancel(d.link.provider) {
+			commands = append(commands, d.settlement(v1.Outcome_OUTCOME_KEPT, &wire.Settlement{NoCancel: true}))
+		}
+	})
 	return commands
+}
+
+func (d *duty) settlement(outcome v1.Outcome, s *wire.Settlement) *wire.Command {
+	s.Finding = &v1.Finding{Task: d.task.Name, Token: d.token, Outcome: outcome}
+	return &wire.Command{Namespace: d.task.Namespace, Kind: &wire.Command_Settlement{Settlement: s}}
 }

@@ -20,13 +20,19 @@ const (
 	downAfter = 32
 	probeGap  = 200 * time.Millisecond
 
+	// Every chore ends in a write to the ledger. A provider that answers at once would let thousands
+	// queue there, ahead of all other work. So a provider's chores go out at most this fast.
+	leastChoresPerS     = 5000
+	choresPerSPartition = 400
+
 	// max_checks_per_s may make up for this much lost time, since starts come only at ticks.
 	rateSlack = 10 * time.Millisecond
 )
 
 // A pacer decides how soon batches may start, as the limiter decides how many may be out.
 type pacer struct {
-	rateAt time.Duration // the next start under max_checks_per_s
+	rateAt   time.Duration // the next start under max_checks_per_s
+	ledgerAt time.Duration // the next start that spares the ledger
 
 	stepAt           time.Duration
 	peak, peakBefore int // batches out, in this rampStep and the last
@@ -45,7 +51,7 @@ func (p *pacer) mayStart(now time.Duration, out int, s *v1.SetProviderRequest) b
 		}
 		p.stepAt, p.peakBefore, p.peak = now, max(p.peak, out), out
 	}
-	tooSoon := now < p.resumeAt || out >= 2*p.peakBefore+openingBatches ||
+	tooSoon := now < p.resumeAt || now < p.ledgerAt || out >= 2*p.peakBefore+openingBatches ||
 		p.failures >= downAfter && now < p.startedAt+probeGap
 	overRate := s.MaxChecksPerS > 0 && now < p.rateAt
 	return !overRate && (!tooSoon || s.StormControlOff)
@@ -57,6 +63,12 @@ func (p *pacer) started(now time.Duration, out int, s *v1.SetProviderRequest) {
 		p.rateAt = max(p.rateAt, now-rateSlack) + time.Second/time.Duration(s.MaxChecksPerS)
 	}
 	p.peak, p.startedAt = max(p.peak, out+1), now
+}
+
+// handedOut counts the chores of a batch, whose findings will go to so many partitions.
+func (p *pacer) handedOut(now time.Duration, chores, partitions int) {
+	perS := max(leastChoresPerS, choresPerSPartition*partitions)
+	p.ledgerAt = max(p.ledgerAt, now-rateSlack) + time.Duration(chores)*time.Second/time.Duration(perS)
 }
 
 func (p *pacer) throttled(now time.Duration) {

@@ -82,9 +82,9 @@ func NewQueue(term uint64, now time.Duration, settings func() *v1.SetProviderReq
 
 // Tick lets time pass.
 func (q *Queue) Tick(now time.Duration) {
-	q.silences.ring(now, func(s *session) { q.forget(now, s) })
-	q.timeouts.ring(now, func(c *chore) { q.release(now, c, v1.Outcome_OUTCOME_UNSPECIFIED) })
-	q.waits.ring(now, func(p *poll) { q.answer(p, nil) })
+	q.silences.ring(now, maxPerStep, func(s *session) { q.forget(now, s) })
+	q.timeouts.ring(now, maxPerStep, func(c *chore) { q.release(now, c, v1.Outcome_OUTCOME_UNSPECIFIED) })
+	q.waits.ring(now, maxPerStep, func(p *poll) { q.answer(p, nil) })
 	q.endHoldBack(now)
 	q.limiter.tick(now, len(q.batches), q.settings().GetCapacity())
 	q.dispatch(now)
@@ -129,6 +129,7 @@ func (q *Queue) dispatch(now time.Duration) {
 		}
 		q.pacer.started(now, out, s)
 		batch := q.nextBatch(now, s, p)
+		q.pacer.handedOut(now, len(batch), len(q.sessions))
 		handedOut += len(batch)
 		q.recall = recall{}
 		q.answer(p, batch)

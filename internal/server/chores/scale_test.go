@@ -80,3 +80,21 @@ func BenchmarkLongestStep(b *testing.B) {
 		b.ReportMetric(longest.Seconds()*1000, "longest-ms")
 	}
 }
+
+func TestAProviderThatAnswersAtOnceDoesNotFloodTheLedger(t *testing.T) {
+	for _, batchSize := range []uint32{1, 100} {
+		w := newWorld(t, 1, 12, &v1.SetProviderRequest{Capacity: 10_000, BatchSize: batchSize})
+		checks := 0
+		w.workers(256, func(batch []*v1.Chore) {
+			for _, chore := range batch {
+				checks++
+				w.settle(chore, barred)
+			}
+		})
+		w.doubt(20_000)
+		w.run(2 * time.Second)
+		if checks < 8000 || checks > 10_200 {
+			t.Errorf("%d checks in 2 s, in batches of %d", checks, batchSize)
+		}
+	}
+}

@@ -28,9 +28,13 @@ type Tracker struct {
 	serial    uint64 // numbers offers and announcements
 	flushed   bool   // Until then, claims come from the log of an earlier leader.
 
-	duties        map[claimKey]*duty
-	byTask        map[ledger.Key]*list.List // of *duty
-	alarms, notes agenda[*duty]
+	duties map[claimKey]*duty
+	byTask map[ledger.Key]*list.List // of *duty
+	alarms agenda[*duty]
+
+	// A duty's note alarm is in notes if it is a check, and in cancellations if it is one of those.
+	notes, cancellations agenda[*duty]
+	notedAt              time.Duration
 
 	links     map[Provider]*link
 	linkOrder []*link
@@ -100,7 +104,7 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 		d.inChecks = l.checks.PushBack(d)
 		t.notes.set(&d.note, now+firstNoteAfter, d) // Soon, or short-lived leaders would never add to the log.
 	case jobCancel:
-		t.notes.set(&d.note, now, d)
+		t.cancellations.set(&d.note, now, d)
 	}
 }
 
@@ -164,7 +168,7 @@ func (t *Tracker) Flush(now time.Duration) []*wire.Command {
 		}
 		return false
 	})
-	t.alarms.ring(now, func(d *duty) { t.wake(now, d) })
+	t.alarms.ring(now, maxPerStep, func(d *duty) { t.wake(now, d) })
 
 	var out []*wire.Command
 	for _, l := range t.linkOrder {
@@ -211,7 +215,11 @@ func (t *Tracker) drop(d *duty) {
 		d.link.checks.Remove(d.inChecks)
 	}
 	t.alarms.clear(&d.alarm)
-	t.notes.clear(&d.note)
+	if d.job == jobCancel {
+		t.cancellations.clear(&d.note)
+	} else {
+		t.notes.clear(&d.note)
+	}
 	delete(t.duties, claimKey{d.task.Namespace, d.token})
 	siblings := t.byTask[d.task]
 	siblings.Remove(d.inTask)
