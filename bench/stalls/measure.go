@@ -94,7 +94,8 @@ func measure(ctx context.Context, r *rig, c benchCase, n int, out *outcome) erro
 }
 
 func doWork(ctx context.Context, r *rig, measured work, out *outcome) error {
-	profiled := r.startProfiles(ctx)
+	awaitProfiles := r.startProfiles(ctx)
+	defer awaitProfiles()
 	working, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	figure, err := measured(working)
@@ -104,7 +105,7 @@ func doWork(ctx context.Context, r *rig, measured work, out *outcome) error {
 	if err != nil && working.Err() != nil {
 		err = fmt.Errorf("not finished after %v", r.timeout)
 	}
-	return errors.Join(err, profiled())
+	return err
 }
 
 func within(what string, took, limit time.Duration) error {

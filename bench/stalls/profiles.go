@@ -32,8 +32,8 @@ func (r *rig) enableProfiles(ctx context.Context) error {
 	return r.restartAll(ctx)
 }
 
-// startProfiles returns a function that waits for them to be written.
-func (r *rig) startProfiles(ctx context.Context) func() error {
+// startProfiles returns a function that waits for them to be written. A node that the case kills has none.
+func (r *rig) startProfiles(ctx context.Context) func() {
 	var fetches errgroup.Group
 	for i, addr := range r.pprofAddrs {
 		fetches.Go(func() error {
@@ -44,7 +44,11 @@ func (r *rig) startProfiles(ctx context.Context) func() error {
 			return os.WriteFile(r.keptFile(r.cluster.Nodes[i], ".pprof"), profile, 0o644)
 		})
 	}
-	return fetches.Wait
+	return func() {
+		if err := fetches.Wait(); err != nil {
+			fmt.Fprintln(os.Stderr, "stalls:", err)
+		}
+	}
 }
 
 func (r *rig) keepLogs() error {
