@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -34,25 +35,37 @@ func settleClosed(ctx context.Context, r *rig, n int) (work, error) {
 	const mostFindings = 1000
 	claims, err := r.holdMany(ctx, trip, n)
 	batches := slices.Collect(slices.Chunk(claims, mostFindings))
+	var settled atomic.Int64
 	settle := func(ctx context.Context, i int) error {
 		req := new(v1.SettleRequest)
 		for _, h := range batches[i] {
 			req.Findings = append(req.Findings, &v1.Finding{Task: trip, Token: h.token, Outcome: client.Barred, Manual: true, Note: "by phone"})
 		}
 		_, err := r.client(i).Do(ctx, &v1.Op{Request: &v1.Op_Settle{Settle: req}})
+		if err == nil {
+			settled.Add(int64(len(batches[i])))
+		}
 		return err
 	}
-	return timed(func(ctx context.Context) error {
-		// The close puts every claim in doubt.
-		if _, err := r.client(0).CloseTask(ctx, trip, client.Closing{}); err != nil {
-			return err
+	return func(ctx context.Context) (string, error) {
+		began := time.Now()
+		// The close puts every claim in doubt. A finding that came before that might be ignored.
+		err := until(ctx, func() (bool, error) {
+			closure, err := r.client(0).CloseTask(ctx, trip, client.Closing{})
+			return closure.GetWaiting() == uint64(n), err
+		})
+		if err != nil {
+			return "", err
 		}
-		if err := each(ctx, len(batches), loadClients, settle); err != nil {
-			return err
+		closed := time.Now()
+		err = each(ctx, len(batches), loadClients, settle)
+		figure := fmt.Sprintf("closed in %s, settled %d in %s", seconds(closed.Sub(began)), settled.Load(), seconds(time.Since(closed)))
+		if err != nil {
+			return figure, err
 		}
-		_, err := awaitSettled(ctx, r, client.Closing{})
-		return err
-	}), err
+		_, err = awaitSettled(ctx, r, client.Closing{})
+		return figure, err
+	}, err
 }
 
 func awaitSettled(ctx context.Context, r *rig, how client.Closing) (closure *v1.Closure, err error) {
