@@ -63,8 +63,10 @@ func settleClosed(ctx context.Context, r *rig, n int) (work, error) {
 		if err != nil {
 			return figure, err
 		}
-		_, err = awaitSettled(ctx, r, client.Closing{})
-		return figure, err
+		if _, err := awaitSettled(ctx, r, client.Closing{}); err != nil {
+			return figure, err
+		}
+		return figure + ", all done in " + seconds(time.Since(began)), nil
 	}, err
 }
 
