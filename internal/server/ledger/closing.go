@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // A closure is what a closed task knows of its end. No attempt acts in a closed task, so the
@@ -128,10 +129,18 @@ func (x *call) fenceSome() {
 	}
 }
 
-// fenceAhead ends the attempt at a request's step out of turn. Otherwise it could be granted a claim
-// after the close was acknowledged. a may be nil.
-func (x *call) fenceAhead(a *v1.Attempt) {
-	if s := x.steps.get(a.GetStep()); s != nil && s.live() {
+// fenceAhead ends the attempts that a command concerns out of turn, so that it meets the task as if the
+// close had ended them all. Otherwise an attempt could be granted a claim after the close was acknowledged,
+// and a finding would be lost on a claim that is not in doubt yet.
+func (x *call) fenceAhead(cmd *wire.Command) {
+	token := cmd.GetSettlement().GetFinding().GetToken()
+	if r, ok := cmd.Request().(interface{ GetToken() string }); ok {
+		token = r.GetToken()
+	}
+	if c := x.findClaimByText(token); c != nil && c.state == claimed {
+		x.end(c.step, causeClosed, nil)
+	}
+	if s := x.steps.get(cmd.GetOp().Attempt().GetStep()); s != nil && s.live() {
 		x.end(s, causeClosed, nil)
 	}
 }

@@ -303,11 +303,17 @@ func TestNoAttemptActsOnceAWideTaskIsClosed(t *testing.T) {
 	if late := m.Claim(tokens[999]); !in(late, "FOUND") {
 		t.Fatalf("a late commit leaves its claim %v", late.State)
 	}
+	if settled := m.expect(settlement(tokens[996], v1.Outcome_OUTCOME_BARRED), "ok").GetSettle().Claims[0]; !in(settled, "VOID") {
+		t.Fatalf("a finding leaves its claim %v", settled.State)
+	}
+	if reported := m.expect(&v1.ReportRequest{Token: tokens[995], Outcome: v1.Report_REPORT_CONFIRMED}, "ok").GetReport().Claim; !in(reported, "FOUND") {
+		t.Fatalf("a report leaves its claim %v", reported.State)
+	}
 	for outcome.NeedsUpkeep {
 		outcome = m.Apply(command(t, upkeep), m.nowMs, true)
 	}
 	described := m.Describe()
-	if described.LiveAttempts != 0 || described.Closure.Waiting != 1_000 || !in(m.Claim(tokens[999]), "CANCELLING") || !in(m.Claim(oldest), "COMMITTED") {
+	if described.LiveAttempts != 0 || described.Closure.Waiting != 999 || !in(m.Claim(tokens[999]), "CANCELLING") || !in(m.Claim(oldest), "COMMITTED") {
 		t.Fatalf("the task is %v, its newest claim %v, and its oldest %v", described, m.Claim(tokens[999]).State, m.Claim(oldest).State)
 	}
 }

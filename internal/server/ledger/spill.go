@@ -72,6 +72,7 @@ type spiller struct {
 	since offset // The end of the last summary.
 	next  *spill
 	marks []mark
+	out   codec // Of put, which would otherwise allocate one for each record.
 }
 
 func (t *Task) spill(w Writer) {
@@ -112,10 +113,10 @@ func (t *Task) startArchive() {
 
 // put returns the size of the record.
 func (x *spiller) put(key []byte, code func(*codec)) int {
-	c := x.env.encoder()
-	code(&c)
-	x.w.Put(key, x.env.encoded(c))
-	return len(c.buf)
+	x.out = x.env.encoder()
+	code(&x.out)
+	x.w.Put(key, x.env.encoded(x.out))
+	return len(x.out.buf)
 }
 
 func (x *spiller) writeStep(s *step) {

@@ -145,7 +145,7 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 
 func (x *call) perform(cmd *wire.Command) *v1.Result {
 	if x.fencing() {
-		x.fenceAhead(cmd.GetOp().Attempt())
+		x.fenceAhead(cmd)
 	}
 	request := cmd.Request()
 	if apply := OperationOf(request).apply; apply != nil {
