@@ -223,16 +223,13 @@ func (c *cache) beginSave(w ledger.Writer) {
 	c.saves++
 }
 
-// savedInStep is how many small tasks are worth one look at the clock.
-const savedInStep = 4
-
 func (c *cache) saveStep() (done bool) {
-	end := min(c.savedUpTo+savedInStep, len(c.saving))
-	for ; c.savedUpTo < end; c.savedUpTo++ {
+	if c.savedUpTo < len(c.saving) {
 		c.warmAhead(c.savedUpTo)
 		c.saveIfOwed(c.saving[c.savedUpTo])
+		c.savedUpTo++
 	}
-	done = end == len(c.saving)
+	done = c.savedUpTo == len(c.saving)
 	if done {
 		c.batch = nil
 	}

@@ -67,7 +67,7 @@ func (c *storedCache) checkpoint(meanwhile func()) {
 func TestASaveShowsTheTasksAsTheyWereWhenItBegan(t *testing.T) {
 	c := newStoredCache(t)
 	var tasks []ledger.Key
-	for i := range 3 * savedInStep {
+	for i := range 5 {
 		tasks = append(tasks, ledger.Key{Namespace: namespace, Name: fmt.Sprint(i)})
 	}
 	setAll := func(amount int64) {

@@ -7,13 +7,13 @@ const sliceTime = time.Millisecond
 
 // A timeSlice bounds a run of steps. Ask it after each step, so that there is always progress.
 type timeSlice struct {
-	host Host
-	end  time.Duration
+	host  Host
+	began time.Duration
 }
 
-func (r *Replica) beginSlice() timeSlice { return timeSlice{r.host, r.host.Spent() + sliceTime} }
+func (r *Replica) beginSlice() timeSlice { return timeSlice{r.host, r.host.Spent()} }
 
-func (s timeSlice) over() bool { return s.host.Spent() >= s.end }
+func (s timeSlice) over() bool { return s.host.Spent() >= s.began+sliceTime }
 
 // A Job is a kind of long work, which is done in short steps over several passes of the loop.
 type Job int

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -16,6 +17,7 @@ type reads struct {
 	lastRoundID uint64
 	unconfirmed map[ledger.Key]int // counts the reads above, by task
 	confirmed   taskQueue
+	restUntil   time.Duration // see answerReads
 }
 
 // A readRound is the reads that one round of heartbeats confirms.
@@ -90,14 +92,19 @@ func (r *Replica) readsDue() bool { return r.confirmed.ready() && !r.jobs.underw
 
 // answerReads works for one slice. A read that waits for its turn only sees a later state, which
 // is as linearizable: this replica has served without a break since it was confirmed.
+//
+// Reads that fill their slice then rest for as long as they ran. Their answers cost the collector and
+// the connections about as much again, and other tasks' packets would queue behind them.
 func (r *Replica) answerReads() {
-	if !r.readsDue() {
+	if !r.readsDue() || r.host.Now() < r.restUntil {
 		return
 	}
 	slice := r.beginSlice()
 	for r.readsDue() {
 		r.machine.Read(r.confirmed.pop())
 		if slice.over() {
+			end := r.host.Spent()
+			r.restUntil = r.host.Now() + end + (end - slice.began)
 			return
 		}
 	}
