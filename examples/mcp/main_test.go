@@ -16,7 +16,7 @@ func TestTwoBookingsWithoutTheLedgerAndOneWithIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"bookings without the ledger: 2\n", "you already have this instead", `To cancel: harbour_cancel {"id":"B1"}`, "bookings with the ledger: 1\n"} {
+	for _, want := range []string{"without the ledger: booked [Quayside Alpine], charged [39000]\n", "you already have this instead", `To cancel: harbour_cancel {"id":"B1"}`, "with the ledger: booked [Quayside], charged [42050]\n"} {
 		if !strings.Contains(string(out), want) {
 			t.Errorf("the output lacks %q", want)
 		}
