@@ -12,9 +12,16 @@ no claim, so its finish would be refused as Drift, and so would every retry's. T
 **Doubts are checked before the briefing.** A worker that is killed after its booking leaves a claim in doubt, and a model
 has no way to find out more. Its first protected call would wait for the same check.
 
-**LangGraph's briefing is off by default.** It was first on. That failed 45 of our 174 LangGraph tests, most because their
-graph counts its messages to tell the first turn. Users' graphs may do the same. The other two frameworks can change a
-model's request without touching the stored conversation, so there it is on.
+**LangGraph's briefing opens the user's message.** As a message of its own it failed 45 of our 174 LangGraph tests, most because their
+graph counts its messages to tell the first turn. Users' graphs may do the same. Within the user's message it failed one test, which
+expects an unbriefed model to be refused. The cost falls on a graph that parses that message. Callbacks get only a copy of a model's
+prompt, so LangGraph has no way to change a request alone, as the other two frameworks have.
+
+**A turn pauses as a whole.** At first only the call that needed an approval waited. Tests written in review then made a wrong charge in five ways,
+in both frameworks: beside a booking that awaited approval, and on a resume after the booking was denied, refused in the same turn, refused in an
+earlier turn, or cancelled meanwhile. Nothing tells a charge from its booking unless it has `needs`, so all protected calls now pause,
+in the framework's own way. A resume is a new attempt, so it renews the drift guard with a dry claim that differs.
+A resumed turn keeps the model's order, since a booking that waited may be sold out. Other turns stay parallel.
 
 **Memory is written at the pause, not at each call.** LangGraph can resume from any checkpoint, so its adapter journals each
 call. The other two hand out their state at a pause. One decision there, keyed by a hash of the waiting calls, tells a resume

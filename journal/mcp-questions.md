@@ -8,9 +8,12 @@ them. With nothing passed, five scenarios fail through the proxy: logging, sampl
 - **Always offer the features.** Not built. An upstream that sees the elicitation capability may start to ask where it
   used to act, also in a cancellation that a proxy runs for another user's task. A "no" that is not an error would count
   as a booking under a file with no `declined`. Files that work today could break.
-- **Mirror the agent's capabilities.** Not built. It has the same fault for capable agents, and the proxy would have to
-  wait for the agent before it could check its file against the upstream.
-- **Name them in the file** (`pass`). Chosen. All 40 checks then pass, with one tool protected and with all.
+- **Name them in the file** (`pass`). Built first. All 40 checks then pass, but the default was not transparent.
+- **Mirror the agent's capabilities, unless a chore can act.** Chosen as the default, and all 40 checks pass with it. The
+  proxy reads the agent's first message before it starts the upstream. Mirroring everywhere was rejected on paper: after a "no" or a
+  crash, an idempotent check at a proxy that offers no questions would make the call unasked. A cancel tool that asks would stall.
+
+A "no" that is not an error no longer counts as a booking in either mode. The call goes to its check.
 
 ## One send
 
@@ -26,4 +29,5 @@ cancellation's question also reached the user. MCP does not say which call a que
 all calls in progress, and is withdrawn if the proxy gives up on any of them. One slow call can thus cost another its question.
 
 A call that was given up on can still ask later, while another is in progress. Its answer then comes within
-`timeout` of the question, which is why the guide adds that to `late_call_bound`.
+`timeout` of the question, which is why the guide adds that to `late_call_bound`. A file without `pass` was not
+written with that in mind, so there the proxy passes no more questions once it has given up on a call.

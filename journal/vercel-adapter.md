@@ -23,9 +23,14 @@ whether its turn was refused, and the resume renews the drift guard with a dry c
 
 ## A turn in which one call pauses
 
-A tool cannot pause its siblings. Holding all of them back would let an approved charge come before its booking, and holding
-none lets a charge go for a booking that is then denied. So calls wait only if the model put them after the paused one, or if they need
-it. A charge that is put first and declares no `needs` still goes.
+A tool cannot pause its siblings. Holding none lets a charge go for a booking that is then denied.
+
+| Option | Outcome |
+| --- | --- |
+| Hold the calls that the model put after the paused one, or that need it | Built first. A charge that came first, with no `needs`, still went. |
+| Hold all, and have the model ask again | Not built: an approved charge would come before its booking. |
+| Ask for approval of all, as in Python | Not built: a streamed call's approval is settled before later calls are known, and a chat page may have no button for them. |
+| Hold all, journal them with the pause, and make them on the resume | Chosen. The AI SDK's callbacks do not see those calls. |
 
 ## Dry claims
 

@@ -29,6 +29,7 @@ func runMCP(ctx context.Context, args []string) error {
 	file := f.String("config", "", "the JSON `FILE` that names the upstream server and maps its tools")
 	check := f.Bool("check", false, "check FILE against the upstream's tools, and exit; needs no cluster")
 	choresOnly := f.Bool("chores-only", false, "serve no agent, only the providers' checks and cancellations")
+	observeOnly := f.Bool("observe-only", false, "protect nothing: send every call as it is, and log what would have been refused")
 	var addrs list
 	f.Var(&addrs, "addr", "some nodes' `HOST:PORT,...`; https:// before one means TLS (default $INTENTLEDGER_ADDR, or 127.0.0.1:7400)")
 	ca := f.String("ca", "", "`FILE` of the cluster's certificate authority; means TLS (default $INTENTLEDGER_CA)")
@@ -40,6 +41,12 @@ func runMCP(ctx context.Context, args []string) error {
 	config, err := mcpproxy.Load(*file)
 	if err != nil {
 		return err
+	}
+	if *observeOnly && *choresOnly {
+		return usagef("--observe-only runs no chores, so it cannot go with --chores-only")
+	}
+	if *observeOnly {
+		config.ObserveOnly()
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	starting, cancel := context.WithTimeout(ctx, *timeout)
@@ -70,7 +77,7 @@ func runMCP(ctx context.Context, args []string) error {
 	if len(addrs) == 0 {
 		addrs = defaultAddrs()
 	}
-	ledger, err := client.New(client.Options{Addrs: addrs, Key: string(key), CAFile: *ca, Log: log})
+	ledger, err := client.New(client.Options{Addrs: addrs, Key: string(key), CAFile: *ca, Log: log, ObserveOnly: *observeOnly})
 	if err != nil {
 		return usageError{err}
 	}

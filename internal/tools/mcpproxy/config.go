@@ -25,6 +25,8 @@ type Config struct {
 	Wait               duration             `json:"wait"`
 	Timeout            duration             `json:"timeout"`
 	Lease              duration             `json:"lease"`
+
+	observeOnly bool
 }
 
 type upstreamConfig struct {

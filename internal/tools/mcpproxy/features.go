@@ -33,7 +33,7 @@ func (c *Config) chooseFeatures(ctx context.Context, agent *Stdio) []string {
 		return nil
 	}
 	chosen := []string{logging}
-	if c.hasActingChores() {
+	if c.hasActingChores() && !c.observeOnly {
 		return chosen
 	}
 	if can.Elicitation != nil {

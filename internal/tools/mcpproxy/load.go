@@ -79,7 +79,9 @@ func decodeObject(data json.RawMessage, into reflect.Value, key string) error {
 		into.Set(reflect.MakeMap(into.Type()))
 	} else {
 		for field, value := range into.Fields() {
-			fields[field.Tag.Get("json")] = value
+			if field.IsExported() {
+				fields[field.Tag.Get("json")] = value
+			}
 		}
 	}
 	members, seen := json.NewDecoder(bytes.NewReader(data)), map[string]bool{}

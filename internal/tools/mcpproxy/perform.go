@@ -165,12 +165,17 @@ var errUnclear = errors.New("the tool's answer shows neither success nor a decli
 func (c *call) sendOnce(ctx context.Context, token string) ([]byte, error) {
 	a := c.sendForAgent(ctx, c.params, c.tool.withToken(c.args, token))
 	c.answer = &a
+	return c.tool.verdictOn(a)
+}
+
+// verdictOn returns the receipt, a decline, or an error that leaves the call in doubt.
+func (t *tool) verdictOn(a answer) ([]byte, error) {
 	switch {
 	case a.neverRan != nil:
 		return nil, client.Declined(a.neverRan)
-	case c.tool.succeeded(a):
+	case t.succeeded(a):
 		return a.receipt(), nil
-	case c.tool.declined(a):
+	case t.declined(a):
 		return nil, client.Declined(nil)
 	}
 	return nil, errUnclear

@@ -34,8 +34,8 @@ func (t *tool) inputSchema(theirs object) object {
 // listTools shows only the tools that may be called.
 func (p *Proxy) listTools(ctx context.Context, params *mcp.ListToolsParams) (*mcp.ListToolsResult, error) {
 	page, err := p.upstream.ListTools(ctx, params)
-	if err != nil {
-		return nil, err
+	if err != nil || p.config.observeOnly {
+		return page, err
 	}
 	shown := *page
 	shown.Tools = []*mcp.Tool{}
@@ -62,6 +62,9 @@ func (c *Config) readOnly(t *mcp.Tool) bool {
 func (p *Proxy) callTool(ctx context.Context, params *mcp.CallToolParamsRaw) (*mcp.CallToolResult, error) {
 	if len(params.Arguments) == 0 || string(params.Arguments) == "null" {
 		params.Arguments = json.RawMessage("{}")
+	}
+	if p.config.observeOnly {
+		return p.observe(ctx, params)
 	}
 	t, cancels := p.config.Tools[params.Name], p.config.cancelsBy(params.Name)
 	if t == nil && len(cancels) == 0 {

@@ -1,0 +1,65 @@
+package mcpproxy
+
+import (
+	"context"
+	"errors"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"intentledger/client"
+)
+
+// ObserveOnly makes the proxy protect nothing: it lists every tool and sends every call as the agent
+// wrote it. The client that is given to Run must be in observe-only mode too.
+func (c *Config) ObserveOnly() { c.observeOnly = true }
+
+// observe sends a call, and has the ledger judge it in the background if the file protects its tool.
+// Amendments are not judged, since the ledger has no receipt by which to find their effect.
+func (p *Proxy) observe(ctx context.Context, params *mcp.CallToolParamsRaw) (*mcp.CallToolResult, error) {
+	var sent *answer
+	send := func() answer {
+		if sent == nil {
+			sent = new(p.sendForAgent(ctx, params, params.Arguments))
+		}
+		return *sent
+	}
+	t := p.config.Tools[params.Name]
+	if t != nil && t.Amends == nil {
+		err := p.judgeAround(ctx, t, params, send)
+		if sent == nil {
+			p.log.Warn("a call goes out UNPROTECTED, and protection would have refused its arguments", "tool", params.Name, "error", err)
+		}
+	}
+	a := send()
+	return a.result, a.err
+}
+
+// judgeAround calls send as the effect's call, unless the arguments make no effect.
+func (p *Proxy) judgeAround(ctx context.Context, t *tool, params *mcp.CallToolParamsRaw, send func() answer) error {
+	var args object
+	if len(params.Arguments) > maxPayload || parseJSON(params.Arguments, &args) != nil {
+		return errors.New("they must be a JSON object of less than 1 MiB")
+	}
+	args = t.withToken(args, nil)
+	step, effect, err := t.effect(args)
+	if err != nil {
+		return err
+	}
+	effect.Request = encode(request{params.Name, args})
+	effect.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
+		if _, err := g.ReadToken(); err != nil { // Otherwise a failed call would count as never sent.
+			return nil, err
+		}
+		return t.verdictOn(send())
+	}
+	if _, ours := p.config.Budgets[effect.Budget]; ours {
+		// The client sends this in the background, and logs a failure.
+		_, _ = p.ledger.SetTask(ctx, step.Task, client.TaskSettings{Budgets: p.config.Budgets})
+	}
+	attempt, err := p.ledger.Begin(ctx, p.timed(step))
+	if err != nil {
+		return err
+	}
+	_, err = attempt.Perform(ctx, effect)
+	return errors.Join(err, attempt.Release(ctx))
+}

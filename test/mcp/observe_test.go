@@ -1,0 +1,71 @@
+package mcp
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"intentledger/internal/tools/localcluster/clustertest"
+)
+
+type sharedLog struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (l *sharedLog) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(p)
+}
+
+func (l *sharedLog) await(t *testing.T, want string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		l.mu.Lock()
+		text := l.text.String()
+		l.mu.Unlock()
+		if strings.Contains(text, want) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("the log lacks %q:\n%s", want, text)
+		}
+	}
+}
+
+// bookTwiceObserved makes calls that protection would refuse or change, and expects each to go as it was written.
+func bookTwiceObserved(t *testing.T, addrs []string) *sharedLog {
+	w, log := newWorld(t, addrs), new(sharedLog)
+	cmd := w.command("--observe-only")
+	cmd.Stderr = log
+	session, err := mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(t.Context(), &mcp.CommandTransport{Command: cmd}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { session.Close() })
+	a := &agent{t, session, cmd}
+	a.expect(harbour("Quayside", object{"reference": "own-1"}), `ok: .*"reference":"own-1"`)
+	a.expect(summit("Alpine", object{"idempotency_key": "own-2"}), `ok: .*"reference":"own-2"`)
+	a.expect(harbour("Bayside", object{"reference": "own-3", "check_in": "soon"}), `ok`)
+	a.expect(tool("harbour_find", object{"reference": "own-1"}), `ok: .*Quayside`)
+	a.expect(tool("harbour_cancel", object{"id": "B3"}), `ok: .*cancelled`)
+	w.holds("Quayside", "Alpine")
+	log.await(t, "PROTECTS NOTHING")
+	return log
+}
+
+func TestObserveOnlyLogsWhatItWouldHaveRefused(t *testing.T) {
+	log := bookTwiceObserved(t, clustertest.Start(t, 1).Addrs())
+	log.await(t, "verdict=differs")
+	log.await(t, "would have refused its arguments")
+}
+
+func TestObserveOnlyNeedsNoLedger(t *testing.T) {
+	bookTwiceObserved(t, []string{fmt.Sprint("127.0.0.1:", clustertest.FreePorts(t, 1))})
+}
