@@ -15,6 +15,10 @@ type history struct {
 	end      offset
 	saved    offset // How far Save has come.
 
+	// Small payloads that refusals have read from the store, by their facts. Thousands of attempts
+	// may be refused over the same few claims.
+	remembered map[offset][]byte
+
 	// Chunks read from the store during the current call, in order.
 	fetched      []block
 	fetchedBytes int
@@ -133,9 +137,29 @@ func (t *Task) payload(at offset) []byte {
 	if at == 0 {
 		return nil
 	}
+	if payload, ok := t.history.remembered[at]; ok {
+		return payload
+	}
 	var f fact
 	t.read(at, &f)
 	return f.payload
+}
+
+const maxRemembered = 4 * MaxRefusalClaims
+
+// rememberPayload returns its size. It keeps none that is resident, or too large for a refusal.
+func (t *Task) rememberPayload(at offset) int {
+	h, payload := &t.history, t.payload(at)
+	_, known := h.remembered[at]
+	_, resident := search(h.blocks, at)
+	if at == 0 || known || resident || len(payload) > MaxRefusalPayloadBytes {
+		return len(payload)
+	}
+	if h.remembered == nil || len(h.remembered) == maxRemembered {
+		h.remembered = map[offset][]byte{}
+	}
+	h.remembered[at] = bytes.Clone(payload)
+	return len(payload)
 }
 
 // saveHistory writes the facts that are new since the last Save, joining small blocks.

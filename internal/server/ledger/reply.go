@@ -23,11 +23,20 @@ func (x *call) refuse(reason v1.Reason, inTheWay []*claim, format string, args .
 	if !x.answer {
 		return nil
 	}
+	x.rememberPayloads(inTheWay)
 	return wire.Failed(&v1.Error{
 		Code:    uint32(connect.CodeFailedPrecondition),
 		Message: strings.TrimPrefix(reason.String(), "REASON_") + ": " + fmt.Sprintf(format, args...),
 		Refusal: &v1.Refusal{Reason: reason, Claims: x.showList(inTheWay, MaxRefusalClaims, MaxRefusalPayloadBytes)},
 	})
+}
+
+// rememberPayloads keeps those that a refusal will show.
+func (t *Task) rememberPayloads(claims []*claim) {
+	room := MaxRefusalPayloadBytes
+	for i := 0; i < min(len(claims), MaxRefusalClaims) && room >= 0; i++ {
+		room -= t.rememberPayload(claims[i].at) + t.rememberPayload(claims[i].receipt)
+	}
 }
 
 // fenced refuses an epoch that is not live. s is nil if the step has never begun.

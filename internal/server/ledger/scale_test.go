@@ -365,3 +365,25 @@ func TestATaskWithManyDependentsLoadsInFewReads(t *testing.T) {
 		t.Errorf("it took %d reads", reads)
 	}
 }
+
+func TestRefusalsOverTheSameClaimsReadThemOnce(t *testing.T) {
+	t.Parallel()
+	m := &meter{replica: newReplica(t, eager)}
+	var attempts []*v1.Attempt
+	for i := range 100 {
+		claim := guestClaim(m.start("agent", i), "room", i)
+		claim.Request = []byte(claim.ClaimId)
+		m.expect(claim, "granted")
+		attempts = append(attempts, claim.Attempt)
+	}
+	for _, a := range attempts {
+		m.expect(&wire.Expiry{Attempt: a}, "ok")
+	}
+	retry := guestClaim(m.start("retry", 0), "table", 0)
+	m.reopen()
+	first, reads := m.run(retry), m.store.reads
+	second := m.run(retry)
+	if shown := second.GetError().GetRefusal().GetClaims(); m.store.reads != reads || !second.EqualVT(first) || string(shown[31].Request) != "roomguest 31" {
+		t.Errorf("the second refusal takes %d reads, and is %v", m.store.reads-reads, second)
+	}
+}

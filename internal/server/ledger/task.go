@@ -100,7 +100,7 @@ func (t *Task) Attempts() int { return t.live.len() }
 
 // Footprint is roughly the task's bytes of memory.
 func (t *Task) Footprint() int {
-	n := taskWeight + t.weight + t.history.resident + 8*len(t.effects) + 32*len(t.finished) + t.graph.weight()
+	n := taskWeight + t.weight + t.history.resident + 8*len(t.effects) + 32*len(t.finished) + t.graph.weight() + 256*len(t.history.remembered)
 	if t.closure != nil {
 		n += len(t.closure.note)
 	}
