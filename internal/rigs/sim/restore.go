@@ -157,11 +157,34 @@ func (a *actor) importBooking(b *booking) {
 		request.Step = ""
 		reply = send()
 	}
+	// They may also hold the voiding of an unread claim that was lost in the same way. Its call was made after all.
+	refusal := reply.Result.GetError().GetRefusal()
+	isVoided := func(c *v1.Claim) bool { return c.Token == b.token && c.State == v1.ClaimState_CLAIM_STATE_VOID }
+	if refusal.GetReason() == v1.Reason_REASON_CONFLICT && slices.ContainsFunc(refusal.Claims, isVoided) {
+		a.settleVoided(b)
+		return
+	}
 	late := slices.ContainsFunc(b.trip.bookings, func(other *booking) bool { return other.late })
 	if reply.Review.GetImport() == nil && !refusedAsClosed(reply.Result) && !late {
 		a.fail(checkRestore, "%v is answered %v", request, reply)
 	}
 	a.count("restore: an effect imported")
+}
+
+// settleVoided does as the refused import says, and demands that the effect is then on record.
+func (a *actor) settleVoided(b *booking) {
+	f := &v1.Finding{
+		Task: b.trip.task, Token: b.token, Outcome: v1.Outcome_OUTCOME_EXISTS, Receipt: b.receipt(), Amount: &b.price,
+		Manual: true, Note: "by the provider's books",
+	}
+	result := a.ask(&v1.SettleRequest{Findings: []*v1.Finding{f}})
+	onRecord := func(c *v1.Claim) bool {
+		return c.State == v1.ClaimState_CLAIM_STATE_STRAY || c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE
+	}
+	if !slices.ContainsFunc(result.GetSettle().GetClaims(), onRecord) {
+		a.fail(checkRestore, "%v is answered %v", f, result)
+	}
+	a.count("restore: a voided claim that had an effect")
 }
 
 // retryAfterRestore demands that no epoch is issued twice, and no standing effect granted again.
