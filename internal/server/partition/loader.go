@@ -32,6 +32,7 @@ type loader struct {
 // loadHost is what a loader needs of a replica.
 type loadHost interface {
 	Fetch(read func(), done func())
+	FetchBig(read func(), done func())
 	Start(job replica.Job, step func() (done bool))
 }
 
@@ -133,7 +134,11 @@ func (l *loader) startBatch(queue *loadQueue) {
 	queue.out = batch
 	env, tried := l.cache.env, 0
 	store := &meteredStore{Store: env.Store, limited: queue.onlySmall}
-	l.replica.Fetch(func() {
+	fetch := l.replica.FetchBig
+	if queue.onlySmall {
+		fetch = l.replica.Fetch
+	}
+	fetch(func() {
 		for bytes := 0; tried < len(batch) && bytes < batchBytes; tried++ {
 			store.bytes = 0
 			batch[tried].read(env, store)

@@ -92,6 +92,8 @@ type slowReader struct{ done []func() }
 
 func (r *slowReader) Start(_ replica.Job, step func() bool) { finish(step) }
 
+func (r *slowReader) FetchBig(read, done func()) { r.Fetch(read, done) }
+
 func (r *slowReader) Fetch(read, done func()) {
 	read()
 	r.done = append(r.done, done)

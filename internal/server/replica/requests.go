@@ -132,6 +132,12 @@ func (r *Replica) Fetch(read func(), done func()) {
 	}, done)
 }
 
+// FetchBig is Fetch for a long read. It runs on the state lane, so a node does one at a time. Side by
+// side they would take all of the host's readers and cores, and every new task would wait for them.
+func (r *Replica) FetchBig(read func(), done func()) {
+	r.ReadStore(func(*storage.GroupState) { read() }, done)
+}
+
 // Queued reports whether requests wait for a Flush that may propose.
 func (r *Replica) Queued() bool { return r.queued.ready() || len(r.newReads) > 0 }
 
