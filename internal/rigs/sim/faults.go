@@ -49,6 +49,8 @@ var allFaults = []fault{
 
 	{"a node pauses", pause(one)},
 	{"several nodes pause", pause((*world).some)},
+	{"a node's shards stall", func(a *actor, m *machine) { a.forAWhile(m.stallShards()) }},
+	{"one shard stalls", (*actor).stallOneShard},
 	{"a leader pauses in the middle of a read", (*actor).pauseReader},
 	{oneWrongClock, (*actor).setOneClockWrong},
 	{clockJump, func(a *actor, m *machine) {

@@ -56,7 +56,8 @@ func (m *model) judgeExpiry(by reign, a *v1.Attempt) {
 		return
 	}
 	m.count("check: expiry justified")
-	if waited := by.leader.awake(max(held.renewedAt, by.since)); float64(waited)*m.fastestClock() < float64(held.length) {
+	loop := by.leader.loops[by.leader.node.LoopOf(m.history.dir.Partition(a.Task))]
+	if waited := loop.awake(max(held.renewedAt, by.since)); float64(waited)*m.fastestClock() < float64(held.length) {
 		m.fail(checkLease, "%v expired %v after %v of its lease of %v. It was renewed at %v, and that leader elected at %v",
 			by.leader, a, waited, held.length, held.renewedAt, by.since)
 	}

@@ -24,11 +24,14 @@ type simLoop struct {
 	passedAt time.Duration
 	left     bool
 	views    []*view
+	stalls   []span // in which it did not run
 
 	// A pass takes no time on the agenda, but the next cannot begin until what it has spent has gone by.
 	spent     time.Duration
 	busyUntil time.Duration
 }
+
+type span struct{ from, to time.Duration }
 
 // Post implements loop.Env.
 func (l *simLoop) Post(do func()) {
@@ -77,7 +80,7 @@ func (l *simLoop) pass() {
 		return
 	}
 	if w.now-l.passedAt > unnoticedStall {
-		p.noteStall(span{l.passedAt, w.now})
+		l.stalls = append(l.stalls, span{l.passedAt, w.now})
 	}
 	l.passedAt, l.spent = w.now, 0
 
@@ -125,4 +128,23 @@ func (l *simLoop) step() (more bool) {
 		l.left = true
 	}
 	return l.Flush()
+}
+
+// awake is how long the loop has been running since a time. It cannot tell the first part of a
+// stall from a slow pass, so that part counts.
+func (l *simLoop) awake(since time.Duration) time.Duration {
+	total := l.p.w.now - since
+	for _, s := range l.stalls {
+		total -= max(0, s.to-max(s.from, since)-unnoticedStall)
+	}
+	return total
+}
+
+// stallOneShard has a shard's last pass take long, while the node's other loops go on.
+func (a *actor) stallOneShard(m *machine) {
+	if m.process == nil {
+		return
+	}
+	l := pick(a.dice, m.process.loops[node.Control+1:]...)
+	l.busyUntil = max(l.busyUntil, a.now+a.between(0, pick(a.dice, 50*ms, 500*ms, 3*time.Second)))
 }

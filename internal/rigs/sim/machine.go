@@ -47,12 +47,9 @@ type machine struct {
 	ruined   bool // it has had damage of any extent, which may be beyond repair
 	backup   *backup
 	storedID uint64 // the member that its disk belongs to, or 0
-	stalls   []span // in which one of its loops did not run, in order and apart
 
 	lostRecordsAt time.Duration // when its log last opened with an end that it could not vouch for
 }
-
-type span struct{ from, to time.Duration }
 
 func (m *machine) String() string { return m.member.Name }
 
@@ -211,23 +208,4 @@ func (m *machine) stallShards() (resume func()) {
 			m.process.wake()
 		}
 	}
-}
-
-// noteStall takes a span that has just ended. Those of several loops may overlap.
-func (m *machine) noteStall(s span) {
-	for len(m.stalls) > 0 && m.stalls[len(m.stalls)-1].to > s.from {
-		s.from = min(s.from, m.stalls[len(m.stalls)-1].from)
-		m.stalls = m.stalls[:len(m.stalls)-1]
-	}
-	m.stalls = append(m.stalls, s)
-}
-
-// awake is how long the machine's loops have been running since a time. A node cannot tell the
-// first part of a stall from a slow pass, so that part counts.
-func (m *machine) awake(since time.Duration) time.Duration {
-	total := m.w.now - since
-	for _, s := range m.stalls {
-		total -= max(0, s.to-max(s.from, since)-unnoticedStall)
-	}
-	return total
 }

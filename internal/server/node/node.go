@@ -148,6 +148,9 @@ func (n *Node) Assign(c *Call) int { return n.control.set.Assign(c) }
 // AssignedTo repeats Assign's answer. It is false for a call that was assigned by another Node.
 func (n *Node) AssignedTo(c *Call) (index int, ok bool) { return n.control.set.AssignedTo(c) }
 
+// LoopOf is the index of the loop that a Raft group belongs to.
+func (n *Node) LoopOf(group uint32) int { return n.control.set.IndexOf(group) }
+
 // Recipients has a bit for each loop that must Receive an envelope at once. The control loop must
 // receive every envelope, but without its bit it need not be woken. Any goroutine may call it.
 func (n *Node) Recipients(e *wire.Envelope) (loops uint64) {

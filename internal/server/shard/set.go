@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/admission"
 	"intentledger/internal/server/clock"
 	"intentledger/internal/server/directory"
@@ -126,7 +129,7 @@ func (set *Set) IndexOf(group uint32) int {
 func (set *Set) partitionShards() int { return len(set.Shards) - 1 }
 
 // Assign chooses the shard to which a call must be submitted, and returns its index. Any goroutine
-// may call it. A call for several partitions goes to the shard of one of them.
+// may call it.
 func (set *Set) Assign(c *Call) int {
 	index := Control
 	dir := set.Node.Directory()
@@ -134,11 +137,29 @@ func (set *Set) Assign(c *Call) int {
 	case dir == nil || isForControl(c.Command):
 	case set.partitionShards() == 1:
 		index = Control + 1
+	case set.renewsAtSeveral(dir, c.Command.GetOp().GetRenew()):
+		index = set.leastStuck()
 	default:
 		index = set.IndexOf(someGroupOf(dir, c.Command))
 	}
 	c.shard = set.Shards[index]
 	return index
+}
+
+func (set *Set) renewsAtSeveral(dir *directory.Map, renew *v1.RenewRequest) bool {
+	attempts := renew.GetAttempts()
+	if len(attempts) < 2 {
+		return false
+	}
+	first := set.IndexOf(dir.Partition(attempts[0].GetTask()))
+	return slices.ContainsFunc(attempts[1:], func(a *v1.Attempt) bool { return set.IndexOf(dir.Partition(a.GetTask())) != first })
+}
+
+// leastStuck is the partitions' shard that has most lately begun a pass. If renewals waited for a
+// stuck one to share them out, the leases of the others would end.
+func (set *Set) leastStuck() int {
+	byLatestPass := func(a, b *Shard) int { return cmp.Compare(a.PassBeganAt(), b.PassBeganAt()) }
+	return slices.MaxFunc(set.Shards[Control+1:], byLatestPass).index
 }
 
 // Recipients has a bit for the index of each shard that must receive an envelope. Any goroutine may call it.

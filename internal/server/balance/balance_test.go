@@ -1,0 +1,62 @@
+package balance
+
+import (
+	"testing"
+	"time"
+
+	"intentledger/internal/server/peers"
+)
+
+const other = 2
+
+func weigh(times int, own, peer peers.Health) (verdict Verdict) {
+	var table peers.Table
+	table.Of(other).Heard(time.Second, peer, false)
+	var scales Scales
+	for range times {
+		verdict = scales.Weigh(own, table.All())
+	}
+	return verdict
+}
+
+func TestALighterPeerTakesAGroupOnlyIfThatEvensTheLoad(t *testing.T) {
+	own, peer := peers.Health{Load: 50_000}, peers.Health{Load: 5_000}
+	if weigh(patientWeighings-1, own, peer).Any() {
+		t.Error("a short difference moves a leader")
+	}
+	verdict := weigh(patientWeighings, own, peer)
+	if !verdict.Lighter(other, 10_000) || verdict.Lighter(other, 40_000) || verdict.Lighter(other, 0) {
+		t.Error("of groups with some, most and none of the load, only the first should move")
+	}
+	own.Load, peer.Load = 40_000, 15_000
+	if MayHandBack(peer, own, 10_000) {
+		t.Error("the group would come straight back")
+	}
+}
+
+func TestAStrainedPeerIsOfferedNothing(t *testing.T) {
+	own := peers.Health{Load: 50_000, WriteTime: time.Second}
+	peer := peers.Health{WriteTime: time.Millisecond}
+	if !weigh(patientWeighings, own, peer).Faster(other) {
+		t.Error("a much faster peer takes nothing")
+	}
+	peer.Strained = true
+	if weigh(patientWeighings, own, peer).Any() {
+		t.Error("a strained peer takes something")
+	}
+}
+
+func TestANodeThatProvesSlowAgainStaysAwayLonger(t *testing.T) {
+	var rest Rest
+	now := time.Hour
+	first := rest.TooSlow(now)
+	if !rest.Resting(now+first-1) || rest.Resting(now+first) {
+		t.Fatalf("it does not rest for just %v", first)
+	}
+	now += first
+	second := rest.TooSlow(now)
+	afterRecovery := rest.TooSlow(now + second + 2*mostAway)
+	if second != 4*first || afterRecovery != first {
+		t.Fatalf("it stays away for %v, %v, and much later %v", first, second, afterRecovery)
+	}
+}
