@@ -31,6 +31,7 @@ type machine struct {
 	process     *process // nil while none runs
 	dark        bool     // it has no power, so its port refuses nothing
 
+	memoryShort    bool
 	ranNextRelease bool
 	restored       bool // its next process is told that the disk was put back
 
@@ -100,6 +101,7 @@ func (m *machine) start() {
 			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Loops: loops, Tuning: m.tuning, RepairAfter: w.repairAfter,
 			EraseWithin: m.eraseWithin, Level: m.release.level(), Probe: &probe{process: p}, Restored: m.restored,
 			Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: slog.New(&logHandler{m: m}),
+			MemoryShort: func() bool { return m.memoryShort },
 		}, 0, m.unixMs())
 		return err
 	})

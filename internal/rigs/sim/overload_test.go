@@ -109,3 +109,32 @@ func TestAnAttemptWhoseGrantWasLostIsNeitherShedNorLeftToExpire(t *testing.T) {
 		s.expect(finished.GetFinish() != nil, "within a lease of the repeat, Finish got %v", finished)
 	})
 }
+
+func TestAFollowerThatIsShortOfMemoryStopsNewTasksAndNothingElse(t *testing.T) {
+	t.Parallel()
+	take(t, 1, set(3, 3, 1), func(s scene) {
+		agent := s.begin(s.tripIn(1), "hotel", time.Minute)
+		commit := s.claim(agent, "fencing", night(1)).send()
+		leader, follower, _ := s.trio()
+		ask := func(request any) (result *v1.Result) {
+			s.request("agent", leader, s.command(request), 5*time.Second, func(r *wire.Reply) { result = r.GetResult() })
+			s.within(5*time.Second, "it is answered", func() bool { return result != nil })
+			return result
+		}
+		open := func(task string) *v1.Result {
+			return ask(&v1.BeginRequest{Task: task, Step: "flight", AttemptId: "a", LeaseMs: 1000})
+		}
+
+		follower.memoryShort = true
+		s.sleep(time.Second)
+		shed := open("late").GetError()
+		s.expect(shed.GetCode() == uint32(connect.CodeResourceExhausted) && shed.Refusal.GetRetryAfterMs() > 0, "a new task got %v", shed)
+		s.expect(open(commit.Attempt.Task).GetBegin() != nil, "a task under way was shed")
+		s.expect(ask(commit).GetCommit() != nil, "a commit was shed")
+
+		follower.memoryShort = false
+		s.sleep(time.Second)
+		s.expect(open("late").GetBegin() != nil, "the task that was shed is not let in afterwards")
+		agent.finish()
+	})
+}

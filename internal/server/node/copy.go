@@ -43,7 +43,7 @@ func (c *directoryCopy) learn(d *wire.Directory) {
 	old := c.newest.Load().Directory
 	d = directory.Patch(old, directory.Diff(old, d)) // So that the versions kept share their memory.
 	c.earlier = append(c.earlier[max(len(c.earlier)+1-versionsKept, 0):], old)
-	c.newest.Store(directory.NewMap(d))
+	c.newest.Store(c.newest.Load().Next(d))
 	c.publish(d)
 }
 

@@ -10,9 +10,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"intentledger/internal/common/dirlock"
 )
 
 // What a data folder holds. The format's version is in the name of an empty file, where no torn
@@ -76,7 +77,8 @@ func withLock(dir string, use func(folder) error) (unlock func() error, err erro
 		return nil, err
 	}
 	f := folder{vfs.Default, dir}
-	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+	err = dirlock.Lock(lock, dirlock.Exclusive)
+	if errors.Is(err, dirlock.ErrHeld) {
 		err = errors.New("it is in use by another node")
 	}
 	if err == nil {

@@ -22,11 +22,11 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/dirlock"
 )
 
 // ErrDamaged means that a file of a backup is missing, or is not what was written.
@@ -53,7 +53,7 @@ type Folder struct {
 
 // Open opens a finished backup for reading.
 func Open(path string) (*Folder, error) {
-	return open(path, syscall.LOCK_SH, func(f *Folder) error {
+	return open(path, dirlock.Shared, func(f *Folder) error {
 		if err := f.readManifest(); err != nil {
 			return err
 		}
@@ -69,7 +69,7 @@ func Create(path string) (*Folder, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	return open(path, syscall.LOCK_EX, func(f *Folder) error {
+	return open(path, dirlock.Exclusive, func(f *Folder) error {
 		names, err := f.dir.Readdirnames(0)
 		if err != nil {
 			return err
@@ -85,14 +85,14 @@ func Create(path string) (*Folder, error) {
 	})
 }
 
-func open(path string, lock int, prepare func(*Folder) error) (*Folder, error) {
+func open(path string, lock dirlock.Mode, prepare func(*Folder) error) (*Folder, error) {
 	dir, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	f := &Folder{dir: dir}
-	err = syscall.Flock(int(dir.Fd()), lock|syscall.LOCK_NB)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
+	err = dirlock.Lock(dir, lock)
+	if errors.Is(err, dirlock.ErrHeld) {
 		err = errors.New("another backup or restore is using it; stop that one first")
 	}
 	if err == nil {
