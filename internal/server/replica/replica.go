@@ -69,7 +69,7 @@ type Host interface {
 	// Knows reports whether this release can read a level. If not, the node is about to stop.
 	Knows(level uint32) bool
 	// Landed reports an entry of this leader that has been applied.
-	Landed(writes, size int, took time.Duration)
+	Landed(size int)
 	// Settled tells the directory that the group has carried out a plan.
 	Settled(r *Replica, plan uint64)
 	// MayHandBack reports whether the preferred leader has room for the group's load.

@@ -248,7 +248,7 @@ func (r *Replica) commitProposal(size int) {
 	r.proposals, r.proposed = r.proposals[1:], r.proposed-p.writes
 	if p.writes > 0 {
 		r.landedAt = r.host.Now()
-		r.host.Landed(p.writes, size, r.landedAt-p.at)
+		r.host.Landed(size)
 	}
 	p.committed(p.requests != nil)
 	for _, read := range p.reads {

@@ -20,7 +20,7 @@ type loads struct {
 	landedBytes int // in this tick
 }
 
-func (h replicaHost) Landed(_, size int, _ time.Duration) { h.s.landedBytes += size }
+func (h replicaHost) Landed(size int) { h.s.landedBytes += size }
 
 func (h replicaHost) MayCopy() bool   { return h.s.copyCredit > 0 }
 func (h replicaHost) Copied(size int) { h.s.copyCredit -= size }
