@@ -145,4 +145,4 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} is overloaded, and turns new attempts away."
+          summary: "{{ $labels.instance }} turns new attempts away: it is overloaded, or a node is short of memory."
