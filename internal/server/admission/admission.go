@@ -34,7 +34,7 @@ const (
 
 	// While fresh tasks arrive, those that come back get only the room that they leave: one starts if
 	// fewer than spareBelow writes are in flight. In any case they get one turn in returningTurn.
-	spareBelow    = 96
+	spareBelow    = 64
 	returningTurn = 64
 	freshWithin   = 250 * time.Millisecond
 )
@@ -150,6 +150,8 @@ func (q *Queue) offer(t *Ticket, g *gate, now time.Duration) bool {
 	}
 	if t.stage == NewTask {
 		q.freshAt = now
+	} else if g != &q.reads {
+		q.away.earn(1)
 	}
 	switch {
 	case open:
@@ -211,7 +213,8 @@ func (q *Queue) Advance(now time.Duration, unjudged int) {
 			q.start(g.waiting.next(), g, now)
 		}
 	}
-	for q.returning.len > 0 && (q.hasSpareRoom(now) || q.sinceTurn >= returningTurn) {
+	for q.returning.len > 0 && q.away.mayOpen() && (q.hasSpareRoom(now) || q.sinceTurn >= returningTurn) {
+		q.away.spend()
 		q.sinceTurn = max(q.sinceTurn-returningTurn, 0) - 1
 		q.start(q.returning.next(), &q.writes, now)
 	}

@@ -136,6 +136,20 @@ func TestTasksThatWereShedMoveThoughFreshWorkNeverLetsUp(t *testing.T) {
 	}
 }
 
+func TestTasksThatWereShedAreNotAllOpenedWhileTheirClientsAreStuck(t *testing.T) {
+	m := newModel()
+	opened := 0
+	for i := range 100_000 {
+		m.send(request{task: fmt.Sprint(i), stage: NewTask, done: func() { opened++ }})
+	}
+	m.run(longestWait + 100*ms)
+	before := opened
+	m.run(2 * time.Second)
+	if perS := (opened - before) / 2; perS < freeOpeningsPerS*9/10 || perS > freeOpeningsPerS*12/10 {
+		t.Errorf("%d a second were opened, though none went on", perS)
+	}
+}
+
 func TestOnlyNewWorkIsShed(t *testing.T) {
 	m := newModel()
 	m.perUnit = time.Second // The leaders all but stand still.

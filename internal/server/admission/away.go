@@ -10,6 +10,14 @@ const (
 	returnsPerOpening = 3
 	leastReturnsPerS  = 20_000
 
+	// Idle leaders do not show that there is room: the tasks that they have opened may be held up
+	// at their clients, and opening more would bury those. So opening a task that has come back
+	// must be earned by this many writes of others, which is the least that a task makes.
+	creditPerOpening = 2
+	mostCredit       = 256 * creditPerOpening
+	// So many a second need not be earned, since some tasks make no further writes for long.
+	freeOpeningsPerS = 2000
+
 	// So few tasks delay nobody for long, and come back as fresh work.
 	fewAway = 1000
 	// mostAway bounds the memory, to about 20 MiB. Further tasks come back as fresh work.
@@ -21,9 +29,12 @@ const (
 // awayTasks are the new tasks that were shed, and have not been opened since. They must be told
 // from fresh work, which would otherwise compete with them long after the surge.
 type awayTasks struct {
-	keys     map[taskKey]struct{}
-	sentAt   time.Duration // the last
-	openings meter
+	keys       map[taskKey]struct{}
+	sent       int
+	sentAt     time.Duration // the last
+	credit     int
+	advancedAt time.Duration
+	openings   meter
 }
 
 func (a *awayTasks) len() int { return len(a.keys) }
@@ -44,7 +55,11 @@ func (a *awayTasks) send(key taskKey, now time.Duration) (retryAfter time.Durati
 	}
 	a.sentAt = now
 	returnsPerS := max(returnsPerOpening*a.openings.perS(), leastReturnsPerS)
-	return min(leastRetryAfter+time.Duration(len(a.keys))*time.Second/time.Duration(returnsPerS), mostRetryAfter)
+	spread := min(2*time.Duration(len(a.keys))*time.Second/time.Duration(returnsPerS), mostRetryAfter-leastRetryAfter)
+	// Tasks that are shed together must not all stay away together, or the leaders would run dry.
+	const places = 64
+	a.sent++
+	return leastRetryAfter + spread*time.Duration(a.sent%places)/places
 }
 
 func (a *awayTasks) opened(key taskKey) {
@@ -52,7 +67,13 @@ func (a *awayTasks) opened(key taskKey) {
 	a.openings.count++
 }
 
+func (a *awayTasks) earn(credit int) { a.credit = min(a.credit+credit, mostCredit) }
+func (a *awayTasks) mayOpen() bool   { return a.credit >= creditPerOpening }
+func (a *awayTasks) spend()          { a.credit -= creditPerOpening }
+
 func (a *awayTasks) advance(now time.Duration) {
+	a.earn(int(min(now-a.advancedAt, time.Second) * freeOpeningsPerS * creditPerOpening / time.Second))
+	a.advancedAt = now
 	a.openings.advance(now)
 	if now-a.sentAt > forgetAfter {
 		a.keys = nil

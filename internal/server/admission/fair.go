@@ -20,7 +20,7 @@ const (
 
 // strides are what a unit of cost is charged in each lane, so a lane's share is the inverse. A new
 // task brings 15 to 30 later writes along. If it got more than one turn in so many, those would pile up.
-var strides = [lanes]int64{lane(Ongoing): 1, lane(Chore): 4, lane(NextStep): 4, lane(NewTask): 64, wideLane: 64}
+var strides = [lanes]int64{lane(Ongoing): 1, lane(Chore): 4, lane(NextStep): 4, lane(NewTask): 128, wideLane: 64}
 
 // namespaceQuantum is the cost that a namespace may start in one turn.
 const namespaceQuantum = 8
