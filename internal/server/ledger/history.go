@@ -56,6 +56,9 @@ func (h *history) add(b block) {
 	h.end = b.end()
 }
 
+// hasRead reports whether the current call has reached a limit on its reads. 0 is none.
+func (h *history) hasRead(limit int) bool { return limit > 0 && h.reads >= limit }
+
 // release forgets the chunks that a call has read.
 func (h *history) release() { h.fetched, h.fetchedBytes, h.reads = nil, 0, 0 }
 

@@ -90,6 +90,12 @@ type Tuning struct {
 	ChunkBytes int
 	// A task with more active claims than this has an index of them.
 	UnindexedClaims int
+
+	// Unlike the rest, these two can shorten an answer. They count reads of the store, and 0 is no limit.
+	// A page of ListEffects or GetStanding ends after PageReads.
+	PageReads int
+	// GetTask leaves payloads out after OpenClaimReads. The default covers MaxListedPayloadBytes, unless they lie far apart.
+	OpenClaimReads int
 }
 
 // An effect in a step of its own is five facts, so a trip of 200 agents with three steps
@@ -102,6 +108,8 @@ var defaultTuning = Tuning{
 	RecentBytes:       128 << 10,
 	ChunkBytes:        16 << 10,
 	UnindexedClaims:   flatEntries,
+	PageReads:         256,
+	OpenClaimReads:    1024,
 }
 
 func (e *Env) tuning() *Tuning { return cmp.Or(e.Tuning, &defaultTuning) }

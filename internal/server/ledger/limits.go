@@ -47,8 +47,6 @@ const (
 	// keeps it below the 4 MiB that gRPC clients accept by default.
 	MaxListLimit = 10_000
 	MaxPageBytes = 3 << 20
-	// It also ends once it has cost so many reads of the store, as does a page of GetStanding.
-	MaxPageReads = 256
 
 	// A page of history ends at MaxHistoryLimit events, or with the one that takes it past MaxHistoryBytes.
 	MaxHistoryLimit = 1_000
@@ -59,8 +57,6 @@ const (
 	// take its payloads past MaxListedPayloadBytes on, requests and receipts are left out.
 	MaxListedClaims       = 10_000
 	MaxListedPayloadBytes = 16 << 20
-	// GetTask also leaves them out after so many reads: enough for those bytes, unless they lie far apart.
-	MaxOpenClaimReads = 1_024
 
 	// The same for a Refusal. gRPC carries it in a trailer, which many clients cap at 16 KiB.
 	MaxRefusalClaims       = 32

@@ -49,7 +49,7 @@ func (t *Task) getTask(*v1.GetTaskRequest) *v1.Result {
 		}
 	}
 	open := take(t.activeClaims(anyListed, oldestFirst), MaxListedClaims)
-	r.Open = t.showWithin(open, MaxListedPayloadBytes, MaxOpenClaimReads)
+	r.Open = t.showWithin(open, MaxListedPayloadBytes, t.env.tuning().OpenClaimReads)
 	return &v1.Result{Response: &v1.Result_GetTask{GetTask: r}}
 }
 
@@ -64,7 +64,7 @@ func (t *Task) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 		}
 		page.Effects = append(page.Effects, effect)
 		seq++
-		if t.history.reads >= MaxPageReads {
+		if t.history.hasRead(t.env.tuning().PageReads) {
 			break
 		}
 	}

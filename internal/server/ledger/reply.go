@@ -175,15 +175,15 @@ func (t *Task) showIn(s *shownClaim, c *claim) *v1.Claim {
 
 // showList shows at most limit claims, with payloads for as long as they fit in room.
 func (t *Task) showList(claims []*claim, limit, room int) []*v1.Claim {
-	return t.showWithin(claims[:min(len(claims), limit)], room, noLimit)
+	return t.showWithin(claims[:min(len(claims), limit)], room, 0)
 }
 
-// showWithin also leaves payloads out once the call has made so many reads.
+// showWithin also leaves payloads out once the call has made so many reads, unless that is 0.
 func (t *Task) showWithin(claims []*claim, room, reads int) []*v1.Claim {
 	var list []*v1.Claim
 	for _, c := range claims {
 		var shown *v1.Claim
-		if t.history.reads >= reads {
+		if t.history.hasRead(reads) {
 			room = -1
 		}
 		if room >= 0 {

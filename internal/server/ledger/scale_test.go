@@ -321,7 +321,9 @@ func TestNoAttemptActsOnceAWideTaskIsClosed(t *testing.T) {
 func TestReadsOfAScatteredTaskEndEarlyAndLeaveNothingOut(t *testing.T) {
 	t.Parallel()
 	const n = 3_000
-	m := &meter{replica: newReplica(t, &ledger.Tuning{FirstSummaryFacts: 100, NextSummaryFacts: 100, SummaryBytes: 1 << 20, ChunkBytes: 64})}
+	tuning := ledger.DefaultTuning()
+	tuning.ChunkBytes, tuning.RecentBytes = 64, 0
+	m := &meter{replica: newReplica(t, &tuning)}
 	m.longStep(n)
 	for i := range n {
 		claim := guestClaim(m.start("agent", i), "table", i)
@@ -346,12 +348,12 @@ func TestReadsOfAScatteredTaskEndEarlyAndLeaveNothingOut(t *testing.T) {
 			standing, seq = standing+len(page.Effects), page.NextSeq
 		})
 	}
-	if listed != n || standing != n || m.worst.reads > ledger.MaxPageReads+10 {
+	if listed != n || standing != n || m.worst.reads > tuning.PageReads+10 {
 		t.Errorf("%d effects are listed and %d stand, for up to %d reads a page", listed, standing, m.worst.reads)
 	}
 	var open []*v1.Claim
 	m.measure(func() { open = m.getTask().Open })
-	if len(open) != n || open[0].Request == nil || m.worst.reads > ledger.MaxOpenClaimReads+10 {
+	if len(open) != n || open[0].Request == nil || m.worst.reads > tuning.OpenClaimReads+10 {
 		t.Errorf("GetTask shows %d claims, the first with the request %q, for %d reads", len(open), open[0].Request, m.worst.reads)
 	}
 }

@@ -13,7 +13,7 @@ func (t *Task) getStanding(r *v1.GetStandingRequest) *v1.Result {
 	totals := map[string]sum{}
 	seq, room, needs := r.AfterSeq, MaxPageBytes, 0
 	for _, at := range t.effectsAfter(seq, standingPerPage) {
-		if needs >= MaxNeeds || t.history.reads >= MaxPageReads {
+		if needs >= MaxNeeds || t.history.hasRead(t.env.tuning().PageReads) {
 			break
 		}
 		c := t.findClaim(t.claimAsOf(at).token)

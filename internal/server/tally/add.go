@@ -2,7 +2,7 @@ package tally
 
 // AddShard adds what one shard knows to the Vitals of its node.
 func (v *Vitals) AddShard(shard *Vitals) {
-	v.Counts.add(&shard.Counts)
+	v.add(&shard.Counts)
 	v.Overloaded = v.Overloaded || shard.Overloaded
 	v.DirectoryLed = v.DirectoryLed || shard.DirectoryLed
 	v.QueuedWrites += shard.QueuedWrites
