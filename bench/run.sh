@@ -37,7 +37,7 @@ run() {
 
 summarize() {
   local file=$OUT/$1
-  [[ -f $file.json ]] || { tail -n 3 "$file.log"; return; }
+  [[ -s $file.json ]] || { tail -n 3 "$file.log"; return; }
   jq -r --arg name "$1" '
     def ms: . * 100 | round / 100;
     def wait: "p50 \(.p50 | ms) p99 \(.p99 | ms) p99.9 \(.p999 | ms) ms";
@@ -80,7 +80,7 @@ highest() {
   while true; do
     name=cores$1-$rate
     run "$name" throughput ".effects_per_s = $rate | .duration_s = 25 | .warmup_s = 5" --node-cpus "$1"
-    jq -e '.passed and .ledger_wait.p99 <= 50' "$OUT/$name.json" >/dev/null || break
+    [[ $(jq '.passed and .ledger_wait.p99 <= 50' "$OUT/$name.json") == true ]] || break
     best=$rate rate=$((rate * 7 / 6))
   done
   echo "  $1 cores a node: $best effects/s within a p99 of 50 ms"

@@ -63,7 +63,9 @@ func (fl *fleet) startWorker(place int) (err error) {
 	o.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := w.cable.Dial(ctx, network, addr)
 		// The SDK would take this for a node's fault, and the report would blame the ledger.
-		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		// A lone client that opens so many has only itself to blame.
+		exhausted := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL)
+		if exhausted && len(fl.places) > 1 {
 			fl.fail(fmt.Errorf("%d workers need more connections than this generator can open; spread them over more with --shard: %w", len(fl.places), err))
 		}
 		return conn, err
