@@ -140,17 +140,12 @@ func (x *call) setTask(r *v1.SetTaskRequest) *v1.Result {
 	return &v1.Result{Response: &v1.Result_SetTask{SetTask: &v1.SetTaskResponse{SettingsVersion: x.settingsVersion}}}
 }
 
-// firstSettingsWithin is how many facts of a history are searched for its first settings.
-const firstSettingsWithin = 256
-
 // beganWith reports whether the task's first settings were these.
 func (t *Task) beganWith(settings *fact) bool {
-	for _, at := range take(t.factsBeyond(0, false), firstSettingsWithin) {
-		var f fact
-		t.read(at, &f)
-		if f.kind == factSet {
-			return f.stepGate == settings.stepGate && slices.Equal(f.limits, settings.limits)
-		}
+	if t.firstSettings == 0 {
+		return false
 	}
-	return false
+	var first fact
+	t.readKind(t.firstSettings, factSet, &first)
+	return first.stepGate == settings.stepGate && slices.Equal(first.limits, settings.limits)
 }

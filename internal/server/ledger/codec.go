@@ -89,6 +89,15 @@ func number[T ~uint16 | ~uint32 | ~uint64 | ~int](c *codec, p *T) {
 	}
 }
 
+// optional codes a tag and a number, or nothing for 0.
+func optional[T ~uint64](c *codec, tag uint8, p *T) {
+	stored := c.reading && len(c.buf) > 0 && c.buf[0] == tag
+	if stored || *p > 0 {
+		c.byte(&tag)
+		number(c, p)
+	}
+}
+
 func (c *codec) fixed(b []byte) {
 	if c.reading {
 		copy(b, c.take(uint64(len(b))))

@@ -93,6 +93,9 @@ func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 	case factSet:
 		t.settingsVersion, t.stepGate = f.number, f.stepGate
 		t.setLimits(f.limits)
+		if f.number == 1 {
+			t.firstSettings = f.at
+		}
 	case factBegan:
 		t.foldBegan(f, s, o)
 	case factEnded:

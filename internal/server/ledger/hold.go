@@ -35,14 +35,5 @@ func (x *call) cancelledInLostHistory(c *claim, finding *v1.Finding) bool {
 	return x.env.Held && stands && finding.Manual && finding.Outcome == v1.Outcome_OUTCOME_CANCELLED
 }
 
-// skippedFencesTag is no bool, so it cannot be taken for what follows it in a summary or a tombstone.
-const skippedFencesTag = 0xfd
-
 // codeSkippedFences stores nothing for a task that has had no claim since a hold.
-func (t *totals) codeSkippedFences(c *codec) {
-	stored := c.reading && len(c.buf) > 0 && c.buf[0] == skippedFencesTag
-	if stored || t.skippedFences > 0 {
-		c.byte(new(uint8(skippedFencesTag)))
-		c.uint(&t.skippedFences)
-	}
-}
+func (t *totals) codeSkippedFences(c *codec) { optional(c, skippedFencesTag, &t.skippedFences) }

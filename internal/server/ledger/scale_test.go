@@ -389,3 +389,17 @@ func TestRefusalsOverTheSameClaimsReadThemOnce(t *testing.T) {
 		t.Errorf("the second refusal takes %d reads, and is %v", m.store.reads-reads, second)
 	}
 }
+
+func TestTheFirstSettingsOfABigTaskCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	m := &meter{replica: newReplica(t, eager)}
+	m.longStep(300)
+	first := &v1.SetTaskRequest{Task: key.Name, Budgets: map[string]int64{"usd": 1}}
+	m.expect(first, "ok")
+	m.expect(&v1.SetTaskRequest{Task: key.Name, Budgets: map[string]int64{"usd": 2}, SettingsVersion: 1}, "ok")
+	m.reopen()
+	m.expect(first, "ok")
+	if task := m.getTask(); task.SettingsVersion != 2 || task.Budgets[0].Limit != 2 {
+		t.Errorf("the task is %v", task)
+	}
+}

@@ -14,6 +14,7 @@ type summary struct {
 // codeWholeState writes all that is the same on every replica, for Digest.
 func (t *Task) codeWholeState(c *codec) {
 	s := summary{totals: t.totals, live: slices.Collect(t.live.values())}
+	s.firstSettings = 0 // A replica that began from a summary of format 1 may not know it.
 	for claim := range t.activeClaims(anyActive, oldestFirst) {
 		s.active = append(s.active, claim.last)
 	}
@@ -29,6 +30,10 @@ func (s *summary) code(c *codec) {
 	}
 	s.codeState(c)
 }
+
+// These begin the optional numbers of a summary or a tombstone. They are no bool and not graphTag, so
+// they cannot be taken for what follows.
+const skippedFencesTag, firstSettingsTag = 0xfd, 0xfc
 
 // codeState handles the part that is the same on every replica.
 func (s *summary) codeState(c *codec) {
@@ -60,6 +65,7 @@ func (s *summary) codeState(c *codec) {
 		number(c, &s.active[i])
 	}
 	s.codeSkippedFences(c)
+	optional(c, firstSettingsTag, &s.firstSettings)
 	// Only the summary of a task with a graph, or of a closed one, goes on.
 	if c.reading && len(c.buf) > 0 && c.buf[0] == graphTag {
 		s.graph = newGraph()

@@ -59,6 +59,7 @@ type totals struct {
 	skippedFences   uint64 // How many of those up to lastFence a hold has jumped over.
 	lastEffect      uint64
 	settingsVersion uint64
+	firstSettings   offset // 0 too if they lie before a summary of format 1.
 	stepGate        bool
 	budgets         []budget // By name.
 	graph           *graph   // Nil unless some claim needs or follows another.
