@@ -14,6 +14,7 @@ race:
 
 lint:
 	go vet ./...
+	GOOS=windows go vet ./cmd/intentledger ./internal/tools/mcpproxy
 	$(LINT) run
 	$(BUF) lint
 
