@@ -39,3 +39,9 @@ pass a policy that looks for `5000`. A test holds that case.
 
 e2b 2.68.1 needs pyqwest below 0.16, and we needed 0.16. We use only its request and response types, so both are allowed, and
 the tests pin 0.15. Asked for all five packages at once, pip falls back to crewai 1.6.1, with or without ours.
+
+## The cost of a turn
+
+The target was 1 ms a call. A turn of one call is near or under it, and a turn of two is not: 2.1 to 2.7 ms a call in Python and 1.0 in TypeScript,
+after the dry claims were sent all at once and Python stopped polling for the turn's members. Skipping the dry round trip would let a charge go beside
+a refused booking. Claiming the turn as one group would save it, but a group has one provider call and no replacements in the SDKs. That was not built.

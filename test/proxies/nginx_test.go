@@ -52,8 +52,7 @@ func startSite(t *testing.T) site {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	addr := fmt.Sprint("127.0.0.1:", clustertest.FreePorts(t, 1))
-	guide := must(os.ReadFile("../../docs/operations.md"))
-	config := string(regexp.MustCompile("(?s)```nginx\n(.*?)```").FindSubmatch(guide)[1])
+	config := guideConfig()
 	for theirs, ours := range map[string]string{
 		"10.0.0.1:7400":              cluster.Addrs()[0],
 		"10.0.0.2:7400":              cluster.Addrs()[1],
@@ -68,6 +67,17 @@ func startSite(t *testing.T) site {
 		}
 		config = strings.ReplaceAll(config, theirs, ours)
 	}
+	startNginx(t, addr, config)
+	return site{cluster, addr, filepath.Join(certs, "ca.crt"), cluster.Credentials.Key}
+}
+
+func guideConfig() string {
+	guide := must(os.ReadFile("../../docs/operations.md"))
+	return string(regexp.MustCompile("(?s)```nginx\n(.*?)```").FindSubmatch(guide)[1])
+}
+
+func startNginx(t *testing.T, addr, config string) {
+	dir := t.TempDir()
 	if regexp.MustCompile(`10\.0\.0\.`).MatchString(config) {
 		t.Fatalf("the configuration still names a host that is not the test's:\n%s", config)
 	}
@@ -75,7 +85,33 @@ func startSite(t *testing.T) site {
 	file := writeFile(t, dir, "nginx.conf", fmt.Appendf(nil, nginxFrame, me.Username, must(user.LookupGroupId(me.Gid)).Name, config))
 	start(t, exec.Command("nginx", "-p", dir, "-e", "stderr", "-c", file))
 	awaitListener(t, addr)
-	return site{cluster, addr, filepath.Join(certs, "ca.crt"), cluster.Credentials.Key}
+}
+
+// A keyless node answers only requests that are addressed to loopback, so nginx must pass the client's Host on.
+func TestNginxInPlaintext(t *testing.T) {
+	node, addr := clustertest.Start(t, 1).Addrs()[0], fmt.Sprint("127.0.0.1:", clustertest.FreePorts(t, 1))
+	config := regexp.MustCompile(`(?m)^ *(\w*ssl_|server 10\.0\.0\.[23]).*\n`).ReplaceAllString(guideConfig(), "")
+	startNginx(t, addr, strings.NewReplacer(
+		"10.0.0.1:7400", node, "443 ssl", addr, "grpcs:", "grpc:", "https:", "http:",
+		"location /", "proxy_set_header Host $http_host; grpc_set_header Host $http_host; location /",
+	).Replace(config))
+	for sdk, d := range startDrivers(t, "INTENTLEDGER_ADDR="+addr, "INTENTLEDGER_CA=", "INTENTLEDGER_KEY=") {
+		d.bookOnce(sdk)
+	}
+}
+
+func startDrivers(t *testing.T, env ...string) map[string]*driver {
+	drivers := map[string]*driver{}
+	for sdk, argv := range map[string][]string{
+		"go":         {build(t, "../conformance/drivers/go")},
+		"python":     {"python", "../conformance/drivers/python/driver.py", "blocking"},
+		"asyncio":    {"python", "../conformance/drivers/python/driver.py", "asyncio"},
+		"typescript": {"node", "../../sdk/typescript/build/conformance/driver.mjs"},
+	} {
+		drivers[sdk] = startDriver(t, argv, env...)
+		drivers[sdk].expect(object{"op": "set_provider", "provider": "harbour"}, "error", nil)
+	}
+	return drivers
 }
 
 func TestNginx(t *testing.T) {
@@ -85,16 +121,7 @@ func TestNginx(t *testing.T) {
 	})
 	t.Run("JSON", s.callInJSON)
 
-	drivers := map[string]*driver{}
-	for sdk, argv := range map[string][]string{
-		"go":         {build(t, "../conformance/drivers/go")},
-		"python":     {"python", "../conformance/drivers/python/driver.py", "blocking"},
-		"asyncio":    {"python", "../conformance/drivers/python/driver.py", "asyncio"},
-		"typescript": {"node", "../../sdk/typescript/build/conformance/driver.mjs"},
-	} {
-		drivers[sdk] = startDriver(t, argv, "INTENTLEDGER_ADDR="+s.addr, "INTENTLEDGER_CA="+s.ca, "INTENTLEDGER_KEY="+s.clientKey)
-		drivers[sdk].expect(object{"op": "set_provider", "provider": "harbour"}, "error", nil)
-	}
+	drivers := startDrivers(t, "INTENTLEDGER_ADDR="+s.addr, "INTENTLEDGER_CA="+s.ca, "INTENTLEDGER_KEY="+s.clientKey)
 	everySDKBooks := func(when string) {
 		for sdk, d := range drivers {
 			for trip := range 12 { // Together they pass nginx's default limit on a request, of 1 MiB.
