@@ -41,7 +41,8 @@ func (x *index) remove(e *entry) {
 	for *link != e {
 		link = &(*link).sameHash
 	}
-	if *link = e.sameHash; first == nil {
+	*link = e.sameHash
+	if first == nil {
 		delete(x.byHash, hash)
 	} else {
 		x.byHash[hash] = first

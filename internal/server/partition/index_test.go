@@ -29,12 +29,14 @@ func TestTasksWithOneHashStayApart(t *testing.T) {
 				e.sameHash, x.byHash[hash], others = x.byHash[hash], e, slices.Insert(others, 0, e)
 			}
 		}
-		if plant(); x.find(key) != nil {
+		plant()
+		if x.find(key) != nil {
 			t.Fatalf("seed %d: another task passes for one that is not in memory", seed)
 		}
 		own := newEntry(key)
 		x.add(own)
-		if plant(); x.find(key) != own {
+		plant()
+		if x.find(key) != own {
 			t.Fatalf("seed %d: the task is not found among %d others", seed, len(others))
 		}
 		x.remove(own)

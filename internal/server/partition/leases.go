@@ -35,8 +35,8 @@ type leaseKey struct {
 
 type lease struct {
 	leaseKey
-	reign  uint64
-	length time.Duration
+	leadership uint64
+	length     time.Duration
 	// At its last renewal: when it was to end, and for how long the node had been paused in all.
 	until, pausedBefore time.Duration
 	expired             bool // and its expiry is on its way through the log
@@ -44,7 +44,7 @@ type lease struct {
 
 // ownLease ignores one that an earlier leadership has left in the entry.
 func (l *leadership) ownLease(e *entry) *lease {
-	if e.lease == nil || e.lease.reign != l.reign {
+	if e.lease == nil || e.lease.leadership != l.reign {
 		return nil
 	}
 	return e.lease
@@ -59,7 +59,7 @@ func (l *leadership) findLease(key leaseKey) *lease {
 
 func (l *leadership) startLease(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
 	e, length := t.Keeper.(*entry), time.Duration(leaseMs)*time.Millisecond
-	granted := &lease{leaseKey: leaseKey{e, step, epoch}, reign: l.reign, length: length}
+	granted := &lease{leaseKey: leaseKey{e, step, epoch}, leadership: l.reign, length: length}
 	granted.until, granted.pausedBefore = l.host.Now()+length, l.pausedInAll()
 	l.liveAttempts++
 	if l.ownLease(e) == nil {

@@ -165,7 +165,8 @@ func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire
 		if l.stuck.ageMs(c) < query.MinAgeMs {
 			return false
 		}
-		if page.More = len(page.Waiters) == int(query.Limit); !page.More && stuckBefore(after, c) {
+		page.More = len(page.Waiters) == int(query.Limit)
+		if !page.More && stuckBefore(after, c) {
 			page.Waiters = append(page.Waiters, l.showStuck(now, c))
 		}
 		return !page.More

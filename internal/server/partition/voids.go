@@ -24,9 +24,10 @@ func (v *voids) note(now time.Duration, loggedMs int64) {
 func (v *voids) unixMs(now time.Duration, loggedMs, wallMs int64) int64 {
 	at, seen := v.recent[loggedMs]
 	if !seen {
-		if at, seen = v.older[loggedMs]; !seen {
-			return wallMs
-		}
+		at, seen = v.older[loggedMs]
+	}
+	if !seen {
+		return wallMs
 	}
 	return loggedMs + (now - at).Milliseconds()
 }
