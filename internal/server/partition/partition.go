@@ -226,6 +226,8 @@ func (p *Partition) Read(q *replica.Request) {
 		p.answerRead(q, p.readReview(q.Command))
 	case q.Command.GetBackup() != nil:
 		p.readBackup(q)
+	case op == nil && p.holdChanging():
+		p.replica.Read(q) // Until the hold is committed, it has no floor that a release could name.
 	case op == nil:
 		q.Answer(&wire.Reply{Status: p.lead.status(), HoldFloor: p.committedHold.Floor})
 	case op.GetRenew() != nil:
