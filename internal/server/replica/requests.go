@@ -38,8 +38,8 @@ type Request struct {
 	// Unpark is set by the machine while it has the request parked. It takes the request out
 	// unanswered.
 	Unpark func()
-	// Loose says that a copy of the command may land, or have landed, unanswered.
-	Loose bool
+	// MayHaveApplied says that a copy of the command may land, or have landed, unanswered.
+	MayHaveApplied bool
 
 	next *Request // of the same task, in a taskQueue
 }
@@ -291,7 +291,7 @@ func (r *Replica) stopServing() {
 	r.machine.Follow()
 	for i := range r.proposals {
 		for _, q := range r.proposals[i].requests {
-			q.Loose = true
+			q.MayHaveApplied = true
 			q.Bounce()
 		}
 		for _, read := range r.proposals[i].reads {

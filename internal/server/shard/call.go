@@ -93,7 +93,7 @@ func (c *Call) Finish(reply *wire.Reply) {
 	c.shard.admission.Done(&c.ticket)
 	// A refusal must leave no trace, and the client never sent a repeat. So once another copy
 	// may land, only the answer of a copy that took effect is the truth.
-	if err := reply.GetResult().GetError(); c.request.Loose && (reply.GetUnchanged() || err != nil && definite(err)) {
+	if err := reply.GetResult().GetError(); c.request.MayHaveApplied && (reply.GetUnchanged() || err != nil && definite(err)) {
 		reply = &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "the leader changed, or a message was lost; a write may or may not have landed")}
 	}
 	if c.origin != nil {

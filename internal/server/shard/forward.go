@@ -100,7 +100,7 @@ func (s *Shard) checkForwards() {
 			s.giveUp(c)
 		case c.group != nil && (s.Silent(c.target.ID) || s.deposed(c.group, c.target.ID)):
 			s.recall(c)
-			c.request.Loose = true
+			c.request.MayHaveApplied = true
 			s.deferred = append(s.deferred, c)
 		default:
 			s.forwardOrder = append(s.forwardOrder, id)
@@ -175,7 +175,7 @@ func (s *Shard) answer(c *Call, reply *wire.Reply) {
 	}
 	a := &wire.Answer{Id: c.key.id, Run: c.key.run, Reply: reply}
 	if reply == nil && c.group != nil {
-		a.Leader, a.Loose = c.group.hint.Load(), c.request.Loose
+		a.Leader, a.Loose = c.group.hint.Load(), c.request.MayHaveApplied
 	}
 	out := s.envelope(c.origin)
 	out.Answers = append(out.Answers, a)
@@ -197,7 +197,7 @@ func (s *Shard) receiveAnswer(from *link, c *Call, a *wire.Answer) {
 	case g == nil:
 		s.giveUp(c)
 	default:
-		c.request.Loose = c.request.Loose || a.Loose
+		c.request.MayHaveApplied = c.request.MayHaveApplied || a.Loose
 		// Two nodes may each point at the other for a moment, so the call waits a tick.
 		replicas := s.dir.Replicas(g.id)
 		g.hint.Store(0)
