@@ -55,7 +55,7 @@ few writes are in flight. In the model, after a surge of three times the capacit
 That idle leaders mean spare room was a wrong guess. In two of four surges on a cluster, live attempts rose from 5,000 to 29,000 and 38,000, and
 the generator ran out of sockets; the old node survived a worse host. The Go SDK was then renewing each late `Begin` on a connection of its own,
 before it went on. A client that is slow to follow a `Begin` up makes the leader look idle, which then opens more. So such an opening must now be earned
-by two other writes, beyond 2,000 a second. The one surge since did not collapse, which proves little.
+by two other writes, beyond 2,000 a second. The two surges since did not collapse, which proves little.
 
 ## What is not solved
 
