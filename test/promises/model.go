@@ -38,6 +38,7 @@ type settings struct {
 // A task is the model's state. Requests change only a clone.
 type task struct {
 	settings
+	firstSettings settings
 	closure
 	steps   [len(stepNames)]stepState
 	begun   []begunAttempt
@@ -55,7 +56,7 @@ func (t *task) clone() *task {
 }
 
 func (t *task) equal(u *task) bool {
-	return t.settings == u.settings && t.closure == u.closure && t.steps == u.steps && t.over == u.over &&
+	return t.settings == u.settings && t.firstSettings == u.firstSettings && t.closure == u.closure && t.steps == u.steps && t.over == u.over &&
 		slices.Equal(t.begun, u.begun) && slices.Equal(t.slots, u.slots) && slices.Equal(t.effects, u.effects)
 }
 
@@ -225,6 +226,10 @@ func (t *task) configure(req request) (string, reply) {
 	case req.SettingsVersion == t.version:
 		t.settings = want
 		t.version++
+		if t.version == 1 {
+			t.firstSettings = t.settings
+		}
+	case req.SettingsVersion == 0 && t.firstSettings == settings{1, want.limit, want.stepGate}: // A retried job's.
 	case want != t.settings:
 		return "CONFLICT", reply{}
 	}
