@@ -48,7 +48,6 @@ func (d *Disk) SetDispensable(group uint32, index uint64) {
 func (d *Disk) Compact() {
 	d.compacting.Lock()
 	defer d.compacting.Unlock()
-	d.Log.Reinforce()
 	d.Log.Compact(func(group uint32) uint64 { return d.dispensable[group] })
 }
 

@@ -195,6 +195,9 @@ func (s *Shard) tickLog() {
 	for _, r := range s.replicas {
 		s.disk.SetDispensable(r.Group(), r.Dispensable())
 	}
+	if s.index == Control {
+		s.disk.Log.Reinforce() // It takes the time between two calls for how long the log has been quiet.
+	}
 	s.disk.Compact()
 	if s.flushing || !s.disk.Log.Needs() {
 		return

@@ -108,7 +108,7 @@ func (h partitionHost) Holds(group uint32, task string) bool { return h.s.dir.Pa
 func (h partitionHost) Settings(p chores.Provider) *v1.SetProviderRequest { return h.s.dir.Settings(p) }
 
 func (h partitionHost) Send(command *wire.Command, done func(*wire.Reply)) {
-	group := uint32(directory.Group)
+	group := directory.Group
 	if a := command.GetAnnouncement(); a != nil {
 		group = h.s.dir.Partition(a.Provider)
 	}
