@@ -1,6 +1,6 @@
 # Chores, when a worker or an owner is absent
 
-All runs below shared a 32-core machine at a load of 60 to 300.
+All runs below shared a 32-core machine at a load of 40 to 300.
 
 ## A successor that had not heard of the provider
 
@@ -16,10 +16,11 @@ a successor that had an older, shorter timeout. Now the list carries its timeout
 My first simulated scene passed on the faulty code, since a lone change spreads at once. On real clusters I never
 hit this window in some thousands of tries, so that it caused that one failure is an inference.
 
-Those tries showed a second way: on a starved machine, with nodes restarted in turn, 1 to 6% of the scenarios had two checks,
+Those tries showed a second way: at a load near 300, with nodes restarted in turn, 1 to 6% of the scenarios had two checks,
 with or without that fix. An elected owner was told nothing, and handed out an old chore before its worker's next `working`
 poll. It now holds back chores that may be out, for 2 s. A full timeout would give a cleaner promise, but would delay
 every recovery after a failure by 5 s, to prevent a repeat that is safe. I did not build that.
+At a load of 80, neither the old build nor the new had two checks in 1,200 scenarios, so only the model's tests show this gain.
 
 ## Frozen workers
 
