@@ -1,87 +1,76 @@
-import type { Claim } from "./claim.js";
-import { dateOf, looksLikeDay } from "./dates.js";
-import { Declined, type LedgerError } from "./errors.js";
+// What a model is told of a refusal. test/conformance/advice.json holds every SDK to the same words.
+import { bullets, claimLine, data, DATA_NOTICE, intentLine, LINES_SHOWN } from "./briefing.js";
+import { type Claim, type ClaimState, wireIntent, wireOf } from "./claim.js";
+import { Declined, type ErrorCode, type LedgerError } from "./errors.js";
 
-const MAX_CLAIMS = 3;
-const MAX_QUOTE = 120;
+const MEND_UNFOUNDED = "Cancel it, amend it, or keep it and name what it is for now.";
 
-/** Words a failure for a model. It never shows a request or a receipt. */
+const HEADLINES: Partial<Record<ErrorCode, (error: LedgerError) => string>> = {
+  busy: () => "Not done: another run is working on this step. Leave it to that run.",
+  conflict,
+  differs: ({ claims }) =>
+    claims.some(({ unfounded }) => unfounded)
+      ? `Not done: what is below already stands, but something that it was for has gone. ${MEND_UNFOUNDED}`
+      : "Not done: this need is already met in another way, below. Keep that, or cancel it and ask again.",
+  drift: () => "Not done: an earlier run already did what is below. Keep or cancel each, then ask again if need be.",
+  kept: ({ made }) =>
+    made
+      ? "The new one was made, but the provider will not undo the old one, so both stand. Tell the user."
+      : "Not cancelled: the provider will not undo what is below. Plan around it.",
+  not_performed: notPerformed,
+  over_budget: ({ message }) => `Not done: it is over the budget. Choose something cheaper, or cancel something else. ${data(message)}`,
+  task_closed: () => "This task has been closed. Do nothing more for it.",
+  undone: () => "This was done once, but what is below has since been cancelled. Ask the user before doing it again.",
+  unfounded: () => `Not finished: what is below was for something that has now gone. ${MEND_UNFOUNDED}`,
+  unmet,
+  unresolved,
+  withheld: () => "Not done: another action of this turn was refused. Deal with that first, then ask again if need be.",
+};
+
+/** It shows the start of the requests and receipts in the way. */
 export function advise(error: LedgerError): string | undefined {
-  if (error.made) return adviseOnSwap(error.made, error);
-  const advice = adviseOnCode(error);
-  return advice && error.cancelled ? `The earlier ${describe(error.cancelled)} was cancelled, and is gone. ${advice}` : advice;
+  const headline = HEADLINES[error.code]?.(error);
+  if (headline === undefined) return undefined;
+  const standing = error.made ? [error.made] : error.standing.slice(0, LINES_SHOWN);
+  const lines = [headline, ...bullets(error.claims.map(describe)), ...standing.map((claim) => `This stands now: ${describe(claim)}`)];
+  if (error.cancelled) lines.push(`This was cancelled to make room, and no longer stands: ${describe(error.cancelled)}`);
+  const text = lines.join("\n");
+  return text.includes("<data>") ? `${text}\n${DATA_NOTICE}` : text;
 }
 
-function adviseOnSwap(made: Claim, { code, claims }: LedgerError): string | undefined {
-  const done = `Done: ${describe(made)} stands. Do not book it again.`;
-  if (code === "kept") return `${done} But the provider will not undo ${describeAll(claims)}, so both stand. Tell the user.`;
-  return code === "unresolved" ? `${done} The cancellation of ${describeAll(claims)} is still under way.` : undefined;
+/** One line about a claim, for a model. */
+export function describe(claim: Claim): string {
+  const wire = wireOf(claim);
+  return wire ? claimLine(wire, claim.state.replace("_", " ")) : `token ${claim.token}`;
 }
 
-function adviseOnCode(error: LedgerError): string | undefined {
-  const held = describeAll(error.claims);
-  switch (error.code) {
-    case "differs":
-      if (error.claims.some(({ unfounded }) => unfounded)) return `Not done: ${held} already exists, but what it was for has changed. Amend or cancel it.`;
-      return `Not done: ${held} already exists, with other details. Use that one, or cancel it before asking for this.`;
-    case "conflict":
-      if (error.claims.length === 0) return undefined;
-      if (error.claims.every(({ state }) => state === "compensated" || state === "amended" || state === "cancelling")) {
-        return `Not done: someone else has already changed ${held}. ${whatStands(error)} Do not book another; tell the user.`;
-      }
-      return `Not done: it overlaps ${held}. Use what exists, ask only for the part that is not covered, or cancel it first.`;
-    case "drift":
-      return `Not done: an earlier try already made ${held}. Keep or cancel that before going on.`;
-    case "unresolved":
-      return `Not confirmed: the outcome of ${held} is not known yet. Do not arrange a substitute. ${
-        error.parked ? "Tell the user that a person must check with the provider." : "Repeat this same request later."
-      }`;
-    case "over_budget":
-      return `Not done: ${quote(error.message)}. Choose something cheaper, or ask the user for more budget.`;
-    case "kept":
-      return `Not cancelled: the provider will not undo ${held}. It stands, so plan around it.`;
-    case "undone":
-      return `This was done earlier, but ${held} has since been cancelled, so the earlier result no longer holds. ${whatStands(error)} Do not pay for or confirm what was cancelled, and do not book it again unless the user asks.`;
-    case "unmet":
-      return `Not done: it needs ${error.claims.length > 0 ? held : "something"} that is not in place, or not confirmed yet. See to that first.`;
-    case "unfounded":
-      return `Not finished: ${held} was for something that has since been changed or cancelled. Amend or cancel it first.`;
-    case "withheld":
-      return "Not done: another action of this turn was refused. Deal with that first, then ask again if need be.";
-    case "task_closed":
-      return "This task has been closed. Do nothing more for it.";
-    case "busy":
-      return "Not done: another worker is on this step. Repeat this same request later.";
-    case "not_performed": {
-      const failed = error.claims.some(({ ended }) => ended) ? "the provider took the call, but it then failed" : "the call had no effect";
-      const why = error.cause instanceof Declined ? `the provider declined (${quote(error.cause.message)})` : failed;
-      return `Not done: ${why}. It is safe to try again, or to choose something else.`;
-    }
-    default:
-      return undefined;
-  }
+function conflict({ claims }: LedgerError): string {
+  if (anyIn(claims, "cancelling", "compensated", "amended")) return "Not done: another request has already changed what is below. Do not book again; tell the user.";
+  if (claims.some(({ pending }) => pending)) return "Not done: it conflicts with what is below, which its provider has yet to confirm. Try again later.";
+  return "Not done: it conflicts with what is below. Ask only for what that leaves open, or cancel it first.";
 }
 
-function whatStands({ standing }: LedgerError): string {
-  return standing.length > 0 ? `What stands now is ${describeAll(standing)}.` : "Nothing stands in its place.";
+function notPerformed({ cause }: LedgerError): string {
+  const headline = "Not done: the provider did not carry it out. It is safe to try again, here or elsewhere.";
+  // Only a decline's words were written to be shown. Other errors may hold URLs or keys.
+  return cause instanceof Declined && cause.message ? `${headline} Its reason: ${data(cause.message)}` : headline;
 }
 
-function describeAll(claims: readonly Claim[]): string {
-  const more = claims.length > MAX_CLAIMS ? ` and ${claims.length - MAX_CLAIMS} more` : "";
-  return claims.slice(0, MAX_CLAIMS).map(describe).join(", ") + more || "an earlier call";
+function unmet({ claims, missing, message }: LedgerError): string {
+  if (missing) return `Not finished: this is still to be done: ${intentLine(wireIntent(missing))}`;
+  if (claims.length === 0) return `Not done: something else must be done first. ${data(message)}`; // The ledger's message names the kind.
+  const mayPass = claims.some(({ pending }) => pending) || anyIn(claims, "claimed", "in_doubt", "found");
+  if (mayPass) return "Not done: it needs what is below, which is not confirmed yet. Try again later.";
+  if (claims.some(({ disputed }) => disputed)) return "Not done: it needs what is below, part of which may have failed. Tell the user.";
+  return "Not done: it needs what is below, which no longer stands. Name what stands now, or book that first.";
 }
 
-export function describe({ intent: { kind, subject, span }, provider, token }: Claim): string {
-  const whose = subject ? ` for ${quote(subject)}` : "";
-  const when = span ? ` from ${point(span.from)} to ${point(span.to)}` : "";
-  return `${quote(kind)}${whose}${when} at ${quote(provider)} (token ${token})`;
+function unresolved({ made, parked }: LedgerError): string {
+  if (made) return "The new one was made, and the old one, below, is still being cancelled. Do not book again.";
+  if (parked) return "Nobody can tell yet whether the actions below happened. Do not try an alternative; tell the user.";
+  return "The outcome of the actions below is not known yet. Do not try an alternative; try again later.";
 }
 
-function point(n: number | bigint): string {
-  return looksLikeDay(n) ? `${n} (${dateOf(n)})` : String(n);
-}
-
-/** Keeps a name on one line, and visibly apart from the advice. */
-function quote(text: string): string {
-  return JSON.stringify(text.length > MAX_QUOTE ? `${text.slice(0, MAX_QUOTE)}...` : text);
+function anyIn(claims: readonly Claim[], ...states: ClaimState[]): boolean {
+  return claims.some(({ state }) => states.includes(state));
 }

@@ -75,7 +75,7 @@ test("a hung call is in doubt after the deadline", async () => {
 test("a person settles what no check can", async () => {
   const { hotel, step, stay, task } = await trip();
   const opaque = { ...stay, provider: hotel.name, call: async ({ readToken }: Grant) => Promise.reject(new Error(`${await readToken()} timed out`)) };
-  await assert.rejects(ledger.run({ ...step, patienceMs: 300 }, (attempt) => attempt.perform(opaque)), { parked: true, advice: /a person must check/ });
+  await assert.rejects(ledger.run({ ...step, patienceMs: 300 }, (attempt) => attempt.perform(opaque)), { parked: true, advice: /Nobody can tell yet/ });
   const [open] = (await ledger.getTask(task)).open;
   assert.equal((await ledger.settle(open as Claim, { outcome: "exists", receipt: { room: 7 } }, "phoned them")).state, "found");
   assert.deepEqual(await ledger.run(step, async (attempt) => (await attempt.perform(opaque)).receipt), { room: 7 });

@@ -48,7 +48,7 @@ test("a tool with a step of its own judges every call", async () => {
   assert.deepEqual([...hotel.rooms.values()], ["room-2"]);
 });
 
-test("a model is told what is in the way, and no payload", async () => {
+test("a model is told what is in the way", async () => {
   const { hotel, step, task } = await trip();
   await ledger.setTask(task, { budgets: { trip: 100 } });
   const tool = booking(hotel, { budget: "trip", amount: (stay) => stay.cents as number });
@@ -56,10 +56,10 @@ test("a model is told what is in the way, and no payload", async () => {
   const full = advising(booking(hotel, { call: () => Promise.reject(new Declined("sold\nout")) }));
   await ledger.run(step, async () => {
     await book({ ...may, cents: 60, card: "4242x" });
-    assert.match(await book({ ...may, cents: 10 }), /^Not done: "lodging" from 22037 \(2030-05-03\) to .* already exists/);
-    assert.match(await book({ ...may, checkOut: "2030-05-09", cents: 10 }), /^Not done: it overlaps "lodging"/);
+    assert.match(await book({ ...may, cents: 10 }), /already met in another way.*\n- <data>lodging<\/data> from 2030-05-03 until 2030-05-06/);
+    assert.match(await book({ ...may, checkOut: "2030-05-09", cents: 10 }), /^Not done: it conflicts .*\n- <data>lodging/);
     assert.match(await book({ ...june, cents: 60 }), /something cheaper/);
-    assert.match(await full(june), /declined \("sold\\nout"\)\. It is safe/);
+    assert.match(await full(june), /It is safe .* Its reason: <data>sold out<\/data>/);
     await book({ ...june, cents: 10 });
     await assert.rejects(book(june), { code: "invalid", message: /amount/ });
     await assert.rejects(tool({ ...may, cents: 10 }), (error) => !inspect(error, { getters: true, depth: 9 }).includes("4242x"));

@@ -32,14 +32,14 @@ test("a model is told of a missing booking and of a stale charge", async () => {
   const { hotel, step, stay, task } = await trip();
   const pay = advising(ledger.protect({ intent: payment, provider: hotel, needs: [stay.intent], call: (_: object, grant) => hotel.book(grant) }));
   await ledger.run(step, async (attempt) => {
-    assert.match(await pay({}), /^Not done: it needs something that is not in place/);
+    assert.match(await pay({}), /^Not done: something else must be done first.*lodging/);
     await attempt.perform(stay);
     assert.equal(await pay({}), "room-2");
     const suite = await attempt.perform({ ...stay, request: "suite", ifDiffers: "swap" });
-    assert.match(await pay({}), /already exists, but what it was for has changed/);
+    assert.match(await pay({}), /already stands, but something that it was for has gone/);
     const refusal = (await attempt.finish().catch((error: unknown) => error)) as LedgerError;
     assert.equal(refusal.code, "unfounded");
-    assert.match(refusal.advice ?? "", /^Not finished: "payment"/);
+    assert.match(refusal.advice ?? "", /^Not finished: .*\n- <data>payment/);
     const paid = await attempt.keep(refusal.claims[0] ?? "", { needs: [suite] });
     assert.deepEqual((await ledger.standing(task)).effects.find(({ token }) => token === paid.token)?.needs, [suite.claim.token]);
   });
@@ -66,7 +66,7 @@ test("a swap whose old booking stays says that the new one stands", async () => 
     await attempt.perform(stay);
     const error = (await attempt.perform({ ...stay, request: "suite", ifDiffers: "swap" }).catch((thrown: unknown) => thrown)) as LedgerError;
     assert.deepEqual([error.code, error.made?.receipt, error.claims[0]?.state], ["kept", "room-2", "duplicate"]);
-    assert.match(error.advice ?? "", /^Done: .* so both stand/);
+    assert.match(error.advice ?? "", /^The new one was made.* so both stand/);
   });
 });
 

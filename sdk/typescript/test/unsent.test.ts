@@ -106,7 +106,7 @@ test("an undone step says what stands, and only its own refusal reopens it", asy
   await book();
   await ledger.run({ ...step, step: "change" }, async (attempt) => (await attempt.perform({ ...stay, request: "suite", ifDiffers: "replace" })).receipt);
   const reopen = (await book().catch((error: unknown) => error)) as LedgerError;
-  assert.match(reopen.advice ?? "", /has since been cancelled.*What stands now is "lodging"/);
+  assert.match(reopen.advice ?? "", /has since been cancelled.*This stands now: <data>lodging/s);
   await assert.rejects(book({ step: "other", reopen }), { code: "invalid", message: /reopen/ });
   assert.equal(await book({ reopen }), "room-2");
 });

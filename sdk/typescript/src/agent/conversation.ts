@@ -65,7 +65,7 @@ export class Conversation {
 
   /** Throws `unmet` if a call was left undone, and nothing has filled its slot since. */
   async checkNothingMissed(): Promise<void> {
-    if (this.missed.all.length === 0) return;
+    if (this.missed.all.length === 0 || this.attempt.parts.life.observed) return;
     const missed = this.missed.firstUnmet(await this.#standing());
     if (!missed) return;
     const { task, step } = this.attempt.parts.life.ref;
