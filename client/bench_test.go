@@ -164,3 +164,18 @@ func BenchmarkFailover(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkIdleClients measures what a fleet's clients cost while each only holds one attempt.
+func BenchmarkIdleClients(b *testing.B) {
+	const clients, hold = 500, 5 * time.Second
+	addrs := clustertest.Start(b, 1).Addrs()
+	for i := range clients {
+		_, err := connectTo(b, client.Options{Addrs: addrs}).Begin(b.Context(), client.Step{Task: strconv.Itoa(i), Name: "think"})
+		must(b, err)
+	}
+	for b.Loop() {
+		cpu := cpuTime()
+		time.Sleep(hold)
+		b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/clients/hold.Seconds(), "cpu-µs/client/s")
+	}
+}

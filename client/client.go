@@ -83,7 +83,7 @@ func New(o Options) (*Client, error) {
 	}
 	c.open, c.close = context.WithCancelCause(context.Background())
 	c.cluster = newCluster(c.open, d, seeds)
-	c.leases = &renewer{core: c, born: time.Now()}
+	c.leases = &renewer{core: c, born: time.Now(), sooner: make(chan struct{}, 1)}
 	c.loops.Go(c.cluster.watch)
 	c.loops.Go(c.leases.run)
 	if o.ObserveOnly {

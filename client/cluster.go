@@ -21,13 +21,15 @@ type cluster struct {
 	// grant the same slot, and other processes may have settled on the other.
 	mixed atomic.Pointer[error]
 
+	owing chan struct{} // Wakes the watchdog when a link starts to owe an answer.
+
 	mu      sync.Mutex
 	nodes   map[string]*node // By HOST:PORT.
 	changed chan struct{}    // Closed and replaced when a dial ends or a link breaks.
 }
 
 func newCluster(open context.Context, d *dialer, seeds []string) *cluster {
-	c := &cluster{open: open, dialer: d, nodes: map[string]*node{}, changed: make(chan struct{})}
+	c := &cluster{open: open, dialer: d, nodes: map[string]*node{}, changed: make(chan struct{}), owing: make(chan struct{}, 1)}
 	for _, addr := range seeds {
 		n := c.nodeAt(addr)
 		n.named = true

@@ -62,7 +62,9 @@ func (l *link) exchange(ctx context.Context, op *v1.Op, bounces int) (*v1.Result
 		// upload than the silence limit, and would go round them for ever.
 		l.grace.Store(int32(l.node.cluster.dialer.silence/watchTick) << min(bounces-2, 6))
 	}
-	l.owed.Add(1)
+	if l.owed.Add(1) == 1 {
+		nudge(l.node.cluster.owing)
+	}
 	defer l.owed.Add(-1)
 	return l.carrier.exchange(ctx, op, size)
 }

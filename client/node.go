@@ -13,6 +13,9 @@ const (
 	// redialPause is short beside the shortest lease, since after a full outage the first
 	// node to return must be found before leases run out.
 	redialPause = 100 * time.Millisecond
+	// While another node is up, the pause doubles up to this, so that a fleet does not bury a slow
+	// node in connections. A link that has lasted as long starts the doubling again.
+	longRedialPause = time.Second
 	// A member that has never answered is probably out of reach for good.
 	strangerPause = 10 * time.Second
 	deniedPause   = time.Second
@@ -66,7 +69,7 @@ func (n *node) ready(ctx context.Context) *link {
 
 func (n *node) keepConnected() {
 	c := n.cluster
-	pause, known := redialPause, false
+	pause, known := redialPause/2, false
 	for first := true; ; first = false {
 		began := time.Now()
 		l, err := n.connect()
@@ -78,21 +81,49 @@ func (n *node) keepConnected() {
 			<-l.ctx.Done()
 			err, known = context.Cause(l.ctx), true
 			c.record(n, nil, err)
+			if time.Since(began) >= longRedialPause {
+				pause = redialPause / 2
+			}
 		}
+		least := redialPause
 		switch {
 		case c.retire(n):
 			return
 		case denied(err):
-			pause = deniedPause
+			pause, least = deniedPause, deniedPause
 		case known || c.isSeed(n):
-			pause = redialPause
+			pause = min(2*pause, longRedialPause)
 		default:
 			pause = min(2*pause, strangerPause)
+			least = pause
+		}
+		if !c.rest(began.Add(jittered(least)), began.Add(jittered(pause))) {
+			return
+		}
+	}
+}
+
+func jittered(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
+
+// rest waits until the first time, and then until the second unless no node is up. It reports whether the client is still open.
+func (c *cluster) rest(least, most time.Time) bool {
+	select {
+	case <-time.After(time.Until(least)):
+	case <-c.open.Done():
+		return false
+	}
+	over := time.After(time.Until(most))
+	for {
+		changed, _ := c.trouble() // Taken before the look, so no change is missed.
+		if len(c.links(nil)) == 0 {
+			return true
 		}
 		select {
-		case <-time.After(pause/2 + rand.N(pause/2) - time.Since(began)):
+		case <-changed:
+		case <-over:
+			return true
 		case <-c.open.Done():
-			return
+			return false
 		}
 	}
 }

@@ -23,12 +23,14 @@ const (
 // comes up. A renewal that fails needs no handling: its attempt is already scheduled to be
 // looked at again, and is then found unconfirmed.
 type renewer struct {
-	core *core
-	born time.Time
+	core   *core
+	born   time.Time
+	sooner chan struct{} // Wakes run for a slot that comes before wakeAt.
 
-	mu    sync.Mutex
-	tick  int64 // The last tick whose slot was taken.
-	slots [wheelSlots][]*Attempt
+	mu     sync.Mutex
+	tick   int64 // The last tick whose slot was taken.
+	wakeAt int64 // The tick until which run sleeps.
+	slots  [wheelSlots][]*Attempt
 }
 
 func (r *renewer) now() time.Duration { return time.Since(r.born) }
@@ -37,7 +39,11 @@ func (r *renewer) add(a *Attempt, sent time.Duration) {
 	a.lease.confirm(sent)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.schedule(a, sent+renewEvery(a.step.Lease))
+	due := sent + renewEvery(a.step.Lease)
+	r.schedule(a, due)
+	if int64(due/renewTick) < r.wakeAt {
+		nudge(r.sooner)
+	}
 }
 
 // schedule rounds down to a tick. It needs r.mu.
@@ -62,14 +68,26 @@ func (r *renewer) take(until int64) (due []*Attempt) {
 	return due
 }
 
+// untilDue returns the time to the next slot that is not empty, or to a later look at the wheel.
+func (r *renewer) untilDue() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wakeAt = r.tick + 1
+	for r.wakeAt < r.tick+wheelSlots/2 && len(r.slots[r.wakeAt%wheelSlots]) == 0 {
+		r.wakeAt++
+	}
+	return time.Duration(r.wakeAt)*renewTick - r.now()
+}
+
 func (r *renewer) run() {
-	ticker := time.NewTicker(renewTick)
-	defer ticker.Stop()
-	for {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for ; ; timer.Reset(r.untilDue()) {
 		select {
-		case <-ticker.C:
+		case <-timer.C:
 			now := r.now()
 			r.visit(r.take(int64(now/renewTick)), now)
+		case <-r.sooner:
 		case <-r.core.open.Done():
 			for _, a := range r.take(r.tick + wheelSlots) {
 				a.end(ErrClosed)

@@ -3,6 +3,7 @@ package client
 import (
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 )
 
@@ -11,8 +12,8 @@ const (
 	heartbeat = 100 * time.Millisecond
 	watchTick = 20 * time.Millisecond
 	// Results keep the leader hints fresh; the periodic refresh is for changes of membership.
-	refreshTicks      = int(10 * time.Second / watchTick)
-	earlyRefreshTicks = int(time.Second / watchTick)
+	refreshEvery      = 10 * time.Second
+	earlyRefreshEvery = time.Second
 )
 
 // watch fails the links that have gone silent, and refreshes the routes.
@@ -25,7 +26,7 @@ func (c *cluster) watch() {
 	timer := time.NewTimer(watchTick)
 	defer timer.Stop()
 	var links []*link
-	for age := 0; ; age++ {
+	for refreshed := time.Now(); ; timer.Reset(watchTick) {
 		select {
 		case <-timer.C:
 		case <-c.open.Done():
@@ -36,11 +37,32 @@ func (c *cluster) watch() {
 		for _, l := range links {
 			l.judge(limit)
 		}
-		if len(links) > 0 && (age >= refreshTicks || age >= earlyRefreshTicks && c.table.Load().stale.Swap(false)) {
+		age := time.Since(refreshed)
+		if len(links) > 0 && (age >= refreshEvery || age >= earlyRefreshEvery && c.table.Load().stale.Swap(false)) {
 			links[rand.N(len(links))].probeSoon()
-			age = 0
+			refreshed = time.Now()
 		}
-		timer.Reset(watchTick)
+		if !slices.ContainsFunc(links, func(l *link) bool { return l.owed.Load() > 0 }) {
+			c.doze(timer)
+		}
+	}
+}
+
+// doze spares an idle client its ticks. It returns once a link may owe an answer, or a refresh may be due.
+func (c *cluster) doze(timer *time.Timer) {
+	timer.Reset(earlyRefreshEvery)
+	select {
+	case <-timer.C:
+	case <-c.owing:
+	case <-c.open.Done():
+	}
+}
+
+// nudge leaves a signal in a channel with room for one, unless one is there.
+func nudge(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
 }
 

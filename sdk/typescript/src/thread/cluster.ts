@@ -1,6 +1,6 @@
 import { LedgerError } from "../errors.js";
 import type { Member } from "../gen/intentledger/v1/stream_pb.js";
-import { ignore, now, onAbort, type Signal, sleep } from "../signals.js";
+import { ignore, now, onAbort, type Signal, sleep, within } from "../signals.js";
 import { Link, TICK_MS } from "./link.js";
 import type { Settings } from "./messages.js";
 
@@ -10,6 +10,8 @@ const MAX_LEADER_HINTS = 10_000;
 const REFRESH_MS = 10_000;
 /** Short beside the shortest lease: after a full outage, the first node back must be found before leases run out. */
 const REDIAL_MS = 100;
+/** While another node is up the pause doubles up to this, so that a fleet does not bury a slow node in connections. */
+const LONG_REDIAL_MS = 1_000;
 const DENIED_REDIAL_MS = 1_000;
 /** A member that has never answered is probably out of reach for good. */
 const STRANGER_REDIAL_MS = 10_000;
@@ -125,7 +127,7 @@ export class Cluster {
   }
 
   async #keepConnected(node: Node): Promise<void> {
-    let pause = REDIAL_MS;
+    let pause = REDIAL_MS / 2;
     let known = node.seed;
     while (node.seed || this.#members.some(({ addr }) => addr === node.addr)) {
       const began = now();
@@ -135,13 +137,18 @@ export class Cluster {
         known = true;
         this.#record(node, link, undefined);
         await new Promise<void>((resolve) => onAbort(link.failed, resolve));
+        if (now() - began >= LONG_REDIAL_MS) pause = REDIAL_MS / 2;
         link.failed.throwIfAborted();
       } catch (error) {
         this.#record(node, undefined, error as LedgerError);
       }
-      if (node.failure?.code === "denied") pause = DENIED_REDIAL_MS;
-      else pause = known ? REDIAL_MS : Math.min(2 * pause, STRANGER_REDIAL_MS);
-      await sleep((pause * (1 + Math.random())) / 2 - (now() - began));
+      const denied = node.failure?.code === "denied";
+      pause = denied ? DENIED_REDIAL_MS : Math.min(2 * pause, known ? LONG_REDIAL_MS : STRANGER_REDIAL_MS);
+      const left = (ms: number) => began + (ms * (1 + Math.random())) / 2 - now();
+      await sleep(left(known && !denied ? REDIAL_MS : pause));
+      await within(Math.max(left(pause), 0), undefined, async (over) => {
+        while (!over.aborted && this.pick()) await this.changed(over);
+      });
     }
     this.#nodes.delete(node.addr);
   }

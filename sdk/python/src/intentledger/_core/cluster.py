@@ -6,7 +6,7 @@ import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
 from protobuf import Message, Oneof
@@ -24,6 +24,7 @@ from .scope import spawn
 R = TypeVar("R", bound=Message[Any])
 
 _MAX_OP_BYTES = 8 << 20
+_LONG_REDIAL = 1.0
 # An operation's field in Op, by the type of its request.
 _FIELDS = {field.value.message.name: field.name for field in wire.Op.desc().fields if field.name != "id"}  # type: ignore[union-attr]
 # By gRPC status code.
@@ -120,14 +121,23 @@ class Cluster:
     async def _keep_linked(self, address: Address) -> None:
         failures = 0
         while True:
-            link = Link(address, self._settings)
+            link, began = Link(address, self._settings), time.monotonic()
             self._down[address] = await link.run(self._linked)
             if link in self._up:
                 self._up.remove(link)
-                failures = 0
+                if time.monotonic() - began >= _LONG_REDIAL:
+                    failures = 0
             self._announce()
             failures += 1
             await asyncio.sleep(1 if isinstance(link.failure, errors.Denied) else _backoff(failures))
+            await self._rest(random.uniform(0.5, 1) * min(0.05 * (1 << min(failures, 5)), _LONG_REDIAL) + began)
+
+    async def _rest(self, until: float) -> None:
+        """While another node is up there is no hurry, and a fleet must not bury a slow node in connections."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(until - time.monotonic()):
+                while self.links():
+                    await self._changed.wait()
 
     def _linked(self, link: Link, routes: wire.GetRoutesResponse) -> None:
         if not self._up:  # A node that has just come back knows less than the answers have taught us.
