@@ -24,6 +24,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -111,6 +112,19 @@ func (c *Client) At(addr string) (*Client, error) {
 		return nil, err
 	}
 	return &Client{core: c.core, first: c.cluster.named(hostPort), observer: c.observer}, nil
+}
+
+// elsewhere returns a view that sends a task's operations to another node than this view does, if one is up.
+func (c *Client) elsewhere(task string) *Client {
+	routes := c.cluster.table.Load()
+	if routes == nil {
+		return c
+	}
+	r := routes.find(task)
+	if other := r.pick(cmp.Or(c.first, r.leader.Load())); other != nil {
+		return &Client{core: c.core, first: other.node}
+	}
+	return c
 }
 
 // sleep returns early, with the cause, if ctx ends or the client is closed.

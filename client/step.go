@@ -16,6 +16,8 @@ const (
 	defaultLease = 5 * time.Second
 	// defaultPatience outlasts a dead attempt's lease and a late-call bound of a minute, with time for the check.
 	defaultPatience = 90 * time.Second
+	// maxLostBegins bounds how often Begin starts afresh, since a lease may be too short for any node.
+	maxLostBegins = 3
 	// NoWait as a Step's Patience returns every refusal at once.
 	NoWait time.Duration = -1
 )
@@ -111,25 +113,33 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 
 func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, error) {
 	id, takeover, w := rand.Text(), s.Takeover, newWait(ctx, &s)
-	for {
+	for via, lost := c, 0; ; {
 		sent := c.leases.now()
-		res, err := c.exchange(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{
+		res, err := via.exchange(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{
 			Task: s.Task, Step: s.Name, AttemptId: id, LeaseMs: millis(s.Lease),
 			Takeover: takeover, Rank: s.Rank, Reopen: reopen, WaitMs: w.next(),
 		}}}, nil)
 		// A lease cannot be renewed until the answer has come, so a slow node can use it up.
-		late := c.leases.now()-sent > s.Lease/2
-		if ref := res.GetBegin().GetAttempt(); late && ref != nil {
-			sent, err = c.renewNow(ctx, ref, sent)
+		isLate := func() bool { return c.leases.now()-sent > s.Lease/2 }
+		late, ref := isLate(), res.GetBegin().GetAttempt()
+		if late {
+			via = via.elsewhere(s.Task)
+		}
+		if late && ref != nil {
+			sent, err = via.renewNow(ctx, ref, sent)
+			if err == nil && isLate() { // That one was the slow node.
+				via = via.elsewhere(s.Task)
+				sent, err = via.renewNow(ctx, ref, sent)
+			}
 		}
 		refusal := res.GetError().GetRefusal()
 		// UNRESOLVED: the step has finished, and an effect of it is being cancelled.
 		mayPass := refusal.GetReason() == v1.Reason_REASON_BUSY || refusal.GetReason() == v1.Reason_REASON_UNRESOLVED
 		switch {
 		case mayPass && w.again(ctx, c.core):
-		case late && errors.Is(err, ErrFenced) && w.again(ctx, c.core):
+		case late && errors.Is(err, ErrFenced) && lost < maxLostBegins && w.again(ctx, c.core):
 			// That attempt has done nothing. Another may have followed it, which this one must not fence.
-			id, takeover = rand.Text(), false
+			id, takeover, lost = rand.Text(), false, lost+1
 		case refusal.GetReason() == v1.Reason_REASON_UNDONE:
 			return nil, newUndone(&s, refusalOf(err), refusal)
 		case err != nil:

@@ -20,6 +20,8 @@ interface SendOptions {
   lease?: LeaseOrder;
   /** The request does not keep the process alive. */
   idle?: boolean;
+  /** It first goes to another node than the usual one. */
+  elsewhere?: boolean;
 }
 
 const CODES: Partial<Record<number, ErrorCode>> = {
@@ -75,7 +77,7 @@ export class Bridge {
    */
   async send<M extends Method>(method: M, value: RequestOf<M>, options: SendOptions = {}): Promise<ResponseOf<M> | LedgerError> {
     const op = create(OpSchema, { request: { case: method, value } as OpInit });
-    const { result } = await this.#ask({ kind: "send", id: ++this.#lastId, op, lease: options.lease }, options);
+    const { result } = await this.#ask({ kind: "send", id: ++this.#lastId, op, lease: options.lease, elsewhere: options.elsewhere }, options);
     if (result?.response.case === "error") return this.#errorOf(result.response.value, op);
     return result?.response.value as never;
   }

@@ -16,6 +16,9 @@ export class Flight extends Stop {
   traceId = "";
 }
 
+/** Bounds how often `begin` starts afresh, since a lease may be too short for any node. */
+const MAX_LOST_BEGINS = 3;
+
 const ENDED = new LedgerError("ended", "the attempt has finished or was released");
 
 /** The course of one attempt: its lease, the calls in flight, and why it ended. */
@@ -67,10 +70,12 @@ export class Life {
   async begin(): Promise<BeginResponse> {
     const { task, step, leaseMs, takeover, rank, reopen } = this.step;
     let request = { task, step, leaseMs, takeover, rank, reopen, attemptId: randomUUID() };
+    let lost = 0;
     for (const wait = this.wait(this.signal); ; ) {
       const sentAt = now();
       this.#freshUntil = freshUntil(sentAt, leaseMs);
-      let answer = await this.bridge.send("begin", { ...request, waitMs: wait.next() }, { signal: this.signal, lease: { id: this.#lease, until: this.#deadline } });
+      const lease = { id: this.#lease, until: this.#deadline };
+      let answer = await this.bridge.send("begin", { ...request, waitMs: wait.next() }, { signal: this.signal, lease, elsewhere: lost % 2 === 1 });
       // A lease cannot be renewed until the answer has come, so a slow node can use it up.
       const late = now() - sentAt > leaseMs / 2;
       if (late && !(answer instanceof LedgerError)) answer = await this.#unlessFenced(answer);
@@ -79,9 +84,10 @@ export class Life {
         if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref);
         return answer;
       }
-      if (late && answer.code === "fenced") {
+      if (late && answer.code === "fenced" && lost < MAX_LOST_BEGINS) {
         // That attempt has done nothing. Another may have followed it, which this one must not fence.
         request = { ...request, takeover: false, attemptId: randomUUID() };
+        lost++;
         this.bridge.dropLease(this.#lease);
         this.#lease = this.bridge.newLease(() => this.#hearFenced());
       } else if (answer.code !== "busy" && answer.code !== "unresolved") {
@@ -93,8 +99,14 @@ export class Life {
 
   async #unlessFenced(begun: BeginResponse): Promise<BeginResponse | LedgerError> {
     if (!begun.attempt) return begun;
-    const { fenced } = must(await this.bridge.send("renew", { attempts: [begun.attempt] }, { signal: this.signal }));
-    return fenced.length > 0 ? leaseLost(begun.attempt) : begun;
+    // Either may prove to be the slow node.
+    for (const elsewhere of [true, false]) {
+      const sentAt = now();
+      const { fenced } = must(await this.bridge.send("renew", { attempts: [begun.attempt] }, { signal: this.signal, elsewhere }));
+      if (fenced.length > 0) return leaseLost(begun.attempt);
+      if (now() - sentAt <= this.step.leaseMs / 2) break;
+    }
+    return begun;
   }
 
   /** Sends an operation of this attempt, as Bridge.send does. */

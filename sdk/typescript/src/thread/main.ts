@@ -33,9 +33,9 @@ async function answer(request: Extract<Request, { kind: "send" | "confirm" }>): 
   post({ kind: "reply", id: request.id, ...outcome });
 }
 
-async function send({ op, lease }: Extract<Request, { kind: "send" }>, signal: Signal): Promise<Outcome> {
+async function send({ op, lease, elsewhere }: Extract<Request, { kind: "send" }>, signal: Signal): Promise<Outcome> {
   const sentAt = now();
-  const result = await persist(cluster, settings, op, signal);
+  const result = await persist(cluster, settings, op, signal, elsewhere);
   if (result instanceof LedgerError) return { failure: { code: result.code, message: result.message } };
   if (lease && op.request.case === "begin" && result?.response.case === "begin" && result.response.value.attempt) {
     renewer.add(lease, result.response.value.attempt, op.request.value.leaseMs, sentAt);

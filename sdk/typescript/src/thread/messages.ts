@@ -26,7 +26,7 @@ export interface LeaseOrder {
 
 /** Each `send` and `confirm` gets exactly one Reply, even if it is abandoned. */
 export type Request =
-  | { kind: "send"; id: number; op: Op; lease?: LeaseOrder }
+  | { kind: "send"; id: number; op: Op; lease?: LeaseOrder; elsewhere?: boolean }
   | { kind: "confirm"; id: number; lease: number }
   | { kind: "abandon"; id: number }
   | { kind: "drop"; lease: number };

@@ -18,25 +18,25 @@ const PASSING: readonly number[] = [Code.Unavailable, Code.Canceled, Code.Deadli
  * Sends an operation until it has a final answer; every one is safe to repeat. If it must
  * give up, it returns the last failure, or nothing if the signal aborted before there was one.
  */
-export async function persist(cluster: Cluster, settings: Settings, op: Op, signal: Signal): Promise<Result | LedgerError | undefined> {
+export async function persist(cluster: Cluster, settings: Settings, op: Op, signal: Signal, elsewhere = false): Promise<Result | LedgerError | undefined> {
   const size = sizeOf(op);
   if (size > MAX_OP_BYTES) return invalid(`the request is about ${size} bytes, and the limit is ${MAX_OP_BYTES}`);
   if (op.request.case === "setTask" && Object.keys(op.request.value.budgets).length > MAX_BUDGETS) {
     return invalid("budgets has far more entries than the limit");
   }
   const limitMs = Math.min(waitMsOf(op) + settings.retryMs, 2 ** 31 - 1);
-  const outcome = await within(limitMs, signal, (limited) => retry(cluster, settings, op, size, limited));
+  const outcome = await within(limitMs, signal, (limited) => retry(cluster, settings, op, size, limited, elsewhere));
   return outcome ?? (signal.aborted ? undefined : new LedgerError("unavailable", `no node answered in ${limitMs} ms`));
 }
 
-async function retry(cluster: Cluster, settings: Settings, op: Op, size: number, signal: Signal): Promise<Result | LedgerError | undefined> {
+async function retry(cluster: Cluster, settings: Settings, op: Op, size: number, signal: Signal, elsewhere: boolean): Promise<Result | LedgerError | undefined> {
   const failures = { links: 0, denials: 0, unavailable: 0, overloaded: 0 };
   const task = taskOf(op);
   const waitUntil = now() + waitMsOf(op);
   let last: LedgerError | undefined;
-  let avoid: Link | undefined;
+  let avoid = elsewhere && task ? (cluster.leaderOf(task) ?? cluster.pick()) : undefined;
   while (!signal.aborted) {
-    const link = (task && !last && cluster.leaderOf(task)) || cluster.pick(avoid);
+    const link = (task && !last && !elsewhere && cluster.leaderOf(task)) || cluster.pick(avoid);
     if (!link) {
       last = cluster.trouble() ?? last;
       if (last?.code === "denied") break;
@@ -55,7 +55,7 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
       continue;
     }
     if (result.response.case !== "error") {
-      if (task) cluster.served(task, result.servedBy, link);
+      if (task && op.request.case !== "renew") cluster.served(task, result.servedBy, link);
       return result;
     }
     const { code, message, refusal } = result.response.value;
@@ -88,6 +88,7 @@ function withWaitUntil(op: Op, until: number): Op {
 
 function taskOf({ request: { value } }: Op): string | undefined {
   if (value && "task" in value) return value.task;
+  if (value && "attempts" in value) return value.attempts[0]?.task;
   if (value && "claims" in value) return value.claims[0]?.attempt?.task;
   return value && "attempt" in value ? value.attempt?.task : undefined;
 }

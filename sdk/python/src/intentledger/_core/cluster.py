@@ -62,6 +62,13 @@ def wrap(request: Message[Any]) -> tuple[wire.Op, int]:
     return op, size
 
 
+def _task_of(request: Message[Any]) -> str:
+    if isinstance(request, pb.RenewRequest):
+        return request.attempts[0].task
+    first = request.claims[0] if isinstance(request, pb.ClaimAllRequest) else request
+    return getattr(getattr(first, "attempt", first), "task", "")
+
+
 def _with_wait_left(request: Message[Any], spent: float) -> wire.Op:
     """Takes the time spent off a request's wait, which would otherwise start again at each node."""
     if isinstance(request, pb.BeginRequest | pb.ClaimRequest | pb.ClaimAllRequest | pb.ResolveRequest):
@@ -156,7 +163,7 @@ class Cluster:
             for link in self.links():
                 link.tick()
 
-    async def _link(self, task: str) -> Link:
+    async def _link(self, task: str, elsewhere: bool) -> Link:
         while not (links := self.links()):
             if len(self._down) == len(self._settings.addresses):  # One node's word may be its own fault.
                 for failure in self._down.values():
@@ -167,13 +174,13 @@ class Cluster:
             if link.cluster != links[0].cluster:  # Each would grant the same slot.
                 raise errors.Invalid(f"{links[0].address} and {link.address} belong to different clusters")
         leader = self._routes.leader(task)
-        return next((link for link in links if str(link.address) == leader), links[0])
+        usual = next((link for link in links if str(link.address) == leader), links[0])
+        return random.choice([link for link in links if link is not usual] or links) if elsewhere else usual
 
-    async def do(self, request: Message[Any], response: type[R]) -> R:
-        """Every operation is safe to repeat."""
+    async def do(self, request: Message[Any], response: type[R], *, elsewhere: bool = False) -> R:
+        """Every operation is safe to repeat. With `elsewhere`, it first goes to another node than the usual one."""
         op, size = wrap(request)
-        first = request.claims[0] if isinstance(request, pb.ClaimAllRequest) else request
-        task: str = getattr(getattr(first, "attempt", first), "task", "")
+        task = _task_of(request)
 
         start = time.monotonic()
 
@@ -186,7 +193,7 @@ class Cluster:
                 self._routes.learn(task, result.served_by)
             return result.response.value
 
-        return await self._repeat(ask, response, task, getattr(request, "wait_ms", 0) / 1000)
+        return await self._repeat(ask, response, task, getattr(request, "wait_ms", 0) / 1000, elsewhere)
 
     async def review(self, call: ReviewCall, request: Any, response: type[R]) -> R:
         """As `do`, for a call of the Review service that is safe to repeat."""
@@ -197,14 +204,19 @@ class Cluster:
         )
 
     async def _repeat(
-        self, ask: Callable[[Link, int], Awaitable[object]], response: type[R], task: str, wait: float
+        self,
+        ask: Callable[[Link, int], Awaitable[object]],
+        response: type[R],
+        task: str,
+        wait: float,
+        elsewhere: bool = False,
     ) -> R:
         last: errors.LedgerError | None = None
         failures = 0
         try:
             async with asyncio.timeout(self._settings.timeout + wait):
                 while True:
-                    link = await self._link(task)
+                    link = await self._link(task, elsewhere and not failures)
                     answer = await ask(link, failures)
                     if isinstance(answer, response):
                         return answer

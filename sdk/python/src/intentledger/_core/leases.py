@@ -42,13 +42,18 @@ def _lost(ref: pb.Attempt) -> Fenced:
     return Fenced("FENCED: {}/{} epoch {} was superseded or lost its lease".format(*_key(ref)))
 
 
-async def renew_now(cluster: Cluster, ref: pb.Attempt, confirmed: float) -> float:
-    """Renews one lease, which was last confirmed at the given time, and returns that time as it is afterwards."""
-    sent = now()
-    answer = await cluster.do(pb.RenewRequest(attempts=[ref]), pb.RenewResponse)
-    if answer.fenced:
-        raise _lost(ref)
-    return confirmed if answer.unreached else sent
+async def renew_if_late(cluster: Cluster, ref: pb.Attempt, length: float, confirmed: float) -> float:
+    """Renews a lease that a slow node has half used up. Takes and returns the time when it was last confirmed."""
+    for elsewhere in (True, False):  # Either may prove to be the slow node.
+        sent = now()
+        if sent - confirmed <= length / 2:
+            break
+        answer = await cluster.do(pb.RenewRequest(attempts=[ref]), pb.RenewResponse, elsewhere=elsewhere)
+        if answer.fenced:
+            raise _lost(ref)
+        if not answer.unreached:
+            confirmed = sent
+    return confirmed
 
 
 class Renewer:

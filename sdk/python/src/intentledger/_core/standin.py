@@ -48,7 +48,7 @@ class _StandIn:
         self._claims: dict[str, pb.Claim] = {}
         self._decisions: dict[str, pb.Decision] = {}
 
-    async def do(self, request: Message[Any], response: type[R]) -> R:
+    async def do(self, request: Message[Any], response: type[R], *, elsewhere: bool = False) -> R:
         return cast(R, self._answer(request) or response())
 
     def _answer(self, request: Message[Any]) -> object:

@@ -28,10 +28,13 @@ from . import outcomes, resume
 from . import task as tasks
 from .attempt import AttemptState, Step
 from .cluster import Cluster
-from .leases import Lease, renew_now
+from .leases import Lease, renew_if_late
 from .resolve import adopt, adopt_inherited, clear
 from .scope import GRACE, Scope, spawn
 from .wait import Wait
+
+_MAX_LOST_BEGINS = 3
+"""Bounds how often `begin` starts afresh, since a lease may be too short for any node."""
 
 
 async def begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope, step: Step) -> AttemptState:
@@ -55,7 +58,7 @@ async def begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope, 
 
 async def _begin(cluster: Cluster, scope: Scope, step: Step) -> AttemptState:
     attempt_id, wait = secrets.token_hex(16), Wait(scope, step.lease, step.patience)
-    takeover = step.takeover
+    lost = 0
     while True:
         sent = now()
         # A lease cannot be renewed until the answer has come, so a slow node can use it up.
@@ -65,20 +68,20 @@ async def _begin(cluster: Cluster, scope: Scope, step: Step) -> AttemptState:
             step=step.name,
             attempt_id=attempt_id,
             lease_ms=millis("lease", step.lease),
-            takeover=takeover,
+            takeover=step.takeover and not lost,
             rank=step.rank,
             reopen=step.finish_to_override(),
             wait_ms=wait.next_ms(),
         )
         try:
-            answer = await scope.wait(cluster.do(request, pb.BeginResponse))
+            answer = await scope.wait(cluster.do(request, pb.BeginResponse, elsewhere=lost % 2 == 1))
             if answer.attempt is not None and now() > late_from:
-                sent = await scope.wait(renew_now(cluster, answer.attempt, sent))
+                sent = await scope.wait(renew_if_late(cluster, answer.attempt, step.lease, sent))
         except Fenced:
-            if now() <= late_from or wait.over():
+            if now() <= late_from or lost == _MAX_LOST_BEGINS or wait.over():
                 raise
             # That attempt has done nothing. Another may have followed it, which this one must not fence.
-            attempt_id, takeover = secrets.token_hex(16), False
+            attempt_id, lost = secrets.token_hex(16), lost + 1
             continue
         except (Busy, Unresolved) as refusal:  # The second while an effect of the finished step is being cancelled.
             await wait.again(refusal)

@@ -77,9 +77,9 @@ class _GatedCluster:
     def links(self) -> list[Link]:
         return [] if self._halt.silent else self._cluster.links()
 
-    async def do(self, request: Message[Any], response: type[R]) -> R:
+    async def do(self, request: Message[Any], response: type[R], *, elsewhere: bool = False) -> R:
         await self._awake()
-        answer = await self._cluster.do(request, response)
+        answer = await self._cluster.do(request, response, elsewhere=elsewhere)
         if isinstance(answer, pb.BeginResponse) and answer.attempt is not None:
             self._halt.attempts.append(answer.attempt)
         await self._awake()
