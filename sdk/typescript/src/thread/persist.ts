@@ -3,7 +3,6 @@ import { invalid, LedgerError } from "../errors.js";
 import type { Op, Result } from "../gen/intentledger/v1/stream_pb.js";
 import { now, type Signal, sleep, within } from "../signals.js";
 import type { Cluster } from "./cluster.js";
-import type { Link } from "./link.js";
 import type { Settings } from "./messages.js";
 
 // Past these a node would end the stream, and with it everybody's operations. The ledger's own limits are lower.
