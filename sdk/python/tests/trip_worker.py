@@ -96,10 +96,10 @@ class Trip:
                 return f"the finding of cancellation {undone[verb]}"
             return None
 
-        async def watched(cluster, request, response):
+        async def watched(cluster, request, response, **options):
             name = name_of(request)
             with self.point(name) if name else nullcontext():
-                return await do(cluster, request, response)
+                return await do(cluster, request, response, **options)
 
         Cluster.do = watched
 
