@@ -110,7 +110,7 @@ func (a *actor) listWaiting() []*wire.Waiter {
 
 // judgeNote demands that a new leader counts a claim's time in doubt on from what was logged, and
 // that no leader logs more than has passed.
-func (m *model) judgeNote(by reign, s *wire.Settlement) {
+func (m *model) judgeNote(by leadership, s *wire.Settlement) {
 	life, waited := m.claims[s.Finding.Token], time.Duration(s.WaitedMs)*ms
 	if life.state != v1.ClaimState_CLAIM_STATE_IN_DOUBT {
 		return

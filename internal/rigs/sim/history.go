@@ -29,8 +29,8 @@ type history struct {
 type groupHistory struct {
 	terms []uint64 // of the committed entries, by index
 	// givenUp holds entries that an operator has agreed to lose.
-	givenUp map[storage.Point]bool
-	reigns  map[uint64]reign // by term
+	givenUp     map[storage.Point]bool
+	leaderships map[uint64]leadership // by term
 	// judged holds, by term, what leaders were asked for the entries that are not committed.
 	judged  map[uint64][]judgedEntry
 	topTerm uint64
@@ -39,7 +39,7 @@ type groupHistory struct {
 	quorums
 }
 
-type reign struct {
+type leadership struct {
 	leader *process
 	since  time.Duration
 }
@@ -62,7 +62,7 @@ func newHistory(w *world) *history {
 func (h *history) group(id uint32) *groupHistory {
 	g := h.groups[id]
 	if g == nil {
-		g = &groupHistory{terms: make([]uint64, replica.Origin.Index+1), reigns: map[uint64]reign{}}
+		g = &groupHistory{terms: make([]uint64, replica.Origin.Index+1), leaderships: map[uint64]leadership{}}
 		g.judged = map[uint64][]judgedEntry{}
 		g.durable = map[*machine]storage.Point{}
 		g.terms[replica.Origin.Index] = replica.Origin.Term
@@ -181,10 +181,10 @@ func (h *history) watchLeader(p *process, v *view) {
 	g := v.history
 	term, _, _ := v.log.HardState()
 	if v.Leader() == p.id && p.id != 0 {
-		switch known := g.reigns[term].leader; known {
+		switch known := g.leaderships[term].leader; known {
 		case p:
 		case nil:
-			g.reigns[term], g.topTerm = reign{p, h.now}, max(g.topTerm, term)
+			g.leaderships[term], g.topTerm = leadership{p, h.now}, max(g.topTerm, term)
 			v.compared = false
 			h.moment(momentElection, p.machine)
 		default:
@@ -250,7 +250,7 @@ func (h *history) commit(p *process, v *view, upTo storage.Point) {
 		h.commitFacts(p, v, e)
 	}
 	// A restarted replica takes the leader's report to cover all that is committed.
-	if leader := g.reigns[g.topTerm].leader; upTo.Term == g.topTerm && behind(g.durable[leader.machine], upTo) {
+	if leader := g.leaderships[g.topTerm].leader; upTo.Term == g.topTerm && behind(g.durable[leader.machine], upTo) {
 		h.fail(checkDurable, "%v applied entry %d of group %d before its leader had synced it", p, upTo.Index, v.Group())
 	}
 	if !h.onMajority(g, upTo, g.configs[inForce:]) {
@@ -271,7 +271,7 @@ func (h *history) commitFacts(p *process, v *view, e *pb.Entry) {
 	asked := g.judged[term][0]
 	g.judged[term] = g.judged[term][1:]
 	h.tracef(p, "group %d commits entry %d of term %d: %v", v.Group(), e.GetIndex(), term, asked.commands)
-	h.model.apply(g.reigns[term], v.Group(), &entry, asked)
+	h.model.apply(g.leaderships[term], v.Group(), &entry, asked)
 }
 
 // compare holds a replica that has applied the whole history to the model.
@@ -292,7 +292,7 @@ func (h *history) compare(p *process, v *view) {
 // leader returns the machine that serves a group in its latest term, or nil.
 func (h *history) leader(group uint32) *machine {
 	g := h.group(group)
-	if p := g.reigns[g.topTerm].leader; p != nil && !p.ended && p.view(group) != nil && p.view(group).Serving() {
+	if p := g.leaderships[g.topTerm].leader; p != nil && !p.ended && p.view(group) != nil && p.view(group).Serving() {
 		return p.machine
 	}
 	return nil

@@ -50,7 +50,7 @@ func (m *model) expectRenewal(r *v1.RenewRequest) func(*process, *wire.Reply) {
 
 // judgeExpiry demands that the leader who logged an expiry was awake, and heard no renewal,
 // for a whole lease.
-func (m *model) judgeExpiry(by reign, a *v1.Attempt) {
+func (m *model) judgeExpiry(by leadership, a *v1.Attempt) {
 	held := m.leases[keyOf(a)]
 	if held == nil {
 		return

@@ -52,7 +52,7 @@ type claimLife struct {
 	movedAt   time.Duration
 	// The longest time in doubt that has been logged, and the last leader to log one.
 	noted   time.Duration
-	notedBy reign
+	notedBy leadership
 }
 
 func newModel(w *world) *model {
@@ -72,7 +72,7 @@ func (m *model) task(name string) *modelTask {
 }
 
 // apply judges again, by the rules of its leader's release, the commands that made a committed entry.
-func (m *model) apply(by reign, group uint32, entry *facts.Entry, asked judgedEntry) {
+func (m *model) apply(by leadership, group uint32, entry *facts.Entry, asked judgedEntry) {
 	if entry.Record != nil {
 		m.applyHold(group, decode[wire.Hold](entry.Record), asked.unixMs)
 	}

@@ -236,13 +236,13 @@ func (m *Machine) Read(q *replica.Request) { q.Answer(&wire.Reply{Directory: m.s
 func (m *Machine) Saved() {}
 
 // Lead implements replica.Machine.
-func (m *Machine) Lead(uint64, *wire.Bequest) {
+func (m *Machine) Lead(uint64, *wire.Handoff) {
 	m.planned, m.absent, m.known = 0, nil, map[uint64]knownLevel{}
 	m.places = newPlaces() // An earlier leadership may have added what was never committed.
 }
 
-// Bequeath implements replica.Machine.
-func (m *Machine) Bequeath(time.Duration) *wire.Bequest { return nil }
+// HandOff implements replica.Machine.
+func (m *Machine) HandOff(time.Duration) *wire.Handoff { return nil }
 
 // Tick implements replica.Machine.
 func (m *Machine) Tick() {

@@ -70,11 +70,11 @@ func (l *leadership) replayStep() (done bool) {
 		return false
 	}
 	next := l.tasks.busy.First()
-	if next == nil || next.replayedIn == l.reign {
+	if next == nil || next.replayedIn == l.id {
 		l.replay = nil
 		return true
 	}
-	next.replayedIn = l.reign
+	next.replayedIn = l.id
 	l.tasks.busy.Remove(next)
 	l.tasks.busy.Push(next)
 	r.events, r.acted = r.events[:0], 0

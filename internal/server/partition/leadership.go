@@ -15,9 +15,9 @@ import (
 type leadership struct {
 	*Partition
 	term uint64
-	// reign is the applied index at which this began. Unlike the term, it differs for each
+	// id is the applied index at which this began. Unlike the term, it differs for each
 	// leadership of the partition.
-	reign uint64
+	id uint64
 
 	judging *judgement // during Judge
 
@@ -44,13 +44,13 @@ func newLeadership(p *Partition, term uint64) *leadership {
 		Partition: p,
 		term:      term,
 		beganAt:   p.host.Now(),
-		reign:     p.replica.Applied().Index,
+		id:        p.replica.Applied().Index,
 		leases:    leases{moreLeases: map[leaseKey]*lease{}, turnedTo: p.host.Now() / leaseTick},
 		queues:    map[chores.Provider]*chores.Queue{},
 		stuck:     newStuck(p.host),
 		workers:   map[chores.Provider]*workersSeen{},
 	}
-	l.tracker = chores.NewTracker(p.replica.Group(), l.reign, l)
+	l.tracker = chores.NewTracker(p.replica.Group(), l.id, l)
 	return l
 }
 
@@ -83,7 +83,7 @@ func (l *leadership) queue(namespace, name string) *chores.Queue {
 	queue := l.queues[chores.Provider{Namespace: namespace, Name: name}]
 	if queue == nil {
 		p := chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(name)}
-		queue = chores.NewQueue(l.reign, l.host.Now(), func() *v1.SetProviderRequest { return l.host.Settings(p) })
+		queue = chores.NewQueue(l.id, l.host.Now(), func() *v1.SetProviderRequest { return l.host.Settings(p) })
 		queue.Yield(l.yieldsUntil)
 		if l.awaitsWorkers() {
 			queue.AwaitWorkers(l.beganAt)
@@ -99,22 +99,22 @@ func (l *leadership) awaitsWorkers() bool {
 	return !l.toldOfChores && l.host.Now() < l.beganAt+chores.AwaitWorkersFor
 }
 
-func (l *leadership) bequeath(by time.Duration) *wire.Bequest {
+func (l *leadership) handOff(by time.Duration) *wire.Handoff {
 	l.yieldsUntil = by
-	bequest := &wire.Bequest{Incomplete: l.awaitsWorkers()}
+	handoff := &wire.Handoff{Incomplete: l.awaitsWorkers()}
 	for _, p := range l.providers {
 		out := l.queues[p].Yield(by)
 		if len(out.Ids) > 0 {
 			out.Namespace, out.Provider = p.Namespace, p.Name
-			bequest.Providers = append(bequest.Providers, out)
+			handoff.Providers = append(handoff.Providers, out)
 		}
 	}
-	return bequest
+	return handoff
 }
 
-func (l *leadership) inherit(bequest *wire.Bequest) {
-	l.toldOfChores = bequest != nil && !bequest.Incomplete
-	for _, out := range bequest.GetProviders() {
+func (l *leadership) inherit(handoff *wire.Handoff) {
+	l.toldOfChores = handoff != nil && !handoff.Incomplete
+	for _, out := range handoff.GetProviders() {
 		l.queue(out.Namespace, out.Provider).Inherit(out)
 	}
 }

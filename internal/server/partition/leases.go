@@ -44,7 +44,7 @@ type lease struct {
 
 // ownLease ignores one that an earlier leadership has left in the entry.
 func (l *leadership) ownLease(e *entry) *lease {
-	if e.lease == nil || e.lease.leadership != l.reign {
+	if e.lease == nil || e.lease.leadership != l.id {
 		return nil
 	}
 	return e.lease
@@ -59,7 +59,7 @@ func (l *leadership) findLease(key leaseKey) *lease {
 
 func (l *leadership) startLease(t *ledger.Task, step string, epoch uint64, leaseMs uint32) {
 	e, length := t.Keeper.(*entry), time.Duration(leaseMs)*time.Millisecond
-	granted := &lease{leaseKey: leaseKey{e, step, epoch}, leadership: l.reign, length: length}
+	granted := &lease{leaseKey: leaseKey{e, step, epoch}, leadership: l.id, length: length}
 	granted.until, granted.pausedBefore = l.host.Now()+length, l.pausedInAll()
 	l.liveAttempts++
 	if l.ownLease(e) == nil {

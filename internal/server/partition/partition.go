@@ -251,7 +251,7 @@ func renewed(response *v1.RenewResponse) *wire.Reply {
 }
 
 // Lead implements replica.Machine.
-func (p *Partition) Lead(term uint64, inherited *wire.Bequest) {
+func (p *Partition) Lead(term uint64, inherited *wire.Handoff) {
 	p.lead = newLeadership(p, term)
 	p.lead.inherit(inherited)
 	p.closeLoader()
@@ -265,8 +265,8 @@ func (p *Partition) Lead(term uint64, inherited *wire.Bequest) {
 	p.replica.Start(replica.JobLead, p.lead.replayStep)
 }
 
-// Bequeath implements replica.Machine.
-func (p *Partition) Bequeath(by time.Duration) *wire.Bequest { return p.lead.bequeath(by) }
+// HandOff implements replica.Machine.
+func (p *Partition) HandOff(by time.Duration) *wire.Handoff { return p.lead.handOff(by) }
 
 // Follow implements replica.Machine.
 func (p *Partition) Follow() {

@@ -13,7 +13,7 @@ const handOverLasts = raftdriver.QuorumCheckTicks * election.HeartbeatEvery
 
 // handoff is what came with the last order to campaign.
 type handoff struct {
-	state *wire.Bequest
+	state *wire.Handoff
 	term  uint64 // of the leader that sent it
 }
 
@@ -52,15 +52,15 @@ func (r *Replica) mayHandTo(id uint64) bool {
 	return otherVoter && r.caughtUp(id) && !r.host.Leaving(id) && !r.followers.Damaged(id) && membersKnown
 }
 
-func (r *Replica) makeHandoff() *wire.Bequest {
+func (r *Replica) makeHandoff() *wire.Handoff {
 	if !r.serving {
 		return nil
 	}
-	return r.machine.Bequeath(r.host.Now() + handOverLasts)
+	return r.machine.HandOff(r.host.Now() + handOverLasts)
 }
 
-// takeBequest returns nil if another leader may have come in between.
-func (r *Replica) takeBequest() *wire.Bequest {
+// takeHandoff returns nil if another leader may have come in between.
+func (r *Replica) takeHandoff() *wire.Handoff {
 	received := r.handoff
 	r.handoff = handoff{}
 	if received.term+1 != r.term {

@@ -25,7 +25,7 @@ func (r *Replica) sendRaft(m *pb.Message) {
 	case pb.MsgHeartbeat:
 		out.Match = max(out.Commit, r.raft.Progress(m.GetTo()).Match)
 	case pb.MsgTimeoutNow:
-		out.Bequest = r.makeHandoff()
+		out.Handoff = r.makeHandoff()
 	case pb.MsgSnap:
 		r.sender.Offered(m.GetTo())
 	}
@@ -87,7 +87,7 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 			return
 		}
 		if current {
-			r.handoff = handoff{state: in.Bequest, term: in.Term}
+			r.handoff = handoff{state: in.Handoff, term: in.Term}
 		}
 	case pb.MsgTransferLeader:
 		if !r.leads() || !r.mayHandTo(from) || !r.host.MayHandBack(r, from) {

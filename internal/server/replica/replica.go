@@ -96,7 +96,7 @@ type Machine interface {
 	// come more than once in a term, but never twice at one applied index. inherited is nil
 	// unless the last leader handed over to this one.
 	// The methods below are called only between Lead and Follow.
-	Lead(term uint64, inherited *wire.Bequest)
+	Lead(term uint64, inherited *wire.Handoff)
 	// Serve takes a request. It answers it, or passes it to Propose or to Read.
 	Serve(q *Request)
 	// Judge carries requests out in memory, ahead of the commit, and returns the entry that holds the
@@ -106,8 +106,8 @@ type Machine interface {
 	// Read answers a request that was passed to the replica's Read.
 	Read(q *Request)
 	Tick()
-	// Bequeath returns soft state for the successor, who takes over by the given time or not at all.
-	Bequeath(by time.Duration) *wire.Bequest
+	// HandOff returns soft state for the successor, who takes over by the given time or not at all.
+	HandOff(by time.Duration) *wire.Handoff
 	// Follow ends Lead. The machine bounces every request that it holds.
 	Follow()
 }

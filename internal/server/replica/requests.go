@@ -278,7 +278,7 @@ func (r *Replica) serveIfReady() {
 	}
 	r.serving = true
 	r.logger.Info("leading", "term", r.term)
-	r.machine.Lead(r.term, r.takeBequest())
+	r.machine.Lead(r.term, r.takeHandoff())
 	r.host.LeaderChanged(r)
 }
 

@@ -139,7 +139,7 @@ func (s *Shard) receiveForward(from *link, key inboundKey, f *wire.Forward) {
 	}
 	if f.Command == nil {
 		out := s.envelope(from)
-		out.Answers = append(out.Answers, &wire.Answer{Id: key.id, Run: key.run, Loose: true})
+		out.Answers = append(out.Answers, &wire.Answer{Id: key.id, Run: key.run, MayHaveApplied: true})
 		return
 	}
 	c := &Call{Command: f.Command, shard: s, origin: from, key: key}
@@ -175,7 +175,7 @@ func (s *Shard) answer(c *Call, reply *wire.Reply) {
 	}
 	a := &wire.Answer{Id: c.key.id, Run: c.key.run, Reply: reply}
 	if reply == nil && c.group != nil {
-		a.Leader, a.Loose = c.group.hint.Load(), c.request.MayHaveApplied
+		a.Leader, a.MayHaveApplied = c.group.hint.Load(), c.request.MayHaveApplied
 	}
 	out := s.envelope(c.origin)
 	out.Answers = append(out.Answers, a)
@@ -197,7 +197,7 @@ func (s *Shard) receiveAnswer(from *link, c *Call, a *wire.Answer) {
 	case g == nil:
 		s.giveUp(c)
 	default:
-		c.request.MayHaveApplied = c.request.MayHaveApplied || a.Loose
+		c.request.MayHaveApplied = c.request.MayHaveApplied || a.MayHaveApplied
 		// Two nodes may each point at the other for a moment, so the call waits a tick.
 		replicas := s.dir.Replicas(g.id)
 		g.hint.Store(0)

@@ -510,7 +510,7 @@ func (x *AnnouncementAck) GetHorizonMs() uint32 {
 }
 
 // What a leader that hands over tells its successor.
-type Bequest struct {
+type Handoff struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Providers     []*ChoresOut           `protobuf:"bytes,1,rep,name=providers,proto3" json:"providers,omitempty"`
 	Incomplete    bool                   `protobuf:"varint,2,opt,name=incomplete,proto3" json:"incomplete,omitempty"` // The leader was told nothing itself, and may not have heard from all workers yet.
@@ -518,20 +518,20 @@ type Bequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Bequest) Reset() {
-	*x = Bequest{}
+func (x *Handoff) Reset() {
+	*x = Handoff{}
 	mi := &file_wire_chores_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Bequest) String() string {
+func (x *Handoff) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Bequest) ProtoMessage() {}
+func (*Handoff) ProtoMessage() {}
 
-func (x *Bequest) ProtoReflect() protoreflect.Message {
+func (x *Handoff) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_chores_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -543,19 +543,19 @@ func (x *Bequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
-func (*Bequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
+func (*Handoff) Descriptor() ([]byte, []int) {
 	return file_wire_chores_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Bequest) GetProviders() []*ChoresOut {
+func (x *Handoff) GetProviders() []*ChoresOut {
 	if x != nil {
 		return x.Providers
 	}
 	return nil
 }
 
-func (x *Bequest) GetIncomplete() bool {
+func (x *Handoff) GetIncomplete() bool {
 	if x != nil {
 		return x.Incomplete
 	}
@@ -683,7 +683,7 @@ const file_wire_chores_proto_rawDesc = "" +
 	"intervalMs\x12\x1d\n" +
 	"\n" +
 	"horizon_ms\x18\x05 \x01(\rR\thorizonMs\"e\n" +
-	"\aBequest\x12:\n" +
+	"\aHandoff\x12:\n" +
 	"\tproviders\x18\x01 \x03(\v2\x1c.intentledger.wire.ChoresOutR\tproviders\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x02 \x01(\bR\n" +
@@ -715,7 +715,7 @@ var file_wire_chores_proto_goTypes = []any{
 	(*CallLoad)(nil),        // 3: intentledger.wire.CallLoad
 	(*Latencies)(nil),       // 4: intentledger.wire.Latencies
 	(*AnnouncementAck)(nil), // 5: intentledger.wire.AnnouncementAck
-	(*Bequest)(nil),         // 6: intentledger.wire.Bequest
+	(*Handoff)(nil),         // 6: intentledger.wire.Handoff
 	(*ChoresOut)(nil),       // 7: intentledger.wire.ChoresOut
 	(*v1.Claim)(nil),        // 8: intentledger.v1.Claim
 	(v1.Outcome)(0),         // 9: intentledger.v1.Outcome
@@ -728,7 +728,7 @@ var file_wire_chores_proto_depIdxs = []int32{
 	9, // 4: intentledger.wire.ChoreResult.outcome:type_name -> intentledger.v1.Outcome
 	4, // 5: intentledger.wire.CallLoad.recent:type_name -> intentledger.wire.Latencies
 	4, // 6: intentledger.wire.CallLoad.usual:type_name -> intentledger.wire.Latencies
-	7, // 7: intentledger.wire.Bequest.providers:type_name -> intentledger.wire.ChoresOut
+	7, // 7: intentledger.wire.Handoff.providers:type_name -> intentledger.wire.ChoresOut
 	8, // [8:8] is the sub-list for method output_type
 	8, // [8:8] is the sub-list for method input_type
 	8, // [8:8] is the sub-list for extension type_name

@@ -187,11 +187,11 @@ func (m *AnnouncementAck) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Bequest) CloneVT() *Bequest {
+func (m *Handoff) CloneVT() *Handoff {
 	if m == nil {
-		return (*Bequest)(nil)
+		return (*Handoff)(nil)
 	}
-	r := new(Bequest)
+	r := new(Handoff)
 	r.Incomplete = m.Incomplete
 	if rhs := m.Providers; rhs != nil {
 		tmpContainer := make([]*ChoresOut, len(rhs))
@@ -207,7 +207,7 @@ func (m *Bequest) CloneVT() *Bequest {
 	return r
 }
 
-func (m *Bequest) CloneMessageVT() proto.Message {
+func (m *Handoff) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -486,7 +486,7 @@ func (this *AnnouncementAck) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Bequest) EqualVT(that *Bequest) bool {
+func (this *Handoff) EqualVT(that *Handoff) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -515,8 +515,8 @@ func (this *Bequest) EqualVT(that *Bequest) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Bequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Bequest)
+func (this *Handoff) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Handoff)
 	if !ok {
 		return false
 	}
@@ -1026,7 +1026,7 @@ func (m *AnnouncementAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Bequest) MarshalVT() (dAtA []byte, err error) {
+func (m *Handoff) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1039,12 +1039,12 @@ func (m *Bequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Bequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Handoff) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Bequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Handoff) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1335,7 +1335,7 @@ func (m *AnnouncementAck) SizeVT() (n int) {
 	return n
 }
 
-func (m *Bequest) SizeVT() (n int) {
+func (m *Handoff) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2616,7 +2616,7 @@ func (m *AnnouncementAck) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Bequest) UnmarshalVT(dAtA []byte) error {
+func (m *Handoff) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2639,10 +2639,10 @@ func (m *Bequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Bequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: Handoff: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Bequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Handoff: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4146,7 +4146,7 @@ func (m *AnnouncementAck) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Bequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Handoff) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4169,10 +4169,10 @@ func (m *Bequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Bequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: Handoff: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Bequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Handoff: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -384,14 +384,14 @@ func (x *Forward) GetAbandons() bool {
 }
 
 type Answer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`      // The run that asked.
-	Reply         *Reply                 `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`    // Absent: the node does not lead that group.
-	Leader        uint64                 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"` // Then, who it believes does.
-	Loose         bool                   `protobuf:"varint,5,opt,name=loose,proto3" json:"loose,omitempty"`   // And whether the command may land all the same.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Run            uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`                                              // The run that asked.
+	Reply          *Reply                 `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`                                            // Absent: the node does not lead that group.
+	Leader         uint64                 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`                                         // Then, who it believes does.
+	MayHaveApplied bool                   `protobuf:"varint,5,opt,name=may_have_applied,json=mayHaveApplied,proto3" json:"may_have_applied,omitempty"` // And whether the command may land all the same.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -452,9 +452,9 @@ func (x *Answer) GetLeader() uint64 {
 	return 0
 }
 
-func (x *Answer) GetLoose() bool {
+func (x *Answer) GetMayHaveApplied() bool {
 	if x != nil {
-		return x.Loose
+		return x.MayHaveApplied
 	}
 	return false
 }
@@ -684,7 +684,7 @@ type RaftMessage struct {
 	Entries       []*RaftEntry           `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`   // They follow index, one by one.
 	Match         uint64                 `protobuf:"varint,10,opt,name=match,proto3" json:"match,omitempty"`     // In a heartbeat: how much the leader counts on the follower to hold.
 	Applied       *Position              `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"`  // In a pre-vote and its answer: the sender's.
-	Bequest       *Bequest               `protobuf:"bytes,12,opt,name=bequest,proto3" json:"bequest,omitempty"`  // In the order to campaign that hands leadership over.
+	Handoff       *Handoff               `protobuf:"bytes,12,opt,name=handoff,proto3" json:"handoff,omitempty"`  // In the order to campaign that hands leadership over.
 	Damaged       bool                   `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"` // The sender's state has holes, so it could not serve.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -797,9 +797,9 @@ func (x *RaftMessage) GetApplied() *Position {
 	return nil
 }
 
-func (x *RaftMessage) GetBequest() *Bequest {
+func (x *RaftMessage) GetHandoff() *Handoff {
 	if x != nil {
-		return x.Bequest
+		return x.Handoff
 	}
 	return nil
 }
@@ -1553,13 +1553,13 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\acommand\x18\x03 \x01(\v2\x1a.intentledger.wire.CommandR\acommand\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1a\n" +
 	"\babandons\x18\x05 \x01(\bR\babandonsB\b\n" +
-	"\x06_group\"\x88\x01\n" +
+	"\x06_group\"\x9c\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12.\n" +
 	"\x05reply\x18\x03 \x01(\v2\x18.intentledger.wire.ReplyR\x05reply\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\x04R\x06leader\x12\x14\n" +
-	"\x05loose\x18\x05 \x01(\bR\x05loose\"\xe6\x04\n" +
+	"\x06leader\x18\x04 \x01(\x04R\x06leader\x12(\n" +
+	"\x10may_have_applied\x18\x05 \x01(\bR\x0emayHaveApplied\"\xe6\x04\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
 	"\x04raft\x18\x02 \x01(\v2\x1e.intentledger.wire.RaftMessageH\x00R\x04raft\x12*\n" +
@@ -1590,7 +1590,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05match\x18\n" +
 	" \x01(\x04R\x05match\x125\n" +
 	"\aapplied\x18\v \x01(\v2\x1b.intentledger.wire.PositionR\aapplied\x124\n" +
-	"\abequest\x18\f \x01(\v2\x1a.intentledger.wire.BequestR\abequest\x12\x18\n" +
+	"\ahandoff\x18\f \x01(\v2\x1a.intentledger.wire.HandoffR\ahandoff\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -1682,7 +1682,7 @@ var file_wire_peer_proto_goTypes = []any{
 	(*Reply)(nil),          // 21: intentledger.wire.Reply
 	(*SalvageRequest)(nil), // 22: intentledger.wire.SalvageRequest
 	(*Salvage)(nil),        // 23: intentledger.wire.Salvage
-	(*Bequest)(nil),        // 24: intentledger.wire.Bequest
+	(*Handoff)(nil),        // 24: intentledger.wire.Handoff
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	17, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
@@ -1705,7 +1705,7 @@ var file_wire_peer_proto_depIdxs = []int32{
 	15, // 17: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
 	6,  // 18: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
 	7,  // 19: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
-	24, // 20: intentledger.wire.RaftMessage.bequest:type_name -> intentledger.wire.Bequest
+	24, // 20: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
 	7,  // 21: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
 	10, // 22: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
 	10, // 23: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config

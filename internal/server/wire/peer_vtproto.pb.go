@@ -141,7 +141,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Run = m.Run
 	r.Reply = m.Reply.CloneVT()
 	r.Leader = m.Leader
-	r.Loose = m.Loose
+	r.MayHaveApplied = m.MayHaveApplied
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -273,7 +273,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RejectHint = m.RejectHint
 	r.Match = m.Match
 	r.Applied = m.Applied.CloneVT()
-	r.Bequest = m.Bequest.CloneVT()
+	r.Handoff = m.Handoff.CloneVT()
 	r.Damaged = m.Damaged
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -770,7 +770,7 @@ func (this *Answer) EqualVT(that *Answer) bool {
 	if this.Leader != that.Leader {
 		return false
 	}
-	if this.Loose != that.Loose {
+	if this.MayHaveApplied != that.MayHaveApplied {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1101,7 +1101,7 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 	if !this.Applied.EqualVT(that.Applied) {
 		return false
 	}
-	if !this.Bequest.EqualVT(that.Bequest) {
+	if !this.Handoff.EqualVT(that.Handoff) {
 		return false
 	}
 	if this.Damaged != that.Damaged {
@@ -1882,9 +1882,9 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Loose {
+	if m.MayHaveApplied {
 		i--
-		if m.Loose {
+		if m.MayHaveApplied {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2226,8 +2226,8 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.Bequest != nil {
-		size, err := m.Bequest.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Handoff != nil {
+		size, err := m.Handoff.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3144,7 +3144,7 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Leader != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
 	}
-	if m.Loose {
+	if m.MayHaveApplied {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3340,8 +3340,8 @@ func (m *RaftMessage) SizeVT() (n int) {
 		l = m.Applied.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Bequest != nil {
-		l = m.Bequest.SizeVT()
+	if m.Handoff != nil {
+		l = m.Handoff.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Damaged {
@@ -4650,7 +4650,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Loose", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveApplied", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4667,7 +4667,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Loose = bool(v != 0)
+			m.MayHaveApplied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5469,7 +5469,7 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Bequest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Handoff", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5496,10 +5496,10 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Bequest == nil {
-				m.Bequest = &Bequest{}
+			if m.Handoff == nil {
+				m.Handoff = &Handoff{}
 			}
-			if err := m.Bequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Handoff.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8176,7 +8176,7 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Loose", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveApplied", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8193,7 +8193,7 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Loose = bool(v != 0)
+			m.MayHaveApplied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8992,7 +8992,7 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Bequest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Handoff", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9019,10 +9019,10 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Bequest == nil {
-				m.Bequest = &Bequest{}
+			if m.Handoff == nil {
+				m.Handoff = &Handoff{}
 			}
-			if err := m.Bequest.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Handoff.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
