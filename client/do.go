@@ -21,6 +21,9 @@ type TraceEvent struct {
 	Err        error
 	Start, End time.Time
 	Sends      int
+
+	// shedFor is how long the cluster turned the operation away, before any copy of it can have landed.
+	shedFor time.Duration
 }
 
 // Do sends one operation of the API as it is, and returns its result or an *Error. It
@@ -35,22 +38,22 @@ func (c *Client) do(ctx context.Context, op *v1.Op, a *Attempt) (*v1.Result, err
 	if op.GetRequest() == nil {
 		return nil, invalidf("the operation has no request")
 	}
-	res, err := c.exchange(ctx, op, a)
-	if err != nil {
-		return nil, err
+	event := c.exchange(ctx, op, a)
+	if event.Err != nil {
+		return nil, event.Err
 	}
-	return res, nil
+	return event.Result, nil
 }
 
 // exchange is do, but returns a refusal's result along with its error.
-func (c *Client) exchange(ctx context.Context, op *v1.Op, a *Attempt) (*v1.Result, error) {
+func (c *Client) exchange(ctx context.Context, op *v1.Op, a *Attempt) TraceEvent {
 	event := TraceEvent{Op: op}
 	if c.trace != nil {
 		event.Start = time.Now()
 	}
-	event.Result, event.Err = c.persist(ctx, op, a, &event.Sends)
+	event.Result, event.Err = c.persist(ctx, op, a, &event)
 	c.report(ctx, event)
-	return event.Result, event.Err
+	return event
 }
 
 func (c *core) report(ctx context.Context, e TraceEvent) {
@@ -61,7 +64,7 @@ func (c *core) report(ctx context.Context, e TraceEvent) {
 }
 
 // persist sends op until it has a final answer. Every operation is safe to repeat.
-func (c *Client) persist(ctx context.Context, op *v1.Op, a *Attempt, sends *int) (*v1.Result, error) {
+func (c *Client) persist(ctx context.Context, op *v1.Op, a *Attempt, event *TraceEvent) (*v1.Result, error) {
 	var (
 		name   = routeName(op)
 		start  = time.Now()
@@ -83,14 +86,14 @@ func (c *Client) persist(ctx context.Context, op *v1.Op, a *Attempt, sends *int)
 			last = err
 		}
 		if cause := c.obstacle(ctx, a); cause != nil {
-			return nil, giveUp(ctx, cause, last, *sends > 0)
+			return nil, giveUp(ctx, cause, last, event.Sends > 0)
 		}
 		first = nil
 		sending := op
-		if *sends > 0 {
+		if event.Sends > 0 {
 			sending = withWaitLeft(op, time.Since(start))
 		}
-		*sends++
+		event.Sends++
 		res, err := l.exchange(ctx, sending, failed.links)
 		if err != nil {
 			if ctx.Err() != nil || c.open.Err() != nil {
@@ -125,6 +128,9 @@ func (c *Client) persist(ctx context.Context, op *v1.Op, a *Attempt, sends *int)
 			last = e
 			_ = c.sleep(ctx, overloadPause(e.RetryAfter, failed.overloaded))
 			failed.overloaded++
+			if failed.overloaded == event.Sends {
+				event.shedFor = time.Since(start)
+			}
 		default:
 			if e.Reason != v1.Reason_REASON_UNSPECIFIED {
 				r.learn(l, res)

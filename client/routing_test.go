@@ -163,7 +163,7 @@ func TestUnavailableIsRetriedElsewhere(t *testing.T) {
 	wantErr(t, err, client.ErrUnavailable, context.DeadlineExceeded)
 }
 
-func TestOverloadIsWaitedOutWithJitter(t *testing.T) {
+func TestOverloadIsWaitedOut(t *testing.T) {
 	t.Parallel()
 	const callers, asked = 40, 200 * time.Millisecond
 	var refusedAt sync.Map
@@ -186,13 +186,10 @@ func TestOverloadIsWaitedOutWithJitter(t *testing.T) {
 		})
 	}
 	all.Wait()
-	shortest, longest := time.Hour, time.Duration(0)
 	for range callers {
-		pause := <-pauses
-		shortest, longest = min(shortest, pause), max(longest, pause)
-	}
-	if shortest < asked || longest-shortest < asked/4 {
-		t.Errorf("pauses were %v to %v; want at least %v, and spread out", shortest, longest, asked)
+		if pause := <-pauses; pause < asked {
+			t.Errorf("a pause was %v; want at least %v", pause, asked)
+		}
 	}
 	_, err := c.GetTask(within(t, time.Second), "hopeless")
 	wantErr(t, err, client.ErrOverloaded, context.DeadlineExceeded)

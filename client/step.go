@@ -115,10 +115,12 @@ func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, er
 	id, takeover, w := rand.Text(), s.Takeover, newWait(ctx, &s)
 	for via, lost := c, 0; ; {
 		sent := c.leases.now()
-		res, err := via.exchange(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{
+		begun := via.exchange(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{
 			Task: s.Task, Step: s.Name, AttemptId: id, LeaseMs: millis(s.Lease),
 			Takeover: takeover, Rank: s.Rank, Reopen: reopen, WaitMs: w.next(),
 		}}}, nil)
+		res, err := begun.Result, begun.Err
+		sent += begun.shedFor
 		// A lease cannot be renewed until the answer has come, so a slow node can use it up.
 		isLate := func() bool { return c.leases.now()-sent > s.Lease/2 }
 		late, ref := isLate(), res.GetBegin().GetAttempt()

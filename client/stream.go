@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -34,9 +35,10 @@ const (
 // Callers encode their own operations. That spreads the work over their goroutines, and
 // means that nothing refers to an operation once its caller has stopped waiting.
 type stream struct {
-	link   *link
-	bypass *unary
-	wake   chan struct{}
+	link      *link
+	bypass    *unary
+	bypassing atomic.Int32
+	wake      chan struct{}
 
 	mu      sync.Mutex
 	nextID  uint64
@@ -78,9 +80,27 @@ func (s *stream) start() {
 	}()
 }
 
+// maxBypassing bounds the renewals that go round a crowded stream, since each takes a connection of its own.
+const maxBypassing = 64
+
+// tryBypass returns nil if the renewal must go on the stream after all.
+func (s *stream) tryBypass(ctx context.Context, op *v1.Op, size int) *v1.Result {
+	defer s.bypassing.Add(-1)
+	if s.bypassing.Add(1) > maxBypassing {
+		return nil
+	}
+	res, _ := s.bypass.exchange(ctx, op, size)                          // The stream reports an ended context or a failed link too.
+	if connect.Code(res.GetError().GetCode()) == connect.CodeInternal { // A bare HTTP status is not the ledger's word.
+		return nil
+	}
+	return res
+}
+
 func (s *stream) exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result, error) {
 	if op.GetRenew() != nil && s.link.owed.Load() > crowdedOps {
-		return s.bypass.exchange(ctx, op, size)
+		if res := s.tryBypass(ctx, op, size); res != nil {
+			return res, nil
+		}
 	}
 	c := calls.Get().(*call)
 	defer calls.Put(c)

@@ -304,8 +304,10 @@ async def do(c):
         case "abort" if BLOCKING:
             assert on_main == [c["target"]], "only the main thread can be interrupted"
             signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+            await asyncio.wait([commands[c["target"]]], timeout=1)  # Until the SDK has seen it.
         case "abort":
             commands[c["target"]].cancel()
+            await asyncio.wait([commands[c["target"]]], timeout=1)
         case op:
             raise ValueError(f"unknown op {op!r}")
     return {}
