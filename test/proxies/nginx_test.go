@@ -119,7 +119,11 @@ func TestNginx(t *testing.T) {
 	t.Run("grpcurl", func(t *testing.T) {
 		useGrpcurl(t, s.addr, "-cacert", s.ca, "-H", "Authorization: Bearer "+s.clientKey)
 	})
-	t.Run("JSON", s.callInJSON)
+	t.Run("JSON", func(t *testing.T) {
+		for range 20 { // A refusal that overtakes its request's body was lost only now and then.
+			s.callInJSON(t)
+		}
+	})
 
 	drivers := startDrivers(t, "INTENTLEDGER_ADDR="+s.addr, "INTENTLEDGER_CA="+s.ca, "INTENTLEDGER_KEY="+s.clientKey)
 	everySDKBooks := func(when string) {

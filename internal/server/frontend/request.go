@@ -81,6 +81,7 @@ func (s *Server) takePlace(r *http.Request, share *share) (*quota, *v1.Error) {
 
 func (s *Server) refuseAtDoor(w http.ResponseWriter, r *http.Request, err error) {
 	s.metrics.Refused(connect.CodeOf(err))
+	discardSmallBody(w, r)
 	refuse(w, r, err)
 }
 
