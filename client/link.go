@@ -34,11 +34,12 @@ type link struct {
 	namesLeader bool // Results have served_by.
 
 	// For the watchdog.
-	owed    atomic.Int64 // Operations that wait for an answer.
-	heard   atomic.Bool  // Bytes have arrived since the last tick.
-	grace   atomic.Int32 // Ticks for which silence is excused.
-	probing atomic.Bool
-	silent  int // Ticks; the watchdog's own.
+	owed     atomic.Int64 // Operations that wait for an answer.
+	heard    atomic.Bool  // Bytes have arrived since the last tick.
+	grace    atomic.Int32 // Ticks for which silence is excused.
+	probing  atomic.Bool
+	reported atomic.Bool // Another node has said that this one is silent, and nothing has come from it since.
+	silent   int         // Ticks; the watchdog's own.
 }
 
 // carrier is the part of a link that differs between transports.

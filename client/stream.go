@@ -222,6 +222,7 @@ func (s *stream) receive(rpc *duplex.Stream) {
 			s.link.broke(err)
 			return
 		}
+		s.link.node.cluster.reportSilent(msg.Silent)
 		s.mu.Lock()
 		for _, res := range msg.Results {
 			answered = append(answered, s.waiting[res.Id])
@@ -234,7 +235,7 @@ func (s *stream) receive(rpc *duplex.Stream) {
 			}
 		}
 		clear(msg.Results)
-		msg.Results, answered = msg.Results[:0], answered[:0]
+		msg.Results, msg.Silent, answered = msg.Results[:0], nil, answered[:0]
 	}
 }
 

@@ -11,6 +11,8 @@ const (
 	// heartbeat is the longest that a node leaves a stream silent while it owes answers.
 	heartbeat = 100 * time.Millisecond
 	watchTick = 20 * time.Millisecond
+	// A node that another has reported as silent gets only this fraction of the usual limit.
+	reportedShare = 8
 	// Results keep the leader hints fresh; the periodic refresh is for changes of membership.
 	refreshEvery      = 10 * time.Second
 	earlyRefreshEvery = time.Second
@@ -76,13 +78,32 @@ func (l *link) judge(limit int) {
 	switch {
 	case l.heard.Swap(false) || excused:
 		l.silent = 0
+		l.reported.Store(false)
 	case l.owed.Load() > 0:
 		l.silent++
 	}
-	if l.silent >= limit {
+	switch {
+	case l.silent >= limit:
 		l.fail(unreachable(l.node.addr, "no answer for "+l.node.cluster.dialer.silence.String()))
-	} else if !l.namesLeader && l.silent >= int(heartbeat/watchTick) {
+	case l.reported.Load() && l.silent*reportedShare >= limit:
+		l.fail(unreachable(l.node.addr, "no answer, and another node reports it silent"))
+	case !l.namesLeader && l.silent >= int(heartbeat/watchTick):
 		l.probeSoon() // Unary calls have no heartbeat, so ask for one.
+	}
+}
+
+// reportSilent takes a node's word that others have fallen silent.
+func (c *cluster) reportSilent(addrs []string) {
+	for _, addr := range addrs {
+		c.mu.Lock()
+		n := c.nodes[addr]
+		c.mu.Unlock()
+		if n == nil {
+			continue
+		}
+		if l := n.up(); l != nil {
+			l.reported.Store(true)
+		}
 	}
 }
 

@@ -78,8 +78,11 @@ func (x *ExchangeRequest) GetAbandon() []uint64 {
 }
 
 type ExchangeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// Members, by their addr, that have just fallen silent and been replaced as leaders. This may
+	// come when nothing is outstanding. Only a hint: a client need not wait for them as long as usual.
+	Silent        []string `protobuf:"bytes,2,rep,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +120,13 @@ func (*ExchangeResponse) Descriptor() ([]byte, []int) {
 func (x *ExchangeResponse) GetResults() []*Result {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *ExchangeResponse) GetSilent() []string {
+	if x != nil {
+		return x.Silent
 	}
 	return nil
 }
@@ -1203,9 +1213,10 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\"R\n" +
 	"\x0fExchangeRequest\x12%\n" +
 	"\x03ops\x18\x01 \x03(\v2\x13.intentledger.v1.OpR\x03ops\x12\x18\n" +
-	"\aabandon\x18\x02 \x03(\x04R\aabandon\"E\n" +
+	"\aabandon\x18\x02 \x03(\x04R\aabandon\"]\n" +
 	"\x10ExchangeResponse\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\"\xaa\t\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\x12\x16\n" +
+	"\x06silent\x18\x02 \x03(\tR\x06silent\"\xaa\t\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1d.intentledger.v1.BeginRequestH\x00R\x05begin\x125\n" +

@@ -16,6 +16,8 @@ type network struct {
 	links  map[[2]*machine]*link
 	// The weather between nodes, and between them and their clients.
 	peerWeather, clientWeather weather
+	// announced has the client addresses that nodes have reported as silent, in order.
+	announced []string
 	// drops, if set, picks messages between replicas to lose.
 	drops func(from, to *machine, m *wire.GroupMessage) bool
 }

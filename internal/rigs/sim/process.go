@@ -116,3 +116,9 @@ func (p *process) Publish(d *wire.Directory) {
 	p.storedID = p.id
 	p.w.history.published(p, d)
 }
+
+// Replaced implements node.Env.
+func (p *process) Replaced(addr string) {
+	p.w.count("clients told of a silent leader")
+	p.w.announced = append(p.w.announced, addr)
+}

@@ -36,10 +36,11 @@ type shape struct {
 	// The chances that a provider declines a call, will never undo an effect, and fails a chore.
 	declines, firmness, flakiness float64
 	// lateCalls lets calls reach the lookup provider past its stated bound.
-	lateCalls bool
-	rejoins   bool // removed nodes join again
-	touring   bool // tours run beside the other tasks
-	closes    bool // tasks are closed, at any point of their work
+	lateCalls  bool
+	rejoins    bool // removed nodes join again
+	touring    bool // tours run beside the other tasks
+	suspicious bool // nodes suspect each other without the history and the load that few runs have time for
+	closes     bool // tasks are closed, at any point of their work
 }
 
 func drawShape(d dice) shape {
@@ -87,6 +88,7 @@ func drawShape(d dice) shape {
 		// Damage is dealt only to a group that is whole, so among many faults it seldom strikes.
 		s.faults = append(s.faults, slices.Repeat([]fault{severalDisks}, 1+len(s.faults)/2)...)
 	}
+	s.suspicious = d.chance(0.5)
 	return s
 }
 
@@ -105,11 +107,12 @@ func (w *world) drawPieceOfWork() time.Duration {
 // drawTuning differs from node to node, which must change no answer.
 func (w *world) drawTuning() node.Tuning {
 	if !w.tiny {
-		return node.Tuning{}
+		return node.Tuning{SuspectEagerly: w.suspicious}
 	}
 	return node.Tuning{
-		IdleBytes: pick(w.dice, 1, 4<<10, 0),
-		Replica:   replica.Tuning{MessageBytes: pick(w.dice, 1, 400, 0), PageBytes: pick(w.dice, 200, 2000, 0)},
+		SuspectEagerly: w.suspicious,
+		IdleBytes:      pick(w.dice, 1, 4<<10, 0),
+		Replica:        replica.Tuning{MessageBytes: pick(w.dice, 1, 400, 0), PageBytes: pick(w.dice, 200, 2000, 0)},
 		Ledger: &ledger.Tuning{
 			FirstSummaryFacts: 1 + w.IntN(30), NextSummaryFacts: 1 + w.IntN(10), SummaryBytes: 2000,
 			RecentBytes: w.IntN(500), ChunkBytes: 64 + w.IntN(500),

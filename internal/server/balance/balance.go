@@ -66,7 +66,7 @@ func (s *Scales) Weigh(own peers.Health, all []*peers.Peer) Verdict {
 	lighter, faster := map[uint64]int{}, map[uint64]int{}
 	for _, p := range all {
 		other := p.Status()
-		if other.Silent {
+		if other.Silent || other.Unsteady {
 			continue
 		}
 		if own.Load > 2*other.Load+2*slightLoad {

@@ -47,6 +47,8 @@ type exchange struct {
 	outstanding map[uint64]*pending // Submitted, and not yet taken by the writer.
 	writing     bool
 	halfClosed  bool
+	silent      []string // Members of which the client has yet to be told.
+	wakeWriter  func()   // Nil unless it may be told.
 }
 
 // A pending is an operation that the host has been given.
@@ -93,6 +95,7 @@ func (svc streamService) Exchange(ctx context.Context, stream ledgerv1connect.St
 		end(err)
 	}
 	<-unblocked
+	x.stopListening()
 	x.writer.Wait()
 
 	for _, left := range x.outbox.close() {
@@ -114,6 +117,7 @@ func (x *exchange) read(ctx context.Context) error {
 		return err
 	}
 	x.sending.stop()
+	x.listen(ctx)
 	for ctx.Err() == nil {
 		message, err := x.stream.Receive()
 		x.request.body.began.stop()

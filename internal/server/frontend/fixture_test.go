@@ -31,6 +31,7 @@ import (
 // A fakeHost answers at once what its answer function has a reply for, and holds the rest
 // until they are abandoned or released.
 type fakeHost struct {
+	replaced  chan string
 	answer    func(*wire.Command) *wire.Reply
 	directory atomic.Pointer[wire.Directory]
 	submits   atomic.Int64
@@ -40,6 +41,8 @@ type fakeHost struct {
 }
 
 func (h *fakeHost) Directory() *wire.Directory { return h.directory.Load() }
+
+func (h *fakeHost) Replaced() <-chan string { return h.replaced }
 
 func (h *fakeHost) Vitals(done func(*tally.Vitals)) { done(&tally.Vitals{}) }
 

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -102,7 +103,7 @@ func (x *exchange) write(ctx context.Context) error {
 		case <-x.outbox.wake:
 			var drained bool
 			batch, drained = x.take(batch)
-			if err := x.sendAll(batch); err != nil {
+			if err := cmp.Or(x.sendAll(batch), x.sendSilent()); err != nil {
 				return err
 			}
 			if drained {

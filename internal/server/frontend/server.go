@@ -37,6 +37,7 @@ type Host interface {
 	Abandon(c *node.Call)
 	Directory() *wire.Directory
 	Vitals(done func(*tally.Vitals))
+	Replaced() <-chan string
 }
 
 // Config describes a server.
@@ -128,6 +129,7 @@ func newServer(c Config, l limits) *Server {
 	var life context.Context
 	life, s.cut = context.WithCancelCause(context.Background())
 	go s.supervisor.run(life)
+	go s.announceSilence(life)
 	if s.keys != nil {
 		go s.keys.getInformed(life)
 	}

@@ -2,6 +2,8 @@ package frontend
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +27,12 @@ func (s *supervisor) remove(x *exchange) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.exchanges, x)
+}
+
+func (s *supervisor) all() []*exchange {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.exchanges))
 }
 
 func (s *supervisor) run(ctx context.Context) {

@@ -30,6 +30,8 @@ const (
 	coresPerShard = 2
 	// More shards than a node has partitions would only tick.
 	mostDefaultShards = 12
+	// This much news of silent members may wait for the server. More is dropped, since it is only a hint.
+	maxReplaced = 64
 )
 
 // Config describes a node's process.
@@ -67,6 +69,8 @@ type Host struct {
 	vitalsMu      sync.Mutex
 	vitalsWaiters []func(*tally.Vitals)
 
+	replaced chan string
+
 	stopping   atomic.Bool
 	loopsEnded chan struct{}
 	done       chan struct{}
@@ -77,6 +81,7 @@ type Host struct {
 func Start(c Config) (*Host, error) {
 	c.Shards = cmp.Or(c.Shards, min(max(runtime.GOMAXPROCS(0)/coresPerShard, 1), mostDefaultShards))
 	h := &Host{config: c, loopsEnded: make(chan struct{}), done: make(chan struct{}), failed: make(chan error, 1)}
+	h.replaced = make(chan string, maxReplaced)
 	h.restored.Store(c.Restored)
 	run, err := h.open()
 	if err != nil {
@@ -181,6 +186,9 @@ func (h *Host) Vitals(done func(*tally.Vitals)) {
 	h.vitalsMu.Unlock()
 	h.current.Load().askVitals()
 }
+
+// Replaced yields the client address of each member that fell silent, once another leads in its place.
+func (h *Host) Replaced() <-chan string { return h.replaced }
 
 func (h *Host) takeVitalsWaiters() []func(*tally.Vitals) {
 	h.vitalsMu.Lock()

@@ -139,3 +139,11 @@ func (r *nodeRun) Send(addr string, e *wire.Envelope) { r.transport.Send(addr, e
 
 // Publish implements node.Env.
 func (r *nodeRun) Publish(d *wire.Directory) { r.directory.Store(d) }
+
+// Replaced implements node.Env.
+func (r *nodeRun) Replaced(addr string) {
+	select {
+	case r.replaced <- addr:
+	default:
+	}
+}

@@ -46,6 +46,7 @@ func newControl(c Config, uptime time.Duration, wallMs int64) *control {
 	n.agreed = clock.OffsetOf(wallMs, uptime)
 	n.condition.Store(&shard.Condition{Clock: n.agreed})
 	n.copy.publish = c.Env.Publish
+	n.observer.Eager = c.SuspectEagerly
 	n.set = shard.NewSet(shard.Config{
 		Node: shardsNode{n}, Name: c.Self.Name, Run: c.Rand.Uint64(), Level: c.Level, Peers: &peers.Table{},
 		Probe: c.Probe, Log: c.Log, IdleBytes: c.IdleBytes, Ledger: c.Ledger, Replica: c.Replica,
@@ -58,8 +59,10 @@ func newControl(c Config, uptime time.Duration, wallMs int64) *control {
 
 // Advance implements Loop.
 func (n *control) Advance(uptime time.Duration, wallMs int64) {
+	late := uptime - n.Clock().Uptime - TickEvery
 	n.Shard.Advance(uptime, wallMs)
 	n.now = n.Clock().Now
+	n.observer.RanLate(n.now, late)
 	n.readClock(wallMs)
 	n.followCopy()
 }
@@ -118,6 +121,7 @@ type shardsNode struct{ n *control }
 func (s shardsNode) Directory() *directory.Map          { return s.n.copy.newest.Load() }
 func (s shardsNode) Condition() *shard.Condition        { return s.n.condition.Load() }
 func (s shardsNode) Send(addr string, e *wire.Envelope) { s.n.config.Env.Send(addr, e) }
+func (s shardsNode) Replaced(addr string)               { s.n.config.Env.Replaced(addr) }
 func (s shardsNode) ServeOwn(c *Call) bool              { return s.n.serveOwn(c) }
 
 func (s shardsNode) Learn(d *wire.Directory) {

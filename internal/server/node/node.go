@@ -59,6 +59,8 @@ type Env interface {
 	Send(peerAddr string, e *wire.Envelope)
 	// Publish shows others each new version of the directory, in order.
 	Publish(d *wire.Directory)
+	// Replaced tells clients that the member at a client address fell silent, and that another leads in its place.
+	Replaced(addr string)
 }
 
 // Loop is what a host runs on one goroutine. A pass is Advance, any number of events (Submit,
@@ -106,6 +108,8 @@ type Tuning struct {
 	IdleBytes int
 	Ledger    *ledger.Tuning
 	Replica   replica.Tuning
+	// SuspectEagerly is peers.Observer.Eager.
+	SuspectEagerly bool
 }
 
 // Node is one member of a cluster.

@@ -24,6 +24,7 @@ const (
 
 // contacts is the control loop's own traffic with other nodes.
 type contacts struct {
+	observer  peers.Observer
 	leaving   bool
 	gossipAt  time.Duration
 	gossiped  *peers.Peer
@@ -37,9 +38,14 @@ func (n *control) tickPeers() {
 	if sayBusy {
 		n.sayBusyAt = n.now + sayBusyEvery
 	}
+	n.observer.Strained = n.condition.Load().Strained
 	for _, p := range n.Peers.All() {
-		if p.Tick(n.now) {
+		if p.Tick(n.now, &n.observer) {
 			n.Envelope(p.ID).Ping = true
+		}
+		if p.Suspect(n.now, &n.observer) {
+			n.Log.Info("suspecting a peer", "peer", n.dir.Name(p.ID), "quiet_for", p.QuietFor(n.now))
+			n.tellShards(func(s *shard.Shard) { s.Suspect(p.ID) })
 		}
 		if sayBusy && p.Neighbour {
 			n.Envelope(p.ID).Busy = true
@@ -97,10 +103,14 @@ func (n *control) receiveInside(from string, e *wire.Envelope) {
 		n.compareWithStranger(from, e)
 		return
 	}
-	n.Peers.Of(e.From).Heard(n.now, shard.HealthOf(e), e.Busy)
+	peer := n.Peers.Of(e.From)
+	peer.Heard(n.now, shard.HealthOf(e), e.Busy)
+	if e.Pong {
+		peer.Answered(n.now)
+	}
 	n.readings[e.From] = clock.OffsetOf(e.WallMs, n.Clock().Uptime)
 	if e.Ping {
-		n.Envelope(e.From)
+		n.Envelope(e.From).Pong = true
 	}
 	n.compareWithMember(e)
 	n.Shard.Receive(from, e)
@@ -146,7 +156,7 @@ func (n *control) refuse(addr, why string) {
 func (n *control) refusedBy(addr string) {
 	for _, p := range n.Peers.All() {
 		if n.dir.Member(p.ID).GetPeerAddr() == addr && p.Refused(n.now) {
-			n.tellShards(func(s *shard.Shard) { s.PeerDown(p.ID) })
+			n.tellShards(func(s *shard.Shard) { s.Suspect(p.ID) })
 		}
 	}
 }

@@ -14,6 +14,10 @@ import (
 type Status struct {
 	// Silent: it has left a ping unanswered, or its port has refused a connection.
 	Silent bool
+	// Suspected: it is not silent yet, perhaps, but has been quiet for far longer than it ever is.
+	Suspected bool
+	// Unsteady: it has come back from a suspicion, and is given no leaderships while it may stutter again.
+	Unsteady bool
 	// Absent: it is a neighbour, and has been silent for longer than a restart takes.
 	Absent bool
 	// Busy: it has just said that one of its shards is in a long pass.
@@ -37,7 +41,10 @@ type Peer struct {
 	status atomic.Pointer[Status]
 	used   atomic.Bool // since the last Tick
 
+	unannounced atomic.Bool // Clients have not been told of the present suspicion.
+
 	watch
+	history
 }
 
 // Status may be called from any goroutine. The result must not be changed.
@@ -65,7 +72,7 @@ func (t *Table) Of(id uint64) *Peer {
 	if p := t.byID[id]; p != nil {
 		return p
 	}
-	p := &Peer{ID: id, watch: newWatch()}
+	p := &Peer{ID: id, watch: newWatch(), history: newHistory(0)}
 	p.status.Store(&Status{})
 	if t.byID == nil {
 		t.byID = map[uint64]*Peer{}

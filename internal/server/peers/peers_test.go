@@ -12,6 +12,7 @@ type watched struct {
 	*Peer
 	now   time.Duration
 	pings int
+	own   Observer
 }
 
 func newWatched(neighbour bool) *watched {
@@ -23,7 +24,7 @@ func newWatched(neighbour bool) *watched {
 func (w *watched) wait(d time.Duration, eachTick func()) {
 	for end := w.now + d; w.now < end; w.now += tick {
 		eachTick()
-		if w.Tick(w.now) {
+		if w.Tick(w.now, &w.own) {
 			w.pings++
 		}
 	}

@@ -41,6 +41,7 @@ func newWatch() watch {
 
 // Heard takes any envelope as a sign of life.
 func (p *Peer) Heard(now time.Duration, health Health, busy bool) {
+	p.learn(now)
 	p.health, p.heardAt = health, now
 	p.owesSince, p.down = 0, false
 	if busy {
@@ -62,14 +63,16 @@ func (p *Peer) Refused(now time.Duration) bool {
 func (p *Peer) Probe(now time.Duration) { p.usedAt = now + watchFor }
 
 // Tick reports whether the peer must be pinged now.
-func (p *Peer) Tick(now time.Duration) (ping bool) {
+func (p *Peer) Tick(now time.Duration, own *Observer) (ping bool) {
 	if p.used.Swap(false) {
 		p.usedAt = max(p.usedAt, now)
 	}
+	ping = p.measure(now, own)
+	pingInFlight := p.owesSince != 0 && now-p.pingedAt < PingEvery
 	switch {
 	case !p.watched(now):
-		p.owesSince, p.down = 0, false
-	case now-p.heardAt >= PingEvery && now-p.pingedAt >= PingEvery:
+		p.owesSince, p.down, p.suspected = 0, false, false
+	case p.QuietFor(now) >= p.pingAfter(now, own) && !pingInFlight:
 		ping, p.pingedAt = true, now
 		if p.owesSince == 0 {
 			p.owesSince = now
@@ -100,11 +103,15 @@ func (p *Peer) OwesFor(now time.Duration) time.Duration {
 }
 
 func (p *Peer) publish(now time.Duration) {
+	// An early ping must not bring silence sooner: that has messages dropped and calls abandoned.
+	unanswered := p.OwesFor(now) > answerWithin && p.QuietFor(now) > PingEvery+answerWithin
 	status := Status{
-		Silent: p.down || p.OwesFor(now) > answerWithin,
-		Absent: p.Neighbour && p.OwesFor(now) > absentAfter,
-		Busy:   now-p.busyAt < busyFor,
-		Health: p.health,
+		Silent:    p.down || unanswered,
+		Suspected: p.suspected,
+		Unsteady:  p.unsteady(now),
+		Absent:    p.Neighbour && p.OwesFor(now) > absentAfter,
+		Busy:      now-p.busyAt < busyFor,
+		Health:    p.health,
 	}
 	if status != *p.Status() {
 		p.status.Store(new(status))

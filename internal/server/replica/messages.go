@@ -79,6 +79,9 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 	case pb.MsgPreVote, pb.MsgVote:
 		candidate := storage.Point{Index: in.Index, Term: in.LogTerm}
 		r.heardCandidate(from, in.Term, candidate)
+		if m.GetType() == pb.MsgPreVote && r.leader != 0 {
+			r.ignoredPreVote = preVote{from, in}
+		}
 		if !r.standing.MayVoteFor(candidate) {
 			return
 		}

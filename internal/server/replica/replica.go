@@ -176,6 +176,8 @@ type Replica struct {
 	handoff   handoff
 	applyRuns applyRuns
 
+	ignoredPreVote preVote
+
 	folding
 	requests
 	checkpoint

@@ -71,6 +71,7 @@ func (r *Replica) turn() int {
 func (r *Replica) heardLeader(term uint64) {
 	if term >= r.term {
 		r.timer.HeardLeader(r.turn())
+		r.ignoredPreVote = preVote{}
 	}
 }
 
@@ -92,11 +93,26 @@ func (r *Replica) heardCandidate(from, term uint64, last storage.Point) {
 	}
 }
 
-// PeerDown tells the replica that a member's process is known to be dead.
-func (r *Replica) PeerDown(id uint64) {
-	if r.running() && r.leader == id {
-		r.timer.NoLeader(r.turn())
-		r.raft.ForgetLeader()
+// preVote is a request that Raft has ignored, because this replica still had a leader.
+type preVote struct {
+	from    uint64
+	message *wire.RaftMessage
+}
+
+// Suspect has the replica give up a leader that is probably gone. If the guess is wrong, the leader's
+// next message undoes it. Nothing else changes unless a majority has made the same guess.
+func (r *Replica) Suspect(id uint64) {
+	if !r.running() || r.leader != id {
+		return
+	}
+	r.timer.NoLeader(r.turn())
+	r.raft.ForgetLeader()
+	r.Flush(false)
+	// The other follower may have guessed a moment sooner, and would not ask again for 50 ms or more.
+	ignored := r.ignoredPreVote
+	r.ignoredPreVote = preVote{}
+	if ignored.message != nil && r.running() {
+		r.receiveRaft(ignored.from, ignored.message)
 	}
 }
 

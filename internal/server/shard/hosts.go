@@ -46,6 +46,7 @@ func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
 func (h replicaHost) LeaderChanged(r *replica.Replica) {
 	g := &h.s.groups[r.Group()]
 	g.hint.Store(r.Leader())
+	h.s.noteLeader(g, r.Leader())
 	if r.Serving() {
 		h.s.counts.Elections++
 	}

@@ -144,10 +144,23 @@ func (s *Shard) receiveMessage(e *wire.Envelope, m *wire.GroupMessage) {
 	}
 }
 
-// PeerDown says that no process listens at a member's port.
-func (s *Shard) PeerDown(member uint64) {
+// Suspect says that a member is probably gone: its port is closed, or its answer is long overdue.
+func (s *Shard) Suspect(member uint64) {
 	s.checkForwardsAt = 0
 	for _, r := range s.replicas {
-		r.PeerDown(member)
+		r.Suspect(member)
+	}
+}
+
+// noteLeader takes the news of a group's leader. Clients hear of a suspicion only once a majority has
+// acted on it, since a node that is itself cut off suspects all the healthy ones.
+func (s *Shard) noteLeader(g *group, leader uint64) {
+	previous := g.followed
+	if leader == 0 || leader == previous {
+		return
+	}
+	g.followed, s.checkForwardsAt = leader, 0
+	if previous != 0 && previous != s.id && s.link(previous).Announce() {
+		s.Node.Replaced(s.dir.Member(previous).GetAddr())
 	}
 }

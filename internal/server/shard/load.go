@@ -27,7 +27,8 @@ func (h replicaHost) Copied(size int) { h.s.copyCredit -= size }
 func (h replicaHost) Resting() bool   { return h.s.Node.Condition().Resting }
 
 func (h replicaHost) MayHandBack(r *replica.Replica, to uint64) bool {
-	return balance.MayHandBack(h.s.Node.Condition().Health, h.s.link(to).Status().Health, h.s.groups[r.Group()].load)
+	preferred := h.s.link(to).Status()
+	return !preferred.Unsteady && balance.MayHandBack(h.s.Node.Condition().Health, preferred.Health, h.s.groups[r.Group()].load)
 }
 
 func (s *Shard) tickLoad() {

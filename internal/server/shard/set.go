@@ -39,6 +39,8 @@ type Node interface {
 	Condition() *Condition
 	// Send may lose, repeat or reorder envelopes. Any goroutine may call it.
 	Send(peerAddr string, e *wire.Envelope)
+	// Replaced is as in node.Env. Any goroutine may call it.
+	Replaced(addr string)
 	// ServeOwn takes the calls that need no leader. Only the control loop calls it.
 	ServeOwn(c *Call) (taken bool)
 }
@@ -83,14 +85,15 @@ type group struct {
 	shard *Shard
 	hint  atomic.Uint64 // the last known leader
 
-	replica *replica.Replica
-	awake   bool
-	turn    int // the replica to try when there is no hint
-	waiting []*Call
-	retired bool // its replica is closed, because a directory without it is being stored
-	erasing bool
-	served  int // requests since the load was last weighed
-	load    int
+	replica  *replica.Replica
+	followed uint64 // the replica's last leader, even while it has none
+	awake    bool
+	turn     int // the replica to try when there is no hint
+	waiting  []*Call
+	retired  bool // its replica is closed, because a directory without it is being stored
+	erasing  bool
+	served   int // requests since the load was last weighed
+	load     int
 }
 
 // NewSet makes a shard for each loop. There must be from 2 to Most.

@@ -30,8 +30,9 @@ type Envelope struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Cluster          string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // Empty until the sender belongs to one.
 	From             uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	Run              uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`  // Random, and new each time that the sender starts.
-	Ping             bool                   `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"` // Asks for an envelope in return.
+	Run              uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`   // Random, and new each time that the sender starts.
+	Ping             bool                   `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`  // Asks for an envelope in return.
+	Pong             bool                   `protobuf:"varint,25,opt,name=pong,proto3" json:"pong,omitempty"` // It is that envelope.
 	DirectoryVersion uint64                 `protobuf:"varint,5,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	Directory        *Directory             `protobuf:"bytes,6,opt,name=directory,proto3" json:"directory,omitempty"` // For a node whose version is behind.
 	Greeting         *Greeting              `protobuf:"bytes,7,opt,name=greeting,proto3" json:"greeting,omitempty"`
@@ -104,6 +105,13 @@ func (x *Envelope) GetRun() uint64 {
 func (x *Envelope) GetPing() bool {
 	if x != nil {
 		return x.Ping
+	}
+	return false
+}
+
+func (x *Envelope) GetPong() bool {
+	if x != nil {
+		return x.Pong
 	}
 	return false
 }
@@ -1516,12 +1524,13 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\x8f\x05\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xa3\x05\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x12\n" +
-	"\x04ping\x18\x04 \x01(\bR\x04ping\x12+\n" +
+	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x12\n" +
+	"\x04pong\x18\x19 \x01(\bR\x04pong\x12+\n" +
 	"\x11directory_version\x18\x05 \x01(\x04R\x10directoryVersion\x12:\n" +
 	"\tdirectory\x18\x06 \x01(\v2\x1c.intentledger.wire.DirectoryR\tdirectory\x127\n" +
 	"\bgreeting\x18\a \x01(\v2\x1b.intentledger.wire.GreetingR\bgreeting\x12;\n" +

@@ -31,6 +31,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.From = m.From
 	r.Run = m.Run
 	r.Ping = m.Ping
+	r.Pong = m.Pong
 	r.DirectoryVersion = m.DirectoryVersion
 	r.Directory = m.Directory.CloneVT()
 	r.Greeting = m.Greeting.CloneVT()
@@ -656,6 +657,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.Busy != that.Busy {
+		return false
+	}
+	if this.Pong != that.Pong {
 		return false
 	}
 	if this.MemoryShort != that.MemoryShort {
@@ -1513,6 +1517,18 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Pong {
+		i--
+		if m.Pong {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Busy {
 		i--
@@ -3046,6 +3062,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Busy {
 		n += 3
 	}
+	if m.Pong {
+		n += 3
+	}
 	if m.MemoryShort {
 		n += 3
 	}
@@ -4058,6 +4077,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Busy = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pong", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pong = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemoryShort", wireType)
@@ -7572,6 +7611,26 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Busy = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pong", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pong = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemoryShort", wireType)
