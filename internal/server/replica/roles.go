@@ -89,7 +89,7 @@ func (r *Replica) heardCandidate(from, term uint64, last storage.Point) {
 		r.raft.ForgetLeader() // it would not campaign if it still led
 	}
 	if r.leader == 0 && behind(last, r.log.Last()) {
-		r.timer.WeakCandidate()
+		r.timer.WeakCandidate(r.turn())
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	busyAtMost = 1500 * time.Millisecond
 	// stagger separates the campaigns of a group's followers.
 	stagger = 50 * time.Millisecond
+	// shortStagger separates those who step in for a weak candidate. At once, they would split the vote.
+	shortStagger = 20 * time.Millisecond
 	// An election has this long to finish, doubled for each that failed, up to 16 times:
 	// slow disks must still be able to elect.
 	electionTime = 200 * time.Millisecond
@@ -103,9 +105,9 @@ func (t *Timer) CampaignNow() { t.campaignAt = t.host.Now() }
 
 // WeakCandidate notes a candidate whose log is behind this member's, so that its turn is not waited
 // out. After a failed election the back-off stands, or slow disks could never finish one.
-func (t *Timer) WeakCandidate() {
+func (t *Timer) WeakCandidate(turn int) {
 	if t.failedTerms == 0 {
-		t.campaignAt = min(t.campaignAt, t.host.Now())
+		t.campaignAt = min(t.campaignAt, t.host.Now()+time.Duration(max(turn-1, 0))*shortStagger)
 	}
 }
 
