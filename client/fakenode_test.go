@@ -28,7 +28,8 @@ type fakeNode struct {
 	answer      func(context.Context, *v1.Op) *v1.Result // The context ends if the op is abandoned.
 	silent      atomic.Bool                              // It takes requests and says nothing.
 	noHeartbeat atomic.Bool
-	stalled     atomic.Bool // It reads no further in its streams.
+	reports     atomic.Pointer[string] // Each of its messages says that this address is silent.
+	stalled     atomic.Bool            // It reads no further in its streams.
 	ops         atomic.Int64
 	streams     atomic.Int64
 }
@@ -92,6 +93,9 @@ func (n *fakeNode) Exchange(ctx context.Context, stream ledgerv1connect.StreamEx
 			case <-time.After(40 * time.Millisecond):
 			case <-ctx.Done():
 				return
+			}
+			if addr := n.reports.Load(); addr != nil {
+				msg.Silent = []string{*addr}
 			}
 			if !n.silent.Load() && (len(msg.Results) > 0 || !n.noHeartbeat.Load()) {
 				_ = stream.Send(&msg)

@@ -108,7 +108,7 @@ type setup struct {
 // start serves on a free port. When the test ends it checks that nothing has leaked from
 // any quota.
 func start(t testing.TB, s setup) *fixture {
-	f := &fixture{t: t, fake: &fakeHost{answer: s.answer, held: map[*node.Call]bool{}}}
+	f := &fixture{t: t, fake: &fakeHost{answer: s.answer, replaced: make(chan string), held: map[*node.Call]bool{}}}
 	f.fake.directory.Store(&wire.Directory{})
 	config, l := Config{Host: f.fake, Log: slog.New(slog.DiscardHandler)}, limitsFor(4<<30, 1<<20)
 	if s.limits != nil {

@@ -13,6 +13,8 @@ type watched struct {
 	now   time.Duration
 	pings int
 	own   Observer
+
+	roundTrip time.Duration
 }
 
 func newWatched(neighbour bool) *watched {

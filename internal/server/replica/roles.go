@@ -89,7 +89,7 @@ func (r *Replica) heardCandidate(from, term uint64, last storage.Point) {
 		r.raft.ForgetLeader() // it would not campaign if it still led
 	}
 	if r.leader == 0 && behind(last, r.log.Last()) {
-		r.timer.WeakCandidate(r.turn())
+		r.timer.WeakCandidate()
 	}
 }
 
@@ -113,6 +113,9 @@ func (r *Replica) Suspect(id uint64) {
 	r.ignoredPreVote = preVote{}
 	if ignored.message != nil && r.running() {
 		r.receiveRaft(ignored.from, ignored.message)
+	}
+	if r.running() && !r.leads() {
+		r.tickFollower() // The first in turn need not wait for a tick.
 	}
 }
 

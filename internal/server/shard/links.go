@@ -160,6 +160,7 @@ func (s *Shard) noteLeader(g *group, leader uint64) {
 		return
 	}
 	g.followed, s.checkForwardsAt = leader, 0
+	s.Post(s.checkForwards) // The calls that the last leader has must not wait for a tick.
 	if previous != 0 && previous != s.id && s.link(previous).Announce() {
 		s.Node.Replaced(s.dir.Member(previous).GetAddr())
 	}

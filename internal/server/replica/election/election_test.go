@@ -76,12 +76,12 @@ func TestEachFailedElectionDoublesTheNextUpToALimit(t *testing.T) {
 func TestAWeakCandidateEndsTheWaitForATurnButNotTheBackOff(t *testing.T) {
 	timer := NewTimer(newHost())
 	timer.NoLeader(2)
-	timer.WeakCandidate(1)
+	timer.WeakCandidate()
 	if !timer.CampaignDue() {
 		t.Error("it waits for a candidate that cannot win")
 	}
 	timer.ElectionBegan()
-	timer.WeakCandidate(1)
+	timer.WeakCandidate()
 	if timer.CampaignDue() {
 		t.Error("it interrupts an election")
 	}

@@ -70,6 +70,7 @@ type Timer struct {
 	forgetAt    time.Duration
 	campaignAt  time.Duration
 	reclaimAt   time.Duration
+	turn        int // as of the last leader
 	failedTerms int // terms begun since there was last a leader
 }
 
@@ -93,21 +94,23 @@ func (t *Timer) ExcuseIfBusy(leader uint64, turn int) {
 }
 
 func (t *Timer) expectLeaderBy(deadline time.Duration, turn int) {
-	t.forgetAt = deadline
+	t.forgetAt, t.turn = deadline, turn
 	t.campaignAt = deadline + (suspectAfter - forgetAfter) + time.Duration(turn)*stagger
 }
 
 // NoLeader waits only for the members whose turn comes first.
-func (t *Timer) NoLeader(turn int) { t.campaignAt = t.host.Now() + time.Duration(turn)*stagger }
+func (t *Timer) NoLeader(turn int) {
+	t.campaignAt, t.turn = t.host.Now()+time.Duration(turn)*stagger, turn
+}
 
 // CampaignNow waits for nobody.
 func (t *Timer) CampaignNow() { t.campaignAt = t.host.Now() }
 
 // WeakCandidate notes a candidate whose log is behind this member's, so that its turn is not waited
 // out. After a failed election the back-off stands, or slow disks could never finish one.
-func (t *Timer) WeakCandidate(turn int) {
+func (t *Timer) WeakCandidate() {
 	if t.failedTerms == 0 {
-		t.campaignAt = min(t.campaignAt, t.host.Now()+time.Duration(max(turn-1, 0))*shortStagger)
+		t.campaignAt = min(t.campaignAt, t.host.Now()+time.Duration(max(t.turn-1, 0))*shortStagger)
 	}
 }
 

@@ -103,6 +103,11 @@ export class Cluster {
     return up.find((link) => this.#rack(link.addr) !== this.#rack(failed?.addr)) ?? up[0];
   }
 
+  #reportSilent(addr: string): void {
+    const link = this.#nodes.get(addr)?.link;
+    if (link) link.reported = true;
+  }
+
   #rack(addr: string | undefined): string | undefined {
     return this.#members.find((member) => member.addr === addr)?.rack;
   }
@@ -131,7 +136,7 @@ export class Cluster {
     let known = node.seed;
     while (node.seed || this.#members.some(({ addr }) => addr === node.addr)) {
       const began = now();
-      const link = new Link(node.addr, this.settings);
+      const link = new Link(node.addr, this.settings, (addr) => this.#reportSilent(addr));
       try {
         await this.#open(node, link);
         known = true;

@@ -8,6 +8,8 @@ import { classify, dial, speaksTLS } from "./dial.js";
 import type { Settings } from "./messages.js";
 
 export const TICK_MS = 20;
+/** A node that another has reported as silent gets only this fraction of the usual limit. */
+const REPORTED_SHARE = 8;
 const PROBE_TIMEOUT_MS = 3_000;
 // A message is cut before it passes either limit, so only a lone operation is larger.
 const FRAME_BYTES = 256 << 10;
@@ -35,10 +37,13 @@ export class Link {
   #lastId = 0n;
   #client: Client<typeof Stream> | undefined;
   #silentTicks = 0;
+  /** Another node has said that this one is silent, and nothing has come from it since. */
+  reported = false;
 
   constructor(
     readonly addr: string,
     private readonly settings: Settings,
+    private readonly onSilent: (addr: string) => void,
   ) {}
 
   /** Aborts, with a LedgerError, when the link fails. */
@@ -105,9 +110,15 @@ export class Link {
    * clock, so that a pause of this process, however long, is one tick.
    */
   tick(): void {
-    if (this.#owed.size > 0 && ++this.#silentTicks * TICK_MS >= this.settings.silenceMs) {
-      this.fail(new Error(`no answer for ${this.settings.silenceMs} ms`));
+    const limitMs = this.settings.silenceMs / (this.reported ? REPORTED_SHARE : 1);
+    if (this.#owed.size > 0 && ++this.#silentTicks * TICK_MS >= limitMs) {
+      this.fail(new Error(`no answer for ${limitMs} ms`));
     }
+  }
+
+  #heard(): void {
+    this.#silentTicks = Math.min(this.#silentTicks, 0);
+    this.reported = false;
   }
 
   /** Returns the first failure, which stands. */
@@ -135,7 +146,7 @@ export class Link {
           resolve(session.request({ ...headers, ":method": method, ":path": path }).on("error", () => undefined));
         }),
       // Bytes are signs of life, so that a large answer in transit is not silence.
-      notifyResponseByteRead: () => void (this.#silentTicks = Math.min(this.#silentTicks, 0)),
+      notifyResponseByteRead: () => this.#heard(),
     };
     return createClient(Stream, createConnectTransport({ baseUrl: authority, httpVersion: "2", sessionManager, acceptCompression: [] }));
   }
@@ -146,7 +157,8 @@ export class Link {
 
   async #receive(client: Client<typeof Stream>): Promise<void> {
     try {
-      for await (const { results } of client.exchange(this.#frames(), this.#callOptions())) {
+      for await (const { results, silent } of client.exchange(this.#frames(), this.#callOptions())) {
+        for (const addr of silent) this.onSilent(addr);
         for (const result of results) this.#owed.get(result.id)?.settle(result);
       }
       this.fail(new Error("the stream ended"));

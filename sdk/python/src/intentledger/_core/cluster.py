@@ -128,7 +128,7 @@ class Cluster:
     async def _keep_linked(self, address: Address) -> None:
         failures = 0
         while True:
-            link, began = Link(address, self._settings), time.monotonic()
+            link, began = Link(address, self._settings, self._report_silent), time.monotonic()
             self._down[address] = await link.run(self._linked)
             if link in self._up:
                 self._up.remove(link)
@@ -152,6 +152,12 @@ class Cluster:
         self._up.append(link)
         self._down.pop(link.address, None)
         self._announce()
+
+    def _report_silent(self, address: str) -> None:
+        self._routes.forget(address)
+        for link in self._up:
+            if str(link.address) == address:
+                link.reported = True
 
     def _announce(self) -> None:
         self._changed.set()

@@ -21,6 +21,8 @@ from .http2 import Connection
 
 TICK = 0.02
 _DIAL_TIMEOUT = 3.0
+# A node that another has reported as silent gets only this fraction of the usual limit.
+_REPORTED_SHARE = 8
 # A message is cut once it passes either limit, so only its last operation makes it larger.
 _MESSAGE_BYTES, _MESSAGE_OPS = 256 << 10, 1000
 
@@ -38,8 +40,8 @@ def _as_error(failure: ConnectError) -> wire.Error:
 class Link:
     """Its queues hold one entry for each caller that is waiting, and are dropped when it fails."""
 
-    def __init__(self, address: Address, settings: Settings) -> None:
-        self.address, self._settings = address, settings
+    def __init__(self, address: Address, settings: Settings, on_silent: Callable[[str], None]) -> None:
+        self.address, self._settings, self._on_silent = address, settings, on_silent
         self._ids = itertools.count(1)
         self._waiting: dict[int, asyncio.Future[wire.Result | None]] = {}
         self._queue: deque[tuple[int, wire.Op, int]] = deque()  # Id, operation and size.
@@ -49,6 +51,7 @@ class Link:
         self._cut: asyncio.Timeout | None = None
         self.failure: LedgerError | None = None
         self.cluster = ""
+        self.reported = False  # Another node has said that this one is silent, and nothing has come from it since.
 
     async def run(self, on_up: Callable[["Link", wire.GetRoutesResponse], None]) -> LedgerError:
         """Connects and serves until the link fails, and returns why it did."""
@@ -90,7 +93,9 @@ class Link:
             async with asyncio.timeout(None) as self._cut:
                 on_up(self, routes)
                 async for message in client.exchange(self._outgoing(), headers=headers):
-                    self._silent = 0
+                    self._silent, self.reported = 0, False
+                    for address in message.silent:
+                        self._on_silent(address)
                     for result in message.results:
                         self._answer(result.id, result)
 
@@ -162,5 +167,6 @@ class Link:
         """
         if self._waiting:
             self._silent += 1
-            if self._silent * TICK >= self._settings.silence and self._cut and not self._cut.expired():
+            limit = self._settings.silence / (_REPORTED_SHARE if self.reported else 1)
+            if self._silent * TICK >= limit and self._cut and not self._cut.expired():
                 self._cut.reschedule(0)

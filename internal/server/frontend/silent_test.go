@@ -1,0 +1,37 @@
+package frontend
+
+import (
+	"slices"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+func TestEveryStreamHearsOfASilentMemberThoughNothingIsOutstanding(t *testing.T) {
+	f := start(t, setup{answer: answerAll})
+	streams := []*clientStream{f.open(""), f.open("")}
+	for _, s := range streams {
+		s.send(read(1))
+		s.results(1)
+	}
+	f.eventually("no writer runs", func() bool {
+		return !slices.ContainsFunc(f.supervisor.all(), func(x *exchange) bool {
+			x.mu.Lock()
+			defer x.mu.Unlock()
+			return x.writing
+		})
+	})
+
+	f.fake.replaced <- "n2:7400"
+	for _, s := range streams {
+		var message v1.ExchangeResponse
+		for len(message.Silent) == 0 {
+			if err := s.RecvMsg(&message); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !slices.Equal(message.Silent, []string{"n2:7400"}) {
+			t.Fatalf("got %v", &message)
+		}
+	}
+}
