@@ -79,6 +79,8 @@ func awaitSettled(ctx context.Context, r *rig, how client.Closing) (closure *v1.
 }
 
 func cancelClose(ctx context.Context, r *rig, n int) (work, error) {
+	// Cancels go one after another, so each costs a few writes. More means that they wait for a timer.
+	const cancelLimit = 5 * time.Millisecond
 	return func(ctx context.Context) (string, error) {
 		if err := serve(ctx, r.clientOptions(), client.Provider{Cancel: answer(client.Cancelled)}); err != nil {
 			return "", err
@@ -91,7 +93,8 @@ func cancelClose(ctx context.Context, r *rig, n int) (work, error) {
 		if closure.Cancelled != uint64(n) {
 			return "", fmt.Errorf("only %d effects were cancelled", closure.Cancelled)
 		}
-		return fmt.Sprintf("%.0f cancels/s", float64(n)/time.Since(began).Seconds()), nil
+		took := time.Since(began)
+		return fmt.Sprintf("%.0f cancels/s", float64(n)/took.Seconds()), within("the time for each", took/time.Duration(n), cancelLimit)
 	}, r.bookMany(ctx, trip, n)
 }
 
