@@ -28,8 +28,8 @@ type Attempt struct {
 
 	standIn *standIn // Set in observe-only mode, where it answers in the ledger's place.
 
-	earlierDecisions []*v1.Decision                    // As Begin showed them.
-	commits          atomic.Pointer[map[string]*Claim] // The task's log, if it has been read.
+	earlierDecisions []*v1.Decision                        // As Begin showed them.
+	commits          atomic.Pointer[map[string]*v1.Effect] // The task's log, if it has been read.
 
 	over      atomic.Bool  // ended is set.
 	halted    atomic.Bool  // It is frozen or crashed.

@@ -68,7 +68,7 @@ func (a *Attempt) checkReplacement(ctx context.Context, r replacement, standing 
 		return err
 	}
 	for _, c := range commits {
-		if c.GetFollows().GetToken() == r.base {
+		if c.Claim.GetFollows().GetToken() == r.base {
 			return nil
 		}
 	}
@@ -84,9 +84,9 @@ func (a *Attempt) sinceAmended(ctx context.Context, e *Effect) (*Claim, error) {
 		if err != nil {
 			return nil, err
 		}
-		for c := commits[amendedToken(latest)]; c.GetStep() == a.ref.Step; c = commits[amendedToken(c)] {
+		for c := commits[amendedToken(latest)]; c.GetClaim().GetStep() == a.ref.Step; c = commits[amendedToken(c.Claim)] {
 			if madeBy(c, e) {
-				return c, nil
+				return c.Claim, nil
 			}
 		}
 	}
@@ -124,7 +124,7 @@ func (a *Attempt) inheritedAmendments(kind string) (standing []*Claim) {
 }
 
 // commitsByToken reads the task's log once. What earlier attempts did is all in it by then.
-func (a *Attempt) commitsByToken(ctx context.Context) (map[string]*Claim, error) {
+func (a *Attempt) commitsByToken(ctx context.Context) (map[string]*v1.Effect, error) {
 	if commits := a.commits.Load(); commits != nil {
 		return *commits, nil
 	}
@@ -132,10 +132,10 @@ func (a *Attempt) commitsByToken(ctx context.Context) (map[string]*Claim, error)
 	if err != nil {
 		return nil, err
 	}
-	commits := map[string]*Claim{}
+	commits := map[string]*v1.Effect{}
 	for _, entry := range log {
 		if entry.Claim.State == committed {
-			commits[entry.Claim.Token] = entry.Claim
+			commits[entry.Claim.Token] = entry
 		}
 	}
 	a.commits.Store(&commits)
@@ -150,9 +150,12 @@ func amendedToken(c *Claim) string {
 	return c.Follows.Token
 }
 
-func madeBy(c *Claim, e *Effect) bool {
-	sameAmount := c.Amount == e.Amount || e.Amount == 0 // The log has the actual amount, which a call may have left open.
-	return sameAmount && amendedToken(c) == e.Amends && sameCall(c, e)
+func madeBy(entry *v1.Effect, e *Effect) bool {
+	claimed := entry.Claim.Amount
+	if entry.ClaimedAmount != nil {
+		claimed = *entry.ClaimedAmount
+	}
+	return claimed == e.Amount && amendedToken(entry.Claim) == e.Amends && sameCall(entry.Claim, e)
 }
 
 func sameCall(c *Claim, e *Effect) bool {

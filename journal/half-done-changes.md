@@ -6,9 +6,8 @@ Two traps were only described in the manuals. Both are now closed in the SDKs, w
 `differs`, or with `replace` would have cancelled a good booking. A retry that inherits an amendment now reads the task's log once, and is handed
 the effect that the same call made. The amendment stays owed, so a retry that does not repeat it is refused as DRIFT.
 
-The log has an effect's actual amount, and not the claimed one. If a call claimed one amount other than 0 and was charged another, its retry is
-not recognised, and gets the old answer. The server has both amounts: it could answer a Claim that equals an AMENDED claim of the same step
-with that claim, for every client.
+The log had only an effect's actual amount, so at first a call that claimed one amount and was charged another was not recognised.
+`ListEffects` now gives an amended effect's claimed amount too.
 
 **A crash between a refund and the new charge.** Nothing was unfounded any more, so a retry that paid only after `Unfounded` finished unpaid.
 An SDK now journals a replacement before it has the old effect cancelled, which costs a replacement one more write. A retry's finish is UNMET

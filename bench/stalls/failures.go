@@ -47,7 +47,7 @@ func whilePausing(ctx context.Context, pause, gap time.Duration, pick func(conte
 
 func stutter(_ context.Context, r *rig, n int) (work, error) {
 	const pause, every, giveUpAfter = 250 * time.Millisecond, 3 * time.Second, 8 * lease
-	leader := func(ctx context.Context) (*localcluster.Node, error) { return r.leaderOf(ctx, trip) }
+	leader := func(ctx context.Context) (*localcluster.Node, error) { return r.tripLeader(ctx) }
 	// The first Begin of a step is never renewed, and the second waits for its lease to run out.
 	outlive := func(ctx context.Context, i int) error {
 		for begun := 0; begun < 2; {
@@ -135,7 +135,7 @@ func patience(ctx context.Context, r *rig, n int) (work, error) {
 	if err := doubt(ctx, r.client(0), trip); err != nil {
 		return nil, err
 	}
-	leader, err := r.leaderOf(ctx, trip)
+	leader, err := r.tripLeader(ctx)
 	return func(ctx context.Context) (string, error) {
 		var killer errgroup.Group
 		killer.Go(func() error { return errors.Join(sleep(ctx, patience*4/5), r.kill(leader)) })
@@ -163,7 +163,7 @@ func (r *rig) loseRack(ctx context.Context, n int, taskOf func(int) string) (tim
 	if err := errors.Join(r.awaitSteadyLeaders(ctx), serve(ctx, r.clientOptions(), client.Provider{Check: answer(client.Exists)})); err != nil {
 		return 0, err
 	}
-	victim, err := r.leaderOf(ctx, trip)
+	victim, err := r.tripLeader(ctx)
 	if err != nil {
 		return 0, err
 	}

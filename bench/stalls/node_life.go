@@ -20,7 +20,7 @@ func stopOverloaded(ctx context.Context, r *rig, n int) (work, error) {
 	if err := r.bookMany(ctx, trip, fullPage); err != nil {
 		return nil, err
 	}
-	victim, err := r.leaderOf(ctx, trip)
+	victim, err := r.tripLeader(ctx)
 	bookOrList := func(ctx context.Context, i int) error {
 		if i%10 == 0 {
 			return r.listTrip(ctx, i/10)

@@ -3212,9 +3212,11 @@ func (x *ListEffectsResponse) GetMore() bool {
 
 // A commit, or the end of an earlier one. Adding these up overcharges: use GetStanding.
 type Effect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`    // 1, 2, 3... in the task's commit order.
-	Claim         *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"` // As it was then: COMMITTED or COMPENSATED; or, just before its successor, AMENDED or CANCELLING.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`    // 1, 2, 3... in the task's commit order.
+	Claim *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"` // As it was then: COMMITTED or COMPENSATED; or, just before its successor, AMENDED or CANCELLING.
+	// For an effect that has since been amended: the amount that was claimed, if the actual one is another.
+	ClaimedAmount *int64 `protobuf:"varint,3,opt,name=claimed_amount,json=claimedAmount,proto3,oneof" json:"claimed_amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3261,6 +3263,13 @@ func (x *Effect) GetClaim() *Claim {
 		return x.Claim
 	}
 	return nil
+}
+
+func (x *Effect) GetClaimedAmount() int64 {
+	if x != nil && x.ClaimedAmount != nil {
+		return *x.ClaimedAmount
+	}
+	return 0
 }
 
 type GetStandingRequest struct {
@@ -4339,10 +4348,12 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"\\\n" +
 	"\x13ListEffectsResponse\x121\n" +
 	"\aeffects\x18\x01 \x03(\v2\x17.intentledger.v1.EffectR\aeffects\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"H\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x87\x01\n" +
 	"\x06Effect\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
-	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"E\n" +
+	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12*\n" +
+	"\x0eclaimed_amount\x18\x03 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n" +
+	"\x0f_claimed_amount\"E\n" +
 	"\x12GetStandingRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\"\xac\x02\n" +
@@ -4696,6 +4707,7 @@ func file_intentledger_v1_ledger_proto_init() {
 	}
 	file_intentledger_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
 	file_intentledger_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
 	file_intentledger_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
 	file_intentledger_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}

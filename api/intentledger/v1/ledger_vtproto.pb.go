@@ -996,6 +996,10 @@ func (m *Effect) CloneVT() *Effect {
 	r := new(Effect)
 	r.Seq = m.Seq
 	r.Claim = m.Claim.CloneVT()
+	if rhs := m.ClaimedAmount; rhs != nil {
+		tmpVal := *rhs
+		r.ClaimedAmount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2675,6 +2679,9 @@ func (this *Effect) EqualVT(that *Effect) bool {
 		return false
 	}
 	if !this.Claim.EqualVT(that.Claim) {
+		return false
+	}
+	if p, q := this.ClaimedAmount, that.ClaimedAmount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5745,6 +5752,11 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClaimedAmount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ClaimedAmount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Claim != nil {
 		size, err := m.Claim.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7543,6 +7555,9 @@ func (m *Effect) SizeVT() (n int) {
 	if m.Claim != nil {
 		l = m.Claim.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClaimedAmount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ClaimedAmount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14208,6 +14223,26 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimedAmount", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClaimedAmount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22681,6 +22716,26 @@ func (m *Effect) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimedAmount", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClaimedAmount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

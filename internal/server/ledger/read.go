@@ -57,7 +57,7 @@ func (t *Task) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 	page := &v1.ListEffectsResponse{}
 	seq, room := r.AfterSeq, MaxPageBytes
 	for _, at := range t.effectsAfter(seq, int(r.Limit)) {
-		effect := &v1.Effect{Seq: seq + 1, Claim: t.show(t.claimAsOf(at))}
+		effect := t.showEffect(seq+1, t.claimAsOf(at))
 		room -= effect.SizeVT()
 		if room < 0 && len(page.Effects) > 0 {
 			break
@@ -70,6 +70,18 @@ func (t *Task) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 	}
 	page.More = seq < t.lastEffect
 	return &v1.Result{Response: &v1.Result_ListEffects{ListEffects: page}}
+}
+
+// showEffect lets a retry tell the call that made an effect which has since been amended. Claim
+// cannot, because it compares a call with the amendment.
+func (t *Task) showEffect(seq uint64, then *claim) *v1.Effect {
+	shown := &v1.Effect{Seq: seq, Claim: t.show(then)}
+	var granted fact
+	t.readKind(then.at, factGranted, &granted)
+	if granted.status.amount != then.amount && t.claimAt(then.at).state == amended {
+		shown.ClaimedAmount = new(granted.status.amount)
+	}
+	return shown
 }
 
 // Digest is equal on replicas that applied the same commands, whenever they saved. It covers

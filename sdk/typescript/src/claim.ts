@@ -40,6 +40,8 @@ export interface Claim<Request = unknown, Receipt = unknown> {
   readonly budget: string;
   /** In minor units: reserved until known, then actual. */
   readonly amount: number;
+  /** In a task's log, for an effect that has been amended: what was claimed, if the actual amount is another. */
+  readonly claimedAmount?: number;
   /** Its place among the task's effects; 0 if never committed. */
   readonly commitSeq: number;
   /** Of the attempt that committed or adopted it. */

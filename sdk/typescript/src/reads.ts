@@ -44,7 +44,11 @@ export async function readEffects(bridge: Channel, task: string, after: number, 
   for (;;) {
     const request = { task: text("task", task), afterSeq: integer("after", all.at(-1)?.seq ?? after, 0n) };
     const { effects, more } = must(await bridge.send("listEffects", request, { signal }));
-    for (const { seq, claim } of effects) all.push({ seq: Number(seq), claim: claimOf(bridge.codec, claim) });
+    for (const { seq, claim, claimedAmount } of effects) {
+      const shown = claimOf(bridge.codec, claim);
+      if (claimedAmount !== undefined) Object.assign(shown, { claimedAmount: Number(claimedAmount) });
+      all.push({ seq: Number(seq), claim: shown });
+    }
     if (!more) return all;
   }
 }

@@ -102,7 +102,7 @@ function amendedToken({ follows }: Claim): string {
 
 function madeBy(claim: Claim, plan: Plan): boolean {
   const { slot, follows } = plan;
-  const sameAmount = [claim.amount, 0].includes(Number(slot.amount)); // The log has the actual amount, which a call may have left open.
+  const sameAmount = (claim.claimedAmount ?? claim.amount) === Number(slot.amount);
   const sameBase = amendedToken(claim) === (follows?.how === Succession.AMEND ? follows.token : "");
   return sameAmount && sameBase && sameCall(claim, plan);
 }

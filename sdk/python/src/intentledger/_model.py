@@ -100,6 +100,8 @@ class Claim:
         self.disputed = message.disputed
         """That was said of a part of this amended effect, so a person must look."""
         self.grouped = message.grouped
+        self.claimed_amount: int | None = None
+        """In a task's log, for an effect that has been amended: what was claimed, if the actual amount is another."""
         self.trace_id = message.trace_id
         """Of the OpenTelemetry trace in which it was claimed, or empty."""
         base = message.follows

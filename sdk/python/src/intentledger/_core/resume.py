@@ -82,8 +82,8 @@ def _amends(claim: Claim) -> str:
 
 
 def _made_by(claim: Claim, effect: Effect) -> bool:
-    asked = effect.request
-    same_amount = asked.amount in (claim.amount, 0)  # The log has the actual amount, which a call may have left open.
+    claimed = claim.amount if claim.claimed_amount is None else claim.claimed_amount
+    same_amount = effect.request.amount == claimed
     same_base = _amends(claim) == (effect.follows(pb.Succession.AMEND) or "")
     return same_amount and same_base and _same_call(claim, effect)
 

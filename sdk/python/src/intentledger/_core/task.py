@@ -49,12 +49,19 @@ async def get_task(cluster: Cluster, task: str) -> Task:
     return Task(budgets, [Claim(c) for c in answer.open], answer.settings_version)
 
 
+def _logged(effect: pb.Effect) -> Claim:
+    claim = Claim(effect.claim)
+    if effect.has_field("claimed_amount"):
+        claim.claimed_amount = effect.claimed_amount
+    return claim
+
+
 async def effects(cluster: Cluster, task: str, after: int) -> list[Claim]:
     found: list[Claim] = []
     while True:
         request = pb.ListEffectsRequest(task=task, after_seq=whole("after", after) + len(found))
         page = await cluster.do(request, pb.ListEffectsResponse)
-        found += (Claim(effect.claim) for effect in page.effects)
+        found += map(_logged, page.effects)
         if not page.more:
             return found
 
