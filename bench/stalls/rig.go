@@ -192,13 +192,13 @@ func (r *rig) awaitSteadyLeaders(ctx context.Context) error {
 	})
 }
 
-func (r *rig) leaderOf(ctx context.Context, task string) (leader *localcluster.Node, err error) {
+func (r *rig) tripLeader(ctx context.Context) (leader *localcluster.Node, err error) {
 	err = until(ctx, func() (bool, error) {
 		routes, err := r.admin.Stream.GetRoutes(ctx, &v1.GetRoutesRequest{})
 		if err != nil {
 			return false, err
 		}
-		id := routes.Routes[v1.FindRoute(routes.Routes, task)].Leader
+		id := routes.Routes[v1.FindRoute(routes.Routes, trip)].Leader
 		for _, member := range routes.Members {
 			for _, n := range r.cluster.Nodes {
 				if member.Id == id && member.Name == n.Name {

@@ -102,14 +102,3 @@ func BenchmarkSeed(b *testing.B) {
 		}
 	}
 }
-
-// A sweep found this one. The story of a seed changes with the simulator, so it guards only until then.
-func TestTheDirectorysReplicaHearsOfTheVersionThatOpeningItBrings(t *testing.T) {
-	t.Parallel()
-	const seed = 2166486
-	for r := range Sweep(seed, 1, Options{}) {
-		if r.Failure != nil {
-			t.Fatal(Explain(r.Seed, Options{}, 40))
-		}
-	}
-}

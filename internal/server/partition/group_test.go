@@ -82,7 +82,7 @@ func newGroup(t *testing.T) *group {
 
 func (m *member) open(trust replica.Trust) {
 	config := replica.Config{
-		Group: 1, Self: m.id, Placement: placement, Trust: trust, Disk: m.disk, Host: m, Log: slog.New(slog.DiscardHandler),
+		Group: 1, Self: m.id, Trust: trust, Disk: m.disk, Host: m, Log: slog.New(slog.DiscardHandler),
 	}
 	m.replica = replica.Open(config, func(r *replica.Replica) replica.Machine {
 		m.partition = New("cluster", r, chargedStore{m.disk.State.Group(1), m}, nil, m, partitionHost{member: m})
@@ -306,3 +306,5 @@ func (h partitionHost) Level() uint32                         { return release.L
 func (h partitionHost) MadeForRestore() bool                  { return false }
 
 func (h partitionHost) LeaseExpired() { h.member.spent += workTime }
+
+func (m *member) Placement(uint32) *wire.Placement { return placement }

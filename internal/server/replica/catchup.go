@@ -25,7 +25,7 @@ func (r *Replica) resumeCatchUp() {
 		return
 	}
 	var lagging []uint64
-	for _, id := range r.placement.Holders() {
+	for _, id := range r.placement().Holders() {
 		if id != r.self && r.followers.Responsive(id) && r.raft.Progress(id).Match < r.heartbeat.applied {
 			lagging = append(lagging, id)
 		}

@@ -27,7 +27,7 @@ func (r *Replica) Leave() (done bool) {
 	return !r.handToAny()
 }
 
-func (r *Replica) handToAny() bool { return r.handToFirst(r.placement.Holders()) }
+func (r *Replica) handToAny() bool { return r.handToFirst(r.placement().Holders()) }
 
 // handToFirst starts a hand-over to the first of these members that can take over, if one can.
 func (r *Replica) handToFirst(ids []uint64) bool {

@@ -20,8 +20,7 @@ const (
 	scanBytes = 4 << 20
 )
 
-// Place tells the replica what the directory now wants.
-func (r *Replica) Place(p *wire.Placement) { r.placement = p }
+func (r *Replica) placement() *wire.Placement { return r.host.Placement(r.group) }
 
 // Plan is the latest of the directory's plans that the replica's log has heard of.
 func (r *Replica) Plan() uint64 {
@@ -78,14 +77,14 @@ func (r *Replica) advanceMove() {
 	if !r.serving || len(r.unapplied) > 0 {
 		return
 	}
-	switch plan := r.placement.Plan; {
+	switch plan := r.placement().Plan; {
 	case len(r.config.Outgoing) > 0:
 		r.leaveJoint()
 	case plan < r.config.Plan: // This node's copy of the directory is behind.
 	case plan == r.config.Plan && r.config.Settled:
 		r.reportSettled()
 	default:
-		change := r.mover.Next(r.config, r.placement, r.self, r.readyToVote)
+		change := r.mover.Next(r.config, r.placement(), r.self, r.readyToVote)
 		if change != nil {
 			r.raft.ProposeChange(change, r.config.Index)
 		}
@@ -109,8 +108,8 @@ func (r *Replica) leaveJoint() {
 }
 
 func (r *Replica) reportSettled() {
-	if r.placement.Moving() && r.host.Now() >= r.reportSettledAt {
+	if r.placement().Moving() && r.host.Now() >= r.reportSettledAt {
 		r.reportSettledAt = r.host.Now() + reportSettledEvery
-		r.host.Settled(r, r.placement.Plan)
+		r.host.Settled(r, r.placement().Plan)
 	}
 }

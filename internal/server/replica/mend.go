@@ -125,7 +125,7 @@ func (r *Replica) beginAssembly(m *mending) {
 
 // peers lists the other members that may hold a replica.
 func (r *Replica) peers() []uint64 {
-	return members.Without(members.Union(r.placement.Holders(), r.standing.Voters()), []uint64{r.self})
+	return members.Without(members.Union(r.placement().Holders(), r.standing.Voters()), []uint64{r.self})
 }
 
 func (r *Replica) askSource(m *mending, keys []storage.KeyRange) {

@@ -26,7 +26,7 @@ type standingOwner struct {
 }
 
 func (o standingOwner) Synced() storage.Point      { return o.r.synced }
-func (o standingOwner) Placement() *wire.Placement { return o.r.placement }
+func (o standingOwner) Placement() *wire.Placement { return o.r.placement() }
 
 func (r *Replica) recoverStanding(trust Trust, logLostRecords bool) {
 	start := standing.Start{Trust: trust, LostRecords: logLostRecords}
@@ -59,7 +59,7 @@ func (r *Replica) answerAsk(from uint64, ask *wire.Ask) {
 		return // A lost entry may be a Config that the asker must hear of.
 	}
 	if r.leads() {
-		r.mover.Asked(r.config, r.placement, from, ask.Nonce)
+		r.mover.Asked(r.config, r.placement(), from, ask.Nonce)
 	}
 	report := r.report(ask.Nonce)
 	r.afterSync(func() { r.send(from, &wire.GroupMessage{Kind: &wire.GroupMessage_Report{Report: report}}) })

@@ -57,6 +57,8 @@ type Host interface {
 	Copied(size int)
 	// Resting reports whether the node wants no leaderships: it has just caught up, or been slow.
 	Resting() bool
+	// Placement is where the node's newest directory wants a group.
+	Placement(group uint32) *wire.Placement
 	// Leaving reports that a member has said that it is stopping.
 	Leaving(member uint64) bool
 	// Busy reports that a member's node has just said that one of its shards is held up.
@@ -114,15 +116,14 @@ type Machine interface {
 
 // Config says which replica to open.
 type Config struct {
-	Group     uint32
-	Self      uint64
-	Placement *wire.Placement
-	Trust     Trust
-	Disk      *storage.Disk
-	Host      Host
-	Log       *slog.Logger
-	Tuning    Tuning
-	Tasks     ledger.Env // for laying out the tasks that are mended; it needs no store
+	Group  uint32
+	Self   uint64
+	Trust  Trust
+	Disk   *storage.Disk
+	Host   Host
+	Log    *slog.Logger
+	Tuning Tuning
+	Tasks  ledger.Env // for laying out the tasks that are mended; it needs no store
 }
 
 // Tuning sizes what a leader sends, and spaces checkpoints. Zero is the default.
@@ -161,7 +162,6 @@ type Replica struct {
 	acked        storage.Point // a leader's term, and how much of its log this replica holds
 	heldAcks     []*pb.Message // see holdAck
 
-	placement       *wire.Placement
 	config          *wire.Config // as applied; empty until a new replica has its snapshot
 	unapplied       members.Unapplied
 	mover           members.Mover
@@ -219,7 +219,6 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 	r.log.Together(r.fitLogToState)
 	r.synced = r.log.Last()
 
-	r.placement = c.Placement
 	r.startRefetch()
 	r.recoverConfig()
 	r.machine = build(r)

@@ -65,7 +65,7 @@ func (r *Replica) jitter(d time.Duration) time.Duration { return election.Jitter
 func (r *Replica) couldNotServe() bool { return r.Damaged() || r.Loading() }
 
 func (r *Replica) turn() int {
-	return election.Turn(r.placement.Target, r.self, r.leader, r.couldNotServe())
+	return election.Turn(r.placement().Target, r.self, r.leader, r.couldNotServe())
 }
 
 func (r *Replica) heardLeader(term uint64) {
@@ -125,7 +125,7 @@ func (r *Replica) tickFollower() {
 
 // reclaim asks for the leadership if this replica is the preferred leader, and could serve at once.
 func (r *Replica) reclaim() {
-	if r.placement.Target[0] != r.self || r.couldNotServe() {
+	if r.placement().Target[0] != r.self || r.couldNotServe() {
 		return
 	}
 	r.timer.PostponeReclaim()

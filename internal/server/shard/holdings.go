@@ -63,9 +63,6 @@ func (s *Shard) takeDirectory(dir *directory.Map) {
 			s.wanted = append(s.wanted, &s.groups[id])
 		}
 	}
-	for _, r := range s.replicas {
-		r.Place(dir.Placements[r.Group()])
-	}
 }
 
 // Learn gives the node a version of the directory, and has this shard use it at once.
@@ -129,7 +126,7 @@ func (s *Shard) place(trust replica.Trust) {
 func (s *Shard) open(id uint32, trust replica.Trust) {
 	store := s.disk.State.Group(id)
 	r := replica.Open(replica.Config{
-		Group: id, Self: s.id, Placement: s.dir.Placements[id], Trust: trust,
+		Group: id, Self: s.id, Trust: trust,
 		Disk: s.disk.Disk.Disk, Host: replicaHost{s}, Log: s.Log, Tuning: s.Replica,
 		Tasks: ledger.Env{Cluster: s.dir.Cluster, Tuning: s.Ledger},
 	}, func(r *replica.Replica) replica.Machine {
@@ -138,7 +135,6 @@ func (s *Shard) open(id uint32, trust replica.Trust) {
 		}
 		return partition.New(s.dir.Cluster, r, store, s.Ledger, s.Probe, partitionHost{replicaHost{s}})
 	})
-	r.Place(s.dir.Placements[id]) // Opening the directory's replica may have brought a newer version.
 	s.groups[id].replica = r
 	s.replicas = append(s.replicas, r)
 }

@@ -63,6 +63,8 @@ func (h replicaHost) MayPull() bool {
 	return pulls < max(maxPulls/h.s.partitionShards(), 1)
 }
 
+func (h replicaHost) Placement(group uint32) *wire.Placement { return h.s.dir.Placements[group] }
+
 func (h replicaHost) Leaving(member uint64) bool { return h.s.link(member).Status().Leaving }
 func (h replicaHost) Busy(member uint64) bool    { return h.s.link(member).Status().Busy }
 
