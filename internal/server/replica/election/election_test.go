@@ -74,11 +74,12 @@ func TestEachFailedElectionDoublesTheNextUpToALimit(t *testing.T) {
 }
 
 func TestAWeakCandidateEndsTheWaitForATurnButNotTheBackOff(t *testing.T) {
-	timer := NewTimer(newHost())
-	timer.NoLeader(2)
-	timer.WeakCandidate()
-	if !timer.CampaignDue() {
-		t.Error("it waits for a candidate that cannot win")
+	h := newHost()
+	timer := NewTimer(h)
+	for turn, want := range []time.Duration{0, 0, 20 * ms, 40 * ms} {
+		timer.NoLeader(turn)
+		timer.WeakCandidate()
+		expectBetween(t, "it steps in for a candidate that cannot win", h.until(timer.CampaignDue), want, want)
 	}
 	timer.ElectionBegan()
 	timer.WeakCandidate()
