@@ -146,3 +146,20 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} turns new attempts away: it is overloaded, or a node is short of memory."
+
+      - alert: IntentledgerCertificateExpiring
+        expr: >-
+          intentledger_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+          or intentledger_authority_expiry_timestamp_seconds - time() < 180 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days, or its authority within 180."
+          action: Renew it, which needs no restart. See docs/security.md.
+
+      - alert: IntentledgerCertificatesRefused
+        expr: intentledger_certificates_refused == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the certificates in its folder, and may not start again with them."
+          action: Its log says why, after "keeping the old certificates".

@@ -15,7 +15,8 @@ Makes what a cluster needs to leave loopback: a certificate authority, a first o
 and a folder for each node to start with (node --certs). Each argument is one node, with
 every host name and IP address at which it is reached.
 
-Run it again on the same DIR to add a node, or to renew one's certificate.
+Run it again on the same DIR to add a node, or to renew one's certificate. A running node
+takes up the files in its folder when they change.
 
 Examples:
   intentledger certs --dir certs 10.0.0.1 10.0.0.2 10.0.0.3

@@ -51,6 +51,9 @@ func runNode(ctx context.Context, args []string) error {
 	o.host.Log = log
 	governor := memory.Govern(ctx, o.memory, log)
 	o.host.MemoryShort = governor.Short
+	if o.certs != nil {
+		go o.certs.Watch(ctx, log)
+	}
 
 	// A taken port is found before the disk is touched.
 	if err := checkPort(o.listen); err != nil {

@@ -57,3 +57,19 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing", alertname="IntentledgerErasureOverdue"})
         eval_time: 15m
         exp_samples: [{ labels: '{instance="b"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      # The clock starts at 0. b's certificate has 29 days left, and c's authority 179. a refuses its files only for a moment.
+      - { series: 'intentledger_certificate_expiry_timestamp_seconds{instance="a"}', values: 2678400x20 }
+      - { series: 'intentledger_certificate_expiry_timestamp_seconds{instance="b"}', values: 2505600x20 }
+      - { series: 'intentledger_authority_expiry_timestamp_seconds{instance="a"}', values: 15638400x20 }
+      - { series: 'intentledger_authority_expiry_timestamp_seconds{instance="c"}', values: 15465600x20 }
+      - { series: 'intentledger_certificates_refused{instance="a"}', values: 0x13 1x7 }
+      - { series: 'intentledger_certificates_refused{instance="b"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", alertname=~"IntentledgerCertificate.*"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="IntentledgerCertificateExpiring", instance="b"}', value: 1 }
+          - { labels: '{alertname="IntentledgerCertificateExpiring", instance="c"}', value: 1 }
+          - { labels: '{alertname="IntentledgerCertificatesRefused", instance="b"}', value: 1 }

@@ -172,6 +172,7 @@ func TestMetricsFollowAClaimAndTheLossOfNodes(t *testing.T) {
 	}
 	_, text := c.get(0, "/metrics", "")
 	checkNames(t, text)
+	checkAlerts(t, text)
 
 	if err := c.Nodes[2].Kill(); err != nil {
 		t.Fatal(err)
@@ -248,7 +249,7 @@ func TestACallThatHangsIsListedUntilItIsFenced(t *testing.T) {
 	c.stays(map[string]float64{"calls_hanging": 0, `claims_waiting{state="in_doubt"}`: 1, "attempts_live": 0})
 }
 
-// checkNames holds a scrape to Prometheus's conventions, and the alerts and the manual to the scrape.
+// checkNames holds a scrape to Prometheus's conventions, and the manual to the scrape.
 func checkNames(t *testing.T, text string) {
 	if problems := must(promlint.New(strings.NewReader(text)).Lint()); len(problems) > 0 {
 		t.Error(problems)
@@ -268,6 +269,17 @@ func checkNames(t *testing.T, text string) {
 			t.Errorf("%s lacks the prefix, or is not in the manual", family[1])
 		}
 	}
+}
+
+// checkAlerts demands that every series that an alert uses is in a keyless node's scrape, or is one that TLS adds.
+func checkAlerts(t *testing.T, keyless string) {
+	secured := watched{clustertest.StartWith(t, localcluster.Options{Nodes: 1, Secure: true}), t}
+	var withTLS string
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(withTLS, "# TYPE") && time.Now().Before(deadline); {
+		withTLS = secured.scrape()
+	}
+	checkNames(t, withTLS)
+	text := keyless + withTLS
 	for _, name := range regexp.MustCompile(`intentledger_\w+`).FindAllString(string(must(os.ReadFile("../../deploy/alerts.yml"))), -1) {
 		if !strings.Contains(text, "\n"+name+" ") && !strings.Contains(text, "\n"+name+"{") {
 			t.Errorf("an alert uses %s, which is not served", name)

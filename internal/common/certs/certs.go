@@ -33,47 +33,6 @@ const (
 	nodesFolder   = "nodes"
 )
 
-// A Node is the content of one node's folder.
-type Node struct {
-	ClientTLS *tls.Config // For the port that clients use.
-	PeerTLS   *tls.Config // For both ends of a connection between nodes.
-	FirstKey  apikey.Hash
-}
-
-// LoadNode reads a node's folder, and checks that others will accept its certificate at
-// each of the given hosts.
-func LoadNode(dir string, hosts ...string) (*Node, error) {
-	cert, err := loadPair(dir, nodeCertFile, nodeKeyFile)
-	if err != nil {
-		return nil, err
-	}
-	authority, err := LoadPool(filepath.Join(dir, CAFile))
-	if err != nil {
-		return nil, err
-	}
-	for _, host := range hosts {
-		if _, err := cert.Leaf.Verify(x509.VerifyOptions{Roots: authority, DNSName: host}); err != nil {
-			return nil, fmt.Errorf("%s: %w", filepath.Join(dir, nodeCertFile), err)
-		}
-	}
-	first, err := loadHash(dir)
-	if err != nil {
-		return nil, err
-	}
-	own := []tls.Certificate{cert}
-	return &Node{
-		ClientTLS: &tls.Config{Certificates: own, MinVersion: tls.VersionTLS12},
-		PeerTLS: &tls.Config{
-			Certificates: own,
-			MinVersion:   tls.VersionTLS13,
-			RootCAs:      authority,
-			ClientCAs:    authority,
-			ClientAuth:   tls.RequireAndVerifyClientCert,
-		},
-		FirstKey: first,
-	}, nil
-}
-
 // LoadPool reads a file of certificate authorities.
 func LoadPool(path string) (*x509.CertPool, error) {
 	data, err := ReadText(path)

@@ -41,14 +41,14 @@ func TestPeersNeedACertificateOfTheSameAuthority(t *testing.T) {
 	dir := t.TempDir()
 	old := must(certs.LoadNode(issue(dir, "a.invalid"), "a.invalid"))
 	added := must(certs.LoadNode(issue(dir, "b.invalid", "2001:db8::2"), "b.invalid", "2001:db8::2"))
-	if !accepts(old.PeerTLS, added.PeerTLS) || added.FirstKey != old.FirstKey {
+	if !accepts(old.PeerTLS(), added.PeerTLS()) || added.FirstKey != old.FirstKey {
 		t.Error("a node that was added later does not fit in")
 	}
 	foreign := must(certs.LoadNode(issue(t.TempDir(), "a.invalid")))
-	if accepts(old.PeerTLS, &tls.Config{RootCAs: old.PeerTLS.RootCAs}) {
+	if accepts(old.PeerTLS(), &tls.Config{RootCAs: old.PeerTLS().RootCAs}) {
 		t.Error("a client with only the CA passed for a node")
 	}
-	if accepts(old.PeerTLS, &tls.Config{RootCAs: old.PeerTLS.RootCAs, Certificates: foreign.PeerTLS.Certificates}) {
+	if accepts(old.PeerTLS(), &tls.Config{RootCAs: old.PeerTLS().RootCAs, Certificates: foreign.PeerTLS().Certificates}) {
 		t.Error("another cluster's node was accepted")
 	}
 }

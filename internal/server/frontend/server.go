@@ -94,7 +94,8 @@ func newServer(c Config, l limits) *Server {
 	}
 	s.arriving.full.Refusal.RetryAfterMs = retryLargeAfterMs
 	if c.Certs != nil {
-		s.tls, s.keys = c.Certs.ClientTLS.Clone(), newKeyring(c.Host, c.Certs.FirstKey)
+		s.tls, s.keys = c.Certs.ClientTLS(), newKeyring(c.Host, c.Certs.FirstKey)
+		s.metrics.AddCertificates(c.Certs)
 	}
 
 	services := connect.NewServer()

@@ -47,7 +47,7 @@ type Config struct {
 	IdleBytes               int           // for tasks with no work under way; 0 for the default
 	MemoryShort             func() bool   // called from any goroutine; nil means never
 	Shards                  int           // 0 for one to every two cores
-	PeerTLS                 *tls.Config
+	PeerTLS                 func() *tls.Config
 	Log                     *slog.Logger
 }
 

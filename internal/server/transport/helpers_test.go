@@ -135,6 +135,14 @@ func rawPeer(t *testing.T) (addr string, conns <-chan net.Conn) {
 	return listener.Addr().String(), accepted
 }
 
+// always returns a Config.TLS that never changes. Nil means no TLS.
+func always(config *tls.Config) func() *tls.Config {
+	if config == nil {
+		return nil
+	}
+	return func() *tls.Config { return config }
+}
+
 // clusterTLS returns the configuration of a cluster with one self-signed certificate.
 func clusterTLS(t testing.TB) *tls.Config {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)

@@ -50,7 +50,7 @@ func (t *Transport) serve(raw net.Conn) error {
 	socket := &inboundConn{Conn: raw}
 	var stream io.Reader = socket
 	if t.config.TLS != nil {
-		stream = tls.Server(socket, t.config.TLS)
+		stream = tls.Server(socket, t.config.mutualTLS())
 	}
 	r := bufio.NewReaderSize(stream, len(greeting)+maxAddressSize+1)
 	from, err := readGreeting(r)

@@ -54,7 +54,7 @@ func (t *Transport) dial(addr string) (*link, error) {
 
 func (t *Transport) handshake(l *link, addr string) error {
 	if t.config.TLS != nil {
-		config := t.config.TLS.Clone()
+		config := t.config.mutualTLS()
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(addr)
 		}

@@ -26,9 +26,9 @@ type Config struct {
 	Listen string
 	// Advertise is the address at which peers reach this node. The default is the one it listens on.
 	Advertise string
-	// TLS, if set, serves both roles, and both ends must show a certificate. Without ClientCAs,
-	// clients are checked against RootCAs.
-	TLS *tls.Config
+	// TLS, if set, is asked for each new connection, so certificates can change. Its result serves both
+	// roles, and both ends must show a certificate. Without ClientCAs, clients are checked against RootCAs.
+	TLS func() *tls.Config
 	// Receive gets each envelope, with the address that its sender advertises. The envelope is the
 	// callee's to keep. While Receive blocks, no more is read from that connection.
 	Receive func(from string, e *wire.Envelope)
@@ -36,6 +36,14 @@ type Config struct {
 	// the peer's process is dead.
 	Broken func(addr string, refused bool)
 	Log    *slog.Logger
+}
+
+// mutualTLS returns the configuration of one new connection.
+func (c Config) mutualTLS() *tls.Config {
+	config := c.TLS().Clone()
+	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, cmp.Or(config.ClientCAs, config.RootCAs)
+	config.MinVersion, config.DynamicRecordSizingDisabled = tls.VersionTLS13, true
+	return config
 }
 
 // limits are fixed, except in tests.
@@ -78,13 +86,8 @@ type Transport struct {
 func Listen(c Config) (*Transport, error) { return listen(c, defaultLimits) }
 
 func listen(c Config, l limits) (*Transport, error) {
-	if c.TLS != nil {
-		c.TLS = c.TLS.Clone()
-		c.TLS.ClientAuth, c.TLS.ClientCAs = tls.RequireAndVerifyClientCert, cmp.Or(c.TLS.ClientCAs, c.TLS.RootCAs)
-		c.TLS.MinVersion, c.TLS.DynamicRecordSizingDisabled = tls.VersionTLS13, true
-		if c.TLS.ClientCAs == nil {
-			return nil, errors.New("TLS between nodes needs the cluster's certificate authority")
-		}
+	if c.TLS != nil && c.mutualTLS().ClientCAs == nil {
+		return nil, errors.New("TLS between nodes needs the cluster's certificate authority")
 	}
 	if c.Advertise != "" && !validAddress(c.Advertise) {
 		return nil, fmt.Errorf("the peer address %q is not a host:port", c.Advertise)

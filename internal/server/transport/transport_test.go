@@ -17,8 +17,8 @@ func TestEnvelopesArriveInOrderAndStayIntact(t *testing.T) {
 	t.Parallel()
 	for name, config := range map[string]*tls.Config{"plain": nil, "TLS": clusterTLS(t)} {
 		t.Run(name, func(t *testing.T) {
-			a := start(t, Config{Advertise: "node-a.example:7", TLS: config}, defaultLimits)
-			b := start(t, Config{TLS: config}, defaultLimits)
+			a := start(t, Config{Advertise: "node-a.example:7", TLS: always(config)}, defaultLimits)
+			b := start(t, Config{TLS: always(config)}, defaultLimits)
 			sent := []*wire.Envelope{{}}
 			for i := range 300 {
 				sent = append(sent, envelope(uint64(i), []int{0, 100, 5000, 70_000}[i%4]))
@@ -174,7 +174,7 @@ func TestAHandshakeHasADeadline(t *testing.T) {
 	l := defaultLimits
 	l.handshake = 50 * time.Millisecond
 	wantClosed(t, connect(t, start(t, Config{}, l), greeting))
-	secure := start(t, Config{TLS: clusterTLS(t)}, l)
+	secure := start(t, Config{TLS: always(clusterTLS(t))}, l)
 	wantClosed(t, connect(t, secure, ""))
 	addr, _ := rawPeer(t)
 	secure.Send(addr, envelope(1, 0))
@@ -184,16 +184,16 @@ func TestAHandshakeHasADeadline(t *testing.T) {
 func TestTLSIsMutual(t *testing.T) {
 	t.Parallel()
 	ours, theirs := clusterTLS(t), clusterTLS(t)
-	member := start(t, Config{TLS: ours}, defaultLimits)
+	member := start(t, Config{TLS: always(ours)}, defaultLimits)
 	for name, config := range map[string]*tls.Config{
 		"no TLS":              nil,
 		"no certificate":      {RootCAs: ours.RootCAs},
 		"another certificate": {RootCAs: ours.RootCAs, Certificates: theirs.Certificates},
 	} {
-		stranger := start(t, Config{TLS: config}, defaultLimits)
+		stranger := start(t, Config{TLS: always(config)}, defaultLimits)
 		stranger.Send(member.Addr(), envelope(1, 0))
 		receive(t, stranger.broken)
-		sender := start(t, Config{TLS: ours}, defaultLimits)
+		sender := start(t, Config{TLS: always(ours)}, defaultLimits)
 		sender.Send(stranger.Addr(), envelope(1, 0))
 		receive(t, sender.broken)
 		select {
@@ -204,7 +204,7 @@ func TestTLSIsMutual(t *testing.T) {
 		case <-time.After(50 * time.Millisecond):
 		}
 	}
-	if _, err := Listen(Config{Listen: "127.0.0.1:0", TLS: &tls.Config{Certificates: ours.Certificates}}); err == nil {
+	if _, err := Listen(Config{Listen: "127.0.0.1:0", TLS: always(&tls.Config{Certificates: ours.Certificates})}); err == nil {
 		t.Error("the system's authorities would be trusted")
 	}
 }
@@ -227,7 +227,7 @@ func BenchmarkStream(b *testing.B) {
 		config *tls.Config
 	}{{"plain", nil}, {"TLS", clusterTLS(b)}} {
 		b.Run(c.name, func(b *testing.B) {
-			from, to := start(b, Config{TLS: c.config}, defaultLimits), start(b, Config{TLS: c.config}, defaultLimits)
+			from, to := start(b, Config{TLS: always(c.config)}, defaultLimits), start(b, Config{TLS: always(c.config)}, defaultLimits)
 			e := envelope(1, 64<<10)
 			b.SetBytes(int64(e.SizeVT()))
 			for range 8 {
