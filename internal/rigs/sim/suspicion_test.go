@@ -67,6 +67,20 @@ func TestASilentLeaderInUseIsReplacedWithin120ms(t *testing.T) {
 	}
 }
 
+func TestANeighbourWithNoReplicaOfAGroupLeavesItsSilentLeaderToo(t *testing.T) {
+	shape := suspicious(set(4, 3, 8))
+	shape.racks = 4
+	play(t, shape, func(s scene) {
+		leader, _, _ := s.trio()
+		outsider := s.others(s.holders(1)...)[0]
+		defer s.keepWriting(outsider)()
+		s.sleep(s.between(2*time.Second, 2100*ms))
+		thaw := s.freeze(leader)
+		s.expect(s.writes(outsider, 1, 150*ms), "a forwarded write took more than 150 ms")
+		thaw()
+	})
+}
+
 func TestOneFollowersSuspicionChangesNothing(t *testing.T) {
 	play(t, suspicious(set(3, 3, 1)), func(s scene) {
 		leader, b, _ := s.trio()

@@ -98,7 +98,7 @@ func (s *Shard) checkForwards() {
 		case s.clock.Now > c.deadline || c.group == nil && s.Silent(c.target.ID):
 			s.recall(c)
 			s.giveUp(c)
-		case c.group != nil && (s.Silent(c.target.ID) || s.deposed(c.group, c.target.ID)):
+		case c.group != nil && (s.avoids(c.group, c.target.ID) || s.deposed(c.group, c.target.ID)):
 			s.recall(c)
 			c.request.MayHaveApplied = true
 			s.deferred = append(s.deferred, c)

@@ -88,7 +88,7 @@ func (s *Shard) strand(c *Call) {
 // hears of a new leader by itself. Other nodes ask any replica, which holds the call
 // through an election.
 func (s *Shard) target(g *group) uint64 {
-	usable := func(id uint64) bool { return id != 0 && id != s.id && !s.Silent(id) }
+	usable := func(id uint64) bool { return id != 0 && id != s.id && !s.avoids(g, id) }
 	if g.replica != nil && g.replica.Active() {
 		if leader := g.replica.Leader(); usable(leader) {
 			return leader
@@ -105,6 +105,13 @@ func (s *Shard) target(g *group) uint64 {
 		}
 	}
 	return 0
+}
+
+// avoids reports whether a group's calls must keep away from another member. A suspicion is reason
+// enough only with no replica here, since one would hear if anything came of it.
+func (s *Shard) avoids(g *group, member uint64) bool {
+	status := s.link(member).Status()
+	return status.Silent || status.Suspected && g.replica == nil
 }
 
 // cutOff reports whether this node hears no majority of a group. Its clients should then
