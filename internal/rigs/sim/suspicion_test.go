@@ -119,7 +119,7 @@ func TestNoLeaderIsSuspectedWhereItsSilenceIsOrdinary(t *testing.T) {
 		shape  shape
 		before func(s scene, leader, b, c *machine)
 	}{
-		"a long link":                  {long, func(scene, *machine, *machine, *machine) {}},
+		"a long link":                   {long, func(scene, *machine, *machine, *machine) {}},
 		"a cluster that has just begun": {set(3, 3, 1), func(scene, *machine, *machine, *machine) {}},
 		"followers that are short of CPU": {suspicious(set(3, 3, 1)), func(s scene, leader, b, c *machine) {
 			for _, m := range []*machine{leader, b, c} {

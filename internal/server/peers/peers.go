@@ -5,6 +5,7 @@
 package peers
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,9 @@ type Health struct {
 	Load        int           // Requests a second at its leaders.
 	WriteTime   time.Duration // The mean of its log's writes in the last second, or 0 if it had none.
 }
+
+// RestingLoad is the Load of a node that wants no leaderships, whatever it serves.
+const RestingLoad = math.MaxInt32
 
 // Peer is another member of the cluster.
 type Peer struct {

@@ -135,7 +135,8 @@ func (p *Peer) measure(now time.Duration, own *Observer) (ping bool) {
 
 // urgent reports whether many would be kept waiting by the loss of the peer.
 func (p *Peer) urgent(own *Observer) bool {
-	return p.Neighbour && (p.health.Load >= leastLoad || own.Eager)
+	loaded := p.health.Load >= leastLoad && p.health.Load != RestingLoad
+	return p.Neighbour && (loaded || own.Eager)
 }
 
 // pingAfter is how long the peer may be quiet before it is asked for a sign of life.

@@ -40,6 +40,7 @@ func TestHowSoonAQuietNeighbourIsSuspected(t *testing.T) {
 		"calm":            {40 * ms, func(w *watched) { w.talk(historySpan, loaded) }},
 		"a short history": {never, func(w *watched) { w.talk(historySpan/2, loaded) }},
 		"idle":            {never, func(w *watched) { w.talk(historySpan, Health{}) }},
+		"resting":         {never, func(w *watched) { w.talk(historySpan, Health{Load: RestingLoad}) }},
 		"overloaded":      {never, func(w *watched) { w.talk(historySpan, Health{Load: 1000, Strained: true}) }},
 		"its judge is overloaded": {never, func(w *watched) {
 			w.talk(historySpan, loaded)

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"math"
 	"time"
 
 	"intentledger/internal/server/peers"
@@ -78,7 +77,7 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 	e.Run, e.WallMs, e.Leaving = s.Run, s.wallMs, s.leaving
 	e.Load, e.WriteUs, e.Strained, e.MemoryShort = uint32(own.Load), uint32(own.WriteTime.Microseconds()), own.Strained, own.MemoryShort
 	if own.Resting {
-		e.Load = math.MaxInt32 // So nobody offers it a leadership.
+		e.Load = peers.RestingLoad // So nobody offers it a leadership.
 	}
 	if s.dir != nil {
 		e.From, e.Cluster, e.DirectoryVersion = s.id, s.dir.Cluster, s.dir.Version
