@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/storage"
 )
@@ -89,14 +91,25 @@ func (p *process) endJob(which node.Lane) {
 		}
 	}
 	waiting := l.jobs[0].loop
-	if which == node.ReadLane { // Its jobs may end in any order.
-		p.w.after(p.w.around(p.w.diskTime), func() { waiting.Post(finish) })
+	if which == node.ReadLane {
+		p.w.after(p.w.readerDelay(), func() { waiting.Post(finish) })
 	} else {
 		waiting.Post(finish)
 	}
 	if l.jobs = l.jobs[1:]; len(l.jobs) > 0 {
 		p.beginJob(which)
 	}
+}
+
+// readerDelay is how long after a read its loop hears of it. So reads end in any order, and a few
+// outlive the leadership that asked for them.
+func (w *world) readerDelay() time.Duration {
+	const lateShare = 0.03
+	if w.chance(lateShare) {
+		w.count("disk: a read reported late")
+		return w.between(20*ms, 600*ms)
+	}
+	return w.around(w.diskTime)
 }
 
 func (m *machine) hang(which node.Lane) { m.hung[which]++ }
