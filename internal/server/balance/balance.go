@@ -24,6 +24,14 @@ const (
 	slightLoad = 6000
 	// slightDelay is too little of a write's time to move a leader for.
 	slightDelay = 2 * time.Millisecond
+	// slightGroupLoad is too little for a group's move to relieve its node. Tasks take turns, so its
+	// few requests wait for little, even beside a hot task.
+	slightGroupLoad = 200
+	// busyDelay is what a hot task may add to the writes of a sound node. Were that taken for slowness,
+	// the task would be handed from node to node, and make each slow in turn.
+	busyDelay = 6 * time.Millisecond
+	// A node has a hot task, or the like, if its load is over this many times a peer's.
+	busierTimes = 4
 	// The gap between these factors keeps a partition from going back and forth.
 	slowerToLeave, slowerToStayAway = 3, 2
 	// A peer must have been much less busy, or much faster, for this many weighings in a row.
@@ -39,6 +47,14 @@ const (
 // slower compares the write times of two nodes.
 func slower(own, other, times time.Duration) bool {
 	return other > 0 && own > times*(other+slightDelay)
+}
+
+// slowerForItsLoad reports whether a node would still be much slower than a peer that had its work.
+func slowerForItsLoad(own, other peers.Health) bool {
+	if own.Load > busierTimes*other.Load && other.WriteTime > 0 {
+		other.WriteTime += busyDelay
+	}
+	return slower(own.WriteTime, other.WriteTime, slowerToLeave)
 }
 
 // MayHandBack reports whether a group's preferred leader has room for the group's load. It leaves
@@ -72,7 +88,7 @@ func (s *Scales) Weigh(own peers.Health, all []*peers.Peer) Verdict {
 		if own.Load > 2*other.Load+2*slightLoad {
 			lighter[p.ID] = s.lighter[p.ID] + 1
 		}
-		if slower(own.WriteTime, other.WriteTime, slowerToLeave) {
+		if slowerForItsLoad(own, other.Health) {
 			faster[p.ID] = s.faster[p.ID] + 1
 		}
 		if other.Strained || slower(other.WriteTime, own.WriteTime, slowerToStayAway) {
@@ -99,7 +115,7 @@ func (v Verdict) Faster(member uint64) bool { return v.faster[member] }
 // reason in a weighing.
 func (v Verdict) Lighter(member uint64, groupLoad int) bool {
 	load, lighter := v.lighter[member]
-	return lighter && groupLoad > 0 && load+groupLoad < v.load-groupLoad
+	return lighter && groupLoad > slightGroupLoad && load+groupLoad < v.load-groupLoad
 }
 
 // Rest keeps the times in which a node wants no leaderships.

@@ -34,6 +34,19 @@ func TestALighterPeerTakesAGroupOnlyIfThatEvensTheLoad(t *testing.T) {
 	}
 }
 
+func TestAHotTaskMovesNoLeaderOfAQuietCluster(t *testing.T) {
+	own := peers.Health{Load: 30_000, WriteTime: 15 * time.Millisecond}
+	peer := peers.Health{Load: 300, WriteTime: time.Millisecond}
+	verdict := weigh(patientWeighings, own, peer)
+	if verdict.Faster(other) || verdict.Lighter(other, 70) {
+		t.Error("the node is taken for slow, or gives away a group that costs it nothing")
+	}
+	own.Load = peer.Load
+	if !weigh(patientWeighings, own, peer).Faster(other) {
+		t.Error("a node that is as slow with no hot task keeps its leaderships")
+	}
+}
+
 func TestAStrainedPeerIsOfferedNothing(t *testing.T) {
 	own := peers.Health{Load: 50_000, WriteTime: time.Second}
 	peer := peers.Health{WriteTime: time.Millisecond}
