@@ -24,11 +24,16 @@ const (
 	usualMemory = 30.0
 
 	defaultHorizon = 10 * time.Second
+
+	// Calls are counted by the period of this length in which they began, so that a report need not
+	// look at each. A call therefore counts as load for up to this long past the horizon.
+	startPeriod = 100 * time.Millisecond
 )
 
 // calls measures one partition's calls to one provider, from grant to commit.
 type calls struct {
-	startOf map[string]callStart // by token
+	startOf map[string]callStart  // by token
+	beganIn map[time.Duration]int // how many of those, by the start of a period
 	// A call older than this is taken for a dead attempt's, which is no load on the provider.
 	horizon time.Duration
 
@@ -46,8 +51,10 @@ type callStart struct {
 	known bool // or else at is when the call was first seen
 }
 
+func (s callStart) period() time.Duration { return s.at.Truncate(startPeriod) }
+
 func newCalls(now time.Duration) calls {
-	c := calls{startOf: map[string]callStart{}, measuredAt: now}
+	c := calls{startOf: map[string]callStart{}, beganIn: map[time.Duration]int{}, measuredAt: now}
 	c.rate.seconds = ratePrior.Seconds()
 	return c
 }
@@ -59,12 +66,25 @@ func (c *calls) began(now time.Duration, token string, age time.Duration) {
 	// An inherited call's age is the difference of two wall clocks. If they are far apart, its
 	// latency would outweigh thousands of true ones, so it counts only as load.
 	if age > max(c.horizon, defaultHorizon) {
-		c.startOf[token] = callStart{at: now}
+		c.add(token, callStart{at: now})
 		return
 	}
-	c.startOf[token] = callStart{at: now - age, known: true}
+	c.add(token, callStart{at: now - age, known: true})
 	if age < freshGrant {
 		c.grants++
+	}
+}
+
+func (c *calls) add(token string, start callStart) {
+	c.startOf[token] = start
+	c.beganIn[start.period()]++
+}
+
+func (c *calls) remove(token string, start callStart) {
+	delete(c.startOf, token)
+	c.beganIn[start.period()]--
+	if c.beganIn[start.period()] == 0 {
+		delete(c.beganIn, start.period())
 	}
 }
 
@@ -73,7 +93,7 @@ func (c *calls) ended(now time.Duration, token string, state v1.ClaimState) {
 	if !ok {
 		return
 	}
-	delete(c.startOf, token)
+	c.remove(token, start)
 	switch state {
 	case v1.ClaimState_CLAIM_STATE_COMMITTED:
 		if start.known {
@@ -100,9 +120,9 @@ func (c *calls) worthReporting(now time.Duration) bool {
 func (c *calls) report(now time.Duration) *wire.CallLoad {
 	c.reported = 0
 	oldest := now - cmp.Or(c.horizon, defaultHorizon)
-	for _, start := range c.startOf {
-		if start.at >= oldest {
-			c.reported++
+	for period, count := range c.beganIn {
+		if period+startPeriod > oldest {
+			c.reported += uint32(count)
 		}
 	}
 	c.usual.add(now, c.committed, max(usualMemory, 10*c.usual.mean()))

@@ -15,6 +15,9 @@ const (
 	// claim. Results past maxResults are dropped, and their chores time out at the owner.
 	announceBytes = 1 << 20
 	maxResults    = 8192
+	// Each offer may cost a read of the store, for its claim's request. A lane makes this many in one
+	// announcement, which is one in a tick.
+	maxOffersPerLane = 128
 	// A lane asks for room for its first chore, and for more up to wantBytes.
 	wantBytes = 256 << 10
 
@@ -38,6 +41,8 @@ type link struct {
 	duties   int
 	calls    calls
 	usedAt   time.Duration
+
+	hasNewCancel bool // It is in its Tracker's cancelling.
 
 	checks   list.List // of *duty: all whose job is jobCheck
 	toReplan int       // at the head of checks, that may be planned by an earlier bound
@@ -167,7 +172,7 @@ func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 	a.WantBytes = make([]uint32, lanes)
 	total := 0
 	for i := range l.ready {
-		for l.ready[i].Len() > 0 {
+		for offers := 0; l.ready[i].Len() > 0; offers++ {
 			d := l.ready[i].Front().Value.(*duty)
 			if t.src.Moving(d.task, d.token) {
 				break // The next announcement follows within a tick.
@@ -177,7 +182,7 @@ func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 				panic("chores: a tracked claim is not in the ledger")
 			}
 			size := cost(claim)
-			if size > l.room[i] || total >= announceBytes {
+			if size > l.room[i] || total >= announceBytes || offers == maxOffersPerLane {
 				a.WantBytes[i] = uint32(max(size, min(size*l.ready[i].Len(), wantBytes)))
 				break
 			}

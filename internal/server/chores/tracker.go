@@ -38,9 +38,12 @@ type Tracker struct {
 
 	links     map[Provider]*link
 	linkOrder []*link
+	// cancelling holds the links whose new cancellations FlushCancels has yet to announce.
+	cancelling []*link
 
 	awaited, awaitedBefore map[ledger.Key]bool
 	awaitedSince           time.Duration
+	promotions             []promotion
 }
 
 type claimKey struct{ namespace, token string }
@@ -105,6 +108,10 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 		t.notes.set(&d.note, now+firstNoteAfter, d) // Soon, or short-lived leaders would never add to the log.
 	case jobCancel:
 		t.cancellations.set(&d.note, now, d)
+		if !l.hasNewCancel {
+			l.hasNewCancel = true
+			t.cancelling = append(t.cancelling, l)
+		}
 	}
 }
 
@@ -118,11 +125,31 @@ func (t *Tracker) Awaited(now time.Duration, task ledger.Key) {
 	}
 	t.awaited[ledger.Key{Namespace: strings.Clone(task.Namespace), Name: strings.Clone(task.Name)}] = true
 	if duties := t.byTask[task]; duties != nil {
-		for e := duties.Front(); e != nil; e = e.Next() {
-			d := e.Value.(*duty)
-			if d.job == jobCheck && d.stage != asleep && d.lane != laneAwaited {
-				d.link.put(d, laneAwaited)
-			}
+		t.promotions = append(t.promotions, promotion{duties, duties.Len()})
+		t.promote()
+	}
+}
+
+// A promotion is what Awaited has yet to do for a task.
+type promotion struct {
+	duties *list.List
+	left   int // The duties that it has not seen are among so many at the head.
+}
+
+// promote goes on with the promotions, for one step.
+func (t *Tracker) promote() {
+	for seen := 0; seen < maxPerStep && len(t.promotions) > 0; seen++ {
+		p := &t.promotions[0]
+		p.left = min(p.left, p.duties.Len())
+		if p.left == 0 {
+			t.promotions = t.promotions[1:]
+			continue
+		}
+		p.left--
+		d := p.duties.Front().Value.(*duty)
+		p.duties.MoveToBack(d.inTask)
+		if d.job == jobCheck && d.stage != asleep && d.lane != laneAwaited {
+			d.link.put(d, laneAwaited)
 		}
 	}
 }
@@ -169,6 +196,7 @@ func (t *Tracker) Flush(now time.Duration) []*wire.Command {
 		return false
 	})
 	t.alarms.ring(now, maxPerStep, func(d *duty) { t.wake(now, d) })
+	t.promote()
 
 	var out []*wire.Command
 	for _, l := range t.linkOrder {
@@ -176,6 +204,20 @@ func (t *Tracker) Flush(now time.Duration) []*wire.Command {
 			out = append(out, t.announce(now, l))
 		}
 	}
+	return out
+}
+
+// FlushCancels is Flush for only the providers with a new cancellation, and is cheap enough to follow each
+// commit. A close begins a cancellation when the last has ended, so each would otherwise wait for a tick.
+func (t *Tracker) FlushCancels(now time.Duration) (out []*wire.Command) {
+	for _, l := range t.cancelling {
+		l.hasNewCancel = false
+		if l.duties > 0 && l.due(now) {
+			out = append(out, t.announce(now, l))
+		}
+	}
+	clear(t.cancelling)
+	t.cancelling = t.cancelling[:0]
 	return out
 }
 

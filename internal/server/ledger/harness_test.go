@@ -227,7 +227,8 @@ func (r *replica) observe() *recorder {
 
 func (r *replica) replay() []event {
 	var heard recorder
-	r.Replay(&heard)
+	for cursor := new(ledger.ReplayCursor); !r.Replay(&heard, cursor, 2); {
+	}
 	return heard.events
 }
 

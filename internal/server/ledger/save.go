@@ -40,6 +40,13 @@ func (t *Task) Saved() {
 	t.trimHistory()
 }
 
+// SaveIsDue reports that the next Save has a few milliseconds of work, which grows with each change.
+// Neither it nor Saved can be done in parts.
+func (t *Task) SaveIsDue() bool {
+	const longSaveFacts = 4096
+	return t.facts >= longSaveFacts && t.summaryDue()
+}
+
 func (t *Task) summaryDue() bool {
 	tuning := t.env.tuning()
 	facts, size := tuning.FirstSummaryFacts, 0

@@ -181,12 +181,27 @@ func (t *Task) Repeats(r *v1.BeginRequest) bool {
 	return judgeBegin(t.steps.get(r.Step), r) == beginRepeated
 }
 
-// Replay tells a new leader's observer of all that makes the task Live, oldest first.
-func (t *Task) Replay(o Observer) {
-	for s := range t.live.values() {
+// A ReplayCursor is how far Replay has come in a task. The zero value is the start.
+type ReplayCursor struct{ attempt, claim offset }
+
+// Replay tells a new leader's observer of all that makes the task Live, oldest first: of up to limit
+// attempts and claims in each call. The task must not change until it is done.
+func (t *Task) Replay(o Observer, from *ReplayCursor, limit int) (done bool) {
+	for ; limit > 0; limit-- {
+		s := t.live.next(from.attempt, oldestFirst)
+		if s == nil {
+			break
+		}
+		from.attempt = oldestFirst.beyond(s.began)
 		o.AttemptBegan(t, s.name, s.epoch, s.leaseMs)
 	}
-	for c := range t.activeClaims(anyActive, oldestFirst) {
+	for ; limit > 0; limit-- {
+		c := t.nextActive(anyActive, from.claim, oldestFirst)
+		if c == nil {
+			return true
+		}
+		from.claim = oldestFirst.beyond(c.at)
 		o.ClaimMoved(t, t.brief(c))
 	}
+	return false
 }

@@ -35,10 +35,8 @@ func (l *leadership) AttemptEnded(t *ledger.Task, step string, epoch uint64) {
 
 // ClaimMoved implements ledger.Observer.
 func (l *leadership) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
-	if l.judging != nil {
-		// The list of waiting claims is read with the tasks, so it runs ahead with them.
-		l.stuck.moved(l.host.Now(), t, c)
-	}
+	// The list of waiting claims is read with the tasks, so it runs ahead with them.
+	l.stuck.moved(l.host.Now(), t, c)
 	l.observe(event{kind: claimMoved, task: t, claim: c})
 }
 
@@ -47,38 +45,35 @@ func (l *leadership) observe(e event) {
 		l.judging.events = append(l.judging.events, e)
 		return
 	}
-	l.replay.events = append(l.replay.events, e)
+	l.act(&e) // A replay tells only of what is committed.
 }
 
 // A replay tells a new leader of the live attempts and claims. No task changes meanwhile.
 type replay struct {
-	events []event // of one task
-	acted  int     // on so many of them
+	task   *ledger.Task // nil between two. One that takes several steps is live, and so stays in memory.
+	cursor ledger.ReplayCursor
 }
 
-// replayStep acts on one event, or else takes those of the next task. It moves that task to the end
-// of the busy list. A place in the list would be lost when a checkpoint takes a task out of it.
+const replayedPerStep = 64
+
+// replayStep goes on with a task, or else starts the next. It moves that task to the end of the busy
+// list. A place in the list would be lost when a checkpoint takes a task out of it.
 func (l *leadership) replayStep() (done bool) {
 	r := l.replay
-	if r.acted < len(r.events) {
-		e := &r.events[r.acted]
-		r.acted++
-		if e.kind == claimMoved {
-			l.stuck.moved(l.host.Now(), e.task, e.claim)
+	if r.task == nil {
+		next := l.tasks.busy.First()
+		if next == nil || next.replayedIn == l.id {
+			l.replay = nil
+			return true
 		}
-		l.act(e)
-		return false
+		next.replayedIn = l.id
+		l.tasks.busy.Remove(next)
+		l.tasks.busy.Push(next)
+		r.task = &next.task
 	}
-	next := l.tasks.busy.First()
-	if next == nil || next.replayedIn == l.id {
-		l.replay = nil
-		return true
+	if r.task.Replay(l, &r.cursor, replayedPerStep) {
+		*r = replay{}
 	}
-	next.replayedIn = l.id
-	l.tasks.busy.Remove(next)
-	l.tasks.busy.Push(next)
-	r.events, r.acted = r.events[:0], 0
-	next.task.Replay(l)
 	return false
 }
 

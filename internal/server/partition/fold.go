@@ -38,7 +38,7 @@ func (p *Partition) follow(changes []facts.Change) error {
 		if err := e.task.Follow(c.Offset, c.Facts); err != nil {
 			return err
 		}
-		p.tasks.changed(e)
+		p.changed(e)
 	}
 	return nil
 }

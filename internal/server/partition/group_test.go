@@ -53,6 +53,7 @@ type member struct {
 	offLoop          bool
 	readsOnLoop      int
 	judged           int
+	offers           []*wire.Offer // that it has announced
 }
 
 func must(t *testing.T, err error) {
@@ -281,11 +282,25 @@ type chargedStore struct {
 }
 
 func (s chargedStore) Get(key []byte) []byte {
+	s.charge()
+	return s.Store.Get(key)
+}
+
+func (s chargedStore) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
+	s.charge()
+	s.Store.Scan(lo, hi, visit)
+}
+
+func (s chargedStore) ScanBack(lo, hi []byte, visit func(key, value []byte) bool) {
+	s.charge()
+	s.Store.ScanBack(lo, hi, visit)
+}
+
+func (s chargedStore) charge() {
 	if !s.member.offLoop {
 		s.member.spent += workTime
 		s.member.readsOnLoop++
 	}
-	return s.Store.Get(key)
 }
 
 type partitionHost struct {
@@ -301,9 +316,16 @@ func (h partitionHost) Cancels(chores.Provider) wire.Cancels { return wire.Cance
 func (h partitionHost) Settings(chores.Provider) *v1.SetProviderRequest {
 	return &v1.SetProviderRequest{}
 }
-func (h partitionHost) Send(*wire.Command, func(*wire.Reply)) {}
-func (h partitionHost) Level() uint32                         { return release.Level }
-func (h partitionHost) MadeForRestore() bool                  { return false }
+func (h partitionHost) Level() uint32        { return release.Level }
+func (h partitionHost) MadeForRestore() bool { return false }
+
+// Send has each announcement acknowledged in the next pass.
+func (h partitionHost) Send(command *wire.Command, done func(*wire.Reply)) {
+	m := h.member
+	m.offers = append(m.offers, command.GetAnnouncement().GetOffers()...)
+	ack := &wire.AnnouncementAck{RoomBytes: []uint32{4096, 4096, 4096, 4096}, IntervalMs: 1000}
+	m.inbox = append(m.inbox, func() { done(&wire.Reply{Ack: ack}) })
+}
 
 func (h partitionHost) LeaseExpired() { h.member.spent += workTime }
 

@@ -108,7 +108,7 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 		return
 	}
 	if report := command.GetOp().GetReport(); report != nil && report.Task == "" {
-		command = p.withTask(command)
+		command = p.withTask(command, v.request.Task)
 		if command == nil {
 			v.reply = &wire.Reply{Result: wire.Errorf(connect.CodeNotFound,
 				"token %q is not known. If the first release granted it, or it was imported, name its task too", report.Token)}
@@ -157,12 +157,13 @@ func (p *Partition) logChange(j *judgement, e *entry, before uint64, changed boo
 	if !changed {
 		return
 	}
-	p.tasks.changed(e)
+	p.changed(e)
 	if e.uncommitted == 0 {
 		e.committedEnd = before
 	}
 	e.uncommitted++
 	key := e.task.Key()
+	p.waiters.changed(key) // A request that this frees can then share its sync.
 	j.entry.Changes = append(j.entry.Changes, facts.Change{Namespace: key.Namespace, Task: key.Name, Offset: before, Facts: e.task.Export(before)})
 	j.changed = append(j.changed, changedTask{e, e.task.End()})
 }
@@ -190,6 +191,9 @@ func (p *Partition) commit(j *judgement, answer bool) {
 		}
 		for i := range j.verdicts {
 			j.lead.deliver(&j.verdicts[i])
+		}
+		if !p.holdChanging() {
+			j.lead.announce(j.lead.tracker.FlushCancels(p.host.Now()))
 		}
 	}
 }

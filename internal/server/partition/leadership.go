@@ -35,8 +35,9 @@ type leadership struct {
 	// toldOfChores says that the last leader named all the chores that were with workers.
 	toldOfChores bool
 
-	stuck stuck
-	sweep sweep
+	stuck    stuck
+	sweep    sweep
+	lastPage keptPage
 }
 
 func newLeadership(p *Partition, term uint64) *leadership {
@@ -145,15 +146,19 @@ func (l *leadership) tickChores(now time.Duration) {
 	for _, note := range l.tracker.Notes(now) {
 		l.propose(&replica.Request{Command: note})
 	}
-	for _, command := range l.tracker.Flush(now) {
+	l.announce(l.tracker.Flush(now))
+	for _, p := range l.providers {
+		l.queues[p].Tick(now)
+	}
+}
+
+func (l *leadership) announce(announcements []*wire.Command) {
+	for _, command := range announcements {
 		l.host.Send(command, func(reply *wire.Reply) {
 			if l.lead == l {
 				l.tracker.Answered(l.host.Now(), command, reply.Ack)
 			}
 		})
-	}
-	for _, p := range l.providers {
-		l.queues[p].Tick(now)
 	}
 }
 

@@ -106,6 +106,14 @@ func (p *Partition) Save(b *storage.Batch) {
 	p.replica.Start(replica.JobSave, p.tasks.saveStep)
 }
 
+// changed notes a change to a task that will be in the log.
+func (p *Partition) changed(e *entry) {
+	p.tasks.changed(e)
+	if e.task.SaveIsDue() {
+		p.replica.CheckpointSoon()
+	}
+}
+
 // Saved implements replica.Machine.
 func (p *Partition) Saved() {
 	p.tasks.saved()
@@ -182,25 +190,29 @@ func (p *Partition) Serve(q *replica.Request) {
 		}
 	case *v1.Op_PollChores:
 		p.lead.poll(q, op.PollChores)
+	case *v1.Op_Report:
+		p.proposeReport(q, op.Report)
 	default:
 		p.propose(q)
 	}
 }
 
 // propose queues a write behind the others of its task.
-func (p *Partition) propose(q *replica.Request) {
-	p.needTask(q, forWrite)
+func (p *Partition) propose(q *replica.Request) { p.proposeFor(taskKey(q.Command), q) }
+
+func (p *Partition) proposeFor(task ledger.Key, q *replica.Request) {
+	p.needTask(task, q, forWrite)
 	p.replica.Propose(q)
 }
 
 // read is propose for a read.
 func (p *Partition) read(q *replica.Request) {
-	p.needTask(q, forRead)
+	p.needTask(taskKey(q.Command), q, forRead)
 	p.replica.Read(q)
 }
 
-func (p *Partition) needTask(q *replica.Request, why purpose) {
-	q.Task = taskKey(q.Command)
+func (p *Partition) needTask(task ledger.Key, q *replica.Request, why purpose) {
+	q.Task = task
 	absent := q.Task.Name != "" && p.tasks.find(q.Task) == nil
 	if absent && p.loader.want(q.Task, why) {
 		p.replica.Pause(q.Task)
@@ -233,7 +245,7 @@ func (p *Partition) Read(q *replica.Request) {
 	case op.GetRenew() != nil:
 		q.Answer(renewed(p.lead.renew(q.Command.Namespace, op.GetRenew())))
 	default:
-		p.answerRead(q, &wire.Reply{Result: p.tasks.get(taskKey(q.Command)).task.Read(op)})
+		p.answerRead(q, &wire.Reply{Result: p.lead.readTask(taskKey(q.Command), op)})
 	}
 }
 
@@ -285,6 +297,7 @@ func (p *Partition) Tick() {
 	p.tickHold()
 	p.evict()
 	p.loader.schedule()
+	p.lead.dropUnwantedPage()
 	if p.restoring() || p.holdChanging() || p.replay != nil {
 		return
 	}

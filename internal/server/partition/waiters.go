@@ -133,7 +133,8 @@ func (ws *waiters) answered(q *replica.Request) {
 	ws.remove(w)
 }
 
-// changed says that a change to a task is committed.
+// changed says that a change to a task has been judged. It must be called again at the commit, for the
+// requests that were parked in between.
 func (ws *waiters) changed(task ledger.Key) {
 	if t := ws.tasks[task]; t != nil {
 		ws.rescan(t)

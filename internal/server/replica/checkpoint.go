@@ -52,6 +52,9 @@ func (r *Replica) AwaitFlush() func() {
 	return func() { r.durable = saved }
 }
 
+// CheckpointSoon has the next checkpoint begin at the first tick at which none is under way.
+func (r *Replica) CheckpointSoon() { r.checkpointAt = 0 }
+
 func (r *Replica) tickCheckpoint(now time.Duration) {
 	// A newcomer waits for a snapshot that shows it as a member, and so does any follower that is
 	// far behind. If the leader can commit nothing without them, it must checkpoint without its proposals.

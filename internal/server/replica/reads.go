@@ -18,6 +18,7 @@ type reads struct {
 	unconfirmed map[ledger.Key]int // counts the reads above, by task
 	confirmed   taskQueue
 	restUntil   time.Duration // see answerReads
+	charged     time.Duration // see ChargeRead
 }
 
 // A readRound is the reads that one round of heartbeats confirms.
@@ -88,7 +89,13 @@ func (r *Replica) serveReads(states []raft.ReadState) {
 	}
 }
 
-func (r *Replica) readsDue() bool { return r.confirmed.ready() && !r.jobs.underway(JobLead) }
+func (r *Replica) readsDue() bool {
+	return r.confirmed.ready() && !r.jobs.underway(JobLead) && r.host.Now() >= r.restUntil
+}
+
+// restCredit is how much of a longer rest than was due the reads may make up for. A loop with nothing
+// else to do sleeps until its next tick.
+const restCredit = 10 * time.Millisecond
 
 // answerReads works for one slice. A read that waits for its turn only sees a later state, which
 // is as linearizable: this replica has served without a break since it was confirmed.
@@ -96,19 +103,24 @@ func (r *Replica) readsDue() bool { return r.confirmed.ready() && !r.jobs.underw
 // Reads that fill their slice then rest for as long as they ran. Their answers cost the collector and
 // the connections about as much again, and other tasks' packets would queue behind them.
 func (r *Replica) answerReads() {
-	if !r.readsDue() || r.host.Now() < r.restUntil {
+	if !r.readsDue() {
 		return
 	}
-	slice := r.beginSlice()
+	began := r.host.Spent()
+	r.charged = 0
 	for r.readsDue() {
 		r.machine.Read(r.confirmed.pop())
-		if slice.over() {
-			end := r.host.Spent()
-			r.restUntil = r.host.Now() + end + (end - slice.began)
+		ran := r.host.Spent() - began + r.charged
+		if ran >= sliceTime {
+			r.restUntil = max(r.restUntil, r.host.Now()-restCredit) + 2*ran
 			return
 		}
 	}
 }
+
+// ChargeRead is for a Read whose answer will take far longer to send than it took to make. That time
+// counts towards the slice and the rest.
+func (r *Replica) ChargeRead(d time.Duration) { r.charged += d }
 
 func (r *Replica) bounceReads() {
 	r.confirmed.bounce()

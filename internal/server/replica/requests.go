@@ -191,10 +191,24 @@ func (r *Replica) Judge(budget int) int {
 	r.judging = r.beginSlice()
 	for {
 		budget -= r.proposeEntry()
+		r.wakeWaitersIntoRound()
 		r.Flush(false)
 		if budget <= 0 || !r.writesDue() || r.judging.over() {
 			return budget
 		}
+	}
+}
+
+// wakeWaitersIntoRound lets the requests that an entry has freed follow it at once. In the next round,
+// a slot that many wait for would cost two trips through the log each time that it changed hands.
+func (r *Replica) wakeWaitersIntoRound() {
+	if !r.jobs.underway(JobWaiters) {
+		return
+	}
+	before := r.queued.count
+	r.runJob(JobWaiters)
+	if r.queued.ready() {
+		r.due += r.queued.count - before
 	}
 }
 

@@ -1,0 +1,126 @@
+package partition
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/wire"
+)
+
+func (g *group) claiming(a *v1.Attempt, subject string) *v1.ClaimRequest {
+	return &v1.ClaimRequest{Attempt: a, ClaimId: g.unique(), Provider: "hotel", Intent: &v1.Intent{Kind: "room", Subject: subject}}
+}
+
+// book finishes a step of n effects, and returns their tokens.
+func (g *group) book(task string, n int) (tokens []string) {
+	a := g.begin(task, g.unique(), time.Minute)
+	claims := g.sendMany(n, func(int) any { return g.claiming(a, g.unique()) })
+	g.await(claims...)
+	for _, c := range claims {
+		tokens = append(tokens, c.result.GetClaim().Claim.Token)
+	}
+	g.await(g.sendMany(n, func(i int) any { return &v1.CommitRequest{Attempt: a, Token: tokens[i]} })...)
+	g.do(&v1.FinishRequest{Attempt: a})
+	return tokens
+}
+
+func TestANewLeaderReplaysAWideTaskInSteps(t *testing.T) {
+	g := newGroup(t)
+	const attempts = 10 * replayedPerStep
+	g.await(g.sendMany(attempts, func(i int) any { return g.beginning("wide", fmt.Sprint(i), time.Minute) })...)
+	p := g.leader().partition
+	p.Follow()
+	p.Lead(1, nil)
+	for before := 0; !p.lead.replayStep(); before = p.lead.liveAttempts {
+		if began := p.lead.liveAttempts - before; began > replayedPerStep {
+			t.Fatalf("one step began %d leases", began)
+		}
+	}
+	if p.lead.liveAttempts != attempts {
+		t.Errorf("%d attempts have leases", p.lead.liveAttempts)
+	}
+}
+
+func TestAWideTaskIsSavedBeforeItsChangesPileUp(t *testing.T) {
+	g := newGroup(t)
+	g.await(g.sendMany(15_000, func(i int) any { return g.beginning("wide", fmt.Sprint(i), time.Minute) })...)
+	for _, m := range g.members {
+		if saves := m.partition.tasks.saves; saves < 3 {
+			t.Errorf("member %d saved %d times", m.id, saves)
+		}
+	}
+}
+
+func TestTheCancellationsOfACloseWaitForNoTick(t *testing.T) {
+	g := newGroup(t)
+	const effects = 50
+	tokens, leader := g.book("trip", effects), g.leader()
+	closing := &wire.Review_Close{Close: &v1.CloseTaskRequest{Task: "trip", Cancel: true}}
+	leader.replica.Serve(&replica.Request{Command: wire.ForReview(namespace, &wire.Review{Kind: closing})})
+	began := g.now
+	for i := range effects {
+		g.until("a cancellation is offered", func() bool { return len(leader.offers) > i })
+		token := leader.offers[i].Token
+		if len(leader.offers) > i+1 || token != tokens[effects-1-i] {
+			t.Fatalf("cancellation %d is out of turn", i)
+		}
+		settlement := chores.Settlement(&v1.Finding{Task: "trip", Token: token, Outcome: v1.Outcome_OUTCOME_CANCELLED})
+		leader.replica.Serve(&replica.Request{Command: &wire.Command{Namespace: namespace, Kind: &wire.Command_Settlement{Settlement: settlement}}})
+	}
+	if each := (g.now - began) / effects; each > 5*time.Millisecond {
+		t.Errorf("each cancellation took %v", each)
+	}
+}
+
+func TestAFreedSlotReachesItsWaiterInTheSameRound(t *testing.T) {
+	g := newGroup(t)
+	holder := g.begin("trip", "holder", time.Minute)
+	token := g.do(g.claiming(holder, "suite")).GetClaim().Claim.Token
+	claim := g.claiming(g.begin("trip", "waiter", time.Minute), "suite")
+	claim.WaitMs = 60_000
+	waiter := g.send(claim)
+	g.until("it is parked", func() bool { return waiter.Unpark != nil })
+	g.do(&v1.FailRequest{Attempt: holder, Token: token, Declined: true})
+	if !waiter.result.GetClaim().GetGranted() {
+		t.Errorf("when the slot's release is answered, its waiter has %v", waiter.result)
+	}
+}
+
+func TestACrowdThatListsOneTaskSharesAPageUntilTheTaskChanges(t *testing.T) {
+	g := newGroup(t)
+	g.book("trip", leastKeptEffects)
+	crowd := g.sendMany(2000, func(int) any { return &v1.ListEffectsRequest{Task: "trip"} })
+	later := g.send(&v1.ListEffectsRequest{Task: "trip", AfterSeq: 1})
+	g.await(crowd[:2]...)
+	if crowd[0].result.GetListEffects() != crowd[1].result.GetListEffects() {
+		t.Error("the page was made twice")
+	}
+	g.book("trip", 1)
+	last := crowd[len(crowd)-1]
+	if last.answered() {
+		t.Fatal("the crowd was answered without a rest")
+	}
+	g.await(last, later)
+	whole, rest := len(last.result.GetListEffects().Effects), len(later.result.GetListEffects().Effects)
+	if whole != leastKeptEffects+1 || rest != leastKeptEffects {
+		t.Errorf("after one more effect, the list has %d, and %d after the first", whole, rest)
+	}
+	g.run(20 * time.Millisecond)
+	if g.leader().partition.lead.lastPage.page != nil {
+		t.Error("a page is kept that nobody waits for")
+	}
+}
+
+func TestAReportWithOnlyATokenHasItsTaskLoadedBesideTheLoop(t *testing.T) {
+	g := newGroup(t)
+	token := g.book("trip", 1)[0]
+	g.emptyCaches()
+	claim := g.do(&v1.ReportRequest{Token: token, Outcome: v1.Report_REPORT_ENDED}).GetReport().Claim
+	if claim.Task != "trip" || !claim.Ended || g.leader().readsOnLoop > 0 {
+		t.Errorf("%d reads on the loop found %v", g.leader().readsOnLoop, claim)
+	}
+}
