@@ -104,8 +104,7 @@ func (p *process) endJob(which node.Lane) {
 // readerDelay is how long after a read its loop hears of it. So reads end in any order, and a few
 // outlive the leadership that asked for them.
 func (w *world) readerDelay() time.Duration {
-	const lateShare = 0.03
-	if w.chance(lateShare) {
+	if w.lateReads > 0 && w.chance(w.lateReads) {
 		w.count("disk: a read reported late")
 		return w.between(20*ms, 600*ms)
 	}

@@ -20,7 +20,8 @@ type shape struct {
 	logOptions                         storage.Options
 	// Typical times for a packet, a sync, and the loop to notice an event.
 	netTime, diskTime, loopTime time.Duration
-	tiny                        bool // nodes get tiny pages, caches and thresholds
+	tiny                        bool    // nodes get tiny pages, caches and thresholds
+	lateReads                   float64 // the chance that a read beside a loop reports long after it has run
 
 	length      time.Duration
 	faults      []fault
@@ -59,6 +60,7 @@ func drawShape(d dice) shape {
 		agentCrash:  pick(d, 0, 0.03, 0.1),
 		agentPause:  pick(d, 0, 0.03, 0.1),
 		twice:       pick(d, 0, 0.2, 0.6),
+		lateReads:   0.03,
 		declines:    0.1,
 		firmness:    pick(d, 0.1, 0.3),
 		flakiness:   pick(d, 0, 0.1, 0.3),
