@@ -106,6 +106,7 @@ var bugs = append([]bug{
 	}},
 	{"a node that goes on at a level that it does not know", []edit{
 		{"shard/level.go", "return level <= s.Level", "return true"},
+		{"node/control.go", "s.n.Knows(level) })\n\t\treturn\n", "s.n.Knows(level) })\n"},
 	}},
 	{"a follower that puts its own release's lease in a fact", []edit{
 		{"ledger/follow.go", "t.refold(&f, t.env.Observer)", "f.leaseMs = min(f.leaseMs, 2000)\nt.refold(&f, t.env.Observer)"},
@@ -166,4 +167,4 @@ var bugs = append([]bug{
 	{"a tombstone that is lost when it leaves memory", []edit{
 		{"ledger/tombstone.go", "w.Put(t.numberedKey(familyChunk, 0), c.buf)", "w.Delete(t.numberedKey(familyChunk, 0))"},
 	}},
-}, slices.Concat(damageBugs, ruleBugs, tourBugs, stepBugs)...)
+}, slices.Concat(shardBugs, damageBugs, ruleBugs, tourBugs, stepBugs)...)
