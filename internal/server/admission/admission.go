@@ -71,29 +71,23 @@ type Request interface {
 // nothing. The zero value is in no Queue.
 type Ticket struct {
 	chain.Link[Ticket]
-	request Request
-	since   time.Duration // when it began to wait, or was let through
-	window  *window       // set while it is in flight
-	task    *taskQueue    // set while it waits
-	cost    int32
-	stage   Stage
-	lane    lane
+	request   Request
+	since     time.Duration // when it began to wait, or was let through
+	partition *partitionQueue
+	inFlight  bool
+	task      *taskQueue // set while it waits
+	cost      int32
+	stage     Stage
+	lane      lane
 }
 
 // Waiting reports whether the request is still held, so that no leader has seen it.
 func (t *Ticket) Waiting() bool { return t.task != nil }
 
-// A gate is a window, and the requests that wait for room in it.
-type gate struct {
-	window  window
-	waiting fairQueue
-}
-
 // Queue admits the requests of one loop.
 type Queue struct {
 	// Reads and large writes can be slow, and must not take the places of small writes.
 	writes, largeWrites, reads gate
-	unjudged                   int // writes that the leaders have, or about
 
 	away      awayTasks
 	returning fairQueue     // shares the window of writes
@@ -107,38 +101,38 @@ type Queue struct {
 
 // New returns an empty Queue.
 func New() *Queue {
-	return &Queue{
+	q := &Queue{
 		// mostUnjudged is the usual bound on writes. This one holds when the disk or a follower is slow.
-		writes:      gate{window: newWindow(1024, 100*time.Millisecond)},
-		largeWrites: gate{window: newWindow(1<<20/unitBytes, 5*time.Millisecond)},
-		reads:       gate{window: newWindow(128, 10*time.Millisecond)},
+		writes:      newGate(1024, 100*time.Millisecond),
+		largeWrites: newGate(1<<20/unitBytes, 5*time.Millisecond),
+		reads:       newGate(128, 10*time.Millisecond),
 	}
+	q.writes.mostUnjudged = mostUnjudged
+	q.largeWrites.noEqualParts = true
+	return q
 }
 
 // OfferRead reports whether a read may start now. If not, its Start is called later.
-func (q *Queue) OfferRead(t *Ticket, r Request, now time.Duration) bool {
+func (q *Queue) OfferRead(t *Ticket, r Request, partition uint32, now time.Duration) bool {
 	*t = Ticket{request: r, since: now, cost: 1}
-	return q.offer(t, &q.reads, now)
+	return q.offer(t, q.reads.partition(partition), now)
 }
 
 // OfferWrite reports whether a write may start now. If not, its Start or its Shed is called, the
 // latter perhaps at once.
-func (q *Queue) OfferWrite(t *Ticket, r Request, bytes int, now time.Duration) bool {
+func (q *Queue) OfferWrite(t *Ticket, r Request, partition uint32, bytes int, now time.Duration) bool {
 	*t = Ticket{request: r, since: now, cost: int32(1 + bytes/unitBytes)}
 	if bytes > largeBytes {
-		return q.offer(t, &q.largeWrites, now)
+		return q.offer(t, q.largeWrites.partition(partition), now)
 	}
-	return q.offer(t, &q.writes, now)
+	return q.offer(t, q.writes.partition(partition), now)
 }
 
-func (q *Queue) hasRoom(g *gate) bool {
-	return g.window.hasRoom() && (g != &q.writes || q.unjudged < mostUnjudged)
-}
-
-func (q *Queue) offer(t *Ticket, g *gate, now time.Duration) bool {
-	open := g.waiting.len == 0 && q.hasRoom(g)
+func (q *Queue) offer(t *Ticket, p *partitionQueue, now time.Duration) bool {
+	t.partition = p
+	g, open := p.gate, p.waiting.len == 0 && p.hasRoom()
 	if open && q.away.len() == 0 {
-		q.enter(t, g, now)
+		q.enter(t, now)
 		return true
 	}
 	t.stage = t.request.Stage()
@@ -156,22 +150,21 @@ func (q *Queue) offer(t *Ticket, g *gate, now time.Duration) bool {
 	switch {
 	case open:
 		q.noteOpening(t, key)
-		q.enter(t, g, now)
+		q.enter(t, now)
 		return true
-	case t.stage == NewTask && g.waiting.newTaskWait(namespace, key, now) > shedAfter:
+	case t.stage == NewTask && p.waiting.newTaskWait(namespace, key, now) > shedAfter:
 		q.shed(t, key, now)
 	default:
-		g.waiting.push(t, namespace, key)
+		p.wait(t, namespace, key)
 	}
 	return false
 }
 
-func (q *Queue) enter(t *Ticket, g *gate, now time.Duration) {
-	if g == &q.writes {
-		q.unjudged++
+func (q *Queue) enter(t *Ticket, now time.Duration) {
+	if t.partition.gate == &q.writes {
 		q.sinceTurn++
 	}
-	g.window.enter(t, now)
+	t.partition.enter(t, now)
 }
 
 func (q *Queue) noteOpening(t *Ticket, key taskKey) {
@@ -192,44 +185,45 @@ func (q *Queue) shed(t *Ticket, key taskKey, now time.Duration) {
 // Done ends a request's part in the Queue, whether it waits, is in flight or is neither.
 func (q *Queue) Done(t *Ticket) {
 	switch {
-	case t.window != nil:
-		t.window.finish(t)
+	case t.inFlight:
+		t.partition.gate.window.finished.count += int(t.cost)
+		t.partition.leave(t)
 	case t.task != nil:
 		t.task.remove(t)
 	}
 }
 
 // Advance starts the requests that now have room, and sheds those that have waited for too long.
-// unjudged counts the writes that the leaders have been given, and have yet to begin on. It must be
+// unjudged counts the writes that a partition's leader has been given, and has yet to begin on. It must be
 // called whenever they have made progress, and every few milliseconds.
-func (q *Queue) Advance(now time.Duration, unjudged int) {
+func (q *Queue) Advance(now time.Duration, unjudged func(partition uint32) int) {
 	if now >= q.sweepAt {
 		q.sweepAt = now + sweepEvery
 		q.sweep(now)
 	}
-	q.unjudged = min(unjudged, q.writes.window.len) // The overdue do not count.
+	q.writes.recount(unjudged)
 	for _, g := range [...]*gate{&q.writes, &q.largeWrites, &q.reads} {
-		for g.waiting.len > 0 && q.hasRoom(g) {
-			q.start(g.waiting.next(), g, now)
+		for t := g.next(); t != nil; t = g.next() {
+			q.start(t, now)
 		}
 	}
 	for q.returning.len > 0 && q.away.mayOpen() && (q.hasSpareRoom(now) || q.sinceTurn >= returningTurn) {
 		q.away.spend()
 		q.sinceTurn = max(q.sinceTurn-returningTurn, 0) - 1
-		q.start(q.returning.next(), &q.writes, now)
+		q.start(q.returning.next(), now)
 	}
 	q.sinceTurn = min(q.sinceTurn, returningTurn)
 }
 
 func (q *Queue) hasSpareRoom(now time.Duration) bool {
 	freshTasksCome := now-q.freshAt < freshWithin
-	return q.hasRoom(&q.writes) && (q.writes.window.len < spareBelow || !freshTasksCome)
+	return q.writes.hasRoom() && (q.writes.window.len < spareBelow || !freshTasksCome)
 }
 
-func (q *Queue) start(t *Ticket, g *gate, now time.Duration) {
+func (q *Queue) start(t *Ticket, now time.Duration) {
 	q.noteOpening(t, t.task.key)
 	t.task.remove(t)
-	q.enter(t, g, now)
+	q.enter(t, now)
 	t.request.Start()
 }
 
@@ -237,11 +231,15 @@ func (q *Queue) sweep(now time.Duration) {
 	q.away.advance(now)
 	for _, g := range [...]*gate{&q.writes, &q.largeWrites, &q.reads} {
 		g.window.sweep(now)
-		q.shedExpired(&g.waiting, now)
+		for p := range g.turns.All() {
+			q.shedExpired(&p.waiting, now)
+		}
 	}
 	q.shedExpired(&q.returning, now)
-	if q.writes.waiting.longestWait(now) > shedAfter {
-		q.overloaded, q.overloadedAt = true, now
+	for p := range q.writes.turns.All() {
+		if p.waiting.longestWait(now) > shedAfter {
+			q.overloaded, q.overloadedAt = true, now
+		}
 	}
 }
 
@@ -259,7 +257,7 @@ func (q *Queue) shedExpired(waiting *fairQueue, now time.Duration) {
 // Len counts the requests that wait or are in flight.
 func (q *Queue) Len() (n int) {
 	for _, g := range [...]*gate{&q.writes, &q.largeWrites, &q.reads} {
-		n += g.waiting.len + g.window.len
+		n += g.len()
 	}
 	return n + q.returning.len
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -33,6 +34,37 @@ func TestBystandersDoNotWaitBehindABacklog(t *testing.T) {
 			}
 			if idle := m.busyUntil < m.now; idle {
 				t.Error("the leaders were left idle")
+			}
+		})
+	}
+}
+
+func TestAPartitionThatCannotCommitDelaysNoOther(t *testing.T) {
+	for name, stuck := range map[string]request{
+		"writes in its log":     {hangs: true},
+		"writes before its log": {hangs: true, unjudged: true},
+		"new tasks":             {hangs: true, stage: NewTask},
+		"reads":                 {hangs: true, read: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel()
+			m.every(50*us, 3*time.Second, func(i int) {
+				stuck.partition, stuck.task = 1, fmt.Sprint("stuck", i)
+				m.send(stuck)
+			})
+			var worst time.Duration
+			asked, answered := 0, 0
+			m.every(50*us, 2*time.Second, func(i int) {
+				began := m.now
+				asked++
+				m.send(request{partition: uint32(2 + i%4), task: fmt.Sprint(i), stage: NewTask, read: stuck.read, done: func() {
+					answered++
+					worst = max(worst, m.now-began)
+				}})
+			})
+			m.run(2*time.Second + 10*ms)
+			if answered != asked || worst > 2*m.roundTrip {
+				t.Errorf("the other partitions answered %d of %d, and took up to %v", answered, asked, worst)
 			}
 		})
 	}
@@ -184,7 +216,7 @@ func TestRequestsThatDoNotFinishGiveTheirPlacesUp(t *testing.T) {
 		m.run(ms)
 		for range m.queue.writes.window.least {
 			m.send(stays)
-			m.queue.Advance(m.now, 0)
+			m.queue.Advance(m.now, noneUnjudged)
 		}
 		next := m.send(request{task: "next"})
 		if next.started {
@@ -203,7 +235,7 @@ func TestRequestsThatAreGivenUpLeaveNothingBehind(t *testing.T) {
 	m.every(5*us, 100*ms, func(int) {
 		r := m.send(request{
 			namespace: fmt.Sprint(dice.IntN(5)), task: fmt.Sprint(dice.IntN(1000)),
-			stage: Stage(dice.IntN(4)), read: dice.IntN(10) == 0, bytes: dice.IntN(20) / 19 * 2 * largeBytes,
+			partition: dice.Uint32N(3), stage: Stage(dice.IntN(4)), read: dice.IntN(10) == 0, bytes: dice.IntN(20) / 19 * 2 * largeBytes,
 		})
 		m.after(time.Duration(dice.IntN(50))*ms, func() {
 			if r.ticket.Waiting() && dice.IntN(2) == 0 {
@@ -219,20 +251,26 @@ func TestRequestsThatAreGivenUpLeaveNothingBehind(t *testing.T) {
 		t.Errorf("%d of %d abandoned requests started, and %d of %d others finished", countStarted(abandoned), len(abandoned), m.finished, len(kept))
 	}
 	q := m.queue
-	if q.Len() > 0 || len(q.writes.waiting.byName)+len(q.largeWrites.waiting.byName)+len(q.reads.waiting.byName) > 0 {
-		t.Errorf("%d requests, or their namespaces, are left", q.Len())
+	left := q.Len() + q.writes.busy + q.largeWrites.busy + q.reads.busy
+	for _, p := range slices.Concat(q.writes.partitions, q.largeWrites.partitions, q.reads.partitions) {
+		left += len(p.waiting.byName) + p.cost
+	}
+	if left > 0 {
+		t.Errorf("%d requests, or their namespaces or costs, are left", q.Len())
 	}
 }
+
+func noneUnjudged(uint32) int { return 0 }
 
 // calmRequest panics if it is asked anything, since each question costs a lookup of its task.
 type calmRequest struct{ Request }
 
 func calmWrite(q *Queue, t *Ticket, r Request, now time.Duration) {
-	if !q.OfferWrite(t, r, 800, now) {
+	if !q.OfferWrite(t, r, 0, 800, now) {
 		panic("a calm queue held a write")
 	}
 	q.Done(t)
-	q.Advance(now, 0)
+	q.Advance(now, noneUnjudged)
 }
 
 func TestACalmQueueAllocatesNothingAndAsksNothing(t *testing.T) {

@@ -22,13 +22,13 @@ type model struct {
 
 	perUnit, roundTrip time.Duration
 	busyUntil          time.Duration
-	unjudged           int
+	unjudged           map[uint32]int
 	finished, shed     int
 }
 
 // newModel's leaders can do 40,000 small requests a second.
 func newModel() *model {
-	m := &model{queue: New(), perUnit: 25 * us, roundTrip: ms}
+	m := &model{queue: New(), unjudged: map[uint32]int{}, perUnit: 25 * us, roundTrip: ms}
 	m.every(ms, time.Hour, func(int) {})
 	return m
 }
@@ -81,17 +81,19 @@ func (m *model) run(d time.Duration) {
 		e := heap.Pop(&m.events).(event)
 		m.now = e.at
 		e.do()
-		m.queue.Advance(m.now, m.unjudged)
+		m.queue.Advance(m.now, func(partition uint32) int { return m.unjudged[partition] })
 	}
 }
 
 // A request comes back when it is told to, as an SDK's does.
 type request struct {
 	namespace, task string
+	partition       uint32
 	stage           Stage
 	bytes           int
 	read            bool
 	parks, hangs    bool // once it has started
+	unjudged        bool // for as long as it hangs
 	done            func()
 
 	model   *model
@@ -108,7 +110,7 @@ func (m *model) send(r request) *request {
 
 func (r *request) offer() {
 	q, now := r.model.queue, r.model.now
-	if r.read && q.OfferRead(&r.ticket, r, now) || !r.read && q.OfferWrite(&r.ticket, r, r.bytes, now) {
+	if r.read && q.OfferRead(&r.ticket, r, r.partition, now) || !r.read && q.OfferWrite(&r.ticket, r, r.partition, r.bytes, now) {
 		r.Start()
 	}
 }
@@ -126,13 +128,16 @@ func (r *request) Shed(retryAfter time.Duration) {
 func (r *request) Start() {
 	m := r.model
 	r.started = true
+	if r.hangs && r.unjudged {
+		m.unjudged[r.partition]++
+	}
 	if r.parks || r.hangs {
 		return
 	}
 	m.busyUntil = max(m.busyUntil, m.now) + time.Duration(1+r.bytes/unitBytes)*m.perUnit
 	if !r.read {
-		m.unjudged++
-		m.after(m.busyUntil-m.now, func() { m.unjudged-- })
+		m.unjudged[r.partition]++
+		m.after(m.busyUntil-m.now, func() { m.unjudged[r.partition]-- })
 	}
 	m.after(m.busyUntil-m.now+m.roundTrip, func() {
 		m.queue.Done(&r.ticket)

@@ -6,8 +6,7 @@ import (
 	"intentledger/internal/server/chain"
 )
 
-// A request that has been in flight this long gives its place up. Otherwise one partition that
-// cannot commit would fill the window, and stop the others.
+// A request that has been in flight this long gives its place up, so that a few that hang cannot stop the rest.
 const overdueAfter = 500 * time.Millisecond
 
 // A window bounds the cost of the requests in flight: to what finishes within span at the present
@@ -22,30 +21,18 @@ type window struct {
 	finished  meter // of cost
 }
 
-func newWindow(least int, span time.Duration) window {
-	return window{least: least, span: span, limit: least}
-}
-
-// hasRoom ignores the size of the next request, so that none is too large to be served.
-func (w *window) hasRoom() bool { return w.cost < w.limit }
-
 func (w *window) enter(t *Ticket, now time.Duration) {
-	t.window, t.since = w, now
+	t.inFlight, t.since = true, now
 	w.inFlight.Push(t)
 	w.len++
 	w.cost += int(t.cost)
 }
 
 func (w *window) leave(t *Ticket) {
-	t.window = nil
+	t.inFlight = false
 	w.inFlight.Remove(t)
 	w.len--
 	w.cost -= int(t.cost)
-}
-
-func (w *window) finish(t *Ticket) {
-	w.finished.count += int(t.cost)
-	w.leave(t)
 }
 
 // sweep follows the rate, and frees the places of requests that are parked or overdue.
@@ -59,6 +46,6 @@ func (w *window) sweep(now time.Duration) {
 		}
 	}
 	for _, t := range staying {
-		w.leave(t)
+		t.partition.leave(t)
 	}
 }

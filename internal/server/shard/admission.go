@@ -23,19 +23,19 @@ func (s *Shard) admit(c *Call) bool {
 	request, access := (*admitted)(c), ledger.OperationOf(c.Command.Request()).Access
 	switch {
 	case access == ledger.Reads:
-		return s.admission.OfferRead(&c.ticket, request, s.clock.Now)
+		return s.admission.OfferRead(&c.ticket, request, c.group.id, s.clock.Now)
 	case access != ledger.Writes && c.Command.GetSettlement() == nil:
 		return true // Leases, the handing out of chores and the cluster's own affairs go on under any load.
 	case s.memoryShort(c.group) && request.Stage() == admission.NewTask:
 		request.refuse("a node is short of memory, so no new tasks begin for now", memoryRetryAfter)
 		return false
 	}
-	return s.admission.OfferWrite(&c.ticket, request, c.Command.SizeVT(), s.clock.Now)
+	return s.admission.OfferWrite(&c.ticket, request, c.group.id, c.Command.SizeVT(), s.clock.Now)
 }
 
 // admitWaiting runs at the end of each pass.
 func (s *Shard) admitWaiting() {
-	s.admission.Advance(s.clock.Now, s.gathered())
+	s.admission.Advance(s.clock.Now, s.unjudged)
 	overloaded := s.admission.Overloaded(s.clock.Now)
 	switch {
 	case overloaded && !s.wasOverloaded:
@@ -44,6 +44,13 @@ func (s *Shard) admitWaiting() {
 		s.Log.Info("no longer overloaded")
 	}
 	s.wasOverloaded = overloaded
+}
+
+func (s *Shard) unjudged(group uint32) int {
+	if r := s.groups[group].replica; r != nil {
+		return r.Gathered()
+	}
+	return 0
 }
 
 // memoryShort asks every node that holds a group, since followers keep its live tasks in memory too.
