@@ -20,11 +20,13 @@ import (
 // A group is three real replicas of one partition on one goroutine. No test here reads a clock:
 // judging, answering and reading the store are charged a fixed time, so a pass's length is a count.
 type group struct {
-	t       *testing.T
-	now     time.Duration
-	paused  time.Duration // in all
-	members []*member
-	serial  int
+	t      *testing.T
+	now    time.Duration
+	paused time.Duration // in all
+
+	overloaded bool
+	members    []*member
+	serial     int
 }
 
 const (
@@ -326,6 +328,8 @@ func (h partitionHost) Send(command *wire.Command, done func(*wire.Reply)) {
 	ack := &wire.AnnouncementAck{RoomBytes: []uint32{4096, 4096, 4096, 4096}, IntervalMs: 1000}
 	m.inbox = append(m.inbox, func() { done(&wire.Reply{Ack: ack}) })
 }
+
+func (h partitionHost) Overloaded() bool { return h.member.overloaded }
 
 func (h partitionHost) LeaseExpired() { h.member.spent += workTime }
 

@@ -147,13 +147,27 @@ func (l *leadership) checkNextLease(now time.Duration) (done bool) {
 		return false
 	}
 	end := held.end(l.pausedInAll(), l.resumedAt)
-	if end <= now {
+	switch {
+	case end > now:
+		l.noteHangingCalls(&held.entry.task, held.step)
+		l.watchLease(held, end)
+	case l.mayOverrun(held, now-end):
+		l.watchLease(held, now+checkOverrunEvery)
+	default:
 		l.expire(held)
-		return false
 	}
-	l.noteHangingCalls(&held.entry.task, held.step)
-	l.watchLease(held, end)
 	return false
+}
+
+const (
+	longestOverrun    = 30 * time.Second
+	checkOverrunEvery = 200 * time.Millisecond
+)
+
+// mayOverrun spares a lease that has run out under overload, unless a request waits on its task. The
+// surge may have held up its grant or its renewals, and to fence it would add retries and checks.
+func (l *leadership) mayOverrun(held *lease, by time.Duration) bool {
+	return by < longestOverrun && l.host.Overloaded() && !l.waiters.has(held.entry.task.Key())
 }
 
 func (l *leadership) expire(held *lease) {

@@ -61,6 +61,33 @@ func TestALongPauseGivesALeaseAFullTerm(t *testing.T) {
 	}
 }
 
+func TestALeaseThatNobodyWaitsForOverrunsUnderOverload(t *testing.T) {
+	for name, end := range map[string]func(g *group){
+		"the overload ends": func(g *group) { g.overloaded = false },
+		"it lasts too long": func(g *group) { g.run(longestOverrun - testLease) },
+		"a retry waits": func(g *group) {
+			retry := g.beginning("dead", "s", time.Minute)
+			retry.WaitMs = 1000
+			g.do(retry)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t)
+			g.overloaded = true
+			late, dead := g.begin("late", "s", testLease), g.begin("dead", "s", testLease)
+			g.run(2 * testLease)
+			if !g.renews(late) {
+				t.Fatal("an attempt whose renewal came late is fenced")
+			}
+			end(g)
+			g.run(2 * checkOverrunEvery)
+			if g.renews(dead) {
+				t.Fatal("the dead attempt is not fenced")
+			}
+		})
+	}
+}
+
 func TestLeasesThatEndTogetherExpireInSlices(t *testing.T) {
 	g := newGroup(t)
 	begun := g.sendMany(1000, func(i int) any { return g.beginning(fmt.Sprint(i), "s", testLease) })

@@ -33,6 +33,8 @@ type Host interface {
 	IdleBytes(more int) int
 	// LeaseExpired reports that a lease ran out at this leader.
 	LeaseExpired()
+	// Overloaded reports whether the partition's loop has lately had more work than it could take.
+	Overloaded() bool
 	// Level is the cluster's.
 	Level() uint32
 	// MadeForRestore reports whether the cluster began as the target of a restore.

@@ -53,6 +53,11 @@ func (s *Shard) unjudged(group uint32) int {
 	return 0
 }
 
+// Overloaded outlasts the shedding, since clients then still have a backlog of answers to read.
+func (h partitionHost) Overloaded() bool {
+	return h.s.admission.OverloadedWithin(2*time.Second, h.s.clock.Now)
+}
+
 // memoryShort asks every node that holds a group, since followers keep its live tasks in memory too.
 func (s *Shard) memoryShort(g *group) bool {
 	return s.Node.Condition().MemoryShort || slices.ContainsFunc(s.dir.Placements[g.id].Target, func(id uint64) bool {
