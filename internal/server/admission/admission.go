@@ -138,6 +138,9 @@ func (q *Queue) offer(t *Ticket, p *partitionQueue, now time.Duration) bool {
 	t.stage = t.request.Stage()
 	namespace, task := t.request.Owner()
 	key := taskKey(xxhash.Sum64String(task) + 31*xxhash.Sum64String(namespace))
+	if g == &q.writes && p.waiting.othersWait(namespace) {
+		g.window.tighten(now)
+	}
 	if t.stage == NewTask && g == &q.writes && q.away.mustYield(key) {
 		q.returning.push(t, namespace, key)
 		return false
@@ -180,6 +183,13 @@ func (q *Queue) shed(t *Ticket, key taskKey, now time.Duration) {
 		retryAfter = q.away.send(key, now)
 	}
 	t.request.Shed(retryAfter)
+}
+
+// Landed says that a request was answered by way of a majority. It comes before Done.
+func (q *Queue) Landed(t *Ticket, now time.Duration) {
+	if t.inFlight {
+		t.partition.gate.window.landed(now - t.since)
+	}
 }
 
 // Done ends a request's part in the Queue, whether it waits, is in flight or is neither.

@@ -109,6 +109,21 @@ func TestTheWindowGrowsToKeepFarReplicasBusy(t *testing.T) {
 	}
 }
 
+func TestALightNamespaceShortensTheQueueAtTheLeadersAndLeavesThemBusy(t *testing.T) {
+	for _, roundTrip := range []time.Duration{ms, 30 * ms} {
+		m := newModel()
+		m.roundTrip, m.queuesAfterJudging = roundTrip, true
+		m.callers(10_000, func(i int) request { return request{namespace: "noisy", task: fmt.Sprint(i)} })
+		m.bystanders("quiet", 2*time.Second)
+		before, began := m.finished, m.now
+		worst := m.bystanders("quiet", 500*ms)
+		used := 100 * time.Duration(m.finished-before) * m.perUnit / (m.now - began)
+		if used < 95 || worst > 4*(roundTrip*3/2+2*tightSlack) {
+			t.Errorf("with a round trip of %v, %d%% of the capacity is used, and four writes take %v", roundTrip, used, worst)
+		}
+	}
+}
+
 func TestASurgeLosesNoThroughputAndIsOverWhenItEnds(t *testing.T) {
 	const writes, surge = 15, 5 * time.Second
 	m := newModel()

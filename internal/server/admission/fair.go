@@ -164,6 +164,9 @@ func (n *namespaceQueue) first(l lane) *Ticket {
 	return nil
 }
 
+// othersWait reports whether requests wait, and none of them is this namespace's.
+func (f *fairQueue) othersWait(namespace string) bool { return f.len > 0 && f.byName[namespace] == nil }
+
 // newTaskWait is the wait so far of the oldest new task that this one would queue behind.
 func (f *fairQueue) newTaskWait(namespace string, key taskKey, now time.Duration) time.Duration {
 	n := f.byName[namespace]

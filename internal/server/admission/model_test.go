@@ -21,6 +21,8 @@ type model struct {
 	scheduled int
 
 	perUnit, roundTrip time.Duration
+	// queuesAfterJudging puts the queue where the leaders do not count it, as at a disk or a follower.
+	queuesAfterJudging bool
 	busyUntil          time.Duration
 	unjudged           map[uint32]int
 	finished, shed     int
@@ -135,11 +137,12 @@ func (r *request) Start() {
 		return
 	}
 	m.busyUntil = max(m.busyUntil, m.now) + time.Duration(1+r.bytes/unitBytes)*m.perUnit
-	if !r.read {
+	if !r.read && !m.queuesAfterJudging {
 		m.unjudged[r.partition]++
 		m.after(m.busyUntil-m.now, func() { m.unjudged[r.partition]-- })
 	}
 	m.after(m.busyUntil-m.now+m.roundTrip, func() {
+		m.queue.Landed(&r.ticket, m.now)
 		m.queue.Done(&r.ticket)
 		m.finished++
 		if r.done != nil {

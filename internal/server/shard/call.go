@@ -90,6 +90,9 @@ func (s *Shard) abandon(c *Call) {
 // sends that node elsewhere.
 func (c *Call) Finish(reply *wire.Reply) {
 	c.finished = true
+	if reply != nil && reply.Result.GetError() == nil {
+		c.shard.admission.Landed(&c.ticket, c.shard.clock.Now)
+	}
 	c.shard.admission.Done(&c.ticket)
 	// A refusal must leave no trace, and the client never sent a repeat. So once another copy
 	// may land, only the answer of a copy that took effect is the truth.
