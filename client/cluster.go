@@ -25,7 +25,7 @@ type cluster struct {
 
 	mu      sync.Mutex
 	nodes   map[string]*node // By HOST:PORT.
-	changed chan struct{}    // Closed and replaced when a dial ends or a link breaks.
+	changed chan struct{}    // Closed and replaced when a dial ends, or a link breaks or is taken back.
 }
 
 func newCluster(open context.Context, d *dialer, seeds []string) *cluster {
@@ -115,8 +115,21 @@ func (c *cluster) record(n *node, l *link, failure error) {
 	defer c.mu.Unlock()
 	n.link.Store(l)
 	n.failure = failure
+	c.announce()
+}
+
+// announce needs c.mu.
+func (c *cluster) announce() {
 	close(c.changed)
 	c.changed = make(chan struct{})
+}
+
+// takeBack uses a link again that was set aside.
+func (c *cluster) takeBack(l *link) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l.aside.Store(false)
+	c.announce()
 }
 
 // install takes a node's answer to GetRoutes, and reports whether the node belongs to the
@@ -154,12 +167,12 @@ func (c *cluster) retire(n *node) bool {
 	return true
 }
 
-// links appends the links that are up.
+// links appends the links that are connected.
 func (c *cluster) links(links []*link) []*link {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, n := range c.nodes {
-		if l := n.up(); l != nil {
+		if l := n.connected(); l != nil {
 			links = append(links, l)
 		}
 	}

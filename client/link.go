@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
@@ -38,13 +39,16 @@ type link struct {
 	heard   atomic.Bool  // Bytes have arrived since the last tick.
 	grace   atomic.Int32 // Ticks for which silence is excused.
 	probing atomic.Bool
-	silent  int // Ticks; the watchdog's own.
+	aside   atomic.Bool // It has gone silent, and gets no operations until it speaks.
+	silent  int         // Ticks; the watchdog's own.
 }
 
 // carrier is the part of a link that differs between transports.
 type carrier interface {
 	start()
-	// exchange returns an error only if ctx has ended or the link has failed.
+	// recall ends the wait of every operation and keeps the connection, or reports that it cannot.
+	recall() bool
+	// exchange returns an error only if ctx has ended, or the link has failed or been set aside.
 	exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result, error)
 }
 
@@ -84,6 +88,18 @@ func failed(e *Error) *v1.Result {
 	return &v1.Result{Response: &v1.Result_Error{Error: wire}}
 }
 
+// lost is why an operation has no result: the link has failed, or was set aside.
+func (l *link) lost() error {
+	if l.ctx.Err() != nil {
+		return context.Cause(l.ctx)
+	}
+	return l.silence()
+}
+
+func (l *link) silence() error {
+	return unreachable(l.node.addr, "no answer for "+l.node.cluster.dialer.silence.String())
+}
+
 // broke fails the link because of a transport error.
 func (l *link) broke(err error) { l.fail(classify(l.node.addr, err)) }
 
@@ -112,6 +128,10 @@ func (l *link) Do(req *http.Request) (*http.Response, error) {
 	res, err := l.http.RoundTrip(req)
 	if err != nil {
 		return nil, err
+	}
+	if res.StatusCode == http.StatusBadRequest && strings.HasPrefix(res.Header.Get("Content-Type"), "text/plain") {
+		// net/http says so to a client that stalls in the middle of its headers. The ledger has seen nothing.
+		return nil, errors.Join(errors.New("the request did not arrive whole"), res.Body.Close())
 	}
 	conn, upgraded := res.Body.(io.Writer)
 	res.Body = &heardBody{res.Body, &l.heard}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,8 +36,16 @@ type node struct {
 	failure error // Why there is no link; nil during the first dial.
 }
 
-// up returns the node's link, or nil.
+// up returns the node's link if it takes operations, or nil.
 func (n *node) up() *link {
+	if l := n.connected(); l != nil && l.inUse() {
+		return l
+	}
+	return nil
+}
+
+// connected returns the node's link even if that is set aside, or nil.
+func (n *node) connected() *link {
 	if l := n.link.Load(); l != nil && l.ctx.Err() == nil {
 		return l
 	}
@@ -115,7 +124,7 @@ func (c *cluster) rest(least, most time.Time) bool {
 	over := time.After(time.Until(most))
 	for {
 		changed, _ := c.trouble() // Taken before the look, so no change is missed.
-		if len(c.links(nil)) == 0 {
+		if !slices.ContainsFunc(c.links(nil), (*link).inUse) {
 			return true
 		}
 		select {

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -26,6 +28,13 @@ const (
 	// unanswered, renewals go round them on connections of their own.
 	crowdedOps = 2048
 
+	// Operations of over largeBytes take turns for largeWindow bytes, so that renewals never queue
+	// behind much, and a node is not sent what it could only refuse. One that has had no answer
+	// for largeHeldFor is probably parked, and gives its place up.
+	largeBytes   = 32 << 10
+	largeWindow  = 2 << 20
+	largeHeldFor = 500 * time.Millisecond
+
 	// Field numbers in ExchangeRequest and Op.
 	fieldOps, fieldAbandon, fieldID = 1, 2, 1
 )
@@ -38,6 +47,7 @@ type stream struct {
 	link      *link
 	bypass    *unary
 	bypassing atomic.Int32
+	large     *semaphore.Weighted
 	wake      chan struct{}
 
 	mu      sync.Mutex
@@ -53,7 +63,7 @@ type frame []byte
 
 // call is one caller's place to wait.
 type call struct {
-	done    chan *v1.Result // nil if the link failed.
+	done    chan *v1.Result // nil if the link failed, or was set aside.
 	scratch []byte
 }
 
@@ -63,7 +73,10 @@ var (
 )
 
 func newStream(l *link) *stream {
-	return &stream{link: l, bypass: newUnary(l), wake: make(chan struct{}, 1), waiting: map[uint64]*call{}}
+	return &stream{
+		link: l, bypass: newUnary(l), large: semaphore.NewWeighted(largeWindow),
+		wake: make(chan struct{}, 1), waiting: map[uint64]*call{},
+	}
 }
 
 func (s *stream) start() {
@@ -102,6 +115,18 @@ func (s *stream) exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result,
 			return res, nil
 		}
 	}
+	if size > largeBytes && op.GetRenew() == nil {
+		place := int64(min(size, largeWindow))
+		if err := s.large.Acquire(ctx, place); err != nil {
+			return nil, err
+		}
+		giveUpPlace := sync.OnceFunc(func() { s.large.Release(place) })
+		defer giveUpPlace()
+		defer time.AfterFunc(largeHeldFor, giveUpPlace).Stop()
+	}
+	if !s.link.inUse() {
+		return nil, s.link.lost()
+	}
 	c := calls.Get().(*call)
 	defer calls.Put(c)
 	body := slices.Grow(c.scratch[:0], size)[:size]
@@ -127,7 +152,7 @@ func (s *stream) exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result,
 		res = <-c.done
 	}
 	if res == nil {
-		return nil, context.Cause(s.link.ctx)
+		return nil, s.link.lost()
 	}
 	return res, nil
 }
@@ -135,7 +160,7 @@ func (s *stream) exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result,
 func (s *stream) enqueue(c *call, body []byte) (id uint64, full bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.waiting == nil {
+	if s.waiting == nil || s.link.aside.Load() {
 		c.done <- nil
 		return 0, false
 	}
@@ -160,10 +185,25 @@ func (s *stream) abandon(id uint64) bool {
 	if s.waiting[id] == nil {
 		return false
 	}
+	s.forget(id)
+	return true
+}
+
+func (s *stream) recall() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, c := range s.waiting {
+		s.forget(id)
+		c.done <- nil
+	}
+	return true
+}
+
+// forget needs s.mu.
+func (s *stream) forget(id uint64) {
 	delete(s.waiting, id)
 	f := s.frameFor(protowire.SizeVarint(id))
 	*f = protowire.AppendVarint(protowire.AppendTag(*f, fieldAbandon, protowire.VarintType), id)
-	return true
 }
 
 // frameFor returns the frame to which an item of this size must be added. It needs s.mu.

@@ -22,6 +22,8 @@ func newUnary(l *link) *unary { return &unary{l, ledgerv1connect.NewLedgerClient
 
 func (u *unary) start() {}
 
+func (u *unary) recall() bool { return false }
+
 // exchange ends with the link because the link closes its connections.
 func (u *unary) exchange(ctx context.Context, op *v1.Op, _ int) (*v1.Result, error) {
 	res, err := u.call(ctx, op)

@@ -11,12 +11,14 @@ const (
 	// heartbeat is the longest that a node leaves a stream silent while it owes answers.
 	heartbeat = 100 * time.Millisecond
 	watchTick = 20 * time.Millisecond
+	// asideFor is how long a silent link is kept, in case its node is only slow.
+	asideFor = 3 * time.Second
 	// Results keep the leader hints fresh; the periodic refresh is for changes of membership.
 	refreshEvery      = 10 * time.Second
 	earlyRefreshEvery = time.Second
 )
 
-// watch fails the links that have gone silent, and refreshes the routes.
+// watch leaves the links that have gone silent, and refreshes the routes.
 //
 // Silence is counted in ticks, not read off the clock. A pause of this process, however
 // long, is one tick. Each tick also goes to the back of the run queue, where the
@@ -35,14 +37,14 @@ func (c *cluster) watch() {
 		runtime.Gosched()
 		links = c.links(links[:0])
 		for _, l := range links {
-			l.judge(limit)
+			l.judge(limit, links)
 		}
 		age := time.Since(refreshed)
 		if len(links) > 0 && (age >= refreshEvery || age >= earlyRefreshEvery && c.table.Load().stale.Swap(false)) {
 			links[rand.N(len(links))].probeSoon()
 			refreshed = time.Now()
 		}
-		if !slices.ContainsFunc(links, func(l *link) bool { return l.owed.Load() > 0 }) {
+		if !slices.ContainsFunc(links, func(l *link) bool { return l.owed.Load() > 0 || l.aside.Load() }) {
 			c.doze(timer)
 		}
 	}
@@ -68,7 +70,11 @@ func nudge(signal chan<- struct{}) {
 
 // judge runs once a tick. Ticks with nothing owed neither count nor clear the count, so a
 // dead node is noticed even if every caller gives up sooner than the limit.
-func (l *link) judge(limit int) {
+func (l *link) judge(limit int, all []*link) {
+	if l.aside.Load() {
+		l.judgeAside(limit)
+		return
+	}
 	excused := l.grace.Load() > 0
 	if excused {
 		l.grace.Add(-1)
@@ -80,9 +86,33 @@ func (l *link) judge(limit int) {
 		l.silent++
 	}
 	if l.silent >= limit {
-		l.fail(unreachable(l.node.addr, "no answer for "+l.node.cluster.dialer.silence.String()))
+		l.leave(all)
 	} else if !l.namesLeader && l.silent >= int(heartbeat/watchTick) {
 		l.probeSoon() // Unary calls have no heartbeat, so ask for one.
+	}
+}
+
+func (l *link) inUse() bool { return l.ctx.Err() == nil && !l.aside.Load() }
+
+// leave sends a silent link's operations elsewhere. Its connection is kept, since a fleet that
+// redials would finish a slow node off. The last link is closed, though: its address may be a
+// load balancer's, and lead to another node next time.
+func (l *link) leave(all []*link) {
+	l.aside.Store(true)
+	if !slices.ContainsFunc(all, (*link).inUse) || !l.carrier.recall() {
+		l.fail(l.silence())
+	}
+}
+
+// judgeAside relies on the node to answer the operations that were recalled.
+func (l *link) judgeAside(limit int) {
+	l.silent++
+	switch {
+	case l.heard.Swap(false):
+		l.silent = 0
+		l.node.cluster.takeBack(l)
+	case l.silent >= limit+int(asideFor/watchTick):
+		l.fail(l.silence())
 	}
 }
 
