@@ -19,6 +19,11 @@ const (
 	unitBytes = 4 << 10
 	// Larger writes have a window of their own. In a shared one, each would shut out hundreds of small ones.
 	largeBytes = 32 << 10
+	// At full speed they would keep the cores and the disk busy, and make each small write ten times slower.
+	largeBytesPerS = 28 << 20
+
+	// mostAhead writes of namespaces that have no backlog may be in flight, besides those that had room.
+	mostAhead = 32
 
 	// mostUnjudged writes wait at the leaders for their turn, which is enough for full batches.
 	mostUnjudged = 256
@@ -71,14 +76,14 @@ type Request interface {
 // nothing. The zero value is in no Queue.
 type Ticket struct {
 	chain.Link[Ticket]
-	request   Request
-	since     time.Duration // when it began to wait, or was let through
-	partition *partitionQueue
-	inFlight  bool
-	task      *taskQueue // set while it waits
-	cost      int32
-	stage     Stage
-	lane      lane
+	request             Request
+	since               time.Duration // when it began to wait, or was let through
+	partition           *partitionQueue
+	inFlight, wentAhead bool
+	task                *taskQueue // set while it waits
+	cost                int32
+	stage               Stage
+	lane                lane
 }
 
 // Waiting reports whether the request is still held, so that no leader has seen it.
@@ -108,7 +113,7 @@ func New() *Queue {
 		reads:       newGate(128, 10*time.Millisecond),
 	}
 	q.writes.mostUnjudged = mostUnjudged
-	q.largeWrites.noEqualParts = true
+	q.largeWrites.perUnit = time.Second * unitBytes / largeBytesPerS
 	return q
 }
 
@@ -138,9 +143,6 @@ func (q *Queue) offer(t *Ticket, p *partitionQueue, now time.Duration) bool {
 	t.stage = t.request.Stage()
 	namespace, task := t.request.Owner()
 	key := taskKey(xxhash.Sum64String(task) + 31*xxhash.Sum64String(namespace))
-	if g == &q.writes && p.waiting.othersWait(namespace) {
-		g.window.tighten(now)
-	}
 	if t.stage == NewTask && g == &q.writes && q.away.mustYield(key) {
 		q.returning.push(t, namespace, key)
 		return false
@@ -149,6 +151,10 @@ func (q *Queue) offer(t *Ticket, p *partitionQueue, now time.Duration) bool {
 		q.freshAt = now
 	} else if g != &q.reads {
 		q.away.earn(1)
+	}
+	if g == &q.writes && p.waiting.othersWait(namespace) {
+		g.window.tighten(now)
+		open = g.letAhead(t)
 	}
 	switch {
 	case open:
@@ -213,6 +219,7 @@ func (q *Queue) Advance(now time.Duration, unjudged func(partition uint32) int) 
 	}
 	q.writes.recount(unjudged)
 	for _, g := range [...]*gate{&q.writes, &q.largeWrites, &q.reads} {
+		g.charge(0, now)
 		for t := g.next(); t != nil; t = g.next() {
 			q.start(t, now)
 		}

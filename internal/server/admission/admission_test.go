@@ -32,7 +32,12 @@ func TestBystandersDoNotWaitBehindABacklog(t *testing.T) {
 			if worst > 50*ms {
 				t.Errorf("four writes in a row took %v", worst)
 			}
-			if idle := m.busyUntil < m.now; idle {
+			const bystandersWrites, largeInTime = 400 * 4, 2 * largeBytesPerS >> 20
+			isLarge, largeDone := backlog.of(0).bytes > largeBytes, m.finished-bystandersWrites
+			switch {
+			case isLarge && (largeDone < largeInTime || largeDone > largeInTime*11/10):
+				t.Errorf("%d MiB passed, and the rate allows %d", largeDone, largeInTime)
+			case !isLarge && m.busyUntil < m.now:
 				t.Error("the leaders were left idle")
 			}
 		})

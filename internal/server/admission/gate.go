@@ -13,14 +13,17 @@ import (
 // so the others may each have an equal part of the bounds on top of that.
 type gate struct {
 	window window
-	// noEqualParts is for a window that a single request can fill.
-	noEqualParts bool
+	// perUnit is set at a gate that also bounds its rate. Its partitions get nothing on top.
+	perUnit   time.Duration
+	restUntil time.Duration
+	resting   bool
 	// unjudged counts the requests that the leaders have, or about, and have yet to begin on.
 	unjudged, mostUnjudged int
 
 	partitions []*partitionQueue // by number, and nil until it has had a request
 	turns      chain.List[partitionQueue, *partitionQueue]
 	busy       int // partitions with a request in flight
+	ahead      int // requests in flight that did not wait for room
 }
 
 // A partitionQueue is one partition's requests at a gate. It is in the gate's turns while any waits.
@@ -50,13 +53,24 @@ func (g *gate) partition(number uint32) *partitionQueue {
 }
 
 // hasRoom ignores the size of the next request, so that none is too large to be served.
-func (g *gate) hasRoom() bool { return g.window.cost < g.window.limit && g.unjudged < g.mostUnjudged }
+func (g *gate) hasRoom() bool {
+	return g.window.cost < g.window.limit && g.unjudged < g.mostUnjudged && !g.resting
+}
 
 func (p *partitionQueue) hasRoom() bool {
 	g := p.gate
 	parts := max(g.busy, 1)
 	withinItsPart := p.cost < g.window.limit/parts && p.unjudged < g.mostUnjudged/parts
-	return g.hasRoom() || withinItsPart && !g.noEqualParts
+	return g.hasRoom() || withinItsPart && g.perUnit == 0
+}
+
+// letAhead reports whether a request may start without room. Waiting for that would cost it a round.
+func (g *gate) letAhead(t *Ticket) bool {
+	t.wentAhead = g.ahead < mostAhead
+	if t.wentAhead {
+		g.ahead++
+	}
+	return t.wentAhead
 }
 
 func (p *partitionQueue) wait(t *Ticket, namespace string, key taskKey) {
@@ -96,10 +110,22 @@ func (p *partitionQueue) enter(t *Ticket, now time.Duration) {
 	p.unjudged++
 	p.gate.unjudged++
 	p.gate.window.enter(t, now)
+	p.gate.charge(t.cost, now)
+}
+
+// restSaved is how much time without a request a gate may make up for.
+const restSaved = 50 * time.Millisecond
+
+func (g *gate) charge(cost int32, now time.Duration) {
+	g.restUntil = max(g.restUntil, now-restSaved) + time.Duration(cost)*g.perUnit
+	g.resting = now < g.restUntil
 }
 
 func (p *partitionQueue) leave(t *Ticket) {
 	p.gate.window.leave(t)
+	if t.wentAhead {
+		p.gate.ahead--
+	}
 	p.cost -= int(t.cost)
 	p.len--
 	if p.len == 0 {
