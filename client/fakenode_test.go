@@ -28,7 +28,8 @@ type fakeNode struct {
 	answer      func(context.Context, *v1.Op) *v1.Result // The context ends if the op is abandoned.
 	silent      atomic.Bool                              // It takes requests and says nothing.
 	noHeartbeat atomic.Bool
-	stalled     atomic.Bool // It reads no further in its streams.
+	stalled     atomic.Bool   // It reads no further in its streams.
+	quietMs     atomic.Uint32 // If not 0, it falls silent after a keep-alive that says so.
 	ops         atomic.Int64
 	streams     atomic.Int64
 }
@@ -81,6 +82,7 @@ func (n *fakeNode) Exchange(ctx context.Context, stream ledgerv1connect.StreamEx
 	defer running.Wait()
 	defer stop()
 	results := make(chan *v1.Result, 1024)
+	var allowsQuiet atomic.Bool
 	running.Go(func() {
 		for {
 			var msg v1.ExchangeResponse
@@ -94,7 +96,13 @@ func (n *fakeNode) Exchange(ctx context.Context, stream ledgerv1connect.StreamEx
 				return
 			}
 			if !n.silent.Load() && (len(msg.Results) > 0 || !n.noHeartbeat.Load()) {
+				if len(msg.Results) == 0 && n.ops.Load() > 0 && allowsQuiet.Load() {
+					msg.QuietMs = n.quietMs.Swap(0)
+				}
 				_ = stream.Send(&msg)
+				if msg.QuietMs > 0 {
+					n.silent.Store(true)
+				}
 			}
 		}
 	})
@@ -104,6 +112,7 @@ func (n *fakeNode) Exchange(ctx context.Context, stream ledgerv1connect.StreamEx
 		if err != nil {
 			return nil
 		}
+		allowsQuiet.CompareAndSwap(false, msg.AllowsQuiet)
 		for n.stalled.Load() && ctx.Err() == nil {
 			time.Sleep(5 * time.Millisecond)
 		}

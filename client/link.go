@@ -38,6 +38,7 @@ type link struct {
 	owed    atomic.Int64 // Operations that wait for an answer.
 	heard   atomic.Bool  // Bytes have arrived since the last tick.
 	grace   atomic.Int32 // Ticks for which silence is excused.
+	quiet   atomic.Int32 // The same, on the node's word. A new operation ends it.
 	probing atomic.Bool
 	aside   atomic.Bool // It has gone silent, and gets no operations until it speaks.
 	silent  int         // Ticks; the watchdog's own.

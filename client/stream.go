@@ -36,7 +36,7 @@ const (
 	largeHeldFor = 500 * time.Millisecond
 
 	// Field numbers in ExchangeRequest and Op.
-	fieldOps, fieldAbandon, fieldID = 1, 2, 1
+	fieldOps, fieldAbandon, fieldAllowsQuiet, fieldID = 1, 2, 3, 1
 )
 
 // stream carries a link's operations on one Exchange stream.
@@ -172,6 +172,10 @@ func (s *stream) enqueue(c *call, body []byte) (id uint64, full bool) {
 	// The id follows the body, so it overrides any that the caller's Op had.
 	size := len(body) + 1 + protowire.SizeVarint(s.nextID)
 	f := s.frameFor(size)
+	if s.nextID == 1 {
+		*f = protowire.AppendVarint(protowire.AppendTag(*f, fieldAllowsQuiet, protowire.VarintType), 1)
+	}
+	s.link.quiet.Store(0)
 	*f = protowire.AppendVarint(protowire.AppendTag(*f, fieldOps, protowire.BytesType), uint64(size))
 	*f = append(*f, body...)
 	*f = protowire.AppendVarint(protowire.AppendTag(*f, fieldID, protowire.VarintType), s.nextID)
@@ -262,6 +266,7 @@ func (s *stream) receive(rpc *duplex.Stream) {
 			s.link.broke(err)
 			return
 		}
+		s.link.quiet.Store(int32(time.Duration(msg.QuietMs) * time.Millisecond / watchTick))
 		s.mu.Lock()
 		for _, res := range msg.Results {
 			answered = append(answered, s.waiting[res.Id])
@@ -274,7 +279,7 @@ func (s *stream) receive(rpc *duplex.Stream) {
 			}
 		}
 		clear(msg.Results)
-		msg.Results, answered = msg.Results[:0], answered[:0]
+		msg.Results, msg.QuietMs, answered = msg.Results[:0], 0, answered[:0]
 	}
 }
 

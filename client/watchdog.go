@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -75,12 +76,9 @@ func (l *link) judge(limit int, all []*link) {
 		l.judgeAside(limit)
 		return
 	}
-	excused := l.grace.Load() > 0
-	if excused {
-		l.grace.Add(-1)
-	}
+	graced, quiet := spendTick(&l.grace), spendTick(&l.quiet)
 	switch {
-	case l.heard.Swap(false) || excused:
+	case l.heard.Swap(false) || graced || quiet:
 		l.silent = 0
 	case l.owed.Load() > 0:
 		l.silent++
@@ -90,6 +88,10 @@ func (l *link) judge(limit int, all []*link) {
 	} else if !l.namesLeader && l.silent >= int(heartbeat/watchTick) {
 		l.probeSoon() // Unary calls have no heartbeat, so ask for one.
 	}
+}
+
+func spendTick(ticks *atomic.Int32) bool {
+	return ticks.Load() > 0 && ticks.Add(-1) >= 0
 }
 
 func (l *link) inUse() bool { return l.ctx.Err() == nil && !l.aside.Load() }

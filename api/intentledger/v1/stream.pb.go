@@ -28,7 +28,9 @@ type ExchangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ops   []*Op                  `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
 	// Ids whose results are no longer wanted. They stop waiting; a write may still land.
-	Abandon       []uint64 `protobuf:"varint,2,rep,packed,name=abandon,proto3" json:"abandon,omitempty"`
+	Abandon []uint64 `protobuf:"varint,2,rep,packed,name=abandon,proto3" json:"abandon,omitempty"`
+	// The client heeds quiet_ms. Once set, it holds for the rest of the stream.
+	AllowsQuiet   bool `protobuf:"varint,3,opt,name=allows_quiet,json=allowsQuiet,proto3" json:"allows_quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,9 +79,19 @@ func (x *ExchangeRequest) GetAbandon() []uint64 {
 	return nil
 }
 
+func (x *ExchangeRequest) GetAllowsQuiet() bool {
+	if x != nil {
+		return x.AllowsQuiet
+	}
+	return false
+}
+
 type ExchangeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The next message may come this much later than usual, unless the client sends another
+	// operation. A node with many waiting streams sets it on empty messages, if it is allowed.
+	QuietMs       uint32 `protobuf:"varint,3,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +131,13 @@ func (x *ExchangeResponse) GetResults() []*Result {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *ExchangeResponse) GetQuietMs() uint32 {
+	if x != nil {
+		return x.QuietMs
+	}
+	return 0
 }
 
 type Op struct {
@@ -1200,12 +1219,14 @@ var File_intentledger_v1_stream_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\"R\n" +
+	"\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\"u\n" +
 	"\x0fExchangeRequest\x12%\n" +
 	"\x03ops\x18\x01 \x03(\v2\x13.intentledger.v1.OpR\x03ops\x12\x18\n" +
-	"\aabandon\x18\x02 \x03(\x04R\aabandon\"E\n" +
+	"\aabandon\x18\x02 \x03(\x04R\aabandon\x12!\n" +
+	"\fallows_quiet\x18\x03 \x01(\bR\vallowsQuiet\"`\n" +
 	"\x10ExchangeResponse\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\"\xaa\t\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\x12\x19\n" +
+	"\bquiet_ms\x18\x03 \x01(\rR\aquietMs\"\xaa\t\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1d.intentledger.v1.BeginRequestH\x00R\x05begin\x125\n" +

@@ -26,6 +26,7 @@ func (m *ExchangeRequest) CloneVT() *ExchangeRequest {
 		return (*ExchangeRequest)(nil)
 	}
 	r := new(ExchangeRequest)
+	r.AllowsQuiet = m.AllowsQuiet
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*Op, len(rhs))
 		for k, v := range rhs {
@@ -54,6 +55,7 @@ func (m *ExchangeResponse) CloneVT() *ExchangeResponse {
 		return (*ExchangeResponse)(nil)
 	}
 	r := new(ExchangeResponse)
+	r.QuietMs = m.QuietMs
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -610,6 +612,9 @@ func (this *ExchangeRequest) EqualVT(that *ExchangeRequest) bool {
 			return false
 		}
 	}
+	if this.AllowsQuiet != that.AllowsQuiet {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -642,6 +647,9 @@ func (this *ExchangeResponse) EqualVT(that *ExchangeResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.QuietMs != that.QuietMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1887,6 +1895,16 @@ func (m *ExchangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowsQuiet {
+		i--
+		if m.AllowsQuiet {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Abandon) > 0 {
 		var pksize2 int
 		for _, num := range m.Abandon {
@@ -1951,6 +1969,11 @@ func (m *ExchangeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuietMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuietMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Results) > 0 {
 		for iNdEx := len(m.Results) - 1; iNdEx >= 0; iNdEx-- {
@@ -3345,6 +3368,9 @@ func (m *ExchangeRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.AllowsQuiet {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3360,6 +3386,9 @@ func (m *ExchangeResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.QuietMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuietMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4206,6 +4235,26 @@ func (m *ExchangeRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Abandon", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsQuiet", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsQuiet = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4291,6 +4340,25 @@ func (m *ExchangeResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuietMs", wireType)
+			}
+			m.QuietMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuietMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6983,6 +7051,26 @@ func (m *ExchangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Abandon", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsQuiet", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsQuiet = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7068,6 +7156,25 @@ func (m *ExchangeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuietMs", wireType)
+			}
+			m.QuietMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuietMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,6 +47,9 @@ type exchange struct {
 	outstanding map[uint64]*pending // Submitted, and not yet taken by the writer.
 	writing     bool
 	halfClosed  bool
+	allowsQuiet bool
+	quiet       bool      // The writer has announced a longer silence.
+	askedAt     time.Time // When an operation last came.
 }
 
 // A pending is an operation that the host has been given.
@@ -160,7 +163,9 @@ func (x *exchange) submit(ctx context.Context, message *v1.ExchangeRequest) (err
 			abandoned = append(abandoned, &p.call)
 		}
 	}
+	x.allowsQuiet = x.allowsQuiet || message.AllowsQuiet
 	if len(message.Ops) > 0 {
+		x.endQuiet()
 		x.startWriter(ctx)
 	}
 	x.mu.Unlock()

@@ -66,6 +66,54 @@ func TestStreamShowsLifeWhileOperationsAreOutstanding(t *testing.T) {
 	}
 }
 
+func TestOnlyACrowdedNodeGoesQuietAndOnlyIfItIsAllowed(t *testing.T) {
+	f := start(t, setup{answer: holdAll})
+	old, current := f.open(""), f.open("")
+	old.send(read(1))
+	if err := current.SendMsg(&v1.ExchangeRequest{Ops: []*v1.Op{read(1)}, AllowsQuiet: true}); err != nil {
+		t.Fatal(err)
+	}
+	nextQuiet := func(s interface{ RecvMsg(any) error }) time.Duration {
+		var message v1.ExchangeResponse
+		if err := s.RecvMsg(&message); err != nil {
+			t.Fatal(err)
+		}
+		return time.Duration(message.QuietMs) * time.Millisecond
+	}
+	for range 3 {
+		if quiet := nextQuiet(current) + nextQuiet(old); quiet > 0 {
+			t.Fatalf("a node with two waiting streams goes quiet for %v", quiet)
+		}
+	}
+	const crowd = 10_000
+	f.waitingStreams.Add(crowd)
+	f.eventually("the node goes quiet", func() bool {
+		if nextQuiet(old) > 0 {
+			t.Fatal("it went quiet on a client that did not allow it")
+		}
+		return nextQuiet(current) == longestQuiet
+	})
+	f.fake.release()
+	f.eventually("the streams no longer count as waiting", func() bool { return f.waitingStreams.Load() == crowd })
+}
+
+func TestANewOperationEndsTheQuietTime(t *testing.T) {
+	x := &exchange{Server: &Server{}, allowsQuiet: true, outbox: outbox{wake: make(chan struct{}, 1)}}
+	x.waitingStreams.Store(10_000)
+	if x.beginQuiet() == 0 {
+		t.Fatal("a crowded node did not go quiet")
+	}
+	x.endQuiet()
+	if len(x.outbox.wake) == 0 {
+		t.Fatal("the writer was left to sleep")
+	}
+	before := time.Now()
+	x.endQuiet()
+	if x.beginQuiet() > 0 && time.Since(before) < keepAliveEvery {
+		t.Fatal("it went quiet again at once")
+	}
+}
+
 func TestAbandonEndsOnlyTheNamedOperation(t *testing.T) {
 	f := start(t, setup{answer: holdAll})
 	s := f.open("")

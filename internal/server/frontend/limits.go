@@ -66,8 +66,13 @@ const (
 )
 
 const (
-	// keepAliveEvery is a stream's tick. Silence lasts under two, and 100 ms are promised.
-	keepAliveEvery = 40 * time.Millisecond
+	// keepAliveEvery is the longest that a stream which is owed results stays silent. 100 ms are promised.
+	keepAliveEvery = 80 * time.Millisecond
+	// Each waiting stream past fewWaitingStreams adds quietPerStream to that, for clients that allow
+	// it. Otherwise a slow node would spend its time on saying that it is alive, and get slower.
+	fewWaitingStreams = 200
+	quietPerStream    = 500 * time.Microsecond
+	longestQuiet      = time.Second
 	// superviseEvery is how soon a stalled stream, or a wait under a revoked key, is noticed.
 	superviseEvery = 250 * time.Millisecond
 	// answerTimeout is more than a node takes to answer, beyond the call's wait_ms.

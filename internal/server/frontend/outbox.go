@@ -3,7 +3,6 @@ package frontend
 import (
 	"context"
 	"sync"
-	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -79,26 +78,20 @@ func (x *exchange) startWriter(ctx context.Context) {
 // with the load and nothing waits for a timer. It returns nil once the stream is idle, or why
 // the stream must end.
 func (x *exchange) write(ctx context.Context) error {
-	tick := time.NewTicker(keepAliveEvery)
-	defer tick.Stop()
-	var (
-		batch []outgoing
-		sent  bool // Since the last tick.
-	)
+	alive := x.newKeepAlive()
+	defer alive.stop()
+	var batch []outgoing
 	for {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-tick.C:
+		case <-alive.timer.C:
 			if !x.keepWriting() {
 				return nil
 			}
-			if !sent {
-				if err := x.send(nil); err != nil {
-					return err
-				}
+			if err := alive.send(); err != nil {
+				return err
 			}
-			sent = !sent // A sign of life lasts for two ticks, as a result does.
 		case <-x.outbox.wake:
 			var drained bool
 			batch, drained = x.take(batch)
@@ -108,7 +101,7 @@ func (x *exchange) write(ctx context.Context) error {
 			if drained {
 				return errDrained
 			}
-			sent = sent || len(batch) > 0
+			alive.woken(len(batch) > 0)
 		}
 	}
 }
@@ -130,6 +123,7 @@ func (x *exchange) take(spare []outgoing) (batch []outgoing, drained bool) {
 	var freed cost
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	x.quiet = false
 	batch = x.outbox.swap(spare[:0])
 	for _, out := range batch {
 		if out.cost[costRefusals] == 0 {
@@ -164,16 +158,16 @@ func (x *exchange) sendAll(batch []outgoing) (err error) {
 		clear(batch[:len(results)])
 		batch = batch[len(results):]
 		if err == nil {
-			err = x.send(results)
+			err = x.send(&v1.ExchangeResponse{Results: results})
 		}
 		x.room.give(held)
 	}
 	return err
 }
 
-func (x *exchange) send(results []*v1.Result) error {
+func (x *exchange) send(message *v1.ExchangeResponse) error {
 	x.sending.start()
 	defer x.sending.stop()
 	defer x.behind.Store(false)
-	return x.stream.Send(&v1.ExchangeResponse{Results: results})
+	return x.stream.Send(message)
 }

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -65,6 +66,7 @@ type Server struct {
 	shares                                sync.Map   // Of *share, by namespace.
 	streamRoom                            *allowance // Never used itself. Each stream's is made from it.
 	supervisor                            supervisor
+	waitingStreams                        atomic.Int64 // Those whose writers have had to send a keep-alive.
 
 	http    *http.Server
 	cut     context.CancelCauseFunc // Ends every request.
