@@ -43,7 +43,7 @@ export class Cluster {
   constructor(private readonly settings: Settings) {
     for (const addr of shuffled(settings.seeds)) this.#add(addr, true);
     setInterval(() => {
-      for (const node of this.#nodes.values()) node.link?.tick();
+      for (const { link } of this.#nodes.values()) link?.tick(link.inUse && this.#inUse().length === 1);
     }, TICK_MS);
     setInterval(() => {
       this.pick()?.routes().then(({ members }) => this.#learn(members), ignore);
@@ -53,15 +53,15 @@ export class Cluster {
   /** Returns the usual link, or another if that is `avoid` and there is a choice. */
   pick(avoid?: Link): Link | undefined {
     if (this.#mixed) return undefined;
-    if (!this.#current || this.#current.failed.aborted) this.#current = this.#other(this.#current) ?? this.#current;
-    if (!this.#current || this.#current.failed.aborted) return undefined;
+    if (!this.#current?.inUse) this.#current = this.#other(this.#current) ?? this.#current;
+    if (!this.#current?.inUse) return undefined;
     return this.#current === avoid ? (this.#other(avoid) ?? avoid) : this.#current;
   }
 
   /** The link to the node that last served the task, if it is up. */
   leaderOf(task: string): Link | undefined {
     const link = this.#leaders.get(task);
-    return this.#mixed || link?.failed.aborted ? undefined : link;
+    return this.#mixed || !link?.inUse ? undefined : link;
   }
 
   /** Notes who served a result, which saves the task's next operations a hop. */
@@ -83,7 +83,7 @@ export class Cluster {
     return this.#mixed ?? denial ?? failures.find((failure) => failure && failure.code !== "denied");
   }
 
-  /** Waits until a dial ends or the signal aborts. */
+  /** Waits until a dial ends, a link is back or the signal aborts. */
   changed(signal: Signal): Promise<void> {
     return new Promise((resolve) => {
       let unwatch: (() => void) | undefined = undefined;
@@ -99,8 +99,12 @@ export class Cluster {
 
   /** Prefers a node outside the rack of the one that failed, since a rack fails as a whole. */
   #other(failed: Link | undefined): Link | undefined {
-    const up = shuffled([...this.#nodes.values()].flatMap(({ link }) => (link && link !== failed && !link.failed.aborted ? [link] : [])));
+    const up = shuffled(this.#inUse().filter((link) => link !== failed));
     return up.find((link) => this.#rack(link.addr) !== this.#rack(failed?.addr)) ?? up[0];
+  }
+
+  #inUse(): Link[] {
+    return [...this.#nodes.values()].flatMap(({ link }) => (link?.inUse ? [link] : []));
   }
 
   #rack(addr: string | undefined): string | undefined {
@@ -131,7 +135,7 @@ export class Cluster {
     let known = node.seed;
     while (node.seed || this.#members.some(({ addr }) => addr === node.addr)) {
       const began = now();
-      const link = new Link(node.addr, this.settings);
+      const link = new Link(node.addr, this.settings, () => this.#announce());
       try {
         await this.#open(node, link);
         known = true;
@@ -169,6 +173,10 @@ export class Cluster {
   #record(node: Node, link: Link | undefined, failure: LedgerError | undefined): void {
     node.link = link;
     node.failure = failure;
+    this.#announce();
+  }
+
+  #announce(): void {
     for (const wake of [...this.#waiting]) wake();
   }
 }

@@ -3,7 +3,7 @@ import { type Client, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
 import { LedgerError } from "../errors.js";
 import { type GetRoutesResponse, type Op, type Result, Stream } from "../gen/intentledger/v1/stream_pb.js";
-import { onAbort, type Signal } from "../signals.js";
+import { now, onAbort, type Signal } from "../signals.js";
 import { classify, dial, speaksTLS } from "./dial.js";
 import type { Settings } from "./messages.js";
 
@@ -13,12 +13,20 @@ const PROBE_TIMEOUT_MS = 3_000;
 const FRAME_BYTES = 256 << 10;
 const FRAME_OPS = 1_000;
 const WINDOW_BYTES = 8 << 20;
+// Operations of over LARGE_BYTES take turns for LARGE_WINDOW bytes, so that renewals never queue behind much, and a
+// node is not sent what it could only refuse. One with no answer for LARGE_HELD_MS is probably parked, and gives way.
+const LARGE_BYTES = 32 << 10;
+const LARGE_WINDOW = 2 << 20;
+const LARGE_HELD_MS = 500;
+/** How long a silent link is kept, in case its node is only slow. */
+const ASIDE_MS = 3_000;
 
 /** An operation that has a caller, who is the one bound on how many there are. */
 interface Call {
   op: Op;
   size: number;
   settle(outcome: Result | LedgerError): void;
+  abandon(why: LedgerError): void;
 }
 
 /**
@@ -29,21 +37,31 @@ export class Link {
   readonly #life = new AbortController();
   readonly #owed = new Map<bigint, Call>();
   /** The ids in #owed that have not been written yet. Renewals go first. */
-  readonly #unsent = { renewals: new Set<bigint>(), others: new Set<bigint>() };
+  readonly #unsent = { renewals: new Set<bigint>(), others: new Set<bigint>(), large: new Set<bigint>() };
+  readonly #largeOut = new Map<bigint, { size: number; until: number }>();
   #abandoned: bigint[] = [];
   #wake: (() => void) | undefined;
   #lastId = 0n;
   #client: Client<typeof Stream> | undefined;
   #silentTicks = 0;
+  /** Ticks that the node has said it may be silent for. A new operation ends them. */
+  #quietTicks = 0;
+  /** It has gone silent, and gets no operations until it speaks. */
+  #aside = false;
 
   constructor(
     readonly addr: string,
     private readonly settings: Settings,
+    private readonly onBack: () => void,
   ) {}
 
   /** Aborts, with a LedgerError, when the link fails. */
   get failed(): AbortSignal {
     return this.#life.signal;
+  }
+
+  get inUse(): boolean {
+    return !this.failed.aborted && !this.#aside;
   }
 
   /** Connects, and returns the node's routes. It throws a LedgerError. */
@@ -71,24 +89,28 @@ export class Link {
     return this.#client.getRoutes({}, this.#callOptions());
   }
 
-  /** Sends an operation once. It returns why the link failed, if it does, and undefined if the signal aborts. */
+  /** Sends an operation once. It returns why the link failed or was set aside, if so, and undefined if the signal aborts. */
   exchange(op: Op, size: number, signal: Signal): Promise<Result | LedgerError | undefined> {
     if (this.failed.aborted) return Promise.resolve(this.failed.reason as LedgerError);
+    if (this.#aside) return Promise.resolve(this.#silence());
     if (signal.aborted) return Promise.resolve(undefined);
     const id = ++this.#lastId;
-    const queue = op.request.case === "renew" ? this.#unsent.renewals : this.#unsent.others;
+    const bySize = size > LARGE_BYTES ? this.#unsent.large : this.#unsent.others;
+    const queue = op.request.case === "renew" ? this.#unsent.renewals : bySize;
     return new Promise((resolve) => {
       const settle = (outcome?: Result | LedgerError) => {
         this.#owed.delete(id);
+        if (this.#largeOut.delete(id)) this.#wake?.();
         unwatch();
         resolve(outcome);
       };
-      const unwatch = onAbort(signal, () => {
+      const abandon = (why?: LedgerError) => {
         if (!queue.delete(id)) this.#abandoned.push(id);
         this.#wake?.();
-        settle();
-      });
-      this.#owed.set(id, { op: { ...op, id }, size, settle });
+        settle(why);
+      };
+      const unwatch = onAbort(signal, () => abandon());
+      this.#owed.set(id, { op: { ...op, id }, size, settle, abandon });
       queue.add(id);
       this.#wake?.();
     });
@@ -100,14 +122,42 @@ export class Link {
   }
 
   /**
-   * Fails the link if it has gone silent. A node that owes answers sends something every
-   * 100 ms, so a long wait_ms is not silence. Ticks are counted instead of read off the
+   * Sends the link's operations elsewhere if it has gone silent. A node that owes answers sends
+   * something every 100 ms, so a long wait_ms is not silence. Ticks are counted instead of read off the
    * clock, so that a pause of this process, however long, is one tick.
+   *
+   * The connection is kept, since a fleet that redials would finish a slow node off. The last link
+   * is closed, though: its address may be a load balancer's, and lead to another node next time.
    */
-  tick(): void {
-    if (this.#owed.size > 0 && ++this.#silentTicks * TICK_MS >= this.settings.silenceMs) {
-      this.fail(new Error(`no answer for ${this.settings.silenceMs} ms`));
+  tick(isLast: boolean): void {
+    for (const [id, { until }] of this.#largeOut) {
+      if (until > now()) break;
+      this.#largeOut.delete(id);
+      this.#wake?.();
     }
+    if (this.#quietTicks > 0) this.#quietTicks--;
+    else if (this.#owed.size > 0 || this.#aside) this.#silentTicks++;
+    const pastLimitMs = this.#silentTicks * TICK_MS - this.settings.silenceMs;
+    if (pastLimitMs >= ASIDE_MS || (pastLimitMs >= 0 && isLast)) this.fail(this.#silence());
+    else if (pastLimitMs >= 0 && !this.#aside) this.#setAside();
+  }
+
+  /** The node answers the operations that are abandoned, and so shows when it is back. */
+  #setAside(): void {
+    this.#aside = true;
+    const why = this.#silence();
+    for (const call of this.#owed.values()) call.abandon(why);
+  }
+
+  #silence(): LedgerError {
+    return classify(this.addr, new Error(`no answer for ${this.settings.silenceMs} ms`));
+  }
+
+  #heard(): void {
+    this.#silentTicks = Math.min(this.#silentTicks, 0);
+    if (!this.#aside) return;
+    this.#aside = false;
+    this.onBack();
   }
 
   /** Returns the first failure, which stands. */
@@ -135,7 +185,7 @@ export class Link {
           resolve(session.request({ ...headers, ":method": method, ":path": path }).on("error", () => undefined));
         }),
       // Bytes are signs of life, so that a large answer in transit is not silence.
-      notifyResponseByteRead: () => void (this.#silentTicks = Math.min(this.#silentTicks, 0)),
+      notifyResponseByteRead: () => this.#heard(),
     };
     return createClient(Stream, createConnectTransport({ baseUrl: authority, httpVersion: "2", sessionManager, acceptCompression: [] }));
   }
@@ -146,7 +196,8 @@ export class Link {
 
   async #receive(client: Client<typeof Stream>): Promise<void> {
     try {
-      for await (const { results } of client.exchange(this.#frames(), this.#callOptions())) {
+      for await (const { results, quietMs } of client.exchange(this.#frames(), this.#callOptions())) {
+        this.#quietTicks = Math.floor(quietMs / TICK_MS);
         for (const result of results) this.#owed.get(result.id)?.settle(result);
       }
       this.fail(new Error("the stream ended"));
@@ -156,9 +207,9 @@ export class Link {
   }
 
   /** Yields whatever has queued, with no timer, so batches grow with the load. */
-  async *#frames(): AsyncGenerator<{ ops: Op[]; abandon: bigint[] }> {
+  async *#frames(): AsyncGenerator<{ ops: Op[]; abandon: bigint[]; allowsQuiet: boolean }> {
     while (!this.failed.aborted) {
-      const frame = { ops: this.#takeOps(), abandon: this.#abandoned.splice(0, FRAME_OPS) };
+      const frame = { ops: this.#takeOps(), abandon: this.#abandoned.splice(0, FRAME_OPS), allowsQuiet: true };
       if (frame.ops.length + frame.abandon.length > 0) yield frame;
       else await new Promise<void>((resolve) => (this.#wake = resolve));
     }
@@ -167,16 +218,24 @@ export class Link {
   #takeOps(): Op[] {
     const ops: Op[] = [];
     let bytes = 0;
-    for (const queue of [this.#unsent.renewals, this.#unsent.others]) {
+    for (const queue of [this.#unsent.renewals, this.#unsent.others, this.#unsent.large]) {
       for (const id of queue) {
+        const isLarge = queue === this.#unsent.large;
+        if (isLarge && this.#largeBytesOut() >= LARGE_WINDOW) return ops;
         const call = this.#owed.get(id);
         if (!call) throw new Error("intentledger: a queued operation has no caller");
         bytes += call.size;
         if (ops.length === FRAME_OPS || (ops.length > 0 && bytes > FRAME_BYTES)) return ops;
         ops.push(call.op);
         queue.delete(id);
+        this.#quietTicks = 0;
+        if (isLarge) this.#largeOut.set(id, { size: call.size, until: now() + LARGE_HELD_MS });
       }
     }
     return ops;
+  }
+
+  #largeBytesOut(): number {
+    return [...this.#largeOut.values()].reduce((sum, { size }) => sum + size, 0);
   }
 }

@@ -117,7 +117,7 @@ class Cluster:
         spawn(self._watch())
 
     def links(self) -> list[Link]:
-        return [link for link in self._up if link.failure is None]
+        return [link for link in self._up if link.failure is None and not link.aside]
 
     def doubt(self, link: Link) -> None:
         self._routes.forget(str(link.address))
@@ -129,7 +129,7 @@ class Cluster:
         failures = 0
         while True:
             link, began = Link(address, self._settings), time.monotonic()
-            self._down[address] = await link.run(self._linked)
+            self._down[address] = await link.run(self._linked, self._announce)
             if link in self._up:
                 self._up.remove(link)
                 if time.monotonic() - began >= _LONG_REDIAL:
@@ -160,8 +160,8 @@ class Cluster:
     async def _watch(self) -> None:
         while True:
             await asyncio.sleep(TICK)
-            for link in self.links():
-                link.tick()
+            for link in self._up:
+                link.tick(is_last=self.links() == [link])
 
     async def _link(self, task: str, elsewhere: bool) -> Link:
         while not (links := self.links()):
