@@ -26,7 +26,7 @@ _DIAL_TIMEOUT = 3.0
 # A message is cut once it passes either limit, so only its last operation makes it larger.
 _MESSAGE_BYTES, _MESSAGE_OPS = 256 << 10, 1000
 # Operations of over _LARGE_BYTES take turns for _LARGE_WINDOW bytes, so that renewals never queue behind much, and
-# a node is not sent what it could only refuse. One with no answer for _LARGE_HELD_FOR is probably parked, and gives way.
+# a node is not sent what it could only refuse. One with no answer for _LARGE_HELD_FOR may be parked, and gives way.
 _LARGE_BYTES, _LARGE_WINDOW, _LARGE_HELD_FOR = 32 << 10, 2 << 20, 0.5
 _ASIDE_FOR = 3.0  # How long a silent link is kept, in case its node is only slow.
 

@@ -1,0 +1,33 @@
+// A link's own rules, with its ticks given by hand.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Op } from "../dist/gen/intentledger/v1/stream_pb.js";
+import type * as Links from "../dist/thread/link.js";
+
+const { Link, TICK_MS } = (await import(new URL("../../dist/thread/link.js", import.meta.url).href)) as typeof Links;
+const settings = { seeds: [], key: "", tls: false, ca: undefined, silenceMs: 300, retryMs: 0 };
+
+function asking() {
+  const link = new Link("node:1", settings, () => undefined);
+  const answer = link.exchange({ request: { case: "getTask", value: { task: "trip" } } } as Op, 10, new AbortController().signal);
+  const tickFor = (ms: number, isLast: boolean) => {
+    for (let i = 0; i < ms / TICK_MS; i++) link.tick(isLast);
+  };
+  return { link, answer, tickFor };
+}
+
+test("a silent link gives its operations back, and keeps its connection for a while", async () => {
+  const { link, answer, tickFor } = asking();
+  tickFor(settings.silenceMs, false);
+  assert.match(((await answer) as Error).message, /no answer for 300 ms/);
+  assert.deepEqual([link.inUse, link.failed.aborted], [false, false]);
+  tickFor(3_000, false);
+  assert.ok(link.failed.aborted);
+});
+
+test("the last link is closed as soon as it is silent", () => {
+  const { link, tickFor } = asking();
+  tickFor(settings.silenceMs, true);
+  assert.ok(link.failed.aborted);
+});
