@@ -4,6 +4,7 @@ from types import SimpleNamespace
 from protobuf import Oneof
 
 from intentledger._core.cluster import Cluster
+from intentledger._core.link import Link
 from intentledger._gen.intentledger.v1 import ledger_pb as pb
 from intentledger._gen.intentledger.v1 import stream_pb as wire
 
@@ -18,7 +19,9 @@ def test_a_resent_request_waits_only_for_what_is_left():
 
     async def resolve():
         cluster = Cluster(SimpleNamespace(addresses=[], timeout=60))
-        cluster._up = [SimpleNamespace(exchange=exchange, failure=None, cluster="", address="", tick=lambda: None)]
+        link = Link("", SimpleNamespace(silence=60))
+        link.exchange = exchange
+        cluster._up = [link]
         await cluster.do(pb.ResolveRequest(attempt=pb.Attempt(), wait_ms=25_000), pb.ResolveResponse)
 
     asyncio.run(resolve())
