@@ -75,6 +75,16 @@ func TestAPartitionThatCannotCommitDelaysNoOther(t *testing.T) {
 	}
 }
 
+func TestALargeWriteThatCannotCommitDelaysNoOtherPartitions(t *testing.T) {
+	m := newModel()
+	m.send(request{partition: 1, bytes: 2 << 20, hangs: true})
+	other := m.send(request{partition: 2, bytes: 1 << 20})
+	m.run(overdueAfter / 4)
+	if !other.started {
+		t.Error("it is still held")
+	}
+}
+
 func TestNamespacesShareByBytesHoweverManyCallersTheyHave(t *testing.T) {
 	m := newModel()
 	var small, large int

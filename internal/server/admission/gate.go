@@ -13,7 +13,7 @@ import (
 // so the others may each have an equal part of the bounds on top of that.
 type gate struct {
 	window window
-	// perUnit is set at a gate that also bounds its rate. Its partitions get nothing on top.
+	// perUnit is set at a gate that also bounds its rate.
 	perUnit   time.Duration
 	restUntil time.Duration
 	resting   bool
@@ -54,14 +54,14 @@ func (g *gate) partition(number uint32) *partitionQueue {
 
 // hasRoom ignores the size of the next request, so that none is too large to be served.
 func (g *gate) hasRoom() bool {
-	return g.window.cost < g.window.limit && g.unjudged < g.mostUnjudged && !g.resting
+	return g.window.cost < g.window.limit && g.unjudged < g.mostUnjudged
 }
 
 func (p *partitionQueue) hasRoom() bool {
 	g := p.gate
 	parts := max(g.busy, 1)
 	withinItsPart := p.cost < g.window.limit/parts && p.unjudged < g.mostUnjudged/parts
-	return g.hasRoom() || withinItsPart && g.perUnit == 0
+	return (g.hasRoom() || withinItsPart) && !g.resting
 }
 
 // letAhead reports whether a request may start without room. Waiting for that would cost it a round.
