@@ -1,7 +1,8 @@
 BUF := go tool -modfile=tools/buf/go.mod buf
 LINT := go tool -modfile=tools/lint/go.mod golangci-lint
+PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
 
-.PHONY: build test race lint generate
+.PHONY: build test race lint generate release
 
 build:
 	go build -o bin/ ./cmd/...
@@ -20,3 +21,7 @@ lint:
 
 generate:
 	$(BUF) generate
+
+release:
+	rm -rf dist
+	deploy/release dist $(PLATFORMS)

@@ -1,0 +1,139 @@
+{{- if and .Values.zones (semverCompare "<1.35.0-0" .Capabilities.KubeVersion.Version) }}
+{{- fail "zones: Kubernetes tells a pod its zone only from 1.35 on. Upgrade it, or set zones=false" }}
+{{- end }}
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .Release.Name | quote }}
+  labels: {{- include "intentledger.labels" . | nindent 4 }}
+spec:
+  replicas: {{ .Values.nodes }}
+  serviceName: {{ .Release.Name | quote }}
+  # No node is ready alone, so none may wait for another to be ready before it starts.
+  podManagementPolicy: Parallel
+  # A rolling update ignores the disruption budget, and would replace a pod while another is down.
+  updateStrategy: { type: OnDelete }
+  # A ready node may still be catching up. An upgrade waits until all are available.
+  minReadySeconds: 30
+  selector:
+    matchLabels: {{- include "intentledger.labels" . | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "intentledger.labels" . | nindent 8 }}
+      annotations: {{- toYaml .Values.podAnnotations | nindent 8 }}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      imagePullSecrets: {{- toYaml .Values.imagePullSecrets | nindent 8 }}
+      nodeSelector: {{- toYaml .Values.nodeSelector | nindent 8 }}
+      tolerations: {{- toYaml .Values.tolerations | nindent 8 }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- include "intentledger.labels" . | nindent 18 }}
+      {{- if .Values.zones }}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          minDomains: 3
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {{- include "intentledger.labels" . | nindent 14 }}
+      {{- end }}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        runAsGroup: 65532
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: node
+          image: {{ required "image: give the image that you built from the Dockerfile, with its tag" .Values.image | quote }}
+          args:
+            - node
+            # Not the volume's root, which holds lost+found and belongs to root.
+            - --data=/var/lib/intentledger/data
+            - --certs=/etc/intentledger/$(POD)
+            - --name=$(POD)
+            - --listen=:7400
+            - --advertise=$(POD).{{ include "intentledger.domain" . }}:7400
+            - --join={{ include "intentledger.addresses" . }}
+            {{- if .Values.zones }}
+            - --rack=$(ZONE)
+            {{- end }}
+            - --log-format=json
+            {{- range .Values.extraArgs }}
+            - {{ quote . }}
+            {{- end }}
+          env:
+            - name: POD
+              valueFrom: { fieldRef: { fieldPath: metadata.name } }
+            {{- if .Values.zones }}
+            - name: ZONE
+              valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
+            {{- end }}
+            # There is no CPU limit, since a throttled node misses heartbeats. Go would then count the machine's cores.
+            - name: GOMAXPROCS
+              value: {{ quote .Values.cpus }}
+            # For commands under kubectl exec.
+            - name: INTENTLEDGER_CA
+              value: /etc/intentledger/$(POD)/ca.crt
+          ports:
+            - { name: clients, containerPort: 7400 }
+            - { name: peers, containerPort: 7401 }
+          resources:
+            requests: { cpu: {{ .Values.cpus }}, memory: {{ .Values.memory }} }
+            limits: { memory: {{ .Values.memory }} } # The node reads this from its cgroup.
+          startupProbe:
+            httpGet: { scheme: HTTPS, port: clients, path: /healthz }
+            periodSeconds: 2
+            timeoutSeconds: 2
+            failureThreshold: {{ div .Values.loadSeconds 2 }}
+          livenessProbe:
+            httpGet: { scheme: HTTPS, port: clients, path: /healthz }
+            periodSeconds: 10
+            timeoutSeconds: 10
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: { scheme: HTTPS, port: clients, path: /readyz }
+            periodSeconds: 2
+            timeoutSeconds: 2
+            failureThreshold: 2
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          # Mount nothing at /dev/shm. The pod's own outlives a container, and cannot be restored from a backup
+          # or met again on another machine. A witness that could would vouch for an old disk.
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/intentledger }
+            - { name: certs, mountPath: /etc/intentledger, readOnly: true }
+      volumes:
+        # A folder for each pod. With one certificate for all, a stale DNS answer could pass one node off as another.
+        # Each pod mounts them all, because a subPath would never see a renewal.
+        - name: certs
+          projected:
+            defaultMode: 0440
+            sources:
+              {{- range $i := until (int .Values.nodes) }}
+              {{- $pod := printf "%s-%d" $.Release.Name $i }}
+              - secret:
+                  name: {{ $pod }}
+                  items:
+                    {{- range list "ca.crt" "node.crt" "node.key" "first.sha256" }}
+                    - { key: {{ . }}, path: {{ $pod }}/{{ . }} }
+                    {{- end }}
+              {{- end }}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.storage.className }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources:
+          requests: { storage: {{ quote .Values.storage.size }} }

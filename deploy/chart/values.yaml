@@ -1,0 +1,32 @@
+# See docs/deployment.md.
+
+# Required: the image that you built from the Dockerfile, with its tag.
+image: ""
+imagePullSecrets: []
+
+# Each needs a Secret named like its pod. Before you lower this, `intentledger remove` the last nodes.
+nodes: 3
+
+# Spreads the pods over at least three zones, and makes each zone a rack. It needs Kubernetes 1.35.
+# With false they only keep to different machines. A node's rack is recorded when it joins, for good.
+zones: true
+
+# For each node. It sizes its loops and its caches by these.
+cpus: 2
+memory: 2Gi
+
+# For each node. Kubernetes refuses a later change here: resize the claims themselves.
+storage:
+  size: 20Gi
+  className: "" # The cluster's default. It should bind with WaitForFirstConsumer.
+
+# A node opens its port once it has loaded its data, and is restarted if that takes longer than this.
+loadSeconds: 3600
+
+# Part of each node's address, so it cannot change later. Nor can the release's name or namespace.
+clusterDomain: cluster.local
+
+extraArgs: [] # More flags of `intentledger node`, such as --repair-after=5m.
+podAnnotations: {}
+nodeSelector: {}
+tolerations: []
