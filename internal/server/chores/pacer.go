@@ -24,6 +24,9 @@ const (
 	// queue there, ahead of all other work. So a provider's chores go out at most this fast.
 	leastChoresPerS     = 5000
 	choresPerSPartition = 400
+	// They may go faster while the ledger has room to spare. They never go slower, even in an
+	// overload, since they are what frees blocked tasks.
+	spareChoresPerS = 12_000
 
 	// max_checks_per_s may make up for this much lost time, since starts come only at ticks.
 	rateSlack = 10 * time.Millisecond
@@ -33,6 +36,8 @@ const (
 type pacer struct {
 	rateAt   time.Duration // the next start under max_checks_per_s
 	ledgerAt time.Duration // the next start that spares the ledger
+
+	ledgerHasRoom bool
 
 	stepAt           time.Duration
 	peak, peakBefore int // batches out, in this rampStep and the last
@@ -68,6 +73,9 @@ func (p *pacer) started(now time.Duration, out int, s *v1.SetProviderRequest) {
 // handedOut counts the chores of a batch, whose findings will go to so many partitions.
 func (p *pacer) handedOut(now time.Duration, chores, partitions int) {
 	perS := max(leastChoresPerS, choresPerSPartition*partitions)
+	if p.ledgerHasRoom {
+		perS = max(perS, spareChoresPerS)
+	}
 	p.ledgerAt = max(p.ledgerAt, now-rateSlack) + time.Duration(chores)*time.Second/time.Duration(perS)
 }
 

@@ -90,6 +90,9 @@ func (q *Queue) Tick(now time.Duration) {
 	q.dispatch(now)
 }
 
+// SetLedgerHasRoom says whether the ledger's writes wait for so little that it could take more findings.
+func (q *Queue) SetLedgerHasRoom(hasRoom bool) { q.pacer.ledgerHasRoom = hasRoom }
+
 // Status counts the chores that wait here for a worker, and the batches that are out and that
 // may be. The limit is 0 if there is none.
 func (q *Queue) Status() (queued, batchesOut, limit int) {

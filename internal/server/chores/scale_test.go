@@ -98,3 +98,25 @@ func TestAProviderThatAnswersAtOnceDoesNotFloodTheLedger(t *testing.T) {
 		}
 	}
 }
+
+func TestChoresGoFasterOnlyWhileTheLedgerHasRoom(t *testing.T) {
+	w := newWorld(t, 1, 12, &v1.SetProviderRequest{Capacity: 10_000, BatchSize: 100})
+	checks := 0
+	w.workers(256, func(batch []*v1.Chore) {
+		for _, chore := range batch {
+			checks++
+			w.settle(chore, barred)
+		}
+	})
+	w.doubt(30_000)
+	w.run(time.Second)
+	inASecond := func(hasRoom bool) int {
+		w.queue.SetLedgerHasRoom(hasRoom)
+		before := checks
+		w.run(time.Second)
+		return checks - before
+	}
+	if fast, slow := inASecond(true), inASecond(false); fast < 10_000 || fast > 12_500 || slow > 5500 {
+		t.Errorf("%d checks a second with room, and %d without", fast, slow)
+	}
+}

@@ -147,8 +147,12 @@ func (l *leadership) tickChores(now time.Duration) {
 		l.propose(&replica.Request{Command: note})
 	}
 	l.announce(l.tracker.Flush(now))
+	// Findings go to all partitions, so this one's writes are a sample of theirs.
+	hasRoom := l.replica.CommitsPromptly()
 	for _, p := range l.providers {
-		l.queues[p].Tick(now)
+		queue := l.queues[p]
+		queue.SetLedgerHasRoom(hasRoom)
+		queue.Tick(now)
 	}
 }
 

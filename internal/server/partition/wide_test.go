@@ -124,3 +124,23 @@ func TestAReportWithOnlyATokenHasItsTaskLoadedBesideTheLoop(t *testing.T) {
 		t.Errorf("%d reads on the loop found %v", g.leader().readsOnLoop, claim)
 	}
 }
+
+func TestALeaderHasRoomForMoreFindingsOnlyWhileItsWritesLandPromptly(t *testing.T) {
+	g := newGroup(t)
+	leader := g.leader()
+	g.begin("first", "s", time.Minute)
+	if !leader.replica.CommitsPromptly() {
+		t.Error("a calm leader has no room")
+	}
+	leader.cutOff = true
+	late := g.send(g.beginning("second", "s", time.Minute))
+	g.run(20 * time.Millisecond)
+	if leader.replica.CommitsPromptly() {
+		t.Error("it has room while a write waits")
+	}
+	leader.cutOff = false
+	g.await(late)
+	if leader.replica.CommitsPromptly() {
+		t.Error("it has room just after a slow write")
+	}
+}

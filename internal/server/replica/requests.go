@@ -76,6 +76,7 @@ type requests struct {
 	proposals []proposal
 	proposed  int           // commands in them
 	landedAt  time.Duration // when the last was applied
+	slowUntil time.Duration // see CommitsPromptly
 
 	judging  timeSlice // of the entry that is being made
 	unjudged int       // see Postpone
@@ -147,6 +148,16 @@ func (r *Replica) Gathered() int { return r.queued.count }
 // ProposedWithin reports whether an entry that is younger than d has yet to be applied.
 func (r *Replica) ProposedWithin(d time.Duration) bool {
 	return len(r.proposals) > 0 && r.host.Now()-r.proposals[len(r.proposals)-1].at < d
+}
+
+const promptCommit, promptFor = 10 * time.Millisecond, 500 * time.Millisecond
+
+// CommitsPromptly reports that entries have landed in the last promptFor, and that none of them, nor a
+// later one, has had to wait for a busy loop, disk or follower.
+func (r *Replica) CommitsPromptly() bool {
+	now := r.host.Now()
+	oneIsLate := len(r.proposals) > 0 && now-r.proposals[0].at > promptCommit
+	return now-r.landedAt < promptFor && now >= r.slowUntil && !oneIsLate
 }
 
 // Backlog counts the commands that are queued, or proposed and not yet applied.
@@ -262,6 +273,9 @@ func (r *Replica) commitProposal(size int) {
 	r.proposals, r.proposed = r.proposals[1:], r.proposed-p.writes
 	if p.writes > 0 {
 		r.landedAt = r.host.Now()
+		if r.landedAt-p.at > promptCommit {
+			r.slowUntil = r.landedAt + promptFor
+		}
 		r.host.Landed(size)
 	}
 	p.committed(p.requests != nil)
