@@ -30,6 +30,7 @@ type fakeNode struct {
 	noHeartbeat atomic.Bool
 	reports     atomic.Pointer[string] // Each of its messages says that this address is silent.
 	stalled     atomic.Bool            // It reads no further in its streams.
+	quietMs     atomic.Uint32          // If not 0, it falls silent after a keep-alive that says so.
 	ops         atomic.Int64
 	streams     atomic.Int64
 }
@@ -82,6 +83,7 @@ func (n *fakeNode) Exchange(ctx context.Context, stream ledgerv1connect.StreamEx
 	defer running.Wait()
 	defer stop()
 	results := make(chan *v1.Result, 1024)
+	var allowsQuiet atomic.Bool
 	running.Go(func() {
 		for {
 			var msg v1.ExchangeResponse
@@ -98,7 +100,13 @@ func (n *fakeNode) Exchange(ctx context.Context, stream ledgerv1connect.StreamEx
 				msg.Silent = []string{*addr}
 			}
 			if !n.silent.Load() && (len(msg.Results) > 0 || !n.noHeartbeat.Load()) {
+				if len(msg.Results) == 0 && n.ops.Load() > 0 && allowsQuiet.Load() {
+					msg.QuietMs = n.quietMs.Swap(0)
+				}
 				_ = stream.Send(&msg)
+				if msg.QuietMs > 0 {
+					n.silent.Store(true)
+				}
 			}
 		}
 	})
@@ -108,6 +116,7 @@ func (n *fakeNode) Exchange(ctx context.Context, stream ledgerv1connect.StreamEx
 		if err != nil {
 			return nil
 		}
+		allowsQuiet.CompareAndSwap(false, msg.AllowsQuiet)
 		for n.stalled.Load() && ctx.Err() == nil {
 			time.Sleep(5 * time.Millisecond)
 		}

@@ -47,8 +47,11 @@ type exchange struct {
 	outstanding map[uint64]*pending // Submitted, and not yet taken by the writer.
 	writing     bool
 	halfClosed  bool
-	silent      []string // Members of which the client has yet to be told.
-	wakeWriter  func()   // Nil unless it may be told.
+	allowsQuiet bool
+	quiet       bool      // The writer has announced a longer silence.
+	askedAt     time.Time // When an operation last came.
+	silent      []string  // Members of which the client has yet to be told.
+	wakeWriter  func()    // Nil unless it may be told.
 }
 
 // A pending is an operation that the host has been given.
@@ -164,7 +167,9 @@ func (x *exchange) submit(ctx context.Context, message *v1.ExchangeRequest) (err
 			abandoned = append(abandoned, &p.call)
 		}
 	}
+	x.allowsQuiet = x.allowsQuiet || message.AllowsQuiet
 	if len(message.Ops) > 0 {
+		x.endQuiet()
 		x.startWriter(ctx)
 	}
 	x.mu.Unlock()

@@ -48,12 +48,16 @@ func (x *exchange) stopListening() {
 	x.wakeWriter = nil
 }
 
-// sendSilent is for the writer.
-func (x *exchange) sendSilent() error {
+func (x *exchange) takeSilent() []string {
 	x.mu.Lock()
+	defer x.mu.Unlock()
 	addrs := x.silent
 	x.silent = nil
-	x.mu.Unlock()
+	return addrs
+}
+
+// sendSilent is for the writer.
+func (x *exchange) sendSilent(addrs []string) error {
 	if len(addrs) == 0 {
 		return nil
 	}

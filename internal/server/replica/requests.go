@@ -76,6 +76,7 @@ type requests struct {
 	proposals []proposal
 	proposed  int           // commands in them
 	landedAt  time.Duration // when the last was applied
+	slowUntil time.Duration // see CommitsPromptly
 
 	judging  timeSlice // of the entry that is being made
 	unjudged int       // see Postpone
@@ -149,6 +150,16 @@ func (r *Replica) ProposedWithin(d time.Duration) bool {
 	return len(r.proposals) > 0 && r.host.Now()-r.proposals[len(r.proposals)-1].at < d
 }
 
+const promptCommit, promptFor = 10 * time.Millisecond, 500 * time.Millisecond
+
+// CommitsPromptly reports that entries have landed in the last promptFor, and that none of them, nor a
+// later one, has had to wait for a busy loop, disk or follower.
+func (r *Replica) CommitsPromptly() bool {
+	now := r.host.Now()
+	oneIsLate := len(r.proposals) > 0 && now-r.proposals[0].at > promptCommit
+	return now-r.landedAt < promptFor && now >= r.slowUntil && !oneIsLate
+}
+
 // Backlog counts the commands that are queued, or proposed and not yet applied.
 func (r *Replica) Backlog() int { return r.queued.count + r.proposed }
 
@@ -191,10 +202,24 @@ func (r *Replica) Judge(budget int) int {
 	r.judging = r.beginSlice()
 	for {
 		budget -= r.proposeEntry()
+		r.wakeWaitersIntoRound()
 		r.Flush(false)
 		if budget <= 0 || !r.writesDue() || r.judging.over() {
 			return budget
 		}
+	}
+}
+
+// wakeWaitersIntoRound lets the requests that an entry has freed follow it at once. In the next round,
+// a slot that many wait for would cost two trips through the log each time that it changed hands.
+func (r *Replica) wakeWaitersIntoRound() {
+	if !r.jobs.underway(JobWaiters) {
+		return
+	}
+	before := r.queued.count
+	r.runJob(JobWaiters)
+	if r.queued.ready() {
+		r.due += r.queued.count - before
 	}
 }
 
@@ -248,6 +273,9 @@ func (r *Replica) commitProposal(size int) {
 	r.proposals, r.proposed = r.proposals[1:], r.proposed-p.writes
 	if p.writes > 0 {
 		r.landedAt = r.host.Now()
+		if r.landedAt-p.at > promptCommit {
+			r.slowUntil = r.landedAt + promptFor
+		}
 		r.host.Landed(size)
 	}
 	p.committed(p.requests != nil)
