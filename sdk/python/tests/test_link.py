@@ -13,7 +13,7 @@ SILENT_TICKS = 16
 
 @asynccontextmanager
 async def asking(*requests):
-    link = links.Link("node:1", SimpleNamespace(silence=0.3))
+    link = links.Link("node:1", SimpleNamespace(silence=0.3), lambda _: None)
     calls = [asyncio.create_task(link.exchange(*wrap(request))) for request in requests]
     await asyncio.sleep(0)
     try:

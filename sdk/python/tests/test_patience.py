@@ -19,7 +19,7 @@ def test_a_resent_request_waits_only_for_what_is_left():
 
     async def resolve():
         cluster = Cluster(SimpleNamespace(addresses=[], timeout=60))
-        link = Link("", SimpleNamespace(silence=60))
+        link = Link("", SimpleNamespace(silence=60), lambda _: None)
         link.exchange = exchange
         cluster._up = [link]
         await cluster.do(pb.ResolveRequest(attempt=pb.Attempt(), wait_ms=25_000), pb.ResolveResponse)
