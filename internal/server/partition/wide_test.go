@@ -15,9 +15,9 @@ func (g *group) claiming(a *v1.Attempt, subject string) *v1.ClaimRequest {
 	return &v1.ClaimRequest{Attempt: a, ClaimId: g.unique(), Provider: "hotel", Intent: &v1.Intent{Kind: "room", Subject: subject}}
 }
 
-// book finishes a step of n effects, and returns their tokens.
-func (g *group) book(task string, n int) (tokens []string) {
-	a := g.begin(task, g.unique(), time.Minute)
+// bookTrip finishes a step of n effects, and returns their tokens.
+func (g *group) bookTrip(n int) (tokens []string) {
+	a := g.begin("trip", g.unique(), time.Minute)
 	claims := g.sendMany(n, func(int) any { return g.claiming(a, g.unique()) })
 	g.await(claims...)
 	for _, c := range claims {
@@ -58,7 +58,7 @@ func TestAWideTaskIsSavedBeforeItsChangesPileUp(t *testing.T) {
 func TestTheCancellationsOfACloseWaitForNoTick(t *testing.T) {
 	g := newGroup(t)
 	const effects = 50
-	tokens, leader := g.book("trip", effects), g.leader()
+	tokens, leader := g.bookTrip(effects), g.leader()
 	closing := &wire.Review_Close{Close: &v1.CloseTaskRequest{Task: "trip", Cancel: true}}
 	leader.replica.Serve(&replica.Request{Command: wire.ForReview(namespace, &wire.Review{Kind: closing})})
 	began := g.now
@@ -92,14 +92,14 @@ func TestAFreedSlotReachesItsWaiterInTheSameRound(t *testing.T) {
 
 func TestACrowdThatListsOneTaskSharesAPageUntilTheTaskChanges(t *testing.T) {
 	g := newGroup(t)
-	g.book("trip", leastKeptEffects)
+	g.bookTrip(leastKeptEffects)
 	crowd := g.sendMany(2000, func(int) any { return &v1.ListEffectsRequest{Task: "trip"} })
 	later := g.send(&v1.ListEffectsRequest{Task: "trip", AfterSeq: 1})
 	g.await(crowd[:2]...)
 	if crowd[0].result.GetListEffects() != crowd[1].result.GetListEffects() {
 		t.Error("the page was made twice")
 	}
-	g.book("trip", 1)
+	g.bookTrip(1)
 	last := crowd[len(crowd)-1]
 	if last.answered() {
 		t.Fatal("the crowd was answered without a rest")
@@ -117,7 +117,7 @@ func TestACrowdThatListsOneTaskSharesAPageUntilTheTaskChanges(t *testing.T) {
 
 func TestAReportWithOnlyATokenHasItsTaskLoadedBesideTheLoop(t *testing.T) {
 	g := newGroup(t)
-	token := g.book("trip", 1)[0]
+	token := g.bookTrip(1)[0]
 	g.emptyCaches()
 	claim := g.do(&v1.ReportRequest{Token: token, Outcome: v1.Report_REPORT_ENDED}).GetReport().Claim
 	if claim.Task != "trip" || !claim.Ended || g.leader().readsOnLoop > 0 {
