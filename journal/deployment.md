@@ -46,9 +46,10 @@ These would need changes to the node, and none was built:
 
 ## Wrong guesses
 
-- **One wildcard certificate for all pods** was written first, since it makes growth free. But an envelope does not name its recipient. Only the name in the
+- **One wildcard certificate for all pods** was written first, since it makes growth free. But an envelope did not name its recipient. Only the name in the
   certificate stops a stale DNS answer from delivering one node's Raft messages to another, and Kubernetes reuses addresses. Whether that would do harm was not
-  worked out. Each pod now has its own certificate, and the second row above shows it working. A recipient in the peer greeting would be the better guard.
+  worked out. Each pod now has its own certificate, and the second row above shows it working. Envelopes now name their recipient too.
+  With that check taken out, 1,500 seeds that may misdeliver envelopes still passed, so the danger is reasoned and not shown.
 - **A rolling update looked safe beside a disruption budget.** With `ledger-0` unready, the real controller deleted `ledger-2` at once, which is the outage above.
   `OrderedReady` would wait, but could never start a cluster, since no node is ready alone. So the strategy is `OnDelete`, and the chart prints a loop.
   A StatefulSet for each zone was dropped unbuilt, as nothing would order their updates.

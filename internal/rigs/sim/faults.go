@@ -38,6 +38,10 @@ var allFaults = []fault{
 	{"clients lose messages", storm(true, weather{loss: 0.4})},
 	{"clients repeat and delay messages", storm(true, weather{repeat: 0.6, delay: 0.3})},
 
+	{"a node's envelopes reach another", func(a *actor, m *machine) {
+		m.misaddressedTo = pick(a.dice, a.others(m)...)
+		a.forAWhile(func() { m.misaddressedTo = nil })
+	}},
 	{"a node is cut off", func(a *actor, m *machine) { a.forAWhile(a.part(m)) }},
 	{"the network splits", func(a *actor, m *machine) { a.forAWhile(a.part(a.some(m)...)) }},
 	{"a node cannot send", func(a *actor, m *machine) { a.forAWhile(a.cut([]*machine{m}, a.others(m))) }},

@@ -32,6 +32,8 @@ type machine struct {
 	dark        bool     // it has no power, so its port refuses nothing
 
 	memoryShort    bool
+	misaddressedTo *machine // gets what is sent to this one, as through a stale name in DNS
+
 	ranNextRelease bool
 	restored       bool // its next process is told that the disk was put back
 

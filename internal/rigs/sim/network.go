@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -72,6 +73,7 @@ func (w *world) send(from *process, addr string, e *wire.Envelope) {
 	if to == nil {
 		w.fail(checkContract, "%v sends to %q, where there never was a node", from, addr)
 	}
+	to = cmp.Or(to.misaddressedTo, to)
 	l := w.link(from.machine, to)
 	if l.cuts > 0 {
 		return

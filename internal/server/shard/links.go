@@ -67,6 +67,7 @@ func (s *Shard) sendEnvelopes() {
 func (s *Shard) send(l *link) {
 	member := s.dir.Member(l.ID) // A Raft group may know a member before this node's directory does.
 	if l.out != nil && member != nil {
+		l.out.To = l.ID
 		s.SendTo(member.PeerAddr, l.out)
 	}
 	l.out, l.outBytes = nil, 0
@@ -106,9 +107,11 @@ func (s *Shard) tickLinks() {
 }
 
 // FromMember reports whether an envelope from a peer address is from another member of this node's
-// cluster, as far as this shard knows.
+// cluster, as far as this shard knows, and is not meant for a third. An address can pass from one
+// node to another, and Raft must never take a message that was made for another member's log.
 func (s *Shard) FromMember(addr string, e *wire.Envelope) bool {
-	if s.dir == nil || e.Cluster != s.dir.Cluster || e.From == s.id {
+	misdelivered := e.To != 0 && e.To != s.id
+	if s.dir == nil || e.Cluster != s.dir.Cluster || e.From == s.id || misdelivered {
 		return false
 	}
 	sender := s.dir.Member(e.From)

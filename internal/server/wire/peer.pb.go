@@ -30,6 +30,7 @@ type Envelope struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Cluster          string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // Empty until the sender belongs to one.
 	From             uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To               uint64                 `protobuf:"varint,11,opt,name=to,proto3" json:"to,omitempty"`    // 0 if it is for whichever node has the address, and then it has no messages or calls.
 	Run              uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`  // Random, and new each time that the sender starts.
 	Ping             bool                   `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"` // Asks for an envelope in return.
 	DirectoryVersion uint64                 `protobuf:"varint,5,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
@@ -90,6 +91,13 @@ func (x *Envelope) GetCluster() string {
 func (x *Envelope) GetFrom() uint64 {
 	if x != nil {
 		return x.From
+	}
+	return 0
+}
+
+func (x *Envelope) GetTo() uint64 {
+	if x != nil {
+		return x.To
 	}
 	return 0
 }
@@ -1516,10 +1524,11 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\x8f\x05\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\x9f\x05\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x10\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\v \x01(\x04R\x02to\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x12+\n" +
 	"\x11directory_version\x18\x05 \x01(\x04R\x10directoryVersion\x12:\n" +
