@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,9 @@ const (
 	wheelSlots    = 512
 	maxRenewEvery = (wheelSlots - 2) * renewTick
 	renewBatch    = 1000
+	// A client with up to fewLeases renews them together, since a message costs a node far more than
+	// a lease in it. With more, its batches are large enough, and better spread out.
+	fewLeases = 256
 	// renewTimeout bounds the batches in flight to a node that is alive but does not answer.
 	renewTimeout = 5 * time.Second
 )
@@ -31,6 +35,7 @@ type renewer struct {
 	tick   int64 // The last tick whose slot was taken.
 	wakeAt int64 // The tick until which run sleeps.
 	slots  [wheelSlots][]*Attempt
+	len    int // Attempts in all slots.
 }
 
 func (r *renewer) now() time.Duration { return time.Since(r.born) }
@@ -50,6 +55,7 @@ func (r *renewer) add(a *Attempt, sent time.Duration) {
 func (r *renewer) schedule(a *Attempt, at time.Duration) {
 	slot := &r.slots[min(max(int64(at/renewTick), r.tick+1), r.tick+wheelSlots)%wheelSlots]
 	*slot = append(*slot, a)
+	r.len++
 }
 
 // take empties the slots up to the given tick.
@@ -65,7 +71,28 @@ func (r *renewer) take(until int64) (due []*Attempt) {
 		r.slots[t%wheelSlots] = nil
 	}
 	r.tick = until
+	r.len -= len(due)
 	return due
+}
+
+// takeEarly removes the attempts that may as well be renewed along with one that is due.
+func (r *renewer) takeEarly(now time.Duration) (early []*Attempt) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.len > fewLeases {
+		return nil
+	}
+	for i := range r.slots {
+		r.slots[i] = slices.DeleteFunc(r.slots[i], func(a *Attempt) bool {
+			worthIt := a.lease.tries == 0 && a.lease.since(now) >= renewEvery(a.step.Lease)/8
+			if worthIt {
+				early = append(early, a)
+			}
+			return worthIt
+		})
+	}
+	r.len -= len(early)
+	return early
 }
 
 // untilDue returns the time to the next slot that is not empty, or to a later look at the wheel.
@@ -109,7 +136,12 @@ type lot struct {
 func (r *renewer) visit(due []*Attempt, now time.Duration) {
 	routes := r.core.cluster.table.Load() // Not nil: these attempts have begun.
 	batches := map[lot][]*Attempt{}
-	for _, a := range due {
+	untilDue := func(a *Attempt) time.Duration { return renewEvery(a.step.Lease) - a.lease.since(now) }
+	firstEarly := len(due)
+	if slices.ContainsFunc(due, func(a *Attempt) bool { return !a.over.Load() && a.lease.tries == 0 && untilDue(a) <= renewTick }) {
+		due = append(due, r.takeEarly(now)...)
+	}
+	for i, a := range due {
 		if a.over.Load() {
 			continue
 		}
@@ -118,7 +150,7 @@ func (r *renewer) visit(due []*Attempt, now time.Duration) {
 			continue
 		}
 		next := now + resendAfter(a.step.Lease)
-		if left := renewEvery(a.step.Lease) - a.lease.since(now); left > renewTick {
+		if left := untilDue(a); left > renewTick && i < firstEarly {
 			a.lease.tries, next = 0, now+left
 		} else if !a.halted.Load() {
 			k := lot{renewalLink(routes.find(a.ref.Task), a.lease.tries), a.finishing.Load() > 0}

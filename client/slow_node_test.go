@@ -86,6 +86,27 @@ func TestLargeRequestsTakeTurnsAndSmallOnesPassThem(t *testing.T) {
 	}
 }
 
+func TestAWorkersLeasesAreRenewedTogether(t *testing.T) {
+	t.Parallel()
+	const attempts, lease = 6, 1800 * time.Millisecond
+	var largest atomic.Int64
+	nodes := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
+		if begin := op.GetBegin(); begin != nil {
+			granted := &v1.BeginResponse{Attempt: &v1.Attempt{Task: begin.Task, Step: begin.Step, Epoch: 1}}
+			return &v1.Result{Response: &v1.Result_Begin{Begin: granted}}
+		}
+		largest.Store(max(largest.Load(), int64(len(op.GetRenew().Attempts))))
+		return &v1.Result{Response: &v1.Result_Renew{Renew: &v1.RenewResponse{}}}
+	}, "r0")
+	c := connectTo(t, client.Options{Addrs: addrsOf(nodes), Silence: time.Minute})
+	for i := range attempts {
+		_, err := c.Begin(t.Context(), client.Step{Task: strings.Repeat("t", i+1), Name: "think", Lease: lease})
+		must(t, err)
+		time.Sleep(lease / 4 / attempts)
+	}
+	eventually(t, "one renewal has them all", func() bool { return largest.Load() == attempts })
+}
+
 func TestABareBadRequestIsSentAgain(t *testing.T) {
 	t.Parallel()
 	nodes := fakeCluster(t, func(int, context.Context, *v1.Op) *v1.Result {

@@ -8,6 +8,8 @@ import { type Link, TICK_MS } from "./link.js";
 import { freshUntil, type LeaseOrder } from "./messages.js";
 
 const BATCH = 1_000;
+/** A client with so few leases renews them together, since a message costs a node far more than a lease in it. */
+const FEW_LEASES = 256;
 /** Bounds the batches in flight to a node that is alive but does not answer. */
 const RENEW_TIMEOUT_MS = 5_000;
 
@@ -58,8 +60,11 @@ export class Renewer {
     const at = now();
     const batches = new Map<Link, Lease[]>();
     const alternatives = new Map<Link | undefined, Link | undefined>();
+    const isDue = (lease: Lease) => lease.dueAt <= at + TICK_MS && lease.until > at;
+    const together = this.#leases.size <= FEW_LEASES && [...this.#leases.values()].some((lease) => isDue(lease) && !lease.tried);
     for (const lease of this.#leases.values()) {
-      if (lease.dueAt > at + TICK_MS || lease.until <= at) continue;
+      const goesAlong = together && !lease.tried && lease.until > at && at - lease.confirmedAt >= renewEvery(lease.ms) / 8;
+      if (!isDue(lease) && !goesAlong) continue;
       // A short lease cannot wait until the usual node is known to be dead.
       if (!alternatives.has(lease.tried)) alternatives.set(lease.tried, this.cluster.pick(lease.tried));
       const link = alternatives.get(lease.tried);

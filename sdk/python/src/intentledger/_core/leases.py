@@ -15,6 +15,8 @@ from .link import TICK, Link
 from .scope import spawn
 
 _BATCH = 1000
+# A client with so few leases renews them together, since a message costs a node far more than a lease in it.
+_FEW = 256
 _TIMEOUT = 5.0  # Bounds the batches out at a node that is alive but does not answer.
 
 
@@ -99,7 +101,16 @@ class Renewer:
                 lease.tries += 1
                 due = at + lease.resend_after
             self._schedule(lease, due)
+        if any(lease.tries == 1 for leases in batches.values() for lease in leases):
+            batches[links[0]].extend(self._early(at))
         return batches
+
+    def _early(self, at: float) -> list[Lease]:
+        """Those that may as well go along with one that is due. If that fails, they are still due as before."""
+        if len(self._heap) > _FEW:
+            return []
+        idle = (lease for _, _, lease in self._heap if not lease.over and lease.tries == 0)
+        return [lease for lease in idle if at - lease.confirmed >= lease.renew_every / 8]
 
     async def _renew(self, link: Link, leases: list[Lease]) -> None:
         sent, result = now(), None
