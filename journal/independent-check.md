@@ -388,3 +388,53 @@ with no violation, and leaders cut off on five nodes gave 28,643 with none; both
 
 It also found that a replacement in `TestDamageToStateAndLogOnAllNodesLosesNothing` was weaker: with the fetching of lost entries disabled, it still passed. The test's load set a
 provider, which flushed the states before the kill. The provider is now set first, as that helper proposed and tried, and the first assertion is back.
+
+## A tenth check: the control loop and the shards
+
+A model that wrote none of the code ran 15 scenarios at fa89c20 (seeds 20 and 21), over loopback, on 10 cores of a machine at a load of about 180. So nothing here
+measures speed. Every start of a node drew its `--shards` from 1, 3 and 8. Besides the plain build there were race builds, and a *tight* one. That has a log of 1 MiB, almost no
+idle tasks, a nap before some uses of the log, shards that stall for up to 2.5 s, and writes that wait before they reach the file, so that SIGKILL loses them.
+
+Nodes were killed singly and all at once, stopped, paused, cut off, wiped, rolled back, drained and damaged. All 15 passed: every audit was clean, the outside check
+had no violation in over 220,000 events, and no race or panic was reported. As a control, a tight node that takes a write under way for done lost 7 commits and made 3 duplicates.
+
+| promise | scenario |
+| --- | --- |
+| The five, and the money of whole trips | `wayfarer` and `test/promises` on 3 to 5 nodes, also with tasks of 150 to 400 agents, and with a surge of 12,000 effects/s at `--memory 256MiB` |
+| A backup that follows misses nothing before its time | Taken while the log was compacted all the time, and restored into 7 partitions |
+| `--restored` holds every partition; erasure leaves no payload; a node that mends its folder needs no peer's word | One scenario each |
+| An observer always calls, waits for nothing, and is never checked, cancelled or handed to a protected worker. Each of its calls gets a verdict. | Python and TypeScript workers of both kinds shared 502 tasks, in 2,792 attempts, while nodes and protected workers failed |
+| A claim has its caller's trace id | The same, from Python |
+| An adapter books and charges once | The demos for the OpenAI Agents SDK, Pydantic AI, LangGraph and Temporal, while nodes failed |
+| SIGTERM ends a node with 0 | Within 4.5 s, which allows for the machine; the manual says 3 |
+
+**A node did not keep within `--memory`.** With 512 MiB and 65,000 live attempts, all three nodes shed new tasks at 375 MiB, as they should. Each attempt then committed its
+effect and claimed a second, which is never shed. The heap doubled, to about 510 MiB, and anonymous memory reached 580 MiB with no fault, and 667 MiB while other nodes were rebuilt.
+With 256 MiB it reached 274. Nothing wrong was answered, but a container of that size would kill every node at about the same time.
+
+Reading the loops, the lanes, the shared log and the loader showed no race, deadlock or lost call. One wake-up is late: a follower's read of a task starts only in its shard's next pass,
+up to 10 ms later on an idle node.
+
+The check had faults of its own. Its scenarios first ran side by side at the same addresses, each with its own loopback, so they shared witnesses, and nodes waited for their peers' word when they need not have.
+Those runs, from 092801f on, had no wrong answer either, but the ones above were made again on separate ports. It also first took `ListEffects` for a list of what stands. Three runs ended when the machine's disk
+filled up, among them the only one of `vouch`, whose audit was clean.
+
+Not tried: real power cuts, TLS, slow disks, lossy links, wrong clocks, the upgrade, the MCP proxy, the Vercel adapter, and Go's observe-only mode.
+
+| Changed test | Verdict |
+| --- | --- |
+| The simulator's lease check, by loop | As strict. A lease lives on one loop, so only that loop's stalls can excuse or shorten it. Both planted lease bugs are caught, by seed 5. |
+| Its restore check (seed 2221024) | The test was wrong. Only calls that reach a node after the restore are skipped, and the restore's own audit is unchanged. |
+| Its operator, who settles a voided claim | Follows the manual, and demands that the effect is then on record. But it believes the refusal, and no seed showed the cause. |
+| `overload_test.go` | A test was added, and the others are unchanged. |
+| `SetTask` with version 0, in `test/promises` | As strict. A node that accepts any such request fails it, and so does one that applies the first settings again. |
+| The same, in the ledger's property test | **Weaker:** it passes the first of those nodes. `TestScenarios` fails it. |
+| The fixture's frozen lanes | Right. Only the state's lane need stand still, and the check that each log is ahead of its state is unchanged. |
+| The test that pinned seed 2166486 | It had come to pass without its fix. It is rightly gone, since a replica no longer keeps a copy of its placement. |
+| Late reads, only in random seeds | The scripted scenes are as they were before that fault was added. |
+| The planted bugs that moved | The same meanings; five were run, and caught. The one for an unknown level now needs two edits. |
+| `TestShardsShareOneRun` | Looser: above 0 ms, in place of 100. No node is really killed there, and a new test of the probes is exact. |
+| Admission's backlog of large writes; the spread of a client's pauses | The first follows the new pace, and has both bounds. The second is now tested on the function, and not through the client. |
+| The released Python driver's abort; Python's fenced signal; the SDKs' advice; the adapters' turns | As strict, or they follow an announced change. TypeScript's advice now quotes requests to the model. |
+
+I ran probes for the lease check, both `SetTask` rows, the pinned seed and the planted bugs, and only read the rest.
