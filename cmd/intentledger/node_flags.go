@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -100,7 +101,7 @@ func (o *nodeOptions) divideMemory(text string) error {
 	case limit > available:
 		return fmt.Errorf("%s is more than the %s that the machine, the container and ulimit -v allow", text, humanize.IBytes(available))
 	}
-	o.memory = memory.Divide(int64(limit))
+	o.memory = memory.Divide(int64(limit), runtime.GOMAXPROCS(0))
 	o.host.StoreCacheBytes, o.host.IdleBytes = o.memory.StoreCache, int(o.memory.IdleTasks)
 	return nil
 }

@@ -14,6 +14,11 @@ const (
 	LeastLimit = 256 * mib
 	// outsideBytes covers the program itself, and the store's batches and compactions.
 	outsideBytes = 48 * mib
+
+	// A node's rate grows with its cores, and so must the room that saves it work. These are for each core.
+	storeCachePerCore, idleTasksPerCore, roomyHeapPerCore = 64 * mib, 24 * mib, 320 * mib
+	// The room was measured for these counts of cores, and no others.
+	fewestCores, mostCores = 2, 8
 )
 
 // A Budget divides a limit. All are in bytes.
@@ -25,15 +30,21 @@ type Budget struct {
 	Heap int64
 	// IdleTasks is the part of the heap for tasks with no work under way.
 	IdleTasks int64
+	// RoomyHeap is how far garbage may swell the heap, if that makes collections rarer.
+	RoomyHeap int64
 }
 
 // Divide returns the budget for a limit of at least LeastLimit. The caches stop growing at the
 // sizes that were measured, since the system's page cache uses the rest as well as they would.
-func Divide(limit int64) Budget {
-	cache := min(limit/8, 128*mib)
+func Divide(limit int64, cores int) Budget {
+	counted := int64(min(max(cores, fewestCores), mostCores))
+	cache := min(limit/8, counted*storeCachePerCore)
 	// Go's limit is soft, and huge pages stay resident around memory that it has given back.
 	margin := limit / 16
-	return Budget{Limit: limit, StoreCache: cache, Heap: limit - cache - outsideBytes - margin, IdleTasks: min(limit/24, 48*mib)}
+	return Budget{
+		Limit: limit, StoreCache: cache, Heap: limit - cache - outsideBytes - margin,
+		IdleTasks: min(limit/24, counted*idleTasksPerCore), RoomyHeap: counted * roomyHeapPerCore,
+	}
 }
 
 // Available is the least of the machine's memory, the container's, and what the process's limit

@@ -16,9 +16,8 @@ const (
 	// with the runtime's own allowance would collect many times a second.
 	leastGarbage = 192 * mib
 	// Requests wait longer during a collection, which takes some 50 ms on a busy node. So more
-	// garbage is allowed, to space collections collectEvery apart, up to a heap of roomyHeap.
+	// garbage is allowed, to space collections collectEvery apart, up to the budget's RoomyHeap.
 	collectEvery = 5 * time.Second
-	roomyHeap    = 640 * mib
 
 	// Memory is short once this much of the heap's budget is live, in percent. The rest is for the
 	// work that has begun, and for garbage: with none, the node would collect without pause.
@@ -62,7 +61,7 @@ func (g *Governor) follow(ctx context.Context) {
 			g.judge(h.live + h.stacks)
 			if paced {
 				wanted := float64(h.allocated-collected.allocated) * float64(collectEvery) / float64(since)
-				debug.SetGCPercent(gcPercent(float64(h.live), wanted))
+				debug.SetGCPercent(gcPercent(float64(h.live), wanted, float64(g.budget.RoomyHeap)))
 			}
 			collected = h
 		case g.Short() && since > collectEvery:
@@ -85,7 +84,7 @@ func (g *Governor) judge(inUse uint64) {
 
 // gcPercent allows the garbage that is wanted, within roomyHeap. That gives way to twice what is
 // live, or a node with more work would collect ever more often.
-func gcPercent(live, wanted float64) int {
+func gcPercent(live, wanted, roomyHeap float64) int {
 	garbage := min(max(wanted, live+leastGarbage), max(roomyHeap-live, live))
 	// The runtime's smallest heap is 4 MiB times the percentage, however little is live.
 	return int(100 * garbage / max(live, 4*mib))

@@ -10,10 +10,19 @@ import (
 
 func TestABudgetFitsItsLimitAndLeavesMostToTheHeap(t *testing.T) {
 	for _, limit := range []int64{LeastLimit, 768 * mib, 4 << 30, 1 << 40} {
-		b := Divide(limit)
-		if b.Heap+b.StoreCache+outsideBytes > limit || b.Heap < limit/2 || b.IdleTasks > b.Heap/8 {
-			t.Errorf("%+v", b)
+		for _, cores := range []int{1, 2, 8, 128} {
+			b := Divide(limit, cores)
+			if b.Heap+b.StoreCache+outsideBytes > limit || b.Heap < limit/2 || b.IdleTasks > b.Heap/8 {
+				t.Errorf("%d cores: %+v", cores, b)
+			}
 		}
+	}
+}
+
+func TestRoomGrowsWithCoresWhereMemoryAllows(t *testing.T) {
+	small, large := Divide(32<<30, 2), Divide(32<<30, 8)
+	if large.StoreCache != 4*small.StoreCache || large.IdleTasks != 4*small.IdleTasks || large.RoomyHeap != 4*small.RoomyHeap {
+		t.Errorf("2 cores: %+v, 8 cores: %+v", small, large)
 	}
 }
 
@@ -24,7 +33,7 @@ func TestGarbageIsAllowedForFewCollectionsButAtMostDoublesALargeHeap(t *testing.
 		{liveMiB: 160, wantedMiB: 5000, percent: 300},
 		{liveMiB: 2000, wantedMiB: 5000, percent: 100},
 	} {
-		if got := gcPercent(float64(c.liveMiB*mib), float64(c.wantedMiB*mib)); got != c.percent {
+		if got := gcPercent(float64(c.liveMiB*mib), float64(c.wantedMiB*mib), 640*mib); got != c.percent {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}
@@ -32,7 +41,7 @@ func TestGarbageIsAllowedForFewCollectionsButAtMostDoublesALargeHeap(t *testing.
 
 func TestMemoryIsShortWhileTooMuchIsLive(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
-	b := Divide(LeastLimit)
+	b := Divide(LeastLimit, 2)
 	g := Govern(t.Context(), b, slog.New(slog.DiscardHandler))
 	if limit := debug.SetMemoryLimit(-1); limit != b.Heap {
 		t.Errorf("the runtime's limit is %d", limit)
