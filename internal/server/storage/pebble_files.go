@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
@@ -98,7 +97,7 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if isBlob(name) { // Pebble panics if it cannot finish one.
 		file = haltingFile{file, fs.halt}
 	}
-	return &pacedFile{File: file, restedAt: time.Now()}, nil
+	return paced(file), nil
 }
 
 func (fs *guardedFS) checkBlocks(path string) error {

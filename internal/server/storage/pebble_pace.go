@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +14,17 @@ const (
 	stint = 300 * time.Microsecond
 	rest  = 50 * time.Microsecond // In an idle process it lasts about a millisecond.
 )
+
+// roomyCores leave a processor free beside the shards, a flush and a compaction. Resting there
+// would only slow flushes until writes to the store stall.
+const roomyCores = 6
+
+func paced(file vfs.File) vfs.File {
+	if runtime.GOMAXPROCS(0) >= roomyCores {
+		return file
+	}
+	return &pacedFile{File: file, restedAt: time.Now()}
+}
 
 // pacedFile is a table or blob file that is being written.
 type pacedFile struct {
