@@ -26,7 +26,7 @@ const appliedPerJudged = 4
 func (s *Shard) runSlices() (more bool) {
 	slice := cmp.Or(s.Replica.MessageBytes, replica.SliceBytes)
 	s.applyTurn++
-	if s.gathered() < fullRound {
+	if !s.roundIsFull() {
 		s.judgeSlice(slice) // So few gain more from sharing this pass's sync and packets.
 	}
 	s.disk.WriteLog()

@@ -12,7 +12,8 @@ import (
 // roundAtMost the next begins anyway, so a slow group or a long link holds up no other for long.
 const roundAtMost = 3 * time.Millisecond
 
-// fullRound writes share a sync well enough, so they wait only for the log.
+// fullRound writes, over all of a node's shards, share a sync well enough and wait for nothing. They
+// must not wait for an idle log: among several shards, another would always start a write first.
 const fullRound = 96
 
 type rounds struct {
@@ -22,7 +23,8 @@ type rounds struct {
 // pace needs no timer: acknowledgements and new requests bring passes, and at worst the next tick does.
 func (s *Shard) pace() {
 	was := s.inRound
-	s.inRound = (s.gathered() < fullRound || s.disk.Writing()) && slices.ContainsFunc(s.replicas, func(r *replica.Replica) bool { return r.ProposedWithin(roundAtMost) })
+	proposedLately := func(r *replica.Replica) bool { return r.ProposedWithin(roundAtMost) }
+	s.inRound = !s.roundIsFull() && slices.ContainsFunc(s.replicas, proposedLately)
 	if was && !s.inRound {
 		for _, r := range s.replicas {
 			if r.Queued() {
@@ -31,6 +33,8 @@ func (s *Shard) pace() {
 		}
 	}
 }
+
+func (s *Shard) roundIsFull() bool { return s.gathered()*s.partitionShards() >= fullRound }
 
 // gathered counts the writes that have yet to be judged.
 func (s *Shard) gathered() (writes int) {
