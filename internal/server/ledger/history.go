@@ -33,6 +33,8 @@ type block struct {
 
 func (b block) end() offset { return b.at + offset(len(b.data)) }
 
+func (b block) holds(at offset) bool { return b.at <= at && at < b.end() }
+
 const (
 	// The first holds two effects with ordinary payloads. Each block costs the collector a few
 	// cache misses, so the second holds the rest of an ordinary task.
@@ -102,19 +104,38 @@ func (t *Task) blockAt(at offset) block {
 	}
 	i, ok := search(h.fetched, at)
 	if !ok {
-		var b block
-		h.reads++
-		t.env.Store.ScanBack(t.numberedKey(familyChunk, 0), t.numberedKey(familyChunk, uint64(at)+1), func(key, value []byte) bool {
-			b = block{offset(keyNumber(key)), bytes.Clone(value)}
-			return false
-		})
-		if b.at > at || b.end() <= at {
-			panic(corrupt("no chunk holds offset %d", at))
-		}
+		b := t.storedChunkAt(at)
 		h.fetched = slices.Insert(h.fetched, i, b)
 		h.fetchedBytes += len(b.data)
 	}
 	return h.fetched[i]
+}
+
+// keptChunks are the last that were read from the store, newest first. The chores and findings of a wide
+// task come in about the order of their grants, so each call would otherwise read what the last one did.
+type keptChunks [4]struct {
+	task *Task
+	block
+}
+
+func (t *Task) storedChunkAt(at offset) (b block) {
+	kept := &t.env.keptChunks
+	for _, chunk := range kept {
+		if chunk.task == t && chunk.holds(at) {
+			return chunk.block
+		}
+	}
+	t.history.reads++
+	t.env.Store.ScanBack(t.numberedKey(familyChunk, 0), t.numberedKey(familyChunk, uint64(at)+1), func(key, value []byte) bool {
+		b = block{offset(keyNumber(key)), bytes.Clone(value)}
+		return false
+	})
+	if !b.holds(at) {
+		panic(corrupt("no chunk holds offset %d", at))
+	}
+	copy(kept[1:], kept[:])
+	kept[0].task, kept[0].block = t, b
+	return b
 }
 
 // read decodes the fact at an offset into f, which must be zero or that same fact, and returns the offset of

@@ -71,6 +71,8 @@ type Env struct {
 
 	scratch []byte // Reused for encoding. Nothing refers to it between two encodings.
 
+	keptChunks keptChunks
+
 	parts [][]byte // Reused for saving.
 	call  call     // Reused by Apply, which would otherwise allocate one for each command.
 }

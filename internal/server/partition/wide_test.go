@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/replica"
 	"intentledger/internal/server/wire"
 )
@@ -112,6 +113,23 @@ func TestACrowdThatListsOneTaskSharesAPageUntilTheTaskChanges(t *testing.T) {
 	g.run(20 * time.Millisecond)
 	if g.leader().partition.lead.lastPage.page != nil {
 		t.Error("a page is kept that nobody waits for")
+	}
+}
+
+func TestTheOffersOfAWideTasksDoubtsShareTheirReads(t *testing.T) {
+	g := newGroup(t)
+	const doubts = 1000
+	g.do(&v1.SetTaskRequest{Task: "trip", Gate: v1.Gate_GATE_STEP})
+	a, leader := g.begin("trip", "s", time.Minute), g.leader()
+	g.await(g.sendMany(doubts, func(int) any { return g.claiming(a, g.unique()) })...)
+	g.do(&v1.ReleaseRequest{Attempt: a})
+	g.bookTrip(2 * doubts)
+	g.emptyCaches()
+	for _, offer := range leader.offers {
+		leader.partition.lead.Claim(ledger.Key{Namespace: namespace, Name: "trip"}, offer.Token)
+	}
+	if reads := leader.readsOnLoop; len(leader.offers) != doubts || reads == 0 || reads > doubts/20 {
+		t.Errorf("%d offers took %d reads", len(leader.offers), reads)
 	}
 }
 
