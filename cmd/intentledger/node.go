@@ -50,7 +50,7 @@ func runNode(ctx context.Context, args []string) error {
 	}
 	o.host.Log = log
 	governor := memory.Govern(ctx, o.memory, log)
-	o.host.MemoryShort = governor.Short
+	o.host.MemoryShort, o.host.MemoryFull = governor.Short, governor.Full
 	if o.certs != nil {
 		go o.certs.Watch(ctx, log)
 	}

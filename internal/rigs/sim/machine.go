@@ -32,6 +32,7 @@ type machine struct {
 	dark        bool     // it has no power, so its port refuses nothing
 
 	memoryShort    bool
+	memoryFull     bool
 	misaddressedTo *machine // gets what is sent to this one, as through a stale name in DNS
 
 	ranNextRelease bool
@@ -103,7 +104,7 @@ func (m *machine) start() {
 			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Loops: loops, Tuning: m.tuning, RepairAfter: w.repairAfter,
 			EraseWithin: m.eraseWithin, Level: m.release.level(), Probe: &probe{process: p}, Restored: m.restored,
 			Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: slog.New(&logHandler{m: m}),
-			MemoryShort: func() bool { return m.memoryShort },
+			MemoryShort: func() bool { return m.memoryShort }, MemoryFull: func() bool { return m.memoryFull },
 		}, 0, m.unixMs())
 		return err
 	})

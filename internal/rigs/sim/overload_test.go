@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -136,5 +137,40 @@ func TestAFollowerThatIsShortOfMemoryStopsNewTasksAndNothingElse(t *testing.T) {
 		s.sleep(time.Second)
 		s.expect(open("late").GetBegin() != nil, "the task that was shed is not let in afterwards")
 		agent.finish()
+	})
+}
+
+func TestTasksTakeTurnsToClaimWhileMemoryIsFull(t *testing.T) {
+	t.Parallel()
+	take(t, 1, set(3, 3, 1), func(s scene) {
+		const tasks = 24
+		var waiting []*agent
+		for range tasks {
+			waiting = append(waiting, s.begin(s.tripIn(1), "hotel", 10*time.Minute))
+		}
+		leader, _, _ := s.trio()
+		leader.memoryFull = true
+		s.sleep(time.Second)
+		claimAndFinish := func(g *agent) bool {
+			c := &call{order: s.newOrder(g.trip, g.step, night(1), s.provider("fencing")), by: g}
+			var result *v1.Result
+			s.request("agent", leader, s.command(s.claimFor(g.attempt, c.order)), time.Second, func(r *wire.Reply) { result = r.GetResult() })
+			s.within(time.Second, "the claim is answered", func() bool { return result != nil })
+			if !result.GetClaim().GetGranted() {
+				s.expect(result.GetError().GetRefusal().GetRetryAfterMs() > 0, "a claim out of turn got %v", result)
+				return false
+			}
+			c.token = result.GetClaim().Claim.Token
+			s.expect(s.via(leader, time.Second, c.send()).GetCommit() != nil, "a commit was refused")
+			g.finish()
+			return true
+		}
+		waiting = slices.DeleteFunc(waiting, claimAndFinish)
+		s.expect(len(waiting) > tasks/2, "only %d of %d tasks wait", len(waiting), tasks)
+		for range 16 * 2 { // twice in each turn
+			s.sleep(5 * time.Second)
+			waiting = slices.DeleteFunc(waiting, claimAndFinish)
+		}
+		s.expect(len(waiting) == 0, "%d tasks never had a turn", len(waiting))
 	})
 }

@@ -45,7 +45,7 @@ type Config struct {
 	Restored                bool          // the data folder was put back from a copy
 	StoreCacheBytes         int64         // 0 for the default
 	IdleBytes               int           // for tasks with no work under way; 0 for the default
-	MemoryShort             func() bool   // called from any goroutine; nil means never
+	MemoryShort, MemoryFull func() bool   // called from any goroutine; nil means never
 	Shards                  int           // 0 for one to every two cores
 	PeerTLS                 func() *tls.Config
 	Log                     *slog.Logger

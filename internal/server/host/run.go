@@ -68,7 +68,7 @@ func (r *nodeRun) startNode() (err error) {
 		Self: r.self(), Join: c.Join, RepairAfter: c.RepairAfter, Disk: r.disk, Env: r, Loops: loops,
 		ScrubEvery: c.ScrubEvery, EraseWithin: c.EraseWithin, Restored: r.restored.Load(),
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,
-		MemoryShort: c.MemoryShort, Tuning: node.Tuning{IdleBytes: c.IdleBytes},
+		MemoryShort: c.MemoryShort, MemoryFull: c.MemoryFull, Tuning: node.Tuning{IdleBytes: c.IdleBytes},
 	}, 0, r.began.UnixMilli())
 	if err != nil {
 		return err

@@ -22,6 +22,8 @@ const (
 	// Memory is short once this much of the heap's budget is live, in percent. The rest is for the
 	// work that has begun, and for garbage: with none, the node would collect without pause.
 	shortAbove, shortUntil = 65, 60
+	// It is full once the work that has begun has used up most of that rest.
+	fullAbove = 78
 
 	// mostHugeBytes covers the heap of a node with 300,000 live tasks.
 	mostHugeBytes = 4 << 30
@@ -34,6 +36,7 @@ type Governor struct {
 	budget Budget
 	log    *slog.Logger
 	short  atomic.Bool
+	full   atomic.Bool
 }
 
 // Govern applies a budget, and follows the heap until ctx ends. GOGC and GOMEMLIMIT are left
@@ -50,6 +53,9 @@ func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
 
 // Short reports whether the node should take no new work. Any goroutine may call it.
 func (g *Governor) Short() bool { return g.short.Load() }
+
+// Full reports whether even work that has begun must be slowed. Any goroutine may call it.
+func (g *Governor) Full() bool { return g.full.Load() }
 
 func (g *Governor) follow(ctx context.Context) {
 	paced := os.Getenv("GOGC") == ""
@@ -72,6 +78,7 @@ func (g *Governor) follow(ctx context.Context) {
 
 func (g *Governor) judge(inUse uint64) {
 	percent := 100 * int64(inUse) / g.budget.Heap
+	g.full.Store(percent >= fullAbove)
 	switch {
 	case !g.Short() && percent >= shortAbove:
 		g.short.Store(true)

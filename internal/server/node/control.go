@@ -102,6 +102,7 @@ func (n *control) publishCondition() {
 		Resting:     n.rest.Resting(n.now),
 		DiskStalled: n.diskWatch.Stalled(n.Disk().Disk, n.now),
 		Clock:       n.agreed,
+		MemoryFull:  n.config.MemoryFull != nil && n.config.MemoryFull(),
 	}
 	n.condition.Store(&condition)
 }

@@ -84,8 +84,9 @@ type Config struct {
 	ScrubEvery, EraseWithin time.Duration
 	// Restored says that the disk was put back from a copy, so its partitions must be held.
 	Restored bool
-	// MemoryShort reports whether the process is near its limit of memory. Nil means never.
-	MemoryShort func() bool
+	// MemoryShort reports whether the process is near its limit of memory, and MemoryFull whether it
+	// has all but reached it. Nil means never.
+	MemoryShort, MemoryFull func() bool
 	// Level is the highest that the node knows. Only a simulation sets it, or Probe.
 	Level uint32
 	Probe partition.Probe

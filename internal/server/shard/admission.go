@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/admission"
@@ -28,6 +29,9 @@ func (s *Shard) admit(c *Call) bool {
 		return true // Leases, the handing out of chores and the cluster's own affairs go on under any load.
 	case s.memoryShort(c.group) && request.Stage() == admission.NewTask:
 		request.refuse("a node is short of memory, so no new tasks begin for now", memoryRetryAfter)
+		return false
+	case s.Node.Condition().MemoryFull && s.waitsForMemory(request):
+		request.refuse("the node's memory is full, so tasks take turns to make further claims", memoryRetryAfter)
 		return false
 	}
 	return s.admission.OfferWrite(&c.ticket, request, c.group.id, c.Command.SizeVT(), s.clock.Now)
@@ -56,6 +60,19 @@ func (s *Shard) unjudged(group uint32) int {
 // Overloaded outlasts the shedding, since clients then still have a backlog of answers to read.
 func (h partitionHost) Overloaded() bool {
 	return h.s.admission.OverloadedWithin(2*time.Second, h.s.clock.Now)
+}
+
+// While memory is full, tasks take turns to grow. If all went on, the node would be killed. If none
+// did, none could finish and free its memory.
+const (
+	memoryTurns  = 16
+	memoryTurnMs = 10_000
+)
+
+func (s *Shard) waitsForMemory(request *admitted) bool {
+	grows := request.Command.GetOp().ClaimedAt() != "" || request.Stage() == admission.NextStep
+	turn := uint64(s.unixMs/memoryTurnMs) % memoryTurns
+	return grows && xxhash.Sum64String(partition.Task(request.Command))%memoryTurns != turn
 }
 
 // memoryShort asks every node that holds a group, since followers keep its live tasks in memory too.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"intentledger/internal/server/replica"
@@ -36,7 +37,8 @@ func (s *Shard) runSlices() (more bool) {
 	s.disk.WriteLog()
 	s.sendEnvelopes()
 	leadersBusy := unapplied || unjudged
-	return s.follow(slice, leadersBusy) || leadersBusy
+	followersBehind := s.follow(slice, leadersBusy)
+	return leadersBusy || followersBehind || slices.ContainsFunc(s.replicas, (*replica.Replica).Due) // Following can start a job.
 }
 
 func (s *Shard) judgeSlice(budget int) (more bool) {

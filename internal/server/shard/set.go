@@ -48,6 +48,7 @@ type Condition struct {
 	peers.Health
 	Resting     bool // It wants no leaderships.
 	DiskStalled bool
+	MemoryFull  bool
 	Clock       clock.Offset
 }
 
