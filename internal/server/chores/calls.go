@@ -26,9 +26,6 @@ const (
 	defaultHorizon = 10 * time.Second
 )
 
-// countsDoubts keeps a call in flight while it is in doubt. It is part of an experiment.
-var countsDoubts = false
-
 // calls measures one partition's calls to one provider, from grant to commit.
 type calls struct {
 	startOf map[string]callStart // by token
@@ -73,7 +70,7 @@ func (c *calls) began(now time.Duration, token string, age time.Duration) {
 
 func (c *calls) ended(now time.Duration, token string, state v1.ClaimState) {
 	start, ok := c.startOf[token]
-	if !ok || countsDoubts && state == v1.ClaimState_CLAIM_STATE_IN_DOUBT {
+	if !ok {
 		return
 	}
 	delete(c.startOf, token)

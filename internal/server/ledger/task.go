@@ -154,8 +154,6 @@ func (x *call) perform(cmd *wire.Command) *v1.Result {
 	}
 	// The rest are a leader's own commands.
 	switch {
-	case cmd.GetExpiry().GetTerm() == OnlyDoubt:
-		return x.doubtCalls(cmd.GetExpiry().Attempt)
 	case cmd.GetExpiry() != nil:
 		return x.endIfLive(cmd.GetExpiry().Attempt, causeExpired)
 	case cmd.GetSettlement() != nil:

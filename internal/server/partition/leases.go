@@ -67,7 +67,7 @@ func (l *leadership) startLease(t *ledger.Task, step string, epoch uint64, lease
 	} else {
 		l.moreLeases[granted.leaseKey] = granted
 	}
-	l.watchLease(granted, l.suspect(granted, l.host.Now(), granted.until))
+	l.watchLease(granted, granted.until)
 }
 
 func (l *leadership) watchLease(held *lease, until time.Duration) {
@@ -152,7 +152,7 @@ func (l *leadership) checkNextLease(now time.Duration) (done bool) {
 		return false
 	}
 	l.noteHangingCalls(&held.entry.task, held.step)
-	l.watchLease(held, l.suspect(held, now, end))
+	l.watchLease(held, end)
 	return false
 }
 
