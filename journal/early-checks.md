@@ -1,6 +1,6 @@
 # Checking an orphan's calls before its lease ends
 
-Tried, and left out. No form of it met the aim, and the forms that gain time harm workers that are alive.
+Tried, and left out. No form of it met the aim on all three seeds, and the forms that gain time harm workers that are alive.
 
 ## The problem
 
