@@ -75,3 +75,12 @@ What remains of the tail is a mark of 0.7 s every 5 s, and compactions. Three or
 - **History outside the Go heap.** It would halve the mark. Answers point into the history, and a slow client's could outlive the task.
 - **A filter of all task names in memory.** It would save the 4% that goes to asking whether a task is new, but only until the
   store outgrew it, which at Wayfarer's peak is half a day.
+
+## When work that has begun outgrows the limit
+
+Shedding new tasks at 65% of the heap was meant to leave room for the rest. The independent check showed that it does not: 65,000 attempts
+that each went on to a second effect took all three nodes to 580 MiB, under a limit of 512. A live task keeps its committed claims' payloads.
+
+A smaller default would only have moved the point, and would have shed the peak in 768 MiB. Refusing every claim cannot work, since a step
+frees its memory only by finishing. So at 78% tasks take turns, a sixteenth in each 10 s. The same run then peaked at 449 MiB, with a clean audit
+and nobody fenced. The price is the wait: its slowest claim took 100 s. That is one run, on a busy machine. Keeping payloads out of the heap would be the real cure.
