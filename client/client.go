@@ -55,6 +55,7 @@ type Client struct {
 type core struct {
 	cluster   *cluster
 	leases    *renewer
+	late      lateRenewals
 	trace     func(context.Context, TraceEvent)
 	log       *slog.Logger
 	wallClock func() time.Time
@@ -85,6 +86,7 @@ func New(o Options) (*Client, error) {
 	c.open, c.close = context.WithCancelCause(context.Background())
 	c.cluster = newCluster(c.open, d, seeds)
 	c.leases = &renewer{core: c, born: time.Now(), sooner: make(chan struct{}, 1)}
+	c.late.gathering = map[*node]*lateBatch{}
 	c.loops.Go(c.cluster.watch)
 	c.loops.Go(c.leases.run)
 	if o.ObserveOnly {

@@ -71,16 +71,3 @@ func (a *Attempt) fenced() {
 func leaseLost(ref *v1.Attempt) error {
 	return refusef(v1.Reason_REASON_FENCED, nil, "FENCED: epoch %d of %s/%s was superseded or lost its lease", ref.Epoch, ref.Task, ref.Step)
 }
-
-// renewNow renews one lease, which was last confirmed at the given time, and returns that time as it is afterwards.
-func (c *Client) renewNow(ctx context.Context, ref *v1.Attempt, confirmed time.Duration) (time.Duration, error) {
-	sent := c.leases.now()
-	res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_Renew{Renew: &v1.RenewRequest{Attempts: []*v1.Attempt{ref}}}})
-	switch {
-	case len(res.GetRenew().GetFenced()) > 0:
-		return confirmed, leaseLost(ref)
-	case err != nil, len(res.GetRenew().GetUnreached()) > 0:
-		return confirmed, err
-	}
-	return sent, nil
-}

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -105,6 +106,36 @@ func TestAWorkersLeasesAreRenewedTogether(t *testing.T) {
 		time.Sleep(lease / 4 / attempts)
 	}
 	eventually(t, "one renewal has them all", func() bool { return largest.Load() == attempts })
+}
+
+func TestAttemptsWhoseGrantsCameLateShareRenewals(t *testing.T) {
+	t.Parallel()
+	const attempts, lease = 2000, 2 * time.Second
+	var alone, arrived atomic.Int64
+	allAsked := make(chan struct{})
+	nodes := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
+		if len(op.GetRenew().GetAttempts()) == 1 {
+			alone.Add(1)
+		}
+		if op.GetBegin() != nil && arrived.Add(1) == attempts {
+			time.AfterFunc(lease*2/3, func() { close(allAsked) })
+		}
+		<-allAsked
+		return granting(op)
+	}, "r0")
+	c := connectTo(t, client.Options{Addrs: addrsOf(nodes), Silence: time.Minute})
+	var all sync.WaitGroup
+	for i := range attempts {
+		all.Go(func() {
+			if _, err := c.Begin(t.Context(), client.Step{Task: strconv.Itoa(i), Name: "s", Lease: lease}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+	if alone.Load() > attempts/4 {
+		t.Errorf("%d of %d attempts were renewed alone", alone.Load(), attempts)
+	}
 }
 
 func TestABareBadRequestIsSentAgain(t *testing.T) {
