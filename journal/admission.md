@@ -8,8 +8,8 @@ once took twice as long as when paced, on idle nodes.
 
 Now the backlog waits in front of the leaders, in fair queues, and the question is how much to let through.
 
-Every run on a cluster below was a single one, on a shared machine of 32 cores with a load of 40 to 200. Bystanders' waits on an idle
-cluster had a p99 of 6 to 50 ms there. So trust only the large differences. None of the goals for latency was shown to be met.
+Every run on a cluster in the next three sections was a single one, on a shared machine of 32 cores with a load of 40 to 200. Bystanders' waits on an idle
+cluster had a p99 of 6 to 50 ms there. So trust only the large differences.
 
 ## How much to let through
 
@@ -57,12 +57,62 @@ the generator ran out of sockets; the old node survived a worse host. The Go SDK
 before it went on. A client that is slow to follow a `Begin` up makes the leader look idle, which then opens more. So such an opening must now be earned
 by two other writes, beyond 2,000 a second. The two surges since did not collapse, which proves little.
 
+## Measured again, on quiet machines
+
+All are single runs. "Quiet" is a machine of 32 cores with pinned nodes, often with two runs side by side. "VM" has 8 cores.
+
+**A light namespace.** Going first was not enough: its write still shared the leaders and the disk with a thousand others. So the window
+is steered by delay after all, but only while a namespace without a backlog meets one. `stalls tenant`, quiet:
+
+| Writes in flight | Effects a second | Bystanders' p99, ms |
+| --- | --: | --: |
+| As before | 45,700 | 226 |
+| At least 192, or 4 ms of slack | 33,600 | 61 |
+| At least 96, or 2 ms | 24,000 | 48 |
+
+The last meets the goal, but a cluster with several tenants would lose half its capacity just when it has a backlog. I chose 192. The light
+namespace's writes have since been let in without room too; on a VM that gave 72 ms, with no run without it to compare. At a load of 265 the noisy namespace got only 5,700 a second.
+
+**Large writes.** `stalls payloads`, quiet:
+
+| | MiB/s | Bystanders' p99, ms |
+| --- | --: | --: |
+| As before | 90 | 801 |
+| Clients send 2 MiB at a time | 245 | 71 |
+| And a shard takes 32 MiB/s | 95 | 45 |
+| And a shard takes 12 MiB/s | 36 | 23 |
+
+I chose 28. On VMs most runs had one stall of about a second, even at 12 MiB/s or with the data in memory. I suspect the first use of fresh memory, but did not show it.
+
+**The backlog after a surge.** I expected fresh work to be fast again if tasks that were shed left some capacity idle. A throwaway build
+capped the rate while they drain, on a VM with nodes of one core:
+
+| Cap, of the highest rate seen | Effects a second | Fresh work's p99, ms |
+| --- | --: | --: |
+| None | 21,000 to 25,000 | 79 to 138 |
+| 75% | 14,000 to 17,000 | 123 to 171 |
+| 50% | 12,000 to 16,000 | 117 to 163 |
+| 25% | 7,500 | 35 to 170 |
+
+It was 14 to 39 ms before the surge. So the wait is not a queue that admission controls, and the cap was dropped. The collector on a single core is my next guess.
+
+**A partition that cannot commit** filled the shared window. Each partition may now have an equal part of it on top. That is shown only in the model.
+
+**Leases.** A flood starves a client's own renewals, which no SDK can prevent. An overloaded leader now lets a lease overrun unless someone waits on
+its task. Two floods and one `tenant` at ten times its size then fenced nobody, but the old code fenced only in some runs, on a busy machine.
+
+**A fleet on slow nodes** fed its own collapse in three ways: keep-alives, redials after 300 ms of silence, and renewals. I had not expected the
+last: in a profile they outnumbered all other requests, one message for each. A longer silence limit would have slowed failover, so a silent
+connection is set aside, and a node's longer quiet ends with the next operation. On a VM, with nodes of one core and a rack lost for 15 s:
+
+| | CPU for an effect, µs | Effects a second, after the orphans' leases ended | Steps unfinished 20 s after the load |
+| --- | --: | --: | --: |
+| Before | 1,160 | 0 to 1,200 | 3,016 |
+| After | 766 | 200 to 2,900 | 16 |
+
 ## What is not solved
 
-- In the best surge, nodes of one core finished about 29,000 effects a second of a capacity of 32,600. Fresh work's p99 was 920 ms just after it,
-  and 120 to 185 ms from 5 s on, against 36 before.
-- A client that starts 400,000 goroutines at once starves its own renewals on a busy machine. Both the old node and the new fenced tens of
-  thousands of its attempts in some runs, and none in others.
-- With 1,000 callers of 1 MiB, bystanders' p99 was 99 to 896 ms. The node reads and decodes each message before it refuses it. Pacing the reading
-  of streams to 16, 32 or 64 MiB/s, in a throwaway build, gave 142 to 543 ms, and would hold a client's renewals behind its payloads.
-- A partition that cannot commit fills its shard's window, and delays the others there until its requests are 500 ms old.
+- Fresh work's p99 stays near 130 ms until a surge's backlog has gone.
+- A fleet's throughput still falls when nodes are far too slow for it. Refusing tasks that come back is then much of their work.
+- A node reads and decodes a large message before it refuses it. Pacing the reading of streams, in a throwaway build on a busy machine, gave 142 to 543 ms,
+  and would hold a client's renewals behind its payloads.
