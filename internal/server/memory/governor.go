@@ -16,13 +16,14 @@ const (
 	// with the runtime's own allowance would collect many times a second.
 	leastGarbage = 192 * mib
 	// Requests wait longer during a collection, which takes some 50 ms on a busy node. So more
-	// garbage is allowed, to space collections collectEvery apart, up to a heap of roomyHeap.
+	// garbage is allowed, to space collections collectEvery apart, up to the budget's RoomyHeap.
 	collectEvery = 5 * time.Second
-	roomyHeap    = 640 * mib
 
 	// Memory is short once this much of the heap's budget is live, in percent. The rest is for the
 	// work that has begun, and for garbage: with none, the node would collect without pause.
 	shortAbove, shortUntil = 65, 60
+	// It is full once the work that has begun has used up most of that rest.
+	fullAbove = 78
 
 	// mostHugeBytes covers the heap of a node with 300,000 live tasks.
 	mostHugeBytes = 4 << 30
@@ -35,6 +36,7 @@ type Governor struct {
 	budget Budget
 	log    *slog.Logger
 	short  atomic.Bool
+	full   atomic.Bool
 }
 
 // Govern applies a budget, and follows the heap until ctx ends. GOGC and GOMEMLIMIT are left
@@ -52,6 +54,9 @@ func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
 // Short reports whether the node should take no new work. Any goroutine may call it.
 func (g *Governor) Short() bool { return g.short.Load() }
 
+// Full reports whether even work that has begun must be slowed. Any goroutine may call it.
+func (g *Governor) Full() bool { return g.full.Load() }
+
 func (g *Governor) follow(ctx context.Context) {
 	paced := os.Getenv("GOGC") == ""
 	collected := readHeap()
@@ -62,7 +67,7 @@ func (g *Governor) follow(ctx context.Context) {
 			g.judge(h.live + h.stacks)
 			if paced {
 				wanted := float64(h.allocated-collected.allocated) * float64(collectEvery) / float64(since)
-				debug.SetGCPercent(gcPercent(float64(h.live), wanted))
+				debug.SetGCPercent(gcPercent(float64(h.live), wanted, float64(g.budget.RoomyHeap)))
 			}
 			collected = h
 		case g.Short() && since > collectEvery:
@@ -73,6 +78,7 @@ func (g *Governor) follow(ctx context.Context) {
 
 func (g *Governor) judge(inUse uint64) {
 	percent := 100 * int64(inUse) / g.budget.Heap
+	g.full.Store(percent >= fullAbove)
 	switch {
 	case !g.Short() && percent >= shortAbove:
 		g.short.Store(true)
@@ -85,7 +91,7 @@ func (g *Governor) judge(inUse uint64) {
 
 // gcPercent allows the garbage that is wanted, within roomyHeap. That gives way to twice what is
 // live, or a node with more work would collect ever more often.
-func gcPercent(live, wanted float64) int {
+func gcPercent(live, wanted, roomyHeap float64) int {
 	garbage := min(max(wanted, live+leastGarbage), max(roomyHeap-live, live))
 	// The runtime's smallest heap is 4 MiB times the percentage, however little is live.
 	return int(100 * garbage / max(live, 4*mib))

@@ -50,6 +50,7 @@ type Condition struct {
 	peers.Health
 	Resting     bool // It wants no leaderships.
 	DiskStalled bool
+	MemoryFull  bool
 	Clock       clock.Offset
 }
 
