@@ -4,8 +4,10 @@ import asyncio
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
+from intentledger import Fenced
 from intentledger._core import link as links
-from intentledger._core.cluster import wrap
+from intentledger._core.cluster import Cluster, wrap
+from intentledger._core.leases import renew_if_late
 from intentledger._gen.intentledger.v1 import ledger_pb as pb
 
 SILENT_TICKS = 16
@@ -70,3 +72,19 @@ def test_large_operations_take_turns_and_small_ones_pass_them(monkeypatch):
             assert [op.id for op in (await anext(outgoing)).ops] == [3]
 
     asyncio.run(scenario())
+
+
+def test_late_attempts_share_renewals_and_only_the_fenced_one_is_told_so():
+    refs, sizes = [pb.Attempt(task=str(i), step="s", epoch=1) for i in range(1500)], []
+
+    async def do(request, _, **__):
+        sizes.append(len(request.attempts))
+        return pb.RenewResponse(fenced=[ref for ref in request.attempts if ref.task == "7"])
+
+    async def scenario():
+        cluster = Cluster(SimpleNamespace(addresses=[]))
+        cluster.do = do
+        return await asyncio.gather(*(renew_if_late(cluster, ref, 3600, -1e12) for ref in refs), return_exceptions=True)
+
+    assert [i for i, end in enumerate(asyncio.run(scenario())) if isinstance(end, Fenced)] == [7]
+    assert sorted(sizes) == [500, 1000]

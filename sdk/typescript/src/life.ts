@@ -99,11 +99,13 @@ export class Life {
 
   async #unlessFenced(begun: BeginResponse): Promise<BeginResponse | LedgerError> {
     if (!begun.attempt) return begun;
+    const { task, step, epoch } = begun.attempt;
     // Either may prove to be the slow node.
     for (const elsewhere of [true, false]) {
       const sentAt = now();
       const { fenced } = must(await this.bridge.send("renew", { attempts: [begun.attempt] }, { signal: this.signal, elsewhere }));
-      if (fenced.length > 0) return leaseLost(begun.attempt);
+      // The answer is for all the attempts that were late just now.
+      if (fenced.some((other) => other.task === task && other.step === step && other.epoch === epoch)) return leaseLost(begun.attempt);
       if (now() - sentAt <= this.step.leaseMs / 2) break;
     }
     return begun;

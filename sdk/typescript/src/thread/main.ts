@@ -5,6 +5,7 @@ import { LedgerError } from "../errors.js";
 import type { Result } from "../gen/intentledger/v1/stream_pb.js";
 import { now, type Signal, Stop, within } from "../signals.js";
 import { Cluster } from "./cluster.js";
+import { LateRenewals } from "./late.js";
 import { batching, type Reply, type Request, type Start } from "./messages.js";
 import { persist } from "./persist.js";
 import { Renewer } from "./renewer.js";
@@ -15,6 +16,7 @@ const { settings, port } = workerData as Start;
 const post = batching(port);
 const cluster = new Cluster(settings);
 const renewer = new Renewer(cluster, (lease) => post({ kind: "fenced", lease }));
+const late = new LateRenewals((op, elsewhere) => persist(cluster, settings, op, new Stop(), elsewhere));
 const running = new Map<number, Stop>();
 
 port.on("message", (requests: Request[]) => {
@@ -35,7 +37,9 @@ async function answer(request: Extract<Request, { kind: "send" | "confirm" }>): 
 
 async function send({ op, lease, elsewhere }: Extract<Request, { kind: "send" }>, signal: Signal): Promise<Outcome> {
   const sentAt = now();
-  const result = await persist(cluster, settings, op, signal, elsewhere);
+  const result = await (op.request.case === "renew"
+    ? late.renew(op.request.value.attempts, elsewhere ?? false, signal)
+    : persist(cluster, settings, op, signal, elsewhere));
   if (result instanceof LedgerError) return { failure: { code: result.code, message: result.message } };
   if (lease && op.request.case === "begin" && result?.response.case === "begin" && result.response.value.attempt) {
     renewer.add(lease, result.response.value.attempt, op.request.value.leaseMs, sentAt);

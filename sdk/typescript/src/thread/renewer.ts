@@ -7,7 +7,7 @@ import type { Cluster } from "./cluster.js";
 import { type Link, TICK_MS } from "./link.js";
 import { freshUntil, type LeaseOrder } from "./messages.js";
 
-const BATCH = 1_000;
+export const BATCH = 1_000;
 /** A client with so few leases renews them together, since a message costs a node far more than a lease in it. */
 const FEW_LEASES = 256;
 /** Bounds the batches in flight to a node that is alive but does not answer. */

@@ -23,6 +23,7 @@ from .scope import spawn
 
 R = TypeVar("R", bound=Message[Any])
 
+RENEW_BATCH = 1000
 _MAX_OP_BYTES = 8 << 20
 _LONG_REDIAL = 1.0
 # An operation's field in Op, by the type of its request.
@@ -112,6 +113,7 @@ class Cluster:
         self._down: dict[Address, errors.LedgerError] = {}
         self._changed = asyncio.Event()
         self._routes = Routes(wire.GetRoutesResponse())
+        self._gathering: dict[bool, tuple[list[pb.Attempt], asyncio.Task[pb.RenewResponse]]] = {}
         for address in random.sample(settings.addresses, len(settings.addresses)):
             spawn(self._keep_linked(address))
         spawn(self._watch())
@@ -194,6 +196,23 @@ class Cluster:
             return result.response.value
 
         return await self._repeat(ask, response, task, getattr(request, "wait_ms", 0) / 1000, elsewhere)
+
+    async def renew_together(self, ref: pb.Attempt, *, elsewhere: bool) -> pb.RenewResponse:
+        """Shares one renewal with the others that are asked for within a tick. The answer is for them all."""
+        if elsewhere not in self._gathering:
+            refs: list[pb.Attempt] = []
+            self._gathering[elsewhere] = refs, spawn(self._renew_gathered(refs, elsewhere))
+        refs, answer = self._gathering[elsewhere]
+        refs.append(ref)
+        if len(refs) == RENEW_BATCH:
+            del self._gathering[elsewhere]
+        return await asyncio.shield(answer)
+
+    async def _renew_gathered(self, refs: list[pb.Attempt], elsewhere: bool) -> pb.RenewResponse:
+        await asyncio.sleep(TICK)
+        if len(refs) < RENEW_BATCH:
+            del self._gathering[elsewhere]
+        return await self.do(pb.RenewRequest(attempts=refs), pb.RenewResponse, elsewhere=elsewhere)
 
     async def review(self, call: ReviewCall, request: Any, response: type[R]) -> R:
         """As `do`, for a call of the Review service that is safe to repeat."""

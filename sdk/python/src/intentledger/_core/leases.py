@@ -10,11 +10,10 @@ from contextlib import suppress
 from .._clock import now
 from .._gen.intentledger.v1 import ledger_pb as pb
 from ..errors import Fenced
-from .cluster import Cluster, wrap
+from .cluster import RENEW_BATCH, Cluster, wrap
 from .link import TICK, Link
 from .scope import spawn
 
-_BATCH = 1000
 # A client with so few leases renews them together, since a message costs a node far more than a lease in it.
 _FEW = 256
 _TIMEOUT = 5.0  # Bounds the batches out at a node that is alive but does not answer.
@@ -50,10 +49,10 @@ async def renew_if_late(cluster: Cluster, ref: pb.Attempt, length: float, confir
         sent = now()
         if sent - confirmed <= length / 2:
             break
-        answer = await cluster.do(pb.RenewRequest(attempts=[ref]), pb.RenewResponse, elsewhere=elsewhere)
-        if answer.fenced:
+        answer = await cluster.renew_together(ref, elsewhere=elsewhere)
+        if ref in answer.fenced:
             raise _lost(ref)
-        if not answer.unreached:
+        if ref not in answer.unreached:
             confirmed = sent
     return confirmed
 
@@ -84,8 +83,8 @@ class Renewer:
         while True:
             await asyncio.sleep(TICK)
             for link, leases in self._due(now()).items():
-                for i in range(0, len(leases), _BATCH):
-                    spawn(self._renew(link, leases[i : i + _BATCH]))
+                for i in range(0, len(leases), RENEW_BATCH):
+                    spawn(self._renew(link, leases[i : i + RENEW_BATCH]))
 
     def _due(self, at: float) -> dict[Link, list[Lease]]:
         links, batches = self._cluster.links(), defaultdict(list)
