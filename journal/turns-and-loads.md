@@ -75,5 +75,5 @@ still held a 5 s lease for 11.2 s. Now the grace is four times the time that the
 
 ## Left on the loop
 
-A task in memory reads its archive there, and so does a report that names only a token. One command, one task's save and the start
-of a hold are each a single step.
+A task in memory reads its archive there. One command, one task's save and the start of a hold are each a single step.
+[long-steps.md](long-steps.md) has what changed later, for lists and waiters too.

@@ -49,5 +49,6 @@ On three nodes, 9,000 `SetProvider`s took 0.5 s, where they had taken 20 s.
   A `Begin` reads each of up to 10,000 inherited claims. An attempt's CLAIMED claims all fall in doubt in one command.
 - A `Begin` at a finished step reads each effect of other steps that it counts on.
 - A claim with no subject passes over, without reading their claims, the spans that end just before its own.
-- The Bloom filter is built again each time a task doubles. A new leader replays all live work at once.
-- A cancelling close sends one cancel at a time, as the protocol promises, and each waits for a tick: about 100 a second.
+- The Bloom filter is built again each time a task doubles.
+
+[long-steps.md](long-steps.md) goes on from here.
