@@ -12,7 +12,7 @@ does not inflate. All runs were on a shared machine at a load of 30 to 280, so t
 
 The replay made a circle. A hot task made its node look slow, so the task was handed over. The new leader then stalled, was taken
 for dead, and another began the same replay. Now a node with four times its peer's load must be much slower before it counts as
-slow, and a group with under 200 requests a second is not moved to relieve its node. Five runs since had no change of leader.
+slow, and a group with under 200 requests a second is not moved to relieve its node. Four runs since had no change of leader.
 
 I first blamed the collector, and then the count of calls alone. What was left of the tick was each offer's read of its claim's chunk.
 A partition now keeps its last four chunks. The case then took 28 to 30 s, where it had taken 48 to 206 s on a busier machine.
@@ -51,6 +51,7 @@ holding back end before the first lease does.
   waits were under 190 ms. I did not find where they wait.
 - On a store in memory, the retry of a step of 10,000 to 1,000,000 effects takes 19 to 31 ms to begin, and such a step up to 23 ms to
   finish. Reopening one reads all its claims in one step, and a hold fences a whole partition in one. Neither was measured.
+- One run of `cancel-close` had a change of leader, and kept no logs. Four more had none.
 - Big loads still share the state's lane with checkpoints. The log alone makes a write durable, so a late checkpoint delays no answer.
 
 In the random simulations 3% of the reads beside a loop now report 20 to 600 ms late. That found no fault. In the scripted
