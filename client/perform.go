@@ -37,6 +37,9 @@ type Effect struct {
 	// Amends is the token of an effect that the call changes in place. Amount is then the new total,
 	// and Provider, Budget and the kind must be the old effect's. With no Needs it keeps the old one's.
 	Amends string
+	// AgainstLatest compares the call only with the effect as it now stands. Otherwise a retry that
+	// repeats a call of its step is handed what that call made, even if the step has since amended it.
+	AgainstLatest bool
 	// Before, if set, runs before anything is claimed or cancelled. Perform returns its error as
 	// it is. It is the place for approvals and other guards.
 	Before func(context.Context) error

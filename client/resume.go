@@ -79,6 +79,9 @@ func (a *Attempt) checkReplacement(ctx context.Context, r replacement, standing 
 // sinceAmended returns the effect that an earlier attempt made by this very call and then amended, or nil.
 // The ledger would compare the call with the amendment that holds the slot now, and find that it differs.
 func (a *Attempt) sinceAmended(ctx context.Context, e *Effect) (*Claim, error) {
+	if e.AgainstLatest {
+		return nil, nil
+	}
 	for _, latest := range a.inheritedAmendments(e.Intent.GetKind()) {
 		commits, err := a.commitsByToken(ctx)
 		if err != nil {

@@ -23,6 +23,7 @@ func (t *tool) effect(args object) (client.Step, client.Effect, error) {
 	r := reader{args: args}
 	step := client.Step{Task: r.text(t.Task), Name: r.text(t.Step)}
 	e := client.Effect{Provider: t.Provider, Budget: t.Budget, Intent: r.intent(t.slot()), CancelOnLoss: t.OnLoss != ""}
+	e.AgainstLatest = true // A model does not run its step again from the top, so an old receipt would mislead it.
 	for _, need := range t.Needs {
 		e.Needs = append(e.Needs, client.NeedIntent(r.intent(need)))
 	}
