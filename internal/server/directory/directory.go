@@ -128,7 +128,9 @@ func (m *Machine) Judge(requests []*replica.Request) ([]byte, func(answer bool))
 		m.commit(judged)
 		for i := 0; answer && i < len(requests); i++ {
 			q, reply := requests[i], &wire.Reply{Result: results[i]}
-			if answeredWithDirectory(q.Command) {
+			// No node can tell that its settings of a known provider are old, so the asker spreads the new ones.
+			mayHaveChangedProvider := judged != base && results[i].GetSetProvider().GetVersion() > 1
+			if mayHaveChangedProvider || answeredWithDirectory(q.Command) {
 				reply.Directory = judged
 			}
 			q.Answer(reply)

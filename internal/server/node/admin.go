@@ -35,6 +35,9 @@ func (n *control) serveOwn(c *Call) (taken bool) {
 	case *wire.Command_Vouch:
 		n.vouch(c, kind.Vouch)
 	default:
+		if c.Command.GetOp().GetSetProvider() != nil {
+			n.answerOnceSpread(c)
+		}
 		return false
 	}
 	return true

@@ -30,6 +30,7 @@ type control struct {
 	membership
 	bootstrap
 	contacts
+	spreading
 	timekeeping
 	balancing
 
@@ -43,6 +44,7 @@ func newControl(c Config, uptime time.Duration, wallMs int64) *control {
 	n := &control{config: c}
 	n.met, n.joining = map[string]*acquaintance{}, map[string]bool{}
 	n.readings, n.toldAt = map[uint64]clock.Offset{}, map[uint64]time.Duration{}
+	n.versions = map[uint64]uint64{}
 	n.agreed = clock.OffsetOf(wallMs, uptime)
 	n.condition.Store(&shard.Condition{Clock: n.agreed})
 	n.copy.publish = c.Env.Publish
@@ -91,6 +93,7 @@ func (n *control) tick() {
 		return
 	}
 	n.tickPeers()
+	n.spread()
 	n.tickBalance()
 	n.publishCondition()
 	n.upkeep.Tick(n.now, n.UnixMs())

@@ -113,6 +113,10 @@ func (n *control) receiveInside(from string, e *wire.Envelope) {
 		n.Envelope(e.From).Pong = true
 	}
 	n.compareWithMember(e)
+	if e.DirectoryVersion > n.versions[e.From] {
+		n.versions[e.From] = e.DirectoryVersion
+		n.spread()
+	}
 	n.Shard.Receive(from, e)
 }
 
