@@ -109,8 +109,11 @@ func (s *Shard) tickLinks() {
 // cluster, as far as this shard knows, and is not meant for a third. An address can pass from one
 // node to another, and Raft must never take a message that was made for another member's log.
 func (s *Shard) FromMember(addr string, e *wire.Envelope) bool {
+	if s.dir == nil {
+		return false // The control loop may be setting the id.
+	}
 	misdelivered := e.To != 0 && e.To != s.id
-	if s.dir == nil || e.Cluster != s.dir.Cluster || e.From == s.id || misdelivered {
+	if e.Cluster != s.dir.Cluster || e.From == s.id || misdelivered {
 		return false
 	}
 	sender := s.dir.Member(e.From)
