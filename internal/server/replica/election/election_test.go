@@ -83,9 +83,7 @@ func TestAWeakCandidateEndsTheWaitForATurnButNotTheBackOff(t *testing.T) {
 	}
 	timer.ElectionBegan()
 	timer.WeakCandidate()
-	if timer.CampaignDue() {
-		t.Error("it interrupts an election")
-	}
+	expectBetween(t, "during an election, it campaigns again", h.until(timer.CampaignDue), 200*ms, 400*ms)
 }
 
 func TestALeaderNeedsAMajorityWithinHalfASecond(t *testing.T) {
