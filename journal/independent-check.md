@@ -383,11 +383,11 @@ I ran probes for the first four rows, and only read the rest.
 
 ## A ninth check, at f474a52
 
-A helper who wrote none of the code repeated part of the above on loopback, on a busy machine. Seven of eight scenarios passed. Whole trips under faults gave 45,320 events
+A reviewer who wrote none of the code repeated part of the above on loopback, on a busy machine. Seven of eight scenarios passed. Whole trips under faults gave 45,320 events
 with no violation, and leaders cut off on five nodes gave 28,643 with none; both audits were clean. The eighth scenario again met the wait for `vouch` that follows damage to the ends of all three logs.
 
 It also found that a replacement in `TestDamageToStateAndLogOnAllNodesLosesNothing` was weaker: with the fetching of lost entries disabled, it still passed. The test's load set a
-provider, which flushed the states before the kill. The provider is now set first, as that helper proposed and tried, and the first assertion is back.
+provider, which flushed the states before the kill. The provider is now set first, as that reviewer proposed and tried, and the first assertion is back.
 
 ## A tenth check: the control loop and the shards
 
@@ -438,3 +438,34 @@ Not tried: real power cuts, TLS, slow disks, lossy links, wrong clocks, the upgr
 | The released Python driver's abort; Python's fenced signal; the SDKs' advice; the adapters' turns | As strict, or they follow an announced change. TypeScript's advice now quotes requests to the model. |
 
 I ran probes for the lease check, both `SetTask` rows, the pinned seed and the planted bugs, and only read the rest.
+
+## An eleventh check: suspicion, overruns and the store's readers
+
+A reviewer who wrote none of the code ran 25 scenarios at 5adcb40, once each, over loopback on a busy machine. They were the 15 above (seeds 40 and 41) and the ten below.
+There was no wrong answer or lost write: every audit was clean, and the outside check had no violation in 740,000 events. Two runs failed on memory.
+
+| promise | scenario | result |
+| --- | --- | --- |
+| Replacing a suspect breaks none of the five | Twice, under steady load, a node froze or stuttered five times, 17 s apart. Commits made meanwhile were read at the frozen node. | 14 suspicions; none of 148 reads was stale |
+| The same, however wrong the guess | A tight build that suspects after 30 ms whatever the history, on three nodes and on five | 158 suspicions; none of 448 reads was stale |
+| Early saves and kept iterators change no answer | That build also saves early from 64 facts on, and naps in lookups. Wide tasks, with kills, pauses and damaged disks. | Clean |
+| A lease overruns by 30 s at most, and not while a request waits | A build whose leases always take the leader for overloaded | A waiting `Begin` won in 0.18 s; a lease left alone was fenced when tried at 34 s |
+| Certificates reload, and a wrong key is refused | The manual's change of authority under load, with a restart after each step | Clean |
+| After `vouch`, nothing is granted until the release | Two old disks of three | Clean |
+| A node keeps within `--memory` | Full nodes, with restarts at 256 MiB, and with kills and emptied disks at 512 | **Missed:** 260 and 560 MiB, down from 274 and 667. The slowest wait was 110 s. |
+
+Reading the iterators, the early save, the kept chunks and pages, and the overrun showed no wrong answer. The storage tests fail if an outdated iterator is kept.
+Not tried: how soon a leader is replaced, misaddressed envelopes, slow or lossy links, and real power cuts. Admission's windows and the SDKs' silent connections and
+shared renewals had no scenario of their own.
+
+| Changed test | Verdict |
+| --- | --- |
+| The weak candidate | The first half had to follow the new stagger, and is exact. **The second half is weaker:** a timer that interrupts an election failed the old test and passes this one, whose last turn is never due at once. Demanding the 200 to 400 ms catches it again. |
+| Admission's large payloads | The old row was right for the old design, but pacing leaves leaders idle on purpose. The new one fails with no pacing and at half the rate, and the bystanders' 50 ms stands. It follows the constant, so it does not pin the rate itself. |
+| The simulator's lease check | Unchanged by the overrun. It forbids an early expiry, and a lease left at the end. The bound of 30 s is tested in `partition`. |
+| The planted bug about levels | The same meaning, since the check is now in two places. Seed 1270 catches it. The two new bugs of the shards are caught by seeds 1 and 179. |
+| Late reads, only in random seeds | No scene is looser than at the last check. Random seeds have gained a fault. |
+| The partition's charged store; admission's leftovers; memory's budget | Stricter: scans are charged too, costs must return to 0, and four counts of cores are tried. |
+| Python's patience; the ledger's replay; the fake nodes and hosts | The assertions are unchanged. |
+
+I ran probes for the weak candidate, the large payloads and the planted bugs, and only read the rest.
