@@ -50,3 +50,18 @@ Ids of forwards carry the index of their shard, so nodes need not agree on how m
 
 It runs one pass at a time, so it shows any order of passes but no data race, and no seal in the middle of a pass. Tests with the race
 detector cover the log, and race-built nodes were run under `wayfarer --random-faults`.
+
+## Before and after
+
+The last build with one loop (22f4672) and the first whole one with shards and quick suspicion (5adcb40) took turns on a quiet machine. These are three runs each.
+
+| | One loop | Shards |
+| --- | --- | --- |
+| Rack killed: p99 in the next 30 s, ms | 39, 30, 29 | 34, 35, 28 |
+| Rack silent: the same | 60, 49, 65 | 28, 28, 29 |
+| Rack silent: p99.9 | 406, 385, 393 | 52, 67, 57 |
+| p99 before the loss, ms, in all six | 15 to 29 | 17 to 21 |
+| 42,000 effects/s on 2 cores: p99, ms | 68, 56, 47 | 198, 95, 70 |
+| The same: CPU for an effect, µs | 98, 98, 94 | 100, 100, 98 |
+
+The silent rack's gain is [suspicion's](suspicion.md). Near the limit of two cores the new node is worse.
