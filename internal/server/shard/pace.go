@@ -12,8 +12,8 @@ import (
 // roundAtMost the next begins anyway, so a slow group or a long link holds up no other for long.
 const roundAtMost = 3 * time.Millisecond
 
-// fullRound writes, over all of a node's shards, share a sync well enough. A lone shard's wait only for
-// the log to be idle. Among several they must not, since another would always start a write first.
+// fullRound writes, over all of a node's shards, share a sync well enough and wait for nothing. They
+// must not wait for an idle log: among several shards, another would always start a write first.
 const fullRound = 96
 
 type rounds struct {
@@ -24,8 +24,7 @@ type rounds struct {
 func (s *Shard) pace() {
 	was := s.inRound
 	proposedLately := func(r *replica.Replica) bool { return r.ProposedWithin(roundAtMost) }
-	waitsForLog := s.partitionShards() == 1 && s.disk.Writing()
-	s.inRound = (waitsForLog || !s.roundIsFull()) && slices.ContainsFunc(s.replicas, proposedLately)
+	s.inRound = !s.roundIsFull() && slices.ContainsFunc(s.replicas, proposedLately)
 	if was && !s.inRound {
 		for _, r := range s.replicas {
 			if r.Queued() {
