@@ -65,3 +65,18 @@ The last build with one loop (22f4672) and the first whole one with shards and q
 | The same: CPU for an effect, µs | 98, 98, 94 | 100, 100, 98 |
 
 The silent rack's gain is [suspicion's](suspicion.md). Near the limit of two cores the new node is worse.
+
+## Two cores carry less
+
+I guessed that this came from full rounds that no longer wait for an idle log, or from the cap on unjudged writes. Neither is the cause. These builds took
+turns with one generator, in runs of 12 s. The host withheld CPU from some of the new builds' runs, but not from the second round.
+
+| Build | p99 at 42,000/s, ms | Carried of 54,000/s | CPU an effect there, µs |
+| --- | --- | --- | --- |
+| One loop (22f4672) | 7,057, 64, 57 | 54,600, 53,700, 53,500 | 83, 80, 82 |
+| Shards, as shipped | 102, 354, 83 | 44,700, 43,600, 43,900 | 106, 107, 106 |
+| A lone shard's round waits for the log (72347e3) | 59, 84, 85 | 42,300, 45,700, 35,500 | 109, 102, 126 |
+| The same, with 2,048 unjudged writes | 131, 60, 81 | 45,200, 49,100, 41,400 | 101, 94, 111 |
+
+The old node's cost falls from 96 to 82 µs as the rate rises, and the new one's does not. So its batches probably stop growing. Admission's window and the
+millisecond's slice both bound them, and I have not profiled either at this rate. That is the next thing to do.
