@@ -8,10 +8,12 @@ build:
 	go build -o bin/ ./cmd/...
 
 test:
-	go test ./...
+	.ci/gotest logic
+	.ci/gotest tests
 
 race:
-	go test -race ./client/... ./internal/tools/backup ./internal/server/host ./internal/server/frontend ./internal/server/storage/... ./internal/server/transport
+	.ci/gotest race-storage
+	.ci/gotest race
 
 lint:
 	go vet ./...

@@ -12,7 +12,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 cases=(throughput tls peak peak5 caller json reads large idle history micro
-  down kill silent fleet crowd unchecked hot neighbours gates zombies overload cores small)
+  down kill silent fleet secure crowd unchecked hot neighbours gates zombies overload cores small)
 for name; do
   [[ " ${cases[*]} " == *" $name "* ]] || { echo "no case \"$name\"; there are: ${cases[*]}" >&2; exit 2; }
 done
@@ -141,6 +141,7 @@ for name; do
   kill) run kill rack-loss . ;;
   silent) run silent rack-silent . ;;
   fleet) run fleet fleet-rack-loss . ;;
+  secure) run secure fleet-secure . --tls ;;
   crowd) crowd ;;
   unchecked) run unchecked rack-loss . --no-storm-control ;;
   hot) run hot hot-trip . ;;

@@ -60,7 +60,7 @@ func (a *choreAges) stampedInFuture(c *Claim) bool {
 // ClaimedAtMs alone, so it is shown a stamp that makes the claim look no younger than it is.
 func (a *choreAges) forCheck(c *Claim, p *Provider) *Claim {
 	shown := c.CloneVT()
-	shown.SearchOnly = c.SearchOnly || a.stampedInFuture(c)
+	shown.SearchOnly = c.SearchOnly || c.AmountUnknown || c.RequestUnknown || a.stampedInFuture(c)
 	if p.CheckBatch == nil && ready.Is(p.Check) {
 		return shown
 	}

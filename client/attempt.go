@@ -18,18 +18,17 @@ const grace = 2 * time.Second
 // Attempt is one run of a step. Its lease is renewed until it ends. Its methods are safe
 // for concurrent use, so tool calls may run in parallel.
 type Attempt struct {
-	client  *Client
-	step    Step
-	ref     *v1.Attempt
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	earlier []*Claim // Inherited, as Begin showed them.
-	lease   lease
+	client *Client
+	step   Step
+	ref    *v1.Attempt
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	begun  *v1.BeginResponse
+	lease  lease
 
 	standIn *standIn // Set in observe-only mode, where it answers in the ledger's place.
 
-	earlierDecisions []*v1.Decision                        // As Begin showed them.
-	commits          atomic.Pointer[map[string]*v1.Effect] // The task's log, if it has been read.
+	outcomes outcomes
 
 	over      atomic.Bool  // ended is set.
 	halted    atomic.Bool  // It is frozen or crashed.
@@ -46,25 +45,24 @@ type Attempt struct {
 	faults   faults
 	journal  journal
 	tokens   tokens
-
-	replacements []replacement
+	seen     string // The view that new calls act on.
 }
 
 // flight is a call of one of the attempt's methods that has not returned yet.
 type flight struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	calling bool // It holds a grant, so Release must wait for it. Under Attempt.mu.
+	seen    string // The attempt's view when it was made. A refusal that its caller gets meanwhile does not renew it.
+	calling bool   // It holds a grant, so Release must wait for it. Under Attempt.mu.
 }
 
 func newAttempt(ctx context.Context, c *Client, s Step, res *v1.BeginResponse) *Attempt {
-	a := &Attempt{client: c, step: s, ref: res.GetAttempt(), earlier: res.GetInherited()}
+	a := &Attempt{client: c, step: s, ref: res.GetAttempt(), begun: res, seen: res.GetView()}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
-	a.earlierDecisions = res.GetDecisions()
-	a.replacements = replacementsIn(a.earlierDecisions)
-	a.journal.standing = slices.Clone(a.earlierDecisions)
-	for _, claim := range a.earlier {
-		a.tokens.inherited = append(a.tokens.inherited, inheritance{claim: claim, settled: claim.State == committed})
+	a.outcomes.count.Store(s.ByModel)
+	a.journal.standing = slices.Clone(res.GetDecisions())
+	for _, claim := range res.GetInherited() {
+		a.tokens.inherited = append(a.tokens.inherited, &inheritance{claim: claim, settled: claim.State == committed})
 	}
 	return a
 }
@@ -75,16 +73,27 @@ func (a *Attempt) Epoch() uint64 { return a.ref.GetEpoch() }
 // Context ends when the attempt does. Its cause matches ErrFenced if the attempt was fenced.
 func (a *Attempt) Context() context.Context { return a.ctx }
 
+// told takes an error on its way to the caller. After a STALE refusal the caller knows of the change,
+// so its later calls act on the new view.
+func (a *Attempt) told(err error) {
+	a.noteRefusal(err)
+	if e, ok := errors.AsType[*Error](err); ok && e.details.GetView() != "" {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.seen = e.details.View
+	}
+}
+
 // do sends an operation of this attempt.
 func (a *Attempt) do(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 	if a.standIn != nil {
-		return a.standIn.answer(op)
+		return a.standIn.answer(ctx, op)
 	}
 	res, err := a.client.do(ctx, op, a)
 	if e := refusalOf(err); e != nil && e.Reason == v1.Reason_REASON_FENCED {
 		a.end(e)
 	}
-	return res, err
+	return res, a.step.explain(err)
 }
 
 // report sends a Commit or Fail. Only this process knows what they say, so they are tried
@@ -124,7 +133,7 @@ func (a *Attempt) enter(ctx context.Context) (*flight, error) {
 	case a.ctx.Err() != nil:
 		return nil, context.Cause(a.ctx)
 	}
-	f := new(flight)
+	f := &flight{seen: a.seen}
 	f.ctx, f.cancel = context.WithCancelCause(ctx)
 	a.flights = append(a.flights, f)
 	return f, nil

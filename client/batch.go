@@ -11,7 +11,7 @@ import (
 
 // Batch is several effects that one provider call makes, and that may succeed in part.
 type Batch struct {
-	// Effects are at one provider, and must not overlap. They have no Call, Before or Finish, and
+	// Effects are at one provider, and must not overlap. They have no Call, Before, Price or Finish, and
 	// follow no other effect: IfDiffers is Refuse or Keep.
 	Effects []Effect
 	// Before is as in Effect.
@@ -38,7 +38,7 @@ func (i *Item) Done(receipt []byte) { i.sending.receipt, i.sending.callErr = rec
 // Fail gives the item an error of its own. As with Effect.Call, only Declined says that nothing happened.
 func (i *Item) Fail(err error) { i.sending.callErr = cmp.Or(err, errNoOutcome) }
 
-// BatchResult is what Perform would have returned for an effect of a batch.
+// BatchResult is what Perform would have returned for an effect of a batch, or a call of a turn.
 type BatchResult struct {
 	Performed
 	Err error
@@ -47,9 +47,9 @@ type BatchResult struct {
 // PerformAll claims a batch's effects together or not at all, and makes one call for those that do
 // not exist yet. It returns a result for each effect, in order, or else an error, and then no call
 // was made. A check repeats an item only if the provider has KeysPerItem.
-func (a *Attempt) PerformAll(ctx context.Context, b Batch) (_ []BatchResult, err error) {
+func (a *Attempt) PerformAll(ctx context.Context, b Batch) (results []BatchResult, err error) {
 	ctx, span := startSpan(ctx, "perform_all", &a.step)
-	defer func() { span.end(err) }()
+	defer func() { span.end(err); a.told(err) }()
 	o, err := b.order()
 	if err != nil || len(o.effects) == 0 {
 		return nil, err
@@ -59,19 +59,25 @@ func (a *Attempt) PerformAll(ctx context.Context, b Batch) (_ []BatchResult, err
 		return nil, err
 	}
 	defer a.leave(f)
-	if err := a.prepare(f.ctx, b.Before); err != nil {
-		return nil, err
-	}
-	answers, results, err := a.claimAll(f, o)
+	results = make([]BatchResult, len(o.effects))
+	defer func(results []BatchResult) {
+		for i, e := range o.effects {
+			a.noteRefusal(results[i].Err)
+			a.outcomes.performed(e, results[i].Performed, cmp.Or(err, results[i].Err))
+		}
+	}(results)
+	answers, err := a.claimAll(f, o, b.Before)
 	if err != nil {
 		return nil, err
 	}
 	var items []*Item
 	for i, answer := range answers {
-		if answer.Granted {
-			grant := a.newGrant(f.ctx, o.effects[i], answer)
-			items = append(items, &Item{Grant: grant, Index: i, Effect: o.effects[i], sending: sending{grant: grant, callErr: errNoOutcome}})
+		if !answer.Granted {
+			results[i].Performed = a.handed(answer)
+			continue
 		}
+		grant := a.newGrant(f, o.effects[i], answer)
+		items = append(items, &Item{Grant: grant, Index: i, Effect: o.effects[i], sending: sending{grant: grant, callErr: errNoOutcome}})
 	}
 	if len(items) > 0 {
 		if err := a.callAll(f, b.Call, items, results); err != nil {
@@ -89,8 +95,8 @@ func (b *Batch) order() (order, error) {
 	for i := range b.Effects {
 		e := &b.Effects[i]
 		switch {
-		case e.Call != nil || e.Before != nil || e.Finish != nil:
-			return order{}, invalidf("Batch.Effects[%d] has a Call, Before or Finish of its own", i)
+		case e.Call != nil || e.Before != nil || e.Price != nil || e.Finish != nil:
+			return order{}, invalidf("Batch.Effects[%d] has a Call, Before, Price or Finish of its own", i)
 		case e.follows() != nil || e.displaces():
 			return order{}, invalidf("Batch.Effects[%d] would replace, swap or amend an effect, which only Perform can", i)
 		}
@@ -99,43 +105,27 @@ func (b *Batch) order() (order, error) {
 	return o, nil
 }
 
-// claimAll returns the ledger's answers, and the results of the effects that exist already. After an
-// error no grant is left.
-func (a *Attempt) claimAll(f *flight, o order) (answers []*v1.ClaimResponse, results []BatchResult, err error) {
-	endTurn, err := a.awaitTurn(f.ctx, o.effects...)
-	defer endTurn()
+// claimAll returns the ledger's answers. After an error no grant is left.
+func (a *Attempt) claimAll(f *flight, o order, before func(context.Context) error) ([]*v1.ClaimResponse, error) {
+	if err := a.adoptInherited(f.ctx); err != nil {
+		return nil, err
+	}
+	if err := approve(f.ctx, before); err != nil {
+		return nil, err
+	}
+	answers, err := a.claim(f, o)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	answers, err = a.claim(f, o, nil)
-	if err != nil {
-		return nil, nil, err
-	}
-	results = make([]BatchResult, len(answers))
-	for i, answer := range answers {
-		if !answer.Granted && err == nil {
-			results[i], err = a.existingItem(f.ctx, o.effects[i], answer)
-		}
-	}
-	if err == nil {
-		err = a.checkLease(f.ctx)
-	}
-	if err != nil {
+	if err := a.checkLease(f.ctx); err != nil {
 		inParallel(answers, func(answer *v1.ClaimResponse) {
 			if answer.Granted {
 				a.decline(f.ctx, answer)
 			}
 		})
+		return nil, err
 	}
-	return answers, results, err
-}
-
-func (a *Attempt) existingItem(ctx context.Context, e *Effect, answer *v1.ClaimResponse) (BatchResult, error) {
-	held, err := a.existing(ctx, e, answer)
-	if err == nil && held.State != committed {
-		return BatchResult{Err: notStanding(held)}, nil
-	}
-	return BatchResult{Performed: Performed{Claim: held, Existed: true, Differs: answer.Differs}}, err
+	return answers, nil
 }
 
 // callAll makes the batch call, and sees each item's claim to its end. It fails only if a hook crashes the attempt.

@@ -29,7 +29,7 @@ func (a *Attempt) call(f *flight, e *Effect, granted *v1.ClaimResponse) (*Claim,
 		a.decline(f.ctx, granted)
 		return nil, err
 	}
-	s := sending{grant: a.newGrant(f.ctx, e, granted)}
+	s := sending{grant: a.newGrant(f, e, granted)}
 	defer a.recordAbandoned(&s)
 	if err := a.reach(BeforeCall, s.grant); err != nil {
 		return nil, err
@@ -69,7 +69,7 @@ func (a *Attempt) record(s *sending, finish func([]byte) []byte) {
 	g := s.grant
 	if s.callErr == nil {
 		g.leaveUnread(tokenRead) // The provider has acted, with the token or without.
-		req := &v1.CommitRequest{Attempt: a.ref, Token: g.token, Receipt: s.receipt, Amount: g.charged, Pending: g.pending}
+		req := &v1.CommitRequest{Attempt: a.ref, Token: g.token, Receipt: s.receipt, Amount: g.charged.Load(), Pending: g.pending, Seen: g.seen}
 		s.claim, s.ledgerErr = a.commit(g.ctx, req, finish)
 		s.recorded = !errors.Is(s.ledgerErr, ErrInvalid)
 		return
@@ -92,8 +92,8 @@ func (a *Attempt) conclude(s *sending) (*Claim, error) {
 	pendingSwap := s.callErr == nil && errors.Is(err, ErrUnresolved)
 	switch {
 	case unclear, pendingSwap:
-		w := newWait(s.grant.ctx, &a.step)
-		claim, err = a.resolve(s.grant.ctx, &w, s.grant.token, keepIt, nil)
+		w := a.newWait(s.grant.ctx)
+		claim, err = a.resolve(s.grant.ctx, &w, &v1.ResolveRequest{Token: s.grant.token, Resolution: v1.Resolution_RESOLUTION_ADOPT, Seen: s.grant.seen})
 		if claim.GetState() == committed {
 			return claim, nil
 		}
@@ -125,10 +125,10 @@ func (s *sending) failure(ledgerErr error) error {
 
 // commit is sent even by an attempt that knows it is fenced: the receipt saves a check.
 func (a *Attempt) commit(ctx context.Context, req *v1.CommitRequest, finish func([]byte) []byte) (*Claim, error) {
-	if finish != nil && len(a.step.Requires) == 0 && a.lastWord() {
+	if finish != nil && !a.outcomes.count.Load() && a.lastWord() {
 		// An oversized result must not cost the commit; Finish will refuse it.
 		if result := finish(req.Receipt); len(result) <= maxPayload {
-			req.Finish, req.Result = true, result
+			req.Finish, req.Result, req.Requires = true, result, a.step.Requires
 			a.finishing.Add(1)
 			defer a.finishing.Add(-1)
 		}
@@ -138,7 +138,7 @@ func (a *Attempt) commit(ctx context.Context, req *v1.CommitRequest, finish func
 		a.markFinished(req.Result)
 	}
 	claim := res.GetCommit().GetClaim()
-	a.noteSuccession(claim)
+	a.saw(claim, true)
 	return claim, err
 }
 
@@ -146,5 +146,5 @@ func (a *Attempt) commit(ctx context.Context, req *v1.CommitRequest, finish func
 func (a *Attempt) lastWord() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return len(a.flights) == 1 && len(a.journal.notes) == 0 && len(a.replacements) == 0 && !a.closing
+	return len(a.flights) == 1 && len(a.journal.notes) == 0 && !a.closing
 }

@@ -28,6 +28,9 @@ func (w *worker) work(b *batch, chores []*v1.Chore) {
 		{"cancel", v1.ChoreKind_CHORE_KIND_CANCEL, p.Cancel, p.CancelBatch, []v1.Outcome{Cancelled, Kept, Ended}},
 	} {
 		ofKind := slices.DeleteFunc(slices.Clone(chores), func(c *v1.Chore) bool { return c.Kind != d.kind })
+		if d.kind == v1.ChoreKind_CHORE_KIND_CANCEL && !p.CancelsAmendments {
+			ofKind = slices.DeleteFunc(ofKind, w.keepIfAmended)
+		}
 		size := len(chores)
 		if d.many == nil && d.one != nil {
 			size = 1
@@ -39,6 +42,18 @@ func (w *worker) work(b *batch, chores []*v1.Chore) {
 			w.settle(w.find(d, part, b.ages))
 		}
 	}
+}
+
+// keepIfAmended refuses to cancel an amended effect, since to undo only its last part would leave the
+// provider with something that the ledger does not have.
+func (w *worker) keepIfAmended(chore *v1.Chore) bool {
+	c := chore.Claim
+	if c.GetFollows().GetHow() != amending {
+		return false
+	}
+	w.warn("an amended effect was not cancelled", c.Token, errors.New("Provider.CancelsAmendments is not set"))
+	w.settle([]*v1.Finding{{Task: c.Task, Token: c.Token, ChoreId: chore.Id, Outcome: Kept}})
+	return true
 }
 
 // find returns one finding for each chore. What the provider's function gets wrong is
@@ -65,6 +80,9 @@ func (w *worker) find(d duty, chores []*v1.Chore, ages *choreAges) []*v1.Finding
 		}
 		findings[i] = f.about(chore.Claim.GetTask(), chore.Claim.GetToken())
 		findings[i].ChoreId, findings[i].StampedInFuture = chore.Id, inFuture[i]
+		if f.Outcome == Cancelled && w.provider.CancelsAmendments {
+			findings[i].CoversAmendments = new(true)
+		}
 	}
 	return findings
 }

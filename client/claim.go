@@ -17,58 +17,61 @@ type order struct {
 }
 
 // claim returns, for each effect, a grant that f has taken or the committed effect in its place.
-func (a *Attempt) claim(f *flight, o order, follows *v1.Follows) ([]*v1.ClaimResponse, error) {
-	ctx := f.ctx
+func (a *Attempt) claim(f *flight, o order) ([]*v1.ClaimResponse, error) {
+	leavePlace, err := a.awaitPlace(f, o.effects...)
+	defer leavePlace()
+	if err != nil {
+		return nil, err
+	}
 	notesAlong := notesPerClaim
 	if o.grouped {
 		notesAlong = 0 // Any member may be the only one granted, and each would have to carry them.
 	}
-	if err := a.sendNotes(ctx, notesAlong, maxPayload); err != nil {
+	if err := a.sendNotes(f.ctx, notesAlong, maxPayload); err != nil {
 		return nil, err
 	}
-	for _, e := range o.effects {
-		a.takeUp(func(r replacement) bool { return overlap(r.intent, e.Intent) })
-	}
-	if follows.GetHow() == replacing {
-		if err := a.journalReplacement(ctx, follows.Token, o.effects[0].Intent); err != nil {
-			return nil, err
-		}
-	}
-	w := newWait(ctx, &a.step)
 	// The id outlives refusals, so that a late copy of a refused request is a mere repeat.
 	// The notes stay with it, since any copy may be the one that is granted.
 	id, notes, disowned := rand.Text(), a.unsentNotes(), a.disownedCount()
-	// What is in the way may be this attempt's own, which no wait would clear.
-	look := a.loose.Load()
-	for {
-		if n := a.disownedCount(); n != disowned { // The id's grant may be among them.
-			id, disowned = rand.Text(), n
+	res, err := a.patiently(f.ctx, func(ctx context.Context, waitMs uint32) (*v1.Result, error) {
+		for ; ; waitMs = 0 { // A group's other grants may now be in the way.
+			if n := a.disownedCount(); n != disowned { // The id's grant may be among them.
+				id, disowned = rand.Text(), n
+			}
+			op := a.claimOp(f, o, id, notes, waitMs)
+			res, err := a.do(ctx, op)
+			if cut, ok := errors.AsType[*interrupted](err); ok && cut.sent {
+				a.withdraw(ctx, op, notes)
+			}
+			if slices.ContainsFunc(claimAnswers(res), (*v1.ClaimResponse).GetGranted) {
+				a.journaled(notes...)
+			}
+			if err != nil || a.take(f, claimAnswers(res)) {
+				return res, err
+			}
 		}
+	})
+	return claimAnswers(res), err
+}
+
+// patiently repeats a request for as long as its refusal may pass, and clears what no wait would.
+func (a *Attempt) patiently(ctx context.Context, send func(ctx context.Context, waitMs uint32) (*v1.Result, error)) (*v1.Result, error) {
+	w := a.newWait(ctx)
+	look := a.loose.Load() // What is in the way may be this attempt's own.
+	for {
 		var waitMs uint32
 		if !look {
 			waitMs = w.next()
 		}
-		op := a.claimOp(ctx, o, follows, id, notes, waitMs)
-		answers, err := a.sendClaim(ctx, op)
-		if err == nil {
-			if slices.ContainsFunc(answers, (*v1.ClaimResponse).GetGranted) {
-				a.journaled(notes...)
-			}
-			if a.take(f, answers) {
-				return answers, nil
-			}
-			look = look || o.grouped // The group's other grants are now in the way.
-			continue
-		}
-		if cut, ok := errors.AsType[*interrupted](err); ok && cut.sent {
-			a.withdraw(ctx, op, notes)
-		}
+		disowned := a.disownedCount()
+		res, err := send(ctx, waitMs)
 		refusal := refusalOf(err)
 		if refusal == nil {
-			return nil, err
+			return res, err
 		}
 		a.loose.Store(true)
-		if !errors.Is(err, ErrUnresolved) && !errors.Is(err, ErrConflict) && !errors.Is(err, ErrUnmet) {
+		mayPass := refusal.Reason == v1.Reason_REASON_UNRESOLVED || refusal.details.GetMayPass()
+		if refusal.Reason == v1.Reason_REASON_STALE || !mayPass && !errors.Is(err, ErrConflict) && !errors.Is(err, ErrUnmet) {
 			return nil, err
 		}
 		moved, err := a.clear(ctx, &w, refusal.Claims, false)
@@ -77,45 +80,43 @@ func (a *Attempt) claim(f *flight, o order, follows *v1.Follows) ([]*v1.ClaimRes
 			return nil, err
 		case moved || a.disownedCount() != disowned:
 			look = true
-		case !passing(refusal):
+		case !mayPass:
 			return nil, refusal
 		case look:
 			look = false
-		case !w.again(ctx, a.client.core):
-			return nil, w.verdict(refusal)
+		case !w.outlasts(ctx, a, refusal):
+			return nil, w.verdict(a, refusal)
 		}
 	}
 }
 
-func (a *Attempt) claimOp(ctx context.Context, o order, follows *v1.Follows, id string, notes []*v1.Decision, waitMs uint32) *v1.Op {
+func (a *Attempt) claimOp(f *flight, o order, id string, notes []*v1.Decision, waitMs uint32) *v1.Op {
 	if !o.grouped {
-		req := a.claimRequest(ctx, id, o.effects[0], notes)
-		req.Follows, req.WaitMs = follows.CloneVT(), waitMs
+		req := a.claimRequest(f, id, o.effects[0])
+		req.Decisions, req.WaitMs = notes, waitMs
 		return &v1.Op{Request: &v1.Op_Claim{Claim: req}}
 	}
 	all := &v1.ClaimAllRequest{WaitMs: waitMs}
 	for i, e := range o.effects {
-		all.Claims = append(all.Claims, a.claimRequest(ctx, id+"-"+strconv.Itoa(i), e, notes))
+		req := a.claimRequest(f, id+"-"+strconv.Itoa(i), e)
+		req.Decisions = notes
+		all.Claims = append(all.Claims, req)
 	}
 	return &v1.Op{Request: &v1.Op_ClaimAll{ClaimAll: all}}
 }
 
-func (a *Attempt) claimRequest(ctx context.Context, id string, e *Effect, notes []*v1.Decision) *v1.ClaimRequest {
-	return &v1.ClaimRequest{
-		Attempt: a.ref, ClaimId: id, Intent: e.Intent, Provider: e.Provider, Request: e.Request,
-		Budget: e.Budget, Amount: e.Amount, Strict: true, WorkerTimeMs: a.client.wallClock().UnixMilli(),
-		Decisions: notes, Needs: e.Needs, CancelOnLoss: e.CancelOnLoss, TraceId: traceID(ctx),
+func (a *Attempt) claimRequest(f *flight, id string, e *Effect) *v1.ClaimRequest {
+	req := &v1.ClaimRequest{
+		Attempt: a.ref, ClaimId: id, Seq: a.nextSeq(), Seen: f.seen, Strict: true, StandsAlone: a.step.StandsAlone,
+		Intent: e.Intent, Provider: e.Provider, Request: e.Request, IfDiffers: policies[e.IfDiffers], Follows: e.follows(),
+		Budget: e.Budget, Amount: e.Amount, AmountIsZero: e.Amount == 0 && (e.AmountIsZero || e.Price != nil),
+		Needs: e.Needs, PricedOn: e.pricedOn, CancelOnLoss: e.CancelOnLoss,
+		WorkerTimeMs: a.client.wallClock().UnixMilli(), TraceId: traceID(f.ctx),
 	}
-}
-
-// sendClaim sends a Claim or a ClaimAll once.
-func (a *Attempt) sendClaim(ctx context.Context, op *v1.Op) ([]*v1.ClaimResponse, error) {
-	send := a.do
-	if op.GetClaim().GetFollows().GetHow() == replacing {
-		send = a.sendReplacement
+	if req.Follows.GetHow() == replacing {
+		req.Follows.Seq = req.Seq
 	}
-	res, err := send(ctx, op)
-	return claimAnswers(res), err
+	return req
 }
 
 func claimAnswers(res *v1.Result) []*v1.ClaimResponse {
@@ -123,18 +124,6 @@ func claimAnswers(res *v1.Result) []*v1.ClaimResponse {
 		return []*v1.ClaimResponse{one}
 	}
 	return res.GetClaimAll().GetClaims()
-}
-
-// passing reports whether waiting may lift a refusal of a claim. A slot that is still
-// being booked may come free, and an effect that it needs may yet stand.
-func passing(e *Error) bool {
-	lasting := func(c *Claim) bool { return c.State != claimed }
-	if e.Reason == v1.Reason_REASON_UNMET {
-		lasting = func(c *Claim) bool {
-			return !slices.Contains([]v1.ClaimState{claimed, inDoubt, found, committed}, c.State)
-		}
-	}
-	return e.Reason == v1.Reason_REASON_UNRESOLVED || len(e.Claims) > 0 && !slices.ContainsFunc(e.Claims, lasting)
 }
 
 // withdraw makes sure that a Claim whose caller stopped waiting holds no slot. The only
@@ -146,10 +135,9 @@ func (a *Attempt) withdraw(ctx context.Context, op *v1.Op, notes []*v1.Decision)
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), grace)
 	defer cancel()
-	repeat := op.CloneVT()
-	*waitMsOf(repeat) = 0
-	if follows := repeat.GetClaim().GetFollows(); follows.GetHow() == replacing {
-		a.lookAt(ctx, follows.Token) // Its higher seq keeps the repeat from starting the cancellation.
+	repeat := withWait(op, 0)
+	if claim := repeat.GetClaim(); claim != nil { // The repeat must not start a cancellation.
+		claim.Follows, claim.IfDiffers, claim.Seq = nil, policies[Refuse], a.nextSeq()
 	}
 	res, _ := a.do(ctx, repeat)
 	for _, answer := range claimAnswers(res) {

@@ -7,7 +7,7 @@
 //		stay, err := a.Perform(ctx, client.Effect{
 //			Intent:    &client.Intent{Kind: "lodging", Span: client.Nights(checkIn, checkOut)},
 //			Provider:  hotel.Provider,
-//			IfDiffers: client.Keep,
+//			IfDiffers: client.KeepOrSwap,
 //			Call: func(ctx context.Context, g *client.Grant) ([]byte, error) {
 //				token, err := g.ReadToken()
 //				if err != nil {
@@ -55,7 +55,6 @@ type Client struct {
 type core struct {
 	cluster   *cluster
 	leases    *renewer
-	late      lateRenewals
 	trace     func(context.Context, TraceEvent)
 	log       *slog.Logger
 	wallClock func() time.Time
@@ -85,8 +84,8 @@ func New(o Options) (*Client, error) {
 	}
 	c.open, c.close = context.WithCancelCause(context.Background())
 	c.cluster = newCluster(c.open, d, seeds)
-	c.leases = &renewer{core: c, born: time.Now(), sooner: make(chan struct{}, 1)}
-	c.late.gathering = map[*node]*lateBatch{}
+	c.leases = &renewer{leaseClock: newLeaseClock(c.wallClock), core: c, sooner: make(chan struct{}, 1)}
+	c.loops.Go(c.cluster.keepConnected)
 	c.loops.Go(c.cluster.watch)
 	c.loops.Go(c.leases.run)
 	if o.ObserveOnly {
@@ -96,7 +95,7 @@ func New(o Options) (*Client, error) {
 }
 
 // Close fails all operations with ErrClosed. Live attempts are not released: their
-// leases run out. In observe-only mode it first waits up to two seconds for the last verdicts.
+// leases run out. In observe-only mode it first waits up to two seconds for the last calls to be recorded.
 func (c *Client) Close() {
 	if c.observer != nil && c.open.Err() == nil {
 		c.observer.drain()
@@ -113,7 +112,7 @@ func (c *Client) At(addr string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{core: c.core, first: c.cluster.named(hostPort), observer: c.observer}, nil
+	return &Client{core: c.core, first: c.cluster.pin(hostPort), observer: c.observer}, nil
 }
 
 // elsewhere returns a view that sends a task's operations to another node than this view does, if one is up.

@@ -29,47 +29,60 @@ func (c *Client) CloseTask(ctx context.Context, task string, how Closing) (*v1.C
 		return nil, invalidf("Closing.Retention %v is out of range", how.Retention)
 	}
 	req := &v1.CloseTaskRequest{Task: task, Cancel: how.Cancel, Note: how.Note, RetentionMs: uint64(how.Retention.Milliseconds())}
+	var res *v1.CloseTaskResponse
+	err := c.review(ctx, task, func(ctx context.Context, review ledgerv1connect.ReviewClient) (err error) {
+		res, err = review.CloseTask(ctx, req)
+		return err
+	})
+	return res.GetClosure(), err
+}
+
+// reviewCall sends one request of the Review service, which has no stream.
+type reviewCall func(context.Context, ledgerv1connect.ReviewClient) error
+
+// review makes a call about a task until it has a final answer.
+func (c *Client) review(ctx context.Context, task string, call reviewCall) error {
 	var avoid *node
 	var last error
 	for sends := 0; ; sends++ {
 		_, l, err := c.cluster.await(ctx, task, avoid)
 		if denied(err) {
-			return nil, err
+			return err
 		} else if err != nil {
 			last = err
 		}
 		if cause := c.obstacle(ctx, nil); cause != nil {
-			return nil, giveUp(ctx, cause, last, sends > 0)
+			return giveUp(ctx, cause, last, sends > 0)
 		}
-		closure, e := l.closeTask(ctx, req)
+		e := l.review(ctx, call)
 		if e == nil {
-			return closure, nil
+			return nil
 		}
 		if e.Code != connect.CodeUnavailable && e.RetryAfter == 0 {
-			return nil, e
+			return e
 		}
 		last, avoid = e, l.node
 		_ = c.sleep(ctx, max(backoff(sends), e.RetryAfter))
 	}
 }
 
-// closeWithin is past the time in which a node that is alive gives some answer.
-const closeWithin = 3 * time.Second
+// reviewWithin is past the time in which a node that is alive gives some answer.
+const reviewWithin = 3 * time.Second
 
-// closeTask sends the request once. Whatever another node might not say is unavailable.
-func (l *link) closeTask(ctx context.Context, req *v1.CloseTaskRequest) (*v1.Closure, *Error) {
-	ctx, cancel := context.WithTimeout(ctx, closeWithin)
+// review makes the call once. Whatever another node might not say is unavailable.
+func (l *link) review(ctx context.Context, call reviewCall) *Error {
+	ctx, cancel := context.WithTimeout(ctx, reviewWithin)
 	defer cancel()
-	res, err := ledgerv1connect.NewReviewClient(l.rpc).CloseTask(ctx, req)
+	err := call(ctx, ledgerv1connect.NewReviewClient(l.rpc))
 	if err == nil {
-		return res.Closure, nil
+		return nil
 	}
 	if unsendable(err) {
-		return nil, errorf(connect.CodeInvalidArgument, "%v", err)
+		return errorf(connect.CodeInvalidArgument, "%v", err)
 	}
 	e, ok := errors.AsType[*connect.Error](err)
 	if !ok || e.Unwrap() != nil || e.Code() == connect.CodeCanceled || e.Code() == connect.CodeDeadlineExceeded {
-		return nil, errorf(connect.CodeUnavailable, "%s: %v", l.node.addr, err)
+		return errorf(connect.CodeUnavailable, "%s: %v", l.node.addr, err)
 	}
-	return nil, errorOf(answered(e).GetError())
+	return errorOf(answered(e).GetError())
 }

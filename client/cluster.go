@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -21,22 +23,38 @@ type cluster struct {
 	// grant the same slot, and other processes may have settled on the other.
 	mixed atomic.Pointer[error]
 
-	owing chan struct{} // Wakes the watchdog when a link starts to owe an answer.
+	live atomic.Pointer[[]*link] // All links, the home first and then by age. The slice is never changed.
+	// crowded is set once a node has said that it has many clients.
+	crowded atomic.Bool
 
-	mu      sync.Mutex
-	nodes   map[string]*node // By HOST:PORT.
-	changed chan struct{}    // Closed and replaced when a dial ends, or a link breaks or is taken back.
+	owing   chan struct{} // Wakes an idle watchdog when a link starts to owe an answer.
+	reports chan struct{} // Wakes the watchdog when a node is reported as silent.
+	replan  chan struct{} // Wakes keepConnected.
+
+	mu           sync.Mutex
+	nodes        map[string]*node // By HOST:PORT.
+	changed      chan struct{}    // Closed and replaced when a dial ends, or a link breaks, is set aside or is taken back.
+	dialling     int              // Dials that have not ended.
+	latest       *node            // The last to be dialled, until that dial ends.
+	standbyAt    time.Time        // Zero unless a standby is wanted.
+	hurriedUntil time.Time
+	rushEndsAt   time.Time // Until then a new client of a crowded cluster dials only if it must.
+	// race is the context of the dials that are started while no node is up. The first link ends it.
+	race    context.Context
+	endRace context.CancelFunc
 }
 
 func newCluster(open context.Context, d *dialer, seeds []string) *cluster {
-	c := &cluster{open: open, dialer: d, nodes: map[string]*node{}, changed: make(chan struct{}), owing: make(chan struct{}, 1)}
+	c := &cluster{
+		open: open, dialer: d, nodes: map[string]*node{}, changed: make(chan struct{}),
+		owing: make(chan struct{}, 1), reports: make(chan struct{}, 1), replan: make(chan struct{}, 1),
+	}
+	c.live.Store(new([]*link))
+	c.race, c.endRace = context.WithCancel(open)
 	for _, addr := range seeds {
 		n := c.nodeAt(addr)
 		n.named = true
 		c.seeds = append(c.seeds, n)
-	}
-	for _, n := range c.seeds {
-		n.want()
 	}
 	return c
 }
@@ -45,19 +63,21 @@ func newCluster(open context.Context, d *dialer, seeds []string) *cluster {
 func (c *cluster) nodeAt(addr string) *node {
 	n := c.nodes[addr]
 	if n == nil {
-		n = &node{cluster: c, addr: addr, tried: make(chan struct{})}
+		n = &node{cluster: c, addr: addr, lot: rand.N(1 << 30), tried: make(chan struct{})}
 		c.nodes[addr] = n
 	}
 	return n
 }
 
-// named returns the node at an address that the user gave.
-func (c *cluster) named(addr string) *node {
+// pin returns the node at an address that the user gave, and keeps it connected.
+func (c *cluster) pin(addr string) *node {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := c.nodeAt(addr)
-	n.named = true
-	n.want()
+	if !n.pinned && n.dialling == 0 && n.link.Load() == nil {
+		c.dial(c.open, n)
+	}
+	n.named, n.pinned = true, true
 	return n
 }
 
@@ -74,6 +94,9 @@ func (c *cluster) await(ctx context.Context, name string, avoid *node) (*route, 
 		if t := c.table.Load(); t != nil {
 			r := t.find(name)
 			if l := r.pick(avoid); l != nil {
+				if leader := r.leader.Load(); leader != nil && leader != l.node {
+					leader.want(1)
+				}
 				return r, l, nil
 			}
 		}
@@ -109,26 +132,18 @@ func (c *cluster) trouble() (changed chan struct{}, failure error) {
 	return c.changed, failure
 }
 
-// record publishes a node's new state: a link, or the reason why it has none.
-func (c *cluster) record(n *node, l *link, failure error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	n.link.Store(l)
-	n.failure = failure
-	c.announce()
-}
-
 // announce needs c.mu.
 func (c *cluster) announce() {
 	close(c.changed)
 	c.changed = make(chan struct{})
+	nudge(c.replan)
 }
 
-// takeBack uses a link again that was set aside.
-func (c *cluster) takeBack(l *link) {
+// setAside takes a link out of use, or back into it.
+func (c *cluster) setAside(l *link, aside bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l.aside.Store(false)
+	l.aside.Store(aside)
 	c.announce()
 }
 
@@ -146,37 +161,16 @@ func (c *cluster) install(from *node, source *v1.GetRoutesResponse) bool {
 		}
 		return false
 	}
-	if t == nil || !t.describes(source) {
-		t = newTable(source, c.seeds, c.nodeAt)
+	if source.Crowded && !c.crowded.Swap(true) && t == nil {
+		c.rushEndsAt = time.Now().Add(jittered(standbyWithin))
 	}
-	t.takeHints(source)
-	c.table.Store(t)
+	c.table.Store(newTable(source, c))
 	return true
 }
 
-// retire forgets a node that has left the cluster, and reports whether it did.
-func (c *cluster) retire(n *node) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if n.named || slices.Contains(c.table.Load().members, n) {
-		return false
-	}
-	if c.nodes[n.addr] == n {
-		delete(c.nodes, n.addr)
-	}
-	return true
-}
+// links returns those that are connected, or have only just failed. The first is the home.
+func (c *cluster) links() []*link { return *c.live.Load() }
 
-// links appends the links that are connected.
-func (c *cluster) links(links []*link) []*link {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, n := range c.nodes {
-		if l := n.connected(); l != nil {
-			links = append(links, l)
-		}
-	}
-	return links
+func (c *cluster) linksInUse() []*link {
+	return slices.DeleteFunc(slices.Clone(c.links()), func(l *link) bool { return !l.inUse() })
 }
-
-func (c *cluster) isSeed(n *node) bool { return slices.Contains(c.seeds, n) }

@@ -26,17 +26,43 @@ type dialer struct {
 	tls       *tls.Config // nil for plain HTTP.
 	transport Transport
 	silence   time.Duration
-	dial      func(ctx context.Context, network, addr string) (net.Conn, error)
+	dial      dialFunc // The user's, or nil.
+}
+
+type dialFunc func(ctx context.Context, network, addr string) (net.Conn, error)
+
+// lookupHost is a variable for tests.
+var lookupHost = net.DefaultResolver.LookupHost
+
+// resolve returns a dial that starts at another of a name's addresses with each turn. One name may stand for
+// all the nodes, and a frozen node still accepts connections, so to dial the name again would reach it again.
+// The lookup has no part in the probe's time limit: past a silent name server, it takes 5 s or more.
+func resolve(ctx context.Context, name string, turn int) dialFunc {
+	host, port, _ := net.SplitHostPort(name)
+	ips, lookupErr := lookupHost(ctx, host)
+	return func(ctx context.Context, network, addr string) (conn net.Conn, err error) {
+		if addr != name { // It is a proxy's.
+			return new(net.Dialer).DialContext(ctx, network, addr)
+		}
+		err = lookupErr
+		for i := 0; i < len(ips) && conn == nil; i++ {
+			conn, err = new(net.Dialer).DialContext(ctx, network, net.JoinHostPort(ips[(turn+i)%len(ips)], port))
+		}
+		return conn, err
+	}
 }
 
 // open returns a link that has not connected yet. Its connections are its own and close
 // with it, so that a new link never inherits one to a dead node.
-func (d *dialer) open(n *node) (*link, error) {
+func (d *dialer) open(n *node, turn int) (*link, error) {
 	if d.key != "" && d.tls == nil && !isLoopback(n.addr) {
 		return nil, errorf(connect.CodeUnauthenticated,
 			"not sending the API key to %s without TLS: set INTENTLEDGER_CA or use an https:// address", n.addr)
 	}
-	l := &link{node: n}
+	l := &link{node: n, reach: d.dial}
+	if l.reach == nil {
+		l.reach = resolve(n.cluster.open, n.addr, turn)
+	}
 	l.ctx, l.fail = context.WithCancelCause(n.cluster.open)
 	l.http = &http.Transport{
 		DialContext:         l.dial,
@@ -54,9 +80,7 @@ func (d *dialer) open(n *node) (*link, error) {
 	}
 	// An answer has no useful bound: Begin returns every decision and claim of its step.
 	options := []connecthttp.Option{connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(0)}
-	if d.transport != UnaryJSON {
-		options = append(options, connecthttp.WithCodecs(codec{}))
-	} else {
+	if d.transport == UnaryJSON {
 		options = append(options, connecthttp.WithProtoJSON())
 	}
 	l.rpc = connect.NewClient(connecthttp.NewTransport(l, l.base, options...))
@@ -64,7 +88,7 @@ func (d *dialer) open(n *node) (*link, error) {
 		l.carrier, l.namesLeader = newStream(l), true
 	} else {
 		l.http.Proxy = http.ProxyFromEnvironment
-		l.carrier = newUnary(l)
+		l.carrier = &unary{l}
 	}
 	return l, nil
 }
@@ -102,17 +126,19 @@ func classify(addr string, err error) error {
 
 // explain classifies a failed probe. A TLS server hangs up on a plain client with no word
 // of why, which would look like an outage for ever, so a handshake settles whether it is one.
-func (d *dialer) explain(ctx context.Context, addr string, err error) error {
+func (d *dialer) explain(l *link, err error) error {
+	addr := l.node.addr
 	rpc, ok := errors.AsType[*connect.Error](err)
 	answered := !ok || rpc.Code() == connect.CodeUnavailable && rpc.Unwrap() == nil
 	op, ok := errors.AsType[*net.OpError](err)
-	absent := ok && op.Op == "dial" || errors.Is(err, context.DeadlineExceeded)
+	_, unknownHost := errors.AsType[*net.DNSError](err)
+	absent := ok && op.Op == "dial" || unknownHost || errors.Is(err, context.DeadlineExceeded)
 	if err = classify(addr, err); d.tls != nil || answered || absent || denied(err) {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, d.silence)
+	ctx, cancel := context.WithTimeout(l.ctx, d.silence)
 	defer cancel()
-	conn, dialErr := d.dial(ctx, "tcp", addr)
+	conn, dialErr := l.reach(ctx, "tcp", addr)
 	if dialErr != nil {
 		return err
 	}

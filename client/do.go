@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -77,6 +80,9 @@ func (c *Client) persist(ctx context.Context, op *v1.Op, a *Attempt, event *Trac
 		var r *route
 		var l *link
 		var err error
+		if event.Sends > 0 && op.GetPollChores().GetWaitMs() > 0 {
+			c.spreadPoll(ctx)
+		}
 		if l = first.ready(ctx); l == nil {
 			r, l, err = c.cluster.await(ctx, name, avoid)
 		}
@@ -90,8 +96,8 @@ func (c *Client) persist(ctx context.Context, op *v1.Op, a *Attempt, event *Trac
 		}
 		first = nil
 		sending := op
-		if event.Sends > 0 {
-			sending = withWaitLeft(op, time.Since(start))
+		if event.Sends > 0 && op.WaitMs() > 0 { // The wait would otherwise start again at each node.
+			sending = withWait(op, op.WaitMs()-min(op.WaitMs(), millis(time.Since(start))))
 		}
 		event.Sends++
 		res, err := l.exchange(ctx, sending, failed.links)
@@ -140,30 +146,12 @@ func (c *Client) persist(ctx context.Context, op *v1.Op, a *Attempt, event *Trac
 	}
 }
 
-// withWaitLeft takes the time spent off a request's wait, which would otherwise start again at each node.
-func withWaitLeft(op *v1.Op, spent time.Duration) *v1.Op {
-	if waitMsOf(op) == nil {
-		return op
-	}
+// withWait returns a copy of a request that has a wait_ms, with another.
+func withWait(op *v1.Op, waitMs uint32) *v1.Op {
 	op = op.CloneVT()
-	wait := waitMsOf(op)
-	*wait -= min(*wait, millis(spent))
+	request := op.Message().(proto.Message).ProtoReflect()
+	request.Set(request.Descriptor().Fields().ByName("wait_ms"), protoreflect.ValueOfUint32(waitMs))
 	return op
-}
-
-// waitMsOf is nil unless the request spends a step's patience.
-func waitMsOf(op *v1.Op) *uint32 {
-	switch {
-	case op.GetBegin() != nil:
-		return &op.GetBegin().WaitMs
-	case op.GetClaim() != nil:
-		return &op.GetClaim().WaitMs
-	case op.GetClaimAll() != nil:
-		return &op.GetClaimAll().WaitMs
-	case op.GetResolve() != nil:
-		return &op.GetResolve().WaitMs
-	}
-	return nil
 }
 
 // obstacle returns the reason, if there is one, why nothing more may be sent.
@@ -210,20 +198,10 @@ func overloadPause(asked time.Duration, n int) time.Duration {
 	return asked + rand.N(min(asked<<min(n, 5), 2*time.Second))
 }
 
-// routeName returns the name whose partition should serve op. A node splits Renew and
-// Settle by itself, so for them any part will do.
+// routeName returns the name whose partition should serve op. A node splits a Settle by itself, so any part will do.
 func routeName(op *v1.Op) string {
-	switch r := op.GetRequest().(type) {
-	case *v1.Op_PollChores:
-		return r.PollChores.GetProvider()
-	case *v1.Op_Settle:
-		for _, f := range r.Settle.GetFindings() {
-			return f.GetTask()
-		}
-	case *v1.Op_Renew:
-		for _, a := range r.Renew.GetAttempts() {
-			return a.GetTask()
-		}
+	if findings := op.GetSettle().GetFindings(); len(findings) > 0 {
+		return findings[0].GetTask()
 	}
-	return op.Task()
+	return cmp.Or(op.GetPollChores().GetProvider(), op.Task())
 }

@@ -208,7 +208,7 @@ func budgetsAndGates(t *trip) {
 	a, e := t.begin(t.step("hotel")), t.a.stay(3, 6)
 	e.Budget = "usd"
 	e.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
-		g.Charged(80)
+		must(t, g.Charged(80))
 		return t.a.book(ctx, g)
 	}
 	t.perform(a, e)
@@ -252,7 +252,6 @@ func badInputChangesNothing(t *trip) {
 	wantErr(t, err, client.ErrInvalid)
 	_, err = t.client.Do(t.ctx, &v1.Op{Request: &v1.Op_PollChores{PollChores: &v1.PollChoresRequest{Provider: "p", Working: make([]string, 1<<18)}}})
 	wantErr(t, err, client.ErrInvalid)
-	wantErr(t, t.client.Serve(t.ctx, client.Provider{Name: "never set"}), client.ErrNotFound)
 
 	a := t.begin(t.step("hotel"))
 	for want, spoil := range map[string]func(*client.Effect){

@@ -34,9 +34,11 @@ var (
 	ErrKept = errors.New("the provider keeps the effect")
 	// ErrTaskClosed means that the task has ended for good. Do not retry.
 	ErrTaskClosed = errors.New("the task is closed")
-	// ErrUndone means that the step finished, and an effect of it has since been cancelled.
-	// The error is an *Undone. Do not retry.
+	// ErrUndone means that a later request has overtaken the step. The error is an *Undone. Do not retry.
 	ErrUndone = errors.New("the step's result no longer holds")
+	// ErrStale means that someone else has changed what the attempt counts on or needs, since it last looked.
+	// Nothing was sent. Decide again, and ask again for any approval. The attempt may then go on.
+	ErrStale = errors.New("the attempt's view is out of date")
 	// ErrUnmet means that one of Effect.Needs does not stand or is not final, so nothing was sent; or
 	// that no effect stands for one of Step.Requires, so the step did not finish.
 	ErrUnmet = errors.New("the step's need is unmet")
@@ -69,6 +71,8 @@ var (
 	// ErrNotPerformed means that a provider call failed and is proven to have had no
 	// effect. The slot is free, so it is safe to try again, at any provider.
 	ErrNotPerformed = errors.New("the effect did not happen")
+	// ErrWithheld means that a call of a turn was not sent, because another failed.
+	ErrWithheld = errors.New("the call was withheld, since another of its turn failed")
 	// ErrSealed is Grant.ReadToken's error once the claim has been declined. Send nothing.
 	ErrSealed = errors.New("the grant is sealed: its claim was declined, so no call may be sent")
 	// ErrEnded means that the attempt has finished or was released.
@@ -90,7 +94,10 @@ type Error struct {
 	RetryAfter time.Duration
 	Version    uint64 // Of a provider's settings, if SetProvider had another.
 
-	also error // ErrParked or ErrDiffers, which only the SDK can tell.
+	Missing []*Intent // With Finish's ErrUnmet: what is still to be done.
+
+	details *v1.Refusal // nil unless the ledger refused.
+	parked  bool
 }
 
 var (
@@ -106,6 +113,8 @@ var (
 		v1.Reason_REASON_UNDONE:      ErrUndone,
 		v1.Reason_REASON_UNMET:       ErrUnmet,
 		v1.Reason_REASON_UNFOUNDED:   ErrUnfounded,
+		v1.Reason_REASON_STALE:       ErrStale,
+		v1.Reason_REASON_DIFFERS:     ErrDiffers,
 	}
 	codeErrors = map[connect.Code]error{
 		connect.CodeInvalidArgument:   ErrInvalid,
@@ -126,7 +135,7 @@ var errorNames = []struct {
 	{ErrConflict, "conflict"}, {ErrDrift, "drift"}, {ErrOverBudget, "over_budget"}, {ErrKept, "kept"},
 	{ErrTaskClosed, "task_closed"}, {ErrUndone, "undone"}, {ErrUnmet, "unmet"}, {ErrUnfounded, "unfounded"},
 	{ErrDiffers, "differs"}, {ErrInvalid, "invalid"}, {ErrNotFound, "not_found"}, {ErrDenied, "denied"},
-	{ErrOverloaded, "overloaded"}, {ErrUnavailable, "unavailable"}, {ErrEnded, "ended"},
+	{ErrOverloaded, "overloaded"}, {ErrUnavailable, "unavailable"}, {ErrEnded, "ended"}, {ErrStale, "stale"},
 }
 
 func errorName(err error) string {
@@ -140,7 +149,7 @@ func errorName(err error) string {
 
 func (e *Error) Error() string {
 	switch {
-	case errors.Is(e.also, ErrParked):
+	case e.parked:
 		return "parked: " + e.Message + ". If no check can decide it, a person must: see intentledger claims"
 	case e.Code == connect.CodeFailedPrecondition:
 		return e.Message // It starts with the reason.
@@ -150,7 +159,7 @@ func (e *Error) Error() string {
 
 // Is reports whether target is one of the Err variables that describe e.
 func (e *Error) Is(target error) bool {
-	return target != nil && (target == e.also || target == reasonErrors[e.Reason] || target == codeErrors[e.Code])
+	return target != nil && (e.parked && target == ErrParked || target == reasonErrors[e.Reason] || target == codeErrors[e.Code])
 }
 
 // InTheWay returns the claims that caused a refusal, or nil for any other error.
@@ -169,6 +178,8 @@ func errorOf(e *v1.Error) *Error {
 		Claims:     e.GetRefusal().GetClaims(),
 		Standing:   e.GetRefusal().GetStanding(),
 		Version:    e.GetRefusal().GetVersion(),
+		Missing:    e.GetRefusal().GetMissing(),
+		details:    e.GetRefusal(),
 		RetryAfter: time.Duration(e.GetRefusal().GetRetryAfterMs()) * time.Millisecond,
 	}
 }

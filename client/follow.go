@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -55,61 +55,63 @@ func (e *Effect) follows() *v1.Follows {
 	switch {
 	case e.Amends != "":
 		return &v1.Follows{Token: e.Amends, How: amending}
-	case e.Replaces != "":
-		return e.inPlaceOf(e.Replaces)
+	case e.Replaces == "":
+		return nil
+	case e.IfDiffers == Swap || e.IfDiffers == KeepOrSwap:
+		return &v1.Follows{Token: e.Replaces, How: swapping}
 	}
-	return nil
+	return &v1.Follows{Token: e.Replaces, How: replacing}
 }
 
-func (e *Effect) inPlaceOf(token string) *v1.Follows {
-	if e.IfDiffers == Swap {
-		return &v1.Follows{Token: token, How: swapping}
+// giveUpReplacing takes the error of a claim that was not granted. If that was to cancel an effect first, a
+// late copy of it still could. An adoption with a higher seq prevents that, and shows whether the effect has gone.
+func (a *Attempt) giveUpReplacing(f *flight, e *Effect, err error) error {
+	refusal, _ := errors.AsType[*Error](err)
+	if refusal != nil && refusal.details.GetCancelled() != nil {
+		return afterCancelling(refusal.details.Cancelled, err)
 	}
-	return &v1.Follows{Token: token, How: replacing}
+	if e.IfDiffers != Replace && e.follows().GetHow() != replacing || a.over.Load() || a.standIn != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(f.ctx), grace)
+	defer cancel()
+	token := e.Replaces
+	if token == "" {
+		token = a.tokenInSlot(ctx, e.Intent)
+	}
+	if token == "" {
+		return err
+	}
+	base, _ := a.resolve(ctx, new(wait), a.holding(token))
+	if refusal != nil { // It would have named an effect that this step had cancelled.
+		return err
+	}
+	return afterCancelling(base, err)
 }
 
-// sendReplacement sends a Claim that cancels its base. Like a Resolve it has a seq, so that a late
-// copy cannot cancel what the attempt has since decided to keep.
-func (a *Attempt) sendReplacement(ctx context.Context, op *v1.Op) (*v1.Result, error) {
-	follows := op.GetClaim().Follows
-	seq, err := a.startResolve(ctx, follows.Token)
-	if err != nil {
-		return nil, err
+// tokenInSlot is empty unless one effect stands in a slot. It reads, since a closed gate would refuse even a dry claim.
+func (a *Attempt) tokenInSlot(ctx context.Context, intent *Intent) string {
+	req := &v1.GetStandingRequest{Task: a.ref.Task, Overlapping: intent}
+	res, _ := a.do(ctx, &v1.Op{Request: &v1.Op_GetStanding{GetStanding: req}})
+	if effects := res.GetGetStanding().GetEffects(); len(effects) == 1 {
+		return effects[0].Claim.Token
 	}
-	follows.Seq = seq
-	res, err := a.do(ctx, op)
-	var gone *Claim
-	if err == nil && res.GetClaim().GetClaim().GetToken() != follows.Token {
-		gone = &Claim{Token: follows.Token, State: compensated}
-	}
-	a.endResolve(follows.Token, cancelIt, gone)
-	return res, err
+	return ""
 }
 
-// lookAt returns a settled claim as it is now, or nil. No earlier request can cancel it afterwards.
-func (a *Attempt) lookAt(ctx context.Context, token string) *Claim {
-	claim, _ := a.resolve(ctx, new(wait), token, holdIt, nil)
-	return claim
+// lookInSlot asks what a plain claim for the effect's slot would meet. It is dry and not strict, so it leaves no trace.
+func (a *Attempt) lookInSlot(ctx context.Context, f *flight, e *Effect) (*v1.ClaimResponse, error) {
+	req := &v1.ClaimRequest{Attempt: a.ref, ClaimId: "look", Intent: e.Intent, Provider: e.Provider, Dry: new(v1.DryRun), Seen: f.seen}
+	res, err := a.do(ctx, &v1.Op{Request: &v1.Op_Claim{Claim: req}})
+	return res.GetClaim(), err
 }
 
-// explainReplacement adds to a replacement's error that its base is gone, if it is. A grant proves
-// that, and base is then what the caller knows of it.
-func (a *Attempt) explainReplacement(ctx context.Context, base *Claim, granted bool, err error) error {
-	aboutBase := func(c *Claim) bool { return c.Token == base.Token || c.GetFollows().GetToken() == base.Token }
-	if !granted && slices.ContainsFunc(InTheWay(err), aboutBase) {
-		return err // It is kept, is still being cancelled, or is another step's to replace.
+// afterCancelling adds to a replacement's error that its base is gone, if it is.
+func afterCancelling(base *Claim, err error) error {
+	if err == nil || base.GetState() != compensated {
+		return err
 	}
-	if !a.over.Load() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), grace)
-		defer cancel()
-		if now := a.lookAt(ctx, base.Token); now.GetState() == compensated {
-			return &NotReplaced{Cancelled: now, Err: err}
-		}
-	}
-	if granted {
-		return &NotReplaced{Cancelled: base, Err: err}
-	}
-	return err
+	return &NotReplaced{Cancelled: base, Err: err}
 }
 
 // awaitSwap waits for the cancellation that a swap's commit began.
@@ -119,24 +121,10 @@ func (a *Attempt) awaitSwap(ctx context.Context, made *Claim) error {
 	}
 	// A swapped effect can never be adopted, so this only waits. To ask for its cancellation would
 	// make a step that was handed another's swap count as a rival of that one.
-	w := newWait(ctx, &a.step)
-	_, err := a.resolve(ctx, &w, made.Follows.Token, holdIt, nil)
+	w := a.newWait(ctx)
+	_, err := a.resolve(ctx, &w, a.holding(made.Follows.Token))
 	if err != nil {
 		return &NotSwapped{Made: made, Err: err}
 	}
 	return nil
-}
-
-// noteSuccession keeps an inherited effect from being shown once another has taken its place.
-func (a *Attempt) noteSuccession(c *Claim) {
-	if c.GetFollows() == nil || c.State != committed && c.State != cancelling {
-		return
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for i, in := range a.tokens.inherited {
-		if in.claim.Token == c.Follows.Token {
-			a.tokens.inherited[i].succeeded = true
-		}
-	}
 }

@@ -12,30 +12,39 @@ import (
 type Grant struct {
 	// Fence grows with every claim in the task.
 	Fence uint64
-	// Needs are the effects that Effect.Needs named, oldest first. In observe-only mode this and
-	// Amended have nil in the place of an effect that the attempt has not made itself.
+	// Request and Amount are as claimed, which Effect.Price may have worked out.
+	Request []byte
+	Amount  int64
+	// Needs are the effects that Effect.Needs named, oldest first. In observe-only mode it has
+	// nil for a need that the ledger could not show.
 	Needs []*Claim
 	// Amended are, for an amendment, the effects that it changes, the original first.
 	Amended []*v1.Amended
+	// Refunded is what amendments gave back of the effects that this one replaces or amends, for other
+	// reasons than a change of their needs. A new charge for the whole trip would take that back.
+	Refunded int64
 
-	attempt *Attempt
-	ctx     context.Context // The call's.
-	token   string
-	needed  bool // The provider takes no call without the token, so one that was not read was not used.
-	state   atomic.Int32
-	charged *int64
-	pending bool
+	attempt    *Attempt
+	ctx        context.Context // The call's.
+	seen       string
+	token      string
+	needed     bool // The provider takes no call without the token, so one that was not read was not used.
+	state      atomic.Int32
+	charged    atomic.Pointer[int64]
+	unrecorded atomic.Pointer[error] // Why the ledger does not have that amount, if it does not.
+	pending    bool
 	// readGroup, in a batch, reads the tokens of all its items.
 	readGroup func() error
 }
 
-func (a *Attempt) newGrant(ctx context.Context, e *Effect, granted *v1.ClaimResponse) *Grant {
+func (a *Attempt) newGrant(f *flight, e *Effect, granted *v1.ClaimResponse) *Grant {
 	c := granted.Claim
-	g := &Grant{Fence: c.Fence, Needs: granted.Needs, Amended: c.Amended, attempt: a, ctx: ctx, token: c.Token}
-	if a.standIn != nil {
-		a.standIn.shadow.called(e, g.token)
+	g := &Grant{
+		Fence: c.Fence, Request: e.Request, Amount: e.Amount, Needs: granted.Needs, Amended: c.Amended, Refunded: c.Refunded,
+		attempt: a, ctx: f.ctx, seen: f.seen, token: c.Token,
 	}
 	g.needed = granted.NeedsToken || a.client.needsToken(e.Provider)
+	g.needed = g.needed && a.standIn == nil // An observed tool may still send a key of its own.
 	if g.needed {
 		a.client.unread.add(g)
 	}
@@ -70,6 +79,9 @@ func (g *Grant) ReadToken() (string, error) {
 }
 
 func (g *Grant) read() error {
+	if err := g.unrecorded.Load(); err != nil && g.state.Load() != tokenRead {
+		return *err
+	}
 	g.state.CompareAndSwap(tokenUnread, tokenRead)
 	if g.state.Load() == tokenMarked {
 		// Until the ledger knows of the read, it would void the claim of a call that went out.
@@ -85,8 +97,19 @@ func (g *Grant) read() error {
 	return nil
 }
 
-// Charged records the actual amount, if it is not the one that was claimed.
-func (g *Grant) Charged(amount int64) { g.charged = &amount }
+// Charged records the actual amount at once, if it is not the one that was claimed, so that a crash cannot
+// lose it. Call it before ReadToken, and an amount that does not fit the budget is ErrOverBudget. After
+// any error then the token is not handed out, and nothing may be sent. After the call, the receipt matters more.
+func (g *Grant) Charged(amount int64) error {
+	g.charged.Store(&amount)
+	req := &v1.MarkRequest{Attempt: g.attempt.ref, Token: g.token, Amount: &amount, Read: g.state.Load() == tokenRead}
+	_, err := g.attempt.do(g.ctx, &v1.Op{Request: &v1.Op_Mark{Mark: req}})
+	g.unrecorded.Store(nil)
+	if err != nil {
+		g.unrecorded.Store(&err)
+	}
+	return err
+}
 
 // Pending records that the provider has only accepted the call. The effect is committed, but meets
 // no Needs until a check or a Report confirms it. A swap waits for that before it cancels anything.

@@ -20,12 +20,6 @@ type Hooks struct {
 	Reached func(Point, *Grant)
 }
 
-func (h Hooks) begun(s Step, a *Attempt) {
-	if h.Begun != nil {
-		h.Begun(s, a)
-	}
-}
-
 // reach runs the hook for a point, and returns ErrCrashed if the attempt has crashed by then.
 func (a *Attempt) reach(p Point, g *Grant) error {
 	if a.client.hooks.Reached == nil {

@@ -29,10 +29,12 @@ func (l *lease) confirm(sent time.Duration) {
 // forgive takes the time between from and now off the lease's age.
 func (l *lease) forgive(from, now time.Duration) { l.confirm(now - max(l.since(from), 0)) }
 
+const shortLease = 2 * time.Second
+
 // renewEvery leaves most of a lease for finding another node. A short lease needs a larger
 // share of itself for that.
 func renewEvery(lease time.Duration) time.Duration {
-	if lease < 2*time.Second {
+	if lease < shortLease {
 		return lease / 4
 	}
 	return min(lease/3, maxRenewEvery)
@@ -43,6 +45,21 @@ func renewEvery(lease time.Duration) time.Duration {
 // not buried in them.
 func resendAfter(lease time.Duration) time.Duration {
 	return min(max(lease/10, 4*renewTick), time.Second)
+}
+
+// startLease has the lease renewed from now on. If the grant came late, the first renewal goes by way of
+// another node, and is awaited for a while: an attempt that is lost already can still be begun again unseen.
+func (a *Attempt) startLease(sent time.Duration, late bool) (err error) {
+	leases := a.client.leases
+	if late {
+		a.lease.tries = 1
+	}
+	leases.add(a, sent)
+	for waited := renewTick; late && err == nil && waited < renewTimeout; waited += renewTick {
+		err = a.client.sleep(a.ctx, renewTick)
+		late = a.lease.since(leases.now()) > a.step.Lease/2
+	}
+	return err
 }
 
 // checkLease comes just before a provider call. It is no guarantee, since the process may
@@ -56,6 +73,7 @@ func (a *Attempt) checkLease(ctx context.Context) error {
 		if a.lease.since(a.client.leases.now()) < a.step.Lease-a.step.Lease/8 {
 			return nil
 		}
+		nudge(a.client.leases.sooner) // Its timer has stood still if the machine was suspended.
 		_ = a.client.sleep(ctx, renewTick/4)
 	}
 }

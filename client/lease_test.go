@@ -21,7 +21,7 @@ import (
 func granting(op *v1.Op) *v1.Result {
 	switch r := op.Request.(type) {
 	case *v1.Op_Begin:
-		return &v1.Result{Response: &v1.Result_Begin{Begin: &v1.BeginResponse{Attempt: &v1.Attempt{Task: r.Begin.Task, Step: r.Begin.Step, Epoch: 1}}}}
+		return &v1.Result{Response: &v1.Result_Begin{Begin: &v1.BeginResponse{Attempt: &v1.Attempt{Task: r.Begin.Task, Step: r.Begin.Step, Epoch: 1}, View: "v"}}}
 	case *v1.Op_Claim:
 		return &v1.Result{Response: &v1.Result_Claim{Claim: &v1.ClaimResponse{Granted: true, Claim: &v1.Claim{Token: r.Claim.ClaimId}}}}
 	case *v1.Op_Commit:
@@ -220,4 +220,31 @@ func TestAnAttemptThatCannotReportGivesUpItsLease(t *testing.T) {
 	}})
 	wantErr(t, err, client.ErrUnavailable)
 	wantErr(t, context.Cause(a.Context()), client.ErrUnavailable)
+}
+
+// While a machine is suspended its monotonic clock stands still, and its wall clock jumps on waking.
+func TestAWorkerThatWasSuspendedDoesNotBelieveItsLease(t *testing.T) {
+	for name, setBack := range map[string]time.Duration{"with a steady clock": 0, "after its clock was set back": 24 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			var offset atomic.Int64
+			nodes := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
+				if op.GetClaim() != nil {
+					offset.Add(int64(time.Hour))
+				}
+				if op.GetRenew() != nil {
+					return renewed(&v1.RenewResponse{Fenced: op.GetRenew().Attempts})
+				}
+				return granting(op)
+			}, "r0")
+			wall := func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+			c := connectTo(t, client.Options{Addrs: addrsOf(nodes), WallClock: wall})
+			offset.Add(-int64(setBack))
+			a, err := c.Begin(t.Context(), client.Step{Task: "trip", Name: "hotel", Lease: 10 * time.Minute})
+			must(t, err)
+			inn := newHotel("inn")
+			_, err = a.Perform(within(t, eventuallyWithin), inn.stay(1, 2))
+			wantErr(t, err, client.ErrFenced)
+			equal(t, "calls", inn.called(), 0)
+		})
+	}
 }

@@ -37,14 +37,17 @@ func TestOnACluster(t *testing.T) {
 		aChargeNeedsAFinalBooking, aChangeMustDealWithItsCharge, manyDependentsAreCancelledOnLoss, aFailedReplacementSaysWhatIsGone,
 		aSwapNeverLeavesNoRoom, aSwapThatLeavesBothSaysSo, aPendingSwapWaitsForItsProvider, anAmendmentIsMadeOnceAndCancelledWhole,
 		aReportMayComeBeforeTheCallReturns, aCheckFollowsAPendingEffect, aBatchSucceedsInPart, oneTokenSendsTheWholeBatch,
-		aLateCopyOfARefusedReplacementCancelsNothing, whatStandsIsAddedUpOverPages)
+		aLateCopyOfARefusedReplacementCancelsNothing, whatStandsIsAddedUpOverPages,
+		aTurnStopsAtItsFirstFailure, aTurnSendsNothingUnlessAllOfItPasses, aTurnPaysAfterItHasBooked,
+		aModelsFailedChangeIsNotMadeGoodByTheOldEffect, anOldApprovalPaysForNoOtherRoom, aPriceThatMovesAfterItsApprovalIsRefused,
+		aNewChargeLeavesARefundWithTheCustomer, adviceQuotesOnlyADeclinesWords, aModelMakesGoodItsBadArguments, aPersonAcceptsALoss)
 	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			run(t, transport, oneEffectIsThreeWrites, driftIsRefusedUntilAccountedFor, anUncheckableCallParksTheStep,
 				budgetsAndGates, decisionsOutliveAttempts, badInputChangesNothing, aTakeoverCancelsTheCall, onlyADeclineVoids,
 				onlyACallThatWaitsIsMarked, onlyItsOwnRefusalReopensAStep, aChargeNeedsAFinalBooking, aBatchSucceedsInPart,
-				aPendingSwapWaitsForItsProvider)
+				aPendingSwapWaitsForItsProvider, aTurnSendsNothingUnlessAllOfItPasses)
 		})
 	}
 }

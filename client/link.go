@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -29,20 +30,22 @@ type link struct {
 	ctx         context.Context // Its cause is why the link failed.
 	fail        context.CancelCauseFunc
 	base        string // The node's URL.
+	reach       dialFunc
 	http        *http.Transport
 	rpc         *connect.Client
 	carrier     carrier
-	namesLeader bool // Results have served_by.
+	namesLeader bool        // Results have served_by.
+	used        atomic.Bool // Since the last sweep.
 
 	// For the watchdog.
-	owed     atomic.Int64 // Operations that wait for an answer.
-	heard    atomic.Bool  // Bytes have arrived since the last tick.
-	grace    atomic.Int32 // Ticks for which silence is excused.
-	quiet    atomic.Int32 // The same, on the node's word. A new operation ends it.
-	probing  atomic.Bool
-	reported atomic.Bool // Another node has said that this one is silent, and nothing has come from it since.
-	aside    atomic.Bool // It has gone silent, and gets no operations until it speaks.
-	silent   int         // Ticks; the watchdog's own.
+	owed         atomic.Int64 // Operations that wait for an answer.
+	asked        atomic.Bool  // One has been sent since bytes last arrived.
+	silentFrom   atomic.Int64 // The uptime from which silence counts,
+	excusedUntil atomic.Int64 // unless this is later, for the sake of an upload.
+	probing      atomic.Bool
+	reported     atomic.Bool   // Another node has said that this one is silent, and nothing has come from it since.
+	aside        atomic.Bool   // It has gone silent, and gets no operations until it speaks.
+	silent       time.Duration // The watchdog's own.
 }
 
 // carrier is the part of a link that differs between transports.
@@ -66,11 +69,9 @@ func (l *link) exchange(ctx context.Context, op *v1.Op, bounces int) (*v1.Result
 	if bounces > 1 {
 		// Several nodes in a row are seldom dead. More likely the request takes longer to
 		// upload than the silence limit, and would go round them for ever.
-		l.grace.Store(int32(l.node.cluster.dialer.silence/watchTick) << min(bounces-2, 6))
+		l.excusedUntil.Store(uptime() + int64(l.node.cluster.dialer.silence)<<min(bounces-2, 6))
 	}
-	if l.owed.Add(1) == 1 {
-		nudge(l.node.cluster.owing)
-	}
+	l.ask()
 	defer l.owed.Add(-1)
 	return l.carrier.exchange(ctx, op, size)
 }
@@ -110,10 +111,16 @@ func (l *link) probe() error {
 	c := l.node.cluster
 	ctx, cancel := context.WithTimeout(l.ctx, probeTimeout+c.dialer.silence)
 	defer cancel()
-	res, err := ledgerv1connect.NewStreamClient(l.rpc).GetRoutes(ctx, &v1.GetRoutesRequest{})
+	req := &v1.GetRoutesRequest{}
+	if t := c.table.Load(); t != nil && l.namesLeader {
+		req.KnownCluster, req.KnownVersion = t.source.Cluster, t.source.Version
+	}
+	res, err := ledgerv1connect.NewStreamClient(l.rpc).GetRoutes(ctx, req)
 	switch {
 	case err != nil:
 		return err
+	case len(res.Routes) == 0 && res.Version != 0 && res.Version == req.KnownVersion && res.Cluster == req.KnownCluster:
+		return nil // The routes have not changed, and the leaders that this client has learnt are kept.
 	case len(res.Routes) == 0 || res.Routes[0].FirstHash != 0:
 		return errors.New("it has no partitions; has the cluster been created with init?")
 	case !c.install(l.node, res):
@@ -136,7 +143,7 @@ func (l *link) Do(req *http.Request) (*http.Response, error) {
 		return nil, errors.Join(errors.New("the request did not arrive whole"), res.Body.Close())
 	}
 	conn, upgraded := res.Body.(io.Writer)
-	res.Body = &heardBody{res.Body, &l.heard}
+	res.Body = &heardBody{res.Body, l}
 	if upgraded {
 		res.Body = upgradedBody{res.Body, conn}
 	}
@@ -152,20 +159,20 @@ type upgradedBody struct {
 // heardBody counts bytes as signs of life, so that a large message in transit is not silence.
 type heardBody struct {
 	io.ReadCloser
-	heard *atomic.Bool
+	link *link
 }
 
 func (b *heardBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if n > 0 {
-		b.heard.Store(true)
+		b.link.heard(0)
 	}
 	return n, err
 }
 
 // dial makes a connection that closes with the link.
 func (l *link) dial(_ context.Context, network, addr string) (net.Conn, error) {
-	conn, err := l.node.cluster.dialer.dial(l.ctx, network, addr)
+	conn, err := l.reach(l.ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,37 +27,38 @@ const (
 type node struct {
 	cluster *cluster
 	addr    string
+	lot     int // A random number that breaks ties, so that a fleet's homes are spread out.
 	link    atomic.Pointer[link]
-	wanted  atomic.Bool
+	demand  atomic.Int32  // Requests of late that would have gone to it, if it had had a link.
+	failing atomic.Bool   // failure is set.
 	tried   chan struct{} // Closed when the first dial has ended.
 
 	// Under cluster.mu.
-	named   bool  // The user gave this address.
-	failure error // Why there is no link; nil during the first dial.
+	named    bool  // The user gave this address,
+	pinned   bool  // and to At.
+	answered bool  // It has had a link.
+	failure  error // Why its last dial or link failed, unless it has a link.
+	dials    int   // How many have been started,
+	dialling int   // and how many of those have not ended.
+	dialedAt time.Time
+	pause    time.Duration
+	// The next dial waits until due, or only until soonest if no node is up.
+	soonest, due time.Time
 }
 
 // up returns the node's link if it takes operations, or nil.
 func (n *node) up() *link {
-	if l := n.connected(); l != nil && l.inUse() {
+	if l := n.link.Load(); l != nil && l.inUse() {
 		return l
 	}
 	return nil
 }
 
-// connected returns the node's link even if that is set aside, or nil.
-func (n *node) connected() *link {
-	if l := n.link.Load(); l != nil && l.ctx.Err() == nil {
-		return l
+// want counts requests towards a dial.
+func (n *node) want(requests int32) {
+	if n.demand.Load() < dialPays && n.demand.Add(requests) >= dialPays {
+		nudge(n.cluster.replan)
 	}
-	return nil
-}
-
-// want is up, but also has the node kept connected from now on.
-func (n *node) want() *link {
-	if !n.wanted.Load() && n.wanted.CompareAndSwap(false, true) {
-		go n.keepConnected()
-	}
-	return n.up()
 }
 
 // ready is up, but allows a first dial the time that a silent node would get. n may be nil.
@@ -76,81 +77,57 @@ func (n *node) ready(ctx context.Context) *link {
 	return n.up()
 }
 
-func (n *node) keepConnected() {
-	c := n.cluster
-	pause, known := redialPause/2, false
-	for first := true; ; first = false {
-		began := time.Now()
-		l, err := n.connect()
-		c.record(n, l, err)
-		if first {
-			close(n.tried)
-		}
-		if l != nil {
-			<-l.ctx.Done()
-			err, known = context.Cause(l.ctx), true
-			c.record(n, nil, err)
-			if time.Since(began) >= longRedialPause {
-				pause = redialPause / 2
-			}
-		}
-		least := redialPause
-		switch {
-		case c.retire(n):
-			return
-		case denied(err):
-			pause, least = deniedPause, deniedPause
-		case known || c.isSeed(n):
-			pause = min(2*pause, longRedialPause)
-		default:
-			pause = min(2*pause, strangerPause)
-			least = pause
-		}
-		if !c.rest(began.Add(jittered(least)), began.Add(jittered(pause))) {
-			return
-		}
-	}
-}
-
-func jittered(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
-
-// rest waits until the first time, and then until the second unless no node is up. It reports whether the client is still open.
-func (c *cluster) rest(least, most time.Time) bool {
-	select {
-	case <-time.After(time.Until(least)):
-	case <-c.open.Done():
-		return false
-	}
-	over := time.After(time.Until(most))
-	for {
-		changed, _ := c.trouble() // Taken before the look, so no change is missed.
-		if !slices.ContainsFunc(c.links(nil), (*link).inUse) {
-			return true
-		}
-		select {
-		case <-changed:
-		case <-over:
-			return true
-		case <-c.open.Done():
-			return false
-		}
-	}
-}
-
 // connect dials, and probes with GetRoutes.
-func (n *node) connect() (*link, error) {
-	l, err := n.cluster.dialer.open(n)
+func (n *node) connect(ctx context.Context, turn int) (*link, error) {
+	l, err := n.cluster.dialer.open(n, turn)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.probe(); err != nil {
-		err = n.cluster.dialer.explain(l.ctx, n.addr, err)
+	stop := context.AfterFunc(ctx, func() { l.fail(errOvertaken) })
+	err = l.probe()
+	if !stop() {
+		return nil, unreachable(n.addr, errOvertaken)
+	}
+	if err != nil {
+		err = n.cluster.dialer.explain(l, err)
 		l.fail(err)
 		return nil, err
 	}
 	l.carrier.start()
 	return l, nil
 }
+
+// rest notes why the node has no link, and sets the time of its next dial. It needs cluster.mu.
+func (n *node) rest(err error) {
+	if time.Since(n.dialedAt) >= longRedialPause && n.link.Load() != nil {
+		n.pause = 0
+	}
+	n.pause = max(2*n.pause, redialPause)
+	least := redialPause
+	switch {
+	case errors.Is(err, errUnused):
+		err = nil
+	case denied(err):
+		n.pause, least = deniedPause, deniedPause
+	case n.answered || n.named:
+		n.pause = min(n.pause, longRedialPause)
+	default:
+		n.pause = min(n.pause, strangerPause)
+		least = n.pause
+	}
+	n.soonest, n.due = n.dialedAt.Add(jittered(least)), n.dialedAt.Add(jittered(n.pause))
+	n.record(nil, err)
+}
+
+// record needs cluster.mu.
+func (n *node) record(l *link, failure error) {
+	n.link.Store(l)
+	n.failure, n.answered = failure, n.answered || l != nil
+	n.failing.Store(failure != nil)
+	n.demand.Store(0)
+}
+
+func jittered(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
 
 func unreachable(addr string, cause any) error {
 	return errorf(connect.CodeUnavailable, "node %s: %v", addr, cause)

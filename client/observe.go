@@ -1,42 +1,44 @@
 package client
 
 import (
+	"bytes"
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/api/intentledger/v1/ledgerv1connect"
 )
 
 // docs/observe-only.md describes what every SDK does in this mode, and the names that they share.
 const (
 	observeOnlyWarning = "intentledger: OBSERVE-ONLY MODE PROTECTS NOTHING: every call goes out, duplicates included"
-	// shadowProvider stands for all providers in the ledger, so that no real worker is given a chore.
-	shadowProvider = "observe-only"
 	// maxBacklog bounds the memory that a slow ledger can cost.
 	maxBacklog = 10_000
-	// replayTimeout bounds one job of the backlog.
-	replayTimeout = 30 * time.Second
+	// settingsQueue takes the place of a task for the jobs that set providers. No task has this name.
+	settingsQueue = ""
+	// jobTimeout bounds one job of the backlog.
+	jobTimeout = 30 * time.Second
 )
 
-// The verdicts that are no refusal's name.
 const (
 	verdictGranted  = "granted"
 	verdictRepeat   = "repeat"
-	verdictReplaced = "replaced"
-	verdictFinished = "finished"
+	verdictDiffers  = "differs"
+	verdictConflict = "conflict"
 	verdictUnjudged = "unjudged"
 )
 
-var errBacklogFull = errors.New("too many calls are waiting to be judged")
+var errBacklogFull = errors.New("too many calls are waiting to be recorded")
 
-// Observed counts the calls of a client that is in observe-only mode, by what protection would have
-// done: "granted", "repeat", "finished", "replaced", a refusal's name such as "differs", or "unjudged"
-// if the ledger could not tell. A call is counted a moment after it has started.
+// Observed counts the calls of a client that is in observe-only mode, by what they met in their slots:
+// "granted" (nothing), "repeat", "differs" or "conflict", or "unjudged" if the ledger could not tell.
+// A call is counted a moment after it has ended.
 func (c *Client) Observed() map[string]int {
 	if c.observer == nil {
 		return nil
@@ -51,73 +53,59 @@ type observer struct {
 	ledger   *Client // An ordinary client.
 	complain rate.Sometimes
 
-	preparing sync.Mutex
-	prepared  bool
-
 	mu      sync.Mutex
-	queues  map[string][]func() // By task. The first job of each is running.
+	last    map[string]chan struct{} // By task. Each is closed when the task's latest job has ended.
 	backlog int
 	counts  map[string]int
 }
 
 func newObserver(ledger *Client) *observer {
 	ledger.log.Warn(observeOnlyWarning)
-	return &observer{ledger: ledger, complain: rate.Sometimes{Interval: time.Second}, queues: map[string][]func(){}, counts: map[string]int{}}
+	return &observer{ledger: ledger, complain: rate.Sometimes{Interval: time.Second}, last: map[string]chan struct{}{}, counts: map[string]int{}}
 }
 
-func (o *observer) full() bool {
+// later runs a job in the background, after the task's earlier ones. It reports whether there was room.
+func (o *observer) later(task string, job func(context.Context) error) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.backlog >= maxBacklog
-}
-
-// later runs a job after the task's earlier ones.
-func (o *observer) later(task string, job func()) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
+	if o.backlog >= maxBacklog {
+		o.warn(errBacklogFull)
+		return false
+	}
+	before, done := o.last[task], make(chan struct{})
+	o.last[task] = done
 	o.backlog++
-	o.queues[task] = append(o.queues[task], job)
-	if len(o.queues[task]) == 1 {
-		go o.work(task, job)
-	}
+	go func() {
+		defer o.ended(task, done)
+		_ = waitFor(o.ledger.open, before) // If the client has closed, the job fails at once.
+		ctx, cancel := context.WithTimeout(o.ledger.open, jobTimeout)
+		defer cancel()
+		if err := job(ctx); err != nil {
+			o.warn(err)
+		}
+	}()
+	return true
 }
 
-func (o *observer) work(task string, job func()) {
-	for ; job != nil; job = o.next(task) {
-		job()
-	}
-}
-
-// next drops the job that has run, and returns the one after it, or nil.
-func (o *observer) next(task string) func() {
+func (o *observer) ended(task string, done chan struct{}) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.backlog--
-	rest := o.queues[task][1:]
-	if len(rest) == 0 {
-		delete(o.queues, task)
-		return nil
+	close(done)
+	if o.last[task] == done {
+		delete(o.last, task)
 	}
-	o.queues[task] = rest
-	return rest[0]
 }
 
-// setLater sends settings that a caller would otherwise wait for on its way to a call.
-func (o *observer) setLater(task string, set func(context.Context) error) {
-	if o.full() {
-		o.warn(errBacklogFull)
-		return
-	}
-	o.later(task, func() {
-		ctx, cancel := context.WithTimeout(o.ledger.open, replayTimeout)
-		defer cancel()
-		if err := set(ctx); err != nil {
-			o.warn(err)
-		}
-	})
+// caughtUp waits for the jobs that a task has now.
+func (o *observer) caughtUp(ctx context.Context, task string) error {
+	o.mu.Lock()
+	last := o.last[task]
+	o.mu.Unlock()
+	return waitFor(ctx, last)
 }
 
-// drain gives the backlog a moment, so that a short program's calls are judged too.
+// drain gives the backlog a moment, so that a short program's calls are recorded too.
 func (o *observer) drain() {
 	for deadline := time.Now().Add(grace); time.Now().Before(deadline); time.Sleep(renewTick / 4) {
 		o.mu.Lock()
@@ -127,31 +115,6 @@ func (o *observer) drain() {
 			return
 		}
 	}
-}
-
-// prepare sets and serves the shadow provider. Its answers leave no claim waiting, and reach no real provider.
-func (o *observer) prepare(ctx context.Context) error {
-	o.preparing.Lock()
-	defer o.preparing.Unlock()
-	if o.prepared {
-		return nil
-	}
-	p := Provider{
-		Name:   shadowProvider,
-		Check:  func(context.Context, *Claim) (Finding, error) { return Finding{Outcome: Barred}, nil },
-		Cancel: func(context.Context, *Claim) (Finding, error) { return Finding{Outcome: Cancelled}, nil },
-	}
-	// With an agent's key, an operator must have set it.
-	if err := o.ledger.SetProvider(ctx, p); err != nil && !errors.Is(err, ErrDenied) {
-		return err
-	}
-	o.prepared = true
-	go func() {
-		for open := o.ledger.open; open.Err() == nil; _ = o.ledger.sleep(open, time.Second) {
-			_ = o.ledger.Serve(open, p) // Each call that it leaves unjudged gives the cause.
-		}
-	}()
-	return nil
 }
 
 func (o *observer) count(verdict string) {
@@ -164,31 +127,60 @@ func (o *observer) warn(err error) {
 	o.complain.Do(func() { o.ledger.log.Warn("intentledger: observe-only mode could not use the ledger", "error", err) })
 }
 
-func (o *observer) unjudged(err error) {
-	o.warn(err)
-	o.count(verdictUnjudged)
+// standing returns the effects that a need names, this client's latest calls included. It waits only briefly.
+func (o *observer) standing(ctx context.Context, task string, need *Need) (effects []*Claim, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, grace, ErrUnavailable)
+	defer cancel()
+	if err := o.caughtUp(ctx, task); err != nil {
+		return nil, err
+	}
+	all, _, err := o.ledger.readStanding(ctx, task, need.Intent)
+	if err != nil {
+		return nil, err
+	}
+	for _, effect := range all.Effects {
+		if need.Token == "" || need.Token == effect.Claim.Token {
+			effects = append(effects, effect.Claim)
+		}
+	}
+	return effects, nil
 }
 
-// judged counts a call. One that protection would have changed is also logged, and put on the day's list.
-func (o *observer) judged(ctx context.Context, step *Step, e *Effect, verdict string) {
-	defer o.count(verdict)
-	if verdict == verdictGranted {
-		return
-	}
-	kind := e.Intent.GetKind()
-	o.ledger.log.Warn("intentledger: a call went out UNPROTECTED, and protection would have stepped in",
-		"verdict", verdict, "task", step.Task, "step", step.Name, "kind", kind, "provider", e.Provider)
-	entry, _ := json.Marshal(map[string]string{"task": step.Task, "step": step.Name, "kind": kind, "provider": e.Provider}) // Text cannot fail.
-	id := rand.Text()
-	list := Step{Task: shadowProvider + ":" + time.Now().UTC().Format(time.DateOnly), Name: id}
-	_, err := o.ledger.Run(ctx, list, func(ctx context.Context, a *Attempt) ([]byte, error) {
-		_, err := a.Perform(ctx, Effect{
-			Intent: &Intent{Kind: verdict, Subject: id}, Provider: shadowProvider, Request: entry, Amount: 1,
-			Call: func(context.Context, *Grant) ([]byte, error) { return nil, nil },
+// record imports a call into its task, where a protected worker will find it, and counts the verdict.
+func (o *observer) record(call *v1.ImportRequest) {
+	queued := o.later(call.Task, func(ctx context.Context) error {
+		_ = o.caughtUp(ctx, settingsQueue) // Its provider must have been set. If ctx has ended, the import fails.
+		err := o.ledger.review(ctx, call.Task, func(ctx context.Context, review ledgerv1connect.ReviewClient) error {
+			_, err := review.Import(ctx, call)
+			return err
 		})
-		return nil, err
+		switch {
+		case err == nil:
+			o.count(verdictGranted)
+		case errors.Is(err, ErrConflict):
+			verdict := verdictOn(call, InTheWay(err))
+			o.ledger.log.Warn("intentledger: a call went out UNPROTECTED, and protection would have stepped in",
+				"verdict", verdict, "task", call.Task, "step", call.Step, "kind", call.Intent.GetKind(), "provider", call.Provider)
+			o.count(verdict)
+		default:
+			o.count(verdictUnjudged)
+			return err
+		}
+		return nil
 	})
-	if err != nil {
-		o.warn(err)
+	if !queued {
+		o.count(verdictUnjudged)
 	}
+}
+
+// verdictOn compares a call with the effects that overlap its slot.
+func verdictOn(call *v1.ImportRequest, holders []*Claim) string {
+	i := slices.IndexFunc(holders, func(c *Claim) bool { return c.Intent.GetSpan().EqualVT(call.Intent.GetSpan()) })
+	switch {
+	case i < 0:
+		return verdictConflict
+	case holders[i].Provider == call.Provider && bytes.Equal(holders[i].Request, call.Request):
+		return verdictRepeat
+	}
+	return verdictDiffers
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"intentledger/client"
 	"intentledger/internal/tools/localcluster/clustertest"
@@ -36,7 +35,7 @@ func TestObserversListWhatProtectionWouldHaveStopped(t *testing.T) {
 	addrs := clustertest.Start(t, 1).Addrs()
 	var log bytes.Buffer
 	observer := connectTo(t, client.Options{Addrs: addrs, ObserveOnly: true, Log: slog.New(slog.NewTextHandler(&log, nil))})
-	days := map[string]bool{time.Now().UTC().Format(time.DateOnly): true}
+	must(t, observer.SetProvider(t.Context(), client.Provider{Name: "hotels"}))
 	var all sync.WaitGroup
 	for i := range tasks {
 		all.Go(func() { bookTwice(t, observer, fmt.Sprint("trip-", i)) })
@@ -44,19 +43,12 @@ func TestObserversListWhatProtectionWouldHaveStopped(t *testing.T) {
 	all.Wait()
 	eventually(t, "all verdicts", func() bool { return observer.Observed()["differs"] == tasks })
 	equal(t, "granted", observer.Observed()["granted"], tasks)
-	days[time.Now().UTC().Format(time.DateOnly)] = true
 
-	operator, listed := connectTo(t, client.Options{Addrs: addrs}), int64(0)
-	for day := range days {
-		list, err := operator.Standing(t.Context(), "observe-only:"+day)
-		must(t, err)
-		listed += list.Totals["differs"]
-	}
-	equal(t, "on the day's list", listed, tasks)
-	shadow, err := operator.Effects(t.Context(), "observe-only/trip-0", 0)
+	standing, err := connectTo(t, client.Options{Addrs: addrs}).Standing(t.Context(), "trip-0")
 	must(t, err)
-	equal(t, "effects in the shadow task", len(shadow), 1)
-	equal(t, "a payload reached the ledger", strings.Contains(shadow[0].String(), "4242"), false)
+	equal(t, "effects in the real task", len(standing.Effects), 1)
+	equal(t, "its receipt", string(standing.Effects[0].Claim.Receipt), "card 4242, a room")
+	equal(t, "a payload reached the log", strings.Contains(log.String(), "card 4242"), false)
 	equal(t, "warnings at the start", strings.Count(log.String(), "PROTECTS NOTHING"), 1)
 	equal(t, "warnings of calls", strings.Count(log.String(), "UNPROTECTED"), tasks)
 }
@@ -67,7 +59,7 @@ func TestAnObserverBoundsItsBacklogWhileTheLedgerIsSilent(t *testing.T) {
 		return nil, ctx.Err()
 	}
 	observer := connectTo(t, client.Options{Addrs: []string{"127.0.0.1:1"}, Dial: hang, ObserveOnly: true})
-	const steps, stepsThatFit = 3000, 2500 // A step is four jobs.
+	const steps, stepsThatFit = 5500, 5000 // A step is two jobs.
 	for range steps {
 		bookTwice(t, observer, "trip")
 	}

@@ -42,11 +42,11 @@ type Options struct {
 	// Log receives the failures of providers' Check and Cancel functions, and settings that
 	// were not applied. Default: slog.Default().
 	Log *slog.Logger
-	// ObserveOnly PROTECTS NOTHING. Every call goes out at once, whatever the ledger would say, and
-	// nothing is checked or cancelled. The calls that protection would have stopped are logged, and
+	// ObserveOnly PROTECTS NOTHING. Every call goes out, whatever the ledger would say, and is then recorded.
+	// Changes are refused, and nothing is checked. The calls that protection would have stopped are logged, and
 	// counted in Client.Observed. It is for a roll-out: see docs/observe-only.md.
 	ObserveOnly bool
-	// WallClock replaces time.Now where a claim is stamped or its age is judged. It is for tests.
+	// WallClock replaces time.Now where a claim is stamped, or its age or a lease's is judged. It is for tests.
 	WallClock func() time.Time
 	// Hooks let a test stop an agent in the middle of a call. Package ledgertest is built on them.
 	Hooks Hooks
@@ -84,9 +84,6 @@ func newDialer(o Options) (*dialer, []string, error) {
 	}
 	if strings.ContainsFunc(d.key, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return nil, nil, invalidf("the API key has a space or a character that is not printable ASCII")
-	}
-	if d.dial == nil {
-		d.dial = new(net.Dialer).DialContext
 	}
 	var err error
 	if d.tls, err = tlsConfig(o); err != nil {

@@ -32,3 +32,29 @@ func TestAResentRequestWaitsOnlyForWhatIsLeft(t *testing.T) {
 	}
 	equal(t, "the caller's own request", op.GetResolve().WaitMs, asked)
 }
+
+func TestPatienceIsSpentOnceOnAClaim(t *testing.T) {
+	var parked atomic.Bool
+	var waitedAgain atomic.Uint32
+	refusal := &v1.Refusal{Reason: v1.Reason_REASON_UNRESOLVED, Claims: []*v1.Claim{{Token: "LOST", State: v1.ClaimState_CLAIM_STATE_IN_DOUBT}}}
+	nodes := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
+		if op.GetBegin() != nil || op.GetRenew() != nil {
+			return granting(op)
+		}
+		if parked.Load() {
+			waitedAgain.Add(op.GetClaim().GetWaitMs() + op.GetResolve().GetWaitMs())
+		}
+		return failure(connect.CodeFailedPrecondition, refusal)
+	}, "a")
+	step := client.Step{Task: "trip", Name: "hotel", Patience: 300 * time.Millisecond}
+	a, err := connectTo(t, client.Options{Addrs: addrsOf(nodes)}).Begin(t.Context(), step)
+	must(t, err)
+	_, err = a.Perform(t.Context(), newHotel("inn").stay(1, 2))
+	wantErr(t, err, client.ErrParked)
+
+	parked.Store(true)
+	_, err = a.Perform(t.Context(), newHotel("inn").stay(3, 4))
+	wantErr(t, err, client.ErrParked)
+	wantErr(t, a.Finish(t.Context(), nil), client.ErrParked)
+	equal(t, "milliseconds that later requests were to wait", waitedAgain.Load(), 0)
+}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"connectrpc.com/connect/v2"
-
 	v1 "intentledger/api/intentledger/v1"
 )
 
@@ -22,6 +20,13 @@ type Effect struct {
 	Request []byte
 	Budget  string // Optional.
 	Amount  int64  // In minor units.
+	// AmountIsZero says that an Amount of 0 is meant. Otherwise an effect that needs priced ones counts as
+	// having an unknown amount until its call has answered, and no check repeats it.
+	AmountIsZero bool
+	// Price, if set, gives the Request and the Amount from the effects that Needs names. It runs before
+	// the claim, so the budget judges that amount and a check can repeat that request. It runs again if
+	// the needs change meanwhile, unless Before has approved the old price: that is ErrStale.
+	Price func(Basis) (request []byte, amount int64, err error)
 	// IfDiffers says what to do if the slot already holds an effect with another
 	// provider, request or amount, or one that is unfounded.
 	IfDiffers Policy
@@ -37,9 +42,6 @@ type Effect struct {
 	// Amends is the token of an effect that the call changes in place. Amount is then the new total,
 	// and Provider, Budget and the kind must be the old effect's. With no Needs it keeps the old one's.
 	Amends string
-	// AgainstLatest compares the call only with the effect as it now stands. Otherwise a retry that
-	// repeats a call of its step is handed what that call made, even if the step has since amended it.
-	AgainstLatest bool
 	// Before, if set, runs before anything is claimed or cancelled. Perform returns its error as
 	// it is. It is the place for approvals and other guards.
 	Before func(context.Context) error
@@ -52,6 +54,9 @@ type Effect struct {
 	// also finishes the step if it can, which saves a write. If it cannot, or the effect
 	// already existed, the step finishes in the usual way.
 	Finish func(receipt []byte) (result []byte)
+
+	pricedOn  []*v1.Priced // The needs that Price saw.
+	displaced string       // The token of the effect that the ledger granted it in place of.
 }
 
 // Need names the effects that another is for. NeedToken and NeedIntent make one.
@@ -77,15 +82,27 @@ const (
 	// Swap makes the call, then cancels the existing effect, which stays if the call fails. Both
 	// amounts must fit the budget meanwhile. An error after the commit is a *NotSwapped.
 	Swap
+	// KeepOrSwap is Keep for an effect that this step made, and Swap for that of an earlier request. So a
+	// retry that chooses anew keeps its booking, and a change request changes it.
+	KeepOrSwap
 )
 
-// displaces reports whether an effect that differs is to make way.
-func (e *Effect) displaces() bool { return e.IfDiffers == Replace || e.IfDiffers == Swap }
+var policies = map[Policy]v1.IfDiffers{
+	Refuse: v1.IfDiffers_IF_DIFFERS_REFUSE, Keep: v1.IfDiffers_IF_DIFFERS_KEEP, Replace: v1.IfDiffers_IF_DIFFERS_REPLACE,
+	Swap: v1.IfDiffers_IF_DIFFERS_SWAP, KeepOrSwap: v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP,
+}
+
+// displaces reports whether an effect that differs may have to make way.
+func (e *Effect) displaces() bool { return e.IfDiffers != Refuse && e.IfDiffers != Keep }
 
 func (e *Effect) validate() error {
 	switch {
 	case e.Call == nil:
 		return invalidf("Effect.Call is nil")
+	case policies[e.IfDiffers] == 0:
+		return invalidf("Effect.IfDiffers %d is no Policy", e.IfDiffers)
+	case e.Price != nil && (len(e.Needs) == 0 || e.Request != nil || e.Amount != 0):
+		return invalidf("an Effect with a Price has Needs, and no Request or Amount of its own")
 	case e.Amends != "" && (e.Replaces != "" || e.displaces()):
 		return invalidf("an Effect with Amends changes an effect in place, so it cannot also replace or swap one")
 	}
@@ -97,6 +114,8 @@ type Performed struct {
 	*Claim
 	Existed bool // It was there already, and Call was not run.
 	Differs bool // It is not what was asked for, and was kept because IfDiffers says so.
+	// AmendedTo is set if the call repeats one whose effect has since been amended. It is what stands now.
+	AmendedTo *Claim
 }
 
 // Declined marks a Call's error as a definite refusal: no send under this token has acted
@@ -141,7 +160,7 @@ func (d *declined) reason() error {
 // Perform may outlast ctx by two seconds, to record how its claim ended.
 func (a *Attempt) Perform(ctx context.Context, e Effect) (done Performed, err error) {
 	ctx, span := startSpan(ctx, "perform", &a.step)
-	defer func() { span.end(err) }()
+	defer func() { span.end(err); a.told(err) }()
 	span.set("kind", e.Intent.GetKind())
 	span.set("provider", e.Provider)
 	if err := e.validate(); err != nil {
@@ -152,105 +171,67 @@ func (a *Attempt) Perform(ctx context.Context, e Effect) (done Performed, err er
 		return Performed{}, err
 	}
 	defer a.leave(f)
-	if err := a.prepare(f.ctx, e.Before); err != nil {
+	defer func() { a.outcomes.performed(&e, done, err) }()
+	if err := a.adoptInherited(f.ctx); err != nil {
 		return Performed{}, err
 	}
-	done, err = a.fill(f, &e)
+	answer, err := a.ask(f, &e)
 	if err != nil {
-		return done, err
+		return Performed{}, err
+	}
+	if answer.Granted {
+		a.saw(answer.Cancelled, false)
+		e.displaced = answer.Claim.GetFollows().GetToken()
+		done.Claim, err = a.call(f, &e, answer)
+	} else {
+		done = a.handed(answer)
+	}
+	if err != nil {
+		return done, afterCancelling(answer.Cancelled, err)
 	}
 	span.setPerformed(done)
-	if e.IfDiffers == Swap {
+	if e.IfDiffers == Swap || e.IfDiffers == KeepOrSwap {
 		err = a.awaitSwap(f.ctx, done.Claim)
 	}
 	return done, err
 }
 
-// prepare does what must come before any claim.
-func (a *Attempt) prepare(ctx context.Context, before func(context.Context) error) error {
-	err := a.adoptInherited(ctx)
-	if err != nil || before == nil {
-		return err
+// ask prices the effect, has it approved, and claims it.
+func (a *Attempt) ask(f *flight, e *Effect) (*v1.ClaimResponse, error) {
+	for {
+		if err := a.price(f, e); err != nil {
+			return nil, err
+		}
+		if err := approve(f.ctx, e.Before); err != nil {
+			return nil, err
+		}
+		answers, err := a.claim(f, order{effects: []*Effect{e}})
+		if err == nil {
+			return answers[0], nil
+		}
+		refusal := refusalOf(err)
+		pricesMoved := refusal != nil && refusal.Reason == v1.Reason_REASON_STALE && refusal.details.MayPass
+		if !pricesMoved || e.Price == nil || e.Before != nil {
+			return nil, a.giveUpReplacing(f, e, err)
+		}
 	}
-	err = before(ctx)
+}
+
+// approve runs a guard, which may be nil.
+func approve(ctx context.Context, before func(context.Context) error) error {
+	if before == nil {
+		return nil
+	}
+	err := before(ctx)
 	if refusal, ok := errors.AsType[*declined](err); ok {
 		return fmt.Errorf("%w: %w", ErrNotPerformed, refusal.reason())
 	}
 	return err
 }
 
-// fill makes the effect, or returns the one that is in its slot.
-func (a *Attempt) fill(f *flight, e *Effect) (done Performed, err error) {
-	earlier, err := a.sinceAmended(f.ctx, e)
-	if earlier != nil || err != nil {
-		return Performed{Claim: earlier, Existed: earlier != nil}, err
-	}
-	endTurn, err := a.awaitTurn(f.ctx, e)
-	defer endTurn()
-	if err != nil {
-		return Performed{}, err
-	}
-	follows := e.follows()
-	if a.repeatsItsBase(e) {
-		follows = nil
-	}
-	var base *Claim // What is known of the effect that it follows.
-	if follows != nil {
-		base = &Claim{Token: follows.Token}
-	}
-	for {
-		answers, err := a.claim(f, order{effects: []*Effect{e}}, follows)
-		granted := err == nil && answers[0].Granted
-		if granted {
-			endTurn()
-			done.Claim, err = a.call(f, e, answers[0])
-		}
-		if err != nil && follows.GetHow() == replacing && a.standIn == nil {
-			err = a.explainReplacement(f.ctx, base, granted, err)
-		}
-		if err != nil || granted {
-			return done, err
-		}
-		res := answers[0]
-		if res.Claim.Token == base.GetToken() {
-			return Performed{}, errorf(connect.CodeUnimplemented, "the cluster is too old to replace, swap or amend an effect: upgrade it first")
-		}
-		if res.Differs && e.displaces() {
-			base, follows = res.Claim, e.inPlaceOf(res.Claim.Token)
-			continue
-		}
-		held, err := a.existing(f.ctx, e, res)
-		if err != nil {
-			return Performed{}, err
-		}
-		if held.State == committed {
-			return Performed{Claim: held, Existed: true, Differs: res.Differs}, nil
-		}
-	}
-}
-
-// existing refuses or keeps the effect in the slot, and returns its claim as it then is.
-func (a *Attempt) existing(ctx context.Context, e *Effect, res *v1.ClaimResponse) (*Claim, error) {
-	w := newWait(ctx, &a.step)
-	switch held := res.Claim; {
-	case res.Differs && e.IfDiffers != Keep:
-		why := "with another provider, request or amount"
-		if held.Unfounded {
-			why = "and an effect that it needs has gone"
-		}
-		return nil, &Error{
-			Code: connect.CodeFailedPrecondition, Claims: []*Claim{held}, also: ErrDiffers,
-			Message: fmt.Sprintf("DIFFERS: %q is already committed at %q under token %s, %s; keep or replace it",
-				held.GetIntent().GetKind(), held.Provider, held.Token, why),
-		}
-	case res.Differs && a.owes(held.Token):
-		// A claim that differs does not account for an inherited effect.
-		return a.resolve(ctx, &w, held.Token, keepIt, nil)
-	case a.mayBeCancelled(held.Token):
-		// Only a Resolve with a higher seq disarms a late copy of the cancel.
-		return a.resolve(ctx, &w, held.Token, keepIt, nil)
-	default:
-		a.accountFor(held.Token)
-		return held, nil
-	}
+// handed returns the effect that the ledger gave in place of a grant.
+func (a *Attempt) handed(answer *v1.ClaimResponse) Performed {
+	a.saw(answer.Claim, true)
+	a.saw(answer.AmendedTo, false)
+	return Performed{Claim: answer.Claim, Existed: true, Differs: answer.Differs, AmendedTo: answer.AmendedTo}
 }

@@ -36,10 +36,13 @@ type Finding struct {
 	Receipt []byte // With Exists: what the call would have returned.
 	Amount  *int64 // Optional. With Exists: the actual amount. With Cancelled: the fee retained.
 	Pending bool   // With Exists: the provider has only accepted the call. Without, a pending effect becomes final.
+	// ReceiptOnly, with Exists, says that the check found a record, and does not know whether it is final. The
+	// very receipt that was called pending then confirms nothing.
+	ReceiptOnly bool
 }
 
 func (f Finding) about(task, token string) *v1.Finding {
-	return &v1.Finding{Task: task, Token: token, Outcome: f.Outcome, Receipt: f.Receipt, Amount: f.Amount, Pending: f.Pending}
+	return &v1.Finding{Task: task, Token: token, Outcome: f.Outcome, Receipt: f.Receipt, Amount: f.Amount, Pending: f.Pending, ReceiptOnly: f.ReceiptOnly}
 }
 
 // Provider describes an outside system that effects are made at. SetProvider gives its
@@ -72,7 +75,7 @@ type Provider struct {
 	// LateCallBound is the longest that a call can take to show at the provider after its
 	// claim fell in doubt. With 0 there is no bound, and Absent never frees a slot.
 	LateCallBound time.Duration
-	// Version is that of the settings being replaced. It is needed only to shorten LateCallBound.
+	// Version is that of the settings being replaced. It is needed only to weaken them.
 	Version uint64
 	// ChoreTimeout is how long a worker that has gone silent keeps its chores. Default 5 s.
 	ChoreTimeout time.Duration
@@ -80,10 +83,12 @@ type Provider struct {
 	// Check finds out whether the call under the claim's token acted. With neither Check
 	// nor CheckBatch, a claim in doubt waits for Client.Settle.
 	Check func(context.Context, *Claim) (Finding, error)
-	// Cancel undoes the claim's effect, and all that the claim's Amended lists.
-	// It must be safe to repeat. While no worker of the provider
+	// Cancel undoes the claim's effect. It must be safe to repeat. While no worker of the provider
 	// has this or CancelBatch, a cancellation is ErrKept at once.
 	Cancel func(context.Context, *Claim) (Finding, error)
+	// CancelsAmendments says that the cancel function also undoes all that a claim's Amended lists. Without
+	// it the function is not given an amended effect, whose cancellation is then ErrKept.
+	CancelsAmendments bool
 	// CheckBatch and CancelBatch replace Check and Cancel for a provider that takes
 	// several claims in one request. They return one finding for each, in order.
 	CheckBatch, CancelBatch func(context.Context, []*Claim) ([]Finding, error)
@@ -121,15 +126,15 @@ func (c *core) needsToken(provider string) bool {
 // SetProvider creates a provider or replaces its settings. A claim must name one that has
 // been set.
 //
-// Settings that would shorten the late-call bound, or give one to a provider that has none, are
-// applied only with the current Version. With another the error is ErrConflict. With none,
-// SetProvider changes nothing, logs that, and succeeds: an old worker is safe under the longer bound.
+// Settings are weaker if they shorten or first set the late-call bound, drop NeedsToken or add KeysPerItem.
+// Those are applied only with the current Version. With another the error is ErrConflict. With none,
+// SetProvider logs that and succeeds: an old worker is safe under the stricter settings.
 func (c *Client) SetProvider(ctx context.Context, p Provider) error {
 	if err := p.validate(); err != nil {
 		return err
 	}
 	if o := c.observer; o != nil && p.Version == 0 {
-		o.setLater("", func(ctx context.Context) error { return o.ledger.SetProvider(ctx, p) })
+		o.later(settingsQueue, func(ctx context.Context) error { return o.ledger.SetProvider(ctx, p) })
 		return nil
 	}
 	c.learnKind(&p)
@@ -145,7 +150,7 @@ func (c *Client) SetProvider(ctx context.Context, p Provider) error {
 	}
 	_, err := c.Do(ctx, &v1.Op{Request: &v1.Op_SetProvider{SetProvider: req}})
 	if errors.Is(err, ErrConflict) && p.Version == 0 {
-		c.log.Warn("intentledger: the provider keeps its settings, since these would shorten its late-call bound", "provider", p.Name, "error", err)
+		c.log.Warn("intentledger: the provider keeps its stricter settings", "provider", p.Name, "error", err)
 		return nil
 	}
 	return err

@@ -33,3 +33,14 @@ func TestADeadNodeIsDialledEverMoreSeldomWhileAnotherIsUp(t *testing.T) {
 		t.Errorf("six redials took %v", took)
 	}
 }
+
+func TestANameForAllNodesLeadsPastAFrozenOne(t *testing.T) {
+	_, port, _ := net.SplitHostPort(fakeCluster(t, whoAmI, "a")[0].addr)
+	frozen, err := net.Listen("tcp", "127.0.0.2:"+port) // The kernel accepts connections, and nobody reads them.
+	if err != nil {
+		t.Skip("this system has no second loopback address:", err)
+	}
+	defer frozen.Close()
+	_, err = connectTo(t, client.Options{Addrs: []string{client.NameOfTwoNodes + ":" + port}}).GetTask(within(t, eventuallyWithin), "trip")
+	must(t, err)
+}

@@ -27,8 +27,8 @@ const (
 // comes up. A renewal that fails needs no handling: its attempt is already scheduled to be
 // looked at again, and is then found unconfirmed.
 type renewer struct {
+	*leaseClock
 	core   *core
-	born   time.Time
 	sooner chan struct{} // Wakes run for a slot that comes before wakeAt.
 
 	mu     sync.Mutex
@@ -38,10 +38,11 @@ type renewer struct {
 	len    int // Attempts in all slots.
 }
 
-func (r *renewer) now() time.Duration { return time.Since(r.born) }
-
 func (r *renewer) add(a *Attempt, sent time.Duration) {
 	a.lease.confirm(sent)
+	if c := r.core.cluster; a.step.Lease < shortLease && len(c.links()) < 2 {
+		c.hurry() // There would be little time for a dial once the home has failed.
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	due := sent + renewEvery(a.step.Lease)
@@ -63,11 +64,7 @@ func (r *renewer) take(until int64) (due []*Attempt) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for t := max(r.tick, until-wheelSlots) + 1; t <= until; t++ {
-		if slot := r.slots[t%wheelSlots]; due == nil {
-			due = slot
-		} else {
-			due = append(due, slot...)
-		}
+		due = append(due, r.slots[t%wheelSlots]...)
 		r.slots[t%wheelSlots] = nil
 	}
 	r.tick = until
@@ -188,6 +185,7 @@ func (r *renewer) renew(l *link, batch []*Attempt) {
 	}
 	ctx, cancel := context.WithTimeout(r.core.open, renewTimeout)
 	defer cancel()
+	sent := r.now()
 	event := TraceEvent{Op: &v1.Op{Request: &v1.Op_Renew{Renew: req}}, Start: time.Now(), Sends: 1}
 	event.Result, event.Err = l.exchange(ctx, event.Op, 0)
 	if e := event.Result.GetError(); e != nil {
@@ -205,7 +203,7 @@ func (r *renewer) renew(l *link, batch []*Attempt) {
 		case unreached[ref]:
 			r.core.cluster.table.Load().find(ref.task).doubt(l.node)
 		default:
-			a.lease.confirm(event.Start.Sub(r.born))
+			a.lease.confirm(sent)
 		}
 	}
 }

@@ -1,166 +1,97 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"fmt"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
 	"slices"
 	"strings"
-
-	"google.golang.org/protobuf/encoding/protojson"
 
 	v1 "intentledger/api/intentledger/v1"
 )
 
-// An earlier attempt may have died in the middle of a change. This file lets its retry run the same
-// code from the top, and keeps the retry from finishing with the change half done.
-
-// replacingPrefix and the token of an effect are the key of a decision, which every SDK journals before it
-// has that effect cancelled to make room. The value is the intent of the replacement.
-const replacingPrefix = sdkDecisionPrefix + "replacing/"
-
-// A replacement is one that an earlier attempt began, and that this one has yet to ask for or give up.
-type replacement struct {
-	base   string
-	intent *Intent
+// A savedView is what a paused run hands to the attempt that carries it on.
+type savedView struct {
+	ledger string            // The ledger's own view.
+	calls  []*v1.CallOutcome // In a model's step, how the calls ended from the first failure on.
+	atOdds []string          // The tokens of the inherited effects that calls were refused over.
 }
 
-func replacementsIn(decisions []*v1.Decision) (begun []replacement) {
-	for _, d := range decisions {
-		if base, ok := strings.CutPrefix(d.Key, replacingPrefix); ok {
-			intent := new(Intent)
-			_ = protojson.Unmarshal(d.Value, intent) // An empty intent is met by nothing, which is the safe side.
-			begun = append(begun, replacement{base, intent})
-		}
+// View stands for what the attempt has seen of its task. Save it with a paused run or a question to a
+// person, and give it as Step.Resumes to the attempt that carries on. It also holds the refusals and
+// failures that are still to be dealt with, so that a pause does not make them good.
+func (a *Attempt) View() string {
+	view := savedView{calls: a.outcomes.all()}
+	for _, c := range a.inheritedWhere(func(in *inheritance) bool { return in.refusedOver && in.owed() }) {
+		view.atOdds = append(view.atOdds, c.Token)
 	}
-	return begun
+	view.ledger = a.LedgerView()
+	return view.String()
 }
 
-func (a *Attempt) journalReplacement(ctx context.Context, base string, intent *Intent) error {
-	value, err := protojson.Marshal(intent)
-	if err != nil {
-		return invalidf("the intent: %v", err)
-	}
-	_, err = a.decide(ctx, &v1.Decision{Key: replacingPrefix + base, Value: value}, true)
-	return err
-}
-
-// takeUp leaves to the caller the replacements that match, since it knows of them and will hear how they end.
-func (a *Attempt) takeUp(matches func(replacement) bool) {
+// LedgerView is View with no refusals or failures, for a caller that deals with those by itself.
+func (a *Attempt) LedgerView() string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.replacements = slices.DeleteFunc(a.replacements, matches)
+	return a.seen
 }
 
-func (a *Attempt) forgottenReplacements() []replacement {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return slices.Clone(a.replacements)
+func (v savedView) String() string {
+	calls, _ := (&v1.FinishRequest{Calls: v.calls}).MarshalVT() // It cannot fail.
+	parts := append([]string{v.ledger, base64.RawURLEncoding.EncodeToString(calls)}, v.atOdds...)
+	return strings.TrimSuffix(strings.Join(parts, "~"), "~")
 }
 
-// checkReplacement returns ErrUnmet if the old effect has gone, the new one was never made, and nothing else fills its slot.
-func (a *Attempt) checkReplacement(ctx context.Context, r replacement, standing []*Claim) error {
-	if slices.ContainsFunc(standing, func(c *Claim) bool { return c.Token == r.base || overlap(c.Intent, r.intent) }) {
-		return nil
+func parseView(text string) (savedView, error) {
+	ledger, rest, _ := strings.Cut(text, "~")
+	parts := strings.Split(rest, "~")
+	var finish v1.FinishRequest
+	calls, err := base64.RawURLEncoding.DecodeString(parts[0])
+	if err != nil || finish.UnmarshalVT(calls) != nil {
+		return savedView{}, invalidf("Step.Resumes is not a view that an attempt gave")
 	}
-	commits, err := a.commitsByToken(ctx)
-	if err != nil {
-		return err
+	return savedView{ledger: ledger, calls: finish.Calls, atOdds: parts[1:]}, nil
+}
+
+// resume takes up what the run that the attempt carries on had left to be dealt with.
+func (a *Attempt) resume(view savedView) {
+	if len(view.calls) > 0 {
+		a.outcomes.count.Store(true)
+		a.outcomes.ends = view.calls
 	}
-	for _, c := range commits {
-		if c.Claim.GetFollows().GetToken() == r.base {
-			return nil
+	for _, token := range view.atOdds {
+		a.updateInherited(token, func(in *inheritance) { in.refusedOver, in.ledgerForgot = true, true })
+	}
+}
+
+// noteRefusal remembers the inherited effects that a claim was refused over.
+func (a *Attempt) noteRefusal(err error) {
+	if isAtOdds(err) {
+		for _, c := range InTheWay(err) {
+			a.updateInherited(c.Token, func(in *inheritance) { in.refusedOver = true })
 		}
 	}
-	why := "an earlier attempt cancelled %s to make room for %s, which was never made; perform that, or cancel the old token to do without"
-	return &unmetRequirement{r.intent, fmt.Sprintf(why, r.base, describeIntent(r.intent))}
 }
 
-// sinceAmended returns the effect that an earlier attempt made by this very call and then amended, or nil.
-// The ledger would compare the call with the amendment that holds the slot now, and find that it differs.
-func (a *Attempt) sinceAmended(ctx context.Context, e *Effect) (*Claim, error) {
-	if e.AgainstLatest {
-		return nil, nil
-	}
-	for _, latest := range a.inheritedAmendments(e.Intent.GetKind()) {
-		commits, err := a.commitsByToken(ctx)
-		if err != nil {
-			return nil, err
+func isAtOdds(err error) bool {
+	return slices.ContainsFunc([]error{ErrDiffers, ErrConflict, ErrDrift}, func(kind error) bool { return errors.Is(err, kind) })
+}
+
+// renewRefusals has a resumed attempt refused as its run was before the pause, by a dry claim that differs.
+// The ledger then lets it start nothing else. Otherwise it could pay for the hotel that it was refused.
+func (a *Attempt) renewRefusals(ctx context.Context) error {
+	for _, c := range a.inheritedWhere(func(in *inheritance) bool { return in.ledgerForgot && in.owed() }) {
+		_, err := a.patiently(ctx, func(ctx context.Context, waitMs uint32) (*v1.Result, error) {
+			return a.do(ctx, &v1.Op{Request: &v1.Op_Claim{Claim: &v1.ClaimRequest{
+				Attempt: a.ref, ClaimId: rand.Text(), Intent: c.Intent, Provider: c.Provider, Request: []byte(rand.Text()),
+				IfDiffers: policies[Refuse], Strict: true, Dry: new(v1.DryRun), WaitMs: waitMs,
+			}}})
+		})
+		if err != nil && !isAtOdds(err) {
+			return err
 		}
-		for c := commits[amendedToken(latest)]; c.GetClaim().GetStep() == a.ref.Step; c = commits[amendedToken(c.Claim)] {
-			if madeBy(c, e) {
-				return c.Claim, nil
-			}
-		}
+		a.updateInherited(c.Token, func(in *inheritance) { in.ledgerForgot = false })
 	}
-	return nil, nil
-}
-
-// repeatsItsBase reports whether the effect that e follows is this very change, as an earlier attempt made it.
-// A retry that looks up what stands finds that change. To follow it would refund twice, or cancel a room and book it again.
-func (a *Attempt) repeatsItsBase(e *Effect) bool {
-	follows := e.follows()
-	if follows == nil {
-		return false
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return slices.ContainsFunc(a.tokens.inherited, func(in inheritance) bool {
-		base := in.claim
-		isChange := base.Token == follows.Token && base.Follows != nil && in.stands() && !base.Unfounded
-		return isChange && base.Amount == e.Amount && sameCall(base, e)
-	})
-}
-
-func (a *Attempt) inheritedAmendments(kind string) (standing []*Claim) {
-	if len(a.earlier) == 0 {
-		return nil
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, in := range a.tokens.inherited {
-		if in.stands() && amendedToken(in.claim) != "" && foldName(in.claim.Intent.GetKind()) == foldName(kind) {
-			standing = append(standing, in.claim)
-		}
-	}
-	return standing
-}
-
-// commitsByToken reads the task's log once. What earlier attempts did is all in it by then.
-func (a *Attempt) commitsByToken(ctx context.Context) (map[string]*v1.Effect, error) {
-	if commits := a.commits.Load(); commits != nil {
-		return *commits, nil
-	}
-	log, err := a.client.Effects(ctx, a.ref.Task, 0)
-	if err != nil {
-		return nil, err
-	}
-	commits := map[string]*v1.Effect{}
-	for _, entry := range log {
-		if entry.Claim.State == committed {
-			commits[entry.Claim.Token] = entry
-		}
-	}
-	a.commits.Store(&commits)
-	return commits, nil
-}
-
-// amendedToken is empty unless the claim is an amendment.
-func amendedToken(c *Claim) string {
-	if c.GetFollows().GetHow() != amending {
-		return ""
-	}
-	return c.Follows.Token
-}
-
-func madeBy(entry *v1.Effect, e *Effect) bool {
-	claimed := entry.Claim.Amount
-	if entry.ClaimedAmount != nil {
-		claimed = *entry.ClaimedAmount
-	}
-	return claimed == e.Amount && amendedToken(entry.Claim) == e.Amends && sameCall(entry.Claim, e)
-}
-
-func sameCall(c *Claim, e *Effect) bool {
-	return c.Provider == e.Provider && bytes.Equal(c.Request, e.Request) && sameSlot(c.Intent, e.Intent)
+	return nil
 }

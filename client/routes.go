@@ -14,110 +14,117 @@ type table struct {
 	routes  []route // Parallel to source.Routes.
 	members []*node
 	byID    map[uint64]*node
-	racks   map[*node]string
-	seeds   []*node
+	racks   map[*node]string // Of the members that are neither lost nor removed.
+	cluster *cluster
 	stale   atomic.Bool // A result named a member that is not here.
 }
 
 // route is one partition's part of a table.
 type route struct {
 	table    *table
-	index    int
 	replicas []*node
 	leader   atomic.Pointer[node]
 }
 
-func newTable(source *v1.GetRoutesResponse, seeds []*node, nodeAt func(addr string) *node) *table {
+// newTable needs c.mu.
+func newTable(source *v1.GetRoutesResponse, c *cluster) *table {
 	t := &table{
-		source: source,
-		routes: make([]route, len(source.Routes)),
-		byID:   map[uint64]*node{},
-		racks:  map[*node]string{},
-		seeds:  seeds,
+		source:  source,
+		routes:  make([]route, len(source.Routes)),
+		byID:    map[uint64]*node{},
+		racks:   map[*node]string{},
+		cluster: c,
 	}
+	oneRack := !slices.ContainsFunc(source.Members, func(m *v1.Member) bool { return m.Rack != source.Members[0].Rack })
 	for _, m := range source.Members {
-		n := nodeAt(m.Addr)
+		n := c.nodeAt(m.Addr)
 		t.members = append(t.members, n)
-		t.byID[m.Id], t.racks[n] = n, m.Rack
+		switch t.byID[m.Id] = n; {
+		case m.Lost || m.Removed:
+		case oneRack || m.Rack == "": // Each node then counts as a rack.
+			t.racks[n] = m.Addr
+		default:
+			t.racks[n] = m.Rack
+		}
 	}
 	for i, from := range source.Routes {
 		r := &t.routes[i]
-		r.table, r.index = t, i
+		r.table = t
 		for _, id := range from.Replicas {
 			if n := t.byID[id]; n != nil {
 				r.replicas = append(r.replicas, n)
 				r.leader.CompareAndSwap(nil, n)
 			}
 		}
-	}
-	return t
-}
-
-// describes reports whether an answer differs from the table in leaders alone.
-func (t *table) describes(source *v1.GetRoutesResponse) bool {
-	return t.source.Cluster == source.Cluster && slices.EqualFunc(t.source.Members, source.Members, (*v1.Member).EqualVT) &&
-		slices.EqualFunc(t.source.Routes, source.Routes, func(a, b *v1.Route) bool {
-			return a.FirstHash == b.FirstHash && slices.Equal(a.Replicas, b.Replicas)
-		})
-}
-
-// takeHints needs an answer that the table describes.
-func (t *table) takeHints(source *v1.GetRoutesResponse) {
-	for i, from := range source.Routes {
 		if n := t.byID[from.Leader]; n != nil {
-			t.routes[i].leader.Store(n)
+			r.leader.Store(n)
 		}
 	}
+	return t
 }
 
 func (t *table) find(name string) *route {
 	return &t.routes[v1.FindRoute(t.source.Routes, name)]
 }
 
-// pick returns the link to the leader if that is up. Otherwise it prefers a node outside
-// the rack of the one that failed, since a rack fails as a whole. It returns avoid only
-// if nothing else is up, and nil if nothing is.
-func (r *route) pick(avoid *node) *link {
-	failed := r.leader.Load()
-	if failed != nil && failed != avoid {
-		if l := failed.want(); l != nil {
+// rackOf is empty for an address that is not a working member's. t may be nil.
+func (t *table) rackOf(n *node) string {
+	if t == nil {
+		return ""
+	}
+	return t.racks[n]
+}
+
+// addsRack reports whether n is in a rack that none of the links leads to.
+func (t *table) addsRack(n *node, links []*link) bool {
+	rack := t.rackOf(n)
+	return rack != "" && !slices.ContainsFunc(links, func(l *link) bool { return t.racks[l.node] == rack })
+}
+
+// needsStandby is true unless the links are known to lead to two racks.
+func (t *table) needsStandby(links []*link) bool {
+	first := slices.IndexFunc(links, func(l *link) bool { return t.rackOf(l.node) != "" })
+	return first < 0 || !slices.ContainsFunc(links, func(l *link) bool { return t.addsRack(l.node, links[first:first+1]) })
+}
+
+// pick returns the link to the leader if that is up, and otherwise that to the
+// home. After a failure it prefers a replica, and any node outside the rack of the one that failed,
+// since a rack fails as a whole. It returns avoid only if nothing else is up, and nil if nothing is.
+func (r *route) pick(avoid *node) (best *link) {
+	t, failed := r.table, avoid
+	if leader := r.leader.Load(); leader != nil && leader != avoid {
+		if l := leader.up(); l != nil {
 			return l
 		}
-	}
-	if avoid != nil {
-		failed = avoid
-	}
-	t := r.table
-	rack := t.racks[failed]
-	var sameRack *link
-	usable := func(l *link) bool {
-		if l == nil || l.node == avoid {
-			return false
+		if avoid == nil && (leader.failing.Load() || leader.link.Load() != nil) {
+			failed = leader
 		}
-		if rack != "" && t.racks[l.node] == rack {
-			sameRack = l
-			return false
-		}
-		return true
 	}
-	for _, n := range r.replicas {
-		if l := n.want(); usable(l) {
+	const avoided, sameRack, other, replica = 1, 2, 3, 4
+	links, bestRank := t.cluster.links(), 0
+	start := 1 + slices.IndexFunc(links, func(l *link) bool { return l.node == avoid }) // Repeated failures go round all.
+	for i := range links {
+		l, rank := links[(start+i)%len(links)], other
+		switch {
+		case !l.inUse():
+			continue
+		case failed == nil:
 			return l
+		case l.node == avoid:
+			rank = avoided
+		case t.racks[failed] != "" && t.racks[l.node] == t.racks[failed]:
+			rank = sameRack
+		case slices.Contains(r.replicas, l.node):
+			rank = replica
+		}
+		if rank > bestRank {
+			best, bestRank = l, rank
 		}
 	}
-	// These only forward, so none is dialled for the purpose. Partitions start at
-	// different places in the list to spread the load.
-	for _, nodes := range [][]*node{t.seeds, t.members} {
-		for i := range nodes {
-			if l := nodes[(i+r.index)%len(nodes)].up(); usable(l) {
-				return l
-			}
-		}
+	if bestRank == avoided || bestRank == sameRack {
+		t.cluster.hurry()
 	}
-	if sameRack == nil && avoid != nil {
-		return avoid.up()
-	}
-	return sameRack
+	return best
 }
 
 // learn notes who served a result that came from the partition's leader. r is nil if the
@@ -145,8 +152,13 @@ func (r *route) learn(from *link, res *v1.Result) {
 // doubt turns the partition's traffic away from a node that answers but cannot serve it,
 // as when the node is cut off from its peers.
 func (r *route) doubt(n *node) {
-	if r == nil || r.leader.Load() != n {
+	if r == nil {
 		return
+	}
+	for _, replica := range r.replicas { // The nodes that the client is connected to may all be cut off.
+		if replica.link.Load() == nil {
+			replica.want(dialPays / 2)
+		}
 	}
 	if l := r.pick(n); l != nil {
 		r.leader.CompareAndSwap(n, l.node)

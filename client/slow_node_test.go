@@ -93,7 +93,7 @@ func TestAWorkersLeasesAreRenewedTogether(t *testing.T) {
 	var largest atomic.Int64
 	nodes := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
 		if begin := op.GetBegin(); begin != nil {
-			granted := &v1.BeginResponse{Attempt: &v1.Attempt{Task: begin.Task, Step: begin.Step, Epoch: 1}}
+			granted := &v1.BeginResponse{Attempt: &v1.Attempt{Task: begin.Task, Step: begin.Step, Epoch: 1}, View: "v"}
 			return &v1.Result{Response: &v1.Result_Begin{Begin: granted}}
 		}
 		largest.Store(max(largest.Load(), int64(len(op.GetRenew().Attempts))))

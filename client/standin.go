@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"math"
-	"slices"
 	"sync"
 
 	"connectrpc.com/connect/v2"
@@ -14,124 +14,133 @@ import (
 
 const tokenLength = 20
 
-// A standIn answers an attempt's operations in observe-only mode: at once, in this process, and with a
-// grant for every claim. It knows only of the calls of its own attempt.
+var errObservedChange = invalidf("observe-only mode cancels, replaces, swaps and amends nothing: make the change at the provider yourself, or switch the mode off")
+
+// A standIn answers an attempt's operations in observe-only mode, in this process. It grants every claim
+// that changes no effect, and hands each call that was made to the observer.
 type standIn struct {
-	shadow    *shadow
-	endShadow sync.Once
+	observer *observer
 
 	mu        sync.Mutex
-	claims    []*Claim // Replaced, never changed in place.
+	calls     map[string]*v1.ImportRequest // By token, until they end.
 	decisions map[string]*v1.Decision
 }
 
 // beginObserved starts an attempt that has no lease to lose.
 func (c *Client) beginObserved(ctx context.Context, s Step) *Attempt {
-	s.Requires = nil
-	begun := &v1.BeginResponse{Attempt: &v1.Attempt{Task: s.Task, Step: s.Name, Epoch: 1}}
-	a := newAttempt(ctx, c, s, begun)
+	a := newAttempt(ctx, c, s, &v1.BeginResponse{Attempt: &v1.Attempt{Task: s.Task, Step: s.Name, Epoch: 1}})
 	a.lease.confirm(math.MaxInt64)
-	a.standIn = &standIn{shadow: newShadow(c.observer, s), decisions: map[string]*v1.Decision{}}
-	context.AfterFunc(a.ctx, func() { a.standIn.end(false) })
+	a.standIn = &standIn{observer: c.observer, calls: map[string]*v1.ImportRequest{}, decisions: map[string]*v1.Decision{}}
 	return a
 }
 
-func (s *standIn) end(finished bool) { s.endShadow.Do(func() { s.shadow.ended(finished) }) }
-
 // answer returns only those parts of a result that an attempt reads.
-func (s *standIn) answer(op *v1.Op) (*v1.Result, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (s *standIn) answer(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 	switch r := op.Request.(type) {
 	case *v1.Op_Claim:
-		return &v1.Result{Response: &v1.Result_Claim{Claim: s.grant(r.Claim)}}, nil
+		granted, err := s.grant(ctx, r.Claim)
+		return &v1.Result{Response: &v1.Result_Claim{Claim: granted}}, err
 	case *v1.Op_ClaimAll:
 		all := new(v1.ClaimAllResponse)
 		for _, member := range r.ClaimAll.Claims {
-			all.Claims = append(all.Claims, s.grant(member))
+			granted, err := s.grant(ctx, member)
+			if err != nil {
+				return nil, err
+			}
+			all.Claims = append(all.Claims, granted)
 		}
 		return &v1.Result{Response: &v1.Result_ClaimAll{ClaimAll: all}}, nil
+	case *v1.Op_CheckTurn:
+		turn := &v1.CheckTurnResponse{Passes: true}
+		for range r.CheckTurn.Calls {
+			turn.Verdicts = append(turn.Verdicts, new(v1.TurnVerdict))
+		}
+		return &v1.Result{Response: &v1.Result_CheckTurn{CheckTurn: turn}}, nil
 	case *v1.Op_Commit:
-		return &v1.Result{Response: &v1.Result_Commit{Commit: s.commit(r.Commit)}}, nil
+		return &v1.Result{Response: &v1.Result_Commit{Commit: &v1.CommitResponse{Claim: s.commit(r.Commit), Finished: r.Commit.Finish}}}, nil
 	case *v1.Op_Fail:
-		if r.Fail.Declined {
-			s.shadow.declined(r.Fail.Token)
+		if call := s.end(r.Fail.Token); call != nil && !r.Fail.Declined {
+			call.Amount, call.AmountUnknown = 0, true // It may have acted, so it holds its slot, and is listed for a person.
+			s.observer.record(call)
 		}
 		return &v1.Result{Response: &v1.Result_Fail{Fail: &v1.FailResponse{Claim: &Claim{State: void}}}}, nil
 	case *v1.Op_Resolve:
-		claim, err := s.resolve(r.Resolve)
-		return &v1.Result{Response: &v1.Result_Resolve{Resolve: &v1.ResolveResponse{Claim: claim}}}, err
-	case *v1.Op_Decide:
-		key := r.Decide.Decision.Key
-		if s.decisions[key] == nil {
-			s.decisions[key] = r.Decide.Decision
+		if r.Resolve.Resolution == v1.Resolution_RESOLUTION_CANCEL {
+			return nil, errObservedChange
 		}
-		return &v1.Result{Response: &v1.Result_Decide{Decide: &v1.DecideResponse{Decision: s.decisions[key]}}}, nil
-	case *v1.Op_Finish:
-		s.end(true)
-	case *v1.Op_Release:
-		s.end(false)
+		return nil, errorf(connect.CodeNotFound, "a step inherits nothing in observe-only mode, so it cannot keep %q", r.Resolve.Token)
+	case *v1.Op_Decide:
+		return &v1.Result{Response: &v1.Result_Decide{Decide: &v1.DecideResponse{Decision: s.decide(r.Decide.Decision)}}}, nil
 	}
 	return new(v1.Result), nil
 }
 
-func (s *standIn) grant(r *v1.ClaimRequest) *v1.ClaimResponse {
-	c := &Claim{
-		Token: rand.Text()[:tokenLength], Task: r.Attempt.Task, Step: r.Attempt.Step, Epoch: r.Attempt.Epoch, State: claimed,
-		Intent: r.Intent, Provider: r.Provider, Request: r.Request, Budget: r.Budget, Amount: r.Amount,
+func (s *standIn) grant(ctx context.Context, r *v1.ClaimRequest) (*v1.ClaimResponse, error) {
+	call := &v1.ImportRequest{
+		Task: r.Attempt.Task, Step: r.Attempt.Step, Token: rand.Text()[:tokenLength], Observed: true, Note: "made in observe-only mode",
+		Intent: r.Intent, Provider: r.Provider, Request: r.Request, Budget: r.Budget, Amount: r.Amount, Needs: r.Needs, CancelOnLoss: r.CancelOnLoss,
 	}
-	if r.Follows.GetHow() == amending {
-		c.Amended = []*v1.Amended{nil}
-		if base := s.made(NeedToken(r.Follows.Token)); len(base) > 0 {
-			c.Amended = append(slices.Clone(base[0].Amended), &v1.Amended{Token: base[0].Token, Receipt: base[0].Receipt, Amount: base[0].Amount})
-		}
-	}
-	answer := &v1.ClaimResponse{Granted: true, Claim: c}
+	answer := &v1.ClaimResponse{Granted: true, Claim: &Claim{Token: call.Token}}
 	for _, need := range r.Needs {
-		bases := s.made(need)
-		if len(bases) == 0 {
+		bases, err := s.observer.standing(ctx, call.Task, need)
+		if len(bases) == 0 && r.Dry != nil {
+			return nil, cmp.Or(err, refusef(v1.Reason_REASON_UNMET, nil, "UNMET: an effect that the price depends on is not on record"))
+		} else if len(bases) == 0 {
 			bases = []*Claim{nil} // Left out, it would make a total too low with no sign of that.
 		}
 		answer.Needs = append(answer.Needs, bases...)
 	}
-	s.claims = append(s.claims, c)
-	return answer
-}
-
-// made returns this attempt's effects that a need names.
-func (s *standIn) made(need *Need) (effects []*Claim) {
-	for _, c := range s.claims {
-		named := c.Token == need.Token || need.Intent != nil && overlap(need.Intent, c.Intent)
-		if named && c.State == committed {
-			effects = append(effects, c)
-		}
+	if r.Dry != nil {
+		return answer, nil
 	}
-	return effects
+	if err := s.refuseChange(ctx, r, call); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.calls[call.Token] = call.CloneVT() // The caller may reuse what it passed.
+	return answer, nil
 }
 
-func (s *standIn) commit(r *v1.CommitRequest) *v1.CommitResponse {
-	i := slices.IndexFunc(s.claims, func(c *Claim) bool { return c.Token == r.Token })
-	done := s.claims[i].CloneVT()
-	done.State, done.Receipt, done.Pending, done.Amended = committed, r.Receipt, r.Pending, s.claims[i].Amended
+// refuseChange stops a call that protection would pair with a cancellation. Alone, it would book twice.
+func (s *standIn) refuseChange(ctx context.Context, r *v1.ClaimRequest, call *v1.ImportRequest) error {
+	if r.Follows != nil {
+		return errObservedChange
+	}
+	if r.IfDiffers == policies[Refuse] || r.IfDiffers == policies[Keep] {
+		return nil
+	}
+	holders, err := s.observer.standing(ctx, call.Task, NeedIntent(call.Intent))
+	if err == nil && len(holders) > 0 && verdictOn(call, holders) != verdictRepeat {
+		return errObservedChange
+	}
+	return err
+}
+
+func (s *standIn) commit(r *v1.CommitRequest) *Claim {
+	call := s.end(r.Token)
+	call.Receipt, call.Pending = r.Receipt, r.Pending
 	if r.Amount != nil {
-		done.Amount = *r.Amount
+		call.Amount = *r.Amount
 	}
-	s.claims[i] = done
-	s.claims = slices.DeleteFunc(s.claims, func(c *Claim) bool {
-		return slices.ContainsFunc(done.Amended, func(earlier *v1.Amended) bool { return earlier.GetToken() == c.Token })
-	})
-	if r.Finish {
-		s.end(true)
+	s.observer.record(call.CloneVT())
+	return &Claim{
+		Token: call.Token, Task: call.Task, Step: call.Step, State: committed, Intent: call.Intent, Provider: call.Provider,
+		Request: call.Request, Receipt: call.Receipt, Budget: call.Budget, Amount: call.Amount, Pending: r.Pending,
 	}
-	return &v1.CommitResponse{Claim: done, Finished: r.Finish}
 }
 
-func (s *standIn) resolve(r *v1.ResolveRequest) (*Claim, error) {
-	if r.Resolution == v1.Resolution_RESOLUTION_CANCEL {
-		return nil, invalidf("observe-only mode cancels nothing: ask the provider yourself")
-	}
-	if effects := s.made(NeedToken(r.Token)); len(effects) > 0 {
-		return effects[0], nil
-	}
-	return nil, errorf(connect.CodeNotFound, "observe-only mode knows only of this attempt's calls, and none has the token %q", r.Token)
+// end returns nil if the call has ended before.
+func (s *standIn) end(token string) *v1.ImportRequest {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer delete(s.calls, token)
+	return s.calls[token]
+}
+
+func (s *standIn) decide(d *v1.Decision) *v1.Decision {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.decisions[d.Key] = cmp.Or(s.decisions[d.Key], d)
+	return s.decisions[d.Key]
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"math"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -11,7 +12,11 @@ import (
 type Standing struct {
 	// Effects were committed and still hold a slot. They are in the order of their commits.
 	Effects []*v1.StandingEffect
-	Totals  map[string]int64 // Of their actual amounts, by kind.
+	// Totals are of their actual amounts, by kind. A kind has none if its effects are of different
+	// budgets, which may be in different currencies, or if an amount is unknown.
+	Totals map[string]int64
+	// ByBudget has a total for each kind and budget, and counts the amounts that it lacks.
+	ByBudget []*v1.Total
 	// Uncommitted counts the claims that are under way or in doubt. Their effects may exist too.
 	Uncommitted uint64
 }
@@ -20,7 +25,7 @@ type Standing struct {
 // read is linearizable. A task of over 500 effects is read again if it changes meanwhile.
 func (c *Client) Standing(ctx context.Context, task string) (*Standing, error) {
 	for tries := 0; ; tries++ {
-		all, oneMoment, err := c.readStanding(ctx, task)
+		all, oneMoment, err := c.readStanding(ctx, task, nil)
 		if err != nil || oneMoment {
 			return all, err
 		}
@@ -28,12 +33,12 @@ func (c *Client) Standing(ctx context.Context, task string) (*Standing, error) {
 	}
 }
 
-// readStanding reads every page once.
-func (c *Client) readStanding(ctx context.Context, task string) (all *Standing, oneMoment bool, err error) {
+// readStanding reads every page once. With an intent, it reads only the effects that overlap that.
+func (c *Client) readStanding(ctx context.Context, task string, overlapping *Intent) (all *Standing, oneMoment bool, err error) {
 	all, oneMoment = &Standing{Totals: map[string]int64{}}, true
 	var last *v1.GetStandingResponse
 	for last == nil || last.NextSeq != 0 {
-		req := &v1.GetStandingRequest{Task: task, AfterSeq: last.GetNextSeq()}
+		req := &v1.GetStandingRequest{Task: task, AfterSeq: last.GetNextSeq(), Overlapping: overlapping}
 		res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_GetStanding{GetStanding: req}})
 		if err != nil {
 			return nil, false, err
@@ -41,10 +46,28 @@ func (c *Client) readStanding(ctx context.Context, task string) (all *Standing, 
 		page := res.GetGetStanding()
 		oneMoment = oneMoment && (last == nil || last.Version == page.Version)
 		all.Effects, all.Uncommitted = append(all.Effects, page.Effects...), page.Uncommitted
-		for kind, total := range page.Totals {
-			all.Totals[kind] += min(total, math.MaxInt64-all.Totals[kind])
+		for _, total := range page.TotalsByBudget {
+			all.add(total)
 		}
 		last = page
 	}
+	unclear := map[string]bool{}
+	for _, total := range all.ByBudget {
+		_, again := all.Totals[total.Kind]
+		all.Totals[total.Kind], unclear[total.Kind] = total.Amount, again || total.Unknown > 0
+	}
+	maps.DeleteFunc(all.Totals, func(kind string, _ int64) bool { return unclear[kind] })
 	return all, oneMoment, nil
+}
+
+// add takes in the total of one page.
+func (s *Standing) add(part *v1.Total) {
+	for _, total := range s.ByBudget {
+		if total.Kind == part.Kind && total.Budget == part.Budget {
+			total.Amount += min(part.Amount, math.MaxInt64-total.Amount)
+			total.Unknown += part.Unknown
+			return
+		}
+	}
+	s.ByBudget = append(s.ByBudget, part.CloneVT())
 }

@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+
+	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -31,8 +34,8 @@ type Step struct {
 	Lease time.Duration
 	// Takeover fences a live attempt, instead of waiting for it to end.
 	Takeover bool
-	// Rank is the orchestrator's attempt number, if it has one. A rank below one that was
-	// granted before is ErrFenced.
+	// Rank orders the orchestrator's tries, as their times in ms do. It must never start again, as a queue's count may.
+	// A rank below one that was granted before is ErrFenced.
 	Rank uint64
 	// Patience bounds each wait for a live attempt, a closed gate, a slot being booked, a
 	// check or a cancellation; the refusal is then returned. Default 90 s.
@@ -40,7 +43,18 @@ type Step struct {
 	// Requires are the needs without which the step is not done. Finish is ErrUnmet unless the
 	// task's standing effects cover each, so that an apology cannot become the result for good.
 	Requires []*Intent
-	// Reopen runs a step again that Begin refused as undone. It overrides only the finish which
+	// ByModel says that a model chooses the step's calls, and may shrug off one that fails. Finish is
+	// then ErrUnmet until each failed call is made good, or what stands in its place is kept.
+	ByModel bool
+	// LeaveUnfounded lets the step finish although it has changed bookings that a charge needs. The
+	// charge is listed for a person until another step puts it right.
+	LeaveUnfounded bool
+	// StandsAlone says that the step never finishes, and each effect is complete. Its death is then not listed.
+	StandsAlone bool
+	// Resumes is the Attempt.View of an earlier run that this one carries on, as after an approval.
+	// If the task has changed since then, the attempt is told with ErrStale before it acts.
+	Resumes string
+	// Reopen runs a step again that was refused as undone. It overrides only the run which
 	// that refusal named, so a late copy of the same request reopens nothing. The new attempt
 	// inherits the step's effects that still stand, and none of its decisions.
 	Reopen *Undone
@@ -55,7 +69,7 @@ func (*Finished) Error() string { return "the step has already finished" }
 // done, that is the stored result and work does not run. Otherwise work's result finishes
 // the step, and an error or panic releases it for a retry. Run never retries by itself.
 //
-// If an effect of a finished step has since been cancelled, the error is an *Undone.
+// If a later request has changed an effect of the step, finished or not, the error is an *Undone.
 //
 // work's context ends when the attempt is fenced.
 func (c *Client) Run(ctx context.Context, s Step, work func(context.Context, *Attempt) ([]byte, error)) ([]byte, error) {
@@ -91,13 +105,20 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 	if s.Lease < 0 || s.Lease > maxDuration {
 		return nil, invalidf("Step.Lease %v is out of range", s.Lease)
 	}
-	if err := s.validateRequires(); err != nil {
-		return nil, err
+	for i, need := range s.Requires { // Finish would refuse it, but only after the step has acted.
+		if strings.TrimSpace(need.GetKind()) == "" || need.Span != nil && need.Span.From >= need.Span.To {
+			return nil, invalidf("Step.Requires[%d] needs a kind, and a span that is absent or not empty", i)
+		}
 	}
 	reopen, err := s.finishToReopen()
 	if err != nil {
 		return nil, err
 	}
+	saved, err := parseView(s.Resumes)
+	if err != nil {
+		return nil, err
+	}
+	s.Resumes = saved.ledger
 	s.Lease, s.Patience = cmp.Or(s.Lease, defaultLease), cmp.Or(s.Patience, defaultPatience)
 	if c.observer != nil {
 		return c.beginObserved(ctx, s), nil
@@ -106,7 +127,10 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 	a, err := c.begin(ctx, s, reopen)
 	span.end(err)
 	if err == nil {
-		c.hooks.begun(s, a)
+		a.resume(saved)
+		if c.hooks.Begun != nil {
+			c.hooks.Begun(s, a)
+		}
 	}
 	return a, err
 }
@@ -117,21 +141,19 @@ func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, er
 		sent := c.leases.now()
 		begun := via.exchange(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{
 			Task: s.Task, Step: s.Name, AttemptId: id, LeaseMs: millis(s.Lease),
-			Takeover: takeover, Rank: s.Rank, Reopen: reopen, WaitMs: w.next(),
+			Takeover: takeover, Rank: s.Rank, Reopen: reopen, Resumes: s.Resumes, WaitMs: w.next(),
 		}}}, nil)
 		res, err := begun.Result, begun.Err
 		sent += begun.shedFor
 		// A lease cannot be renewed until the answer has come, so a slow node can use it up.
-		isLate := func() bool { return c.leases.now()-sent > s.Lease/2 }
-		late, ref := isLate(), res.GetBegin().GetAttempt()
+		late := c.leases.now()-sent > s.Lease/2
 		if late {
 			via = via.elsewhere(s.Task)
 		}
-		if late && ref != nil {
-			sent, err = via.renewNow(ctx, ref, sent)
-			if err == nil && isLate() { // That one was the slow node.
-				via = via.elsewhere(s.Task)
-				sent, err = via.renewNow(ctx, ref, sent)
+		if granted := res.GetBegin(); granted.GetAttempt() != nil && !granted.Done && granted.View != "" {
+			a := newAttempt(ctx, c, s, granted)
+			if err = a.startLease(sent, late); err == nil {
+				return a, nil
 			}
 		}
 		refusal := res.GetError().GetRefusal()
@@ -142,16 +164,13 @@ func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, er
 		case late && errors.Is(err, ErrFenced) && lost < maxLostBegins && w.again(ctx, c.core):
 			// That attempt has done nothing. Another may have followed it, which this one must not fence.
 			id, takeover, lost = rand.Text(), false, lost+1
-		case refusal.GetReason() == v1.Reason_REASON_UNDONE:
-			return nil, newUndone(&s, refusalOf(err), refusal)
 		case err != nil:
-			return nil, err
+			return nil, s.explain(err)
 		case res.GetBegin().GetDone():
 			return nil, &Finished{res.GetBegin().GetResult()}
-		default:
-			a := newAttempt(ctx, c, s, res.GetBegin())
-			c.leases.add(a, sent)
-			return a, nil
+		default: // A cluster that gives no view would ignore IfDiffers, Requires and more.
+			_ = newAttempt(ctx, c, s, res.GetBegin()).Release(ctx)
+			return nil, errorf(connect.CodeUnimplemented, "this SDK needs a cluster at level 2: upgrade all nodes first, as docs/upgrading.md says")
 		}
 	}
 }
@@ -159,11 +178,12 @@ func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, er
 // Finish stores the step's result, once the attempt's other calls have returned. It is
 // ErrDrift while an inherited effect has been neither claimed again, kept nor cancelled,
 // ErrUnfounded while an effect needs one that the step has ended, and ErrUnmet while one of
-// Step.Requires has no effect or an earlier attempt's replacement is half done. The attempt is then still alive.
+// Step.Requires has no effect, an earlier attempt's replacement is half done, or a model's call has failed.
+// It is ErrStale if someone else has changed the step's effects meanwhile. The attempt is then still alive.
 // If an Effect has already finished the step, Finish changes nothing.
 func (a *Attempt) Finish(ctx context.Context, result []byte) (err error) {
 	ctx, span := startSpan(ctx, "finish", &a.step)
-	defer func() { span.end(err) }()
+	defer func() { span.end(err); a.told(err) }()
 	if err := a.idle(ctx); err != nil {
 		return err
 	}
@@ -186,16 +206,18 @@ func (a *Attempt) finish(ctx context.Context, result []byte) error {
 	if err := a.adoptInherited(ctx); err != nil {
 		return err
 	}
-	if err := a.checkRequires(ctx); err != nil {
-		return err
+	if a.outcomes.missedCancel.Load() {
+		return errMissedCancel
 	}
 	if err := a.sendNotes(ctx, 0, 0); err != nil {
 		return err
 	}
 	a.finishing.Add(1)
 	defer a.finishing.Add(-1)
-	op := &v1.Op{Request: &v1.Op_Finish{Finish: &v1.FinishRequest{Attempt: a.ref, Result: result}}}
-	w := newWait(ctx, &a.step)
+	op := &v1.Op{Request: &v1.Op_Finish{Finish: &v1.FinishRequest{
+		Attempt: a.ref, Result: result, Seen: f.seen, Requires: a.step.Requires, Calls: a.outcomes.all(), LeaveUnfounded: a.step.LeaveUnfounded,
+	}}}
+	w := a.newWait(ctx)
 	for {
 		_, err := a.do(ctx, op)
 		if err == nil {
@@ -213,8 +235,8 @@ func (a *Attempt) finish(ctx context.Context, result []byte) error {
 		if err != nil {
 			return err
 		}
-		if !cleared && !w.again(ctx, a.client.core) {
-			return w.verdict(e)
+		if !cleared && !w.outlasts(ctx, a, e) {
+			return w.verdict(a, e)
 		}
 	}
 }

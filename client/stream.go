@@ -52,7 +52,7 @@ type stream struct {
 
 	mu      sync.Mutex
 	nextID  uint64
-	waiting map[uint64]*call // nil once the link has failed. Whoever removes a call answers it.
+	waiting map[uint64]*call // Whoever removes a call answers it.
 	queue   []*frame
 	queued  int // Bytes in queue.
 	lastOps int // Operations in its last frame.
@@ -74,13 +74,13 @@ var (
 
 func newStream(l *link) *stream {
 	return &stream{
-		link: l, bypass: newUnary(l), large: semaphore.NewWeighted(largeWindow),
+		link: l, bypass: &unary{l}, large: semaphore.NewWeighted(largeWindow),
 		wake: make(chan struct{}, 1), waiting: map[uint64]*call{},
 	}
 }
 
 func (s *stream) start() {
-	context.AfterFunc(s.link.ctx, s.failAll)
+	context.AfterFunc(s.link.ctx, func() { s.recall() })
 	go func() {
 		l := s.link
 		rpc, err := duplex.Open(l.ctx, l.Do, l.base+ledgerv1connect.StreamExchangeProcedure)
@@ -124,9 +124,6 @@ func (s *stream) exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result,
 		defer giveUpPlace()
 		defer time.AfterFunc(largeHeldFor, giveUpPlace).Stop()
 	}
-	if !s.link.inUse() {
-		return nil, s.link.lost()
-	}
 	c := calls.Get().(*call)
 	defer calls.Put(c)
 	body := slices.Grow(c.scratch[:0], size)[:size]
@@ -160,7 +157,7 @@ func (s *stream) exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result,
 func (s *stream) enqueue(c *call, body []byte) (id uint64, full bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.waiting == nil || s.link.aside.Load() {
+	if !s.link.inUse() {
 		c.done <- nil
 		return 0, false
 	}
@@ -175,7 +172,6 @@ func (s *stream) enqueue(c *call, body []byte) (id uint64, full bool) {
 	if s.nextID == 1 {
 		*f = protowire.AppendVarint(protowire.AppendTag(*f, fieldAllowsQuiet, protowire.VarintType), 1)
 	}
-	s.link.quiet.Store(0)
 	*f = protowire.AppendVarint(protowire.AppendTag(*f, fieldOps, protowire.BytesType), uint64(size))
 	*f = append(*f, body...)
 	*f = protowire.AppendVarint(protowire.AppendTag(*f, fieldID, protowire.VarintType), s.nextID)
@@ -214,10 +210,7 @@ func (s *stream) forget(id uint64) {
 func (s *stream) frameFor(size int) *frame {
 	n := len(s.queue)
 	if n == 0 {
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
+		nudge(s.wake)
 	}
 	if n == 0 || len(*s.queue[n-1])+size > frameBytes || s.lastOps == frameOps {
 		s.queue, s.lastOps = append(s.queue, frames.Get().(*frame)), 0
@@ -266,9 +259,7 @@ func (s *stream) receive(rpc *duplex.Stream) {
 			s.link.broke(err)
 			return
 		}
-		s.link.quiet.Store(int32(time.Duration(msg.QuietMs) * time.Millisecond / watchTick))
-		s.link.reported.Store(false)
-		s.link.node.cluster.reportSilent(msg.Silent)
+		s.heed(&msg)
 		s.mu.Lock()
 		for _, res := range msg.Results {
 			answered = append(answered, s.waiting[res.Id])
@@ -285,12 +276,16 @@ func (s *stream) receive(rpc *duplex.Stream) {
 	}
 }
 
-func (s *stream) failAll() {
-	s.mu.Lock()
-	waiting := s.waiting
-	s.waiting, s.queue = nil, nil
-	s.mu.Unlock()
-	for _, c := range waiting {
-		c.done <- nil
+// heed takes what a message says of the nodes.
+func (s *stream) heed(msg *v1.ExchangeResponse) {
+	l, c := s.link, s.link.node.cluster
+	if msg.QuietMs > 0 {
+		l.heard(time.Duration(msg.QuietMs) * time.Millisecond)
+		c.crowded.Store(true)
 	}
+	l.reported.Store(false)
+	if l.aside.Load() {
+		c.setAside(l, false)
+	}
+	c.reportSilent(msg.Silent)
 }

@@ -29,7 +29,7 @@ type TaskSettings struct {
 func (c *Client) SetTask(ctx context.Context, task string, s TaskSettings) (version uint64, err error) {
 	if o := c.observer; o != nil && s.Version == 0 {
 		s.Budgets = maps.Clone(s.Budgets)
-		o.setLater(task, func(ctx context.Context) error {
+		o.later(task, func(ctx context.Context) error {
 			_, err := o.ledger.SetTask(ctx, task, s)
 			return err
 		})
@@ -40,7 +40,7 @@ func (c *Client) SetTask(ctx context.Context, task string, s TaskSettings) (vers
 	return res.GetSetTask().GetSettingsVersion(), err
 }
 
-// GetTask returns a task's budgets and open claims. An unknown task is empty.
+// GetTask returns a task's budgets, and the claims that are open or listed for a person. An unknown task is empty.
 func (c *Client) GetTask(ctx context.Context, task string) (*v1.GetTaskResponse, error) {
 	res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_GetTask{GetTask: &v1.GetTaskRequest{Task: task}}})
 	return res.GetGetTask(), err

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -26,11 +27,11 @@ const (
 type tokens struct {
 	taken     []string // Handed to a Call, or about to be.
 	disowned  []string // Declined unused, or about to be.
-	inherited []inheritance
-	turns     []*turn
-	seq       uint64                   // Of the last Resolve.
-	resolving map[string]chan struct{} // Each is closed when that token's Resolve ends.
-	unsure    map[string]bool          // A cancel was given up, and a copy of it may yet land.
+	inherited []*inheritance
+	places    []*place
+	seq       uint64          // Of the last Resolve or Claim.
+	resolving sync.Map        // By token, a channel that is closed when its Resolve ends.
+	parked    map[string]bool // It was still in doubt after the whole patience.
 }
 
 // take reserves the granted tokens for f's call, unless one has been disowned.
@@ -77,53 +78,25 @@ func (a *Attempt) disownedCount() int {
 	return len(a.tokens.disowned)
 }
 
-// startResolve returns the seq for a Resolve of token, once no other is under way: the
-// ledger refuses a seq below one that it has seen, so two would trip each other.
-func (a *Attempt) startResolve(ctx context.Context, token string) (uint64, error) {
-	t := &a.tokens
+// nextSeq numbers a request. The ledger refuses a cancel whose seq is below one that it has seen for the
+// same effect, so a late copy cannot undo what the attempt has since decided to keep.
+func (a *Attempt) nextSeq() uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.tokens.seq++
+	return a.tokens.seq
+}
+
+// lockToken waits until no other Resolve of the token is under way, since their seqs would trip each other.
+func (a *Attempt) lockToken(ctx context.Context, token string) (unlock func(), err error) {
+	mine := make(chan struct{})
 	for {
-		a.mu.Lock()
-		other := t.resolving[token]
-		if other == nil {
-			defer a.mu.Unlock()
-			if t.resolving == nil {
-				t.resolving, t.unsure = map[string]chan struct{}{}, map[string]bool{}
-			}
-			t.resolving[token] = make(chan struct{})
-			t.seq++
-			return t.seq, nil
+		other, busy := a.tokens.resolving.LoadOrStore(token, mine)
+		if !busy {
+			return func() { a.tokens.resolving.Delete(token); close(mine) }, nil
 		}
-		a.mu.Unlock()
-		if err := waitFor(ctx, other); err != nil {
-			return 0, err
+		if err := waitFor(ctx, other.(chan struct{})); err != nil {
+			return nil, err
 		}
 	}
-}
-
-// endResolve takes the claim that the ledger answered with, or nil.
-func (a *Attempt) endResolve(token string, how resolution, claim *Claim) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	t := &a.tokens
-	close(t.resolving[token])
-	delete(t.resolving, token)
-	if claim == nil {
-		t.unsure[token] = t.unsure[token] || how == cancelIt
-		a.loose.Store(true)
-		return
-	}
-	delete(t.unsure, token)
-	for i, in := range t.inherited {
-		if in.claim.Token == token {
-			in.claim, in.settled = claim, true
-			in.accounted = in.accounted || how == keepIt
-			t.inherited[i] = in
-		}
-	}
-}
-
-func (a *Attempt) mayBeCancelled(token string) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.tokens.unsure[token] || a.tokens.resolving[token] != nil
 }

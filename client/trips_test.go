@@ -156,16 +156,19 @@ func aFailedReplacementSaysWhatIsGone(tr *trip) {
 
 func aLateCopyOfARefusedReplacementCancelsNothing(tr *trip) {
 	old := tr.alone("hotel", tr.a.stay(1, 4))
-	moved := tr.b.stay(5, 8)
-	moved.Replaces, moved.Budget = old.Token, "trip"
-	_, err := tr.begin(tr.step("change")).Perform(tr.ctx, moved)
-	wantErr(tr, err, client.ErrNotFound)
-	_, err = tr.client.SetTask(tr.ctx, tr.task, client.TaskSettings{Budgets: map[string]int64{"trip": 100}})
-	must(tr, err)
-	late := tr.where(func(e client.TraceEvent) bool { return e.Op.GetClaim().GetFollows() != nil })[0]
-	_, err = tr.client.Do(tr.ctx, late.Op)
-	wantErr(tr, err, client.ErrConflict)
-	equal(tr, "rooms", tr.a.rooms(), 1)
+	moved, other := tr.b.stay(5, 8), tr.b.stay(1, 4)
+	moved.Replaces, other.IfDiffers = old.Token, client.Replace
+	for i, e := range []client.Effect{moved, other} {
+		e.Budget = fmt.Sprint("trip-", i)
+		_, err := tr.begin(tr.step("change")).Perform(tr.ctx, e)
+		wantErr(tr, err, client.ErrNotFound)
+		_, err = tr.client.SetTask(tr.ctx, tr.task, client.TaskSettings{Budgets: map[string]int64{e.Budget: 100}, Version: uint64(i)})
+		must(tr, err)
+		late := tr.where(func(sent client.TraceEvent) bool { return sent.Op.GetClaim().GetBudget() == e.Budget })[0]
+		_, err = tr.client.Do(tr.ctx, late.Op)
+		wantErr(tr, err, client.ErrConflict)
+		equal(tr, "rooms", tr.a.rooms(), 1)
+	}
 }
 
 func aSwapNeverLeavesNoRoom(tr *trip) {
@@ -221,7 +224,7 @@ func aPendingSwapWaitsForItsProvider(tr *trip) {
 }
 
 func anAmendmentIsMadeOnceAndCancelledWhole(tr *trip) {
-	p := client.Provider{Name: tr.opaque.name, Check: tr.opaque.provider().Check}
+	p := client.Provider{Name: tr.opaque.name, Check: tr.opaque.provider().Check, CancelsAmendments: true}
 	undone := make(chan *client.Claim, 10)
 	p.Cancel = checks.Cancel(func(_ context.Context, c *client.Claim) (int64, error) { undone <- c; return 0, nil })
 	serve(tr, tr.client, p)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectproto"
@@ -13,12 +14,7 @@ import (
 )
 
 // unary carries each of a link's operations as its own call of the Ledger service.
-type unary struct {
-	link   *link
-	ledger ledgerv1connect.LedgerClient
-}
-
-func newUnary(l *link) *unary { return &unary{l, ledgerv1connect.NewLedgerClient(l.rpc)} }
+type unary struct{ link *link }
 
 func (u *unary) start() {}
 
@@ -64,65 +60,13 @@ func answered(e *connect.Error) *v1.Result {
 	return res
 }
 
+// call finds the method by name: the operation claim_all is ClaimAll, and its result is claim_all.
 func (u *unary) call(ctx context.Context, op *v1.Op) (*v1.Result, error) {
-	switch r := op.Request.(type) {
-	case *v1.Op_Begin:
-		res, err := u.ledger.Begin(ctx, r.Begin)
-		return &v1.Result{Response: &v1.Result_Begin{Begin: res}}, err
-	case *v1.Op_Renew:
-		res, err := u.ledger.Renew(ctx, r.Renew)
-		return &v1.Result{Response: &v1.Result_Renew{Renew: res}}, err
-	case *v1.Op_Decide:
-		res, err := u.ledger.Decide(ctx, r.Decide)
-		return &v1.Result{Response: &v1.Result_Decide{Decide: res}}, err
-	case *v1.Op_Finish:
-		res, err := u.ledger.Finish(ctx, r.Finish)
-		return &v1.Result{Response: &v1.Result_Finish{Finish: res}}, err
-	case *v1.Op_Release:
-		res, err := u.ledger.Release(ctx, r.Release)
-		return &v1.Result{Response: &v1.Result_Release{Release: res}}, err
-	case *v1.Op_Claim:
-		res, err := u.ledger.Claim(ctx, r.Claim)
-		return &v1.Result{Response: &v1.Result_Claim{Claim: res}}, err
-	case *v1.Op_ClaimAll:
-		res, err := u.ledger.ClaimAll(ctx, r.ClaimAll)
-		return &v1.Result{Response: &v1.Result_ClaimAll{ClaimAll: res}}, err
-	case *v1.Op_Report:
-		res, err := u.ledger.Report(ctx, r.Report)
-		return &v1.Result{Response: &v1.Result_Report{Report: res}}, err
-	case *v1.Op_GetStanding:
-		res, err := u.ledger.GetStanding(ctx, r.GetStanding)
-		return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: res}}, err
-	case *v1.Op_Mark:
-		res, err := u.ledger.Mark(ctx, r.Mark)
-		return &v1.Result{Response: &v1.Result_Mark{Mark: res}}, err
-	case *v1.Op_Commit:
-		res, err := u.ledger.Commit(ctx, r.Commit)
-		return &v1.Result{Response: &v1.Result_Commit{Commit: res}}, err
-	case *v1.Op_Fail:
-		res, err := u.ledger.Fail(ctx, r.Fail)
-		return &v1.Result{Response: &v1.Result_Fail{Fail: res}}, err
-	case *v1.Op_Resolve:
-		res, err := u.ledger.Resolve(ctx, r.Resolve)
-		return &v1.Result{Response: &v1.Result_Resolve{Resolve: res}}, err
-	case *v1.Op_SetTask:
-		res, err := u.ledger.SetTask(ctx, r.SetTask)
-		return &v1.Result{Response: &v1.Result_SetTask{SetTask: res}}, err
-	case *v1.Op_GetTask:
-		res, err := u.ledger.GetTask(ctx, r.GetTask)
-		return &v1.Result{Response: &v1.Result_GetTask{GetTask: res}}, err
-	case *v1.Op_ListEffects:
-		res, err := u.ledger.ListEffects(ctx, r.ListEffects)
-		return &v1.Result{Response: &v1.Result_ListEffects{ListEffects: res}}, err
-	case *v1.Op_SetProvider:
-		res, err := u.ledger.SetProvider(ctx, r.SetProvider)
-		return &v1.Result{Response: &v1.Result_SetProvider{SetProvider: res}}, err
-	case *v1.Op_PollChores:
-		res, err := u.ledger.PollChores(ctx, r.PollChores)
-		return &v1.Result{Response: &v1.Result_PollChores{PollChores: res}}, err
-	case *v1.Op_Settle:
-		res, err := u.ledger.Settle(ctx, r.Settle)
-		return &v1.Result{Response: &v1.Result_Settle{Settle: res}}, err
-	}
-	panic("client: an operation has no unary method")
+	request, result := op.Message().(proto.Message), new(v1.Result)
+	name := strings.TrimSuffix(string(request.ProtoReflect().Descriptor().Name()), "Request")
+	spec := connect.Spec{StreamType: connect.StreamTypeUnary, Procedure: "/" + ledgerv1connect.LedgerName + "/" + name}
+	asked, answer := op.ProtoReflect(), result.ProtoReflect()
+	field := asked.WhichOneof(asked.Descriptor().Oneofs().ByName("request")).Name()
+	response := answer.Mutable(answer.Descriptor().Fields().ByName(field)).Message().Interface()
+	return result, u.link.rpc.CallUnary(ctx, spec, request, response)
 }

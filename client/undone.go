@@ -2,15 +2,18 @@ package client
 
 import v1 "intentledger/api/intentledger/v1"
 
-// Undone is Begin's error for a step that finished, and has since lost an effect that it made or
-// was handed. It matches ErrUndone. Do not act on Result, and do not retry: the cancellation may
-// have been meant. To run the step again on purpose, pass this as Step.Reopen.
+// Undone is the error of a step that a later request has overtaken: an effect that it made or was handed has
+// since been changed, or it would change what a later step did. It matches ErrUndone. Do not act on Result,
+// and do not retry: the change may have been meant. To run the step again on purpose, as the task's latest,
+// pass this as Step.Reopen.
 type Undone struct {
 	Task, Step string
-	Finish     uint64   // The epoch that finished the step.
-	Result     []byte   // What it finished with.
-	Effects    []*Claim // Those that no longer stand.
+	Finish     uint64   // Names the run of the step that was overtaken.
+	Finished   bool     // That run had finished.
+	Result     []byte   // What it finished with, if it did.
+	Effects    []*Claim // Those that no longer stand, or that are a later step's.
 	Standing   []*Claim // Effects of the same kinds and subjects that stand now.
+	ChangedBy  []string // The steps that made the changes. A person's change is an empty name.
 
 	refusal *Error
 }
@@ -24,10 +27,15 @@ func (e *Undone) Unwrap() error {
 	return e.refusal
 }
 
-func newUndone(s *Step, refusal *Error, details *v1.Refusal) *Undone {
+// explain makes an *Undone of an UNDONE refusal, and leaves any other error as it is.
+func (s *Step) explain(err error) error {
+	e := refusalOf(err)
+	if e == nil || e.Reason != v1.Reason_REASON_UNDONE {
+		return err
+	}
 	return &Undone{
-		Task: s.Task, Step: s.Name, Finish: details.GetFinish(), Result: details.GetResult(),
-		Effects: refusal.Claims, Standing: refusal.Standing, refusal: refusal,
+		Task: s.Task, Step: s.Name, Finish: e.details.Finish, Finished: e.details.Finished, Result: e.details.Result,
+		Effects: e.Claims, Standing: e.Standing, ChangedBy: e.details.ChangedBy, refusal: e,
 	}
 }
 

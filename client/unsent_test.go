@@ -75,7 +75,7 @@ func aChargeWaitsForTheHotelBesideIt(t *trip) {
 	// The hotel's answer is held back until the charge has been asked for.
 	asked, hotelAnswered := make(chan struct{}), make(chan struct{})
 	slow := connectTo(t, client.Options{Addrs: t.addrs, Trace: func(_ context.Context, e client.TraceEvent) {
-		if e.Op.GetClaim().GetIntent().GetKind() == "lodging" {
+		if e.Op.GetClaim().GetIntent().GetKind() == "lodging" && e.Op.GetClaim().Dry == nil {
 			close(hotelAnswered)
 			<-asked
 		}

@@ -33,6 +33,8 @@ type wait struct {
 	slice   time.Duration // Also how long counts as having waited long.
 	patient bool          // limit is the whole Patience, not what the context leaves.
 	round   time.Duration // When the last slice began.
+
+	lookFirst bool // The next request is not to wait.
 }
 
 func newWait(ctx context.Context, s *Step) wait {
@@ -52,6 +54,10 @@ func newWait(ctx context.Context, s *Step) wait {
 // next returns the wait_ms of the next request.
 func (w *wait) next() uint32 {
 	w.round = time.Since(w.start)
+	if w.lookFirst {
+		w.lookFirst = false
+		return 0
+	}
 	return millis(min(w.slice, w.limit-w.round))
 }
 
@@ -70,13 +76,51 @@ func (w *wait) again(ctx context.Context, c *core) bool {
 	return true
 }
 
-// verdict returns the refusal that outlasted the wait.
-func (w *wait) verdict(e *Error) error {
-	if w.patient && e.Reason == v1.Reason_REASON_UNRESOLVED &&
-		slices.ContainsFunc(e.Claims, func(c *Claim) bool { return c.State == inDoubt }) {
-		parked := *e
-		parked.also = ErrParked
-		return &parked
+// newWait starts a wait of the attempt's. If a claim has used the patience up before, the first
+// request only looks, since the same claim may be in the way again.
+func (a *Attempt) newWait(ctx context.Context) wait {
+	w := newWait(ctx, &a.step)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	w.lookFirst = len(a.tokens.parked) > 0
+	return w
+}
+
+// outlasts is again, but has no patience left for a claim that has already parked the attempt.
+func (w *wait) outlasts(ctx context.Context, a *Attempt, refusal *Error) bool {
+	a.mu.Lock()
+	parked := slices.ContainsFunc(inDoubtOf(refusal), func(token string) bool { return a.tokens.parked[token] })
+	a.mu.Unlock()
+	again := w.again(ctx, a.client.core) // It also slows a caller that asks in a loop.
+	w.patient = w.patient || parked
+	return again && !parked
+}
+
+// verdict returns the refusal that ended the wait.
+func (w *wait) verdict(a *Attempt, refusal *Error) error {
+	tokens := inDoubtOf(refusal)
+	if !w.patient || len(tokens) == 0 {
+		return refusal
 	}
-	return e
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.tokens.parked == nil {
+		a.tokens.parked = map[string]bool{}
+	}
+	for _, token := range tokens {
+		a.tokens.parked[token] = true
+	}
+	parked := *refusal
+	parked.parked = true
+	return &parked
+}
+
+// inDoubtOf returns the tokens of the claims in doubt that make a request UNRESOLVED.
+func inDoubtOf(refusal *Error) (tokens []string) {
+	for _, c := range refusal.Claims {
+		if c.State == inDoubt && refusal.Reason == v1.Reason_REASON_UNRESOLVED {
+			tokens = append(tokens, c.Token)
+		}
+	}
+	return tokens
 }

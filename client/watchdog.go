@@ -4,62 +4,69 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
+
+	v1 "intentledger/api/intentledger/v1"
 )
 
 const (
 	// heartbeat is the longest that a node leaves a stream silent while it owes answers.
 	heartbeat = 100 * time.Millisecond
+	// The watchdog looks once a heartbeat, and once a watchTick while a link is in doubt.
 	watchTick = 20 * time.Millisecond
 	// asideFor is how long a silent link is kept, in case its node is only slow.
 	asideFor = 3 * time.Second
 	// A node that another has reported as silent gets only this fraction of the usual limit.
 	reportedShare = 8
-	// Results keep the leader hints fresh; the periodic refresh is for changes of membership.
+	// A stream's results name the leaders, and every dial fetches the routes. So only unary
+	// clients fetch them by the clock. Others do when a result names a member that they do not know.
 	refreshEvery      = 10 * time.Second
 	earlyRefreshEvery = time.Second
 )
 
+var processStart = time.Now()
+
+// uptime is a monotonic time that fits in an atomic integer.
+func uptime() int64 { return int64(time.Since(processStart)) }
+
 // watch leaves the links that have gone silent, and refreshes the routes.
 //
-// Silence is counted in ticks, not read off the clock. A pause of this process, however
-// long, is one tick. Each tick also goes to the back of the run queue, where the
-// goroutines that read the network wait, so on a saturated CPU it slows as they do.
+// A look adds no more to a link's silence than the watchdog meant to sleep, so a pause of this
+// process, however long, counts as one sleep. Each look also goes to the back of the run queue,
+// where the goroutines that read the network wait, so on a saturated CPU it slows as they do.
 func (c *cluster) watch() {
-	limit := int(c.dialer.silence / watchTick)
-	timer := time.NewTimer(watchTick)
+	timer, unary := time.NewTimer(heartbeat), c.dialer.transport != Stream
 	defer timer.Stop()
-	var links []*link
-	for refreshed := time.Now(); ; timer.Reset(watchTick) {
+	for pause, refreshed := watchTick, time.Now(); ; {
+		began := time.Now()
+		timer.Reset(pause)
 		select {
 		case <-timer.C:
+		case <-c.reports:
 		case <-c.open.Done():
 			return
 		}
 		runtime.Gosched()
-		links = c.links(links[:0])
+		links, slept := c.links(), min(time.Since(began), pause)
+		if pause = heartbeat; unary {
+			pause = watchTick // Unary calls have no heartbeat, and must ask for one in time.
+		}
 		for _, l := range links {
-			l.judge(limit, links)
+			if l.judge(slept) {
+				pause = watchTick
+			}
 		}
 		age := time.Since(refreshed)
-		if len(links) > 0 && (age >= refreshEvery || age >= earlyRefreshEvery && c.table.Load().stale.Swap(false)) {
+		if len(links) > 0 && (unary && age >= refreshEvery || age >= earlyRefreshEvery && c.table.Load().stale.Swap(false)) {
 			links[rand.N(len(links))].probeSoon()
 			refreshed = time.Now()
 		}
 		if !slices.ContainsFunc(links, func(l *link) bool { return l.owed.Load() > 0 || l.aside.Load() }) {
-			c.doze(timer)
+			select { // An idle client needs no looks.
+			case <-c.owing:
+			case <-c.open.Done():
+			}
 		}
-	}
-}
-
-// doze spares an idle client its ticks. It returns once a link may owe an answer, or a refresh may be due.
-func (c *cluster) doze(timer *time.Timer) {
-	timer.Reset(earlyRefreshEvery)
-	select {
-	case <-timer.C:
-	case <-c.owing:
-	case <-c.open.Done():
 	}
 }
 
@@ -71,68 +78,80 @@ func nudge(signal chan<- struct{}) {
 	}
 }
 
-// judge runs once a tick. Ticks with nothing owed neither count nor clear the count, so a
-// dead node is noticed even if every caller gives up sooner than the limit.
-func (l *link) judge(limit int, all []*link) {
-	if l.aside.Load() {
-		l.judgeAside(limit)
-		return
+// heard notes a sign of life, with the node's word that it may then be quiet for a while.
+func (l *link) heard(quiet time.Duration) {
+	l.silentFrom.Store(uptime() + int64(quiet))
+	l.asked.Store(false)
+}
+
+// ask notes an operation that is about to be sent. It ends any quiet time.
+func (l *link) ask() {
+	first := l.owed.Add(1) == 1
+	if first {
+		nudge(l.node.cluster.owing)
 	}
-	graced, quiet := spendTick(&l.grace), spendTick(&l.quiet)
-	switch {
-	case l.heard.Swap(false) || graced || quiet:
-		l.silent = 0
-	case l.owed.Load() > 0:
-		l.silent++
-	}
-	othersInUse := func(other *link) bool { return other != l && other.inUse() }
-	if l.reported.Load() && slices.ContainsFunc(all, othersInUse) {
-		limit = (limit + reportedShare - 1) / reportedShare
-	}
-	if l.silent >= limit {
-		l.leave(all)
-	} else if !l.namesLeader && l.silent >= int(heartbeat/watchTick) {
-		l.probeSoon() // Unary calls have no heartbeat, so ask for one.
+	if !l.asked.Load() {
+		l.asked.Store(true)
+		l.used.Store(true)
+		if now := uptime(); first || l.silentFrom.Load() > now {
+			l.silentFrom.Store(now)
+		}
 	}
 }
 
-func spendTick(ticks *atomic.Int32) bool {
-	return ticks.Load() > 0 && ticks.Add(-1) >= 0
+// judge reports whether the link needs watching closely. Time with nothing owed neither counts nor
+// clears the count, so a dead node is noticed even if every caller gives up sooner than the limit.
+func (l *link) judge(slept time.Duration) (inDoubt bool) {
+	c, owes, aside := l.node.cluster, l.owed.Load() > 0, l.aside.Load()
+	if owes || aside {
+		l.silent += slept
+	}
+	l.silent = max(0, min(l.silent, time.Duration(uptime()-max(l.silentFrom.Load(), l.excusedUntil.Load()))))
+	limit, reported := c.dialer.silence, l.reported.Load()
+	if reported && len(c.linksInUse()) > 1 {
+		limit /= reportedShare
+	}
+	switch {
+	case aside && l.silent >= limit+asideFor:
+		l.fail(l.silence())
+	case aside || !owes || l.ctx.Err() != nil:
+	case l.silent >= limit:
+		l.leave()
+	case l.silent >= heartbeat:
+		if !l.namesLeader {
+			l.probeSoon()
+		}
+		if l.silent >= limit/2 {
+			c.hurry()
+		}
+		return true
+	default:
+		return reported
+	}
+	return false
 }
 
 func (l *link) inUse() bool { return l.ctx.Err() == nil && !l.aside.Load() }
 
 // leave sends a silent link's operations elsewhere. Its connection is kept, since a fleet that
-// redials would finish a slow node off. The last link is closed, though: its address may be a
-// load balancer's, and lead to another node next time.
-func (l *link) leave(all []*link) {
-	l.aside.Store(true)
-	if !slices.ContainsFunc(all, (*link).inUse) || !l.carrier.recall() {
+// redials would finish a slow node off, and is used again once the node answers the operations that
+// were recalled. The last link is closed, though: its address may be a load balancer's, and lead to
+// another node next time.
+func (l *link) leave() {
+	c := l.node.cluster
+	c.setAside(l, true)
+	if len(c.linksInUse()) == 0 || !l.carrier.recall() {
 		l.fail(l.silence())
 	}
 }
 
-// judgeAside relies on the node to answer the operations that were recalled.
-func (l *link) judgeAside(limit int) {
-	l.silent++
-	switch {
-	case l.heard.Swap(false):
-		l.silent = 0
-		l.node.cluster.takeBack(l)
-	case l.silent >= limit+int(asideFor/watchTick):
-		l.fail(l.silence())
-	}
-}
-
-// reportSilent takes a node's word that others have fallen silent.
+// reportSilent takes a node's word that others have fallen silent. Each is sent an empty renewal,
+// so that its silence counts from now, and not from when a caller next has to wait for it.
 func (c *cluster) reportSilent(addrs []string) {
-	if len(addrs) == 0 {
-		return
-	}
-	for _, l := range c.links(nil) {
-		if slices.Contains(addrs, l.node.addr) {
-			l.quiet.Store(0)
-			l.reported.Store(true)
+	for _, l := range c.links() {
+		if slices.Contains(addrs, l.node.addr) && !l.reported.Swap(true) {
+			go func() { _, _ = l.exchange(l.ctx, &v1.Op{Request: &v1.Op_Renew{Renew: &v1.RenewRequest{}}}, 0) }()
+			nudge(c.reports)
 		}
 	}
 }

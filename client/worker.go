@@ -3,6 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -13,10 +16,14 @@ import (
 )
 
 const (
-	// An idle worker keeps idlePolls parked. It adds one for each batch in progress, so in
-	// a storm they double with every round trip. Those extra ones lapse soon after.
-	idlePolls, maxPolls     = 2, 256
-	idleWait, extraWait     = 20 * time.Second, time.Second
+	// An idle worker keeps idlePolls parked, or just one among many workers. It adds one for each poll that
+	// soon brings a batch, so in a storm they double with every round trip. Those extra ones lapse soon after.
+	idlePolls, maxPolls = 2, 256
+	idleWait, extraWait = 20 * time.Second, time.Second
+	// In a crowded cluster, the polls of new workers and those that a failover has cut off are spread
+	// over pollSpread. Other workers' polls are parked meanwhile, or come soon.
+	pollSpread              = 2 * time.Second
+	unsetPause              = time.Second
 	defaultMaxBatches       = 2048
 	defaultChoreTimeout     = 5 * time.Second
 	defaultFunctionTimeout  = 5 * time.Minute
@@ -25,15 +32,17 @@ const (
 
 // worker is one call of Serve.
 type worker struct {
-	client   *Client
-	provider Provider
-	ctx      context.Context
-	stop     context.CancelCauseFunc
-	running  sync.WaitGroup
-	complain rate.Sometimes
+	client    *Client
+	provider  Provider
+	ctx       context.Context
+	stop      context.CancelCauseFunc
+	running   sync.WaitGroup
+	complain  rate.Sometimes
+	warnUnset sync.Once
 
 	mu      sync.Mutex
 	polls   int
+	extra   int // Polls that are wanted beyond the idle ones.
 	batches map[*batch]struct{}
 }
 
@@ -46,8 +55,8 @@ type batch struct {
 }
 
 // Serve runs a provider's checks and cancellations until ctx ends, and then returns nil
-// once those in progress have returned. It fails early only if it cannot serve at all, as
-// when the provider has not been set. Any number of processes may serve a provider; the
+// once those in progress have returned. It waits for the provider to be set, and fails early only
+// if it cannot serve at all, as when its key is refused. Any number of processes may serve a provider; the
 // cluster shares the chores out, within the provider's limits.
 func (c *Client) Serve(ctx context.Context, p Provider) error {
 	if err := p.validate(); err != nil {
@@ -55,7 +64,10 @@ func (c *Client) Serve(ctx context.Context, p Provider) error {
 	}
 	c.learnKind(&p)
 	if c.observer != nil { // It calls no provider by itself.
-		return c.idle(ctx)
+		if err := c.sleep(ctx, math.MaxInt64); ctx.Err() == nil {
+			return err
+		}
+		return nil
 	}
 	p.MaxBatches = cmp.Or(p.MaxBatches, defaultMaxBatches)
 	p.ChoreTimeout = cmp.Or(p.ChoreTimeout, defaultChoreTimeout)
@@ -63,7 +75,10 @@ func (c *Client) Serve(ctx context.Context, p Provider) error {
 	w := &worker{client: c, provider: p, batches: map[*batch]struct{}{}, complain: rate.Sometimes{Interval: time.Second}}
 	w.ctx, w.stop = context.WithCancelCause(ctx)
 	defer w.stop(nil)
-	w.update(func() {})
+	w.running.Go(func() {
+		c.awaitFirstPoll(w.ctx)
+		w.update(func() {})
+	})
 	w.keepWorking()
 	w.running.Wait()
 	if ctx.Err() != nil {
@@ -72,13 +87,17 @@ func (c *Client) Serve(ctx context.Context, p Provider) error {
 	return context.Cause(w.ctx)
 }
 
-// idle ends as Serve does, having done nothing.
-func (c *Client) idle(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-c.open.Done():
-		return ErrClosed
+// awaitFirstPoll leaves a crowded cluster's first second to the work that new workers bring.
+func (c *core) awaitFirstPoll(ctx context.Context) {
+	_, _, _ = c.cluster.await(ctx, "", nil) // The poll meets the same failure.
+	if c.cluster.crowded.Load() {
+		_ = c.sleep(ctx, time.Second+rand.N(pollSpread))
+	}
+}
+
+func (c *core) spreadPoll(ctx context.Context) {
+	if c.cluster.crowded.Load() {
+		_ = c.sleep(ctx, rand.N(pollSpread))
 	}
 }
 
@@ -88,9 +107,13 @@ func (w *worker) update(change func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	change()
-	for w.ctx.Err() == nil && w.polls < min(idlePolls+len(w.batches), maxPolls, w.provider.MaxBatches-len(w.batches)) {
+	idle := idlePolls
+	if w.client.cluster.crowded.Load() {
+		idle = 1
+	}
+	for w.ctx.Err() == nil && w.polls < min(idle+w.extra, maxPolls, w.provider.MaxBatches-len(w.batches)) {
 		wait := idleWait
-		if w.polls++; w.polls > idlePolls {
+		if w.polls++; w.polls > idle {
 			wait = extraWait
 		}
 		w.running.Go(func() { w.poll(wait) })
@@ -101,18 +124,27 @@ func (w *worker) update(change func()) {
 func (w *worker) poll(wait time.Duration) {
 	began := time.Now()
 	res, err := w.client.Do(w.ctx, w.pollOp(wait, nil))
-	if err != nil {
+	if errors.Is(err, ErrNotFound) { // An operator may be about to set the provider.
+		w.warnUnset.Do(func() { w.client.log.Warn("intentledger: waiting for the provider to be set", "error", err) })
+		_ = w.client.sleep(w.ctx, unsetPause)
+	} else if err != nil {
 		w.stop(err) // Do has outlasted everything that passes.
 		return
 	}
 	chores := res.GetPollChores().GetChores()
 	if len(chores) == 0 {
 		_ = w.client.sleep(w.ctx, minRound-time.Since(began))
-		w.update(func() { w.polls-- })
+		w.update(func() { w.polls, w.extra = w.polls-1, max(w.extra-1, 0) })
 		return
 	}
 	b := &batch{chores: chores, ages: newChoreAges(w.client.wallClock, began, chores), received: time.Now()}
-	w.update(func() { w.polls--; w.batches[b] = struct{}{} })
+	w.update(func() {
+		w.polls--
+		w.batches[b] = struct{}{}
+		if time.Since(began) < extraWait {
+			w.extra = min(w.extra+1, maxPolls)
+		}
+	})
 	defer w.update(func() { delete(w.batches, b) })
 	w.work(b, chores)
 }

@@ -17,7 +17,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: An effect has lost what it was for, or a part of it has ended, so a trip's money may be wrong.
+          summary: An effect has a loose end, such as a charge whose booking has gone, so a trip's money may be wrong.
           action: intentledger claims lists it. Cancel or amend it, or settle it as CANCELLED or KEPT.
 
       - alert: IntentledgerCallHangs

@@ -35,7 +35,7 @@ func check(t *testing.T, errs ...error) {
 	}
 }
 
-// A manifest has the fields of a StatefulSet that a kubelet would act on.
+// A manifest has the fields of a StatefulSet that a scheduler or a kubelet would act on.
 type manifest struct {
 	Kind     string
 	Metadata struct{ Name string }
@@ -44,6 +44,7 @@ type manifest struct {
 		ServiceName string `yaml:"serviceName"`
 		Template    struct {
 			Spec struct {
+				Spread     []spread `yaml:"topologySpreadConstraints"`
 				Containers []container
 				Volumes    []struct {
 					Name      string

@@ -99,3 +99,12 @@ a second run with another backup would otherwise have joined two histories witho
 - A date that a spreadsheet saved as its serial number, 46449, was imported as a span 70 years away, which would have
   protected nothing. Such numbers are now refused.
 - The server's check of binary requests assumed that none has a fixed-width number, and refused the first checksum.
+
+## Erased tasks
+
+Under `--follow` the nodes erased a task, and the folder kept its payloads for good. Files were merged only with others of their size, so a small new file with
+the tombstone never met the large old one with the payloads.
+
+I weighed keeping a debt in the manifest, as the nodes do in their state. That is a new field, knows nothing of folders that are already there, and would
+rewrite a first backup that merely has tombstones. The backup instead reads the folder, and rewrites all of it if any reader passed over hidden changes. That needs no
+state, and costs a single run one more read of the folder. A follower pauses one second for every 2 MiB between two looks, which is the nodes' pace. Neither cost was measured on a large folder.

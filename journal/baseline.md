@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline` is 884c26b: the whole system before any work on speed. Three nodes of two cores,
-fresh seeds. Machines A and B are those of docs/performance.md.
+fresh seeds. Machines A and B are those of [earlier-figures.md](earlier-figures.md).
 
 ## throughput.json
 

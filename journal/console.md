@@ -50,3 +50,51 @@ down, the queue said "0 claims waiting" above its warning.
 doubt. The first version met the 200 ms target, so nothing was tuned: docs/console.md has the figures. A fresh tab takes about
 90 ms more than a link, for starting the page and loading its 10 modules. The page for 300 nodes and 1,200 partitions was tested
 only with a made-up Status.
+
+## Saying only what is so
+
+A receipt of `482913` reached a retry as a number. Storing all text as a JSON string would have mended Python and TypeScript, and given Go's tools and the
+proxy quotes that nobody typed. Text that is not JSON already reads as text everywhere, so only a bare number, `true`, `false` or `null` has two readings, and only then does the dialog ask.
+
+A fence succeeds even if the attempt has ended, and a finding that comes late is ignored. Both dialogs therefore read the history before they report. The settling dialog
+compared only its last send with it, and blamed "someone else" for the one before. It now remembers every send that was not confirmed.
+
+Pages with buttons never refreshed, so that no button would move under the pointer. A queue then said "1 claim waiting" for good. They now hold still only while a dialog is open, or
+for 5 s after the last use of the pointer or the keys. Holding still while the pointer is over a row would not do: a pointer can be left there.
+
+## Finding a task without an index
+
+Support needs a trip from a token, or from a part of its name. A token already leads to a few keys, so `FindClaim` only opened an existing search to readers.
+It had to learn to ask both partitions when a token's route spans a boundary, as reports do. Names were harder: the store orders tasks by hash.
+
+| option | result |
+| --- | --- |
+| An index by name | Not built. It is a second key for every task, on the path whose cost matters most. |
+| Only the tasks in leaders' memory | Built first, and dropped before it landed. It reads no store, but a node keeps 48 MiB of idle tasks, so last week's trip is not there. |
+| Going through the keys in pages (chosen) | Costs a write nothing, and finds everything. Its time grows with the tasks that a node leads. |
+
+A cursor for each of 1,200 partitions would be too long. All partitions instead go through their ranges of hashes side by side, and the cursor is one offset into them.
+
+With 20,251,823 one-step tasks on three nodes (`GOMAXPROCS=2`, data in memory, a load average near 40 on 20 shared cores), a whole search took 5.6, 4.4 and 4.2 s, and five tokens 24 to 28 ms each. At
+5,000 effects/s a search did not finish in 8 s, and the effects' p99 went from 28 to 51 ms and from 41 to 61 ms in two pairs of runs. So a rare part of a name is slow on a few
+large nodes, and an index would be the cure. A search during which a node was killed listed each of its 4,095 tasks once. Three nodes with 1,200 partitions answered a page in 0.17 s.
+Nothing was run on 300 nodes, or from a cold disk.
+
+## Another namespace
+
+An operator of `*` chooses one with `Bearer KEY@NAMESPACE`. A header of its own was the first idea, but a node of the last release would ignore it during an upgrade, and close the task
+of that name in `default`. It refuses the longer key.
+
+## Settling many
+
+One `Settle` can carry many findings, but it answers with only the first error, and a finding that comes late is ignored without one. So each claim is sent and confirmed by itself, with the code of the
+single dialog. That is three calls a claim. In Chromium, 500 claims were cleared in 17 to 21 s, by a CSV of 150 and two rounds of "all that match". One round of 500 took 10 s beside a saturating load,
+and 10 s when a node was killed in the middle, with all 500 settled.
+
+To keep or cancel a FOUND claim I first meant to begin an attempt for the person, which needs no new rule. But a real retry could adopt the effect between the look and the cancel. It became a manual finding.
+
+Of 61 ways of saving a list, none was misread. Amounts with separators, units or decimals are refused by row, since `33.900` has two readings. A row of totals is listed as an unknown token.
+
+## Dead nodes
+
+A page that keeps still under a dialog cannot also show that nodes have died. The line at the foot has its own timer and moves no button. Two killed nodes showed after 1.3 s.

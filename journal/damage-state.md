@@ -71,7 +71,23 @@ The p99 wait was 356 ms, against 18 to 38 ms in the stretches with no reopening.
 ## Left open
 
 A large table that is lost whole is a hole as wide as its bounds. If that happens to overlapping tables on every replica, those keys cannot be read, even where each record has a good copy.
-An unreadable sector is an I/O error, so it stops the node, though the parity could mend it.
+
+## Sectors that cannot be read
+
+The tests had only ever changed bytes, but a real bad sector fails its read with EIO. That counted as an I/O error and stopped the node. The scrub reads
+every file 2 s after a start, so one bad sector, even in a parity, stopped it after every start. The log had the same fault.
+
+I could have taught each reader about EIO: the scrub, the repair, the salvage, Pebble's reads and the log's recovery. Instead the file system wrapper reads
+such a sector as zeros, which all of them already handle and are tested on. Three things needed care:
+
+- A disk that is detached for a while also gives EIO, and zeros for everything would set a good folder aside. So a failed read is followed by a probe, which writes
+  a file and reads it back, and then by a second try of each sector. A disk that fails, passes the probe and fails again in the same sector is still misjudged.
+  That costs what a zeroed sector does, and the originals of replaced state files are kept.
+- Pebble reads its manifest in sequence and takes zeros for the end. Those reads keep their error. The repair, which comes first, reads it through the wrapper.
+- The kernel reads a page before it changes a part of it, so the log could not have resumed in a bad sector. The wrapper first overwrites such a sector whole.
+
+The new test spoils every file in turn, and found one that I had not thought of: Pebble replays its write-ahead log although that is switched off. It is now given an
+empty one. A file that cannot be opened, or a folder that cannot be listed, still stops the node. The tests simulate the bad sectors; no real failing disk was used.
 
 ## Parities are synced
 

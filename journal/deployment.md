@@ -68,3 +68,9 @@ the transport asks for a configuration for each connection.
 
 On three nodes, six renewals alternated with six certificates that were cut short, while three clients sent `Begin`, each time over a new connection. Each node logged six reloads
 and six refusals, and all 3,624 requests succeeded. With the peers' configuration frozen at the start, `TestCertificatesChangeUnderARunningCluster` fails.
+
+## Ready meant "knows a leader"
+
+A node on an empty volume was ready as soon as one of its partitions knew a leader. The disruption budget then let the next pod go, and the partitions that were not rebuilt yet had no majority.
+A node is now ready only once all the replicas that their groups count on can vote. Newcomers of a move are left out, or every node would be unready while a cluster grows. Damaged records are left
+out too: such a replica still votes, and damage on all nodes would take them all out of service.

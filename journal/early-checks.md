@@ -34,7 +34,7 @@ Commit f3b7c69 has an experiment that puts a silent attempt's calls in doubt and
 would make this safe, so its times are the best case. A silence under 2.5 s can be told only with more renewals, so
 the rows with a star renew every 0.33 s.
 
-These are `rack-loss.json` at scale 0.2, which has 1,000 orphans, with the times of the method in docs/failures.md. Each cell has seeds 1, 2 and 3.
+These are `rack-loss.json` at scale 0.2, which has 1,000 orphans, with the times of the method in [earlier-figures.md](earlier-figures.md). Each cell has seeds 1, 2 and 3.
 The machine's 32 cores were at a load of 60 to 210, so differences under a second mean little.
 
 | | 99% resolved, s | Rise in the providers' p99 wait, ms |

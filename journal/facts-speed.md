@@ -39,7 +39,7 @@ from before, and not measured apart.
 
 ## The result
 
-Fresh seeds, with the commands in docs/performance.md and docs/failures.md. Every audit was clean, and no run was dropped. The machine's
+Fresh seeds, with the commands in [earlier-figures.md](earlier-figures.md). Every audit was clean, and no run was dropped. The machine's
 cores waited for the host for 1.3 to 4.8 s in all in each round of 190 s, most in the first.
 
 | | 001f5b8 | Judging in slices |

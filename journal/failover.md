@@ -28,7 +28,7 @@ It applies only to a follower that is already replicating.
 | --- | --- | --- |
 | Send nothing but pings to a silent peer | No pile of heartbeats to answer | Together with the next: the worst second of the return had a p99 of 84 ms |
 | Pay for old entries from a budget: 24 MiB/s plus twice the write rate, and eight times that if commits wait for the follower | Reading them back took the leaders' loops | |
-| No leaderships until 2 s after the whole node has caught up | A node that had just caught up looked idle, was handed partitions, and took 580 ms to win one | See docs/failures.md |
+| No leaderships until 2 s after the whole node has caught up | A node that had just caught up looked idle, was handed partitions, and took 580 ms to win one | See [earlier-figures.md](earlier-figures.md) |
 
 The budget works by returning no entries from `Storage.Entries`, which the library takes as "nothing to send". The
 independent check on five machines met the same flood, at 94 and 118 MB, on a build from before the fix.

@@ -18,3 +18,5 @@ itself took 2.5 s, so the "other" node had been the slow one. The last row's few
 
 An attempt that was lost in this way has done nothing, so a new one is safe. It never takes over, since a successor may have fenced the first on
 purpose. After three such tries the caller gets the refusal. None of this helps if the leader is slow by every path.
+
+The Go SDK has since handed the first renewal to its ordinary renewer, which tries another node first and then alternates. The table was not measured again.

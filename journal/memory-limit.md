@@ -34,3 +34,10 @@ follow from the memory, and a new connection closes the longest idle one: 15,000
 
 An idle stream had three goroutines, a timer and 64 KiB of buffers. It now has one goroutine. With TLS it still takes about 40 KiB
 (`-bench IdleStream`), of which 16 are its stack and 8 the buffers of net/http. Leaving net/http's goroutine after the upgrade might save a quarter, and was not tried.
+
+## In a container
+
+A full node can pass its limit by a tenth, and the default limit was the container's own. The chart could have passed a lower `--memory`, but Docker and systemd
+have the same fault. So the default itself is now four fifths of the container's limit. No container was at hand, so only the arithmetic is tested.
+
+The image has no cgo, and Pebble's cache then lies in Go's heap. It was taken off the heap's budget and also counted as live there, so such a node shed work early.

@@ -1,6 +1,6 @@
 # Fewer packets for each effect
 
-The rate within 50 ms had grown only 2 times from 3 nodes to 30. The final figures are in docs/scale.md. These
+The rate within 50 ms had grown only 2 times from 3 nodes to 30. The final figures are in [first-scale-figures.md](first-scale-figures.md). These
 experiments ran on one set of virtual machines with a round trip of 1 ms, for 11 s each, on fresh nodes.
 
 ## Where the time went
@@ -88,7 +88,7 @@ The generator takes 70 µs an effect on loopback, its audit included, and its pr
 
 ## The highest rate on two earlier sets of machines
 
-Each cell is thousands of effects/s, then each run's p99 in ms, by the method of docs/scale.md. A had a round trip of 1 ms and commit 5875214; D had
+Each cell is thousands of effects/s, then each run's p99 in ms, by the method of [first-scale-figures.md](first-scale-figures.md). A had a round trip of 1 ms and commit 5875214; D had
 2 ms and c15610c; B is the 300, and C a slower set still.
 
 | Machines | Nodes | Generators | | | | | |

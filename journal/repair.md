@@ -31,6 +31,9 @@ I believed that this was complete. In 10,000 seeds with heavy damage, four hung:
 a different one on each since their marks differed. All bytes were there, but no store knew where the history ended. The log does: the
 next entry that names a task has its offset.
 
+Seed 76602849 showed that the log has more to give. One replica had lost the middle of a history. On the other the task had shrunk, and the tombstone was lost. The third was too far
+behind to know the task. No store had either, but the first replica's log had the entry with the tombstone. So the committed entries after the mark are now a source of pieces too.
+
 Entries of format 1 are commands, which cannot be passed over. A replica that meets one while it is ahead copies the whole
 state instead. That needs one replica without holes, for the seconds after an upgrade.
 
@@ -74,3 +77,8 @@ start until status showed every replica whole.
 | A blob file of 30 MB, one hole for each request | 29,163 | not done after 90 s |
 | The same, 512 holes for each request | 29,255 | 2.7 s |
 | A table that spans every key | 3 | 5.3 s |
+
+## A directory that stayed leaderless once
+
+One run of `TestDamageToStateAndLogOnAllNodesLosesNothing`, at a load of 150, left the directory with no leader for 90 s. Its logs were not kept, and the cause is not known. I guessed that
+a zeroed sector had taken the idle directory's last entry or its term. A scenario that does so on all three nodes passed 400 takes, and the real test passed 15 more times.

@@ -15,7 +15,8 @@ The simulator gives each run a fingerprint of every envelope and reply and its t
 did, for each of the two steps. The first attempt did not: 11 of 300 seeds differed. I had moved the noting of a hold into `standing`,
 past the replica's question whether the machine honours it already, and the directory always does.
 
-Mending and the search for lost entries are still methods of `Replica`. Only the rule for dropping an entry stands alone.
+Mending and the search for lost entries followed later, as `mending` and `refetch`, with the fingerprints of 1,600 seeds unchanged. What is left in `Replica` is
+the way of an entry: proposing, storing, applying and saving. Those share the applied index and the proposals, and are tested through `partition`'s groups and the simulator.
 
 `Storage.Entries` still breaks its contract, by returning nothing while catching up is paced. The library has no other way to hold back a
 follower that it is probing. The driver now owns that, and tests both sides of it.

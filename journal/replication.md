@@ -61,3 +61,19 @@ To pace a follower's catch-up, the log answers Raft with no entries when old one
 applied by the replica. But Raft hears of a batch only at its end, and before a campaign it scans from *its* count. A former leader in the middle of a batch
 then panicked, once in twelve runs of the outside check. The simulator charges no time for applying, and 8,000 seeds with scarce credit did not reach it.
 The boundary is now Raft's own count (27b1834), and a unit test stages the state.
+
+## No pace when the majority needs the follower
+
+With one good node beside an empty one and a stale one, 9 of 12 partitions served only after 11 to 13 s. A leader that could not commit paid an eighth of the price for each byte, but from a
+credit that its whole shard shared. By the code, the partitions that already served could spend all of it on the third node. The discount is gone: a leader is not paced at all
+while its followers that have caught up make no majority with it. The old test, "a commit has waited 100 ms", could not be kept for that, since it is also true in an overload, when the pace matters most.
+
+Lifting the pace for every such leader at once was too much: twelve of them can have 48 MiB on the way to one node, and the transport drops what exceeds 32. Partitions that had begun to serve stopped
+answering `status` again. So six leaders of a node are unpaced at a time. Seconds until all 12 partitions served, with 360 MB to catch up, one shard a node and the folders in memory, on a machine that was busy with other work:
+
+| | d979f05 | All unpaced | Two at a time | Six at a time |
+| --- | --- | --- | --- | --- |
+| A good, a stale and an empty node | 3.8 to 8.5 (7 runs) | 2.6, 6.0 | 4.9, 5.0 | 3.0, 4.3, 4.5 |
+| Only the good and the stale one | 2.5 to 4.9 (7 runs) | 3.9, 4.3 | 5.4, 7.2 | 1.2, 1.9, 4.2 |
+
+The runs are noisy, and none of d979f05's took the 11 to 13 s that were first seen. So the gain is shown cleanly only in the simulator, with a very low pace.

@@ -1,6 +1,6 @@
 # From a handful of nodes to 300
 
-The figures are in docs/scale.md.
+The figures are in [first-scale-figures.md](first-scale-figures.md).
 
 ## Greetings and pings
 
@@ -55,4 +55,4 @@ Stopping nodes now say so in their envelopes, so that they do not wait on each o
 
 Under `hot-neighbours.json` on 3 nodes, one node went down to leading 1 of the 12 partitions within 9 s, and stayed there.
 
-The figures in docs/scale.md are of c71b71a on machines A, and of 2e0e3a9 on B and C.
+The figures in [first-scale-figures.md](first-scale-figures.md) are of c71b71a on machines A, and of 2e0e3a9 on B and C.

@@ -38,3 +38,15 @@ more, and becomes the slowest. In the [test of a sudden shortage](failover.md#a-
 
 A mean misses a node that is descheduled only now and then, as with 6 busy loops: its writes averaged 1.2 ms. A high percentile
 would see that, but also every collection of garbage. I did not try it.
+
+## A disk that is throttled hard
+
+At 10 operations a second a leader kept its partitions for the whole fault, and clients waited 40 s. The rule above failed in four ways once a write took about a second.
+
+- A second in which no write ended had a mean of 0, which began the count of three again. A write that is out now counts for as long as it has taken.
+- Peers that wait for the slow leader write nothing, and report 0 too. That no longer resets the count. At first it only paused it, and one take of the scenario in 60 still had its slow leader after 7 s. What they last reported now stands in.
+- A leader whose entries are stuck stops serving, and only serving leaders were handed over. Each time that it served again was also counted as an election.
+- The library orders the successor to campaign once it has seen its acknowledgement of the whole log. We hold acknowledgements until the leader's own sync, and a hand-over is given up after 700 ms.
+  The leader now gives that order from the held acknowledgement. With only this taken out again, the simulated leader stays at writes of 1.5 s and 4 s, and leaves at 400 ms.
+
+This was checked in the simulator, and not again on a throttled volume.

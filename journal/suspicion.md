@@ -70,9 +70,59 @@ campaigned at once and split the vote; they now step in 20 ms apart. Each wait f
 **That a false alarm should lengthen the wait.** That was given up on paper: a leader that stutters would be suspected once, return after 2 s, and
 be waited for from then on. Instead its stutters stay out of the history, and prolong its probation.
 
+## One stall switched it off
+
+Three runs of the fleet had every partition serving after 764, 125 and 91 ms. So we logged each second's worst delays in a shortened `fleet-secure.json`. Most seconds had none
+over 6 ms. But one link had stalled for 69 ms at the start, and 21 s later that still meant a wait of 208 ms, which was past the limit of 150. The failover took 447 ms.
+These are single runs on 3 nodes of 2 cores, beside a busy machine and on its disk, with a freeze after about 20 s.
+
+| Rule | Suspected after, ms | Every partition served, ms | What it showed |
+| --- | --- | --: | --- |
+| Three times the worst of 15 to 30 s | 130, and never | 447 | |
+| Delays fade; one in 3 of 30 seconds is a habit | 90, 100 | not recorded | The node's own loop is 20 to 40 ms late at each collection, while its links are not. And one survivor won all four partitions. |
+| Only links have habits; the next in turn asks for its place | 60, 60 | 115 | A wait of 30 ms often just misses the third tick. |
+| At least 25 ms | 51, and never | 2,501 | See below. |
+| With that mended | 50, 50 | 103 | |
+| The same, in four runs on a later build | 80, 150; 110, 120; 100, 100; 50 ms apart | 212, 197, 165, 173 | In the last, both followers' histories were logged. A collection had made one 46 ms late, 2 to 3 s before the freeze. |
+
+The run of 2.5 s had two faults, both older than the new rule.
+
+- A follower had suspected the leader 8 s earlier, alone and to no effect. That began a probation, in which a peer is not suspected again. Now only a leader that was
+  really replaced is on probation. Any other false alarm is one more delay in the link's history. And a follower seconds a suspicion after 120 ms, whatever its history.
+- The two followers then split the vote three times running. Each granted the other's pre-vote, since the requests crossed. Of two equal logs, the earlier in the placement now
+  ignores the other for 200 ms. Doing so only once failed in the simulator: a request that was held back and its repeat can arrive together. A follower that suspected second also granted
+  the held request and campaigned itself in the same pass.
+
+I first let a new link begin with a delay of 100 ms that faded like any other. Among 25 takes of the scenario of a fresh cluster, one then had an election, so the first 10 s have a fixed least wait.
+
+For false elections, the old rule and the second row's ran side by side for 120 s at 600 effects/s, unpinned, on 20 cores of a machine whose load reached 230. Neither changed a leader
+by suspicion. The new one had two suspicions, both by one node at one moment.
+
+## Elections on slow disks
+
+With a random 0 to 200 ms added to each sync, a real group went through five terms for one kill. The Raft library sends a granted pre-vote only after the pending writes. So the
+next in turn, 50 ms later, was asking too, and both were granted. In the simulator, with writes piling up, 40 takes for each cell gave these means for the time to a new leader and the terms used:
+
+| A write takes | 100 ms | 250 ms | 500 ms |
+| --- | --- | --- | --- |
+| Before | 1.9 s, 2.6 | 6.4 s, 3.7 | none in 20 s at the fifth take |
+| An election gets five writes' time more | 2.5 s, 2.5 | 5.3 s, 2.2 | none in 20 s at the seventh |
+| And pre-votes do not wait for the disk | 0.5 s, 1 | 1.5 s, 1.1 | 2.6 s, 1 |
+| And one who has granted a pre-vote waits for the request for its vote | 0.5 s, 1 | 1.3 s, 1 | 2.6 s, 1 |
+
+The longer deadline was my first guess, and did little alone.
+
+## Hand-backs
+
+In these runs a hand-back paused its partition for 6 to 30 ms, which is four syncs, and I could not find it in the seconds' p99. The bad second is the one in which the node wakes, with a p99 of
+31 to 139 ms. In one run, both survivors were then collecting garbage, and reading old entries on their loops. Ordering the successor to campaign before it has acknowledged
+the last entry would save one sync. I gave that up on paper: the old leader would be deposed before it had answered that entry's calls.
+
 ## What is left
 
-- A leader that already stutters in its first 15 s is never trusted, and so never replaced.
+- No run had every partition serving within 100 ms. The later of the two followers decides, and a collection raises its patience for some seconds. It could second a suspicion by the link's
+  history alone, and the second in turn could ask after 20 ms. Neither was tried. Leaders serve about 20 ms after that, and the SDK needs 30 ms or more to leave its home.
+- A leader whose stutters have become a habit before any replaced it is waited for.
 - Only a member's neighbours report it. In a large cluster, a client with no stream to one of them waits 300 ms, as do unary calls.
 - A leader that is cut off from its peers still answers its clients' heartbeats, and steps down only after 500 ms.
 - `bench/stalls` begins its cases before a link has a history, so it does not test suspicion.

@@ -87,4 +87,4 @@ on disk. I kept 16, since one old claim costs a whole chunk to read.
 - A single span far in the future spoils the horizon of its class for good. Each stay then costs a read, as in the shuffled row.
 
 [heap.md](heap.md) has the shelf, which does for a small task's finished steps what the archive does for a big one's. It made
-a new task cheaper and left a big one as it was, so the ratios above have risen; docs/failures.md has today's.
+a new task cheaper and left a big one as it was, so the ratios above have risen; [earlier-figures.md](earlier-figures.md) has the first release's.

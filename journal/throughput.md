@@ -2,7 +2,7 @@
 
 The goal was 60,000 effects/s on three nodes of two cores with a p99 of 50 ms, or seven times the best
 peer. This entry took the baseline's 18,000 to about 30,000 on machine A. [scheduling.md](scheduling.md) and
-[heap.md](heap.md) go on from there. The results are in docs/performance.md, which also describes machines A and B.
+[heap.md](heap.md) go on from there. The results are in [earlier-figures.md](earlier-figures.md), which also describes machines A and B.
 
 Both were noisy. One build at 42,000/s had a p50 of 203 ms and, a minute or two later with tracing on, of 83.
 Most comparisons below are single runs, so trust only the large differences.
@@ -89,4 +89,4 @@ etcd run that followed each, with room to spare. So near the limit the cost is i
 ## A correction
 
 The multiples of etcd above set our batched client against an unbatched etcd, and 72,000 effects/s did not repeat on a quiet machine.
-docs/performance.md has the fair comparison.
+[earlier-figures.md](earlier-figures.md) has the fair comparison.

@@ -21,6 +21,7 @@ const (
 	// bystanderEnv makes this program the bystanders. It holds the nodes' addresses.
 	bystanderEnv      = "STALLS_BYSTANDERS"
 	bystanderGap      = time.Second / 200
+	bystanderBytes    = 2000 // of each receipt; small answers would hide some stalls
 	bystanderPatience = 30 * time.Second
 	warmUp            = 300 * time.Millisecond
 	calmFor           = time.Second
@@ -119,11 +120,14 @@ func offer(ledger *client.Client, prefix string, end <-chan time.Time) (w waits)
 		all     []time.Duration
 		running sync.WaitGroup
 	)
+	receipt := randomBytes(bystanderBytes)
 	perform := func(task string, due time.Time) {
 		delay := time.Since(due)
 		ctx, cancel := context.WithTimeout(context.Background(), bystanderPatience)
 		defer cancel()
-		err := book(ctx, ledger, client.Step{Task: task, Name: "book"})
+		err := bookWith(ctx, ledger, client.Step{Task: task, Name: "book"}, func(context.Context, *client.Grant) ([]byte, error) {
+			return receipt, nil
+		})
 		mu.Lock()
 		defer mu.Unlock()
 		all = append(all, time.Since(due))

@@ -21,7 +21,7 @@ type benchCase struct {
 // not do what was asked.
 type work func(ctx context.Context) (figure string, err error)
 
-const smallNodeMiB = 768
+const smallNodeMiB, leastNodeMiB = 768, 256
 
 var cases = []benchCase{
 	{name: "doubts", size: 5000, bystanders: true, prepare: doubts,
@@ -34,10 +34,22 @@ var cases = []benchCase{
 		about: "%d ListEffects at once, of 1,000 effects each"},
 	{name: "get-task", size: 400, bystanders: true, prepare: getTask,
 		about: "%d GetTask at once, of 400 tasks of 3 MB that are not cached"},
+	{name: "huge-readers", size: 200_000, bystanders: true, prepare: hugeReaders,
+		about: "4 callers list a task of %d effects, half of which need the others, for 10 s"},
+	{name: "pending", size: 100_000, bystanders: true, memoryMiB: smallNodeMiB, prepare: pendingEffects,
+		about: "%d effects stay pending on nodes of 768 MiB, and 10,000 new tasks arrive"},
 	{name: "payloads", size: 1000, bystanders: true, prepare: payloads,
 		about: "%d callers claim with requests of 1 MiB, for 5 s"},
 	{name: "late-claims", size: 100_000, bystanders: true, prepare: lateClaims,
 		about: "late claims, 1 for each 100 effects, on a finished step of %d effects"},
+	{name: "amendments", size: 50, bystanders: true, prepare: amendments(256),
+		about: "%d effects of one task are each amended 100 times"},
+	{name: "amended-receipts", size: 4, bystanders: true, prepare: amendments(256 << 10),
+		about: "%d effects of one task are each amended 100 times, with receipts of 256 KiB"},
+	{name: "needs", size: 500, bystanders: true, prepare: manyNeeds,
+		about: "%d claims, from 100 callers, each need the same 1,000 effects"},
+	{name: "after-changes", size: 30_000, bystanders: true, prepare: afterChanges,
+		about: "%d sub-agents finish, after as many other effects of their task have ended"},
 	{name: "checks", size: 100_000, bystanders: true, prepare: checks,
 		about: "%d claims are in doubt on separate tasks, and 32 chore workers arrive"},
 	{name: "tenant", size: 20_000, bystanders: true, tenants: true, prepare: tenant,
@@ -46,7 +58,15 @@ var cases = []benchCase{
 		about: "%d attempts wait for one slot, and each declines it in turn"},
 	{name: "providers", size: 9000, most: 9990, bystanders: true, tenants: true, prepare: providers,
 		about: "one namespace sets %d providers, or as many as it may"},
+	{name: "costly", size: 100, most: 1000, bystanders: true, prepare: costly,
+		about: "%d callers' claims each need the same 1,000 effects, for 20 s"},
+	{name: "unknown-tokens", size: 2000, bystanders: true, prepare: unknownTokens,
+		about: "%d callers report tokens that no task has, for 5 s"},
 
+	{name: "growth", size: 40_000, most: 40_000, memoryMiB: smallNodeMiB, prepare: growth,
+		about: "%d live attempts go on deciding 1 KB for 40 s, on nodes of 768 MiB"},
+	{name: "full", size: 100_000, memoryMiB: leastNodeMiB, prepare: full,
+		about: "fill nodes of 256 MiB with up to %d attempts, which then claim, commit and finish"},
 	{name: "provider-quota", size: 10_000, most: 10_000, tenants: true, prepare: providerQuota,
 		about: "one namespace tries to set %d providers, and then another needs one"},
 	{name: "flood", size: 400_000, most: 1_000_000, prepare: flood,

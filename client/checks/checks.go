@@ -29,6 +29,9 @@ var (
 	// ErrPending, from a [Search] or [Idempotent.Repeat] and along with the receipt, says that the
 	// provider has accepted the call, and its result is still to come.
 	ErrPending = errors.New("the effect is pending")
+	// ErrConfirmed, from the same and along with the receipt, says that the effect is final. It is needed
+	// only if the receipt does not change when a pending effect is confirmed.
+	ErrConfirmed = errors.New("the effect is final")
 	// ErrEnded, from the same, says that the provider took the call, and the effect has since failed,
 	// lapsed or been cancelled, for good.
 	ErrEnded = errors.New("the effect has ended")
@@ -99,14 +102,16 @@ func (s Search) check(miss client.Finding) Func {
 	}
 }
 
-func tookCall(err error) bool { return errors.Is(err, ErrPending) || errors.Is(err, ErrEnded) }
+func tookCall(err error) bool {
+	return errors.Is(err, ErrPending) || errors.Is(err, ErrConfirmed) || errors.Is(err, ErrEnded)
+}
 
 // taken is the finding for a call that reached its provider. err is nil, or one that tookCall knows.
 func taken(receipt []byte, err error) client.Finding {
 	if errors.Is(err, ErrEnded) {
 		return client.Finding{Outcome: client.Ended}
 	}
-	return client.Finding{Outcome: client.Exists, Receipt: receipt, Pending: err != nil}
+	return client.Finding{Outcome: client.Exists, Receipt: receipt, Pending: errors.Is(err, ErrPending), ReceiptOnly: err == nil}
 }
 
 func failed(err error) (client.Finding, error) {

@@ -113,3 +113,26 @@ func TestReadyChecksGiveTheKind(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASearchThatSaysSoConfirmsTheSameReceipt(t *testing.T) {
+	for answer, receiptOnly := range map[error]bool{nil: true, checks.ErrConfirmed: false} {
+		f, err := checks.Lookup(searching(true, answer))(t.Context(), &client.Claim{Pending: true})
+		if err != nil || f.Outcome != client.Exists || f.Pending || f.ReceiptOnly != receiptOnly {
+			t.Errorf("%v: got %+v, %v", answer, f, err)
+		}
+	}
+}
+
+func TestAClaimThatLacksItsAmountOrRequestIsNotRepeated(t *testing.T) {
+	now := time.Now().UnixMilli()
+	provider := checks.Idempotent{KeyLifetime: time.Hour, Repeat: func(context.Context, *client.Claim) ([]byte, error) { return nil, nil }}
+	for claim, want := range map[*client.Claim]v1.Outcome{
+		{ClaimedAtMs: now}:                       client.Exists,
+		{ClaimedAtMs: now, AmountUnknown: true}:  client.Unknown,
+		{ClaimedAtMs: now, RequestUnknown: true}: client.Unknown,
+	} {
+		if f, _ := provider.Check(t.Context(), claim); f.Outcome != want {
+			t.Errorf("%v: got %v, want %v", claim, f.Outcome, want)
+		}
+	}
+}

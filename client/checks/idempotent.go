@@ -15,6 +15,8 @@ var ErrKeyTooOld = errors.New("the provider may have forgotten the key, so the c
 
 var errPendingUnsearched = errors.New("the effect is pending, and a repeat would only say so again; it waits for a search or a report")
 
+var errIncomplete = errors.New("the claim lacks its amount or its request, so the call is not repeated")
+
 var errVoided = errors.New("the claim is void, so the call is not repeated")
 
 // Idempotent describes a provider that replays its answer to a key it has seen. Its Check
@@ -49,6 +51,8 @@ func (p Idempotent) Check(ctx context.Context, c *client.Claim) (client.Finding,
 	switch {
 	case voided:
 		return p.search(ctx, c, errVoided)
+	case c.AmountUnknown, c.RequestUnknown:
+		return p.search(ctx, c, errIncomplete)
 	case c.Pending:
 		return p.search(ctx, c, errPendingUnsearched)
 	case timeLeft <= 0, ageUnknown:

@@ -24,7 +24,7 @@ type effect struct{ token, receipt string }
 func (l *Ledger) FakeProvider(name string) *FakeProvider {
 	l.t.Helper()
 	p := &FakeProvider{barred: map[string]bool{}}
-	l.Serve(client.Provider{Name: name, Check: checks.Fencing(p.findOrBar), Cancel: p.cancel})
+	l.Serve(client.Provider{Name: name, Check: checks.Fencing(p.findOrBar), Cancel: p.cancel, CancelsAmendments: true})
 	return p
 }
 

@@ -17,27 +17,36 @@ import (
 	"intentledger/internal/tools/apiclient"
 )
 
-const claimsHelp = `Usage: intentledger claims [--provider NAME] [--pending] [--min-age TIME] [--limit N] [--json]
+const claimsHelp = `Usage: intentledger claims [--provider NAME] [--state STATE] [--pending] [--min-age TIME] [--limit N] [--json]
+       intentledger claims --count [--pending] [--json]
 
 Lists the claims that wait, longest first, each with the reason and what would free it. If a
 partition cannot answer, the rest is listed, the partition is named, and the exit code is 1.
 
-Calls that have run for over a minute are among them, and so are effects that have lost what they
-were for. Effects that only wait for their provider's last word are not: --pending lists those.
+Calls that have run for over a minute are among them, and so are loose ends: a step that died and
+was not retried, a booking that has gone, a charge that no longer fits its bookings, a refused or
+unproven cancellation, an unknown amount, and a report that contradicts the record.
+Effects that only wait for their provider's last word are not: --pending lists those.
 
-It shows your key's namespace, which for an operator of * is default. The other namespaces are
-then named, and an empty list has the exit code 1, since claims may wait in them.
+It shows your key's namespace. An operator of * chooses one with --namespace. Without that it
+is shown default, the others in which claims wait are named, and an empty list then has the exit code 1.
+
+--count gives instead the number in each state at each provider, largest first. For an operator
+of * it covers every namespace.
 
 Examples:
-  intentledger claims --min-age 5m
+  intentledger claims --count
+  intentledger claims --min-age 5m --state in_doubt
   intentledger claims --provider hotels --limit 1000 --json | jq -r '.claims[].claim.token'`
 
 func runClaims(ctx context.Context, args []string) error {
 	f := newFlags("claims", claimsHelp)
-	node := addClientFlags(f, time.Minute)
+	node := addNamespacedFlags(f, time.Minute)
 	request := &v1.ListWaitingRequest{}
 	f.StringVar(&request.Provider, "provider", "", "only the claims at the provider `NAME`")
 	f.BoolVar(&request.Pending, "pending", false, "list the pending effects instead")
+	state := f.String("state", "", "only the claims in this `STATE`, such as in_doubt or found")
+	count := f.Bool("count", false, "count the claims by namespace, provider and state")
 	var minAge period
 	f.Var(&minAge, "min-age", "only claims that have been in their state for this `TIME`")
 	limit := f.Uint("limit", 50, "list at most `N` claims")
@@ -49,8 +58,18 @@ func runClaims(ctx context.Context, args []string) error {
 	if *limit == 0 {
 		return f.mistake("--limit must be at least 1")
 	}
+	var isState bool
+	if request.State, isState = parseState(*state); !isState {
+		return f.mistake("--state must be a claim's state, such as in_doubt, found, cancelling or committed")
+	}
+	if *count && slices.ContainsFunc([]string{"provider", "state", "min-age", "limit", "after", "namespace"}, f.given) {
+		return f.mistake("--count takes no filter but --pending")
+	}
 	request.MinAgeMs = minAge.ms()
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		if *count {
+			return printBacklogs(ctx, client, request.Pending, *asJSON)
+		}
 		list, err := listWaiting(ctx, client, request, *limit)
 		if err != nil {
 			return err
@@ -60,7 +79,10 @@ func runClaims(ctx context.Context, args []string) error {
 				return err
 			}
 		}
-		unseen := unseenNamespaces(ctx, client)
+		unseen := ""
+		if node.namespace == "" {
+			unseen = unseenNamespaces(ctx, client, request.Pending)
+		}
 		if *asJSON {
 			err = printJSON(list)
 		} else {
@@ -70,7 +92,7 @@ func runClaims(ctx context.Context, args []string) error {
 		case err != nil:
 			return err
 		case len(list.Unreached) > 0:
-			return fmt.Errorf("the list is incomplete: the partitions %v did not answer; see intentledger status", list.Unreached)
+			return incomplete(list.Unreached)
 		case unseen != "" && len(list.Claims) == 0:
 			return fmt.Errorf(unseenWarning, unseen)
 		case unseen != "":
@@ -80,7 +102,7 @@ func runClaims(ctx context.Context, args []string) error {
 	})
 }
 
-const unseenWarning = "claims may wait in %s, which this key does not show; ask with a key of each"
+const unseenWarning = "claims may wait in %s, which this list leaves out; see --count, and choose one with --namespace"
 
 func needProvider(ctx context.Context, client *apiclient.Client, name string) error {
 	settings, err := findProvider(ctx, client, name)
@@ -93,9 +115,9 @@ func needProvider(ctx context.Context, client *apiclient.Client, name string) er
 	return nil
 }
 
-// unseenNamespaces names those that an operator of the whole cluster answers for, but does not read.
+// unseenNamespaces names those besides the default in which claims may wait, for an operator of the whole cluster.
 // It is empty for any other key, and on a cluster without keys.
-func unseenNamespaces(ctx context.Context, client *apiclient.Client) string {
+func unseenNamespaces(ctx context.Context, client *apiclient.Client, pending bool) string {
 	listed, err := client.Admin.ListKeys(ctx, &v1.ListKeysRequest{})
 	notAnOperator := connect.CodeOf(err) == connect.CodePermissionDenied
 	keyless := connect.CodeOf(err) == connect.CodeFailedPrecondition
@@ -114,7 +136,7 @@ func unseenNamespaces(ctx context.Context, client *apiclient.Client) string {
 	}
 	delete(namespaces, frontend.ClusterNamespace)
 	delete(namespaces, frontend.DefaultNamespace)
-	return strings.Join(slices.Sorted(maps.Keys(namespaces)), ", ")
+	return strings.Join(namespacesWithClaims(ctx, client, slices.Sorted(maps.Keys(namespaces)), pending), ", ")
 }
 
 // listWaiting joins pages.
@@ -139,7 +161,7 @@ func waitingWords(list *v1.ListWaitingResponse, onlyDefault bool) string {
 	for _, w := range list.Claims {
 		c := w.Claim
 		fmt.Fprintf(&b, "%s  %s for %v\n  task     %s, attempt %s/%d\n  effect   %s at %s\n  why      %s\n  to free  %s\n",
-			c.Token, stateWords(c), time.Duration(w.AgeMs/1000)*time.Second, plain(c.Task), plain(c.Step), c.Epoch,
+			c.Token, stateWords(c), wholeSeconds(w.AgeMs), plain(c.Task), plain(c.Step), c.Epoch,
 			intentWords(c.Intent), plain(c.Provider), plain(w.Why), plain(w.Remedy))
 		if c.TraceId != "" {
 			fmt.Fprintf(&b, "  trace    %s\n", plain(c.TraceId))

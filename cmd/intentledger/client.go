@@ -14,8 +14,9 @@ import (
 
 // clientFlags say how to reach a node.
 type clientFlags struct {
-	addr, key, keyFile, ca string
-	timeout                time.Duration
+	addrs, key, keyFile, ca string
+	namespace               string
+	timeout                 time.Duration
 }
 
 // defaultAddrs are the nodes that the Python and TypeScript SDKs would use. There is at least one.
@@ -30,11 +31,19 @@ func defaultAddrs() list {
 
 func addClientFlags(f flags, timeout time.Duration) *clientFlags {
 	c := &clientFlags{}
-	f.StringVar(&c.addr, "addr", defaultAddrs()[0], "any node's `HOST:PORT`; https:// before it means TLS; the first in $INTENTLEDGER_ADDR, if that is set")
+	f.StringVar(&c.addrs, "addr", strings.Join(defaultAddrs(), ","),
+		"some nodes' `HOST:PORT,...`, of which the first that answers is called; https:// before one means TLS; $INTENTLEDGER_ADDR, if that is set")
 	f.StringVar(&c.ca, "ca", "", "`FILE` of the cluster's certificate authority; means TLS (default $INTENTLEDGER_CA)")
 	f.StringVar(&c.key, "key", "", "API `KEY`; other users of the machine can see a flag (default $INTENTLEDGER_KEY)")
 	f.StringVar(&c.keyFile, "key-file", "", "`FILE` that holds the API key")
 	f.DurationVar(&c.timeout, "timeout", timeout, "give up after this `TIME`")
+	return c
+}
+
+// addNamespacedFlags is addClientFlags for a command on tasks or providers.
+func addNamespacedFlags(f flags, timeout time.Duration) *clientFlags {
+	c := addClientFlags(f, timeout)
+	f.StringVar(&c.namespace, "namespace", "", "the `NAMESPACE` in which an operator of * works (default: the key's)")
 	return c
 }
 
@@ -54,19 +63,29 @@ func (c *clientFlags) with(ctx context.Context, do func(context.Context, *apicli
 		}
 		creds.Key = string(key)
 	}
-	client, err := apiclient.New(c.addr, creds)
+	var addrs list
+	_ = addrs.Set(c.addrs) // It never fails.
+	if len(addrs) == 0 {
+		return usagef("--addr names no node")
+	}
+	client, err := apiclient.NewOfAny(ctx, addrs, creds)
 	if err != nil {
 		return usageError{err}
 	}
 	defer client.Close()
+	if c.namespace != "" {
+		if client, err = client.In(c.namespace); err != nil {
+			return usageError{err}
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	switch err := do(ctx, client); {
 	case err == nil:
 		return nil
 	case creds.CAFile == "" && strings.HasSuffix(err.Error(), "400 Bad Request"): // How a TLS port answers plain HTTP.
-		return fmt.Errorf("%s: %w; if the node has --certs, give --ca or INTENTLEDGER_CA", c.addr, err)
+		return fmt.Errorf("%s: %w; if the node has --certs, give --ca or INTENTLEDGER_CA", client.Addr(), err)
 	default:
-		return fmt.Errorf("%s: %s", c.addr, plain(err.Error())) // A refusal may quote users' text.
+		return fmt.Errorf("%s: %s", client.Addr(), plain(err.Error())) // A refusal may quote users' text.
 	}
 }

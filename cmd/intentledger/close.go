@@ -15,9 +15,10 @@ import (
 const taskCloseHelp = `Usage: intentledger task close TASK --keep|--cancel [--note TEXT] [--retention TIME] [--json]
 
 Ends a task for good. Its attempts are fenced, and later ones are refused. --keep leaves its
-effects as they are. --cancel has the workers cancel them, newest first; it needs an operator's
-key and a note. The command then reports progress until no claim of the task waits. The work
-goes on if it is interrupted, and running it again picks the report up.
+effects as they are. --cancel has the workers cancel them, newest first, but a
+charge only once its bookings have gone; it needs an operator's key and a note. The command then
+reports progress until no claim of the task waits, and exits with 1 if some wait for a person. The
+work goes on if it is interrupted, and running it again picks the report up.
 
 Examples:
   intentledger task close trip-9 --keep
@@ -26,7 +27,7 @@ Examples:
 
 func runTaskClose(ctx context.Context, args []string) error {
 	f := newFlags("task close", taskCloseHelp)
-	node := addClientFlags(f, time.Hour)
+	node := addNamespacedFlags(f, time.Hour)
 	request := &v1.CloseTaskRequest{}
 	keep := f.Bool("keep", false, "keep the task's effects")
 	f.BoolVar(&request.Cancel, "cancel", false, "cancel the task's effects")
@@ -64,17 +65,25 @@ func runTaskClose(ctx context.Context, args []string) error {
 			}
 		}
 		if *asJSON {
-			return printJSON(closure)
+			err = printJSON(closure)
+		} else {
+			_, err = fmt.Printf("%s is closed. %s\n", plain(request.Task), closureWords(closure))
 		}
-		_, err = fmt.Printf("%s is closed. %s\n", plain(request.Task), closureWords(closure))
+		if err == nil && !*noWait && !closure.Settled {
+			return fmt.Errorf("claims that wait for a person: %d; see intentledger claims", closure.ForPerson)
+		}
 		return err
 	})
+}
+
+func waitsOnlyForPerson(cl *v1.Closure) bool {
+	return cl.EffectsLeft == 0 && cl.ForPerson > 0 && cl.ForPerson == cl.Waiting
 }
 
 // awaitSettled reports progress on standard error.
 func awaitSettled(ctx context.Context, client *apiclient.Client, task string, closure *v1.Closure) (*v1.Closure, error) {
 	shown, shownAt, hinted := "", time.Time{}, false
-	for !closure.Settled {
+	for !closure.Settled && !waitsOnlyForPerson(closure) {
 		switch words := closureWords(closure); {
 		case words != shown && time.Since(shownAt) >= time.Second:
 			fmt.Fprintln(os.Stderr, words)
@@ -104,7 +113,7 @@ func closureWords(cl *v1.Closure) string {
 		words = fmt.Sprintf("Not settled yet; waiting claims: %d.", cl.Waiting)
 	}
 	if cl.Cancel {
-		words += fmt.Sprintf(" Cancelled: %d, kept by their providers: %d, effects left to go through: %d.", cl.Cancelled, cl.Kept, cl.EffectsLeft)
+		words += fmt.Sprintf(" Cancelled: %d, left standing: %d, effects left to go through: %d.", cl.Cancelled, cl.Kept, cl.EffectsLeft)
 	}
 	if cl.Watched > 0 {
 		words += fmt.Sprintf(" Voided claims that are still rechecked: %d.", cl.Watched)

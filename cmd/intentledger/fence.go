@@ -21,7 +21,7 @@ Example:
 
 func runFence(ctx context.Context, args []string) error {
 	f := newFlags("fence", fenceHelp)
-	node := addClientFlags(f, reviewTimeout)
+	node := addNamespacedFlags(f, reviewTimeout)
 	note := f.String("note", "", "`TEXT` for the history: why")
 	operands, err := f.parseOperands(args, "note")
 	if err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,21 +26,28 @@ others are recorded, and the command exits with 1.
 Examples:
   intentledger import --task trip-9 --step hotel --kind lodging --subject traveller-17 \
     --from 2027-03-03 --to 2027-03-06 --provider hotel --receipt '"H-1234"' --amount 30000
+  intentledger import --task trip-9 --step return-1 --kind payment --provider bank \
+    --amends 7KSH32G7V4TH57TC4R2R --amount 22000 --receipt '"re_81"'
   intentledger import --file bookings.csv --provider hotel --note 'from the daily statement'`
 
 var importUsage = map[string]string{
 	"task":     "the `TASK` that the effect belongs to",
-	"step":     "the `STEP` that made it, whose retry then inherits it (default imported)",
+	"step":     "the `STEP` that made it, whose retry then inherits it (default: any step that claims its kind)",
 	"kind":     "the intent's `KIND`, as the agent claims it",
 	"subject":  "the intent's `SUBJECT`",
 	"from":     "start of the intent's span: a whole number, or a `DATE` such as 2027-03-31",
 	"to":       "end of the span, which is not in it: the `DATE` of check-out",
 	"provider": "the provider's `NAME`",
 	"token":    "the `TOKEN` that the call carried, if the ledger granted one and then lost it",
-	"request":  "the call's request, as `TEXT`",
+	"request":  "the call's request, as `TEXT` in the form that the agents store; without it, no claim for its slot swaps it",
 	"receipt":  "the receipt, as `TEXT` in the form that the agents store",
 	"budget":   "the `BUDGET` that it counts against",
-	"amount":   "in minor units, `N`",
+	"amount":   "in minor units, `N`; for an amendment the new total. Without it, the effect is listed for a person",
+	"needs":    "the effects that it was made for: a `LIST` such as 'flight + lodging/ann', of tokens and KIND[/SUBJECT[/FROM/TO]]",
+	"on-loss":  "`WHAT` to do once one of those has gone: list (the default) or cancel",
+	"amends":   "the `TOKEN` of the effect that it changed in place",
+	"replaces": "the `TOKEN` of the effect whose place it took, which is cancelled if it still stands",
+	"pending":  "`yes` if its provider has yet to give the result",
 	"note":     "`TEXT` for the history: how you know",
 }
 
@@ -47,6 +55,7 @@ func runImport(ctx context.Context, args []string) error {
 	f := newFlags("import", importHelp)
 	node := addPatientFlags(f)
 	file := f.String("file", "", "CSV `FILE` of effects")
+	asTyped := f.Bool("as-typed", false, asTypedUsage)
 	for _, name := range backup.Fields {
 		f.String(name, "", importUsage[name])
 	}
@@ -56,6 +65,9 @@ func runImport(ctx context.Context, args []string) error {
 	rows, err := rowsToImport(f, *file)
 	if err != nil {
 		return err
+	}
+	for i, row := range rows {
+		rows[i].Err = cmp.Or(row.Err, backup.CheckReceipt(string(row.Effect.GetReceipt()), *asTyped))
 	}
 	err = node.withOptions(ctx, func(o backup.Options) error {
 		return withProgress(func() error { return backup.Import(ctx, o, rows) }, func() string {

@@ -29,7 +29,7 @@ func runMCP(ctx context.Context, args []string) error {
 	file := f.String("config", "", "the JSON `FILE` that names the upstream server and maps its tools")
 	check := f.Bool("check", false, "check FILE against the upstream's tools, and exit; needs no cluster")
 	choresOnly := f.Bool("chores-only", false, "serve no agent, only the providers' checks and cancellations")
-	observeOnly := f.Bool("observe-only", false, "protect nothing: send every call as it is, and log what would have been refused")
+	observeOnly := f.Bool("observe-only", false, "protect nothing: send and record each new booking as it is, and refuse cancellations and amendments")
 	var addrs list
 	f.Var(&addrs, "addr", "some nodes' `HOST:PORT,...`; https:// before one means TLS (default $INTENTLEDGER_ADDR, or 127.0.0.1:7400)")
 	ca := f.String("ca", "", "`FILE` of the cluster's certificate authority; means TLS (default $INTENTLEDGER_CA)")

@@ -9,16 +9,21 @@ import (
 	"net/http"
 	_ "net/http/pprof" // Registers with the default mux, which only --pprof serves.
 	"os"
+	"runtime"
 	"time"
 
 	"intentledger/internal/server/frontend"
 	"intentledger/internal/server/host"
 	"intentledger/internal/server/memory"
+	"intentledger/internal/server/socket"
 )
 
 // A node that has not closed its data folder by then exits without, which loses nothing. With the
 // moment that its clients get first, it is gone within 3 s of SIGTERM.
 const stopTimeout = 2200 * time.Millisecond
+
+// With fewer open files than this, a node keeps half of them from its clients.
+const fewFiles = 10 << 10
 
 var errStopTimeout = errors.New("the data folder was not closed in time")
 
@@ -50,7 +55,10 @@ func runNode(ctx context.Context, args []string) error {
 	}
 	o.host.Log = log
 	governor := memory.Govern(ctx, o.memory, log)
-	o.host.MemoryShort, o.host.MemoryFull = governor.Short, governor.Full
+	o.host.MemoryShort, o.host.GrowthPerS = governor.Short, governor.GrowthPerS
+	if files := socket.MaxOpenFiles(); files < fewFiles {
+		log.Warn("the limit of open files is low, so few clients can connect; raise it with ulimit -n or LimitNOFILE", "limit", files, "wanted", fewFiles)
+	}
 	if o.certs != nil {
 		go o.certs.Watch(ctx, log)
 	}
@@ -77,6 +85,7 @@ func runNode(ctx context.Context, args []string) error {
 		return errors.Join(err, stopHost(h, log))
 	}
 	api := frontend.New(frontend.Config{Host: h, Certs: o.certs, Memory: o.memory.Limit, Log: log})
+	addSpareProcessor()
 	go func() { failed <- api.Serve(listener) }()
 	log.Info("listening", "name", o.host.Name, "clients", o.listen, "peers", o.host.PeerListen,
 		"tls_and_keys", o.certs != nil, "memory_mib", o.memory.Limit>>20)
@@ -132,3 +141,8 @@ func stopHost(h *host.Host, log *slog.Logger) error {
 	}
 	return err
 }
+
+// addSpareProcessor gives Go one more than there are cores. The log's lane keeps a processor while it waits for the
+// disk, which is nearly half of a busy node's time. It comes after all that is sized by the number of cores.
+// journal/spare-processor.md has the measurements.
+func addSpareProcessor() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) }

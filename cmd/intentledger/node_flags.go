@@ -49,7 +49,7 @@ func parseNode(args []string) (*nodeOptions, error) {
 	f.DurationVar(&o.host.ScrubEvery, "scrub-every", node.DefaultScrubEvery, "read all files once in this `TIME`, to find damage")
 	f.DurationVar(&o.host.EraseWithin, "erase-within", node.DefaultEraseWithin, "leave a tombstoned task's payloads in no file after this `TIME`")
 	f.BoolVar(&o.host.Restored, "restored", false, "the data folder was put back from a copy: hold its partitions until release-hold")
-	memoryLimit := f.String("memory", "", "keep the process within this `SIZE`, such as 768MiB or 4GiB (default: the container's or the machine's)")
+	memoryLimit := f.String("memory", "", "keep the process within this `SIZE`, such as 768MiB or 4GiB (default: four fifths of the container's, or else the machine's)")
 	f.IntVar(&o.host.Shards, "shards", 0, "serve requests on `N` loops (default: one for every two cores)")
 	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
 	f.StringVar(&o.pprof, "pprof", "", "serve Go's profiles at this loopback `HOST:PORT`")
@@ -85,10 +85,10 @@ func parseNode(args []string) (*nodeOptions, error) {
 	return &o, nil
 }
 
-// divideMemory sizes the heap and the caches. An empty limit is all that the process may have.
+// divideMemory sizes the heap and the caches. An empty limit is the default.
 func (o *nodeOptions) divideMemory(text string) error {
 	available := uint64(memory.Available())
-	limit := available
+	limit := uint64(memory.Default())
 	if text != "" {
 		var err error
 		if limit, err = humanize.ParseBytes(text); err != nil {

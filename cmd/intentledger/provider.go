@@ -24,8 +24,9 @@ const providerSetHelp = `Usage: intentledger provider set NAME [flags]
 
 Adds a provider, or changes the settings that are given and keeps the others. It needs an
 operator's key. The late-call bound is the longest that a call can take to show at the provider
-after its claim fell in doubt. One that is too short lets a late call book twice, so an SDK or a
-proxy cannot shorten it without naming the settings' version. This command can, and says so.
+after its claim fell in doubt. One that is too short lets a late call book twice. An SDK or a proxy
+cannot shorten it, clear --needs-token or set --keys-per-item without naming the settings' version.
+This command can. A change of those three is done once every partition has it.
 
 Examples:
   intentledger provider set hotels --late-call-bound 2m --max-checks 8
@@ -33,7 +34,7 @@ Examples:
 
 func runProviderSet(ctx context.Context, args []string) error {
 	f := newFlags("provider set", providerSetHelp)
-	node := addClientFlags(f, reviewTimeout)
+	node := addNamespacedFlags(f, reviewTimeout)
 	var edits []func(*v1.SetProviderRequest)
 	setting := func(name, usage string, parse func(string) (uint32, error), field func(*v1.SetProviderRequest) *uint32) {
 		f.Func(name, usage, func(text string) error {
@@ -86,7 +87,7 @@ func runProviderSet(ctx context.Context, args []string) error {
 		if err != nil {
 			return err
 		}
-		// It carries the version that was read, so it cannot shorten a bound that was set meanwhile.
+		// It carries the version that was read, so it cannot weaken what was set meanwhile.
 		settings := cmp.Or(before.CloneVT(), &v1.SetProviderRequest{Name: name})
 		for _, edit := range edits {
 			edit(settings)
@@ -151,7 +152,7 @@ Example:
 
 func runProviderList(ctx context.Context, args []string) error {
 	f := newFlags("provider list", providerListHelp)
-	node := addClientFlags(f, reviewTimeout)
+	node := addNamespacedFlags(f, reviewTimeout)
 	asJSON := f.Bool("json", false, "print JSON")
 	if err := f.parse(args); err != nil {
 		return err

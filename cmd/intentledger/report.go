@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/tools/apiclient"
+	"intentledger/internal/tools/backup"
 )
 
 const reportHelp = `Usage: intentledger report TOKEN --outcome OUTCOME [--receipt TEXT] [--amount N] [--json]
@@ -24,11 +25,12 @@ Examples:
 
 func runReport(ctx context.Context, args []string) error {
 	f := newFlags("report", reportHelp)
-	node := addClientFlags(f, reviewTimeout)
+	node := addNamespacedFlags(f, reviewTimeout)
 	outcome := f.String("outcome", "", "`OUTCOME`: confirmed, ended or undo-failed")
 	receipt := f.String("receipt", "", "with confirmed: a new receipt, as `TEXT`")
 	amount := f.Int64("amount", 0, "with confirmed: the actual amount in minor units, `N`")
 	task := f.String("task", "", "the `TASK`; needed only for a token that was imported, or that the first release granted")
+	asTyped := f.Bool("as-typed", false, asTypedUsage)
 	asJSON := f.Bool("json", false, "print JSON")
 	token, err := f.parseName(args, "token", "outcome")
 	if err != nil {
@@ -44,6 +46,9 @@ func runReport(ctx context.Context, args []string) error {
 		return f.mistake("--outcome must be confirmed, ended or undo-failed")
 	case stated != v1.Report_REPORT_CONFIRMED && (*receipt != "" || request.Amount != nil):
 		return f.mistake("--receipt and --amount go only with confirmed")
+	}
+	if err := backup.CheckReceipt(*receipt, *asTyped); err != nil {
+		return f.mistake("--%w", err)
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		reported, err := client.Ledger.Report(ctx, request)

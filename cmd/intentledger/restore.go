@@ -82,6 +82,6 @@ func runRestore(ctx context.Context, args []string) error {
 	}
 	fmt.Printf("%s cluster %s: %d nodes, %d partitions.\n",
 		either(restored.Resumed, "Finished restoring", "Restored"), restored.Routes.Cluster, len(restored.Routes.Members), len(restored.Routes.Routes))
-	fmt.Printf(afterRestore, backupTime, node.addr)
+	fmt.Printf(afterRestore, backupTime, node.addrs)
 	return nil
 }

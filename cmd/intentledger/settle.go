@@ -13,6 +13,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/tools/apiclient"
+	"intentledger/internal/tools/backup"
 )
 
 const settleHelp = `Usage: intentledger settle TASK TOKEN --outcome OUTCOME --note TEXT [--json]
@@ -21,15 +22,17 @@ States by hand what became of a claim, and needs an operator's key. The history 
 name and the note. It exits with 1 if the outcome does not change the claim.
 
   exists     The provider acted. For a claim that is IN_DOUBT, or VOID by mistake. It makes a
-             pending effect final.
+             pending effect final, gives an unknown --amount, and keeps an effect in use whose
+             cancellation was refused.
   barred     It did not act, and never will. For a claim that is IN_DOUBT. This frees the slot,
              so first make sure that the process which claimed can no longer make its call.
   ended      It acted, and the effect has since failed, lapsed or been cancelled there, for good.
              This frees the slot, and leaves whatever needs the effect unfounded.
-  cancelled  The effect is undone. For a claim that is CANCELLING, STRAY or DUPLICATE, or an
-             effect that is unfounded or disputed.
-  kept       The effect cannot be undone. For a claim that is CANCELLING or STRAY. It accepts an
-             effect that is unfounded or disputed as it is.
+  cancelled  The effect is undone. For a claim that is FOUND, CANCELLING, STRAY or DUPLICATE, or
+             that is listed with a loose end.
+  kept       The effect stays. It commits a FOUND claim, and says of a CANCELLING or STRAY one that it
+             cannot be undone. It accepts a loose end as it is. After a refused cancellation that
+             writes the effect off: needs ignore it.
 
 With exists, --correct replaces the receipt or amount of a FOUND or COMMITTED claim. It takes the
 receipt that is on record now, exactly, so that you cannot undo someone else's correction unawares.
@@ -40,17 +43,20 @@ Examples:
   intentledger settle trip-9 7KSH32G7V4TH57TC4R2R --outcome cancelled --amount 2500 --note 'refunded, less a fee'
   intentledger settle trip-9 7KSH32G7V4TH57TC4R2R --outcome exists --correct H-1234 --receipt H-1243 --note 'a typo'`
 
+const asTypedUsage = "store a receipt such as 482913 as it is typed, which the Python and TypeScript SDKs read as a number"
+
 var handOutcomes = []string{"EXISTS", "BARRED", "ENDED", "CANCELLED", "KEPT"}
 
 func runSettle(ctx context.Context, args []string) error {
 	f := newFlags("settle", settleHelp)
-	node := addClientFlags(f, reviewTimeout)
+	node := addNamespacedFlags(f, reviewTimeout)
 	finding := &v1.Finding{Manual: true}
 	outcome := f.String("outcome", "", "`OUTCOME`: exists, barred, ended, cancelled or kept")
 	f.StringVar(&finding.Note, "note", "", "`TEXT` for the history: how you know")
 	receipt := f.String("receipt", "", "the provider's receipt, as `TEXT`")
 	amount := f.Int64("amount", 0, "in minor units, `N`: the actual amount if it exists, or the fee if it is cancelled")
 	wrongReceipt := f.String("correct", "", "the receipt on record, as `TEXT`, which --receipt and --amount replace")
+	asTyped := f.Bool("as-typed", false, asTypedUsage)
 	asJSON := f.Bool("json", false, "print JSON")
 	operands, err := f.parseOperands(args, "outcome", "note")
 	if err != nil {
@@ -62,6 +68,9 @@ func runSettle(ctx context.Context, args []string) error {
 	stated := strings.ToUpper(*outcome)
 	if !slices.Contains(handOutcomes, stated) {
 		return f.mistake("--outcome must be exists, barred, ended, cancelled or kept")
+	}
+	if err := backup.CheckReceipt(*receipt, *asTyped); err != nil {
+		return f.mistake("--%w", err)
 	}
 	finding.Task, finding.Token, finding.Receipt = operands[0], operands[1], []byte(*receipt)
 	finding.Outcome = v1.Outcome(v1.Outcome_value["OUTCOME_"+stated])
@@ -99,7 +108,7 @@ func runSettle(ctx context.Context, args []string) error {
 			return printJSON(c)
 		}
 		_, err = fmt.Printf("%s is %s.%s\n", c.Token, stateWords(c),
-			either(c.State == v1.ClaimState_CLAIM_STATE_FOUND, " A retry of its step, or closing its task, keeps or cancels it.", ""))
+			either(c.State == v1.ClaimState_CLAIM_STATE_FOUND, " Retry its step, or settle it as kept or cancelled.", ""))
 		return err
 	})
 }

@@ -5,12 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -18,16 +17,18 @@ const taskStandingHelp = `Usage: intentledger task standing TASK [--json]
 
 Lists the effects that are in force, as they are now, with their totals by kind in minor units.
 Use this to add up money: a task's log of effects counts an amended or cancelled one as well.
+Amounts of different budgets are shown apart, since they may be in different currencies. So are
+pending ones. The effects that were cancelled or have ended follow, with the fees that providers kept.
 
 It prints as it reads, 500 effects at a time, and exits with 1 if the task changed in between.
-With --json there is one object for each such page.
+With --json there is one object for each such page, and nothing else.
 
 Example:
   intentledger task standing trip-9`
 
 func runTaskStanding(ctx context.Context, args []string) error {
 	f := newFlags("task standing", taskStandingHelp)
-	node := addClientFlags(f, 10*time.Minute)
+	node := addNamespacedFlags(f, 10*time.Minute)
 	asJSON := f.Bool("json", false, "print JSON")
 	name, err := f.parseName(args, "task")
 	if err != nil {
@@ -43,7 +44,8 @@ func runTaskStanding(ctx context.Context, args []string) error {
 }
 
 func listStanding(ctx context.Context, client *apiclient.Client, task string, asJSON bool) error {
-	totals, changed := map[string]int64{}, false
+	var totals standingTotals
+	changed := false
 	var last *v1.GetStandingResponse
 	for last == nil || last.NextSeq != 0 {
 		page, err := client.Ledger.GetStanding(ctx, &v1.GetStandingRequest{Task: task, AfterSeq: last.GetNextSeq()})
@@ -54,19 +56,18 @@ func listStanding(ctx context.Context, client *apiclient.Client, task string, as
 		if err != nil {
 			return err
 		}
-		for kind, total := range page.Totals {
-			totals[kind] += total
-		}
+		totals.add(page.Effects)
 		changed = changed || last != nil && last.Version != page.Version
 		last = page
 	}
 	if changed {
 		return errors.New("the task changed while it was read, so this list shows no one moment; ask again")
 	}
-	if !asJSON {
-		fmt.Println(totalWords(totals, last.Uncommitted))
+	if asJSON {
+		return nil
 	}
-	return nil
+	fmt.Println(totals.words(last.Uncommitted))
+	return printCancelled(ctx, client, task)
 }
 
 func printStanding(page *v1.GetStandingResponse, asJSON bool) error {
@@ -90,18 +91,55 @@ func summarizeStanding(w io.Writer, first *v1.GetStandingResponse) {
 	case first.NextSeq != 0:
 		fmt.Fprintln(w, "\nFor what stands, and its totals, see intentledger task standing.")
 	default:
-		fmt.Fprintln(w, "\n"+totalWords(first.Totals, first.Uncommitted))
+		var totals standingTotals
+		totals.add(first.Effects)
+		fmt.Fprintln(w, "\n"+totals.words(first.Uncommitted))
 	}
 }
 
-func totalWords(totals map[string]int64, uncommitted uint64) string {
-	var parts []string
-	for _, kind := range slices.Sorted(maps.Keys(totals)) {
-		parts = append(parts, fmt.Sprint(plain(kind), " ", totals[kind]))
+// standingTotals keeps the effects whose result is still to come apart from the final ones.
+type standingTotals struct{ final, pending []*v1.Total }
+
+func (t *standingTotals) add(effects []*v1.StandingEffect) {
+	for _, e := range effects {
+		c := e.Claim
+		total := &v1.Total{Kind: c.Intent.GetKind(), Budget: c.Budget, Amount: c.Amount}
+		if c.AmountUnknown {
+			total.Amount, total.Unknown = 0, 1
+		}
+		if c.Pending {
+			t.pending = ledger.AddTotal(t.pending, total)
+		} else {
+			t.final = ledger.AddTotal(t.final, total)
+		}
 	}
-	text := either(parts == nil, "Nothing stands.", "What stands, in total: "+strings.Join(parts, ", ")+".")
+}
+
+func (t *standingTotals) words(uncommitted uint64) string {
+	text := "What stands, in total: " + totalWords(t.final) + "."
+	if t.final == nil {
+		text = either(t.pending == nil, "Nothing stands.", "Nothing is final.")
+	}
+	if t.pending != nil {
+		text += " Pending, and not spent yet: " + totalWords(t.pending) + "."
+	}
 	if uncommitted > 0 {
 		text += fmt.Sprintf(" Claims that are not committed, and may have acted too: %d.", uncommitted)
 	}
 	return text
+}
+
+func totalWords(totals []*v1.Total) string {
+	var parts []string
+	for i, total := range totals {
+		part := fmt.Sprint(plain(total.Kind), " ", total.Amount)
+		if i > 0 && totals[i-1].Kind == total.Kind || i+1 < len(totals) && totals[i+1].Kind == total.Kind {
+			part += either(total.Budget == "", " in no budget", " in budget "+plain(total.Budget))
+		}
+		if total.Unknown > 0 {
+			part += fmt.Sprintf(" (and %d of unknown amount)", total.Unknown)
+		}
+		parts = append(parts, part)
+	}
+	return strings.Join(parts, ", ")
 }

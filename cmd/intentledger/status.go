@@ -115,12 +115,31 @@ func describeStatus(w io.Writer, status *v1.StatusResponse) {
 		fmt.Fprintf(w, "%s\t%q\t%d\t%d\t%d\n", p.Namespace, p.Name, p.Queued, p.BatchesOut, p.Limit)
 	}
 
+	if name := awaitingWord(status, names); name != "" {
+		notes = append(notes, fmt.Sprintf("Start the nodes that are down. If one is gone for good, see: intentledger vouch %s", name))
+	}
 	for _, warning := range status.Warnings {
 		notes = append(notes, "Warning: "+warning)
 	}
 	if len(notes) > 0 {
 		fmt.Fprintf(w, "\n%s\n", strings.Join(notes, "\n"))
 	}
+}
+
+// awaitingWord names a node whose replica keeps a partition from serving until it hears from a peer
+// that is down. It returns "" if there is none.
+func awaitingWord(status *v1.StatusResponse, names map[uint64]string) string {
+	if !slices.ContainsFunc(status.Nodes, func(n *v1.NodeStatus) bool { return !n.Up }) {
+		return ""
+	}
+	for _, p := range status.Partitions {
+		for _, r := range p.Replicas {
+			if !p.Serving && strings.HasPrefix(r.WaitsFor, "word from") {
+				return names[r.Node]
+			}
+		}
+	}
+	return ""
 }
 
 func describeService(p *v1.PartitionStatus) string {

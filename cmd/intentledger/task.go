@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/advice"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/tools/apiclient"
 )
@@ -21,6 +22,7 @@ const reviewTimeout = 15 * time.Second
 
 func runTask(ctx context.Context, args []string) error {
 	return dispatch(ctx, "intentledger task", []command{
+		{"list", "find tasks by a part of their names", runTaskList},
 		{"show", "show a task's budgets, open claims and effects", runTaskShow},
 		{"standing", "list the effects in force, with their totals", runTaskStanding},
 		{"history", "list all that happened in a task", runTaskHistory},
@@ -54,7 +56,7 @@ func describeKnownTask(ctx context.Context, client *apiclient.Client, name strin
 
 func runTaskShow(ctx context.Context, args []string) error {
 	f := newFlags("task show", taskShowHelp)
-	node := addClientFlags(f, reviewTimeout)
+	node := addNamespacedFlags(f, reviewTimeout)
 	asJSON := f.Bool("json", false, "print JSON")
 	name, err := f.parseName(args, "task")
 	if err != nil {
@@ -121,18 +123,28 @@ func describeTask(w io.Writer, name string, about *v1.DescribeTaskResponse, task
 const claimColumns = "STATE\tATTEMPT\tINTENT\tPROVIDER\tAMOUNT"
 
 func claimCells(c *v1.Claim) string {
-	return fmt.Sprintf("%s\t%s/%d\t%s\t%s\t%d", stateWords(c), plain(c.Step), c.Epoch, intentWords(c.Intent), plain(c.Provider), c.Amount)
+	return fmt.Sprintf("%s\t%s/%d\t%s\t%s\t%s", stateWords(c), plain(c.Step), c.Epoch, intentWords(c.Intent), plain(c.Provider), amountWords(c))
 }
+
+func amountWords(c *v1.Claim) string { return either(c.AmountUnknown, "unknown", fmt.Sprint(c.Amount)) }
 
 // stateWords is a claim's state, and in brackets what else is known of it.
 func stateWords(c *v1.Claim) string {
 	var marks []string
-	for mark, set := range map[string]bool{"pending": c.Pending, "unfounded": c.Unfounded, "ended": c.Ended, "disputed": c.Disputed} {
+	for mark, set := range map[string]bool{
+		"pending": c.Pending, "unfounded": c.Unfounded, "ended": c.Ended, "amount unknown": c.AmountUnknown, "written off": c.WrittenOff,
+	} {
 		if set {
 			marks = append(marks, mark)
 		}
 	}
+	for _, end := range c.LooseEnds {
+		if c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE { // That state says as much.
+			marks = append(marks, strings.ToLower(strings.ReplaceAll(word(end, "LOOSE_END_"), "_", " ")))
+		}
+	}
 	slices.Sort(marks)
+	marks = slices.Compact(marks)
 	return word(c.State, "CLAIM_STATE_") + either(marks == nil, "", " ("+strings.Join(marks, ", ")+")")
 }
 
@@ -142,7 +154,8 @@ func intentWords(in *v1.Intent) string {
 		text += " for " + in.Subject
 	}
 	if span := in.GetSpan(); span != nil {
-		text += fmt.Sprintf(" [%d, %d)", span.From, span.To)
+		from, to := advice.SpanEnds(span.From, span.To)
+		text += " from " + from + " to " + to
 	}
 	return plain(text)
 }
@@ -159,7 +172,7 @@ Examples:
 
 func runTaskHistory(ctx context.Context, args []string) error {
 	f := newFlags("task history", taskHistoryHelp)
-	node := addClientFlags(f, 10*time.Minute)
+	node := addNamespacedFlags(f, 10*time.Minute)
 	asJSON := f.Bool("json", false, "print JSON, one event on each line")
 	newestFirst := f.Bool("newest-first", false, "start at the end")
 	limit := f.Uint64("limit", 0, "stop after `N` events (default: all)")

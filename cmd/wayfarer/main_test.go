@@ -87,6 +87,23 @@ func TestWholeWorkersDie(t *testing.T) {
 	}
 }
 
+func TestWorkersThatDieAlsoServeChores(t *testing.T) {
+	t.Parallel()
+	text, err := os.ReadFile("testdata/fleet.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "chores.json")
+	if err := os.WriteFile(path, bytes.Replace(text, []byte("{"), []byte(`{"chore_workers": 5,`), 1), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	o := run(t, path, "--tls")
+	o.mustBeClean(t)
+	if killed := o.Events[0]; killed.Workers == 0 || killed.ChecksPerClaim == 0 {
+		t.Error(o.output)
+	}
+}
+
 func TestDemo(t *testing.T) {
 	t.Parallel()
 	output, exit := command(t, "demo")

@@ -56,10 +56,7 @@ func runCommand(ctx context.Context, args []string) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	if os.Getenv("GOGC") == "" {
-		go spaceCollections(ctx)
-	}
-
+	o.OwnsCollector = os.Getenv("GOGC") == ""
 	o.Progress = os.Stderr
 	r, err := wayfarer.Run(ctx, w, o.Config)
 	if err != nil {

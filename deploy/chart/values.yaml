@@ -11,7 +11,7 @@ nodes: 3
 # With false they only keep to different machines. A node's rack is recorded when it joins, for good.
 zones: true
 
-# For each node. It sizes its loops and its caches by these.
+# For each node. It sizes its loops and its caches by these, and leaves a fifth of the memory free for peaks.
 cpus: 2
 memory: 2Gi
 

@@ -1,11 +1,11 @@
-"""Flight, hotel and payment, through a crash and a change of hotel. docs/trips.md explains it."""
+"""Flight, hotel and payment, through a crash and two changes of hotel. docs/trips.md explains it."""
 
 import uuid
 from contextlib import suppress
 
 import intentledger as il
 
-PRICES = {"TP 101": 200, "Harbour": 300, "Station": 450}
+PRICES = {"TP 101": 200, "Harbour": 300, "Quay": 350, "Station": 450}
 books = {}  # Stands in for the airline, the hotels and the bank: what each has sold, by our reference.
 
 
@@ -15,7 +15,8 @@ def sell(reference, what, price):
 
 
 def cancel(record):
-    books.pop(record.token, None)
+    for part in [*record.amended, record]:
+        books.pop(part.token, None)
     return il.Finding("cancelled")
 
 
@@ -28,20 +29,21 @@ ledger.serve(agency)
 FLIGHT, ROOM, PAYMENT = il.Intent("flight"), il.Intent("lodging"), il.Intent("payment")
 
 
-@il.protect(provider=agency, intent=FLIGHT, amount=lambda number: PRICES[number])
+@il.protect(provider=agency, intent=FLIGHT, budget="usd", amount=lambda number: PRICES[number])
 def book_flight(grant, number):
-    return sell(grant.token, number, PRICES[number])
+    return sell(grant.token, number, grant.amount)
 
 
-@il.protect(provider=agency, intent=ROOM, amount=lambda hotel: PRICES[hotel], if_differs="swap")
+@il.protect(provider=agency, intent=ROOM, budget="usd", amount=lambda hotel: PRICES[hotel], if_differs="keep_or_swap")
 def book_hotel(grant, hotel):
-    return sell(grant.token, hotel, PRICES[hotel])
+    return sell(grant.token, hotel, grant.amount)
 
 
-@il.protect(provider=agency, intent=PAYMENT, needs=[FLIGHT, ROOM], if_differs="replace")
+@il.protect(
+    provider=agency, intent=PAYMENT, needs=[FLIGHT, ROOM], amount=lambda needs: il.total(needs), if_differs="replace"
+)
 def pay(grant):
-    grant.charged = sum(booking.amount for booking in grant.needs)
-    return sell(grant.token, "card", grant.charged)
+    return sell(grant.token, "card", grant.amount)
 
 
 def arrange(hotel, crash=False):
@@ -57,11 +59,23 @@ def show(title):
 
 
 trip = f"trip-{uuid.uuid4()}"  # Normally the business's own name for it.
+ledger.set_task(trip, budgets={"usd": 2000})
 with suppress(ConnectionError):
     ledger.run(trip, "book", lambda _: arrange("Harbour", crash=True))
 show("After the crash: ")
-ledger.run(trip, "book", lambda _: arrange("Harbour"))
+ledger.run(trip, "book", lambda _: arrange("Quay"))  # The retry's model chooses another hotel.
 show("After the retry: ")
 ledger.run(trip, "change-1", lambda _: arrange("Station"))
 show("After the change:")
 print(ledger.standing(trip).totals)
+
+try:
+    ledger.run(trip, "book", lambda _: arrange("Harbour"))
+except il.Undone as refusal:
+    print("Overtaken by", *refusal.changed_by)
+
+ledger.run(trip, "change-2", lambda _: book_hotel("Quay"), leave_unfounded=True)
+print([(claim.intent.kind, claim.loose_ends) for claim in ledger.get_task(trip).open])
+ledger.run(trip, "change-2/pay", lambda _: pay())
+show("After the payment agent:")
+print(ledger.get_task(trip).open)

@@ -4,7 +4,7 @@
   expires. A replay has the header Idempotent-Replayed, and shows its object as it first was.
 - Other arguments under a key are a 400, and a concurrent duplicate a 409. Those two are not stored.
 - A 429, a 401 and a validation error come before the key is looked at, and are not stored either.
-- `confirm` needs a list of payment method types or a return URL.
+- `confirm` needs `allowed_payment_method_types` or a return URL. `payment_method_types` is a 400.
 - A payment may be `processing`, and end either way. Search lags. Lists come in pages, newest first.
 - A refund with no amount is for what is left, and pending refunds count as gone.
 """
@@ -36,7 +36,9 @@ def _error(status: int, code: str = "", kind: str = "invalid_request_error") -> 
 def _invalid(params: Params) -> Answer | None:
     if int(params["amount"]) < 50:
         return _error(400, "amount_too_small")
-    if params.get("confirm") == "true" and not params.keys() & {"payment_method_types[0]", "return_url"}:
+    if "payment_method_types[0]" in params:
+        return _error(400, "payment_method_types_no_longer_supported")
+    if params.get("confirm") == "true" and not params.keys() & {"allowed_payment_method_types[0]", "return_url"}:
         return _error(400)
     return None
 

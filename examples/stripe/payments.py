@@ -44,7 +44,7 @@ class Payments:
         acted, if a library or a proxy sent twice. They leave the claim in doubt, and the check asks again.
         """
         params: Any = {
-            "payment_method_types": ["card"],  # Without a list, confirming needs a return URL.
+            "allowed_payment_method_types": ["card"],  # Without a list, confirming needs a return URL.
             **request,
             "confirm": True,
             "error_on_requires_action": True,
@@ -87,8 +87,16 @@ class Payments:
                 return Finding("barred")
 
     def _refund(self, claim: Claim) -> Finding:
+        """Gives back all that is left of the charge, and of any payments that amendments added to it."""
+        parts = [*claim.amended, claim]
+        # A person who settles a claim may type the bare id.
+        ids = {part.receipt if isinstance(part.receipt, str) else part.receipt["id"] for part in parts}
+        payments = sorted(name for name in ids if not name.startswith("re_"))  # A part that was a refund stays.
         try:
-            return self._refund_the_rest(claim)
+            for payment in payments:
+                if (finding := self._refund_the_rest(claim.token, payment)).outcome != "cancelled":
+                    return finding
+            return Finding("cancelled" if payments else "unknown")
         except stripe.RateLimitError:
             return Finding("throttled")
         except stripe.InvalidRequestError as e:
@@ -97,23 +105,25 @@ class Payments:
             # Someone else's refund may be pending, and the next look will show how it ends.
             return Finding("kept" if e.code == "charge_disputed" else "unknown")
 
-    def _refund_the_rest(self, claim: Claim) -> Finding:
-        """Looks first, since part may have been refunded by hand, and a pending refund may yet fail."""
-        # A person who settles a claim may type the bare id.
-        payment = claim.receipt if isinstance(claim.receipt, str) else claim.receipt["id"]
+    def _refund_the_rest(self, token: str, payment: str) -> Finding:
+        """Looks first, since part may have been refunded before, and a pending refund may yet fail.
+
+        What was paid comes from Stripe. The claim's amount is what is left after amendments, or may be unknown.
+        """
+        paid = self._api.payment_intents.retrieve(payment).amount
         refunds = list(self._api.refunds.list({"payment_intent": payment, "limit": 100}).auto_paging_iter())
         returned = sum(r.amount for r in refunds if r.status == "succeeded")
-        if returned >= claim.amount:
+        if returned >= paid:
             return Finding("cancelled")
         if any(r.status in ("pending", "requires_action") for r in refunds):
             return Finding("unknown")
         # With no amount Stripe refunds what is left, so this can never return too much.
-        key = f"{claim.token}-refund-{returned}"
+        key = f"{token}-refund-{payment}-{returned}"
         refund = self._api.refunds.create({"payment_intent": payment}, {"idempotency_key": key})
         status = next((r.status for r in refunds if r.id == refund.id), refund.status)  # A replay's is stale.
         if status in ("failed", "canceled"):
             return Finding("kept")
-        return Finding("cancelled" if status == "succeeded" and returned + refund.amount >= claim.amount else "unknown")
+        return Finding("cancelled" if status == "succeeded" and returned + refund.amount >= paid else "unknown")
 
 
 @contextmanager

@@ -3,7 +3,7 @@
 from datetime import timedelta
 
 from temporalio import workflow
-from temporalio.exceptions import ActivityError
+from temporalio.exceptions import ActivityError, ApplicationError
 
 with workflow.unsafe.imports_passed_through():
     from intentledger.temporal import is_pause
@@ -24,6 +24,9 @@ class ApprovedTrip:
                 )
                 return
             except ActivityError as error:
+                if isinstance(error.cause, ApplicationError) and error.cause.type == "Stale":
+                    self.approved = False  # The trip changed while the person thought, so they are asked again.
+                    continue
                 if not is_pause(error):
                     raise
             self.waiting = True

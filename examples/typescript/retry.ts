@@ -58,7 +58,7 @@ async function agent({ hotelsURL, trip, choice, protect, crash }: Job): Promise<
   const bookHotel = ledger.protect({
     intent: ({ checkIn, checkOut }: Stay) => ({ kind: "lodging", span: nights(checkIn, checkOut) }),
     provider: ({ hotel }) => hotel,
-    ifDiffers: "keep",
+    ifDiffers: "keep_or_swap",
     call: book,
   });
   await ledger.run({ task: trip, step: "hotel", leaseMs: 2_000 }, () => bookHotel(stay));

@@ -9,5 +9,3 @@ clean: true
 plugins:
   - local: protoc-gen-py
     out: sdk/python/src/intentledger/_gen
-  - local: protoc-gen-connectrpc
-    out: sdk/python/src/intentledger/_gen

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -252,6 +253,7 @@ func TestVouchAsksFirst(t *testing.T) {
 	s.want(1, "no member", "vouch n9 --addr %s", k.addr)
 	s.want(1, "nothing was changed", "vouch n1 --addr %s", k.addr)
 	s.want(1, "Waiting: partition 1 on n1", "status --addr %s", k.addr)
+	s.awaitStatus(k.addr, 1, "see: intentledger vouch n1")
 	s.want(0, "Vouched for n1", "vouch n1 --addr %s --accept-data-loss", k.addr)
 	// It may have lost effects, so it grants nothing until a person has said so a second time.
 	s.awaitStatus(k.addr, 1, "is HELD")
@@ -268,4 +270,17 @@ func TestTheAddressComesFromTheEnvironment(t *testing.T) {
 	s.env = []string{"INTENTLEDGER_ADDR= " + addr + ", " + closed}
 	s.want(0, addr, "status")
 	s.want(1, closed, "status --addr %s", closed)
+}
+
+func TestACommandPassesOverNodesThatDoNotAnswer(t *testing.T) {
+	s, addr := newShell(t), clustertest.Start(t, 1).Addrs()[0]
+	closed := fmt.Sprint("127.0.0.1:", clustertest.FreePorts(t, 1))
+	frozen, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer frozen.Close()
+	s.env = []string{fmt.Sprintf("INTENTLEDGER_ADDR=%s,%s,%s", closed, frozen.Addr(), addr)}
+	s.want(0, addr, "status")
+	s.want(2, "names no node", "status --addr ,")
 }

@@ -108,6 +108,12 @@ func rolesAreEnforced(t *testing.T, c *localcluster.Cluster) {
 	agent.call("Ledger/Settle", byHand, token).fails("permission_denied", "operator role")
 	reader.ok("Ledger/GetTask", `{"task":"doubt"}`).has("open.0.state", "CLAIM_STATE_IN_DOUBT")
 	operator.ok("Ledger/Settle", byHand, token).has("claims.0.state", "CLAIM_STATE_VOID")
+
+	const outside = `{"task":"outside","provider":"hotels","intent":{"kind":"lodging"}%s}`
+	reader.call("Review/Import", outside, `,"observed":true`).fails("permission_denied", "agent role")
+	agent.call("Review/Import", outside, ``).fails("permission_denied", "operator role")
+	agent.call("Review/Import", outside, `,"observed":true,"follows":{"token":"`+token+`","how":"SUCCESSION_AMEND"}`).fails("permission_denied", "operator role")
+	agent.ok("Review/Import", outside, `,"observed":true`).has("imported", "true")
 }
 
 func namespacesAreApart(t *testing.T, c *localcluster.Cluster) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -190,4 +191,48 @@ func TestABackupRefusesAFolderThatIsNotItsOwn(t *testing.T) {
 	if files, _ := filesOf(t, documents); len(files) != 1 {
 		t.Fatalf("the folder now holds %v", files)
 	}
+}
+
+func TestABackupDropsThePayloadsOfErasedTasks(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1, Partitions: 2}), t.TempDir()
+	payloadOf := func(task string) []byte { return []byte("the passport of " + task) }
+	holds := func(task string) bool {
+		paths, err := filepath.Glob(filepath.Join(dir, "*"))
+		must(t, err)
+		return slices.ContainsFunc(paths, func(path string) bool {
+			data, _ := os.ReadFile(path) // A merge may have removed it.
+			return bytes.Contains(data, payloadOf(task))
+		})
+	}
+	book := func(task string) booking {
+		booked, err := old.book(t.Context(), task, "stay", payloadOf(task))
+		must(t, err)
+		return booked
+	}
+	kept := book("kept")
+	book("first")
+	old.backUp(dir)
+	if !holds("first") {
+		t.Fatal("the search does not find a payload that was backed up")
+	}
+	old.shrink("first")
+	old.backUp(dir)
+	if holds("first") {
+		t.Error("a single run leaves the payload")
+	}
+
+	follower := old.start("backup", "--to", dir, "--follow")
+	book("second")
+	until(t, "the follower has the payload", func() bool { return holds("second") })
+	old.shrink("second")
+	until(t, "the follower has dropped the payload", func() bool { return !holds("second") })
+	follower.kill()
+	if holds("second") {
+		t.Error("the payload had only moved to another file")
+	}
+
+	restored := restore(t, dir, oneNode, "--replicas", "1")
+	restored.wantBookings([]booking{kept})
+	restored.wantSame(old, []string{"kept", "first", "second"})
 }

@@ -279,15 +279,13 @@ func (s *site) wantBookings(bookings []booking) {
 // record is all that can be read of a task.
 func (s *site) record(task string) []proto.Message {
 	s.t.Helper()
-	described, err := s.api.Review.DescribeTask(s.t.Context(), &v1.DescribeTaskRequest{Task: task})
-	must(s.t, err)
+	described := read(s.t, s.api.Review.DescribeTask, &v1.DescribeTaskRequest{Task: task})
 	if !described.Known {
 		s.t.Fatalf("%q is unknown", task)
 	}
 	record := []proto.Message{described}
 	for request := (&v1.GetHistoryRequest{Task: task}); described.Closure.GetShrunkAtMs() == 0; {
-		page, err := s.api.Review.GetHistory(s.t.Context(), request)
-		must(s.t, err)
+		page := read(s.t, s.api.Review.GetHistory, request)
 		for _, event := range page.Events {
 			record = append(record, event)
 		}
@@ -297,6 +295,18 @@ func (s *site) record(task string) []proto.Message {
 		request.Cursor = page.NextCursor
 	}
 	return record
+}
+
+// read asks again while the node is unavailable, as a client must: a stall of the machine can cost a leader its place.
+func read[Request, Response any](t *testing.T, method func(context.Context, Request) (Response, error), request Request) (response Response) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	must(t, apiclient.Retry(ctx, func() (err error) {
+		response, err = method(ctx, request)
+		return err
+	}))
+	return response
 }
 
 // wantSame compares tasks that have no live attempt, event by event.

@@ -227,12 +227,15 @@ func (s *scenario) facts() fields {
 	if err != nil {
 		return fields{"error": err}
 	}
-	var open []any
+	var open, loose []any
 	for _, c := range task.Open {
 		open = append(open, strings.ToLower(strings.TrimPrefix(c.State.String(), "CLAIM_STATE_")))
+		for _, end := range c.LooseEnds {
+			loose = append(loose, strings.ToLower(strings.TrimPrefix(end.String(), "LOOSE_END_")))
+		}
 	}
 	facts := s.world.facts()
-	facts["open"] = open
+	facts["open"], facts["loose"] = open, loose
 	return facts
 }
 

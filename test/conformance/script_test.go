@@ -44,6 +44,9 @@ func (f fields) mismatch(want fields) string {
 		if count, isMinimum := strings.CutSuffix(key, "_at_least"); isMinimum {
 			matches = f.number(count) >= want.number(key)
 		}
+		if whole, isPart := strings.CutSuffix(key, "_has"); isPart {
+			matches = strings.Contains(f.text(whole), want.text(key))
+		}
 		if !matches {
 			return fmt.Sprintf("got %v, want %s=%s", f, key, want.text(key))
 		}

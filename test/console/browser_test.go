@@ -14,8 +14,12 @@ import (
 
 // TestInABrowser gives each script a cluster of its own, as harness.js expects it.
 func TestInABrowser(t *testing.T) {
-	for script, secure := range map[string]bool{"review.test.js": false, "trips.test.js": false, "cluster.test.js": false, "keys.test.js": true} {
+	for script, secure := range map[string]bool{
+		"review.test.js": false, "trips.test.js": false, "honest.test.js": false, "cluster.test.js": false, "keys.test.js": true,
+		"jobs.test.js": false, "sheet.test.js": false,
+	} {
 		t.Run(script, func(t *testing.T) {
+			t.Parallel()
 			c := clustertest.StartWith(t, localcluster.Options{Secure: secure})
 			var pids []int
 			for _, n := range c.Nodes {

@@ -82,7 +82,7 @@ test("partitions that cannot answer are named, and the queue is not called empty
   await sees(page, "0 claims waiting in the partitions that answered");
   assert.equal(await page.getByText("Nothing waits").count(), 0);
   await shoot(page, "unreached");
-  await page.getByLabel("Open a task by name").fill("trip-1");
+  await page.getByLabel("Find a task").fill("trip-1");
   await page.keyboard.press("Enter");
   await sees(page, "no majority of partition");
 

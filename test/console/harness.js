@@ -43,7 +43,7 @@ export async function open(t, hash, options) {
   return page;
 }
 
-/** Waits until the page shows a text. @param {Page} page @param {string | RegExp} text */
+/** Waits until the page shows a text. @param {Page | import("playwright-core").Locator} page @param {string | RegExp} text */
 export const sees = (page, text) => page.getByText(text).first().waitFor();
 
 /** @param {Page} page @param {string} title */

@@ -60,12 +60,30 @@ test("another namespace sees nothing", async (t) => {
   assert.equal(await page.getByText("hotels").count(), 0);
 });
 
-test("an operator of * is told that claims may wait in other namespaces", async (t) => {
+test("an operator of * counts, searches and settles in every namespace", async (t) => {
+  const { token } = await new Caller(await newKey("payer", "ROLE_OPERATOR", "billing")).park("invoice-1", "cards");
   const page = await open(t, "");
   await signIn(page, root.key);
-  await sees(page, "Claims may wait in billing, travel.");
+  await sees(page, "1 IN_DOUBT at hotels");
   assert.equal(await page.getByText("Nothing waits").count(), 0);
   await shoot(page, "all-namespaces");
+  await page.getByLabel("Find a task").fill(token);
+  await page.keyboard.press("Enter");
+  await page.getByRole("heading", { name: "Task invoice-1" }).waitFor();
+  assert.equal(await page.getByLabel("Namespace").inputValue(), "billing");
+  await page.getByRole("button", { name: "Settle…" }).click();
+  await page.getByLabel("It did not happen").check();
+  await page.getByLabel("Note").fill("no such charge");
+  await page.getByRole("button", { name: "Settle as BARRED" }).click();
+  await sees(page, "is now VOID");
+  await page.getByRole("link", { name: "Review queue" }).click();
+  await sees(page, "No claim of billing waits");
+  await page.getByLabel("Find a task").fill("trip");
+  await page.keyboard.press("Enter");
+  await page.getByRole("row", { name: "trip-1 travel" }).waitFor();
+  await page.getByLabel("Namespace").selectOption("travel");
+  await sees(page, "1 claim waiting in travel");
+  await page.getByRole("link", { name: "trip-1" }).waitFor();
 });
 
 test("an operator settles under the key's name", async (t) => {
@@ -75,6 +93,7 @@ test("an operator settles under the key's name", async (t) => {
   await shoot(page, "queue-dark");
   await page.getByRole("button", { name: "Settle…" }).click();
   await page.getByLabel("It happened").check();
+  await page.getByLabel("The tool returns nothing").check();
   await page.getByLabel("Note").fill("the front desk confirms it");
   await shoot(page, "settle-dark");
   await page.getByRole("button", { name: "Settle as EXISTS" }).click();

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"regexp"
@@ -206,10 +207,14 @@ func TestMetricsAndListsFollowAPendingAndAnUnfoundedEffect(t *testing.T) {
 	c, ctx := watched{clustertest.Start(t, 3), t}, t.Context()
 	api := must(apiclient.New(c.Nodes[0].Addr, c.Credentials))
 	defer api.Close()
-	listed := func(pending bool, want v1.Wait) {
+	listed := func(pending bool, want map[string]v1.Wait) {
 		t.Helper()
-		if claims := must(api.Review.ListWaiting(ctx, &v1.ListWaitingRequest{Pending: pending})).Claims; len(claims) != 1 || claims[0].Wait != want {
-			t.Errorf("listed are %v, want one with %v", claims, want)
+		got := map[string]v1.Wait{}
+		for _, waiting := range must(api.Review.ListWaiting(ctx, &v1.ListWaitingRequest{Pending: pending})).Claims {
+			got[waiting.Claim.Token] = waiting.Wait
+		}
+		if !maps.Equal(got, want) {
+			t.Errorf("listed are %v, want %v", got, want)
 		}
 	}
 	hotel, a := claim(t, api, "trip", "p", 600_000), &v1.Attempt{Task: "trip", Step: "s", Epoch: 1}
@@ -218,15 +223,19 @@ func TestMetricsAndListsFollowAPendingAndAnUnfoundedEffect(t *testing.T) {
 	charge := must(api.Ledger.Claim(ctx, request)).Claim.Token
 	must(api.Ledger.Commit(ctx, &v1.CommitRequest{Attempt: a, Token: charge, Pending: true, Finish: true}))
 	c.stays(map[string]float64{"effects_pending": 1, "effects_unfounded": 0, "provider_claims_waiting": 0})
-	listed(true, v1.Wait_WAIT_PENDING)
+	listed(true, map[string]v1.Wait{charge: v1.Wait_WAIT_PENDING})
 
 	must(api.Ledger.Report(ctx, &v1.ReportRequest{Token: charge, Outcome: v1.Report_REPORT_CONFIRMED}))
 	must(api.Ledger.Report(ctx, &v1.ReportRequest{Token: hotel, Outcome: v1.Report_REPORT_ENDED}))
-	c.stays(map[string]float64{"effects_pending": 0, "effects_unfounded": 1, `operations_total{method="Report",outcome="ok"}`: 2})
-	listed(false, v1.Wait_WAIT_UNFOUNDED)
+	c.stays(map[string]float64{"effects_pending": 0, "effects_unfounded": 2, `operations_total{method="Report",outcome="ok"}`: 2})
+	listed(false, map[string]v1.Wait{charge: v1.Wait_WAIT_UNFOUNDED, hotel: v1.Wait_WAIT_LOOSE_END})
 
 	accepted := &v1.Finding{Task: "trip", Token: charge, Outcome: v1.Outcome_OUTCOME_KEPT, Manual: true, Note: "a fee"}
 	must(api.Ledger.Settle(ctx, &v1.SettleRequest{Findings: []*v1.Finding{accepted}}))
+	c.stays(map[string]float64{"effects_unfounded": 1})
+
+	givenUp := &v1.Finding{Task: "trip", Token: hotel, Outcome: v1.Outcome_OUTCOME_CANCELLED, Manual: true, Note: "the trip is off"}
+	must(api.Ledger.Settle(ctx, &v1.SettleRequest{Findings: []*v1.Finding{givenUp}}))
 	c.stays(map[string]float64{"effects_unfounded": 0, "provider_claims_waiting": 0})
 }
 

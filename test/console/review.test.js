@@ -14,7 +14,8 @@ test("an empty cluster says so", async (t) => {
   await sees(page, "No provider is set");
   await page.keyboard.press("/");
   await page.keyboard.type("no-such-trip\n");
-  await sees(page, "Nothing is recorded under this name");
+  await sees(page, "Nothing was found");
+  await sees(await open(t, taskHash("no-such-trip")), "Nothing is recorded under this name");
   await sees(await open(t, "#/constructor"), "There is no such page");
   await sees(await open(t, "#/queue?cursor=nonsense"), "cursor is not the next_cursor");
 });
@@ -54,7 +55,7 @@ test("a duplicate is settled with its fee and receipt", async (t) => {
   await api.settle("trip-2", token, "OUTCOME_KEPT", "no refunds");
   const page = await open(t, taskHash("trip-2"));
   await page.getByRole("button", { name: "Settle…" }).click();
-  assert.equal(await page.getByRole("radio").count(), 1);
+  assert.equal(await page.getByRole("radio").count(), 2);
   await page.getByLabel("It has been undone").check();
   await page.getByLabel("Fee").fill("9007199254740993");
   await page.getByLabel("Receipt").fill("R-ü");
@@ -78,7 +79,8 @@ test("a settling that fails keeps its note, and one that comes too late says so"
   await page.getByRole("button", { name: "Settle as BARRED" }).click();
   await sees(page, "Not settled as BARRED");
   await sees(page, "no attempt has adopted or cancelled it");
-  assert.equal(await page.getByRole("button", { name: "Settle…" }).count(), 0, "no outcome moves a FOUND claim");
+  await page.getByRole("button", { name: "Settle…" }).click();
+  assert.deepEqual(await page.locator(".choice strong").allTextContents(), ["Keep it", "It has been undone"], "only these move a FOUND claim");
 });
 
 test("the second of two operators who settle alike is told that the first one's word stands", async (t) => {
@@ -86,7 +88,7 @@ test("the second of two operators who settle alike is told that the first one's 
   const page = await open(t, "#/queue?provider=boats");
   await page.getByRole("button", { name: "Settle…" }).click();
   await page.getByLabel("It happened").check();
-  await page.getByLabel("Receipt").fill("HB-2");
+  await page.getByLabel("Receipt", { exact: true }).fill("HB-2");
   await page.getByLabel("Actual amount").fill("33900");
   await page.getByLabel("Note").fill("by phone");
   await api.call("Ledger/Settle", { findings: [{ task: "trip-6", token, outcome: "OUTCOME_EXISTS", receipt: bytes("HB-1"), note: "by phone", manual: true }] });
@@ -101,6 +103,7 @@ test("a settling whose answer was lost is confirmed when it is sent again", asyn
   const page = await open(t, taskHash("trip-7"));
   await page.getByRole("button", { name: "Settle…" }).click();
   await page.getByLabel("It happened").check();
+  await page.getByLabel("The tool returns nothing").check();
   await page.getByLabel("Note").fill("by phone");
   await page.route("**/*Ledger/Settle", (route) => route.fetch().then(() => route.abort()), { times: 1 });
   await page.getByRole("button", { name: "Settle as EXISTS" }).click();
@@ -244,6 +247,7 @@ test("users' text stays text", async (t) => {
     await page.locator("dialog").getByRole("button", { name: /^all .* bytes$/ }).click();
     assert.equal(await page.locator("dialog .payload").textContent(), markup.repeat(20));
     await page.getByLabel("It happened").check();
+    await page.getByLabel("The tool returns nothing").check();
     await page.getByLabel("Note").fill(markup);
     await page.getByRole("button", { name: "Settle as EXISTS" }).click();
     await sees(page, `by hand (${markup})`);

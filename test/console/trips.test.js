@@ -29,20 +29,21 @@ test("what stands counts an amended effect once, and an unfounded charge is sett
   const charge = await make(attempt, { intent: { kind: "payment" }, amount: 300, needs: [{ token: room }] });
   await make(attempt, { amount: 450, follows: { token: room, how: "SUCCESSION_AMEND" } });
   const task = await open(t, taskHash("trip-1"));
-  await sees(task, "What stands: 2 effects. Totals: lodging 450, payment 300.");
+  await sees(task, "What stands: 2 effects");
+  for (const name of ["lodging none 450 0 0 0", "payment none 300 0 0 0"]) await task.getByRole("row", { name }).waitFor();
+  await sees(task, "Amends lodging from 3 to 6 at desk");
   await sees(task, `needs ${room}`);
   await sees(task, `amends ${room}`);
-  await task.getByText("What stands").click();
   await shoot(task, "standing");
 
   const queue = await open(t, "");
-  await sees(queue, "An effect that it needs has been cancelled");
+  await sees(queue, "The effects that it needs are no longer those that it was made for");
   await settle(queue, "It is right as it is", "KEPT");
   await sees(queue, `${charge} is now COMMITTED`);
   await sees(queue, "Nothing waits");
 });
 
-for (const [choice, outcome, state] of [["It has failed", "ENDED", "COMPENSATED"], ["It has gone through", "EXISTS", "COMMITTED"]]) {
+for (const [choice, outcome, state] of [["It has gone through", "EXISTS", "COMMITTED"], ["It has failed", "ENDED", "COMPENSATED"]]) {
   test(`a pending effect has a list of its own, and is settled as ${outcome}`, async (t) => {
     const debit = await make(await api.begin(`trip-${outcome}`, "pay"), { intent: { kind: "payment" } }, { pending: true });
     const page = await open(t, "");

@@ -39,9 +39,9 @@ func (l *sharedLog) await(t *testing.T, want string) {
 	}
 }
 
-// bookTwiceObserved makes calls that protection would refuse or change, and expects each to go as it was written.
-func bookTwiceObserved(t *testing.T, addrs []string) *sharedLog {
-	w, log := newWorld(t, addrs), new(sharedLog)
+// bookTwiceObserved makes calls that protection would refuse or change, and expects each booking to go as it was written.
+func bookTwiceObserved(t *testing.T, w *world) *sharedLog {
+	log := new(sharedLog)
 	cmd := w.command("--observe-only")
 	cmd.Stderr = log
 	session, err := mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(t.Context(), &mcp.CommandTransport{Command: cmd}, nil)
@@ -54,18 +54,27 @@ func bookTwiceObserved(t *testing.T, addrs []string) *sharedLog {
 	a.expect(summit("Alpine", object{"idempotency_key": "own-2"}), `ok: .*"reference":"own-2"`)
 	a.expect(harbour("Bayside", object{"reference": "own-3", "check_in": "soon"}), `ok`)
 	a.expect(tool("harbour_find", object{"reference": "own-1"}), `ok: .*Quayside`)
-	a.expect(tool("harbour_cancel", object{"id": "B3"}), `ok: .*cancelled`)
-	w.holds("Quayside", "Alpine")
+	a.expect(tool("harbour_cancel", object{"id": "B3"}), `error: Not done: nothing can be cancelled or changed`)
+	w.holds("Quayside", "Alpine", "Bayside")
 	log.await(t, "PROTECTS NOTHING")
 	return log
 }
 
 func TestObserveOnlyLogsWhatItWouldHaveRefused(t *testing.T) {
-	log := bookTwiceObserved(t, clustertest.Start(t, 1).Addrs())
+	w := newWorld(t, clustertest.Start(t, 1).Addrs())
+	cancels := w.recordCancels(`{"reference": "{token}"}`)
+	log := bookTwiceObserved(t, w)
 	log.await(t, "verdict=differs")
 	log.await(t, "would have refused its arguments")
+
+	// With the mode off, a retry finds the booking, and a cancel names it by the key that it was made with.
+	a := w.start()
+	a.expect(harbour("Quayside"), repeated)
+	a.expect(harbour("Dockside", nextStay), oneMore)
+	a.expect(tool("harbour_cancel", object{"reference": "own-1"}), "ok: Cancelled")
+	w.cancelledWith(cancels, `{"reference":"own-1"}`)
 }
 
 func TestObserveOnlyNeedsNoLedger(t *testing.T) {
-	bookTwiceObserved(t, []string{fmt.Sprint("127.0.0.1:", clustertest.FreePorts(t, 1))})
+	bookTwiceObserved(t, newWorld(t, []string{fmt.Sprint("127.0.0.1:", clustertest.FreePorts(t, 1))}))
 }

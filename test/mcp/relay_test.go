@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -110,22 +109,22 @@ func notifications(w *world) {
 }
 
 func headersAndURL(w *world) {
-	var broken atomic.Bool
-	handler := w.Handler()
-	upstream := httptest.NewServer(http.HandlerFunc(func(res http.ResponseWriter, req *http.Request) {
-		if broken.Load() || req.Header.Get("Authorization") != "Bearer "+w.trip {
+	var broken atomic.Value // A method.
+	w.behind(func(res http.ResponseWriter, req *http.Request, upstream http.Handler) {
+		if _, method := peek(req); method == broken.Load() || req.Header.Get("Authorization") != "Bearer "+w.trip {
 			panic(http.ErrAbortHandler)
 		}
-		handler.ServeHTTP(res, req)
-	}))
-	w.Cleanup(upstream.Close)
-	w.url = upstream.URL + "?key=secret"
+		upstream.ServeHTTP(res, req)
+	})
+	w.url += "?key=secret"
 	w.set("upstream.headers", `{"Authorization": "Bearer {env.TRIP_ID}"}`)
 	w.set("wait", `"1s"`)
 	a := w.start()
-	broken.Store(true)
-	if text := a.expect(harbour("Quayside"), unknown+".*"); strings.Contains(text, "secret") {
-		w.Error(text)
+	for _, c := range [][2]string{{"tools/list", "error: Not done: .*had no effect"}, {"tools/call", unknown}} {
+		broken.Store(c[0])
+		if text := a.expect(harbour("Quayside"), c[1]+".*"); strings.Contains(text, "secret") {
+			w.Error(text)
+		}
 	}
 }
 

@@ -19,8 +19,7 @@ import (
 )
 
 func TestProxyKeepsATripsMoneyRight(t *testing.T) {
-	addrs := clustertest.Start(t, 1).Addrs()
-	for name, scenario := range map[string]func(*world, *cards){
+	runWithCards(t, map[string]func(*world, *cards){
 		"a payment needs its booking":                 paymentNeedsBooking,
 		"a payment that lost its booking is named":    unfoundedPayment,
 		"or is refunded unasked":                      refundedOnLoss,
@@ -30,7 +29,13 @@ func TestProxyKeepsATripsMoneyRight(t *testing.T) {
 		"a longer stay is cancelled as a whole":       longerStay,
 		"a pending payment is confirmed by a check":   pendingPayment("paid"),
 		"a pending payment that fails frees its slot": pendingPayment("failed"),
-	} {
+	})
+}
+
+// runWithCards gives each scenario a world with payments, on one cluster.
+func runWithCards(t *testing.T, scenarios map[string]func(*world, *cards)) {
+	addrs := clustertest.Start(t, 1).Addrs()
+	for name, scenario := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, addrs)
@@ -190,8 +195,10 @@ func partialRefunds(w *world, c *cards) {
 	c.hold(w, 25100)
 	a.expect(refund(2000, further), `ok: [^\n]*\n$`)
 	a.expect(refund(2000, further), `ok: .*already made`)
-	a.expect(refund(5000), `error: Not done: this has been changed already.*total of 23100`)
-	a.expect(pay(), instead+`.*total of 23100`)
+	a.expect(refund(5000), `ok: .*already made.*changed since.*total of 23100`)
+	a.expect(refund(7000), `error: Not done: this has been changed already.*total of 23100`)
+	a.expect(pay(), `ok: .*already made.*changed since.*total of 23100`)
+	a.expect(pay(object{"cents": 23100}), instead+`.*total of 23100`)
 	c.hold(w, 23100)
 	a.expect(tool("refund_all", object{"id": "C1"}), "ok: Cancelled.\n$")
 	a.expect(tool("refund_all", object{"id": "C1"}), "ok: It was already cancelled")

@@ -17,25 +17,36 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 )
 
-// interceptOnce puts a front before the upstream, which gives the next tools/call to handle.
+// behind puts a front before the upstream.
+func (w *world) behind(serve func(res http.ResponseWriter, req *http.Request, upstream http.Handler)) {
+	upstream := w.Handler()
+	front := httptest.NewServer(http.HandlerFunc(func(res http.ResponseWriter, req *http.Request) { serve(res, req, upstream) }))
+	w.Cleanup(front.Close)
+	w.url = front.URL
+}
+
+// peek reads a request's JSON-RPC message, and leaves it to be read again.
+func peek(req *http.Request) (id json.RawMessage, method string) {
+	body, _ := io.ReadAll(req.Body)
+	req.Body = io.NopCloser(bytes.NewReader(body))
+	var message struct {
+		ID     json.RawMessage
+		Method string
+	}
+	_ = json.Unmarshal(body, &message) // A GET has none.
+	return message.ID, message.Method
+}
+
+// interceptOnce gives the next tools/call to handle.
 func (w *world) interceptOnce(handle func(res http.ResponseWriter, id json.RawMessage, run func())) {
-	upstream, done := w.Handler(), new(atomic.Bool)
-	front := httptest.NewServer(http.HandlerFunc(func(res http.ResponseWriter, req *http.Request) {
-		body, _ := io.ReadAll(req.Body)
-		req.Body = io.NopCloser(bytes.NewReader(body))
-		var message struct {
-			ID     json.RawMessage
-			Method string
-		}
-		_ = json.Unmarshal(body, &message) // A GET has none.
-		if message.Method == "tools/call" && !done.Swap(true) {
-			handle(res, message.ID, func() { upstream.ServeHTTP(httptest.NewRecorder(), req) })
+	done := new(atomic.Bool)
+	w.behind(func(res http.ResponseWriter, req *http.Request, upstream http.Handler) {
+		if id, method := peek(req); method == "tools/call" && !done.Swap(true) {
+			handle(res, id, func() { upstream.ServeHTTP(httptest.NewRecorder(), req) })
 			return
 		}
 		upstream.ServeHTTP(res, req)
-	}))
-	w.Cleanup(front.Close)
-	w.url = front.URL
+	})
 }
 
 // turnedAwayWith has a bound of 30 minutes, so a doubt would refuse the second booking.

@@ -130,6 +130,10 @@ func (a *agent) call(ctx context.Context, call *mcp.CallToolParams) string {
 	if err != nil {
 		return "broken: " + err.Error()
 	}
+	return textOf(result)
+}
+
+func textOf(result *mcp.CallToolResult) string {
 	text := map[bool]string{false: "ok: ", true: "error: "}[result.IsError]
 	for _, content := range result.Content {
 		text += content.(*mcp.TextContent).Text + "\n"

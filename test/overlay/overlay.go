@@ -40,8 +40,8 @@ func Apply(edits []Edit) (map[string]string, error) {
 	return files, nil
 }
 
-// Build builds cmd/<program> with the edits. All that it writes is in dir.
-func Build(program, dir string, edits []Edit) (binary string, err error) {
+// Write saves the edited files in dir, and returns the file to give to the go command's -overlay.
+func Write(dir string, edits []Edit) (overlay string, err error) {
 	files, err := Apply(edits)
 	if err != nil {
 		return "", err
@@ -53,11 +53,18 @@ func Build(program, dir string, edits []Edit) (binary string, err error) {
 			return "", err
 		}
 	}
-	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, program)
+	overlay = filepath.Join(dir, "overlay.json")
 	data, err := json.Marshal(map[string]any{"Replace": replace})
-	if err = errors.Join(err, os.WriteFile(overlay, data, 0o600)); err != nil {
+	return overlay, errors.Join(err, os.WriteFile(overlay, data, 0o600))
+}
+
+// Build builds cmd/<program> with the edits. All that it writes is in dir.
+func Build(program, dir string, edits []Edit) (binary string, err error) {
+	overlay, err := Write(dir, edits)
+	if err != nil {
 		return "", err
 	}
+	binary = filepath.Join(dir, program)
 	// Without a debugger's tables a build takes a fifth less. Stack traces do not need them.
 	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-gcflags=intentledger/...=-dwarf=false",
 		"-overlay", overlay, "-o", binary, "intentledger/cmd/"+program)

@@ -49,6 +49,17 @@ var bugs = append([]bug{
 	{"a leader that counts on entries that were lost", []edit{
 		{"replica/acks.go", "return beat.Match > 0 &&", "return false &&"},
 	}},
+	{"a member's old process that is listened to", []edit{
+		{"replica/standing/starts.go", "return start != 0 && start < s.startOf(from)", "return false"},
+		{"replica/standing/starts.go", "superseded = s.OwnStart() != before", "superseded = false && s.OwnStart() != before"},
+	}},
+	{"starts that are forgotten in a restart", []edit{
+		{"replica/standing/standing.go", "\ts.starts = stored.KnownStarts\n",
+			"s.starts = slices.DeleteFunc(stored.KnownStarts, func(start *wire.Start) bool { return start.Member != s.self })\n"},
+	}},
+	{"a superseded replica that keeps its standing", []edit{
+		{"replica/standing/starts.go", "\t\ts.vouched = false\n", ""},
+	}},
 
 	// Members.
 	{"a Config appended without the commit index beside it", []edit{
@@ -61,7 +72,7 @@ var bugs = append([]bug{
 
 	// Leaders and routing.
 	{"a stale leader's read", []edit{
-		{"partition/partition.go", "== ledger.Reads {\n\t\tp.read(q)", "== ledger.Reads {\n\t\tp.Read(q)"},
+		{"partition/serve.go", "== ledger.Reads {\n\t\tp.read(q)", "== ledger.Reads {\n\t\tp.Read(q)"},
 	}},
 	{"a read that joins a round of confirmation under way", []edit{
 		{"replica/reads.go", "if len(r.newReads) == 0 || roundIsOut {", "if roundIsOut {\nlast := &r.readRounds[len(r.readRounds)-1]\n" +
@@ -73,7 +84,7 @@ var bugs = append([]bug{
 	{"an expiry by the leases of an old term", []edit{
 		{"partition/partition.go", "\tholds\n", "\tholds\ndeposed *leadership\n"},
 		{"partition/partition.go", "p.lead = nil\n", "p.lead, p.deposed = nil, lead\n"},
-		{"partition/partition.go", "p.waiters.tick(now)", "p.waiters.tick(now)\nfor p.deposed != nil && !p.deposed.checkNextLease(now) {\n}"},
+		{"partition/partition.go", "p.waiters.tick(now)", "p.waiters.tick(now)\nfor p.deposed != nil && !p.deposed.leases.Check(now) {\n}"},
 	}},
 	{"a paused leader that expires every lease", []edit{
 		{"loop/clock.go", "c.Now += min(gap, longestGap)", "c.Now += gap"},
@@ -83,7 +94,7 @@ var bugs = append([]bug{
 		{"shard/forward.go", " && a.Run == s.Run", ""},
 	}},
 	{"a parked call that is dropped when its leader steps down", []edit{
-		{"partition/waiters.go", "w.request.Bounce()", ""},
+		{"partition/waiters.go", "w.request.Bounce()", "_ = w"},
 	}},
 
 	// A leader that runs ahead.
@@ -91,7 +102,7 @@ var bugs = append([]bug{
 		{"replica/fold.go", "r.dropUncommitted()\n\tr.stale = true", "r.dropUncommitted()\n\tr.stale = false"},
 	}},
 	{"a read that shows what is not committed", []edit{
-		{"partition/partition.go", "e != nil && e.uncommitted == 0", "e != nil"},
+		{"partition/serve.go", "e != nil && e.Uncommitted == 0", "e != nil"},
 	}},
 	{"a checkpoint of what is not committed", []edit{
 		{"replica/checkpoint.go", "if len(r.proposals) == 0 {", "if true {"},
@@ -109,18 +120,18 @@ var bugs = append([]bug{
 		{"node/control.go", "s.n.Knows(level) })\n\t\treturn\n", "s.n.Knows(level) })\n"},
 	}},
 	{"a follower that puts its own release's lease in a fact", []edit{
-		{"ledger/follow.go", "t.refold(&f, t.env.Observer)", "f.leaseMs = min(f.leaseMs, 2000)\nt.refold(&f, t.env.Observer)"},
+		{"ledger/follow.go", "t.folder().refold(&f, t.env.Observer)", "f.leaseMs = min(f.leaseMs, 2000)\nt.folder().refold(&f, t.env.Observer)"},
 	}},
 
 	// Restores.
 	{"a held partition that begins attempts", []edit{
-		{"partition/judge.go", "GetBegin() != nil && p.tasks.env.Held:", "GetBegin() != nil && false:"},
+		{"partition/judge.go", "GetBegin() != nil && p.tasks.Env.Held:", "GetBegin() != nil && false:"},
 	}},
 	{"a hold that only the restored replica knows of", []edit{
 		{"replica/replica.go", "r.OweHold(cause)", "_ = cause"},
 	}},
 	{"a hold that leaves attempts running", []edit{
-		{"partition/hold.go", "e.task.Fence(j.unixMs)", ""},
+		{"partition/hold.go", "left -= e.Task.FenceSome(j.unixMs, left)", ""},
 	}},
 	{"epochs that are issued again after a restore", []edit{
 		{"ledger/hold.go", "max(s.epoch, t.env.Floor) + 1", "s.epoch + 1"},
@@ -132,10 +143,10 @@ var bugs = append([]bug{
 	// The protocol. The simulator's model shares these bugs, so only the outside checks see them.
 	{"no epoch check", []edit{
 		{"ledger/outcome.go", "case own && s.runs(a.Epoch) && (c.state == claimed ||", "case own && (c.state == claimed ||"},
-		{"ledger/outcome.go", "if r.Finish && x.mayFinish(s) {", "if r.Finish && s.runs(a.Epoch) && x.mayFinish(s) {"},
+		{"ledger/outcome.go", "if r.Finish && x.mayFinishWith(s, r) {", "if r.Finish && s.runs(a.Epoch) && x.mayFinishWith(s, r) {"},
 	}},
 	{"ABSENT voiding at once", []edit{
-		{"ledger/resolve.go", "is == inDoubt && s.PastBound &&", "is == inDoubt &&"},
+		{"ledger/settle.go", "is == inDoubt && s.PastBound &&", "is == inDoubt &&"},
 	}},
 	{"a late-call bound that is cut short", []edit{
 		{"chores/duty.go", "return d.since + d.link.bound", "return d.since + d.link.bound/2"},
@@ -144,27 +155,27 @@ var bugs = append([]bug{
 		{"ledger/attempt.go", "return s.pending == 0 && s.owed == 0", "return s.owed == 0"},
 	}},
 	{"no gate", []edit{
-		{"ledger/claim.go", "if s.unresolved > ownResolved || t.active.unresolved > resolved && !t.stepGate {", "if _, _ = resolved, ownResolved; false {"},
+		{"ledger/claim.go", "return v.step.unresolved > ownResolved || t.active.unresolved > resolved && !t.stepGate", "_, _ = resolved, ownResolved\nreturn false"},
 	}},
 	{"slots that must match rather than overlap", []edit{
 		{"ledger/claim.go", "if len(v.others) > 0 {\n\t\treturn claimOverlaps", "if slices.ContainsFunc(v.others, func(c *claim) bool { return c.slot == v.slot }) {\nreturn claimOverlaps"},
 	}},
 	{"a budget that forgets reservations", []edit{
-		{"ledger/budget.go", "total := b.reserved\n", "var total sum\n"},
+		{"ledger/budgets/budgets.go", "total := a.Reserved\n", "var total Sum\n"},
 	}},
 	{"a close that leaves attempts running", []edit{
-		{"ledger/closing.go", "return t.closure != nil && t.Attempts() > 0", "return false"},
+		{"ledger/closing.go", "return t.closure != nil && t.live.len() > 0", "return false"},
 	}},
 	{"a close that skips an effect", []edit{
 		{"ledger/closing.go", "t.closure.cursor = t.lastEffect", "t.closure.cursor = max(t.lastEffect, 1) - 1"},
 	}},
 	{"a close that cancels the oldest effect first", []edit{
-		{"ledger/closing.go", "next = c\n\t\t\t\tbreak\n\t\t\t}", "next = c\n}\nif next != nil {\ncontinue\n}"},
+		{"ledger/unwind.go", "next = c\n\t\t\t\tbreak\n\t\t\t}", "next = c\n}\nif next != nil {\ncontinue\n}"},
 	}},
 	{"a tombstone with a claim still open", []edit{
 		{"ledger/tombstone.go", " || t.active.count > 0", ""},
 	}},
 	{"a tombstone that is lost when it leaves memory", []edit{
-		{"ledger/tombstone.go", "w.Put(t.numberedKey(familyChunk, 0), c.buf)", "w.Delete(t.numberedKey(familyChunk, 0))"},
+		{"ledger/tombstone.go", "w.Put(t.numberedKey(familyChunk, 0), c.Buf)", "w.Delete(t.numberedKey(familyChunk, 0))"},
 	}},
 }, slices.Concat(shardBugs, damageBugs, ruleBugs, tourBugs, stepBugs)...)

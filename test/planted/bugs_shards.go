@@ -8,4 +8,7 @@ var shardBugs = []bug{
 	{"shards: an answer goes to the first shard", []edit{
 		{"shard/forward.go", "return int(id % Most)", "return 1"},
 	}},
+	{"relays: no follower passes a call on", []edit{
+		{"shard/forward.go", "if f.RelayMs > 0 {", "if false {"},
+	}},
 }

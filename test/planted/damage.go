@@ -12,12 +12,12 @@ var damageBugs = []bug{
 		{"mend/read.go", "page.Readable = ToWire(readable)", "if page.Readable = ToWire(readable); page.Next == nil {\npage.Readable = request.Keys\n}"},
 	}},
 	{"mended records whose mark forgets that they are ahead", []edit{
-		{"replica/checkpoint.go", "config.AheadUntil = r.aheadUntil", "config.AheadUntil = 0"},
+		{"replica/checkpoint.go", "config.AheadUntil, config.AheadTerm = r.ahead.Index, r.ahead.Term", "config.AheadUntil = 0"},
 	}},
 	{"a damaged leader that offers a snapshot", []edit{
 		{"replica/snapshot.go", "r.saved < r.config.Index || r.Damaged()", "r.saved < r.config.Index"},
 	}},
 	{"a damaged entry dropped on the word of one peer", []edit{
-		{"replica/refetch.go", "superseded := absent && reply.Report.Last.GetTerm() > r.log.Last().Term", "superseded := absent"},
+		{"replica/refetch/search.go", "superseded := absent && reply.Report.Last.GetTerm() > s.log.Last().Term", "superseded := absent"},
 	}},
 }

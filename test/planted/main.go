@@ -1,11 +1,13 @@
 // Command planted shows that the simulator catches bugs. It builds the simulator with each of
 // bugs.go laid over the shipping code, and demands that some seed fails. The unplanted build
-// must then pass every seed up to the last that was needed. Run it from within the module:
+// must then pass every seed up to the last that was needed. The bugs of law.go must each fail
+// test/model. Run it from within the module:
 //
 //	go run ./test/planted [-seeds N] [part of a name]
 package main
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -36,9 +38,20 @@ func main() {
 }
 
 func run(seeds uint64, filter string) error {
-	chosen := slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return !strings.Contains(b.name, filter) })
-	if len(chosen) == 0 {
+	forSimulator, forModel := named(bugs, filter), named(lawBugs, filter)
+	if len(forSimulator)+len(forModel) == 0 {
 		return fmt.Errorf("no bug's name contains %q", filter)
+	}
+	return errors.Join(catchByModel(forModel), catchBySimulator(forSimulator, seeds))
+}
+
+func named(all []bug, part string) []bug {
+	return slices.DeleteFunc(slices.Clone(all), func(b bug) bool { return !strings.Contains(b.name, part) })
+}
+
+func catchBySimulator(chosen []bug, seeds uint64) error {
+	if len(chosen) == 0 {
+		return nil
 	}
 	caughtAt := make([]uint64, len(chosen))
 	var hunts errgroup.Group

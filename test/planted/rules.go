@@ -27,7 +27,7 @@ var ruleBugs = []bug{
 		{"ledger/undone.go", "for _, at := range s.linked(linkRival) {", "for _, at := range s.linked(linkRival)[:0] {"},
 	}},
 	{"a bound that an old worker shortens", []edit{
-		{"directory/providers.go", "asked.Version != current.Version {", "asked.Version > current.Version {"},
+		{"directory/providers.go", "asked.Version == current.Version {", "asked.Version <= current.Version {"},
 	}},
 	{"a new leader that starts the bound again", []edit{
 		{"chores/tracker.go", "d.since = now - time.Duration(c.WaitedMs)*time.Millisecond", "d.since = now"},

@@ -3,10 +3,10 @@ package main
 // tourBugs are in the rules for effects that depend, change and wait.
 var tourBugs = []bug{
 	{"needs: a charge that outlives its base unlisted", []edit{
-		{"ledger/needs.go", "f.status.flags |= flagUnfounded", "_ = flagUnfounded"},
+		{"ledger/needs.go", "c.flags&^flagOutgrown | flagUnfounded", "c.flags &^ flagOutgrown"},
 	}},
 	{"needs: a grant on a base that is still pending", []edit{
-		{"ledger/needs.go", "c.flags.has(flagPending|flagDisputed) ||", "c.flags.has(flagDisputed) ||"},
+		{"ledger/needs.go", "c.flags.has(flagPending|flagDisputed|", "c.flags.has(flagDisputed|"},
 	}},
 	{"needs: a step that finishes over an unfounded charge", []edit{
 		{"ledger/attempt.go", " && len(t.unfoundedBy(s)) == 0", ""},
@@ -21,7 +21,7 @@ var tourBugs = []bug{
 		{"ledger/resolve.go", "return t.openSuccessor(c)", "return nil"},
 	}},
 	{"amend: a cancellation without the chain", []edit{
-		{"ledger/succession.go", "Receipt: t.payload(base.receipt), ", ""},
+		{"ledger/succession.go", "part.Receipt = t.payload(base.receipt)", ""},
 	}},
 	{"pending: a commit that is taken for final", []edit{
 		{"ledger/outcome.go", "if c.state != found || !r.Pending {", "if !r.Pending {"},
@@ -36,6 +36,6 @@ var tourBugs = []bug{
 		{"partition/leadership.go", "unkeyed := c.Grouped &&", "unkeyed := false &&"},
 	}},
 	{"standing: an amended effect is counted twice", []edit{
-		{"ledger/standing.go", "c.state.holds() {", "(c.state.holds() || c.state == amended) {"},
+		{"ledger/standing.go", "c.state.holds() &&", "(c.state.holds() || c.state == amended) &&"},
 	}},
 }

@@ -32,7 +32,7 @@ var bugs = []bug{
 	{"pending: a swap does not wait for its confirmation", "lost",
 		"report.go", "return c.withPending(pending).has(flagPending) &&", "return false &&"},
 	{"pending: a pending effect meets a need", listedTrips,
-		"needs.go", "c.flags.has(flagPending|flagDisputed) || isLeaving(c) {", "c.flags.has(flagDisputed) || isLeaving(c) {"},
+		"needs.go", "c.flags.has(flagPending|flagDisputed|flagAmountUnknown) || isLeaving(c) {", "c.flags.has(flagDisputed|flagAmountUnknown) || isLeaving(c) {"},
 }
 
 // edits has none for the zero bug.

@@ -27,14 +27,14 @@ func checkTour(events []event) []error {
 		acted: map[string]claim{}, standing: map[string]claim{}, final: map[string]bool{}, unwanted: map[string]bool{},
 		onLoss: map[string]bool{}, bases: map[string][][]string{}, last: map[string]reply{},
 	}
-	errs := []error{checkReports(events), checkGroups(events)}
+	errs := []error{checkReports(events), checkGroups(events), checkDone(events), checkRefusals(events)}
 	for _, e := range events {
 		err := r.follow(e)
 		if err != nil {
 			return append(errs, err)
 		}
 	}
-	return append(errs, r.checkStanding(), r.checkBases())
+	return append(errs, r.checkStanding(), r.checkBases(), r.checkLosses(events))
 }
 
 func (r *tourRecord) follow(e event) error {
@@ -193,8 +193,7 @@ func checkReports(events []event) error {
 		for _, c := range e.Reply.everyClaim() {
 			unconfirmed := c.Pending || c.State == inDoubt || c.State == void
 			dropped := due(report{c.Token, reportConfirmed}) && unconfirmed || due(report{c.Token, reportEnded}) && c.State != compensated
-			// A chore may have been picked before its poll arrived, and a vendor's own note is no answer.
-			if dropped && e.Node != "" && e.Method != "PollChores" {
+			if dropped && isCurrent(e) {
 				return fmt.Errorf("dropped report: %s is %s at %v", c.Token, c.State, e.Answered)
 			}
 		}

@@ -139,6 +139,9 @@ func (c *client) post(ctx context.Context, url, contentType string, body []byte)
 
 func (e *event) failed(code, message string, refusal *ledgerv1.Refusal) {
 	e.Reply.Finish, e.Reply.Result = int(refusal.GetFinish()), refusal.GetResult()
+	for _, c := range refusal.GetClaims() {
+		e.Reply.RefusedOver = append(e.Reply.RefusedOver, c.Token)
+	}
 	switch e.Outcome, e.Message = code, message; code {
 	case "failed_precondition":
 		e.Outcome, _, _ = strings.Cut(message, ":")

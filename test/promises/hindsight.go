@@ -7,18 +7,26 @@ import "time"
 // orders away, so a mistake here gives a false alarm and hides nothing.
 type hindsight struct {
 	granted  map[string]bool           // Claims that some answer shows, by name.
+	unvoided map[string]bool           // Those that one shows as neither CLAIMED nor VOID.
 	begunBy  map[attempt]string        // Attempt ids.
 	liveAt   map[attempt]time.Duration // The last sending of a request whose answer needs it live.
 	finished map[attempt]bool
+	// neverLanded has each Fail of which a copy was FENCED. The repeat of one that has landed succeeds.
+	neverLanded map[string]bool
 }
 
 func lookBack(events []event) *hindsight {
-	h := &hindsight{map[string]bool{}, map[attempt]string{}, map[attempt]time.Duration{}, map[attempt]bool{}}
+	h := &hindsight{map[string]bool{}, map[string]bool{}, map[attempt]string{}, map[attempt]time.Duration{}, map[attempt]bool{}, map[string]bool{}}
 	for _, e := range events {
 		for _, c := range e.Reply.everyClaim() {
 			h.granted[nameOf(*c)] = true
+			if c.State != claimed && c.State != void {
+				h.unvoided[nameOf(*c)] = true
+			}
 		}
 		switch by := e.Request.Attempt; {
+		case e.Outcome == "FENCED" && e.Method == "Fail":
+			h.neverLanded[sameRequestKey(&e)] = true
 		case e.Outcome == unknown || e.Outcome == "FENCED":
 		case e.Reply.Attempt.Epoch != 0:
 			h.begunBy[e.Reply.Attempt], h.liveAt[e.Reply.Attempt] = e.Request.AttemptID, e.Sent
@@ -35,6 +43,11 @@ func lookBack(events []event) *hindsight {
 func (h *hindsight) rulesOut(name string, before, after *task) bool {
 	if n := len(before.slots); len(after.slots) > n && !h.granted[nameOf(after.slots[n].shown())] {
 		return true // It would have fallen in doubt, and come up as a chore.
+	}
+	for i, was := range before.slots {
+		if !was.read && after.slots[i].read && !h.unvoided[nameOf(was.shown())] {
+			return true // Likewise. Only a token that is still unread goes straight to VOID.
+		}
 	}
 	for i, was := range before.steps {
 		is, by := after.steps[i], attempt{name, stepNames[i], was.epoch}

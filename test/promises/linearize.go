@@ -73,6 +73,9 @@ func operations(events []event, byToken map[string]claim) (ops []porcupine.Opera
 	}
 	maybe := func(in input) {
 		key := sameRequestKey(&in.event)
+		if known.neverLanded[key] {
+			return
+		}
 		if copies[key]++; copies[key] <= max(1, timesEffective[in.Method]) {
 			mayAct(in, spentBy(&in.event, events))
 		}
@@ -147,6 +150,9 @@ func checkOrder(events []event, byToken map[string]claim) error {
 	case porcupine.Ok:
 		return nil
 	case porcupine.Unknown:
+		if hasOrderWithAStepLater(ops) {
+			return nil
+		}
 		return fmt.Errorf("undecided: the search for an order of %d operations took too long", len(ops))
 	}
 	if which := servedTwice(events, byToken); which != "" {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,7 @@ type choice struct {
 
 type stepState struct {
 	epoch, rank int
+	order       int // Higher for a later step.
 	live, done  bool
 	attemptID   string
 	result      string
@@ -40,11 +42,12 @@ type task struct {
 	settings
 	firstSettings settings
 	closure
-	steps   [len(stepNames)]stepState
-	begun   []begunAttempt
-	slots   []slot // In the order of their grants.
-	effects []slot
-	over    bool // The history has ended: requests that never took effect are placed here.
+	steps                 [len(stepNames)]stepState
+	begun                 []begunAttempt
+	slots                 []slot // In the order of their grants.
+	effects               []slot
+	orders, cancellations int  // How many there have been.
+	over                  bool // The history has ended: requests that never took effect are placed here.
 
 	latest time.Duration // The last sending of an answered request so far. It only guides the search.
 }
@@ -56,7 +59,7 @@ func (t *task) clone() *task {
 }
 
 func (t *task) equal(u *task) bool {
-	return t.settings == u.settings && t.firstSettings == u.firstSettings && t.closure == u.closure && t.steps == u.steps && t.over == u.over &&
+	return t.settings == u.settings && t.firstSettings == u.firstSettings && t.closure == u.closure && t.steps == u.steps && t.cancellations == u.cancellations && t.over == u.over &&
 		slices.Equal(t.begun, u.begun) && slices.Equal(t.slots, u.slots) && slices.Equal(t.effects, u.effects)
 }
 
@@ -69,6 +72,10 @@ func (t *task) live(a attempt) bool { return t.step(a.Step).live && t.step(a.Ste
 // serve performs a request, and returns the outcome and reply that it must get.
 func (t *task) serve(in *input) (string, reply) {
 	outcome, r := t.judge(in)
+	if outcome == "UNDONE" {
+		r.Finish = t.step(cmp.Or(in.Request.Step, in.Request.Attempt.Step)).epoch
+	}
+	t.followDeadSteps()
 	if t.closed {
 		t.windUp()
 		for i := range r.Claims { // A finding's answer shows the claim as it is now.
@@ -86,8 +93,10 @@ func (t *task) judge(in *input) (string, reply) {
 	case "Begin":
 		return t.begin(req)
 	case leaseEnds:
-		if t.step(req.Step).attemptID == req.AttemptID {
+		// A reopened step may grant an old id again, with a lease of its own. The epoch is 0 if no answer told it.
+		if s := t.step(req.Step); s.live && s.attemptID == req.AttemptID && cmp.Or(req.Attempt.Epoch, s.epoch) == s.epoch {
 			t.fence(req.Step)
+			t.listAsDead(req.Step)
 		}
 		return ok, reply{}
 	case "Commit":
@@ -119,6 +128,7 @@ func (t *task) judge(in *input) (string, reply) {
 		return ok, reply{Decision: t.decide(req.Attempt, req.Decision, req.Revise)}
 	case "Release":
 		t.fence(req.Attempt.Step)
+		t.listGivenUp(req.Attempt.Step)
 		return ok, reply{}
 	}
 	panic("the model has no " + in.Method)
@@ -135,7 +145,7 @@ func (t *task) begin(req request) (string, reply) {
 	case lost(cancelling):
 		return "UNRESOLVED", reply{}
 	case lost(compensated) && req.Reopen != s.epoch:
-		return "UNDONE", reply{Finish: s.epoch, Result: []byte(s.result)}
+		return "UNDONE", reply{Result: []byte(s.result)}
 	case lost(compensated):
 		t.reopen(req.Step)
 	}
@@ -148,7 +158,9 @@ func (t *task) begin(req request) (string, reply) {
 	case s.live && !req.Takeover:
 		return "BUSY", reply{}
 	default:
-		t.fence(req.Step)
+		if outcome := t.admit(req); outcome != ok {
+			return outcome, reply{}
+		}
 		s.epoch, s.live, s.attemptID, s.rank = s.epoch+1, true, req.AttemptID, max(s.rank, req.Rank)
 		t.begun = append(t.begun, begunAttempt{req.AttemptID, s.reopenedAt})
 	}
@@ -164,6 +176,26 @@ func (t *task) begin(req request) (string, reply) {
 		}
 	}
 	return ok, r
+}
+
+// admit ends what is left of a step's last attempt, unless the step is undone.
+func (t *task) admit(req request) string {
+	s := t.step(req.Step)
+	if s.order == 0 {
+		t.makeLatest(req.Step)
+		return ok
+	}
+	if outcome := t.undoneAs(req.Step); outcome != ok && req.Reopen != s.epoch {
+		return outcome
+	}
+	t.fence(req.Step)
+	t.unlistRetried(req.Step)
+	if req.Reopen == s.epoch {
+		t.reopenUnfinished(req.Step)
+	} else {
+		t.goOnCounting(req.Step)
+	}
+	return ok
 }
 
 func (t *task) reopen(step string) {
@@ -207,11 +239,14 @@ func (t *task) finish(req request) string {
 	case t.finishedBy(by):
 	case !t.live(by):
 		return "FENCED"
+	case t.undoneAs(by.Step) != ok:
+		return t.undoneAs(by.Step)
 	case t.any(func(c slot) bool { return c.concerns(by.Step) && (c.state == claimed || c.unresolved()) }):
 		return "UNRESOLVED"
 	case t.any(func(c slot) bool { return c.ignoredBy(by) }):
 		return "DRIFT"
 	default:
+		t.finishOn(by.Step)
 		s := t.step(by.Step)
 		s.live, s.done, s.result = false, true, string(req.Result)
 	}
@@ -258,7 +293,7 @@ func (t *task) summary() reply {
 		r.Budgets = []budget{t.budget()}
 	}
 	for _, c := range t.slots {
-		if c.holds() && c.state != committed {
+		if c.listed() {
 			r.Open = append(r.Open, c.shown())
 		}
 	}

@@ -14,16 +14,19 @@ type slot struct {
 	state                              string
 	commitSeq, commitEpoch             int
 
-	commitLanded       bool   // Its owner's Commit was accepted.
-	failLanded         string // The state that its owner's Fail asked for.
-	cancelledBy        string // The step that began to cancel it.
-	providerKeeps      bool
-	unread, read       bool
-	leftBehind         bool                          // It held no slot when its step was reopened.
-	countedOnBy        [len(stepNames)]int           // Each step's last epoch to make it, adopt it or be handed it.
-	rivals             [len(stepNames)]bool          // The steps that asked to cancel it after another had.
-	atOddsWith         int                           // The last epoch of its own step that was refused over it, in a strict claim.
-	highestResolveFrom [len(stepNames)]resolveSerial // Of each step's latest attempt to send one.
+	commitLanded                 bool   // Its owner's Commit was accepted.
+	failLanded                   string // The state that its owner's Fail asked for.
+	cancelledBy                  string // The step that began to cancel it.
+	cancellation                 cancellation
+	diedIn                       string // Its state, while it is listed because a step died.
+	providerKeeps, cancelRefused bool
+	unread, read                 bool
+	leftBehind                   bool                          // It held no slot when its step was reopened.
+	countedOnBy                  [len(stepNames)]int           // Each step's last epoch to make it, adopt it or be handed it.
+	finishedOnBy                 int                           // The order of the latest step that has finished on it.
+	rivals                       [len(stepNames)]bool          // The steps that asked to cancel it after another had.
+	atOddsWith                   int                           // The last epoch of its own step that was refused over it, in a strict claim.
+	highestResolveFrom           [len(stepNames)]resolveSerial // Of each step's latest attempt to send one.
 }
 
 type resolveSerial struct{ epoch, seq int }
@@ -121,7 +124,7 @@ func (t *task) claim(in *input) (string, reply) {
 		}
 		return "CONFLICT", reply{}
 	}
-	outcome, existing := t.ruleOn(req, nil, nil)
+	outcome, existing := t.ruleOn(req, t, nil, nil)
 	switch {
 	case outcome != ok:
 		return outcome, reply{}
@@ -157,6 +160,9 @@ func (t *task) claimDry(in *input) (string, reply) {
 			return "KEPT", reply{}
 		}
 		cancelled = append(cancelled, *c)
+		if c.stands() { // Only then would the cancel be a change by this step.
+			asIf.beginCancelling(c, req.Attempt.Step)
+		}
 		c.state = compensated
 	}
 	var beside []planned
@@ -166,7 +172,7 @@ func (t *task) claimDry(in *input) (string, reply) {
 			beside = append(beside, p)
 		}
 	}
-	outcome, existing := asIf.ruleOn(req, cancelled, beside)
+	outcome, existing := asIf.ruleOn(req, t, cancelled, beside)
 	for i := range t.slots {
 		t.slots[i].atOddsWith = asIf.slots[i].atOddsWith
 	}
@@ -180,9 +186,12 @@ func (t *task) claimDry(in *input) (string, reply) {
 }
 
 // ruleOn returns a refusal, the effect in exactly the slot, or ok and nil for a grant. It notes
-// only what a strict claim is at odds with.
-func (t *task) ruleOn(req request, cancelled []slot, beside []planned) (string, *slot) {
+// only what a strict claim is at odds with. actual is the task without a dry run's cancellations.
+func (t *task) ruleOn(req request, actual *task, cancelled []slot, beside []planned) (string, *slot) {
 	by, want := req.Attempt, normal(req.Intent)
+	if outcome := actual.undoneAs(by.Step); outcome != ok {
+		return outcome, nil
+	}
 	atOdds := func(test func(slot) bool) bool {
 		for i, c := range t.slots {
 			if req.Strict && test(c) && c.ignoredBy(by) {
@@ -216,6 +225,8 @@ func (t *task) ruleOn(req request, cancelled []slot, beside []planned) (string, 
 		slices.ContainsFunc(cancelled, succeeded),
 		t.any(func(c slot) bool { return c.rivals[stepIndex(by.Step)] && succeeded(c) }):
 		return "CONFLICT", nil
+	case t.changedByLaterStep(by.Step, want):
+		return "UNDONE", nil
 	case atOdds(func(c slot) bool { return c.ignoredBy(by) && c.intent.Kind == want.Kind && !isBeside(c) }),
 		req.Strict && t.any(func(c slot) bool { return c.ignoredBy(by) && c.atOddsWith == by.Epoch }):
 		return "DRIFT", nil
@@ -298,6 +309,9 @@ func (t *task) resolve(in *input) (string, reply) {
 		return "CONFLICT", reply{}
 	}
 	*highest = resolveSerial{by.Epoch, req.Seq}
+	if outcome := t.mayCancel(by.Step, c); req.Resolution == cancel && outcome != ok {
+		return outcome, reply{}
+	}
 	if req.Resolution == cancel && c.succeededByOtherThan(by.Step) {
 		c.rivals[stepIndex(by.Step)], c.countedOnBy[stepIndex(by.Step)] = true, 0
 	}
@@ -317,7 +331,7 @@ func (t *task) resolve(in *input) (string, reply) {
 	case c.providerKeeps:
 		return "KEPT", reply{}
 	default:
-		c.state, c.cancelledBy = cancelling, by.Step
+		t.beginCancelling(c, by.Step)
 		return "UNRESOLVED", reply{}
 	}
 	return ok, reply{Claim: c.shown()}
@@ -333,6 +347,9 @@ func (t *task) settle(in *input) (string, reply) {
 		if !c.correct(f) {
 			return "CONFLICT", reply{}
 		}
+	case f.Outcome == exists && f.Manual && c.state == committed && c.cancelRefused: // The effect stays in use.
+		c.learn(committed, f.Receipt, f.Amount)
+		c.cancelRefused = false
 	case f.Outcome == exists && c.state == inDoubt:
 		c.learn(found, f.Receipt, f.Amount)
 	case f.Outcome == exists && c.state == void:
@@ -345,7 +362,7 @@ func (t *task) settle(in *input) (string, reply) {
 			t.effects = append(t.effects, *c)
 		}
 	case f.Outcome == kept && c.state == cancelling:
-		c.state, c.providerKeeps = found, true
+		c.state, c.providerKeeps, c.cancelRefused = found, true, true
 		if c.commitSeq != 0 {
 			c.state = committed
 		}

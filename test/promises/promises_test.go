@@ -61,7 +61,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	unseen := []string{
 		"Commit ok", "Claim FENCED", "Claim CONFLICT", "Claim UNRESOLVED", "Begin unknown", inDoubt,
 		"CloseTask ok", onAStream, atAFinishedStep, withAnOldClaim,
-		"Begin UNDONE", "Mark ok", toolNeverRead + " ok", dryGrants, reopened,
+		"Begin UNDONE", "Claim UNDONE", "Resolve UNDONE", "Mark ok", toolNeverRead + " ok", dryGrants, reopened,
 		"tour: " + replace, "tour: " + swap, "tour: " + amend, "tour: Report ok", "tour: ClaimAll ok", "tour: a charge granted on its base",
 	}
 	for seed := uint64(1); seed <= maxRounds && len(unseen) > 0; seed++ {

@@ -53,14 +53,13 @@ func generate(ctx context.Context, c *client, seed uint64, width int, length tim
 	}
 
 	var touring sync.WaitGroup
-	tours := make([][]string, (width+3)/4)
+	tours := make([][][]string, (width+3)/4) // By lane and tour, the steps.
+	tourName := func(lane, n int) string { return fmt.Sprintf("%s%s%d.%d", r.name, tourMark, lane, n) }
 	for lane := range tours {
 		rng := rng.fork()
 		touring.Go(func() {
 			for c.loading(length) {
-				task := fmt.Sprintf("%s%s%d.%d", r.name, tourMark, lane, len(tours[lane]))
-				tours[lane] = append(tours[lane], task)
-				r.tour(ctx, rng, task, length)
+				tours[lane] = append(tours[lane], r.tour(ctx, rng, tourName(lane, len(tours[lane])), length))
 			}
 		})
 	}
@@ -82,8 +81,8 @@ func generate(ctx context.Context, c *client, seed uint64, width int, length tim
 	touring.Wait()
 	r.vendor.webhooks.Wait()
 	inLanes(len(tours), func(lane int) {
-		for _, task := range tours[lane] {
-			r.endTour(ctx, task)
+		for n, steps := range tours[lane] {
+			r.endTour(ctx, tourName(lane, n), steps)
 		}
 	})
 	stop()
@@ -136,26 +135,39 @@ func (a *agent) end(ctx context.Context) {
 	}
 }
 
+// reopenIfUnfinished begins an attempt, even at a step that was undone before it had finished. Such a
+// step may still have claims to resolve. Every step here finishes with a result.
+func reopenIfUnfinished(ctx context.Context, ask func(context.Context, string, request) event, begin request) event {
+	begun := ask(ctx, "Begin", begin)
+	if begun.Outcome != "UNDONE" || len(begun.Reply.Result) > 0 {
+		return begun
+	}
+	begin.AttemptID, begin.Reopen = begin.AttemptID+"r", begun.Reply.Finish
+	return ask(ctx, "Begin", begin)
+}
+
 func (a *agent) tryToEnd(ctx context.Context) bool {
 	task := a.task
-	ask := func(method string, req request) event { return a.client.ask(ctx, task, method, req) }
+	ask := func(ctx context.Context, method string, req request) event {
+		return a.client.ask(ctx, task, method, req)
+	}
 	done := true
 	for _, step := range a.steps {
-		begun := ask("Begin", request{Task: task, Step: step, AttemptID: rand.Text(), LeaseMs: longLease, Takeover: true})
-		if begun.Reply.Done || begun.Outcome == "CLOSED" || begun.Outcome == "UNDONE" {
+		begun := reopenIfUnfinished(ctx, ask, request{Task: task, Step: step, AttemptID: rand.Text(), LeaseMs: longLease, Takeover: true})
+		if len(begun.Reply.Result) > 0 || begun.Outcome == "CLOSED" {
 			continue
 		}
 		if begun.Outcome != ok {
 			return false
 		}
 		for _, c := range begun.Reply.Inherited {
-			ask("Resolve", request{Attempt: begun.Reply.Attempt, Token: c.Token, Resolution: adopt, WaitMs: 1000})
+			ask(ctx, "Resolve", request{Attempt: begun.Reply.Attempt, Token: c.Token, Resolution: adopt, WaitMs: 1000})
 		}
-		done = ask("Finish", request{Attempt: begun.Reply.Attempt, Result: []byte("at last")}).Outcome == ok && done
+		done = ask(ctx, "Finish", request{Attempt: begun.Reply.Attempt, Result: []byte("at last")}).Outcome == ok && done
 	}
-	state, list := ask("GetTask", request{Task: task}), ask("ListEffects", request{Task: task})
+	state, list := ask(ctx, "GetTask", request{Task: task}), ask(ctx, "ListEffects", request{Task: task})
 	listed := inForce(state.Reply, list.Reply)
-	busy := slices.ContainsFunc(state.Reply.Open, func(c claim) bool { return c.State != duplicate })
+	busy := slices.ContainsFunc(state.Reply.Open, claim.underWay)
 	unheardOf := slices.ContainsFunc(a.providers.standing(task), func(token string) bool { return !listed[token] })
 	return done && state.Outcome == ok && list.Outcome == ok && !busy && !unheardOf
 }
@@ -167,7 +179,7 @@ func inForce(state, list reply) map[string]bool {
 		tokens[e.Claim.Token] = e.Claim.State == committed
 	}
 	for _, c := range state.Open {
-		tokens[c.Token] = true
+		tokens[c.Token] = c.State != compensated && c.State != void
 	}
 	return tokens
 }

@@ -12,6 +12,11 @@ import (
 // answered late. The model does not know these rules, so checkTour judges it.
 const tourMark = ".tour."
 
+const (
+	travellersPerTour = 2
+	stepsPerTraveller = 5
+)
+
 func isTour(task string) bool { return strings.Contains(task, tourMark) }
 
 // A traveller runs steps of a tour, beside another.
@@ -26,31 +31,41 @@ type traveller struct {
 	called []string // Tokens.
 }
 
-func (r *run) tour(ctx context.Context, rng dice, task string, until time.Duration) {
+// tour returns the steps that it has finished.
+func (r *run) tour(ctx context.Context, rng dice, task string, until time.Duration) (steps []string) {
 	r.client.ask(ctx, task, "SetTask", request{Task: task, Budgets: map[string]int{budgetName: 600}, Gate: pick(rng, "GATE_TASK", "GATE_STEP")})
-	travellers := []*traveller{{run: r, rng: rng.fork(), task: task}, {run: r, rng: rng.fork(), task: task}}
+	var finished [travellersPerTour][]string
+	var travellers [travellersPerTour]*traveller
+	for i := range travellers {
+		travellers[i] = &traveller{run: r, rng: rng.fork(), task: task}
+	}
 	inLanes(len(travellers), func(i int) {
-		for n := 0; n < 5 && r.client.loading(until); n++ {
-			for ctx.Err() == nil && !travellers[i].try(ctx, fmt.Sprint(i, ".", n)) {
+		for n := 0; n < stepsPerTraveller && r.client.loading(until); n++ {
+			step := fmt.Sprint(i, ".", n)
+			for ctx.Err() == nil && !travellers[i].try(ctx, step) {
 				sleep(ctx, 20*time.Millisecond)
 			}
+			finished[i] = append(finished[i], step)
 		}
 	})
+	return slices.Concat(finished[:]...)
 }
 
-// endTour reads a tour once more, when nothing in it is under way.
-func (r *run) endTour(ctx context.Context, task string) {
-	busy := func(c claim) bool { return c.State != duplicate && c.State != committed }
+// endTour reads a tour once more, when nothing in it is under way, and then delivers its steps again.
+func (r *run) endTour(ctx context.Context, task string, steps []string) {
 	for {
 		state := r.client.ask(ctx, task, "GetTask", request{Task: task})
-		if state.Outcome == ok && !slices.ContainsFunc(state.Reply.Open, busy) && r.client.ask(ctx, task, "GetStanding", request{Task: task}).Outcome == ok {
-			return
+		if state.Outcome == ok && !slices.ContainsFunc(state.Reply.Open, claim.underWay) && r.client.ask(ctx, task, "GetStanding", request{Task: task}).Outcome == ok {
+			break
 		}
 		if !sleep(ctx, 300*time.Millisecond) {
 			r.client.note(taskNeverEnded, claim{Task: task})
 			return
 		}
 	}
+	inLanes(len(steps), func(i int) {
+		r.client.ask(ctx, task, "Begin", request{Task: task, Step: steps[i], AttemptID: "redelivered", LeaseMs: 300})
+	})
 }
 
 func (t *traveller) ask(ctx context.Context, method string, req request) event {
@@ -59,11 +74,11 @@ func (t *traveller) ask(ctx context.Context, method string, req request) event {
 
 // try makes an attempt, which it may abandon. It reports whether the step is over.
 func (t *traveller) try(ctx context.Context, step string) bool {
-	begun := t.ask(ctx, "Begin", request{
+	begun := reopenIfUnfinished(ctx, t.ask, request{
 		Task: t.task, Step: step, AttemptID: fmt.Sprintf("%x", t.rng.Uint64()), LeaseMs: pick(t.rng, 3000, 3000, 300), Takeover: true, WaitMs: 200,
 	})
 	if t.me, t.serial, t.called = begun.Reply.Attempt, 0, nil; t.me.Epoch == 0 {
-		return begun.Reply.Done || begun.Outcome == "UNDONE"
+		return len(begun.Reply.Result) > 0
 	}
 	for _, c := range begun.Reply.Inherited {
 		t.resolve(ctx, c, adopt)
@@ -75,11 +90,15 @@ func (t *traveller) try(ctx context.Context, step string) bool {
 		return false
 	}
 	for range 5 {
-		switch t.ask(ctx, "Finish", request{Attempt: t.me}).Outcome {
+		switch finish := t.ask(ctx, "Finish", request{Attempt: t.me, Result: []byte("done")}); finish.Outcome {
 		case ok:
 			return true
-		case "FENCED", "DRIFT":
+		case "FENCED", "DRIFT", "STALE", "UNDONE":
 			return false
+		case "UNMET": // An earlier attempt began to replace these. This one does without them.
+			for _, token := range finish.Reply.RefusedOver {
+				t.resolve(ctx, claim{Token: token}, cancel)
+			}
 		}
 		t.clearUp(ctx)
 	}
@@ -181,7 +200,7 @@ func (t *traveller) clearUp(ctx context.Context) {
 		case c.State == claimed && own && !slices.Contains(t.called, c.Token):
 			t.ask(ctx, "Fail", request{Attempt: t.me, Token: c.Token, Declined: true})
 		case c.State == claimed || c.State == duplicate:
-		case c.State == committed:
+		case c.State == committed && c.Unfounded:
 			t.refound(ctx, c)
 		default:
 			t.resolve(ctx, c, adopt)

@@ -54,7 +54,8 @@ func showsEnded(a *event, by attempt, reopened bool) bool {
 	}
 	if a.Method == "Begin" && a.Request.Step == by.Step {
 		// "Done" names no epoch, and may be from before a reopening.
-		return a.Reply.Done && !reopened || a.Reply.Finish >= max(by.Epoch, 1) || a.Reply.Attempt.Epoch > by.Epoch
+		finished := len(a.Reply.Result) > 0 // An UNDONE step that has not finished may still have a live attempt.
+		return a.Reply.Done && !reopened || finished && a.Reply.Finish >= max(by.Epoch, 1) || a.Reply.Attempt.Epoch > by.Epoch
 	}
 	return a.Request.Attempt == by &&
 		(a.Outcome == "FENCED" || a.Outcome == ok && (a.Method == "Release" || a.Method == "Finish"))
@@ -64,7 +65,7 @@ func showsEnded(a *event, by attempt, reopened bool) bool {
 func isFinal(a *event) bool {
 	switch a.Method {
 	case "Begin":
-		return a.Outcome != "BUSY"
+		return a.Outcome != "BUSY" && a.Outcome != "UNRESOLVED" && a.Outcome != "UNDONE"
 	case "Claim":
 		return a.Reply.Granted && a.Request.Dry == nil
 	case "SetTask":

@@ -44,7 +44,8 @@ func (v *vendor) sell(ctx context.Context, c claim) deal {
 		base.amended, d.firm = true, base.firm
 	default:
 		d.pending, d.firm = rand.N(3) == 0, rand.N(10) == 0
-		v.webhooks.Go(func() { v.followUp(ctx, c, d) })
+		sold := c // The next lines change c.
+		v.webhooks.Go(func() { v.followUp(ctx, sold, d) })
 	}
 	d.acted, c.Pending = true, d.pending
 	v.client.note(providerActed, c)

@@ -143,6 +143,11 @@ type claim struct {
 	Amended     []need  `json:"amended,omitempty"`
 }
 
+// underWay is false for a claim that is in a task's open ones only for a person to see.
+func (c claim) underWay() bool {
+	return c.State != duplicate && c.State != committed && c.State != compensated && c.State != void
+}
+
 type budget struct {
 	Name     string `json:"name"`
 	Limit    int    `json:"limit,string"`
@@ -172,7 +177,8 @@ type reply struct {
 	Claim           claim             `json:"claim,omitzero"`
 	NeedsToken      bool              `json:"needsToken,omitempty"`
 	Differs         bool              `json:"differs,omitempty"`
-	Finish          int               `json:"finish,omitempty"` // Of an UNDONE refusal, as Result may be.
+	Finish          int               `json:"finish,omitempty"`      // Of an UNDONE refusal, as Result may be.
+	RefusedOver     []string          `json:"refusedOver,omitempty"` // The tokens of a refusal's claims.
 	Finished        bool              `json:"finished,omitempty"`
 	SettingsVersion int               `json:"settingsVersion,string,omitempty"`
 	Budgets         []budget          `json:"budgets,omitempty"`

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -43,8 +44,8 @@ type site struct {
 	clientKey string
 }
 
-// startSite runs the configuration that the guide shows, with only its addresses and paths replaced.
-func startSite(t *testing.T) site {
+// startSite runs a configuration like the guide's, with only its addresses and paths replaced.
+func startSite(t *testing.T, config string) site {
 	cluster := clustertest.StartWith(t, localcluster.Options{Nodes: 3, Secure: true})
 	dir := t.TempDir()
 	certs := filepath.Join(dir, "certs")
@@ -52,7 +53,6 @@ func startSite(t *testing.T) site {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	addr := fmt.Sprint("127.0.0.1:", clustertest.FreePorts(t, 1))
-	config := guideConfig()
 	for theirs, ours := range map[string]string{
 		"10.0.0.1:7400":              cluster.Addrs()[0],
 		"10.0.0.2:7400":              cluster.Addrs()[1],
@@ -100,14 +100,34 @@ func TestNginxInPlaintext(t *testing.T) {
 	}
 }
 
-func startDrivers(t *testing.T, env ...string) map[string]*driver {
-	drivers := map[string]*driver{}
-	for sdk, argv := range map[string][]string{
-		"go":         {build(t, "../conformance/drivers/go")},
-		"python":     {"python", "../conformance/drivers/python/driver.py", "blocking"},
-		"asyncio":    {"python", "../conformance/drivers/python/driver.py", "asyncio"},
-		"typescript": {"node", "../../sdk/typescript/build/conformance/driver.mjs"},
+// Such a listener carries HTTP/2 streams, which is all that the first releases of these SDKs asked for.
+func TestNginxThatPassesNoUpgrade(t *testing.T) {
+	for name, change := range map[string]*strings.Replacer{
+		"it drops the header": strings.NewReplacer("Upgrade $http_upgrade", `Upgrade ""`),
+		"it speaks only gRPC": strings.NewReplacer("if ($http2)", "if ($host)"),
 	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSite(t, change.Replace(guideConfig()))
+			for sdk, argv := range otherSDKs {
+				d := startDriver(t, argv, "INTENTLEDGER_ADDR="+s.addr, "INTENTLEDGER_CA="+s.ca, "INTENTLEDGER_KEY="+s.clientKey)
+				d.expect(object{"op": "set_provider", "provider": "harbour"}, "error", nil)
+				d.bookOnce(sdk)
+			}
+		})
+	}
+}
+
+var otherSDKs = map[string][]string{
+	"python":     {"python", "../conformance/drivers/python/driver.py", "blocking"},
+	"asyncio":    {"python", "../conformance/drivers/python/driver.py", "asyncio"},
+	"typescript": {"node", "../../sdk/typescript/build/conformance/driver.mjs"},
+}
+
+func startDrivers(t *testing.T, env ...string) map[string]*driver {
+	commands := maps.Clone(otherSDKs)
+	commands["go"] = []string{build(t, "../conformance/drivers/go")}
+	drivers := map[string]*driver{}
+	for sdk, argv := range commands {
 		drivers[sdk] = startDriver(t, argv, env...)
 		drivers[sdk].expect(object{"op": "set_provider", "provider": "harbour"}, "error", nil)
 	}
@@ -115,7 +135,7 @@ func startDrivers(t *testing.T, env ...string) map[string]*driver {
 }
 
 func TestNginx(t *testing.T) {
-	s := startSite(t)
+	s := startSite(t, guideConfig())
 	t.Run("grpcurl", func(t *testing.T) {
 		useGrpcurl(t, s.addr, "-cacert", s.ca, "-H", "Authorization: Bearer "+s.clientKey)
 	})

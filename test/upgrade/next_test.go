@@ -22,10 +22,13 @@ var nextRelease = []overlay.Edit{
 	{File: "internal/common/release/release.go", Old: fmt.Sprintf("%q", release.Version()), New: fmt.Sprintf("%q", nextVersion)},
 
 	// A changed ruling, which needs no level: a tip may go over its budget.
-	{File: "internal/server/ledger/claim.go", Old: "!t.fitsBudget(", New: `r.Intent.Kind != "tip" && !t.fitsBudget(`},
+	{
+		File: "internal/server/ledger/succession.go", Old: "\tchange := t.budgetChange(&v.dry, r.Budget)\n",
+		New: "if r.Intent.Kind == `tip` {\nreturn claimGranted\n}\nchange := t.budgetChange(&v.dry, r.Budget)\n",
+	},
 
 	// A new kind of fact, which this release cannot decode.
-	{File: "internal/server/ledger/fact.go", Old: "\tcase factClosed:\n", New: "case 99:\nc.ref(&f.attempt, f.at)\nc.ref(&f.claim, f.at)\ncase factClosed:\n"},
+	{File: "internal/server/ledger/fact.go", Old: "\tcase factClosed:\n", New: "case 99:\nc.Ref(&f.attempt, f.at)\nc.Ref(&f.claim, f.at)\ncase factClosed:\n"},
 	{File: "internal/server/ledger/events.go", Old: "\tcase factClosed:\n", New: "case 99:\ne.Text = `flagged ` + t.claimAt(f.claim).tokenText()\ncase factClosed:\n"},
 
 	// The operation that writes it, and the level that it needs.

@@ -100,6 +100,76 @@ func (ClaimState) EnumDescriptor() ([]byte, []int) {
 	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{0}
 }
 
+type LooseEnd int32
+
+const (
+	LooseEnd_LOOSE_END_UNSPECIFIED     LooseEnd = 0
+	LooseEnd_LOOSE_END_STEP_DIED       LooseEnd = 1 // Its step lost its lease after it had acted, and has not been retried.
+	LooseEnd_LOOSE_END_LOST            LooseEnd = 2 // It has gone and has no successor, though nobody asked to do without it.
+	LooseEnd_LOOSE_END_UNFOUNDED       LooseEnd = 3 // Its needs now match other effects than those that it was made for.
+	LooseEnd_LOOSE_END_CANCEL_REFUSED  LooseEnd = 4 // Its provider will not undo it.
+	LooseEnd_LOOSE_END_UNPAID          LooseEnd = 5 // It has gone, unasked, while some of the effects that it needed stand.
+	LooseEnd_LOOSE_END_AMOUNT_UNKNOWN  LooseEnd = 6
+	LooseEnd_LOOSE_END_CANCEL_UNPROVEN LooseEnd = 7 // Its cancellation is not known to have undone all of it.
+	LooseEnd_LOOSE_END_CONTRADICTED    LooseEnd = 8 // A report disagrees with the record.
+	LooseEnd_LOOSE_END_DISPUTED        LooseEnd = 9 // Its provider says that a part of this amended effect has ended.
+)
+
+// Enum value maps for LooseEnd.
+var (
+	LooseEnd_name = map[int32]string{
+		0: "LOOSE_END_UNSPECIFIED",
+		1: "LOOSE_END_STEP_DIED",
+		2: "LOOSE_END_LOST",
+		3: "LOOSE_END_UNFOUNDED",
+		4: "LOOSE_END_CANCEL_REFUSED",
+		5: "LOOSE_END_UNPAID",
+		6: "LOOSE_END_AMOUNT_UNKNOWN",
+		7: "LOOSE_END_CANCEL_UNPROVEN",
+		8: "LOOSE_END_CONTRADICTED",
+		9: "LOOSE_END_DISPUTED",
+	}
+	LooseEnd_value = map[string]int32{
+		"LOOSE_END_UNSPECIFIED":     0,
+		"LOOSE_END_STEP_DIED":       1,
+		"LOOSE_END_LOST":            2,
+		"LOOSE_END_UNFOUNDED":       3,
+		"LOOSE_END_CANCEL_REFUSED":  4,
+		"LOOSE_END_UNPAID":          5,
+		"LOOSE_END_AMOUNT_UNKNOWN":  6,
+		"LOOSE_END_CANCEL_UNPROVEN": 7,
+		"LOOSE_END_CONTRADICTED":    8,
+		"LOOSE_END_DISPUTED":        9,
+	}
+)
+
+func (x LooseEnd) Enum() *LooseEnd {
+	p := new(LooseEnd)
+	*p = x
+	return p
+}
+
+func (x LooseEnd) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LooseEnd) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_ledger_proto_enumTypes[1].Descriptor()
+}
+
+func (LooseEnd) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_ledger_proto_enumTypes[1]
+}
+
+func (x LooseEnd) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LooseEnd.Descriptor instead.
+func (LooseEnd) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
 type Succession int32
 
 const (
@@ -140,11 +210,11 @@ func (x Succession) String() string {
 }
 
 func (Succession) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[1].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[2].Descriptor()
 }
 
 func (Succession) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[1]
+	return &file_intentledger_v1_ledger_proto_enumTypes[2]
 }
 
 func (x Succession) Number() protoreflect.EnumNumber {
@@ -153,7 +223,121 @@ func (x Succession) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Succession.Descriptor instead.
 func (Succession) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{1}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+type CallEnd int32
+
+const (
+	CallEnd_CALL_END_UNSPECIFIED   CallEnd = 0
+	CallEnd_CALL_END_FAILED        CallEnd = 1 // Its caller did not get exactly what it asked for.
+	CallEnd_CALL_END_CANCEL_FAILED CallEnd = 2
+	CallEnd_CALL_END_OBTAINED      CallEnd = 3 // It made the effect, or was handed it with no difference.
+	CallEnd_CALL_END_KEPT          CallEnd = 4 // The caller has seen the effect, and keeps it.
+)
+
+// Enum value maps for CallEnd.
+var (
+	CallEnd_name = map[int32]string{
+		0: "CALL_END_UNSPECIFIED",
+		1: "CALL_END_FAILED",
+		2: "CALL_END_CANCEL_FAILED",
+		3: "CALL_END_OBTAINED",
+		4: "CALL_END_KEPT",
+	}
+	CallEnd_value = map[string]int32{
+		"CALL_END_UNSPECIFIED":   0,
+		"CALL_END_FAILED":        1,
+		"CALL_END_CANCEL_FAILED": 2,
+		"CALL_END_OBTAINED":      3,
+		"CALL_END_KEPT":          4,
+	}
+)
+
+func (x CallEnd) Enum() *CallEnd {
+	p := new(CallEnd)
+	*p = x
+	return p
+}
+
+func (x CallEnd) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CallEnd) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_ledger_proto_enumTypes[3].Descriptor()
+}
+
+func (CallEnd) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_ledger_proto_enumTypes[3]
+}
+
+func (x CallEnd) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CallEnd.Descriptor instead.
+func (CallEnd) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+// What a claim does when another effect is COMMITTED in exactly its slot.
+type IfDiffers int32
+
+const (
+	IfDiffers_IF_DIFFERS_UNSPECIFIED  IfDiffers = 0 // It is handed that effect, with differs, and the caller decides.
+	IfDiffers_IF_DIFFERS_REFUSE       IfDiffers = 1 // DIFFERS.
+	IfDiffers_IF_DIFFERS_KEEP         IfDiffers = 2 // It is handed that effect, with differs, and the attempt keeps it.
+	IfDiffers_IF_DIFFERS_REPLACE      IfDiffers = 3 // It follows that effect, as SUCCESSION_REPLACE.
+	IfDiffers_IF_DIFFERS_SWAP         IfDiffers = 4 // It follows that effect, as SUCCESSION_SWAP.
+	IfDiffers_IF_DIFFERS_KEEP_OR_SWAP IfDiffers = 5 // KEEP if this step made that effect and it is not unfounded, and otherwise SWAP.
+)
+
+// Enum value maps for IfDiffers.
+var (
+	IfDiffers_name = map[int32]string{
+		0: "IF_DIFFERS_UNSPECIFIED",
+		1: "IF_DIFFERS_REFUSE",
+		2: "IF_DIFFERS_KEEP",
+		3: "IF_DIFFERS_REPLACE",
+		4: "IF_DIFFERS_SWAP",
+		5: "IF_DIFFERS_KEEP_OR_SWAP",
+	}
+	IfDiffers_value = map[string]int32{
+		"IF_DIFFERS_UNSPECIFIED":  0,
+		"IF_DIFFERS_REFUSE":       1,
+		"IF_DIFFERS_KEEP":         2,
+		"IF_DIFFERS_REPLACE":      3,
+		"IF_DIFFERS_SWAP":         4,
+		"IF_DIFFERS_KEEP_OR_SWAP": 5,
+	}
+)
+
+func (x IfDiffers) Enum() *IfDiffers {
+	p := new(IfDiffers)
+	*p = x
+	return p
+}
+
+func (x IfDiffers) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (IfDiffers) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_ledger_proto_enumTypes[4].Descriptor()
+}
+
+func (IfDiffers) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_ledger_proto_enumTypes[4]
+}
+
+func (x IfDiffers) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use IfDiffers.Descriptor instead.
+func (IfDiffers) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 type Resolution int32
@@ -189,11 +373,11 @@ func (x Resolution) String() string {
 }
 
 func (Resolution) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[2].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[5].Descriptor()
 }
 
 func (Resolution) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[2]
+	return &file_intentledger_v1_ledger_proto_enumTypes[5]
 }
 
 func (x Resolution) Number() protoreflect.EnumNumber {
@@ -202,7 +386,7 @@ func (x Resolution) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Resolution.Descriptor instead.
 func (Resolution) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 type Report int32
@@ -241,11 +425,11 @@ func (x Report) String() string {
 }
 
 func (Report) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[3].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[6].Descriptor()
 }
 
 func (Report) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[3]
+	return &file_intentledger_v1_ledger_proto_enumTypes[6]
 }
 
 func (x Report) Number() protoreflect.EnumNumber {
@@ -254,7 +438,7 @@ func (x Report) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Report.Descriptor instead.
 func (Report) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 // Whose new claims an unresolved claim holds up.
@@ -291,11 +475,11 @@ func (x Gate) String() string {
 }
 
 func (Gate) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[4].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[7].Descriptor()
 }
 
 func (Gate) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[4]
+	return &file_intentledger_v1_ledger_proto_enumTypes[7]
 }
 
 func (x Gate) Number() protoreflect.EnumNumber {
@@ -304,7 +488,7 @@ func (x Gate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Gate.Descriptor instead.
 func (Gate) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 type ChoreKind int32
@@ -340,11 +524,11 @@ func (x ChoreKind) String() string {
 }
 
 func (ChoreKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[5].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[8].Descriptor()
 }
 
 func (ChoreKind) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[5]
+	return &file_intentledger_v1_ledger_proto_enumTypes[8]
 }
 
 func (x ChoreKind) Number() protoreflect.EnumNumber {
@@ -353,7 +537,7 @@ func (x ChoreKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChoreKind.Descriptor instead.
 func (ChoreKind) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 type Outcome int32
@@ -407,11 +591,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[6].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[9].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[6]
+	return &file_intentledger_v1_ledger_proto_enumTypes[9]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -420,7 +604,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 // All are failed_precondition.
@@ -436,9 +620,11 @@ const (
 	Reason_REASON_OVER_BUDGET Reason = 6
 	Reason_REASON_KEPT        Reason = 7
 	Reason_REASON_CLOSED      Reason = 8  // The task is closed, for good.
-	Reason_REASON_UNDONE      Reason = 9  // The step finished, and an effect of it has since been cancelled.
+	Reason_REASON_UNDONE      Reason = 9  // An effect that the step counts on has been changed since, or the step would change a later one's work.
 	Reason_REASON_UNMET       Reason = 10 // An effect that the claim needs does not stand, or is not final.
 	Reason_REASON_UNFOUNDED   Reason = 11 // The step has ended an effect that these claims need. Cancel, amend or rebase them.
+	Reason_REASON_STALE       Reason = 12 // What the attempt counts on or needs has changed since its view. Tell the caller.
+	Reason_REASON_DIFFERS     Reason = 13 // The slot has an effect that is not the one asked for. Only for a claim with if_differs.
 )
 
 // Enum value maps for Reason.
@@ -456,6 +642,8 @@ var (
 		9:  "REASON_UNDONE",
 		10: "REASON_UNMET",
 		11: "REASON_UNFOUNDED",
+		12: "REASON_STALE",
+		13: "REASON_DIFFERS",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -470,6 +658,8 @@ var (
 		"REASON_UNDONE":      9,
 		"REASON_UNMET":       10,
 		"REASON_UNFOUNDED":   11,
+		"REASON_STALE":       12,
+		"REASON_DIFFERS":     13,
 	}
 )
 
@@ -484,11 +674,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[7].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[10].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[7]
+	return &file_intentledger_v1_ledger_proto_enumTypes[10]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -497,7 +687,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 type Attempt struct {
@@ -703,10 +893,21 @@ type Claim struct {
 	Grouped    bool     `protobuf:"varint,22,opt,name=grouped,proto3" json:"grouped,omitempty"`     // It was granted by ClaimAll.
 	Follows    *Follows `protobuf:"bytes,23,opt,name=follows,proto3" json:"follows,omitempty"`
 	// For an amendment: the effects that it changes, the original first. Left out with the payloads.
-	Amended       []*Amended `protobuf:"bytes,24,rep,name=amended,proto3" json:"amended,omitempty"`
-	TraceId       string     `protobuf:"bytes,25,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"` // Of the request that was granted, if it had one.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Amended []*Amended `protobuf:"bytes,24,rep,name=amended,proto3" json:"amended,omitempty"`
+	TraceId string     `protobuf:"bytes,25,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"` // Of the request that was granted, if it had one.
+	// One line for a model. Only the first five claims of a refusal's lists have it, and the claim of a
+	// Resolve, of a Fail, and of a Claim that is not granted.
+	Summary        string     `protobuf:"bytes,26,opt,name=summary,proto3" json:"summary,omitempty"`
+	NeedsToken     *bool      `protobuf:"varint,27,opt,name=needs_token,json=needsToken,proto3,oneof" json:"needs_token,omitempty"`                             // Its provider's setting at the grant. Absent before cluster level 2.
+	LooseEnds      []LooseEnd `protobuf:"varint,28,rep,packed,name=loose_ends,json=looseEnds,proto3,enum=intentledger.v1.LooseEnd" json:"loose_ends,omitempty"` // Why it is listed for a person. It may be COMPENSATED or VOID.
+	Why            string     `protobuf:"bytes,29,opt,name=why,proto3" json:"why,omitempty"`                                                                    // Only in GetTask's open: the loose ends in words. It holds users' text.
+	Remedy         string     `protobuf:"bytes,30,opt,name=remedy,proto3" json:"remedy,omitempty"`                                                              // What clears them, likewise.
+	AmountUnknown  bool       `protobuf:"varint,31,opt,name=amount_unknown,json=amountUnknown,proto3" json:"amount_unknown,omitempty"`                          // amount is not 0 but unknown. No check may repeat its call.
+	RequestUnknown bool       `protobuf:"varint,32,opt,name=request_unknown,json=requestUnknown,proto3" json:"request_unknown,omitempty"`                       // It was imported without its request.
+	WrittenOff     bool       `protobuf:"varint,33,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`                                   // A person has accepted that it stands unwanted. Needs ignore it.
+	Refunded       int64      `protobuf:"varint,34,opt,name=refunded,proto3" json:"refunded,omitempty"`                                                         // What amendments gave back, of it and of the effects that it replaces, while their needs stood.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -914,6 +1115,69 @@ func (x *Claim) GetTraceId() string {
 	return ""
 }
 
+func (x *Claim) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+func (x *Claim) GetNeedsToken() bool {
+	if x != nil && x.NeedsToken != nil {
+		return *x.NeedsToken
+	}
+	return false
+}
+
+func (x *Claim) GetLooseEnds() []LooseEnd {
+	if x != nil {
+		return x.LooseEnds
+	}
+	return nil
+}
+
+func (x *Claim) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *Claim) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
+func (x *Claim) GetAmountUnknown() bool {
+	if x != nil {
+		return x.AmountUnknown
+	}
+	return false
+}
+
+func (x *Claim) GetRequestUnknown() bool {
+	if x != nil {
+		return x.RequestUnknown
+	}
+	return false
+}
+
+func (x *Claim) GetWrittenOff() bool {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return false
+}
+
+func (x *Claim) GetRefunded() int64 {
+	if x != nil {
+		return x.Refunded
+	}
+	return 0
+}
+
 // The effect that a claim follows: its base. That must stand, have ended, or have been cancelled by
 // this step, and have no other successor but VOID ones.
 type Follows struct {
@@ -977,12 +1241,14 @@ func (x *Follows) GetSeq() uint64 {
 }
 
 type Amended struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Receipt       []byte                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Token          string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Receipt        []byte                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Amount         int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	Request        []byte                 `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`                                        // Only the original's.
+	ReceiptLeftOut bool                   `protobuf:"varint,5,opt,name=receipt_left_out,json=receiptLeftOut,proto3" json:"receipt_left_out,omitempty"` // For want of room. A cancellation is then listed as unproven.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Amended) Reset() {
@@ -1034,6 +1300,20 @@ func (x *Amended) GetAmount() int64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *Amended) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Amended) GetReceiptLeftOut() bool {
+	if x != nil {
+		return x.ReceiptLeftOut
+	}
+	return false
 }
 
 // One effect by its token, or else all that overlap an intent, of which there must be one.
@@ -1098,8 +1378,11 @@ type BeginRequest struct {
 	Takeover  bool                   `protobuf:"varint,5,opt,name=takeover,proto3" json:"takeover,omitempty"`                   // Fence a live attempt instead of being refused as BUSY.
 	WaitMs    uint32                 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`         // How long to wait instead of BUSY.
 	Rank      uint64                 `protobuf:"varint,7,opt,name=rank,proto3" json:"rank,omitempty"`                           // The orchestrator's attempt number, or 0. Below one granted: FENCED.
-	// The finish of an UNDONE refusal: run the step again, if that is still the finish that stands.
-	Reopen        uint64 `protobuf:"varint,8,opt,name=reopen,proto3" json:"reopen,omitempty"`
+	// The finish of an UNDONE refusal: run the step again as the task's latest, unless it has begun again since.
+	Reopen uint64 `protobuf:"varint,8,opt,name=reopen,proto3" json:"reopen,omitempty"`
+	// A view that an earlier run saved, if this attempt carries that run on. It changes only the answer's
+	// view and briefing, so a repeat of the Begin may bring it. The views of parallel attempts may be joined by commas.
+	Resumes       string `protobuf:"bytes,9,opt,name=resumes,proto3" json:"resumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1190,13 +1473,27 @@ func (x *BeginRequest) GetReopen() uint64 {
 	return 0
 }
 
+func (x *BeginRequest) GetResumes() string {
+	if x != nil {
+		return x.Resumes
+	}
+	return ""
+}
+
 type BeginResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"` // Absent when done.
-	Done          bool                   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
-	Result        []byte                 `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	Decisions     []*Decision            `protobuf:"bytes,4,rep,name=decisions,proto3" json:"decisions,omitempty"`
-	Inherited     []*Claim               `protobuf:"bytes,5,rep,name=inherited,proto3" json:"inherited,omitempty"` // Earlier attempts' claims that still hold a slot.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Attempt   *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"` // Absent when done.
+	Done      bool                   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	Result    []byte                 `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	Decisions []*Decision            `protobuf:"bytes,4,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	Inherited []*Claim               `protobuf:"bytes,5,rep,name=inherited,proto3" json:"inherited,omitempty"` // Earlier attempts' claims that still hold a slot.
+	// What the attempt has seen of the task. It is opaque text, and empty below cluster level 2. Send it as
+	// `seen`, and save it with a run or an approval that a later attempt may carry on.
+	View      string   `protobuf:"bytes,6,opt,name=view,proto3" json:"view,omitempty"`
+	Cancelled []*Claim `protobuf:"bytes,7,rep,name=cancelled,proto3" json:"cancelled,omitempty"` // Effects that earlier attempts cancelled, replaced or swapped, oldest first.
+	// What a retry's model should read before it acts, or empty. A repeat of the Begin gives it as of now.
+	Briefing      string   `protobuf:"bytes,8,opt,name=briefing,proto3" json:"briefing,omitempty"`
+	Briefed       []string `protobuf:"bytes,9,rep,name=briefed,proto3" json:"briefed,omitempty"` // The tokens that the briefing shows as standing.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1262,6 +1559,34 @@ func (x *BeginResponse) GetDecisions() []*Decision {
 func (x *BeginResponse) GetInherited() []*Claim {
 	if x != nil {
 		return x.Inherited
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetView() string {
+	if x != nil {
+		return x.View
+	}
+	return ""
+}
+
+func (x *BeginResponse) GetCancelled() []*Claim {
+	if x != nil {
+		return x.Cancelled
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetBriefing() string {
+	if x != nil {
+		return x.Briefing
+	}
+	return ""
+}
+
+func (x *BeginResponse) GetBriefed() []string {
+	if x != nil {
+		return x.Briefed
 	}
 	return nil
 }
@@ -1527,11 +1852,16 @@ func (x *DecideResponse) GetDecision() *Decision {
 }
 
 type FinishRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Result        []byte                 `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Attempt  *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Result   []byte                 `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Seen     string                 `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`         // As in a Claim.
+	Requires []*Intent              `protobuf:"bytes,4,rep,name=requires,proto3" json:"requires,omitempty"` // UNMET unless COMMITTED effects cover each.
+	// How the attempt's calls ended, in order, from its first failure on. UNMET unless each failure is made good.
+	Calls          []*CallOutcome `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
+	LeaveUnfounded bool           `protobuf:"varint,6,opt,name=leave_unfounded,json=leaveUnfounded,proto3" json:"leave_unfounded,omitempty"` // Finish although claims are unfounded by this step. They stay listed until another step mends them.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FinishRequest) Reset() {
@@ -1578,6 +1908,103 @@ func (x *FinishRequest) GetResult() []byte {
 	return nil
 }
 
+func (x *FinishRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+func (x *FinishRequest) GetRequires() []*Intent {
+	if x != nil {
+		return x.Requires
+	}
+	return nil
+}
+
+func (x *FinishRequest) GetCalls() []*CallOutcome {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *FinishRequest) GetLeaveUnfounded() bool {
+	if x != nil {
+		return x.LeaveUnfounded
+	}
+	return false
+}
+
+type CallOutcome struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	End    CallEnd                `protobuf:"varint,1,opt,name=end,proto3,enum=intentledger.v1.CallEnd" json:"end,omitempty"`
+	Intent *Intent                `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"` // With FAILED: what the call asked for.
+	// With FAILED: the effect that the call tried to change, if it is known. Otherwise the effect that the end is about.
+	Token         string   `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	InTheWay      []string `protobuf:"bytes,4,rep,name=in_the_way,json=inTheWay,proto3" json:"in_the_way,omitempty"` // With FAILED: the tokens of its refusal's claims, or of the effect that differed.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallOutcome) Reset() {
+	*x = CallOutcome{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallOutcome) ProtoMessage() {}
+
+func (x *CallOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallOutcome.ProtoReflect.Descriptor instead.
+func (*CallOutcome) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CallOutcome) GetEnd() CallEnd {
+	if x != nil {
+		return x.End
+	}
+	return CallEnd_CALL_END_UNSPECIFIED
+}
+
+func (x *CallOutcome) GetIntent() *Intent {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
+func (x *CallOutcome) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *CallOutcome) GetInTheWay() []string {
+	if x != nil {
+		return x.InTheWay
+	}
+	return nil
+}
+
 type FinishResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1586,7 +2013,7 @@ type FinishResponse struct {
 
 func (x *FinishResponse) Reset() {
 	*x = FinishResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +2025,7 @@ func (x *FinishResponse) String() string {
 func (*FinishResponse) ProtoMessage() {}
 
 func (x *FinishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +2038,7 @@ func (x *FinishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishResponse.ProtoReflect.Descriptor instead.
 func (*FinishResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 // Gives the step up at once, as an expired lease would.
@@ -1624,7 +2051,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +2063,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +2076,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseRequest) GetAttempt() *Attempt {
@@ -1667,7 +2094,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +2106,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +2119,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 type ClaimRequest struct {
@@ -1720,14 +2147,25 @@ type ClaimRequest struct {
 	Follows      *Follows `protobuf:"bytes,15,opt,name=follows,proto3" json:"follows,omitempty"`
 	// The caller's W3C trace id: 32 lower-case hex digits, or empty. All zeros counts as empty. A grant
 	// keeps it. It is not compared: a repeat or a retry with another is answered with the first.
-	TraceId       string `protobuf:"bytes,16,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
+	TraceId   string    `protobuf:"bytes,16,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
+	IfDiffers IfDiffers `protobuf:"varint,17,opt,name=if_differs,json=ifDiffers,proto3,enum=intentledger.v1.IfDiffers" json:"if_differs,omitempty"`
+	Seq       uint64    `protobuf:"varint,18,opt,name=seq,proto3" json:"seq,omitempty"`  // For a replacement that if_differs brings about: as follows.seq.
+	Seen      string    `protobuf:"bytes,19,opt,name=seen,proto3" json:"seen,omitempty"` // The view that the caller acts on. Empty: as of the attempt's Begin.
+	// The needs from which the amount or the request was worked out. If they are others by now, or have
+	// other amounts, the claim is STALE.
+	PricedOn []*Priced `protobuf:"bytes,20,rep,name=priced_on,json=pricedOn,proto3" json:"priced_on,omitempty"`
+	// An amount of 0 is meant. Otherwise that of a claim which needs priced effects is unknown until a Mark or the Commit.
+	AmountIsZero bool `protobuf:"varint,21,opt,name=amount_is_zero,json=amountIsZero,proto3" json:"amount_is_zero,omitempty"`
+	StandsAlone  bool `protobuf:"varint,22,opt,name=stands_alone,json=standsAlone,proto3" json:"stands_alone,omitempty"` // Its step never finishes, so the step's death leaves no loose end.
+	// Set by the node, if folding changes the intent's kind or subject: a hash of them as they were sent.
+	Spelling      uint32 `protobuf:"fixed32,23,opt,name=spelling,proto3" json:"spelling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +2177,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +2190,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClaimRequest) GetAttempt() *Attempt {
@@ -1867,6 +2305,384 @@ func (x *ClaimRequest) GetTraceId() string {
 	return ""
 }
 
+func (x *ClaimRequest) GetIfDiffers() IfDiffers {
+	if x != nil {
+		return x.IfDiffers
+	}
+	return IfDiffers_IF_DIFFERS_UNSPECIFIED
+}
+
+func (x *ClaimRequest) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *ClaimRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+func (x *ClaimRequest) GetPricedOn() []*Priced {
+	if x != nil {
+		return x.PricedOn
+	}
+	return nil
+}
+
+func (x *ClaimRequest) GetAmountIsZero() bool {
+	if x != nil {
+		return x.AmountIsZero
+	}
+	return false
+}
+
+func (x *ClaimRequest) GetStandsAlone() bool {
+	if x != nil {
+		return x.StandsAlone
+	}
+	return false
+}
+
+func (x *ClaimRequest) GetSpelling() uint32 {
+	if x != nil {
+		return x.Spelling
+	}
+	return 0
+}
+
+type Priced struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Amount        int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Priced) Reset() {
+	*x = Priced{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Priced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Priced) ProtoMessage() {}
+
+func (x *Priced) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Priced.ProtoReflect.Descriptor instead.
+func (*Priced) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Priced) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Priced) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+// Judges the calls that a model asks for at once, each as if the earlier ones had succeeded. It grants
+// and cancels nothing. It is advice: another request may change the task before the calls are made.
+type CheckTurnRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Calls         []*TurnCall            `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`                  // In the model's order.
+	WaitMs        uint32                 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"` // How long to wait instead of a refusal that may pass.
+	Seen          string                 `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`                    // As in a Claim.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckTurnRequest) Reset() {
+	*x = CheckTurnRequest{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckTurnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckTurnRequest) ProtoMessage() {}
+
+func (x *CheckTurnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckTurnRequest.ProtoReflect.Descriptor instead.
+func (*CheckTurnRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CheckTurnRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *CheckTurnRequest) GetCalls() []*TurnCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *CheckTurnRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *CheckTurnRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+// It has one of claim, cancel and keep.
+type TurnCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         *ClaimRequest          `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`        // Its attempt, claim_id, wait_ms, seen and priced_on are ignored.
+	Cancel        string                 `protobuf:"bytes,2,opt,name=cancel,proto3" json:"cancel,omitempty"`      // A token.
+	Keep          string                 `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`          // A token.
+	Unpriced      bool                   `protobuf:"varint,4,opt,name=unpriced,proto3" json:"unpriced,omitempty"` // The claim's amount or request will come from its needs, so neither is judged.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TurnCall) Reset() {
+	*x = TurnCall{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TurnCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TurnCall) ProtoMessage() {}
+
+func (x *TurnCall) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TurnCall.ProtoReflect.Descriptor instead.
+func (*TurnCall) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *TurnCall) GetClaim() *ClaimRequest {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *TurnCall) GetCancel() string {
+	if x != nil {
+		return x.Cancel
+	}
+	return ""
+}
+
+func (x *TurnCall) GetKeep() string {
+	if x != nil {
+		return x.Keep
+	}
+	return ""
+}
+
+func (x *TurnCall) GetUnpriced() bool {
+	if x != nil {
+		return x.Unpriced
+	}
+	return false
+}
+
+type CheckTurnResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Passes        bool                   `protobuf:"varint,1,opt,name=passes,proto3" json:"passes,omitempty"`    // Every call would get exactly what it asks for. Otherwise send none.
+	Verdicts      []*TurnVerdict         `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"` // One for each call.
+	View          string                 `protobuf:"bytes,3,opt,name=view,proto3" json:"view,omitempty"`         // seen, with this attempt's own changes. Save it if the turn pauses for an approval.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckTurnResponse) Reset() {
+	*x = CheckTurnResponse{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckTurnResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckTurnResponse) ProtoMessage() {}
+
+func (x *CheckTurnResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckTurnResponse.ProtoReflect.Descriptor instead.
+func (*CheckTurnResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CheckTurnResponse) GetPasses() bool {
+	if x != nil {
+		return x.Passes
+	}
+	return false
+}
+
+func (x *CheckTurnResponse) GetVerdicts() []*TurnVerdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *CheckTurnResponse) GetView() string {
+	if x != nil {
+		return x.View
+	}
+	return ""
+}
+
+type TurnVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a stream's Error, if the call would be refused. Otherwise code is 0.
+	Code    uint32         `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string         `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Refusal *Refusal       `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Answer  *ClaimResponse `protobuf:"bytes,4,opt,name=answer,proto3" json:"answer,omitempty"` // That of a claim's dry run, if it would not be refused.
+	// Make the calls in rising order of their waves, and stop at the first failure. Those of one wave may go together.
+	Wave          uint32 `protobuf:"varint,5,opt,name=wave,proto3" json:"wave,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TurnVerdict) Reset() {
+	*x = TurnVerdict{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TurnVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TurnVerdict) ProtoMessage() {}
+
+func (x *TurnVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TurnVerdict.ProtoReflect.Descriptor instead.
+func (*TurnVerdict) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *TurnVerdict) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *TurnVerdict) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *TurnVerdict) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *TurnVerdict) GetAnswer() *ClaimResponse {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *TurnVerdict) GetWave() uint32 {
+	if x != nil {
+		return x.Wave
+	}
+	return 0
+}
+
 // Claims of one attempt at one provider, for one batch call. If any would be refused, that is the
 // answer, and none is granted. They must not overlap, follow an effect or be dry.
 type ClaimAllRequest struct {
@@ -1879,7 +2695,7 @@ type ClaimAllRequest struct {
 
 func (x *ClaimAllRequest) Reset() {
 	*x = ClaimAllRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2707,7 @@ func (x *ClaimAllRequest) String() string {
 func (*ClaimAllRequest) ProtoMessage() {}
 
 func (x *ClaimAllRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2720,7 @@ func (x *ClaimAllRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimAllRequest.ProtoReflect.Descriptor instead.
 func (*ClaimAllRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClaimAllRequest) GetClaims() []*ClaimRequest {
@@ -1930,7 +2746,7 @@ type ClaimAllResponse struct {
 
 func (x *ClaimAllResponse) Reset() {
 	*x = ClaimAllResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2758,7 @@ func (x *ClaimAllResponse) String() string {
 func (*ClaimAllResponse) ProtoMessage() {}
 
 func (x *ClaimAllResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2771,7 @@ func (x *ClaimAllResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimAllResponse.ProtoReflect.Descriptor instead.
 func (*ClaimAllResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClaimAllResponse) GetClaims() []*ClaimResponse {
@@ -1969,14 +2785,16 @@ type DryRun struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Cancelled []string               `protobuf:"bytes,1,rep,name=cancelled,proto3" json:"cancelled,omitempty"` // Tokens of effects to judge as if they were COMPENSATED. KEPT if one cannot be.
 	// Claims to judge as if they came first. Those with equal intents, this one's included, count once.
-	Beside        []*PlannedClaim `protobuf:"bytes,2,rep,name=beside,proto3" json:"beside,omitempty"`
+	Beside []*PlannedClaim `protobuf:"bytes,2,rep,name=beside,proto3" json:"beside,omitempty"`
+	// Judge only the attempt, the gate and the needs. The answer has only needs, from which to price the claim.
+	NeedsOnly     bool `protobuf:"varint,3,opt,name=needs_only,json=needsOnly,proto3" json:"needs_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DryRun) Reset() {
 	*x = DryRun{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2806,7 @@ func (x *DryRun) String() string {
 func (*DryRun) ProtoMessage() {}
 
 func (x *DryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2819,7 @@ func (x *DryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
 func (*DryRun) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DryRun) GetCancelled() []string {
@@ -2018,6 +2836,13 @@ func (x *DryRun) GetBeside() []*PlannedClaim {
 	return nil
 }
 
+func (x *DryRun) GetNeedsOnly() bool {
+	if x != nil {
+		return x.NeedsOnly
+	}
+	return false
+}
+
 type PlannedClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Intent        *Intent                `protobuf:"bytes,1,opt,name=intent,proto3" json:"intent,omitempty"`
@@ -2029,7 +2854,7 @@ type PlannedClaim struct {
 
 func (x *PlannedClaim) Reset() {
 	*x = PlannedClaim{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2866,7 @@ func (x *PlannedClaim) String() string {
 func (*PlannedClaim) ProtoMessage() {}
 
 func (x *PlannedClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2879,7 @@ func (x *PlannedClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedClaim.ProtoReflect.Descriptor instead.
 func (*PlannedClaim) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PlannedClaim) GetIntent() *Intent {
@@ -2079,19 +2904,24 @@ func (x *PlannedClaim) GetAmount() int64 {
 }
 
 type ClaimResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Granted       bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`                         // Call the provider only when true.
-	Claim         *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`                              // If not granted: the committed effect in exactly this slot.
-	Differs       bool                   `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"`                         // That effect's provider, request or amount is not what was asked, or it is unfounded.
-	Needs         []*Claim               `protobuf:"bytes,5,rep,name=needs,proto3" json:"needs,omitempty"`                              // With a grant: the effects that it needs, oldest first.
-	NeedsToken    bool                   `protobuf:"varint,4,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"` // With a grant: the provider's setting.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Granted    bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`                         // Call the provider only when true.
+	Claim      *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`                              // If not granted: the committed effect in exactly this slot.
+	Differs    bool                   `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"`                         // That effect's provider, request or amount is not what was asked, or it is unfounded.
+	Needs      []*Claim               `protobuf:"bytes,5,rep,name=needs,proto3" json:"needs,omitempty"`                              // With a grant, dry or not: the effects that it needs, oldest first.
+	NeedsToken bool                   `protobuf:"varint,4,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"` // With a grant: the provider's setting.
+	// If claim is AMENDED: the amendment that stands in its place. The call is a repeat of the one that made claim.
+	AmendedTo     *Claim `protobuf:"bytes,6,opt,name=amended_to,json=amendedTo,proto3" json:"amended_to,omitempty"`
+	Cancelled     *Claim `protobuf:"bytes,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"` // With a grant: the effect that was cancelled to make room for it.
+	Advice        string `protobuf:"bytes,8,opt,name=advice,proto3" json:"advice,omitempty"`       // With differs: what to tell a model.
+	Refunded      int64  `protobuf:"varint,9,opt,name=refunded,proto3" json:"refunded,omitempty"`  // With a dry run: the refunded that the claim would have.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2933,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2946,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClaimResponse) GetGranted() bool {
@@ -2154,21 +2984,52 @@ func (x *ClaimResponse) GetNeedsToken() bool {
 	return false
 }
 
+func (x *ClaimResponse) GetAmendedTo() *Claim {
+	if x != nil {
+		return x.AmendedTo
+	}
+	return nil
+}
+
+func (x *ClaimResponse) GetCancelled() *Claim {
+	if x != nil {
+		return x.Cancelled
+	}
+	return nil
+}
+
+func (x *ClaimResponse) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
+}
+
+func (x *ClaimResponse) GetRefunded() int64 {
+	if x != nil {
+		return x.Refunded
+	}
+	return 0
+}
+
 // For a provider with needs_token, where no call can leave before its token is read. Fencing voids
 // a claim that is marked unread. So after sending unread, hand the token out only once read has
 // been acknowledged. Read is final, and a later unread changes nothing.
 type MarkRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	Read          bool                   `protobuf:"varint,3,opt,name=read,proto3" json:"read,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Token   string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Read    bool                   `protobuf:"varint,3,opt,name=read,proto3" json:"read,omitempty"`
+	// The actual amount, noted as soon as the tool knows it. read is then ignored. An increase that does not
+	// fit the budget is OVER_BUDGET.
+	Amount        *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +3041,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +3054,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MarkRequest) GetAttempt() *Attempt {
@@ -2217,6 +3078,13 @@ func (x *MarkRequest) GetRead() bool {
 	return false
 }
 
+func (x *MarkRequest) GetAmount() int64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
+}
+
 type MarkResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2225,7 +3093,7 @@ type MarkResponse struct {
 
 func (x *MarkResponse) Reset() {
 	*x = MarkResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +3105,7 @@ func (x *MarkResponse) String() string {
 func (*MarkResponse) ProtoMessage() {}
 
 func (x *MarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +3118,7 @@ func (x *MarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
 func (*MarkResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 type CommitRequest struct {
@@ -2263,14 +3131,16 @@ type CommitRequest struct {
 	Result  []byte                 `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
 	// The provider has only accepted the call. A swap then stays IN_DOUBT until it is confirmed, and
 	// the answer is UNRESOLVED: adopt it with a Resolve that waits.
-	Pending       bool `protobuf:"varint,7,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending       bool      `protobuf:"varint,7,opt,name=pending,proto3" json:"pending,omitempty"`
+	Seen          string    `protobuf:"bytes,8,opt,name=seen,proto3" json:"seen,omitempty"`         // With finish: as in a Finish.
+	Requires      []*Intent `protobuf:"bytes,9,rep,name=requires,proto3" json:"requires,omitempty"` // The same.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +3152,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +3165,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CommitRequest) GetAttempt() *Attempt {
@@ -2347,6 +3217,20 @@ func (x *CommitRequest) GetPending() bool {
 	return false
 }
 
+func (x *CommitRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+func (x *CommitRequest) GetRequires() []*Intent {
+	if x != nil {
+		return x.Requires
+	}
+	return nil
+}
+
 type CommitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
@@ -2357,7 +3241,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +3253,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +3266,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CommitResponse) GetClaim() *Claim {
@@ -2411,7 +3295,7 @@ type FailRequest struct {
 
 func (x *FailRequest) Reset() {
 	*x = FailRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +3307,7 @@ func (x *FailRequest) String() string {
 func (*FailRequest) ProtoMessage() {}
 
 func (x *FailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +3320,7 @@ func (x *FailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRequest.ProtoReflect.Descriptor instead.
 func (*FailRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FailRequest) GetAttempt() *Attempt {
@@ -2463,13 +3347,14 @@ func (x *FailRequest) GetDeclined() bool {
 type FailResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Advice        string                 `protobuf:"bytes,2,opt,name=advice,proto3" json:"advice,omitempty"` // If the claim is VOID: what to tell a model, less the provider's reason.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FailResponse) Reset() {
 	*x = FailResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +3366,7 @@ func (x *FailResponse) String() string {
 func (*FailResponse) ProtoMessage() {}
 
 func (x *FailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +3379,7 @@ func (x *FailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailResponse.ProtoReflect.Descriptor instead.
 func (*FailResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FailResponse) GetClaim() *Claim {
@@ -2502,6 +3387,13 @@ func (x *FailResponse) GetClaim() *Claim {
 		return x.Claim
 	}
 	return nil
+}
+
+func (x *FailResponse) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
 }
 
 // Answers once the claim is COMMITTED (adopt), or COMPENSATED or VOID (either).
@@ -2516,13 +3408,14 @@ type ResolveRequest struct {
 	// So a late copy of an abandoned cancel cannot undo an adoption.
 	Seq           uint64  `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
 	Rebase        *Rebase `protobuf:"bytes,7,opt,name=rebase,proto3" json:"rebase,omitempty"` // With ADOPT: keep the effect on these bases, in place of those that it had.
+	Seen          string  `protobuf:"bytes,8,opt,name=seen,proto3" json:"seen,omitempty"`     // As in a Claim.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +3427,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +3440,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ResolveRequest) GetAttempt() *Attempt {
@@ -2599,6 +3492,13 @@ func (x *ResolveRequest) GetRebase() *Rebase {
 	return nil
 }
 
+func (x *ResolveRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
 type Rebase struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Needs         []*Need                `protobuf:"bytes,1,rep,name=needs,proto3" json:"needs,omitempty"` // May be empty.
@@ -2608,7 +3508,7 @@ type Rebase struct {
 
 func (x *Rebase) Reset() {
 	*x = Rebase{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +3520,7 @@ func (x *Rebase) String() string {
 func (*Rebase) ProtoMessage() {}
 
 func (x *Rebase) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +3533,7 @@ func (x *Rebase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebase.ProtoReflect.Descriptor instead.
 func (*Rebase) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Rebase) GetNeeds() []*Need {
@@ -2652,7 +3552,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +3564,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +3577,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ResolveResponse) GetClaim() *Claim {
@@ -2701,7 +3601,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +3613,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +3626,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReportRequest) GetToken() string {
@@ -2773,7 +3673,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +3685,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +3698,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReportResponse) GetClaim() *Claim {
@@ -2820,7 +3720,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +3732,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +3745,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Budget) GetName() string {
@@ -2892,7 +3792,7 @@ type SetTaskRequest struct {
 
 func (x *SetTaskRequest) Reset() {
 	*x = SetTaskRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3804,7 @@ func (x *SetTaskRequest) String() string {
 func (*SetTaskRequest) ProtoMessage() {}
 
 func (x *SetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3817,7 @@ func (x *SetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTaskRequest.ProtoReflect.Descriptor instead.
 func (*SetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetTaskRequest) GetTask() string {
@@ -2957,7 +3857,7 @@ type SetTaskResponse struct {
 
 func (x *SetTaskResponse) Reset() {
 	*x = SetTaskResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3869,7 @@ func (x *SetTaskResponse) String() string {
 func (*SetTaskResponse) ProtoMessage() {}
 
 func (x *SetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3882,7 @@ func (x *SetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTaskResponse.ProtoReflect.Descriptor instead.
 func (*SetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetTaskResponse) GetSettingsVersion() uint64 {
@@ -3002,7 +3902,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3914,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3927,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetTaskRequest) GetTask() string {
@@ -3048,7 +3948,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3960,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3973,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetTaskResponse) GetBudgets() []*Budget {
@@ -3108,7 +4008,7 @@ type ListEffectsRequest struct {
 
 func (x *ListEffectsRequest) Reset() {
 	*x = ListEffectsRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +4020,7 @@ func (x *ListEffectsRequest) String() string {
 func (*ListEffectsRequest) ProtoMessage() {}
 
 func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +4033,7 @@ func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsRequest.ProtoReflect.Descriptor instead.
 func (*ListEffectsRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListEffectsRequest) GetTask() string {
@@ -3168,7 +4068,7 @@ type ListEffectsResponse struct {
 
 func (x *ListEffectsResponse) Reset() {
 	*x = ListEffectsResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +4080,7 @@ func (x *ListEffectsResponse) String() string {
 func (*ListEffectsResponse) ProtoMessage() {}
 
 func (x *ListEffectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +4093,7 @@ func (x *ListEffectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsResponse.ProtoReflect.Descriptor instead.
 func (*ListEffectsResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListEffectsResponse) GetEffects() []*Effect {
@@ -3223,7 +4123,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +4135,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +4148,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Effect) GetSeq() uint64 {
@@ -3276,13 +4176,14 @@ type GetStandingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
 	AfterSeq      uint64                 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"` // The next_seq of the page before.
+	Overlapping   *Intent                `protobuf:"bytes,3,opt,name=overlapping,proto3" json:"overlapping,omitempty"`            // If set, only the effects that overlap it are listed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStandingRequest) Reset() {
 	*x = GetStandingRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +4195,7 @@ func (x *GetStandingRequest) String() string {
 func (*GetStandingRequest) ProtoMessage() {}
 
 func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +4208,7 @@ func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingRequest.ProtoReflect.Descriptor instead.
 func (*GetStandingRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetStandingRequest) GetTask() string {
@@ -3324,21 +4225,30 @@ func (x *GetStandingRequest) GetAfterSeq() uint64 {
 	return 0
 }
 
+func (x *GetStandingRequest) GetOverlapping() *Intent {
+	if x != nil {
+		return x.Overlapping
+	}
+	return nil
+}
+
 // The effects in force, as they are now: those that were committed, and still hold a slot.
 type GetStandingResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Effects       []*StandingEffect      `protobuf:"bytes,1,rep,name=effects,proto3" json:"effects,omitempty"`                                                                          // In the order of their commits.
-	Totals        map[string]int64       `protobuf:"bytes,2,rep,name=totals,proto3" json:"totals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // Of this page's actual amounts, by kind.
-	NextSeq       uint64                 `protobuf:"varint,3,opt,name=next_seq,json=nextSeq,proto3" json:"next_seq,omitempty"`                                                          // 0 on the last page.
-	Version       uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`                                                                         // Pages with equal versions show one moment.
-	Uncommitted   uint64                 `protobuf:"varint,5,opt,name=uncommitted,proto3" json:"uncommitted,omitempty"`                                                                 // Claims that hold a slot and were never committed. Their effects may exist too.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Effects []*StandingEffect      `protobuf:"bytes,1,rep,name=effects,proto3" json:"effects,omitempty"` // In the order of their commits.
+	// Of this page's actual amounts, by kind. It leaves out a kind whose effects have different budgets, or an unknown amount.
+	Totals         map[string]int64 `protobuf:"bytes,2,rep,name=totals,proto3" json:"totals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	NextSeq        uint64           `protobuf:"varint,3,opt,name=next_seq,json=nextSeq,proto3" json:"next_seq,omitempty"`                       // 0 on the last page.
+	Version        uint64           `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`                                      // Pages with equal versions show one moment.
+	Uncommitted    uint64           `protobuf:"varint,5,opt,name=uncommitted,proto3" json:"uncommitted,omitempty"`                              // Claims that hold a slot and were never committed. Their effects may exist too.
+	TotalsByBudget []*Total         `protobuf:"bytes,6,rep,name=totals_by_budget,json=totalsByBudget,proto3" json:"totals_by_budget,omitempty"` // Of this page.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStandingResponse) Reset() {
 	*x = GetStandingResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +4260,7 @@ func (x *GetStandingResponse) String() string {
 func (*GetStandingResponse) ProtoMessage() {}
 
 func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +4273,7 @@ func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingResponse.ProtoReflect.Descriptor instead.
 func (*GetStandingResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetStandingResponse) GetEffects() []*StandingEffect {
@@ -3401,6 +4311,81 @@ func (x *GetStandingResponse) GetUncommitted() uint64 {
 	return 0
 }
 
+func (x *GetStandingResponse) GetTotalsByBudget() []*Total {
+	if x != nil {
+		return x.TotalsByBudget
+	}
+	return nil
+}
+
+type Total struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Budget        string                 `protobuf:"bytes,2,opt,name=budget,proto3" json:"budget,omitempty"`
+	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	Unknown       uint32                 `protobuf:"varint,4,opt,name=unknown,proto3" json:"unknown,omitempty"` // How many effects' amounts it lacks.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Total) Reset() {
+	*x = Total{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Total) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Total) ProtoMessage() {}
+
+func (x *Total) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Total.ProtoReflect.Descriptor instead.
+func (*Total) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *Total) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Total) GetBudget() string {
+	if x != nil {
+		return x.Budget
+	}
+	return ""
+}
+
+func (x *Total) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Total) GetUnknown() uint32 {
+	if x != nil {
+		return x.Unknown
+	}
+	return 0
+}
+
 type StandingEffect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
@@ -3411,7 +4396,7 @@ type StandingEffect struct {
 
 func (x *StandingEffect) Reset() {
 	*x = StandingEffect{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +4408,7 @@ func (x *StandingEffect) String() string {
 func (*StandingEffect) ProtoMessage() {}
 
 func (x *StandingEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +4421,7 @@ func (x *StandingEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingEffect.ProtoReflect.Descriptor instead.
 func (*StandingEffect) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StandingEffect) GetClaim() *Claim {
@@ -3471,8 +4456,9 @@ type SetProviderRequest struct {
 	// Turns storm control off, for comparisons: only max_checks and max_checks_per_s hold chores back.
 	StormControlOff bool `protobuf:"varint,8,opt,name=storm_control_off,json=stormControlOff,proto3" json:"storm_control_off,omitempty"`
 	NeedsToken      bool `protobuf:"varint,9,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"` // It is idempotent or fencing, so every call carries its token.
-	// Of the settings being replaced. Without the current one, a request that shortens the bound, or
-	// gives one to a provider that has none, is CONFLICT. That refusal and ListProviders show it.
+	// Of the settings being replaced. Without the current one, a request that shortens or first sets the bound,
+	// clears needs_token or sets keys_per_item is CONFLICT, and only its stricter settings are applied. That
+	// refusal and ListProviders show it.
 	Version        uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	KeysPerItem    bool   `protobuf:"varint,11,opt,name=keys_per_item,json=keysPerItem,proto3" json:"keys_per_item,omitempty"`          // A batch call takes a key for each item. Otherwise grouped claims are search_only.
 	PendingCheckMs uint32 `protobuf:"varint,12,opt,name=pending_check_ms,json=pendingCheckMs,proto3" json:"pending_check_ms,omitempty"` // A pending effect is first checked after this long, then ever more seldom. Default 60,000.
@@ -3482,7 +4468,7 @@ type SetProviderRequest struct {
 
 func (x *SetProviderRequest) Reset() {
 	*x = SetProviderRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +4480,7 @@ func (x *SetProviderRequest) String() string {
 func (*SetProviderRequest) ProtoMessage() {}
 
 func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +4493,7 @@ func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderRequest.ProtoReflect.Descriptor instead.
 func (*SetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetProviderRequest) GetName() string {
@@ -3603,7 +4589,7 @@ type SetProviderResponse struct {
 
 func (x *SetProviderResponse) Reset() {
 	*x = SetProviderResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +4601,7 @@ func (x *SetProviderResponse) String() string {
 func (*SetProviderResponse) ProtoMessage() {}
 
 func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +4614,7 @@ func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderResponse.ProtoReflect.Descriptor instead.
 func (*SetProviderResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetProviderResponse) GetVersion() uint64 {
@@ -3655,7 +4641,7 @@ type PollChoresRequest struct {
 
 func (x *PollChoresRequest) Reset() {
 	*x = PollChoresRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +4653,7 @@ func (x *PollChoresRequest) String() string {
 func (*PollChoresRequest) ProtoMessage() {}
 
 func (x *PollChoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3680,7 +4666,7 @@ func (x *PollChoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChoresRequest.ProtoReflect.Descriptor instead.
 func (*PollChoresRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PollChoresRequest) GetProvider() string {
@@ -3727,7 +4713,7 @@ type PollChoresResponse struct {
 
 func (x *PollChoresResponse) Reset() {
 	*x = PollChoresResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +4725,7 @@ func (x *PollChoresResponse) String() string {
 func (*PollChoresResponse) ProtoMessage() {}
 
 func (x *PollChoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +4738,7 @@ func (x *PollChoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChoresResponse.ProtoReflect.Descriptor instead.
 func (*PollChoresResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PollChoresResponse) GetChores() []*Chore {
@@ -3776,7 +4762,7 @@ type Chore struct {
 
 func (x *Chore) Reset() {
 	*x = Chore{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +4774,7 @@ func (x *Chore) String() string {
 func (*Chore) ProtoMessage() {}
 
 func (x *Chore) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +4787,7 @@ func (x *Chore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chore.ProtoReflect.Descriptor instead.
 func (*Chore) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Chore) GetId() string {
@@ -3845,15 +4831,20 @@ type Finding struct {
 	StampedInFuture bool                   `protobuf:"varint,9,opt,name=stamped_in_future,json=stampedInFuture,proto3" json:"stamped_in_future,omitempty"` // By the worker's clock. The claim becomes search_only.
 	// With a manual EXISTS for a FOUND or COMMITTED claim: the receipt that it has now, which this
 	// finding's receipt and amount replace. If it has another, the answer is CONFLICT.
-	Corrects      []byte `protobuf:"bytes,10,opt,name=corrects,proto3,oneof" json:"corrects,omitempty"`
-	Pending       bool   `protobuf:"varint,11,opt,name=pending,proto3" json:"pending,omitempty"` // With EXISTS: the result is still to come. Without, a pending effect becomes final.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Corrects []byte `protobuf:"bytes,10,opt,name=corrects,proto3,oneof" json:"corrects,omitempty"`
+	Pending  bool   `protobuf:"varint,11,opt,name=pending,proto3" json:"pending,omitempty"` // With EXISTS: the result is still to come. Without, a pending effect becomes final.
+	// With EXISTS: the check returned a record and no verdict. The very receipt that was called pending then confirms nothing.
+	ReceiptOnly bool `protobuf:"varint,12,opt,name=receipt_only,json=receiptOnly,proto3" json:"receipt_only,omitempty"`
+	// With CANCELLED of an amended effect. True: every part is undone. False: it does not count, and is
+	// taken as KEPT. Absent: it counts, and is listed as unproven.
+	CoversAmendments *bool `protobuf:"varint,13,opt,name=covers_amendments,json=coversAmendments,proto3,oneof" json:"covers_amendments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +4856,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +4869,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Finding) GetTask() string {
@@ -3958,6 +4949,20 @@ func (x *Finding) GetPending() bool {
 	return false
 }
 
+func (x *Finding) GetReceiptOnly() bool {
+	if x != nil {
+		return x.ReceiptOnly
+	}
+	return false
+}
+
+func (x *Finding) GetCoversAmendments() bool {
+	if x != nil && x.CoversAmendments != nil {
+		return *x.CoversAmendments
+	}
+	return false
+}
+
 // Each finding lands or fails alone. One for a timed-out chore still counts.
 type SettleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3968,7 +4973,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4985,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4998,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SettleRequest) GetFindings() []*Finding {
@@ -4012,7 +5017,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +5029,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +5042,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SettleResponse) GetClaims() []*Claim {
@@ -4056,18 +5061,25 @@ type Refusal struct {
 	Reason       Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=intentledger.v1.Reason" json:"reason,omitempty"`
 	Claims       []*Claim               `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"` // The claims in the way.
 	RetryAfterMs uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	// With UNDONE, whose claims are the effects that no longer stand:
-	Result        []byte   `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`     // The old one. A unary call leaves out one of over 2 KiB.
-	Finish        uint64   `protobuf:"varint,5,opt,name=finish,proto3" json:"finish,omitempty"`    // For BeginRequest.reopen.
-	Standing      []*Claim `protobuf:"bytes,6,rep,name=standing,proto3" json:"standing,omitempty"` // COMMITTED effects of the same kinds and subjects. Also with a CONFLICT over a succession.
-	Version       uint64   `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`  // With SetProvider's CONFLICT: the current one.
+	// With UNDONE, whose claims are the effects that no longer stand, or that are a later step's:
+	Result        []byte    `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`                         // The old one. A unary call leaves out one of over 2 KiB.
+	Finish        uint64    `protobuf:"varint,5,opt,name=finish,proto3" json:"finish,omitempty"`                        // For BeginRequest.reopen.
+	Standing      []*Claim  `protobuf:"bytes,6,rep,name=standing,proto3" json:"standing,omitempty"`                     // COMMITTED effects of the same kinds and subjects. Also with a CONFLICT over a succession.
+	Version       uint64    `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`                      // With SetProvider's CONFLICT: the current one.
+	Advice        string    `protobuf:"bytes,8,opt,name=advice,proto3" json:"advice,omitempty"`                         // What to tell a model: what happened, and what to do next. Empty if it is not a model's to handle.
+	MayPass       bool      `protobuf:"varint,9,opt,name=may_pass,json=mayPass,proto3" json:"may_pass,omitempty"`       // The same request may succeed later with no help from its caller. wait_ms waits for that.
+	View          string    `protobuf:"bytes,10,opt,name=view,proto3" json:"view,omitempty"`                            // With STALE: the view to send as seen, once the caller has been told of this refusal.
+	ChangedBy     []string  `protobuf:"bytes,11,rep,name=changed_by,json=changedBy,proto3" json:"changed_by,omitempty"` // With UNDONE: the steps that made the changes. A person's change is an empty name.
+	Missing       []*Intent `protobuf:"bytes,12,rep,name=missing,proto3" json:"missing,omitempty"`                      // With a Finish's UNMET.
+	Cancelled     *Claim    `protobuf:"bytes,13,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                  // The effect that this step has already cancelled to make room for the claim.
+	Finished      bool      `protobuf:"varint,14,opt,name=finished,proto3" json:"finished,omitempty"`                   // With UNDONE: the step had finished. Its result may be empty.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +5091,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +5104,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -4144,6 +5156,55 @@ func (x *Refusal) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Refusal) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
+}
+
+func (x *Refusal) GetMayPass() bool {
+	if x != nil {
+		return x.MayPass
+	}
+	return false
+}
+
+func (x *Refusal) GetView() string {
+	if x != nil {
+		return x.View
+	}
+	return ""
+}
+
+func (x *Refusal) GetChangedBy() []string {
+	if x != nil {
+		return x.ChangedBy
+	}
+	return nil
+}
+
+func (x *Refusal) GetMissing() []*Intent {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *Refusal) GetCancelled() *Claim {
+	if x != nil {
+		return x.Cancelled
+	}
+	return nil
+}
+
+func (x *Refusal) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
 var File_intentledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_ledger_proto_rawDesc = "" +
@@ -4159,7 +5220,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\x87\x06\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xc8\b\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -4188,18 +5249,33 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\agrouped\x18\x16 \x01(\bR\agrouped\x122\n" +
 	"\afollows\x18\x17 \x01(\v2\x18.intentledger.v1.FollowsR\afollows\x122\n" +
 	"\aamended\x18\x18 \x03(\v2\x18.intentledger.v1.AmendedR\aamended\x12\x19\n" +
-	"\btrace_id\x18\x19 \x01(\tR\atraceId\"`\n" +
+	"\btrace_id\x18\x19 \x01(\tR\atraceId\x12\x18\n" +
+	"\asummary\x18\x1a \x01(\tR\asummary\x12$\n" +
+	"\vneeds_token\x18\x1b \x01(\bH\x00R\n" +
+	"needsToken\x88\x01\x01\x128\n" +
+	"\n" +
+	"loose_ends\x18\x1c \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x10\n" +
+	"\x03why\x18\x1d \x01(\tR\x03why\x12\x16\n" +
+	"\x06remedy\x18\x1e \x01(\tR\x06remedy\x12%\n" +
+	"\x0eamount_unknown\x18\x1f \x01(\bR\ramountUnknown\x12'\n" +
+	"\x0frequest_unknown\x18  \x01(\bR\x0erequestUnknown\x12\x1f\n" +
+	"\vwritten_off\x18! \x01(\bR\n" +
+	"writtenOff\x12\x1a\n" +
+	"\brefunded\x18\" \x01(\x03R\brefundedB\x0e\n" +
+	"\f_needs_token\"`\n" +
 	"\aFollows\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12-\n" +
 	"\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"Q\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\x95\x01\n" +
 	"\aAmended\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\fR\areceipt\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"M\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n" +
+	"\arequest\x18\x04 \x01(\fR\arequest\x12(\n" +
+	"\x10receipt_left_out\x18\x05 \x01(\bR\x0ereceiptLeftOut\"M\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
-	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xd1\x01\n" +
+	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xeb\x01\n" +
 	"\fBeginRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n" +
@@ -4209,13 +5285,18 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\btakeover\x18\x05 \x01(\bR\btakeover\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n" +
 	"\x04rank\x18\a \x01(\x04R\x04rank\x12\x16\n" +
-	"\x06reopen\x18\b \x01(\x04R\x06reopen\"\xde\x01\n" +
+	"\x06reopen\x18\b \x01(\x04R\x06reopen\x12\x18\n" +
+	"\aresumes\x18\t \x01(\tR\aresumes\"\xde\x02\n" +
 	"\rBeginResponse\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x127\n" +
 	"\tdecisions\x18\x04 \x03(\v2\x19.intentledger.v1.DecisionR\tdecisions\x124\n" +
-	"\tinherited\x18\x05 \x03(\v2\x16.intentledger.v1.ClaimR\tinherited\"D\n" +
+	"\tinherited\x18\x05 \x03(\v2\x16.intentledger.v1.ClaimR\tinherited\x12\x12\n" +
+	"\x04view\x18\x06 \x01(\tR\x04view\x124\n" +
+	"\tcancelled\x18\a \x03(\v2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n" +
+	"\bbriefing\x18\b \x01(\tR\bbriefing\x12\x18\n" +
+	"\abriefed\x18\t \x03(\tR\abriefed\"D\n" +
 	"\fRenewRequest\x124\n" +
 	"\battempts\x18\x01 \x03(\v2\x18.intentledger.v1.AttemptR\battempts\"y\n" +
 	"\rRenewResponse\x120\n" +
@@ -4230,14 +5311,24 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\bdecision\x18\x02 \x01(\v2\x19.intentledger.v1.DecisionR\bdecision\x12\x16\n" +
 	"\x06revise\x18\x03 \x01(\bR\x06revise\"G\n" +
 	"\x0eDecideResponse\x125\n" +
-	"\bdecision\x18\x01 \x01(\v2\x19.intentledger.v1.DecisionR\bdecision\"[\n" +
+	"\bdecision\x18\x01 \x01(\v2\x19.intentledger.v1.DecisionR\bdecision\"\x81\x02\n" +
 	"\rFinishRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x16\n" +
-	"\x06result\x18\x02 \x01(\fR\x06result\"\x10\n" +
+	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +
+	"\x04seen\x18\x03 \x01(\tR\x04seen\x123\n" +
+	"\brequires\x18\x04 \x03(\v2\x17.intentledger.v1.IntentR\brequires\x122\n" +
+	"\x05calls\x18\x05 \x03(\v2\x1c.intentledger.v1.CallOutcomeR\x05calls\x12'\n" +
+	"\x0fleave_unfounded\x18\x06 \x01(\bR\x0eleaveUnfounded\"\x9e\x01\n" +
+	"\vCallOutcome\x12*\n" +
+	"\x03end\x18\x01 \x01(\x0e2\x18.intentledger.v1.CallEndR\x03end\x12/\n" +
+	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12\x1c\n" +
+	"\n" +
+	"in_the_way\x18\x04 \x03(\tR\binTheWay\"\x10\n" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\xd1\x04\n" +
+	"\x0fReleaseResponse\"\xcd\x06\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -4255,31 +5346,71 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x05needs\x18\r \x03(\v2\x15.intentledger.v1.NeedR\x05needs\x12$\n" +
 	"\x0ecancel_on_loss\x18\x0e \x01(\bR\fcancelOnLoss\x122\n" +
 	"\afollows\x18\x0f \x01(\v2\x18.intentledger.v1.FollowsR\afollows\x12\x19\n" +
-	"\btrace_id\x18\x10 \x01(\tR\atraceId\"a\n" +
+	"\btrace_id\x18\x10 \x01(\tR\atraceId\x129\n" +
+	"\n" +
+	"if_differs\x18\x11 \x01(\x0e2\x1a.intentledger.v1.IfDiffersR\tifDiffers\x12\x10\n" +
+	"\x03seq\x18\x12 \x01(\x04R\x03seq\x12\x12\n" +
+	"\x04seen\x18\x13 \x01(\tR\x04seen\x124\n" +
+	"\tpriced_on\x18\x14 \x03(\v2\x17.intentledger.v1.PricedR\bpricedOn\x12$\n" +
+	"\x0eamount_is_zero\x18\x15 \x01(\bR\famountIsZero\x12!\n" +
+	"\fstands_alone\x18\x16 \x01(\bR\vstandsAlone\x12\x1a\n" +
+	"\bspelling\x18\x17 \x01(\aR\bspelling\"6\n" +
+	"\x06Priced\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xa4\x01\n" +
+	"\x10CheckTurnRequest\x122\n" +
+	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12/\n" +
+	"\x05calls\x18\x02 \x03(\v2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x12\n" +
+	"\x04seen\x18\x04 \x01(\tR\x04seen\"\x87\x01\n" +
+	"\bTurnCall\x123\n" +
+	"\x05claim\x18\x01 \x01(\v2\x1d.intentledger.v1.ClaimRequestR\x05claim\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\tR\x06cancel\x12\x12\n" +
+	"\x04keep\x18\x03 \x01(\tR\x04keep\x12\x1a\n" +
+	"\bunpriced\x18\x04 \x01(\bR\bunpriced\"y\n" +
+	"\x11CheckTurnResponse\x12\x16\n" +
+	"\x06passes\x18\x01 \x01(\bR\x06passes\x128\n" +
+	"\bverdicts\x18\x02 \x03(\v2\x1c.intentledger.v1.TurnVerdictR\bverdicts\x12\x12\n" +
+	"\x04view\x18\x03 \x01(\tR\x04view\"\xbb\x01\n" +
+	"\vTurnVerdict\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
+	"\arefusal\x18\x03 \x01(\v2\x18.intentledger.v1.RefusalR\arefusal\x126\n" +
+	"\x06answer\x18\x04 \x01(\v2\x1e.intentledger.v1.ClaimResponseR\x06answer\x12\x12\n" +
+	"\x04wave\x18\x05 \x01(\rR\x04wave\"a\n" +
 	"\x0fClaimAllRequest\x125\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"J\n" +
 	"\x10ClaimAllResponse\x126\n" +
-	"\x06claims\x18\x01 \x03(\v2\x1e.intentledger.v1.ClaimResponseR\x06claims\"]\n" +
+	"\x06claims\x18\x01 \x03(\v2\x1e.intentledger.v1.ClaimResponseR\x06claims\"|\n" +
 	"\x06DryRun\x12\x1c\n" +
 	"\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n" +
-	"\x06beside\x18\x02 \x03(\v2\x1d.intentledger.v1.PlannedClaimR\x06beside\"o\n" +
+	"\x06beside\x18\x02 \x03(\v2\x1d.intentledger.v1.PlannedClaimR\x06beside\x12\x1d\n" +
+	"\n" +
+	"needs_only\x18\x03 \x01(\bR\tneedsOnly\"o\n" +
 	"\fPlannedClaim\x12/\n" +
 	"\x06intent\x18\x01 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xc0\x01\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xe1\x02\n" +
 	"\rClaimResponse\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n" +
 	"\adiffers\x18\x03 \x01(\bR\adiffers\x12,\n" +
 	"\x05needs\x18\x05 \x03(\v2\x16.intentledger.v1.ClaimR\x05needs\x12\x1f\n" +
 	"\vneeds_token\x18\x04 \x01(\bR\n" +
-	"needsToken\"k\n" +
+	"needsToken\x125\n" +
+	"\n" +
+	"amended_to\x18\x06 \x01(\v2\x16.intentledger.v1.ClaimR\tamendedTo\x124\n" +
+	"\tcancelled\x18\a \x01(\v2\x16.intentledger.v1.ClaimR\tcancelled\x12\x16\n" +
+	"\x06advice\x18\b \x01(\tR\x06advice\x12\x1a\n" +
+	"\brefunded\x18\t \x01(\x03R\brefunded\"\x93\x01\n" +
 	"\vMarkRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
-	"\x04read\x18\x03 \x01(\bR\x04read\"\x0e\n" +
-	"\fMarkResponse\"\xe5\x01\n" +
+	"\x04read\x18\x03 \x01(\bR\x04read\x12\x1b\n" +
+	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\a_amount\"\x0e\n" +
+	"\fMarkResponse\"\xae\x02\n" +
 	"\rCommitRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
@@ -4287,7 +5418,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n" +
 	"\x06finish\x18\x05 \x01(\bR\x06finish\x12\x16\n" +
 	"\x06result\x18\x06 \x01(\fR\x06result\x12\x18\n" +
-	"\apending\x18\a \x01(\bR\apendingB\t\n" +
+	"\apending\x18\a \x01(\bR\apending\x12\x12\n" +
+	"\x04seen\x18\b \x01(\tR\x04seen\x123\n" +
+	"\brequires\x18\t \x03(\v2\x17.intentledger.v1.IntentR\brequiresB\t\n" +
 	"\a_amount\"Z\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +
@@ -4295,9 +5428,10 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\vFailRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
-	"\bdeclined\x18\x03 \x01(\bR\bdeclined\"<\n" +
+	"\bdeclined\x18\x03 \x01(\bR\bdeclined\"T\n" +
 	"\fFailResponse\x12,\n" +
-	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\x95\x02\n" +
+	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n" +
+	"\x06advice\x18\x02 \x01(\tR\x06advice\"\xa9\x02\n" +
 	"\x0eResolveRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12;\n" +
@@ -4307,7 +5441,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n" +
 	"\vprovisional\x18\x05 \x01(\bR\vprovisional\x12\x10\n" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n" +
-	"\x06rebase\x18\a \x01(\v2\x17.intentledger.v1.RebaseR\x06rebase\"5\n" +
+	"\x06rebase\x18\a \x01(\v2\x17.intentledger.v1.RebaseR\x06rebase\x12\x12\n" +
+	"\x04seen\x18\b \x01(\tR\x04seen\"5\n" +
 	"\x06Rebase\x12+\n" +
 	"\x05needs\x18\x01 \x03(\v2\x15.intentledger.v1.NeedR\x05needs\"?\n" +
 	"\x0fResolveResponse\x12,\n" +
@@ -4353,19 +5488,26 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12*\n" +
 	"\x0eclaimed_amount\x18\x03 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n" +
-	"\x0f_claimed_amount\"E\n" +
+	"\x0f_claimed_amount\"\x80\x01\n" +
 	"\x12GetStandingRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n" +
-	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\"\xac\x02\n" +
+	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x129\n" +
+	"\voverlapping\x18\x03 \x01(\v2\x17.intentledger.v1.IntentR\voverlapping\"\xee\x02\n" +
 	"\x13GetStandingResponse\x129\n" +
 	"\aeffects\x18\x01 \x03(\v2\x1f.intentledger.v1.StandingEffectR\aeffects\x12H\n" +
 	"\x06totals\x18\x02 \x03(\v20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n" +
 	"\bnext_seq\x18\x03 \x01(\x04R\anextSeq\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12 \n" +
-	"\vuncommitted\x18\x05 \x01(\x04R\vuncommitted\x1a9\n" +
+	"\vuncommitted\x18\x05 \x01(\x04R\vuncommitted\x12@\n" +
+	"\x10totals_by_budget\x18\x06 \x03(\v2\x16.intentledger.v1.TotalR\x0etotalsByBudget\x1a9\n" +
 	"\vTotalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"T\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"e\n" +
+	"\x05Total\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n" +
+	"\aunknown\x18\x04 \x01(\rR\aunknown\"T\n" +
 	"\x0eStandingEffect\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n" +
 	"\x05needs\x18\x02 \x03(\tR\x05needs\"\xd3\x03\n" +
@@ -4401,7 +5543,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n" +
 	"\x05claim\x18\x03 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\xe4\x02\n" +
+	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\xcf\x03\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n" +
@@ -4414,13 +5556,16 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x11stamped_in_future\x18\t \x01(\bR\x0fstampedInFuture\x12\x1f\n" +
 	"\bcorrects\x18\n" +
 	" \x01(\fH\x01R\bcorrects\x88\x01\x01\x12\x18\n" +
-	"\apending\x18\v \x01(\bR\apendingB\t\n" +
+	"\apending\x18\v \x01(\bR\apending\x12!\n" +
+	"\freceipt_only\x18\f \x01(\bR\vreceiptOnly\x120\n" +
+	"\x11covers_amendments\x18\r \x01(\bH\x02R\x10coversAmendments\x88\x01\x01B\t\n" +
 	"\a_amountB\v\n" +
-	"\t_corrects\"E\n" +
+	"\t_correctsB\x14\n" +
+	"\x12_covers_amendments\"E\n" +
 	"\rSettleRequest\x124\n" +
 	"\bfindings\x18\x01 \x03(\v2\x18.intentledger.v1.FindingR\bfindings\"@\n" +
 	"\x0eSettleResponse\x12.\n" +
-	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\"\x8e\x02\n" +
+	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\"\xf9\x03\n" +
 	"\aRefusal\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n" +
 	"\x06claims\x18\x02 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\x12$\n" +
@@ -4428,7 +5573,16 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x06result\x18\x04 \x01(\fR\x06result\x12\x16\n" +
 	"\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n" +
 	"\bstanding\x18\x06 \x03(\v2\x16.intentledger.v1.ClaimR\bstanding\x12\x18\n" +
-	"\aversion\x18\a \x01(\x04R\aversion*\xa8\x02\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\x12\x16\n" +
+	"\x06advice\x18\b \x01(\tR\x06advice\x12\x19\n" +
+	"\bmay_pass\x18\t \x01(\bR\amayPass\x12\x12\n" +
+	"\x04view\x18\n" +
+	" \x01(\tR\x04view\x12\x1d\n" +
+	"\n" +
+	"changed_by\x18\v \x03(\tR\tchangedBy\x121\n" +
+	"\amissing\x18\f \x03(\v2\x17.intentledger.v1.IntentR\amissing\x124\n" +
+	"\tcancelled\x18\r \x01(\v2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n" +
+	"\bfinished\x18\x0e \x01(\bR\bfinished*\xa8\x02\n" +
 	"\n" +
 	"ClaimState\x12\x1b\n" +
 	"\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -4442,13 +5596,37 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x11CLAIM_STATE_STRAY\x10\b\x12\x19\n" +
 	"\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n" +
 	"\x13CLAIM_STATE_AMENDED\x10\n" +
-	"*k\n" +
+	"*\x90\x02\n" +
+	"\bLooseEnd\x12\x19\n" +
+	"\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n" +
+	"\x0eLOOSE_END_LOST\x10\x02\x12\x17\n" +
+	"\x13LOOSE_END_UNFOUNDED\x10\x03\x12\x1c\n" +
+	"\x18LOOSE_END_CANCEL_REFUSED\x10\x04\x12\x14\n" +
+	"\x10LOOSE_END_UNPAID\x10\x05\x12\x1c\n" +
+	"\x18LOOSE_END_AMOUNT_UNKNOWN\x10\x06\x12\x1d\n" +
+	"\x19LOOSE_END_CANCEL_UNPROVEN\x10\a\x12\x1a\n" +
+	"\x16LOOSE_END_CONTRADICTED\x10\b\x12\x16\n" +
+	"\x12LOOSE_END_DISPUTED\x10\t*k\n" +
 	"\n" +
 	"Succession\x12\x1a\n" +
 	"\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12SUCCESSION_REPLACE\x10\x01\x12\x13\n" +
 	"\x0fSUCCESSION_SWAP\x10\x02\x12\x14\n" +
-	"\x10SUCCESSION_AMEND\x10\x03*U\n" +
+	"\x10SUCCESSION_AMEND\x10\x03*~\n" +
+	"\aCallEnd\x12\x18\n" +
+	"\x14CALL_END_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fCALL_END_FAILED\x10\x01\x12\x1a\n" +
+	"\x16CALL_END_CANCEL_FAILED\x10\x02\x12\x15\n" +
+	"\x11CALL_END_OBTAINED\x10\x03\x12\x11\n" +
+	"\rCALL_END_KEPT\x10\x04*\x9d\x01\n" +
+	"\tIfDiffers\x12\x1a\n" +
+	"\x16IF_DIFFERS_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11IF_DIFFERS_REFUSE\x10\x01\x12\x13\n" +
+	"\x0fIF_DIFFERS_KEEP\x10\x02\x12\x16\n" +
+	"\x12IF_DIFFERS_REPLACE\x10\x03\x12\x13\n" +
+	"\x0fIF_DIFFERS_SWAP\x10\x04\x12\x1b\n" +
+	"\x17IF_DIFFERS_KEEP_OR_SWAP\x10\x05*U\n" +
 	"\n" +
 	"Resolution\x12\x1a\n" +
 	"\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -4476,7 +5654,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\fOUTCOME_KEPT\x10\x05\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n" +
 	"\x11OUTCOME_THROTTLED\x10\a\x12\x11\n" +
-	"\rOUTCOME_ENDED\x10\b*\xf9\x01\n" +
+	"\rOUTCOME_ENDED\x10\b*\x9f\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_FENCED\x10\x01\x12\x0f\n" +
@@ -4490,7 +5668,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\rREASON_UNDONE\x10\t\x12\x10\n" +
 	"\fREASON_UNMET\x10\n" +
 	"\x12\x14\n" +
-	"\x10REASON_UNFOUNDED\x10\v2\xcf\v\n" +
+	"\x10REASON_UNFOUNDED\x10\v\x12\x10\n" +
+	"\fREASON_STALE\x10\f\x12\x12\n" +
+	"\x0eREASON_DIFFERS\x10\r2\xa3\f\n" +
 	"\x06Ledger\x12F\n" +
 	"\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n" +
 	"\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n" +
@@ -4498,7 +5678,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n" +
 	"\aRelease\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n" +
 	"\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12O\n" +
-	"\bClaimAll\x12 .intentledger.v1.ClaimAllRequest\x1a!.intentledger.v1.ClaimAllResponse\x12C\n" +
+	"\bClaimAll\x12 .intentledger.v1.ClaimAllRequest\x1a!.intentledger.v1.ClaimAllResponse\x12R\n" +
+	"\tCheckTurn\x12!.intentledger.v1.CheckTurnRequest\x1a\".intentledger.v1.CheckTurnResponse\x12C\n" +
 	"\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n" +
 	"\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n" +
 	"\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n" +
@@ -4525,179 +5706,212 @@ func file_intentledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_ledger_proto_rawDescData
 }
 
-var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
+var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(ClaimState)(0),             // 0: intentledger.v1.ClaimState
-	(Succession)(0),             // 1: intentledger.v1.Succession
-	(Resolution)(0),             // 2: intentledger.v1.Resolution
-	(Report)(0),                 // 3: intentledger.v1.Report
-	(Gate)(0),                   // 4: intentledger.v1.Gate
-	(ChoreKind)(0),              // 5: intentledger.v1.ChoreKind
-	(Outcome)(0),                // 6: intentledger.v1.Outcome
-	(Reason)(0),                 // 7: intentledger.v1.Reason
-	(*Attempt)(nil),             // 8: intentledger.v1.Attempt
-	(*Intent)(nil),              // 9: intentledger.v1.Intent
-	(*Span)(nil),                // 10: intentledger.v1.Span
-	(*Claim)(nil),               // 11: intentledger.v1.Claim
-	(*Follows)(nil),             // 12: intentledger.v1.Follows
-	(*Amended)(nil),             // 13: intentledger.v1.Amended
-	(*Need)(nil),                // 14: intentledger.v1.Need
-	(*BeginRequest)(nil),        // 15: intentledger.v1.BeginRequest
-	(*BeginResponse)(nil),       // 16: intentledger.v1.BeginResponse
-	(*RenewRequest)(nil),        // 17: intentledger.v1.RenewRequest
-	(*RenewResponse)(nil),       // 18: intentledger.v1.RenewResponse
-	(*Decision)(nil),            // 19: intentledger.v1.Decision
-	(*DecideRequest)(nil),       // 20: intentledger.v1.DecideRequest
-	(*DecideResponse)(nil),      // 21: intentledger.v1.DecideResponse
-	(*FinishRequest)(nil),       // 22: intentledger.v1.FinishRequest
-	(*FinishResponse)(nil),      // 23: intentledger.v1.FinishResponse
-	(*ReleaseRequest)(nil),      // 24: intentledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),     // 25: intentledger.v1.ReleaseResponse
-	(*ClaimRequest)(nil),        // 26: intentledger.v1.ClaimRequest
-	(*ClaimAllRequest)(nil),     // 27: intentledger.v1.ClaimAllRequest
-	(*ClaimAllResponse)(nil),    // 28: intentledger.v1.ClaimAllResponse
-	(*DryRun)(nil),              // 29: intentledger.v1.DryRun
-	(*PlannedClaim)(nil),        // 30: intentledger.v1.PlannedClaim
-	(*ClaimResponse)(nil),       // 31: intentledger.v1.ClaimResponse
-	(*MarkRequest)(nil),         // 32: intentledger.v1.MarkRequest
-	(*MarkResponse)(nil),        // 33: intentledger.v1.MarkResponse
-	(*CommitRequest)(nil),       // 34: intentledger.v1.CommitRequest
-	(*CommitResponse)(nil),      // 35: intentledger.v1.CommitResponse
-	(*FailRequest)(nil),         // 36: intentledger.v1.FailRequest
-	(*FailResponse)(nil),        // 37: intentledger.v1.FailResponse
-	(*ResolveRequest)(nil),      // 38: intentledger.v1.ResolveRequest
-	(*Rebase)(nil),              // 39: intentledger.v1.Rebase
-	(*ResolveResponse)(nil),     // 40: intentledger.v1.ResolveResponse
-	(*ReportRequest)(nil),       // 41: intentledger.v1.ReportRequest
-	(*ReportResponse)(nil),      // 42: intentledger.v1.ReportResponse
-	(*Budget)(nil),              // 43: intentledger.v1.Budget
-	(*SetTaskRequest)(nil),      // 44: intentledger.v1.SetTaskRequest
-	(*SetTaskResponse)(nil),     // 45: intentledger.v1.SetTaskResponse
-	(*GetTaskRequest)(nil),      // 46: intentledger.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),     // 47: intentledger.v1.GetTaskResponse
-	(*ListEffectsRequest)(nil),  // 48: intentledger.v1.ListEffectsRequest
-	(*ListEffectsResponse)(nil), // 49: intentledger.v1.ListEffectsResponse
-	(*Effect)(nil),              // 50: intentledger.v1.Effect
-	(*GetStandingRequest)(nil),  // 51: intentledger.v1.GetStandingRequest
-	(*GetStandingResponse)(nil), // 52: intentledger.v1.GetStandingResponse
-	(*StandingEffect)(nil),      // 53: intentledger.v1.StandingEffect
-	(*SetProviderRequest)(nil),  // 54: intentledger.v1.SetProviderRequest
-	(*SetProviderResponse)(nil), // 55: intentledger.v1.SetProviderResponse
-	(*PollChoresRequest)(nil),   // 56: intentledger.v1.PollChoresRequest
-	(*PollChoresResponse)(nil),  // 57: intentledger.v1.PollChoresResponse
-	(*Chore)(nil),               // 58: intentledger.v1.Chore
-	(*Finding)(nil),             // 59: intentledger.v1.Finding
-	(*SettleRequest)(nil),       // 60: intentledger.v1.SettleRequest
-	(*SettleResponse)(nil),      // 61: intentledger.v1.SettleResponse
-	(*Refusal)(nil),             // 62: intentledger.v1.Refusal
-	nil,                         // 63: intentledger.v1.SetTaskRequest.BudgetsEntry
-	nil,                         // 64: intentledger.v1.GetStandingResponse.TotalsEntry
+	(LooseEnd)(0),               // 1: intentledger.v1.LooseEnd
+	(Succession)(0),             // 2: intentledger.v1.Succession
+	(CallEnd)(0),                // 3: intentledger.v1.CallEnd
+	(IfDiffers)(0),              // 4: intentledger.v1.IfDiffers
+	(Resolution)(0),             // 5: intentledger.v1.Resolution
+	(Report)(0),                 // 6: intentledger.v1.Report
+	(Gate)(0),                   // 7: intentledger.v1.Gate
+	(ChoreKind)(0),              // 8: intentledger.v1.ChoreKind
+	(Outcome)(0),                // 9: intentledger.v1.Outcome
+	(Reason)(0),                 // 10: intentledger.v1.Reason
+	(*Attempt)(nil),             // 11: intentledger.v1.Attempt
+	(*Intent)(nil),              // 12: intentledger.v1.Intent
+	(*Span)(nil),                // 13: intentledger.v1.Span
+	(*Claim)(nil),               // 14: intentledger.v1.Claim
+	(*Follows)(nil),             // 15: intentledger.v1.Follows
+	(*Amended)(nil),             // 16: intentledger.v1.Amended
+	(*Need)(nil),                // 17: intentledger.v1.Need
+	(*BeginRequest)(nil),        // 18: intentledger.v1.BeginRequest
+	(*BeginResponse)(nil),       // 19: intentledger.v1.BeginResponse
+	(*RenewRequest)(nil),        // 20: intentledger.v1.RenewRequest
+	(*RenewResponse)(nil),       // 21: intentledger.v1.RenewResponse
+	(*Decision)(nil),            // 22: intentledger.v1.Decision
+	(*DecideRequest)(nil),       // 23: intentledger.v1.DecideRequest
+	(*DecideResponse)(nil),      // 24: intentledger.v1.DecideResponse
+	(*FinishRequest)(nil),       // 25: intentledger.v1.FinishRequest
+	(*CallOutcome)(nil),         // 26: intentledger.v1.CallOutcome
+	(*FinishResponse)(nil),      // 27: intentledger.v1.FinishResponse
+	(*ReleaseRequest)(nil),      // 28: intentledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),     // 29: intentledger.v1.ReleaseResponse
+	(*ClaimRequest)(nil),        // 30: intentledger.v1.ClaimRequest
+	(*Priced)(nil),              // 31: intentledger.v1.Priced
+	(*CheckTurnRequest)(nil),    // 32: intentledger.v1.CheckTurnRequest
+	(*TurnCall)(nil),            // 33: intentledger.v1.TurnCall
+	(*CheckTurnResponse)(nil),   // 34: intentledger.v1.CheckTurnResponse
+	(*TurnVerdict)(nil),         // 35: intentledger.v1.TurnVerdict
+	(*ClaimAllRequest)(nil),     // 36: intentledger.v1.ClaimAllRequest
+	(*ClaimAllResponse)(nil),    // 37: intentledger.v1.ClaimAllResponse
+	(*DryRun)(nil),              // 38: intentledger.v1.DryRun
+	(*PlannedClaim)(nil),        // 39: intentledger.v1.PlannedClaim
+	(*ClaimResponse)(nil),       // 40: intentledger.v1.ClaimResponse
+	(*MarkRequest)(nil),         // 41: intentledger.v1.MarkRequest
+	(*MarkResponse)(nil),        // 42: intentledger.v1.MarkResponse
+	(*CommitRequest)(nil),       // 43: intentledger.v1.CommitRequest
+	(*CommitResponse)(nil),      // 44: intentledger.v1.CommitResponse
+	(*FailRequest)(nil),         // 45: intentledger.v1.FailRequest
+	(*FailResponse)(nil),        // 46: intentledger.v1.FailResponse
+	(*ResolveRequest)(nil),      // 47: intentledger.v1.ResolveRequest
+	(*Rebase)(nil),              // 48: intentledger.v1.Rebase
+	(*ResolveResponse)(nil),     // 49: intentledger.v1.ResolveResponse
+	(*ReportRequest)(nil),       // 50: intentledger.v1.ReportRequest
+	(*ReportResponse)(nil),      // 51: intentledger.v1.ReportResponse
+	(*Budget)(nil),              // 52: intentledger.v1.Budget
+	(*SetTaskRequest)(nil),      // 53: intentledger.v1.SetTaskRequest
+	(*SetTaskResponse)(nil),     // 54: intentledger.v1.SetTaskResponse
+	(*GetTaskRequest)(nil),      // 55: intentledger.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),     // 56: intentledger.v1.GetTaskResponse
+	(*ListEffectsRequest)(nil),  // 57: intentledger.v1.ListEffectsRequest
+	(*ListEffectsResponse)(nil), // 58: intentledger.v1.ListEffectsResponse
+	(*Effect)(nil),              // 59: intentledger.v1.Effect
+	(*GetStandingRequest)(nil),  // 60: intentledger.v1.GetStandingRequest
+	(*GetStandingResponse)(nil), // 61: intentledger.v1.GetStandingResponse
+	(*Total)(nil),               // 62: intentledger.v1.Total
+	(*StandingEffect)(nil),      // 63: intentledger.v1.StandingEffect
+	(*SetProviderRequest)(nil),  // 64: intentledger.v1.SetProviderRequest
+	(*SetProviderResponse)(nil), // 65: intentledger.v1.SetProviderResponse
+	(*PollChoresRequest)(nil),   // 66: intentledger.v1.PollChoresRequest
+	(*PollChoresResponse)(nil),  // 67: intentledger.v1.PollChoresResponse
+	(*Chore)(nil),               // 68: intentledger.v1.Chore
+	(*Finding)(nil),             // 69: intentledger.v1.Finding
+	(*SettleRequest)(nil),       // 70: intentledger.v1.SettleRequest
+	(*SettleResponse)(nil),      // 71: intentledger.v1.SettleResponse
+	(*Refusal)(nil),             // 72: intentledger.v1.Refusal
+	nil,                         // 73: intentledger.v1.SetTaskRequest.BudgetsEntry
+	nil,                         // 74: intentledger.v1.GetStandingResponse.TotalsEntry
 }
 var file_intentledger_v1_ledger_proto_depIdxs = []int32{
-	10, // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
-	9,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
-	0,  // 2: intentledger.v1.Claim.state:type_name -> intentledger.v1.ClaimState
-	12, // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
-	13, // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
-	1,  // 5: intentledger.v1.Follows.how:type_name -> intentledger.v1.Succession
-	9,  // 6: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
-	8,  // 7: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
-	19, // 8: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
-	11, // 9: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
-	8,  // 10: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
-	8,  // 11: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
-	8,  // 12: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
-	8,  // 13: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
-	19, // 14: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
-	19, // 15: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
-	8,  // 16: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
-	8,  // 17: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
-	8,  // 18: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
-	9,  // 19: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
-	19, // 20: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
-	29, // 21: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
-	14, // 22: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
-	12, // 23: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
-	26, // 24: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
-	31, // 25: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
-	30, // 26: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
-	9,  // 27: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
-	11, // 28: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
-	11, // 29: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
-	8,  // 30: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
-	8,  // 31: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
-	11, // 32: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
-	8,  // 33: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
-	11, // 34: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
-	8,  // 35: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
-	2,  // 36: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
-	39, // 37: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
-	14, // 38: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
-	11, // 39: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
-	3,  // 40: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
-	11, // 41: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
-	63, // 42: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
-	4,  // 43: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
-	43, // 44: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
-	11, // 45: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
-	50, // 46: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
-	11, // 47: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
-	53, // 48: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
-	64, // 49: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
-	11, // 50: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	58, // 51: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	5,  // 52: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	11, // 53: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	6,  // 54: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	59, // 55: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	11, // 56: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	7,  // 57: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	11, // 58: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	11, // 59: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	15, // 60: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	17, // 61: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	20, // 62: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	22, // 63: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	24, // 64: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	26, // 65: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	27, // 66: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	32, // 67: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	34, // 68: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	36, // 69: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	38, // 70: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	41, // 71: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	44, // 72: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	46, // 73: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	48, // 74: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	51, // 75: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	54, // 76: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	56, // 77: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	60, // 78: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	16, // 79: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	18, // 80: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	21, // 81: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	23, // 82: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	25, // 83: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	31, // 84: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	28, // 85: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	33, // 86: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	35, // 87: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	37, // 88: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	40, // 89: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	42, // 90: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	45, // 91: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	47, // 92: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	49, // 93: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	52, // 94: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	55, // 95: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	57, // 96: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	61, // 97: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	79, // [79:98] is the sub-list for method output_type
-	60, // [60:79] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	13,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
+	12,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
+	0,   // 2: intentledger.v1.Claim.state:type_name -> intentledger.v1.ClaimState
+	15,  // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
+	16,  // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
+	1,   // 5: intentledger.v1.Claim.loose_ends:type_name -> intentledger.v1.LooseEnd
+	2,   // 6: intentledger.v1.Follows.how:type_name -> intentledger.v1.Succession
+	12,  // 7: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
+	11,  // 8: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
+	22,  // 9: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
+	14,  // 10: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
+	14,  // 11: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
+	11,  // 12: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
+	11,  // 13: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
+	11,  // 14: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
+	11,  // 15: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
+	22,  // 16: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
+	22,  // 17: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
+	11,  // 18: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
+	12,  // 19: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
+	26,  // 20: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
+	3,   // 21: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
+	12,  // 22: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
+	11,  // 23: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
+	11,  // 24: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
+	12,  // 25: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
+	22,  // 26: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
+	38,  // 27: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
+	17,  // 28: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
+	15,  // 29: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
+	4,   // 30: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
+	31,  // 31: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
+	11,  // 32: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	33,  // 33: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	30,  // 34: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
+	35,  // 35: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	72,  // 36: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
+	40,  // 37: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
+	30,  // 38: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
+	40,  // 39: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
+	39,  // 40: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
+	12,  // 41: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
+	14,  // 42: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
+	14,  // 43: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
+	14,  // 44: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
+	14,  // 45: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
+	11,  // 46: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
+	11,  // 47: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
+	12,  // 48: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
+	14,  // 49: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
+	11,  // 50: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 51: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
+	11,  // 52: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
+	5,   // 53: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
+	48,  // 54: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
+	17,  // 55: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
+	14,  // 56: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
+	6,   // 57: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
+	14,  // 58: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
+	73,  // 59: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
+	7,   // 60: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
+	52,  // 61: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
+	14,  // 62: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
+	59,  // 63: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
+	14,  // 64: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
+	12,  // 65: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
+	63,  // 66: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
+	74,  // 67: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
+	62,  // 68: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
+	14,  // 69: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	68,  // 70: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	8,   // 71: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	14,  // 72: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	9,   // 73: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	69,  // 74: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	14,  // 75: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	10,  // 76: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	14,  // 77: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	14,  // 78: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	12,  // 79: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	14,  // 80: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	18,  // 81: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	20,  // 82: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	23,  // 83: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	25,  // 84: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	28,  // 85: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	30,  // 86: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	36,  // 87: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	32,  // 88: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	41,  // 89: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	43,  // 90: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	45,  // 91: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	47,  // 92: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	50,  // 93: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	53,  // 94: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	55,  // 95: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	57,  // 96: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	60,  // 97: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	64,  // 98: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	66,  // 99: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	70,  // 100: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	19,  // 101: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	21,  // 102: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	24,  // 103: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	27,  // 104: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	29,  // 105: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	40,  // 106: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	37,  // 107: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	34,  // 108: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	42,  // 109: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	44,  // 110: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	46,  // 111: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	49,  // 112: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	51,  // 113: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	54,  // 114: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	56,  // 115: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	58,  // 116: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	61,  // 117: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	65,  // 118: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	67,  // 119: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	71,  // 120: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	101, // [101:121] is the sub-list for method output_type
+	81,  // [81:101] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }
@@ -4705,18 +5919,20 @@ func file_intentledger_v1_ledger_proto_init() {
 	if File_intentledger_v1_ledger_proto != nil {
 		return
 	}
-	file_intentledger_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_ledger_proto_rawDesc), len(file_intentledger_v1_ledger_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   57,
+			NumEnums:      11,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

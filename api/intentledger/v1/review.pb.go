@@ -117,6 +117,7 @@ const (
 	Cause_CAUSE_REBASED        Cause = 17
 	Cause_CAUSE_SUCCEEDED      Cause = 18 // Its swap or amendment is being committed.
 	Cause_CAUSE_FENCED         Cause = 19 // By an operator.
+	Cause_CAUSE_NEEDS_GREW     Cause = 20 // An effect has been added that the claim's needs match.
 )
 
 // Enum value maps for Cause.
@@ -141,6 +142,7 @@ var (
 		17: "CAUSE_REBASED",
 		18: "CAUSE_SUCCEEDED",
 		19: "CAUSE_FENCED",
+		20: "CAUSE_NEEDS_GREW",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":    0,
@@ -162,6 +164,7 @@ var (
 		"CAUSE_REBASED":        17,
 		"CAUSE_SUCCEEDED":      18,
 		"CAUSE_FENCED":         19,
+		"CAUSE_NEEDS_GREW":     20,
 	}
 )
 
@@ -212,6 +215,7 @@ const (
 	Wait_WAIT_DISPUTED             Wait = 14
 	Wait_WAIT_PENDING              Wait = 15
 	Wait_WAIT_CALL_HANGS           Wait = 16 // CLAIMED for over a minute.
+	Wait_WAIT_LOOSE_END            Wait = 17 // See the claim's loose_ends.
 )
 
 // Enum value maps for Wait.
@@ -234,6 +238,7 @@ var (
 		14: "WAIT_DISPUTED",
 		15: "WAIT_PENDING",
 		16: "WAIT_CALL_HANGS",
+		17: "WAIT_LOOSE_END",
 	}
 	Wait_value = map[string]int32{
 		"WAIT_UNSPECIFIED":          0,
@@ -253,6 +258,7 @@ var (
 		"WAIT_DISPUTED":             14,
 		"WAIT_PENDING":              15,
 		"WAIT_CALL_HANGS":           16,
+		"WAIT_LOOSE_END":            17,
 	}
 )
 
@@ -726,11 +732,12 @@ func (x *Event) GetRelated() string {
 
 type ListWaitingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Provider      string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`                    // Empty: all.
-	MinAgeMs      uint64                 `protobuf:"varint,2,opt,name=min_age_ms,json=minAgeMs,proto3" json:"min_age_ms,omitempty"` // In the present state.
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                         // Default 100, at most 1,000.
-	Cursor        string                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`                        // The next_cursor of the page before.
-	Pending       bool                   `protobuf:"varint,5,opt,name=pending,proto3" json:"pending,omitempty"`                     // List instead the effects that only wait for their provider's last word.
+	Provider      string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`                            // Empty: all.
+	MinAgeMs      uint64                 `protobuf:"varint,2,opt,name=min_age_ms,json=minAgeMs,proto3" json:"min_age_ms,omitempty"`         // In the present state.
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                                 // Default 100, at most 1,000.
+	Cursor        string                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`                                // The next_cursor of the page before.
+	Pending       bool                   `protobuf:"varint,5,opt,name=pending,proto3" json:"pending,omitempty"`                             // List instead the effects that only wait for their provider's last word.
+	State         ClaimState             `protobuf:"varint,6,opt,name=state,proto3,enum=intentledger.v1.ClaimState" json:"state,omitempty"` // Unspecified: all.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +807,13 @@ func (x *ListWaitingRequest) GetPending() bool {
 	return false
 }
 
+func (x *ListWaitingRequest) GetState() ClaimState {
+	if x != nil {
+		return x.State
+	}
+	return ClaimState_CLAIM_STATE_UNSPECIFIED
+}
+
 // Each partition's part is linearizable, but the whole is no snapshot: a claim that moves
 // between two pages may be on both.
 type ListWaitingResponse struct {
@@ -807,7 +821,7 @@ type ListWaitingResponse struct {
 	Claims        []*WaitingClaim        `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`                           // Longest waiting first.
 	NextCursor    string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // Empty on the last page. A page before it may be short.
 	Unreached     []uint32               `protobuf:"varint,3,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`             // Partitions that did not answer. Their claims are missing.
-	Total         uint64                 `protobuf:"varint,4,opt,name=total,proto3" json:"total,omitempty"`                            // The provider's waiting claims, of any age, in the partitions that answered.
+	Total         uint64                 `protobuf:"varint,4,opt,name=total,proto3" json:"total,omitempty"`                            // The waiting claims of that provider and state, of any age, in the partitions that answered.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -962,6 +976,466 @@ func (x *WaitingClaim) GetAgeMs() uint64 {
 	return 0
 }
 
+type CountWaitingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pending       bool                   `protobuf:"varint,1,opt,name=pending,proto3" json:"pending,omitempty"` // As in ListWaiting.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountWaitingRequest) Reset() {
+	*x = CountWaitingRequest{}
+	mi := &file_intentledger_v1_review_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountWaitingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountWaitingRequest) ProtoMessage() {}
+
+func (x *CountWaitingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_review_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountWaitingRequest.ProtoReflect.Descriptor instead.
+func (*CountWaitingRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CountWaitingRequest) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+type CountWaitingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backlogs      []*Backlog             `protobuf:"bytes,1,rep,name=backlogs,proto3" json:"backlogs,omitempty"`           // Largest first.
+	Unreached     []uint32               `protobuf:"varint,2,rep,packed,name=unreached,proto3" json:"unreached,omitempty"` // Partitions that did not answer. Their claims are not counted.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountWaitingResponse) Reset() {
+	*x = CountWaitingResponse{}
+	mi := &file_intentledger_v1_review_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountWaitingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountWaitingResponse) ProtoMessage() {}
+
+func (x *CountWaitingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_review_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountWaitingResponse.ProtoReflect.Descriptor instead.
+func (*CountWaitingResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CountWaitingResponse) GetBacklogs() []*Backlog {
+	if x != nil {
+		return x.Backlogs
+	}
+	return nil
+}
+
+func (x *CountWaitingResponse) GetUnreached() []uint32 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
+// The claims that wait in one state at one provider.
+type Backlog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Provider      string                 `protobuf:"bytes,2,opt,name=provider,proto3" json:"provider,omitempty"`
+	State         ClaimState             `protobuf:"varint,3,opt,name=state,proto3,enum=intentledger.v1.ClaimState" json:"state,omitempty"`
+	Claims        uint64                 `protobuf:"varint,4,opt,name=claims,proto3" json:"claims,omitempty"`
+	LongestMs     uint64                 `protobuf:"varint,5,opt,name=longest_ms,json=longestMs,proto3" json:"longest_ms,omitempty"` // The age_ms of the one that has waited longest.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_intentledger_v1_review_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_review_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Backlog) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Backlog) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *Backlog) GetState() ClaimState {
+	if x != nil {
+		return x.State
+	}
+	return ClaimState_CLAIM_STATE_UNSPECIFIED
+}
+
+func (x *Backlog) GetClaims() uint64 {
+	if x != nil {
+		return x.Claims
+	}
+	return 0
+}
+
+func (x *Backlog) GetLongestMs() uint64 {
+	if x != nil {
+		return x.LongestMs
+	}
+	return 0
+}
+
+type FindClaimRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"` // Its case and any spaces or hyphens do not matter.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindClaimRequest) Reset() {
+	*x = FindClaimRequest{}
+	mi := &file_intentledger_v1_review_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindClaimRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindClaimRequest) ProtoMessage() {}
+
+func (x *FindClaimRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_review_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindClaimRequest.ProtoReflect.Descriptor instead.
+func (*FindClaimRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FindClaimRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+// A token that the first release granted, or that an import gave, does not lead to its task. Nor
+// does a tombstone keep its tokens.
+type FindClaimResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`         // As it is now. Absent if none was found.
+	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"` // An operator of * who has chosen none searches all, here and in ListTasks.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindClaimResponse) Reset() {
+	*x = FindClaimResponse{}
+	mi := &file_intentledger_v1_review_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindClaimResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindClaimResponse) ProtoMessage() {}
+
+func (x *FindClaimResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_review_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindClaimResponse.ProtoReflect.Descriptor instead.
+func (*FindClaimResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FindClaimResponse) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *FindClaimResponse) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+type ListTasksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Contains      string                 `protobuf:"bytes,2,opt,name=contains,proto3" json:"contains,omitempty"` // Anywhere in the name, in any case.
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`      // Default 100, at most 1,000.
+	Cursor        string                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`     // The next_cursor of the page before.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTasksRequest) Reset() {
+	*x = ListTasksRequest{}
+	mi := &file_intentledger_v1_review_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTasksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTasksRequest) ProtoMessage() {}
+
+func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_review_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTasksRequest.ProtoReflect.Descriptor instead.
+func (*ListTasksRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListTasksRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListTasksRequest) GetContains() string {
+	if x != nil {
+		return x.Contains
+	}
+	return ""
+}
+
+func (x *ListTasksRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListTasksRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+// The pages together have once each task that matches and existed before the first, tombstones included.
+type ListTasksResponse struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Tasks           []*TaskName            `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`                                             // In no useful order.
+	NextCursor      string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`                 // Empty on the last page. A page before it may be short, or even empty.
+	Unreached       []uint32               `protobuf:"varint,3,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`                             // Partitions that did not answer. Their part of this page is missing.
+	SearchedPercent uint32                 `protobuf:"varint,4,opt,name=searched_percent,json=searchedPercent,proto3" json:"searched_percent,omitempty"` // Of all tasks, by this page and those before it.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ListTasksResponse) Reset() {
+	*x = ListTasksResponse{}
+	mi := &file_intentledger_v1_review_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTasksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTasksResponse) ProtoMessage() {}
+
+func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_review_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTasksResponse.ProtoReflect.Descriptor instead.
+func (*ListTasksResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListTasksResponse) GetTasks() []*TaskName {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+func (x *ListTasksResponse) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *ListTasksResponse) GetUnreached() []uint32 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
+func (x *ListTasksResponse) GetSearchedPercent() uint32 {
+	if x != nil {
+		return x.SearchedPercent
+	}
+	return 0
+}
+
+type TaskName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskName) Reset() {
+	*x = TaskName{}
+	mi := &file_intentledger_v1_review_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskName) ProtoMessage() {}
+
+func (x *TaskName) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_review_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskName.ProtoReflect.Descriptor instead.
+func (*TaskName) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TaskName) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *TaskName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type ListProvidersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -970,7 +1444,7 @@ type ListProvidersRequest struct {
 
 func (x *ListProvidersRequest) Reset() {
 	*x = ListProvidersRequest{}
-	mi := &file_intentledger_v1_review_proto_msgTypes[8]
+	mi := &file_intentledger_v1_review_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1456,7 @@ func (x *ListProvidersRequest) String() string {
 func (*ListProvidersRequest) ProtoMessage() {}
 
 func (x *ListProvidersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_review_proto_msgTypes[8]
+	mi := &file_intentledger_v1_review_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1469,7 @@ func (x *ListProvidersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProvidersRequest.ProtoReflect.Descriptor instead.
 func (*ListProvidersRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{8}
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{16}
 }
 
 type ListProvidersResponse struct {
@@ -1007,7 +1481,7 @@ type ListProvidersResponse struct {
 
 func (x *ListProvidersResponse) Reset() {
 	*x = ListProvidersResponse{}
-	mi := &file_intentledger_v1_review_proto_msgTypes[9]
+	mi := &file_intentledger_v1_review_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1493,7 @@ func (x *ListProvidersResponse) String() string {
 func (*ListProvidersResponse) ProtoMessage() {}
 
 func (x *ListProvidersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_review_proto_msgTypes[9]
+	mi := &file_intentledger_v1_review_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1506,7 @@ func (x *ListProvidersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProvidersResponse.ProtoReflect.Descriptor instead.
 func (*ListProvidersResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{9}
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListProvidersResponse) GetProviders() []*SetProviderRequest {
@@ -1058,7 +1532,7 @@ type CloseTaskRequest struct {
 
 func (x *CloseTaskRequest) Reset() {
 	*x = CloseTaskRequest{}
-	mi := &file_intentledger_v1_review_proto_msgTypes[10]
+	mi := &file_intentledger_v1_review_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1544,7 @@ func (x *CloseTaskRequest) String() string {
 func (*CloseTaskRequest) ProtoMessage() {}
 
 func (x *CloseTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_review_proto_msgTypes[10]
+	mi := &file_intentledger_v1_review_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1557,7 @@ func (x *CloseTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseTaskRequest.ProtoReflect.Descriptor instead.
 func (*CloseTaskRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{10}
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CloseTaskRequest) GetTask() string {
@@ -1123,7 +1597,7 @@ type CloseTaskResponse struct {
 
 func (x *CloseTaskResponse) Reset() {
 	*x = CloseTaskResponse{}
-	mi := &file_intentledger_v1_review_proto_msgTypes[11]
+	mi := &file_intentledger_v1_review_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1609,7 @@ func (x *CloseTaskResponse) String() string {
 func (*CloseTaskResponse) ProtoMessage() {}
 
 func (x *CloseTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_review_proto_msgTypes[11]
+	mi := &file_intentledger_v1_review_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1622,7 @@ func (x *CloseTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseTaskResponse.ProtoReflect.Descriptor instead.
 func (*CloseTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{11}
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CloseTaskResponse) GetClosure() *Closure {
@@ -1165,22 +1639,23 @@ type Closure struct {
 	Actor       string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
 	Note        string                 `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"` // A tombstone has none.
 	RetentionMs uint64                 `protobuf:"varint,5,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	// Nothing is left to cancel, and no claim is unresolved or DUPLICATE. A late effect can undo this.
+	// Nothing is left to cancel, and no claim is unresolved or pending, or has a loose end. A late effect can undo this.
 	Settled       bool   `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
-	Waiting       uint64 `protobuf:"varint,7,opt,name=waiting,proto3" json:"waiting,omitempty"`                               // Claims that are unresolved or DUPLICATE.
+	Waiting       uint64 `protobuf:"varint,7,opt,name=waiting,proto3" json:"waiting,omitempty"`                               // Claims that are unresolved or pending, or have a loose end.
 	Watched       uint64 `protobuf:"varint,8,opt,name=watched,proto3" json:"watched,omitempty"`                               // Claims voided by ABSENT that are still rechecked. They put retention off.
 	EffectsLeft   uint64 `protobuf:"varint,9,opt,name=effects_left,json=effectsLeft,proto3" json:"effects_left,omitempty"`    // Entries of ListEffects that the cancellation has yet to get past.
 	Cancelled     uint64 `protobuf:"varint,10,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                          // Claims compensated since the close.
-	Kept          uint64 `protobuf:"varint,11,opt,name=kept,proto3" json:"kept,omitempty"`                                    // Effects that the cancellation got past because their provider will not undo them.
+	Kept          uint64 `protobuf:"varint,11,opt,name=kept,proto3" json:"kept,omitempty"`                                    // Effects that the cancellation got past: their provider will not undo them, or what they need stands.
 	ShrinksAtMs   int64  `protobuf:"varint,12,opt,name=shrinks_at_ms,json=shrinksAtMs,proto3" json:"shrinks_at_ms,omitempty"` // 0 unless the retention period is running.
 	ShrunkAtMs    int64  `protobuf:"varint,13,opt,name=shrunk_at_ms,json=shrunkAtMs,proto3" json:"shrunk_at_ms,omitempty"`    // 0 unless the task is a tombstone.
+	ForPerson     uint64 `protobuf:"varint,14,opt,name=for_person,json=forPerson,proto3" json:"for_person,omitempty"`         // Those of the waiting claims that no chore will free.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_intentledger_v1_review_proto_msgTypes[12]
+	mi := &file_intentledger_v1_review_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1667,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_review_proto_msgTypes[12]
+	mi := &file_intentledger_v1_review_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1680,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{12}
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Closure) GetCancel() bool {
@@ -1299,31 +1774,45 @@ func (x *Closure) GetShrunkAtMs() int64 {
 	return 0
 }
 
+func (x *Closure) GetForPerson() uint64 {
+	if x != nil {
+		return x.ForPerson
+	}
+	return 0
+}
+
 // The effect becomes COMMITTED, unless another claim holds its slot: that is CONFLICT. It is
 // recorded even past its budget, and while the partition is held. A repeat changes nothing.
 type ImportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Task  string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
-	// The step that made it, whose retry then inherits it. It must be neither live nor finished.
-	// Default: "imported".
+	// The step that made it, whose retry then inherits it. It must be neither live nor finished. By
+	// default it is "imported", and every step that claims the effect's kind must account for it.
 	Step     string  `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"`
 	Intent   *Intent `protobuf:"bytes,3,opt,name=intent,proto3" json:"intent,omitempty"`
 	Provider string  `protobuf:"bytes,4,opt,name=provider,proto3" json:"provider,omitempty"`
 	// The token that the call carried, if this ledger granted one and then lost it. Cancellations
 	// carry it. Default: one made from the intent, the provider and the receipt.
-	Token         string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
-	Request       []byte `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
-	Receipt       []byte `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Budget        string `protobuf:"bytes,8,opt,name=budget,proto3" json:"budget,omitempty"`
-	Amount        int64  `protobuf:"varint,9,opt,name=amount,proto3" json:"amount,omitempty"`
-	Note          string `protobuf:"bytes,10,opt,name=note,proto3" json:"note,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Token          string   `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	Request        []byte   `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
+	Receipt        []byte   `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Budget         string   `protobuf:"bytes,8,opt,name=budget,proto3" json:"budget,omitempty"`
+	Amount         int64    `protobuf:"varint,9,opt,name=amount,proto3" json:"amount,omitempty"`
+	Note           string   `protobuf:"bytes,10,opt,name=note,proto3" json:"note,omitempty"`
+	Needs          []*Need  `protobuf:"bytes,11,rep,name=needs,proto3" json:"needs,omitempty"` // With none, it takes those of its base if it amends one, or of the first claim that is handed it.
+	CancelOnLoss   bool     `protobuf:"varint,12,opt,name=cancel_on_loss,json=cancelOnLoss,proto3" json:"cancel_on_loss,omitempty"`
+	Follows        *Follows `protobuf:"bytes,13,opt,name=follows,proto3" json:"follows,omitempty"`                                      // The effect that it amends, or that it has replaced.
+	AmountUnknown  bool     `protobuf:"varint,14,opt,name=amount_unknown,json=amountUnknown,proto3" json:"amount_unknown,omitempty"`    // It is then listed until a person gives the amount.
+	RequestUnknown bool     `protobuf:"varint,15,opt,name=request_unknown,json=requestUnknown,proto3" json:"request_unknown,omitempty"` // No claim for its slot then replaces or swaps it.
+	Observed       bool     `protobuf:"varint,16,opt,name=observed,proto3" json:"observed,omitempty"`                                   // From an observe-only worker. An agent's key will do, and the step may be live or finished.
+	Pending        bool     `protobuf:"varint,17,opt,name=pending,proto3" json:"pending,omitempty"`                                     // As in a Commit: the provider has accepted the call, and its result is still to come.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_intentledger_v1_review_proto_msgTypes[13]
+	mi := &file_intentledger_v1_review_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1824,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_review_proto_msgTypes[13]
+	mi := &file_intentledger_v1_review_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1837,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{13}
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportRequest) GetTask() string {
@@ -1421,6 +1910,55 @@ func (x *ImportRequest) GetNote() string {
 	return ""
 }
 
+func (x *ImportRequest) GetNeeds() []*Need {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetCancelOnLoss() bool {
+	if x != nil {
+		return x.CancelOnLoss
+	}
+	return false
+}
+
+func (x *ImportRequest) GetFollows() *Follows {
+	if x != nil {
+		return x.Follows
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetAmountUnknown() bool {
+	if x != nil {
+		return x.AmountUnknown
+	}
+	return false
+}
+
+func (x *ImportRequest) GetRequestUnknown() bool {
+	if x != nil {
+		return x.RequestUnknown
+	}
+	return false
+}
+
+func (x *ImportRequest) GetObserved() bool {
+	if x != nil {
+		return x.Observed
+	}
+	return false
+}
+
+func (x *ImportRequest) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
 type ImportResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`        // As it is now.
@@ -1431,7 +1969,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_intentledger_v1_review_proto_msgTypes[14]
+	mi := &file_intentledger_v1_review_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1981,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_review_proto_msgTypes[14]
+	mi := &file_intentledger_v1_review_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1994,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{14}
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportResponse) GetClaim() *Claim {
@@ -1484,7 +2022,7 @@ type FenceAttemptRequest struct {
 
 func (x *FenceAttemptRequest) Reset() {
 	*x = FenceAttemptRequest{}
-	mi := &file_intentledger_v1_review_proto_msgTypes[15]
+	mi := &file_intentledger_v1_review_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +2034,7 @@ func (x *FenceAttemptRequest) String() string {
 func (*FenceAttemptRequest) ProtoMessage() {}
 
 func (x *FenceAttemptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_review_proto_msgTypes[15]
+	mi := &file_intentledger_v1_review_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +2047,7 @@ func (x *FenceAttemptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceAttemptRequest.ProtoReflect.Descriptor instead.
 func (*FenceAttemptRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{15}
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FenceAttemptRequest) GetAttempt() *Attempt {
@@ -1534,7 +2072,7 @@ type FenceAttemptResponse struct {
 
 func (x *FenceAttemptResponse) Reset() {
 	*x = FenceAttemptResponse{}
-	mi := &file_intentledger_v1_review_proto_msgTypes[16]
+	mi := &file_intentledger_v1_review_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +2084,7 @@ func (x *FenceAttemptResponse) String() string {
 func (*FenceAttemptResponse) ProtoMessage() {}
 
 func (x *FenceAttemptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_review_proto_msgTypes[16]
+	mi := &file_intentledger_v1_review_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +2097,7 @@ func (x *FenceAttemptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceAttemptResponse.ProtoReflect.Descriptor instead.
 func (*FenceAttemptResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{16}
+	return file_intentledger_v1_review_proto_rawDescGZIP(), []int{24}
 }
 
 var File_intentledger_v1_review_proto protoreflect.FileDescriptor
@@ -1605,14 +2143,15 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x04note\x18\x10 \x01(\tR\x04note\x12;\n" +
 	"\bsettings\x18\x11 \x01(\v2\x1f.intentledger.v1.SetTaskRequestR\bsettings\x12\x12\n" +
 	"\x04text\x18\x12 \x01(\tR\x04text\x12\x18\n" +
-	"\arelated\x18\x13 \x01(\tR\arelated\"\x96\x01\n" +
+	"\arelated\x18\x13 \x01(\tR\arelated\"\xc9\x01\n" +
 	"\x12ListWaitingRequest\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x1c\n" +
 	"\n" +
 	"min_age_ms\x18\x02 \x01(\x04R\bminAgeMs\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x18\n" +
-	"\apending\x18\x05 \x01(\bR\apending\"\xa1\x01\n" +
+	"\apending\x18\x05 \x01(\bR\apending\x121\n" +
+	"\x05state\x18\x06 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\"\xa1\x01\n" +
 	"\x13ListWaitingResponse\x125\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1d.intentledger.v1.WaitingClaimR\x06claims\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
@@ -1626,7 +2165,38 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x12\x16\n" +
 	"\x06remedy\x18\x05 \x01(\tR\x06remedy\x12;\n" +
 	"\flast_outcome\x18\x06 \x01(\x0e2\x18.intentledger.v1.OutcomeR\vlastOutcome\x12\x15\n" +
-	"\x06age_ms\x18\a \x01(\x04R\x05ageMs\"\x16\n" +
+	"\x06age_ms\x18\a \x01(\x04R\x05ageMs\"/\n" +
+	"\x13CountWaitingRequest\x12\x18\n" +
+	"\apending\x18\x01 \x01(\bR\apending\"j\n" +
+	"\x14CountWaitingResponse\x124\n" +
+	"\bbacklogs\x18\x01 \x03(\v2\x18.intentledger.v1.BacklogR\bbacklogs\x12\x1c\n" +
+	"\tunreached\x18\x02 \x03(\rR\tunreached\"\xad\x01\n" +
+	"\aBacklog\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
+	"\bprovider\x18\x02 \x01(\tR\bprovider\x121\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x16\n" +
+	"\x06claims\x18\x04 \x01(\x04R\x06claims\x12\x1d\n" +
+	"\n" +
+	"longest_ms\x18\x05 \x01(\x04R\tlongestMs\"(\n" +
+	"\x10FindClaimRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"_\n" +
+	"\x11FindClaimResponse\x12,\n" +
+	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"t\n" +
+	"\x10ListTasksRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
+	"\bcontains\x18\x02 \x01(\tR\bcontains\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xae\x01\n" +
+	"\x11ListTasksResponse\x12/\n" +
+	"\x05tasks\x18\x01 \x03(\v2\x19.intentledger.v1.TaskNameR\x05tasks\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\tR\n" +
+	"nextCursor\x12\x1c\n" +
+	"\tunreached\x18\x03 \x03(\rR\tunreached\x12)\n" +
+	"\x10searched_percent\x18\x04 \x01(\rR\x0fsearchedPercent\"<\n" +
+	"\bTaskName\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x16\n" +
 	"\x14ListProvidersRequest\"Z\n" +
 	"\x15ListProvidersResponse\x12A\n" +
 	"\tproviders\x18\x01 \x03(\v2#.intentledger.v1.SetProviderRequestR\tproviders\"u\n" +
@@ -1636,7 +2206,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12!\n" +
 	"\fretention_ms\x18\x04 \x01(\x04R\vretentionMs\"G\n" +
 	"\x11CloseTaskResponse\x122\n" +
-	"\aclosure\x18\x01 \x01(\v2\x18.intentledger.v1.ClosureR\aclosure\"\xf9\x02\n" +
+	"\aclosure\x18\x01 \x01(\v2\x18.intentledger.v1.ClosureR\aclosure\"\x98\x03\n" +
 	"\aClosure\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\x12 \n" +
 	"\fclosed_at_ms\x18\x02 \x01(\x03R\n" +
@@ -1653,7 +2223,9 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x04kept\x18\v \x01(\x04R\x04kept\x12\"\n" +
 	"\rshrinks_at_ms\x18\f \x01(\x03R\vshrinksAtMs\x12 \n" +
 	"\fshrunk_at_ms\x18\r \x01(\x03R\n" +
-	"shrunkAtMs\"\x92\x02\n" +
+	"shrunkAtMs\x12\x1d\n" +
+	"\n" +
+	"for_person\x18\x0e \x01(\x04R\tforPerson\"\x9f\x04\n" +
 	"\rImportRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12/\n" +
@@ -1665,7 +2237,14 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x06budget\x18\b \x01(\tR\x06budget\x12\x16\n" +
 	"\x06amount\x18\t \x01(\x03R\x06amount\x12\x12\n" +
 	"\x04note\x18\n" +
-	" \x01(\tR\x04note\"Z\n" +
+	" \x01(\tR\x04note\x12+\n" +
+	"\x05needs\x18\v \x03(\v2\x15.intentledger.v1.NeedR\x05needs\x12$\n" +
+	"\x0ecancel_on_loss\x18\f \x01(\bR\fcancelOnLoss\x122\n" +
+	"\afollows\x18\r \x01(\v2\x18.intentledger.v1.FollowsR\afollows\x12%\n" +
+	"\x0eamount_unknown\x18\x0e \x01(\bR\ramountUnknown\x12'\n" +
+	"\x0frequest_unknown\x18\x0f \x01(\bR\x0erequestUnknown\x12\x1a\n" +
+	"\bobserved\x18\x10 \x01(\bR\bobserved\x12\x18\n" +
+	"\apending\x18\x11 \x01(\bR\apending\"Z\n" +
 	"\x0eImportResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +
 	"\bimported\x18\x02 \x01(\bR\bimported\"]\n" +
@@ -1683,7 +2262,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x10EVENT_KIND_MOVED\x10\x06\x12\x18\n" +
 	"\x14EVENT_KIND_ACCOUNTED\x10\a\x12\x15\n" +
 	"\x11EVENT_KIND_CLOSED\x10\b\x12\x16\n" +
-	"\x12EVENT_KIND_RELATED\x10\t*\xf8\x02\n" +
+	"\x12EVENT_KIND_RELATED\x10\t*\x8e\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_FINISHED\x10\x01\x12\x12\n" +
@@ -1706,7 +2285,8 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x0fCAUSE_BASE_LOST\x10\x10\x12\x11\n" +
 	"\rCAUSE_REBASED\x10\x11\x12\x13\n" +
 	"\x0fCAUSE_SUCCEEDED\x10\x12\x12\x10\n" +
-	"\fCAUSE_FENCED\x10\x13*\x82\x03\n" +
+	"\fCAUSE_FENCED\x10\x13\x12\x14\n" +
+	"\x10CAUSE_NEEDS_GREW\x10\x14*\x96\x03\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x10WAIT_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12WAIT_CHECK_PENDING\x10\x01\x12\x12\n" +
@@ -1725,12 +2305,16 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x0eWAIT_UNFOUNDED\x10\r\x12\x11\n" +
 	"\rWAIT_DISPUTED\x10\x0e\x12\x10\n" +
 	"\fWAIT_PENDING\x10\x0f\x12\x13\n" +
-	"\x0fWAIT_CALL_HANGS\x10\x102\xf2\x04\n" +
+	"\x0fWAIT_CALL_HANGS\x10\x10\x12\x12\n" +
+	"\x0eWAIT_LOOSE_END\x10\x112\xf7\x06\n" +
 	"\x06Review\x12[\n" +
 	"\fDescribeTask\x12$.intentledger.v1.DescribeTaskRequest\x1a%.intentledger.v1.DescribeTaskResponse\x12U\n" +
 	"\n" +
 	"GetHistory\x12\".intentledger.v1.GetHistoryRequest\x1a#.intentledger.v1.GetHistoryResponse\x12X\n" +
-	"\vListWaiting\x12#.intentledger.v1.ListWaitingRequest\x1a$.intentledger.v1.ListWaitingResponse\x12^\n" +
+	"\vListWaiting\x12#.intentledger.v1.ListWaitingRequest\x1a$.intentledger.v1.ListWaitingResponse\x12[\n" +
+	"\fCountWaiting\x12$.intentledger.v1.CountWaitingRequest\x1a%.intentledger.v1.CountWaitingResponse\x12R\n" +
+	"\tFindClaim\x12!.intentledger.v1.FindClaimRequest\x1a\".intentledger.v1.FindClaimResponse\x12R\n" +
+	"\tListTasks\x12!.intentledger.v1.ListTasksRequest\x1a\".intentledger.v1.ListTasksResponse\x12^\n" +
 	"\rListProviders\x12%.intentledger.v1.ListProvidersRequest\x1a&.intentledger.v1.ListProvidersResponse\x12R\n" +
 	"\tCloseTask\x12!.intentledger.v1.CloseTaskRequest\x1a\".intentledger.v1.CloseTaskResponse\x12I\n" +
 	"\x06Import\x12\x1e.intentledger.v1.ImportRequest\x1a\x1f.intentledger.v1.ImportResponse\x12[\n" +
@@ -1749,7 +2333,7 @@ func file_intentledger_v1_review_proto_rawDescGZIP() []byte {
 }
 
 var file_intentledger_v1_review_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_intentledger_v1_review_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_intentledger_v1_review_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_intentledger_v1_review_proto_goTypes = []any{
 	(EventKind)(0),                // 0: intentledger.v1.EventKind
 	(Cause)(0),                    // 1: intentledger.v1.Cause
@@ -1762,58 +2346,82 @@ var file_intentledger_v1_review_proto_goTypes = []any{
 	(*ListWaitingRequest)(nil),    // 8: intentledger.v1.ListWaitingRequest
 	(*ListWaitingResponse)(nil),   // 9: intentledger.v1.ListWaitingResponse
 	(*WaitingClaim)(nil),          // 10: intentledger.v1.WaitingClaim
-	(*ListProvidersRequest)(nil),  // 11: intentledger.v1.ListProvidersRequest
-	(*ListProvidersResponse)(nil), // 12: intentledger.v1.ListProvidersResponse
-	(*CloseTaskRequest)(nil),      // 13: intentledger.v1.CloseTaskRequest
-	(*CloseTaskResponse)(nil),     // 14: intentledger.v1.CloseTaskResponse
-	(*Closure)(nil),               // 15: intentledger.v1.Closure
-	(*ImportRequest)(nil),         // 16: intentledger.v1.ImportRequest
-	(*ImportResponse)(nil),        // 17: intentledger.v1.ImportResponse
-	(*FenceAttemptRequest)(nil),   // 18: intentledger.v1.FenceAttemptRequest
-	(*FenceAttemptResponse)(nil),  // 19: intentledger.v1.FenceAttemptResponse
-	(*Claim)(nil),                 // 20: intentledger.v1.Claim
-	(Outcome)(0),                  // 21: intentledger.v1.Outcome
-	(*SetTaskRequest)(nil),        // 22: intentledger.v1.SetTaskRequest
-	(*SetProviderRequest)(nil),    // 23: intentledger.v1.SetProviderRequest
-	(*Intent)(nil),                // 24: intentledger.v1.Intent
-	(*Attempt)(nil),               // 25: intentledger.v1.Attempt
+	(*CountWaitingRequest)(nil),   // 11: intentledger.v1.CountWaitingRequest
+	(*CountWaitingResponse)(nil),  // 12: intentledger.v1.CountWaitingResponse
+	(*Backlog)(nil),               // 13: intentledger.v1.Backlog
+	(*FindClaimRequest)(nil),      // 14: intentledger.v1.FindClaimRequest
+	(*FindClaimResponse)(nil),     // 15: intentledger.v1.FindClaimResponse
+	(*ListTasksRequest)(nil),      // 16: intentledger.v1.ListTasksRequest
+	(*ListTasksResponse)(nil),     // 17: intentledger.v1.ListTasksResponse
+	(*TaskName)(nil),              // 18: intentledger.v1.TaskName
+	(*ListProvidersRequest)(nil),  // 19: intentledger.v1.ListProvidersRequest
+	(*ListProvidersResponse)(nil), // 20: intentledger.v1.ListProvidersResponse
+	(*CloseTaskRequest)(nil),      // 21: intentledger.v1.CloseTaskRequest
+	(*CloseTaskResponse)(nil),     // 22: intentledger.v1.CloseTaskResponse
+	(*Closure)(nil),               // 23: intentledger.v1.Closure
+	(*ImportRequest)(nil),         // 24: intentledger.v1.ImportRequest
+	(*ImportResponse)(nil),        // 25: intentledger.v1.ImportResponse
+	(*FenceAttemptRequest)(nil),   // 26: intentledger.v1.FenceAttemptRequest
+	(*FenceAttemptResponse)(nil),  // 27: intentledger.v1.FenceAttemptResponse
+	(*Claim)(nil),                 // 28: intentledger.v1.Claim
+	(Outcome)(0),                  // 29: intentledger.v1.Outcome
+	(*SetTaskRequest)(nil),        // 30: intentledger.v1.SetTaskRequest
+	(ClaimState)(0),               // 31: intentledger.v1.ClaimState
+	(*SetProviderRequest)(nil),    // 32: intentledger.v1.SetProviderRequest
+	(*Intent)(nil),                // 33: intentledger.v1.Intent
+	(*Need)(nil),                  // 34: intentledger.v1.Need
+	(*Follows)(nil),               // 35: intentledger.v1.Follows
+	(*Attempt)(nil),               // 36: intentledger.v1.Attempt
 }
 var file_intentledger_v1_review_proto_depIdxs = []int32{
-	15, // 0: intentledger.v1.DescribeTaskResponse.closure:type_name -> intentledger.v1.Closure
+	23, // 0: intentledger.v1.DescribeTaskResponse.closure:type_name -> intentledger.v1.Closure
 	7,  // 1: intentledger.v1.GetHistoryResponse.events:type_name -> intentledger.v1.Event
 	0,  // 2: intentledger.v1.Event.kind:type_name -> intentledger.v1.EventKind
 	1,  // 3: intentledger.v1.Event.cause:type_name -> intentledger.v1.Cause
-	20, // 4: intentledger.v1.Event.claim:type_name -> intentledger.v1.Claim
-	21, // 5: intentledger.v1.Event.outcome:type_name -> intentledger.v1.Outcome
-	22, // 6: intentledger.v1.Event.settings:type_name -> intentledger.v1.SetTaskRequest
-	10, // 7: intentledger.v1.ListWaitingResponse.claims:type_name -> intentledger.v1.WaitingClaim
-	20, // 8: intentledger.v1.WaitingClaim.claim:type_name -> intentledger.v1.Claim
-	2,  // 9: intentledger.v1.WaitingClaim.wait:type_name -> intentledger.v1.Wait
-	21, // 10: intentledger.v1.WaitingClaim.last_outcome:type_name -> intentledger.v1.Outcome
-	23, // 11: intentledger.v1.ListProvidersResponse.providers:type_name -> intentledger.v1.SetProviderRequest
-	15, // 12: intentledger.v1.CloseTaskResponse.closure:type_name -> intentledger.v1.Closure
-	24, // 13: intentledger.v1.ImportRequest.intent:type_name -> intentledger.v1.Intent
-	20, // 14: intentledger.v1.ImportResponse.claim:type_name -> intentledger.v1.Claim
-	25, // 15: intentledger.v1.FenceAttemptRequest.attempt:type_name -> intentledger.v1.Attempt
-	3,  // 16: intentledger.v1.Review.DescribeTask:input_type -> intentledger.v1.DescribeTaskRequest
-	5,  // 17: intentledger.v1.Review.GetHistory:input_type -> intentledger.v1.GetHistoryRequest
-	8,  // 18: intentledger.v1.Review.ListWaiting:input_type -> intentledger.v1.ListWaitingRequest
-	11, // 19: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
-	13, // 20: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
-	16, // 21: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
-	18, // 22: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
-	4,  // 23: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
-	6,  // 24: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
-	9,  // 25: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
-	12, // 26: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
-	14, // 27: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
-	17, // 28: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
-	19, // 29: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	28, // 4: intentledger.v1.Event.claim:type_name -> intentledger.v1.Claim
+	29, // 5: intentledger.v1.Event.outcome:type_name -> intentledger.v1.Outcome
+	30, // 6: intentledger.v1.Event.settings:type_name -> intentledger.v1.SetTaskRequest
+	31, // 7: intentledger.v1.ListWaitingRequest.state:type_name -> intentledger.v1.ClaimState
+	10, // 8: intentledger.v1.ListWaitingResponse.claims:type_name -> intentledger.v1.WaitingClaim
+	28, // 9: intentledger.v1.WaitingClaim.claim:type_name -> intentledger.v1.Claim
+	2,  // 10: intentledger.v1.WaitingClaim.wait:type_name -> intentledger.v1.Wait
+	29, // 11: intentledger.v1.WaitingClaim.last_outcome:type_name -> intentledger.v1.Outcome
+	13, // 12: intentledger.v1.CountWaitingResponse.backlogs:type_name -> intentledger.v1.Backlog
+	31, // 13: intentledger.v1.Backlog.state:type_name -> intentledger.v1.ClaimState
+	28, // 14: intentledger.v1.FindClaimResponse.claim:type_name -> intentledger.v1.Claim
+	18, // 15: intentledger.v1.ListTasksResponse.tasks:type_name -> intentledger.v1.TaskName
+	32, // 16: intentledger.v1.ListProvidersResponse.providers:type_name -> intentledger.v1.SetProviderRequest
+	23, // 17: intentledger.v1.CloseTaskResponse.closure:type_name -> intentledger.v1.Closure
+	33, // 18: intentledger.v1.ImportRequest.intent:type_name -> intentledger.v1.Intent
+	34, // 19: intentledger.v1.ImportRequest.needs:type_name -> intentledger.v1.Need
+	35, // 20: intentledger.v1.ImportRequest.follows:type_name -> intentledger.v1.Follows
+	28, // 21: intentledger.v1.ImportResponse.claim:type_name -> intentledger.v1.Claim
+	36, // 22: intentledger.v1.FenceAttemptRequest.attempt:type_name -> intentledger.v1.Attempt
+	3,  // 23: intentledger.v1.Review.DescribeTask:input_type -> intentledger.v1.DescribeTaskRequest
+	5,  // 24: intentledger.v1.Review.GetHistory:input_type -> intentledger.v1.GetHistoryRequest
+	8,  // 25: intentledger.v1.Review.ListWaiting:input_type -> intentledger.v1.ListWaitingRequest
+	11, // 26: intentledger.v1.Review.CountWaiting:input_type -> intentledger.v1.CountWaitingRequest
+	14, // 27: intentledger.v1.Review.FindClaim:input_type -> intentledger.v1.FindClaimRequest
+	16, // 28: intentledger.v1.Review.ListTasks:input_type -> intentledger.v1.ListTasksRequest
+	19, // 29: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
+	21, // 30: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
+	24, // 31: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
+	26, // 32: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
+	4,  // 33: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
+	6,  // 34: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
+	9,  // 35: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
+	12, // 36: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
+	15, // 37: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
+	17, // 38: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
+	20, // 39: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
+	22, // 40: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
+	25, // 41: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
+	27, // 42: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
+	33, // [33:43] is the sub-list for method output_type
+	23, // [23:33] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_review_proto_init() }
@@ -1828,7 +2436,7 @@ func file_intentledger_v1_review_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_review_proto_rawDesc), len(file_intentledger_v1_review_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

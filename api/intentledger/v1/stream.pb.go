@@ -93,7 +93,8 @@ type ExchangeResponse struct {
 	// come when nothing is outstanding. Only a hint: a client need not wait for them as long as usual.
 	Silent []string `protobuf:"bytes,2,rep,name=silent,proto3" json:"silent,omitempty"`
 	// The next message may come this much later than usual, unless the client sends another
-	// operation. A node with many waiting streams sets it on empty messages, if it is allowed.
+	// operation. A node with many waiting streams sets it while only polls and long waits are
+	// outstanding, if it is allowed.
 	QuietMs       uint32 `protobuf:"varint,3,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -174,6 +175,7 @@ type Op struct {
 	//	*Op_ClaimAll
 	//	*Op_Report
 	//	*Op_GetStanding
+	//	*Op_CheckTurn
 	Request       isOp_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -394,6 +396,15 @@ func (x *Op) GetGetStanding() *GetStandingRequest {
 	return nil
 }
 
+func (x *Op) GetCheckTurn() *CheckTurnRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Op_CheckTurn); ok {
+			return x.CheckTurn
+		}
+	}
+	return nil
+}
+
 type isOp_Request interface {
 	isOp_Request()
 }
@@ -474,6 +485,10 @@ type Op_GetStanding struct {
 	GetStanding *GetStandingRequest `protobuf:"bytes,22,opt,name=get_standing,json=getStanding,proto3,oneof"`
 }
 
+type Op_CheckTurn struct {
+	CheckTurn *CheckTurnRequest `protobuf:"bytes,23,opt,name=check_turn,json=checkTurn,proto3,oneof"`
+}
+
 func (*Op_Begin) isOp_Request() {}
 
 func (*Op_Renew) isOp_Request() {}
@@ -512,6 +527,8 @@ func (*Op_Report) isOp_Request() {}
 
 func (*Op_GetStanding) isOp_Request() {}
 
+func (*Op_CheckTurn) isOp_Request() {}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -537,6 +554,7 @@ type Result struct {
 	//	*Result_ClaimAll
 	//	*Result_Report
 	//	*Result_GetStanding
+	//	*Result_CheckTurn
 	Response      isResult_Response `protobuf_oneof:"response"`
 	ServedBy      uint64            `protobuf:"varint,18,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"` // The id of the leader that answered, if the node had to forward.
 	unknownFields protoimpl.UnknownFields
@@ -767,6 +785,15 @@ func (x *Result) GetGetStanding() *GetStandingResponse {
 	return nil
 }
 
+func (x *Result) GetCheckTurn() *CheckTurnResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Result_CheckTurn); ok {
+			return x.CheckTurn
+		}
+	}
+	return nil
+}
+
 func (x *Result) GetServedBy() uint64 {
 	if x != nil {
 		return x.ServedBy
@@ -858,6 +885,10 @@ type Result_GetStanding struct {
 	GetStanding *GetStandingResponse `protobuf:"bytes,22,opt,name=get_standing,json=getStanding,proto3,oneof"`
 }
 
+type Result_CheckTurn struct {
+	CheckTurn *CheckTurnResponse `protobuf:"bytes,23,opt,name=check_turn,json=checkTurn,proto3,oneof"`
+}
+
 func (*Result_Begin) isResult_Response() {}
 
 func (*Result_Renew) isResult_Response() {}
@@ -897,6 +928,8 @@ func (*Result_ClaimAll) isResult_Response() {}
 func (*Result_Report) isResult_Response() {}
 
 func (*Result_GetStanding) isResult_Response() {}
+
+func (*Result_CheckTurn) isResult_Response() {}
 
 // What a unary call would have failed with.
 type Error struct {
@@ -960,7 +993,11 @@ func (x *Error) GetRefusal() *Refusal {
 }
 
 type GetRoutesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of an earlier answer. If they are still this node's, it leaves the members and routes out.
+	// Leaders change within a version, so this is for clients that follow served_by.
+	KnownCluster  string `protobuf:"bytes,1,opt,name=known_cluster,json=knownCluster,proto3" json:"known_cluster,omitempty"`
+	KnownVersion  uint64 `protobuf:"varint,2,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,11 +1032,28 @@ func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
 	return file_intentledger_v1_stream_proto_rawDescGZIP(), []int{5}
 }
 
+func (x *GetRoutesRequest) GetKnownCluster() string {
+	if x != nil {
+		return x.KnownCluster
+	}
+	return ""
+}
+
+func (x *GetRoutesRequest) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
+}
+
 type GetRoutesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
-	Routes        []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"` // By first_hash, ascending from 0.
-	Cluster       string                 `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	Routes  []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"` // By first_hash, ascending from 0.
+	Cluster string                 `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The node has many clients, so a new one may be one of a rush. It should put off whatever can wait.
+	Crowded       bool   `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"` // 0 from a node that does not heed known_version.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,6 +1107,20 @@ func (x *GetRoutesResponse) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *GetRoutesResponse) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
+}
+
+func (x *GetRoutesResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type Member struct {
@@ -1237,7 +1305,7 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x10ExchangeResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\x12\x16\n" +
 	"\x06silent\x18\x02 \x03(\tR\x06silent\x12\x19\n" +
-	"\bquiet_ms\x18\x03 \x01(\rR\aquietMs\"\xaa\t\n" +
+	"\bquiet_ms\x18\x03 \x01(\rR\aquietMs\"\xee\t\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1d.intentledger.v1.BeginRequestH\x00R\x05begin\x125\n" +
@@ -1260,8 +1328,10 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x04mark\x18\x13 \x01(\v2\x1c.intentledger.v1.MarkRequestH\x00R\x04mark\x12?\n" +
 	"\tclaim_all\x18\x14 \x01(\v2 .intentledger.v1.ClaimAllRequestH\x00R\bclaimAll\x128\n" +
 	"\x06report\x18\x15 \x01(\v2\x1e.intentledger.v1.ReportRequestH\x00R\x06report\x12H\n" +
-	"\fget_standing\x18\x16 \x01(\v2#.intentledger.v1.GetStandingRequestH\x00R\vgetStandingB\t\n" +
-	"\arequest\"\x8f\n" +
+	"\fget_standing\x18\x16 \x01(\v2#.intentledger.v1.GetStandingRequestH\x00R\vgetStanding\x12B\n" +
+	"\n" +
+	"check_turn\x18\x17 \x01(\v2!.intentledger.v1.CheckTurnRequestH\x00R\tcheckTurnB\t\n" +
+	"\arequest\"\xd4\n" +
 	"\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
@@ -1286,19 +1356,25 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x04mark\x18\x13 \x01(\v2\x1d.intentledger.v1.MarkResponseH\x00R\x04mark\x12@\n" +
 	"\tclaim_all\x18\x14 \x01(\v2!.intentledger.v1.ClaimAllResponseH\x00R\bclaimAll\x129\n" +
 	"\x06report\x18\x15 \x01(\v2\x1f.intentledger.v1.ReportResponseH\x00R\x06report\x12I\n" +
-	"\fget_standing\x18\x16 \x01(\v2$.intentledger.v1.GetStandingResponseH\x00R\vgetStanding\x12\x1b\n" +
+	"\fget_standing\x18\x16 \x01(\v2$.intentledger.v1.GetStandingResponseH\x00R\vgetStanding\x12C\n" +
+	"\n" +
+	"check_turn\x18\x17 \x01(\v2\".intentledger.v1.CheckTurnResponseH\x00R\tcheckTurn\x12\x1b\n" +
 	"\tserved_by\x18\x12 \x01(\x04R\bservedByB\n" +
 	"\n" +
 	"\bresponse\"i\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
-	"\arefusal\x18\x03 \x01(\v2\x18.intentledger.v1.RefusalR\arefusal\"\x12\n" +
-	"\x10GetRoutesRequest\"\x90\x01\n" +
+	"\arefusal\x18\x03 \x01(\v2\x18.intentledger.v1.RefusalR\arefusal\"\\\n" +
+	"\x10GetRoutesRequest\x12#\n" +
+	"\rknown_cluster\x18\x01 \x01(\tR\fknownCluster\x12#\n" +
+	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"\xc4\x01\n" +
 	"\x11GetRoutesResponse\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.intentledger.v1.MemberR\amembers\x12.\n" +
 	"\x06routes\x18\x02 \x03(\v2\x16.intentledger.v1.RouteR\x06routes\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\tR\acluster\"\xbb\x01\n" +
+	"\acluster\x18\x03 \x01(\tR\acluster\x12\x18\n" +
+	"\acrowded\x18\x04 \x01(\bR\acrowded\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"\xbb\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1360,26 +1436,28 @@ var file_intentledger_v1_stream_proto_goTypes = []any{
 	(*ClaimAllRequest)(nil),     // 25: intentledger.v1.ClaimAllRequest
 	(*ReportRequest)(nil),       // 26: intentledger.v1.ReportRequest
 	(*GetStandingRequest)(nil),  // 27: intentledger.v1.GetStandingRequest
-	(*BeginResponse)(nil),       // 28: intentledger.v1.BeginResponse
-	(*RenewResponse)(nil),       // 29: intentledger.v1.RenewResponse
-	(*DecideResponse)(nil),      // 30: intentledger.v1.DecideResponse
-	(*FinishResponse)(nil),      // 31: intentledger.v1.FinishResponse
-	(*ReleaseResponse)(nil),     // 32: intentledger.v1.ReleaseResponse
-	(*ClaimResponse)(nil),       // 33: intentledger.v1.ClaimResponse
-	(*CommitResponse)(nil),      // 34: intentledger.v1.CommitResponse
-	(*FailResponse)(nil),        // 35: intentledger.v1.FailResponse
-	(*ResolveResponse)(nil),     // 36: intentledger.v1.ResolveResponse
-	(*SetTaskResponse)(nil),     // 37: intentledger.v1.SetTaskResponse
-	(*GetTaskResponse)(nil),     // 38: intentledger.v1.GetTaskResponse
-	(*ListEffectsResponse)(nil), // 39: intentledger.v1.ListEffectsResponse
-	(*SetProviderResponse)(nil), // 40: intentledger.v1.SetProviderResponse
-	(*PollChoresResponse)(nil),  // 41: intentledger.v1.PollChoresResponse
-	(*SettleResponse)(nil),      // 42: intentledger.v1.SettleResponse
-	(*MarkResponse)(nil),        // 43: intentledger.v1.MarkResponse
-	(*ClaimAllResponse)(nil),    // 44: intentledger.v1.ClaimAllResponse
-	(*ReportResponse)(nil),      // 45: intentledger.v1.ReportResponse
-	(*GetStandingResponse)(nil), // 46: intentledger.v1.GetStandingResponse
-	(*Refusal)(nil),             // 47: intentledger.v1.Refusal
+	(*CheckTurnRequest)(nil),    // 28: intentledger.v1.CheckTurnRequest
+	(*BeginResponse)(nil),       // 29: intentledger.v1.BeginResponse
+	(*RenewResponse)(nil),       // 30: intentledger.v1.RenewResponse
+	(*DecideResponse)(nil),      // 31: intentledger.v1.DecideResponse
+	(*FinishResponse)(nil),      // 32: intentledger.v1.FinishResponse
+	(*ReleaseResponse)(nil),     // 33: intentledger.v1.ReleaseResponse
+	(*ClaimResponse)(nil),       // 34: intentledger.v1.ClaimResponse
+	(*CommitResponse)(nil),      // 35: intentledger.v1.CommitResponse
+	(*FailResponse)(nil),        // 36: intentledger.v1.FailResponse
+	(*ResolveResponse)(nil),     // 37: intentledger.v1.ResolveResponse
+	(*SetTaskResponse)(nil),     // 38: intentledger.v1.SetTaskResponse
+	(*GetTaskResponse)(nil),     // 39: intentledger.v1.GetTaskResponse
+	(*ListEffectsResponse)(nil), // 40: intentledger.v1.ListEffectsResponse
+	(*SetProviderResponse)(nil), // 41: intentledger.v1.SetProviderResponse
+	(*PollChoresResponse)(nil),  // 42: intentledger.v1.PollChoresResponse
+	(*SettleResponse)(nil),      // 43: intentledger.v1.SettleResponse
+	(*MarkResponse)(nil),        // 44: intentledger.v1.MarkResponse
+	(*ClaimAllResponse)(nil),    // 45: intentledger.v1.ClaimAllResponse
+	(*ReportResponse)(nil),      // 46: intentledger.v1.ReportResponse
+	(*GetStandingResponse)(nil), // 47: intentledger.v1.GetStandingResponse
+	(*CheckTurnResponse)(nil),   // 48: intentledger.v1.CheckTurnResponse
+	(*Refusal)(nil),             // 49: intentledger.v1.Refusal
 }
 var file_intentledger_v1_stream_proto_depIdxs = []int32{
 	2,  // 0: intentledger.v1.ExchangeRequest.ops:type_name -> intentledger.v1.Op
@@ -1403,38 +1481,40 @@ var file_intentledger_v1_stream_proto_depIdxs = []int32{
 	25, // 18: intentledger.v1.Op.claim_all:type_name -> intentledger.v1.ClaimAllRequest
 	26, // 19: intentledger.v1.Op.report:type_name -> intentledger.v1.ReportRequest
 	27, // 20: intentledger.v1.Op.get_standing:type_name -> intentledger.v1.GetStandingRequest
-	28, // 21: intentledger.v1.Result.begin:type_name -> intentledger.v1.BeginResponse
-	29, // 22: intentledger.v1.Result.renew:type_name -> intentledger.v1.RenewResponse
-	30, // 23: intentledger.v1.Result.decide:type_name -> intentledger.v1.DecideResponse
-	31, // 24: intentledger.v1.Result.finish:type_name -> intentledger.v1.FinishResponse
-	32, // 25: intentledger.v1.Result.release:type_name -> intentledger.v1.ReleaseResponse
-	33, // 26: intentledger.v1.Result.claim:type_name -> intentledger.v1.ClaimResponse
-	34, // 27: intentledger.v1.Result.commit:type_name -> intentledger.v1.CommitResponse
-	35, // 28: intentledger.v1.Result.fail:type_name -> intentledger.v1.FailResponse
-	36, // 29: intentledger.v1.Result.resolve:type_name -> intentledger.v1.ResolveResponse
-	37, // 30: intentledger.v1.Result.set_task:type_name -> intentledger.v1.SetTaskResponse
-	38, // 31: intentledger.v1.Result.get_task:type_name -> intentledger.v1.GetTaskResponse
-	39, // 32: intentledger.v1.Result.list_effects:type_name -> intentledger.v1.ListEffectsResponse
-	40, // 33: intentledger.v1.Result.set_provider:type_name -> intentledger.v1.SetProviderResponse
-	41, // 34: intentledger.v1.Result.poll_chores:type_name -> intentledger.v1.PollChoresResponse
-	42, // 35: intentledger.v1.Result.settle:type_name -> intentledger.v1.SettleResponse
-	4,  // 36: intentledger.v1.Result.error:type_name -> intentledger.v1.Error
-	43, // 37: intentledger.v1.Result.mark:type_name -> intentledger.v1.MarkResponse
-	44, // 38: intentledger.v1.Result.claim_all:type_name -> intentledger.v1.ClaimAllResponse
-	45, // 39: intentledger.v1.Result.report:type_name -> intentledger.v1.ReportResponse
-	46, // 40: intentledger.v1.Result.get_standing:type_name -> intentledger.v1.GetStandingResponse
-	47, // 41: intentledger.v1.Error.refusal:type_name -> intentledger.v1.Refusal
-	7,  // 42: intentledger.v1.GetRoutesResponse.members:type_name -> intentledger.v1.Member
-	8,  // 43: intentledger.v1.GetRoutesResponse.routes:type_name -> intentledger.v1.Route
-	0,  // 44: intentledger.v1.Stream.Exchange:input_type -> intentledger.v1.ExchangeRequest
-	5,  // 45: intentledger.v1.Stream.GetRoutes:input_type -> intentledger.v1.GetRoutesRequest
-	1,  // 46: intentledger.v1.Stream.Exchange:output_type -> intentledger.v1.ExchangeResponse
-	6,  // 47: intentledger.v1.Stream.GetRoutes:output_type -> intentledger.v1.GetRoutesResponse
-	46, // [46:48] is the sub-list for method output_type
-	44, // [44:46] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	28, // 21: intentledger.v1.Op.check_turn:type_name -> intentledger.v1.CheckTurnRequest
+	29, // 22: intentledger.v1.Result.begin:type_name -> intentledger.v1.BeginResponse
+	30, // 23: intentledger.v1.Result.renew:type_name -> intentledger.v1.RenewResponse
+	31, // 24: intentledger.v1.Result.decide:type_name -> intentledger.v1.DecideResponse
+	32, // 25: intentledger.v1.Result.finish:type_name -> intentledger.v1.FinishResponse
+	33, // 26: intentledger.v1.Result.release:type_name -> intentledger.v1.ReleaseResponse
+	34, // 27: intentledger.v1.Result.claim:type_name -> intentledger.v1.ClaimResponse
+	35, // 28: intentledger.v1.Result.commit:type_name -> intentledger.v1.CommitResponse
+	36, // 29: intentledger.v1.Result.fail:type_name -> intentledger.v1.FailResponse
+	37, // 30: intentledger.v1.Result.resolve:type_name -> intentledger.v1.ResolveResponse
+	38, // 31: intentledger.v1.Result.set_task:type_name -> intentledger.v1.SetTaskResponse
+	39, // 32: intentledger.v1.Result.get_task:type_name -> intentledger.v1.GetTaskResponse
+	40, // 33: intentledger.v1.Result.list_effects:type_name -> intentledger.v1.ListEffectsResponse
+	41, // 34: intentledger.v1.Result.set_provider:type_name -> intentledger.v1.SetProviderResponse
+	42, // 35: intentledger.v1.Result.poll_chores:type_name -> intentledger.v1.PollChoresResponse
+	43, // 36: intentledger.v1.Result.settle:type_name -> intentledger.v1.SettleResponse
+	4,  // 37: intentledger.v1.Result.error:type_name -> intentledger.v1.Error
+	44, // 38: intentledger.v1.Result.mark:type_name -> intentledger.v1.MarkResponse
+	45, // 39: intentledger.v1.Result.claim_all:type_name -> intentledger.v1.ClaimAllResponse
+	46, // 40: intentledger.v1.Result.report:type_name -> intentledger.v1.ReportResponse
+	47, // 41: intentledger.v1.Result.get_standing:type_name -> intentledger.v1.GetStandingResponse
+	48, // 42: intentledger.v1.Result.check_turn:type_name -> intentledger.v1.CheckTurnResponse
+	49, // 43: intentledger.v1.Error.refusal:type_name -> intentledger.v1.Refusal
+	7,  // 44: intentledger.v1.GetRoutesResponse.members:type_name -> intentledger.v1.Member
+	8,  // 45: intentledger.v1.GetRoutesResponse.routes:type_name -> intentledger.v1.Route
+	0,  // 46: intentledger.v1.Stream.Exchange:input_type -> intentledger.v1.ExchangeRequest
+	5,  // 47: intentledger.v1.Stream.GetRoutes:input_type -> intentledger.v1.GetRoutesRequest
+	1,  // 48: intentledger.v1.Stream.Exchange:output_type -> intentledger.v1.ExchangeResponse
+	6,  // 49: intentledger.v1.Stream.GetRoutes:output_type -> intentledger.v1.GetRoutesResponse
+	48, // [48:50] is the sub-list for method output_type
+	46, // [46:48] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_stream_proto_init() }
@@ -1463,6 +1543,7 @@ func file_intentledger_v1_stream_proto_init() {
 		(*Op_ClaimAll)(nil),
 		(*Op_Report)(nil),
 		(*Op_GetStanding)(nil),
+		(*Op_CheckTurn)(nil),
 	}
 	file_intentledger_v1_stream_proto_msgTypes[3].OneofWrappers = []any{
 		(*Result_Begin)(nil),
@@ -1485,6 +1566,7 @@ func file_intentledger_v1_stream_proto_init() {
 		(*Result_ClaimAll)(nil),
 		(*Result_Report)(nil),
 		(*Result_GetStanding)(nil),
+		(*Result_CheckTurn)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

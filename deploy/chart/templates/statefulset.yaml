@@ -35,10 +35,18 @@ spec:
                 matchLabels: {{- include "intentledger.labels" . | nindent 18 }}
       {{- if .Values.zones }}
       topologySpreadConstraints:
+        # At most a third of the pods in a zone. With more minDomains than there can be zones, maxSkew is a plain
+        # limit. Measured against the emptiest zone, it would keep a pod from its volume while another zone is down.
         - topologyKey: topology.kubernetes.io/zone
-          minDomains: 3
-          maxSkew: 1
+          minDomains: 1000
+          maxSkew: {{ div (add .Values.nodes 2) 3 }}
           whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {{- include "intentledger.labels" . | nindent 14 }}
+        # Within that limit, as evenly as they can be.
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {{- include "intentledger.labels" . | nindent 14 }}
       {{- end }}
@@ -86,7 +94,7 @@ spec:
             - { name: peers, containerPort: 7401 }
           resources:
             requests: { cpu: {{ .Values.cpus }}, memory: {{ .Values.memory }} }
-            limits: { memory: {{ .Values.memory }} } # The node reads this from its cgroup.
+            limits: { memory: {{ .Values.memory }} } # The node reads this from its cgroup, and takes four fifths as its --memory.
           startupProbe:
             httpGet: { scheme: HTTPS, port: clients, path: /healthz }
             periodSeconds: 2

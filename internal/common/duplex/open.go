@@ -35,7 +35,7 @@ func Open(ctx context.Context, do func(*http.Request) (*http.Response, error), u
 	if err != nil {
 		return nil, err
 	}
-	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}, "Content-Type": {"application/connect+proto"}}
+	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}, "Content-Type": {ContentType}}
 	res, err := do(req)
 	if err != nil {
 		return nil, err
@@ -48,11 +48,16 @@ func Open(ctx context.Context, do func(*http.Request) (*http.Response, error), u
 	return &Stream{conn: conn, in: bufio.NewReaderSize(conn, bufferBytes)}, nil
 }
 
-// Send writes a message, which follows HeaderBytes of room in frame.
-func (s *Stream) Send(frame []byte) error {
+// Seal fills in the header of a frame, whose message follows HeaderBytes of room, and returns it.
+func Seal(frame []byte) []byte {
 	frame[0] = 0
 	binary.BigEndian.PutUint32(frame[1:], uint32(len(frame)-HeaderBytes))
-	_, err := s.conn.Write(frame)
+	return frame
+}
+
+// Send seals a frame and writes it.
+func (s *Stream) Send(frame []byte) error {
+	_, err := s.conn.Write(Seal(frame))
 	return err
 }
 

@@ -17,7 +17,9 @@ import (
 
 const (
 	// Protocol is the value of the Upgrade header.
-	Protocol    = "connect-stream"
+	Protocol = "connect-stream"
+	// ContentType is that of a stream of binary messages.
+	ContentType = "application/connect+proto"
 	bufferBytes = 32 << 10
 )
 
@@ -35,11 +37,10 @@ func Serve(next http.Handler) http.Handler {
 		if err != nil {
 			return
 		}
-		defer conn.Close()
-		out := &response{conn: conn, header: http.Header{}}
+		out := &Response{conn: conn, in: buffered.Reader, header: http.Header{}}
 		_, _ = io.WriteString(out, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+Protocol+"\r\n\r\n")
 		out.Flush()
-		defer out.Flush()
+		defer out.close()
 
 		r = r.Clone(r.Context())
 		r.ProtoMajor, r.ProtoMinor, r.ContentLength = 2, 0, -1
@@ -54,17 +55,33 @@ type hungUp struct{}
 
 func (hungUp) Read([]byte) (int, error) { return 0, errHungUp }
 
-// response is an http.ResponseWriter, with what an http.ResponseController looks for.
-type response struct {
-	conn    net.Conn
+// Response is an http.ResponseWriter, with what an http.ResponseController looks for.
+type Response struct {
+	conn    net.Conn // Nil after Take.
+	in      *bufio.Reader
 	header  http.Header
 	pending *bufio.Writer // Nil after a Flush, so that an idle stream holds no buffer.
 	failed  error         // Of a Flush, kept for the next Write.
 }
 
+// Take gives the caller the connection, to use and close by itself, and what has been read from it
+// beyond the request. Nothing may have been written, and the response must not be used afterwards.
+func (r *Response) Take() (conn net.Conn, early []byte) {
+	conn, r.conn = r.conn, nil
+	early, _ = r.in.Peek(r.in.Buffered())
+	return conn, early
+}
+
+func (r *Response) close() {
+	if r.conn != nil {
+		r.Flush()
+		_ = r.conn.Close()
+	}
+}
+
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferBytes) }}
 
-func (r *response) Write(p []byte) (int, error) {
+func (r *Response) Write(p []byte) (int, error) {
 	if r.failed != nil {
 		return 0, r.failed
 	}
@@ -75,7 +92,7 @@ func (r *response) Write(p []byte) (int, error) {
 	return r.pending.Write(p)
 }
 
-func (r *response) Flush() {
+func (r *Response) Flush() {
 	if r.pending == nil {
 		return
 	}
@@ -85,7 +102,7 @@ func (r *response) Flush() {
 	r.pending = nil
 }
 
-func (r *response) Header() http.Header                { return r.header }
-func (r *response) WriteHeader(int)                    {}
-func (r *response) SetReadDeadline(t time.Time) error  { return r.conn.SetReadDeadline(t) }
-func (r *response) SetWriteDeadline(t time.Time) error { return r.conn.SetWriteDeadline(t) }
+func (r *Response) Header() http.Header                { return r.header }
+func (r *Response) WriteHeader(int)                    {}
+func (r *Response) SetReadDeadline(t time.Time) error  { return r.conn.SetReadDeadline(t) }
+func (r *Response) SetWriteDeadline(t time.Time) error { return r.conn.SetWriteDeadline(t) }

@@ -20,10 +20,11 @@ type agent struct {
 	attempt *v1.Attempt
 	called  []string // tokens
 	seq     uint64
-	clock   int  // of workerClocks
-	frozen  bool // paused, and so not renewing
-	warned  bool // Renew has called it fenced
-	gone    bool // crashed, fenced or finished: it sends nothing more
+	seen    string // the view, once a refusal has brought one
+	clock   int    // of workerClocks
+	frozen  bool   // paused, and so not renewing
+	warned  bool   // Renew has called it fenced
+	gone    bool   // crashed, fenced or finished: it sends nothing more
 }
 
 func (g *agent) run(rank uint64) {
@@ -68,7 +69,7 @@ func (g *agent) begin(r *v1.BeginRequest) *v1.BeginResponse {
 	result := g.do(r)
 	began := result.GetBegin()
 	undoneAt := result.GetError().GetRefusal().GetFinish()
-	if g.reopens && g.reopen == 0 {
+	if g.reopens && g.reopen == 0 || undoneUnfinished(result) {
 		g.reopen = undoneAt
 	}
 	g.done = g.done || began.GetDone() || refusedAsClosed(result) || undoneAt > g.reopen
@@ -114,9 +115,36 @@ func (g *agent) send(request any) *v1.Result {
 	if !g.stumble(1) {
 		return nil
 	}
-	result := g.do(request)
-	g.gone = reasonOf(result) == v1.Reason_REASON_FENCED
+	return g.sendBy(g.do, request)
+}
+
+// sendBy sends a request with the agent's view, and heeds a refusal that ends the attempt or changes that view.
+func (g *agent) sendBy(ask func(any) *v1.Result, request any) *v1.Result {
+	switch r := request.(type) {
+	case *v1.ClaimRequest:
+		r.Seen = g.seen
+	case *v1.ResolveRequest:
+		r.Seen = g.seen
+	case *v1.FinishRequest:
+		r.Seen = g.seen
+	}
+	result := ask(request)
+	switch reasonOf(result) {
+	case v1.Reason_REASON_FENCED:
+		g.gone = true
+	case v1.Reason_REASON_STALE:
+		g.seen = result.GetError().Refusal.View
+	case v1.Reason_REASON_UNDONE:
+		g.gone, g.reopen = true, max(g.reopen, result.GetError().Refusal.Finish) // The next delivery reopens the step.
+		ask(&v1.ReleaseRequest{Attempt: g.attempt})
+	}
 	return result
+}
+
+// undoneUnfinished reports whether a Begin was refused at a step that never finished. Agents reopen
+// such a step, so that each one ends with its claims resolved.
+func undoneUnfinished(r *v1.Result) bool {
+	return reasonOf(r) == v1.Reason_REASON_UNDONE && len(r.GetError().Refusal.Result) == 0
 }
 
 // choose picks from few slots, so that steps and retries collide.

@@ -276,7 +276,7 @@ func TestAnchor11ARackIsLostWithFiveThousandOrphans(t *testing.T) {
 	take(t, 1, shape, func(s scene) {
 		const orphans, maxChecks = 5000, 3
 		p := s.provider("fencing")
-		p.settings = &v1.SetProviderRequest{Name: p.String(), BatchSize: 20, MaxChecks: maxChecks}
+		p.settings = &v1.SetProviderRequest{Name: p.String(), BatchSize: 20, MaxChecks: maxChecks, Version: 1}
 		s.do(p.settings)
 		claimed := 0
 		for i := range orphans {

@@ -55,7 +55,8 @@ func (w *world) unsettledClaim() string {
 	for _, t := range w.trips {
 		task := w.model.task(t.task)
 		for _, c := range task.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask().GetOpen() {
-			if c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE {
+			refused := slices.Equal(c.LooseEnds, []v1.LooseEnd{v1.LooseEnd_LOOSE_END_CANCEL_REFUSED})
+			if !refused || c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE && !w.orderOf(c).provider.books[c.Token].firm {
 				return sprintf("%v is not settled", c)
 			}
 		}

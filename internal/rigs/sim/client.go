@@ -8,6 +8,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/node"
+	"intentledger/internal/server/shard"
 	"intentledger/internal/server/wire"
 )
 
@@ -66,12 +67,33 @@ func (p *process) submit(command *wire.Command, answer func(*wire.Reply)) (aband
 			answer(copied)
 		})
 	}}
+	p.encodeMost(call)
 	l := p.loops[p.node.Assign(call)]
 	l.Post(func() {
 		p.openCalls++
 		l.Submit(call)
 	})
 	return func() { l.Post(func() { l.Abandon(call) }) }
+}
+
+// encodeMost has a call wait as bytes, as one from a stream does, and spoils it at its answer. Calls
+// of some sizes stay decoded, as unary ones do.
+func (p *process) encodeMost(call *node.Call) {
+	op := call.Command.GetOp()
+	if op == nil || !shard.MayEncode(op, op.SizeVT()) || op.SizeVT()%4 == 0 {
+		return
+	}
+	call.Encode(call.Command, op.SizeVT())
+	call.Command, call.Reuser = nil, reuser{call}
+}
+
+// reuser implements shard.Reuser.
+type reuser struct{ call *node.Call }
+
+func (r reuser) Answered(result []byte) {
+	r.call.Done(&wire.Reply{Result: decode[v1.Result](result)})
+	r.call.Spoil()
+	r.call.Reset()
 }
 
 func decode[T any, P interface {

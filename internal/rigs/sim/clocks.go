@@ -100,7 +100,7 @@ func (a *actor) listWaiting() []*wire.Waiter {
 		if life.state != c.State || life.movedAt > sentAt || !a.nodesKnowTheTime() {
 			continue
 		}
-		if age := a.now - life.movedAt; (listed - age).Abs() > ageTolerance+age/4 {
+		if age := a.now - life.waitsSince; (listed - age).Abs() > ageTolerance+age/4 {
 			a.fail(checkAge, "%v has waited for %v, and is listed with %v", c, age, listed)
 		}
 		a.count("check: a waiting claim's age")

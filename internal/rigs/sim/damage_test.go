@@ -320,3 +320,66 @@ func TestATornWriteAndALostDiskNeedNoOperator(t *testing.T) {
 		s.expect(s.counted("log: dropped a lost entry that was never committed") == 1, "no entry was dropped")
 	})
 }
+
+// Only a log still has the tombstone. The third replica has never heard of the task.
+func TestOneReplicaLosesAHistoryAndTheOtherItsTombstone(t *testing.T) {
+	play(t, set(3, 3, 1).withTinyLog(), func(s scene) {
+		leader, lagging, away := s.trio()
+		away.kill()
+		b := s.fill(1, 2, 3)
+		closed := b.trips[1]
+		lagging.records(1) // It flushes the state.
+		lagging.hang(node.StateLane)
+		s.close(closed, false, ms)
+		s.within(5*time.Second, "it is a tombstone", s.model.task(closed.task).Shrunk)
+		s.sleep(3 * time.Second)
+		for _, m := range []*machine{leader, lagging} {
+			s.spoil(m, closed, s.chunks(m, closed)[0])
+			m.kill()
+		}
+		lagging.hung = [node.Lanes]int{}
+		each(s.machines, (*machine).start)
+		s.mendsItself(books{b.trips[:1], b.tokens[:1]})
+	})
+}
+
+// A bad sector takes the heads of frames too, and with them terms, votes and the ends of idle groups' logs.
+func TestEachLogLosesASectorAtAnotherPlace(t *testing.T) {
+	shape := set(3, 3, 2)
+	shape.logOptions = storage.Options{Retention: 1 << 20, SegmentSize: 256 << 10}
+	play(t, shape, func(s scene) {
+		each(s.machines, func(m *machine) { m.hang(node.StateLane) }) // so that only the logs hold what follows
+		task := s.tripIn(1)
+		var tokens []string
+		type place struct {
+			file   string
+			offset int64
+		}
+		places := map[*machine]place{}
+		for _, m := range s.machines {
+			if s.chance(0.5) { // The directory's last entry is then a new leader's first.
+				s.mendAfter(600*ms, s.part(s.history.leader(directory.Group)))
+				s.sleep(time.Second)
+			} else {
+				settings := s.provider("fencing").settings.CloneVT()
+				settings.ChoreTimeoutMs += uint32(len(tokens) + 1)
+				s.do(settings)
+			}
+			s.sleep(20 * ms)
+			log := m.process.store.Log.Group(directory.Group)
+			file, offset, _, _ := log.Locate(log.Last().Index)
+			places[m] = place{file, offset}
+			tokens = append(tokens, s.bookSeveral(task, 2)...)
+		}
+		each(s.machines, (*machine).kill)
+		for _, m := range s.machines {
+			at := places[m]
+			from := at.offset - s.Int64N(200)
+			clear(m.disk.Files()[at.file][from : from+400])
+			m.noteDamage()
+			m.hung = [node.Lanes]int{}
+		}
+		each(s.machines, (*machine).start)
+		s.mendsItself(books{[]*trip{task}, [][]string{tokens}})
+	})
+}

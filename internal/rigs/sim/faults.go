@@ -28,7 +28,8 @@ var (
 	drain         = fault{nodeIsDrained, (*actor).drainNode}
 	falseMajority = fault{"a false majority is staged", (*actor).stageFalseMajority}
 	severalDisks  = fault{"several disks are damaged at once", (*actor).damageSeveralDisks}
-	churn         = []fault{drain, drain, falseMajority, falseMajority}
+	oldProcess    = fault{"a frozen node is replaced, and comes back", (*actor).replaceFrozenNode}
+	churn         = []fault{drain, drain, falseMajority, falseMajority, oldProcess}
 )
 
 var allFaults = []fault{
@@ -91,6 +92,7 @@ var allFaults = []fault{
 	{"a disk is corrupted", (*actor).corruptDisk},
 	severalDisks,
 	falseMajority,
+	oldProcess,
 
 	{"nodes change their release", (*actor).changeRelease},
 	{"a leader runs ahead and is deposed", (*actor).deposeLeaderAhead},

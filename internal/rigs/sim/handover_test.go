@@ -164,3 +164,12 @@ func TestNodesThatWereJustOverloadedAreOfferedNoLeaderships(t *testing.T) {
 		w.stop()
 	})
 }
+
+func TestANewClustersFirstLeadersAreThePreferredOnes(t *testing.T) {
+	play(t, set(3, 3, 12), func(s scene) {
+		for group := range s.history.dir.Groups() {
+			term := s.history.group(group).topTerm
+			s.expect(term == 2, "group %d is in term %d", group, term)
+		}
+	})
+}

@@ -124,7 +124,7 @@ func (h *history) observe(l *simLoop) error {
 			}
 		}
 		// Standing that is not synced yet would not survive a crash.
-		if p.suspect && !p.spoiled && !p.former() && p.inGoodStanding() && !p.store.Log.Staged() && len(p.lanes[node.LogLane].jobs) == 0 {
+		if p.suspect && !p.staysSuspect && !p.spoiled && !p.former() && p.inGoodStanding() && !p.store.Log.Staged() && len(p.lanes[node.LogLane].jobs) == 0 {
 			p.suspect = false
 			h.count("node: rebuilt after losing data")
 		}
@@ -250,7 +250,7 @@ func (h *history) commit(p *process, v *view, upTo storage.Point) {
 		h.commitFacts(p, v, e)
 	}
 	// A restarted replica takes the leader's report to cover all that is committed.
-	if leader := g.leaderships[g.topTerm].leader; upTo.Term == g.topTerm && behind(g.durable[leader.machine], upTo) {
+	if leader := g.leaderships[g.topTerm].leader; upTo.Term == g.topTerm && behind(g.durable[leader.original()], upTo) {
 		h.fail(checkDurable, "%v applied entry %d of group %d before its leader had synced it", p, upTo.Index, v.Group())
 	}
 	if !h.onMajority(g, upTo, g.configs[inForce:]) {

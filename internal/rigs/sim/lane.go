@@ -55,6 +55,9 @@ func (p *process) beginJob(which node.Lane) {
 	if p.slow[which] > 0 {
 		took = w.between(20*ms, 600*ms)
 	}
+	if p.throttledTo > 0 && which == node.LogLane {
+		took = w.around(p.throttledTo)
+	}
 	w.after(took*7/8, func() {
 		if l.stuck = p.hung[which] > 0; p.ended || l.stuck {
 			return

@@ -21,6 +21,8 @@ type simLoop struct {
 	inbox    []func()
 	due      bool // a pass is on the agenda
 	eager    int
+	uptime   time.Duration // at the last pass, on the node's clock
+	roundAt  time.Duration // when wakeForRound's pass comes
 	passedAt time.Duration
 	left     bool
 	views    []*view
@@ -107,6 +109,7 @@ func (l *simLoop) pass() {
 		p.exit()
 	case !more:
 		l.eager = 0
+		l.wakeForRound()
 	default:
 		l.eager++
 		if l.eager > maxEagerPasses {
@@ -116,11 +119,21 @@ func (l *simLoop) pass() {
 	}
 }
 
+// wakeForRound brings a pass when the next round may begin, as a real host does.
+func (l *simLoop) wakeForRound() {
+	w := l.p.w
+	if wait := l.NextRound(l.uptime); wait > 0 && l.roundAt <= w.now {
+		l.roundAt = w.now + time.Duration(float64(wait)/l.p.rate) + time.Microsecond
+		w.after(l.roundAt-w.now, l.wake)
+	}
+}
+
 // step is what a real host does in a pass.
 func (l *simLoop) step() (more bool) {
 	events := l.inbox
 	l.inbox = nil
-	l.Advance(l.p.readClock(), l.p.unixMs())
+	l.uptime = l.p.readClock()
+	l.Advance(l.uptime, l.p.unixMs())
 	for _, do := range events {
 		do()
 	}

@@ -32,13 +32,14 @@ type machine struct {
 	dark        bool     // it has no power, so its port refuses nothing
 
 	memoryShort    bool
-	memoryFull     bool
+	growthPerS     int      // 0 while memory is plentiful
 	misaddressedTo *machine // gets what is sent to this one, as through a stale name in DNS
 
 	ranNextRelease bool
 	restored       bool // its next process is told that the disk was put back
 
 	pieceOfWork time.Duration // what its CPU takes for one
+	throttledTo time.Duration // what a write to its log takes, if not 0
 	rate        float64       // of its monotonic clock
 	wallMs      int64         // how far its wall clock is off
 
@@ -52,10 +53,19 @@ type machine struct {
 	backup   *backup
 	storedID uint64 // the member that its disk belongs to, or 0
 
+	isDouble     bool // see double.go
+	retired      bool // it is a double that will never start again
+	staysSuspect bool // it is a double, or a double of it has run
+
 	lostRecordsAt time.Duration // when its log last opened with an end that it could not vouch for
 }
 
-func (m *machine) String() string { return m.member.Name }
+func (m *machine) String() string {
+	if m.isDouble {
+		return "old " + m.member.Name
+	}
+	return m.member.Name
+}
 
 // addMachine starts a node on an empty disk.
 func (w *world) addMachine(join ...string) {
@@ -66,6 +76,9 @@ func (w *world) addMachine(join ...string) {
 		eraseWithin: pick(w.dice, 0, time.Second),
 		member:      &v1.Member{Name: nodeName(i), Rack: fmt.Sprint("r", i%w.racks), Addr: nodeName(i), PeerAddr: nodeName(i)},
 	}
+	if w.crowded {
+		m.tuning.Sched.Backlog = pick(w.dice, 1, 4, 16)
+	}
 	w.machines = append(w.machines, m)
 	w.byAddr[m.member.PeerAddr] = m
 	m.start()
@@ -75,7 +88,7 @@ func nodeName(i int) string { return fmt.Sprint("n", i+1) }
 
 // start runs a process, unless one runs already. It treats the disk as package host does.
 func (m *machine) start() {
-	if m.process != nil {
+	if m.process != nil || m.retired {
 		return
 	}
 	w := m.w
@@ -104,7 +117,7 @@ func (m *machine) start() {
 			Self: m.member.CloneVT(), Join: m.join, Disk: p.store, Env: p, Loops: loops, Tuning: m.tuning, RepairAfter: w.repairAfter,
 			EraseWithin: m.eraseWithin, Level: m.release.level(), Probe: &probe{process: p}, Restored: m.restored,
 			Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: slog.New(&logHandler{m: m}),
-			MemoryShort: func() bool { return m.memoryShort }, MemoryFull: func() bool { return m.memoryFull },
+			MemoryShort: func() bool { return m.memoryShort }, GrowthPerS: func() int { return m.growthPerS },
 		}, 0, m.unixMs())
 		return err
 	})

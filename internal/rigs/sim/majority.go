@@ -21,8 +21,8 @@ func behind(a, b storage.Point) bool { return a.Term < b.Term || a.Term == b.Ter
 
 func (h *history) synced(m *machine, ends []logEnd) {
 	for _, end := range ends {
-		if g := h.group(end.group); behind(g.durable[m], end.last) {
-			g.durable[m] = end.last
+		if g := h.group(end.group); behind(g.durable[m.original()], end.last) {
+			g.durable[m.original()] = end.last
 		}
 	}
 }

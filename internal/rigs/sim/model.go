@@ -8,9 +8,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	calls "intentledger/internal/server/call"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/partition"
 	"intentledger/internal/server/wire"
 )
 
@@ -25,6 +25,8 @@ type model struct {
 	leases map[attemptKey]*lease // of live attempts
 	claims map[string]*claimLife // by token
 	holds  map[uint32]*wire.Hold
+	// judgedAt is when the leader made the entry that is being applied. An outage can come between that and its commit.
+	judgedAt time.Duration
 }
 
 type modelTask struct {
@@ -47,9 +49,11 @@ type claimLife struct {
 	task      string
 	state     v1.ClaimState
 	doubted   bool
-	forPerson bool // committed, and unfounded or disputed
+	forPerson bool // settled, but listed with a loose end
 	doubtedAt time.Duration
 	movedAt   time.Duration
+	// waitsSince is when its last move was judged, and movedAt when that was committed.
+	waitsSince time.Duration
 	// The longest time in doubt that has been logged, and the last leader to log one.
 	noted   time.Duration
 	notedBy leadership
@@ -64,7 +68,7 @@ func newModel(w *world) *model {
 func (m *model) task(name string) *modelTask {
 	t := m.tasks[name]
 	if t == nil {
-		t = &modelTask{Task: ledger.New(&m.env, ledger.Key{Namespace: m.namespace, Name: name})}
+		t = &modelTask{Task: ledger.New(&m.env, ledger.Key{Namespace: m.namespaceOf(name), Name: name})}
 		m.tasks[name] = t
 		m.order = append(m.order, t)
 	}
@@ -73,12 +77,13 @@ func (m *model) task(name string) *modelTask {
 
 // apply judges again, by the rules of its leader's release, the commands that made a committed entry.
 func (m *model) apply(by leadership, group uint32, entry *facts.Entry, asked judgedEntry) {
+	m.judgedAt = asked.at
 	if entry.Record != nil {
 		m.applyHold(group, decode[wire.Hold](entry.Record), asked.unixMs)
 	}
 	for _, judged := range asked.commands {
 		c := judged.command
-		name := partition.Task(c)
+		name := calls.TaskOf(c)
 		if expiry := c.GetExpiry(); expiry != nil {
 			m.judgeExpiry(by, expiry.Attempt)
 		}
@@ -90,8 +95,9 @@ func (m *model) apply(by leadership, group uint32, entry *facts.Entry, asked jud
 			t.lastEffects = t.Read(wire.OpOf(&v1.ListEffectsRequest{Task: name, Limit: ledger.MaxListLimit})).GetListEffects()
 			t.lastState = t.Read(wire.OpOf(&v1.GetTaskRequest{Task: name})).GetGetTask()
 		}
-		m.env.Floor, m.env.Held = judged.floor, judged.held
+		m.env.Level, m.env.Floor, m.env.Held = judged.level, judged.floor, judged.held
 		m.env.CannotCancel = func(_, provider string) bool { return slices.Contains(judged.cannotCancel, provider) }
+		m.env.NeedsToken = func(_, _ string) bool { return judged.needsToken }
 		outcome := judged.release.apply(t.Task, c, asked.unixMs)
 		for _, w := range t.open {
 			if w.read == nil && w.matches(c) {
@@ -255,16 +261,20 @@ func (m *model) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
 		return
 	}
 	m.count("claim: " + short(life.state) + " to " + short(c.State))
-	forPerson := c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && (c.Unfounded || c.Disputed)
+	forPerson := c.Listed && isSettled(c.State)
 	if forPerson && !life.forPerson {
-		life.movedAt = m.now // A committed effect waits only from here on.
+		life.movedAt, life.waitsSince = m.now, m.judgedAt // A settled claim waits only from here on.
 	}
 	life.forPerson = forPerson
 	if life.state == c.State {
 		return
 	}
-	life.state, life.movedAt = c.State, m.now
+	life.state, life.movedAt, life.waitsSince = c.State, m.now, m.judgedAt
 	if c.State == v1.ClaimState_CLAIM_STATE_IN_DOUBT {
 		life.doubted, life.doubtedAt = true, m.now
 	}
+}
+
+func isSettled(s v1.ClaimState) bool {
+	return s == v1.ClaimState_CLAIM_STATE_COMMITTED || s == v1.ClaimState_CLAIM_STATE_COMPENSATED || s == v1.ClaimState_CLAIM_STATE_VOID
 }

@@ -30,6 +30,8 @@ type link struct {
 	second  time.Duration
 	bytes   int     // sent in that second
 	carried traffic // ever
+
+	divertedTo *machine // a double, which gets what is sent over this link
 }
 
 type traffic struct{ envelopes, bytes int }
@@ -75,7 +77,7 @@ func (w *world) send(from *process, addr string, e *wire.Envelope) {
 	if to == nil {
 		w.fail(checkContract, "%v sends to %q, where there never was a node", from, addr)
 	}
-	to = cmp.Or(to.misaddressedTo, to)
+	to = cmp.Or(w.link(from.machine, to).divertedTo, to.misaddressedTo, to)
 	l := w.link(from.machine, to)
 	if l.cuts > 0 {
 		return

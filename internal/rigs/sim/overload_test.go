@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -140,37 +139,40 @@ func TestAFollowerThatIsShortOfMemoryStopsNewTasksAndNothingElse(t *testing.T) {
 	})
 }
 
-func TestTasksTakeTurnsToClaimWhileMemoryIsFull(t *testing.T) {
+func TestClaimsKeepToTheRoomThatIsLeftWhileMemoryIsFull(t *testing.T) {
 	t.Parallel()
 	take(t, 1, set(3, 3, 1), func(s scene) {
 		const tasks = 24
-		var waiting []*agent
+		var agents []*agent
 		for range tasks {
-			waiting = append(waiting, s.begin(s.tripIn(1), "hotel", 10*time.Minute))
+			agents = append(agents, s.begin(s.tripIn(1), "hotel", 10*time.Minute))
 		}
 		leader, _, _ := s.trio()
-		leader.memoryFull = true
+		leader.growthPerS = 4000 // Three claims or so.
 		s.sleep(time.Second)
-		claimAndFinish := func(g *agent) bool {
-			c := &call{order: s.newOrder(g.trip, g.step, night(1), s.provider("fencing")), by: g}
-			var result *v1.Result
-			s.request("agent", leader, s.command(s.claimFor(g.attempt, c.order)), time.Second, func(r *wire.Reply) { result = r.GetResult() })
-			s.within(time.Second, "the claim is answered", func() bool { return result != nil })
-			if !result.GetClaim().GetGranted() {
-				s.expect(result.GetError().GetRefusal().GetRetryAfterMs() > 0, "a claim out of turn got %v", result)
-				return false
-			}
-			c.token = result.GetClaim().Claim.Token
-			s.expect(s.via(leader, time.Second, c.send()).GetCommit() != nil, "a commit was refused")
-			g.finish()
-			return true
+		granted, finishAt := 0, s.now+2*time.Second
+		for _, g := range agents {
+			s.busy++
+			s.spawn("agent", func(a *actor) {
+				c := &call{order: s.newOrder(g.trip, g.step, night(1), s.provider("fencing")), by: g}
+				claim := s.command(s.claimFor(g.attempt, c.order))
+				result := a.try(leader, claim, 3*time.Second).GetResult()
+				for !result.GetClaim().GetGranted() {
+					s.expect(result.GetError().GetRefusal().GetRetryAfterMs() > 0, "a claim that had to wait got %v", result)
+					result = a.try(leader, claim, 3*time.Second).GetResult()
+				}
+				granted++
+				c.token = result.GetClaim().Claim.Token
+				commit := c.send()
+				s.expect(a.try(leader, s.command(commit), 100*ms).GetResult().GetCommit() != nil, "a commit had to wait")
+				a.sleep(max(finishAt-a.now, 0))
+				s.expect(a.try(leader, s.command(&v1.FinishRequest{Attempt: g.attempt}), 100*ms).GetResult().GetFinish() != nil, "a Finish had to wait")
+				s.busy--
+			})
 		}
-		waiting = slices.DeleteFunc(waiting, claimAndFinish)
-		s.expect(len(waiting) > tasks/2, "only %d of %d tasks wait", len(waiting), tasks)
-		for range 16 * 2 { // twice in each turn
-			s.sleep(5 * time.Second)
-			waiting = slices.DeleteFunc(waiting, claimAndFinish)
-		}
-		s.expect(len(waiting) == 0, "%d tasks never had a turn", len(waiting))
+		s.sleep(2 * time.Second)
+		s.expect(granted > 0 && granted < tasks/2, "%d of %d claims were granted in 2 s", granted, tasks)
+		s.within(2*time.Second, "those that have finished have made room for all", func() bool { return granted == tasks })
+		s.sleep(time.Second)
 	})
 }

@@ -187,6 +187,9 @@ func (p *promises) beginning(r *v1.BeginRequest) func(*v1.Result) {
 			judgeResult(began.Result)
 			p.finished(&v1.Attempt{Task: r.Task, Step: r.Step, Epoch: s.finishers[string(began.Result)]}, began.Result)
 		case p.lostAnEffect(r.Task, result):
+			if !undoneUnfinished(result) {
+				s.ended = max(s.ended, result.GetError().Refusal.Finish)
+			}
 		case before.done:
 			p.fail(checkDurable, "%s/%s was done, and yet Begin is answered %v", r.Task, r.Step, result)
 		case began == nil:

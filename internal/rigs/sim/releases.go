@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
@@ -34,6 +35,7 @@ func (b build) apply(t *ledger.Task, c *wire.Command, unixMs int64) ledger.Outco
 
 // A judgedEntry is what a leader was asked, for the model to judge again if the entry commits.
 type judgedEntry struct {
+	at       time.Duration // the true time
 	unixMs   int64
 	commands []judgedCommand
 }
@@ -41,10 +43,12 @@ type judgedEntry struct {
 type judgedCommand struct {
 	command *wire.Command
 	release build
+	level   uint32
 	floor   uint64
 	held    bool
 	// The providers whose workers have no cancel function, by the leader's copy of the directory.
 	cannotCancel []string
+	needsToken   bool // The setting of the provider that the command claims at.
 }
 
 func (c judgedCommand) String() string { return sprintf("%v", c.command) }
@@ -56,11 +60,14 @@ type probe struct {
 }
 
 func (p *probe) Apply(env *ledger.Env, t *ledger.Task, c *wire.Command, unixMs int64) ledger.Outcome {
-	judged := judgedCommand{command: c.CloneVT(), release: p.process.runs, floor: env.Floor, held: env.Held}
+	judged := judgedCommand{command: decode[wire.Command](wire.Encode(c)), release: p.process.runs, level: env.Level, floor: env.Floor, held: env.Held}
 	for _, provider := range p.process.w.providers {
 		if env.CannotCancel(c.Namespace, provider.settings.Name) {
 			judged.cannotCancel = append(judged.cannotCancel, provider.settings.Name)
 		}
+	}
+	if provider := c.GetOp().ClaimedAt(); provider != "" {
+		judged.needsToken = env.NeedsToken(c.Namespace, provider)
 	}
 	p.commands = append(p.commands, judged)
 	if p.process.runs == nextRelease {
@@ -73,7 +80,7 @@ func (p *probe) Judged(group uint32, term uint64, unixMs int64) {
 	p.process.w.judgeStamp(p.process, unixMs)
 	if history := p.process.w.history; history.member(p.process) {
 		g := history.group(group)
-		g.judged[term] = append(g.judged[term], judgedEntry{unixMs, p.commands})
+		g.judged[term] = append(g.judged[term], judgedEntry{p.process.w.now, unixMs, p.commands})
 	}
 	p.commands = nil
 }

@@ -41,6 +41,7 @@ type shape struct {
 	rejoins    bool // removed nodes join again
 	touring    bool // tours run beside the other tasks
 	suspicious bool // nodes suspect each other without the history and the load that few runs have time for
+	crowded    bool // see crowd.go
 	closes     bool // tasks are closed, at any point of their work
 }
 

@@ -73,10 +73,16 @@ func Run(seed uint64, o Options) Result {
 	w := newWorld(seed, o)
 	return w.play(func(a *actor) {
 		a.createCluster()
+		if hasCutLink(seed) {
+			a.cutLinkForGood()
+		}
 		a.startClients()
 		a.spawn("nemesis", (*actor).makeTrouble)
 		if seed%5 == 4 {
 			a.spawn("copier", (*actor).copyAllDisks)
+		}
+		if w.crowded {
+			a.spawn("crowds", (*actor).sendCrowds)
 		}
 		a.sleep(a.length)
 	})

@@ -142,3 +142,55 @@ func TestNoLeaderIsSuspectedWhereItsSilenceIsOrdinary(t *testing.T) {
 		})
 	}
 }
+
+// The lost node's last entries reach only one survivor, which therefore wins all its partitions.
+func TestTheSurvivorsShareALostNodesPartitions(t *testing.T) {
+	play(t, suspicious(set(3, 3, 12)), func(s scene) {
+		lost, behind, _ := s.trio()
+		s.sleep(time.Second)
+		mend := s.cut([]*machine{lost}, []*machine{behind})
+		for group := range uint32(12) {
+			s.request("crowd", lost, s.command(&v1.SetTaskRequest{Task: s.tripIn(1 + group).task}), time.Second, func(*wire.Reply) {})
+		}
+		s.sleep(10 * ms)
+		thaw := s.freeze(lost)
+		s.sleep(time.Second)
+		for group := range uint32(12) {
+			next := without(s.holders(1+group), lost)[0]
+			s.expect(s.history.leader(1+group) == next, "partition %d is not led by %v", 1+group, next)
+		}
+		thaw()
+		mend()
+	})
+}
+
+// One follower has just stalled, and by its own history would wait for the fixed timers.
+func TestAFollowerGoesAlongWithAnothersSuspicionOfALeaderThatIsOverdue(t *testing.T) {
+	play(t, suspicious(set(3, 3, 1)), func(s scene) {
+		leader, b, stalled := s.trio()
+		defer s.keepWriting(b)()
+		s.sleep(2 * time.Second)
+		s.after(200*ms, s.freeze(stalled))
+		s.sleep(500 * ms)
+		thaw := s.freeze(leader)
+		s.expect(s.writes(b, 1, 250*ms), "a forwarded write took more than 250 ms")
+		thaw()
+	})
+}
+
+// On a long link, the two followers' requests for a pre-vote are under way at the same time.
+func TestPreVotesThatCrossSplitNoVote(t *testing.T) {
+	shape := set(3, 3, 1)
+	shape.netTime = 30 * ms
+	play(t, shape, func(s scene) {
+		leader, b, c := s.trio()
+		s.sleep(time.Second)
+		term, mend := s.term(), s.cut([]*machine{b, c}, []*machine{b, c})
+		leader.cutPower()
+		s.sleep(s.between(500*ms, 600*ms)) // Both keep asking.
+		mend()
+		s.recovers(2*time.Second, 1, b, c)
+		s.expect(s.term() == term+1, "there were %d elections", s.term()-term)
+		leader.start()
+	})
+}

@@ -34,6 +34,8 @@ type tokenRecord struct {
 	bases [][]string
 	// lostSome says that it was already unfounded when its grant was heard.
 	lostSome bool
+	// seenFounded says that some answer has shown it committed, and not unfounded.
+	seenFounded bool
 	// When a report was first acknowledged, or the claim seen gone, by tourism.heard. 0 if never.
 	confirmedAt, endedAt, goneAt int
 }
@@ -119,6 +121,9 @@ func holdsSlot(c *v1.Claim) bool {
 func (t *tour) judgeClaim(c *v1.Claim, before func(at int) bool) {
 	record := t.token(c.Token)
 	t.judgeShown(c, before(record.confirmedAt), before(record.endedAt))
+	if c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && !c.Unfounded {
+		record.seenFounded = true
+	}
 	if c.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && record.goneAt == 0 {
 		record.goneAt = t.heard
 	}

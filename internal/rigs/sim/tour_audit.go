@@ -17,6 +17,10 @@ func (a *actor) auditTours() {
 	for _, t := range a.tours {
 		standing := a.askOnTour(&v1.GetStandingRequest{Task: t.task}).GetGetStanding()
 		state := a.askOnTour(&v1.GetTaskRequest{Task: t.task}).GetGetTask()
+		for _, c := range state.Open {
+			t.auditLooseEnds(c)
+			c.Why, c.Remedy = "", "" // No other answer has them.
+		}
 		t.auditBooks(standing, state)
 		for _, e := range standing.Effects {
 			t.auditNeeds(e.Claim, state.Open)
@@ -28,7 +32,7 @@ func (w *world) unsettledTour() string {
 	for _, t := range w.tours {
 		task := w.model.task(t.task)
 		for _, c := range task.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask().GetOpen() {
-			if c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE && c.State != v1.ClaimState_CLAIM_STATE_COMMITTED {
+			if c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE && !isSettled(c.State) {
 				return sprintf("%v is not settled", c)
 			}
 		}
@@ -69,7 +73,7 @@ func (t *tour) auditBooks(standing *v1.GetStandingResponse, state *v1.GetTaskRes
 		committed += e.Claim.Amount
 	}
 	for _, c := range state.Open {
-		if c.CommitSeq == 0 {
+		if c.CommitSeq == 0 && holdsSlot(c) {
 			list(c)
 			uncommitted += c.Amount
 		}
@@ -86,7 +90,7 @@ func (t *tour) auditBooks(standing *v1.GetStandingResponse, state *v1.GetTaskRes
 			t.count("tour: a failed amendment listed")
 		case c.Token != d.token || c.Amount != d.price || !slices.Equal(c.Receipt, d.receipt()) || c.Pending != d.pending:
 			t.fail(checkStanding, "%v has %s at %d, pending: %v; the ledger has %v, pending: %v", d.vendor, d.token, d.price, d.pending, c, c.Pending)
-		case t.closure.GetCancel() && !s.firm:
+		case t.closure.GetCancel() && !s.firm && !t.needsStand(d):
 			t.fail(checkClosing, "%s was closed with cancellation, and %v still stands", t.task, c)
 		case t.swappedFor(d) && !forPerson && t.successorCommitted(d, standing):
 			t.fail(checkSwap, "%v stands beside its swap, and is not listed", c)
@@ -118,16 +122,92 @@ func (t *tour) auditNeeds(c *v1.Claim, open []*v1.Claim) {
 	switch {
 	case !founded && !listed:
 		t.fail(checkNeeds, "%v stands and is not listed, though it has lost one of %v", c, t.token(c.Token).bases)
+	case !listed && t.outgrown(d, tookEffect) && !t.rebased(d):
+		t.fail(checkNeeds, "%v stands and is not listed, though its needs match a booking that was added", c)
 	case !c.Unfounded:
+	case founded && t.outgrown(d, anyPart):
+		t.count("tour: a charge with added bookings listed")
 	case !t.anyBase(d, t.shaken):
 		t.fail(checkNeeds, "%v is listed as unfounded, though all that it needs stands", c)
-	case d.sale.firm:
+	case d.sale.firm, t.closure.GetCancel() && t.needsStand(d): // A close refunds no charge whose booking stands.
 		t.count("tour: an unfounded charge listed")
 	case d.sale.deals[0].cancelOnLoss:
 		t.fail(checkNeeds, "%v is unfounded, and has not been cancelled as it asked", c)
-	case t.closure == nil && !t.anyBase(d, byVendor):
+	case t.closure == nil && !t.anyBase(d, byVendor) && !t.mayHaveBeenAmendedUnfounded(d):
 		t.fail(checkNeeds, "%v is unfounded, and the step that ended its base has finished", c)
 	default:
 		t.count("tour: an unfounded charge listed")
 	}
+}
+
+// mayHaveBeenAmendedUnfounded matters because such an amendment lets the step finish. One that stood
+// on all its bases first binds the step as any charge does.
+func (t *tour) mayHaveBeenAmendedUnfounded(d *deal) bool {
+	return len(d.sale.deals) > 1 && (d != d.sale.deals[len(d.sale.deals)-1] || !t.token(d.token).seenFounded)
+}
+
+// auditLooseEnds demands that the vendors' books bear out each reason for which a claim is listed.
+func (t *tour) auditLooseEnds(c *v1.Claim) {
+	d := t.deal(c.Token)
+	for _, end := range c.LooseEnds {
+		var right bool
+		switch end {
+		case v1.LooseEnd_LOOSE_END_LOST, v1.LooseEnd_LOOSE_END_UNPAID:
+			right = !d.sale.stands() && !t.closure.GetCancel()
+		case v1.LooseEnd_LOOSE_END_CANCEL_REFUSED:
+			right = d.sale.firm || len(d.sale.deals) > 1 // A stray amendment cannot be cancelled.
+		case v1.LooseEnd_LOOSE_END_CONTRADICTED:
+			right = d.sale.ended || d.sale.partlyFailed()
+		case v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN:
+			right = d.sale.ended && len(d.sale.deals) > 1
+		case v1.LooseEnd_LOOSE_END_UNFOUNDED, v1.LooseEnd_LOOSE_END_DISPUTED:
+			right = true // auditNeeds and auditBooks judge these.
+		}
+		if !right || c.Why == "" || c.Remedy == "" {
+			t.fail(checkStanding, "%v is listed as %v, for no cause or with no remedy", c, end)
+		}
+		t.count("tour: listed as " + end.String())
+	}
+}
+
+// wantedBy returns the sales that have at some time matched an intent among the needs of a deal, or of one that it amends.
+func (t *tour) wantedBy(d *deal) []*sale { return t.matchingSales(d, anyPart) }
+
+func anyPart(*deal) bool { return true }
+
+// tookEffect is false for an amendment that came to nothing.
+func tookEffect(part *deal) bool { return !part.failed || part == part.sale.deals[0] }
+
+// matchingSales is wantedBy, for those of each sale's parts that count.
+func (t *tour) matchingSales(d *deal, counts func(part *deal) bool) (wanted []*sale) {
+	for _, s := range t.sales {
+		matches := func(need *v1.Need) bool {
+			in := need.Intent
+			return in != nil && slices.ContainsFunc(s.deals, func(part *deal) bool {
+				return counts(part) && part.slot.overlaps(slot{in.Kind, in.Subject, in.Span.GetFrom(), in.Span.GetTo()})
+			})
+		}
+		if slices.ContainsFunc(d.sale.deals[0].needs, matches) {
+			wanted = append(wanted, s)
+		}
+	}
+	return wanted
+}
+
+// outgrown reports whether a deal's needs match a part that counts of a sale that stands, and that it was not made for.
+func (t *tour) outgrown(d *deal, counts func(part *deal) bool) bool {
+	return slices.ContainsFunc(t.matchingSales(d, counts), func(s *sale) bool {
+		// A sale whose cancellation has failed is listed itself.
+		return s.stands() && !s.undoFailed && !slices.ContainsFunc(t.token(d.sale.deals[0].token).bases[0], func(token string) bool { return t.deal(token).sale == s })
+	})
+}
+
+// rebased reports whether a step has asked to keep any part of a deal's sale on other bases.
+func (t *tour) rebased(d *deal) bool {
+	return slices.ContainsFunc(d.sale.deals, func(part *deal) bool { return len(t.token(part.token).bases) > 1 })
+}
+
+// needsStand reports whether a sale stands that a deal was made for, or that its needs match.
+func (t *tour) needsStand(d *deal) bool {
+	return slices.ContainsFunc(t.wantedBy(d), (*sale).stands) || t.anyBase(d, func(base *deal) bool { return base.sale.stands() })
 }

@@ -33,8 +33,12 @@ func (g traveller) run() {
 	defer func() { g.gone = true }()
 	result := g.askOnTour(&v1.BeginRequest{
 		Task: g.task, Step: g.step, AttemptId: g.unique("a"),
-		LeaseMs: pick[uint32](g.dice, 400, 700, 1200), Takeover: g.chance(0.5), WaitMs: g.waitMs(),
+		LeaseMs: pick[uint32](g.dice, 400, 700, 1200), Takeover: g.chance(0.5), WaitMs: g.waitMs(), Reopen: g.reopen,
 	})
+	if undoneUnfinished(result) {
+		g.reopen = result.GetError().Refusal.Finish
+		return
+	}
 	began := result.GetBegin()
 	g.done = g.done || began.GetDone() || refusedAsClosed(result) || reasonOf(result) == v1.Reason_REASON_UNDONE
 	if began.GetAttempt() == nil {
@@ -61,9 +65,7 @@ func (g traveller) send(request any) *v1.Result {
 	if !g.stumble(0.5) {
 		return nil
 	}
-	result := g.askOnTour(request)
-	g.gone = reasonOf(result) == v1.Reason_REASON_FENCED
-	return result
+	return g.sendBy(g.askOnTour, request)
 }
 
 // standing returns the tour's effects, and those of them that are no charges.
@@ -287,9 +289,12 @@ func (g traveller) finish() {
 			g.done, g.gone = true, true
 		}
 		for _, c := range result.GetError().GetRefusal().GetClaims() {
-			if reasonOf(result) == v1.Reason_REASON_UNFOUNDED {
+			switch reasonOf(result) {
+			case v1.Reason_REASON_UNFOUNDED:
 				g.refound(c)
-			} else {
+			case v1.Reason_REASON_UNMET:
+				g.cancel(c) // It gives up the replacement that an earlier attempt began.
+			default:
 				g.resolve(c)
 			}
 		}

@@ -176,7 +176,7 @@ func (v *vendor) cancel(c *v1.Claim) *v1.Finding {
 		}
 	}
 	v.tracef(v, "cancels %s", c.Token)
-	return &v1.Finding{Outcome: v1.Outcome_OUTCOME_CANCELLED, Amount: new(s.fee)}
+	return &v1.Finding{Outcome: v1.Outcome_OUTCOME_CANCELLED, Amount: new(s.fee), CoversAmendments: new(true)}
 }
 
 // work does the vendor's chores until the office closes.

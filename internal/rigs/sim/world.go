@@ -46,6 +46,7 @@ func newWorld(seed uint64, o Options) *world {
 	w.closes = seed%3 == 0 // A closed task stops early, so most runs leave theirs open.
 	w.rejoins = seed%2 == 1
 	w.touring = seed%4 >= 2
+	w.crowded = hasCrowds(seed)
 	if o.Length != 0 {
 		w.length = o.Length
 	}

@@ -110,7 +110,7 @@ func (p *promises) expectUndone(task string, s *stepRecord) func(result []byte) 
 // reopening forgets that a step was done, as the ledger may do from now on.
 func (s *stepRecord) reopening(finish uint64) {
 	if finish > s.reopenedAt {
-		s.reopenedAt, s.ended, s.done, s.decided = finish, finish, false, false
+		s.reopenedAt, s.ended, s.done, s.decided = finish, min(s.ended, finish), false, false // An unfinished step's attempt may still be live.
 	}
 }
 

@@ -31,7 +31,9 @@ type Config struct {
 	Keep     bool // leave the nodes' data and logs
 	// RandomFaults, if not 0, is the mean time between seeded faults.
 	RandomFaults time.Duration
-	Progress     io.Writer
+	// OwnsCollector lets the run decide when this process collects garbage.
+	OwnsCollector bool
+	Progress      io.Writer
 	// Shard is this generator's part, if several share the run. They all start at StartAt.
 	Shard   report.Shard
 	StartAt time.Time
@@ -39,16 +41,19 @@ type Config struct {
 
 const (
 	connectTimeout = 30 * time.Second
+	// filesPerWorker allows for a connection to each of three nodes, and as many of a dead worker's.
+	filesPerWorker = 8
 	// The generator has kept to its arrival times if 99% of trips start within maxLateness.
 	maxLateness = 100 * time.Millisecond
 )
 
 type run struct {
 	Config
-	w       *workload.Workload
-	firm    *firm.Firm
-	cluster *nodes.Cluster // nil unless it is the run's own
-	prober  *prober
+	w         *workload.Workload
+	firm      *firm.Firm
+	cluster   *nodes.Cluster // nil unless it is the run's own
+	prober    *prober
+	collector *collector // nil unless OwnsCollector
 
 	report    report.Report
 	nodeCores float64 // in use, between warm-up and the end
@@ -68,6 +73,10 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 	defer abort(nil)
 	if err := r.checkEvents(); err != nil {
 		return nil, err
+	}
+	nodes.GrowFileTable(r.w.Workers * filesPerWorker)
+	if c.OwnsCollector {
+		r.collector = newCollector(r.w)
 	}
 	options, prefix := client.Options{Addrs: c.Addrs}, ""
 	if r.ownsNodes() {
@@ -157,6 +166,9 @@ func (r *run) play(ctx context.Context) {
 	defer timeUp()
 	var background, faults sync.WaitGroup
 	background.Go(func() { r.sample(working) })
+	if r.collector != nil {
+		background.Go(func() { r.report.Generator.Collections = r.collector.run(working, r.firm.Now) })
+	}
 	faults.Go(func() { r.playEvents(ctx, working) })
 	if r.RandomFaults > 0 {
 		faults.Go(func() { r.playRandomFaults(working) })

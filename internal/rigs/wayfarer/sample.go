@@ -3,6 +3,7 @@ package wayfarer
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"time"
 
@@ -16,10 +17,11 @@ const ticksPerSecond = 10
 type reading struct {
 	at         time.Duration
 	nodes, own nodes.Usage
+	machine    nodes.MachineTime
 }
 
 func (r *run) read() reading {
-	now := reading{at: r.firm.Now(), own: nodes.UsageOf(os.Getpid())}
+	now := reading{at: r.firm.Now(), own: nodes.UsageOf(os.Getpid()), machine: nodes.ReadMachineTime()}
 	if r.cluster != nil {
 		now.nodes = r.cluster.Usage()
 	}
@@ -31,6 +33,7 @@ func (r *run) sample(ctx context.Context) {
 	out, w := &r.report, r.w
 	every := max(1, min(5, int(w.Duration/(10*time.Second))))
 	var first, last reading // of the measured time
+	before := r.read()      // at the end of the last second
 	var liveSum, ticks, counted int64
 	for tick, running := 0, true; running; tick++ {
 		due := time.Duration(tick) * time.Second / ticksPerSecond
@@ -48,14 +51,18 @@ func (r *run) sample(ctx context.Context) {
 			continue
 		}
 		at := len(out.Series) + 1
-		out.Series = append(out.Series, report.Second{AtS: at, Commits: commits - counted, LiveAttempts: live, Orphans: orphans, NodeRSSMiB: now.nodes.RSS})
+		out.Series = append(out.Series, report.Second{
+			AtS: at, Commits: commits - counted, LiveAttempts: live, Orphans: orphans, NodeRSSMiB: now.nodes.RSS,
+			NodeCores: math.Round(100*(now.nodes.CPU-before.nodes.CPU)) / 100, StealPercent: now.machine.StealPercentSince(before.machine),
+		})
 		if running && at%every == 0 {
 			fmt.Fprintf(r.Progress, "%4d s %7d commits/s %7d live %5d orphans   ledger wait %v\n",
 				at, commits-counted, live, orphans, r.firm.Meter.Recent(at-every, at))
 		}
-		counted = commits
+		counted, before = commits, now
 	}
 	out.LiveAttemptsMean = float64(liveSum) / float64(max(ticks, 1))
+	out.Generator.StealPercent = last.machine.StealPercentSince(first.machine)
 	if seconds := (last.at - first.at).Seconds(); seconds > 0 {
 		r.nodeCores, out.Generator.Cores = (last.nodes.CPU-first.nodes.CPU)/seconds, (last.own.CPU-first.own.CPU)/seconds
 	}

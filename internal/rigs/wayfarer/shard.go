@@ -19,6 +19,9 @@ func shareOf(whole *workload.Workload, s report.Shard) *workload.Workload {
 	w := whole.Scaled(1 / float64(s.Of))
 	w.Seed = uint64(dice.Dice(whole.Seed).Fork(uint64(s.Index)))
 	w.Workers = max(1, (whole.Workers+s.Index)/s.Of)
+	if whole.ChoreWorkers > 0 {
+		w.ChoreWorkers = max(1, (whole.ChoreWorkers+s.Index)/s.Of)
+	}
 	for i, e := range whole.Events {
 		w.Events[i].Count = (e.Count + s.Index) / s.Of // These add up to Count.
 	}

@@ -8,6 +8,7 @@
 package balance
 
 import (
+	"cmp"
 	"time"
 
 	"intentledger/internal/server/peers"
@@ -44,6 +45,13 @@ const (
 	leastAway, mostAway = 5 * time.Second, 3 * time.Minute
 )
 
+// WriteTimeWithout takes from the time of a node's writes what its costly tasks have added. The end of a
+// write is noticed up to two passes late, and a pass may hold two of their calls. Were that taken for
+// slowness, such a task would be handed from node to node.
+func WriteTimeWithout(writeTime, longestCostly time.Duration) time.Duration {
+	return max(writeTime-4*longestCostly, min(writeTime, slightDelay))
+}
+
 // slower compares the write times of two nodes.
 func slower(own, other, times time.Duration) bool {
 	return other > 0 && own > times*(other+slightDelay)
@@ -67,6 +75,8 @@ func MayHandBack(own, preferred peers.Health, groupLoad int) bool {
 // Scales remembers how a node has compared with its peers.
 type Scales struct {
 	lighter, faster map[uint64]int // weighings in a row, by member
+	// writeTimes has what each faster peer last said. It may since have had nothing to write, because this node is slow.
+	writeTimes map[uint64]time.Duration
 }
 
 // Verdict says which peers should take leaderships from a node.
@@ -80,8 +90,10 @@ type Verdict struct {
 func (s *Scales) Weigh(own peers.Health, all []*peers.Peer) Verdict {
 	verdict := Verdict{load: own.Load, faster: map[uint64]bool{}, lighter: map[uint64]int{}}
 	lighter, faster := map[uint64]int{}, map[uint64]int{}
+	writeTimes := map[uint64]time.Duration{}
 	for _, p := range all {
-		other := p.Status()
+		other := *p.Status()
+		other.WriteTime = cmp.Or(other.WriteTime, s.writeTimes[p.ID])
 		if other.Silent || other.Unsteady {
 			continue
 		}
@@ -89,7 +101,7 @@ func (s *Scales) Weigh(own peers.Health, all []*peers.Peer) Verdict {
 			lighter[p.ID] = s.lighter[p.ID] + 1
 		}
 		if slowerForItsLoad(own, other.Health) {
-			faster[p.ID] = s.faster[p.ID] + 1
+			faster[p.ID], writeTimes[p.ID] = s.faster[p.ID]+1, other.WriteTime
 		}
 		if other.Strained || slower(other.WriteTime, own.WriteTime, slowerToStayAway) {
 			continue
@@ -101,7 +113,7 @@ func (s *Scales) Weigh(own peers.Health, all []*peers.Peer) Verdict {
 			verdict.faster[p.ID] = true
 		}
 	}
-	s.lighter, s.faster = lighter, faster
+	s.lighter, s.faster, s.writeTimes = lighter, faster, writeTimes
 	return verdict
 }
 

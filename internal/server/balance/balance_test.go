@@ -47,6 +47,17 @@ func TestAHotTaskMovesNoLeaderOfAQuietCluster(t *testing.T) {
 	}
 }
 
+func TestACostlyTaskDoesNotPassForASlowNode(t *testing.T) {
+	const longestCall = 10 * time.Millisecond
+	peer := peers.Health{Load: 300, WriteTime: time.Millisecond}
+	for writeTime, isSlow := range map[time.Duration]bool{3 * longestCall: false, 10 * longestCall: true} {
+		own := peers.Health{Load: 300, WriteTime: WriteTimeWithout(writeTime, longestCall)}
+		if weigh(patientWeighings, own, peer).Faster(other) != isSlow {
+			t.Errorf("with writes of %v, the node should count as slow: %v", writeTime, isSlow)
+		}
+	}
+}
+
 func TestAStrainedPeerIsOfferedNothing(t *testing.T) {
 	own := peers.Health{Load: 50_000, WriteTime: time.Second}
 	peer := peers.Health{WriteTime: time.Millisecond}
@@ -71,5 +82,18 @@ func TestANodeThatProvesSlowAgainStaysAwayLonger(t *testing.T) {
 	afterRecovery := rest.TooSlow(now + second + 2*mostAway)
 	if second != 4*first || afterRecovery != first {
 		t.Fatalf("it stays away for %v, %v, and much later %v", first, second, afterRecovery)
+	}
+}
+
+func TestAPeerThatWaitsForThisNodeStillCountsAsFaster(t *testing.T) {
+	var table peers.Table
+	var scales Scales
+	var verdict Verdict
+	for _, writeTime := range []time.Duration{time.Millisecond, 0, 0} {
+		table.Of(other).Heard(0, peers.Health{WriteTime: writeTime}, false)
+		verdict = scales.Weigh(peers.Health{WriteTime: time.Second}, table.All())
+	}
+	if !verdict.Faster(other) {
+		t.Error("the node keeps its leaderships")
 	}
 }

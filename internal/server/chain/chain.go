@@ -21,6 +21,9 @@ type List[T any, P Item[T]] struct{ first, last *T }
 // First is the oldest item, or nil.
 func (l *List[T, P]) First() *T { return l.first }
 
+// HasSeveral reports whether there is more than one item.
+func (l *List[T, P]) HasSeveral() bool { return l.first != l.last }
+
 // Push adds an item at the end.
 func (l *List[T, P]) Push(item *T) {
 	*P(item).link() = Link[T]{prev: l.last}

@@ -1,7 +1,7 @@
 // The parts of api/intentledger/v1 that the console reads, as JSON has them: 64-bit numbers are
 // strings, bytes are base64, and zero values are left out.
 
-type Identity = { name: string; role: "reader" | "agent" | "operator"; namespace: string; keyless: boolean };
+type Identity = { name: string; role: "reader" | "agent" | "operator"; namespace: string; keyless: boolean; choosesNamespace: boolean };
 
 type Claim = {
   token: string;
@@ -21,8 +21,17 @@ type Claim = {
   unfounded?: boolean;
   disputed?: boolean;
   ended?: boolean;
+  amountUnknown?: boolean;
+  writtenOff?: boolean;
+  follows?: { token: string; how: string };
+  looseEnds?: string[];
+  why?: string;
+  remedy?: string;
 };
-type Standing = { effects?: { claim: Claim; needs?: string[] }[]; totals?: Record<string, string>; nextSeq?: string; uncommitted?: string };
+type StandingEffect = { claim: Claim; needs?: string[] };
+type Standing = { effects?: StandingEffect[]; nextSeq?: string };
+type TaskName = { namespace: string; name: string };
+type Backlog = { namespace: string; provider: string; state: string; claims: string; longestMs?: string };
 type WaitingClaim = { claim: Claim; wait: string; why: string; remedy: string; ageMs?: string };
 type TaskEvent = {
   id: string;
@@ -40,6 +49,7 @@ type TaskEvent = {
   actor?: string;
   note?: string;
   text: string;
+  related?: string;
 };
 type Finding = { task: string; token: string; outcome: string; manual: true; note: string; receipt?: string; amount?: string; corrects?: string };
 type Closure = {
@@ -78,6 +88,10 @@ type ClusterStatus = {
 
 type Responses = {
   "Admin/ListKeys": { keys?: { namespace: string }[] };
+  "Review/CloseTask": object;
+  "Review/CountWaiting": { backlogs?: Backlog[]; unreached?: number[] };
+  "Review/FindClaim": { claim?: Claim; namespace?: string };
+  "Review/ListTasks": { tasks?: TaskName[]; nextCursor?: string; unreached?: number[]; searchedPercent?: number };
   "Admin/Status": ClusterStatus;
   "Ledger/GetStanding": Standing;
   "Ledger/GetTask": { budgets?: Budget[]; open?: Claim[] };

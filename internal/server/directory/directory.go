@@ -5,12 +5,14 @@ package directory
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/ledger"
@@ -48,8 +50,8 @@ type Host interface {
 	Now() time.Duration
 	// Learn is called with each new version.
 	Learn(d *wire.Directory)
-	// Probe starts to ping a member, and reports whether it has been silent since an
-	// earlier call.
+	// Probe starts to ping a member, and reports whether it has left the pings
+	// unanswered since an earlier call.
 	Probe(member uint64) (silent bool)
 }
 
@@ -101,10 +103,11 @@ func (m *Machine) Save(b *storage.Batch) {
 }
 
 // Judge implements replica.Machine. The entry holds the difference that the commands made.
-func (m *Machine) Judge(requests []*replica.Request) ([]byte, func(answer bool)) {
+func (m *Machine) Judge(pulled iter.Seq[*call.Request]) ([]byte, func(answer bool)) {
+	requests := slices.Collect(pulled)
 	base, draft := m.judged, newDraft(m.judged, m.places)
 	next := draft.Directory
-	results := make([]*v1.Result, len(requests))
+	replies := make([]wire.Reply, len(requests))
 	for i, q := range requests {
 		// The command is copied through its encoding, because its strings may alias a large buffer.
 		var own wire.Command
@@ -113,7 +116,8 @@ func (m *Machine) Judge(requests []*replica.Request) ([]byte, func(answer bool))
 		}
 		// A plan holds only for the very state that it was made for.
 		if plan := own.GetReplan(); plan == nil || plan.Version == next.Version && next.EqualVT(base) {
-			results[i] = draft.change(&own)
+			replies[i].Result = draft.change(&own)
+			replies[i].ToSpread = draft.toSpread(&own)
 		}
 	}
 	m.raiseLevel(next)
@@ -127,9 +131,9 @@ func (m *Machine) Judge(requests []*replica.Request) ([]byte, func(answer bool))
 	return entry.Encode(), func(answer bool) {
 		m.commit(judged)
 		for i := 0; answer && i < len(requests); i++ {
-			q, reply := requests[i], &wire.Reply{Result: results[i]}
-			// No node can tell that its settings of a known provider are old, so the asker spreads the new ones.
-			mayHaveChangedProvider := judged != base && results[i].GetSetProvider().GetVersion() > 1
+			q, reply := requests[i], &replies[i]
+			// No node can tell that its settings of a known provider are old, so the asker is given the new ones.
+			mayHaveChangedProvider := judged != base && reply.Result.GetSetProvider().GetVersion() > 1
 			if mayHaveChangedProvider || answeredWithDirectory(q.Command) {
 				reply.Directory = judged
 			}
@@ -142,7 +146,8 @@ func (m *Machine) Judge(requests []*replica.Request) ([]byte, func(answer bool))
 // gossip. A node that is asked for a provider that it does not know reads the directory first.
 func answeredWithDirectory(c *wire.Command) bool {
 	switch c.Kind.(type) {
-	case *wire.Command_Settled, *wire.Command_Sighting, *wire.Command_KnownLevel, *wire.Command_Op, *wire.Command_WorkerSeen:
+	case *wire.Command_Settled, *wire.Command_Sighting, *wire.Command_KnownLevel, *wire.Command_Op, *wire.Command_WorkerSeen,
+		*wire.Command_ProviderSpread:
 		return false
 	}
 	return true
@@ -192,6 +197,8 @@ func (d draft) change(c *wire.Command) *v1.Result {
 		return d.setProvider(c.Namespace, kind.Op.GetSetProvider())
 	case *wire.Command_WorkerSeen:
 		d.noteWorker(kind.WorkerSeen)
+	case *wire.Command_ProviderSpread:
+		d.noteSpread(kind.ProviderSpread)
 	case *wire.Command_Join:
 		join(d.Directory, kind.Join)
 	case *wire.Command_Drain:
@@ -211,12 +218,14 @@ func (d draft) change(c *wire.Command) *v1.Result {
 }
 
 // Serve implements replica.Machine.
-func (m *Machine) Serve(q *replica.Request) {
+func (m *Machine) Serve(q *call.Request) {
 	switch {
 	case m.state == nil:
 		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "every copy of the directory was lost")})
 	case q.Command.GetReadDirectory() != nil || q.Command.GetInspect() != nil:
 		m.replica.Read(q)
+	case m.isAboutStranger(q.Command):
+		q.Answer(&wire.Reply{})
 	case q.Command.GetKnownLevel() != nil:
 		m.noteLevel(q)
 	case q.Command.GetSighting().GetStalls():
@@ -231,8 +240,20 @@ func (m *Machine) Serve(q *replica.Request) {
 	}
 }
 
+// isAboutStranger reports whether a node speaks of a member or a group that the directory does not
+// have. A process that has outlived a restore of the others' disks may know of one.
+func (m *Machine) isAboutStranger(c *wire.Command) bool {
+	if sighting := c.GetSighting(); sighting != nil {
+		return sighting.Member == 0 || sighting.Member > uint64(len(m.state.Members))
+	}
+	return c.GetSettled() != nil && int(c.GetSettled().Group) >= len(m.state.Placements)
+}
+
+// AtHand implements replica.Machine.
+func (m *Machine) AtHand(*call.Request) bool { return true }
+
 // Read implements replica.Machine.
-func (m *Machine) Read(q *replica.Request) { q.Answer(&wire.Reply{Directory: m.state}) }
+func (m *Machine) Read(q *call.Request) { q.Answer(&wire.Reply{Directory: m.state}) }
 
 // Saved implements replica.Machine.
 func (m *Machine) Saved() {}
@@ -261,7 +282,7 @@ func (m *Machine) Tick() {
 	m.planned, m.planAt = m.state.Version, m.host.Now()+planEvery
 	if targets := Plan(m.state, m.absent...); len(targets) > 0 {
 		plan := &wire.Replan{Version: m.state.Version, Targets: targets}
-		m.replica.Propose(&replica.Request{Command: &wire.Command{Kind: &wire.Command_Replan{Replan: plan}}})
+		m.replica.Propose(call.For(&wire.Command{Kind: &wire.Command_Replan{Replan: plan}}))
 	}
 }
 

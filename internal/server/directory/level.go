@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"intentledger/internal/common/release"
-	"intentledger/internal/server/replica"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/wire"
 )
 
@@ -24,7 +24,7 @@ type knownLevel struct {
 // LevelOf is the cluster's level.
 func LevelOf(d *wire.Directory) uint32 { return max(d.Level, release.FirstLevel) }
 
-func (m *Machine) noteLevel(q *replica.Request) {
+func (m *Machine) noteLevel(q *call.Request) {
 	told := q.Command.GetKnownLevel()
 	m.known[told.Member] = knownLevel{told.Level, m.host.Now()}
 	if m.commonLevel(m.judged) > LevelOf(m.judged) {

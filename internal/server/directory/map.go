@@ -119,16 +119,26 @@ func (m *Map) Warnings() []string {
 	if len(m.Placements[Group].Target) == 1 {
 		return []string{"each partition has one replica, so the loss of a disk loses data"}
 	}
-	exposed := 0
+	racks := map[string]bool{}
+	for _, member := range m.Present() {
+		racks[member.Rack] = true
+	}
+	var exposed, paired int
 	for _, p := range m.Placements {
-		if crowding(m.Directory, p.Target) > len(p.Target)/2 {
+		switch most := crowding(m.Directory, p.Target); {
+		case most > len(p.Target)/2:
 			exposed++
+		case most > 1 && len(racks) >= len(p.Target):
+			paired++
 		}
 	}
-	if exposed == 0 {
-		return nil
+	switch {
+	case exposed > 0:
+		return []string{fmt.Sprintf("too few racks: %d of %d Raft groups have a majority in one rack, and would stop with it", exposed, m.Groups())}
+	case paired > 0:
+		return []string{fmt.Sprintf("%d of %d Raft groups have two replicas in one rack, and would stop with it and one more", paired, m.Groups())}
 	}
-	return []string{fmt.Sprintf("too few racks: %d of %d Raft groups have a majority in one rack, and would stop with it", exposed, m.Groups())}
+	return nil
 }
 
 // crowding is the most members of a set that share a rack.

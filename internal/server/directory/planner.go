@@ -27,6 +27,7 @@ type planner struct {
 	peers   []map[uint64]int
 	rack    []int    // numbered, since the inner loops compare racks
 	usable  []uint64 // may be given replicas
+	perRack []uint64 // one usable node of each rack
 	filling bool     // a node below the mean is on its way up
 }
 
@@ -64,6 +65,9 @@ func newPlanner(d *wire.Directory, absent ...uint64) *planner {
 		p.peers[m.Id], p.rack[m.Id] = map[uint64]int{}, racks[m.Rack]
 		if usable(m) && !slices.Contains(absent, m.Id) {
 			p.usable = append(p.usable, m.Id)
+			if p.rackmates(m.Id, p.perRack) == 0 {
+				p.perRack = append(p.perRack, m.Id)
+			}
 		}
 	}
 	for group, placement := range d.Placements {
@@ -93,21 +97,21 @@ func (p *planner) member(id uint64) *v1.Member { return p.d.Members[id-1] }
 // that needs the fewest new peers, which keeps every node's peers few.
 func (p *planner) replacement(group int, old uint64, maxLoad int) (best uint64, crowd int) {
 	rest := slices.DeleteFunc(slices.Clone(p.targets[group]), func(id uint64) bool { return id == old })
-	minority := max(len(p.targets[group])/2, 1)
 	friends := make([]uint8, len(p.load)) // how many of the rest a node has as peers
 	for _, other := range rest {
 		for id, groups := range p.peers[other] {
 			friends[id] += uint8(min(groups, 1))
 		}
 	}
+	emptiest := p.fewestInARack(rest)
 	crowd = len(rest) + 2
 	for _, id := range p.usable {
 		free := p.load[id] <= maxLoad && p.joining[id] < maxMoves
 		better := free && (best == 0 || p.load[id] < p.load[best] || p.load[id] == p.load[best] && friends[id] > friends[best])
-		if !better && crowd == minority || id == old || slices.Contains(rest, id) {
+		if !better && crowd == emptiest+1 || id == old || slices.Contains(rest, id) {
 			continue
 		}
-		switch shared := max(p.rackmates(id, rest)+1, minority); {
+		switch shared := p.rackmates(id, rest) + 1; {
 		case shared == crowd && better, shared < crowd && free:
 			best, crowd = id, shared
 		case shared < crowd:
@@ -125,6 +129,17 @@ func (p *planner) rackmates(id uint64, set []uint64) (count int) {
 		}
 	}
 	return count
+}
+
+// fewestInARack is the least number of a set's members that any usable rack holds.
+func (p *planner) fewestInARack(set []uint64) int {
+	fewest := len(set)
+	for _, id := range p.perRack {
+		if fewest = min(fewest, p.rackmates(id, set)); fewest == 0 {
+			break
+		}
+	}
+	return fewest
 }
 
 // strangers counts the new peers that a node would have beside others.
@@ -181,10 +196,11 @@ func (p *planner) balance() {
 		fullest := slices.Clone(target)
 		slices.Reverse(fullest)
 		slices.SortStableFunc(fullest, func(a, b uint64) int { return cmp.Compare(p.load[b], p.load[a]) })
+		emptiest := p.fewestInARack(target)
 		for _, old := range fullest {
-			shared := max(p.rackmates(old, target), len(target)/2)
+			shared := p.rackmates(old, target)
 			var fresh uint64
-			if shared > max(len(target)/2, 1) {
+			if shared > emptiest+1 {
 				if id, crowd := p.replacement(group, old, len(p.targets)); crowd < shared {
 					fresh = id
 				}

@@ -152,6 +152,59 @@ func TestANewRackEndsCrowding(t *testing.T) {
 	wantInOrder(t, d, 5)
 }
 
+func wantOneInEachRack(t *testing.T, d *wire.Directory) {
+	t.Helper()
+	for group, p := range d.Placements {
+		if most := crowding(d, p.Target); most > 1 {
+			t.Errorf("%s has %d replicas in one rack", GroupName(uint32(group)), most)
+		}
+	}
+}
+
+func TestFiveReplicasKeepToFiveRacks(t *testing.T) {
+	for name, change := range map[string]func(*wire.Directory){
+		"a node joins each rack": func(d *wire.Directory) {
+			for i := 10; i < 15; i++ {
+				join(d, member(i, 5))
+				converge(t, d)
+			}
+		},
+		"a drain is undone": func(d *wire.Directory) {
+			d.Members[0].Draining = true
+			converge(t, d)
+			wantOneInEachRack(t, d)
+			d.Members[0].Draining = false
+		},
+		"a lost rack returns": func(d *wire.Directory) {
+			d.Members[0].Lost, d.Members[5].Lost = true, true
+			converge(t, d)
+			if len(NewMap(d).Warnings()) != 1 {
+				t.Error("no warning while four racks hold five replicas")
+			}
+			d.Members[0].Lost, d.Members[5].Lost = false, false
+		},
+	} {
+		d := create(10, 5, 5)
+		change(d)
+		converge(t, d)
+		t.Run(name, func(t *testing.T) {
+			wantOneInEachRack(t, d)
+			wantInOrder(t, d, 14)
+		})
+	}
+}
+
+func TestFiveReplicasOnFewerRacksComeToRest(t *testing.T) {
+	for racks := 3; racks <= 4; racks++ {
+		d := create(2*racks, racks, 5)
+		for i := 2 * racks; i < 4*racks; i++ {
+			join(d, member(i, racks))
+			converge(t, d)
+		}
+		wantInOrder(t, d, 4*racks)
+	}
+}
+
 // BenchmarkPlan reports the longest round, for which the directory's leader does nothing else.
 func BenchmarkPlan(b *testing.B) {
 	for _, nodes := range []int{300, 1000} {

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -45,27 +46,92 @@ func (d draft) noteWorker(seen *wire.Provider) {
 	}
 }
 
+// setProvider replaces a provider's settings. To weaken them takes their current version, so that
+// neither a late copy of a request nor an old worker can.
 func (d draft) setProvider(namespace string, asked *v1.SetProviderRequest) *v1.Result {
 	place, known := d.ofProvider[chores.Provider{Namespace: namespace, Name: asked.Name}]
 	if !known {
 		return d.addProvider(namespace, asked)
 	}
 	current := heeded(d.Providers[place].Settings)
-	// A shorter bound lets "not found" void a claim sooner. A late copy or an old worker must not bring one back.
-	if shortens(asked.LateCallBoundMs, current.LateCallBoundMs) && asked.Version != current.Version {
-		return wire.Failed(&v1.Error{
-			Code: uint32(connect.CodeFailedPrecondition),
-			Message: fmt.Sprintf("CONFLICT: provider %q has %s, and this request would give it %s. If that is meant, "+
-				"use intentledger provider set, or send version %d", asked.Name, boundWords(current), boundWords(asked), current.Version),
-			Refusal: &v1.Refusal{Reason: v1.Reason_REASON_CONFLICT, Version: current.Version},
-		})
+	weakened := weakenings(current, asked)
+	if len(weakened) == 0 || asked.Version == current.Version {
+		d.replaceSettings(place, asked)
+		return providerSet(asked)
 	}
-	asked.Version = current.Version
-	if !asked.EqualVT(current) {
-		asked.Version++
-		d.editProvider(place).Settings = asked
+	// Workers go on after this refusal. If one needs a longer bound, say, it must not run under the shorter.
+	kept := stricterOf(current, asked)
+	d.replaceSettings(place, kept)
+	message := fmt.Sprintf("CONFLICT: this request would weaken provider %q: it would %s. If that is meant, "+
+		"use intentledger provider set, or send version %d", asked.Name, strings.Join(weakened, ", and "), kept.Version)
+	if kept.Version != current.Version {
+		message += ". Only its stricter settings were applied"
 	}
-	return providerSet(asked)
+	return wire.Failed(&v1.Error{
+		Code:    uint32(connect.CodeFailedPrecondition),
+		Message: message,
+		Refusal: &v1.Refusal{Reason: v1.Reason_REASON_CONFLICT, Version: kept.Version},
+	})
+}
+
+// replaceSettings stores next if it differs from what stands, and gives it its version.
+func (d draft) replaceSettings(place int, next *v1.SetProviderRequest) {
+	current := heeded(d.Providers[place].Settings)
+	next.Version = current.Version
+	if next.EqualVT(current) {
+		return
+	}
+	next.Version++
+	provider := d.editProvider(place)
+	provider.Settings = next
+	weaker, stricter := len(weakenings(current, next)) > 0, len(weakenings(next, current)) > 0
+	if (weaker || stricter) && LevelOf(d.Directory) >= wire.SpreadLevel {
+		provider.Spreading = true
+	}
+}
+
+// weakenings says in words what the ledger could do under next that it cannot under current.
+// The settings that it does not look at only pace the chores.
+func weakenings(current, next *v1.SetProviderRequest) (words []string) {
+	if shortens(next.LateCallBoundMs, current.LateCallBoundMs) { // "Not found" would void a claim sooner.
+		words = append(words, fmt.Sprintf("go from %s to %s", boundWords(current), boundWords(next)))
+	}
+	if current.NeedsToken && !next.NeedsToken { // A check would make a call that its tool never sent.
+		words = append(words, "clear needs_token")
+	}
+	if !current.KeysPerItem && next.KeysPerItem { // A check would repeat one item of a batch.
+		words = append(words, "set keys_per_item")
+	}
+	return words
+}
+
+// stricterOf returns a copy of current, with each setting of weakenings at the stricter of its two values.
+func stricterOf(current, asked *v1.SetProviderRequest) *v1.SetProviderRequest {
+	stricter := current.CloneVT()
+	if shortens(current.LateCallBoundMs, asked.LateCallBoundMs) {
+		stricter.LateCallBoundMs = asked.LateCallBoundMs
+	}
+	stricter.NeedsToken = current.NeedsToken || asked.NeedsToken
+	stricter.KeysPerItem = current.KeysPerItem && asked.KeysPerItem
+	return stricter
+}
+
+// toSpread returns what every partition must log before a command is answered, or nil. It is the same
+// for a repeat of a SetProvider as for the first copy, whose node may have died.
+func (d draft) toSpread(c *wire.Command) *wire.Provider {
+	place, known := d.ofProvider[chores.Provider{Namespace: c.Namespace, Name: c.GetOp().GetSetProvider().GetName()}]
+	if !known || !d.Providers[place].Spreading {
+		return nil
+	}
+	return &wire.Provider{Namespace: c.Namespace, Settings: d.Providers[place].Settings.CloneVT()}
+}
+
+// noteSpread lets later repeats of a SetProvider be answered without the partitions.
+func (d draft) noteSpread(spread *wire.Provider) {
+	place, known := d.ofProvider[nameOf(spread)]
+	if known && d.Providers[place].Settings.Version == spread.Settings.Version {
+		d.editProvider(place).Spreading = false
+	}
 }
 
 func providerSet(settings *v1.SetProviderRequest) *v1.Result {

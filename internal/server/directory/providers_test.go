@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -46,6 +47,71 @@ func TestABoundShortensOnlyWithTheCurrentVersion(t *testing.T) {
 	}
 	if result := d.setProvider("other", withBound(1, 0)); result.GetSetProvider().GetVersion() != 1 {
 		t.Errorf("another namespace's provider of that name is answered %v", result)
+	}
+}
+
+func TestEveryWeakeningNeedsTheCurrentVersion(t *testing.T) {
+	for what, weaken := range map[string]func(*v1.SetProviderRequest){
+		"a late-call bound of 1ms": func(s *v1.SetProviderRequest) { s.LateCallBoundMs = new(uint32(1)) },
+		"clear needs_token":        func(s *v1.SetProviderRequest) { s.NeedsToken = false },
+		"set keys_per_item":        func(s *v1.SetProviderRequest) { s.KeysPerItem = true },
+	} {
+		d := newDraft(&wire.Directory{}, newPlaces())
+		strict := &v1.SetProviderRequest{Name: "p", NeedsToken: true, Version: 1}
+		d.setProvider("ns", strict.CloneVT())
+		weak := &v1.SetProviderRequest{Name: "p", NeedsToken: true, BatchSize: 7}
+		weaken(weak)
+		refusal := d.setProvider("ns", weak.CloneVT()).GetError()
+		if stored := Providers(d.Directory, "ns")[0]; !strings.Contains(refusal.GetMessage(), what) || !stored.EqualVT(strict) {
+			t.Errorf("%s: it is refused with %v, and leaves %v", what, refusal, stored)
+		}
+		weak.Version = refusal.GetRefusal().GetVersion()
+		if result := d.setProvider("ns", weak); result.GetSetProvider().GetVersion() != 2 {
+			t.Errorf("%s: with the version it is answered %v", what, result)
+		}
+	}
+}
+
+func TestARefusedRequestStillMakesTheSettingsStricter(t *testing.T) {
+	for _, c := range []struct{ stands, asked, want *v1.SetProviderRequest }{
+		{
+			stands: &v1.SetProviderRequest{Name: "p", NeedsToken: true, KeysPerItem: true, LateCallBoundMs: new(uint32(1000))},
+			asked:  &v1.SetProviderRequest{Name: "p", LateCallBoundMs: new(uint32(5000))},
+			want:   &v1.SetProviderRequest{Name: "p", NeedsToken: true, LateCallBoundMs: new(uint32(5000)), Version: 2},
+		},
+		{
+			stands: &v1.SetProviderRequest{Name: "p"},
+			asked:  &v1.SetProviderRequest{Name: "p", NeedsToken: true, KeysPerItem: true, LateCallBoundMs: new(uint32(5000))},
+			want:   &v1.SetProviderRequest{Name: "p", NeedsToken: true, Version: 2},
+		},
+	} {
+		d := newDraft(&wire.Directory{}, newPlaces())
+		d.setProvider("ns", c.stands)
+		refusal := d.setProvider("ns", c.asked).GetError().GetRefusal()
+		if stored := Providers(d.Directory, "ns")[0]; refusal.GetVersion() != 2 || !stored.EqualVT(c.want) {
+			t.Errorf("%v is refused with %v, and leaves %v", c.asked, refusal, stored)
+		}
+	}
+}
+
+func TestAChangeIsSpreadUntilThatVeryVersionHasBeen(t *testing.T) {
+	d := newDraft(&wire.Directory{Level: wire.SpreadLevel}, newPlaces())
+	set := func(boundMs uint32) *wire.Provider {
+		command := wire.ForOp("ns", wire.OpOf(withBound(boundMs, 0)))
+		d.change(command)
+		return d.toSpread(command)
+	}
+	if first := set(1000); first != nil {
+		t.Errorf("a new provider is spread: %v", first)
+	}
+	second, third := set(2000), set(3000)
+	d.noteSpread(second)
+	if repeat := set(3000); repeat == nil || !repeat.EqualVT(third) {
+		t.Errorf("a repeat spreads %v, where the first copy spread %v", repeat, third)
+	}
+	d.noteSpread(third)
+	if repeat := set(3000); repeat != nil {
+		t.Errorf("what every partition has is spread again: %v", repeat)
 	}
 }
 

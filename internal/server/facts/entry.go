@@ -5,6 +5,9 @@
 //
 //	item  1 | namespace: bytes | task: bytes | offset: uint | facts: bytes    a Change
 //	      2 | record: bytes                                                   the group's own record
+//	      3 | provider: bytes                                                 a wire.Provider, from level 2
+//	      4 | as 1                                                            a Change that leaves its task Idle, from level 2
+//	      5 | as 1                                                            one that leaves it Live, from level 2
 //
 // A uint is a varint, and bytes are a uint length and then that many. An entry of format 1 is a
 // protocol buffer, which never starts with 0.
@@ -14,23 +17,43 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
 const (
-	entryTag   = 0
-	itemChange = 1
-	itemRecord = 2
+	entryTag     = 0
+	itemChange   = 1
+	itemRecord   = 2
+	itemProvider = 3
+	itemIdle     = 4
+	itemLive     = 5
 )
+
+// A Listing says how the store must list a task after a change, so that a follower need not fold it.
+type Listing uint8
+
+// A task that is Idle or Live has no tombstone and needs no upkeep. Only a fold can tell about an Unlisted one.
+const (
+	Unlisted Listing = iota
+	Idle
+	Live
+)
+
+// ListingLevel is the first at which a change may have a Listing.
+const ListingLevel = 2
+
+var changeItems = [...]byte{Unlisted: itemChange, Idle: itemIdle, Live: itemLive}
 
 // A Change is what one task's history gains.
 type Change struct {
 	Namespace, Task string
 	Offset          uint64 // Where the history ended before.
 	// Facts are whole facts, or else the record of the tombstone that the task becomes.
-	Facts []byte
+	Facts   []byte
+	Listing Listing
 }
 
 // Entry is the decoded form.
@@ -39,22 +62,39 @@ type Entry struct {
 	Changes []Change
 	// Record is a partition's new wire.Hold, or the directory's wire.Delta. It is nil in most entries.
 	Record []byte
+	// Providers has an encoded wire.Provider for each change of settings that a partition takes over.
+	Providers [][]byte
 }
 
 // IsFormat1 reports whether an entry holds commands, which only package format1 can read.
 func IsFormat1(data []byte) bool { return len(data) > 0 && data[0] != entryTag }
 
 // Encode returns the entry's bytes, which share no memory with it.
-func (e *Entry) Encode() []byte {
+func (e *Entry) Encode() []byte { return e.appendTo(nil) }
+
+// An Encoder reuses one buffer, which so stays in the processor's cache. It is for entries that are copied at once.
+type Encoder struct{ buffer []byte }
+
+// Encode returns bytes that are valid until its next call.
+func (c *Encoder) Encode(e *Entry) []byte {
+	const mostKeptBytes = 256 << 10
+	data := e.appendTo(c.buffer[:0])
+	if cap(data) <= mostKeptBytes {
+		c.buffer = data
+	}
+	return data
+}
+
+func (e *Entry) appendTo(data []byte) []byte {
 	const overhead = 3 * binary.MaxVarintLen32 // Of an item, nearly always.
 	size := overhead + len(e.Record)
 	for _, c := range e.Changes {
 		size += overhead + len(c.Namespace) + len(c.Task) + len(c.Facts)
 	}
-	data := append(make([]byte, 0, size), entryTag)
+	data = append(slices.Grow(data, size), entryTag)
 	data = protowire.AppendVarint(data, uint64(e.Level))
 	for _, c := range e.Changes {
-		data = append(data, itemChange)
+		data = append(data, changeItems[c.Listing])
 		data = protowire.AppendString(data, c.Namespace)
 		data = protowire.AppendString(data, c.Task)
 		data = protowire.AppendVarint(data, c.Offset)
@@ -62,6 +102,9 @@ func (e *Entry) Encode() []byte {
 	}
 	if e.Record != nil {
 		data = protowire.AppendBytes(append(data, itemRecord), e.Record)
+	}
+	for _, provider := range e.Providers {
+		data = protowire.AppendBytes(append(data, itemProvider), provider)
 	}
 	return data
 }
@@ -82,9 +125,15 @@ func (e *Entry) Decode(data []byte) error {
 	for len(r.rest) > 0 {
 		switch item := r.uint(); item {
 		case itemChange:
-			e.Changes = append(e.Changes, Change{Namespace: r.text(), Task: r.text(), Offset: r.uint(), Facts: r.bytes()})
+			e.Changes = append(e.Changes, r.change(Unlisted))
+		case itemIdle:
+			e.Changes = append(e.Changes, r.change(Idle))
+		case itemLive:
+			e.Changes = append(e.Changes, r.change(Live))
 		case itemRecord:
 			e.Record = r.bytes()
+		case itemProvider:
+			e.Providers = append(e.Providers, r.bytes())
 		default:
 			return fmt.Errorf("the entry has an item of the unknown kind %d", item)
 		}
@@ -99,6 +148,10 @@ func (e *Entry) Decode(data []byte) error {
 type reader struct {
 	rest  []byte
 	short bool
+}
+
+func (r *reader) change(listing Listing) Change {
+	return Change{Namespace: r.text(), Task: r.text(), Offset: r.uint(), Facts: r.bytes(), Listing: listing}
 }
 
 func (r *reader) skip(size int) {

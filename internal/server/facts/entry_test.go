@@ -43,3 +43,12 @@ func TestMalformedEntriesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEncoderLeavesNothingOfTheLastEntry(t *testing.T) {
+	var encoder facts.Encoder
+	for _, entry := range []facts.Entry{sample, {Level: 2}, {Record: make([]byte, 1<<20)}, sample} {
+		if diff := cmp.Diff(entry.Encode(), encoder.Encode(&entry)); diff != "" {
+			t.Fatal(diff)
+		}
+	}
+}

@@ -5,46 +5,54 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
+	"intentledger/internal/server/budget"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
 
 // admit is the one door for operations, unary or streamed. It checks the key's role, then
 // the operation, then for room. If all is well the caller owes the cost to room.
-func admit(who *identity, op *v1.Op, room *allowance) (*wire.Command, cost, *v1.Error) {
-	role, p := ledger.RoleFor(op.Message()), priorityOf(op)
-	if denied := who.need(role); denied != nil {
-		return nil, cost{}, denied
+func admit(who *identity, op *v1.Op, room *budget.Budget) (size int, c budget.Cost, refused *v1.Error) {
+	if denied := who.need(ledger.RoleFor(op.Message())); denied != nil {
+		return 0, budget.Cost{}, denied
 	}
 	if bad := ledger.Prepare(op); bad != nil {
-		return nil, cost{}, bad
+		return 0, budget.Cost{}, bad
 	}
-	c := cost{costOps: 1}
-	if size := int64(op.SizeVT()); size > smallMessageBytes {
-		c[costLargeOpBytes] = size
-	} else {
-		c[costSmallOpBytes] = size
-	}
-	if op.WaitMs() > 0 && p != urgent {
-		c[costWaiters] = 1
-	}
-	if full := room.take(c, p); full != nil {
-		return nil, cost{}, full
-	}
-	cmd := wire.ForOp(who.ledgerNamespace(), op)
-	if role == v1.Role_ROLE_OPERATOR {
-		cmd.Actor = who.key.Name
-	}
-	return cmd, c, nil
+	size = op.SizeVT()
+	c, refused = takeRoom(room, op, size)
+	return size, c, refused
 }
 
-var priorities = [...]priority{ledger.NewWork: newWork, ledger.Ongoing: ongoing, ledger.Urgent: urgent}
+// command wraps an operation that has been admitted.
+func (who *identity) command(op *v1.Op) *wire.Command {
+	cmd := wire.ForOp(who.ledgerNamespace(), op)
+	if ledger.RoleFor(op.Message()) == v1.Role_ROLE_OPERATOR {
+		cmd.Actor = who.key.Name
+	}
+	return cmd
+}
 
-func priorityOf(op *v1.Op) priority { return priorities[ledger.OperationOf(op.Message()).Priority] }
+// admitForward counts an operation that another node has admitted and forwarded, as if it had come
+// here. Otherwise a leader would have to hold as much as all the cluster's doors let in.
+func (s *Server) admitForward(cmd *wire.Command) (release func(), refused *v1.Error) {
+	op, room := cmd.GetOp(), s.shareOf(cmd.Namespace).room
+	c, full := takeRoom(room, op, op.SizeVT())
+	if full != nil {
+		return nil, full
+	}
+	return func() { room.ReturnAll(c) }, nil
+}
+
+var priorities = [...]budget.Priority{ledger.NewWork: budget.NewWork, ledger.Ongoing: budget.Ongoing, ledger.Urgent: budget.Urgent}
+
+func priorityOf(op *v1.Op) budget.Priority {
+	return priorities[ledger.OperationOf(op.Message()).Priority]
+}
 
 // pathPriorities rank an HTTP request before its body has been read.
-var pathPriorities = func() map[string]priority {
-	byPath := map[string]priority{ledgerv1connect.StreamExchangeProcedure: urgent}
+var pathPriorities = func() map[string]budget.Priority {
+	byPath := map[string]budget.Priority{ledgerv1connect.StreamExchangeProcedure: budget.Urgent}
 	for number := 1; number < ledger.Methods; number++ {
 		method := ledger.Method(number)
 		byPath["/"+ledgerv1connect.LedgerName+"/"+method.Name] = priorities[method.Priority]
@@ -52,4 +60,6 @@ var pathPriorities = func() map[string]priority {
 	return byPath
 }()
 
-func requestPriority(path string) priority { return cmp.Or(pathPriorities[path], newWork) }
+func requestPriority(path string) budget.Priority {
+	return cmp.Or(pathPriorities[path], budget.NewWork)
+}

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/common/apikey"
+	"intentledger/internal/server/budget"
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/wire"
 )
@@ -29,6 +31,8 @@ const (
 type identity struct {
 	key  *v1.Key
 	hash apikey.Hash
+	// chosen is the namespace that an operator of the whole cluster has asked to work in, or empty.
+	chosen string
 }
 
 var keyless = &identity{key: &v1.Key{Name: "keyless", Namespace: ClusterNamespace, Role: v1.Role_ROLE_OPERATOR}}
@@ -65,9 +69,26 @@ func (who *identity) needOperator(namespace string) error {
 
 func (who *identity) ledgerNamespace() string {
 	if who.key.Namespace == ClusterNamespace {
-		return DefaultNamespace
+		return cmp.Or(who.chosen, DefaultNamespace)
 	}
 	return who.key.Namespace
+}
+
+// choosesNamespace reports whether the key may work in any namespace. It could as well make itself a key for each.
+func (who *identity) choosesNamespace() bool {
+	return who != keyless && who.key.Namespace == ClusterNamespace
+}
+
+func (who *identity) searchesEverywhere() bool { return who.choosesNamespace() && who.chosen == "" }
+
+// choose takes the namespace of a header such as Authorization: Bearer KEY@travel. A header of its own would
+// be ignored by a node of an earlier release, which would then act in the wrong namespace.
+func (who *identity) choose(namespace string) error {
+	if !who.choosesNamespace() && namespace != who.key.Namespace {
+		return connect.Errorf(connect.CodePermissionDenied, "the key %q works only in the namespace %q", who.key.Name, who.key.Namespace)
+	}
+	who.chosen = namespace
+	return checkName("namespace", namespace)
 }
 
 // A keyring checks keys against the node's cache of the directory. A nil keyring is that of
@@ -83,7 +104,7 @@ type keyring struct {
 	// that such a node is first shown may be a peer's from before a key was revoked.
 	informed atomic.Bool
 
-	waiting *quota
+	waiting *budget.Budget
 	turn    sync.Mutex // Held for a lookup and the pause after it.
 	mu      sync.Mutex
 	next    *lookup // The one that has not been sent yet.
@@ -114,7 +135,7 @@ func newKeyring(host Host, first apikey.Hash) *keyring {
 			Key:  &v1.Key{Name: apikey.FirstName(first), Namespace: ClusterNamespace, Role: v1.Role_ROLE_OPERATOR},
 			Hash: first[:],
 		},
-		waiting: newQuota("node", maxKeyLookups, "requests with keys that it has to look up"),
+		waiting: budget.NewCount("node", maxKeyLookups, "requests with keys that it has to look up"),
 	}
 	k.informed.Store(host.Directory() != nil)
 	return k
@@ -138,7 +159,8 @@ func (k *keyring) authenticate(r *http.Request) (*identity, error) {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, errNoKey
 	}
-	if secret = strings.TrimSpace(secret); !apikey.WellFormed(secret) {
+	secret, namespace, chooses := strings.Cut(strings.TrimSpace(secret), "@")
+	if !apikey.WellFormed(secret) {
 		return nil, errUnknownKey
 	}
 	// Without a directory, as on an emptied disk, nothing says whether the first key was revoked.
@@ -154,7 +176,10 @@ func (k *keyring) authenticate(r *http.Request) (*identity, error) {
 		}
 		who.key = k.find(who.hash)
 	}
-	return who, k.check(who)
+	if err := k.check(who); err != nil || !chooses {
+		return who, err
+	}
+	return who, who.choose(namespace)
 }
 
 // check returns an error unless the key is good at this moment.
@@ -186,10 +211,10 @@ func (k *keyring) find(hash apikey.Hash) *v1.Key {
 
 // refresh returns once the cache has every key that existed when it was called.
 func (k *keyring) refresh(ctx context.Context) error {
-	if full := k.waiting.take(1, urgent); full != nil {
+	if full := k.waiting.Take(budget.Plain, 1, budget.Urgent); full != nil {
 		return connectError(full)
 	}
-	defer k.waiting.give(1)
+	defer k.waiting.Return(budget.Plain, 1)
 	k.mu.Lock()
 	if k.next == nil {
 		k.next = &lookup{done: make(chan struct{})}

@@ -102,8 +102,5 @@ func (b backupService) ask(ctx context.Context, cluster string, request *wire.Ba
 	if err != nil {
 		return nil, err
 	}
-	var full *v1.Result
-	req := requestOf(ctx)
-	full, req.unsent = req.share.room.hold(nil, reply.Backup.SizeVT())
-	return reply, connectError(full.GetError())
+	return reply, requestOf(ctx).holdResult(reply.Backup.SizeVT())
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/node"
 	"intentledger/internal/server/wire"
 )
 
@@ -80,4 +81,36 @@ func BenchmarkDecode(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*256), "ns/claim")
 		})
 	}
+}
+
+// answeringHost answers each encoded call at once, without decoding it.
+type answeringHost struct {
+	Host
+	result []byte
+}
+
+func (h answeringHost) Submit(calls ...*node.Call) {
+	for _, c := range calls {
+		c.Reuser.Answered(h.result)
+	}
+}
+
+// BenchmarkDoor takes batches of claims from their bytes to their answers' bytes, on one goroutine and with no socket.
+func BenchmarkDoor(b *testing.B) {
+	const batch = 256
+	f := start(b, setup{answer: holdAll})
+	server := &Server{host: answeringHost{result: make([]byte, 300)}, streamRoom: f.streamRoom}
+	x, _ := server.newExchange(b.Context(), &request{who: keyless, share: f.shareOf(DefaultNamespace)}, nil)
+	x.outbox.claim() // This goroutine is the sender.
+	data := claimBatch(batch)
+	b.ReportAllocs()
+	for b.Loop() {
+		if err := x.submitEncoded(data); err != nil {
+			b.Fatal(err)
+		}
+		for m := x.take(false); m != nil; m = x.take(false) {
+			x.sent(m)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*batch), "ns/claim")
 }

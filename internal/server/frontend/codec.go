@@ -54,15 +54,20 @@ func (binaryCodec) UnmarshalRead(ctx context.Context, src io.Reader, msg any) er
 		return connectproto.NewBinaryCodec().UnmarshalRead(ctx, src, msg)
 	}
 	data := src.(*bytes.Buffer).Bytes()
+	return inTurn(data, func() error { return decodeBinary(data, m) })
+}
+
+// decodeBinary keeps no part of data.
+func decodeBinary(data []byte, m vtMessage) error {
 	var found census
-	if err := found.add(data, shapeOf(m.ProtoReflect().Descriptor())); err != nil {
+	if err := found.check(data, shapeOf(m.ProtoReflect().Descriptor())); err != nil {
 		return err
 	}
 	unmarshal := m.UnmarshalVT
 	if batch, ok := m.(*v1.ExchangeRequest); ok {
 		unmarshal = func(data []byte) error { return wire.DecodeExchange(data, batch) }
 	}
-	if err := decode(data, found.parts, unmarshal); err != nil || !found.unknownFields {
+	if err := unmarshal(data); err != nil || !found.unknownFields {
 		return err
 	}
 	// A newer client's fields must not reach the log: this version would ignore them, and a
@@ -85,7 +90,10 @@ func (jsonCodec) UnmarshalRead(_ context.Context, src io.Reader, msg any) error 
 	if len(data) == 0 {
 		return nil
 	}
-	return decode(data, jsonParts(data), func(data []byte) error {
+	if jsonParts(data) > maxMessageParts {
+		return errTooManyParts
+	}
+	return inTurn(data, func() error {
 		if err := protojson.Unmarshal(data, msg.(proto.Message)); err != nil {
 			return fmt.Errorf("%.300s", err.Error()) // It quotes the offending value, however long.
 		}
@@ -93,16 +101,16 @@ func (jsonCodec) UnmarshalRead(_ context.Context, src io.Reader, msg any) error 
 	})
 }
 
-// decoders bounds how many large messages are being expanded at once.
+var errTooManyParts = fmt.Errorf("the message has more than the limit of %d nested messages and list elements", maxMessageParts)
+
+// decoders bounds how many large messages are being expanded at once. On upgraded connections
+// their socket.Set does that.
 var decoders = make(chan struct{}, runtime.GOMAXPROCS(0))
 
-func decode(data []byte, parts int, unmarshal func([]byte) error) error {
-	if parts > maxMessageParts {
-		return fmt.Errorf("the message has more than the limit of %d nested messages and list elements", maxMessageParts)
-	}
+func inTurn(data []byte, decode func() error) error {
 	if len(data) > smallMessageBytes {
 		decoders <- struct{}{}
 		defer func() { <-decoders }()
 	}
-	return unmarshal(data)
+	return decode()
 }

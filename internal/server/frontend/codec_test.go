@@ -128,3 +128,19 @@ func FuzzJSONParts(f *testing.F) {
 		}
 	})
 }
+
+func FuzzMeasureFieldAgreesWithTheLibrary(f *testing.F) {
+	for _, seed := range []string{"", "\x08", "\x08\x01", "\x0a\x01a", "\x0a\x02a", "\x00\x00", "\x0d\x01", "\x0b\x0c", "\x80\x01\x01"} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		number, wireType, tagSize, size := measureField(data)
+		wantNumber, wantType, want := protowire.ConsumeField(data)
+		if malformed := want < 0 || wantType == protowire.StartGroupType; malformed != (size < 0) {
+			t.Fatalf("got a size of %d, and the library %d", size, want)
+		}
+		if size >= 0 && (number != wantNumber || wireType != wantType || tagSize+size != want) {
+			t.Fatalf("got field %d of type %d in %d bytes, want %d, %d and %d", number, wireType, tagSize+size, wantNumber, wantType, want)
+		}
+	})
+}

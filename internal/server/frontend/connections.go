@@ -5,9 +5,12 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/budget"
 	"intentledger/internal/server/chain"
+	"intentledger/internal/server/socket"
 )
 
 // connections bounds a server's open connections. At the limit a new one takes the place of the one
@@ -16,20 +19,24 @@ type connections struct {
 	limit int64
 	full  *v1.Error
 
+	handshakes        turns
+	betweenHandshakes socket.Breather // For whoever has the turn.
+
 	mu         sync.Mutex
 	open, busy int64
 	idle       chain.List[connection, *connection] // Those that are not busy, longest first.
 }
 
 type connection struct {
-	net.Conn
+	*socket.Conn
 	chain.Link[connection]
 	of           *connections
+	hasTurn      atomic.Bool
 	busy, closed bool // Under connections.mu.
 }
 
 func newConnections(limit int64) *connections {
-	return &connections{limit: limit, full: limitError("node", limit, "connections")}
+	return &connections{limit: limit, full: budget.LimitError("node", limit, "connections")}
 }
 
 // add returns nil if the limit is reached and every connection is busy.
@@ -43,7 +50,7 @@ func (cs *connections) add(conn net.Conn) *connection {
 	if full {
 		_ = longestIdle.Close() // Its client dials again, as after the idle timeout.
 	}
-	c := &connection{Conn: conn, of: cs}
+	c := &connection{Conn: socket.New(conn), of: cs}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.open++
@@ -78,16 +85,17 @@ func (c *connection) setBusy(busy bool) {
 
 // mayStayBusy refuses a request that would keep its connection from being idle, while too many
 // others do. A sixteenth of the places are thus always to be had, by health checks and operators.
-func (cs *connections) mayStayBusy(p priority) *v1.Error {
+func (cs *connections) mayStayBusy(p budget.Priority) *v1.Error {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if others := cs.busy - 1; others >= max(p.of(cs.limit*15/16), 1) {
+	if others := cs.busy - 1; others >= max(p.Of(cs.limit*15/16), 1) {
 		return cs.full
 	}
 	return nil
 }
 
 func (c *connection) Close() error {
+	c.endHandshakeTurn()
 	c.of.mu.Lock()
 	if !c.closed {
 		c.setBusy(false)
@@ -101,7 +109,7 @@ func (c *connection) Close() error {
 
 // CloseWrite lets net/http deliver a refusal to a client that is still sending.
 func (c *connection) CloseWrite() error {
-	return c.Conn.(*net.TCPConn).CloseWrite()
+	return c.Conn.Conn.(*net.TCPConn).CloseWrite()
 }
 
 // A boundedListener closes a connection at once if there is no place for it. Leaving it in the

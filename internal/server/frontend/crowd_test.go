@@ -11,6 +11,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/common/apikey"
+	"intentledger/internal/server/budget"
 	"intentledger/internal/server/wire"
 )
 
@@ -52,7 +53,7 @@ func TestHealthMetricsAndStatusAnswerWhateverIsFull(t *testing.T) {
 	}{
 		"connections": {func(l *limits) { l.connections = 16 }, 16 - 1},
 		"requests":    {func(l *limits) { l.requests = 8 }, 8},
-		"operations":  {func(l *limits) { l.node.ops = 8 }, 8},
+		"operations":  {func(l *limits) { l.node[budget.Plain] = roomFor(8) }, 8},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, setup{limits: c.lower, answer: func(c *wire.Command) *wire.Reply {
@@ -83,15 +84,15 @@ func TestHealthMetricsAndStatusAnswerWhateverIsFull(t *testing.T) {
 }
 
 func TestANamespaceThatFillsTheNodeLeavesAnotherItsPart(t *testing.T) {
-	f := start(t, setup{secure: true, answer: holdAll, limits: func(l *limits) { l.node.ops = 160 }})
+	f := start(t, setup{secure: true, answer: holdAll, limits: func(l *limits) { l.node[budget.Plain] = roomFor(160) }})
 	secret := apikey.New()
 	f.fake.directory.Store(directoryWith(secret, &v1.Key{Name: "quiet", Namespace: "quiet", Role: v1.Role_ROLE_AGENT}))
 	wantOneRefused(t, f, f.open(f.firstKey), "node", series(1, 160+1, func(id uint64) *v1.Op { return commit(id, 0) }))
-	wantOneRefused(t, f, f.open(secret), "node", series(1, 160/assuredPart+1, read))
+	wantOneRefused(t, f, f.open(secret), "node", series(1, 160/budget.AssuredPart+1, read))
 }
 
 func TestLargeOperationsLeaveRoomForSmallOnes(t *testing.T) {
-	f := start(t, setup{answer: holdAll, limits: func(l *limits) { l.node.opBytes = 3 * mib }})
+	f := start(t, setup{answer: holdAll, limits: func(l *limits) { l.node[budget.Large] = 3 * mib }})
 	s := f.open("")
 	wantOneRefused(t, f, s, "large operations", series(1, 4, func(id uint64) *v1.Op { return commit(id, mib) }))
 	s.send(read(10), commit(11, kib))
@@ -141,4 +142,40 @@ func BenchmarkIdleStream(b *testing.B) {
 		f.idleStreams(streams)
 	}
 	b.ReportMetric((inUse()-before)/float64(b.N*streams), "B/stream")
+}
+
+func TestStreamsThatReadNothingLeaveOthersTheirResults(t *testing.T) {
+	for _, c := range []struct{ stalled, resultBytes int }{{1, mib}, {8, 2 * kib}} {
+		t.Run(fmt.Sprint(c.stalled, " stalled"), func(t *testing.T) {
+			large, wanted := bigResult(1500*kib), bigResult(c.resultBytes)
+			f := start(t, setup{limits: func(l *limits) { *l = limitsFor(768*mib, 1<<20) }, answer: func(c *wire.Command) *wire.Reply {
+				if c.GetOp().GetCommit() != nil {
+					return wanted(c)
+				}
+				return large(c)
+			}})
+			for i := range c.stalled {
+				f.open("").send(series(1, 60, read)...)
+				f.eventually("its operations arrived", func() bool { return f.fake.submits.Load() > int64(i) })
+			}
+			bystander := f.open("")
+			for id := range uint64(20) {
+				bystander.send(commit(id, 0))
+				if r := bystander.results(1)[id]; len(r.GetBegin().GetResult()) != c.resultBytes {
+					t.Fatalf("a client that reads got %v", r.GetError())
+				}
+			}
+		})
+	}
+}
+
+func TestAnUpgradedStreamKeepsNoGoroutine(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("elsewhere each has a reader")
+	}
+	const streams = 200
+	f := start(t, setup{secure: true, answer: answerAll})
+	before := runtime.NumGoroutine()
+	f.idleStreams(streams)
+	f.eventually("their goroutines have ended", func() bool { return runtime.NumGoroutine() < before+streams/4 })
 }

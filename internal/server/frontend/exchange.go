@@ -1,231 +1,175 @@
 package frontend
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/api/intentledger/v1/ledgerv1connect"
+	"intentledger/internal/server/budget"
 	"intentledger/internal/server/node"
+	"intentledger/internal/server/socket"
 	"intentledger/internal/server/wire"
 )
 
-type streamService struct{ s *Server }
-
-func (svc streamService) GetRoutes(ctx context.Context, r *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error) {
-	reply, err := svc.s.command(ctx, &wire.Command{Kind: &wire.Command_Routes{Routes: r}})
-	return reply.GetRoutes(), err
-}
-
-// An exchange is one stream. The handler's goroutine reads and submits. A second writes
-// results, and runs only while there are operations, so that an idle stream costs little.
+// An exchange is one stream, over HTTP/2 (stream.go) or on an upgraded connection (upgraded.go).
+// Its reader submits operations. The host's loops put their results into its outbox.
 //
 // Every operation gets exactly one result while the stream lasts, abandoned or not. The
-// reader never waits for the writer: a client that does not read runs out of room instead.
+// reader never waits for the sender: a client that does not read runs out of room instead.
 type exchange struct {
 	*Server
-	request *request
-	stream  ledgerv1connect.StreamExchangeServerStream
-	room    *allowance
-	outbox  outbox
+	who      *identity
+	room     *budget.Budget
+	arriving *arrival
+	end      context.CancelCauseFunc
+	position int // Under supervisor.mu.
+
+	outbox outbox
+	// send waits until the client has taken a frame.
+	send    func(frame []byte) error
 	sending stopwatch
-	end     context.CancelCauseFunc
-	writer  sync.WaitGroup
+	// Both are nil over HTTP/2.
+	conn *socket.Conn
+	set  *socket.Set
 	// behind is set from a dropped result until the client has taken a message. Meanwhile
 	// the node does not build more results that it would only drop.
-	behind atomic.Bool
+	behind      atomic.Bool
+	keepAliveAt atomic.Int64 // As uptime, or 0 if nothing is owed.
 
-	// The host's loop never takes this lock.
+	// The reader holds this through a whole message, so a loop that sends only tries for it.
 	mu          sync.Mutex
-	outstanding map[uint64]*pending // Submitted, and not yet taken by the writer.
-	writing     bool
-	halfClosed  bool
+	outstanding map[uint64]*pending // Submitted, and not yet taken from the outbox.
+	prompt      int                 // How many of them should be answered soon: those of this spell.
+	spell       int                 // Goes up whenever all that is outstanding has turned out to be slow.
+	askedAt     time.Duration       // When an operation last came.
+	waiting     bool                // It counts among the server's waiting streams.
 	allowsQuiet bool
-	quiet       bool      // The writer has announced a longer silence.
-	askedAt     time.Time // When an operation last came.
-	silent      []string  // Members of which the client has yet to be told.
-	wakeWriter  func()    // Nil unless it may be told.
+	halfClosed  bool
 }
 
 // A pending is an operation that the host has been given.
 type pending struct {
-	call      node.Call
-	exchange  *exchange
-	id        uint64
-	cost      cost
+	call     node.Call // It comes first, so that its request's Prefetch covers the rest.
+	exchange *exchange
+	asked
+	cost      budget.Cost
 	abandoned bool // Under exchange.mu.
+	reusable  bool // The host has let go of all its memory.
 }
+
+var pendings sync.Pool
+
+func newPending() *pending {
+	if spare, ok := pendings.Get().(*pending); ok {
+		return spare
+	}
+	p := &pending{}
+	p.call.Done, p.call.Reuser = p.done, p
+	return p
+}
+
+// recycle needs exchange.mu, and is for an operation that is no longer outstanding. The host may
+// still be about to abandon one that has been answered.
+func (p *pending) recycle() {
+	if p.reusable && !p.abandoned {
+		p.call.Reset()
+		p.exchange, p.reusable = nil, false
+		pendings.Put(p)
+	}
+}
+
+// asked is what the sender needs to know of an operation.
+type asked struct {
+	id    uint64
+	spell int // The stream's when it came, or neverPrompt for a poll.
+}
+
+const neverPrompt = -1
 
 var errDrained = errors.New("the client has finished, and has all its results")
 
-func (svc streamService) Exchange(ctx context.Context, stream ledgerv1connect.StreamExchangeServerStream) error {
-	s, req := svc.s, requestOf(ctx)
-	if full := req.share.streams.take(1, urgent); full != nil {
-		return connectError(full)
-	}
-	defer req.share.streams.give(1)
-	if err := errors.Join(req.control.SetReadDeadline(time.Time{}), req.control.SetWriteDeadline(time.Time{})); err != nil {
-		return err
-	}
-	ctx, end := context.WithCancelCause(ctx)
-	defer end(nil)
+// newExchange returns a stream, and a context that is done once it must end. The caller adds
+// it to the supervisor when it can send, and must close it.
+func (s *Server) newExchange(ctx context.Context, req *request, arriving *arrival) (*exchange, context.Context) {
 	x := &exchange{
 		Server:      s,
-		request:     req,
-		stream:      stream,
-		room:        s.streamRoom.within(req.share.room),
-		outbox:      outbox{wake: make(chan struct{}, 1)},
+		who:         req.who,
+		room:        s.streamRoom.Within(req.share.room),
+		arriving:    arriving,
 		outstanding: make(map[uint64]*pending),
-		end:         end,
 	}
-	s.supervisor.add(x)
-	defer s.supervisor.remove(x)
-	unblocked := make(chan struct{})
-	context.AfterFunc(ctx, func() {
-		// A client that does read is left the time to learn why the stream ends.
-		_ = req.control.SetReadDeadline(time.Now())
-		_ = req.control.SetWriteDeadline(time.Now().Add(time.Second))
-		close(unblocked)
-	})
-	if err := x.read(ctx); err != nil {
-		end(err)
-	}
-	<-unblocked
-	x.stopListening()
-	x.writer.Wait()
-
-	for _, left := range x.outbox.close() {
-		x.room.give(left.cost)
-	}
-	for _, p := range x.outstanding {
-		s.host.Abandon(&p.call)
-	}
-	if err := context.Cause(ctx); !errors.Is(err, errDrained) {
-		return err
-	}
-	return nil
+	ctx, x.end = context.WithCancelCause(ctx)
+	return x, ctx
 }
 
-// read returns nil when the client has no more to send.
-func (x *exchange) read(ctx context.Context) error {
-	x.sending.start()
-	if err := x.stream.SendHeaders(); err != nil {
-		return err
-	}
-	x.sending.stop()
-	x.listen(ctx)
-	for ctx.Err() == nil {
-		message, err := x.stream.Receive()
-		x.request.body.began.stop()
-		if errors.Is(err, io.EOF) {
-			x.mu.Lock()
-			x.halfClosed = true
-			x.outbox.signal()
-			x.startWriter(ctx)
-			x.mu.Unlock()
-			return nil
-		}
-		if err = cmp.Or(x.request.body.refusal, err, x.keys.check(x.request.who)); err != nil {
-			return err
-		}
-		if len(message.Ops) > maxBatchOps {
-			return connect.Errorf(connect.CodeInvalidArgument, "ops: %d in one message, and the limit is %d", len(message.Ops), maxBatchOps)
-		}
-		if err := x.submit(ctx, message); err != nil {
-			return err
-		}
-		x.request.body.arrived()
-	}
-	return nil
-}
-
-// submit hands the host every operation of a message that is admitted, and refuses the
-// others one by one. It fails if there is no room even for the refusals.
-func (x *exchange) submit(ctx context.Context, message *v1.ExchangeRequest) (err error) {
-	calls := make([]*node.Call, 0, len(message.Ops))
+// close is for when the reader has ended. It returns once the sender has too.
+func (x *exchange) close() {
+	x.supervisor.remove(x)
+	x.room.ReturnAll(x.outbox.close())
+	x.outbox.sender.Wait()
 	x.mu.Lock()
-	for _, op := range message.Ops {
-		id := op.Id
-		op.Id = 0 // It means nothing beyond this stream, and would take room in the log.
-		if call, refused := x.accept(id, op); refused == nil {
-			calls = append(calls, call)
-		} else if err = x.refuse(id, op, refused); err != nil {
-			break
-		}
+	defer x.mu.Unlock()
+	x.setWaiting(false)
+	for _, p := range x.outstanding {
+		x.host.Abandon(&p.call)
 	}
-	var abandoned []*node.Call
-	for _, id := range message.Abandon {
-		if p := x.outstanding[id]; p != nil && !p.abandoned {
-			p.abandoned = true
-			abandoned = append(abandoned, &p.call)
-		}
-	}
-	x.allowsQuiet = x.allowsQuiet || message.AllowsQuiet
-	if len(message.Ops) > 0 {
-		x.endQuiet()
-		x.startWriter(ctx)
-	}
-	x.mu.Unlock()
-
-	if len(calls) > 0 {
-		x.host.Submit(calls...)
-	}
-	for _, call := range abandoned {
-		x.host.Abandon(call)
-	}
-	return err
 }
 
-var errIDInUse = &v1.Error{Code: uint32(connect.CodeInvalidArgument), Message: "id: an outstanding operation of this stream has it"}
-
-func (x *exchange) accept(id uint64, op *v1.Op) (*node.Call, *v1.Error) {
-	if x.outstanding[id] != nil {
-		return nil, errIDInUse
+// Answered implements shard.Reuser.
+func (p *pending) Answered(result []byte) {
+	x := p.exchange
+	c, full := x.holdResult(len(result))
+	if full != nil {
+		result = wire.Encode(wire.Failed(full))
 	}
-	if x.behind.Load() && priorityOf(op) != urgent {
-		return nil, x.room.quotas[costUnsentBytes].full
-	}
-	cmd, c, refused := admit(x.request.who, op, x.room)
-	if refused != nil {
-		return nil, refused
-	}
-	p := &pending{exchange: x, id: id, cost: c}
-	p.call.Command, p.call.Done = cmd, p.done
-	x.outstanding[id] = p
-	return &p.call, nil
-}
-
-func (x *exchange) refuse(id uint64, op *v1.Op, refused *v1.Error) error {
-	x.metrics.TurnedAway(op, refused)
-	result := wire.Failed(refused)
-	result.Id = id
-	c := cost{costRefusals: 1}
-	if full := x.room.take(c, urgent); full != nil {
-		return connectError(full)
-	}
-	x.outbox.put(outgoing{result: result, size: result.SizeVT(), cost: c}) // It closes only after the reader has ended.
-	return nil
+	p.reusable = true
+	taken, mustSend := x.outbox.putEncoded(p, result, c)
+	x.afterPut(p, taken, mustSend, c)
 }
 
 // done runs on the host's loop.
 func (p *pending) done(reply *wire.Reply) {
-	x, size := p.exchange, reply.Result.SizeVT()
-	result, held := x.room.hold(reply.Result, size)
-	if result != reply.Result {
-		size = result.SizeVT()
-		x.behind.Store(true)
-	}
+	result := reply.Result
 	result.Id = p.id
-	out := outgoing{result: result, size: size, cost: p.cost}
-	out.cost[costUnsentBytes] = held[costUnsentBytes]
-	if !x.outbox.put(out) {
-		x.room.give(out.cost)
+	size := result.SizeVT()
+	c, full := p.exchange.holdResult(size)
+	if full != nil {
+		result = wire.Failed(full)
+		result.Id = p.id
+		size = result.SizeVT()
+	}
+	p.exchange.put(p, result, size, c)
+}
+
+// holdResult finds room for a result. If there is none, it returns what the client must be told instead.
+func (x *exchange) holdResult(size int) (c budget.Cost, instead *v1.Error) {
+	if size <= smallResultBytes {
+		return c, nil // This spares the loop a look at the budget, which another core keeps changing.
+	}
+	c, full := holdResult(x.room, size, x.room.Used(budget.Unread))
+	if full != nil {
+		x.behind.Store(true)
+		return c, dropped(full)
+	}
+	return c, nil
+}
+
+func (x *exchange) put(p *pending, result *v1.Result, size int, c budget.Cost) {
+	taken, mustSend := x.outbox.put(p, result, size, c)
+	x.afterPut(p, taken, mustSend, c)
+}
+
+func (x *exchange) afterPut(p *pending, taken, mustSend bool, c budget.Cost) {
+	if !taken {
+		x.room.ReturnAll(c)
+	}
+	if !taken && p != nil {
+		x.room.ReturnAll(p.cost)
+	}
+	if mustSend {
+		x.sendSoon()
 	}
 }

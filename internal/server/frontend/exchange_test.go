@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/budget"
 	"intentledger/internal/server/wire"
 )
 
@@ -97,19 +98,32 @@ func TestOnlyACrowdedNodeGoesQuietAndOnlyIfItIsAllowed(t *testing.T) {
 	f.eventually("the streams no longer count as waiting", func() bool { return f.waitingStreams.Load() == crowd })
 }
 
+func TestAFewStreamsAtEachOfManyNodesAreACrowd(t *testing.T) {
+	for _, c := range []struct {
+		nodes, streams int
+		crowd          bool
+	}{{1, 200, false}, {3, 200, false}, {3, 201, true}, {30, 5, false}, {30, 60, true}, {300, 1, false}, {300, 7, true}} {
+		host := &fakeHost{}
+		host.directory.Store(&wire.Directory{Members: make([]*v1.Member, c.nodes)})
+		if crowd := (&Server{host: host}).crowdOf(c.streams) > fewWaitingStreams; crowd != c.crowd {
+			t.Errorf("%d streams at one of %d nodes: a crowd is %v", c.streams, c.nodes, crowd)
+		}
+	}
+}
+
 func TestANewOperationEndsTheQuietTime(t *testing.T) {
-	x := &exchange{Server: &Server{}, allowsQuiet: true, outbox: outbox{wake: make(chan struct{}, 1)}}
+	x := &exchange{Server: &Server{host: &fakeHost{}}, allowsQuiet: true, outstanding: map[uint64]*pending{1: {}}, prompt: 1, askedAt: -time.Hour}
 	x.waitingStreams.Store(10_000)
-	if x.beginQuiet() == 0 {
+	if x.planKeepAlive() == 0 {
 		t.Fatal("a crowded node did not go quiet")
 	}
-	x.endQuiet()
-	if len(x.outbox.wake) == 0 {
-		t.Fatal("the writer was left to sleep")
-	}
 	before := time.Now()
+	x.prompt++
 	x.endQuiet()
-	if x.beginQuiet() > 0 && time.Since(before) < keepAliveEvery {
+	if time.Duration(x.keepAliveAt.Load()) > uptime()+keepAliveEvery {
+		t.Fatal("the next keep-alive was left late")
+	}
+	if x.planKeepAlive() > 0 && time.Since(before) < keepAliveEvery {
 		t.Fatal("it went quiet again at once")
 	}
 }
@@ -183,7 +197,7 @@ func TestResultsAreSplitAcrossMessages(t *testing.T) {
 func TestStreamsCutAtRandomLeakNothing(t *testing.T) {
 	big := bigResult(8 * kib)
 	f := start(t, setup{
-		limits: func(l *limits) { l.node.ops, l.node.unsentBytes = 2000, 4*mib },
+		limits: func(l *limits) { l.node[budget.Plain], l.node[budget.Unread] = roomFor(2000), mib },
 		answer: func(c *wire.Command) *wire.Reply {
 			if c.GetOp().WaitMs() > 0 {
 				return nil
@@ -210,6 +224,6 @@ func TestStreamsCutAtRandomLeakNothing(t *testing.T) {
 		})
 	}
 	clients.Wait()
-	f.eventually("every stream has ended", func() bool { return f.streams.used.Load() == 0 })
+	f.eventually("every stream has ended", func() bool { return f.streams.Used(budget.Plain) == 0 })
 	f.awaitHeld(0)
 }

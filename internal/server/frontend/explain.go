@@ -5,14 +5,18 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
+
+const orWriteOff = " To accept the loss, settle it as KEPT."
 
 // explain says why a claim waits, and what would free it.
 func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 	c := w.Claim.Claim
 	p := c.Provider
 	doubt := c.State == v1.ClaimState_CLAIM_STATE_IN_DOUBT
+	settled := c.State == v1.ClaimState_CLAIM_STATE_COMMITTED || c.State == v1.ClaimState_CLAIM_STATE_COMPENSATED || c.State == v1.ClaimState_CLAIM_STATE_VOID
 	chore, byHand := "cancellation", "cancel it at "+p+" yourself and settle it as CANCELLED, or as KEPT if that is impossible"
 	if doubt {
 		chore, byHand = "check", "stop the caller, look the token up at "+p+" and settle it as EXISTS or BARRED"
@@ -22,14 +26,9 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 		return v1.Wait_WAIT_CALL_HANGS,
 			"Its call to " + p + " has run for over a minute, and its attempt is still alive.",
 			"Wait, or end the attempt with intentledger fence. The call is then checked like any other in doubt."
-	case c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && c.Disputed:
-		return v1.Wait_WAIT_DISPUTED,
-			"The effect was amended, and " + p + " has reported that a part of it has ended.",
-			"Look it up at " + p + ". Settle it as CANCELLED if nothing is left, and otherwise correct its amount and settle it as KEPT."
-	case c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && c.Unfounded:
-		return v1.Wait_WAIT_UNFOUNDED,
-			"An effect that it needs has been cancelled, replaced or changed, or has ended.",
-			"Have a step cancel it, amend it or keep it on a new base. Or put it right at " + p + ", and settle it as CANCELLED or KEPT."
+	case settled && len(c.LooseEnds) > 0:
+		why, remedy = ledger.ExplainLooseEnds(c)
+		return waitOfLooseEnd(c), why, remedy
 	case c.Pending && (doubt || c.State == v1.ClaimState_CLAIM_STATE_COMMITTED):
 		return v1.Wait_WAIT_PENDING,
 			"The call was accepted by " + p + ", whose result is still to come.",
@@ -37,15 +36,15 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 	case c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE && (c.CommitSeq != 0 || c.Follows != nil):
 		return v1.Wait_WAIT_DUPLICATE,
 			"The effect should no longer stand, and it could not be undone at " + p + ".",
-			"Get it undone some other way, then settle it as CANCELLED, with any fee."
+			"Get it undone some other way, then settle it as CANCELLED, with any fee." + orWriteOff
 	case c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE && w.NoCancel:
 		return v1.Wait_WAIT_DUPLICATE,
 			"The effect turned up after its claim was voided, and the workers of " + p + " have no cancel function.",
-			"Undo it by hand, then settle it as CANCELLED, with any fee."
+			"Undo it by hand, then settle it as CANCELLED, with any fee." + orWriteOff
 	case c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE:
 		return v1.Wait_WAIT_DUPLICATE,
 			"The effect turned up after its claim was voided, and " + p + " will not undo it.",
-			"Get it undone some other way, then settle it as CANCELLED, with any fee."
+			"Get it undone some other way, then settle it as CANCELLED, with any fee." + orWriteOff
 	case c.State == v1.ClaimState_CLAIM_STATE_FOUND && w.Closed:
 		return v1.Wait_WAIT_TURN_TO_CANCEL,
 			"The task is closed, and its effects are cancelled one after another. This one's turn has not come.",
@@ -53,11 +52,15 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 	case c.State == v1.ClaimState_CLAIM_STATE_FOUND:
 		return v1.Wait_WAIT_NOT_ADOPTED,
 			"The effect exists at " + p + ", and no attempt has adopted or cancelled it.",
-			"Retry the step " + c.Step + ", or close the task, which keeps or cancels it."
+			"Retry the step " + c.Step + ", or settle it as KEPT, or as CANCELLED once you have undone it at " + p + ". Closing the task also keeps or cancels it."
 	case w.Held && !doubt:
 		return v1.Wait_WAIT_HELD,
 			"The ledger is held after a restore, so no cancellation goes out.",
 			"Reconcile with the providers and run intentledger release-hold, or " + byHand + "."
+	case c.AmountUnknown && doubt && last == v1.Outcome_OUTCOME_UNKNOWN:
+		return v1.Wait_WAIT_SEARCH_ONLY,
+			"Its tool never said what it would charge, so its call is never repeated, and no search at " + p + " has found it.",
+			"To free it, " + byHand + ". With EXISTS, give its amount."
 	case (w.Restored || c.SearchOnly) && doubt && last == v1.Outcome_OUTCOME_UNKNOWN:
 		return v1.Wait_WAIT_SEARCH_ONLY,
 			"It was open at a restore, or stamped by a wrong clock. Its call is never repeated, and no search at " + p + " has found it.",
@@ -73,7 +76,7 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 	case last == v1.Outcome_OUTCOME_UNKNOWN:
 		return v1.Wait_WAIT_PROVIDER_UNSURE,
 			fmt.Sprintf("The last %s at %s was answered UNKNOWN. It is repeated.", chore, p),
-			fmt.Sprintf("Wait for a definite answer, or %s.", byHand)
+			fmt.Sprintf("Waiting frees it only if a later %s can get a definite answer from %s. Otherwise %s.", chore, p, byHand)
 	case last == v1.Outcome_OUTCOME_THROTTLED:
 		return v1.Wait_WAIT_PROVIDER_THROTTLES,
 			fmt.Sprintf("The last %s at %s was answered THROTTLED. It is repeated, more slowly.", chore, p),
@@ -94,4 +97,14 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 	return v1.Wait_WAIT_CHECK_PENDING,
 		"Nobody knows whether " + p + " acted. A check is queued or under way.",
 		"Wait for the answer, or " + byHand + "."
+}
+
+func waitOfLooseEnd(c *v1.Claim) v1.Wait {
+	switch c.LooseEnds[0] {
+	case v1.LooseEnd_LOOSE_END_DISPUTED:
+		return v1.Wait_WAIT_DISPUTED
+	case v1.LooseEnd_LOOSE_END_UNFOUNDED:
+		return v1.Wait_WAIT_UNFOUNDED
+	}
+	return v1.Wait_WAIT_LOOSE_END
 }

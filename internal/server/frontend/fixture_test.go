@@ -23,7 +23,10 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/common/certs"
+	"intentledger/internal/server/budget"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/node"
+	"intentledger/internal/server/socket"
 	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
 )
@@ -32,9 +35,12 @@ import (
 // until they are abandoned or released.
 type fakeHost struct {
 	replaced  chan string
+	sockets   *socket.Set
 	answer    func(*wire.Command) *wire.Reply
 	directory atomic.Pointer[wire.Directory]
 	submits   atomic.Int64
+
+	admitForward node.AdmitForward
 
 	mu   sync.Mutex
 	held map[*node.Call]bool
@@ -44,13 +50,22 @@ func (h *fakeHost) Directory() *wire.Directory { return h.directory.Load() }
 
 func (h *fakeHost) Replaced() <-chan string { return h.replaced }
 
+func (h *fakeHost) Sockets() []*socket.Set { return []*socket.Set{h.sockets} }
+
+func (h *fakeHost) LimitForwards(admit node.AdmitForward) { h.admitForward = admit }
+
 func (h *fakeHost) Vitals(done func(*tally.Vitals)) { done(&tally.Vitals{}) }
 
 func (h *fakeHost) Submit(calls ...*node.Call) {
 	h.submits.Add(1)
 	for _, c := range calls {
-		if reply := h.answer(c.Command); reply != nil {
-			c.Done(reply)
+		encoded := c.Command == nil
+		if reply := h.answer(c.Decoded()); reply != nil {
+			if encoded && reply.Result.GetError() == nil && reply.Result.SizeVT() <= call.MostEncodedBytes {
+				c.Reuser.Answered(wire.Encode(reply.Result))
+			} else {
+				c.Done(reply)
+			}
 			continue
 		}
 		h.mu.Lock()
@@ -110,6 +125,8 @@ type setup struct {
 func start(t testing.TB, s setup) *fixture {
 	f := &fixture{t: t, fake: &fakeHost{answer: s.answer, replaced: make(chan string), held: map[*node.Call]bool{}}}
 	f.fake.directory.Store(&wire.Directory{})
+	f.fake.sockets = must(socket.NewSet(socket.Pace{CheckEvery: time.Millisecond}))
+	t.Cleanup(f.fake.sockets.Close)
 	config, l := Config{Host: f.fake, Log: slog.New(slog.DiscardHandler)}, limitsFor(4<<30, 1<<20)
 	if s.limits != nil {
 		s.limits(&l)
@@ -130,8 +147,8 @@ func start(t testing.TB, s setup) *fixture {
 		if err := <-served; err != nil {
 			t.Error(err)
 		}
-		for _, q := range append(f.room.quotas[:], f.monitors, f.requests, f.streams, f.arriving) {
-			f.eventually("nothing counts towards: "+q.full.Message, func() bool { return q.used.Load() == 0 })
+		for _, q := range []*budget.Budget{f.room, f.monitors, f.requests, f.streams, f.arriving} {
+			f.eventually("nothing counts towards: "+q.Full(budget.Plain).Message, func() bool { return q.Used(budget.Plain) == 0 })
 		}
 		f.awaitConnections(0, 0)
 	})
@@ -297,3 +314,6 @@ func series(first, n uint64, op func(id uint64) *v1.Op) (ops []*v1.Op) {
 	}
 	return ops
 }
+
+// roomFor is what n small operations cost.
+func roomFor(n int64) int64 { return n * callBytes }

@@ -1,66 +1,85 @@
 package frontend
 
 import (
+	"context"
 	"time"
 
-	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/socket"
 )
 
-// A keepAlive times the empty messages of one run of a stream's writer.
-type keepAlive struct {
-	exchange *exchange
-	timer    *time.Timer
-	counted  bool // Among the server's waiting streams.
-	long     bool // The timer includes a quiet time.
-}
-
-func (x *exchange) newKeepAlive() keepAlive {
-	return keepAlive{exchange: x, timer: time.NewTimer(keepAliveEvery)}
-}
-
-func (k *keepAlive) stop() {
-	k.timer.Stop()
-	if k.counted {
-		k.exchange.waitingStreams.Add(-1)
+// keepAlive sends an empty message on each stream that is owed results and has been silent for too
+// long. A timer for each stream would have to be moved with every message.
+func (s *Server) keepAlive(ctx context.Context) {
+	var due []*exchange
+	var breather socket.Breather
+	defer breather.Close()
+	for ; ctx.Err() == nil; time.Sleep(keepAliveSweep) {
+		due = s.supervisor.dueBy(uptime(), due[:0])
+		notifyAll(due, "", &breather)
+		clear(due)
 	}
 }
 
-func (k *keepAlive) send() error {
-	if !k.counted {
-		k.counted = true
-		k.exchange.waitingStreams.Add(1)
-	}
-	quiet := k.exchange.beginQuiet()
-	k.long = quiet > 0
-	k.timer.Reset(keepAliveEvery + quiet)
-	return k.exchange.send(&v1.ExchangeResponse{QuietMs: uint32(quiet.Milliseconds())})
-}
-
-// woken follows results, or an operation that has ended the quiet time.
-func (k *keepAlive) woken(sentResults bool) {
-	if sentResults || k.long {
-		k.long = false
-		k.timer.Reset(keepAliveEvery)
+// notifyAll never waits for a client. It sends on the caller's goroutine, so that the news for
+// thousands of streams takes no loop's time, and it lets other goroutines run now and then.
+func notifyAll(streams []*exchange, silent string, breather *socket.Breather) {
+	breather.Rested()
+	for _, x := range streams {
+		if x.outbox.notify(silent) {
+			x.SendQueued()
+		}
+		breather.Breathe()
 	}
 }
 
-// beginQuiet returns how much later than usual the next keep-alive may come. That is nothing just
-// after an operation has arrived, so that its client would leave a dead node as soon as ever.
-func (x *exchange) beginQuiet() time.Duration {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	crowd := x.waitingStreams.Load() - fewWaitingStreams
-	x.quiet = x.allowsQuiet && crowd > 0 && time.Since(x.askedAt) >= keepAliveEvery
-	if !x.quiet {
+// planKeepAlive needs x.mu, and is for a message that is about to leave. It returns how much later
+// than usual the next may come. That is nothing while an operation that has just arrived should be
+// answered promptly, so that its client would leave a dead node as soon as ever.
+func (x *exchange) planKeepAlive() (quiet time.Duration) {
+	if len(x.outstanding) == 0 {
+		x.setWaiting(false)
+		x.keepAliveAt.Store(0)
 		return 0
 	}
-	return min(time.Duration(crowd)*quietPerStream, longestQuiet)
+	now := uptime()
+	if x.prompt > 0 && now-x.askedAt >= keepAliveEvery {
+		x.spell++
+		x.prompt = 0
+	}
+	if x.prompt == 0 {
+		x.setWaiting(true)
+		if crowd := x.crowdOf(int(x.waitingStreams.Load())) - fewWaitingStreams; x.allowsQuiet && crowd > 0 {
+			quiet = min(time.Duration(crowd)*quietPerStream, longestQuiet)
+		}
+	}
+	x.keepAliveAt.Store(int64(now + keepAliveEvery + quiet))
+	return quiet
 }
 
-// endQuiet needs x.mu.
+// crowdOf weighs a count of this node's streams. A fleet spreads over all nodes, so in a large cluster
+// a few at each stand for thousands, whose keep-alives and polls would outnumber their requests.
+func (s *Server) crowdOf(streams int) int {
+	const smallCluster = 3
+	weight := 1 + max(len(s.host.Directory().GetMembers())-smallCluster, 0)
+	return 1 + (streams-1)*weight
+}
+
+// setWaiting needs x.mu.
+func (x *exchange) setWaiting(waiting bool) {
+	switch {
+	case waiting && !x.waiting:
+		x.waitingStreams.Add(1)
+	case !waiting && x.waiting:
+		x.waitingStreams.Add(-1)
+	}
+	x.waiting = waiting
+}
+
+// endQuiet needs x.mu, and is for when operations have arrived.
 func (x *exchange) endQuiet() {
-	x.askedAt = time.Now()
-	if x.quiet {
-		x.outbox.signal()
+	x.askedAt = uptime()
+	latest := int64(x.askedAt + keepAliveEvery)
+	if planned := x.keepAliveAt.Load(); planned == 0 || planned > latest {
+		x.keepAliveAt.Store(latest)
 	}
 }

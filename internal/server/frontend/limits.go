@@ -3,6 +3,7 @@ package frontend
 import (
 	"time"
 
+	"intentledger/internal/server/budget"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/ledger"
 )
@@ -25,18 +26,19 @@ const (
 	// maxBatchOps bounds the operations in one message of a stream.
 	maxBatchOps = 1 << 14
 	// resultBatchBytes bounds one message of results, unless it holds a single result.
-	resultBatchBytes = 1 * mib
-	// resultFramingBytes covers a result's id, tag and length within that message.
+	resultBatchBytes = 64 * kib
+	// resultFramingBytes covers a result's tag and length within that message, and its quiet_ms.
 	resultFramingBytes = 16
-	// maxSpareResults bounds the queue space that a stream keeps after a burst.
-	maxSpareResults = 1024
-	maxHeaderBytes  = 16 * kib
+	maxHeaderBytes     = 16 * kib
 
 	// smallMessageBytes of a message that is arriving, and a result of up to smallResultBytes,
-	// count against no quota of bytes. The numbers of requests and of operations bound them,
+	// take no room of their own. The room for their requests and operations bounds them,
 	// and so large messages cannot crowd out renewals and commits.
 	smallMessageBytes = 16 * kib
 	smallResultBytes  = 1 * kib
+	// A result of up to modestResultBytes, for a client that has less than that unread, may use room
+	// that clients who do not read cannot fill.
+	modestResultBytes = 64 * kib
 )
 
 // MaxNodeNameBytes bounds the names of nodes and racks.
@@ -66,8 +68,9 @@ const (
 )
 
 const (
-	// keepAliveEvery is the longest that a stream which is owed results stays silent. 100 ms are promised.
-	keepAliveEvery = 80 * time.Millisecond
+	// A stream that is owed results stays silent for keepAliveEvery, and until the next sweep. 100 ms are promised.
+	keepAliveEvery = 70 * time.Millisecond
+	keepAliveSweep = 10 * time.Millisecond
 	// Each waiting stream past fewWaitingStreams adds quietPerStream to that, for clients that allow
 	// it. Otherwise a slow node would spend its time on saying that it is alive, and get slower.
 	fewWaitingStreams = 200
@@ -75,48 +78,21 @@ const (
 	longestQuiet      = time.Second
 	// superviseEvery is how soon a stalled stream, or a wait under a revoked key, is noticed.
 	superviseEvery = 250 * time.Millisecond
+	// lastMessageWithin is how long a client has to read why its stream ends.
+	lastMessageWithin = time.Second
 	// answerTimeout is more than a node takes to answer, beyond the call's wait_ms.
 	answerTimeout = 10 * time.Second
 	// closeGrace is how long requests may go on after the server began to close.
 	closeGrace = 250 * time.Millisecond
-	// retryAfterMs is the advice in a refusal for want of room.
-	retryAfterMs = 100
-	// retryLargeAfterMs is longer, since a large message is read whole each time that it is refused.
-	retryLargeAfterMs = 1000
 )
-
-// A priority is how much of a quota may be in use, in eighths, before a request is refused.
-type priority int64
-
-const (
-	newWork priority = 6 // Begin, reads, settings and administration.
-	ongoing priority = 7 // Claim, Decide and Resolve.
-	urgent  priority = 8 // What ends work, or keeps it from being orphaned.
-	// lightUser is any request of a namespace that holds less than one assuredPart of the quota.
-	lightUser priority = 10
-)
-
-const assuredPart = 16
-
-// of returns how much of a limit may be in use.
-func (p priority) of(limit int64) int64 { return limit * int64(p) / int64(urgent) }
-
-// workLimits bound what a node, or one stream, has in hand. Bytes are counted as encoded.
-type workLimits struct {
-	ops         int64 // Operations whose results have not been sent.
-	waiters     int64 // Those of them with a wait_ms. PollChores is exempt: it ends waits.
-	opBytes     int64 // Of small operations, and as many again of large ones.
-	unsentBytes int64 // Results that the client has not taken.
-	refusals    int64 // Those that it has not taken. With no room for one, its stream ends.
-}
 
 // limits are those that depend on the node, or that tests lower.
 type limits struct {
 	connections   int64
 	requests      int64 // Unary calls and streams.
 	streams       int64
-	arrivingBytes int64 // Messages that have been read in part.
-	node, stream  workLimits
+	arrivingBytes int64         // Messages that have been read in part.
+	node, stream  budget.Limits // Of operations and results, in bytes.
 	// transfer is the longest that a message may take to arrive, or to be taken.
 	transfer time.Duration
 }
@@ -124,8 +100,8 @@ type limits struct {
 const (
 	// About what an open request takes, with a connection of its own and TLS.
 	bytesPerConnection = 48 * kib
-	// An outstanding operation takes under 1 KiB, besides its own bytes. So they get an eighth of the memory.
-	bytesPerOp = 8 * kib
+	// callBytes is what an outstanding operation takes, with the first coveredBytes of its encoding.
+	callBytes, coveredBytes = 1 * kib, 256
 	// The store and the peers need this many open files, or half of what there are.
 	filesForOthers = 5 << 10
 )
@@ -133,14 +109,15 @@ const (
 // limitsFor sizes the limits by the node's memory, in bytes, and the files that it may open.
 func limitsFor(memory, files int64) limits {
 	requests := memory / bytesPerConnection
-	ops, bytes := min(memory/bytesPerOp, 1<<18), min(memory/16, 256*mib)
+	room := min(memory/8, 256*mib)
+	streamRoom := min(room/2, 64*mib) // No stream may fill its node.
 	return limits{
 		connections:   min(requests, files-min(filesForOthers, files/2)),
 		requests:      requests,
 		streams:       requests * 5 / 8, // Less than the share of new work, so that unary calls find room.
-		arrivingBytes: bytes / 2,
-		node:          workLimits{ops: ops, waiters: ops / 2, opBytes: bytes, unsentBytes: bytes, refusals: ops},
-		stream:        workLimits{ops: 1 << 16, waiters: 1 << 15, opBytes: 64 * mib, unsentBytes: 64 * mib, refusals: 1 << 16},
+		arrivingBytes: min(memory/32, 128*mib),
+		node:          budget.Limits{budget.Plain: room, budget.Waiting: room / 2, budget.Large: room / 2, budget.Unread: room / 2},
+		stream:        budget.Limits{budget.Plain: streamRoom, budget.Waiting: streamRoom / 2, budget.Large: room / 8, budget.Unread: room / 8},
 		transfer:      10 * time.Second,
 	}
 }

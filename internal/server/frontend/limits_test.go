@@ -19,6 +19,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
+	"intentledger/internal/server/budget"
 	"intentledger/internal/server/wire"
 )
 
@@ -41,8 +42,8 @@ func wantOneRefused(t *testing.T, f *fixture, s *clientStream, naming string, op
 
 func TestCommitsAreTheLastToBeRefused(t *testing.T) {
 	for owner, lower := range map[string]func(*limits){
-		"node":   func(l *limits) { l.node.ops = 80 },
-		"stream": func(l *limits) { l.stream.ops = 80 },
+		"node":   func(l *limits) { l.node[budget.Plain] = roomFor(80) },
+		"stream": func(l *limits) { l.stream[budget.Plain] = roomFor(80) },
 	} {
 		t.Run(owner, func(t *testing.T) {
 			f := start(t, setup{answer: holdAll, limits: lower})
@@ -58,7 +59,7 @@ func TestCommitsAreTheLastToBeRefused(t *testing.T) {
 }
 
 func TestWaitersAreBoundedButPollsGetThrough(t *testing.T) {
-	f := start(t, setup{answer: holdAll, limits: func(l *limits) { l.node.waiters = 8 }})
+	f := start(t, setup{answer: holdAll, limits: func(l *limits) { l.node[budget.Waiting] = roomFor(8) }})
 	s := f.open("")
 	wantOneRefused(t, f, s, "may wait", series(1, 8, func(id uint64) *v1.Op { return claim(id, 1000) }))
 	s.send(claim(20, 0), &v1.Op{Id: 21, Request: &v1.Op_PollChores{PollChores: &v1.PollChoresRequest{Provider: "p", WaitMs: 1000}}})
@@ -66,17 +67,17 @@ func TestWaitersAreBoundedButPollsGetThrough(t *testing.T) {
 }
 
 func TestOutstandingBytesAreBounded(t *testing.T) {
-	f := start(t, setup{answer: holdAll, limits: func(l *limits) { l.node.opBytes = 3 * mib }})
+	f := start(t, setup{answer: holdAll, limits: func(l *limits) { l.node[budget.Large] = 3 * mib }})
 	wantOneRefused(t, f, f.open(""), "bytes of outstanding", series(1, 4, func(id uint64) *v1.Op { return commit(id, mib) }))
 }
 
 func TestResultsThatAreNotReadAreDropped(t *testing.T) {
-	f := start(t, setup{answer: bigResult(mib), limits: func(l *limits) { l.stream.unsentBytes = 4 * mib }})
+	f := start(t, setup{answer: bigResult(mib), limits: func(l *limits) { l.stream[budget.Unread] = 4 * mib }})
 	s := f.open("")
 	s.send(series(1, 200, read)...)
 	f.eventually("the operations arrived", func() bool { return f.fake.submits.Load() == 1 })
 	time.Sleep(100 * time.Millisecond)
-	if held := f.room.quotas[costUnsentBytes].used.Load(); held > 6*mib {
+	if held := f.room.Used(budget.Unread); held > 6*mib {
 		t.Fatalf("%d bytes are held for a client that reads nothing", held)
 	}
 	whole := 0
@@ -95,7 +96,7 @@ func TestResultsThatAreNotReadAreDropped(t *testing.T) {
 func TestStreamThatIsBehindGetsNoNewWork(t *testing.T) {
 	var answered atomic.Int64
 	big := bigResult(mib)
-	f := start(t, setup{limits: func(l *limits) { l.stream.unsentBytes = 4 * mib }, answer: func(c *wire.Command) *wire.Reply {
+	f := start(t, setup{limits: func(l *limits) { l.stream[budget.Unread] = 4 * mib }, answer: func(c *wire.Command) *wire.Reply {
 		answered.Add(1)
 		return big(c)
 	}})
@@ -116,11 +117,11 @@ func TestStreamThatStopsReadingIsEnded(t *testing.T) {
 	f := start(t, setup{answer: bigResult(mib), limits: func(l *limits) { l.transfer = 300 * time.Millisecond }})
 	f.open("").send(series(1, 8, read)...)
 	f.eventually("the operations arrived", func() bool { return f.fake.submits.Load() == 1 })
-	f.eventually("the stream has ended", func() bool { return f.streams.used.Load() == 0 })
+	f.eventually("the stream has ended", func() bool { return f.streams.Used(budget.Plain) == 0 })
 }
 
 func TestUnreadRefusalsEndTheStream(t *testing.T) {
-	f := start(t, setup{answer: answerAll, limits: func(l *limits) { l.stream.refusals = 3000 }})
+	f := start(t, setup{answer: answerAll, limits: func(l *limits) { l.stream[budget.Plain] = 100 * kib }})
 	s := f.open("")
 	flood := &v1.ExchangeRequest{Ops: series(1, 1000, func(id uint64) *v1.Op { return &v1.Op{Id: id} })}
 	for s.SendMsg(flood) == nil {
@@ -229,7 +230,7 @@ func TestSlowStreamMessageIsCutOff(t *testing.T) {
 func TestHalfSentMessagesCannotCrowdOutSmallOnes(t *testing.T) {
 	f := start(t, setup{answer: answerAll, limits: func(l *limits) { l.arrivingBytes = 100 * kib }})
 	f.beginBody(mib, 100*kib+smallMessageBytes)
-	f.eventually("the quota is full", func() bool { return f.arriving.used.Load() == 100*kib })
+	f.eventually("the quota is full", func() bool { return f.arriving.Used(budget.Plain) == 100*kib })
 	if code, text := f.post(t.Context(), getTask, "", getTaskBody+strings.Repeat(" ", 2*smallMessageBytes)); code != http.StatusTooManyRequests {
 		t.Errorf("a large message got %d %s", code, text)
 	}
@@ -250,4 +251,20 @@ func TestConnectionsPastTheLimitAreClosed(t *testing.T) {
 		code, _ := f.post(t.Context(), getTask, "", getTaskBody)
 		return code == http.StatusOK
 	})
+}
+
+func TestForwardedOperationsShareTheNodesLimits(t *testing.T) {
+	f := start(t, setup{answer: holdAll, limits: func(l *limits) { l.node[budget.Large] = 3 * mib }})
+	forward := wire.ForOp(DefaultNamespace, commit(0, mib))
+	for range 2 {
+		release, refused := f.fake.admitForward(forward)
+		if refused != nil {
+			t.Fatal(refused)
+		}
+		defer release()
+	}
+	wantOneRefused(t, f, f.open(""), "bytes of outstanding", series(1, 2, func(id uint64) *v1.Op { return commit(id, mib) }))
+	if _, refused := f.fake.admitForward(forward); connect.Code(refused.GetCode()) != connect.CodeResourceExhausted {
+		t.Errorf("one more got %v", refused)
+	}
 }

@@ -1,175 +1,203 @@
 package frontend
 
 import (
-	"cmp"
-	"context"
 	"sync"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/duplex"
+	"intentledger/internal/server/budget"
+	"intentledger/internal/server/buffers"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
 )
 
-// An outgoing is a result on its way to a stream's client.
-type outgoing struct {
-	result *v1.Result
-	size   int
-	cost   cost // Owed to the stream's allowance, which is what bounds the outbox.
+// The fields of an ExchangeResponse.
+const fieldResults, fieldSilent, fieldQuietMs = 1, 2, 3
+
+// fieldResultID is the number of a Result's id, which takes up to resultIDBytes.
+const fieldResultID, resultIDBytes = 1, 11
+
+// A message is an ExchangeResponse on its way to a stream's client.
+type message struct {
+	frame []byte     // Room for a header, and then the encoding so far.
+	large *v1.Result // Its only result, if that is too large for a loop to encode.
+
+	answers []*pending // The outstanding operations that it answers.
+	// These are owed to the stream's budget, which is what bounds the outbox: the first until the message
+	// is taken for sending, and the second until the client has it.
+	operations, results budget.Cost
 }
 
-// An outbox carries results from the host's loop to a stream's writer. Its lock is only
-// ever held for an append or a swap.
+var messages = sync.Pool{New: func() any { return &message{frame: make([]byte, duplex.HeaderBytes)} }}
+
+func (m *message) recycle() {
+	if cap(m.frame) <= 2*resultBatchBytes {
+		clear(m.answers)
+		*m = message{frame: m.frame[:duplex.HeaderBytes], answers: m.answers[:0]}
+		messages.Put(m)
+	}
+}
+
+// appendResult adds a result, whose encoding has size bytes.
+func appendResult(frame []byte, result *v1.Result, size int) []byte {
+	frame = protowire.AppendTag(frame, fieldResults, protowire.BytesType)
+	return wire.Append(protowire.AppendVarint(frame, uint64(size)), result, size)
+}
+
+// encodeLarge returns the whole frame, in a buffer that must be freed.
+func (m *message) encodeLarge() []byte {
+	size := m.large.SizeVT()
+	frame := append(buffers.New(len(m.frame)+resultFramingBytes+size), m.frame...)
+	return appendResult(frame, m.large, size)
+}
+
+// addEncoded adds a result that lacks only its id.
+func (m *message) addEncoded(id uint64, result []byte) {
+	frame := protowire.AppendTag(m.frame, fieldResults, protowire.BytesType)
+	frame = protowire.AppendVarint(frame, uint64(protowire.SizeTag(fieldResultID)+protowire.SizeVarint(id)+len(result)))
+	frame = protowire.AppendVarint(protowire.AppendTag(frame, fieldResultID, protowire.VarintType), id)
+	m.frame = append(frame, result...)
+}
+
+// note follows the adding of a result that holds c. p is nil for a refusal.
+func (m *message) note(p *pending, c budget.Cost) {
+	m.results.Add(c)
+	if p != nil {
+		m.operations.Add(p.cost)
+		m.answers = append(m.answers, p)
+	}
+}
+
+// An outbox carries results from the host's loops to a stream's client. Its lock is never held
+// for longer than a small result takes to encode.
+//
+// Whoever puts something into an idle outbox must see to its sending. That duty passes to one
+// sender, which takes messages until release finds none.
 type outbox struct {
-	wake   chan struct{}
 	mu     sync.Mutex
-	queue  []outgoing
+	queue  []*message
+	busy   bool // It has a sender.
 	closed bool
+	sender sync.WaitGroup
 }
 
-// put returns false if the stream has ended.
-func (o *outbox) put(out outgoing) bool {
+// put adds the result of p, or a refusal if p is nil. It is not taken if the stream has ended.
+func (o *outbox) put(p *pending, result *v1.Result, size int, c budget.Cost) (taken, mustSend bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed {
+		return false, false
+	}
+	var m *message
+	if size > smallMessageBytes {
+		m = o.begin()
+		m.large = result
+	} else {
+		m = o.withRoomFor(size)
+		m.frame = appendResult(m.frame, result, size)
+		ledger.Recycle(result)
+	}
+	m.note(p, c)
+	return true, o.claim()
+}
+
+// putEncoded is put for a small result that lacks only its id.
+func (o *outbox) putEncoded(p *pending, result []byte, c budget.Cost) (taken, mustSend bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed {
+		return false, false
+	}
+	m := o.withRoomFor(resultIDBytes + len(result))
+	m.addEncoded(p.id, result)
+	m.note(p, c)
+	return true, o.claim()
+}
+
+// notify makes sure that a message goes out. It names a silent member, unless that is empty.
+func (o *outbox) notify(silent string) (mustSend bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.closed {
 		return false
 	}
-	if o.queue = append(o.queue, out); len(o.queue) == 1 {
-		o.signal()
+	if silent != "" {
+		m := o.withRoomFor(len(silent))
+		m.frame = protowire.AppendString(protowire.AppendTag(m.frame, fieldSilent, protowire.BytesType), silent)
+	} else if len(o.queue) == 0 {
+		o.begin()
 	}
+	return o.claim()
+}
+
+func (o *outbox) begin() *message {
+	m := messages.Get().(*message)
+	o.queue = append(o.queue, m)
+	return m
+}
+
+func (o *outbox) withRoomFor(size int) *message {
+	if len(o.queue) > 0 {
+		last := o.queue[len(o.queue)-1]
+		if last.large == nil && len(last.frame)+size+resultFramingBytes <= resultBatchBytes {
+			return last
+		}
+	}
+	return o.begin()
+}
+
+func (o *outbox) claim() bool {
+	if o.busy {
+		return false
+	}
+	o.busy = true
+	o.sender.Add(1)
 	return true
 }
 
-func (o *outbox) signal() {
-	select {
-	case o.wake <- struct{}{}:
-	default:
+// take returns the oldest message, or nil if there is none. With lightOnly it also returns nil
+// unless that is the only message, and small.
+func (o *outbox) take(lightOnly bool) *message {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.queue) == 0 {
+		return nil
 	}
+	m := o.queue[0]
+	if lightOnly && (len(o.queue) > 1 || m.large != nil || len(m.frame) > smallMessageBytes) {
+		return nil
+	}
+	o.queue[0] = nil
+	if len(o.queue) == 1 {
+		o.queue = o.queue[:0]
+	} else {
+		o.queue = o.queue[1:]
+	}
+	return m
 }
 
-// swap returns all that has queued, and queues into spare from now on.
-func (o *outbox) swap(spare []outgoing) []outgoing {
+// release ends the sender's duty, unless messages wait.
+func (o *outbox) release() (released bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	taken := o.queue
-	o.queue = spare
-	return taken
+	if len(o.queue) > 0 {
+		return false
+	}
+	o.busy = false
+	o.sender.Done()
+	return true
 }
 
-// close returns what will never be sent.
-func (o *outbox) close() []outgoing {
+// close returns the cost of what will never be sent.
+func (o *outbox) close() (owed budget.Cost) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	left := o.queue
+	for _, m := range o.queue {
+		owed.Add(m.operations)
+		owed.Add(m.results)
+	}
 	o.queue, o.closed = nil, true
-	return left
-}
-
-// startWriter needs x.mu.
-func (x *exchange) startWriter(ctx context.Context) {
-	if x.writing {
-		return
-	}
-	x.writing = true
-	x.writer.Go(func() {
-		if err := x.write(ctx); err != nil {
-			x.end(err)
-		}
-	})
-}
-
-// write sends whatever has queued as soon as the last message has gone, so batches grow
-// with the load and nothing waits for a timer. It returns nil once the stream is idle, or why
-// the stream must end.
-func (x *exchange) write(ctx context.Context) error {
-	alive := x.newKeepAlive()
-	defer alive.stop()
-	var batch []outgoing
-	for {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-alive.timer.C:
-			if !x.keepWriting() {
-				return nil
-			}
-			if err := alive.send(); err != nil {
-				return err
-			}
-		case <-x.outbox.wake:
-			var drained bool
-			batch, drained = x.take(batch)
-			silent := x.takeSilent()
-			if err := cmp.Or(x.sendAll(batch), x.sendSilent(silent)); err != nil {
-				return err
-			}
-			if drained {
-				return errDrained
-			}
-			alive.woken(len(batch)+len(silent) > 0)
-		}
-	}
-}
-
-// keepWriting is false if nothing more can reach the outbox before the reader starts another writer.
-func (x *exchange) keepWriting() bool {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.writing = len(x.outstanding) > 0 || len(x.outbox.wake) > 0
-	return x.writing
-}
-
-// take empties the outbox. It frees the operations' ids and room before their results go
-// out, so that a client who has a result can use both again.
-func (x *exchange) take(spare []outgoing) (batch []outgoing, drained bool) {
-	if cap(spare) > maxSpareResults {
-		spare = nil
-	}
-	var freed cost
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.quiet = false
-	batch = x.outbox.swap(spare[:0])
-	for _, out := range batch {
-		if out.cost[costRefusals] == 0 {
-			delete(x.outstanding, out.result.Id)
-		}
-		for i := range costUnsentBytes {
-			freed[i] += out.cost[i]
-		}
-	}
-	x.room.give(freed)
-	return batch, x.halfClosed && len(x.outstanding) == 0
-}
-
-// sendAll sends a batch in as few messages as their size allows. It gives back the batch's
-// bytes even if it fails.
-func (x *exchange) sendAll(batch []outgoing) (err error) {
-	for len(batch) > 0 {
-		var (
-			results = make([]*v1.Result, 0, min(len(batch), maxSpareResults))
-			size    int
-			held    cost
-		)
-		for _, out := range batch {
-			if size += out.size + resultFramingBytes; size > resultBatchBytes && len(results) > 0 {
-				break
-			}
-			results = append(results, out.result)
-			for i := costUnsentBytes; i < len(held); i++ {
-				held[i] += out.cost[i]
-			}
-		}
-		clear(batch[:len(results)])
-		batch = batch[len(results):]
-		if err == nil {
-			err = x.send(&v1.ExchangeResponse{Results: results})
-		}
-		x.room.give(held)
-	}
-	return err
-}
-
-func (x *exchange) send(message *v1.ExchangeResponse) error {
-	x.sending.start()
-	defer x.sending.stop()
-	defer x.behind.Store(false)
-	return x.stream.Send(message)
+	return owed
 }

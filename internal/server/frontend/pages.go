@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 
+	"intentledger/internal/server/budget"
 	"intentledger/internal/server/console"
 )
 
@@ -25,6 +26,7 @@ func whoami(w http.ResponseWriter, _ *http.Request, who *identity) {
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(map[string]any{ // It fails only if the client has gone.
 		"name": who.key.Name, "role": RoleName(who.key.Role), "namespace": who.ledgerNamespace(), "keyless": who == keyless,
+		"choosesNamespace": who.choosesNamespace(),
 	})
 }
 
@@ -34,13 +36,13 @@ func (s *Server) keyed(serve func(http.ResponseWriter, *http.Request, *identity)
 	return func(w http.ResponseWriter, r *http.Request) {
 		who, err := s.keys.authenticate(r)
 		if err == nil {
-			err = connectError(s.monitors.take(1, urgent))
+			err = connectError(s.monitors.Take(budget.Plain, 1, budget.Urgent))
 		}
 		if err != nil {
 			s.refuseAtDoor(w, r, err)
 			return
 		}
-		defer s.monitors.give(1)
+		defer s.monitors.Return(budget.Plain, 1)
 		w.Header().Set("Cache-Control", "no-store")
 		serve(w, r, who)
 	}

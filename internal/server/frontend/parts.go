@@ -53,19 +53,28 @@ var errMalformed = errors.New("it is not the Protobuf encoding of this method's 
 // A census is what a binary message holds.
 type census struct {
 	parts         int
+	outerMessages int // Those that are its own fields.
 	unknownFields bool
+}
+
+// check counts a whole message, and refuses it if it is malformed or has too many parts.
+func (c *census) check(data []byte, s shape) error {
+	if err := c.add(data, s); err != nil {
+		return err
+	}
+	if c.parts > maxMessageParts {
+		return errTooManyParts
+	}
+	return nil
 }
 
 // add also refuses what is malformed, some of which the generated decoder accepts: it lets
 // the key of a map's entry run past the entry's end, so that every entry can copy the whole
 // message.
 func (c *census) add(data []byte, s shape) error {
+	nested := 0
 	for len(data) > 0 {
-		number, wireType, tagSize := protowire.ConsumeTag(data)
-		if tagSize < 0 || wireType == protowire.StartGroupType {
-			return errMalformed
-		}
-		size := protowire.ConsumeFieldValue(number, wireType, data[tagSize:])
+		number, wireType, tagSize, size := measureField(data)
 		if size < 0 {
 			return errMalformed
 		}
@@ -91,11 +100,32 @@ func (c *census) add(data []byte, s shape) error {
 				return err
 			}
 			c.parts++
+			nested++
 		case field.list:
 			c.parts++
 		}
 	}
+	c.outerMessages = nested // The outermost call ends last.
 	return nil
+}
+
+// measureField returns the sizes of a field's tag and value. The latter is negative if it is malformed.
+func measureField(data []byte) (number protowire.Number, wireType protowire.Type, tagSize, size int) {
+	// Most fields have a tag of one byte, and then a number or a length of one byte.
+	if len(data) >= 2 && data[0] >= 8 && data[0]|data[1] < 0x80 {
+		number, wireType = protowire.DecodeTag(uint64(data[0]))
+		if wireType == protowire.VarintType {
+			return number, wireType, 1, 1
+		}
+		if size = 1 + int(data[1]); wireType == protowire.BytesType && size < len(data) {
+			return number, wireType, 1, size
+		}
+	}
+	number, wireType, tagSize = protowire.ConsumeTag(data)
+	if tagSize < 0 || wireType == protowire.StartGroupType {
+		return 0, 0, 0, -1
+	}
+	return number, wireType, tagSize, protowire.ConsumeFieldValue(number, wireType, data[tagSize:])
 }
 
 // jsonParts counts the objects, and the commas between fields and elements. That is a

@@ -6,8 +6,6 @@ import (
 	"mime"
 	"net/http"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -16,16 +14,20 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/common/duplex"
+	"intentledger/internal/server/budget"
 )
 
 // A request is an HTTP request that got past the door: one unary call, or one stream.
 type request struct {
-	who     *identity
-	share   *share
-	body    meteredBody
-	control *http.ResponseController
-	grpc    bool
-	unsent  cost // Of a unary call's result.
+	who        *identity
+	share      *share
+	body       meteredBody
+	control    *http.ResponseController
+	grpc, json bool
+	unread     budget.Cost // Of a unary call's result.
+	// place counts the open request. It is given back when the handler returns, unless the request outlives that.
+	place           *budget.Budget
+	outlivesHandler bool
 }
 
 type requestKey struct{}
@@ -49,12 +51,16 @@ func (s *Server) door(next http.Handler) http.Handler {
 			s.refuseAtDoor(w, r, connectError(full))
 			return
 		}
-		req := &request{who: who, share: share, body: meteredBody{ReadCloser: r.Body, quota: share.arriving}, control: http.NewResponseController(w)}
+		req := &request{who: who, share: share, place: place, control: http.NewResponseController(w)}
+		req.body.ReadCloser, req.body.quota = r.Body, share.arriving
 		req.grpc = strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
+		req.json = strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json")
 		defer func() {
 			req.body.arrived()
-			share.room.give(req.unsent)
-			place.give(1)
+			share.room.ReturnAll(req.unread)
+			if !req.outlivesHandler {
+				place.Return(budget.Plain, 1)
+			}
 		}()
 		r = r.WithContext(context.WithValue(r.Context(), requestKey{}, req))
 		r.Body = &req.body
@@ -63,20 +69,20 @@ func (s *Server) door(next http.Handler) http.Handler {
 }
 
 // takePlace counts an open request, and returns the quota that is owed.
-func (s *Server) takePlace(r *http.Request, share *share) (*quota, *v1.Error) {
+func (s *Server) takePlace(r *http.Request, share *share) (*budget.Budget, *v1.Error) {
 	if r.URL.Path == ledgerv1connect.AdminStatusProcedure {
-		return s.monitors, s.monitors.take(1, urgent)
+		return s.monitors, s.monitors.Take(budget.Plain, 1, budget.Urgent)
 	}
 	p := requestPriority(r.URL.Path)
-	if share.requests.light() {
-		p = urgent
+	if share.requests.Light(budget.Plain) {
+		p = budget.Urgent
 	}
 	if holdsConnection := r.ProtoMajor == 1 || r.URL.Path == ledgerv1connect.StreamExchangeProcedure; holdsConnection {
 		if full := s.connections.mayStayBusy(p); full != nil {
 			return nil, full
 		}
 	}
-	return share.requests, share.requests.take(1, p)
+	return share.requests, share.requests.Take(budget.Plain, 1, p)
 }
 
 func (s *Server) refuseAtDoor(w http.ResponseWriter, r *http.Request, err error) {
@@ -141,14 +147,12 @@ const envelopeBytes = 5
 
 var errTooLarge = connect.Errorf(connect.CodeResourceExhausted, "the message is larger than the limit of %d bytes", maxMessageBytes)
 
-// A meteredBody accounts for the message that is arriving. It relies on Connect reading no
-// further than the end of the message that it was asked for.
+// A meteredBody accounts for what Connect reads. It relies on Connect reading no further than the
+// end of the message that it was asked for.
 type meteredBody struct {
 	io.ReadCloser
-	quota         *quota
-	read, charged int64
-	began         stopwatch
-	refusal       error // Why reading stopped, for good.
+	arrival
+	refusal error // Why reading stopped, for good.
 }
 
 func (b *meteredBody) Read(p []byte) (int, error) {
@@ -156,48 +160,8 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 		return 0, b.refusal
 	}
 	n, err := b.ReadCloser.Read(p)
-	if b.read == 0 && n > 0 {
-		b.began.start()
-	}
-	b.read += int64(n)
-	if b.read > maxMessageBytes+envelopeBytes {
-		b.refusal = errTooLarge
-	} else if due := b.read - smallMessageBytes - b.charged; due > 0 {
-		// Messages that are under way go first, or a crowd of them would all be refused halfway.
-		p := urgent
-		if b.charged == 0 {
-			p = newWork
-		}
-		b.refusal = connectError(b.quota.take(due, p))
-		if b.refusal == nil {
-			b.charged += due
-		}
-	}
-	if b.refusal != nil {
+	if b.refusal = b.add(n); b.refusal != nil {
 		return 0, b.refusal
 	}
 	return n, err
-}
-
-// arrived ends the account of a message.
-func (b *meteredBody) arrived() {
-	b.quota.give(b.charged)
-	b.read, b.charged = 0, 0
-	b.began.stop()
-}
-
-// A stopwatch lets one goroutine see for how long another has been at something.
-type stopwatch struct{ since atomic.Int64 }
-
-var processStart = time.Now()
-
-func (s *stopwatch) start() { s.since.Store(int64(time.Since(processStart)) | 1) }
-func (s *stopwatch) stop()  { s.since.Store(0) }
-
-func (s *stopwatch) elapsed() time.Duration {
-	since := s.since.Load()
-	if since == 0 {
-		return 0
-	}
-	return time.Since(processStart) - time.Duration(since)
 }

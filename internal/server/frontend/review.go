@@ -3,6 +3,7 @@ package frontend
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"strconv"
@@ -18,6 +19,8 @@ import (
 
 type reviewService struct{ s *Server }
 
+var errBadCursor = connect.NewError(connect.CodeInvalidArgument, "cursor is not the next_cursor of a page")
+
 func (v reviewService) ask(ctx context.Context, r *wire.Review) (*wire.ReviewReply, error) {
 	req := requestOf(ctx)
 	if refused := cmp.Or(req.who.need(ledger.RoleFor(r.Message())), ledger.PrepareReview(r)); refused != nil {
@@ -29,9 +32,7 @@ func (v reviewService) ask(ctx context.Context, r *wire.Review) (*wire.ReviewRep
 	if err != nil {
 		return nil, err
 	}
-	var full *v1.Result
-	full, req.unsent = req.share.room.hold(nil, reply.Review.SizeVT())
-	return reply.Review, requestOf(ctx).failure(full.GetError())
+	return reply.Review, req.holdResult(reply.Review.SizeVT())
 }
 
 func (v reviewService) DescribeTask(ctx context.Context, r *v1.DescribeTaskRequest) (*v1.DescribeTaskResponse, error) {
@@ -53,8 +54,29 @@ func (v reviewService) CloseTask(ctx context.Context, r *v1.CloseTaskRequest) (*
 }
 
 func (v reviewService) Import(ctx context.Context, r *v1.ImportRequest) (*v1.ImportResponse, error) {
-	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Import{Import: r}})
+	other, err := v.claimElsewhere(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	if refused := ledger.RefuseSharedToken(r, other); refused != nil {
+		return nil, connectError(refused)
+	}
+	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Import{Import: r}, TokenIsShared: other != nil})
 	return reply.GetImport(), err
+}
+
+// claimElsewhere returns the claim of another task that has an import's token, or nil. An observer
+// makes its tokens up.
+func (v reviewService) claimElsewhere(ctx context.Context, r *v1.ImportRequest) (*v1.Claim, error) {
+	route, isToken := ledger.RouteOfToken(r.Token)
+	if !isToken || r.Observed || route == ledger.RouteOf(r.Task) {
+		return nil, nil
+	}
+	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Find{Find: &wire.TokenQuery{Token: r.Token}}})
+	if connect.CodeOf(err) == connect.CodeUnimplemented { // The cluster's level is too low to ask.
+		return nil, nil
+	}
+	return reply.GetFound(), err
 }
 
 func (v reviewService) FenceAttempt(ctx context.Context, r *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error) {
@@ -65,12 +87,12 @@ func (v reviewService) FenceAttempt(ctx context.Context, r *v1.FenceAttemptReque
 }
 
 func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error) {
-	query := &wire.WaitingQuery{Provider: r.Provider, Limit: r.Limit, MinAgeMs: r.MinAgeMs, Pending: r.Pending}
+	query := &wire.WaitingQuery{Provider: r.Provider, Limit: r.Limit, MinAgeMs: r.MinAgeMs, Pending: r.Pending, State: r.State}
 	if r.Cursor != "" {
 		since, token, ok := strings.Cut(r.Cursor, ".")
 		sinceMs, err := strconv.ParseInt(since, 10, 64)
 		if !ok || err != nil || len(token) > ledger.MaxNameBytes {
-			return nil, connect.NewError(connect.CodeInvalidArgument, "cursor is not the next_cursor of a page")
+			return nil, errBadCursor
 		}
 		query.After = &wire.WaitingPlace{SinceMs: sinceMs, Token: token}
 	}
@@ -90,6 +112,52 @@ func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest
 		response.NextCursor = fmt.Sprint(last.SinceMs, ".", last.Claim.Token)
 	}
 	return response, nil
+}
+
+func (v reviewService) CountWaiting(ctx context.Context, r *v1.CountWaitingRequest) (*v1.CountWaitingResponse, error) {
+	query := &wire.BacklogQuery{Pending: r.Pending, EveryNamespace: requestOf(ctx).who.choosesNamespace()}
+	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Backlogs{Backlogs: query}})
+	return reply.GetBacklogs(), err
+}
+
+func (v reviewService) FindClaim(ctx context.Context, r *v1.FindClaimRequest) (*v1.FindClaimResponse, error) {
+	token, isToken := ledger.ReadQuotedToken(r.Token)
+	if !isToken {
+		return nil, connect.NewError(connect.CodeInvalidArgument, "token must be 20 of the letters A to Z and the digits 2 to 7")
+	}
+	query := &wire.TokenQuery{Token: token, EveryNamespace: requestOf(ctx).who.searchesEverywhere()}
+	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Find{Find: query}})
+	if err != nil {
+		return nil, err
+	}
+	claim := reply.GetFound()
+	if claim != nil {
+		claim.Why, claim.Remedy = ledger.ExplainLooseEnds(claim)
+	}
+	return &v1.FindClaimResponse{Claim: claim, Namespace: reply.GetFoundIn()}, nil
+}
+
+func (v reviewService) ListTasks(ctx context.Context, r *v1.ListTasksRequest) (*v1.ListTasksResponse, error) {
+	query := &wire.NameQuery{Prefix: r.Prefix, Contains: r.Contains, Limit: r.Limit, EveryNamespace: requestOf(ctx).who.searchesEverywhere()}
+	if r.Cursor != "" {
+		query.From = &wire.NamePlace{}
+		place, err := base64.RawURLEncoding.DecodeString(r.Cursor)
+		if err != nil || query.From.UnmarshalVT(place) != nil {
+			return nil, errBadCursor
+		}
+	}
+	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Names{Names: query}})
+	if err != nil {
+		return nil, err
+	}
+	page := reply.Names
+	response := &v1.ListTasksResponse{Unreached: page.Unreached, SearchedPercent: page.SearchedPercent}
+	for _, task := range page.Tasks {
+		response.Tasks = append(response.Tasks, &v1.TaskName{Namespace: task.Namespace, Name: task.Name})
+	}
+	place, err := page.Next.MarshalVT()
+	response.NextCursor = base64.RawURLEncoding.EncodeToString(place)
+	return response, err
 }
 
 func (v reviewService) ListProviders(ctx context.Context, _ *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error) {

@@ -26,8 +26,10 @@ import (
 	"intentledger/internal/common/certs"
 	"intentledger/internal/common/duplex"
 	"intentledger/internal/common/netaddr"
+	"intentledger/internal/server/budget"
 	"intentledger/internal/server/metrics"
 	"intentledger/internal/server/node"
+	"intentledger/internal/server/socket"
 	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
 )
@@ -39,6 +41,8 @@ type Host interface {
 	Directory() *wire.Directory
 	Vitals(done func(*tally.Vitals))
 	Replaced() <-chan string
+	Sockets() []*socket.Set
+	LimitForwards(admit node.AdmitForward)
 }
 
 // Config describes a server.
@@ -62,14 +66,16 @@ type Server struct {
 	metrics *metrics.Metrics
 
 	connections                           *connections
-	requests, streams, arriving, monitors *quota
-	room                                  *allowance
-	shares                                sync.Map   // Of *share, by namespace.
-	streamRoom                            *allowance // Never used itself. Each stream's is made from it.
+	requests, streams, arriving, monitors *budget.Budget
+	room                                  *budget.Budget
+	shares                                sync.Map       // Of *share, by namespace.
+	streamRoom                            *budget.Budget // Never used itself. Each stream's is made from it.
 	supervisor                            supervisor
-	waitingStreams                        atomic.Int64 // Those whose writers have had to send a keep-alive.
+	waitingStreams                        atomic.Int64 // Those that are owed only results that are slow to come.
+	upgrades                              atomic.Uint64
 
 	http    *http.Server
+	life    context.Context
 	cut     context.CancelCauseFunc // Ends every request.
 	crowded rate.Sometimes
 }
@@ -77,7 +83,7 @@ type Server struct {
 var errClosing = connect.NewError(connect.CodeUnavailable, "this node is stopping; a write may or may not have landed")
 
 // New returns a server that is ready to Serve.
-func New(c Config) *Server { return newServer(c, limitsFor(c.Memory, maxOpenFiles())) }
+func New(c Config) *Server { return newServer(c, limitsFor(c.Memory, socket.MaxOpenFiles())) }
 
 func newServer(c Config, l limits) *Server {
 	s := &Server{
@@ -86,20 +92,22 @@ func newServer(c Config, l limits) *Server {
 		limits:      l,
 		metrics:     metrics.New(c.Host.Vitals),
 		connections: newConnections(l.connections),
-		requests:    newQuota("node", l.requests, "open requests"),
-		streams:     newQuota("node", l.streams, "streams"),
-		arriving:    newQuota("node", l.arrivingBytes, "bytes of arriving messages"),
-		room:        newAllowance("node", l.node),
-		monitors:    newQuota("node", maxMonitors, "open requests for status and metrics"),
-		streamRoom:  newAllowance("stream", l.stream),
-		supervisor:  supervisor{exchanges: map[*exchange]struct{}{}},
+		requests:    budget.NewCount("node", l.requests, "open requests"),
+		streams:     budget.NewCount("node", l.streams, "streams"),
+		arriving:    budget.NewCount("node", l.arrivingBytes, "bytes of arriving messages"),
+		room:        budget.New("node", l.node),
+		monitors:    budget.NewCount("node", maxMonitors, "open requests for status and metrics"),
+		streamRoom:  budget.New("stream", l.stream),
 		crowded:     rate.Sometimes{Interval: 10 * time.Second},
 	}
-	s.arriving.full.Refusal.RetryAfterMs = retryLargeAfterMs
+	s.arriving.Full(budget.Plain).Refusal.RetryAfterMs = budget.RetryLargeAfterMs
 	if c.Certs != nil {
 		s.tls, s.keys = c.Certs.ClientTLS(), newKeyring(c.Host, c.Certs.FirstKey)
+		s.tls.GetConfigForClient = s.connections.takeHandshakeTurn
 		s.metrics.AddCertificates(c.Certs)
 	}
+
+	c.Host.LimitForwards(s.admitForward)
 
 	services := connect.NewServer()
 	ledgerv1connect.RegisterLedgerHandler(services, ledgerService{s})
@@ -117,7 +125,7 @@ func newServer(c Config, l limits) *Server {
 	mux := http.NewServeMux()
 	mux.Handle("/", s.door(rpc))
 	// An upgrade clears the connection's deadlines, and only Exchange keeps time by itself.
-	mux.Handle(ledgerv1connect.StreamExchangeProcedure, duplex.Serve(s.door(rpc)))
+	mux.Handle(ledgerv1connect.StreamExchangeProcedure, duplex.Serve(s.door(s.takeUpgraded(rpc))))
 	s.mountPages(mux)
 	s.mountHealth(mux, services)
 	handler := sameOrigin(mux)
@@ -129,18 +137,18 @@ func newServer(c Config, l limits) *Server {
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(c.Certs == nil)
-	var life context.Context
-	life, s.cut = context.WithCancelCause(context.Background())
-	go s.supervisor.run(life)
-	go s.announceSilence(life)
+	s.life, s.cut = context.WithCancelCause(context.Background())
+	go s.supervisor.run(s.life)
+	go s.keepAlive(s.life)
+	go s.announceSilence(s.life)
 	if s.keys != nil {
-		go s.keys.getInformed(life)
+		go s.keys.getInformed(s.life)
 	}
 	s.http = &http.Server{
 		Handler:           handler,
 		Protocols:         &protocols,
 		TLSConfig:         s.tls,
-		BaseContext:       func(net.Listener) context.Context { return life },
+		BaseContext:       func(net.Listener) context.Context { return s.life },
 		ConnState:         s.connections.follow,
 		ErrorLog:          log.New(&httpLog{log: c.Log, noise: rate.Sometimes{Interval: time.Second}}, "", 0),
 		MaxHeaderBytes:    maxHeaderBytes,

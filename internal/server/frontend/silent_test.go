@@ -15,11 +15,7 @@ func TestEveryStreamHearsOfASilentMemberThoughNothingIsOutstanding(t *testing.T)
 		s.results(1)
 	}
 	f.eventually("no writer runs", func() bool {
-		return !slices.ContainsFunc(f.supervisor.all(), func(x *exchange) bool {
-			x.mu.Lock()
-			defer x.mu.Unlock()
-			return x.writing
-		})
+		return goroutinesIn("write") == 0
 	})
 
 	f.fake.replaced <- "n2:7400"

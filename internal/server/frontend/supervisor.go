@@ -2,7 +2,7 @@ package frontend
 
 import (
 	"context"
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -11,34 +11,58 @@ import (
 )
 
 // A supervisor ends the streams that have stalled, or whose key has been revoked. There is one for
-// all, so that an idle stream needs no timer and no second goroutine.
+// all, so that a stream needs no timer and no goroutine.
 type supervisor struct {
 	mu        sync.Mutex
-	exchanges map[*exchange]struct{}
+	exchanges []*exchange
 }
 
 func (s *supervisor) add(x *exchange) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.exchanges[x] = struct{}{}
+	x.position = len(s.exchanges)
+	s.exchanges = append(s.exchanges, x)
 }
 
 func (s *supervisor) remove(x *exchange) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.exchanges, x)
+	last := len(s.exchanges) - 1
+	moved := s.exchanges[last]
+	s.exchanges[x.position], moved.position = moved, x.position
+	s.exchanges = slices.Delete(s.exchanges, last, last+1)
 }
 
-func (s *supervisor) all() []*exchange {
+func (s *supervisor) count() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.exchanges))
+	return len(s.exchanges)
+}
+
+func (s *supervisor) shuffled() []*exchange {
+	s.mu.Lock()
+	all := slices.Clone(s.exchanges)
+	s.mu.Unlock()
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
+}
+
+// dueBy appends the streams whose keep-alive is due.
+func (s *supervisor) dueBy(now time.Duration, due []*exchange) []*exchange {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, x := range s.exchanges {
+		if at := x.keepAliveAt.Load(); at != 0 && at <= int64(now) {
+			due = append(due, x)
+		}
+	}
+	return due
 }
 
 func (s *supervisor) run(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(superviseEvery) {
 		s.mu.Lock()
-		for x := range s.exchanges {
+		for _, x := range s.exchanges {
 			if err := x.fault(); err != nil {
 				x.end(err)
 			}
@@ -49,8 +73,8 @@ func (s *supervisor) run(ctx context.Context) {
 
 // fault returns the reason, if there is one, why the stream must end.
 func (x *exchange) fault() error {
-	if max(x.request.body.began.elapsed(), x.sending.elapsed()) > x.limits.transfer {
+	if max(x.arriving.began.elapsed(), x.sending.elapsed()) > x.limits.transfer {
 		return connect.Errorf(connect.CodeUnavailable, "a message took longer than the limit of %v to arrive or to be read", x.limits.transfer)
 	}
-	return x.keys.check(x.request.who)
+	return x.keys.check(x.who)
 }

@@ -1,6 +1,10 @@
 package frontend
 
-import v1 "intentledger/api/intentledger/v1"
+import (
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+)
 
 // maxTrailerBytes comes to under 8 KiB in base64. Past that, grpcio reports RESOURCE_EXHAUSTED
 // in place of the refusal, and its caller repeats a call that will never be granted.
@@ -17,9 +21,12 @@ func fitTrailer(e *v1.Error) *v1.Error {
 	e = e.CloneVT()
 	r := e.Refusal
 	dropLargeResult(r)
+	r.Advice, _, _ = strings.Cut(r.Advice, "\n") // Its headline stays.
+	r.Cancelled, r.Missing = nil, r.Missing[:min(len(r.Missing), 1)]
+	r.ChangedBy = r.ChangedBy[:min(len(r.ChangedBy), 2)]
 	for _, claims := range [][]*v1.Claim{r.Claims, r.Standing} {
 		for _, c := range claims {
-			c.Request, c.Receipt, c.Amended = nil, nil, nil
+			c.Request, c.Receipt, c.Amended, c.Summary = nil, nil, nil, ""
 		}
 	}
 	for !fits() && len(r.Standing) > 0 {

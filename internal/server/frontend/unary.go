@@ -5,6 +5,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/budget"
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/wire"
 )
@@ -37,14 +38,15 @@ func (s *Server) call(ctx context.Context, cmd *wire.Command, release func()) (*
 
 // command is call for administration.
 func (s *Server) command(ctx context.Context, cmd *wire.Command) (*wire.Reply, error) {
-	room, c := requestOf(ctx).share.room, cost{costOps: 1}
+	room, size := requestOf(ctx).share.room, callBytes
 	if cmd.GetStatus() != nil {
-		c = cost{} // It must be answered however much work is in hand.
+		size = 0 // It must be answered however much work is in hand.
 	}
-	if full := room.take(c, newWork); full != nil {
+	c, full := take(room, budget.Plain, size, budget.NewWork)
+	if full != nil {
 		return nil, connectError(full)
 	}
-	reply, err := s.call(ctx, cmd, func() { room.give(c) })
+	reply, err := s.call(ctx, cmd, func() { room.ReturnAll(c) })
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +56,7 @@ func (s *Server) command(ctx context.Context, cmd *wire.Command) (*wire.Reply, e
 // operate serves one unary operation, and picks its response out of the result.
 func operate[Response any](ctx context.Context, s *Server, op *v1.Op, pick func(*v1.Result) *Response) (*Response, error) {
 	req := requestOf(ctx)
-	cmd, c, refused := admit(req.who, op, req.share.room)
+	_, c, refused := admit(req.who, op, req.share.room)
 	req.body.arrived()
 	if refused != nil {
 		s.metrics.TurnedAway(op, refused)
@@ -64,13 +66,14 @@ func operate[Response any](ctx context.Context, s *Server, op *v1.Op, pick func(
 		// It fails only on a connection that is already broken.
 		_ = req.control.SetWriteDeadline(time.Now().Add(wait + answerTimeout + s.limits.transfer))
 	}
-	reply, err := s.call(ctx, cmd, func() { req.share.room.give(c) })
+	reply, err := s.call(ctx, req.who.command(op), func() { req.share.room.ReturnAll(c) })
 	if err != nil {
 		return nil, err
 	}
-	var result *v1.Result
-	result, req.unsent = req.share.room.hold(reply.Result, reply.Result.SizeVT())
-	return pick(result), req.failure(result.GetError())
+	if err := req.holdResult(reply.Result.SizeVT()); err != nil {
+		return nil, err
+	}
+	return pick(reply.Result), req.failure(reply.Result.GetError())
 }
 
 type ledgerService struct{ s *Server }
@@ -105,6 +108,10 @@ func (l ledgerService) Commit(ctx context.Context, r *v1.CommitRequest) (*v1.Com
 
 func (l ledgerService) ClaimAll(ctx context.Context, r *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error) {
 	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetClaimAll)
+}
+
+func (l ledgerService) CheckTurn(ctx context.Context, r *v1.CheckTurnRequest) (*v1.CheckTurnResponse, error) {
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetCheckTurn)
 }
 
 func (l ledgerService) Report(ctx context.Context, r *v1.ReportRequest) (*v1.ReportResponse, error) {

@@ -17,6 +17,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/node"
+	"intentledger/internal/server/socket"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/tally"
 	"intentledger/internal/server/transport"
@@ -47,7 +48,8 @@ type Config struct {
 	Restored                bool          // the data folder was put back from a copy
 	StoreCacheBytes         int64         // 0 for the default
 	IdleBytes               int           // for tasks with no work under way; 0 for the default
-	MemoryShort, MemoryFull func() bool   // called from any goroutine; nil means never
+	MemoryShort             func() bool   // called from any goroutine; nil means never
+	GrowthPerS              func() int    // as in node.Config
 	Shards                  int           // 0 for one to every two cores
 	PeerTLS                 func() *tls.Config
 	Log                     *slog.Logger
@@ -55,9 +57,12 @@ type Config struct {
 
 // Host is a running node. Its methods may be called from any goroutine.
 type Host struct {
-	config    Config
-	transport *transport.Transport
-	directory atomic.Pointer[wire.Directory]
+	config       Config
+	transport    *transport.Transport
+	clients      []*socket.Set     // One for each shard.
+	sleepers     []*socket.Sleeper // One for each loop.
+	directory    atomic.Pointer[wire.Directory]
+	forwardLimit atomic.Pointer[node.AdmitForward]
 
 	// current is the run that takes calls and envelopes. While the folder is opened again, it has ended.
 	current    atomic.Pointer[nodeRun]
@@ -72,6 +77,7 @@ type Host struct {
 	replaced chan string
 
 	stopping   atomic.Bool
+	closeOnce  sync.Once
 	loopsEnded chan struct{}
 	done       chan struct{}
 	failed     chan error
@@ -83,8 +89,13 @@ func Start(c Config) (*Host, error) {
 	h := &Host{config: c, loopsEnded: make(chan struct{}), done: make(chan struct{}), failed: make(chan error, 1)}
 	h.replaced = make(chan string, maxReplaced)
 	h.restored.Store(c.Restored)
+	if err := h.openSockets(); err != nil {
+		h.closeSockets()
+		return nil, err
+	}
 	run, err := h.open()
 	if err != nil {
+		h.closeSockets()
 		return nil, err
 	}
 	h.current.Store(run)
@@ -92,10 +103,52 @@ func Start(c Config) (*Host, error) {
 		Listen: c.PeerListen, Advertise: c.PeerAddr, TLS: c.PeerTLS, Log: c.Log, Receive: h.receive, Broken: h.broken,
 	})
 	if err != nil {
+		defer h.closeSockets()
 		return nil, errors.Join(err, run.close())
 	}
 	go h.supervise(run)
 	return h, nil
+}
+
+func (h *Host) openSockets() error {
+	for range h.config.Shards {
+		set, err := socket.NewSet(socket.Pace{CheckEvery: node.TickEvery, Gather: clientsGatherFor})
+		if err != nil {
+			return err
+		}
+		h.clients = append(h.clients, set)
+	}
+	for range 1 + h.config.Shards {
+		sleeper, err := socket.NewSleeper()
+		if err != nil {
+			return err
+		}
+		h.sleepers = append(h.sleepers, sleeper)
+	}
+	return nil
+}
+
+func (h *Host) closeSockets() {
+	for _, set := range h.clients {
+		set.Close()
+	}
+	for _, sleeper := range h.sleepers {
+		sleeper.Close()
+	}
+}
+
+// Sockets are the sets to which clients' connections may be added. A shard reads each, and calls their
+// receivers, which must not block.
+func (h *Host) Sockets() []*socket.Set { return h.clients }
+
+// LimitForwards has admit judge every operation that another node forwards from now on.
+func (h *Host) LimitForwards(admit node.AdmitForward) { h.forwardLimit.Store(&admit) }
+
+func (h *Host) admitForward(c *wire.Command) (release func(), refused *v1.Error) {
+	if admit := h.forwardLimit.Load(); admit != nil {
+		return (*admit)(c)
+	}
+	return nil, nil
 }
 
 func (h *Host) supervise(run *nodeRun) {
@@ -130,11 +183,11 @@ func (h *Host) self() *v1.Member {
 
 func (h *Host) receive(from string, e *wire.Envelope) {
 	run := h.current.Load()
-	recipients := run.node.Recipients(e)
+	recipients, size := run.node.Recipients(e), e.SizeVT()
 	for i, each := range run.runners {
 		urgent := recipients&(1<<i) != 0
 		if urgent || i == node.Control {
-			each.add(event{envelope: e, from: from})
+			each.add(event{envelope: e, from: from, size: size})
 		}
 		if urgent {
 			each.wake()
@@ -216,6 +269,7 @@ func (h *Host) Stop(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
+	h.closeOnce.Do(h.closeSockets)
 	select {
 	case err := <-h.failed:
 		return errors.Join(err, h.transport.Close())

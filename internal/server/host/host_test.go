@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -223,4 +224,38 @@ func TestDataOutlivesAllTheFirstNodes(t *testing.T) {
 	c.until("the stopped node's replicas are rebuilt", c.healed)
 	c.stop(3)
 	c.wantFinished(5, 40)
+}
+
+func TestALeaderAsksForRoomForEachForwardAndGivesItBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var admitted, held atomic.Int64
+	var full atomic.Bool
+	for _, h := range c.hosts {
+		h.LimitForwards(func(*wire.Command) (func(), *v1.Error) {
+			if full.Load() {
+				return nil, &v1.Error{Code: uint32(connect.CodeResourceExhausted), Message: "no room"}
+			}
+			admitted.Add(1)
+			held.Add(1)
+			return func() { held.Add(-1) }, nil
+		})
+	}
+	c.finishTasks(20)
+	if admitted.Load() == 0 {
+		t.Fatal("no forward was counted")
+	}
+	c.until("all room is given back", func() bool { return held.Load() == 0 })
+
+	full.Store(true)
+	read := &v1.Op{Request: &v1.Op_GetTask{GetTask: &v1.GetTaskRequest{Task: "task-0"}}}
+	refusals := 0
+	for i := range c.hosts {
+		if c.retry(i, wire.ForOp("", read)).Result.GetError().GetMessage() == "no room" {
+			refusals++
+		}
+	}
+	if refusals == 0 {
+		t.Error("a full leader served forwards")
+	}
 }

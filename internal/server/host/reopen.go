@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"runtime/debug"
+	"syscall"
 	"time"
 
 	"intentledger/internal/server/node"
@@ -85,8 +87,8 @@ func (h *Host) openDisk() (*storage.Disk, error) {
 	return disk, nil
 }
 
-// catchFailure turns the panic of a read that the disk failed into an error. A bug's panic goes on,
-// with its stack.
+// catchFailure turns the panic of a read that the disk failed into an error. A bug's panic keeps its
+// stack: it goes on, or if its cause is an error, that is returned with the stack in its message.
 func catchFailure(f func() error) (err error) {
 	defer func() {
 		cause := recover()
@@ -96,6 +98,9 @@ func catchFailure(f func() error) (err error) {
 		err, _ = cause.(error)
 		if _, bug := cause.(runtime.Error); bug || err == nil {
 			panic(cause)
+		}
+		if _, fromSystem := errors.AsType[syscall.Errno](err); !fromSystem && !errors.Is(err, storage.ErrDamaged) {
+			err = fmt.Errorf("panic: %w\n\n%s", err, debug.Stack())
 		}
 	}()
 	return f()

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -34,7 +35,7 @@ func TestReopeningEndsUnlessItHelps(t *testing.T) {
 
 func TestAFailedReadIsAnErrorButABugStillPanics(t *testing.T) {
 	err := catchFailure(func() error { panic(fmt.Errorf("read: %w", syscall.EIO)) })
-	if !errors.Is(err, syscall.EIO) {
+	if !errors.Is(err, syscall.EIO) || strings.Contains(err.Error(), "goroutine") {
 		t.Errorf("got %v", err)
 	}
 	defer func() {
@@ -43,4 +44,12 @@ func TestAFailedReadIsAnErrorButABugStillPanics(t *testing.T) {
 		}
 	}()
 	_ = catchFailure(func() error { return []error{}[len(t.Name())] })
+}
+
+func breakAnInvariant() error { panic(errors.New("two effects in one slot")) }
+
+func TestABrokenInvariantKeepsItsStack(t *testing.T) {
+	if err := catchFailure(breakAnInvariant); !strings.Contains(fmt.Sprint(err), "host.breakAnInvariant") {
+		t.Errorf("got %v", err)
+	}
 }

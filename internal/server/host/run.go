@@ -58,8 +58,11 @@ func (r *nodeRun) startNode() (err error) {
 		return err
 	}
 	var loops []loop.Env
-	for range 1 + c.Shards {
-		each := &runner{run: r, passBegan: r.began, kick: make(chan struct{}, 1)}
+	for i := range 1 + c.Shards {
+		each := &runner{run: r, passBegan: r.began, sockets: sockets{sleeper: r.sleepers[i], windowAt: r.began, busySince: r.began}}
+		if i != node.Control {
+			each.sockets.clients = r.clients[i-1]
+		}
 		r.runners, loops = append(r.runners, each), append(loops, each)
 	}
 	var seed [32]byte
@@ -67,8 +70,8 @@ func (r *nodeRun) startNode() (err error) {
 	r.node, err = node.New(node.Config{
 		Self: r.self(), Join: c.Join, RepairAfter: c.RepairAfter, Disk: r.disk, Env: r, Loops: loops,
 		ScrubEvery: c.ScrubEvery, EraseWithin: c.EraseWithin, Restored: r.restored.Load(),
-		Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,
-		MemoryShort: c.MemoryShort, MemoryFull: c.MemoryFull, Tuning: node.Tuning{IdleBytes: c.IdleBytes},
+		Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log, AdmitForward: r.admitForward,
+		MemoryShort: c.MemoryShort, GrowthPerS: c.GrowthPerS, Tuning: node.Tuning{IdleBytes: c.IdleBytes},
 	}, 0, r.began.UnixMilli())
 	if err != nil {
 		return err
@@ -81,6 +84,9 @@ func (r *nodeRun) startNode() (err error) {
 
 // wait runs the node's loops. It returns nil once the node has been stopped.
 func (r *nodeRun) wait() error {
+	if r.config.Shards == 1 { // Of several, one would make the others' envelopes wait for its passes.
+		r.runners[1].sockets.peers = r.transport.Sockets()
+	}
 	var running sync.WaitGroup
 	for _, each := range r.runners {
 		running.Go(func() { r.end(catchFailure(each.passes)) })

@@ -2,29 +2,33 @@ package host
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/wire"
 )
 
-// A loop that has this many envelopes waiting loses the next ones, as a network might. If it held
-// up their connection instead, pings would wait too, and the node would look dead.
-const maxEnvelopes = 8192
+// A loop that has this many envelopes or bytes waiting loses the next ones, as a network might. If it held
+// up their connection instead, pings would wait too, and the node would look dead. If it kept them all,
+// a full heap would slow the loop, and its peers would keep the heap full.
+const maxEnvelopes, maxEnvelopeBytes = 8192, 32 << 20
 
 // runner is the goroutine of one loop. It implements loop.Env.
 type runner struct {
 	run       *nodeRun
 	loop      node.Loop
+	sockets   sockets
 	passBegan time.Time
 	batch     []event // taken from the inbox, and not yet handled
 	left      bool    // it has handed its leaderships over
 
 	mu        sync.Mutex
 	inbox     []event
-	envelopes int // in the inbox
+	envelopes int // in the inbox,
+	bytes     int // and their size
 	ended     bool
-	kick      chan struct{}
+	woken     atomic.Bool // The inbox has something that must not wait for a tick.
 }
 
 // event is one of: a call to submit, an envelope and its sender's address, or something else to do.
@@ -32,6 +36,7 @@ type event struct {
 	call     *node.Call
 	envelope *wire.Envelope
 	from     string
+	size     int
 	do       func()
 }
 
@@ -39,21 +44,20 @@ type event struct {
 func (r *runner) add(e event) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.ended || e.envelope != nil && r.envelopes >= maxEnvelopes {
+	if r.ended || e.envelope != nil && (r.envelopes >= maxEnvelopes || r.bytes >= maxEnvelopeBytes) {
 		return false
 	}
 	if e.envelope != nil {
 		r.envelopes++
+		r.bytes += e.size
 	}
 	r.inbox = append(r.inbox, e)
 	return true
 }
 
 func (r *runner) wake() {
-	select {
-	case r.kick <- struct{}{}:
-	default:
-	}
+	r.woken.Store(true)
+	r.sockets.sleeper.Wake()
 }
 
 // Post implements loop.Env.
@@ -83,44 +87,45 @@ func (r *runner) Run(which node.Lane, work func() error, done func()) {
 
 // passes runs the loop until the node's run ends.
 func (r *runner) passes() error {
-	breather, err := newBreather()
-	if err != nil {
-		return err
-	}
-	defer breather.close()
-	ticker := time.NewTicker(node.TickEvery)
-	defer ticker.Stop()
+	defer r.sockets.leave()
+	hasWork := func() bool { return r.woken.Load() || r.sockets.owes() }
 	var spare []event
-	for more := true; !r.run.ended.Load(); more = r.loop.Flush() {
-		busy := more || len(r.kick) > 0
-		if busy {
-			breather.breathe()
-		}
+	for more := true; !r.run.ended.Load(); r.sockets.write() {
 		if !more {
-			select {
-			case <-r.kick:
-			case <-ticker.C:
-			}
+			r.sleep(hasWork)
 		}
+		now := time.Now()
+		r.sockets.read(now, r.loop.NextRound(now.Sub(r.run.began)) == 0)
 		taken := r.take(spare)
 		r.passBegan = time.Now()
-		if !busy {
-			breather.lastAt = r.passBegan
-		}
 		r.loop.Advance(r.passBegan.Sub(r.run.began), r.passBegan.UnixMilli())
 		r.handle(taken)
 		clear(taken)
 		spare = taken[:0]
 		r.leaveIfAsked()
+		more = r.loop.Flush()
 	}
 	return nil
 }
 
+// sleep lasts until the next tick or round at most. Between rounds, clients' messages wait in their
+// sockets and wake nobody.
+func (r *runner) sleep(hasWork func() bool) {
+	uptime, lastPass := time.Since(r.run.began), r.passBegan.Sub(r.run.began)
+	longest := lastPass.Truncate(node.TickEvery) + node.TickEvery - uptime
+	untilRound := r.loop.NextRound(lastPass)
+	if untilRound > 0 {
+		longest = min(longest, lastPass+untilRound-uptime)
+	}
+	r.sockets.sleep(longest, untilRound == 0, hasWork)
+}
+
 func (r *runner) take(spare []event) []event {
+	r.woken.Store(false)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	taken := r.inbox
-	r.inbox, r.envelopes = spare, 0
+	r.inbox, r.envelopes, r.bytes = spare, 0, 0
 	return taken
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"intentledger/internal/server/loop"
 	"intentledger/internal/server/storage"
@@ -51,10 +50,6 @@ func (d *Disk) Compact() {
 	d.Log.Compact(func(group uint32) uint64 { return d.dispensable[group] })
 }
 
-// TakeWriteTime returns the mean time of the log's writes since the last call, or 0 if there were
-// none. They are timed on the loops, so a node that is short of CPU shows too.
-func (d *Disk) TakeWriteTime() time.Duration { return d.times.takeMean() }
-
 // write runs on the log's lane.
 func (d *Disk) write(w *storage.Write, starter *User) error {
 	if err := w.Run(); err != nil {
@@ -75,6 +70,9 @@ type User struct {
 	*Disk
 	env   loop.Env
 	clock *loop.Clock
+
+	// Held keeps this loop from starting a write, so that more can share the next.
+	Held bool
 
 	waiting []syncWaiter
 	waits   atomic.Bool // The loop must be woken by the end of a write.
@@ -114,9 +112,9 @@ func (u *User) RunSynced() {
 	u.waits.Store(len(u.waiting) > 0)
 }
 
-// WriteLog starts a write of all that is staged, unless one is out.
+// WriteLog starts a write of all that is staged, unless one is out or the loop is Held.
 func (u *User) WriteLog() {
-	if u.Writing() {
+	if u.Writing() || u.Held {
 		return
 	}
 	u.sealing.Lock()

@@ -43,6 +43,14 @@ func (w *Watch) Stalled(d *Disk, now time.Duration) bool {
 	return logStalled || stateStalled
 }
 
+// TakeWriteTime returns the mean time of the log's writes since the last call, or 0 if there were none.
+// A write that is still out counts for as long as it has taken, if that is longer. Writes are timed on
+// the loops, so a node that is short of CPU shows too.
+func (w *Watch) TakeWriteTime(d *Disk, now time.Duration) time.Duration {
+	writes, _ := d.Log.Progress()
+	return max(d.times.takeMean(), w.log.stuckFor(now, d.Writing(), writes))
+}
+
 // writeTimes gathers how long the log's writes take.
 type writeTimes struct {
 	mu        sync.Mutex

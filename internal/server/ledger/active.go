@@ -15,6 +15,7 @@ import (
 type activeClaims struct {
 	few   ordered[claim] // All of them, while there is no index.
 	index *activeIndex
+	loose *looseIndex // Nil for most tasks.
 
 	count       int
 	unresolved  int
@@ -30,12 +31,15 @@ type activeIndex struct {
 type category uint8
 
 const (
-	notListed      category = 0                     // It only waits for its provider's confirmation.
+	notListed      category = 0                     // It only waits for its provider's confirmation, or for upkeep.
 	blamedCategory          = category(amended) + 1 // Only by step: those that the step has left unfounded.
 )
 
 func (c *claim) category() category {
-	if c.listed() || c.state == void {
+	switch listed := c.listed(); {
+	case listed && c.state == void: // The category of that state is for watched claims.
+		return category(compensated)
+	case listed || c.state == void:
 		return category(c.state)
 	}
 	return notListed
@@ -53,6 +57,7 @@ const (
 	anyWatched    categories = 1 << void
 	anyUnresolved categories = anyInDoubt | anyFound | anyCancelling | 1<<stray
 	anyListed                = anyActive &^ (anyWatched | 1<<notListed)
+	anyForPerson             = anyListed &^ (anyClaimed | anyUnresolved)
 )
 
 func (set categories) has(c *claim) bool { return set&(1<<c.category()) != 0 }
@@ -82,15 +87,16 @@ func byStepAndAge(a, b stepEntry) bool {
 
 // track adds a resident claim to the counts and lists that its status puts it in, or takes it out.
 // So each change to a claim's status or canceller must come between the two.
-func (t *Task) track(c *claim, sign int) {
+func (t folder) track(c *claim, sign int) {
 	if !c.active() {
 		return
 	}
+	t.trackLooseEnds(c, sign)
 	a := &t.active
 	pending, unresolved := sign*count(c.state.pending()), sign*count(c.state.unresolved())
 	a.count += sign
 	a.unresolved += unresolved
-	a.uncommitted += sign * count(c.state.open() && c.commitSeq == 0)
+	a.uncommitted += sign * count(c.open() && c.commitSeq == 0)
 	for _, s := range [...]*step{c.step, c.canceller} {
 		if s != nil {
 			s.pending += pending
@@ -110,7 +116,7 @@ func (t *Task) track(c *claim, sign int) {
 	}
 }
 
-func (t *Task) buildActiveIndex() {
+func (t folder) buildActiveIndex() {
 	a := &t.active
 	a.index = &activeIndex{byStep: btree.NewBTreeGOptions(byStepAndAge, btree.Options{NoLocks: true})}
 	for c := range a.few.values() {
@@ -123,7 +129,7 @@ func (t *Task) buildActiveIndex() {
 // claim an entry in the index by step.
 const earlyClaims = 32
 
-func (t *Task) indexActive(c *claim, sign int) {
+func (t folder) indexActive(c *claim, sign int) {
 	index := t.active.index
 	index.byCategory[c.category()].track(c.at, c, sign)
 	underStep := func(name string, category category) {
@@ -148,7 +154,7 @@ func (t *Task) indexActive(c *claim, sign int) {
 }
 
 // countActive counts the claims in some categories.
-func (t *Task) countActive(set categories) (n int) {
+func (t *taskState) countActive(set categories) (n int) {
 	if t.active.index == nil {
 		for c := range t.active.few.values() {
 			n += count(set.has(c))
@@ -162,7 +168,7 @@ func (t *Task) countActive(set categories) (n int) {
 }
 
 // activeAt returns nil unless the claim that was granted at an offset is active. It reads no store.
-func (t *Task) activeAt(at offset) *claim {
+func (t *taskState) activeAt(at offset) *claim {
 	if t.active.index == nil {
 		return t.active.few.get(at)
 	}
@@ -176,7 +182,7 @@ func (t *Task) activeAt(at offset) *claim {
 
 // nextActive returns the claim of some categories whose grant is the first from an offset on, in a
 // direction, or nil.
-func (t *Task) nextActive(set categories, from offset, way direction) (next *claim) {
+func (t *taskState) nextActive(set categories, from offset, way direction) (next *claim) {
 	t.env.visits++
 	if t.active.index == nil {
 		next = t.active.few.next(from, way)
@@ -195,7 +201,7 @@ func (t *Task) nextActive(set categories, from offset, way direction) (next *cla
 }
 
 // activeClaims yields those of some categories, starting with the oldest or the newest.
-func (t *Task) activeClaims(set categories, way direction) iter.Seq[*claim] {
+func (t *taskState) activeClaims(set categories, way direction) iter.Seq[*claim] {
 	return func(yield func(*claim) bool) {
 		c := t.nextActive(set, way.start(), way)
 		for c != nil && yield(c) {
@@ -209,7 +215,7 @@ const noLimit = math.MaxInt
 
 // concerning returns the oldest claims that a step made or began to cancel. Only those that are
 // CLAIMED or unresolved can be asked for.
-func (t *Task) concerning(s *step, set categories, limit int) (claims []*claim) {
+func (t *taskState) concerning(s *step, set categories, limit int) (claims []*claim) {
 	if t.active.index == nil {
 		for c := range t.active.few.values() {
 			if len(claims) < limit && set.has(c) && c.concerns(s) {
@@ -230,7 +236,7 @@ func (t *Task) concerning(s *step, set categories, limit int) (claims []*claim) 
 }
 
 // blamedOn returns the oldest claims that a step has left unfounded.
-func (t *Task) blamedOn(s *step, limit int) (claims []*claim) {
+func (t *taskState) blamedOn(s *step, limit int) (claims []*claim) {
 	if t.active.index != nil {
 		return t.underStep(s, blamedCategory, limit)
 	}
@@ -242,7 +248,7 @@ func (t *Task) blamedOn(s *step, limit int) (claims []*claim) {
 	return claims
 }
 
-func (t *Task) underStep(s *step, category category, limit int) (claims []*claim) {
+func (t *taskState) underStep(s *step, category category, limit int) (claims []*claim) {
 	t.active.index.byStep.Ascend(stepEntry{step: s.name, category: category}, func(e stepEntry) bool {
 		t.env.visits++
 		wanted := e.step == s.name && e.category == category && len(claims) < limit

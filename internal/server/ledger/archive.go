@@ -3,6 +3,8 @@ package ledger
 import (
 	"math"
 	"strings"
+
+	"intentledger/internal/server/ledger/history"
 )
 
 // An archive is what a big task knows in memory of its indexes in the store, which is enough
@@ -10,8 +12,9 @@ import (
 type archive struct {
 	extent
 	changes
-	filter filter
-	next   *spill // Written by Save, and not yet known to be readable.
+	filter  filter
+	next    *spill  // Written by Save, and not yet known to be readable.
+	written changes // Readable, and not yet dropped from memory.
 }
 
 // An extent describes the archive as of one summary.
@@ -32,7 +35,7 @@ func newArchive() *archive {
 }
 
 // findStep returns nil if the step has never begun.
-func (t *Task) findStep(name string) *step {
+func (t *taskState) findStep(name string) *step {
 	if s := t.steps.get(name); s != nil {
 		return s
 	}
@@ -43,8 +46,8 @@ func (t *Task) findStep(name string) *step {
 	if record == nil {
 		return nil
 	}
-	s, c := new(step).init(strings.Clone(name)), decoder(record)
-	s.code(&c)
+	s, c := new(step).init(strings.Clone(name)), history.Decoder(record)
+	s.codeRecord(&c)
 	if t.staysResident(s) { // Format 1 archived big steps too.
 		t.keepStep(s)
 	}
@@ -52,21 +55,21 @@ func (t *Task) findStep(name string) *step {
 }
 
 // get reads a record of the archive.
-func (t *Task) get(key []byte) []byte {
-	t.history.reads++
+func (t *factLog) get(key []byte) []byte {
+	t.env.chunks.Reads++
 	return t.env.Store.Get(key)
 }
 
-func (t *Task) mustFindStep(name string) *step {
+func (t *taskState) mustFindStep(name string) *step {
 	s := t.findStep(name)
 	if s == nil {
-		panic(corrupt("a step is missing"))
+		panic(history.Corrupt("a step is missing"))
 	}
 	return s
 }
 
 // stepOf returns the step of an attempt.
-func (t *Task) stepOf(attempt offset) *step {
+func (t *taskState) stepOf(attempt offset) *step {
 	if s := t.live.get(attempt); s != nil {
 		return s
 	}
@@ -76,10 +79,18 @@ func (t *Task) stepOf(attempt offset) *step {
 }
 
 // findClaim returns nil if the token is unknown.
-func (t *Task) findClaim(k token) *claim {
+func (t *taskState) findClaim(k token) *claim {
 	if c := t.claims.get(k); c != nil {
 		return c
 	}
+	if t.history.Whole() && t.archive == nil {
+		return t.finishedClaim(k)
+	}
+	return t.recallClaim(k)
+}
+
+// readClaim is findClaim for one that is not resident.
+func (t *taskState) readClaim(k token) *claim {
 	if t.summarized() == 0 {
 		return t.finishedClaim(k)
 	}
@@ -88,12 +99,12 @@ func (t *Task) findClaim(k token) *claim {
 		return nil
 	}
 	var last offset
-	c := decoder(record)
-	number(&c, &last)
+	c := history.Decoder(record)
+	history.Number(&c, &last)
 	return t.claimAsOf(last)
 }
 
-func (t *Task) findClaimByText(text string) *claim {
+func (t *taskState) findClaimByText(text string) *claim {
 	if k, ok := parseToken(text); ok {
 		return t.findClaim(k)
 	}
@@ -101,7 +112,7 @@ func (t *Task) findClaimByText(text string) *claim {
 }
 
 // findRepeat is findClaim for a token of the step's live attempt, which is nearly always new.
-func (t *Task) findRepeat(s *step, k token) *claim {
+func (t *taskState) findRepeat(s *step, k token) *claim {
 	if len(s.claims) == 0 || t.claims.get(k) == nil && !t.mayHave(tokenMark(k)) {
 		return nil
 	}
@@ -109,7 +120,7 @@ func (t *Task) findRepeat(s *step, k token) *claim {
 }
 
 // claimAt returns the claim that was granted at an offset, as it is now.
-func (t *Task) claimAt(at offset) *claim {
+func (t *taskState) claimAt(at offset) *claim {
 	for _, resident := range t.claims.flat {
 		if resident.value.at == at {
 			return resident.value
@@ -119,16 +130,14 @@ func (t *Task) claimAt(at offset) *claim {
 	if c := t.activeAt(at); c != nil {
 		return c
 	}
-	var granted fact
-	t.readKind(at, factGranted, &granted)
-	c := t.findClaim(granted.terms.token)
+	c := t.findClaim(t.recallToken(at))
 	if c == nil {
-		panic(corrupt("the claim granted at %d is missing", at))
+		panic(history.Corrupt("the claim granted at %d is missing", at))
 	}
 	return c
 }
 
-func (t *Task) claimOf(e *stepClaim) *claim {
+func (t *taskState) claimOf(e *stepClaim) *claim {
 	if e.resident != nil {
 		return e.resident
 	}
@@ -136,7 +145,7 @@ func (t *Task) claimOf(e *stepClaim) *claim {
 }
 
 // claimAsOf returns a copy of a claim as it was after one of its facts.
-func (t *Task) claimAsOf(at offset) *claim {
+func (t *taskState) claimAsOf(at offset) *claim {
 	var latest, granted, began fact
 	t.read(at, &latest)
 	if latest.kind == factMoved {
@@ -153,7 +162,7 @@ func (t *Task) claimAsOf(at offset) *claim {
 
 // archivedHolders appends the archive's claims that overlap s and are not resident, from an
 // entry to the end of its bucket, until there are limit.
-func (t *Task) archivedHolders(holders []*claim, s *slot, first slotEntry, limit int) []*claim {
+func (t *taskState) archivedHolders(holders []*claim, s *slot, first slotEntry, limit int) []*claim {
 	if t.archive == nil || s.from >= t.archive.horizon[first.bucket%spanClasses] || !t.mayHave(markOf(first.bucket)) {
 		return holders
 	}
@@ -168,7 +177,7 @@ func (t *Task) archivedHolders(holders []*claim, s *slot, first slotEntry, limit
 			if more {
 				return false
 			}
-			if c := decoder(value); next.from+int64(codeLength(&c, 0)) > from {
+			if c := history.Decoder(value); next.from+int64(codeLength(&c, 0)) > from {
 				hits = append(hits, next.at)
 			}
 			return true
@@ -183,7 +192,7 @@ func (t *Task) archivedHolders(holders []*claim, s *slot, first slotEntry, limit
 }
 
 // effectsAfter returns the facts of up to limit effects that follow a seq.
-func (t *Task) effectsAfter(seq uint64, limit int) []offset {
+func (t *taskState) effectsAfter(seq uint64, limit int) []offset {
 	if seq >= t.lastEffect {
 		return nil
 	}
@@ -191,7 +200,7 @@ func (t *Task) effectsAfter(seq uint64, limit int) []offset {
 	take := func(page []offset, last uint64) {
 		wanted := last - seq - uint64(len(facts))
 		if wanted > uint64(len(page)) {
-			panic(corrupt("effects before %d are missing", last))
+			panic(history.Corrupt("effects before %d are missing", last))
 		}
 		page = page[len(page)-int(wanted):]
 		facts = append(facts, page[:min(len(page), limit-len(facts))]...)
@@ -199,7 +208,7 @@ func (t *Task) effectsAfter(seq uint64, limit int) []offset {
 	if archived := t.lastEffect - uint64(len(t.effects)); seq < archived {
 		t.env.Store.Scan(t.numberedKey(familyEffects, seq+1), t.numberedKey(familyEffects, archived+1), func(key, value []byte) bool {
 			var page []offset
-			c := decoder(value)
+			c := history.Decoder(value)
 			codeOffsets(&c, &page)
 			take(page, keyNumber(key))
 			return len(facts) < limit

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/answers"
 )
 
 type beginVerdict uint8
@@ -44,9 +45,12 @@ func (s *step) placeOf(attemptID string) int {
 	return slices.Index(s.attemptIDs, xxhash.Sum64String(attemptID)) + 1
 }
 
-func (t *Task) beginWaits(r *v1.BeginRequest) bool {
+func (t rulebook) beginWaits(r *v1.BeginRequest) bool {
 	s := t.findStep(r.Step)
 	verdict := judgeBegin(s, r)
+	if verdict == beginGranted && s != nil && t.closure == nil && r.Reopen != s.epoch {
+		return t.undoneBy(s).waitable()
+	}
 	return verdict == beginBusy || verdict == beginDone && t.closure == nil && len(t.leavingEffects(s)) > 0
 }
 
@@ -71,14 +75,13 @@ func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 		return x.refuse(v1.Reason_REASON_BUSY, nil, "epoch %d of %s/%s is live; wait for it to end, or take over",
 			s.epoch, x.key.Name, s.name)
 	case beginGranted:
-		if s == nil {
-			s = x.newStep(r.Step)
-		} else if s.live() {
-			x.end(s, causeTakenOver, nil)
+		if s != nil {
+			return x.beginAgain(s, r)
 		}
+		s = x.newStep(r.Step)
 		x.grantAttempt(s, r)
 	}
-	return x.beginResult(s)
+	return x.beginResult(s, r)
 }
 
 func (x *call) grantAttempt(s *step, r *v1.BeginRequest) {
@@ -86,6 +89,7 @@ func (x *call) grantAttempt(s *step, r *v1.BeginRequest) {
 		kind: factBegan, name: s.name, epoch: x.nextEpoch(s),
 		attemptID: xxhash.Sum64String(r.AttemptId), leaseMs: r.LeaseMs, number: r.Rank,
 	}, s, nil)
+	x.unlistRetriedStep(s)
 }
 
 // end fences the step's live attempt, and puts its CLAIMED claims in doubt, unless they made no call.
@@ -100,6 +104,7 @@ func (x *call) end(s *step, why cause, result []byte) {
 		x.record(&f, nil, c)
 	}
 	x.record(&fact{kind: factEnded, attempt: s.began, cause: why, payload: result}, s, nil)
+	x.listDeadStep(s, why)
 	if len(x.moved) > 0 {
 		x.followMoves()
 	}
@@ -107,7 +112,7 @@ func (x *call) end(s *step, why cause, result []byte) {
 }
 
 // callsOf returns the CLAIMED claims of a step's live attempt, oldest first.
-func (t *Task) callsOf(s *step) []*claim {
+func (t rulebook) callsOf(s *step) []*claim {
 	if s.pending == s.unresolved {
 		return nil
 	}
@@ -128,8 +133,13 @@ func (x *call) endIfLive(a *v1.Attempt, why cause) *v1.Result {
 	return &v1.Result{Response: &v1.Result_Release{Release: &v1.ReleaseResponse{}}}
 }
 
-func (t *Task) mayFinish(s *step) bool {
+func (t rulebook) mayFinish(s *step) bool {
 	return s.pending == 0 && s.owed == 0 && len(t.unfoundedBy(s)) == 0
+}
+
+// mayFinishWith reports whether a Finish would succeed in place of a Commit's.
+func (t rulebook) mayFinishWith(s *step, r *v1.CommitRequest) bool {
+	return t.mayFinish(s) && t.resultOutdated(s, r.Seen) == nil && len(t.shortfallOf(s, r.Requires, nil).missing) == 0
 }
 
 func (x *call) finish(r *v1.FinishRequest) *v1.Result {
@@ -138,7 +148,12 @@ func (x *call) finish(r *v1.FinishRequest) *v1.Result {
 	case s.finishedBy(a.Epoch):
 	case !s.runs(a.Epoch):
 		return x.fenced(s, a.Step, a.Epoch)
-	case x.mayFinish(s):
+	case x.resultOutdated(s, r.Seen) != nil:
+		return x.object(s, x.resultOutdated(s, r.Seen))
+	case x.mayFinish(s), r.LeaveUnfounded && s.pending == 0 && s.owed == 0:
+		if lack := x.shortfallOf(s, r.Requires, r.Calls); len(lack.missing) > 0 {
+			return x.refuseShortfall(lack)
+		}
 		x.end(s, causeFinished, r.Result)
 	case !x.answer:
 	case s.pending > 0:
@@ -155,14 +170,14 @@ func (x *call) finish(r *v1.FinishRequest) *v1.Result {
 	if !x.answer {
 		return nil
 	}
-	return &v1.Result{Response: &v1.Result_Finish{Finish: &v1.FinishResponse{}}}
+	return answers.Finishes.Get()
 }
 
 const driftAdvice = " by an earlier attempt; claim exactly that slot, adopt it or cancel it"
 
 // owedClaims returns the first effects that the step's attempt has yet to account for: those
 // of a kind, or all if kind is empty.
-func (t *Task) owedClaims(s *step, kind string, dry *dryRun) []*claim {
+func (t rulebook) owedClaims(s *step, kind string, dry *dryRun) []*claim {
 	if s.owed == 0 {
 		return nil
 	}
@@ -183,9 +198,9 @@ func (t *Task) owedClaims(s *step, kind string, dry *dryRun) []*claim {
 }
 
 // claimsAtOdds returns the inherited effects over which a strict attempt was refused, and that it still owes.
-func (t *Task) claimsAtOdds(s *step, dry *dryRun) (owed []*claim) {
+func (t rulebook) claimsAtOdds(s *step, dry *dryRun) (owed []*claim) {
 	for _, at := range s.linked(linkAtOdds) {
-		if e := s.entry(at); e.owed() && !dry.cancels(t.claimOf(e)) {
+		if e := s.entry(at); e.owed() && !dry.cancels(t.claimOf(e)) && !dry.keeps(t.claimOf(e)) {
 			owed = append(owed, t.claimOf(e))
 		}
 	}

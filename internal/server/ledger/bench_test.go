@@ -1,15 +1,20 @@
 package ledger_test
 
 import (
+	"bytes"
 	"io/fs"
 	"math"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
 )
 
 // A bench runs tasks on the real store. Its times include Save and Saved, and leave out the
@@ -33,7 +38,7 @@ func newBench(b *testing.B, answer bool) *bench {
 	}
 	b.Cleanup(func() { _ = disk.Close() })
 	x := &bench{B: b, dir: dir, disk: disk, group: disk.State.Group(1)}
-	x.env, x.batch = &ledger.Env{Cluster: "cluster", Store: x}, x.group.NewBatch()
+	x.env, x.batch = &ledger.Env{Cluster: "cluster", Store: x, Level: release.Level}, x.group.NewBatch()
 	x.load = newLoad(b, x.env, answer)
 	return x
 }
@@ -90,6 +95,7 @@ func (x *bench) smallTasks(effects int, keep bool) {
 			x.write(keep)
 		}
 		t.Saved()
+		t.Rest()
 	}
 }
 
@@ -187,4 +193,116 @@ func BenchmarkDisk(b *testing.B) {
 			b.ReportMetric(float64(size)/effects-payloadsPerEffect, "overhead-B/effect")
 		})
 	}
+}
+
+// BenchmarkChanges uses the real store. It times 100 amendments of each effect of a task, the Begin of a
+// retry that inherits 10,000 claims, and a claim with 1,000 needs.
+func BenchmarkChanges(b *testing.B) {
+	start := func(b *testing.B) *meter {
+		x := newBench(b, true)
+		m := &meter{replica: newReplica(b, nil), saveTo: x.flush}
+		m.env.Store = x
+		return m
+	}
+	for name, receipts := range map[string]struct{ rooms, bytes int }{"amend-50": {50, payloadBytes}, "amend-large": {2, 256 << 10}} {
+		b.Run(name, func(b *testing.B) {
+			for range b.N {
+				start(b).amendAll(receipts.rooms, ledger.MaxAmendments, make([]byte, receipts.bytes))
+			}
+		})
+	}
+	b.Run("inherit-10000", func(b *testing.B) {
+		m := start(b)
+		step := m.longStep(ledger.MaxListedClaims).Step
+		b.ResetTimer()
+		for i := range b.N {
+			m.nowMs += time.Minute.Milliseconds() // So that what the last retry read is soon forgotten.
+			m.must(&v1.DecideRequest{Attempt: m.begin(step, strconv.Itoa(i)).Attempt, Decision: &v1.Decision{Key: "plan"}})
+		}
+	})
+	b.Run("need-1000", func(b *testing.B) {
+		round := start(b).needAll()
+		b.ResetTimer()
+		for i := range b.N {
+			round(i)
+		}
+	})
+}
+
+// BenchmarkRetry times an effect whose first attempt dies after its call: its expiry, a retry that is briefed and
+// refused, the check, and the retry's adoption and Finish.
+func BenchmarkRetry(b *testing.B) {
+	r := newReplica(b, nil)
+	l := newLoad(b, r.env, true)
+	second := &v1.Attempt{Task: key.Name, Step: "s", Epoch: 2}
+	begin := &v1.BeginRequest{Task: key.Name, Step: "s", AttemptId: "second"}
+	claim := &v1.ClaimRequest{Attempt: second, ClaimId: "again", Intent: &v1.Intent{Kind: "k"}, Provider: "hotel"}
+	adopt := &v1.ResolveRequest{Attempt: second, Token: "t", Resolution: v1.Resolution_RESOLUTION_ADOPT}
+	found := settlement("t", v1.Outcome_OUTCOME_EXISTS)
+	found.Finding.Receipt = bytes.Repeat([]byte("r"), payloadBytes)
+	copy(l.payloads[:], bytes.Repeat([]byte(`{"hotel":"Harbour"} `), payloadsPerEffect))
+	var commands []*wire.Command
+	for _, request := range []any{&wire.Expiry{Attempt: &l.attempt}, begin, claim, found, adopt, &v1.FinishRequest{Attempt: second}} {
+		commands = append(commands, command(b, request))
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		t := ledger.New(r.env, key)
+		l.run(t, 3)
+		token := l.commands[3].GetOp().GetCommit().Token
+		second.Step, begin.Step, adopt.Token, found.Finding.Token = l.attempt.Step, l.attempt.Step, token, token
+		for _, cmd := range commands {
+			ledger.Recycle(t.Apply(cmd, 1_800_000_000_000+l.n, true).Result)
+		}
+		if t.Live() {
+			b.Fatal("the retry did not finish")
+		}
+		t.Rest()
+	}
+}
+
+// BenchmarkPrepare times the checks of one effect's requests, as an SDK sends them.
+func BenchmarkPrepare(b *testing.B) {
+	l := newLoad(b, &ledger.Env{}, true)
+	claim := l.commands[2].GetOp().GetClaim()
+	claim.Intent = &v1.Intent{Kind: "lodging", Subject: "traveller-17", Span: &v1.Span{From: 1, To: 3}}
+	claim.Seen, l.commands[3].GetOp().GetCommit().Seen, l.commands[4].GetOp().GetFinish().Seen = "4d2", "4d2", "4d2"
+	b.ReportAllocs()
+	for b.Loop() {
+		for _, cmd := range l.commands {
+			if err := ledger.Prepare(cmd.GetOp()); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+}
+
+// BenchmarkLongSave times the two steps of a save that nothing can interrupt, after 30,000 sub-agents have finished.
+func BenchmarkLongSave(b *testing.B) {
+	const agents = 30_000
+	var save, saved time.Duration
+	for range b.N {
+		x := newBench(b, true)
+		t := ledger.New(x.env, key)
+		var commits []*wire.Command
+		for i := range 2 * agents {
+			if x.run(t, 3); i%2 == 0 {
+				attempt := &v1.Attempt{Task: key.Name, Step: strings.Clone(x.attempt.Step), Epoch: 1}
+				commits = append(commits, command(b, &v1.CommitRequest{Attempt: attempt, Token: x.commands[3].GetOp().GetCommit().Token, Finish: true}))
+			}
+		}
+		x.flush(t)
+		for _, commit := range commits {
+			t.Apply(commit, 1_800_000_000_000+x.n, false)
+		}
+		start := time.Now()
+		t.Save(x.batch)
+		save += time.Since(start)
+		x.write(true)
+		start = time.Now()
+		t.Saved()
+		saved += time.Since(start)
+	}
+	b.ReportMetric(save.Seconds()*1000/float64(b.N), "Save-ms")
+	b.ReportMetric(saved.Seconds()*1000/float64(b.N), "Saved-ms")
 }

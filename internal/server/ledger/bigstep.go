@@ -29,11 +29,11 @@ func (r *owedRun) track(place, sign int) {
 func (t *Tuning) claimsPerPage() int { return max(t.ChunkBytes/16, 1) }
 
 // staysResident reports whether a step is loaded with its task, and is never evicted.
-func (t *Task) staysResident(s *step) bool {
+func (t *taskState) staysResident(s *step) bool {
 	return s.live() || len(s.claims)+len(s.decisions)+s.links.len() > t.env.tuning().claimsPerPage()
 }
 
-func (t *Task) makeBig(s *step) *bigStep {
+func (t *taskState) makeBig(s *step) *bigStep {
 	if s.big == nil {
 		s.big = &bigStep{pageSize: t.env.tuning().claimsPerPage()}
 	}
@@ -90,7 +90,7 @@ func (b *bigStep) reset() {
 }
 
 // owedRun returns that of a kind, or of all kinds if it is empty. For a small step the count may be too high.
-func (t *Task) owedRun(s *step, kind string) owedRun {
+func (t rulebook) owedRun(s *step, kind string) owedRun {
 	if len(s.claims) <= t.env.tuning().claimsPerPage() {
 		return owedRun{count: s.owed}
 	}

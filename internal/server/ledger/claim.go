@@ -1,13 +1,12 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
-	"connectrpc.com/connect/v2"
-
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/budgets"
 )
 
 type claimRuling uint8
@@ -22,6 +21,11 @@ const (
 	claimDrifts
 	claimUnknownBudget
 	claimOverBudget
+	claimAwaitsBudget // Only calls in flight keep it from fitting.
+	claimObjected     // See objection.
+	claimDiffers
+	claimDisputed
+	claimRepeatsGone // A copy of it was handed an effect that has gone since.
 	claimNoRoom
 	claimSucceeded // Another step owns the succession of an effect that this one would replace.
 	claimUnmet
@@ -36,6 +40,7 @@ const (
 	claimCancelsUnknown
 	claimCancelsKept
 	claimGroupNeedsTooMuch
+	claimKeepsNothing
 )
 
 type claimVerdict struct {
@@ -49,20 +54,36 @@ type claimVerdict struct {
 	dry          dryRun
 	unknownToken string
 
-	needs []*claim
-	unmet *unmetNeed
-	base  *claim
-	unfit string // Why the base cannot be followed.
+	// With claimExists: the part of the effect that this very call made. It is nil if the effect differs.
+	repeated  *claim
+	objection *objection
+
+	needs      []*claim
+	unmet      *unmetNeed
+	follows    *v1.Follows // As asked, or as if_differs makes it.
+	base       *claim
+	mends      bool   // The base was made for other needs than the claim has.
+	unfit      string // Why the base cannot be followed.
+	keptShares budgets.Sum
+
+	// What is known of a claim in a group or a turn.
+	grouped, unpriced, plannedTwice bool
+	losesNeed                       bool // An earlier call of the turn changes what it needs.
+}
+
+// unfounded reports whether the effect in the claim's slot is unfounded, or would be by then.
+func (v *claimVerdict) unfounded(c *claim) bool {
+	return c.flags.has(flagUnfounded) || v.losesNeed || v.mends
 }
 
 // judgeClaim changes nothing. The order of its tests is part of the protocol.
-func (t *Task) judgeClaim(r *v1.ClaimRequest) (v claimVerdict) {
+func (t rulebook) judgeClaim(r *v1.ClaimRequest) (v claimVerdict) {
 	v.step, v.slot = t.findStep(r.Attempt.Step), slotOf(r.Intent)
 	v.ruling = t.ruleOnClaim(r, &v)
 	return v
 }
 
-func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
+func (t rulebook) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	s := v.step
 	if !s.runs(r.Attempt.Epoch) {
 		return claimFenced
@@ -77,13 +98,55 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if v.claim != nil {
 		return claimRepeated
 	}
-	if r.Follows != nil {
+	v.objection = t.outdatedFor(&v.slot, s, r.Seen)
+	if v.objection != nil {
+		return claimObjected
+	}
+	if r.Dry.GetNeedsOnly() {
+		return t.ruleOnNeedsOnly(r, v)
+	}
+	if part := t.repeatedCall(r, v); part != nil && len(t.gatedBy(v)) == 0 {
+		v.repeated, v.claim = part, t.heir(part)
+		v.others = []*claim{v.claim}
+		return t.ruleOnHanding(v)
+	}
+	v.follows = r.Follows
+	if vacated := t.ownVacancy(s, &v.slot); vacated != nil && r.Follows == nil && !v.grouped {
+		v.follows = &v1.Follows{Token: vacated.tokenText(), How: v1.Succession_SUCCESSION_REPLACE}
+	}
+	ruling := t.ruleOnSlot(r, v)
+	if ruling == claimExists {
+		return t.ruleOnEffect(r, v)
+	}
+	return ruling
+}
+
+// gated reports whether an unresolved claim holds up all of the step's new ones.
+func (t rulebook) gated(v *claimVerdict) bool {
+	resolved, ownResolved := v.dry.resolves(v.step)
+	return v.step.unresolved > ownResolved || t.active.unresolved > resolved && !t.stepGate
+}
+
+func (t rulebook) ruleOnNeedsOnly(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
+	if t.gated(v) {
+		return claimGated
+	}
+	v.needs, v.unmet = t.findNeeds(r.Needs, nil)
+	if v.unmet != nil {
+		return claimUnmet
+	}
+	return claimGranted
+}
+
+// ruleOnSlot judges a new call, which follows v.follows if that is set.
+func (t rulebook) ruleOnSlot(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
+	s := v.step
+	if v.follows != nil {
 		if ruling := t.ruleOnBase(r, v); ruling != claimGranted {
 			return ruling
 		}
 	}
-	resolved, ownResolved := v.dry.resolves(s)
-	if s.unresolved > ownResolved || t.active.unresolved > resolved && !t.stepGate {
+	if t.gated(v) {
 		return claimGated
 	}
 	v.others = slices.DeleteFunc(t.firstHolders(&v.slot, MaxRefusalClaims+len(v.dry.cancelled)), v.dry.cancels)
@@ -108,36 +171,45 @@ func (t *Task) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if len(v.others) > 0 {
 		return claimSucceeded
 	}
+	v.objection = t.mayClaim(v)
+	if v.objection != nil {
+		return claimObjected
+	}
 	v.others = t.owedClaims(s, v.slot.kind, &v.dry)
+	if len(v.others) == 0 {
+		v.others = t.owedImports(s, v.slot.kind, &v.dry)
+	}
 	if len(v.others) == 0 && r.Strict {
 		v.others = t.claimsAtOdds(s, &v.dry)
 	}
 	if len(v.others) > 0 {
 		return claimDrifts
 	}
-	v.needs, v.unmet = t.findNeeds(r.Needs, v.leaving(r))
+	v.needs, v.unmet = t.findNeeds(r.Needs, v.leaving())
 	if v.unmet != nil {
 		return claimUnmet
 	}
+	v.objection = cmp.Or(t.needsOutdated(r, v), repriced(r, v.needs))
+	if v.objection != nil {
+		return claimObjected
+	}
 	if r.Budget != "" {
-		if b := t.findBudget(r.Budget); b == nil {
-			return claimUnknownBudget
-		} else if !t.fitsBudget(b, r, v) {
-			return claimOverBudget
+		if ruling := t.ruleOnBudget(r, v); ruling != claimGranted {
+			return ruling
 		}
 	}
 	if !s.hasRoomFor(r.Decisions, true) {
 		return claimNoRoom
 	}
-	if r.Follows.GetHow() == v1.Succession_SUCCESSION_REPLACE && v.base.state.holds() && r.Dry == nil {
+	if v.follows.GetHow() == v1.Succession_SUCCESSION_REPLACE && v.base.state.holds() && r.Dry == nil {
 		return claimCancelsFirst
 	}
 	return claimGranted
 }
 
 // leaving returns the effect that a claim replaces or swaps, or nil.
-func (v *claimVerdict) leaving(r *v1.ClaimRequest) *claim {
-	if r.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND {
+func (v *claimVerdict) leaving() *claim {
+	if v.follows.GetHow() == v1.Succession_SUCCESSION_AMEND {
 		return nil
 	}
 	return v.base
@@ -157,18 +229,19 @@ func effectsIn(s *slot, holders []*claim) []*claim {
 
 // closestEffect picks the effect to hand to a retry: its own step's before another's, then one
 // that does not differ from the request, then the oldest.
-func (t *Task) closestEffect(effects []*claim, s *step, r *v1.ClaimRequest) *claim {
+func (t rulebook) closestEffect(effects []*claim, s *step, r *v1.ClaimRequest) *claim {
 	distance := func(c *claim) int { return 2*count(c.stepName != s.name) + count(t.differs(c, r)) }
 	return slices.MinFunc(effects, func(a, b *claim) int { return distance(a) - distance(b) })
 }
 
 // waitable is false if a settled claim overlaps as well, since waiting could not help.
 func (v claimVerdict) waitable() bool {
-	return v.ruling == claimGated || v.ruling == claimBaseUnsettled || v.ruling == claimUnmet && v.unmet.waitable() ||
+	return v.ruling == claimAwaitsBudget || v.objection.waitable() ||
+		v.ruling == claimGated || v.ruling == claimBaseUnsettled || v.ruling == claimUnmet && v.unmet.waitable() ||
 		v.ruling == claimOverlaps && !slices.ContainsFunc(v.others, func(c *claim) bool { return c.state != claimed })
 }
 
-func (t *Task) claimWaits(r *v1.ClaimRequest) bool { return t.judgeClaim(r).waitable() }
+func (t rulebook) claimWaits(r *v1.ClaimRequest) bool { return t.judgeClaim(r).waitable() }
 
 func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 	v := x.judgeClaim(r)
@@ -187,12 +260,7 @@ func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, flags flags) *v1.
 	case v.ruling == claimCancelsFirst:
 		x.cancelForReplacement(s, v.base)
 	case v.ruling == claimExists:
-		for _, c := range v.others {
-			x.accountFor(s, c)
-		}
-	}
-	if !x.answer {
-		return nil
+		x.handOver(r, v)
 	}
 	return x.answerClaim(r, v)
 }
@@ -203,37 +271,37 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 		x.journal(s, d, true)
 	}
 	trace, _ := parseTraceID(r.TraceId) // Prepare has checked it.
-	x.record(&fact{
-		kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: r.Amount},
-		terms: terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget, trace: trace},
-	}, s, nil)
+	granted := terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget, trace: trace}
+	if x.notes() {
+		granted.spelled, granted.spelling, granted.seq = true, r.Spelling, uint32(min(r.Seq, math.MaxUint32))
+		granted.needsToken = x.env.NeedsToken != nil && x.env.NeedsToken(x.key.Namespace, r.Provider)
+	}
+	x.record(&fact{kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: r.Amount}, terms: granted}, s, nil)
 	c := s.claims[len(s.claims)-1].resident
 	v.claim = c
 	if r.CancelOnLoss {
 		flags |= flagCancelOnLoss
 	}
+	if amends(r) && len(x.unrepeatedAmendments(v.base, r, v)) > 0 {
+		x.keep(s, v.base)
+	}
 	if v.base != nil {
-		how := relationOf[r.Follows.How]
-		x.relate(c.at, how, v.base.at)
-		if how == relAmends && len(r.Needs) == 0 {
-			v.needs, flags = x.standingNeeds(v.base), flags|v.base.flags&flagCancelOnLoss
-		}
+		x.relate(c.at, relationOf[v.follows.How], v.base.at)
 	}
-	for _, base := range v.needs {
-		if v.base == nil || base.at != v.base.at { // An intent may match the very effect that it amends.
-			x.relate(c.at, relNeeds, base.at)
-		}
-	}
+	x.holdAmount(c, r, v.base)
+	inherited, blamed := x.recordNeeds(c, r.Needs, v.needs)
+	flags |= c.flags | inherited | x.flagsAskedBy(r, v.needs)
 	if lag := x.workerLagMs(r.WorkerTimeMs); lag > 0 || flags != 0 {
 		f := x.move(c, claimed, causeNoted)
-		f.status.flags, f.status.workerLagMs = flags, lag
+		f.status.flags, f.status.workerLagMs, f.status.blamed = flags, lag, blamed
 		x.record(&f, nil, c)
 	}
 }
 
 // atOdds reports whether a claim was refused over an effect that its attempt owes, or differs from one.
-func (t *Task) atOdds(r *v1.ClaimRequest, v *claimVerdict) bool {
-	if v.ruling != claimOverlaps && v.ruling != claimDrifts && (v.ruling != claimExists || !t.differs(v.claim, r)) {
+func (t rulebook) atOdds(r *v1.ClaimRequest, v *claimVerdict) bool {
+	differs := v.ruling == claimDiffers || v.ruling == claimExists && v.repeated == nil && decidesItself(r)
+	if v.ruling != claimOverlaps && v.ruling != claimDrifts && !differs {
 		return false
 	}
 	return slices.ContainsFunc(v.others[:min(len(v.others), MaxRefusalClaims)], func(c *claim) bool {
@@ -242,74 +310,8 @@ func (t *Task) atOdds(r *v1.ClaimRequest, v *claimVerdict) bool {
 	})
 }
 
-func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
-	s, c := v.step, v.claim
-	switch v.ruling {
-	case claimFenced:
-		return x.fenced(s, r.Attempt.Step, r.Attempt.Epoch)
-	case claimRepeated:
-		if x.reusesID(r, v) {
-			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "this claim_id was used for another request: %v", c)
-		}
-		if c.state != claimed && c.state != committed {
-			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, and cannot be granted again; a new call needs a new claim_id", c)
-		}
-	case claimGated:
-		unresolved := x.gatedBy(v)
-		return x.refuse(v1.Reason_REASON_UNRESOLVED, unresolved, "%v; it must be resolved before this claim", unresolved[0])
-	case claimOverlaps:
-		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "the slot overlaps one that is held: %v", v.others[0])
-	case claimDrifts:
-		return x.refuse(v1.Reason_REASON_DRIFT, v.others, "%v%s", v.others[0], driftAdvice)
-	case claimUnknownBudget:
-		return x.errorf(connect.CodeNotFound, "budget %s is not set for %s", r.Budget, x.key.Name)
-	case claimOverBudget:
-		b := x.findBudget(r.Budget)
-		return x.refuse(v1.Reason_REASON_OVER_BUDGET, nil, "%d does not fit in budget %s of %s: %d reserved and %d spent of %d",
-			r.Amount, b.name, x.key.Name, b.reserved.shown(), b.spent.shown(), b.amount)
-	case claimNoRoom:
-		return x.noRoom("decisions", s)
-	case claimSucceeded:
-		result := x.refuse(v1.Reason_REASON_CONFLICT, v.others, "%v, and step %s cancelled it first, so only that step may claim what follows it; "+
-			"to change the outcome, cancel what stands now, in a new step", v.others[0], x.cancellerOf(v.others[0]))
-		result.GetError().Refusal.Standing = x.showStanding(v.others)
-		return result
-	case claimUnmet:
-		return x.refuseUnmet(v.unmet)
-	case claimVacated:
-		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "the slot is kept for step %s, which is replacing an effect: %v", x.cancellerOf(v.others[0]), v.others[0])
-	case claimCancelsFirst:
-		return x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{v.base}, "%v; ask again once it has moved on", v.base)
-	case claimBaseUnsettled:
-		return x.refuse(v1.Reason_REASON_UNRESOLVED, v.others, "%v; it must be resolved before this claim", v.others[0])
-	case claimBaseFollowed:
-		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "claim %s has a successor already, and can have no other: %v", v.base.tokenText(), v.others[0])
-	case claimBaseUnfit:
-		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "%v, and cannot be followed: %s", v.base, v.unfit)
-	case claimOverlapsPlanned:
-		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "the slot overlaps that of a claim beside it")
-	case claimCancelsUnknown:
-		return x.unknownToken(v.unknownToken)
-	case claimGroupNeedsTooMuch:
-		return x.errorf(connect.CodeInvalidArgument, "needs: the claims of a group may need %d effects between them", MaxNeeds)
-	case claimCancelsKept:
-		return x.refuseKept(v.others[0])
-	case claimGranted:
-		if r.Dry != nil {
-			return &v1.Result{Response: &v1.Result_Claim{Claim: &v1.ClaimResponse{Granted: true}}}
-		}
-	}
-	a, granted := new(answer[v1.Result_Claim, v1.ClaimResponse, shownClaim]), c.state == claimed
-	a.result.Response, a.kind.Claim = &a.kind, &a.response
-	a.response.Granted, a.response.Claim, a.response.Differs = granted, x.showWhole(&a.part, c), !granted && x.differs(c, r)
-	if granted && x.graph != nil {
-		a.response.Needs = x.showList(x.confirmedNeeds(c), MaxListedClaims, MaxListedPayloadBytes)
-	}
-	return &a.result
-}
-
 // gatedBy returns the oldest unresolved claims that keep a claim from being granted.
-func (t *Task) gatedBy(v *claimVerdict) []*claim {
+func (t rulebook) gatedBy(v *claimVerdict) []*claim {
 	limit := MaxRefusalClaims + len(v.dry.cancelled)
 	if !t.stepGate {
 		return slices.DeleteFunc(take(t.activeClaims(anyUnresolved, oldestFirst), limit), v.dry.cancels)
@@ -321,16 +323,7 @@ func (t *Task) gatedBy(v *claimVerdict) []*claim {
 
 // reusesID reports whether a repeated claim asks for something else. A grant would cover a call
 // that the ledger has no record of.
-func (t *Task) reusesID(r *v1.ClaimRequest, v *claimVerdict) bool {
+func (t rulebook) reusesID(r *v1.ClaimRequest, v *claimVerdict) bool {
 	c := v.claim
 	return c.heldSlot() != v.slot || c.state == claimed && (c.budget != r.Budget || t.differs(c, r))
-}
-
-// differs compares with what was claimed. The actual amount may be another, and would make an
-// identical retry cancel a good effect.
-func (t *Task) differs(c *claim, r *v1.ClaimRequest) bool {
-	var granted fact
-	t.readKind(c.at, factGranted, &granted)
-	stale := c.state == committed && c.flags.has(flagUnfounded)
-	return stale || c.provider != r.Provider || granted.status.amount != r.Amount || !bytes.Equal(granted.payload, r.Request)
 }

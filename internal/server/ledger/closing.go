@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"slices"
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -22,20 +21,20 @@ type closure struct {
 }
 
 func (cl *closure) code(c *codec) {
-	c.bool(&cl.cancel)
-	c.uint(&cl.retentionMs)
-	c.text(&cl.actor)
-	c.text(&cl.note)
-	c.int(&cl.closedMs)
-	c.int(&cl.changedMs)
-	c.uint(&cl.cursor)
-	c.uint(&cl.cancelled)
-	c.uint(&cl.kept)
+	c.Bool(&cl.cancel)
+	c.Uint(&cl.retentionMs)
+	c.Text(&cl.actor)
+	c.Text(&cl.note)
+	c.Int(&cl.closedMs)
+	c.Int(&cl.changedMs)
+	c.Uint(&cl.cursor)
+	c.Uint(&cl.cancelled)
+	c.Uint(&cl.kept)
 }
 
 // foldClosure is the part of fold for a task that is closed, or closes with f. c is the
 // claim that f is about to move.
-func (t *Task) foldClosure(f *fact, c *claim) {
+func (t folder) foldClosure(f *fact, c *claim) {
 	if f.kind == factClosed {
 		t.closure = &closure{
 			cancel: f.cancel, retentionMs: f.number, closedMs: f.ms,
@@ -65,7 +64,7 @@ func (cl *closure) keeps(s *status) bool {
 }
 
 // Closed reports whether the task is closed. A tombstone is.
-func (t *Task) Closed() bool { return t.closure != nil }
+func (t *Task) Closed() bool { return !t.rests() && t.closure != nil }
 
 // upkeep goes on with work that was too much for one command, and shrinks the task if that is due.
 func (x *call) upkeep() *v1.Result {
@@ -119,7 +118,7 @@ const (
 )
 
 // fencing reports that the task is closed, and some of its attempts have yet to be ended.
-func (t *Task) fencing() bool { return t.closure != nil && t.Attempts() > 0 }
+func (t *taskState) fencing() bool { return t.closure != nil && t.live.len() > 0 }
 
 func (x *call) fenceSome() {
 	for work := 0; work < fencedPerCommand && x.fencing(); {
@@ -145,95 +144,13 @@ func (x *call) fenceAhead(cmd *wire.Command) {
 	}
 }
 
-// unwind does what lost bases and a close ask for. It follows each change that no attempt made.
-func (x *call) unwind() {
-	x.followMoves()
-	if x.closure == nil || x.fencing() { // A claim that is about to fall in doubt must hold up older ones.
-		return
-	}
-	x.adoptWhatStays()
-	if len(x.moved) > 0 {
-		x.followMoves()
-	}
-	if !x.closure.cancel {
-		return
-	}
-	if c := x.nextToCancel(); c != nil {
-		f := x.move(c, cancelling, causeClosed)
-		x.record(&f, nil, c)
-	}
-}
-
-// adoptWhatStays puts FOUND effects in the list of effects, although no attempt can adopt them now.
-// It looks at those that the close would come to first.
-func (x *call) adoptWhatStays() {
-	way := oldestFirst
-	if x.closure.cancel {
-		way = newestFirst
-	}
-	nearest := oldestOf(take(x.activeClaims(anyFound, way), adoptedPerCommand), noLimit)
-	for _, c := range nearest {
-		if x.closure.cancel && !x.kept(c) {
-			continue
-		}
-		x.makeWayFor(c, c.amount)
-		f := x.move(c, committed, causeClosed)
-		f.status.commitSeq = x.lastEffect + 1
-		x.record(&f, nil, c)
-	}
-}
-
-// cancellationWaits reports whether a provider must answer before anything more is cancelled. If not,
-// it returns the newest FOUND claim, if any. A claim that was never committed counts as newer than
-// every commit, and one in doubt holds up all that are older.
-func (t *Task) cancellationWaits() (newestFound *claim, waits bool) {
-	newest := t.nextActive(anyInDoubt|anyFound, newestFirst.start(), newestFirst)
-	return newest, t.countActive(anyCancelling) > 0 || newest != nil && newest.state == inDoubt
-}
-
-// nextToCancel returns nil if there is none, or none yet.
-func (x *call) nextToCancel() *claim {
-	switch c, waits := x.cancellationWaits(); {
-	case waits:
-		return nil
-	case c == nil:
-		return x.nextCommitToCancel()
-	case x.kept(c):
-		return nil // The next upkeep adopts it.
-	default:
-		return c
-	}
-}
-
-// nextCommitToCancel moves the cursor back to a commit that can be cancelled, or by unwindEffects.
-func (x *call) nextCommitToCancel() (next *claim) {
-	cursor := x.closure.cursor
-	if cursor == 0 {
-		return nil
-	}
-	passed, n := fact{kind: factPassed, number: cursor}, min(cursor, unwindEffects)
-	for _, at := range slices.Backward(x.effectsAfter(cursor-n, int(n))) {
-		if then := x.claimAsOf(at); then.state == committed {
-			c := x.heir(x.findClaim(then.token)) // The close itself may have adopted an amendment.
-			if c.state == committed && !x.kept(c) {
-				next = c
-				break
-			}
-			passed.kept += uint64(count(c.state == committed && c.at == then.at))
-		}
-		passed.number--
-	}
-	if passed.number != cursor {
-		x.record(&passed, nil, nil)
-	}
-	return next
-}
-
-// Stalled reports that the task's close, or the dependents of a lost base, wait for nothing but an
+// Stalled reports that the task's close, or the dependents of a lost or added base, wait for nothing but an
 // upkeep command.
-func (t *Task) Stalled() bool {
+func (t *taskState) Stalled() bool {
 	switch {
-	case t.graph != nil && len(t.graph.losses) > 0, t.fencing():
+	case t.rests():
+		return false
+	case t.graph != nil && len(t.graph.losses) > 0, t.fencing(), t.looseEndsNeedUpkeep():
 		return true
 	case t.closure == nil:
 		return false
@@ -246,6 +163,8 @@ func (t *Task) Stalled() bool {
 
 // Describe says where the task stands.
 func (t *Task) Describe() *v1.DescribeTaskResponse {
+	t.enter()
+	defer t.leave()
 	r := &v1.DescribeTaskResponse{
 		Known: !t.Empty(), CreatedAtMs: t.bornMs, LiveAttempts: uint64(t.Attempts()), Claims: t.lastFence - t.skippedFences, Effects: t.lastEffect,
 	}
@@ -258,6 +177,7 @@ func (t *Task) Describe() *v1.DescribeTaskResponse {
 		EffectsLeft: cl.cursor, Cancelled: cl.cancelled, Kept: cl.kept,
 	}
 	r.Closure.Waiting, r.Closure.Watched = uint64(t.countActive(anyActive&^anyWatched)), uint64(t.countActive(anyWatched))
+	r.Closure.ForPerson = uint64(t.countActive(anyForPerson))
 	r.Closure.Settled = cl.cursor == 0 && r.Closure.Waiting == 0 && !t.fencing()
 	if t.tomb != nil {
 		r.Closure.ShrunkAtMs = t.tomb.shrunkAtMs

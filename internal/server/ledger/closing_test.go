@@ -91,7 +91,7 @@ func (w *witness) checkHistory() {
 // asInHistory leaves out the payloads, and what changes with no event.
 func asInHistory(c *v1.Claim) *v1.Claim {
 	bare := c.CloneVT()
-	bare.Request, bare.Receipt, bare.WorkerLagMs, bare.SearchOnly = nil, nil, 0, false
+	bare.Request, bare.Receipt, bare.WorkerLagMs, bare.SearchOnly, bare.LooseEnds = nil, nil, 0, false, nil
 	return bare
 }
 

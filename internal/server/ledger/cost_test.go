@@ -1,3 +1,6 @@
+// The race build reuses no answer.
+//go:build !race
+
 package ledger_test
 
 import (
@@ -19,6 +22,7 @@ func plainCost(t *testing.T, effectsPerTask int) (c cost) {
 	for done := 0; done < 20_000; done += perSave {
 		runtime.ReadMemStats(&before)
 		if done%effectsPerTask == 0 {
+			r.Rest()
 			r.Task = ledger.New(r.env, ledger.Key{Namespace: "ns", Name: l.attempt.Step})
 		}
 		start := r.End()
@@ -33,13 +37,13 @@ func plainCost(t *testing.T, effectsPerTask int) (c cost) {
 	return c
 }
 
-// The reads, puts and history are those measured before effects could need and follow each other. So are the
-// allocations, but for 0.1 an effect, since the runtime makes some too. The new fields add about 128 bytes an effect.
+// The reads, puts and history are those measured before effects could need and follow each other. The allocations
+// are as measured, and 0.1 more an effect, since the runtime makes some too. In small tasks most of the bytes are the history's.
 // This test cannot be parallel, since it counts all of the process's memory.
 func TestAnEffectThatStandsAloneCostsNoMoreThanItDid(t *testing.T) {
 	for effectsPerTask, limit := range map[int]cost{
-		5:      {reads: 0, puts: 4_000, historyBytes: 22_738_807, allocations: 246_000, allocatedBytes: 68e6},
-		20_000: {reads: 181, puts: 61_488, historyBytes: 22_908_516, allocations: 359_400, allocatedBytes: 80e6},
+		5:      {reads: 0, puts: 4_000, historyBytes: 22_738_807, allocations: 66_500, allocatedBytes: 28e6},
+		20_000: {reads: 181, puts: 61_488, historyBytes: 22_908_516, allocations: 180_000, allocatedBytes: 47.5e6},
 	} {
 		c := plainCost(t, effectsPerTask)
 		stores := c.reads > limit.reads || c.puts > limit.puts || c.historyBytes > limit.historyBytes

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/answers"
 )
 
 // A decision is the one that stands for a key. The history has those that it replaced.
@@ -77,5 +78,7 @@ func (x *call) decide(r *v1.DecideRequest) *v1.Result {
 	if !x.answer {
 		return nil
 	}
-	return &v1.Result{Response: &v1.Result_Decide{Decide: &v1.DecideResponse{Decision: x.showDecision(at)}}}
+	result := answers.Decides.Get()
+	result.GetDecide().Decision = x.showDecision(at)
+	return result
 }

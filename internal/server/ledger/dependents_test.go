@@ -208,7 +208,8 @@ func TestANewLeaderKnowsSinceWhenAnEffectIsUnfounded(t *testing.T) {
 		s.line(strings.Fields(line))
 	}
 	s.reopen()
-	if heard := s.replay(); len(heard) != 1 || s.nowMs-heard[0].claim.MovedAtMs != 700 {
+	heard := slices.DeleteFunc(s.replay(), func(e event) bool { return !e.claim.Unfounded })
+	if len(heard) != 1 || s.nowMs-heard[0].claim.MovedAtMs != 700 {
 		t.Errorf("at %d a new leader hears %+v", s.nowMs, heard)
 	}
 }

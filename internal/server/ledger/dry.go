@@ -4,12 +4,14 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/budgets"
 )
 
 // A dryRun is what a claim is to be judged as if it had happened first. It is empty for a real claim.
 type dryRun struct {
 	cancelled []*claim
-	beside    []plannedClaim // With distinct slots, none of them the claim's own.
+	beside    []plannedClaim // With distinct slots.
+	kept      []*claim
 }
 
 type plannedClaim struct {
@@ -19,7 +21,7 @@ type plannedClaim struct {
 }
 
 // planDryRun fills v.dry, or else returns the ruling on a token that cannot be cancelled.
-func (t *Task) planDryRun(r *v1.DryRun, v *claimVerdict) claimRuling {
+func (t rulebook) planDryRun(r *v1.DryRun, v *claimVerdict) claimRuling {
 	for _, token := range r.Cancelled {
 		switch c := t.findClaimByText(token); {
 		case c == nil:
@@ -41,7 +43,14 @@ func (t *Task) planDryRun(r *v1.DryRun, v *claimVerdict) claimRuling {
 }
 
 func (d *dryRun) cancels(c *claim) bool {
-	return slices.ContainsFunc(d.cancelled, func(other *claim) bool { return other.at == c.at })
+	return hasClaim(d.cancelled, c)
+}
+
+func (d *dryRun) keeps(c *claim) bool { return hasClaim(d.kept, c) }
+
+// cancelsNeedOf reports whether an effect would be unfounded.
+func (d *dryRun) cancelsNeedOf(t rulebook, c *claim) bool {
+	return slices.ContainsFunc(t.standingNeeds(c), d.cancels)
 }
 
 func (d *dryRun) claims(s slot) bool {
@@ -52,8 +61,10 @@ func (d *dryRun) overlaps(s *slot) bool {
 	return slices.ContainsFunc(d.beside, func(p plannedClaim) bool { return p.overlaps(s) })
 }
 
-// accountsFor reports whether an inherited effect would be cancelled, or claimed exactly.
-func (d *dryRun) accountsFor(c *claim) bool { return d.cancels(c) || d.claims(c.heldSlot()) }
+// accountsFor reports whether an inherited effect would be cancelled, kept, or claimed exactly.
+func (d *dryRun) accountsFor(c *claim) bool {
+	return d.cancels(c) || d.keeps(c) || d.claims(c.heldSlot())
+}
 
 // resolves counts the unresolved claims that would be gone: all, and those that concern a step.
 func (d *dryRun) resolves(s *step) (all, own int) {
@@ -67,15 +78,15 @@ func (d *dryRun) resolves(s *step) (all, own int) {
 }
 
 // budgetChange is what the dry run would add to a budget, which may be less than nothing.
-func (t *Task) budgetChange(d *dryRun, budget string) (change sum) {
+func (t rulebook) budgetChange(d *dryRun, budget string) (change budgets.Sum) {
 	for _, c := range d.cancelled {
 		if c.budget == budget && c.state.holds() {
-			change.add(sumOf(-c.amount))
+			change.Add(budgets.SumOf(-c.amount))
 		}
 	}
 	for _, p := range d.beside {
 		if p.budget == budget && !slices.ContainsFunc(t.effectsFilling(&p.slot), func(c *claim) bool { return !d.cancels(c) }) {
-			change.add(sumOf(p.amount))
+			change.Add(budgets.SumOf(p.amount))
 		}
 	}
 	return change

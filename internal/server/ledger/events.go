@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/history"
 	"intentledger/internal/server/wire"
 )
 
@@ -19,21 +20,22 @@ const historyFetchBytes = 2 << 20
 // History returns a page of the task's facts as events, or else a refusal. An event's id is
 // its fact's offset, which is the same on every replica. Payloads are as in an Outcome.
 func (t *Task) History(r *v1.GetHistoryRequest) (*v1.GetHistoryResponse, *v1.Result) {
-	defer t.history.release()
+	t.enter()
+	defer t.leave()
 	if t.tomb != nil {
 		return nil, t.refuseRead()
 	}
 	cursor := offset(r.Cursor)
-	if cursor != 0 && (cursor >= t.history.end || !slices.Contains(t.factsAround(cursor), cursor)) {
+	if cursor != 0 && (cursor >= t.history.End() || !slices.Contains(t.factsAround(cursor), cursor)) {
 		return nil, wire.Errorf(connect.CodeInvalidArgument, "cursor %d is not from the history of %s", cursor, t.key.Name)
 	}
 	page, room, read := &v1.GetHistoryResponse{}, MaxHistoryBytes, 0
 	for at := range t.factsBeyond(cursor, r.NewestFirst) {
-		if len(page.Events) == int(r.Limit) || read == 2*MaxHistoryLimit || room <= 0 || read > 0 && t.history.fetchedBytes > historyFetchBytes {
+		if len(page.Events) == int(r.Limit) || read == 2*MaxHistoryLimit || room <= 0 || read > 0 && t.env.chunks.FetchedBytes() > historyFetchBytes {
 			page.NextCursor = uint64(cursor)
 			break
 		}
-		if e := t.event(at); e != nil {
+		if e := t.presenter().event(at); e != nil {
 			page.Events = append(page.Events, e)
 			room -= e.SizeVT()
 		}
@@ -43,10 +45,10 @@ func (t *Task) History(r *v1.GetHistoryRequest) (*v1.GetHistoryResponse, *v1.Res
 }
 
 // factsAround returns the offsets of the facts in the block that holds at.
-func (t *Task) factsAround(at offset) (facts []offset) {
+func (t *factLog) factsAround(at offset) (facts []offset) {
 	b := t.blockAt(at)
-	for c := decoder(b.data); len(c.buf) > 0; {
-		f := fact{at: b.end() - offset(len(c.buf))}
+	for c := history.Decoder(b.Data); len(c.Buf) > 0; {
+		f := fact{at: b.End() - offset(len(c.Buf))}
 		f.code(&c)
 		facts = append(facts, f.at)
 	}
@@ -54,19 +56,19 @@ func (t *Task) factsAround(at offset) (facts []offset) {
 }
 
 // factsBeyond yields the offsets after a fact's, or before it, but never 0.
-func (t *Task) factsBeyond(at offset, backwards bool) func(yield func(offset) bool) {
+func (t *factLog) factsBeyond(at offset, backwards bool) func(yield func(offset) bool) {
 	if !backwards {
 		return func(yield func(offset) bool) {
-			for at < t.history.end {
+			for at < t.history.End() {
 				at = t.read(at, &fact{})
-				if at == t.history.end || !yield(at) {
+				if at == t.history.End() || !yield(at) {
 					return
 				}
 			}
 		}
 	}
 	return func(yield func(offset) bool) {
-		for end := cmp.Or(at, t.history.end); end > 0; {
+		for end := cmp.Or(at, t.history.End()); end > 0; {
 			facts := t.factsAround(end - 1)
 			for _, at := range slices.Backward(facts) {
 				if at < end && (at == 0 || !yield(at)) {
@@ -79,7 +81,7 @@ func (t *Task) factsBeyond(at offset, backwards bool) func(yield func(offset) bo
 }
 
 // event is nil for a fact that is only bookkeeping.
-func (t *Task) event(at offset) *v1.Event {
+func (t presenter) event(at offset) *v1.Event {
 	var f fact
 	t.read(at, &f)
 	if f.cause == causeNoted {
@@ -133,7 +135,7 @@ func (t *Task) event(at offset) *v1.Event {
 // The causes below causeFinding have the numbers of v1.Cause.
 var causeWords = map[cause]string{
 	causeFinished:      "finished the step",
-	causeReleased:      "gave the step up",
+	causeReleased:      "released the step unfinished",
 	causeExpired:       "lost its lease",
 	causeTakenOver:     "was taken over",
 	causeCommit:        "committed",
@@ -149,9 +151,10 @@ var causeWords = map[cause]string{
 	causeRebased:       "kept it on a new base",
 	causeSucceeded:     "its successor takes its place",
 	causeFenced:        "was fenced by ",
+	causeNeedsGrew:     "an effect was added to those that it needs",
 }
 
-func (t *Task) showMove(f *fact, e *v1.Event) {
+func (t presenter) showMove(f *fact, e *v1.Event) {
 	c := t.claimAsOf(f.at)
 	e.Kind, e.Cause, e.Claim = v1.EventKind_EVENT_KIND_MOVED, v1.Cause(f.cause), t.showBare(c)
 	why := causeWords[f.cause]
@@ -192,12 +195,13 @@ var flagWords = []struct {
 }{
 	{flagWatched, "watched"}, {flagPending, "pending"}, {flagEnded, "ended at its provider"},
 	{flagUndoFailed, "its cancellation has failed"}, {flagUnfounded, "unfounded"}, {flagDisputed, "disputed"},
+	{flagWrittenOff, "written off"}, {flagUnproven, "its cancellation is unproven"}, {flagContradicted, "contradicted"},
 }
 
 var relationWords = map[relation]string{relNeeds: "needs", relReplaces: "replaces", relSwaps: "swaps", relAmends: "amends"}
 
 // showRelation is nil for a relation that is only bookkeeping.
-func (t *Task) showRelation(f *fact, e *v1.Event) *v1.Event {
+func (t presenter) showRelation(f *fact, e *v1.Event) *v1.Event {
 	verb := relationWords[f.relation]
 	if verb == "" {
 		return nil
@@ -215,15 +219,15 @@ func noteWords(note string) string {
 	return " (" + note + ")"
 }
 
-func (t *Task) showSettings(f *fact) (*v1.SetTaskRequest, string) {
+func (t presenter) showSettings(f *fact) (*v1.SetTaskRequest, string) {
 	s := &v1.SetTaskRequest{Task: t.key.Name, SettingsVersion: f.number, Gate: v1.Gate_GATE_TASK, Budgets: map[string]int64{}}
 	if f.stepGate {
 		s.Gate = v1.Gate_GATE_STEP
 	}
 	words := []string{s.Gate.String()}
 	for _, l := range f.limits {
-		s.Budgets[l.name] = l.amount
-		words = append(words, fmt.Sprintf("budget %s of %d", l.name, l.amount))
+		s.Budgets[l.Name] = l.Amount
+		words = append(words, fmt.Sprintf("budget %s of %d", l.Name, l.Amount))
 	}
 	return s, fmt.Sprintf("settings %d: %s", f.number, strings.Join(words, ", "))
 }

@@ -1,10 +1,17 @@
 package ledger
 
-import "math"
+import (
+	"math"
 
-// An offset is a position in a task's history. It names the fact that starts there. 0 means
-// none, since nothing refers to the first fact.
-type offset uint64
+	"intentledger/internal/server/ledger/budgets"
+	"intentledger/internal/server/ledger/history"
+)
+
+// These are in nearly every file that stores something.
+type (
+	offset = history.Offset
+	codec  = history.Codec
+)
 
 // formatVersion is in every task's first fact. Stored data must open in all later releases:
 // a kind's fields and the numbers in this file never change. A new field needs a new kind, and
@@ -15,7 +22,7 @@ const formatVersion = 2
 //
 //	kind: byte | time: int | the fields of its kind | payload: bytes
 //
-// with the types of codec.go. The time is in ms since the first fact, whose own is Unix time.
+// with the types of package history. The time is in ms since the first fact, whose own is Unix time.
 //
 //	kind         fields                                                       payload
 //	1 born       version: uint
@@ -29,6 +36,8 @@ const formatVersion = 2
 //	             subject: text, optional parts: byte,
 //	             with partSpan: from: int, length: uint,
 //	             with partTrace: trace id: 16 bytes,
+//	             with partSpelling: hash of the spelling: word32,
+//	             with partSeq: seq of the request: uint,
 //	             provider: text, budget: text, amount: int
 //	7 moved      claim: ref, cause: byte, state: byte, flags: uint,           receipt
 //	             amount: int, receipt: ref, commit seq: uint,
@@ -45,6 +54,7 @@ const formatVersion = 2
 //	11 passed    the cancellation's cursor: uint, effects kept: uint
 //	12 linked    attempt: ref, claim: ref, kind of link: byte
 //	13 related   claim: ref, relation: byte, the other: ref
+//	14 noted     attempt: ref, claim: ref                                     a wire.Note
 //
 // An attempt is named by its began fact, and a claim by its granted fact. A moved fact holds
 // the claim's whole status, so its offset is all that the archive needs to store: for the
@@ -64,7 +74,7 @@ type fact struct {
 	attemptID uint64
 	leaseMs   uint32
 	stepGate  bool
-	limits    []limit
+	limits    []budgets.Limit
 	terms     terms
 	status    status
 
@@ -94,6 +104,7 @@ const (
 	factPassed
 	factLinked
 	factRelated
+	factNoted // From level 2 on.
 )
 
 // A cause says why an attempt ended or a claim moved.
@@ -119,85 +130,86 @@ const (
 	causeRebased
 	causeSucceeded
 	causeFenced
+	causeNeedsGrew
 
 	causeFinding cause = 32 // Plus the finding's v1.Outcome.
 )
 
 // code handles all of a fact but the payload's bytes, which a writer appends itself.
 func (f *fact) code(c *codec) {
-	c.byte((*uint8)(&f.kind))
-	c.int(&f.ms)
+	c.Byte((*uint8)(&f.kind))
+	c.Int(&f.ms)
 	switch f.kind {
 	case factBorn:
-		c.uint(&f.number)
+		c.Uint(&f.number)
 	case factSet:
-		c.uint(&f.number)
-		c.bool(&f.stepGate)
-		for i := range list(c, &f.limits) {
-			c.alias(&f.limits[i].name)
-			c.int(&f.limits[i].amount)
+		c.Uint(&f.number)
+		c.Bool(&f.stepGate)
+		for i := range history.List(c, &f.limits) {
+			c.Alias(&f.limits[i].Name)
+			c.Int(&f.limits[i].Amount)
 		}
 	case factBegan:
-		c.alias(&f.name)
-		c.uint(&f.epoch)
-		c.word64(&f.attemptID)
-		number(c, &f.leaseMs)
-		c.uint(&f.number)
+		c.Alias(&f.name)
+		c.Uint(&f.epoch)
+		c.Word64(&f.attemptID)
+		history.Number(c, &f.leaseMs)
+		c.Uint(&f.number)
 	case factEnded:
-		c.ref(&f.attempt, f.at)
-		c.byte((*uint8)(&f.cause))
+		c.Ref(&f.attempt, f.at)
+		c.Byte((*uint8)(&f.cause))
 	case factDecided:
-		c.ref(&f.attempt, f.at)
-		c.uint(&f.epoch)
-		c.alias(&f.name)
+		c.Ref(&f.attempt, f.at)
+		c.Uint(&f.epoch)
+		c.Alias(&f.name)
 	case factGranted:
-		c.ref(&f.attempt, f.at)
+		c.Ref(&f.attempt, f.at)
 		f.terms.code(c)
-		c.int(&f.status.amount)
+		c.Int(&f.status.amount)
 	case factMoved:
 		f.codeMove(c)
-	case factAccounted, factSequenced:
-		c.ref(&f.attempt, f.at)
-		c.ref(&f.claim, f.at)
+	case factAccounted, factSequenced, factNoted:
+		c.Ref(&f.attempt, f.at)
+		c.Ref(&f.claim, f.at)
 		if f.kind == factSequenced {
-			c.uint(&f.number)
+			c.Uint(&f.number)
 		}
 	case factLinked:
-		c.ref(&f.attempt, f.at)
-		c.ref(&f.claim, f.at)
-		c.byte((*uint8)(&f.link))
+		c.Ref(&f.attempt, f.at)
+		c.Ref(&f.claim, f.at)
+		c.Byte((*uint8)(&f.link))
 		if f.link > linkInherits {
-			panic(corrupt("the fact at %d is a link of the unknown kind %d", f.at, f.link))
+			panic(history.Corrupt("the fact at %d is a link of the unknown kind %d", f.at, f.link))
 		}
 	case factRelated:
-		c.ref(&f.claim, f.at)
-		c.byte((*uint8)(&f.relation))
-		c.ref(&f.other, f.at)
+		c.Ref(&f.claim, f.at)
+		c.Byte((*uint8)(&f.relation))
+		c.Ref(&f.other, f.at)
 		if f.relation < relNeeds || f.relation > relLost {
-			panic(corrupt("the fact at %d is a relation of the unknown kind %d", f.at, f.relation))
+			panic(history.Corrupt("the fact at %d is a relation of the unknown kind %d", f.at, f.relation))
 		}
 	case factClosed:
-		c.bool(&f.cancel)
-		c.uint(&f.number)
-		c.alias(&f.actor)
-		c.alias(&f.note)
+		c.Bool(&f.cancel)
+		c.Uint(&f.number)
+		c.Alias(&f.actor)
+		c.Alias(&f.note)
 	case factPassed:
-		c.uint(&f.number)
-		c.uint(&f.kept)
+		c.Uint(&f.number)
+		c.Uint(&f.kept)
 	default:
-		panic(corrupt("the fact at %d is of the unknown kind %d", f.at, f.kind))
+		panic(history.Corrupt("the fact at %d is of the unknown kind %d", f.at, f.kind))
 	}
 	size := uint64(len(f.payload))
-	c.uint(&size)
-	if c.reading && size > 0 {
-		f.payload = c.take(size)
+	c.Uint(&size)
+	if c.Reading && size > 0 {
+		f.payload = c.Take(size)
 	}
 }
 
 func (f *fact) codeMove(c *codec) {
 	s := &f.status
-	c.ref(&f.claim, f.at)
-	c.byte((*uint8)(&f.cause))
+	c.Ref(&f.claim, f.at)
+	c.Byte((*uint8)(&f.cause))
 	s.state.code(c)
 	// Format 1 stored a byte, which for its flags is the same as a uint.
 	stored := s.flags
@@ -207,41 +219,41 @@ func (f *fact) codeMove(c *codec) {
 	if s.blamed != 0 {
 		stored |= flagBlamed
 	}
-	number(c, &stored)
+	history.Number(c, &stored)
 	s.flags = stored &^ (flagTimes | flagBlamed)
-	c.int(&s.amount)
-	c.ref(&s.receipt, f.at)
-	c.uint(&s.commitSeq)
-	c.uint(&s.commitEpoch)
-	c.ref(&s.cancelledBy, f.at)
+	c.Int(&s.amount)
+	c.Ref(&s.receipt, f.at)
+	c.Uint(&s.commitSeq)
+	c.Uint(&s.commitEpoch)
+	c.Ref(&s.cancelledBy, f.at)
 	age := f.ms - s.movedMs
-	c.int(&age)
+	c.Int(&age)
 	s.movedMs = f.ms - age
 	if stored.has(flagTimes) {
-		c.uint(&s.waitedMs)
-		c.uint(&s.workerLagMs)
+		c.Uint(&s.waitedMs)
+		c.Uint(&s.workerLagMs)
 	}
 	if stored.has(flagBlamed) {
-		c.ref(&s.blamed, f.at)
+		c.Ref(&s.blamed, f.at)
 	}
 	switch {
 	case f.cause >= causeFinding:
-		c.int(&f.fee)
-		c.bool(&f.manual)
-		c.alias(&f.actor)
-		c.alias(&f.note)
+		c.Int(&f.fee)
+		c.Bool(&f.manual)
+		c.Alias(&f.actor)
+		c.Alias(&f.note)
 	case f.cause == causeRefusedCommit:
-		c.alias(&f.name)
-		c.uint(&f.epoch)
+		c.Alias(&f.name)
+		c.Uint(&f.epoch)
 	default:
-		c.ref(&f.attempt, f.at)
+		c.Ref(&f.attempt, f.at)
 	}
 }
 
 func (s *state) code(c *codec) {
-	c.byte((*uint8)(s))
+	c.Byte((*uint8)(s))
 	if *s < claimed || *s > amended {
-		panic(corrupt("a claim is in the unknown state %d", uint8(*s)))
+		panic(history.Corrupt("a claim is in the unknown state %d", uint8(*s)))
 	}
 }
 
@@ -249,30 +261,43 @@ func (s *state) code(c *codec) {
 const (
 	partSpan = 1 << iota
 	partTrace
+	partSpelled // This and the rest are from level 2 on. It and partNeedsToken have no bytes.
+	partSpelling
+	partNeedsToken
+	partSeq
+	allParts = 1<<iota - 1
 )
 
 func (t *terms) code(c *codec) {
-	c.fixed(t.token[:])
-	c.uint(&t.fence)
-	c.alias(&t.kind)
-	c.alias(&t.subject)
+	c.Fixed(t.token[:])
+	c.Uint(&t.fence)
+	c.Alias(&t.kind)
+	c.Alias(&t.subject)
 	parts := uint8(partSpan*count(t.spanned) | partTrace*count(t.trace != traceID{}))
-	c.byte(&parts)
-	if parts > partSpan|partTrace {
-		panic(corrupt("a grant has the unknown parts %d", parts))
+	parts |= uint8(partSpelled*count(t.spelled) | partSpelling*count(t.spelling != 0) | partNeedsToken*count(t.needsToken) | partSeq*count(t.seq != 0))
+	c.Byte(&parts)
+	if parts > allParts {
+		panic(history.Corrupt("a grant has the unknown parts %d", parts))
 	}
 	t.spanned = parts&partSpan != 0
 	if t.spanned {
 		length := t.length()
-		c.int(&t.from)
-		c.uint(&length)
+		c.Int(&t.from)
+		c.Uint(&length)
 		t.to = t.from + int64(length)
 	} else {
 		t.from, t.to = math.MinInt64, math.MaxInt64
 	}
 	if parts&partTrace != 0 {
-		c.fixed(t.trace[:])
+		c.Fixed(t.trace[:])
 	}
-	c.alias(&t.provider)
-	c.alias(&t.budget)
+	t.spelled, t.needsToken = parts&partSpelled != 0, parts&partNeedsToken != 0
+	if parts&partSpelling != 0 {
+		c.Word32(&t.spelling)
+	}
+	if parts&partSeq != 0 {
+		history.Number(c, &t.seq)
+	}
+	c.Alias(&t.provider)
+	c.Alias(&t.budget)
 }

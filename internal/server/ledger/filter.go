@@ -47,9 +47,9 @@ func encodeMarks(marks []mark) []byte {
 	slices.Sort(marks)
 	var c codec
 	for _, m := range slices.Compact(marks) {
-		c.word32((*uint32)(&m))
+		c.Word32((*uint32)(&m))
 	}
-	return c.buf
+	return c.Buf
 }
 
 // add takes marks as they are stored.
@@ -63,7 +63,7 @@ func (f *filter) add(marks []byte) {
 
 // mayHave is false only if the archive has nothing with that mark. The filter is built when
 // it is first needed, and again when it is full.
-func (t *Task) mayHave(m mark) bool {
+func (t *taskState) mayHave(m mark) bool {
 	a := t.archive
 	if a == nil || a.end == 0 {
 		return false
@@ -75,7 +75,7 @@ func (t *Task) mayHave(m mark) bool {
 	return *a.filter.word(m)&bits == bits
 }
 
-func (t *Task) buildFilter() {
+func (t *taskState) buildFilter() {
 	a := t.archive
 	var runs [][]byte
 	size := 0

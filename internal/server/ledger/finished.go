@@ -13,22 +13,23 @@ import (
 // Its claims stay in the slot index. A record of something that is resident is stale, and so
 // is any but its newest. A task with an archive has no finished index.
 type finishedEntry struct {
-	mark mark   // Of a step's name or a claim's token.
-	at   uint32 // The fact that finished the step, or the claim's latest.
+	mark  mark   // Of a step's name or a claim's token.
+	at    uint32 // The fact that finished the step, or the claim's latest.
+	first uint32 // A step's order.
 }
 
 const maxFinished = 64
 
 // packFinished puts away the steps that are done and their settled claims. No call may be under way.
-func (t *Task) packFinished() {
-	if t.archive != nil || t.steps.big != nil || t.claims.big != nil || len(t.finished) >= maxFinished || t.history.end > math.MaxUint32 {
+func (t folder) packFinished() {
+	if t.archive != nil || t.steps.big != nil || t.claims.big != nil || len(t.finished) >= maxFinished || t.history.End() > math.MaxUint32 {
 		return
 	}
 	t.claims.drop(func(c *claim) bool {
 		if c.active() || !c.step.done() {
 			return false
 		}
-		t.finished = append(t.finished, finishedEntry{tokenMark(c.token), uint32(c.last)})
+		t.finished = append(t.finished, finishedEntry{tokenMark(c.token), uint32(c.last), 0})
 		t.unlinkClaim(c)
 		*c = claim{} // It may be the room's.
 		return true
@@ -37,7 +38,7 @@ func (t *Task) packFinished() {
 		if !s.done() || s.links != nil || s.referrers > 0 {
 			return false
 		}
-		t.finished = append(t.finished, finishedEntry{stepMark(s.name), uint32(s.result)})
+		t.finished = append(t.finished, finishedEntry{stepMark(s.name), uint32(s.result), uint32(s.first)})
 		t.weight -= s.weight()
 		*s = step{}
 		return true
@@ -45,7 +46,7 @@ func (t *Task) packFinished() {
 }
 
 // unpack returns a copy of a record's step, or else of its claim.
-func (t *Task) unpack(r finishedEntry) (*step, *claim) {
+func (t *taskState) unpack(r finishedEntry) (*step, *claim) {
 	var last, began fact
 	t.read(offset(r.at), &last)
 	if last.kind != factEnded {
@@ -53,11 +54,11 @@ func (t *Task) unpack(r finishedEntry) (*step, *claim) {
 	}
 	t.readKind(last.attempt, factBegan, &began)
 	s := new(step).init(t.keepText(began.name))
-	s.epoch, s.result, s.last = began.epoch, last.at, last.at
+	s.epoch, s.result, s.last, s.first = began.epoch, last.at, last.at, offset(r.first)
 	return s, nil
 }
 
-func (t *Task) finishedStep(name string) *step {
+func (t *taskState) finishedStep(name string) *step {
 	if len(t.finished) == 0 {
 		return nil
 	}
@@ -72,7 +73,7 @@ func (t *Task) finishedStep(name string) *step {
 	return nil
 }
 
-func (t *Task) finishedClaim(k token) *claim {
+func (t *taskState) finishedClaim(k token) *claim {
 	m := tokenMark(k)
 	for _, r := range slices.Backward(t.finished) {
 		if r.mark == m {
@@ -85,7 +86,7 @@ func (t *Task) finishedClaim(k token) *claim {
 }
 
 // restoreFinished makes all that is in the finished index resident.
-func (t *Task) restoreFinished() {
+func (t archivist) restoreFinished() {
 	for _, r := range slices.Backward(t.finished) {
 		if s, c := t.unpack(r); s != nil {
 			t.keepStep(s)

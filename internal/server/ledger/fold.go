@@ -2,59 +2,71 @@ package ledger
 
 import (
 	"slices"
-	"strings"
+
+	"intentledger/internal/server/ledger/history"
 )
 
 // Rough bytes of memory, with the maps and indexes that refer to each.
 const (
-	taskWeight  = 1400
-	stepWeight  = 300
-	claimWeight = 400
+	taskWeight   = 300
+	foldedWeight = 1100
+	stepWeight   = 300
+	claimWeight  = 400
 )
 
 // record adds a fact to the history and applies it. s is the step of the attempt that it is
 // about, and c the claim that it moves.
 func (x *call) record(f *fact, s *step, c *claim) {
-	if x.Empty() {
+	if x.task.Empty() {
 		born := fact{kind: factBorn, ms: x.unixMs, number: formatVersion}
 		x.write(&born)
-		x.fold(&born, nil, nil, nil)
+		x.task.folder().fold(&born, nil, nil, nil)
 	}
 	f.ms = x.unixMs - x.bornMs
+	var was status
 	if f.kind == factMoved {
+		was = c.status
 		x.completeMove(c, &f.status)
 	}
 	x.write(f)
-	if f.kind == factBegan || f.kind == factDecided || f.kind == factGranted {
+	if f.kind == factBegan || f.kind == factDecided || f.kind == factGranted || f.kind == factSet {
 		x.read(f.at, f) // Now its names are the history's.
 	}
-	x.fold(f, s, c, x.env.Observer)
-	x.noteWatch(f)
+	x.task.folder().fold(f, s, c, x.env.Observer)
+	x.task.folder().noteWatch(f)
+	if f.kind == factMoved {
+		x.noteChange(c, &was, f)
+		x.noteUnfounded(c, &was, f.cause)
+	}
 }
 
-func (t *Task) noteWatch(f *fact) {
+func (t folder) noteWatch(f *fact) {
 	if t.env.WatchBegan != nil && f.kind == factMoved && f.status.flags.has(flagWatched) && f.cause >= causeFinding && f.status.movedMs == f.ms {
 		t.env.WatchBegan(t.bornMs + f.ms)
 	}
 }
 
-// keepText makes a name from the history fit to keep. A small task drops none of its history, so
-// its names need no memory of their own.
-func (t *Task) keepText(name string) string {
-	if t.history.end < smallHistoryBytes {
-		return name
+// refoldFrom applies the history from an offset on. Its facts are not new, so no observer hears of them.
+func (t folder) refoldFrom(at offset) {
+	for at < t.history.End() {
+		var f fact
+		at = t.read(at, &f)
+		t.refold(&f, nil)
+		if f.finishesStep() {
+			t.packFinished()
+			t.keepShortcut(at)
+		}
 	}
-	return strings.Clone(name)
 }
 
-const smallHistoryBytes = 64 << 10
+func (f *fact) finishesStep() bool { return f.kind == factEnded && f.cause == causeFinished }
 
 // refold applies a fact that was read back, or that another replica recorded.
-func (t *Task) refold(f *fact, o Observer) {
+func (t folder) refold(f *fact, o Observer) {
 	var s *step
 	var c *claim
 	switch f.kind {
-	case factBorn, factSet, factClosed, factPassed, factRelated:
+	case factBorn, factSet, factClosed, factPassed, factRelated, factNoted:
 	case factBegan:
 		if f.epoch > 1 { // After a restore, even a step's first epoch is.
 			s = t.findStep(f.name)
@@ -67,7 +79,7 @@ func (t *Task) refold(f *fact, o Observer) {
 	default:
 		s = t.stepOf(f.attempt)
 		if s.began != f.attempt {
-			panic(corrupt("the fact at %d is by an attempt that had ended", f.at))
+			panic(history.Corrupt("the fact at %d is by an attempt that had ended", f.at))
 		}
 	}
 	t.fold(f, s, c, o)
@@ -75,7 +87,7 @@ func (t *Task) refold(f *fact, o Observer) {
 
 // Except for shrink, only fold changes what a task would answer. It judges nothing, so a
 // history means the same under the rules of any release. The names in f must be the history's own.
-func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
+func (t folder) fold(f *fact, s *step, c *claim, o Observer) {
 	t.facts++
 	if t.closure != nil || f.kind == factClosed {
 		t.foldClosure(f, c)
@@ -87,7 +99,7 @@ func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 	switch f.kind {
 	case factBorn:
 		if f.number > formatVersion {
-			panic(corrupt("their format is %d, and this release reads %d", f.number, formatVersion))
+			panic(history.Corrupt("their format is %d, and this release reads %d", f.number, formatVersion))
 		}
 		t.bornMs, t.version = f.ms, uint8(f.number)
 	case factSet:
@@ -109,7 +121,7 @@ func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 	case factAccounted:
 		i, ok := s.place(f.claim)
 		if !ok {
-			panic(corrupt("the fact at %d accounts for another step's claim", f.at))
+			panic(history.Corrupt("the fact at %d accounts for another step's claim", f.at))
 		}
 		s.setEntry(i, s.claims[i].state, true)
 	case factSequenced:
@@ -122,6 +134,8 @@ func (t *Task) fold(f *fact, s *step, c *claim, o Observer) {
 		t.foldRelated(f)
 	case factLinked:
 		t.foldLinked(f, s)
+	case factNoted:
+		t.foldNoted(f)
 	}
 	if s != nil {
 		t.weight += s.weight()
@@ -132,37 +146,42 @@ func (s *step) weight() int {
 	return stepWeight + 8*len(s.attemptIDs) + 48*len(s.decisions) + 24*len(s.claims) + 16*len(s.seqs)
 }
 
-func (t *Task) foldBegan(f *fact, s *step, o Observer) {
+func (t folder) foldBegan(f *fact, s *step, o Observer) {
 	if s.epoch == 0 {
 		s.name = t.keepText(f.name)
 	}
 	t.keepStep(s)
-	s.result = 0 // It may be reopened.
+	if s.first == 0 || s.done() {
+		s.first = f.at
+	}
+	s.result, s.noticed = 0, nil // It may be reopened.
 	s.dropAttemptLinks()
 	s.began, s.epoch, s.leaseMs, s.rank = f.at, f.epoch, f.leaseMs, max(s.rank, f.number)
 	s.attemptIDs = append(s.attemptIDs, f.attemptID)
 	t.live.add(s.began, s)
 	s.oweAll()
 	if o != nil {
-		o.AttemptBegan(t, s.name, s.epoch, s.leaseMs)
+		o.AttemptBegan(t.Task, s.name, s.epoch, s.leaseMs)
 	}
 }
 
-func (t *Task) foldEnded(f *fact, s *step, o Observer) {
+func (t folder) foldEnded(f *fact, s *step, o Observer) {
 	t.live.remove(s.began)
-	s.began, s.seqs = 0, nil
+	s.began, s.seqs, s.repeats = 0, nil, nil
 	if f.cause == causeFinished {
 		s.linkEarlyClaims(f.at)
 		t.foldFinished(s)
-		*s = step{name: s.name, epoch: s.epoch, result: f.at, last: f.at, links: s.links, residency: s.residency}
+		t.foldOwned(s)
+		t.foldFinishedOn(s)
+		*s = step{name: s.name, epoch: s.epoch, first: s.first, result: f.at, last: f.at, links: s.links, residency: s.residency}
 		s.big.reset()
 	}
 	if o != nil {
-		o.AttemptEnded(t, s.name, s.epoch)
+		o.AttemptEnded(t.Task, s.name, s.epoch)
 	}
 }
 
-func (t *Task) foldGranted(f *fact, s *step, o Observer) {
+func (t folder) foldGranted(f *fact, s *step, o Observer) {
 	c := &t.room.claim
 	if c.at != 0 {
 		c = new(claim)
@@ -172,20 +191,16 @@ func (t *Task) foldGranted(f *fact, s *step, o Observer) {
 	t.skippedFences += c.fence - t.lastFence - 1
 	t.lastFence = c.fence
 	held := c.heldSlot()
-	if held.subject == "" {
-		t.bareClasses |= 1 << c.class()
-	} else {
-		t.subjectClasses |= 1 << c.class()
-	}
+	t.noteClass(&held)
 	s.addEntry(stepClaim{at: c.at, kind: kindHash(held.kind), state: claimed, accounted: true})
 	t.keepClaim(c)
 	t.charge(c, +1)
 	if o != nil {
-		o.ClaimMoved(t, t.brief(c))
+		o.ClaimMoved(t.Task, t.brief(c))
 	}
 }
 
-func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
+func (t folder) foldMoved(f *fact, c *claim, o Observer) {
 	if c.step == nil {
 		t.keepClaim(c)
 	}
@@ -201,15 +216,19 @@ func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
 		c.canceller = nil
 	}
 	t.linkCanceller(c)
-	if was.state == committed && c.state != committed {
+	if c.unchanged() {
+		t.changeLog.dropOvertaking(t.lastChangeOf(c))
+	}
+	failedInPart := c.commitSeq != 0 && c.state != compensated && (c.flags &^ was.flags).has(flagDisputed|flagEnded)
+	if was.state == committed && c.state != committed || failedInPart {
 		t.foldLostEffect(c)
 	}
 	t.track(c, +1)
 	t.trackVacancy(c, +1)
 	t.charge(c, +1)
 	t.chargeFee(c, f.fee)
-	if c.state.holds() != was.state.holds() {
-		t.slots.track(c, count(c.state.holds())-count(was.state.holds()))
+	if c.holdsSlot() != was.holdsSlot() {
+		t.slots.track(c, count(c.holdsSlot())-count(was.holdsSlot()))
 	}
 	if i, ok := c.step.place(c.at); ok {
 		c.step.setEntry(i, c.state, c.step.claims[i].accounted)
@@ -224,13 +243,14 @@ func (t *Task) foldMoved(f *fact, c *claim, o Observer) {
 		t.effects = append(t.effects, f.at)
 		t.lastEffect++
 	}
-	if o != nil && (c.state != was.state || (c.flags ^ was.flags).has(flagWatched|flagFuture|flagPending|flagUnfounded|flagDisputed)) {
-		o.ClaimMoved(t, t.brief(c))
+	relisted := c.open() != was.open() || c.looseEnds() != was.looseEnds()
+	if o != nil && (c.state != was.state || relisted || (c.flags ^ was.flags).has(flagWatched|flagFuture|flagPending)) {
+		o.ClaimMoved(t.Task, t.brief(c))
 	}
 }
 
 // keepStep makes a step resident, if it is not. No other copy of it may be.
-func (t *Task) keepStep(s *step) *step {
+func (t *taskState) keepStep(s *step) *step {
 	if t.steps.add(s.name, s) {
 		t.weight += s.weight()
 		t.queueStep(s)
@@ -239,8 +259,9 @@ func (t *Task) keepStep(s *step) *step {
 }
 
 // keepClaim makes a claim resident, and with it the steps that it concerns.
-func (t *Task) keepClaim(c *claim) {
+func (t folder) keepClaim(c *claim) {
 	t.claims.add(c.token, c)
+	t.forgetClaim(c.token)
 	t.weight += claimWeight
 	if c.step == nil {
 		c.step = t.keepStep(t.mustFindStep(c.stepName))
@@ -252,12 +273,12 @@ func (t *Task) keepClaim(c *claim) {
 	}
 	t.linkCanceller(c)
 	t.track(c, +1)
-	if c.state.holds() {
+	if c.holdsSlot() {
 		t.slots.track(c, +1)
 	}
 }
 
-func (t *Task) linkCanceller(c *claim) {
+func (t folder) linkCanceller(c *claim) {
 	if c.cancelledBy != 0 && c.canceller == nil {
 		c.canceller = t.keepStep(t.stepOf(c.cancelledBy))
 		c.canceller.referrers++

@@ -3,25 +3,27 @@ package ledger
 import (
 	"errors"
 	"fmt"
+
+	"intentledger/internal/server/ledger/history"
 )
 
 // End is the offset at which the task's next fact will lie. It is 0 for a tombstone.
-func (t *Task) End() uint64 { return uint64(t.history.end) }
+func (t *factLog) End() uint64 { return uint64(t.history.End()) }
 
 // Shrunk reports whether the task is a tombstone.
-func (t *Task) Shrunk() bool { return t.tomb != nil }
+func (t *Task) Shrunk() bool { return !t.rests() && t.tomb != nil }
 
 // Export returns what Follow needs in order to bring a copy that ends at from up to date: the
 // facts from there on, or the record of the tombstone. The result must not be written to.
 func (t *Task) Export(from uint64) []byte {
-	if t.tomb != nil {
-		c := codec{buf: []byte{tombstoneTag}}
-		t.codeTombstone(&c)
-		return c.buf
+	if t.Shrunk() {
+		c := codec{Buf: []byte{tombstoneTag}}
+		t.archivist().codeTombstone(&c)
+		return c.Buf
 	}
-	defer t.history.release()
+	defer t.env.chunks.Release()
 	var facts []byte
-	for at := offset(from); at < t.history.end; at = offset(from) + offset(len(facts)) {
+	for at := offset(from); at < t.history.End(); at = offset(from) + offset(len(facts)) {
 		if run := t.bytesAt(at); facts == nil {
 			facts = run[:len(run):len(run)] // Usually the only one, which then needs no copy.
 		} else {
@@ -36,33 +38,36 @@ func (t *Task) Export(from uint64) []byte {
 //
 // Facts that make no sense panic with ErrCorrupt, and leave the task unusable.
 func (t *Task) Follow(from uint64, facts []byte) error {
-	if t.tomb != nil {
+	if t.Shrunk() {
 		return fmt.Errorf("facts for offset %d of %q, which is a tombstone", from, t.key.Name)
 	}
 	if from != t.End() {
 		return fmt.Errorf("facts for offset %d of %q, whose history ends at %d", from, t.key.Name, t.End())
 	}
-	defer t.history.release()
+	t.enter()
+	defer t.leave()
 	if IsTombstone(facts) {
 		t.followTombstone(facts)
 		return nil
 	}
-	finished := false
+	finished, factsBefore := false, t.facts
 	for len(facts) > 0 {
-		at, size := t.history.end, wholeFacts(facts, t.history.end, t.env.tuning().ChunkBytes)
+		at, size := t.history.End(), wholeFacts(facts, t.history.End(), t.env.tuning().ChunkBytes)
 		t.extend(facts[:size], nil)
 		facts = facts[size:]
-		for at < t.history.end {
+		for at < t.history.End() {
 			var f fact
 			at = t.read(at, &f)
-			t.refold(&f, t.env.Observer)
-			t.noteWatch(&f)
-			finished = finished || f.kind == factEnded && f.cause == causeFinished
+			t.folder().refold(&f, t.env.Observer)
+			t.folder().noteWatch(&f)
+			finished = finished || f.finishesStep()
+			t.env.awake.nowMs = t.bornMs + f.ms
 		}
 	}
 	if finished {
-		t.packFinished()
+		t.folder().packFinished()
 	}
+	t.archivist().evictSome(evictedPerFact * (t.facts - factsBefore))
 	return nil
 }
 
@@ -71,9 +76,9 @@ func IsTombstone(exported []byte) bool { return len(exported) > 0 && exported[0]
 
 func (t *Task) followTombstone(record []byte) {
 	t.tomb, t.closure = &tombstone{}, &closure{}
-	c := decoder(record[1:])
-	t.codeTombstone(&c)
-	x := call{Task: t, unixMs: t.tomb.shrunkAtMs}
+	c := history.Decoder(record[1:])
+	t.archivist().codeTombstone(&c)
+	x := t.callAt(t.tomb.shrunkAtMs)
 	x.shrink()
 }
 
@@ -82,10 +87,10 @@ func wholeFacts(facts []byte, at offset, limit int) (size int) {
 	if len(facts) <= limit {
 		return len(facts)
 	}
-	for c := decoder(facts); len(c.buf) > 0; {
+	for c := history.Decoder(facts); len(c.Buf) > 0; {
 		f := fact{at: at + offset(size)}
 		f.code(&c)
-		next := len(facts) - len(c.buf)
+		next := len(facts) - len(c.Buf)
 		if next > limit && size > 0 {
 			break
 		}
@@ -98,11 +103,10 @@ func wholeFacts(facts []byte, at offset, limit int) (size int) {
 func CheckFacts(from uint64, facts []byte) error {
 	return CatchCorruption(func() error {
 		if IsTombstone(facts) {
-			New(&Env{}, Key{}).followTombstone(facts)
-			return nil
+			return New(&Env{}, Key{}).Follow(0, facts)
 		}
-		for c := decoder(facts); len(c.buf) > 0; {
-			f := fact{at: offset(from) + offset(len(facts)-len(c.buf))}
+		for c := history.Decoder(facts); len(c.Buf) > 0; {
+			f := fact{at: offset(from) + offset(len(facts)-len(c.Buf))}
 			f.code(&c)
 		}
 		return nil
@@ -117,7 +121,7 @@ func CatchCorruption(do func() error) (err error) {
 			return
 		}
 		err, _ = cause.(error)
-		if !errors.Is(err, ErrCorrupt) {
+		if !errors.Is(err, history.ErrCorrupt) {
 			panic(cause)
 		}
 	}()

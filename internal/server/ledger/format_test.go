@@ -12,7 +12,9 @@ import (
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/history"
 )
 
 var newFixture = flag.String("new-fixture", "", "write the records of fixtureScript to this new file")
@@ -63,6 +65,8 @@ get`
 
 func runFixtureScript(tb testing.TB, lines string) *script {
 	s := newScript(newReplica(tb, nil))
+	s.env.Level = release.FirstLevel // As when the fixtures were written.
+	defer func() { s.env.Level = release.Level }()
 	for line := range strings.Lines(lines) {
 		if line == "summarize\n" {
 			s.env.Tuning = eager
@@ -148,7 +152,7 @@ func TestTheFirstFormatStillOpens(t *testing.T) {
 func readAll(r *replica, tokens map[string]string) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
-			if err, _ = p.(error); !errors.Is(err, ledger.ErrCorrupt) {
+			if err, _ = p.(error); !errors.Is(err, history.ErrCorrupt) {
 				panic(p)
 			}
 		}

@@ -3,6 +3,8 @@ package ledger
 import (
 	"maps"
 	"slices"
+
+	"intentledger/internal/server/ledger/history"
 )
 
 // A graph is how a task's claims depend on and follow each other. Most tasks have none. It names
@@ -13,6 +15,8 @@ type graph struct {
 	// losses are the bases that have gone, and whose dependents have not all been told.
 	losses []loss
 	vacancies
+	wanting       [wantsOfTroubled + 1]slotIndex // See wants.go.
+	unownedOfKind map[string][]offset            // See unowned.go.
 }
 
 func newGraph() *graph {
@@ -27,6 +31,7 @@ type node struct {
 	credit    int64  // For an amendment: the amount that its base had already put in the budget.
 	successor offset // The latest claim to follow it.
 	vacated   bool   // See vacancies.
+	noted
 
 	queued bool // It is among the graph's changed.
 }
@@ -53,10 +58,13 @@ var noNode node
 
 // at is safe on a nil graph. The result must not be changed.
 func (g *graph) at(claim offset) *node {
-	if g == nil || g.nodes[claim] == nil {
+	if g == nil {
 		return &noNode
 	}
-	return g.nodes[claim]
+	if n := g.nodes[claim]; n != nil {
+		return n
+	}
+	return &noNode
 }
 
 // edit is the only way to a node that will be changed, or the change would not be stored.
@@ -71,6 +79,15 @@ func (g *graph) edit(claim offset) *node {
 		g.changed = append(g.changed, claim)
 	}
 	return n
+}
+
+// addDependent leaves a base's record as it is, if it has one: dependents are not stored.
+func (g *graph) addDependent(base, dependent offset) {
+	n := g.nodes[base]
+	if n == nil {
+		n = g.edit(base)
+	}
+	n.dependents = withOffset(n.dependents, dependent)
 }
 
 // takeChanges is safe on a nil graph.
@@ -90,7 +107,7 @@ func (x *call) relate(claim offset, how relation, other offset) {
 	x.record(&fact{kind: factRelated, claim: claim, relation: how, other: other}, nil, nil)
 }
 
-func (t *Task) foldRelated(f *fact) {
+func (t folder) foldRelated(f *fact) {
 	if t.graph == nil {
 		t.graph = newGraph()
 	}
@@ -98,12 +115,13 @@ func (t *Task) foldRelated(f *fact) {
 	switch n := g.edit(f.claim); f.relation {
 	case relNeeds:
 		n.needs = withOffset(n.needs, f.other)
-		g.edit(f.other).dependents = withOffset(g.at(f.other).dependents, f.claim)
+		g.addDependent(f.other, f.claim)
 	case relNoNeeds:
 		g.dropNeeds(f.claim, func(offset) bool { return true })
 	case relReplaces, relSwaps, relAmends:
 		n.follows, n.how, g.edit(f.other).successor = f.other, f.relation, f.claim
 		t.creditAmendment(t.claimAt(f.other))
+		t.reviseShare(f.other)
 	case relVacated:
 		t.vacate(f.claim)
 	case relLost:
@@ -113,7 +131,7 @@ func (t *Task) foldRelated(f *fact) {
 
 // creditAmendment has an effect's amendment, if it has one, reserve only what the effect has not
 // spent. That changes if the effect ends or is corrected during the call.
-func (t *Task) creditAmendment(base *claim) {
+func (t folder) creditAmendment(base *claim) {
 	at := t.graph.amendmentOf(base.at)
 	if at == 0 || base.state == amended {
 		return
@@ -125,10 +143,18 @@ func (t *Task) creditAmendment(base *claim) {
 }
 
 // foldMoveInGraph keeps the graph true after a claim has moved.
-func (t *Task) foldMoveInGraph(c *claim, why cause) {
+func (t folder) foldMoveInGraph(c *claim, why cause) {
 	g := t.graph
-	switch n := g.at(c.at); {
-	case !c.state.holds() || c.state == duplicate:
+	n := g.at(c.at)
+	if len(n.wants) > 0 && n.wantsIn != c.wantsIndex() {
+		g.setWants(c.at, n.wants, c.wantsIndex())
+	}
+	t.reviseShare(n.follows)
+	if !c.state.holds() {
+		g.setUnowned(c.at, "")
+	}
+	switch {
+	case c.wantsIndex() == wantsOfNone: // An unpaid claim keeps its bases, so that it hears when they go.
 		g.dropNeeds(c.at, func(offset) bool { return true })
 	case why == causeBaseLost:
 		g.dropNeeds(c.at, g.isLost)
@@ -181,20 +207,21 @@ const graphTag = 2
 
 // code leaves out the nodes, which have records of their own.
 func (g *graph) code(c *codec) {
-	for i := range list(c, &g.losses) {
-		number(c, &g.losses[i].base)
-		number(c, &g.losses[i].by)
+	for i := range history.List(c, &g.losses) {
+		history.Number(c, &g.losses[i].base)
+		history.Number(c, &g.losses[i].by)
 	}
 }
 
 // code leaves out the dependents, which follow from the needs.
 func (n *node) code(c *codec) {
 	codeOffsets(c, &n.needs)
-	number(c, &n.follows)
-	c.byte((*uint8)(&n.how))
-	c.int(&n.credit)
-	number(c, &n.successor)
-	c.bool(&n.vacated)
+	history.Number(c, &n.follows)
+	c.Byte((*uint8)(&n.how))
+	c.Int(&n.credit)
+	history.Number(c, &n.successor)
+	c.Bool(&n.vacated)
+	n.noted.code(c)
 }
 
 // codeNodes writes them all, for Digest. It is safe on a nil graph.
@@ -203,8 +230,10 @@ func (g *graph) codeNodes(c *codec) {
 		return
 	}
 	for _, at := range slices.Sorted(maps.Keys(g.nodes)) {
-		number(c, &at)
-		g.nodes[at].code(c)
+		history.Number(c, &at)
+		n := *g.nodes[at]
+		n.finishedOnBy = 0 // A replica that began from a summary of level 1 may not know a step's order.
+		n.code(c)
 		codeOffsets(c, &g.nodes[at].dependents)
 	}
 }
@@ -214,5 +243,5 @@ func (g *graph) weight() int {
 	if g == nil {
 		return 0
 	}
-	return 150 * len(g.nodes)
+	return 200 * len(g.nodes)
 }

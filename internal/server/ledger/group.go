@@ -10,7 +10,7 @@ import (
 
 // judgeGroup judges each claim as if the others came first. It returns the verdicts up to the
 // first refusal, and whether there is one.
-func (t *Task) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, refused bool) {
+func (t rulebook) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, refused bool) {
 	planned := make([]plannedClaim, len(r.Claims))
 	for i, member := range r.Claims {
 		planned[i] = plannedClaim{slotOf(member.Intent), member.Budget, member.Amount}
@@ -18,7 +18,7 @@ func (t *Task) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, refus
 	var decisions []*v1.Decision
 	needs := 0
 	for i, member := range r.Claims {
-		v := claimVerdict{step: t.findStep(member.Attempt.Step), slot: planned[i].slot}
+		v := claimVerdict{step: t.findStep(member.Attempt.Step), slot: planned[i].slot, grouped: true}
 		v.dry.beside = slices.Concat(planned[:i], planned[i+1:])
 		v.ruling = t.ruleOnClaim(member, &v)
 		if v.ruling == claimGranted {
@@ -39,7 +39,7 @@ func (t *Task) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, refus
 	return verdicts, false
 }
 
-func (t *Task) groupWaits(r *v1.ClaimAllRequest) bool {
+func (t rulebook) groupWaits(r *v1.ClaimAllRequest) bool {
 	verdicts, _ := t.judgeGroup(r)
 	return verdicts[len(verdicts)-1].waitable()
 }
@@ -65,7 +65,7 @@ func (x *call) claimAll(r *v1.ClaimAllRequest) *v1.Result {
 }
 
 // groupFitsReply is asked before any grant. Leaving payloads out would hand a caller an empty receipt.
-func (t *Task) groupFitsReply(verdicts []claimVerdict) bool {
+func (t rulebook) groupFitsReply(verdicts []claimVerdict) bool {
 	room := MaxGroupReplyBytes
 	for i := 0; i < len(verdicts) && room >= 0; i++ {
 		shown := &v1.ClaimResponse{Needs: t.showList(verdicts[i].needs, MaxListedClaims, MaxListedPayloadBytes)}

@@ -10,13 +10,18 @@ import (
 
 // CallsGrantedBy returns the CLAIMED claims of a step's live attempt that were granted by a time.
 func (t *Task) CallsGrantedBy(step string, unixMs int64) (calls []ClaimView) {
+	if t.rests() && t.resting.firstCallMs > unixMs {
+		return nil
+	}
+	t.enter()
+	defer t.leave()
 	s := t.steps.get(step)
 	if s == nil {
 		return nil
 	}
-	for _, c := range t.callsOf(s) {
+	for _, c := range t.rulebook().callsOf(s) {
 		if t.bornMs+c.claimedMs <= unixMs {
-			calls = append(calls, t.brief(c))
+			calls = append(calls, t.folder().brief(c))
 		}
 	}
 	return calls

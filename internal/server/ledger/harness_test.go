@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/btree"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
@@ -16,6 +17,9 @@ var key = ledger.Key{Namespace: "ns", Name: "trip"}
 
 // eager makes a task archive and drop all that it can at every Save.
 var eager = &ledger.Tuning{FirstSummaryFacts: 1, NextSummaryFacts: 1, ChunkBytes: 64}
+
+// sleepy makes a task rest after every call, for as long as a test can afford to fold it again.
+var sleepy = &ledger.Tuning{FirstSummaryFacts: 300, NextSummaryFacts: 300, SummaryBytes: 1 << 20, RecentBytes: 1 << 20, ChunkBytes: 1000, RestingFacts: 300}
 
 // A memStore holds a Save back until land, and counts what it is asked.
 type memStore struct {
@@ -105,7 +109,7 @@ type replica struct {
 
 func newReplica(tb testing.TB, tuning *ledger.Tuning) *replica {
 	r := &replica{tb: tb, store: &memStore{}, nowMs: 1_800_000_000_000}
-	r.env = &ledger.Env{Cluster: "cluster", Store: r.store, Tuning: tuning}
+	r.env = &ledger.Env{Cluster: "cluster", Store: r.store, Tuning: tuning, Level: release.Level}
 	r.env.CannotCancel = func(_, provider string) bool { return provider == r.noCancel }
 	r.Task = ledger.New(r.env, key)
 	return r

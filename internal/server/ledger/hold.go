@@ -1,9 +1,8 @@
 package ledger
 
 import (
-	"slices"
-
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/history"
 )
 
 // After a restore a task may have forgotten attempts and claims that the world still remembers.
@@ -11,19 +10,38 @@ import (
 // and so is new, and a claim below it may have moved on in the history that was lost.
 
 // Fence ends every live attempt, because the task's partition is being held.
-func (t *Task) Fence(unixMs int64) {
-	defer t.history.release()
-	x := call{Task: t, unixMs: unixMs}
-	for _, s := range slices.Collect(t.live.values()) {
-		x.end(s, causeHeld, nil)
+func (t *Task) Fence(unixMs int64) { t.FenceSome(unixMs, noLimit) }
+
+// FenceSome is Fence for at most limit attempts, the oldest first. It returns how many it ended.
+func (t *Task) FenceSome(unixMs int64, limit int) int {
+	t.enter()
+	defer t.leave()
+	x := t.callAt(unixMs)
+	return x.fenceHeld(limit)
+}
+
+func (x *call) fenceHeld(limit int) (ended int) {
+	for ; ended < limit && x.live.len() > 0; ended++ {
+		x.end(x.live.next(0, oldestFirst), causeHeld, nil)
 	}
+	return ended
+}
+
+// awaitsFencing reports that the partition is held, and has yet to come to the task's attempts.
+func (t rulebook) awaitsFencing() bool {
+	return t.env.Held && t.live.len() > 0 && t.live.next(0, oldestFirst).epoch <= t.env.Floor
 }
 
 // LastFence is that of the task's latest claim.
-func (t *Task) LastFence() uint64 { return t.lastFence }
+func (t *Task) LastFence() uint64 {
+	if t.rests() {
+		return t.resting.lastFence
+	}
+	return t.lastFence
+}
 
-func (t *Task) nextFence() uint64        { return max(t.lastFence, t.env.Floor) + 1 }
-func (t *Task) nextEpoch(s *step) uint64 { return max(s.epoch, t.env.Floor) + 1 }
+func (t rulebook) nextFence() uint64        { return max(t.lastFence, t.env.Floor) + 1 }
+func (t rulebook) nextEpoch(s *step) uint64 { return max(s.epoch, t.env.Floor) + 1 }
 
 // Restored reports whether the claim with that fence was granted before the latest hold.
 func (e *Env) Restored(fence uint64) bool { return fence <= e.Floor }
@@ -36,4 +54,4 @@ func (x *call) cancelledInLostHistory(c *claim, finding *v1.Finding) bool {
 }
 
 // codeSkippedFences stores nothing for a task that has had no claim since a hold.
-func (t *totals) codeSkippedFences(c *codec) { optional(c, skippedFencesTag, &t.skippedFences) }
+func (t *totals) codeSkippedFences(c *codec) { history.Optional(c, skippedFencesTag, &t.skippedFences) }

@@ -2,11 +2,14 @@ package ledger
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // importEffect records an effect that was made outside the ledger, as the one claim of an attempt
@@ -15,59 +18,143 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if x.closure != nil {
 		return x.refuseClosed()
 	}
+	if !x.notes() && (len(r.Needs) > 0 || r.Follows != nil || r.Observed || r.Pending) {
+		return x.errorf(connect.CodeUnimplemented, "an import with needs, follows, observed or pending needs cluster level %d; upgrade all nodes first", levelOfNotes)
+	}
 	wanted := slotOf(r.Intent)
 	k, ok := x.importToken(r, wanted)
 	if !ok {
 		return x.errorf(connect.CodeInvalidArgument, "token must be %d of A-Z and 2-7; leave it out if the call carried none", tokenLength)
 	}
 	if c := x.findClaim(k); c != nil {
-		if c.commitSeq == 0 || !x.isImportOf(c, r, wanted) {
+		if c.commitSeq == 0 && !c.flags.has(flagImported) || !x.isImportOf(c, r, wanted) {
 			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "the ledger knows this token: %v; settle that claim instead", c)
 		}
 		return x.imported(c)
 	}
-	if holders := x.holders(&wanted); len(holders) > 0 {
+	base, refusal := x.baseOfImport(r)
+	if base == nil && r.Follows != nil {
+		return refusal
+	}
+	holders := slices.DeleteFunc(x.holders(&wanted), func(c *claim) bool { return base != nil && c.at == base.at })
+	if len(holders) > 0 {
 		if c := holders[0]; c.state == committed && r.Token == "" && x.isImportOf(c, r, wanted) {
 			return x.imported(c)
 		}
-		return x.refuse(v1.Reason_REASON_CONFLICT, holders, "the slot overlaps one that is held: %v", holders[0])
+		return x.refuse(v1.Reason_REASON_CONFLICT, holders, "the slot overlaps one that is held: %v; if the effect changed that one, say what it amends or replaces", holders[0])
+	}
+	bases, unmet := x.findNeeds(r.Needs, base)
+	if unmet != nil && !r.Observed { // An observer's call has been made, and nobody is there to correct its import.
+		return x.refuseUnmet(unmet)
 	}
 	s := x.findStep(r.Step)
+	name := r.Step
+	if r.Observed && s != nil && (s.live() || s.done()) {
+		name, s = DefaultImportStep, x.findStep(DefaultImportStep)
+	}
 	switch {
 	case s == nil:
-		s = x.newStep(r.Step)
+		s = x.newStep(name)
 	case s.live():
 		return x.refuse(v1.Reason_REASON_BUSY, nil, "epoch %d of %s/%s is live; wait for it to end", s.epoch, x.key.Name, s.name)
 	case s.done():
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s/%s is finished; import the effect under another step", x.key.Name, s.name)
 	}
-	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(k[:])}, s, nil)
-	x.record(&fact{
-		kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: r.Amount},
-		terms: terms{token: k, fence: x.nextFence(), slot: wanted, provider: r.Provider, budget: r.Budget},
-	}, s, nil)
+	return x.imported(x.recordImport(r, s, terms{token: k, slot: wanted, provider: r.Provider, budget: r.Budget}, base, bases))
+}
+
+// baseOfImport returns the effect that an import follows. That is nil if it names none, or is refused.
+func (x *call) baseOfImport(r *v1.ImportRequest) (*claim, *v1.Result) {
+	if r.Follows == nil {
+		return nil, nil
+	}
+	base, amends := x.findClaimByText(r.Follows.Token), r.Follows.How == v1.Succession_SUCCESSION_AMEND
+	var why string
+	switch {
+	case base == nil:
+		return nil, x.unknownToken(r.Follows.Token)
+	case x.successorOf(base) != nil:
+		why = "claim " + x.heir(x.successorOf(base)).tokenText() + " has followed it already"
+	case base.state != committed && (amends || base.state != compensated):
+		why = "it does not stand"
+	case amends && (base.provider != r.Provider || base.budget != r.Budget || base.heldSlot().kind != r.Intent.Kind):
+		why = "an amendment must have its provider, its budget and its kind"
+	case amends && x.graph.amendments(base.at) >= MaxAmendments:
+		why = "it has been amended as often as is allowed"
+	default:
+		return base, nil
+	}
+	return nil, x.refuse(v1.Reason_REASON_CONFLICT, []*claim{base}, "%v, and cannot be followed: %s", base, why)
+}
+
+// recordImport takes nil for base if the effect follows none.
+func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *claim, bases []*claim) *claim {
+	terms.fence = x.nextFence()
+	handed := s.linked(linkRelies)
+	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(terms.token[:])}, s, nil)
+	for _, at := range handed { // The step's next attempt still counts on these.
+		if x.notes() && s.entry(at) == nil {
+			x.recordLink(s, linkRelies, x.claimAt(at))
+		}
+	}
+	x.record(&fact{kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: r.Amount}, terms: terms}, s, nil)
 	c := s.claims[len(s.claims)-1].resident
-	f := x.moveBy(s, c, committed, causeFinding+cause(v1.Outcome_OUTCOME_EXISTS))
+	if base != nil {
+		x.relate(c.at, relationOf[r.Follows.How], base.at)
+	}
+	inherited, blamed := x.recordNeeds(c, r.Needs, bases)
+	if s.name == DefaultImportStep && x.notes() {
+		x.note(0, c.at, &wire.Note{Unowned: true})
+	}
+	to := inDoubt // As after the Commit of a pending swap.
+	if !x.awaitsConfirmation(c, r.Pending) {
+		to = committed
+		x.makeWayFor(c, r.Amount)
+	}
+	f := x.moveBy(s, c, to, causeFinding+cause(v1.Outcome_OUTCOME_EXISTS))
 	f.attempt, f.manual, f.actor, f.note = 0, true, x.actor, r.Note
+	f.status.flags, f.status.blamed = c.flags|inherited|x.flagsOfImport(r), blamed
 	x.learn(&f, r.Receipt, nil)
 	x.record(&f, nil, c)
 	x.end(s, causeImported, nil)
-	return x.imported(c)
+	return c
+}
+
+func (x *call) flagsOfImport(r *v1.ImportRequest) (said flags) {
+	if !x.notes() {
+		return 0
+	}
+	if r.CancelOnLoss {
+		said |= flagCancelOnLoss
+	}
+	if r.AmountUnknown {
+		said |= flagAmountUnknown
+	}
+	if r.RequestUnknown {
+		said |= flagRequestUnknown
+	}
+	if r.Pending {
+		said |= flagPending
+	}
+	if x.tokenIsShared {
+		said |= flagContradicted
+	}
+	return said | flagImported
 }
 
 // importToken derives a token that is left out from the effect, so that a repeat finds its claim.
-func (t *Task) importToken(r *v1.ImportRequest, s slot) (token, bool) {
+func (t rulebook) importToken(r *v1.ImportRequest, s slot) (token, bool) {
 	if r.Token != "" {
 		return parseToken(r.Token)
 	}
 	c := codec{}
 	identity := terms{slot: s, provider: r.Provider}
 	identity.code(&c)
-	return t.routed(t.hashClaim(&v1.Attempt{}, string(append(c.buf, r.Receipt...)))), true
+	return t.routed(t.hashClaim(&v1.Attempt{}, string(append(c.Buf, r.Receipt...)))), true
 }
 
-func (t *Task) isImportOf(c *claim, r *v1.ImportRequest, s slot) bool {
-	return c.heldSlot() == s && c.provider == r.Provider && c.amount == r.Amount && bytes.Equal(t.payload(c.receipt), r.Receipt)
+func (t rulebook) isImportOf(c *claim, r *v1.ImportRequest, s slot) bool {
+	return c.heldSlot() == s && c.provider == r.Provider && (c.amount == r.Amount || r.AmountUnknown) && bytes.Equal(t.payload(c.receipt), r.Receipt)
 }
 
 // imported answers in the shape of a Resolve.
@@ -76,4 +163,18 @@ func (x *call) imported(c *claim) *v1.Result {
 		return nil
 	}
 	return &v1.Result{Response: &v1.Result_Resolve{Resolve: &v1.ResolveResponse{Claim: x.show(c)}}}
+}
+
+// RefuseSharedToken judges an import whose token a claim of another task has, unless that is nil. If
+// the two may be one effect, it would be on record twice. If their receipts differ, the provider has
+// two effects under one token, so this one is recorded too, and is listed for a person.
+func RefuseSharedToken(r *v1.ImportRequest, other *v1.Claim) *v1.Error {
+	if other == nil || len(r.Receipt) > 0 && len(other.Receipt) > 0 && !bytes.Equal(r.Receipt, other.Receipt) {
+		return nil
+	}
+	return &v1.Error{
+		Code:    uint32(connect.CodeFailedPrecondition),
+		Message: fmt.Sprintf("CONFLICT: token %s is that of a claim of the task %s; settle that claim instead", other.Token, other.Task),
+		Refusal: &v1.Refusal{Reason: v1.Reason_REASON_CONFLICT},
+	}
 }

@@ -4,13 +4,15 @@ import (
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
+
+	"intentledger/internal/server/ledger/history"
 )
 
 // Every key of a task is
 //
 //	'T' | routing hash: 8 bytes | namespace: text | name: text | family: byte | the rest
 //
-// with the types of codec.go. A number in a key is 8 bytes, big-endian, so that keys sort by
+// with the types of package history. A number in a key is 8 bytes, big-endian, so that keys sort by
 // it. Like facts, these layouts and the hashes in them never change. The routing hash is the one that
 // picks the task's partition, so any range of partitions' hashes is one range of keys.
 //
@@ -22,11 +24,12 @@ import (
 // up to the summary's end:
 //
 //	'z' summary                         see summary.code
-//	's' step     its name               see step.code; for a step that is read when it is asked for
+//	's' step     its name               see step.codeRecord; for a step that is read when it is asked for
 //	'v' resident its name               see residentStep.code; for a step that is live or big
 //	'p' page     its name: text, number see codeStepClaims; some claims of such a step
 //	'a' active   offset of its grant    offset of its latest fact; for an active claim
 //	'n' node     offset of its grant    see node.code; for a claim that needs, follows, or is needed or followed
+//	'x' change   offset of its note     see change.code
 //	'c' claim    token                  offset of its latest fact; for one that is not active
 //	'i' slot     bucket, from, offset   see codeLength; for a COMMITTED claim, by its grant. See
 //	                                    slot.go for buckets. from has its sign bit flipped.
@@ -47,6 +50,7 @@ const (
 	familyPage         family = 'p'
 	familyActive       family = 'a'
 	familyNode         family = 'n'
+	familyChange       family = 'x'
 )
 
 // TaskTag begins the keys of all tasks.
@@ -56,11 +60,11 @@ func routingHash(name string) uint64 { return xxhash.Sum64String(name) }
 
 // TaskPrefix returns what all keys of a task start with, with room for a family and three numbers.
 func TaskPrefix(task Key) []byte {
-	c := codec{buf: append(make([]byte, 0, len(task.Namespace)+len(task.Name)+40), TaskTag)}
-	c.buf = binary.BigEndian.AppendUint64(c.buf, routingHash(task.Name))
-	c.alias(&task.Namespace)
-	c.alias(&task.Name)
-	return c.buf
+	c := codec{Buf: append(make([]byte, 0, len(task.Namespace)+len(task.Name)+40), TaskTag)}
+	c.Buf = binary.BigEndian.AppendUint64(c.Buf, routingHash(task.Name))
+	c.Alias(&task.Namespace)
+	c.Alias(&task.Name)
+	return c.Buf
 }
 
 // ParseTaskKey returns the task that a key belongs to, if it belongs to one.
@@ -70,33 +74,33 @@ func ParseTaskKey(key []byte) (task Key, ok bool) {
 		return task, false
 	}
 	err := CatchCorruption(func() error {
-		c := decoder(key[nameAt:])
-		c.text(&task.Namespace)
-		c.text(&task.Name)
+		c := history.Decoder(key[nameAt:])
+		c.Text(&task.Namespace)
+		c.Text(&task.Name)
 		return nil
 	})
 	return task, err == nil
 }
 
-func (t *Task) familyKey(f family) []byte { return append(TaskPrefix(t.key), byte(f)) }
+func (t *factLog) familyKey(f family) []byte { return append(TaskPrefix(t.key), byte(f)) }
 
-func (t *Task) numberedKey(f family, n uint64) []byte {
+func (t *factLog) numberedKey(f family, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(t.familyKey(f), n)
 }
 
-func (t *Task) stepKey(f family, name string) []byte { return append(t.familyKey(f), name...) }
+func (t *factLog) stepKey(f family, name string) []byte { return append(t.familyKey(f), name...) }
 
-func (t *Task) pageKey(step string, number int) []byte {
-	c := codec{buf: t.familyKey(familyPage)}
-	c.alias(&step)
-	return binary.BigEndian.AppendUint64(c.buf, uint64(number))
+func (t *factLog) pageKey(step string, number int) []byte {
+	c := codec{Buf: t.familyKey(familyPage)}
+	c.Alias(&step)
+	return binary.BigEndian.AppendUint64(c.Buf, uint64(number))
 }
 
-func (t *Task) claimKey(k token) []byte { return append(t.familyKey(familyClaim), k[:]...) }
+func (t *factLog) claimKey(k token) []byte { return append(t.familyKey(familyClaim), k[:]...) }
 
 const signBit = 1 << 63
 
-func (t *Task) slotKey(e slotEntry) []byte {
+func (t *factLog) slotKey(e slotEntry) []byte {
 	key := binary.BigEndian.AppendUint64(t.numberedKey(familySlot, e.bucket), uint64(e.from)^signBit)
 	return binary.BigEndian.AppendUint64(key, uint64(e.at))
 }
@@ -105,7 +109,7 @@ func (t *Task) slotKey(e slotEntry) []byte {
 // byte for a slot with no span.
 func codeLength(c *codec, length uint64) uint64 {
 	length++
-	c.uint(&length)
+	c.Uint(&length)
 	return length - 1
 }
 
@@ -117,7 +121,7 @@ func parseSlotKey(bucket uint64, key []byte) slotEntry {
 // keyNumber returns the number that a key ends with.
 func keyNumber(key []byte) uint64 {
 	if len(key) < 8 {
-		panic(corrupt("a key is too short"))
+		panic(history.Corrupt("a key is too short"))
 	}
 	return binary.BigEndian.Uint64(key[len(key)-8:])
 }

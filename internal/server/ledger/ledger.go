@@ -2,16 +2,24 @@
 // a time. It has no I/O, clock, randomness or goroutine, so a simulation can replay it.
 // A leader judges each command once, with Apply, and its followers take the facts with Follow.
 //
-// The rules (attempt.go, decision.go, claim.go, outcome.go, resolve.go, budget.go, closing.go)
-// read a task's state and record facts. Only fold changes that state, one fact at a time, whether
-// the fact is new or read back. A task is stored as its history of facts. A big one also
-// has a summary and an archive, so that its settled past can leave memory (keys.go).
+// The rules read a task's state and record facts. Only fold changes that state, one fact at a time, whether
+// the fact is new or read back. parts.go names the types that do each of these. The files go by subject:
+//
+//   - Requests: operations.go lists them, prepare*.go checks them, and reply.go and show.go word the answers.
+//   - An effect's path: attempt.go, decision.go, claim.go, outcome.go, resolve.go, settle.go and budget.go.
+//   - Changes to effects: order.go, view.go, repeat.go, turn.go, succession.go and needs.go. What they leave
+//     for a person is in loose.go, and a task's end in closing.go.
+//   - State: task.go, state.go and fold.go. No rule scans a task, so the fold also keeps the indexes of
+//     active.go, slot.go, changes.go, graph.go and shares.go.
+//   - Storage: a task is stored as its history of facts (fact.go), whose bytes package history keeps. A big
+//     one also has a summary and an archive, so that its settled past can leave memory (keys.go, spill.go).
+//   - Memory: a small task rests as its history between calls (rest.go, shortcut.go), what commands read of a big one is
+//     cached (recall.go), and package answers reuses the busiest answers.
 package ledger
 
 import (
-	"cmp"
-
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/history"
 )
 
 // Key names a task.
@@ -58,6 +66,8 @@ type Env struct {
 	Tuning   *Tuning  // Nil for the defaults.
 	// WatchBegan, which may be nil, hears the logged time of each finding that voids a claim by ABSENT.
 	WatchBegan func(unixMs int64)
+	// MemoryShort, which may be nil, reports that the node is near its limit. Tasks then keep less of their past.
+	MemoryShort func() bool
 
 	// The rest is read only by the rules.
 
@@ -66,12 +76,17 @@ type Env struct {
 	Held  bool
 	// CannotCancel, which may be nil, reports whether a provider's workers have no cancel function.
 	CannotCancel func(namespace, provider string) bool
+	// NeedsToken, which may be nil, reports that setting of a provider.
+	NeedsToken func(namespace, provider string) bool
 
 	visits int // Counts the steps and claims that loops have looked at, so that a test can see one that scans.
 
 	scratch []byte // Reused for encoding. Nothing refers to it between two encodings.
 
-	keptChunks keptChunks
+	awake    awakeTasks
+	recalled recalled
+	chunks   history.Chunks
+	lastID   history.Owner // Of the latest task to read the store.
 
 	parts [][]byte // Reused for saving.
 	call  call     // Reused by Apply, which would otherwise allocate one for each command.
@@ -92,6 +107,9 @@ type Tuning struct {
 	ChunkBytes int
 	// A task with more active claims than this has an index of them.
 	UnindexedClaims int
+	// A task with fewer than RestingFacts rests once it has had no call for RestAfterMs, or up to twice that.
+	RestingFacts int
+	RestAfterMs  int64
 
 	// Unlike the rest, these two can shorten an answer. They count reads of the store, and 0 is no limit.
 	// A page of ListEffects or GetStanding ends after PageReads.
@@ -110,11 +128,20 @@ var defaultTuning = Tuning{
 	RecentBytes:       128 << 10,
 	ChunkBytes:        16 << 10,
 	UnindexedClaims:   flatEntries,
+	RestingFacts:      96,
+	RestAfterMs:       250,
 	PageReads:         256,
 	OpenClaimReads:    1024,
 }
 
-func (e *Env) tuning() *Tuning { return cmp.Or(e.Tuning, &defaultTuning) }
+func (e *Env) tuning() *Tuning {
+	if e.Tuning == nil {
+		return &defaultTuning
+	}
+	return e.Tuning
+}
+
+func (e *Env) memoryShort() bool { return e.MemoryShort != nil && e.MemoryShort() }
 
 // Outcome is what came of a command.
 type Outcome struct {
@@ -135,6 +162,7 @@ type ClaimView struct {
 	Watched                      bool // VOID on the word of ABSENT, and still to be rechecked.
 	SearchOnly                   bool // It was once seen stamped in the future.
 	Pending, Unfounded, Disputed bool
+	Listed                       bool // It is open, or has a loose end.
 	ClaimedAtMs, MovedAtMs       int64
 	WaitedMs                     uint64 // In doubt, as far as that is logged.
 }

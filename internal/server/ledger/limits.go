@@ -11,6 +11,9 @@ const (
 	MaxDryRunClaims   = 256
 	MaxNeeds          = 1_000 // Of a claim, or of a whole group.
 	MaxGroupClaims    = 100
+	MaxTurnCalls      = 256
+	MaxRequires       = 1_000
+	MaxCallOutcomes   = 2_000
 	MaxAmendments     = 100 // Of one effect.
 	MaxBudgets        = 1_000
 	MaxFindings       = 1_000
@@ -57,6 +60,10 @@ const (
 	// take its payloads past MaxListedPayloadBytes on, requests and receipts are left out.
 	MaxListedClaims       = 10_000
 	MaxListedPayloadBytes = 16 << 20
+
+	// The same for the effects that earlier attempts cancelled.
+	MaxListedCancelled       = 1_000
+	MaxCancelledPayloadBytes = 1 << 20
 
 	// The same for a Refusal. gRPC carries it in a trailer, which many clients cap at 16 KiB.
 	MaxRefusalClaims       = 32

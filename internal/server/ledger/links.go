@@ -76,9 +76,15 @@ func (x *call) link(s *step, kind linkKind, c *claim) {
 
 func (x *call) recordLink(s *step, kind linkKind, c *claim) {
 	x.record(&fact{kind: factLinked, attempt: s.began, claim: c.at, link: kind}, s, nil)
+	if kind == linkRelies {
+		x.noteShared(c)
+	}
 }
 
-func (t *Task) foldLinked(f *fact, s *step) {
+func (t folder) foldLinked(f *fact, s *step) {
+	if t.changeLog != nil && t.changeLog.latest[f.claim] != nil {
+		s.noticed = nil // That change was passed over, and a copy that is loaded anew would find it.
+	}
 	if f.link == linkRival {
 		s.removeLink(linkRelies, f.claim) // It asked for the effect to go.
 	}
@@ -96,7 +102,7 @@ func (t *Task) foldLinked(f *fact, s *step) {
 
 // foldLostEffect tells a claim's step that another is taking away an effect which it counts on.
 // It needs no fact, so it holds for steps that finished under format 1 too.
-func (t *Task) foldLostEffect(c *claim) {
+func (t folder) foldLostEffect(c *claim) {
 	s := c.step
 	e := s.entry(c.at)
 	countsOnIt := s.done() || s.live() && e != nil && e.accounted
@@ -125,13 +131,13 @@ func (s *step) linkEarlyClaims(end offset) {
 // codeLinks handles the start of a step's stored form. An epoch follows, which is never 0, so a
 // 0 can say that there are links.
 func (s *step) codeLinks(c *codec) {
-	if c.reading && len(c.buf) > 0 && c.buf[0] == 0 {
+	if c.Reading && len(c.Buf) > 0 && c.Buf[0] == 0 {
 		s.links = &links{}
 	}
 	if s.links == nil {
 		return
 	}
-	c.byte(new(uint8))
+	c.Byte(new(uint8))
 	for kind := range s.links {
 		codeOffsets(c, &s.links[kind])
 	}

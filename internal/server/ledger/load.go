@@ -1,6 +1,10 @@
 package ledger
 
-import "bytes"
+import (
+	"bytes"
+
+	"intentledger/internal/server/ledger/history"
+)
 
 // Open returns a task as the store has it.
 func Open(env *Env, key Key) *Task {
@@ -12,25 +16,50 @@ func Open(env *Env, key Key) *Task {
 // LoadFrom is Load for another goroutine than the Env's, which must leave the task alone meanwhile.
 // Of the Env it reads only the tuning. store must show the task as of one Save throughout.
 func (t *Task) LoadFrom(store Store) {
+	first := t.firstChunk(store)
+	if first == nil {
+		return
+	}
 	shared := t.env
 	t.env = &Env{Store: store, Tuning: shared.Tuning}
-	defer func() { t.env = shared }()
-	t.Load()
-	if t.summarized() > 0 {
-		t.buildFilter() // Or the first command would.
+	defer func() {
+		if !t.rests() {
+			t.env.awake.remove(t)
+		}
+		t.env, t.id = shared, 0
+	}()
+	t.archivist().loadAfter(first)
+	if !t.rests() && t.summarized() > 0 {
+		t.archivist().buildWhatIsNotStored()
+	}
+}
+
+// buildWhatIsNotStored does for a big task what its first commands would otherwise do on the loop.
+func (t archivist) buildWhatIsNotStored() {
+	t.buildFilter()
+	t.lastOvertaker()
+	if t.changeLog != nil {
+		for s := range t.live.values() {
+			t.notice(s)
+		}
 	}
 }
 
 // Load reads a new task from the store: its summary, if it has one, and the facts after that. An
 // unknown task stays empty, and costs one Get.
 func (t *Task) Load() {
-	env := t.env
-	h := &t.history
-	defer h.release()
-	first := env.Store.Get(t.numberedKey(familyChunk, 0))
-	if first == nil {
-		return
+	if first := t.firstChunk(t.env.Store); first != nil {
+		t.archivist().loadAfter(first)
 	}
+}
+
+// firstChunk is nil for an unknown task.
+func (t *factLog) firstChunk(store Store) []byte { return store.Get(t.numberedKey(familyChunk, 0)) }
+
+func (t archivist) loadAfter(first []byte) {
+	env, h := t.env, &t.history
+	t.enter()
+	defer t.leave()
 	defer func() { t.upkeepMs = t.nextUpkeepMs() }()
 	if bytes.HasPrefix(first, []byte{tombstoneTag}) {
 		t.restoreTombstone(first)
@@ -39,36 +68,33 @@ func (t *Task) Load() {
 	if record := env.Store.Get(t.familyKey(familySummary)); record != nil {
 		t.restore(record, first)
 	} else {
-		h.add(block{0, first})
+		h.AddSaved(first)
 	}
 	// A scan would read a block of every table, where Bloom filters lead a Get to the right one.
 	for {
-		chunk := env.Store.Get(t.numberedKey(familyChunk, uint64(h.end)))
+		chunk := env.Store.Get(t.numberedKey(familyChunk, uint64(h.End())))
 		if len(chunk) == 0 {
 			break
 		}
-		h.add(block{h.end, chunk})
+		h.AddSaved(chunk)
 	}
-	for at := t.summarized(); at < h.end; {
-		var f fact
-		at = t.read(at, &f)
-		t.refold(&f, nil)
-	}
-	h.saved = h.end
-	t.packFinished()
+	t.refoldFrom(t.summarized())
 	t.trimHistory()
 }
 
-func (t *Task) restore(record, firstChunk []byte) {
+func (t archivist) restore(record, firstChunk []byte) {
 	var s summary
-	c := decoder(record)
+	c := history.Decoder(record)
 	s.code(&c)
 	var born fact
-	c = decoder(firstChunk)
+	c = history.Decoder(firstChunk)
 	born.code(&c)
 	s.size, s.version = len(record), uint8(born.number)
-	t.totals, t.archive, t.history.end = s.totals, &archive{extent: s.extent}, s.end
+	t.totals, t.archive = s.totals, &archive{extent: s.extent}
+	t.history.SkipTo(s.end)
+	t.copyNames() // Or the budgets would keep the whole record in memory.
 	vacated := t.loadNodes()
+	t.loadChanges()
 	for _, step := range t.loadResidentSteps() {
 		t.restoreStep(step)
 	}
@@ -91,7 +117,7 @@ func (t *Task) restore(record, firstChunk []byte) {
 	}
 }
 
-func (t *Task) restoreStep(s *step) {
+func (t archivist) restoreStep(s *step) {
 	t.keepStep(s)
 	if s.live() {
 		t.live.add(s.began, s)
@@ -99,16 +125,16 @@ func (t *Task) restoreStep(s *step) {
 }
 
 // scanFamily visits the task's records of a family, with what their keys have after it.
-func (t *Task) scanFamily(f family, visit func(rest []byte, value *codec)) {
+func (t *factLog) scanFamily(f family, visit func(rest []byte, value *codec)) {
 	prefix := t.familyKey(f)
 	t.env.Store.Scan(prefix, t.familyKey(f+1), func(key, value []byte) bool {
-		c := decoder(value)
+		c := history.Decoder(value)
 		visit(key[len(prefix):], &c)
 		return true
 	})
 }
 
-func (t *Task) loadNodes() (vacated []offset) {
+func (t archivist) loadNodes() (vacated []offset) {
 	g := t.graph
 	if g == nil {
 		return nil
@@ -117,18 +143,20 @@ func (t *Task) loadNodes() (vacated []offset) {
 		at := offset(keyNumber(key))
 		n := g.edit(at)
 		n.code(c)
+		g.trackWants(at, +1)
+		g.trackUnowned(at, +1)
 		if n.vacated {
 			vacated = append(vacated, at)
 		}
 		for _, base := range n.needs {
-			g.edit(base).dependents = append(g.at(base).dependents, at)
+			g.addDependent(base, at)
 		}
 	})
 	g.takeChanges() // The store has them as they are.
 	return vacated
 }
 
-func (t *Task) loadResidentSteps() (steps []*step) {
+func (t archivist) loadResidentSteps() (steps []*step) {
 	var records []*residentStep
 	t.scanFamily(familyResidentStep, func(name []byte, c *codec) {
 		r := &residentStep{step: step{name: string(name)}}
@@ -146,12 +174,12 @@ func (t *Task) loadResidentSteps() (steps []*step) {
 }
 
 // loadPages puts them before the claims of the step's own record.
-func (t *Task) loadPages(r *residentStep) {
+func (t archivist) loadPages(r *residentStep) {
 	r.big = &bigStep{pageSize: r.pageSize}
 	var claims []stepClaim
 	for n := range r.pages {
 		var page []stepClaim
-		c := decoder(t.env.Store.Get(t.pageKey(r.name, n)))
+		c := history.Decoder(t.env.Store.Get(t.pageKey(r.name, n)))
 		codeStepClaims(&c, &page)
 		claims, r.big.stored = append(claims, page...), append(r.big.stored, true)
 	}
@@ -160,10 +188,10 @@ func (t *Task) loadPages(r *residentStep) {
 }
 
 // loadActiveClaims returns the latest fact of each, in the order of their grants.
-func (t *Task) loadActiveClaims() (facts []offset) {
+func (t archivist) loadActiveClaims() (facts []offset) {
 	t.scanFamily(familyActive, func(_ []byte, c *codec) {
 		var last offset
-		number(c, &last)
+		history.Number(c, &last)
 		facts = append(facts, last)
 	})
 	return facts

@@ -81,9 +81,11 @@ func (l *load) run(t *ledger.Task, ops int) {
 		claim.Intent.Kind, claim.Intent.Span = "lodging", &l.span
 	}
 	for _, cmd := range l.commands[:ops] {
-		if outcome := t.Apply(cmd, 1_800_000_000_000+l.n, l.answer); !outcome.Changed {
+		outcome := t.Apply(cmd, 1_800_000_000_000+l.n, l.answer)
+		if !outcome.Changed {
 			l.tb.Fatalf("%v: %v", cmd, outcome.Result)
 		}
+		ledger.Recycle(outcome.Result)
 	}
 }
 

@@ -3,7 +3,7 @@ package ledger
 import v1 "intentledger/api/intentledger/v1"
 
 // mark records whether a claim's tool has been given its token. A claim that is fenced while it
-// is marked unread made no call, so no check may make one for it.
+// is marked unread made no call, so no check may make one for it. With an amount it records that instead.
 func (x *call) mark(r *v1.MarkRequest) *v1.Result {
 	a := r.Attempt
 	s, c := x.findStep(a.Step), x.findClaimByText(r.Token)
@@ -12,6 +12,14 @@ func (x *call) mark(r *v1.MarkRequest) *v1.Result {
 	}
 	f := x.move(c, claimed, causeNoted)
 	switch {
+	case r.Amount != nil && c.flags.has(flagConfirmed) && !c.flags.has(flagAmountUnknown):
+		// Its provider has reported the result already.
+	case r.Amount != nil && !r.Read && !x.fitsAt(c, *r.Amount):
+		b := x.budgets.Find(c.budget)
+		return x.refuse(v1.Reason_REASON_OVER_BUDGET, nil, "%d does not fit in budget %s of %s: %d reserved and %d spent of %d",
+			*r.Amount, b.Name, x.key.Name, b.Reserved.Shown(), b.Spent.Shown(), b.Amount)
+	case r.Amount != nil:
+		x.learn(&f, nil, r.Amount)
 	case r.Read:
 		f.status.flags = c.flags&^flagUnread | flagRead
 	case !c.flags.has(flagRead): // A late copy of "unread" must not undo "read".
@@ -24,4 +32,17 @@ func (x *call) mark(r *v1.MarkRequest) *v1.Result {
 		return nil
 	}
 	return &v1.Result{Response: &v1.Result_Mark{Mark: &v1.MarkResponse{}}}
+}
+
+// fitsAt reports whether a CLAIMED claim would fit its budget with another amount.
+func (t rulebook) fitsAt(c *claim, amount int64) bool {
+	b, reservedUpTo := t.budgets.Find(c.budget), max(c.amount, t.graph.at(c.at).credit)
+	if b == nil || amount <= reservedUpTo {
+		return true
+	}
+	own := claimVerdict{slot: c.heldSlot()}
+	if base := t.baseOf(c); base != nil {
+		own.dry.cancelled = []*claim{base}
+	}
+	return b.Allows(amount-reservedUpTo, t.sharesKept(c.budget, &own))
 }

@@ -80,7 +80,7 @@ func TestSavingReloadingAndFollowingChangeNoAnswer(t *testing.T) {
 		for _, tuning := range []*ledger.Tuning{nil, eager, {
 			FirstSummaryFacts: rng.IntN(100), NextSummaryFacts: rng.IntN(40), SummaryBytes: 3000, SummaryRatio: 1,
 			RecentBytes: rng.IntN(2000), ChunkBytes: rng.IntN(1000),
-		}} {
+		}, sleepy} {
 			r := &restless{replica: newReplica(t, tuning), rng: rng, period: 1 + rng.IntN(8)}
 			r.heard = r.observe()
 			others, all = append(others, r), append(all, r.replica)
@@ -107,6 +107,9 @@ func TestSavingReloadingAndFollowingChangeNoAnswer(t *testing.T) {
 				if answer && !got.Result.EqualVT(want.Result) || !answer && got.Result != nil ||
 					dry != blocked || got.Blocked != want.Blocked || got.Changed != want.Changed {
 					t.Fatalf("seed %d, command %d, replica %d: %v\ngot  %v\nwant %v", seed, i, n, cmd, got, want)
+				}
+				if got.Result != want.Result {
+					ledger.Recycle(got.Result)
 				}
 				if got := r.heard.take(); !slices.Equal(got, events) {
 					t.Fatalf("seed %d, command %d, replica %d: observed %v, want %v", seed, i, n, got, events)

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // A claim may need other effects, as a charge needs its bookings. When one of those bases goes,
@@ -32,7 +33,7 @@ func (u *unmetNeed) waitable() bool {
 
 // findNeeds returns the effects that a list of needs names, in the order of their grants. leaving,
 // which may be nil, is about to be replaced or swapped, and so meets no need.
-func (t *Task) findNeeds(needs []*v1.Need, leaving *claim) (bases []*claim, unmet *unmetNeed) {
+func (t rulebook) findNeeds(needs []*v1.Need, leaving *claim) (bases []*claim, unmet *unmetNeed) {
 	isLeaving := func(c *claim) bool { return leaving != nil && c.at == leaving.at }
 	for _, need := range needs {
 		var named []*claim
@@ -40,7 +41,7 @@ func (t *Task) findNeeds(needs []*v1.Need, leaving *claim) (bases []*claim, unme
 			wanted := slotOf(need.Intent)
 			named = t.holders(&wanted)
 			tooMany := len(named) >= MaxRefusalClaims || len(bases)+len(named) > MaxNeeds
-			named = slices.DeleteFunc(named, isLeaving)
+			named = slices.DeleteFunc(named, func(c *claim) bool { return isLeaving(c) || c.flags.has(flagWrittenOff) })
 			if len(named) == 0 || tooMany {
 				return nil, &unmetNeed{intent: need.Intent, tooMany: tooMany}
 			}
@@ -50,7 +51,7 @@ func (t *Task) findNeeds(needs []*v1.Need, leaving *claim) (bases []*claim, unme
 			return nil, &unmetNeed{unknownToken: need.Token}
 		}
 		for _, c := range named {
-			if c.state != committed || c.flags.has(flagPending|flagDisputed) || isLeaving(c) {
+			if c.state != committed || c.flags.has(flagPending|flagDisputed|flagAmountUnknown) || isLeaving(c) {
 				return nil, &unmetNeed{inTheWay: c, leaving: isLeaving(c)}
 			}
 		}
@@ -73,6 +74,10 @@ func (x *call) refuseUnmet(u *unmetNeed) *v1.Result {
 		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs the effect that it would take away: %v", c)
 	case c.flags.has(flagDisputed):
 		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs an effect that a person must look at: %v, and a part of it has ended", c)
+	case c.state == committed && c.flags.has(flagAmountUnknown):
+		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs an effect whose amount is unknown, until a person gives it: %v", c)
+	case c.state == duplicate:
+		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs an effect that should not stand, until a person settles that as CANCELLED or KEPT: %v", c)
 	case c.state == committed:
 		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs an effect that is not final: %v, and its provider has yet to confirm it", c)
 	}
@@ -80,7 +85,7 @@ func (x *call) refuseUnmet(u *unmetNeed) *v1.Result {
 }
 
 // standingNeeds returns a claim's bases, as amended since, that have not gone.
-func (t *Task) standingNeeds(c *claim) (bases []*claim) {
+func (t *taskState) standingNeeds(c *claim) (bases []*claim) {
 	for _, at := range t.graph.at(c.at).needs {
 		if base := t.unchangedHeir(t.claimAt(at)); !base.gone() {
 			bases = append(bases, base)
@@ -91,7 +96,7 @@ func (t *Task) standingNeeds(c *claim) (bases []*claim) {
 
 // confirmedNeeds is standingNeeds for a tool, which must not count on an amendment that has failed, or may yet.
 // One can come between a grant and its repeat.
-func (t *Task) confirmedNeeds(c *claim) []*claim {
+func (t rulebook) confirmedNeeds(c *claim) []*claim {
 	bases := t.standingNeeds(c)
 	for i, base := range bases {
 		at := t.graph.amendedBy(base.at)
@@ -113,23 +118,40 @@ func (c *claim) gone() bool {
 	return false
 }
 
+// A movedClaim is one that followMoves has yet to look at, and its state before the move.
+type movedClaim struct {
+	*claim
+	was state
+}
+
 // followMoves does what the moves of this command mean for other claims.
 func (x *call) followMoves() {
-	for x.graph != nil {
+	for x.graph != nil || x.active.loose != nil {
 		for len(x.moved) > 0 {
-			c := x.moved[0]
+			c, was := x.moved[0].claim, x.moved[0].was
 			x.moved = x.moved[1:]
 			x.loseIfGone(c)
 			x.cancelIfUnfounded(c)
+			if c.state == committed && was != committed {
+				x.mendLosses(c)
+			}
+			x.dropMootCharge(c)
+			x.reconsiderDependents(c)
 			if base := x.graph.at(c.at).follows; base != 0 {
 				x.cancelIfUnfounded(x.claimAt(base)) // It could not be cancelled while c was open.
 			}
 		}
-		if len(x.graph.losses) == 0 || x.told == dependentsPerCommand {
+		switch added := x.nextUntold(); {
+		case x.told == dependentsPerCommand:
+			return
+		case x.graph != nil && len(x.graph.losses) > 0:
+			x.tellDependent(x.graph.losses[0])
+		case added != nil:
+			x.tellOfAddition(added)
+		default:
 			return
 		}
 		x.told++
-		x.tellDependent(x.graph.losses[0])
 	}
 }
 
@@ -160,15 +182,23 @@ func (x *call) tellDependent(l loss) {
 		}
 	}
 	f.attempt = l.by
-	f.status.flags |= flagUnfounded
+	f.status.flags = c.flags&^flagOutgrown | flagUnfounded
 	if !c.flags.has(flagKept) {
 		f.status.blamed = cmp.Or(l.by, c.blamed)
 	}
 	x.record(&f, nil, c)
 }
 
+// noteUnfounded follows each moved fact, so that a Finish can tell whether its view shows the claim as unfounded.
+func (x *call) noteUnfounded(c *claim, was *status, why cause) {
+	if c.flags.has(flagUnfounded) && (!was.flags.has(flagUnfounded) || why == causeBaseLost) && x.notes() {
+		x.note(0, c.at, &wire.Note{Unfounded: true})
+	}
+}
+
 func (x *call) cancelIfUnfounded(c *claim) {
-	asked := c.flags.has(flagUnfounded) && c.flags.has(flagCancelOnLoss)
+	x.cancelIfPassed(c)
+	asked := c.flags&(flagUnfounded|flagOutgrown|flagCancelOnLoss) == flagUnfounded|flagCancelOnLoss
 	closeWill := x.closure != nil && x.closure.cancel
 	if !asked || closeWill || c.state != committed && c.state != found || x.openSuccessor(c) != nil {
 		return
@@ -179,6 +209,9 @@ func (x *call) cancelIfUnfounded(c *claim) {
 	}
 	f := x.move(c, cancelling, causeCancel)
 	f.attempt, f.status.cancelledBy = c.blamed, c.blamed
+	if x.notes() {
+		f.status.flags |= flagUnpaid // Unless a step asks for it to go, or nothing that it needs stands by then.
+	}
 	x.record(&f, nil, c)
 }
 
@@ -193,7 +226,7 @@ func (x *call) unblame(c *claim) {
 }
 
 // unfoundedBy returns claims that a step has left without a base, and has yet to deal with.
-func (t *Task) unfoundedBy(s *step) []*claim {
+func (t rulebook) unfoundedBy(s *step) []*claim {
 	if t.graph == nil {
 		return nil
 	}
@@ -207,17 +240,22 @@ func (t *Task) unfoundedBy(s *step) []*claim {
 }
 
 // rebase keeps an effect, on the given bases in place of those that it had.
-func (x *call) rebase(s *step, c *claim, bases []*claim) {
+func (x *call) rebase(s *step, c *claim, needs []*v1.Need, bases []*claim) {
+	x.setBases(c, bases)
+	x.noteWants(c, needs)
+	if c.flags.has(flagUnfounded) {
+		f := x.move(c, c.state, causeRebased)
+		f.attempt, f.status.flags, f.status.blamed = s.began, c.flags&^flagUnfounded, 0
+		x.record(&f, nil, c)
+	}
+}
+
+func (x *call) setBases(c *claim, bases []*claim) {
 	bases = slices.DeleteFunc(bases, func(base *claim) bool { return base.at == c.at })
 	if !slices.EqualFunc(x.graph.at(c.at).needs, bases, func(at offset, base *claim) bool { return at == base.at }) {
 		x.relate(c.at, relNoNeeds, 0)
 		for _, base := range bases {
 			x.relate(c.at, relNeeds, base.at)
 		}
-	}
-	if c.flags.has(flagUnfounded) {
-		f := x.move(c, c.state, causeRebased)
-		f.attempt, f.status.flags, f.status.blamed = s.began, c.flags&^flagUnfounded, 0
-		x.record(&f, nil, c)
 	}
 }

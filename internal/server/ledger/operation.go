@@ -54,11 +54,11 @@ const (
 
 // rules are the functions of an operation whose request is an R. All but check may be nil.
 type rules[R any] struct {
-	check         func(*checker, R)         // Validates and normalizes. The request may be a nil pointer.
-	needsOperator func(R) bool              // Raises the role, for some requests.
-	apply         func(*call, R) *v1.Result // For a write to a task.
-	read          func(*Task, R) *v1.Result // For a read of a task.
-	blocked       func(*Task, R) bool       // For a request with wait_ms. See Task.Blocked.
+	check         func(*checker, R)             // Validates and normalizes. The request may be a nil pointer.
+	needsOperator func(R) bool                  // Raises the role, for some requests.
+	apply         func(*call, R) *v1.Result     // For a write to a task.
+	read          func(presenter, R) *v1.Result // For a read of a task.
+	blocked       func(rulebook, R) bool        // For a request with wait_ms. See Task.Blocked.
 }
 
 // describe completes an entry of the table.
@@ -118,9 +118,10 @@ func RoleFor(request any) v1.Role {
 }
 
 // LevelFor returns the lowest cluster level at which a command may be carried out.
-func LevelFor(c *wire.Command) uint32 {
-	return max(c.Level(), OperationOf(c.Request()).level)
-}
+func LevelFor(c *wire.Command) uint32 { return OperationOf(c.Request()).LevelFor(c) }
+
+// LevelFor is the function of that name, for a command of this operation.
+func (o *Operation) LevelFor(c *wire.Command) uint32 { return max(c.Level(), o.level) }
 
 // Methods is how many numbers MethodNumber has.
 const Methods = 1 + len(operations)

@@ -7,7 +7,7 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// This file is the one list of what clients may ask. Authorization, admission, routing, the metrics
+// This file is the one list of what clients may ask. Authorization, limits, routing, the metrics
 // and the rules all go by it, so a new operation takes its proto, an entry here, and its rule.
 // A test fails while a request of the protos has no entry.
 
@@ -21,9 +21,9 @@ const (
 // this order, so the busiest come first.
 var operations = [...]Operation{
 	describe(Operation{Name: "Begin", role: agent, Priority: NewWork, Access: Writes, Home: AtTask, level: 1},
-		rules[*v1.BeginRequest]{check: (*checker).begin, apply: (*call).begin, blocked: (*Task).beginWaits}),
+		rules[*v1.BeginRequest]{check: (*checker).begin, apply: (*call).begin, blocked: rulebook.beginWaits}),
 	describe(Operation{Name: "Claim", role: agent, Priority: Ongoing, Access: Writes, Home: AtTask, level: 1},
-		rules[*v1.ClaimRequest]{check: (*checker).claim, apply: (*call).claim, blocked: (*Task).claimWaits}),
+		rules[*v1.ClaimRequest]{check: (*checker).claim, apply: (*call).claim, blocked: rulebook.claimWaits}),
 	describe(Operation{Name: "Commit", role: agent, Priority: Urgent, Access: Writes, Home: AtTask, level: 1},
 		rules[*v1.CommitRequest]{check: (*checker).commit, apply: (*call).commit}),
 	describe(Operation{Name: "Decide", role: agent, Priority: Ongoing, Access: Writes, Home: AtTask, level: 1},
@@ -37,20 +37,22 @@ var operations = [...]Operation{
 	describe(Operation{Name: "Fail", role: agent, Priority: Urgent, Access: Writes, Home: AtTask, level: 1},
 		rules[*v1.FailRequest]{check: (*checker).failRequest, apply: (*call).fail}),
 	describe(Operation{Name: "Resolve", role: agent, Priority: Ongoing, Access: Writes, Home: AtTask, level: 1},
-		rules[*v1.ResolveRequest]{check: (*checker).resolve, apply: (*call).resolve, blocked: (*Task).resolveWaits}),
+		rules[*v1.ResolveRequest]{check: (*checker).resolve, apply: (*call).resolve, blocked: rulebook.resolveWaits}),
 	describe(Operation{Name: "ClaimAll", role: agent, Priority: Ongoing, Access: Writes, Home: AtTask, level: 1},
-		rules[*v1.ClaimAllRequest]{check: (*checker).claimAll, apply: (*call).claimAll, blocked: (*Task).groupWaits}),
+		rules[*v1.ClaimAllRequest]{check: (*checker).claimAll, apply: (*call).claimAll, blocked: rulebook.groupWaits}),
+	describe(Operation{Name: "CheckTurn", role: agent, Priority: Ongoing, Access: Writes, Home: AtTask, level: levelOfNotes},
+		rules[*v1.CheckTurnRequest]{check: (*checker).checkTurn, apply: (*call).checkTurn, blocked: rulebook.turnWaits}),
 	describe(Operation{Name: "Report", role: agent, Priority: Ongoing, Access: Writes, Home: AtTask, level: 1},
 		rules[*v1.ReportRequest]{check: (*checker).report, apply: (*call).report}),
 	describe(Operation{Name: "SetTask", role: agent, Priority: NewWork, Access: Writes, Home: AtTask, level: 1},
 		rules[*v1.SetTaskRequest]{check: (*checker).setTask, apply: (*call).setTask}),
 
 	describe(Operation{Name: "GetTask", role: reader, Priority: NewWork, Access: Reads, Home: AtTask, level: 1},
-		rules[*v1.GetTaskRequest]{check: checkTask[*v1.GetTaskRequest], read: (*Task).getTask}),
+		rules[*v1.GetTaskRequest]{check: checkTask[*v1.GetTaskRequest], read: presenter.getTask}),
 	describe(Operation{Name: "ListEffects", role: reader, Priority: NewWork, Access: Reads, Home: AtTask, level: 1},
-		rules[*v1.ListEffectsRequest]{check: (*checker).listEffects, read: (*Task).listEffects}),
+		rules[*v1.ListEffectsRequest]{check: (*checker).listEffects, read: presenter.listEffects}),
 	describe(Operation{Name: "GetStanding", role: reader, Priority: NewWork, Access: Reads, Home: AtTask, level: 1},
-		rules[*v1.GetStandingRequest]{check: checkTask[*v1.GetStandingRequest], read: (*Task).getStanding}),
+		rules[*v1.GetStandingRequest]{check: (*checker).getStanding, read: presenter.getStanding}),
 
 	describe(Operation{Name: "Renew", role: agent, Priority: Urgent, Access: SoftState, Home: AtSeveral, level: 1},
 		rules[*v1.RenewRequest]{check: (*checker).renew}),
@@ -67,14 +69,20 @@ var operations = [...]Operation{
 var reviews = [...]Operation{
 	describe(Operation{Name: "CloseTask", role: agent, Priority: NewWork, Access: Writes, Home: AtTask, level: 1},
 		rules[*v1.CloseTaskRequest]{check: (*checker).closeTask, apply: (*call).close, needsOperator: closesHarshly}),
-	describe(Operation{Name: "Import", role: operator, Priority: NewWork, Access: Writes, Home: AtTask, level: 1},
-		rules[*v1.ImportRequest]{check: (*checker).importRequest, apply: (*call).importEffect}),
+	describe(Operation{Name: "Import", role: agent, Priority: NewWork, Access: Writes, Home: AtTask, level: 1},
+		rules[*v1.ImportRequest]{check: (*checker).importRequest, apply: (*call).importEffect, needsOperator: importsByHand}),
 	describe(Operation{Name: "FenceAttempt", role: operator, Priority: NewWork, Access: Writes, Home: AtTask, level: 1},
 		rules[*v1.FenceAttemptRequest]{check: (*checker).fenceAttempt, apply: (*call).fenceAttempt}),
 	describe(Operation{Name: "DescribeTask", role: reader, Priority: NewWork, Access: Reads, Home: AtTask, level: 1},
 		rules[*v1.DescribeTaskRequest]{check: checkTask[*v1.DescribeTaskRequest]}),
 	describe(Operation{Name: "GetHistory", role: reader, Priority: NewWork, Access: Reads, Home: AtTask, level: 1},
 		rules[*v1.GetHistoryRequest]{check: (*checker).getHistory}),
+	describe(Operation{Name: "FindClaim", role: reader, Priority: NewWork, Access: Reads, Home: AtSeveral, level: levelOfNotes},
+		rules[*wire.TokenQuery]{check: func(c *checker, r *wire.TokenQuery) { c.name("token", r.GetToken()) }}),
+	describe(Operation{Name: "CountWaiting", role: reader, Priority: NewWork, Access: Reads, Home: AtSeveral, level: levelOfNotes},
+		rules[*wire.BacklogQuery]{check: func(*checker, *wire.BacklogQuery) {}}),
+	describe(Operation{Name: "ListTasks", role: reader, Priority: NewWork, Access: Reads, Home: AtSeveral, level: levelOfNotes},
+		rules[*wire.NameQuery]{check: (*checker).listTasks}),
 	describe(Operation{Name: "ListWaiting", role: reader, Priority: NewWork, Access: Reads, Home: AtSeveral, level: 1},
 		rules[*wire.WaitingQuery]{check: (*checker).listWaiting}),
 }
@@ -82,6 +90,9 @@ var reviews = [...]Operation{
 func settlesByHand(r *v1.SettleRequest) bool {
 	return slices.ContainsFunc(r.GetFindings(), (*v1.Finding).GetManual)
 }
+
+// importsByHand is false for an observer's own call, which an agent could as well have claimed and committed.
+func importsByHand(r *v1.ImportRequest) bool { return !r.GetObserved() || r.Follows != nil }
 
 // minAgentRetentionMs keeps an agent from erasing the record of what it did before anyone can look.
 const minAgentRetentionMs = 7 * 24 * 3_600_000

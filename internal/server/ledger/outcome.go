@@ -2,6 +2,8 @@ package ledger
 
 import (
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/advice"
+	"intentledger/internal/server/ledger/answers"
 )
 
 // move returns the fact that takes a claim to a state, for the caller to complete and record.
@@ -36,12 +38,9 @@ func (x *call) completeMove(c *claim, next *status) {
 		next.flags &^= flagPending | flagUnfounded | flagDisputed
 		next.blamed = 0
 	}
-	const forPerson = flagUnfounded | flagDisputed
-	if next.state == committed && next.flags.has(forPerson) && !c.flags.has(forPerson) {
-		next.movedMs = x.unixMs - x.bornMs // It is listed by the age of its trouble, which every leader must know.
-	}
-	if x.graph != nil {
-		x.moved = append(x.moved, c)
+	x.completeLooseEnds(c, next)
+	if x.graph != nil || x.active.loose != nil {
+		x.moved = append(x.moved, movedClaim{c, c.state})
 	}
 }
 
@@ -59,10 +58,11 @@ func (x *call) moveBy(s *step, c *claim, to state, why cause) fact {
 // unsaid stays as it was.
 func (x *call) learn(f *fact, receipt []byte, amount *int64) {
 	if len(receipt) > 0 {
-		f.payload, f.status.receipt = receipt, x.history.end
+		f.payload, f.status.receipt = receipt, x.history.End()
 	}
 	if amount != nil {
 		f.status.amount = *amount
+		f.status.flags &^= flagAmountUnknown
 	}
 }
 
@@ -83,10 +83,13 @@ func (x *call) commit(r *v1.CommitRequest) *v1.Result {
 		if c.state != found || !r.Pending { // A check may have found it final since.
 			f.status.flags = f.status.flags&^flagPending | c.withPending(r.Pending)&flagPending
 		}
+		if x.contradictsReport(c, r) {
+			f.status.flags |= flagContradicted
+		}
 		x.learnFromCommit(&f, c, r)
 		x.record(&f, nil, c)
 		x.followMoves()
-		if r.Finish && x.mayFinish(s) {
+		if r.Finish && x.mayFinishWith(s, r) {
 			x.end(s, causeFinished, r.Result)
 		}
 	default:
@@ -98,16 +101,17 @@ func (x *call) commit(r *v1.CommitRequest) *v1.Result {
 	if !x.answer {
 		return nil
 	}
-	out := new(answer[v1.Result_Commit, v1.CommitResponse, shownClaim])
-	out.result.Response, out.kind.Commit = &out.kind, &out.response
-	out.response.Claim, out.response.Finished = x.showWhole(&out.part, c), r.Finish && s.finishedBy(a.Epoch)
-	return &out.result
+	result := answers.Commits.Get()
+	response := result.GetCommit()
+	response.Claim, response.Finished = x.show(c), r.Finish && s.finishedBy(a.Epoch)
+	return result
 }
 
 func (x *call) acceptPendingSwap(s *step, c *claim, r *v1.CommitRequest) *v1.Result {
 	if !c.flags.has(flagPending) {
 		f := x.moveBy(s, c, inDoubt, causeCommit)
 		f.status.flags |= flagPending
+		f.status.flags &^= x.amountSaidBy(c)
 		x.learn(&f, r.Receipt, r.Amount)
 		x.record(&f, nil, c)
 	}
@@ -128,6 +132,9 @@ func (x *call) takeAsEvidence(r *v1.CommitRequest, s *step, c *claim) {
 	f.name, f.epoch = a.Step, a.Epoch
 	if c.madeBy(a) {
 		f.status.flags |= flagCommitRefused
+		if r.Amount == nil {
+			f.status.flags &^= x.amountSaidBy(c)
+		}
 	}
 	if informs {
 		f.status.flags = f.status.flags&^flagPending | c.withPending(r.Pending)&flagPending
@@ -168,7 +175,11 @@ func (x *call) fail(r *v1.FailRequest) *v1.Result {
 	if !x.answer {
 		return nil
 	}
-	return &v1.Result{Response: &v1.Result_Fail{Fail: &v1.FailResponse{Claim: x.show(c)}}}
+	response := &v1.FailResponse{Claim: advice.Summarize(x.show(c))}
+	if c.state == void {
+		response.Advice = advice.Declined(x.showMadeRoom(x.baseOf(c)))
+	}
+	return &v1.Result{Response: &v1.Result_Fail{Fail: response}}
 }
 
 // cannot refuses a request about a claim. s and c are nil if they are unknown.

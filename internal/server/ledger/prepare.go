@@ -3,12 +3,8 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
-	"unicode/utf8"
-
-	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -25,17 +21,6 @@ func Prepare(op *v1.Op) *v1.Error {
 	}
 	return c.err()
 }
-
-func (c *checker) err() *v1.Error {
-	if c.problem == "" {
-		return nil
-	}
-	return &v1.Error{Code: uint32(connect.CodeInvalidArgument), Message: c.problem}
-}
-
-// A checker keeps the first problem that it meets. A request may be nil until a check of
-// one of its fields has passed, so fields are read with getters and set only after ok.
-type checker struct{ problem string }
 
 func (c *checker) request(request any) { OperationOf(request).check(c, request) }
 
@@ -58,6 +43,9 @@ func (c *checker) decide(r *v1.DecideRequest) {
 func (c *checker) finish(r *v1.FinishRequest) {
 	c.attempt(r.GetAttempt())
 	c.payload("result", r.GetResult())
+	c.view("seen", r.GetSeen())
+	c.requires(r.GetRequires())
+	each(c, "calls", r.GetCalls(), MaxCallOutcomes, c.callOutcome)
 }
 
 func (c *checker) release(r *v1.ReleaseRequest) { c.attempt(r.GetAttempt()) }
@@ -68,9 +56,12 @@ func (c *checker) commit(r *v1.CommitRequest) {
 	c.payload("receipt", r.GetReceipt())
 	c.amount("amount", r.GetAmount())
 	c.payload("result", r.GetResult())
+	c.view("seen", r.GetSeen())
+	c.requires(r.GetRequires())
 }
 
 func (c *checker) mark(r *v1.MarkRequest) {
+	c.amount("amount", r.GetAmount())
 	c.attempt(r.GetAttempt())
 	c.name("token", r.GetToken())
 }
@@ -84,6 +75,7 @@ func (c *checker) resolve(r *v1.ResolveRequest) {
 	c.attempt(r.GetAttempt())
 	c.name("token", r.GetToken())
 	c.enum("resolution", int32(r.GetResolution()), v1.Resolution_name)
+	c.view("seen", r.GetSeen())
 	c.needs("rebase.needs", r.GetRebase().GetNeeds())
 	if r.GetRebase() != nil && r.Resolution != v1.Resolution_RESOLUTION_ADOPT {
 		c.fail("rebase", "goes only with ADOPT")
@@ -110,6 +102,7 @@ func (c *checker) begin(r *v1.BeginRequest) {
 	c.name("task", r.GetTask())
 	c.name("step", r.GetStep())
 	c.name("attempt_id", r.GetAttemptId())
+	c.view("resumes", r.GetResumes())
 	c.atMost("lease_ms", r.GetLeaseMs(), MaxLeaseMs)
 	if c.ok() {
 		r.LeaseMs = cmp.Or(r.LeaseMs, DefaultLeaseMs)
@@ -119,7 +112,21 @@ func (c *checker) begin(r *v1.BeginRequest) {
 func (c *checker) claim(r *v1.ClaimRequest) {
 	c.attempt(r.GetAttempt())
 	c.name("claim_id", r.GetClaimId())
+	c.view("seen", r.GetSeen())
+	each(c, "priced_on", r.GetPricedOn(), MaxNeeds, func(p *v1.Priced) { c.name(".token", p.GetToken()) })
+	c.call(r)
+}
+
+// call checks the part of a claim that says what is asked for.
+func (c *checker) call(r *v1.ClaimRequest) {
+	kind, subject := r.GetIntent().GetKind(), r.GetIntent().GetSubject()
 	c.intent("", r.GetIntent())
+	if c.ok() && (kind != r.Intent.Kind || subject != r.Intent.Subject) {
+		r.Spelling = spellingOf(kind, subject)
+	}
+	if r.GetIfDiffers() != v1.IfDiffers_IF_DIFFERS_UNSPECIFIED {
+		c.enum("if_differs", int32(r.IfDiffers), v1.IfDiffers_name)
+	}
 	c.name("provider", r.GetProvider())
 	c.payload("request", r.GetRequest())
 	c.text("budget", r.GetBudget(), MaxNameBytes)
@@ -145,15 +152,21 @@ func (c *checker) claim(r *v1.ClaimRequest) {
 }
 
 func (c *checker) intent(prefix string, in *v1.Intent) {
-	c.name(prefix+"intent.kind", in.GetKind())
-	c.text(prefix+"intent.subject", in.GetSubject(), MaxNameBytes)
+	if !c.ok() {
+		return
+	}
+	c.name("intent.kind", in.GetKind())
+	c.text("intent.subject", in.GetSubject(), MaxNameBytes)
 	if span := in.GetSpan(); span != nil && span.From >= span.To {
-		c.fail(prefix+"intent.span", "must have from < to, but has from %d and to %d", span.From, span.To)
+		c.fail("intent.span", "must have from < to, but has from %d and to %d", span.From, span.To)
 	}
 	if c.ok() {
 		in.Kind, in.Subject = Normalize(in.Kind), Normalize(in.Subject)
-		c.name(prefix+"intent.kind, once trimmed and normalized,", in.Kind)
-		c.text(prefix+"intent.subject, once normalized,", in.Subject, MaxNameBytes)
+		c.name("intent.kind, once trimmed and normalized,", in.Kind)
+		c.text("intent.subject, once normalized,", in.Subject, MaxNameBytes)
+	}
+	if !c.ok() {
+		c.problem = prefix + c.problem
 	}
 }
 
@@ -163,7 +176,12 @@ func (c *checker) setTask(r *v1.SetTaskRequest) {
 	if !c.ok() {
 		return
 	}
-	for _, name := range slices.Sorted(maps.Keys(r.Budgets)) {
+	names := make([]string, 0, 8)
+	for name := range r.Budgets {
+		names = append(names, name)
+	}
+	slices.Sort(names) // So that the same request always gets the same error.
+	for _, name := range names {
 		c.name("a name in budgets", name)
 		if c.ok() && r.Budgets[name] < 0 {
 			c.amount(fmt.Sprintf("budgets[%q]", name), r.Budgets[name])
@@ -213,73 +231,4 @@ func (c *checker) attempt(a *v1.Attempt) {
 	}
 	c.name("attempt.task", a.GetTask())
 	c.name("attempt.step", a.GetStep())
-}
-
-// each checks a list. check names its fields relative to the element.
-func each[T any](c *checker, field string, list []T, limit int, check func(T)) {
-	c.count(field, len(list), limit)
-	for i := 0; i < len(list) && c.ok(); i++ {
-		check(list[i])
-		if !c.ok() {
-			c.problem = fmt.Sprintf("%s[%d]%s", field, i, c.problem)
-		}
-	}
-}
-
-func (c *checker) name(field, s string) {
-	if s == "" {
-		c.fail(field, "is empty; it must be 1 to %d bytes", MaxNameBytes)
-	}
-	c.text(field, s, MaxNameBytes)
-}
-
-func (c *checker) text(field, s string, limit int) {
-	c.size(field, len(s), limit)
-	if c.ok() && !utf8.ValidString(s) {
-		c.fail(field, "is not valid UTF-8")
-	}
-}
-
-func (c *checker) payload(field string, b []byte) { c.size(field, len(b), MaxPayloadBytes) }
-
-func (c *checker) size(field string, n, limit int) {
-	if n > limit {
-		c.fail(field, "is %d bytes; the limit is %d", n, limit)
-	}
-}
-
-func (c *checker) count(field string, n, limit int) {
-	if n > limit {
-		c.fail(field, "has %d entries; the limit is %d", n, limit)
-	}
-}
-
-func (c *checker) atMost(field string, n, limit uint32) {
-	if n > limit {
-		c.fail(field, "is %d; the limit is %d", n, limit)
-	}
-}
-
-// amount has no upper limit, because budgets add amounts in 128 bits.
-func (c *checker) amount(field string, n int64) {
-	if n < 0 {
-		c.fail(field, "is %d; it must not be negative", n)
-	}
-}
-
-// enum refuses the unspecified value as well as an unknown one.
-func (c *checker) enum(field string, value int32, names map[int32]string) {
-	if value == 0 {
-		c.fail(field, "is missing")
-	} else if names[value] == "" {
-		c.fail(field, "has the unknown value %d", value)
-	}
-}
-
-func (c *checker) ok() bool { return c.problem == "" }
-
-func (c *checker) fail(field, format string, args ...any) {
-	if c.ok() {
-		c.problem = field + " " + fmt.Sprintf(format, args...)
-	}
 }

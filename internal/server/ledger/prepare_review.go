@@ -41,6 +41,17 @@ func (c *checker) getHistory(r *v1.GetHistoryRequest) {
 
 func (c *checker) listWaiting(r *wire.WaitingQuery) {
 	c.text("provider", r.Provider, MaxNameBytes)
+	if r.State != v1.ClaimState_CLAIM_STATE_UNSPECIFIED {
+		c.enum("state", int32(r.State), v1.ClaimState_name)
+	}
+	r.Limit = min(cmp.Or(r.Limit, DefaultWaitingLimit), MaxWaitingLimit)
+}
+
+func (c *checker) listTasks(r *wire.NameQuery) {
+	c.text("prefix", r.Prefix, MaxNameBytes)
+	c.text("contains", r.Contains, MaxNameBytes)
+	c.text("cursor", r.From.GetNamespace(), MaxNameBytes)
+	c.text("cursor", r.From.GetName(), MaxNameBytes)
 	r.Limit = min(cmp.Or(r.Limit, DefaultWaitingLimit), MaxWaitingLimit)
 }
 
@@ -55,5 +66,16 @@ func (c *checker) importRequest(r *v1.ImportRequest) {
 	c.payload("receipt", r.Receipt)
 	c.text("budget", r.Budget, MaxNameBytes)
 	c.amount("amount", r.Amount)
+	if r.AmountUnknown && r.Amount != 0 {
+		c.fail("amount", "is given, and also said to be unknown")
+	}
+	if r.RequestUnknown && len(r.Request) > 0 {
+		c.fail("request", "is given, and also said to be unknown")
+	}
+	c.needs("needs", r.Needs)
+	if r.Follows != nil {
+		c.name("follows.token", r.Follows.Token)
+		c.enum("follows.how", int32(r.Follows.How), v1.Succession_name)
+	}
 	c.text("note", r.Note, MaxNoteBytes)
 }

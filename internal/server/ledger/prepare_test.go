@@ -29,6 +29,7 @@ var validOps = []string{
 	`{"claimAll": {"claims": [{"attempt": ATTEMPT, "claimId": "c", "intent": {"kind": "k"}, "provider": "p"}]}}`,
 	`{"report": {"token": "T", "outcome": 1, "receipt": "eA==", "amount": 1}}`,
 	`{"getStanding": {"task": "t"}}`,
+	`{"checkTurn": {"attempt": ATTEMPT, "calls": [{"claim": {"intent": {"kind": "k"}, "provider": "p"}}]}}`,
 	`{"fail": {"attempt": ATTEMPT, "token": "T"}}`,
 	`{"resolve": {"attempt": ATTEMPT, "token": "T", "resolution": 1}}`,
 	`{"setTask": {"task": "t", "gate": 2}}`,
@@ -168,7 +169,7 @@ func TestPrepareFillsInDefaults(t *testing.T) {
 		{`{"setProvider": {"name": "p"}}`, `{"setProvider": {"name": "p", "batchSize": 1, "choreTimeoutMs": 5000}}`},
 		{
 			`{"claim": {"attempt": ATTEMPT, "claimId": " C", "provider": "P", "intent": {"kind": " Ｒoom ", "subject": " "}}}`,
-			`{"claim": {"attempt": ATTEMPT, "claimId": " C", "provider": "P", "intent": {"kind": "room"}}}`,
+			`{"claim": {"attempt": ATTEMPT, "claimId": " C", "provider": "P", "intent": {"kind": "room"}, "spelling": 2794072417}}`,
 		},
 	} {
 		op, want := parseOp(t, c[0]), parseOp(t, c[1])

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 )
 
@@ -62,4 +64,59 @@ func (c *checker) report(r *v1.ReportRequest) {
 	c.payload("receipt", r.GetReceipt())
 	c.amount("amount", r.GetAmount())
 	c.text("task", r.GetTask(), MaxNameBytes)
+}
+
+func (c *checker) checkTurn(r *v1.CheckTurnRequest) {
+	c.attempt(r.GetAttempt())
+	c.view("seen", r.GetSeen())
+	needs := 0
+	each(c, "calls", r.GetCalls(), MaxTurnCalls, func(call *v1.TurnCall) {
+		if count(call.GetClaim() != nil)+count(call.GetCancel() != "")+count(call.GetKeep() != "") != 1 {
+			c.fail("", "must have exactly one of claim, cancel and keep")
+		}
+		c.text(".cancel", call.GetCancel(), MaxNameBytes)
+		c.text(".keep", call.GetKeep(), MaxNameBytes)
+		if c.ok() && call.Claim != nil {
+			needs += len(call.Claim.Needs)
+			c.call(call.Claim)
+			if !c.ok() {
+				c.problem = ".claim." + c.problem
+			}
+		}
+	})
+	c.count("the calls' needs", needs, MaxNeeds)
+}
+
+func (c *checker) view(field, text string) {
+	if text == "" {
+		return
+	}
+	if !isViews(text) {
+		c.fail(field, "is not a view that the ledger gave")
+	}
+}
+
+func (c *checker) requires(intents []*v1.Intent) {
+	each(c, "requires", intents, MaxRequires, func(intent *v1.Intent) { c.intent(": ", intent) })
+}
+
+func (c *checker) callOutcome(outcome *v1.CallOutcome) {
+	c.enum(".end", int32(outcome.GetEnd()), v1.CallEnd_name)
+	if outcome.GetEnd() == v1.CallEnd_CALL_END_FAILED {
+		c.intent(".", outcome.Intent)
+	}
+	c.text(".token", outcome.GetToken(), MaxNameBytes)
+	each(c, ".in_the_way", outcome.GetInTheWay(), MaxRefusalClaims, func(token string) { c.name("", token) })
+}
+
+// spellingOf hashes a kind and a subject as they were sent. It is never 0, which stands for the folded spelling.
+func spellingOf(kind, subject string) uint32 {
+	return uint32(xxhash.Sum64String(kind+"\x00"+subject)) | 1
+}
+
+func (c *checker) getStanding(r *v1.GetStandingRequest) {
+	c.name("task", r.GetTask())
+	if r.GetOverlapping() != nil {
+		c.intent("overlapping.", r.Overlapping)
+	}
 }

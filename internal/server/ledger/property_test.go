@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
 
@@ -28,6 +30,7 @@ func stateName(s v1.ClaimState) string { return strings.TrimPrefix(s.String(), "
 
 func in(c *v1.Claim, states ...string) bool { return slices.Contains(states, stateName(c.GetState())) }
 func holds(c *v1.Claim) bool                { return !in(c, "VOID", "COMPENSATED") }
+func holdsSlot(c *v1.Claim) bool            { return holds(c) && (!in(c, "DUPLICATE") || !c.WrittenOff) }
 func unresolved(c *v1.Claim) bool           { return in(c, "IN_DOUBT", "FOUND", "CANCELLING", "STRAY") }
 
 func overlap(a, b *v1.Intent) bool {
@@ -37,7 +40,6 @@ func overlap(a, b *v1.Intent) bool {
 
 // A witness keeps its own plain record of a task, and checks each answer against it by brute force.
 type witness struct {
-	settingsVersion uint64
 	*replica
 	heard *recorder
 	seen  map[string]int // Moves and answers, over all seeds.
@@ -49,16 +51,19 @@ type witness struct {
 	granted                     map[string]string       // Token by attempt and claim id.
 	canceller                   map[string]string       // Step by token.
 	counted                     map[stepAndToken]uint64 // The last epoch to make the effect, adopt it or be handed it.
+	accounted                   map[stepAndToken]uint64 // The same, but for the drift guard, so asking to cancel it does not end this.
 	atOdds                      map[stepAndToken]uint64
 	claimedAmounts              map[string]int64  // By token.
 	epochs                      map[string]uint64 // The latest, by step.
 	unread, dropped, leftBehind map[string]bool   // By token.
 	fees                        map[string]int64
-	settings                    *v1.SetTaskRequest
+	settings, firstSettings     *v1.SetTaskRequest
+	settingsVersion             uint64
 	effects                     []*v1.Effect
 	closed                      *v1.CloseTaskRequest
 	kept                        map[string]bool       // By token.
 	rivals                      map[stepAndToken]bool // It asked to cancel what another step had.
+	unowned, cancelledByPerson  map[string]bool       // By token.
 }
 
 type stepAndToken struct{ step, token string }
@@ -79,7 +84,7 @@ func (w *witness) concerns(c *v1.Claim, a *v1.Attempt) bool {
 }
 
 func (w *witness) owes(c *v1.Claim, a *v1.Attempt) bool {
-	return in(c, "COMMITTED") && c.Step == a.Step && c.Epoch < a.Epoch && w.counted[stepAndToken{a.Step, c.Token}] != a.Epoch
+	return in(c, "COMMITTED") && c.Step == a.Step && c.Epoch < a.Epoch && w.accounted[stepAndToken{a.Step, c.Token}] != a.Epoch
 }
 
 func (w *witness) budget(name string) *v1.Budget {
@@ -124,7 +129,7 @@ func verdict(r *v1.Result) string {
 
 func (w *witness) apply(cmd *wire.Command) *v1.Result {
 	op, want := cmd.GetOp(), ""
-	a := op.Attempt()
+	a, atOdds := op.Attempt(), maps.Clone(w.atOdds)
 	wasLive := a != nil && w.runs(a)
 	if r := op.GetClaim(); r != nil {
 		want = w.expectClaim(r)
@@ -143,7 +148,10 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 	outcome := w.applyFromLog(cmd, true)
 	got := verdict(outcome.Result)
 	w.seen[got]++
-	w.require(want == "" || got == want, "got %s, want %s", got, want)
+	if want != "" && wasLive && w.overruled(a, outcome.Result) {
+		want, w.atOdds = got, atOdds
+	}
+	w.require(want == "" || got == want, "%v got %v, want %s", op, outcome.Result, want)
 	w.require(dry == (outcome.Blocked && !outcome.Changed), "the dry run said %v of %+v", dry, outcome)
 	if a != nil && !wasLive {
 		repeat := got == "ok" && (op.GetCommit() != nil || op.GetFinish() != nil || op.GetFail() != nil)
@@ -155,6 +163,9 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 	}
 	w.learn(op, outcome.Result, wasLive)
 	w.learnOfFinding(cmd.GetSettlement(), outcome)
+	if outcome.Changed && w.hasRules() {
+		w.takeLooseEnds()
+	}
 	if outcome.Changed {
 		w.checkState()
 	}
@@ -170,6 +181,9 @@ var tokenForm = regexp.MustCompile(`^[A-Z0-9]{20}$`)
 func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 	if e.step != "" && !e.ended {
 		w.require(w.live[e.step] == 0 && !w.done[e.step], "an attempt began at a step that is live or done")
+		if begin := cmd.GetOp().GetBegin(); w.hasRules() && (begin == nil || begin.Reopen != e.epoch-1) {
+			w.goOnCounting(e.step, e.epoch)
+		}
 		w.live[e.step], w.epochs[e.step] = e.epoch, e.epoch
 		return
 	} else if e.step != "" {
@@ -185,6 +199,7 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 		a, wasLive = &v1.Attempt{Step: c.Step, Epoch: c.Epoch}, true
 		if e.claim.State == v1.ClaimState_CLAIM_STATE_CLAIMED { // It is committed in the same write.
 			c.State, c.CommitSeq = e.claim.State, 0
+			w.unowned[c.Token] = w.hasRules() && c.Step == ledger.DefaultImportStep
 		}
 	}
 	w.require(c.State == e.claim.State && tokenForm.MatchString(c.Token), "heard %v of %v", e.claim, c)
@@ -195,6 +210,19 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 	}
 	was := w.claims[c.Fence-1]
 	w.claims[c.Fence-1] = c
+	if w.hasRules() && was.GetState() == c.State {
+		w.seen[stateName(c.State)+">"+stateName(c.State)]++
+		return // Its loose ends have changed.
+	}
+	if w.hasRules() && in(was, "COMMITTED") && in(c, "COMPENSATED") && cmd.GetSettlement().GetFinding().GetManual() {
+		w.seen["a person cancelled"]++
+		w.require(len(was.LooseEnds) > 0 || w.kept[c.Token] || w.dropped[c.Token], "a person cancelled %v, which nobody doubted", was)
+		w.cancelledByPerson[c.Token], w.canceller[c.Token] = true, ""
+	}
+	byHand := w.hasRules() && w.closed == nil && in(was, "FOUND") && cmd.GetSettlement().GetFinding().GetManual()
+	if byHand && in(c, "COMPENSATED") {
+		w.cancelledByPerson[c.Token], w.canceller[c.Token] = true, ""
+	}
 	move := stateName(was.GetState()) + ">" + stateName(c.State)
 	w.seen[move]++
 	w.require(slices.Contains(moves, move), "the move %s is not in the table", move)
@@ -203,7 +231,7 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 	} else if in(was, "CANCELLING") && in(c, "FOUND", "COMMITTED") {
 		w.kept[c.Token] = true
 	}
-	w.require(!in(was, "FOUND", "COMMITTED") || !in(c, "COMPENSATED") || w.dropped[c.Token], "%v was never being cancelled", c)
+	w.require(!in(was, "FOUND", "COMMITTED") || !in(c, "COMPENSATED") || w.dropped[c.Token] || w.cancelledByPerson[c.Token], "%v was never being cancelled", c)
 	if !cmd.GetOp().GetFail().GetDeclined() && in(was, "CLAIMED") && in(c, "VOID", "IN_DOUBT") {
 		w.require(in(c, "VOID") == w.unread[c.Token], "%v was marked unread: %v", c, w.unread[c.Token])
 		w.seen["fenced: "+stateName(c.State)]++
@@ -211,7 +239,7 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 	if w.closed != nil {
 		w.hearOfClosed(was, c)
 	} else if c.CommitSeq != was.GetCommitSeq() {
-		w.require(wasLive && c.CommitEpoch == a.Epoch && int(c.CommitSeq) == len(w.effects)+1, "a bad commit: %v", c)
+		w.require((wasLive || byHand) && c.CommitEpoch == a.GetEpoch() && int(c.CommitSeq) == len(w.effects)+1, "a bad commit: %v", c)
 	}
 	if c.CommitSeq != was.GetCommitSeq() || in(c, "COMPENSATED") && c.CommitSeq != 0 {
 		w.effects = append(w.effects, &v1.Effect{Seq: uint64(len(w.effects) + 1), Claim: c})
@@ -237,6 +265,9 @@ func (w *witness) learn(op *v1.Op, r *v1.Result, wasLive bool) {
 		w.granted[claimKey(op.GetClaim())] = accounted.Token
 	}
 	if asked := op.GetResolve(); wasLive && asked.GetResolution() == v1.Resolution_RESOLUTION_CANCEL && verdict(r) != "CONFLICT" {
+		if c := w.Claim(asked.Token); w.hasRules() && verdict(r) == "ok" && in(c, "COMPENSATED") && w.canceller[c.Token] == "" {
+			w.canceller[c.Token] = a.Step // It takes over an effect that no step had ended.
+		}
 		if w.succeededByOther(w.Claim(asked.Token), a.Step) {
 			w.rivals[stepAndToken{a.Step, asked.Token}] = true
 			delete(w.counted, stepAndToken{a.Step, asked.Token})
@@ -247,14 +278,15 @@ func (w *witness) learn(op *v1.Op, r *v1.Result, wasLive bool) {
 	}
 	if in(accounted, "COMMITTED") {
 		w.counted[stepAndToken{a.Step, accounted.Token}] = a.Epoch
+		w.accounted[stepAndToken{a.Step, accounted.Token}] = a.Epoch
 	}
 	if wasLive && (r.GetFinish() != nil || r.GetCommit().GetFinished()) {
 		w.require(w.expectFinish(a) == "ok", "a step finished too early")
 		w.done[a.Step] = true
+		w.finishOn(a)
 	}
-	if set := r.GetSetTask(); set.GetSettingsVersion() > w.settingsVersion {
-		w.settingsVersion = set.SettingsVersion
-		w.settings = op.GetSetTask()
+	if set := r.GetSetTask(); set != nil {
+		w.learnOfSettings(op.GetSetTask(), set.SettingsVersion)
 	}
 	if b := r.GetBegin(); b != nil {
 		step := op.GetBegin().Step
@@ -284,17 +316,38 @@ func (w *witness) checkState() {
 		w.checkClosed()
 	}
 	task := w.getTask()
-	w.requireClaims("open", task.Open, func(c *v1.Claim) bool { return holds(c) && !in(c, "COMMITTED") })
+	for _, c := range task.Open {
+		w.require((c.Why != "" && c.Remedy != "") == (in(c, "DUPLICATE") || len(c.LooseEnds) > 0), "%v is explained wrongly", c)
+		c.Why, c.Remedy = "", ""
+	}
+	w.requireClaims("open", task.Open, func(c *v1.Claim) bool { return holdsSlot(c) && !in(c, "COMMITTED") || len(c.LooseEnds) > 0 })
 	var budgets []*v1.Budget
 	for _, name := range slices.Sorted(maps.Keys(w.settings.GetBudgets())) {
 		budgets = append(budgets, w.budget(name))
 	}
 	w.require(slices.EqualFunc(task.Budgets, budgets, (*v1.Budget).EqualVT), "budgets: got %v, want %v", task.Budgets, budgets)
-	w.require(slices.EqualFunc(w.list(0, 0).Effects, w.effects, (*v1.Effect).EqualVT), "the effects are not as they were committed")
+	effects := w.list(0, 0).Effects
+	w.require(len(effects) == len(w.effects), "there are %d effects, want %d", len(effects), len(w.effects))
+	for i, e := range effects {
+		if w.hasRules() { // The witness saw the claim at the end of the write, which may have mended these.
+			e.Claim.LooseEnds = w.effects[i].Claim.LooseEnds
+		}
+		w.require(e.EqualVT(w.effects[i]), "%v was committed as %v", e, w.effects[i])
+	}
 	w.require(w.Live() == (len(w.replay()) > 0) && len(w.replay()) >= len(w.live)+len(task.Open), "Replay left something out")
 }
 
 func TestPromisesHoldUnderRepeatedLateAndReorderedRequests(t *testing.T) {
+	t.Parallel()
+	// A cluster keeps the rules of the first level until every node is upgraded.
+	t.Run("level 1", func(t *testing.T) { checkPromises(t, release.FirstLevel) })
+	t.Run("level 2", func(t *testing.T) {
+		checkPromises(t, wire.RulesLevel, "overruled: UNDONE", "overruled: UNRESOLVED", "owes an import", "a person cancelled")
+	})
+}
+
+// checkPromises also requires that the traffic has reached some rare cases.
+func checkPromises(t *testing.T, level uint32, rare ...string) {
 	t.Parallel()
 	seen := map[string]int{}
 	for seed := range uint64(60) {
@@ -304,7 +357,9 @@ func TestPromisesHoldUnderRepeatedLateAndReorderedRequests(t *testing.T) {
 			granted: map[string]string{}, canceller: map[string]string{}, fees: map[string]int64{},
 			kept: map[string]bool{}, rivals: map[stepAndToken]bool{}, counted: map[stepAndToken]uint64{}, atOdds: map[stepAndToken]uint64{},
 			claimedAmounts: map[string]int64{}, epochs: map[string]uint64{}, unread: map[string]bool{}, dropped: map[string]bool{}, leftBehind: map[string]bool{},
+			accounted: map[stepAndToken]uint64{}, unowned: map[string]bool{}, cancelledByPerson: map[string]bool{},
 		}
+		w.env.Level = level
 		w.heard = w.observe()
 		g.ends, g.closeFrom = w.replica, 800+g.rng.IntN(100)
 		for i := range 1400 {
@@ -323,7 +378,7 @@ func TestPromisesHoldUnderRepeatedLateAndReorderedRequests(t *testing.T) {
 	answers := []string{"granted", "exists", "not_found", "FENCED", "BUSY", "UNRESOLVED", "CONFLICT", "DRIFT", "OVER_BUDGET", "KEPT",
 		"CLOSED", "close keeps", "close cancels FOUND", "close cancels COMMITTED", "close gives up", "settled",
 		"UNDONE", "reopened", "waits for a cancellation", "lost a succession", "at odds", "corrected", "fenced: VOID", "fenced: IN_DOUBT"}
-	for _, what := range append(answers, moves...) {
+	for _, what := range slices.Concat(answers, moves, rare) {
 		if seen[what] == 0 {
 			t.Errorf("no run saw %s", what)
 		}

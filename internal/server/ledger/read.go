@@ -10,7 +10,8 @@ import (
 
 // Read answers a prepared GetTask, GetStanding or ListEffects. The result is as an Outcome's.
 func (t *Task) Read(op *v1.Op) *v1.Result {
-	defer t.history.release()
+	t.enter()
+	defer t.leave()
 	if t.tomb != nil {
 		return t.refuseRead()
 	}
@@ -19,41 +20,50 @@ func (t *Task) Read(op *v1.Op) *v1.Result {
 	if read == nil {
 		panic(fmt.Sprintf("ledger: %T is not a read of a task", request))
 	}
-	return read(t, request)
+	return read(t.presenter(), request)
 }
 
 // Claim returns the claim as it is now, or nil if the token is unknown.
 func (t *Task) Claim(token string) *v1.Claim {
-	defer t.history.release()
+	t.enter()
+	defer t.leave()
 	if c := t.findClaimByText(token); c != nil {
-		return t.show(c)
+		return t.presenter().show(c)
 	}
 	return nil
 }
 
 // ClaimMovedFrom reports whether a fact at or past an offset has moved the claim.
 func (t *Task) ClaimMovedFrom(token string, from uint64) bool {
-	defer t.history.release()
+	t.enter()
+	defer t.leave()
 	c := t.findClaimByText(token)
 	return c == nil || c.last >= offset(from)
 }
 
 // ActiveClaim is Claim without the payloads, for one that makes the task Live. It reads nothing.
-func (t *Task) ActiveClaim(token string) *v1.Claim { return t.showBare(t.findClaimByText(token)) }
+func (t *Task) ActiveClaim(token string) *v1.Claim {
+	t.enter()
+	defer t.leave()
+	return t.presenter().showBare(t.findClaimByText(token))
+}
 
-func (t *Task) getTask(*v1.GetTaskRequest) *v1.Result {
+func (t presenter) getTask(*v1.GetTaskRequest) *v1.Result {
 	r := &v1.GetTaskResponse{SettingsVersion: t.settingsVersion}
 	for _, b := range t.budgets {
-		if !b.hidden {
-			r.Budgets = append(r.Budgets, &v1.Budget{Name: b.name, Limit: b.amount, Reserved: b.reserved.shown(), Spent: b.spent.shown()})
+		if !b.Hidden {
+			r.Budgets = append(r.Budgets, &v1.Budget{Name: b.Name, Limit: b.Amount, Reserved: b.Reserved.Shown(), Spent: b.Spent.Shown()})
 		}
 	}
 	open := take(t.activeClaims(anyListed, oldestFirst), MaxListedClaims)
 	r.Open = t.showWithin(open, MaxListedPayloadBytes, t.env.tuning().OpenClaimReads)
+	for _, c := range r.Open {
+		c.Why, c.Remedy = ExplainLooseEnds(c)
+	}
 	return &v1.Result{Response: &v1.Result_GetTask{GetTask: r}}
 }
 
-func (t *Task) listEffects(r *v1.ListEffectsRequest) *v1.Result {
+func (t presenter) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 	page := &v1.ListEffectsResponse{}
 	seq, room := r.AfterSeq, MaxPageBytes
 	for _, at := range t.effectsAfter(seq, int(r.Limit)) {
@@ -64,7 +74,7 @@ func (t *Task) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 		}
 		page.Effects = append(page.Effects, effect)
 		seq++
-		if t.history.hasRead(t.env.tuning().PageReads) {
+		if t.env.chunks.HasRead(t.env.tuning().PageReads) {
 			break
 		}
 	}
@@ -74,7 +84,7 @@ func (t *Task) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 
 // showEffect lets a retry tell the call that made an effect which has since been amended. Claim
 // cannot, because it compares a call with the amendment.
-func (t *Task) showEffect(seq uint64, then *claim) *v1.Effect {
+func (t presenter) showEffect(seq uint64, then *claim) *v1.Effect {
 	shown := &v1.Effect{Seq: seq, Claim: t.show(then)}
 	var granted fact
 	t.readKind(then.at, factGranted, &granted)
@@ -87,9 +97,10 @@ func (t *Task) showEffect(seq uint64, then *claim) *v1.Effect {
 // Digest is equal on replicas that applied the same commands, whenever they saved. It covers
 // the whole history, which it reads, and the state that was folded from it.
 func (t *Task) Digest() uint64 {
-	defer t.history.release()
+	t.enter()
+	defer t.leave()
 	d := xxhash.New()
-	for at := offset(0); at < t.history.end; {
+	for at := offset(0); at < t.history.End(); {
 		data := t.bytesAt(at)
 		_, _ = d.Write(data)
 		at += offset(len(data))
@@ -97,8 +108,8 @@ func (t *Task) Digest() uint64 {
 	var c codec
 	t.codeWholeState(&c)
 	if t.tomb != nil {
-		t.codeTombstone(&c)
+		t.archivist().codeTombstone(&c)
 	}
-	_, _ = d.Write(c.buf)
+	_, _ = d.Write(c.Buf)
 	return d.Sum64()
 }

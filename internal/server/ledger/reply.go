@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/advice"
+	"intentledger/internal/server/ledger/answers"
 	"intentledger/internal/server/wire"
 )
 
@@ -23,20 +26,10 @@ func (x *call) refuse(reason v1.Reason, inTheWay []*claim, format string, args .
 	if !x.answer {
 		return nil
 	}
-	x.rememberPayloads(inTheWay)
-	return wire.Failed(&v1.Error{
-		Code:    uint32(connect.CodeFailedPrecondition),
-		Message: strings.TrimPrefix(reason.String(), "REASON_") + ": " + fmt.Sprintf(format, args...),
-		Refusal: &v1.Refusal{Reason: reason, Claims: x.showList(inTheWay, MaxRefusalClaims, MaxRefusalPayloadBytes)},
-	})
-}
-
-// rememberPayloads keeps those that a refusal will show.
-func (t *Task) rememberPayloads(claims []*claim) {
-	room := MaxRefusalPayloadBytes
-	for i := 0; i < min(len(claims), MaxRefusalClaims) && room >= 0; i++ {
-		room -= t.rememberPayload(claims[i].at) + t.rememberPayload(claims[i].receipt)
-	}
+	text := append(make([]byte, 0, 512), strings.TrimPrefix(v1.Reason_name[int32(reason)], "REASON_")...)
+	result := answers.NewRefusal(reason, string(fmt.Appendf(append(text, ": "...), format, args...)))
+	result.GetError().Refusal.Claims = x.showList(inTheWay, MaxRefusalClaims, MaxRefusalPayloadBytes)
+	return result
 }
 
 // fenced refuses an epoch that is not live. s is nil if the step has never begun.
@@ -66,7 +59,7 @@ func (x *call) unknownToken(token string) *v1.Result {
 
 // String is a clause for a refusal's message.
 func (c *claim) String() string {
-	return fmt.Sprintf("claim %s (%s; step %s, epoch %d) is %v", c.tokenText(), c.what(), c.stepName, c.epoch, c.state)
+	return "claim " + c.tokenText() + " (" + c.what() + "; step " + c.stepName + ", epoch " + strconv.FormatUint(c.epoch, 10) + ") is " + c.state.String()
 }
 
 // what is the claim's intent in words.
@@ -76,22 +69,22 @@ func (c *claim) what() string {
 		what += " for " + c.subject
 	}
 	if c.spanned {
-		what += fmt.Sprintf(" from %d to %d", c.from, c.to)
+		from, to := advice.SpanEnds(c.from, c.to)
+		what += " from " + from + " to " + to
 	}
 	return what
 }
 
-func (x *call) beginResult(s *step) *v1.Result {
+func (x *call) beginResult(s *step, request *v1.BeginRequest) *v1.Result {
 	if !x.answer {
 		return nil
 	}
-	a := new(answer[v1.Result_Begin, v1.BeginResponse, v1.Attempt])
-	r := &a.response
-	a.result.Response, a.kind.Begin = &a.kind, r
+	result := answers.Begins.Get()
+	r := result.GetBegin()
 	r.Done, r.Result = s.done(), x.payload(s.result)
 	if !r.Done {
-		r.Attempt = &a.part
-		a.part.Task, a.part.Step, a.part.Epoch = x.key.Name, s.name, s.epoch
+		r.Attempt = answers.Attempts.Get()
+		r.Attempt.Task, r.Attempt.Step, r.Attempt.Epoch = x.key.Name, s.name, s.epoch
 	}
 	decisions := slices.Clone(s.decisions)
 	slices.SortFunc(decisions, func(a, b decision) int { return cmp.Compare(a.at, b.at) })
@@ -105,98 +98,22 @@ func (x *call) beginResult(s *step) *v1.Result {
 		}
 	}
 	r.Inherited = x.showList(inherited, MaxListedClaims, MaxListedPayloadBytes)
-	return &a.result
-}
-
-func (t *Task) showDecision(at offset) *v1.Decision {
-	var f fact
-	t.readKind(at, factDecided, &f)
-	return &v1.Decision{Key: f.name, Value: f.payload, Epoch: f.epoch}
-}
-
-func (t *Task) brief(c *claim) ClaimView {
-	return ClaimView{
-		Token: c.tokenText(), Provider: c.provider, Step: c.stepName,
-		State: v1.ClaimState(c.state), Watched: c.flags.has(flagWatched), SearchOnly: c.flags.has(flagFuture), WaitedMs: c.waitedMs,
-		Pending: c.flags.has(flagPending), Unfounded: c.flags.has(flagUnfounded), Disputed: c.flags.has(flagDisputed),
-		ClaimedAtMs: t.bornMs + c.claimedMs, MovedAtMs: t.bornMs + c.movedMs,
+	if !r.Done && x.notes() {
+		x.showPast(r, s, request.Resumes)
 	}
+	return result
 }
 
-func (t *Task) show(c *claim) *v1.Claim { return t.showWhole(new(shownClaim), c) }
-
-func (t *Task) showWhole(s *shownClaim, c *claim) *v1.Claim {
-	shown := t.showIn(s, c)
-	shown.Request, shown.Receipt = t.payload(c.at), t.payload(c.receipt)
-	shown.Amended = t.chainOf(c)
-	return shown
-}
-
-// An answer is the parts of a v1.Result, in one allocation.
-type answer[Kind, Response, Part any] struct {
-	result   v1.Result
-	kind     Kind
-	response Response
-	part     Part
-}
-
-// showBare leaves out the payloads.
-func (t *Task) showBare(c *claim) *v1.Claim {
-	return t.showIn(new(shownClaim), c)
-}
-
-// A shownClaim is the parts of a v1.Claim, in one allocation.
-type shownClaim struct {
-	claim  v1.Claim
-	intent v1.Intent
-}
-
-func (t *Task) showIn(s *shownClaim, c *claim) *v1.Claim {
-	s.intent.Kind, s.intent.Subject = c.kind, c.subject
-	if c.spanned {
-		s.intent.Span = &v1.Span{From: c.from, To: c.to}
+// showPast tells an attempt what it has seen, and what happened before it.
+func (x *call) showPast(r *v1.BeginResponse, s *step, resumes string) {
+	seen := x.viewOf(s, resumes)
+	r.View = x.viewText(x.with(seen, s.began))
+	if s.epoch == 1 && resumes == "" {
+		return
 	}
-	s.claim = v1.Claim{
-		Token: c.tokenText(), Task: t.key.Name, Step: c.stepName, Epoch: c.epoch, Intent: &s.intent,
-		Fence: c.fence, State: v1.ClaimState(c.state), Provider: c.provider, Budget: c.budget, Amount: c.amount,
-		CommitSeq: c.commitSeq, CommitEpoch: c.commitEpoch, ClaimedAtMs: t.bornMs + c.claimedMs,
-		WorkerLagMs: c.workerLagMs, SearchOnly: c.flags.has(flagFuture),
-		Pending: c.flags.has(flagPending), Unfounded: c.flags.has(flagUnfounded), Ended: c.flags.has(flagEnded),
-		Disputed: c.flags.has(flagDisputed), Grouped: c.flags.has(flagGrouped), TraceId: c.trace.String(),
-	}
-	if n := t.graph.at(c.at); n.follows != 0 {
-		var base fact
-		t.readKind(n.follows, factGranted, &base)
-		text := base.terms.token.text()
-		s.claim.Follows = &v1.Follows{Token: string(text[:]), How: successionOf[n.how]}
-	}
-	return &s.claim
+	r.Cancelled = x.showList(x.cancelledBy(s, MaxListedCancelled, s.began), MaxListedCancelled, MaxCancelledPayloadBytes)
+	advice.Brief(r, x.showList(x.news(s, seen), MaxRefusalClaims, MaxRefusalPayloadBytes))
 }
 
-// showList shows at most limit claims, with payloads for as long as they fit in room.
-func (t *Task) showList(claims []*claim, limit, room int) []*v1.Claim {
-	return t.showWithin(claims[:min(len(claims), limit)], room, 0)
-}
-
-// showWithin also leaves payloads out once the call has made so many reads, unless that is 0.
-func (t *Task) showWithin(claims []*claim, room, reads int) []*v1.Claim {
-	var list []*v1.Claim
-	for _, c := range claims {
-		var shown *v1.Claim
-		if t.history.hasRead(reads) {
-			room = -1
-		}
-		if room >= 0 {
-			shown = t.show(c)
-			room -= len(shown.Request) + len(shown.Receipt)
-			for _, base := range shown.Amended {
-				room -= base.SizeVT()
-			}
-		}
-		if room < 0 {
-			shown = t.showBare(c)
-		}
-		list = append(list, shown)
-	}
-	return list
-}
+// Recycle takes a result that has been encoded, and that nobody will use again. See package answers.
+func Recycle(result *v1.Result) { answers.Recycle(result) }

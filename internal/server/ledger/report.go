@@ -17,22 +17,27 @@ func (c *claim) withPending(pending bool) flags {
 
 // awaitsConfirmation reports whether such word leaves a claim in doubt. The commit of a swap would
 // cancel the old effect, and the traveller have nothing if the new one then failed.
-func (t *Task) awaitsConfirmation(c *claim, pending bool) bool {
+func (t rulebook) awaitsConfirmation(c *claim, pending bool) bool {
 	return c.withPending(pending).has(flagPending) && t.graph.at(c.at).how == relSwaps
 }
 
 // learnFromCommit is learn for a Commit. A pending answer is older than any final word, and only
 // fills in what that left unsaid.
 func (x *call) learnFromCommit(f *fact, c *claim, r *v1.CommitRequest) {
-	receipt, amount := r.Receipt, x.amountAfter(c, r)
+	receipt := r.Receipt
 	if c.outdates(r) && c.receipt != 0 {
 		receipt = nil
 	}
-	x.learn(f, receipt, &amount)
+	x.learn(f, receipt, nil)
+	f.status.amount = x.amountAfter(c, r)
+	f.status.flags &^= x.amountSaidBy(c)
+	if r.Amount != nil {
+		f.status.flags &^= flagAmountUnknown
+	}
 }
 
 // amountAfter is a claim's amount once a Commit has been learnt from.
-func (t *Task) amountAfter(c *claim, r *v1.CommitRequest) int64 {
+func (t rulebook) amountAfter(c *claim, r *v1.CommitRequest) int64 {
 	if r.Amount == nil || c.outdates(r) && c.amount != t.claimAsOf(c.at).amount {
 		return c.amount
 	}
@@ -49,7 +54,7 @@ func (x *call) report(r *v1.ReportRequest) *v1.Result {
 	if c == nil {
 		return x.unknownToken(r.Token)
 	}
-	before := x.history.end
+	before := x.history.End()
 	switch r.Outcome {
 	case v1.Report_REPORT_CONFIRMED:
 		x.confirm(c, r)
@@ -60,7 +65,7 @@ func (x *call) report(r *v1.ReportRequest) *v1.Result {
 			return refusal
 		}
 	}
-	if x.history.end != before {
+	if x.history.End() != before {
 		x.unwind()
 	}
 	if !x.answer {
@@ -98,6 +103,7 @@ func (x *call) confirm(c *claim, r *v1.ReportRequest) {
 	case c.state == void && !c.flags.has(flagEnded):
 		to = stray
 	case c.flags.has(flagConfirmed) || c.state != claimed && !c.flags.has(flagPending):
+		x.confirmLate(c, r)
 		return
 	}
 	f := x.move(c, to, causeReport)
@@ -121,6 +127,9 @@ func (x *call) endAtProvider(c *claim, move func(*claim, state) fact) {
 		if heir := x.heir(c); heir.state == committed || heir.state == cancelling {
 			f := move(heir, heir.state)
 			f.status.flags |= flagDisputed
+			if heir.state == committed && x.notes() {
+				f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
+			}
 			x.record(&f, nil, heir)
 		}
 	case c.state.holds():
@@ -139,6 +148,6 @@ func (x *call) endAtProvider(c *claim, move func(*claim, state) fact) {
 }
 
 // committedAmendment reports whether a claim stands, or stood, for a whole chain of calls.
-func (t *Task) committedAmendment(c *claim) bool {
+func (t rulebook) committedAmendment(c *claim) bool {
 	return c.commitSeq != 0 && t.graph.amendedBy(c.at) != 0
 }

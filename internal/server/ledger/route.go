@@ -28,7 +28,7 @@ func (r Route) FirstHash() uint64 { return uint64(r) << (64 - routeBits) }
 func (r Route) LastHash() uint64 { return r.FirstHash() | math.MaxUint64>>routeBits }
 
 // routed puts the task's route in a token.
-func (t *Task) routed(k token) token {
+func (t *factLog) routed(k token) token {
 	tail := k[len(k)-8:]
 	random := binary.BigEndian.Uint64(tail) >> (routeBits + tokenPadding) << (routeBits + tokenPadding)
 	binary.BigEndian.PutUint64(tail, random|uint64(RouteOf(t.key.Name))<<tokenPadding)
@@ -53,3 +53,15 @@ func TasksOn(store Store, route Route) (tasks []Key) {
 		tasks, from = append(tasks, task), append(TaskPrefix(task), 0xff)
 	}
 }
+
+// RoutingHash is the hash by which the store orders tasks.
+func RoutingHash(name string) uint64 { return routingHash(name) }
+
+// RoutingHashOf reads it from any key of a task.
+func RoutingHashOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+// FirstKeyOf comes before all keys of the tasks with a routing hash.
+func FirstKeyOf(hash uint64) []byte { return binary.BigEndian.AppendUint64([]byte{TaskTag}, hash) }
+
+// RouteOfHash is RouteOf for a task's routing hash.
+func RouteOfHash(hash uint64) Route { return Route(hash >> (64 - routeBits)) }

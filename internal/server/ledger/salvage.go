@@ -24,7 +24,7 @@ func TaskBounds(task Key) (lo, hi []byte) {
 
 // ChunkKey returns the key of the chunk that starts at an offset, if one does.
 func ChunkKey(task Key, at uint64) []byte {
-	return (&Task{key: task}).numberedKey(familyChunk, at)
+	return (&factLog{key: task}).numberedKey(familyChunk, at)
 }
 
 // ChunkOffset is the inverse of ChunkKey, for any key of the task.
@@ -54,13 +54,13 @@ func (emptyStore) ScanBack(_, _ []byte, _ func(_, _ []byte) bool) {}
 
 // Shows reports whether the task has what another copy exported from an offset.
 func (t *Task) Shows(from uint64, facts []byte) bool {
-	return t.tomb != nil || !IsTombstone(facts) && from+uint64(len(facts)) <= t.End()
+	return t.Shrunk() || !IsTombstone(facts) && from+uint64(len(facts)) <= t.End()
 }
 
 // Relist follows a Save, when the store's list for upkeep may be from another time than the task.
 // A missing key there would keep the task from ever shrinking.
 func (t *Task) Relist(w Writer) {
-	if t.closure == nil {
+	if !t.Closed() {
 		return
 	}
 	const whileStalled = 1

@@ -3,7 +3,7 @@ package ledger
 import "slices"
 
 // summarized returns the end of the last summary that the store is known to show.
-func (t *Task) summarized() offset {
+func (t *taskState) summarized() offset {
 	if t.archive == nil {
 		return 0
 	}
@@ -13,46 +13,58 @@ func (t *Task) summarized() offset {
 // Save writes all that changed since the last Save. Every key starts with 'T' or 'u'. Saved must
 // be called before the next Save.
 func (t *Task) Save(w Writer) {
-	if t.Purging() {
-		t.saveTombstone(w)
+	if t.rests() {
+		t.saveHistory(w)
+		return
 	}
-	t.saveUpkeep(w)
-	if t.history.saved == t.history.end {
+	defer t.env.chunks.Release()
+	if t.Purging() {
+		t.archivist().saveTombstone(w)
+	}
+	t.archivist().saveUpkeep(w)
+	if t.history.Saved() == t.history.End() {
 		return
 	}
 	t.saveHistory(w)
-	if t.summaryDue() {
-		t.spill(w)
+	if t.archivist().summaryDue() {
+		t.archivist().spill(w)
 	}
 }
 
 // Saved says that the store now shows the last Save, so that memory may be dropped. Until
 // then, the task does not depend on whether it does.
 func (t *Task) Saved() {
+	if t.rests() && t.history.Saved() <= offset(t.recentBytes()) {
+		return
+	}
+	if t.rests() {
+		t.wake()
+	}
 	if a := t.archive; a != nil && a.next != nil {
 		if a.filter.room > 0 {
 			a.filter.add(a.next.marks)
 		}
 		t.effects = slices.Clone(t.effects[a.next.effects:])
-		t.evict(a.next.changes)
+		a.written.steps, a.written.claims = append(a.written.steps, a.next.steps...), append(a.written.claims, a.next.claims...)
 		a.extent, a.next = a.next.extent, nil
 	}
-	t.trimHistory()
+	t.archivist().evictSome(evictedAtSave)
+	t.archivist().trimHistory()
 }
 
 // SaveIsDue reports that the next Save has a few milliseconds of work, which grows with each change.
-// Neither it nor Saved can be done in parts.
+// It cannot be done in parts.
 func (t *Task) SaveIsDue() bool {
 	const longSaveFacts = 4096
-	return t.facts >= longSaveFacts && t.summaryDue()
+	return !t.rests() && t.facts >= longSaveFacts && t.archivist().summaryDue()
 }
 
-func (t *Task) summaryDue() bool {
+func (t archivist) summaryDue() bool {
 	tuning := t.env.tuning()
 	facts, size := tuning.FirstSummaryFacts, 0
 	if t.archive != nil {
 		facts, size = tuning.NextSummaryFacts, t.archive.size
 	}
-	grown := int(t.history.end - t.summarized())
+	grown := int(t.history.End() - t.summarized())
 	return (t.facts >= facts || grown >= tuning.SummaryBytes) && grown >= size*tuning.SummaryRatio
 }

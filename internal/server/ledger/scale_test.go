@@ -19,7 +19,7 @@ type shape struct {
 	build func(m *meter, n int) (round func(i int))
 }
 
-var shapes = []shape{
+var shapes = append([]shape{
 	{"claims at the task's gate", []int{5_000, 100_000}, func(m *meter, n int) func(int) {
 		m.orphans(n)
 		return func(i int) { m.expect(guestClaim(m.start("retry", i), "table", i), "UNRESOLVED") }
@@ -121,7 +121,7 @@ var shapes = []shape{
 			m.expect(&v1.FinishRequest{Attempt: other}, "ok")
 		}
 	}},
-}
+}, changeShapes...)
 
 func guestClaim(a *v1.Attempt, kind string, guest int) *v1.ClaimRequest {
 	intent := &v1.Intent{Kind: kind, Subject: fmt.Sprint("guest ", guest)}
@@ -134,6 +134,7 @@ type meter struct {
 	commands int
 	worst    work
 	longest  time.Duration
+	saveTo   func(*ledger.Task) // Nil for the replica's own store.
 }
 
 // work is in steps and claims looked at, reads of the store, and bytes of facts and records.
@@ -170,6 +171,10 @@ func (m *meter) expect(request any, want string) (result *v1.Result) {
 }
 
 func (m *meter) save() {
+	if m.saveTo != nil {
+		m.saveTo(m.Task)
+		return
+	}
 	m.measure(func() { m.Save(m.store) })
 	m.store.land()
 	m.measure(m.Saved)

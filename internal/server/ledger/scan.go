@@ -3,6 +3,8 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+
+	"intentledger/internal/server/ledger/history"
 )
 
 // CompareTasks orders tasks as a Store does.
@@ -56,7 +58,7 @@ func (s *historyScan) record(key, value []byte) bool {
 	if s.prefix == nil || !bytes.HasPrefix(key, s.prefix) {
 		task, ok := ParseTaskKey(key)
 		if !ok {
-			panic(corrupt("the key %q names no task", key))
+			panic(history.Corrupt("the key %q names no task", key))
 		}
 		s.task, s.prefix, s.skip, s.shrunk = task, TaskPrefix(task), 0, false
 	}

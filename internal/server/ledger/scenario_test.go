@@ -11,13 +11,14 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/wire"
 )
 
 // TestScenarios runs testdata/scenarios. Each line is a command, and gets one line of output:
 // the answer, then after "|" the claims that moved. To regenerate, pass -rewrite and read the diff.
 //
-//	new                                   starts over with an empty task, and prints nothing
+//	new [level=]                          starts over with an empty task, and prints nothing
 //	begin STEP ID [takeover rank= wait reopen=]
 //	decide STEP/EPOCH KEY VALUE [revise]
 //	finish STEP/EPOCH [result=];  release STEP/EPOCH;  expire STEP/EPOCH
@@ -50,9 +51,11 @@ func TestScenarios(t *testing.T) {
 			}
 			var out strings.Builder
 			for line := range strings.Lines(first + "\n" + d.Input) {
-				words := strings.Fields(line)
+				words := words(strings.Fields(line))
 				if words[0] == "new" {
 					steady, reloaded = newScript(newReplica(t, nil)), newScript(newReplica(t, eager))
+					steady.env.Level = uint32(cmp.Or(words.uint("level"), release.Level))
+					reloaded.env.Level = steady.env.Level
 					continue
 				}
 				steady.tb, reloaded.tb = t, t
@@ -75,10 +78,12 @@ type script struct {
 	*replica
 	heard       *recorder
 	tokens, ids map[string]string
+	views       map[string]string
+	lastView    string
 }
 
 func newScript(r *replica) *script {
-	return &script{replica: r, heard: r.observe(), tokens: map[string]string{}, ids: map[string]string{}}
+	return &script{replica: r, heard: r.observe(), tokens: map[string]string{}, ids: map[string]string{}, views: map[string]string{}}
 }
 
 type words []string
@@ -128,6 +133,10 @@ func integer(text string) int64 {
 func (s *script) token(id string) string { return cmp.Or(s.tokens[id], id) }
 
 func (s *script) request(w words) any {
+	return s.addLooseFields(w, s.addRuleFields(w, s.plainRequest(w)))
+}
+
+func (s *script) plainRequest(w words) any {
 	receipt, result := []byte(w.text("receipt")), []byte(w.text("result"))
 	switch w[0] {
 	case "begin":
@@ -142,6 +151,8 @@ func (s *script) request(w words) any {
 		return &wire.Expiry{Attempt: w.attempt()}
 	case "claim":
 		return s.claimRequest(w)
+	case "turn":
+		return s.turnRequest(w)
 	case "group":
 		r := &v1.ClaimAllRequest{WaitMs: w.waitMs()}
 		for _, member := range w.members() {
@@ -252,6 +263,7 @@ var successionWords = [...]string{
 func (s *script) claimRequest(w words) *v1.ClaimRequest {
 	r := claimRequest(w)
 	r.WorkerTimeMs, r.Needs = s.nowMs-integer(w.text("lag")), s.needs(w)
+	s.addClaimRules(w, r)
 	for _, id := range w.list("cancelled") {
 		r.Dry.Cancelled = append(r.Dry.Cancelled, s.token(id))
 	}
@@ -286,6 +298,9 @@ func claimRequest(w words) *v1.ClaimRequest {
 }
 
 func (s *script) line(w words) string {
+	if answer := s.looseLine(w); answer != "" {
+		return answer
+	}
 	switch w[0] {
 	case "hold":
 		s.Fence(s.nowMs)
@@ -305,6 +320,11 @@ func (s *script) line(w words) string {
 		s.must(&v1.DecideRequest{Attempt: a, Revise: true, Decision: &v1.Decision{Key: "k", Value: make([]byte, integer(w[1])<<10)}})
 		s.heard.take()
 		return "padded"
+	case "save":
+		s.views[w[1]] = s.lastView
+		return "saved"
+	case "tell":
+		return s.tell(w[1:])
 	case "blocked":
 		return fmt.Sprint(s.Blocked(command(s.tb, s.request(w[1:]))))
 	case "why":
@@ -336,6 +356,7 @@ func (s *script) line(w words) string {
 	}
 	outcome := s.applyFromLog(command(s.tb, s.request(w)), true)
 	s.nameGrant(w, outcome.Result.GetClaim())
+	s.noteView(outcome.Result)
 	for i, member := range outcome.Result.GetClaimAll().GetClaims() {
 		s.nameGrant(w.members()[i], member)
 	}
@@ -403,6 +424,7 @@ func (s *script) describeFollows(c *v1.Claim) (text string) {
 
 func (s *script) describeGrant(r *v1.ClaimResponse) string {
 	text := when(r.Granted, "granted") + when(!r.Granted, "exists") + when(r.Differs, ", differs") + s.describeClaims(r.Claim)
+	text += when(r.AmendedTo != nil, " now%s", s.describeClaims(r.AmendedTo))
 	for _, base := range r.Needs {
 		text += " needs=" + s.ids[base.Token]
 	}
@@ -435,10 +457,13 @@ func (s *script) describe(result *v1.Result) string {
 		}
 		refusal := r.Error.Refusal
 		return verdict(result) + s.describeClaims(refusal.Claims...) + when(refusal.Finish != 0, " finish=%d result=%s", refusal.Finish, refusal.Result) +
-			when(len(refusal.Standing) > 0, " standing:%s", s.describeClaims(refusal.Standing...))
+			when(len(refusal.Standing) > 0, " standing:%s", s.describeClaims(refusal.Standing...)) + s.describeRuleDetails(refusal)
+	case *v1.Result_CheckTurn:
+		return s.describeTurn(r.CheckTurn)
 	case *v1.Result_Begin:
 		return when(r.Begin.Done, "done result=%s", r.Begin.Result) + when(r.Begin.Attempt != nil, "epoch %d", r.Begin.Attempt.GetEpoch()) +
-			describeDecisions(r.Begin.Decisions...) + s.describeClaims(r.Begin.Inherited...)
+			describeDecisions(r.Begin.Decisions...) + s.describeClaims(r.Begin.Inherited...) +
+			when(len(r.Begin.Cancelled) > 0, " cancelled:%s", s.describeClaims(r.Begin.Cancelled...))
 	case *v1.Result_Decide:
 		return "ok" + describeDecisions(r.Decide.Decision)
 	case *v1.Result_Claim:

@@ -48,6 +48,20 @@ func (c *claim) overlaps(s *slot) bool {
 
 func (s *slot) length() uint64 { return uint64(s.to - s.from) }
 
+// A topic is a kind and a subject, hashed.
+type topic struct{ kind, subject uint64 }
+
+// These stand in a topic for the empty subject, and for all subjects together.
+const noSubject, allSubjects = 0, 1
+
+func topicOf(s *slot) topic {
+	t := topic{xxhash.Sum64String(s.kind), noSubject}
+	if s.subject != "" {
+		t.subject = xxhash.Sum64String(s.subject)
+	}
+	return t
+}
+
 // Holders of slots are indexed in the same way in memory and in the archive: by bucket, then
 // by the start of the span. A bucket is a group and a span class.
 //
@@ -69,14 +83,13 @@ const spanClasses = 16
 
 func (s *slot) class() int { return (bits.Len64((s.length()-1)|1) - 1) / 4 }
 
-// groups returns the slot's bare group, that of all its kind's subjects, and its subject's.
+// groups returns a topic's bare group, that of all its kind's subjects, and its subject's.
 // With no subject, the last is the second.
-func (s *slot) groups() (bare, subjects, subject uint64) {
-	bare = xxhash.Sum64String(s.kind)
-	if s.subject == "" {
-		return bare, ^bare, ^bare
+func (t topic) groups() (bare, subjects, subject uint64) {
+	if t.subject == noSubject {
+		return t.kind, ^t.kind, ^t.kind
 	}
-	return bare, ^bare, 31*bare + xxhash.Sum64String(s.subject)
+	return t.kind, ^t.kind, 31*t.kind + t.subject
 }
 
 func bucket(group uint64, class int) uint64 { return group*spanClasses + uint64(class) }
@@ -85,10 +98,19 @@ func kindHash(kind string) uint32 { return uint32(xxhash.Sum64String(kind)) }
 
 // entries appends the claim's one or two index entries.
 func (c *claim) entries(list []slotEntry) []slotEntry {
-	entry := func(group uint64) slotEntry { return slotEntry{bucket(group, c.class()), c.from, c.at, c.to} }
 	held := c.heldSlot()
-	bare, subjects, subject := held.groups()
-	if held.subject == "" {
+	return held.indexEntries(c.at, list)
+}
+
+func (s *slot) indexEntries(at offset, list []slotEntry) []slotEntry {
+	return topicOf(s).indexEntries(s, at, list)
+}
+
+// indexEntries uses only the slot's span.
+func (t topic) indexEntries(s *slot, at offset, list []slotEntry) []slotEntry {
+	entry := func(group uint64) slotEntry { return slotEntry{bucket(group, s.class()), s.from, at, s.to} }
+	bare, subjects, subject := t.groups()
+	if t.subject == noSubject {
 		return append(list, entry(bare))
 	}
 	return append(list, entry(subjects), entry(subject))
@@ -101,10 +123,19 @@ func byPlace(a, b slotEntry) int {
 	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.at, b.at))
 }
 
+// noteClass has searches cover the buckets of a slot that is about to be indexed.
+func (t folder) noteClass(s *slot) {
+	if s.subject == "" {
+		t.bareClasses |= 1 << s.class()
+	} else {
+		t.subjectClasses |= 1 << s.class()
+	}
+}
+
 // searches yields, for each bucket that may have overlaps of a slot, the entry from which to look.
-func (t *Task) searches(s *slot) iter.Seq[slotEntry] {
+func (t *taskState) searches(s *slot) iter.Seq[slotEntry] {
 	return func(yield func(slotEntry) bool) {
-		bare, _, subject := s.groups()
+		bare, _, subject := topicOf(s).groups()
 		for _, g := range [...]struct {
 			group   uint64
 			classes uint16
@@ -122,10 +153,10 @@ func (t *Task) searches(s *slot) iter.Seq[slotEntry] {
 
 // holders returns the first MaxRefusalClaims claims that hold a slot which overlaps s. The order is
 // that of the search, so the result does not depend on what is resident.
-func (t *Task) holders(s *slot) []*claim { return t.firstHolders(s, MaxRefusalClaims) }
+func (t *taskState) holders(s *slot) []*claim { return t.firstHolders(s, MaxRefusalClaims) }
 
 // firstHolders is holders with another limit.
-func (t *Task) firstHolders(s *slot, limit int) []*claim {
+func (t *taskState) firstHolders(s *slot, limit int) []*claim {
 	var resident, archived []*claim
 	for first := range t.searches(s) {
 		resident = t.residentHolders(resident, s, first, limit)
@@ -135,7 +166,7 @@ func (t *Task) firstHolders(s *slot, limit int) []*claim {
 }
 
 // residentHolders is archivedHolders for the claims that are in memory.
-func (t *Task) residentHolders(holders []*claim, s *slot, first slotEntry, limit int) []*claim {
+func (t *taskState) residentHolders(holders []*claim, s *slot, first slotEntry, limit int) []*claim {
 	for at := range t.slots.reaching(first, s.from, s.to) {
 		if len(holders) == limit {
 			break
@@ -157,8 +188,8 @@ func firstInSearchOrder(all []*claim, limit int) []*claim {
 
 // effectsFilling returns the COMMITTED claims that hold exactly a slot. Unlike holders, it costs
 // the same however many claims the slot overlaps.
-func (t *Task) effectsFilling(s *slot) []*claim {
-	group, _, subject := s.groups()
+func (t *taskState) effectsFilling(s *slot) []*claim {
+	group, _, subject := topicOf(s).groups()
 	if s.subject != "" {
 		group = subject
 	}

@@ -3,6 +3,8 @@ package ledger
 import (
 	"cmp"
 	"slices"
+
+	"intentledger/internal/server/ledger/history"
 )
 
 // A spill is a summary and the records that go with it. It writes what has changed since the last,
@@ -27,14 +29,14 @@ type spillState struct {
 }
 
 // queueStep has a resident step looked at by the next spill. The first spill looks at all.
-func (t *Task) queueStep(s *step) {
+func (t *taskState) queueStep(s *step) {
 	if t.archive != nil && !s.queued {
 		s.queued = true
 		t.archive.steps = append(t.archive.steps, s)
 	}
 }
 
-func (t *Task) queueClaim(c *claim) {
+func (t folder) queueClaim(c *claim) {
 	if t.archive != nil && !c.queued {
 		c.queued = true
 		t.archive.claims = append(t.archive.claims, c)
@@ -42,7 +44,7 @@ func (t *Task) queueClaim(c *claim) {
 }
 
 // stepChanged must follow each change to a step, or the step would leave memory without it.
-func (t *Task) stepChanged(s *step, at offset) {
+func (t folder) stepChanged(s *step, at offset) {
 	s.last = at
 	t.queueStep(s)
 }
@@ -67,7 +69,7 @@ const effectsPerPage = 1024
 
 // A spiller writes one spill.
 type spiller struct {
-	*Task
+	archivist
 	w     Writer
 	since offset // The end of the last summary.
 	next  *spill
@@ -75,13 +77,13 @@ type spiller struct {
 	out   codec // Of put, which would otherwise allocate one for each record.
 }
 
-func (t *Task) spill(w Writer) {
+func (t archivist) spill(w Writer) {
 	if t.archive == nil {
 		t.startArchive()
 	}
 	next := &spill{extent: t.archive.extent, changes: t.archive.takeChanges(), effects: len(t.effects)}
-	next.end, next.size = t.history.end, 0
-	x := spiller{Task: t, w: w, since: t.archive.end, next: next}
+	next.end, next.size = t.history.End(), 0
+	x := spiller{archivist: t, w: w, since: t.archive.end, next: next}
 	for _, s := range next.steps {
 		x.writeStep(s)
 	}
@@ -89,6 +91,7 @@ func (t *Task) spill(w Writer) {
 		x.writeClaim(c)
 	}
 	x.writeNodes()
+	x.writeChanges()
 	x.writeEffects()
 	next.marks = encodeMarks(x.marks)
 	if len(x.marks) > 0 {
@@ -100,7 +103,7 @@ func (t *Task) spill(w Writer) {
 }
 
 // startArchive queues all that there is, in an order that does not depend on a map's.
-func (t *Task) startArchive() {
+func (t archivist) startArchive() {
 	t.restoreFinished()
 	t.archive = newArchive()
 	for _, s := range slices.SortedFunc(t.steps.values(), func(a, b *step) int { return cmp.Compare(a.name, b.name) }) {
@@ -116,7 +119,7 @@ func (x *spiller) put(key []byte, code func(*codec)) int {
 	x.out = x.env.encoder()
 	code(&x.out)
 	x.w.Put(key, x.env.encoded(x.out))
-	return len(x.out.buf)
+	return len(x.out.Buf)
 }
 
 func (x *spiller) writeStep(s *step) {
@@ -126,7 +129,7 @@ func (x *spiller) writeStep(s *step) {
 	case stays:
 		x.writeResidentStep(s)
 	default:
-		x.put(x.stepKey(familyStep, s.name), s.code)
+		x.put(x.stepKey(familyStep, s.name), s.codeRecord)
 		x.marks = append(x.marks, stepMark(s.name))
 		if s.storedLive {
 			x.w.Delete(x.stepKey(familyResidentStep, s.name))
@@ -168,7 +171,7 @@ func (x *spiller) writePages(s *step, pages int) {
 }
 
 func (x *spiller) writeClaim(c *claim) {
-	latestFact := func(out *codec) { number(out, &c.last) }
+	latestFact := func(out *codec) { history.Number(out, &c.last) }
 	if c.active() {
 		x.put(x.numberedKey(familyActive, uint64(c.at)), latestFact)
 		c.storedLive = true
@@ -207,21 +210,44 @@ func (x *spiller) writeEffects() {
 	}
 }
 
-// evict drops what a spill has put in the archive, unless that has changed again.
-func (t *Task) evict(written changes) {
-	settled := slices.DeleteFunc(written.claims, func(c *claim) bool { return c.active() || c.queued })
-	for _, c := range settled {
-		t.evictClaim(c)
+// A spill may be of tens of thousands of steps and claims, and to drop them all at once would stall the node. So
+// Saved drops a few milliseconds' worth, and each later command or fact drops more than it can have added.
+const evictedAtSave, evictedPerFact = 1024, 4
+
+// evictSome drops what spills have put in the archive, unless that has changed again. No call may be under way.
+func (t archivist) evictSome(limit int) {
+	a := t.archive
+	if a == nil || a.next != nil { // What the next spill has written looks unchanged, but cannot be read yet.
+		return
 	}
-	t.unindexSlots(settled)
-	for _, s := range written.steps {
+	if len(a.written.claims)+len(a.written.steps) == 0 {
+		return
+	}
+	var evicted []*claim
+	for _, c := range cut(&a.written.claims, limit) {
+		if !c.active() && !c.queued && t.claims.get(c.token) == c {
+			t.evictClaim(c)
+			evicted = append(evicted, c)
+		}
+	}
+	t.unindexSlots(evicted)
+	for _, s := range cut(&a.written.steps, limit) {
 		t.evictIfUnused(s)
 	}
 	t.steps.shrink()
 	t.claims.shrink()
 }
 
-func (t *Task) evictClaim(c *claim) {
+// cut moves the first items of a list to a new one, so that the list does not keep them in memory.
+func cut[T any](list *[]T, limit int) []T {
+	n := min(len(*list), limit)
+	first := slices.Clone((*list)[:n])
+	clear((*list)[:n])
+	*list = (*list)[n:]
+	return first
+}
+
+func (t archivist) evictClaim(c *claim) {
 	t.claims.remove(c.token)
 	if e := c.step.entry(c.at); e != nil {
 		e.resident = nil
@@ -235,21 +261,21 @@ func (t *Task) evictClaim(c *claim) {
 
 // unindexSlots takes evicted claims out of the index. Usually that is nearly all of them, and it
 // is quicker to index the rest anew.
-func (t *Task) unindexSlots(evicted []*claim) {
+func (t archivist) unindexSlots(evicted []*claim) {
 	claims, sign := slices.Values(evicted), -1
 	if t.claims.len() < len(evicted) {
 		t.slots = slotIndex{}
 		claims, sign = t.claims.values(), +1
 	}
 	for c := range claims {
-		if c.state.holds() {
+		if c.holdsSlot() {
 			t.slots.track(c, sign)
 		}
 	}
 }
 
 // unlinkClaim is for a claim that has stopped being resident.
-func (t *Task) unlinkClaim(c *claim) {
+func (t folder) unlinkClaim(c *claim) {
 	t.weight -= claimWeight
 	c.step.referrers--
 	if c.canceller != nil {
@@ -257,10 +283,11 @@ func (t *Task) unlinkClaim(c *claim) {
 	}
 }
 
-func (t *Task) evictIfUnused(s *step) {
+func (t archivist) evictIfUnused(s *step) {
 	t.env.visits++
 	inUse := s.referrers > 0 || s.queued || s.storedLive || t.staysResident(s)
-	if !inUse && t.steps.remove(s.name) {
+	if !inUse && t.steps.get(s.name) == s { // A copy may have taken its place.
+		t.steps.remove(s.name)
 		t.weight -= s.weight()
 	}
 }

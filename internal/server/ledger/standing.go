@@ -1,23 +1,26 @@
 package ledger
 
 import (
+	"cmp"
+	"slices"
+
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/budgets"
 )
 
 // standingPerPage is how many entries of the list of effects one page looks at.
 const standingPerPage = 500
 
 // getStanding lists the effects in force, as they are now, in the order of their commits.
-func (t *Task) getStanding(r *v1.GetStandingRequest) *v1.Result {
-	page := &v1.GetStandingResponse{Version: t.End(), Totals: map[string]int64{}}
-	totals := map[string]sum{}
+func (t presenter) getStanding(r *v1.GetStandingRequest) *v1.Result {
+	page := &v1.GetStandingResponse{Version: t.End()}
 	seq, room, needs := r.AfterSeq, MaxPageBytes, 0
 	for _, at := range t.effectsAfter(seq, standingPerPage) {
-		if needs >= MaxNeeds || t.history.hasRead(t.env.tuning().PageReads) {
+		if needs >= MaxNeeds || t.env.chunks.HasRead(t.env.tuning().PageReads) {
 			break
 		}
 		c := t.findClaim(t.claimAsOf(at).token)
-		if c.commitSeq == seq+1 && c.state.holds() {
+		if c.commitSeq == seq+1 && c.state.holds() && (r.Overlapping == nil || c.overlaps(new(slotOf(r.Overlapping)))) {
 			effect := &v1.StandingEffect{Claim: t.show(c)}
 			for _, base := range t.standingNeeds(c) {
 				effect.Needs = append(effect.Needs, base.tokenText())
@@ -28,16 +31,46 @@ func (t *Task) getStanding(r *v1.GetStandingRequest) *v1.Result {
 				break
 			}
 			page.Effects = append(page.Effects, effect)
-			kind := c.heldSlot().kind
-			total := totals[kind]
-			total.add(sumOf(c.amount))
-			totals[kind], page.Totals[kind] = total, total.shown()
+			unknown := int64(count(c.flags.has(flagAmountUnknown)))
+			page.TotalsByBudget = AddTotal(page.TotalsByBudget, &v1.Total{
+				Kind: c.heldSlot().kind, Budget: c.budget, Amount: c.amount * (1 - unknown), Unknown: uint32(unknown),
+			})
 		}
 		seq++
 	}
 	if seq < t.lastEffect {
 		page.NextSeq = seq
 	}
+	page.Totals = totalsByKind(page.TotalsByBudget)
 	page.Uncommitted = uint64(t.active.uncommitted)
 	return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: page}}
+}
+
+// AddTotal adds to the entry of a kind and budget, in a list that it keeps in order. Two budgets may
+// be in two currencies, so their amounts are never added.
+func AddTotal(totals []*v1.Total, more *v1.Total) []*v1.Total {
+	i, there := slices.BinarySearchFunc(totals, more, func(a, b *v1.Total) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Budget, b.Budget))
+	})
+	if !there {
+		return slices.Insert(totals, i, more)
+	}
+	amount := budgets.SumOf(totals[i].Amount)
+	amount.Add(budgets.SumOf(more.Amount))
+	totals[i].Amount = amount.Shown()
+	totals[i].Unknown += more.Unknown
+	return totals
+}
+
+// totalsByKind leaves out a kind that has two budgets, or an unknown amount.
+func totalsByKind(totals []*v1.Total) map[string]int64 {
+	byKind := map[string]int64{}
+	for i, total := range totals {
+		if total.Unknown > 0 || i > 0 && totals[i-1].Kind == total.Kind {
+			delete(byKind, total.Kind)
+		} else {
+			byKind[total.Kind] = total.Amount
+		}
+	}
+	return byKind
 }

@@ -39,11 +39,11 @@ func (s state) pending() bool { return s == claimed || s.unresolved() }
 func (s state) open() bool { return s.pending() || s == duplicate }
 
 func (s state) String() string {
-	return strings.TrimPrefix(v1.ClaimState(s).String(), "CLAIM_STATE_")
+	return strings.TrimPrefix(v1.ClaimState_name[int32(s)], "CLAIM_STATE_")
 }
 
-// flags are what a claim remembers besides its state. They are stored.
-type flags uint32
+// flags are what a claim remembers besides its state. They are stored. loose.go has those from bit 32 on.
+type flags uint64
 
 const (
 	flagWatched       flags = 1 << iota // VOID on the word of ABSENT, with rechecks to come.
@@ -82,6 +82,10 @@ type terms struct {
 	slot             // As stored and shown. Compare heldSlot, or a retry would miss an old spelling.
 	provider, budget string
 	trace            traceID
+	// From level 2 on, a grant also keeps how its intent was spelled, and its provider's setting.
+	spelled, needsToken bool
+	spelling            uint32
+	seq                 uint32 // Of its request.
 }
 
 // A status is the part of a claim that changes.
@@ -115,12 +119,10 @@ type claim struct {
 }
 
 // initClaim takes the terms from a granted fact that was read from the history.
-func (t *Task) initClaim(c *claim, f *fact, stepName string, epoch uint64) *claim {
+func (t *taskState) initClaim(c *claim, f *fact, stepName string, epoch uint64) *claim {
 	c.at, c.last, c.terms, c.stepName, c.epoch, c.claimedMs = f.at, f.at, f.terms, stepName, epoch, f.ms
 	c.status = status{state: claimed, amount: f.status.amount, movedMs: f.ms}
-	for _, name := range [...]*string{&c.kind, &c.subject, &c.provider, &c.budget} {
-		*name = t.keepText(*name)
-	}
+	t.keepNames(c)
 	if t.version == 1 {
 		c.oldSpelling = Normalize(c.kind) != c.kind || Normalize(c.subject) != c.subject
 	}
@@ -137,10 +139,10 @@ func (c *claim) tokenText() string {
 }
 
 // active claims may have work ahead of them, and never leave memory.
-func (c *claim) active() bool { return c.listed() || c.flags.has(flagWatched|flagPending) }
+func (c *claim) active() bool { return c.listed() || c.flags.has(flagWatched|flagPending|flagUntold) }
 
 // listed claims are those that GetTask shows.
-func (c *claim) listed() bool { return c.state.open() || c.flags.has(flagUnfounded|flagDisputed) }
+func (c *claim) listed() bool { return c.open() || c.looseEnds() != 0 }
 
 func (c *claim) madeBy(a *v1.Attempt) bool { return c.epoch == a.Epoch && c.stepName == a.Step }
 
@@ -153,6 +155,7 @@ func byAge(a, b *claim) int { return cmp.Compare(a.at, b.at) }
 type step struct {
 	name    string
 	epoch   uint64 // The highest that was issued.
+	first   offset // Its first attempt, or the one that reopened it. See order.
 	began   offset // The live attempt, if there is one.
 	result  offset // The fact that finished the step, if one has.
 	last    offset // Its latest change, if that came after it was loaded.
@@ -163,8 +166,10 @@ type step struct {
 	decisions  []decision // By key.
 	claims     []stepClaim
 	seqs       []resolveSeq // Of the live attempt, by claim.
+	repeats    []repeat     // Of the live attempt.
 
-	links *links // Nil for most.
+	links   *links   // Nil for most.
+	noticed *noticed // Nil until the task has a change log.
 
 	decisionBytes int
 	owed          int // Claims that the latest attempt has yet to account for.
@@ -186,7 +191,7 @@ type residency struct {
 }
 
 // newStep is for a step that is about to begin, and then gets a name that it may keep.
-func (t *Task) newStep(name string) *step {
+func (t *taskState) newStep(name string) *step {
 	if s := &t.room.step; s.epoch == 0 {
 		return s.init(name)
 	}

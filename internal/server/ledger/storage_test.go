@@ -15,12 +15,16 @@ import (
 )
 
 func TestThePackageIsPure(t *testing.T) {
-	pkg, err := build.ImportDir(".", 0)
-	if err != nil || len(pkg.Imports) == 0 {
-		t.Fatal(pkg.Imports, err)
+	var imports []string
+	for _, dir := range []string{".", "history", "budgets"} {
+		pkg, err := build.ImportDir(dir, 0)
+		if err != nil || len(pkg.Imports) == 0 {
+			t.Fatal(pkg.Imports, err)
+		}
+		imports = append(imports, pkg.Imports...)
 	}
 	banned := []string{"os", "net", "time", "syscall", "sync", "context", "log", "runtime", "math/rand", "crypto/rand"}
-	for _, path := range pkg.Imports {
+	for _, path := range imports {
 		if slices.ContainsFunc(banned, func(b string) bool { return strings.HasPrefix(path+"/", b+"/") }) {
 			t.Errorf("it imports %s", path)
 		}
@@ -199,7 +203,7 @@ func TestManyOverlapsAreListedAlike(t *testing.T) {
 	}
 	steady.must(&v1.SetTaskRequest{Task: key.Name, Gate: v1.Gate_GATE_STEP})
 	spilled.must(&v1.SetTaskRequest{Task: key.Name, Gate: v1.Gate_GATE_STEP})
-	undo, full := both(&v1.BeginRequest{Task: key.Name, Step: "undo", AttemptId: "a"}).GetBegin().Attempt, 0
+	full := 0
 	for i := range 1500 {
 		from := rng.Int64N(1000)
 		intent := &v1.Intent{Kind: "room", Subject: fmt.Sprint(rng.IntN(30)), Span: &v1.Span{From: from, To: from + 1 + rng.Int64N(20)}}
@@ -214,7 +218,7 @@ func TestManyOverlapsAreListedAlike(t *testing.T) {
 			tokens = append(tokens, c.Claim.Token)
 		}
 		if token := tokens[rng.IntN(len(tokens))]; i%4 == 0 {
-			both(&v1.ResolveRequest{Attempt: undo, Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL})
+			both(&v1.ResolveRequest{Attempt: attempt, Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL})
 			both(settlement(token, []v1.Outcome{v1.Outcome_OUTCOME_CANCELLED, v1.Outcome_OUTCOME_KEPT}[rng.IntN(2)]))
 		}
 		if i%100 == 0 {

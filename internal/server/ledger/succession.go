@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"cmp"
+
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/budgets"
 )
 
 // A claim may follow an effect, its base. A replacement cancels the base first. A swap books first,
@@ -28,6 +31,22 @@ func (g *graph) amendedBy(claim offset) offset {
 	return 0
 }
 
+// original returns the first part of the effect that a claim amends, or else the claim itself.
+func (g *graph) original(claim offset) offset {
+	for base := g.amendedBy(claim); base != 0; base = g.amendedBy(claim) {
+		claim = base
+	}
+	return claim
+}
+
+// amendments counts the parts of an effect that come before a claim.
+func (g *graph) amendments(claim offset) (n int) {
+	for at := g.amendedBy(claim); at != 0; at = g.amendedBy(at) {
+		n++
+	}
+	return n
+}
+
 // amendmentOf returns the latest claim to follow an effect, if that amends it, or else 0.
 func (g *graph) amendmentOf(base offset) offset {
 	if next := g.at(base).successor; g.amendedBy(next) != 0 {
@@ -37,7 +56,7 @@ func (g *graph) amendmentOf(base offset) offset {
 }
 
 // successorOf is nil unless a claim follows c that has happened, or may yet.
-func (t *Task) successorOf(c *claim) *claim {
+func (t *taskState) successorOf(c *claim) *claim {
 	at := t.graph.at(c.at).successor
 	if at == 0 {
 		return nil
@@ -50,7 +69,7 @@ func (t *Task) successorOf(c *claim) *claim {
 
 // openSuccessor is nil unless a claim is on its way to take c's place. c cannot be cancelled
 // meanwhile, or two changes could each leave a booking.
-func (t *Task) openSuccessor(c *claim) *claim {
+func (t *taskState) openSuccessor(c *claim) *claim {
 	if next := t.successorOf(c); next != nil && next.commitSeq == 0 {
 		return next
 	}
@@ -58,7 +77,7 @@ func (t *Task) openSuccessor(c *claim) *claim {
 }
 
 // unchangedHeir follows the amendments that changed neither the amount nor the intent.
-func (t *Task) unchangedHeir(c *claim) *claim {
+func (t *taskState) unchangedHeir(c *claim) *claim {
 	for c.state == amended && !c.flags.has(flagChanged) {
 		c = t.successorOf(c)
 	}
@@ -66,7 +85,7 @@ func (t *Task) unchangedHeir(c *claim) *claim {
 }
 
 // heir follows all amendments.
-func (t *Task) heir(c *claim) *claim {
+func (t rulebook) heir(c *claim) *claim {
 	for c.state == amended {
 		c = t.successorOf(c)
 	}
@@ -74,26 +93,20 @@ func (t *Task) heir(c *claim) *claim {
 }
 
 // ruleOnBase judges what a claim follows. If that passes, the claim is judged as if its base were gone.
-func (t *Task) ruleOnBase(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
-	base, how := t.findClaimByText(r.Follows.Token), relationOf[r.Follows.How]
+func (t rulebook) ruleOnBase(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
+	base, how := t.findClaimByText(v.follows.Token), relationOf[v.follows.How]
 	if base == nil {
-		v.unknownToken = r.Follows.Token
+		v.unknownToken = v.follows.Token
 		return claimCancelsUnknown
+	}
+	if how != relAmends {
+		base = t.pastOwnFailures(base, v.step)
 	}
 	v.base, v.others = base, []*claim{base}
 	if next := t.successorOf(base); next != nil {
-		next = t.heir(next)
-		v.others = []*claim{next}
-		switch {
-		case next.state.pending() && next.commitSeq == 0:
-			return claimBaseUnsettled
-		case next.state == committed && next.heldSlot() == v.slot:
-			v.claim = next
-			return claimExists
-		}
-		return claimBaseFollowed
+		return t.ruleOnSuccessor(next, r, v)
 	}
-	v.unfit = t.whyUnfit(base, how, r)
+	v.unfit = cmp.Or(t.whyUnfit(base, how, r), t.whyUnclear(base, how, v.slot))
 	switch {
 	case t.succeededByOther(base, v.step):
 		return claimSucceeded
@@ -103,9 +116,11 @@ func (t *Task) ruleOnBase(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 		return claimBaseUnfit
 	case how != relAmends && base.state.holds() && t.kept(base):
 		return claimCancelsKept
-	case how == relReplaces && base.state.holds() && r.Follows.Seq < v.step.seq(base):
+	case how == relReplaces && base.state.holds() && v.follows.Seq < v.step.lastSeq(base):
 		v.unfit = "this attempt has asked something else of it since"
 		return claimBaseUnfit
+	case how == relAmends && len(t.unrepeatedAmendments(base, r, v)) > 0 && !v.mendsOwnChange(base):
+		return claimDrifts
 	}
 	if !v.dry.cancels(base) {
 		v.dry.cancelled = append(v.dry.cancelled, base)
@@ -113,8 +128,46 @@ func (t *Task) ruleOnBase(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	return claimGranted
 }
 
+// pastOwnFailures skips the successors that the step itself gave an effect, and that have gone in their turn.
+// A retry still names the original, and means whatever is left of its own work.
+func (t rulebook) pastOwnFailures(base *claim, s *step) *claim {
+	for t.notes() && !base.state.holds() { // One that its provider would not undo is not past.
+		next := t.successorOf(base)
+		if next == nil || next.stepName != s.name || next.state != compensated {
+			break
+		}
+		base = next
+	}
+	return base
+}
+
+// ruleOnSuccessor judges a claim whose base has a successor already.
+func (t rulebook) ruleOnSuccessor(next *claim, r *v1.ClaimRequest, v *claimVerdict) claimRuling {
+	heir := t.heir(next)
+	v.others = []*claim{heir}
+	switch {
+	case heir.state.pending() && heir.commitSeq == 0:
+		return claimBaseUnsettled
+	case heir.state != committed || heir.heldSlot() != v.slot:
+		return claimBaseFollowed
+	case t.notes() && next.stepName != v.step.name && (amends(r) || t.matchingPart(heir, r, v) == nil):
+		// Another step's equal booking meets the need. Its equal amendment does not: two bags are not one.
+		return claimBaseFollowed
+	}
+	v.claim = heir
+	return claimExists
+}
+
+// baseOf returns the effect that a claim follows, or nil.
+func (t rulebook) baseOf(c *claim) *claim {
+	if at := t.graph.at(c.at).follows; at != 0 {
+		return t.claimAt(at)
+	}
+	return nil
+}
+
 // whyUnfit is empty if a settled claim can be followed in that way.
-func (t *Task) whyUnfit(base *claim, how relation, r *v1.ClaimRequest) string {
+func (t rulebook) whyUnfit(base *claim, how relation, r *v1.ClaimRequest) string {
 	switch {
 	case base.state == void || base.state == duplicate || how == relAmends && base.state != committed:
 		return "it does not stand"
@@ -124,22 +177,48 @@ func (t *Task) whyUnfit(base *claim, how relation, r *v1.ClaimRequest) string {
 		return "its provider has yet to confirm it"
 	case base.provider != r.Provider || base.budget != r.Budget || base.heldSlot().kind != r.Intent.Kind:
 		return "an amendment must have its provider, its budget and its kind"
-	case len(t.chainOf(base)) >= MaxAmendments:
+	case t.graph.amendments(base.at) >= MaxAmendments:
 		return "it has been amended as often as is allowed"
 	}
 	return ""
 }
 
-// fitsBudget counts both amounts of a swap, and lets an amendment lower its amount in any case.
-func (t *Task) fitsBudget(b *budget, r *v1.ClaimRequest, v *claimVerdict) bool {
-	change := t.budgetChange(&v.dry, r.Budget)
-	switch how := r.Follows.GetHow(); {
-	case how == v1.Succession_SUCCESSION_AMEND && r.Amount <= v.base.amount:
-		return true
-	case how == v1.Succession_SUCCESSION_SWAP && v.base.budget == r.Budget && v.base.state.holds():
-		change.add(sumOf(v.base.amount))
+// ruleOnBudget counts both amounts of a swap, and lets an amendment lower its amount in any case.
+func (t rulebook) ruleOnBudget(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
+	b := t.budgets.Find(r.Budget)
+	if b == nil {
+		return claimUnknownBudget
 	}
-	return b.allows(r.Amount, change)
+	change := t.budgetChange(&v.dry, r.Budget)
+	v.keptShares = t.sharesKept(r.Budget, v)
+	change.Add(v.keptShares)
+	switch how := v.follows.GetHow(); {
+	case how == v1.Succession_SUCCESSION_AMEND && r.Amount <= v.base.amount:
+		return claimGranted
+	case how == v1.Succession_SUCCESSION_SWAP && v.base.budget == r.Budget && v.base.state.holds():
+		change.Add(budgets.SumOf(v.base.amount))
+	}
+	if b.Allows(r.Amount, change) {
+		return claimGranted
+	}
+	change.Add(t.freedIfCallsFail(r.Budget))
+	if t.notes() && b.Allows(r.Amount, change) {
+		return claimAwaitsBudget
+	}
+	return claimOverBudget
+}
+
+// callsWeighed bounds what a claim that is over its budget costs.
+const callsWeighed = 256
+
+// freedIfCallsFail is what the oldest calls in flight have reserved of a budget, as a negative amount.
+func (t rulebook) freedIfCallsFail(budget string) (change budgets.Sum) {
+	for _, c := range take(t.activeClaims(anyClaimed, oldestFirst), callsWeighed) {
+		if c.budget == budget {
+			change.Add(budgets.SumOf(-max(c.amount-t.graph.at(c.at).credit, 0)))
+		}
+	}
+	return change
 }
 
 // cancelForReplacement is the first half of a replacement that would be granted.
@@ -164,10 +243,16 @@ func (x *call) makeWayFor(c *claim, amount int64) {
 		x.record(&f, nil, c)
 	}
 	if base.state != committed {
+		if n.how != relAmends {
+			x.takeOver(base, x.attemptOf(c.at))
+		}
 		return // It was cancelled first, or has ended at its provider.
 	}
 	f := x.move(base, amended, causeSucceeded)
 	f.attempt = x.attemptOf(c.at)
+	if x.notes() {
+		f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
+	}
 	switch {
 	case n.how != relAmends:
 		f.status.state, f.status.cancelledBy = cancelling, f.attempt
@@ -179,25 +264,33 @@ func (x *call) makeWayFor(c *claim, amount int64) {
 }
 
 // attemptOf returns the attempt that was granted a claim.
-func (t *Task) attemptOf(claim offset) offset {
+func (t *factLog) attemptOf(claim offset) offset {
 	var granted fact
 	t.readKind(claim, factGranted, &granted)
 	return granted.attempt
 }
 
 // chainOf lists the effects that an amendment has changed, the original first.
-func (t *Task) chainOf(c *claim) (chain []*v1.Amended) {
-	for at := t.graph.amendedBy(c.at); at != 0; at = t.graph.amendedBy(at) {
-		base := t.claimAt(at)
-		chain = append([]*v1.Amended{{Token: base.tokenText(), Receipt: t.payload(base.receipt), Amount: base.amount}}, chain...)
+func (t presenter) chainOf(c *claim) []*v1.Amended {
+	n := t.graph.amendments(c.at)
+	if n == 0 {
+		return nil
 	}
-	// The original's receipt and the latest are the likeliest to be needed.
-	room := MaxPayloadBytes
-	for i := len(chain) - 1; i > 0; i-- {
-		room -= len(chain[i].Receipt)
-		if room < 0 {
-			chain[i].Receipt = nil
+	chain, parts := make([]*v1.Amended, n), make([]v1.Amended, n)
+	at, room := c.at, MaxPayloadBytes
+	for i := n - 1; i >= 0; i-- {
+		at = t.graph.amendedBy(at)
+		base, part := t.claimAt(at), &parts[i]
+		chain[i], part.Token, part.Amount = part, base.tokenText(), base.amount
+		// The original's receipt and the latest are the likeliest to be needed. Those that cannot fit are not read.
+		if i == 0 || room >= 0 {
+			part.Receipt = t.payload(base.receipt)
+			room -= len(part.Receipt)
+		}
+		if i > 0 && room < 0 {
+			part.Receipt, part.ReceiptLeftOut = nil, base.receipt != 0
 		}
 	}
+	chain[0].Request = t.payload(at)
 	return chain
 }

@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"intentledger/internal/server/ledger/history"
+)
 
 // A summary lets Open skip the history up to its end.
 type summary struct {
@@ -24,9 +28,9 @@ func (t *Task) codeWholeState(c *codec) {
 
 // code is the stored form: end: uint, 16 horizons: int, then codeState.
 func (s *summary) code(c *codec) {
-	number(c, &s.end)
+	history.Number(c, &s.end)
 	for class := range s.horizon {
-		c.int(&s.horizon[class])
+		c.Int(&s.horizon[class])
 	}
 	s.codeState(c)
 }
@@ -35,46 +39,42 @@ func (s *summary) code(c *codec) {
 // they cannot be taken for what follows.
 const skippedFencesTag, firstSettingsTag = 0xfd, 0xfc
 
+// codeCounts handles the totals that every task has. The names that it reads share the record's memory.
+func (t *totals) codeCounts(c *codec) {
+	c.Int(&t.bornMs)
+	c.Uint(&t.lastFence)
+	c.Uint(&t.lastEffect)
+	c.Uint(&t.settingsVersion)
+	c.Bool(&t.stepGate)
+	history.Number(c, &t.bareClasses)
+	history.Number(c, &t.subjectClasses)
+	t.budgets.Code(c)
+}
+
 // codeState handles the part that is the same on every replica.
 func (s *summary) codeState(c *codec) {
-	c.int(&s.bornMs)
-	c.uint(&s.lastFence)
-	c.uint(&s.lastEffect)
-	c.uint(&s.settingsVersion)
-	c.bool(&s.stepGate)
-	number(c, &s.bareClasses)
-	number(c, &s.subjectClasses)
-	for i := range list(c, &s.budgets) {
-		b := &s.budgets[i]
-		c.text(&b.name)
-		c.int(&b.amount)
-		c.bool(&b.hidden)
-		number(c, &b.holders)
-		for _, half := range [...]*uint64{&b.reserved.hi, &b.reserved.lo, &b.spent.hi, &b.spent.lo} {
-			c.uint(half)
-		}
-	}
-	for i := range list(c, &s.live) {
-		if c.reading {
+	s.codeCounts(c)
+	for i := range history.List(c, &s.live) {
+		if c.Reading {
 			s.live[i] = &step{}
 		}
-		c.text(&s.live[i].name)
+		c.Text(&s.live[i].name)
 		s.live[i].code(c)
 	}
-	for i := range list(c, &s.active) {
-		number(c, &s.active[i])
+	for i := range history.List(c, &s.active) {
+		history.Number(c, &s.active[i])
 	}
 	s.codeSkippedFences(c)
-	optional(c, firstSettingsTag, &s.firstSettings)
+	history.Optional(c, firstSettingsTag, &s.firstSettings)
 	// Only the summary of a task with a graph, or of a closed one, goes on.
-	if c.reading && len(c.buf) > 0 && c.buf[0] == graphTag {
+	if c.Reading && len(c.Buf) > 0 && c.Buf[0] == graphTag {
 		s.graph = newGraph()
 	}
 	if s.graph != nil {
-		c.byte(new(uint8(graphTag)))
+		c.Byte(new(uint8(graphTag)))
 		s.graph.code(c)
 	}
-	if c.reading && len(c.buf) > 0 {
+	if c.Reading && len(c.Buf) > 0 {
 		s.closure = &closure{}
 	}
 	if s.closure != nil {
@@ -82,46 +82,63 @@ func (s *summary) codeState(c *codec) {
 	}
 }
 
-// code is the stored form of a step, without its name.
+// firstBeginTag begins a step's order, which records from before level 2 lack.
+const firstBeginTag = 0xfb
+
+// codeRecord is the stored form of a step that has a record to itself.
+func (s *step) codeRecord(c *codec) {
+	s.code(c)
+	history.Optional(c, firstBeginTag, &s.first)
+	if c.Reading && len(c.Buf) == 0 || !c.Reading && len(s.repeats) == 0 {
+		return
+	}
+	c.Byte(new(uint8)) // A list's count could be taken for the tag above.
+	for i := range history.List(c, &s.repeats) {
+		c.Word64(&s.repeats[i].claimID)
+		history.Number(c, &s.repeats[i].part)
+	}
+}
+
+// code handles the part of a step that is the same on every replica, without its name.
 func (s *step) code(c *codec) {
 	s.codeLinks(c)
-	c.uint(&s.epoch)
-	number(c, &s.result)
+	c.Uint(&s.epoch)
+	history.Number(c, &s.result)
 	if s.done() {
 		return
 	}
-	number(c, &s.began)
-	number(c, &s.leaseMs)
-	c.uint(&s.rank)
-	for i := range list(c, &s.attemptIDs) {
-		c.word64(&s.attemptIDs[i])
+	history.Number(c, &s.began)
+	history.Number(c, &s.leaseMs)
+	c.Uint(&s.rank)
+	for i := range history.List(c, &s.attemptIDs) {
+		c.Word64(&s.attemptIDs[i])
 	}
-	for i := range list(c, &s.decisions) {
+	for i := range history.List(c, &s.decisions) {
 		d := &s.decisions[i]
-		c.text(&d.key)
-		number(c, &d.at)
-		number(c, &d.size)
-		if c.reading {
+		c.Text(&d.key)
+		history.Number(c, &d.at)
+		history.Number(c, &d.size)
+		if c.Reading {
 			s.decisionBytes += d.size
 		}
 	}
 	codeStepClaims(c, &s.claims)
-	for i := range list(c, &s.seqs) {
-		number(c, &s.seqs[i].claim)
-		c.uint(&s.seqs[i].seq)
+	for i := range history.List(c, &s.seqs) {
+		history.Number(c, &s.seqs[i].claim)
+		c.Uint(&s.seqs[i].seq)
 	}
-	if c.reading {
+	if c.Reading {
 		s.countOwed()
 	}
 }
 
 func codeStepClaims(c *codec, claims *[]stepClaim) {
-	for i := range list(c, claims) {
+	for i := range history.List(c, claims) {
 		e := &(*claims)[i]
-		number(c, &e.at)
-		c.word32(&e.kind)
+		history.Number(c, &e.at)
+		c.Word32(&e.kind)
 		e.state.code(c)
-		c.bool(&e.accounted)
+		c.Bool(&e.accounted)
 	}
 }
 
@@ -132,17 +149,17 @@ type residentStep struct {
 }
 
 func (r *residentStep) code(c *codec) {
-	number(c, &r.pages)
-	number(c, &r.pageSize)
-	r.step.code(c)
+	history.Number(c, &r.pages)
+	history.Number(c, &r.pageSize)
+	r.codeRecord(c)
 }
 
 // codeOffsets handles a list of rising offsets.
 func codeOffsets(c *codec, p *[]offset) {
 	var previous offset
-	for i, at := range list(c, p) {
+	for i, at := range history.List(c, p) {
 		gap := at - previous
-		number(c, &gap)
+		history.Number(c, &gap)
 		previous += gap
 		(*p)[i] = previous
 	}

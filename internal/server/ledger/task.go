@@ -4,41 +4,50 @@ import (
 	"fmt"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/advice"
+	"intentledger/internal/server/ledger/budgets"
 	"intentledger/internal/server/wire"
 )
 
-// Task is the state of one task.
+// A Task is one task's history, and the state that was folded from it. It must not be copied.
+type Task struct {
+	// Keeper is for whoever holds the task, to find its own record from an Observer.
+	Keeper any
+
+	taskState
+	resting  restingTask
+	shortcut []byte // See shortcut.go. Nil for most.
+	upkeepMs int64  // Under which the store lists it for upkeep, or 0.
+}
+
+// folded is what the facts of a task add up to.
 //
 // A step or claim is resident, which means held in steps or claims, if it is live or active
 // or has changed since the last summary, unless it is in the finished index. Any other is in the archive.
 // A lookup tries the residents first, and may return a copy from that index or the archive, which
 // only fold makes resident. So their record of something resident is never read, and may be stale.
-type Task struct {
-	// Keeper is for whoever holds the task, to find its own record from an Observer.
-	Keeper any
-
-	env     *Env
-	key     Key
-	history history
-	archive *archive // Nil until the task has a summary.
+type folded struct {
+	wakefulness
+	archive   *archive   // Nil until the task has a summary.
+	changeLog *changeLog // Nil until an effect has been changed.
 	totals
-	tomb     *tombstone // Nil until the task has shrunk.
-	upkeepMs int64      // Under which the store lists it for upkeep, or 0.
+	tomb *tombstone // Nil until the task has shrunk.
 
-	steps    table[string, step]
-	claims   table[token, claim]
-	slots    slotIndex // Of the claims that hold a slot.
-	active   activeClaims
-	live     ordered[step] // By their attempts.
-	finished []finishedEntry
-	weight   int      // Bytes of the residents, roughly.
-	effects  []offset // The facts of the newest effects, up to lastEffect.
-	facts    int      // Since the last summary.
+	steps     table[string, step]
+	claims    table[token, claim]
+	slots     slotIndex // Of the claims that hold a slot.
+	active    activeClaims
+	live      ordered[step] // By their attempts.
+	finished  []finishedEntry
+	weight    int      // Bytes of the residents, roughly.
+	effects   []offset // The facts of the newest effects, up to lastEffect.
+	facts     int      // Since the last summary.
+	ownsNames bool     // See copyNames.
 
 	room room
 }
 
-// room is where a task's parts start out, so that an ordinary one is a single object.
+// room is where a state's parts start out, so that an ordinary one is a single object.
 type room struct {
 	step     step  // Free while its epoch is 0.
 	claim    claim // Free while it has no offset.
@@ -46,10 +55,17 @@ type room struct {
 	claims   [1]cell[token, claim]
 	active   [1]cell[offset, claim]
 	live     [1]cell[offset, step]
-	blocks   [3]block
-	slots    [6]slotEntry
-	effects  [6]offset
-	finished [12]finishedEntry
+	budgets  [1]budgets.Account
+	effects  [8]offset
+	finished [16]finishedEntry
+	slots    [12]slotEntry
+}
+
+func (f *folded) useRoom() {
+	r := &f.room
+	f.steps.flat, f.claims.flat, f.budgets = r.steps[:0], r.claims[:0], r.budgets[:0]
+	f.active.few.flat, f.live.flat = r.active[:0], r.live[:0]
+	f.slots.flat, f.effects, f.finished = r.slots[:0], r.effects[:0], r.finished[:0]
 }
 
 // totals are the results of the whole history, which a summary therefore stores.
@@ -61,7 +77,7 @@ type totals struct {
 	settingsVersion uint64
 	firstSettings   offset // 0 too if they lie before a summary of format 1.
 	stepGate        bool
-	budgets         []budget // By name.
+	budgets         budgets.Accounts
 	graph           *graph   // Nil unless some claim needs or follows another.
 	closure         *closure // Nil while the task is open.
 	// A bit for each span class that was ever claimed without a subject, and with one.
@@ -78,30 +94,38 @@ func New(env *Env, key Key) *Task {
 }
 
 // Init is New for a zero task within something else, which must not be copied afterwards.
-func (t *Task) Init(env *Env, key Key) {
-	t.env, t.key = env, key
-	r := &t.room
-	t.steps.flat, t.claims.flat, t.history.blocks = r.steps[:0], r.claims[:0], r.blocks[:0]
-	t.active.few.flat, t.live.flat = r.active[:0], r.live[:0]
-	t.slots.flat, t.effects, t.finished = r.slots[:0], r.effects[:0], r.finished[:0]
-}
+func (t *Task) Init(env *Env, key Key) { t.env, t.key = env, key }
 
 // Key names the task.
-func (t *Task) Key() Key { return t.key }
+func (t *factLog) Key() Key { return t.key }
 
 // Empty reports that nothing was ever recorded.
-func (t *Task) Empty() bool { return t.history.end == 0 && t.tomb == nil }
+func (t *Task) Empty() bool { return t.history.End() == 0 && !t.Shrunk() }
 
 // Live reports whether the task has a live attempt, or a claim that is CLAIMED, unresolved,
 // DUPLICATE, watched, pending, unfounded or disputed.
-func (t *Task) Live() bool { return t.Attempts() > 0 || t.active.count > 0 }
+func (t *Task) Live() bool {
+	if t.rests() {
+		return t.resting.live
+	}
+	return t.Attempts() > 0 || t.active.count > 0
+}
 
 // Attempts counts the live ones.
-func (t *Task) Attempts() int { return t.live.len() }
+func (t *Task) Attempts() int {
+	if t.rests() {
+		return int(t.resting.attempts)
+	}
+	return t.live.len()
+}
 
 // Footprint is roughly the task's bytes of memory.
 func (t *Task) Footprint() int {
-	n := taskWeight + t.weight + t.history.resident + 8*len(t.effects) + 32*len(t.finished) + t.graph.weight() + 256*len(t.history.remembered)
+	n := taskWeight + t.history.Resident() + cap(t.shortcut)
+	if t.rests() {
+		return n
+	}
+	n += foldedWeight + t.weight + 8*len(t.effects) + 32*len(t.finished) + t.graph.weight() + t.changeLog.weight()
 	if t.closure != nil {
 		n += len(t.closure.note)
 	}
@@ -113,14 +137,16 @@ func (t *Task) Footprint() int {
 
 // A call is one command being applied. Its methods return nil unless answer is set.
 type call struct {
-	*Task
-	unixMs       int64
-	actor        string // The name of the key that sent it, if that is to be recorded.
-	answer       bool
-	waitable     bool // It was refused for a reason that may pass.
-	stepFinished bool
-	moved        []*claim // Those that followMoves has yet to look at.
-	told         int      // Dependents that it has told of a lost base.
+	rulebook
+	task          *Task
+	unixMs        int64
+	actor         string // The name of the key that sent it, if that is to be recorded.
+	tokenIsShared bool   // See wire.Review.
+	answer        bool
+	waitable      bool // It was refused for a reason that may pass.
+	stepFinished  bool
+	moved         []movedClaim
+	told          int // Dependents that it has told of a lost base.
 }
 
 // Apply judges a prepared writing operation, an Expiry, a Settlement, an import, a close or an upkeep.
@@ -128,16 +154,23 @@ type call struct {
 // has checked that a Claim's provider exists. An Expiry is answered like a Release, an import
 // like a Resolve, and a Settlement like a Settle of one finding.
 func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
-	defer t.history.release()
-	before, upkeepIsComing := t.history.end, t.Stalled() && cmd.GetReview().GetUpkeep() == ""
-	x := &t.env.call
-	*x = call{Task: t, unixMs: unixMs, actor: cmd.Actor, answer: answer}
+	t.env.awake.nowMs = unixMs
+	t.enter()
+	defer t.leave()
+	t.env.startJudging()
+	before, upkeepIsComing := t.history.End(), t.Stalled() && cmd.GetReview().GetUpkeep() == ""
+	x, factsBefore := &t.env.call, t.facts
+	*x = t.callAt(unixMs)
+	x.actor, x.tokenIsShared, x.answer = cmd.Actor, cmd.GetReview().GetTokenIsShared(), answer
 	defer func() { *x = call{} }() // Or it would keep the task and the command in memory.
 	result := x.perform(cmd)
+	advice.Complete(result.GetError(), x.waitable)
 	if x.stepFinished {
-		t.packFinished()
+		t.folder().packFinished()
+		t.keepShortcut(t.history.End())
 	}
-	changed := t.history.end != before
+	t.archivist().evictSome(evictedPerFact * (t.facts - factsBefore))
+	changed := t.history.End() != before
 	return Outcome{
 		Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: changed,
 		NeedsUpkeep: changed && !upkeepIsComing && t.Stalled(),
@@ -145,6 +178,9 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 }
 
 func (x *call) perform(cmd *wire.Command) *v1.Result {
+	if x.awaitsFencing() {
+		x.fenceHeld(noLimit)
+	}
 	if x.fencing() {
 		x.fenceAhead(cmd)
 	}
@@ -167,18 +203,28 @@ func (x *call) perform(cmd *wire.Command) *v1.Result {
 // Blocked reports whether applying cmd now would leave it Blocked and change nothing. It is
 // false for a waiting cancel whose claim has been found, since that cancel must be logged.
 func (t *Task) Blocked(cmd *wire.Command) bool {
-	defer t.history.release()
-	if cmd.GetOp().WaitMs() == 0 || t.fencing() {
+	t.enter()
+	defer t.leave()
+	if cmd.GetOp().WaitMs() == 0 || t.fencing() || t.rulebook().awaitsFencing() {
 		return false
 	}
+	t.env.startJudging()
 	request := cmd.Request()
 	blocked := OperationOf(request).blocked
-	return blocked != nil && blocked(t, request)
+	return blocked != nil && blocked(t.rulebook(), request)
 }
 
 // Repeats reports whether r has been granted, and its attempt is live. It reads no store.
 func (t *Task) Repeats(r *v1.BeginRequest) bool {
+	t.enter()
+	defer t.leave()
 	return judgeBegin(t.steps.get(r.Step), r) == beginRepeated
+}
+
+// Retries reports whether r is for a step that has had an attempt, and is not finished. It reads no store.
+func (t *Task) Retries(r *v1.BeginRequest) bool {
+	s := t.steps.get(r.Step)
+	return s != nil && !s.done()
 }
 
 // A ReplayCursor is how far Replay has come in a task. The zero value is the start.
@@ -187,6 +233,11 @@ type ReplayCursor struct{ attempt, claim offset }
 // Replay tells a new leader's observer of all that makes the task Live, oldest first: of up to limit
 // attempts and claims in each call. The task must not change until it is done.
 func (t *Task) Replay(o Observer, from *ReplayCursor, limit int) (done bool) {
+	if t.rests() {
+		defer t.Rest() // A takeover would otherwise leave every task awake.
+	}
+	t.enter()
+	defer t.leave()
 	for ; limit > 0; limit-- {
 		s := t.live.next(from.attempt, oldestFirst)
 		if s == nil {
@@ -201,7 +252,7 @@ func (t *Task) Replay(o Observer, from *ReplayCursor, limit int) (done bool) {
 			return true
 		}
 		from.claim = oldestFirst.beyond(c.at)
-		o.ClaimMoved(t, t.brief(c))
+		o.ClaimMoved(t, t.folder().brief(c))
 	}
 	return false
 }

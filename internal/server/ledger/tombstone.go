@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/history"
 )
 
 // A tombstone is all that is left of a task after its retention period, with its closure and
@@ -22,24 +23,24 @@ const tombstoneTag = 0xff
 
 // codeTombstone handles the part of the record that is the same on every replica. The tag
 // comes before it, and leftovers, as a bool, after it.
-func (t *Task) codeTombstone(c *codec) {
-	c.int(&t.bornMs)
-	c.int(&t.tomb.shrunkAtMs)
-	c.uint(&t.lastFence)
-	c.uint(&t.lastEffect)
+func (t archivist) codeTombstone(c *codec) {
+	c.Int(&t.bornMs)
+	c.Int(&t.tomb.shrunkAtMs)
+	c.Uint(&t.lastFence)
+	c.Uint(&t.lastEffect)
 	t.closure.code(c)
 	t.codeSkippedFences(c)
 }
 
-func (t *Task) restoreTombstone(record []byte) {
+func (t archivist) restoreTombstone(record []byte) {
 	t.tomb, t.closure = &tombstone{}, &closure{}
-	c := decoder(record[1:])
+	c := history.Decoder(record[1:])
 	t.codeTombstone(&c)
-	c.bool(&t.tomb.leftovers)
+	c.Bool(&t.tomb.leftovers)
 }
 
 // shrinksAtMs is 0 unless the retention period is running, or has run.
-func (t *Task) shrinksAtMs() int64 {
+func (t *taskState) shrinksAtMs() int64 {
 	cl := t.closure
 	if cl == nil || cl.retentionMs == 0 || cl.cursor > 0 || t.active.count > 0 || t.Stalled() {
 		return 0
@@ -49,9 +50,10 @@ func (t *Task) shrinksAtMs() int64 {
 
 func (x *call) shrink() {
 	x.closure.note = ""
-	*x.Task = Task{
-		Keeper: x.Keeper, env: x.env, key: x.key, upkeepMs: x.upkeepMs,
-		tomb: &tombstone{shrunkAtMs: x.unixMs, leftovers: true},
+	x.history, x.task.shortcut, x.id = history.Buffer{}, nil, 0
+	*x.folded = folded{
+		wakefulness: x.wakefulness,
+		tomb:        &tombstone{shrunkAtMs: x.unixMs, leftovers: true},
 		totals: totals{
 			bornMs: x.bornMs, lastFence: x.lastFence, skippedFences: x.skippedFences,
 			lastEffect: x.lastEffect, closure: x.closure,
@@ -61,23 +63,23 @@ func (x *call) shrink() {
 
 // refuseRead keeps a tombstone from passing for an empty task.
 func (t *Task) refuseRead() *v1.Result {
-	x := call{Task: t, answer: true}
+	x := call{rulebook: t.rulebook(), answer: true}
 	return x.refuse(v1.Reason_REASON_CLOSED, nil,
 		"%s was closed, and its retention period is over; only a tombstone is left, with no effects or history", t.key.Name)
 }
 
 // Purging reports that a tombstone has yet to take the place of the task's records.
-func (t *Task) Purging() bool { return t.tomb != nil && t.tomb.leftovers }
+func (t *Task) Purging() bool { return t.Shrunk() && t.tomb.leftovers }
 
 // saveTombstone deletes all at once. A follower saves only after it applies an entry, so it could
 // be left with the rest for ever.
-func (t *Task) saveTombstone(w Writer) {
+func (t archivist) saveTombstone(w Writer) {
 	w.Erase(t.familyKey(0), t.familyKey(0xff))
 	t.tomb.leftovers = false
-	c := codec{buf: []byte{tombstoneTag}}
+	c := codec{Buf: []byte{tombstoneTag}}
 	t.codeTombstone(&c)
-	c.bool(&t.tomb.leftovers)
-	w.Put(t.numberedKey(familyChunk, 0), c.buf)
+	c.Bool(&t.tomb.leftovers)
+	w.Put(t.numberedKey(familyChunk, 0), c.Buf)
 }
 
 // The store lists the tasks that will need an upkeep command, so that none of them
@@ -87,14 +89,14 @@ func (t *Task) saveTombstone(w Writer) {
 const upkeepPrefix = 'u'
 
 func upkeepKey(ms int64, task Key) []byte {
-	c := codec{buf: binary.BigEndian.AppendUint64([]byte{upkeepPrefix}, uint64(ms))}
-	c.alias(&task.Namespace)
-	c.alias(&task.Name)
-	return c.buf
+	c := codec{Buf: binary.BigEndian.AppendUint64([]byte{upkeepPrefix}, uint64(ms))}
+	c.Alias(&task.Namespace)
+	c.Alias(&task.Name)
+	return c.Buf
 }
 
 // nextUpkeepMs is 0 if the task needs none.
-func (t *Task) nextUpkeepMs() int64 {
+func (t archivist) nextUpkeepMs() int64 {
 	switch {
 	case t.Stalled():
 		return 1
@@ -104,7 +106,7 @@ func (t *Task) nextUpkeepMs() int64 {
 	return t.shrinksAtMs()
 }
 
-func (t *Task) saveUpkeep(w Writer) {
+func (t archivist) saveUpkeep(w Writer) {
 	next := t.nextUpkeepMs()
 	if next == t.upkeepMs {
 		return
@@ -134,9 +136,9 @@ func DueForUpkeep(store Store, unixMs int64, cursor []byte, limit int) (tasks []
 			return false
 		}
 		var task Key
-		c := decoder(key[1+8:])
-		c.text(&task.Namespace)
-		c.text(&task.Name)
+		c := history.Decoder(key[1+8:])
+		c.Text(&task.Namespace)
+		c.Text(&task.Name)
 		tasks = append(tasks, task)
 		return true
 	})

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -12,7 +11,7 @@ import (
 
 // leavingEffects returns the effects that a finished step counts on, and that are being cancelled.
 // It reads no store, since a waiting Begin asks after each change to the task.
-func (t *Task) leavingEffects(s *step) (leaving []*claim) {
+func (t rulebook) leavingEffects(s *step) (leaving []*claim) {
 	if s.links == nil || t.countActive(anyCancelling) == 0 {
 		return nil
 	}
@@ -27,13 +26,13 @@ func (t *Task) leavingEffects(s *step) (leaving []*claim) {
 }
 
 // lostEffects returns the first effects that a finished step counts on, and that others have cancelled.
-func (t *Task) lostEffects(s *step) (lost []*claim) {
+func (t rulebook) lostEffects(s *step) (lost []*claim) {
 	for _, at := range s.linked(linkRelies) {
 		c := t.claimAt(at)
 		for c.state == amended && (!c.flags.has(flagChanged) || t.successorOf(c).stepName == s.name) {
 			c = t.successorOf(c)
 		}
-		if c.gone() && (c.state == amended || t.cancellerOf(c) != s.name) {
+		if t.isLostTo(s, c) && !hasClaim(lost, c) {
 			lost = append(lost, c)
 		}
 		if len(lost) == MaxRefusalClaims {
@@ -43,15 +42,27 @@ func (t *Task) lostEffects(s *step) (lost []*claim) {
 	return lost
 }
 
+// isLostTo reports whether an effect that a finished step counts on makes its result untrue.
+func (t rulebook) isLostTo(s *step, c *claim) bool {
+	if last := t.lastChangeOf(c); last != nil && last.at < s.result {
+		return false // Its Finish passed, so its caller had been told of that change, or had asked for it.
+	}
+	if c.state == compensated && t.cancellerOf(c) == s.name {
+		return false // The step itself did without it.
+	}
+	failedInPart := c.flags.has(flagDisputed) || c.flags.has(flagEnded) && t.committedAmendment(c)
+	return t.notes() && failedInPart || c.gone() && (c.state != duplicate || t.cancellerOf(c) != s.name)
+}
+
 // cancellerOf names the step that began to cancel a claim. It is empty if none has.
-func (t *Task) cancellerOf(c *claim) string {
+func (t *taskState) cancellerOf(c *claim) string {
 	if c.cancelledBy == 0 {
 		return ""
 	}
 	return t.stepNameOf(c.cancelledBy)
 }
 
-func (t *Task) stepNameOf(attempt offset) string {
+func (t *taskState) stepNameOf(attempt offset) string {
 	if s := t.live.get(attempt); s != nil {
 		return s.name
 	}
@@ -68,15 +79,15 @@ func (x *call) beginAtFinishedStep(s *step, r *v1.BeginRequest) *v1.Result {
 	undone := x.lostEffects(s)
 	switch {
 	case len(undone) == 0:
-		return x.beginResult(s)
+		return x.beginResult(s, r)
 	case r.Reopen == s.epoch:
 		x.reopen(s, r)
-		return x.beginResult(s)
+		return x.beginResult(s, r)
 	}
-	result := x.refuse(v1.Reason_REASON_UNDONE, undone, "%s/%s finished, but since then %v; its result no longer holds, and it runs again only if it is reopened",
+	result := x.refuseUndone(s, undone, "%s/%s finished, but since then %v; its result no longer holds, and it runs again only if it is reopened",
 		x.key.Name, s.name, undone[0])
 	if refusal := result.GetError().GetRefusal(); refusal != nil {
-		refusal.Result, refusal.Finish, refusal.Standing = x.payload(s.result), s.epoch, x.showStanding(undone)
+		refusal.Result = x.payload(s.result)
 	}
 	return result
 }
@@ -93,7 +104,7 @@ func (x *call) reopen(s *step, r *v1.BeginRequest) {
 }
 
 // claimsOfFinished reads them from the history, oldest first, since a finished step keeps no list.
-func (t *Task) claimsOfFinished(s *step) (own []offset) {
+func (t rulebook) claimsOfFinished(s *step) (own []offset) {
 	for at := range t.factsBeyond(s.result, true) {
 		// A step that finished under format 1 has no links, so its search must go all the way.
 		if at+reopenSearchBytes < s.result && t.version > 1 {
@@ -117,36 +128,37 @@ func (t *Task) claimsOfFinished(s *step) (own []offset) {
 	return slices.Compact(own)
 }
 
-// showStanding lists the effects that may have taken the place of some that were cancelled.
-func (t *Task) showStanding(gone []*claim) []*v1.Claim {
-	var standing []*claim
+func (t rulebook) showStanding(gone []*claim) []*v1.Claim {
+	return t.showList(t.standingInPlaceOf(gone), MaxRefusalClaims, MaxRefusalPayloadBytes)
+}
+
+// standingInPlaceOf lists the effects that may have taken the place of some that were cancelled.
+func (t rulebook) standingInPlaceOf(gone []*claim) (standing []*claim) {
 	var searched []slot
 	for _, old := range gone[:min(len(gone), MaxRefusalClaims)] {
-		held := old.heldSlot()
-		anyTime := slot{kind: held.kind, subject: held.subject, from: math.MinInt64, to: math.MaxInt64}
+		anyTime := old.heldSlot().atAnyTime()
 		if len(standing) >= MaxRefusalClaims || slices.Contains(searched, anyTime) {
 			continue
 		}
 		searched = append(searched, anyTime)
 		for _, c := range t.holders(&anyTime) {
-			listed := slices.ContainsFunc(standing, func(other *claim) bool { return other.at == c.at })
-			if c.state == committed && !listed {
+			if c.state == committed && !hasClaim(standing, c) {
 				standing = append(standing, c)
 			}
 		}
 	}
-	return t.showList(standing, MaxRefusalClaims, MaxRefusalPayloadBytes)
+	return standing[:min(len(standing), MaxRefusalClaims)]
 }
 
 // succeededByOther reports whether a step other than s has cancelled an effect, or is doing so.
 // That step alone may book what follows it, so two changes from one original leave one booking.
-func (t *Task) succeededByOther(c *claim, s *step) bool {
+func (t rulebook) succeededByOther(c *claim, s *step) bool {
 	gone := c.state == cancelling || c.state == compensated
 	return gone && c.commitSeq != 0 && c.cancelledBy != 0 && t.cancellerOf(c) != s.name
 }
 
 // lostSuccessions returns the effects of a kind that the step wanted to replace, and another has.
-func (t *Task) lostSuccessions(s *step, kind string, dry *dryRun) (lost []*claim) {
+func (t rulebook) lostSuccessions(s *step, kind string, dry *dryRun) (lost []*claim) {
 	wanted := slices.Clip(dry.cancelled)
 	for _, at := range s.linked(linkRival) {
 		wanted = append(wanted, t.claimAt(at))

@@ -1,22 +1,28 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
 
 // vacancies index the effects that were cancelled for a replacement which is not committed yet. Each
 // one's slot is kept for the step that cancelled it. One whose cancellation no step owns is left out.
 type vacancies struct {
 	vacatedSlots slotIndex
 	vacatedBy    map[string][]offset
+	shares       // See shares.go.
 }
 
 // trackVacancy adds a claim to the indexes if it is vacated, or takes it out. Each change to its
 // status must come between the two.
-func (t *Task) trackVacancy(c *claim, sign int) {
+func (t folder) trackVacancy(c *claim, sign int) {
 	g := t.graph
 	if c.cancelledBy == 0 || !g.at(c.at).vacated {
 		return
 	}
 	g.vacatedSlots.track(c, sign)
+	t.trackShare(c, sign)
 	owner := t.keepText(t.cancellerOf(c))
 	if sign > 0 {
 		g.vacatedBy[owner] = withOffset(g.vacatedBy[owner], c.at)
@@ -28,14 +34,14 @@ func (t *Task) trackVacancy(c *claim, sign int) {
 	}
 }
 
-func (t *Task) vacate(at offset) {
+func (t folder) vacate(at offset) {
 	if !t.graph.at(at).vacated {
 		t.graph.edit(at).vacated = true
 		t.trackVacancy(t.claimAt(at), +1)
 	}
 }
 
-func (t *Task) endVacancy(at offset) {
+func (t folder) endVacancy(at offset) {
 	if t.graph.at(at).vacated {
 		t.trackVacancy(t.claimAt(at), -1)
 		t.graph.edit(at).vacated = false
@@ -43,7 +49,7 @@ func (t *Task) endVacancy(at offset) {
 }
 
 // foldFinished gives up the slots that a step had kept for replacements which it never made.
-func (t *Task) foldFinished(s *step) {
+func (t folder) foldFinished(s *step) {
 	if t.graph == nil {
 		return
 	}
@@ -54,7 +60,7 @@ func (t *Task) foldFinished(s *step) {
 
 // vacatedFor returns an effect whose slot overlaps s, and is kept for another step's replacement.
 // That ends with the replacement, or with the attempt if it has claimed none.
-func (t *Task) vacatedFor(s *slot, claimant *step) *claim {
+func (t rulebook) vacatedFor(s *slot, claimant *step) *claim {
 	if t.graph == nil {
 		return nil
 	}
@@ -69,4 +75,56 @@ func (t *Task) vacatedFor(s *slot, claimant *step) *claim {
 		}
 	}
 	return nil
+}
+
+// ownVacancy returns an effect that the step has cancelled for a replacement in this slot, or nil.
+func (t rulebook) ownVacancy(s *step, wanted *slot) *claim {
+	if t.graph == nil || !t.notes() || len(t.graph.vacatedBy[s.name]) == 0 {
+		return nil
+	}
+	for first := range t.searches(wanted) {
+		for at := range t.graph.vacatedSlots.reaching(first, wanted.from, wanted.to) {
+			c := t.claimAt(at)
+			leaving := c.state == cancelling || c.state == compensated
+			if leaving && c.overlaps(wanted) && t.cancellerOf(c) == s.name && t.successorOf(c) == nil {
+				return c
+			}
+		}
+	}
+	return nil
+}
+
+// refilled reports whether an effect stands in place of one that was vacated, without naming it as its base.
+func (t rulebook) refilled(c *claim) bool {
+	if next := t.nextInPlaceOf(c); next != nil && next.commitSeq != 0 {
+		return true
+	}
+	return slices.ContainsFunc(t.holders(new(c.heldSlot())), func(other *claim) bool { return other.state == committed })
+}
+
+// halfReplaced returns the effects that earlier attempts of a step cancelled for replacements, which the
+// live attempt has neither asked for nor given up.
+func (t rulebook) halfReplaced(s *step) (lost []*claim) {
+	if t.graph == nil || !t.notes() {
+		return nil
+	}
+	for _, at := range t.graph.vacatedBy[s.name] {
+		c := t.claimAt(at)
+		takenUp := c.cancelledBy == s.began || t.graph.at(at).successor > s.began
+		if c.state == compensated && !takenUp && !t.refilled(c) {
+			lost = append(lost, c)
+		}
+		if len(lost) == MaxRefusalClaims {
+			break
+		}
+	}
+	return lost
+}
+
+// showMadeRoom shows an effect if it was cancelled to make room for a replacement. c may be nil.
+func (t rulebook) showMadeRoom(c *claim) *v1.Claim {
+	if c == nil || !t.graph.at(c.at).vacated || c.flags.has(flagEnded) {
+		return nil
+	}
+	return t.showList([]*claim{c}, 1, MaxRefusalPayloadBytes)[0]
 }

@@ -25,16 +25,8 @@ func touchBytes(b []byte) (sum byte) {
 	return sum
 }
 
-// Warm touches what the task's next command will most likely use beyond its room: its slots, and
+// Warm touches what the task's next command will most likely use: its folded state, and
 // the history around its end. The task itself should have been touched.
-func (t *Task) Warm() (sum byte) {
-	if slots := t.slots.flat; len(slots) > len(t.room.slots) {
-		sum += Touch(&slots[0]) + Touch(&slots[len(slots)/2]) + Touch(&slots[len(slots)-1])
-	}
-	if blocks := t.history.blocks; len(blocks) > 0 {
-		const reach = 6 * cacheLine
-		data := blocks[len(blocks)-1].data
-		sum += touchBytes(data[max(len(data)-reach, 0):min(len(data)+reach, cap(data))])
-	}
-	return sum
+func (t *Task) Warm() byte {
+	return Touch(t.folded) + touchBytes(t.shortcut) + touchBytes(t.history.AroundEnd(6*cacheLine))
 }

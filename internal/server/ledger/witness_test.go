@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -74,7 +76,7 @@ func (w *witness) expectNewClaim(r *v1.ClaimRequest, cancelled []*v1.Claim, besi
 	case w.any(fills(r.Intent)):
 		w.refusedOver(r, func(c *v1.Claim) bool { return fills(r.Intent)(c) && w.differs(c, r) })
 		return "exists"
-	case w.refusedOver(r, func(c *v1.Claim) bool { return holds(c) && overlap(c.Intent, r.Intent) }),
+	case w.refusedOver(r, func(c *v1.Claim) bool { return holdsSlot(c) && overlap(c.Intent, r.Intent) }),
 		slices.ContainsFunc(beside, func(p *v1.PlannedClaim) bool { return overlap(p.Intent, r.Intent) }):
 		return "CONFLICT"
 	case slices.ContainsFunc(cancelled, succeeded),
@@ -82,6 +84,9 @@ func (w *witness) expectNewClaim(r *v1.ClaimRequest, cancelled []*v1.Claim, besi
 		w.seen["lost a succession"]++
 		return "CONFLICT"
 	case w.refusedOver(r, func(c *v1.Claim) bool { return w.owes(c, a) && c.Intent.Kind == r.Intent.Kind && !isBeside(c) }):
+		return "DRIFT"
+	case w.any(func(c *v1.Claim) bool { return w.owesImport(c, a) && c.Intent.Kind == r.Intent.Kind && !isBeside(c) }):
+		w.seen["owes an import"]++
 		return "DRIFT"
 	case r.Strict && w.any(func(c *v1.Claim) bool { return w.owes(c, a) && w.atOdds[stepAndToken{a.Step, c.Token}] == a.Epoch }):
 		w.seen["at odds"]++
@@ -137,6 +142,18 @@ func (w *witness) expectAtFinishedStep(r *v1.BeginRequest) string {
 		}
 	}
 	return "ok"
+}
+
+// learnOfSettings takes in an acknowledged SetTask. What it asked for holds from then on, whatever the ledger
+// has done with it, unless it is a retried job's repeat of the first settings.
+func (w *witness) learnOfSettings(r *v1.SetTaskRequest, version uint64) {
+	asksFor := func(s *v1.SetTaskRequest) bool { return r.Gate == s.Gate && maps.Equal(r.Budgets, s.Budgets) }
+	if r.SettingsVersion == w.settingsVersion {
+		w.settings, w.firstSettings = r, cmp.Or(w.firstSettings, r)
+		w.settingsVersion++
+	}
+	w.require(asksFor(w.settings) || r.SettingsVersion == 0 && asksFor(w.firstSettings), "%v was acknowledged, and dropped", r)
+	w.require(version == w.settingsVersion, "the settings are at version %d, want %d", version, w.settingsVersion)
 }
 
 // learnOfFinding takes in a correction, of which no observer hears.

@@ -16,7 +16,7 @@ const (
 	outsideBytes = 48 * mib
 
 	// A node's rate grows with its cores, and so must the room that saves it work. These are for each core.
-	storeCachePerCore, idleTasksPerCore, roomyHeapPerCore = 64 * mib, 24 * mib, 320 * mib
+	idleTasksPerCore, roomyHeapPerCore = 24 * mib, 320 * mib
 	// The room was measured for these counts of cores, and no others.
 	fewestCores, mostCores = 2, 8
 )
@@ -24,7 +24,8 @@ const (
 // A Budget divides a limit. All are in bytes.
 type Budget struct {
 	Limit int64
-	// StoreCache lies outside Go's heap.
+	// StoreCache is the most that the store's cache may grow to. It lies outside Go's heap, except in
+	// a build without cgo.
 	StoreCache int64
 	// Heap is all that Go's runtime may hold, garbage and stacks included.
 	Heap int64
@@ -34,24 +35,41 @@ type Budget struct {
 	RoomyHeap int64
 }
 
-// Divide returns the budget for a limit of at least LeastLimit. The caches stop growing at the
-// sizes that were measured, since the system's page cache uses the rest as well as they would.
+// Divide returns the budget for a limit of at least LeastLimit. The room for idle tasks stops growing
+// at the size that was measured, since the system's page cache uses the rest as well as they would.
 func Divide(limit int64, cores int) Budget {
 	counted := int64(min(max(cores, fewestCores), mostCores))
-	cache := min(limit/8, counted*storeCachePerCore)
+	cache := limit / 8
 	// Go's limit is soft, and huge pages stay resident around memory that it has given back.
 	margin := limit / 16
+	heap := limit - outsideBytes - margin
+	if cacheOutsideHeap {
+		heap -= cache
+	}
+	// Garbage alone must not fill the heap's budget: the C allocator's slack around the cache can exceed the margin.
+	roomy := min(counted*roomyHeapPerCore, heap*3/4)
 	return Budget{
-		Limit: limit, StoreCache: cache, Heap: limit - cache - outsideBytes - margin,
-		IdleTasks: min(limit/24, counted*idleTasksPerCore), RoomyHeap: counted * roomyHeapPerCore,
+		Limit: limit, StoreCache: cache, Heap: heap,
+		IdleTasks: min(limit/24, counted*idleTasksPerCore), RoomyHeap: roomy,
 	}
 }
 
 // Available is the least of the machine's memory, the container's, and what the process's limit
 // of address space leaves.
-func Available() int64 {
+func Available() int64 { return leastOf(memlimit.FromSystem, memlimit.FromCgroup, fromAddressSpace) }
+
+// Default is the limit of a node that was given none.
+func Default() int64 { return defaultWithin(Available(), leastOf(memlimit.FromCgroup)) }
+
+// defaultWithin leaves a fifth of a container free. A full node can pass its limit by a tenth, and a
+// container that passes its own is killed.
+func defaultWithin(available, container int64) int64 {
+	return min(available, max(container-container/5, LeastLimit))
+}
+
+func leastOf(limits ...memlimit.Provider) int64 {
 	least := uint64(math.MaxInt64)
-	for _, limit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup, fromAddressSpace} {
+	for _, limit := range limits {
 		if bytes, err := limit(); err == nil { // An error means that there is no such limit.
 			least = min(least, bytes)
 		}

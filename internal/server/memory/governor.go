@@ -15,15 +15,19 @@ const (
 	// leastGarbage may gather between two collections. A node keeps little and allocates much, and
 	// with the runtime's own allowance would collect many times a second.
 	leastGarbage = 192 * mib
-	// Requests wait longer during a collection, which takes some 50 ms on a busy node. So more
+	// Requests wait longer during a collection, which takes over 100 ms on a busy node. So more
 	// garbage is allowed, to space collections collectEvery apart, up to the budget's RoomyHeap.
-	collectEvery = 5 * time.Second
+	collectEvery = 15 * time.Second
+	// A node that is short of memory sheds, makes little garbage, and would not learn that it has room again.
+	recheckEvery = 5 * time.Second
 
 	// Memory is short once this much of the heap's budget is live, in percent. The rest is for the
 	// work that has begun, and for garbage: with none, the node would collect without pause.
 	shortAbove, shortUntil = 65, 60
-	// It is full once the work that has begun has used up most of that rest.
-	fullAbove = 78
+	// The work that has begun may then grow towards fullAt, at the rate that would get there in fillWithin.
+	// It never stops altogether, or no attempt could finish and free its memory.
+	fullAt, fillWithin = 85, 4 * time.Second
+	leastGrowthPerS    = 32 << 10
 
 	// mostHugeBytes covers the heap of a node with 300,000 live tasks.
 	mostHugeBytes = 4 << 30
@@ -35,15 +39,18 @@ const (
 type Governor struct {
 	budget Budget
 	log    *slog.Logger
+	runway runway
 	short  atomic.Bool
-	full   atomic.Bool
+	growth atomic.Int64
 }
 
 // Govern applies a budget, and follows the heap until ctx ends. GOGC and GOMEMLIMIT are left
 // in force if they are set.
 func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
 	g := &Governor{budget: b, log: log}
-	adviseHugePages(min(b.Heap, mostHugeBytes))
+	starts := adviseHugePages(min(b.Heap, mostHugeBytes))
+	// The runtime does not count what is touched, so near its limit that could take the process past it.
+	g.runway = runway{starts: starts[:len(starts)/2], touch: touchPiece}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.Heap)
 	}
@@ -54,14 +61,22 @@ func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
 // Short reports whether the node should take no new work. Any goroutine may call it.
 func (g *Governor) Short() bool { return g.short.Load() }
 
-// Full reports whether even work that has begun must be slowed. Any goroutine may call it.
-func (g *Governor) Full() bool { return g.full.Load() }
+// GrowthPerS is how many bytes live tasks may gain in a second. It is 0, for any number, unless memory is
+// short. Any goroutine may call it.
+func (g *Governor) GrowthPerS() int {
+	if !g.Short() {
+		return 0
+	}
+	return int(g.growth.Load())
+}
 
 func (g *Governor) follow(ctx context.Context) {
 	paced := os.Getenv("GOGC") == ""
 	collected := readHeap()
+	g.runway.held = int64(collected.held)
 	for ; ctx.Err() == nil; time.Sleep(lookEvery) {
 		h := readHeap()
+		g.runway.keepAhead(int64(h.held), int64(h.goal))
 		switch since := h.at.Sub(collected.at); {
 		case h.cycles != collected.cycles:
 			g.judge(h.live + h.stacks)
@@ -70,15 +85,16 @@ func (g *Governor) follow(ctx context.Context) {
 				debug.SetGCPercent(gcPercent(float64(h.live), wanted, float64(g.budget.RoomyHeap)))
 			}
 			collected = h
-		case g.Short() && since > collectEvery:
-			runtime.GC() // A node that sheds makes little garbage, and would not learn that it has room again.
+		case g.Short() && since > recheckEvery:
+			runtime.GC()
 		}
 	}
 }
 
 func (g *Governor) judge(inUse uint64) {
 	percent := 100 * int64(inUse) / g.budget.Heap
-	g.full.Store(percent >= fullAbove)
+	room := g.budget.Heap*fullAt/100 - int64(inUse)
+	g.growth.Store(max(room/int64(fillWithin/time.Second), leastGrowthPerS))
 	switch {
 	case !g.Short() && percent >= shortAbove:
 		g.short.Store(true)
@@ -89,10 +105,10 @@ func (g *Governor) judge(inUse uint64) {
 	}
 }
 
-// gcPercent allows the garbage that is wanted, within roomyHeap. That gives way to twice what is
+// gcPercent allows the garbage that is wanted, within roomyHeap. That gives way to two thirds of what is
 // live, or a node with more work would collect ever more often.
 func gcPercent(live, wanted, roomyHeap float64) int {
-	garbage := min(max(wanted, live+leastGarbage), max(roomyHeap-live, live))
+	garbage := min(max(wanted, live+leastGarbage), max(roomyHeap-live, live*2/3))
 	// The runtime's smallest heap is 4 MiB times the percentage, however little is live.
 	return int(100 * garbage / max(live, 4*mib))
 }
@@ -100,6 +116,8 @@ func gcPercent(live, wanted, roomyHeap float64) int {
 type heap struct {
 	at                              time.Time
 	cycles, allocated, live, stacks uint64
+	held                            uint64 // in use or free, and not given back to the system
+	goal                            uint64 // the size at which the next collection is to end
 }
 
 func readHeap() heap {
@@ -108,8 +126,13 @@ func readHeap() heap {
 		{Name: "/gc/heap/allocs:bytes"},
 		{Name: "/gc/heap/live:bytes"},
 		{Name: "/memory/classes/heap/stacks:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/gc/heap/goal:bytes"},
 	}
 	metrics.Read(samples)
 	value := func(i int) uint64 { return samples[i].Value.Uint64() }
-	return heap{at: time.Now(), cycles: value(0), allocated: value(1), live: value(2), stacks: value(3)}
+	held := value(3) + value(4) + value(5) + value(6)
+	return heap{at: time.Now(), cycles: value(0), allocated: value(1), live: value(2), stacks: value(3), held: held, goal: value(7)}
 }

@@ -2,17 +2,36 @@ package memory
 
 import (
 	"log/slog"
+	"math"
 	"runtime"
 	"runtime/debug"
 	"testing"
 	"time"
 )
 
+func TestADefaultLeavesAFifthOfAContainerFree(t *testing.T) {
+	for _, c := range []struct{ available, container, want int64 }{
+		{available: 2000 * mib, container: 2000 * mib, want: 1600 * mib},
+		{available: 1000 * mib, container: 2000 * mib, want: 1000 * mib},
+		{available: 2000 * mib, container: math.MaxInt64, want: 2000 * mib},
+		{available: 300 * mib, container: 300 * mib, want: LeastLimit},
+		{available: 100 * mib, container: 100 * mib, want: 100 * mib}, // The node then refuses to start.
+	} {
+		if got := defaultWithin(c.available, c.container); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
 func TestABudgetFitsItsLimitAndLeavesMostToTheHeap(t *testing.T) {
 	for _, limit := range []int64{LeastLimit, 768 * mib, 4 << 30, 1 << 40} {
 		for _, cores := range []int{1, 2, 8, 128} {
 			b := Divide(limit, cores)
-			if b.Heap+b.StoreCache+outsideBytes > limit || b.Heap < limit/2 || b.IdleTasks > b.Heap/8 {
+			total := b.Heap + outsideBytes
+			if cacheOutsideHeap {
+				total += b.StoreCache
+			}
+			if total != limit-limit/16 || b.Heap < limit/2 || b.IdleTasks > b.Heap/8 {
 				t.Errorf("%d cores: %+v", cores, b)
 			}
 		}
@@ -21,7 +40,7 @@ func TestABudgetFitsItsLimitAndLeavesMostToTheHeap(t *testing.T) {
 
 func TestRoomGrowsWithCoresWhereMemoryAllows(t *testing.T) {
 	small, large := Divide(32<<30, 2), Divide(32<<30, 8)
-	if large.StoreCache != 4*small.StoreCache || large.IdleTasks != 4*small.IdleTasks || large.RoomyHeap != 4*small.RoomyHeap {
+	if large.IdleTasks != 4*small.IdleTasks || large.RoomyHeap != 4*small.RoomyHeap {
 		t.Errorf("2 cores: %+v, 8 cores: %+v", small, large)
 	}
 }
@@ -31,7 +50,7 @@ func TestGarbageIsAllowedForFewCollectionsButAtMostDoublesALargeHeap(t *testing.
 		{liveMiB: 64, wantedMiB: 1, percent: 400},
 		{liveMiB: 100, wantedMiB: 400, percent: 400},
 		{liveMiB: 160, wantedMiB: 5000, percent: 300},
-		{liveMiB: 2000, wantedMiB: 5000, percent: 100},
+		{liveMiB: 2000, wantedMiB: 5000, percent: 66},
 	} {
 		if got := gcPercent(float64(c.liveMiB*mib), float64(c.wantedMiB*mib), 640*mib); got != c.percent {
 			t.Errorf("%+v: got %d", c, got)

@@ -2,6 +2,8 @@ package memory
 
 import (
 	"runtime/debug"
+	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,16 +19,24 @@ func fromAddressSpace() (uint64, error) {
 // are scattered, and in a virtual machine each miss of the TLB is dear. The runtime leaves huge
 // pages to the system, where many distributions give them only on request.
 //
-// Advice sticks only to addresses that are mapped, so it allocates them once, and touches none.
-func adviseHugePages(heapBytes int64) {
+// Advice sticks only to addresses that are mapped, so it allocates them once, and touches none. It returns
+// where each piece of pieceBytes begins, lowest first.
+func adviseHugePages(heapBytes int64) (starts []uintptr) {
 	// The runtime clears the whole of an object that overlaps memory it has used before, which
 	// would make all of one large object resident.
-	const pieceBytes = 16 * mib
 	pieces := make([][]byte, heapBytes/pieceBytes)
 	for i := range pieces {
 		pieces[i] = make([]byte, pieceBytes)
 		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // A kernel without them refuses.
+		starts = append(starts, uintptr(unsafe.Pointer(unsafe.SliceData(pieces[i]))))
 	}
 	clear(pieces)
 	debug.FreeOSMemory()
+	slices.Sort(starts)
+	return starts
+}
+
+// touchPiece has the kernel back a piece with memory. That changes none of its bytes, whoever uses it by now.
+func touchPiece(start uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, pieceBytes, unix.MADV_POPULATE_WRITE) // A kernel before 5.14 refuses.
 }

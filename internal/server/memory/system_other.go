@@ -6,4 +6,6 @@ import "errors"
 
 func fromAddressSpace() (uint64, error) { return 0, errors.ErrUnsupported }
 
-func adviseHugePages(int64) {}
+func adviseHugePages(int64) []uintptr { return nil }
+
+func touchPiece(uintptr) {}

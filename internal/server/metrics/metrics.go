@@ -95,6 +95,8 @@ func (m *Metrics) Unready(ctx context.Context) error {
 		return errors.New("a write to this node's disk hangs")
 	case v.Held > 0 && v.Leaderless == v.Held:
 		return errors.New("none of this node's partitions knows a leader")
+	case v.Recovering: // Whoever waits for this node to be ready would go on to stop the next.
+		return errors.New("this node's replicas are still being rebuilt, or wait for their peers' word")
 	}
 	return nil
 }

@@ -57,6 +57,7 @@ func TestReadiness(t *testing.T) {
 		"ok":             {Member: true, Held: 3, Leaderless: 2},
 		"no cluster":     {},
 		"disk hangs":     {Member: true, DiskStalled: true},
+		"being rebuilt":  {Member: true, Held: 3, Recovering: true},
 		"knows a leader": {Member: true, Held: 3, Leaderless: 3},
 	} {
 		if w := ready(of(v)); !strings.Contains(w.Body.String(), want) || (w.Code == http.StatusOK) != (want == "ok") {

@@ -80,7 +80,7 @@ func (s *scrape) collectWaiting(out chan<- prometheus.Metric) {
 	for _, state := range waitingStates {
 		out <- gauge(byState, float64(s.Claims[state]), strings.ToLower(strings.TrimPrefix(state.String(), "CLAIM_STATE_")))
 	}
-	out <- gauge(describe("effects_unfounded", "Effects here that have lost a base, or are disputed."), float64(s.Claims[v1.ClaimState_CLAIM_STATE_COMMITTED]))
+	out <- gauge(describe("effects_unfounded", "Effects here that are unfounded, or have another loose end."), float64(s.Claims[v1.ClaimState_CLAIM_STATE_COMMITTED]))
 	out <- gauge(describe("effects_pending", "Effects here whose result is still to come."), float64(s.PendingEffects))
 	out <- gauge(describe("calls_hanging", "Calls here that have run for over a minute."), float64(s.Claims[v1.ClaimState_CLAIM_STATE_CLAIMED]))
 	var oldest time.Duration

@@ -27,7 +27,7 @@ func (n *control) serveOwn(c *Call) (taken bool) {
 	}
 	switch kind := c.Command.Kind.(type) {
 	case *wire.Command_Routes:
-		c.Finish(&wire.Reply{Routes: n.routes()})
+		c.Finish(&wire.Reply{Routes: n.routes(kind.Routes)})
 	case *wire.Command_Inspect:
 		n.inspect(c)
 	case *wire.Command_ReleaseHold:
@@ -35,16 +35,17 @@ func (n *control) serveOwn(c *Call) (taken bool) {
 	case *wire.Command_Vouch:
 		n.vouch(c, kind.Vouch)
 	default:
-		if c.Command.GetOp().GetSetProvider() != nil {
-			n.answerOnceSpread(c)
-		}
 		return false
 	}
 	return true
 }
 
-func (n *control) routes() *v1.GetRoutesResponse {
-	response := &v1.GetRoutesResponse{Cluster: n.dir.Cluster, Members: n.dir.Present()}
+func (n *control) routes(request *v1.GetRoutesRequest) *v1.GetRoutesResponse {
+	response := &v1.GetRoutesResponse{Cluster: n.dir.Cluster, Version: n.dir.Version}
+	if request.GetKnownCluster() == n.dir.Cluster && request.GetKnownVersion() == n.dir.Version {
+		return response
+	}
+	response.Members = n.dir.Present()
 	for _, route := range n.dir.Routes {
 		route = route.CloneVT()
 		if leader := n.Leader(route.Partition); !n.Silent(leader) {

@@ -10,12 +10,13 @@ import (
 
 // balancing weighs the node against its peers; see package balance.
 type balancing struct {
-	scales    balance.Scales
-	rest      balance.Rest
-	weighAt   time.Duration
-	weighing  bool
-	load      int
-	writeTime time.Duration
+	scales        balance.Scales
+	rest          balance.Rest
+	weighAt       time.Duration
+	weighing      bool
+	load          int
+	writeTime     time.Duration
+	longestCostly time.Duration // as of the last weighing
 }
 
 func (n *control) health() peers.Health {
@@ -34,11 +35,12 @@ func (n *control) tickBalance() {
 		return
 	}
 	n.weighing, n.weighAt = true, n.now+balance.WeighEvery
-	n.writeTime = n.Disk().TakeWriteTime()
-	askShards(n, unlimited, func(s *shard.Shard, answer func(int)) { answer(s.Weigh()) }, func(loads []int) {
-		n.weighing, n.load = false, 0
-		for _, load := range loads {
-			n.load += load
+	n.writeTime = balance.WriteTimeWithout(n.diskWatch.TakeWriteTime(n.Disk().Disk, n.now), n.longestCostly)
+	askShards(n, unlimited, func(s *shard.Shard, answer func(shard.Weight)) { answer(s.Weigh()) }, func(weights []shard.Weight) {
+		n.weighing, n.load, n.longestCostly = false, 0, 0
+		for _, weight := range weights {
+			n.load += weight.Load
+			n.longestCostly = max(n.longestCostly, weight.LongestCostly)
 		}
 		n.shedLeaders(n.set.Shards, n.scales.Weigh(n.health(), n.Peers.All()))
 	})

@@ -30,7 +30,6 @@ type control struct {
 	membership
 	bootstrap
 	contacts
-	spreading
 	timekeeping
 	balancing
 
@@ -44,14 +43,14 @@ func newControl(c Config, uptime time.Duration, wallMs int64) *control {
 	n := &control{config: c}
 	n.met, n.joining = map[string]*acquaintance{}, map[string]bool{}
 	n.readings, n.toldAt = map[uint64]clock.Offset{}, map[uint64]time.Duration{}
-	n.versions = map[uint64]uint64{}
 	n.agreed = clock.OffsetOf(wallMs, uptime)
 	n.condition.Store(&shard.Condition{Clock: n.agreed})
 	n.copy.publish = c.Env.Publish
 	n.observer.Eager = c.SuspectEagerly
 	n.set = shard.NewSet(shard.Config{
 		Node: shardsNode{n}, Name: c.Self.Name, Run: c.Rand.Uint64(), Level: c.Level, Peers: &peers.Table{},
-		Probe: c.Probe, Log: c.Log, IdleBytes: c.IdleBytes, Ledger: c.Ledger, Replica: c.Replica,
+		Probe: c.Probe, Log: c.Log, IdleBytes: c.IdleBytes, Ledger: c.Ledger, Replica: c.Replica, Sched: c.Sched,
+		AdmitForward: c.AdmitForward,
 	}, lanes.New(c.Disk), c.Loops, uptime, c.Rand)
 	n.Shard = n.set.Shards[Control]
 	n.upkeep.Config = upkeep.Config{Disk: n.Disk(), Log: c.Log, ScrubEvery: c.ScrubEvery, EraseWithin: c.EraseWithin, Whole: n.whole}
@@ -93,7 +92,6 @@ func (n *control) tick() {
 		return
 	}
 	n.tickPeers()
-	n.spread()
 	n.tickBalance()
 	n.publishCondition()
 	n.upkeep.Tick(n.now, n.UnixMs())
@@ -108,7 +106,9 @@ func (n *control) publishCondition() {
 		Resting:     n.rest.Resting(n.now),
 		DiskStalled: n.diskWatch.Stalled(n.Disk().Disk, n.now),
 		Clock:       n.agreed,
-		MemoryFull:  n.config.MemoryFull != nil && n.config.MemoryFull(),
+	}
+	if n.config.GrowthPerS != nil {
+		condition.GrowthPerS = n.config.GrowthPerS()
 	}
 	n.condition.Store(&condition)
 }

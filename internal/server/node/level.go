@@ -5,6 +5,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
+	"intentledger/internal/server/shard"
 	"intentledger/internal/server/wire"
 )
 
@@ -12,10 +13,18 @@ import (
 func (n *control) level() uint32 { return directory.LevelOf(n.dir.Directory) }
 
 func (n *control) tickLevel() {
-	if n.Level > n.level() && n.now >= n.tellLevelAt && !n.leaving {
+	if n.Level > n.level() && n.now >= n.tellLevelAt && !n.leaving && n.speaksForMember() {
 		n.tellLevelAt = n.now + directory.TellLevelEvery
 		n.TellDirectory(&wire.Command{Kind: &wire.Command_KnownLevel{KnownLevel: &wire.KnownLevel{Member: n.id, Level: n.Level}}})
 	}
+}
+
+// speaksForMember is false of a process that may be an old one, whose successor may run an older release.
+func (n *control) speaksForMember() bool {
+	holds := n.anyReport(func(r shard.Report) bool { return !r.Empty })
+	unvouched := n.anyReport(func(r shard.Report) bool { return r.Unvouched })
+	accepted := n.anyReport(func(r shard.Report) bool { return r.Accepted })
+	return !holds || accepted && !unvouched
 }
 
 // warnOfLevels names the nodes that keep an upgrade from taking effect.

@@ -116,7 +116,7 @@ func (n *control) tickMembership() {
 		n.hailIdleMember()
 	}
 	for _, p := range n.Peers.All() {
-		if p.Neighbour && p.OwesFor(n.now) > n.config.RepairAfter && !n.dir.Member(p.ID).Lost {
+		if p.Neighbour && p.UnansweredFor(n.now) > n.config.RepairAfter && !n.dir.Member(p.ID).Lost {
 			sight(&wire.Sighting{Member: p.ID, Lost: true})
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"intentledger/internal/server/loop"
 	"intentledger/internal/server/partition"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/sched"
 	"intentledger/internal/server/shard"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/tally"
@@ -63,6 +64,9 @@ type Env interface {
 	Replaced(addr string)
 }
 
+// AdmitForward is described in package shard.
+type AdmitForward = shard.AdmitForward
+
 // Loop is what a host runs on one goroutine. A pass is Advance, any number of events (Submit,
 // Abandon, Receive, and what was given to its loop.Env), and Flush. See shard.Shard for each.
 type Loop interface {
@@ -71,6 +75,7 @@ type Loop interface {
 	Abandon(c *Call)
 	Receive(from string, e *wire.Envelope)
 	Flush() (more bool)
+	NextRound(uptime time.Duration) time.Duration
 	Leave() (done bool)
 	Close()
 	Replicas() []*replica.Replica
@@ -86,9 +91,12 @@ type Config struct {
 	ScrubEvery, EraseWithin time.Duration
 	// Restored says that the disk was put back from a copy, so its partitions must be held.
 	Restored bool
-	// MemoryShort reports whether the process is near its limit of memory, and MemoryFull whether it
-	// has all but reached it. Nil means never.
-	MemoryShort, MemoryFull func() bool
+	// MemoryShort reports whether the process is near its limit of memory. GrowthPerS is how many bytes
+	// live tasks may then gain in a second, or 0 for any number. Nil means that memory is plentiful.
+	MemoryShort func() bool
+	GrowthPerS  func() int
+	// AdmitForward may be nil, and then all are admitted.
+	AdmitForward AdmitForward
 	// Level is the highest that the node knows. Only a simulation sets it, or Probe.
 	Level uint32
 	Probe partition.Probe
@@ -109,6 +117,7 @@ type Tuning struct {
 	IdleBytes int
 	Ledger    *ledger.Tuning
 	Replica   replica.Tuning
+	Sched     sched.Tuning
 	// SuspectEagerly is peers.Observer.Eager.
 	SuspectEagerly bool
 }

@@ -15,9 +15,10 @@ const (
 	// A node asks a keeper of the directory for news this often. Its neighbours tell it sooner.
 	gossipEvery = time.Second
 	// Once a shard has been in one pass for busyAfter, the neighbours are told so every sayBusyEvery.
-	// They then wait longer before they replace its leaders.
+	// They then wait longer before they replace its leaders. A dying node's last word may reach only one of
+	// them, so the gap must be well below that between their campaigns, or they would split the vote.
 	busyAfter    = 100 * time.Millisecond
-	sayBusyEvery = 50 * time.Millisecond
+	sayBusyEvery = 20 * time.Millisecond
 	// This many strangers are logged.
 	maxStrangers = 100
 )
@@ -113,10 +114,6 @@ func (n *control) receiveInside(from string, e *wire.Envelope) {
 		n.Envelope(e.From).Pong = true
 	}
 	n.compareWithMember(e)
-	if e.DirectoryVersion > n.versions[e.From] {
-		n.versions[e.From] = e.DirectoryVersion
-		n.spread()
-	}
 	n.Shard.Receive(from, e)
 }
 

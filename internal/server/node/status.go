@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,13 +32,27 @@ func (n *control) inspect(c *Call) {
 		}
 	}
 	askShards(n, shardWithin, (*shard.Shard).Inspect, func(parts []*v1.StatusResponse) {
-		status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{own}}
+		status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{own}, Warnings: n.warnOfRack()}
 		for _, part := range parts {
 			status.Partitions = append(status.Partitions, part.GetPartitions()...)
 			status.Providers = append(status.Providers, part.GetProviders()...)
 		}
 		c.Finish(&wire.Reply{Status: status})
 	})
+}
+
+// warnOfRack tells of a node that was started in another rack than the one by which replicas were placed on it.
+func (n *control) warnOfRack() []string {
+	if n.dir == nil {
+		return nil
+	}
+	self := n.config.Self
+	recorded := n.dir.Named(self.Name)
+	if recorded == nil || recorded.Rack == self.Rack {
+		return nil
+	}
+	return []string{fmt.Sprintf("%q was started in the rack %q, but holds its replicas as a node of %q, so one rack may have a majority; "+
+		"move it back, or remove it and let it join again on an empty data folder", self.Name, self.Rack, recorded.Rack)}
 }
 
 func (n *control) status(c *Call) {
@@ -78,6 +93,7 @@ func (n *control) status(c *Call) {
 				node.Up, node.Peers, node.Version, node.Level, node.Scrub = true, own.Peers, own.Version, own.Level, own.Scrub
 			}
 			status.Providers = append(status.Providers, reply.Status.GetProviders()...)
+			status.Warnings = append(status.Warnings, reply.Status.GetWarnings()...)
 			for _, p := range reply.Status.GetPartitions() {
 				mergeReplica(groups[p.Partition], p)
 			}

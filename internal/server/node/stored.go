@@ -37,11 +37,14 @@ func (n *control) recover() error {
 		return shard.UnknownLevel(level, n.Level)
 	}
 	trust := replica.Unknown
-	if disk.Log.Witnessed() {
-		trust = replica.Witnessed
-	}
-	if n.config.Restored {
+	switch {
+	case n.config.Restored:
 		trust = replica.Restored
+	case disk.Log.Witnessed():
+		trust = replica.Witnessed
+	case disk.Log.Contradicted():
+		n.Log.Warn("the data folder lacks writes that this node has acknowledged: it is an old copy, or has lost the end of its log")
+		trust = replica.Contradicted
 	}
 	stored := n.enter(d, id)
 	for _, s := range n.set.Shards {

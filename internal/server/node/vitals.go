@@ -38,6 +38,7 @@ func (n *control) ownVitals() *tally.Vitals {
 		return v
 	}
 	v.Member, v.DiskStalled = !n.removed(), n.condition.Load().DiskStalled
+	v.Recovering = n.anyReport(func(r shard.Report) bool { return !r.Recovered })
 	v.Partitions = int(n.dir.Groups()) - 1
 	for _, p := range n.Peers.All() {
 		if p.Neighbour && p.Status().Silent {

@@ -6,12 +6,13 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/replica"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
 
-func (p *Partition) readBackup(q *replica.Request) {
+func (p *Partition) readBackup(q *call.Request) {
 	answer := func(reply *wire.BackupReply, err error) {
 		if err != nil {
 			q.Answer(&wire.Reply{Result: p.backupFailure(err)})
@@ -30,6 +31,7 @@ func (p *Partition) readBackup(q *replica.Request) {
 		answer(nil, err)
 		return
 	}
+	p.replica.SaveThrough(request.GetTasks().GetMinIndex())
 	var page *v1.ReadTasksResponse
 	p.replica.ReadStore(
 		func(store *storage.GroupState) { page, err = readStoredTasks(store, request.GetTasks()) },

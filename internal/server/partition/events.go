@@ -3,6 +3,7 @@ package partition
 import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/prefetch"
 )
 
 // An event is a change that starts or ends a lease or a chore. The leader acts on it only once it
@@ -48,33 +49,11 @@ func (l *leadership) observe(e event) {
 	l.act(&e) // A replay tells only of what is committed.
 }
 
-// A replay tells a new leader of the live attempts and claims. No task changes meanwhile.
-type replay struct {
-	task   *ledger.Task // nil between two. One that takes several steps is live, and so stays in memory.
-	cursor ledger.ReplayCursor
-}
-
-const replayedPerStep = 64
-
-// replayStep goes on with a task, or else starts the next. It moves that task to the end of the busy
-// list. A place in the list would be lost when a checkpoint takes a task out of it.
-func (l *leadership) replayStep() (done bool) {
-	r := l.replay
-	if r.task == nil {
-		next := l.tasks.busy.First()
-		if next == nil || next.replayedIn == l.id {
-			l.replay = nil
-			return true
-		}
-		next.replayedIn = l.id
-		l.tasks.busy.Remove(next)
-		l.tasks.busy.Push(next)
-		r.task = &next.task
-	}
-	if r.task.Replay(l, &r.cursor, replayedPerStep) {
-		*r = replay{}
-	}
-	return false
+// prefetch starts to load the texts that act will read, which lie in the task's history.
+func (e *event) prefetch() {
+	prefetch.Text(e.claim.Token)
+	prefetch.Text(e.claim.Provider)
+	prefetch.Text(e.claim.Step)
 }
 
 func (l *leadership) act(e *event) {

@@ -1,10 +1,41 @@
 package partition
 
 import (
+	"unsafe"
+
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/prefetch"
 )
+
+// A decodedEntry is the one that Prefetch has last looked at, which Fold is mostly given next.
+type decodedEntry struct {
+	facts.Entry
+	data []byte // Nil unless the Entry is that of these bytes.
+}
+
+func (d *decodedEntry) isOf(data []byte) bool {
+	return len(d.data) == len(data) && unsafe.SliceData(d.data) == unsafe.SliceData(data)
+}
+
+// decode prefetches the bytes first. Otherwise it would wait for each change's length, to learn where the next begins.
+func (d *decodedEntry) decode(data []byte) error {
+	const mostPrefetched = 128 << 10
+	prefetch.Bytes(data[:min(len(data), mostPrefetched)])
+	d.release()
+	if err := d.Decode(data); err != nil {
+		return err
+	}
+	d.data = data
+	return nil
+}
+
+// release lets go of the entry's bytes, and keeps the room of its list.
+func (d *decodedEntry) release() {
+	clear(d.Changes)
+	*d = decodedEntry{Entry: facts.Entry{Changes: d.Changes[:0]}}
+}
 
 // Fold implements replica.Machine.
 func (p *Partition) Fold(term uint64, data []byte, mayRepeat bool) error {
@@ -13,61 +44,53 @@ func (p *Partition) Fold(term uint64, data []byte, mayRepeat bool) error {
 			return p.foldFormat1(term, data)
 		}
 		p.format1 = nil
-		defer func() { clear(p.decoded.Changes) }() // They would keep the entry in memory.
-		if err := p.decoded.Decode(data); err != nil {
-			return err
+		defer p.decoded.release()
+		if !p.decoded.isOf(data) {
+			if err := p.decoded.decode(data); err != nil {
+				return err
+			}
+			p.tasks.WarmChanges(p.decoded.Changes, func(int) {})
 		}
 		if err := p.foldHold(p.decoded.Record); err != nil {
 			return err
 		}
+		if err := p.foldProviders(p.decoded.Providers); err != nil {
+			return err
+		}
 		if mayRepeat {
-			return p.followMended(p.decoded.Changes)
+			return p.followAgain(p.decoded.Changes)
 		}
 		return p.follow(p.decoded.Changes)
 	})
 }
 
 func (p *Partition) follow(changes []facts.Change) error {
-	for i, c := range changes {
-		if i%warmAtOnce == 0 {
-			warm(&p.tasks.index, changes[i:], changeKey, func(e *entry) byte { return e.task.Warm() })
-		}
-		// A task that the leader found new has no records here either.
-		e := p.tasks.fetch(changeKey(c), c.Offset == 0)
-		p.tasks.beforeChange(e)
-		if err := e.task.Follow(c.Offset, c.Facts); err != nil {
-			return err
-		}
-		p.changed(e)
-	}
-	return nil
-}
-
-// followMended passes over what a task from a peer has already. The lists of live tasks and of
-// upkeep may be older or newer than a task, so each that an entry names is listed again.
-func (p *Partition) followMended(changes []facts.Change) error {
 	for _, c := range changes {
-		e := p.tasks.get(changeKey(c))
-		p.tasks.beforeChange(e)
-		e.relist = true
-		p.tasks.changed(e)
-		if e.task.Shows(c.Offset, c.Facts) {
-			continue
-		}
-		if err := e.task.Follow(c.Offset, c.Facts); err != nil {
+		saveIsDue, err := p.tasks.Follow(c)
+		if err != nil {
 			return err
+		}
+		if saveIsDue {
+			p.replica.CheckpointSoon()
 		}
 	}
 	return nil
 }
 
-func changeKey(c facts.Change) ledger.Key { return ledger.Key{Namespace: c.Namespace, Name: c.Task} }
+func (p *Partition) followAgain(changes []facts.Change) error {
+	for _, c := range changes {
+		if err := p.tasks.FollowAgain(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // foldFormat1 has an entry from before the upgrade judged by the rules that it was written for.
 func (p *Partition) foldFormat1(term uint64, data []byte) error {
 	if p.format1 == nil {
-		p.format1 = format1.NewJudge(p.tasks.env.Cluster, func(namespace, task string) []byte {
-			return p.tasks.get(ledger.Key{Namespace: namespace, Name: task}).task.Export(0)
+		p.format1 = format1.NewJudge(p.tasks.Env.Cluster, func(namespace, task string) []byte {
+			return p.tasks.Get(ledger.Key{Namespace: namespace, Name: task}).Task.Export(0)
 		})
 	}
 	changes, err := p.format1.Convert(term, data)

@@ -9,9 +9,11 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/sched"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/storage/memdisk"
 	"intentledger/internal/server/wire"
@@ -46,6 +48,7 @@ type member struct {
 	replica      *replica.Replica
 	partition    *Partition
 	random       *rand.Rand
+	scheduler    *sched.Scheduler
 
 	inbox, unsynced []func()
 	cutOff          bool
@@ -84,8 +87,9 @@ func newGroup(t *testing.T) *group {
 }
 
 func (m *member) open(trust replica.Trust) {
+	m.scheduler = sched.New(sched.Tuning{})
 	config := replica.Config{
-		Group: 1, Self: m.id, Trust: trust, Disk: m.disk, Host: m, Log: slog.New(slog.DiscardHandler),
+		Group: 1, Self: m.id, Trust: trust, Disk: m.disk, Host: m, Scheduler: m.scheduler, Log: slog.New(slog.DiscardHandler),
 	}
 	m.replica = replica.Open(config, func(r *replica.Replica) replica.Machine {
 		m.partition = New("cluster", r, chargedStore{m.disk.State.Group(1), m}, nil, m, partitionHost{member: m})
@@ -104,6 +108,7 @@ func (g *group) pass() {
 
 func (m *member) pass() {
 	m.spent = 0
+	m.scheduler.Advance(m.now)
 	inbox := m.inbox
 	m.inbox = nil
 	for _, do := range inbox {
@@ -146,7 +151,7 @@ func (g *group) run(d time.Duration) {
 func (g *group) emptyCaches() {
 	g.run(3 * time.Second) // for a checkpoint
 	for _, m := range g.members {
-		m.partition.tasks.evict(0, func(ledger.Key) bool { return false })
+		m.partition.tasks.Evict(0, func(ledger.Key) bool { return false })
 		m.mostSpent, m.readsOnLoop, m.judged = 0, 0, 0
 	}
 }
@@ -160,37 +165,38 @@ func (g *group) demandShortPasses() {
 	}
 }
 
-// A call is a request to the leader.
-type call struct {
-	replica.Request
+// asked is a request to the leader.
+type asked struct {
+	call.Request
 	leader  *member
 	result  *v1.Result
 	bounced bool
 }
 
-func (c *call) Answered(reply *wire.Reply) {
+func (c *asked) Answered(reply *wire.Reply) {
 	c.leader.spent += workTime
 	c.result = reply.Result
 }
 
-func (c *call) Bounced() { c.bounced = true }
+func (c *asked) Bounced() { c.bounced = true }
 
-func (c *call) answered() bool { return c.result != nil }
+func (c *asked) answered() bool { return c.result != nil }
 
-func (g *group) send(request any) *call {
+func (g *group) send(request any) *asked {
 	g.t.Helper()
 	op := wire.OpOf(request)
 	if err := ledger.Prepare(op); err != nil {
 		g.t.Fatal(err)
 	}
-	c := &call{leader: g.leader()}
+	c := &asked{leader: g.leader()}
 	wait := time.Duration(op.WaitMs()) * time.Millisecond
-	c.Request = replica.Request{Command: wire.ForOp(namespace, op), Owner: c, WaitUntil: g.now + wait}
+	c.Request = call.Request{Owner: c, WaitUntil: g.now + wait}
+	c.Describe(wire.ForOp(namespace, op))
 	g.leader().replica.Serve(&c.Request)
 	return c
 }
 
-func (g *group) sendMany(n int, request func(i int) any) (calls []*call) {
+func (g *group) sendMany(n int, request func(i int) any) (calls []*asked) {
 	for i := range n {
 		calls = append(calls, g.send(request(i)))
 	}
@@ -198,7 +204,7 @@ func (g *group) sendMany(n int, request func(i int) any) (calls []*call) {
 }
 
 // await demands that each call succeeds.
-func (g *group) await(calls ...*call) {
+func (g *group) await(calls ...*asked) {
 	g.t.Helper()
 	for _, c := range calls {
 		g.until("a call is answered", c.answered)
@@ -315,7 +321,7 @@ func (h partitionHost) UnixMs() int64                        { return h.member.U
 func (h partitionHost) Uptime() time.Duration                { return h.member.now + h.member.paused }
 func (h partitionHost) IdleBytes(int) int                    { return h.member.idleBytes }
 func (h partitionHost) Cancels(chores.Provider) wire.Cancels { return wire.Cancels_CANCELS_YES }
-func (h partitionHost) Settings(chores.Provider) *v1.SetProviderRequest {
+func (h partitionHost) DirectorySettings(chores.Provider) *v1.SetProviderRequest {
 	return &v1.SetProviderRequest{}
 }
 func (h partitionHost) Level() uint32        { return release.Level }
@@ -328,6 +334,10 @@ func (h partitionHost) Send(command *wire.Command, done func(*wire.Reply)) {
 	ack := &wire.AnnouncementAck{RoomBytes: []uint32{4096, 4096, 4096, 4096}, IntervalMs: 1000}
 	m.inbox = append(m.inbox, func() { done(&wire.Reply{Ack: ack}) })
 }
+
+func (h partitionHost) MemoryShort() bool { return false }
+
+func (h partitionHost) Logger() *slog.Logger { return slog.Default() }
 
 func (h partitionHost) Overloaded() bool { return h.member.overloaded }
 

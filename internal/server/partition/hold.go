@@ -2,14 +2,15 @@ package partition
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"connectrpc.com/connect/v2"
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/replica"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -26,10 +27,11 @@ const heldMessage = "HELD: the ledger is held after a restore, and begins no att
 type holds struct {
 	hold, committedHold *wire.Hold
 	holdUnsaved         bool
+	fencedBy            *leadership // The last to find that no attempt had outlived the hold.
 }
 
 func (p *Partition) loadHold() {
-	hold, record := &wire.Hold{}, p.tasks.env.Store.Get(holdKey)
+	hold, record := &wire.Hold{}, p.tasks.Env.Store.Get(holdKey)
 	if err := hold.UnmarshalVT(record); err != nil {
 		panic(fmt.Errorf("the hold: %w: %w", storage.ErrDamaged, err))
 	}
@@ -49,7 +51,7 @@ func (p *Partition) saveHold(b *storage.Batch) {
 
 func (p *Partition) setHold(hold *wire.Hold) {
 	p.hold, p.holdUnsaved = hold, true
-	p.tasks.env.Floor, p.tasks.env.Held = hold.Floor, hold.State != v1.HoldState_HOLD_STATE_UNSPECIFIED
+	p.tasks.Env.Floor, p.tasks.Env.Held = hold.Floor, hold.State != v1.HoldState_HOLD_STATE_UNSPECIFIED
 }
 
 func (p *Partition) foldHold(record []byte) error {
@@ -90,16 +92,17 @@ func (p *Partition) newCauses() (causes []uint64) {
 // holdChanging reports that a hold is owed or on its way through the log. No chore may go out.
 func (p *Partition) holdChanging() bool { return p.hold != p.committedHold || len(p.newCauses()) > 0 }
 
-// tickHold makes sure that an idle partition judges something, and so logs the hold that it owes.
+// tickHold makes sure that an idle partition judges something, and so logs the hold that it owes, or goes on fencing.
 func (p *Partition) tickHold() {
-	if len(p.newCauses()) > 0 && p.replica.Gathered() == 0 {
-		p.propose(&replica.Request{Command: &wire.Command{Kind: &wire.Command_Inspect{Inspect: &wire.Inspect{}}}})
+	if (len(p.newCauses()) > 0 || p.fencing()) && p.replica.Gathered() == 0 {
+		p.propose(call.For(&wire.Command{Kind: &wire.Command_Inspect{Inspect: &wire.Inspect{}}}))
 	}
 }
 
 func (p *Partition) holdIfOwed(j *judgement) {
 	causes := p.newCauses()
 	if len(causes) == 0 {
+		p.fenceSome(j)
 		return
 	}
 	hold := p.hold.CloneVT()
@@ -122,24 +125,56 @@ func nextFloor(hold *wire.Hold, unixMs int64) uint64 {
 	return hold.Floor + 1 + xxhash.Sum64(wire.Encode(hold))>>28
 }
 
-// beginHold fences every attempt, and raises the floor.
+// beginHold raises the floor, and begins to fence every attempt.
 func (p *Partition) beginHold(j *judgement, hold *wire.Hold) {
 	hold.State, hold.Floor = v1.HoldState_HOLD_STATE_HELD, nextFloor(hold, j.unixMs)
-	for e := range p.tasks.busy.All() {
-		p.tasks.beforeChange(e)
-		before := e.task.End()
-		e.task.Fence(j.unixMs)
-		p.logChange(j, e, before, e.task.End() != before)
-		hold.Floor = max(hold.Floor, e.task.LastFence())
+	for e := range p.tasks.Busy() {
+		hold.Floor = max(hold.Floor, e.Task.LastFence())
 	}
 	p.logHold(j, hold)
+	p.fencedBy = nil
+	p.fenceSome(j)
+}
+
+// fencing reports that the partition is held, and may still have live attempts. The ledger fences a task's
+// before it judges a command of that task, so none of them can act.
+func (p *Partition) fencing() bool {
+	return p.hold.State == v1.HoldState_HOLD_STATE_HELD && p.fencedBy != p.lead
+}
+
+// fencedPerEntry keeps a hold from stalling the other partitions of the node.
+const fencedPerEntry = 256
+
+func (p *Partition) fenceSome(j *judgement) {
+	if !p.fencing() {
+		return
+	}
+	left := fencedPerEntry
+	if j.entry.Level < wire.RulesLevel { // The next leader may be of a release that would not go on.
+		left = math.MaxInt
+	}
+	for e := range p.tasks.Busy() {
+		if e.Task.Attempts() == 0 {
+			continue
+		}
+		p.tasks.BeforeChange(e)
+		before := e.Task.End()
+		left -= e.Task.FenceSome(j.unixMs, left)
+		p.logChange(j, e, before, e.Task.End() != before)
+		if left == 0 {
+			return
+		}
+	}
+	p.fencedBy = p.lead
 }
 
 func (p *Partition) release(j *judgement, r *wire.ReleaseHold) *wire.Reply {
 	switch {
 	case r.Floor != p.hold.Floor || p.restoring():
 		return &wire.Reply{Result: wire.Errorf(connect.CodeAborted, "partition %d was held again meanwhile; reconcile, and release it again", p.replica.Group())}
-	case p.tasks.env.Held:
+	case p.fencing():
+		return &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "partition %d is still fencing its attempts; release it again in a moment", p.replica.Group())}
+	case p.tasks.Env.Held:
 		p.logHold(j, &wire.Hold{Floor: p.hold.Floor, Causes: p.hold.Causes})
 	}
 	return &wire.Reply{}

@@ -1,15 +1,18 @@
 package partition
 
 import (
+	"iter"
 	"sync"
 
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/replica"
+	"intentledger/internal/server/prefetch"
+	"intentledger/internal/server/tasks"
 	"intentledger/internal/server/wire"
 )
 
@@ -31,6 +34,9 @@ type judgement struct {
 	events   []event
 	verdicts []verdict
 	hold     *wire.Hold // nil unless the entry changes it
+
+	scratch *wire.Scratch // for the command that is being judged
+	results []byte        // those that were encoded at once, in the order of their verdicts
 }
 
 var judgements = sync.Pool{New: func() any { return new(judgement) }}
@@ -40,6 +46,7 @@ func (j *judgement) recycle() {
 	*j = judgement{
 		entry:   facts.Entry{Changes: emptied(j.entry.Changes)},
 		changed: emptied(j.changed), events: emptied(j.events), verdicts: emptied(j.verdicts),
+		results: j.results[:0],
 	}
 	judgements.Put(j)
 }
@@ -50,50 +57,83 @@ func emptied[T any](list []T) []T {
 }
 
 type changedTask struct {
-	entry *entry
+	entry *tasks.Entry
 	end   uint64 // of its history, afterwards
 }
 
 type verdict struct {
-	request *replica.Request
-	entry   *entry // nil unless the command is for one task
+	request *call.Request
+	entry   *tasks.Entry // nil unless the command is for one task
 	outcome ledger.Outcome
-	reply   *wire.Reply
+	// Of a request that is still encoded and has succeeded, the result is only in the judgement's
+	// results, and ends at resultEnd. Any other has a reply.
+	reply                  *wire.Reply
+	resultStart, resultEnd int
+}
+
+// answer lets a request hear of its committed verdict.
+func (j *judgement) answer(v *verdict) {
+	if v.resultEnd > 0 {
+		v.request.Succeed(j.results[v.resultStart:v.resultEnd])
+	} else {
+		v.request.Answer(v.reply)
+	}
+}
+
+// encodeAtOnce encodes a result while it and its task are in the processor's cache. It leaves alone
+// refusals and repeats, which may be parked or replaced, and results that are too large for the loop.
+func (j *judgement) encodeAtOnce(v *verdict) (encoded bool) {
+	result := v.outcome.Result
+	if !v.outcome.Changed || v.outcome.Blocked || result.GetError() != nil {
+		return false
+	}
+	size := result.SizeVT()
+	if size > call.MostEncodedBytes {
+		return false
+	}
+	v.resultStart = len(j.results)
+	j.results = wire.Append(j.results, result, size)
+	v.resultEnd, v.outcome.Result = len(j.results), nil
+	ledger.Recycle(result)
+	return true
 }
 
 // Judge implements replica.Machine.
-func (p *Partition) Judge(requests []*replica.Request) ([]byte, func(answer bool)) {
+func (p *Partition) Judge(requests iter.Seq[*call.Request]) ([]byte, func(answer bool)) {
 	j := judgements.Get().(*judgement)
 	j.lead, j.unixMs, j.entry.Level = p.lead, p.host.UnixMs(), p.host.Level()
-	p.lead.judging = j
+	j.scratch, p.lead.judging = wire.NewScratch(), j
 	p.holdIfOwed(j)
-	for i, q := range requests {
-		if i%warmAtOnce == 0 {
-			warm(&p.tasks.index, requests[i:], requestKey, func(e *entry) byte { return e.task.Warm() })
-		}
+	for q := range requests {
+		i := len(j.verdicts)
 		// The node that took the request may have heard of a new level before this one.
-		j.entry.Level = max(j.entry.Level, ledger.LevelFor(q.Command))
-		p.tasks.env.Level = j.entry.Level
+		j.entry.Level = max(j.entry.Level, q.Level)
+		p.tasks.Env.Level = j.entry.Level
 		j.verdicts = append(j.verdicts, verdict{request: q})
 		p.judge(j, &j.verdicts[i])
-		if p.replica.Postpone(len(requests) - i - 1) {
-			break
-		}
 	}
-	p.lead.judging = nil
+	j.scratch.Free()
+	j.scratch, p.lead.judging = nil, nil
 	if p.probe != nil {
 		p.probe.Judged(p.replica.Group(), p.lead.term, j.unixMs)
 	}
-	return j.entry.Encode(), func(answer bool) {
+	return p.encoder.Encode(&j.entry), func(answer bool) {
 		p.commit(j, answer)
 		j.recycle()
 	}
 }
 
-func requestKey(q *replica.Request) ledger.Key { return taskKey(q.Command) }
+// Warm implements replica.Warmer.
+func (p *Partition) Warm(requests []*call.Request) {
+	for _, q := range requests {
+		q.PrefetchCommand()
+	}
+	taskOf := func(q *call.Request) ledger.Key { return q.Task }
+	tasks.Warm(p.tasks, requests, taskOf, func(e *tasks.Entry) byte { return e.Task.Warm() })
+}
 
 func (p *Partition) judge(j *judgement, v *verdict) {
-	command := v.request.Command
+	command, task := v.request.Peek(j.scratch), v.request.Task
 	switch {
 	case command.GetRestore() != nil:
 		v.reply = p.restore(j, command.GetRestore())
@@ -101,9 +141,12 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 	case command.GetReleasePartition() != nil:
 		v.reply = p.release(j, command.GetReleasePartition())
 		return
+	case command.GetLogProvider() != nil:
+		v.reply = p.logProvider(j, command.GetLogProvider())
+		return
 	case command.GetInspect() != nil: // It only made an entry for holdIfOwed.
 		return
-	case command.GetOp().GetBegin() != nil && p.tasks.env.Held:
+	case command.GetOp().GetBegin() != nil && p.tasks.Env.Held:
 		v.reply = &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, heldMessage)}
 		return
 	}
@@ -114,36 +157,44 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 				"token %q is not known. If the first release granted it, or it was imported, name its task too", report.Token)}
 			return
 		}
+		task = taskKey(command)
 	}
-	e, answer := p.tasks.get(taskKey(command)), v.request.Owner != nil
-	p.tasks.beforeChange(e)
-	before := e.task.End()
+	e, answer := p.tasks.Get(task), v.request.Owner != nil
+	p.tasks.BeforeChange(e)
+	before := e.Task.End()
 	if p.probe != nil {
-		v.outcome = p.probe.Apply(p.tasks.env, &e.task, command, j.unixMs)
+		v.outcome = p.probe.Apply(p.tasks.Env, &e.Task, command, j.unixMs)
 	} else {
-		v.outcome = e.task.Apply(command, j.unixMs, answer)
+		v.outcome = e.Task.Apply(command, j.unixMs, answer)
 	}
 	v.entry = e
 	p.logChange(j, e, before, v.outcome.Changed)
-	if e.task.Purging() {
-		p.tasks.changed(e) // It may have been loaded with dead records still to delete.
+	if e.Task.Purging() {
+		p.tasks.Changed(e) // It may have been loaded with dead records still to delete.
 	}
 	switch review, result := command.GetReview(), v.outcome.Result; {
 	case !answer:
 	case review.GetImport() != nil:
 		v.reply = importReply(v.outcome)
 	case review != nil:
-		v.reply = &wire.Reply{Result: result, Review: &wire.ReviewReply{Task: e.task.Describe()}}
+		v.reply = &wire.Reply{Result: result, Review: &wire.ReviewReply{Task: e.Task.Describe()}}
 	default:
-		v.reply = &wire.Reply{Result: result, Unchanged: !v.outcome.Changed}
 		p.showNeedsToken(command, result)
+		if v.request.Encoded() && j.encodeAtOnce(v) {
+			return
+		}
+		v.reply = &wire.Reply{Result: result, Unchanged: !v.outcome.Changed}
+	}
+	if v.request.Encoded() { // Its reply may point into its command, and it may be parked.
+		v.request.Keep(command)
+		j.scratch = wire.NewScratch()
 	}
 }
 
 func (p *Partition) showNeedsToken(command *wire.Command, result *v1.Result) {
 	show := func(answer *v1.ClaimResponse) {
 		if answer.GetGranted() {
-			answer.NeedsToken = p.host.Settings(chores.Provider{Namespace: command.Namespace, Name: command.GetOp().ClaimedAt()}).GetNeedsToken()
+			answer.NeedsToken = p.Settings(chores.Provider{Namespace: command.Namespace, Name: command.GetOp().ClaimedAt()}).GetNeedsToken()
 		}
 	}
 	show(result.GetClaim())
@@ -152,27 +203,17 @@ func (p *Partition) showNeedsToken(command *wire.Command, result *v1.Result) {
 	}
 }
 
-// logChange adds to the entry what a task has gained since its history ended at before.
-func (p *Partition) logChange(j *judgement, e *entry, before uint64, changed bool) {
-	if !changed {
-		return
-	}
-	p.changed(e)
-	if e.uncommitted == 0 {
-		e.committedEnd = before
-	}
-	e.uncommitted++
-	key := e.task.Key()
-	p.waiters.changed(key) // A request that this frees can then share its sync.
-	j.entry.Changes = append(j.entry.Changes, facts.Change{Namespace: key.Namespace, Task: key.Name, Offset: before, Facts: e.task.Export(before)})
-	j.changed = append(j.changed, changedTask{e, e.task.End()})
-}
+// prefetchAhead is how many requests are answered in about the time that one takes to come from memory.
+const prefetchAhead = 4
 
 // commit lets the world see a judgement. Without answer, its leadership has ended meanwhile.
 func (p *Partition) commit(j *judgement, answer bool) {
 	for _, c := range j.changed {
-		c.entry.uncommitted--
-		c.entry.committedEnd = c.end
+		prefetch.Value(c.entry)
+	}
+	for _, c := range j.changed {
+		c.entry.Uncommitted--
+		c.entry.CommittedEnd = c.end
 	}
 	if j.hold != nil {
 		p.committedHold = j.hold
@@ -181,16 +222,23 @@ func (p *Partition) commit(j *judgement, answer bool) {
 	case !answer:
 	case j.hold != nil:
 		// Leases and chores depend on the hold, so they are built again from the tasks.
-		for _, v := range j.verdicts {
-			v.request.Answer(v.reply)
+		for i := range j.verdicts {
+			j.answer(&j.verdicts[i])
 		}
 		p.replica.LeadAfresh()
 	default:
+		for i := range j.verdicts[:min(prefetchAhead, len(j.verdicts))] {
+			j.verdicts[i].request.Prefetch()
+		}
 		for i := range j.events {
+			j.events[min(i+prefetchAhead, len(j.events)-1)].prefetch()
 			j.lead.act(&j.events[i])
 		}
 		for i := range j.verdicts {
-			j.lead.deliver(&j.verdicts[i])
+			if i+prefetchAhead < len(j.verdicts) {
+				j.verdicts[i+prefetchAhead].request.Prefetch()
+			}
+			j.lead.deliver(j, &j.verdicts[i])
 		}
 		if !p.holdChanging() {
 			j.lead.announce(j.lead.tracker.FlushCancels(p.host.Now()))
@@ -199,26 +247,26 @@ func (p *Partition) commit(j *judgement, answer bool) {
 }
 
 // deliver answers or parks a request whose verdict is committed.
-func (l *leadership) deliver(v *verdict) {
+func (l *leadership) deliver(j *judgement, v *verdict) {
 	q, e, now := v.request, v.entry, l.host.Now()
 	if v.outcome.Changed {
-		l.waiters.changed(e.task.Key())
+		l.waiters.changed(e.Task.Key())
 		if v.outcome.NeedsUpkeep { // Only once this is committed, so that long work takes one turn in a round.
-			l.proposeUpkeep(e.task.Key())
+			l.proposeUpkeep(e.Task.Key())
 		}
 	} else if repeated := v.outcome.Result.GetBegin().GetAttempt(); repeated != nil {
 		// The first answer was lost, so the client starts renewing only now.
 		l.renew(q.Command.Namespace, &v1.RenewRequest{Attempts: []*v1.Attempt{repeated}})
 	}
 	if settlement := q.Command.GetSettlement(); settlement != nil {
-		l.tracker.Found(now, e.task.Key(), settlement.Finding)
-		l.stuck.found(&e.task, settlement.Finding)
+		l.tracker.Found(now, e.Task.Key(), settlement.Finding)
+		l.stuck.found(&e.Task, settlement.Finding)
 	}
 	if v.outcome.Blocked && q.Owner != nil && now < q.WaitUntil {
 		l.waiters.park(q)
-		l.tracker.Awaited(now, e.task.Key())
+		l.tracker.Awaited(now, e.Task.Key())
 		return
 	}
 	l.waiters.answered(q)
-	q.Answer(v.reply)
+	j.answer(v)
 }

@@ -5,9 +5,10 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/chores"
+	"intentledger/internal/server/leases"
 	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/replica"
 	"intentledger/internal/server/wire"
 )
 
@@ -21,7 +22,7 @@ type leadership struct {
 
 	judging *judgement // during Judge
 
-	leases
+	leases *leases.Table
 
 	timeouts timers[*waiter]
 
@@ -36,6 +37,7 @@ type leadership struct {
 	toldOfChores bool
 
 	stuck    stuck
+	searches tokenSearches
 	sweep    sweep
 	lastPage keptPage
 }
@@ -46,26 +48,26 @@ func newLeadership(p *Partition, term uint64) *leadership {
 		term:      term,
 		beganAt:   p.host.Now(),
 		id:        p.replica.Applied().Index,
-		leases:    leases{moreLeases: map[leaseKey]*lease{}, turnedTo: p.host.Now() / leaseTick},
 		queues:    map[chores.Provider]*chores.Queue{},
 		stuck:     newStuck(p.host),
 		workers:   map[chores.Provider]*workersSeen{},
 	}
+	p.tasks.Env.Level = p.host.Level() // A hold fences tasks before any request has set it.
+	l.leases = leases.New(l.id, p.host, l)
 	l.tracker = chores.NewTracker(p.replica.Group(), l.id, l)
 	return l
 }
 
-// Settings implements chores.Source.
-func (l *leadership) Settings(p chores.Provider) *v1.SetProviderRequest { return l.host.Settings(p) }
-
 // Claim implements chores.Source.
 func (l *leadership) Claim(task ledger.Key, token string) *v1.Claim {
-	c := l.tasks.get(task).task.Claim(token)
+	c := l.tasks.Get(task).Task.Claim(token)
 	if c != nil {
 		// A repeat of a pending call would only replay its first answer. That of one item of a batch
 		// would be a new call, unless the provider has a key for the item.
 		unkeyed := c.Grouped && !l.Settings(chores.Provider{Namespace: task.Namespace, Name: c.Provider}).GetKeysPerItem()
-		c.SearchOnly = c.SearchOnly || c.Pending || unkeyed || l.tasks.env.Restored(c.Fence) || ledger.StampedInFuture(c.ClaimedAtMs, l.UnixMs())
+		// A repeat of a void claim's call would make the effect that the ledger has taken never to exist.
+		void := c.State == v1.ClaimState_CLAIM_STATE_VOID
+		c.SearchOnly = c.SearchOnly || void || c.Pending || unkeyed || l.tasks.Env.Restored(c.Fence) || ledger.StampedInFuture(c.ClaimedAtMs, l.UnixMs())
 	}
 	return c
 }
@@ -75,8 +77,8 @@ func (l *leadership) UnixMs() int64 { return l.host.UnixMs() }
 
 // Moving implements chores.Source.
 func (l *leadership) Moving(task ledger.Key, token string) bool {
-	e := l.tasks.get(task)
-	return e.uncommitted > 0 && e.task.ClaimMovedFrom(token, e.committedEnd)
+	e := l.tasks.Get(task)
+	return e.Uncommitted > 0 && e.Task.ClaimMovedFrom(token, e.CommittedEnd)
 }
 
 // queue returns the chores of a provider that exists, though this node may not have heard of it yet.
@@ -84,7 +86,7 @@ func (l *leadership) queue(namespace, name string) *chores.Queue {
 	queue := l.queues[chores.Provider{Namespace: namespace, Name: name}]
 	if queue == nil {
 		p := chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(name)}
-		queue = chores.NewQueue(l.id, l.host.Now(), func() *v1.SetProviderRequest { return l.host.Settings(p) })
+		queue = chores.NewQueue(l.id, l.host.Now(), func() *v1.SetProviderRequest { return l.Settings(p) })
 		queue.Yield(l.yieldsUntil)
 		if l.awaitsWorkers() {
 			queue.AwaitWorkers(l.beganAt)
@@ -120,7 +122,7 @@ func (l *leadership) inherit(handoff *wire.Handoff) {
 	}
 }
 
-func (l *leadership) poll(q *replica.Request, asked *v1.PollChoresRequest) {
+func (l *leadership) poll(q *call.Request, asked *v1.PollChoresRequest) {
 	now := l.host.Now()
 	request := &v1.PollChoresRequest{
 		Provider:        asked.Provider,
@@ -143,10 +145,12 @@ func (l *leadership) poll(q *replica.Request, asked *v1.PollChoresRequest) {
 }
 
 func (l *leadership) tickChores(now time.Duration) {
-	for _, note := range l.tracker.Notes(now) {
-		l.propose(&replica.Request{Command: note})
+	if l.replay == nil { // The tracker takes all claims until its first Flush for those of an earlier leader.
+		for _, note := range l.tracker.Notes(now) {
+			l.propose(call.For(note))
+		}
+		l.announce(l.tracker.Flush(now))
 	}
-	l.announce(l.tracker.Flush(now))
 	// Findings go to all partitions, so this one's writes are a sample of theirs.
 	hasRoom := l.replica.CommitsPromptly()
 	for _, p := range l.providers {
@@ -168,7 +172,7 @@ func (l *leadership) announce(announcements []*wire.Command) {
 
 func (l *leadership) status() *v1.StatusResponse {
 	status := &v1.StatusResponse{Partitions: []*v1.PartitionStatus{{
-		Replicas: []*v1.ReplicaStatus{{LiveAttempts: uint64(l.liveAttempts)}},
+		Replicas: []*v1.ReplicaStatus{{LiveAttempts: uint64(l.leases.Live())}},
 		Hold:     l.shownHold(),
 	}}}
 	for _, p := range l.providers {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/leases"
 )
 
 const testLease = 5 * time.Second
@@ -18,7 +19,7 @@ func (g *group) pause(d time.Duration) {
 	g.leader().partition.Resumed()
 }
 
-func (g *group) liveAttempts() int { return g.leader().partition.lead.liveAttempts }
+func (g *group) liveAttempts() int { return g.leader().partition.lead.leases.Live() }
 
 func (g *group) renews(a *v1.Attempt) bool {
 	response := g.do(&v1.RenewRequest{Attempts: []*v1.Attempt{a}}).GetRenew()
@@ -64,7 +65,7 @@ func TestALongPauseGivesALeaseAFullTerm(t *testing.T) {
 func TestALeaseThatNobodyWaitsForOverrunsUnderOverload(t *testing.T) {
 	for name, end := range map[string]func(g *group){
 		"the overload ends": func(g *group) { g.overloaded = false },
-		"it lasts too long": func(g *group) { g.run(longestOverrun - testLease) },
+		"it lasts too long": func(g *group) { g.run(leases.LongestOverrun - testLease) },
 		"a retry waits": func(g *group) {
 			retry := g.beginning("dead", "s", time.Minute)
 			retry.WaitMs = 1000
@@ -80,7 +81,7 @@ func TestALeaseThatNobodyWaitsForOverrunsUnderOverload(t *testing.T) {
 				t.Fatal("an attempt whose renewal came late is fenced")
 			}
 			end(g)
-			g.run(2 * checkOverrunEvery)
+			g.run(2 * leases.CheckOverrunEvery)
 			if g.renews(dead) {
 				t.Fatal("the dead attempt is not fenced")
 			}

@@ -29,7 +29,7 @@ const (
 
 // readTask answers a GetTask, GetStanding or ListEffects.
 func (l *leadership) readTask(key ledger.Key, op *v1.Op) *v1.Result {
-	task, list := &l.tasks.get(key).task, op.GetListEffects()
+	task, list := &l.tasks.Get(key).Task, op.GetListEffects()
 	if list == nil {
 		return task.Read(op)
 	}

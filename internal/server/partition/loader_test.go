@@ -7,8 +7,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/replica"
+	"intentledger/internal/server/tasks"
 )
 
 // store makes idle tasks of about a size, which no replica has in memory.
@@ -28,7 +27,7 @@ func (g *group) store(prefix string, tasks, bytes int) {
 func TestNoReplicaReadsATaskOnItsLoop(t *testing.T) {
 	g := newGroup(t)
 	g.store("small", 300, 100)
-	g.store("big", 3, 3*smallTaskBytes)
+	g.store("big", 3, 3*tasks.SmallTaskBytes)
 	for prefix, tasks := range map[string]int{"new": 300, "small": 300, "big": 3} {
 		g.await(g.sendMany(tasks/3, func(i int) any { return &v1.GetTaskRequest{Task: fmt.Sprint(prefix, i)} })...)
 		g.await(g.sendMany(tasks, func(i int) any { return g.beginning(fmt.Sprint(prefix, i), "next", time.Minute) })...)
@@ -43,10 +42,10 @@ func TestNoReplicaReadsATaskOnItsLoop(t *testing.T) {
 
 func TestANewTaskDoesNotWaitBehindBigLoads(t *testing.T) {
 	g := newGroup(t)
-	const tasks = 60
-	g.store("big", tasks, batchBytes)
-	reads := g.sendMany(tasks/2, func(i int) any { return &v1.GetTaskRequest{Task: fmt.Sprint("big", i)} })
-	writes := g.sendMany(tasks/2, func(i int) any { return g.beginning(fmt.Sprint("big", tasks/2+i), "next", time.Minute) })
+	const count = 60
+	g.store("big", count, tasks.BatchBytes)
+	reads := g.sendMany(count/2, func(i int) any { return &v1.GetTaskRequest{Task: fmt.Sprint("big", i)} })
+	writes := g.sendMany(count/2, func(i int) any { return g.beginning(fmt.Sprint("big", count/2+i), "next", time.Minute) })
 	g.await(reads[0], writes[0])
 	g.await(g.send(g.beginning("new", "s", time.Minute)))
 	if reads[len(reads)-1].answered() || writes[len(writes)-1].answered() {
@@ -57,13 +56,13 @@ func TestANewTaskDoesNotWaitBehindBigLoads(t *testing.T) {
 
 func TestTasksThatCannotBeServedYetTakeBoundedMemory(t *testing.T) {
 	g := newGroup(t)
-	const tasks, size = 200, 60_000
-	g.store("t", tasks, size)
+	const count, size = 200, 60_000
+	g.store("t", count, size)
 	leader := g.leader()
 	leader.idleBytes, leader.cutOff = 0, true // so no read is confirmed
-	reads := g.sendMany(tasks, func(i int) any { return &v1.GetTaskRequest{Task: fmt.Sprint("t", i)} })
+	reads := g.sendMany(count, func(i int) any { return &v1.GetTaskRequest{Task: fmt.Sprint("t", i)} })
 	g.run(100 * time.Millisecond)
-	if held := leader.partition.tasks.idleBytes; held < maxExcess || held > maxExcess+2*batchBytes {
+	if held := leader.partition.tasks.IdleBytes(); held < tasks.MaxExcess || held > tasks.MaxExcess+2*tasks.BatchBytes {
 		t.Errorf("the loaded tasks take %d bytes", held)
 	}
 	leader.cutOff = false
@@ -75,42 +74,15 @@ func TestTasksThatCannotBeServedYetTakeBoundedMemory(t *testing.T) {
 
 func TestRequestsThatWaitForALoadAreBouncedWithTheLeadership(t *testing.T) {
 	g := newGroup(t)
-	calls := []*call{g.send(g.beginning("a", "s", time.Minute)), g.send(&v1.GetTaskRequest{Task: "b"})}
+	g.store("t", 3, 100)
+	calls := []*asked{g.send(g.beginning("t0", "s", time.Minute)), g.send(&v1.GetTaskRequest{Task: "t1"})}
 	g.pass()
-	calls = append(calls, g.send(g.beginning("c", "s", time.Minute)))
+	calls = append(calls, g.send(g.beginning("t2", "s", time.Minute)))
 	g.leader().replica.Close()
 	g.pass()
 	for _, c := range calls {
-		if !c.bounced || g.leader().partition.tasks.find(c.Task) != nil {
+		if !c.bounced || g.leader().partition.tasks.Find(c.Task) != nil {
 			t.Errorf("%v is not bounced, or its load outlived the leadership", c.Command)
 		}
-	}
-}
-
-// slowReader holds the ends of its reads back.
-type slowReader struct{ done []func() }
-
-func (r *slowReader) Start(_ replica.Job, step func() bool) { finish(step) }
-
-func (r *slowReader) FetchBig(read, done func()) { r.Fetch(read, done) }
-
-func (r *slowReader) Fetch(read, done func()) {
-	read()
-	r.done = append(r.done, done)
-}
-
-func TestALoadIsDroppedIfItsTaskChangedMeanwhile(t *testing.T) {
-	c, reader, ended := newStoredCache(t), &slowReader{}, 0
-	task := ledger.Key{Namespace: namespace, Name: "trip"}
-	l := newLoader(&c.cache, reader, func() int { return 0 }, func(ledger.Key) { ended++ })
-	l.want(task, forWrite)
-
-	c.setBudget(task, 7)
-	c.checkpoint(func() {})
-	c.evict(0, func(ledger.Key) bool { return false })
-
-	reader.done[0]()
-	if got := budgetOf(&c.get(task).task); got != 7 || ended != 1 {
-		t.Fatalf("the budget is %d, and the load ended %d times", got, ended)
 	}
 }

@@ -3,28 +3,25 @@ package partition
 import (
 	"time"
 
-	"intentledger/internal/server/replica"
+	"intentledger/internal/server/call"
 )
 
 // waiter is a poll for chores that its provider's queue has yet to answer.
 type waiter struct {
 	timer
-	request *replica.Request
+	request *call.Request
 	abandon func() // takes it out of that queue
 }
 
 func (l *leadership) hold(w *waiter, until time.Duration) {
 	l.timeouts.add(w, until)
-	w.request.Unpark = func() {
+	w.request.Park(func() {
 		l.release(w)
 		w.abandon()
-	}
+	})
 }
 
-func (l *leadership) release(w *waiter) {
-	l.timeouts.remove(w)
-	w.request.Unpark = nil
-}
+func (l *leadership) release(w *waiter) { l.timeouts.remove(w) }
 
 func (l *leadership) bouncePolls() {
 	for len(l.timeouts) > 0 {

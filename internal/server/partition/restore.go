@@ -35,11 +35,11 @@ func (p *Partition) restoreFacts(j *judgement, c *wire.RestoredFacts) error {
 	if err := ledger.CheckFacts(c.Offset, c.Facts); err != nil {
 		return err
 	}
-	e := p.tasks.get(ledger.Key{Namespace: c.Namespace, Name: c.Task})
-	p.tasks.beforeChange(e)
-	end, from, facts := e.task.End(), c.Offset, c.Facts
+	e := p.tasks.Get(ledger.Key{Namespace: c.Namespace, Name: c.Task})
+	p.tasks.BeforeChange(e)
+	end, from, facts := e.Task.End(), c.Offset, c.Facts
 	switch {
-	case e.task.Shrunk():
+	case e.Task.Shrunk():
 		return nil
 	case ledger.IsTombstone(facts):
 		from = end
@@ -48,7 +48,7 @@ func (p *Partition) restoreFacts(j *judgement, c *wire.RestoredFacts) error {
 	case from < end:
 		from, facts = end, facts[end-from:]
 	}
-	if err := e.task.Follow(from, facts); err != nil {
+	if err := e.Task.Follow(from, facts); err != nil {
 		return err
 	}
 	p.logChange(j, e, end, true)

@@ -3,8 +3,8 @@ package partition
 import (
 	"time"
 
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/replica"
 	"intentledger/internal/server/wire"
 )
 
@@ -13,7 +13,14 @@ func (p *Partition) readReview(c *wire.Command) *wire.Reply {
 	if query := r.GetWaiting(); query != nil {
 		return &wire.Reply{Review: &wire.ReviewReply{Waiting: p.lead.listStuck(c.Namespace, query)}}
 	}
-	task := &p.tasks.get(taskKey(c)).task
+	if query := r.GetBacklogs(); query != nil {
+		return &wire.Reply{Review: &wire.ReviewReply{Backlogs: p.lead.stuck.backlogs(c.Namespace, query)}}
+	}
+	if query := r.GetFind(); query != nil {
+		claim, namespace := p.findByToken(c.Namespace, query)
+		return &wire.Reply{Review: &wire.ReviewReply{Found: claim, FoundIn: namespace}}
+	}
+	task := &p.tasks.Get(taskKey(c)).Task
 	if request := r.GetHistory(); request != nil {
 		page, refusal := task.History(request)
 		return &wire.Reply{Result: refusal, Review: &wire.ReviewReply{History: page}}
@@ -40,7 +47,7 @@ func (l *leadership) sweepClosed(now time.Duration) {
 		return
 	}
 	var due []ledger.Key
-	store, unixMs, cursor := l.tasks.env.Store, l.host.UnixMs(), l.sweep.cursor
+	store, unixMs, cursor := l.tasks.Env.Store, l.host.UnixMs(), l.sweep.cursor
 	l.sweep.out = true
 	l.replica.Fetch(func() { due, cursor = ledger.DueForUpkeep(store, unixMs, cursor, sweepPerTick) }, func() {
 		if l.lead != l {
@@ -57,5 +64,5 @@ func (l *leadership) sweepClosed(now time.Duration) {
 }
 
 func (l *leadership) proposeUpkeep(task ledger.Key) {
-	l.propose(&replica.Request{Command: wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}})})
+	l.propose(call.For(wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}})))
 }

@@ -15,9 +15,10 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// stuck is the leader's index of waiting claims: those that are unresolved, DUPLICATE, unfounded or
-// disputed, and calls that hang. Effects that are only pending have lists of their own. A page
+// stuck is the leader's index of waiting claims: those that are unresolved or have a loose
+// end, and calls that hang. Effects that are only pending have lists of their own. A page
 // of them costs the same however many tasks are stored, and however many claims wait.
+// Counting or filtering by state walks a list.
 type stuck struct {
 	byToken map[string]*stuckClaim
 	// Each claim is in two lists: its provider's, and its namespace's, which has no provider name.
@@ -86,9 +87,12 @@ func (c *stuckClaim) fullProvider() chores.Provider {
 
 // count keeps the numbers for metrics.
 func (s *stuck) count(c *stuckClaim, change int) {
-	if c.onlyPending {
+	switch {
+	case c.onlyPending:
 		s.pending += change
-	} else {
+	case c.state == v1.ClaimState_CLAIM_STATE_COMPENSATED, c.state == v1.ClaimState_CLAIM_STATE_VOID:
+		s.counts[v1.ClaimState_CLAIM_STATE_COMMITTED] += change // One gauge has all the loose ends of settled claims.
+	default:
 		s.counts[c.state] += change
 	}
 }
@@ -98,9 +102,8 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 		return
 	}
 	committed := view.State == v1.ClaimState_CLAIM_STATE_COMMITTED
-	forPerson := view.Unfounded || view.Disputed
 	if old := s.byToken[view.Token]; old != nil {
-		if old.state == view.State && !committed {
+		if old.state == view.State && view.Listed && !committed {
 			return
 		}
 		delete(s.byToken, old.token)
@@ -110,14 +113,10 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 		}
 	}
 	switch {
-	case committed && forPerson:
+	case view.Listed:
 		s.add(now, t, view, false)
 	case committed && view.Pending:
 		s.add(now, t, view, true)
-	case committed, view.State == v1.ClaimState_CLAIM_STATE_COMPENSATED,
-		view.State == v1.ClaimState_CLAIM_STATE_VOID, view.State == v1.ClaimState_CLAIM_STATE_AMENDED:
-	default:
-		s.add(now, t, view, false)
 	}
 }
 
@@ -159,11 +158,14 @@ func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire
 	if list == nil {
 		return page
 	}
-	page.Total = uint64(list.Len())
+	page.Total = countIn(list, query.State)
 	after := &stuckClaim{sinceMs: query.After.GetSinceMs(), token: query.After.GetToken()}
 	list.Ascend(after, func(c *stuckClaim) bool {
 		if l.stuck.ageMs(c) < query.MinAgeMs {
 			return false
+		}
+		if query.State != anyState && c.state != query.State {
+			return true
 		}
 		page.More = len(page.Waiters) == int(query.Limit)
 		if !page.More && stuckBefore(after, c) {
@@ -178,11 +180,11 @@ func (l *leadership) showStuck(now time.Duration, c *stuckClaim) *wire.Waiter {
 	w := &wire.Waiter{
 		Claim:  &v1.WaitingClaim{Claim: c.task.ActiveClaim(c.token), SinceMs: c.sinceMs, LastOutcome: c.last, AgeMs: l.stuck.ageMs(c)},
 		Closed: c.task.Closed(),
-		Held:   l.tasks.env.Held,
+		Held:   l.tasks.Env.Held,
 	}
 	w.NoCancel = l.CannotCancel(c.fullProvider())
-	w.Restored = l.tasks.env.Restored(w.Claim.Claim.Fence)
-	if s := l.host.Settings(c.fullProvider()); s != nil && s.LateCallBoundMs != nil {
+	w.Restored = l.tasks.Env.Restored(w.Claim.Claim.Fence)
+	if s := l.Settings(c.fullProvider()); s != nil && s.LateCallBoundMs != nil {
 		w.BoundMs = s.LateCallBoundMs
 		w.BoundLeftMs = uint32(max(int64(*w.BoundMs)-(now-c.learntAt).Milliseconds(), 0))
 	}

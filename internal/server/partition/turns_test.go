@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/tasks"
 )
 
 // fewPasses is enough for a load, a round trip to the followers and a turn.
@@ -37,7 +38,7 @@ func TestAWideTasksReadsHoldUpNoOtherTask(t *testing.T) {
 
 func TestATasksWritesKeepTheirOrderWhileItIsLoaded(t *testing.T) {
 	g := newGroup(t)
-	var calls []*call
+	var calls []*asked
 	for range 100 {
 		takeover := g.beginning("trip", "s", time.Minute)
 		takeover.Takeover = true
@@ -56,8 +57,8 @@ func TestATasksWritesKeepTheirOrderWhileItIsLoaded(t *testing.T) {
 
 func TestARestartedLeaderLoadsInSlicesAndFencesNoLiveAttempt(t *testing.T) {
 	g := newGroup(t)
-	const tasks = 3 * livePerPage
-	begun := g.sendMany(tasks, func(i int) any { return g.beginning(fmt.Sprint(i), "s", time.Minute) })
+	const count = 3 * tasks.LivePerPage
+	begun := g.sendMany(count, func(i int) any { return g.beginning(fmt.Sprint(i), "s", time.Minute) })
 	g.await(begun...)
 	g.emptyCaches()
 	leader := g.leader()
@@ -67,7 +68,7 @@ func TestARestartedLeaderLoadsInSlicesAndFencesNoLiveAttempt(t *testing.T) {
 		t.Errorf("opening the replica took %d reads", leader.readsOnLoop)
 	}
 	g.until("it leads", leader.replica.Serving)
-	if leader.partition.lead.liveAttempts == tasks {
+	if leader.partition.lead.leases.Live() == count {
 		t.Fatal("the replay ended in one go")
 	}
 	renewal := &v1.RenewRequest{}

@@ -14,7 +14,7 @@ func (p *Partition) AddVitals(v *tally.Vitals) {
 		return
 	}
 	v.Led++
-	v.LiveAttempts += l.liveAttempts
+	v.LiveAttempts += l.leases.Live()
 	for state, count := range l.stuck.counts {
 		v.Claims[state] += count
 	}

@@ -11,13 +11,20 @@ const voidsKeptFor = time.Hour
 type voids struct {
 	recent, older map[int64]time.Duration // by the time in the log
 	turnAt        time.Duration
+	news          bool
 }
 
 func (v *voids) note(now time.Duration, loggedMs int64) {
 	if now >= v.turnAt {
 		v.recent, v.older, v.turnAt = map[int64]time.Duration{}, v.recent, now+voidsKeptFor
 	}
-	v.recent[loggedMs] = now
+	v.recent[loggedMs], v.news = now, true
+}
+
+// takeNews reports whether a void has been noted since the last call.
+func (v *voids) takeNews() (news bool) {
+	news, v.news = v.news, false
+	return news
 }
 
 // unixMs is the time now by the clock that logged a void, or else wallMs.

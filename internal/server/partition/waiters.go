@@ -5,8 +5,10 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/tasks"
 )
 
 // A parked request polls nothing and writes nothing. It is woken, and goes through the log once
@@ -31,11 +33,11 @@ const (
 
 type waiters struct {
 	rules   waitRules
-	propose func(*replica.Request)
+	propose func(*call.Request)
 	start   func(replica.Job, func() (done bool))
 
 	tasks    map[ledger.Key]*waitingTask
-	woken    map[*replica.Request]*parked
+	woken    map[*call.Request]*parked
 	timeouts timers[*parked]
 	now      time.Duration // of the last tick
 
@@ -45,14 +47,17 @@ type waiters struct {
 
 // waitRules go by the leader's memory, which runs ahead of the commit.
 type waitRules interface {
-	blocked(q *replica.Request) bool
+	blocked(q *call.Request) bool
 	// version is another after each change to a task, and never 0.
 	version(task ledger.Key) uint64
 }
 
-func (c *cache) blocked(q *replica.Request) bool { return c.get(q.Task).task.Blocked(q.Command) }
+// cachedTasks answers the questions of waiters.
+type cachedTasks struct{ *tasks.Cache }
 
-func (c *cache) version(task ledger.Key) uint64 { return c.get(task).task.End() + 1 }
+func (c cachedTasks) blocked(q *call.Request) bool { return c.Get(q.Task).Task.Blocked(q.Command) }
+
+func (c cachedTasks) version(task ledger.Key) uint64 { return c.Get(task).Task.End() + 1 }
 
 type waitingTask struct {
 	key    ledger.Key
@@ -82,17 +87,17 @@ type waitQueue struct {
 
 type parked struct {
 	timer
-	request         *replica.Request
+	request         *call.Request
 	queue           *waitQueue
 	inQueue, inTask *list.Element
 	checkedAt       uint64 // the task's version then
 	woken           bool
 }
 
-func newWaiters(rules waitRules, propose func(*replica.Request), start func(replica.Job, func() bool)) *waiters {
+func newWaiters(rules waitRules, propose func(*call.Request), start func(replica.Job, func() bool)) *waiters {
 	return &waiters{
 		rules: rules, propose: propose, start: start,
-		tasks: map[ledger.Key]*waitingTask{}, woken: map[*replica.Request]*parked{},
+		tasks: map[ledger.Key]*waitingTask{}, woken: map[*call.Request]*parked{},
 	}
 }
 
@@ -110,7 +115,7 @@ func wantOf(op *v1.Op) want {
 func (ws *waiters) has(task ledger.Key) bool { return ws.tasks[task] != nil }
 
 // park takes a request whose committed verdict is that it is blocked.
-func (ws *waiters) park(q *replica.Request) {
+func (ws *waiters) park(q *call.Request) {
 	w := ws.woken[q]
 	if w == nil {
 		w = ws.add(q)
@@ -119,11 +124,11 @@ func (ws *waiters) park(q *replica.Request) {
 		ws.endWake(w)
 	}
 	ws.timeouts.add(w, q.WaitUntil)
-	q.Unpark = func() { ws.remove(w) }
+	q.Park(func() { ws.remove(w) })
 }
 
 // answered must hear of every request that has a verdict and is not parked.
-func (ws *waiters) answered(q *replica.Request) {
+func (ws *waiters) answered(q *call.Request) {
 	w := ws.woken[q]
 	if w == nil {
 		return
@@ -141,7 +146,7 @@ func (ws *waiters) changed(task ledger.Key) {
 	}
 }
 
-func (ws *waiters) add(q *replica.Request) *parked {
+func (ws *waiters) add(q *call.Request) *parked {
 	t := ws.tasks[q.Task]
 	if t == nil {
 		t = &waitingTask{key: q.Task, byWant: map[want]*waitQueue{}}
@@ -162,7 +167,6 @@ func (ws *waiters) add(q *replica.Request) *parked {
 func (ws *waiters) remove(w *parked) {
 	queue, t := w.queue, w.queue.task
 	ws.timeouts.remove(w)
-	w.request.Unpark = nil
 	queue.parked.Remove(w.inQueue)
 	t.all.remove(w.inTask)
 	if queue.parked.Len() == 0 {
@@ -176,7 +180,6 @@ func (ws *waiters) remove(w *parked) {
 
 func (ws *waiters) wake(w *parked) {
 	ws.timeouts.remove(w)
-	w.request.Unpark = nil
 	w.woken = true
 	w.queue.woken++
 	w.queue.task.credit += checksPerWake
@@ -296,7 +299,6 @@ func (ws *waiters) passes(w *parked) bool {
 // bounce ends the waits. The woken requests are the replica's to bounce.
 func (ws *waiters) bounce() {
 	for _, w := range ws.timeouts {
-		w.request.Unpark = nil
 		w.request.Bounce()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/replica"
 	"intentledger/internal/server/wire"
@@ -15,32 +16,32 @@ import (
 // A waitingRoom is waiters with made-up rules, which counts the checks.
 type waitingRoom struct {
 	*waiters
-	isBlocked func(*replica.Request) bool
+	isBlocked func(*call.Request) bool
 	checks    int
 	changes   uint64
-	proposed  []*replica.Request
+	proposed  []*call.Request
 }
 
 var waitedTask = ledger.Key{Name: "trip"}
 
 func newWaitingRoom() *waitingRoom {
-	r := &waitingRoom{isBlocked: func(*replica.Request) bool { return true }}
-	propose := func(q *replica.Request) { r.proposed = append(r.proposed, q) }
+	r := &waitingRoom{isBlocked: func(*call.Request) bool { return true }}
+	propose := func(q *call.Request) { r.proposed = append(r.proposed, q) }
 	r.waiters = newWaiters(r, propose, func(replica.Job, func() bool) {})
 	return r
 }
 
-func (r *waitingRoom) parkClaims(n int, subject func(i int) string) (requests []*replica.Request) {
+func (r *waitingRoom) parkClaims(n int, subject func(i int) string) (requests []*call.Request) {
 	for i := range n {
 		op := wire.OpOf(&v1.ClaimRequest{Intent: &v1.Intent{Kind: "seat", Subject: subject(i)}})
-		q := &replica.Request{Task: waitedTask, Command: wire.ForOp(namespace, op), WaitUntil: time.Minute}
+		q := &call.Request{Task: waitedTask, Command: wire.ForOp(namespace, op), WaitUntil: time.Minute}
 		r.park(q)
 		requests = append(requests, q)
 	}
 	return requests
 }
 
-func (r *waitingRoom) blocked(q *replica.Request) bool {
+func (r *waitingRoom) blocked(q *call.Request) bool {
 	r.checks++
 	return r.isBlocked(q)
 }
@@ -66,7 +67,7 @@ func TestAChangeCostsFewChecksHoweverManyWait(t *testing.T) {
 	if r.checks > n*checksPerChange || len(r.proposed) > 0 {
 		t.Fatalf("%d changes took %d checks, and woke %d", n, r.checks, len(r.proposed))
 	}
-	r.isBlocked = func(*replica.Request) bool { return false }
+	r.isBlocked = func(*call.Request) bool { return false }
 	r.change()
 	if len(r.proposed) != n {
 		t.Fatalf("the open gate woke %d without a tick", len(r.proposed))
@@ -78,13 +79,13 @@ func TestARequestThatCanPassIsFoundBehindManyThatCannot(t *testing.T) {
 	for name, subject := range map[string]func(int) string{"one slot": oneSlot, "a slot each": ownSlot} {
 		r := newWaitingRoom()
 		last := r.parkClaims(n, subject)[n-1]
-		r.isBlocked = func(q *replica.Request) bool { return q != last }
+		r.isBlocked = func(q *call.Request) bool { return q != last }
 		r.change()
 		for range 2 * n / checksPerTick {
 			r.tick(0)
 			finish(r.step)
 		}
-		if !slices.Equal(r.proposed, []*replica.Request{last}) || r.checks > n {
+		if !slices.Equal(r.proposed, []*call.Request{last}) || r.checks > n {
 			t.Errorf("%s: %d checks woke %d", name, r.checks, len(r.proposed))
 		}
 	}
@@ -94,7 +95,7 @@ func TestAQueueThatCanAllPassTakesFewRounds(t *testing.T) {
 	const n = 20_000
 	r := newWaitingRoom()
 	requests := r.parkClaims(n, oneSlot)
-	r.isBlocked = func(*replica.Request) bool { return false }
+	r.isBlocked = func(*call.Request) bool { return false }
 	r.change()
 	for rounds, answered := 0, 0; answered < n; rounds++ {
 		if rounds > 2*n/maxWindow {
@@ -147,4 +148,10 @@ func TestASlotPassesDownItsQueueInLinearTime(t *testing.T) {
 		t.Errorf("%d commands were judged", judged)
 	}
 	g.demandShortPasses()
+}
+
+func finish(step func() (done bool)) {
+	for done := false; !done; {
+		done = step()
+	}
 }

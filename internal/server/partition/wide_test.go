@@ -6,9 +6,9 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/replica"
 	"intentledger/internal/server/wire"
 )
 
@@ -36,13 +36,13 @@ func TestANewLeaderReplaysAWideTaskInSteps(t *testing.T) {
 	p := g.leader().partition
 	p.Follow()
 	p.Lead(1, nil)
-	for before := 0; !p.lead.replayStep(); before = p.lead.liveAttempts {
-		if began := p.lead.liveAttempts - before; began > replayedPerStep {
+	for before := 0; !p.lead.replayStep(); before = p.lead.leases.Live() {
+		if began := p.lead.leases.Live() - before; began > replayedPerStep {
 			t.Fatalf("one step began %d leases", began)
 		}
 	}
-	if p.lead.liveAttempts != attempts {
-		t.Errorf("%d attempts have leases", p.lead.liveAttempts)
+	if p.lead.leases.Live() != attempts {
+		t.Errorf("%d attempts have leases", p.lead.leases.Live())
 	}
 }
 
@@ -50,7 +50,7 @@ func TestAWideTaskIsSavedBeforeItsChangesPileUp(t *testing.T) {
 	g := newGroup(t)
 	g.await(g.sendMany(15_000, func(i int) any { return g.beginning("wide", fmt.Sprint(i), time.Minute) })...)
 	for _, m := range g.members {
-		if saves := m.partition.tasks.saves; saves < 3 {
+		if saves := m.partition.tasks.Saves(); saves < 3 {
 			t.Errorf("member %d saved %d times", m.id, saves)
 		}
 	}
@@ -61,7 +61,7 @@ func TestTheCancellationsOfACloseWaitForNoTick(t *testing.T) {
 	const effects = 50
 	tokens, leader := g.bookTrip(effects), g.leader()
 	closing := &wire.Review_Close{Close: &v1.CloseTaskRequest{Task: "trip", Cancel: true}}
-	leader.replica.Serve(&replica.Request{Command: wire.ForReview(namespace, &wire.Review{Kind: closing})})
+	leader.replica.Serve(call.For(wire.ForReview(namespace, &wire.Review{Kind: closing})))
 	began := g.now
 	for i := range effects {
 		g.until("a cancellation is offered", func() bool { return len(leader.offers) > i })
@@ -70,7 +70,7 @@ func TestTheCancellationsOfACloseWaitForNoTick(t *testing.T) {
 			t.Fatalf("cancellation %d is out of turn", i)
 		}
 		settlement := chores.Settlement(&v1.Finding{Task: "trip", Token: token, Outcome: v1.Outcome_OUTCOME_CANCELLED})
-		leader.replica.Serve(&replica.Request{Command: &wire.Command{Namespace: namespace, Kind: &wire.Command_Settlement{Settlement: settlement}}})
+		leader.replica.Serve(call.For(&wire.Command{Namespace: namespace, Kind: &wire.Command_Settlement{Settlement: settlement}}))
 	}
 	if each := (g.now - began) / effects; each > 5*time.Millisecond {
 		t.Errorf("each cancellation took %v", each)

@@ -17,9 +17,13 @@ type Status struct {
 	Silent bool
 	// Suspected: it is not silent yet, perhaps, but has been quiet for far longer than it ever is.
 	Suspected bool
+	// Overdue: its answer is late enough to go along with another node's suspicion, whatever its history here.
+	Overdue bool
 	// Unsteady: it has come back from a suspicion, and is given no leaderships while it may stutter again.
 	Unsteady bool
-	// Absent: it is a neighbour, and has been silent for longer than a restart takes.
+	// Deaf: it has left several pings unanswered, whether or not it sends anything of its own.
+	Deaf bool
+	// Absent: it is a neighbour, and has answered no ping for longer than a restart takes.
 	Absent bool
 	// Busy: it has just said that one of its shards is in a long pass.
 	Busy bool
@@ -45,7 +49,8 @@ type Peer struct {
 	status atomic.Pointer[Status]
 	used   atomic.Bool // since the last Tick
 
-	unannounced atomic.Bool // Clients have not been told of the present suspicion.
+	replaced    atomic.Bool // It has lost a leadership since it was last suspected.
+	unannounced atomic.Bool // Clients have not been told of the present suspicion or silence.
 
 	watch
 	history

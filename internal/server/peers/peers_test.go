@@ -50,6 +50,7 @@ func TestANeighbourThatStopsAnsweringFallsSilentAndThenAbsent(t *testing.T) {
 		t.Fatal("it is not absent")
 	}
 	w.Heard(w.now, Health{Load: 5}, false)
+	w.Answered(w.now)
 	if got, want := *w.Status(), (Status{Health: Health{Load: 5}}); got != want {
 		t.Fatalf("once heard it is %+v", got)
 	}
@@ -60,6 +61,14 @@ func TestAPeerThatKeepsTalkingIsNotPinged(t *testing.T) {
 	w.wait(time.Second, func() { w.Heard(w.now, Health{}, false) })
 	if w.pings != 0 {
 		t.Fatalf("%d pings", w.pings)
+	}
+}
+
+func TestANeighbourThatTalksButAnswersNoPingIsAbsent(t *testing.T) {
+	w := newWatched(true)
+	w.wait(askEvery+absentAfter, func() { w.Heard(w.now, Health{}, false) })
+	if status := w.Status(); !status.Deaf || !status.Absent {
+		t.Fatalf("it is %+v", status)
 	}
 }
 

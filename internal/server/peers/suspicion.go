@@ -4,15 +4,14 @@ import "time"
 
 // This file decides when a neighbour is suspected, which is well before it is silent. A suspicion
 // may cost an election, so it is raised only where recent history says that a live peer would have
-// answered by now. Anywhere else the fixed timers of package election stand.
+// answered by now. Where that takes long, the fixed timers of package election come first.
 
 const (
-	// A ping is waited for this many times the worst recent delay, of the link or of this node's own
-	// loop, but at least leastPatience. Past mostPatience the fixed timers are not much slower.
-	delayMargin                 = 3
-	leastPatience, mostPatience = 30 * time.Millisecond, 150 * time.Millisecond
-	// A delay is remembered for one to two of these. Nor is a peer suspected with a shorter history.
-	historySpan = 15 * time.Second
+	// A ping is waited for as long as the delays of the link and of this node's own loop require, but at least
+	// leastPatience. It is at least cautiousPatience in an overload, to which an election would add, and
+	// until the link has been watched for shortestHistory.
+	leastPatience, cautiousPatience = 25 * time.Millisecond, 120 * time.Millisecond
+	shortestHistory                 = 10 * time.Second
 	// leastLoad, in requests a second, is what a peer must be serving for its loss to be urgent.
 	leastLoad = 20
 
@@ -23,7 +22,7 @@ const (
 	// measureEvery is how often a link's envelopes are counted and its round trip is timed.
 	measureEvery = time.Second
 
-	// A peer that is back within this long has only stuttered, and may well do so again.
+	// A replaced leader that is back within this long has only stuttered, and may well do so again.
 	longestStutter = 2 * time.Second
 	// It is then unsteady until it has gone this long without a stutter. The time doubles with each
 	// false alarm that comes within forgiveAfter of the last.
@@ -38,32 +37,17 @@ type Observer struct {
 	// Eager has it suspect peers that have a short history or no load. Only a simulation sets it.
 	Eager bool
 
-	delays recentWorst
+	delays delays
 }
 
 // RanLate notes by how much a pass of the control loop missed its tick. A node that is itself kept
 // waiting cannot tell a peer's silence from its own deafness, and the peer is likely to be as short of CPU.
 func (o *Observer) RanLate(now, by time.Duration) { o.delays.note(now, by) }
 
-// recentWorst is the longest delay of the last one or two historySpans.
-type recentWorst struct {
-	current, previous time.Duration
-	turnAt            time.Duration
-}
-
-func (w *recentWorst) note(now, delay time.Duration) {
-	if now >= w.turnAt {
-		w.current, w.previous, w.turnAt = 0, w.current, now+historySpan
-	}
-	w.current = max(w.current, delay)
-}
-
-func (w *recentWorst) worst() time.Duration { return max(w.current, w.previous) }
-
 // history is how a link has behaved.
 type history struct {
 	began  time.Duration // when the peer was first heard, or came back from an outage
-	delays recentWorst   // round trips, and waits for a sign of life
+	delays delays        // round trips, and waits for a sign of life
 
 	measureAt time.Duration
 	envelopes int           // since the last measurement
@@ -88,13 +72,16 @@ func (p *Peer) learn(now time.Duration) {
 	switch {
 	case !p.EverHeard() || p.down || waited > longestStutter:
 		p.history = newHistory(now)
-	case p.suspected:
+	case p.suspected && p.replaced.Load():
 		p.falseAlarm(now)
 	case p.unsteady(now) && waited > p.patience:
 		// Stutters stay out of the delays, or the first one after the probation would be waited out.
 		p.unsteadyUntil, p.timedAt = now+p.probation, 0
 	default:
-		p.delays.note(now, waited)
+		p.delays.note(now, waited) // A suspicion that no majority shared has only shown how late the link can be.
+	}
+	if p.suspected {
+		p.suspected, p.timedAt = false, 0
 	}
 	p.envelopes++
 }
@@ -105,7 +92,6 @@ func (p *Peer) falseAlarm(now time.Duration) {
 	}
 	p.probation = min(max(2*p.probation, leastProbation), mostProbation)
 	p.falseAlarmAt, p.unsteadyUntil = now, now+p.probation
-	p.suspected, p.timedAt = false, 0
 }
 
 func (p *Peer) unsteady(now time.Duration) bool { return now < p.unsteadyUntil }
@@ -113,6 +99,8 @@ func (p *Peer) unsteady(now time.Duration) bool { return now < p.unsteadyUntil }
 // Answered notes that the envelope just heard was the answer to a ping. A long link that is in steady
 // use has no long gaps, so only its round trip shows how long a ping must be waited for.
 func (p *Peer) Answered(now time.Duration) {
+	p.askedSince = 0
+	p.publish(now)
 	if p.timedAt != 0 {
 		p.delays.note(now, now-p.timedAt)
 		p.timedAt = 0
@@ -150,20 +138,35 @@ func (p *Peer) pingAfter(now time.Duration, own *Observer) time.Duration {
 // Suspect is called after each Tick. It is true once when a neighbour, by its own history, should have
 // answered by now.
 func (p *Peer) Suspect(now time.Duration, own *Observer) bool {
-	p.patience = max(delayMargin*max(p.delays.worst(), own.delays.worst()), leastPatience)
+	p.patience = p.patienceAt(now, own)
 	if p.suspected || p.OwesFor(now) < p.patience {
 		return false
 	}
-	known := p.EverHeard() && (now-p.began >= historySpan || own.Eager)
-	punctual := p.patience <= mostPatience && !p.unsteady(now)
-	overloaded := own.Strained || p.health.Strained || p.health.MemoryShort || p.Status().Busy
-	p.suspected = p.urgent(own) && known && punctual && !overloaded && !p.down
+	excused := !p.EverHeard() || p.down || p.unsteady(now) || p.Status().Busy
+	p.suspected = p.urgent(own) && !excused
 	if p.suspected {
+		p.replaced.Store(false)
 		p.unannounced.Store(true)
 		p.publish(now)
 	}
 	return p.suspected
 }
 
-// Announce is true for one caller after each suspicion, while that lasts. Any goroutine may call it.
-func (p *Peer) Announce() bool { return p.Status().Suspected && p.unannounced.Swap(false) }
+func (p *Peer) patienceAt(now time.Duration, own *Observer) time.Duration {
+	// The node's own habits do not count. Its loop is late at each collection of garbage, while envelopes keep coming.
+	expected := max(p.delays.fresh, p.delays.habit, own.delays.fresh)
+	unknown := now-p.began < shortestHistory && !own.Eager
+	overloaded := own.Strained || p.health.Strained || p.health.MemoryShort
+	if unknown || overloaded {
+		return max(delayMargin*expected, cautiousPatience)
+	}
+	return max(delayMargin*expected, leastPatience)
+}
+
+// Announce says that another leads in the peer's place. It is true for one caller after the peer is suspected or falls silent, while that lasts.
+// Any goroutine may call it.
+func (p *Peer) Announce() bool {
+	status := p.Status()
+	p.replaced.Store(true)
+	return (status.Suspected || status.Silent) && p.unannounced.Swap(false)
+}

@@ -1,12 +1,20 @@
 package peers
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// PingEvery is how long a watched peer may be quiet before it is asked for a sign of life.
 	PingEvery = 100 * time.Millisecond
 	// A peer that leaves a ping unanswered this long is silent.
 	answerWithin = 200 * time.Millisecond
+	// A neighbour that keeps talking must still answer a ping this often, to show that it also hears.
+	askEvery = 2 * time.Second
+	// If that ping or its answer is lost, it is repeated after this long.
+	askAgainAfter = 500 * time.Millisecond
+	deafAfter     = 2*askAgainAfter + answerWithin
 	// absentAfter outlasts a restart.
 	absentAfter = 10 * time.Second
 	// A peer's word that it is busy holds for this long.
@@ -33,6 +41,10 @@ type watch struct {
 	pingedAt  time.Duration
 	owesSince time.Duration // The first unanswered ping, or 0.
 	down      bool          // Its port refused a connection.
+
+	// Any envelope settles owesSince, but only the answer to a ping shows that the peer can hear this node.
+	askedAt    time.Duration // The last ping, for whatever reason it was sent.
+	askedSince time.Duration // The first ping since the last answer, or 0.
 }
 
 func newWatch() watch {
@@ -71,12 +83,19 @@ func (p *Peer) Tick(now time.Duration, own *Observer) (ping bool) {
 	pingInFlight := p.owesSince != 0 && now-p.pingedAt < PingEvery
 	switch {
 	case !p.watched(now):
-		p.owesSince, p.down, p.suspected = 0, false, false
+		p.owesSince, p.askedSince, p.down, p.suspected = 0, 0, false, false
 	case p.QuietFor(now) >= p.pingAfter(now, own) && !pingInFlight:
 		ping, p.pingedAt = true, now
 		if p.owesSince == 0 {
 			p.owesSince = now
 		}
+	case p.Neighbour && now-p.askedAt >= askEvery, p.askedSince != 0 && now-p.askedAt >= askAgainAfter:
+		ping = true
+	case !p.Neighbour && now-p.askedAt >= askAgainAfter: // A call is late, and the peer may talk but not hear.
+		ping = true
+	}
+	if ping {
+		p.askedAt, p.askedSince = now, cmp.Or(p.askedSince, now)
 	}
 	p.publish(now)
 	return ping
@@ -84,7 +103,7 @@ func (p *Peer) Tick(now time.Duration, own *Observer) (ping bool) {
 
 func (p *Peer) watched(now time.Duration) bool {
 	inUse := now-p.usedAt < inUseFor
-	inDoubt := p.owesSince != 0 || p.down
+	inDoubt := p.owesSince != 0 || p.askedSince != 0 || p.down
 	return p.Neighbour || inUse || inDoubt && now-p.usedAt < watchFor
 }
 
@@ -94,7 +113,16 @@ func (p *Peer) EverHeard() bool { return p.heardAt != longAgo }
 // QuietFor is the time since the peer was last heard.
 func (p *Peer) QuietFor(now time.Duration) time.Duration { return now - p.heardAt }
 
-// OwesFor is how long a ping has been unanswered.
+// UnansweredFor is how long the peer has answered no ping, whatever else it has sent. It keeps growing
+// for a peer that can send but not receive.
+func (p *Peer) UnansweredFor(now time.Duration) time.Duration {
+	if p.askedSince == 0 {
+		return 0
+	}
+	return now - p.askedSince
+}
+
+// OwesFor is how long the peer has sent nothing since a ping.
 func (p *Peer) OwesFor(now time.Duration) time.Duration {
 	if p.owesSince == 0 {
 		return 0
@@ -105,11 +133,16 @@ func (p *Peer) OwesFor(now time.Duration) time.Duration {
 func (p *Peer) publish(now time.Duration) {
 	// An early ping must not bring silence sooner: that has messages dropped and calls abandoned.
 	unanswered := p.OwesFor(now) > answerWithin && p.QuietFor(now) > PingEvery+answerWithin
+	if unanswered && !p.Status().Silent && !p.suspected {
+		p.unannounced.Store(true) // It was not suspected first, so this is the news that its clients wait for.
+	}
 	status := Status{
 		Silent:    p.down || unanswered,
 		Suspected: p.suspected,
+		Overdue:   p.OwesFor(now) > cautiousPatience && now-p.busyAt >= busyFor,
 		Unsteady:  p.unsteady(now),
-		Absent:    p.Neighbour && p.OwesFor(now) > absentAfter,
+		Deaf:      p.UnansweredFor(now) > deafAfter,
+		Absent:    p.Neighbour && p.UnansweredFor(now) > absentAfter,
 		Busy:      now-p.busyAt < busyFor,
 		Health:    p.health,
 	}

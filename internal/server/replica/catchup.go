@@ -1,27 +1,34 @@
 package replica
 
-import "time"
+import "slices"
 
 // A follower that was away is sent its entries at a pace that leaves the leader's loop and
-// links to clients. The host sets that pace, and the driver withholds entries meanwhile.
-const (
-	// A leader that cannot commit without that follower pays this much less for each byte.
-	urgency     = 8
-	urgentAfter = 100 * time.Millisecond
-	// A follower that is this many entries short of the commit index is catching up.
-	farBehind = 256
-)
+// links to clients. The host sets that pace, and the driver withholds entries meanwhile. The host
+// lifts the pace for a leader that cannot commit without such a follower, since its clients wait for the copy.
+
+// A follower that is this many entries short of the commit index is catching up.
+const farBehind = 256
+
+// NeedsLaggard reports whether this replica leads, and the pace holds back a follower that it cannot
+// commit without. That stays true while the pace is lifted.
+func (r *Replica) NeedsLaggard() bool {
+	copying := r.running() && r.leads() && (r.raft.Withheld() || r.unpaced)
+	return copying && (!r.majorityCaughtUp(r.config.Voters) || !r.majorityCaughtUp(r.config.Outgoing))
+}
+
+// SetUnpaced lifts the pace, or puts it back.
+func (r *Replica) SetUnpaced(unpaced bool) { r.unpaced = unpaced }
+
+func (r *Replica) mayCopy() bool { return r.unpaced || r.host.MayCopy() }
 
 func (r *Replica) copied(size int) {
-	commitsWait := len(r.proposals) > 0 && r.host.Now()-r.proposals[0].at > urgentAfter
-	if !r.serving || commitsWait {
-		size /= urgency
+	if !r.unpaced {
+		r.host.Copied(size)
 	}
-	r.host.Copied(size)
 }
 
 func (r *Replica) resumeCatchUp() {
-	if !r.raft.Withheld() || !r.host.MayCopy() {
+	if !r.raft.Withheld() || !r.mayCopy() {
 		return
 	}
 	var lagging []uint64
@@ -31,6 +38,13 @@ func (r *Replica) resumeCatchUp() {
 		}
 	}
 	r.raft.ResumeAppends(r.term, lagging)
+}
+
+// majorityCaughtUp is true of an empty set of voters, which has no say.
+func (r *Replica) majorityCaughtUp(voters []uint64) bool {
+	lags := func(id uint64) bool { return id != r.self && !r.caughtUp(id) }
+	current := slices.DeleteFunc(slices.Clone(voters), lags)
+	return len(voters) == 0 || len(current) > len(voters)/2
 }
 
 // CatchingUp reports whether the replica is busy with what it missed.

@@ -9,9 +9,8 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// The state is written behind: the log alone makes a write durable. Many tasks begin and
-// end between two checkpoints, and are then written once. A busy group takes small ones,
-// which bounds what a rewind has to fold again.
+// The state is written behind: the log alone makes a write durable. A busy group takes small
+// checkpoints, so that none holds the loop or the lane for long. partial.go says what they may leave out.
 const (
 	checkpointEvery = time.Second
 	checkpointBytes = 768 << 10
@@ -26,6 +25,7 @@ type checkpoint struct {
 	unwritten *markedBatch
 	// The indexes that the store shows, and has on disk.
 	saved, durable uint64
+	partial        partial
 }
 
 type markedBatch struct {
@@ -43,8 +43,9 @@ func (r *Replica) Dispensable() uint64 {
 }
 
 // AwaitFlush returns what to call after a flush of the state that begins now, or nil if
-// that would free none of the log.
+// that would free none of the log. The log must shrink, perhaps for an erasure, so the mark is brought up too.
 func (r *Replica) AwaitFlush() func() {
+	r.SaveThrough(r.applied.Index)
 	saved := r.saved
 	if min(saved, r.pinnedIndex()) <= r.durable {
 		return nil
@@ -61,14 +62,19 @@ func (r *Replica) tickCheckpoint(now time.Duration) {
 	if r.saved < r.config.Index && r.role == raft.StateLeader && !r.serving && len(r.proposals) > 0 {
 		r.rewind()
 	}
+	if r.partial.givenUp {
+		r.skipGivenUp()
+		return
+	}
 	due := now >= r.checkpointAt || r.unsaved >= checkpointBytes || r.saved < r.config.Index
 	if !due || r.saving || r.stale || r.closed || r.saved == r.applied.Index {
 		return
 	}
+	r.partial.logged += r.unsaved
 	r.checkpointAt, r.unsaved = now+r.jitter(r.tuning.CheckpointEvery), 0
 	r.saving = true
 	batch := r.state.NewBatch()
-	r.machine.Save(batch)
+	r.saveMachine(batch, now)
 	if len(r.proposals) == 0 {
 		r.commitCheckpoint(batch)
 	} else {
@@ -79,16 +85,20 @@ func (r *Replica) tickCheckpoint(now time.Duration) {
 // markAt describes this replica's records, once they show the entries up to a point.
 func (r *Replica) markAt(at storage.Point, members *wire.Config) storage.Mark {
 	config := members.CloneVT()
-	config.Level, config.AheadUntil = r.level, 0
-	if r.aheadUntil > at.Index {
-		config.AheadUntil = r.aheadUntil
+	config.Level, config.AheadUntil, config.AheadTerm = r.level, 0, 0
+	if r.ahead.Index > at.Index {
+		config.AheadUntil, config.AheadTerm = r.ahead.Index, r.ahead.Term
 	}
 	return storage.Mark{Point: at, Config: wire.Encode(config)}
 }
 
+func aheadIn(config *wire.Config) storage.Point {
+	return storage.Point{Index: config.AheadUntil, Term: config.AheadTerm}
+}
+
 // commitCheckpoint takes a batch that holds the state as of the applied entry, or soon will.
 func (r *Replica) commitCheckpoint(batch *storage.Batch) {
-	r.unwritten = &markedBatch{batch, r.markAt(r.applied, r.config)}
+	r.unwritten = &markedBatch{batch, r.nextMark()}
 	r.writeCheckpointIfReady()
 }
 

@@ -9,8 +9,10 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/facts"
+	"intentledger/internal/server/replica/refetch"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/storage/memdisk"
+	"intentledger/internal/server/wire"
 )
 
 type inlineHost struct{ Host }
@@ -64,7 +66,8 @@ func entryData(index uint64) []byte {
 
 func TestAnEntryThatIsCompactedMeanwhileIsNotReportedAbsent(t *testing.T) {
 	whileCompacting(t, func(r *Replica, first uint64) {
-		if r.lacks(storage.Point{Index: first, Term: 1}) {
+		request := &wire.EntryRequest{Entries: []*wire.Position{{Index: first, Term: 1}}}
+		if refetch.Answer(r.log, request, 0).Absent != nil {
 			t.Errorf("a peer would be told that entry %d was never here", first)
 		}
 	})

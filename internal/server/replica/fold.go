@@ -18,9 +18,9 @@ type folding struct {
 	// stale is set from the start of a rewind to its end, and while the replica is damaged. It goes on
 	// in Raft meanwhile, but its machine is given nothing, and is not saved.
 	stale bool
-	// aheadUntil is the last entry that records from a peer may show already. Beyond it, an entry
-	// that does not fit the state is an error.
-	aheadUntil uint64
+	// ahead is the last entry that the store may show in part, after a partial checkpoint or in records from
+	// a peer. Beyond it, an entry that does not fit the state is an error. Its term is 0 after mending.
+	ahead storage.Point
 
 	// forgotten is the end of the log at the last rewind. Entries of this leader's that are still on
 	// their way are no longer in memory, so it must not judge before they are applied.
@@ -88,6 +88,9 @@ func (r *Replica) apply(e *pb.Entry) {
 	}
 	r.applied = storage.Point{Index: e.GetIndex(), Term: e.GetTerm()}
 	r.unsaved += len(e.Data)
+	if r.leads() && e.GetTerm() == r.term && e.GetIndex() <= r.ahead.Index && !r.Damaged() {
+		r.partial.givenUp = true
+	}
 	switch {
 	case e.GetType() == pb.EntryConfChangeV2:
 		r.applyConfig(e)
@@ -112,9 +115,9 @@ func (r *Replica) fold(e *pb.Entry) {
 	if !facts.IsFormat1(e.Data) && !r.meetLevel(facts.LevelOf(e.Data)) {
 		return
 	}
-	mayRepeat := e.GetIndex() <= r.aheadUntil
+	mayRepeat := e.GetIndex() <= r.ahead.Index
 	if mayRepeat && facts.IsFormat1(e.Data) {
-		r.startRenewal(r.aheadUntil) // Commands mean something else in a later state.
+		r.startRenewal(r.ahead.Index) // Commands mean something else in a later state.
 		return
 	}
 	if err := r.machine.Fold(e.GetTerm(), e.Data, mayRepeat); err != nil {
@@ -149,8 +152,10 @@ func (r *Replica) rewind() {
 // dropUncommitted gives up what the machine judged, and a checkpoint that waits for it.
 func (r *Replica) dropUncommitted() {
 	r.stopServing()
-	r.proposals, r.proposed, r.forgotten = nil, 0, r.log.Last()
+	r.proposals, r.forgotten = nil, r.log.Last()
+	r.queued.Deposed()
 	r.saving, r.unwritten = r.writing, nil
+	r.partial.earlier, r.partial.left = nil, 0
 	clear(r.jobs[:])
 }
 

@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"intentledger/internal/server/replica/election"
 	"intentledger/internal/server/replica/raftdriver"
 	"intentledger/internal/server/wire"
@@ -39,6 +41,21 @@ func (r *Replica) handToFirst(ids []uint64) bool {
 		r.raft.HandTo(ids[i])
 	}
 	return i >= 0
+}
+
+// handOverAheadOfDisk orders the successor to campaign as soon as it holds the whole log. Raft would
+// give that order only once this leader's own disk has the log too (see holdAck), and a slow disk can
+// take longer than a hand-over lasts.
+func (r *Replica) handOverAheadOfDisk() {
+	if len(r.heldAcks) == 0 {
+		return
+	}
+	successor, last := r.raft.BasicStatus().LeadTransferee, r.log.Last().Index
+	holdsAll := func(ack *pb.Message) bool { return ack.GetFrom() == successor && ack.GetIndex() == last }
+	if slices.ContainsFunc(r.heldAcks, holdsAll) {
+		r.heldAcks = slices.DeleteFunc(r.heldAcks, holdsAll) // so that the order is given once
+		r.sendRaft(r.raft.OrderToCampaign(successor))
+	}
 }
 
 // HandTo starts to hand leadership to a member, and reports whether it could.

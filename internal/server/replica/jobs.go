@@ -13,7 +13,9 @@ type timeSlice struct {
 
 func (r *Replica) beginSlice() timeSlice { return timeSlice{r.host, r.host.Spent()} }
 
-func (s timeSlice) over() bool { return s.host.Spent() >= s.began+sliceTime }
+func (s timeSlice) over() bool { return s.overAt(s.host.Spent()) }
+
+func (s timeSlice) overAt(spent time.Duration) bool { return spent >= s.began+sliceTime }
 
 // A Job is a kind of long work, which is done in short steps over several passes of the loop.
 type Job int
@@ -28,6 +30,8 @@ const (
 	JobSave
 	// JobLead finishes the machine's Lead. Requests queue until it is done.
 	JobLead
+	// JobReplay is the part of a takeover that requests do not wait for.
+	JobReplay
 	JobWaiters
 	JobLeases
 	jobKinds
@@ -53,6 +57,9 @@ func (j *jobs) any() bool {
 // Loading reports whether the machine has yet to read its live tasks. It would be slow to serve as leader.
 func (r *Replica) Loading() bool { return r.jobs.underway(JobLoad) }
 
+// TakingOver reports whether requests still wait for the machine's Lead.
+func (r *Replica) TakingOver() bool { return r.jobs.underway(JobLead) }
+
 // finishLoading takes as long as it must.
 func (r *Replica) finishLoading() {
 	for r.Loading() && r.running() {
@@ -73,6 +80,9 @@ func (r *Replica) runJobs() {
 
 func (r *Replica) runJob(job Job) {
 	slice := r.beginSlice()
+	if job == JobReplay {
+		slice.began -= sliceTime * 3 / 4 // All the partitions of a lost node replay at once, and nobody waits for that.
+	}
 	for r.running() && r.jobs.underway(job) {
 		done := r.jobs[job]()
 		if done {

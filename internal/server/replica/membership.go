@@ -48,6 +48,7 @@ func (r *Replica) applyConfig(e *pb.Entry) {
 	change, config := members.DecodeChange(e)
 	r.raft.ApplyChange(change)
 	r.config, r.unapplied = config, r.unapplied[1:]
+	r.restartReadRound()
 }
 
 // configs returns the newest Config that is known to be committed, and the later ones.

@@ -22,6 +22,9 @@ func (r *Replica) sendRaft(m *pb.Message) {
 		r.noteAck(m)
 	case pb.MsgPreVote, pb.MsgPreVoteResp:
 		out.Applied = standing.Position(r.applied)
+		if m.GetType() == pb.MsgPreVoteResp && !m.GetReject() {
+			r.timer.GrantedPreVote()
+		}
 	case pb.MsgHeartbeat:
 		out.Match = max(out.Commit, r.raft.Progress(m.GetTo()).Match)
 	case pb.MsgTimeoutNow:
@@ -44,7 +47,7 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 	m := r.raft.Decode(from, in)
 	current := in.Term >= r.term
 	showsLog := m.GetType() == pb.MsgApp || m.GetType() == pb.MsgSnap
-	if showsLog && current && contradictsCommitted(r.applied, in) {
+	if showsLog && current && (contradictsCommitted(r.applied, in) || contradictsCommitted(r.committedThrough(in.Term), in)) {
 		r.host.Diverged(r)
 		return
 	}
@@ -82,7 +85,7 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 		if m.GetType() == pb.MsgPreVote && r.leader != 0 {
 			r.ignoredPreVote = preVote{from, in}
 		}
-		if !r.standing.MayVoteFor(candidate) {
+		if !r.standing.MayVoteFor(candidate) || m.GetType() == pb.MsgPreVote && r.winsTie(from, candidate) {
 			return
 		}
 	case pb.MsgTimeoutNow:

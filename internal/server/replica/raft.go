@@ -25,7 +25,7 @@ func (o driverOwner) Wake()                               { o.r.host.Wake(o.r) }
 func (o driverOwner) Snapshot() (*pb.Snapshot, error)     { return o.r.offer() }
 func (o driverOwner) ReadableBefore(lo, hi uint64) uint64 { return o.r.readableBefore(lo, hi) }
 func (o driverOwner) OldThrough() uint64                  { return o.r.heartbeat.applied }
-func (o driverOwner) MayCopy() bool                       { return o.r.host.MayCopy() }
+func (o driverOwner) MayCopy() bool                       { return o.r.mayCopy() }
 func (o driverOwner) Copied(size int)                     { o.r.copied(size) }
 
 func (r *Replica) startRaft() {
@@ -132,10 +132,6 @@ func (r *Replica) afterSync(f func()) {
 func (r *Replica) store(m *pb.Message) {
 	if m.Snapshot != nil {
 		m.Snapshot = nil
-		r.Apply(math.MaxInt) // Raft counts on hearing that what it handed out was applied
-		if r.closed {
-			return
-		}
 		r.install(m)
 		return
 	}

@@ -6,17 +6,19 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/sched"
 	"intentledger/internal/server/wire"
 )
 
 // reads wait for a majority to confirm that this replica still leads, and then for their turn.
 type reads struct {
-	newReads    []*Request // in no round yet
+	newReads    []*call.Request // in no round yet
 	readRounds  []readRound
 	lastRoundID uint64
 	unconfirmed map[ledger.Key]int // counts the reads above, by task
-	confirmed   taskQueue
+	confirmed   *sched.Queue
 	restUntil   time.Duration // see answerReads
 	charged     time.Duration // see ChargeRead
 }
@@ -25,26 +27,30 @@ type reads struct {
 type readRound struct {
 	id       uint64
 	index    uint64 // 0 until a majority has answered
-	requests []*Request
+	requests []*call.Request
 }
 
 type heldRead struct {
-	request *Request
+	request *call.Request
 	reply   *wire.Reply
 }
 
 // Read hands a request to the machine's Read once the state is known to be current.
-func (r *Replica) Read(q *Request) {
+func (r *Replica) Read(q *call.Request) {
 	if r.unconfirmed == nil {
 		r.unconfirmed = map[ledger.Key]int{}
 	}
+	q.Move(call.Confirming)
 	r.unconfirmed[q.Task]++
 	r.newReads = append(r.newReads, q)
 	r.host.Wake(r)
 }
 
+// Reading counts the reads that wait for a round to begin, or for their turn.
+func (r *Replica) Reading() int { return len(r.newReads) + r.confirmed.Len() }
+
 // AnswerOnceCommitted answers a read when all that the machine has judged is committed.
-func (r *Replica) AnswerOnceCommitted(q *Request, reply *wire.Reply) {
+func (r *Replica) AnswerOnceCommitted(q *call.Request, reply *wire.Reply) {
 	if len(r.proposals) == 0 {
 		q.Answer(reply)
 		return
@@ -56,7 +62,7 @@ func (r *Replica) AnswerOnceCommitted(q *Request, reply *wire.Reply) {
 // confirmReads starts a round for the reads that came since the last. A read never joins
 // a round that is under way, which may have been confirmed before the read arrived.
 func (r *Replica) confirmReads() {
-	roundIsOut := len(r.readRounds) > 0 && r.readRounds[len(r.readRounds)-1].index == 0
+	roundIsOut := r.roundIsOut()
 	if len(r.newReads) == 0 || roundIsOut {
 		return
 	}
@@ -64,6 +70,22 @@ func (r *Replica) confirmReads() {
 	r.readRounds = append(r.readRounds, readRound{id: r.lastRoundID, requests: r.newReads})
 	r.newReads = nil
 	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.lastRoundID))
+}
+
+func (r *Replica) roundIsOut() bool {
+	return len(r.readRounds) > 0 && r.readRounds[len(r.readRounds)-1].index == 0
+}
+
+// restartReadRound follows a change of voters. Raft counts a round's answers only when one arrives, and
+// a leader that has become the only voter gets no more.
+func (r *Replica) restartReadRound() {
+	if !r.roundIsOut() {
+		return
+	}
+	last := len(r.readRounds) - 1
+	r.newReads = append(r.readRounds[last].requests, r.newReads...)
+	r.readRounds = r.readRounds[:last]
+	r.host.Wake(r)
 }
 
 // serveReads queues the reads whose round is confirmed and whose index is applied.
@@ -82,7 +104,7 @@ func (r *Replica) serveReads(states []raft.ReadState) {
 			if r.unconfirmed[q.Task] == 0 {
 				delete(r.unconfirmed, q.Task)
 			}
-			r.confirmed.push(q)
+			r.confirmed.Push(q)
 		}
 		r.readRounds[0] = readRound{}
 		r.readRounds = r.readRounds[1:]
@@ -90,7 +112,7 @@ func (r *Replica) serveReads(states []raft.ReadState) {
 }
 
 func (r *Replica) readsDue() bool {
-	return r.confirmed.ready() && !r.jobs.underway(JobLead) && r.host.Now() >= r.restUntil
+	return r.confirmed.Ready() && !r.jobs.underway(JobLead) && r.host.Now() >= r.restUntil
 }
 
 // restCredit is how much of a longer rest than was due the reads may make up for. A loop with nothing
@@ -108,9 +130,16 @@ func (r *Replica) answerReads() {
 	}
 	began := r.host.Spent()
 	r.charged = 0
-	for r.readsDue() {
-		r.machine.Read(r.confirmed.pop())
-		ran := r.host.Spent() - began + r.charged
+	for ran := time.Duration(0); r.readsDue(); {
+		q := r.confirmed.Pull()
+		if q == nil {
+			return
+		}
+		q.Move(call.Judged)
+		r.machine.Read(q)
+		took := r.host.Spent() - began + r.charged - ran
+		r.confirmed.Charge(took)
+		ran += took
 		if ran >= sliceTime {
 			r.restUntil = max(r.restUntil, r.host.Now()-restCredit) + 2*ran
 			return
@@ -123,15 +152,15 @@ func (r *Replica) answerReads() {
 func (r *Replica) ChargeRead(d time.Duration) { r.charged += d }
 
 func (r *Replica) bounceReads() {
-	r.confirmed.bounce()
+	bounceAll(r.confirmed.Drain())
 	for _, round := range r.readRounds {
 		bounceAll(round.requests)
 	}
 	bounceAll(r.newReads)
-	r.reads = reads{lastRoundID: r.lastRoundID}
+	r.reads = reads{lastRoundID: r.lastRoundID, confirmed: r.confirmed}
 }
 
-func bounceAll(requests []*Request) {
+func bounceAll(requests []*call.Request) {
 	for _, q := range requests {
 		q.Bounce()
 	}

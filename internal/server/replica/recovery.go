@@ -13,10 +13,11 @@ type Trust = standing.Trust
 
 // The kinds of Trust. Package standing describes them.
 const (
-	Unknown   = standing.Unknown
-	Witnessed = standing.Witnessed
-	Founding  = standing.Founding
-	Restored  = standing.Restored
+	Unknown      = standing.Unknown
+	Witnessed    = standing.Witnessed
+	Founding     = standing.Founding
+	Restored     = standing.Restored
+	Contradicted = standing.Contradicted
 )
 
 // standingOwner implements standing.Replica.
@@ -38,6 +39,9 @@ func (r *Replica) recoverStanding(trust Trust, logLostRecords bool) {
 	case r.standing.Vouched():
 		r.afterSync(r.startRaft)
 	}
+	if trust == Founding && r.placement().Target[0] != r.self {
+		r.timer.AwaitFounder()
+	}
 }
 
 func (r *Replica) askForReports() {
@@ -50,6 +54,7 @@ func (r *Replica) askForReports() {
 func (r *Replica) report(nonce uint64) *wire.Report {
 	term, _, _ := r.log.HardState()
 	report := &wire.Report{Nonce: nonce, Term: term, Last: standing.Position(r.log.Last()), Blank: r.standing.Blank()}
+	report.WentBack = r.standing.WentBack()
 	report.Config, report.Pending = r.configs()
 	return report
 }
@@ -89,7 +94,7 @@ func (r *Replica) Vouch() {
 	if r.refetch.blocked {
 		r.log.Together(func() {
 			r.standing.Overrule()
-			r.cutLostEntries()
+			r.refetch.GiveUp()
 		})
 		r.reopen("gave up the lost entries")
 		return

@@ -6,12 +6,15 @@
 //   - standing has the rules for a disk that may have gone back in time.
 //   - members takes the group from one set of voters to another.
 //   - snapshot copies the state to a follower.
+//   - mending fills the holes in a damaged state.
+//   - refetch gets back the entries that a damaged log has lost.
 //
 // A replica is only ever called on one loop. Time, randomness, disk and network come from the Host.
 package replica
 
 import (
 	"cmp"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -19,12 +22,15 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/replica/election"
 	"intentledger/internal/server/replica/members"
+	"intentledger/internal/server/replica/mending"
 	"intentledger/internal/server/replica/raftdriver"
 	"intentledger/internal/server/replica/snapshot"
 	"intentledger/internal/server/replica/standing"
+	"intentledger/internal/server/sched"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -46,6 +52,8 @@ type Host interface {
 	Spent() time.Duration
 	// DiskStalled reports that a write has been out for too long to lead or to campaign.
 	DiskStalled() bool
+	// WriteTime is how long the node's writes to its log have lately taken.
+	WriteTime() time.Duration
 	// Wake asks for a call of Flush in this pass of the loop.
 	Wake(r *Replica)
 	// LeaderChanged reports that Leader or Serving has a new answer.
@@ -61,6 +69,10 @@ type Host interface {
 	Placement(group uint32) *wire.Placement
 	// Leaving reports that a member has said that it is stopping.
 	Leaving(member uint64) bool
+	// Overdue reports that a member's answer to a ping is late, though perhaps not by its own history.
+	Overdue(member uint64) bool
+	// Gone reports that a member is silent, or suspected.
+	Gone(member uint64) bool
 	// Busy reports that a member's node has just said that one of its shards is held up.
 	Busy(member uint64) bool
 	// Diverged reports that the replica holds a history that the group has given up, which
@@ -85,7 +97,7 @@ type Machine interface {
 	// Forget is Load for a store that has not changed since the last Saved. A Save since then is void.
 	Forget()
 	// Fold applies a committed entry that is not in memory yet. After an error the machine is unusable.
-	// With mayRepeat, mended records may show the entry already, and those parts are passed over.
+	// With mayRepeat, the store may show the entry already, and those parts are passed over.
 	Fold(term uint64, entry []byte, mayRepeat bool) error
 	// Save adds all changes since the last Save to b, those of Judge too. Saved follows once they
 	// are committed and readable.
@@ -100,13 +112,16 @@ type Machine interface {
 	// The methods below are called only between Lead and Follow.
 	Lead(term uint64, inherited *wire.Handoff)
 	// Serve takes a request. It answers it, or passes it to Propose or to Read.
-	Serve(q *Request)
+	Serve(q *call.Request)
+	// AtHand reports whether a request whose turn has come can be carried out without a read of the
+	// store. If not, it is passed over until the replica's Resume.
+	AtHand(q *call.Request) bool
 	// Judge carries requests out in memory, ahead of the commit, and returns the entry that holds the
 	// result. Nobody may hear of that result before committed is called, which is then in place of
 	// Fold, and may be after Follow. It answers the requests, unless they have been bounced.
-	Judge(requests []*Request) (entry []byte, committed func(answer bool))
+	Judge(requests iter.Seq[*call.Request]) (entry []byte, committed func(answer bool))
 	// Read answers a request that was passed to the replica's Read.
-	Read(q *Request)
+	Read(q *call.Request)
 	Tick()
 	// HandOff returns soft state for the successor, who takes over by the given time or not at all.
 	HandOff(by time.Duration) *wire.Handoff
@@ -116,20 +131,22 @@ type Machine interface {
 
 // Config says which replica to open.
 type Config struct {
-	Group  uint32
-	Self   uint64
-	Trust  Trust
-	Disk   *storage.Disk
-	Host   Host
-	Log    *slog.Logger
-	Tuning Tuning
-	Tasks  ledger.Env // for laying out the tasks that are mended; it needs no store
+	Group     uint32
+	Self      uint64
+	Trust     Trust
+	Disk      *storage.Disk
+	Host      Host
+	Scheduler *sched.Scheduler
+	Log       *slog.Logger
+	Tuning    Tuning
+	Tasks     ledger.Env // for laying out the tasks that are mended; it needs no store
 }
 
 // Tuning sizes what a leader sends, and spaces checkpoints. Zero is the default.
 type Tuning struct {
 	MessageBytes, PageBytes int
 	CheckpointEvery         time.Duration
+	CopyBytesPerS           int // for the host's MayCopy
 }
 
 // Replica is one member of a Raft group.
@@ -177,13 +194,14 @@ type Replica struct {
 	applyRuns applyRuns
 
 	ignoredPreVote preVote
+	unpaced        bool // see SetUnpaced
 
 	folding
 	requests
 	checkpoint
 
-	mending *mending // nil unless the state is being mended
-	refetch refetch
+	mending *mending.Mending // nil unless the state is being mended
+	refetch lostEntries
 }
 
 // Origin is where the log of a new cluster's replicas starts.
@@ -208,10 +226,13 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 		logger: c.Log.With("group", c.Group),
 		tasks:  c.Tasks,
 		tuning: Tuning{
-			cmp.Or(c.Tuning.MessageBytes, maxMessageBytes), cmp.Or(c.Tuning.PageBytes, pageBytes),
-			cmp.Or(c.Tuning.CheckpointEvery, checkpointEvery),
+			MessageBytes:    cmp.Or(c.Tuning.MessageBytes, maxMessageBytes),
+			PageBytes:       cmp.Or(c.Tuning.PageBytes, pageBytes),
+			CheckpointEvery: cmp.Or(c.Tuning.CheckpointEvery, checkpointEvery),
 		},
 	}
+	atHand := func(q *call.Request) bool { return r.machine.AtHand(q) }
+	r.queued, r.confirmed = c.Scheduler.NewQueue(atHand), c.Scheduler.NewReadQueue(atHand)
 	r.standing = standing.New(r.self, r.log, standingOwner{r.host, r}, r.logger)
 	r.timer = election.NewTimer(r.host)
 	r.sender = snapshot.NewSender(snapshotHost{r.host, r}, r.state, r.tuning.PageBytes)
@@ -228,7 +249,7 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 		return r
 	}
 	r.startMending()
-	r.aheadUntil, r.stale = r.config.AheadUntil, r.Damaged()
+	r.ahead, r.stale = aheadIn(r.config), r.Damaged()
 	if !r.stale {
 		r.machine.Load()
 	}
@@ -262,6 +283,9 @@ func (r *Replica) Group() uint32 { return r.group }
 // Leader is the member that this replica follows, itself if it leads, or 0.
 func (r *Replica) Leader() uint64 { return r.leader }
 
+// Term is the latest that the replica has taken part in.
+func (r *Replica) Term() uint64 { return r.term }
+
 // Serving reports whether Serve may be called.
 func (r *Replica) Serving() bool { return r.serving }
 
@@ -282,6 +306,9 @@ func (r *Replica) Receive(from uint64, m *wire.GroupMessage) {
 	for _, cause := range m.OwedHolds {
 		r.OweHold(cause)
 	}
+	if !r.admits(from, m) {
+		return
+	}
 	switch kind := m.Kind.(type) {
 	case *wire.GroupMessage_Raft:
 		if r.running() {
@@ -300,7 +327,9 @@ func (r *Replica) Receive(from uint64, m *wire.GroupMessage) {
 	case *wire.GroupMessage_SalvageRequest:
 		r.answerSalvage(from, kind.SalvageRequest)
 	case *wire.GroupMessage_Salvage:
-		r.receiveSalvage(kind.Salvage)
+		if r.mending != nil {
+			r.mending.Receive(kind.Salvage)
+		}
 	case *wire.GroupMessage_EntryRequest:
 		r.answerEntries(from, kind.EntryRequest)
 	case *wire.GroupMessage_EntryReply:
@@ -316,8 +345,7 @@ func (r *Replica) Tick() {
 	now := r.host.Now()
 	r.askForReports()
 	r.standing.DropHolds(r.machine.Honours)
-	r.tickMending(now)
-	r.tickRefetch(now)
+	r.tickDamage()
 	if !r.running() {
 		return
 	}
@@ -325,6 +353,7 @@ func (r *Replica) Tick() {
 		r.tickLeader(now)
 		r.tickRequests(now)
 		r.resumeCatchUp()
+		r.handOverAheadOfDisk()
 	} else {
 		r.tickFollower()
 	}
@@ -341,6 +370,7 @@ func (r *Replica) running() bool { return r.raft != nil && !r.receiver.Installin
 
 func (r *Replica) send(to uint64, m *wire.GroupMessage) {
 	m.Group, m.OwedHolds = r.group, r.standing.OwedHolds()
+	r.addStarts(m)
 	r.host.Send(to, m)
 }
 

@@ -2,19 +2,23 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/sched"
 	"intentledger/internal/server/storage"
-	"intentledger/internal/server/wire"
 )
 
 const (
 	// SliceBytes of commands take about half a millisecond to judge. An entry is closed once it
 	// holds this much.
 	SliceBytes = 48 << 10
+	// Commands are seldom smaller than this.
+	smallCommand = 128
 	// With this many entries uncommitted, requests queue and the next entry grows.
 	maxProposals = 32
 	// Nor is more proposed with this much uncommitted. A small request would wait in the log
@@ -25,61 +29,16 @@ const (
 	stuckAfter = 2 * time.Second
 )
 
-// Request is a command on its way through a leader.
-type Request struct {
-	Command *wire.Command
-	// Task is set by the machine before Propose or Read. Tasks take turns, and requests that are for
-	// no one task share the turns of the zero value.
-	Task ledger.Key
-	// WaitUntil is how long the machine may park the request.
-	WaitUntil time.Duration
-	// Owner hears the outcome. It is nil for the machine's own commands.
-	Owner Owner
-	// Unpark is set by the machine while it has the request parked. It takes the request out
-	// unanswered.
-	Unpark func()
-	// MayHaveApplied says that a copy of the command may land, or have landed, unanswered.
-	MayHaveApplied bool
-
-	next *Request // of the same task, in a taskQueue
-}
-
-// Owner hears once what became of a Request.
-type Owner interface {
-	Answered(*wire.Reply)
-	// Bounced means that this replica cannot say: a write may or may not land. Every
-	// command is safe to repeat, so the owner may take it to another leader.
-	Bounced()
-}
-
-// Answer ends the request.
-func (q *Request) Answer(reply *wire.Reply) {
-	if q.Owner != nil {
-		q.Owner.Answered(reply)
-	}
-}
-
-// Bounce ends the request without an answer.
-func (q *Request) Bounce() {
-	if q.Owner != nil {
-		q.Owner.Bounced()
-	}
-}
-
 // requests is what a leader has been asked and has not answered yet.
 type requests struct {
-	queued taskQueue
+	queued *sched.Queue
 	due    int // of those, how many belong to a round that has begun
 	// proposals are the entries that the machine has judged and that are not applied yet, in log
 	// order. They outlast the leadership, since most still commit. Proposals are never forwarded,
 	// so every entry of their term with data in it is the first of these.
 	proposals []proposal
-	proposed  int           // commands in them
 	landedAt  time.Duration // when the last was applied
 	slowUntil time.Duration // see CommitsPromptly
-
-	judging  timeSlice // of the entry that is being made
-	unjudged int       // see Postpone
 
 	reads
 	jobs jobs
@@ -90,39 +49,54 @@ type proposal struct {
 	term      uint64
 	committed func(answer bool)
 	bytes     int
-	writes    int        // its part of the backlog
-	requests  []*Request // nil once they have been bounced
-	reads     []heldRead // that have seen it
+	writes    int             // as its queue counts them
+	requests  []*call.Request // nil once they have been bounced
+	reads     []heldRead      // that have seen it
 	// checkpoint holds the state as of this entry, and must not be written unless that commits.
 	checkpoint *storage.Batch
 }
 
+// A Warmer is a Machine that can load what requests need into the processor's cache, ahead of their turn.
+type Warmer interface {
+	Warm(requests []*call.Request)
+}
+
 // Serve gives the machine a request. The replica must be Serving.
-func (r *Replica) Serve(q *Request) { r.machine.Serve(q) }
+func (r *Replica) Serve(q *call.Request) { r.machine.Serve(q) }
 
-// Propose queues a request for the log. The machine's Judge gets it back.
-func (r *Replica) Propose(q *Request) {
-	r.queued.push(q)
+// Propose queues a request for the log, by its Class. The machine's Judge gets it back, unless it is shed.
+func (r *Replica) Propose(q *call.Request) (queued bool) {
 	r.host.Wake(r)
+	return r.queued.Push(q)
 }
 
-// Pause holds a task's requests back from Judge and Read, while the machine fetches it. The machine
-// must Resume it before it pauses it again, and at the latest in its Follow.
-func (r *Replica) Pause(task ledger.Key) {
-	r.queued.pause(task)
-	r.confirmed.pause(task)
+// Writes is the queue that Propose fills.
+func (r *Replica) Writes() *sched.Queue { return r.queued }
+
+// Withdraw takes back a request that is Queued, and reports whether it could.
+func (r *Replica) Withdraw(q *call.Request) bool {
+	switch {
+	case q.Class == call.Exempt:
+		return false
+	case q.Place.Read:
+		r.confirmed.Remove(q)
+	default:
+		r.queued.Remove(q)
+	}
+	return true
 }
 
-// Resume ends a Pause.
+// Resume says that a task may now be AtHand. The machine must call it for every task that was not, at
+// the latest in its Follow.
 func (r *Replica) Resume(task ledger.Key) {
-	r.queued.resume(task)
-	r.confirmed.resume(task)
+	r.queued.Resume(task)
+	r.confirmed.Resume(task)
 	r.host.Wake(r)
 }
 
 // Awaits reports whether a request for a task has yet to reach the machine's Judge or Read.
 func (r *Replica) Awaits(task ledger.Key) bool {
-	return r.queued.has(task) || r.confirmed.has(task) || r.unconfirmed[task] > 0
+	return r.queued.Has(task) || r.confirmed.Has(task) || r.unconfirmed[task] > 0
 }
 
 // Fetch is the Host's.
@@ -140,10 +114,10 @@ func (r *Replica) FetchBig(read func(), done func()) {
 }
 
 // Queued reports whether requests wait for a Flush that may propose.
-func (r *Replica) Queued() bool { return r.queued.ready() || len(r.newReads) > 0 }
+func (r *Replica) Queued() bool { return r.queued.Ready() || len(r.newReads) > 0 }
 
-// Gathered counts the writes that have yet to be judged.
-func (r *Replica) Gathered() int { return r.queued.count }
+// Gathered counts the writes that have yet to be judged, less those that are being paced.
+func (r *Replica) Gathered() int { return r.queued.Unpaced() }
 
 // ProposedWithin reports whether an entry that is younger than d has yet to be applied.
 func (r *Replica) ProposedWithin(d time.Duration) bool {
@@ -160,13 +134,10 @@ func (r *Replica) CommitsPromptly() bool {
 	return now-r.landedAt < promptFor && now >= r.slowUntil && !oneIsLate
 }
 
-// Backlog counts the commands that are queued, or proposed and not yet applied.
-func (r *Replica) Backlog() int { return r.queued.count + r.proposed }
-
 // beginRound makes the queued writes due, and asks a majority to confirm the new reads.
 func (r *Replica) beginRound() {
-	if r.queued.ready() {
-		r.due = r.queued.count
+	if r.queued.Ready() {
+		r.due = r.queued.Len()
 	}
 	r.confirmReads()
 }
@@ -185,7 +156,7 @@ func (r *Replica) roomForEntry() bool {
 	for i := range r.proposals {
 		bytes += r.proposals[i].bytes
 	}
-	return len(r.proposals) < maxProposals && bytes < maxProposedBytes
+	return len(r.proposals) < maxProposals && bytes < maxProposedBytes && r.queued.HasRoom()
 }
 
 // Judge gives a slice of time to each job, to the confirmed reads, and to the writes that are due.
@@ -199,12 +170,12 @@ func (r *Replica) Judge(budget int) int {
 	if budget <= 0 || !r.writesDue() {
 		return budget
 	}
-	r.judging = r.beginSlice()
+	slice := r.beginSlice()
 	for {
-		budget -= r.proposeEntry()
+		budget -= r.proposeEntry(slice)
 		r.wakeWaitersIntoRound()
 		r.Flush(false)
-		if budget <= 0 || !r.writesDue() || r.judging.over() {
+		if budget <= 0 || !r.writesDue() || slice.over() {
 			return budget
 		}
 	}
@@ -216,39 +187,40 @@ func (r *Replica) wakeWaitersIntoRound() {
 	if !r.jobs.underway(JobWaiters) {
 		return
 	}
-	before := r.queued.count
+	before := r.queued.Len()
 	r.runJob(JobWaiters)
-	if r.queued.ready() {
-		r.due += r.queued.count - before
+	if r.queued.Ready() {
+		r.due += r.queued.Len() - before
 	}
-}
-
-// Postpone is for the machine's Judge to call after a request, with the number that are left. If it
-// returns true, the entry has taken long enough: those stay queued, and must not be judged.
-func (r *Replica) Postpone(left int) bool {
-	if left > 0 && r.judging.over() {
-		r.unjudged = left
-	}
-	return r.unjudged > 0
 }
 
 // proposeEntry makes an entry of the writes whose turn it is, and returns the size of their commands.
-func (r *Replica) proposeEntry() (size int) {
-	requests := r.queued.peek(SliceBytes)
-	// A batch of refusals is logged too, with no facts: they need a majority's word as well.
-	entry, committed := r.machine.Judge(requests)
-	requests = requests[:len(requests)-r.unjudged]
-	r.unjudged = 0
-	for _, q := range requests {
-		if r.queued.pop() != q {
-			panic(fmt.Errorf("group %d: the machine changed the queue while it judged", r.group))
-		}
-		size += q.Command.SizeVT()
+func (r *Replica) proposeEntry(slice timeSlice) (size int) {
+	first := r.queued.Pull()
+	if first == nil {
+		r.due = 0 // Their tasks are being fetched, and they join a later round.
+		return 0
 	}
-	r.proposed += len(requests)
+	requests := make([]*call.Request, 0, min(1+r.Gathered(), SliceBytes/smallCommand))
+	// A batch of refusals is logged too, with no facts: they need a majority's word as well.
+	entry, committed := r.machine.Judge(func(judge func(*call.Request) bool) {
+		began := r.host.Spent()
+		for q := first; q != nil; q = r.queued.Pull() {
+			q.Move(call.Judged)
+			requests, size = append(requests, q), size+q.Size
+			r.queued.Proposed(1)
+			goOn := judge(q)
+			ended := r.host.Spent()
+			r.queued.Charge(ended - began)
+			if !goOn || size >= SliceBytes || slice.overAt(ended) || !r.queued.HasRoom() {
+				return
+			}
+			began = ended
+		}
+	})
 	r.due = max(0, r.due-len(requests))
-	if !r.queued.ready() {
-		r.due = 0 // The rest are paused, and join a later round.
+	if !r.queued.Ready() {
+		r.due = 0
 	}
 	r.proposals = append(r.proposals, proposal{
 		at: r.host.Now(), term: r.term, committed: committed, bytes: len(entry), writes: len(requests), requests: requests,
@@ -269,13 +241,13 @@ func (r *Replica) mayPropose() bool {
 // commitProposal lets out what was waiting for the oldest proposal, which has just been applied.
 func (r *Replica) commitProposal(size int) {
 	p := r.proposals[0]
-	r.proposals[0] = proposal{}
-	r.proposals, r.proposed = r.proposals[1:], r.proposed-p.writes
+	r.proposals = slices.Delete(r.proposals, 0, 1)
 	if p.writes > 0 {
 		r.landedAt = r.host.Now()
 		if r.landedAt-p.at > promptCommit {
 			r.slowUntil = r.landedAt + promptFor
 		}
+		r.queued.Landed(p.writes, r.landedAt-p.at)
 		r.host.Landed(size)
 	}
 	p.committed(p.requests != nil)
@@ -289,6 +261,9 @@ func (r *Replica) commitProposal(size int) {
 
 // tickRequests leaves a leader alone that is only slow. Its callers would come back with the same work.
 func (r *Replica) tickRequests(now time.Duration) {
+	if r.Queued() {
+		r.host.Wake(r) // Time has let a paced request go on.
+	}
 	if len(r.proposals) > 0 && !r.Behind() && now-max(r.proposals[0].at, r.landedAt) > stuckAfter {
 		r.stopServing()
 	}
@@ -301,11 +276,14 @@ func (r *Replica) LeadAfresh() { r.stopServing() }
 // serveIfReady starts a leader that has applied an entry of its own term, and so all earlier ones.
 func (r *Replica) serveIfReady() {
 	ownTerm := r.role == raft.StateLeader && r.applied.Term == r.term
-	if r.serving || !ownTerm || !r.InStep() || behind(r.applied, r.forgotten) {
+	if r.serving || !ownTerm || r.partial.givenUp || !r.InStep() || behind(r.applied, r.forgotten) {
 		return
 	}
 	r.serving = true
 	r.logger.Info("leading", "term", r.term)
+	if machine, ok := r.machine.(Warmer); ok {
+		r.queued.Warm, r.confirmed.Warm = machine.Warm, machine.Warm
+	}
 	r.machine.Lead(r.term, r.takeHandoff())
 	r.host.LeaderChanged(r)
 }
@@ -327,7 +305,7 @@ func (r *Replica) stopServing() {
 		}
 		r.proposals[i].requests, r.proposals[i].reads = nil, nil
 	}
-	r.queued.bounce()
+	bounceAll(r.queued.Drain())
 	r.due = 0
 	r.bounceReads()
 	clear(r.jobs[JobLead:])
@@ -338,6 +316,7 @@ func (r *Replica) stopLeading() {
 	for i := range r.proposals {
 		r.proposals[i].writes = 0
 	}
-	r.proposed, r.heldAcks = 0, nil
+	r.queued.Deposed()
+	r.heldAcks = nil
 	r.EndOffers()
 }

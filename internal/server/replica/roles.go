@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -22,6 +23,8 @@ type heartbeat struct {
 }
 
 func (r *Replica) leads() bool { return r.role == raft.StateLeader }
+
+func (o driverOwner) DiskStalled() bool { return o.r.host.DiskStalled() }
 
 // observe follows Raft's changes of term and role.
 func (r *Replica) observe(rd raft.Ready) {
@@ -62,7 +65,7 @@ func (r *Replica) observe(rd raft.Ready) {
 func (r *Replica) jitter(d time.Duration) time.Duration { return election.Jitter(r.host.Rand(), d) }
 
 // couldNotServe reports whether the replica, were it elected now, would keep its clients waiting.
-func (r *Replica) couldNotServe() bool { return r.Damaged() || r.Loading() }
+func (r *Replica) couldNotServe() bool { return r.Damaged() || r.Loading() || r.stale }
 
 func (r *Replica) turn() int {
 	return election.Turn(r.placement().Target, r.self, r.leader, r.couldNotServe())
@@ -93,6 +96,16 @@ func (r *Replica) heardCandidate(from, term uint64, last storage.Point) {
 	}
 }
 
+// winsTie reports whether a rival's request for a pre-vote must be ignored. Two requests that cross would
+// both be granted, and the vote would be split. So of two equal logs, the earlier in the placement goes first.
+func (r *Replica) winsTie(rival uint64, last storage.Point) bool {
+	order := r.placement().Target
+	ownPlace := slices.Index(order, r.self)
+	earlier := ownPlace >= 0 && !slices.Contains(order[:ownPlace], rival)
+	asking := r.raft.BasicStatus().RaftState == raft.StatePreCandidate
+	return asking && earlier && last == r.log.Last() && r.timer.ClaimPrecedence()
+}
+
 // preVote is a request that Raft has ignored, because this replica still had a leader.
 type preVote struct {
 	from    uint64
@@ -108,14 +121,23 @@ func (r *Replica) Suspect(id uint64) {
 	r.timer.NoLeader(r.turn())
 	r.raft.ForgetLeader()
 	r.Flush(false)
+	if r.running() && !r.leads() {
+		r.tickFollower() // The first in turn need not wait for a tick.
+	}
 	// The other follower may have guessed a moment sooner, and would not ask again for 50 ms or more.
 	ignored := r.ignoredPreVote
 	r.ignoredPreVote = preVote{}
 	if ignored.message != nil && r.running() {
 		r.receiveRaft(ignored.from, ignored.message)
 	}
-	if r.running() && !r.leads() {
-		r.tickFollower() // The first in turn need not wait for a tick.
+}
+
+// campaign first hears what Raft has decided in this pass. It may just have won a round, or granted a rival's.
+func (r *Replica) campaign() {
+	r.Flush(false)
+	if r.running() && !r.leads() && r.timer.CampaignDue() {
+		r.timer.Campaigned()
+		r.raft.Campaign()
 	}
 }
 
@@ -125,6 +147,11 @@ func (r *Replica) mayCampaign() bool {
 }
 
 func (r *Replica) tickFollower() {
+	seconded := r.leader != 0 && r.ignoredPreVote.message != nil && r.host.Overdue(r.leader)
+	if seconded {
+		r.Suspect(r.leader)
+		return
+	}
 	if r.leader != 0 {
 		r.timer.ExcuseIfBusy(r.leader, r.turn())
 		if r.timer.LeaderLost() {
@@ -135,8 +162,9 @@ func (r *Replica) tickFollower() {
 	case !r.mayCampaign():
 		r.timer.Ineligible()
 	case r.timer.CampaignDue():
-		r.timer.Campaigned()
-		r.raft.Campaign()
+		r.campaign()
+	case r.leader != 0 && r.timer.StandInDue():
+		r.standIn()
 	case r.leader != 0 && r.timer.ReclaimDue():
 		r.reclaim()
 	}
@@ -148,6 +176,21 @@ func (r *Replica) reclaim() {
 		return
 	}
 	r.timer.PostponeReclaim()
+	r.askToLead()
+}
+
+// standIn asks for the leadership if this replica is first in turn after members that are gone. It may have
+// lost the election for want of the old leader's last entry. If it did so in all its groups, the winner's node
+// would carry all the lost node's load.
+func (r *Replica) standIn() {
+	order := r.placement().Target
+	first := slices.IndexFunc(order, func(id uint64) bool { return !r.host.Gone(id) })
+	if first > 0 && order[first] == r.self && !r.couldNotServe() {
+		r.askToLead()
+	}
+}
+
+func (r *Replica) askToLead() {
 	_, _, commit := r.log.HardState()
 	upToDate := r.applied.Index >= min(commit, r.synced.Index)
 	if upToDate && !r.host.Resting() {

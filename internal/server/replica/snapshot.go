@@ -23,7 +23,16 @@ type snapshotHost struct {
 	r *Replica
 }
 
-func (h snapshotHost) Send(to uint64, m *wire.GroupMessage) { h.r.send(to, m) }
+// Send delays the request for a first page until the log is synced. The starts that came with the offer
+// are then durable before the snapshot is, which may make this replica a voter.
+func (h snapshotHost) Send(to uint64, m *wire.GroupMessage) {
+	request := m.GetPageRequest()
+	if request != nil && len(request.Cursor) == 0 {
+		h.r.afterSync(func() { h.r.send(to, m) })
+		return
+	}
+	h.r.send(to, m)
+}
 
 // snapshotAt describes a state to Raft. Its only data is the group's Config.
 func snapshotAt(m storage.Mark) *pb.Snapshot {
@@ -73,9 +82,15 @@ func (r *Replica) receiveOffer(from uint64, m *wire.RaftMessage) {
 	r.considerOffer(snapshot.Offer{From: from, Term: m.Term, At: at})
 }
 
-func (r *Replica) considerOffer(offer snapshot.Offer) {
+// applyAll must come before Raft is shown a snapshot. Raft takes the snapshot's members at once, and an
+// older change of members that was applied afterwards would be made to those.
+func (r *Replica) applyAll() {
 	r.Flush(false) // so that the log shows all that Raft holds
 	r.Apply(math.MaxInt)
+}
+
+func (r *Replica) considerOffer(offer snapshot.Offer) {
+	r.applyAll()
 	if r.closed || !r.meetLevel(members.Decode(offer.At.Config).Level) {
 		return
 	}
@@ -98,6 +113,10 @@ func (r *Replica) stepOffer(offer snapshot.Offer) {
 
 func (r *Replica) receivePage(from uint64, page *wire.Page) {
 	r.receiver.ReceivePage(from, page, func(offer snapshot.Offer) {
+		r.applyAll()
+		if r.closed {
+			return
+		}
 		r.stepOffer(offer)
 		r.Flush(false) // It calls install, if Raft still wants the snapshot.
 	})
@@ -118,8 +137,9 @@ func (r *Replica) install(m *pb.Message) {
 		r.applied, r.saved = at.Point, at.Index
 		r.config, r.unapplied = members.Decode(at.Config), nil
 		r.dropUncommitted()
-		r.stale, r.aheadUntil = false, r.config.AheadUntil
-		r.mending, r.refetch = nil, refetch{} // The snapshot was read whole, so it is a good copy of everything.
+		r.stale, r.ahead, r.partial.givenUp = false, aheadIn(r.config), false
+		r.mending = nil  // The snapshot was read whole, so it is a good copy of everything.
+		r.startRefetch() // The log is empty, so this ends any search.
 		r.machine.Load()
 		r.heardLeader(r.term)
 		r.store(m)

@@ -14,6 +14,9 @@ func (r *Replica) InGoodStanding() bool {
 	return r.failure == nil && r.standing.Good() && !r.refetch.blocked
 }
 
+// Recovered reports whether the replica has made up for a disk that was empty, old or far behind.
+func (r *Replica) Recovered() bool { return r.standing.Good() && !r.Pulling() }
+
 // WaitsFor says in words what keeps the replica from taking full part, or is empty.
 func (r *Replica) WaitsFor(name func(uint64) string) string {
 	names := func(ids []uint64) string {
@@ -27,8 +30,10 @@ func (r *Replica) WaitsFor(name func(uint64) string) string {
 	switch {
 	case r.failure != nil:
 		return "an operator, because it has stopped: " + r.failure.Error()
-	case r.refetch.blocked || r.mending != nil && vouched:
-		return r.describeDamage()
+	case r.mending != nil && (vouched || r.refetch.blocked):
+		return r.mending.WaitsFor()
+	case r.refetch.blocked:
+		return r.refetch.WaitsFor()
 	case !vouched && len(r.standing.Unreported()) == 0:
 		return "word of who belongs to its group"
 	case !vouched:

@@ -7,10 +7,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/admission"
-	"intentledger/internal/server/chain"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/chores"
-	"intentledger/internal/server/replica"
+	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
 
@@ -19,67 +18,76 @@ const giveUpAfter = 2 * time.Second
 
 // Call is a command and the means to answer it.
 type Call struct {
+	request call.Request // It comes first, so that its Prefetch covers the rest.
+
+	// Command is nil if the call has been given its operation by Encode.
 	Command *wire.Command
 	// Done is called exactly once, on one of the loops, so it must not block. The reply is its own to
 	// change, except for the directory in it.
 	Done func(*wire.Reply)
+	// Reuser may be called in place of Done, if the call was encoded.
+	Reuser Reuser
 
-	chain.Link[Call]
 	shard    *Shard
-	listed   bool // among the submitted
-	request  replica.Request
-	ticket   admission.Ticket
+	listed   bool   // among the arrivals
+	slot     int32  // there
+	method   uint8  // of its operation, for the counts
 	group    *group // nil if the call is for a node, not a leader
 	deadline time.Duration
-	finished bool
 
 	submittedAt time.Duration // on the host's clock, which skips no pause
+
+	// If it is encoded:
+	claims    bool           // at a provider, which must exist
+	claimedAt string         // that provider, or else an earlier call's, which the next may share
+	checkedIn *directory.Map // the version in which Assign found nothing against it
+	partition uint32         // by that version
 
 	// While another node has it:
 	id     uint64
 	target *link
 	sentAt time.Duration
 
-	// If another node sent it. Such a call is never forwarded again.
-	origin *link
-	key    inboundKey
+	// If other nodes have sent it back for want of a leader:
+	bounces  int
+	resendAt time.Duration
+
+	// If another node sent it:
+	origin     *link
+	key        inboundKey
+	release    func()        // gives its room back, if it was given any
+	relayUntil time.Duration // when that node gives up, or 0 if the call may not be forwarded again
 }
 
 func (s *Shard) newCall(command *wire.Command, done func(*wire.Reply)) *Call {
 	c := &Call{Command: command, Done: done, shard: s}
-	s.prepare(c, command.GetOp().WaitMs())
+	c.request.Describe(command)
+	s.prepare(c, c.request.WaitMs)
 	return c
 }
 
 func (s *Shard) prepare(c *Call, waitMs uint32) {
-	c.request = replica.Request{Command: c.Command, Owner: (*owner)(c), WaitUntil: s.clock.Now + time.Duration(waitMs)*time.Millisecond}
+	c.request.Owner, c.request.WaitUntil = (*owner)(c), s.clock.Now+time.Duration(waitMs)*time.Millisecond
 	c.deadline = c.request.WaitUntil + giveUpAfter
 }
 
-// Submit starts a call that Assign has given to this shard. An op in it must have been through ledger.Prepare.
-func (s *Shard) Submit(c *Call) {
-	s.prepare(c, c.Command.GetOp().WaitMs())
-	c.listed, c.submittedAt = true, s.clock.Uptime
-	s.submitted.Push(c)
-	s.route(c)
-}
-
-// Abandon ends a call that is parked, not yet admitted, or still looking for its leader. One that is on its
+// Abandon ends a call that is parked, queued, or still looking for its leader. One that is on its
 // way through the log ends when it gets there.
 func (s *Shard) Abandon(c *Call) {
-	if c.listed && !c.finished {
+	s.startArrivals()
+	if c.listed && !c.finished() {
 		s.abandon(c)
 	}
 }
 
 func (s *Shard) abandon(c *Call) {
 	c.request.WaitUntil, c.deadline = 0, 0
-	switch {
-	case c.request.Unpark != nil:
+	switch state := c.request.State(); {
+	case state == call.Parked:
 		c.request.Unpark()
-	case c.target != nil:
+	case state == call.Forwarded:
 		s.recall(c)
-	case c.ticket.Waiting():
+	case state == call.Queued && c.group.replica.Withdraw(&c.request):
 	default:
 		return
 	}
@@ -89,29 +97,31 @@ func (s *Shard) abandon(c *Call) {
 // Finish answers the call. Only a call from another node may be given no reply, which
 // sends that node elsewhere.
 func (c *Call) Finish(reply *wire.Reply) {
-	c.finished = true
-	if reply != nil && reply.Result.GetError() == nil {
-		c.shard.admission.Landed(&c.ticket, c.shard.clock.Now)
-	}
-	c.shard.admission.Done(&c.ticket)
+	c.request.Move(call.Answered)
 	// A refusal must leave no trace, and the client never sent a repeat. So once another copy
 	// may land, only the answer of a copy that took effect is the truth.
 	if err := reply.GetResult().GetError(); c.request.MayHaveApplied && (reply.GetUnchanged() || err != nil && definite(err)) {
 		reply = &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "the leader changed, or a message was lost; a write may or may not have landed")}
 	}
+	fitSettlement(c.Command.GetSettlement(), reply)
 	if c.origin != nil {
 		c.shard.answer(c, reply)
 		return
 	}
 	if c.listed {
-		c.shard.submitted.Remove(c)
-		c.shard.count(c, reply)
+		c.shard.unlist(c, reply.Result.GetError())
 	}
 	if reply.Directory != nil {
 		c.shard.Learn(reply.Directory)
 	}
+	if c.Command == nil && c.request.Encoded() { // It was shed, or the like, before it was judged.
+		c.Reuser.Answered(wire.Encode(reply.Result))
+		return
+	}
 	c.Done(reply)
 }
+
+func (c *Call) finished() bool { return c.request.State() == call.Answered }
 
 func definite(err *v1.Error) bool {
 	return connect.Code(err.Code) != connect.CodeUnavailable && connect.Code(err.Code) != connect.CodeCanceled
@@ -130,14 +140,21 @@ func (set *Set) AssignedTo(c *Call) (index int, ok bool) {
 	return c.shard.index, true
 }
 
-// owner implements replica.Owner.
+// owner implements call.EncodedOwner.
 type owner Call
 
 func (o *owner) Answered(reply *wire.Reply) { (*Call)(o).Finish(reply) }
 
+func (o *owner) Changed(result []byte) {
+	c := (*Call)(o)
+	c.request.Move(call.Answered)
+	c.shard.unlist(c, nil)
+	c.Reuser.Answered(result)
+}
+
 func (o *owner) Bounced() {
 	c := (*Call)(o)
-	c.shard.admission.Done(&c.ticket)
+	c.decode()
 	c.shard.deferred = append(c.shard.deferred, c)
 }
 

@@ -8,21 +8,44 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/call"
+	"intentledger/internal/server/peers"
 	"intentledger/internal/server/wire"
 )
 
 const (
-	checkForwardsEvery = 30 * time.Millisecond
-	// The other node is reminded of a forward this often, in case it or its answer was lost.
-	resendEvery = 500 * time.Millisecond
 	// holdFor is how long a replica keeps another node's call while it knows no leader.
 	holdFor = 600 * time.Millisecond
+
+	// A call that keeps coming back waits longer each time, or a crowd's would flood the link.
+	// The prompt ones, a tick apart, outlast an ordinary failover.
+	promptBounces = 15
+	bouncePause   = 20 * time.Millisecond
+	longestPause  = 100 * time.Millisecond
 
 	// A small request can have a large answer, which shares its link with Raft. So large
 	// answers go to a node at a bounded rate, and past it their clients try the leader itself.
 	smallAnswerBytes = 16 << 10
 	answerBytesPerS  = 64 << 20
 	answerBurst      = 250 * time.Millisecond
+)
+
+// A forwardList holds the ids of calls that other nodes have, some of them answered already.
+type forwardList struct {
+	ids     []uint64
+	checkAt time.Duration
+	// The other node is reminded of a call every remindEvery, in case it or its answer was lost.
+	checkEvery, remindEvery time.Duration
+	// It is watched from checkEvery until watchUntil after each word about a call. So a prompt answer
+	// costs no ping, and a parked call few. Pings would otherwise outnumber calls in a large cluster.
+	watchUntil time.Duration
+}
+
+// A home holds a poll for each of its workers and providers, for many seconds. A lost one costs little.
+var (
+	forwardedCalls = forwardList{checkEvery: 30 * time.Millisecond, remindEvery: 500 * time.Millisecond, watchUntil: 150 * time.Millisecond}
+	forwardedPolls = forwardList{checkEvery: 250 * time.Millisecond, remindEvery: 4 * time.Second, watchUntil: 520 * time.Millisecond}
 )
 
 // inboundKey names a forward among all that a peer has ever sent.
@@ -41,22 +64,28 @@ func (c *Call) reference() *wire.Forward {
 }
 
 func (s *Shard) forward(c *Call, to *link) {
+	c.request.Move(call.Forwarded)
 	s.lastID++
 	c.id, c.target = s.lastID*Most+uint64(s.index), to
-	to.forwards++
 	s.forwarded[c.id] = c
-	s.forwardOrder = append(s.forwardOrder, c.id)
+	list := &s.calls
+	if c.Command.GetOp().GetPollChores().GetWaitMs() > uint32(s.polls.remindEvery.Milliseconds()) {
+		list = &s.polls
+	}
+	list.ids = append(list.ids, c.id)
 	s.transmit(c)
 }
 
 func (s *Shard) transmit(c *Call) {
 	f := c.reference()
 	f.Command, f.WaitMs = c.Command, uint32(max(c.request.WaitUntil-s.clock.Now, 0).Milliseconds())
+	if c.origin == nil && c.group != nil {
+		f.RelayMs = uint32(max(c.deadline-s.clock.Now, 0).Milliseconds())
+	}
 	out := s.envelope(c.target)
 	out.Forwards = append(out.Forwards, f)
-	c.target.outBytes += c.Command.SizeVT()
+	c.target.outBytes += c.request.Size
 	c.sentAt = s.clock.Now
-	c.target.Use()
 }
 
 // remind asks whether the other node still has a call. A call for the node itself, which
@@ -71,13 +100,14 @@ func (s *Shard) remind(c *Call) {
 }
 
 func (s *Shard) unforward(c *Call) {
+	c.request.Move(call.Routing)
 	delete(s.forwarded, c.id)
-	c.target.forwards--
 	c.target = nil
 }
 
-// recall takes a call back from a node that has not answered it.
+// recall takes a call back from a node that has not answered it, and may yet carry it out.
 func (s *Shard) recall(c *Call) {
+	c.request.MayHaveApplied = true
 	out := s.envelope(c.target)
 	f := c.reference()
 	f.Abandons = true
@@ -85,38 +115,58 @@ func (s *Shard) recall(c *Call) {
 	s.unforward(c)
 }
 
+func (s *Shard) resend(c *Call) {
+	s.recall(c)
+	s.deferred = append(s.deferred, c)
+}
+
 func (s *Shard) checkForwards() {
-	if s.clock.Now < s.checkForwardsAt {
+	s.checkList(&s.calls)
+	s.checkList(&s.polls)
+}
+
+// recheckForwards has the next check look at all of them, since a leader may have been lost.
+func (s *Shard) recheckForwards() { s.calls.checkAt, s.polls.checkAt = 0, 0 }
+
+func (s *Shard) checkList(list *forwardList) {
+	if s.clock.Now < list.checkAt {
 		return
 	}
-	s.checkForwardsAt = s.clock.Now + checkForwardsEvery
-	order := s.forwardOrder
-	s.forwardOrder = nil
-	for _, id := range order {
+	ids := list.ids
+	list.ids, list.checkAt = make([]uint64, 0, len(ids)), s.clock.Now+list.checkEvery
+	for _, id := range ids {
 		switch c := s.forwarded[id]; {
 		case c == nil:
 		case s.clock.Now > c.deadline || c.group == nil && s.Silent(c.target.ID):
 			s.recall(c)
 			s.giveUp(c)
 		case c.group != nil && (s.avoids(c.group, c.target.ID) || s.deposed(c.group, c.target.ID)):
-			s.recall(c)
-			c.request.MayHaveApplied = true
-			s.deferred = append(s.deferred, c)
+			s.resend(c)
 		default:
-			s.forwardOrder = append(s.forwardOrder, id)
-			if s.clock.Now-c.sentAt >= resendEvery {
+			list.ids = append(list.ids, id)
+			switch waited := s.clock.Now - c.sentAt; {
+			case waited >= list.remindEvery:
 				s.remind(c)
+			case waited >= list.checkEvery && waited <= list.watchUntil:
+				c.target.Use()
 			}
 		}
 	}
 }
 
-// deposed reports whether this node's replica has seen another take a member's place.
+// deposed reports whether this node's replica leads, or knows a better place for calls than a member.
 func (s *Shard) deposed(g *group, member uint64) bool {
-	return g.replica != nil && g.replica.Leader() != 0 && g.replica.Leader() != member
+	if g.replica == nil {
+		return false
+	}
+	leader := g.replica.Leader()
+	return leader == s.id || leader != member && s.usable(g, leader)
 }
 
 func (s *Shard) receiveCalls(from *link, e *wire.Envelope) {
+	if len(e.Forwards)+len(e.Answers) > 0 {
+		from.callsAt.Store(int64(s.clock.Uptime))
+	}
 	for _, f := range e.Forwards {
 		if s.IndexOf(f.GetGroup()) == s.index {
 			s.receiveForward(from, inboundKey{e.Run, f.Id}, f)
@@ -144,6 +194,7 @@ func (s *Shard) receiveForward(from *link, key inboundKey, f *wire.Forward) {
 	}
 	c := &Call{Command: f.Command, shard: s, origin: from, key: key}
 	from.inbound[key] = c
+	c.request.Describe(c.Command)
 	s.prepare(c, f.WaitMs)
 	// The sender has tested the cluster's level, of which it may know more than this node.
 	if s.refuseAboveLevel(c, s.Level) {
@@ -156,11 +207,31 @@ func (s *Shard) receiveForward(from *link, key inboundKey, f *wire.Forward) {
 		return
 	}
 	c.group, c.deadline = &s.groups[*f.Group], s.clock.Now+holdFor
+	if f.RelayMs > 0 {
+		c.relayUntil = s.clock.Now + time.Duration(f.RelayMs)*time.Millisecond
+	}
+	if s.AdmitForward != nil && c.Command.GetOp() != nil {
+		var refused *v1.Error
+		if c.release, refused = s.AdmitForward(c.Command); refused != nil {
+			c.Finish(&wire.Reply{Result: wire.Failed(refused)})
+			return
+		}
+	}
+	s.arrived++
 	s.dispatch(c)
 }
 
-func (s *Shard) answer(c *Call, reply *wire.Reply) {
+// forgetInbound is for a call from another node that has ended.
+func (c *Call) forgetInbound() {
 	delete(c.origin.inbound, c.key)
+	if c.release != nil {
+		c.release()
+		c.release = nil
+	}
+}
+
+func (s *Shard) answer(c *Call, reply *wire.Reply) {
+	c.forgetInbound()
 	if reply.GetResult().GetError().GetCode() == uint32(connect.CodeCanceled) {
 		return // if the other node still wants an answer, it will ask again
 	}
@@ -173,7 +244,7 @@ func (s *Shard) answer(c *Call, reply *wire.Reply) {
 			p.answerDebt += time.Duration(size) * time.Second / answerBytesPerS
 		}
 	}
-	a := &wire.Answer{Id: c.key.id, Run: c.key.run, Reply: reply}
+	a := &wire.Answer{Id: c.key.id, Run: c.key.run, Reply: reply, Leader: reply.GetResult().GetServedBy()}
 	if reply == nil && c.group != nil {
 		a.Leader, a.MayHaveApplied = c.group.hint.Load(), c.request.MayHaveApplied
 	}
@@ -187,11 +258,12 @@ func (s *Shard) receiveAnswer(from *link, c *Call, a *wire.Answer) {
 	g := c.group
 	switch {
 	case a.Reply != nil:
+		leader := cmp.Or(a.Leader, from.ID)
 		if g != nil {
-			g.hint.Store(from.ID)
+			g.hint.Store(leader)
 		}
 		if a.Reply.Result != nil {
-			a.Reply.Result.ServedBy = from.ID
+			a.Reply.Result.ServedBy = leader
 		}
 		c.Finish(a.Reply)
 	case g == nil:
@@ -205,7 +277,28 @@ func (s *Shard) receiveAnswer(from *link, c *Call, a *wire.Answer) {
 		if a.Leader != from.ID && slices.Contains(replicas, a.Leader) {
 			g.hint.Store(a.Leader)
 		}
+		c.bounces++
+		c.resendAt = s.clock.Now + min(time.Duration(c.bounces-promptBounces)*bouncePause, longestPause)
 		s.strand(c)
+	}
+}
+
+// tickLinks looks for silence among the nodes whose calls are here. They are pinged in turn, so a
+// provider's owner that holds polls from every node sends no more pings than one that holds a few.
+func (s *Shard) tickLinks() {
+	var next *link
+	for _, l := range s.allLinks {
+		switch {
+		case len(l.inbound) == 0:
+		case l.Status().Silent:
+			s.abandonInbound(l)
+		case next == nil || l.watchedAt < next.watchedAt:
+			next = l
+		}
+	}
+	if next != nil && s.clock.Now >= s.watchAt {
+		next.Use()
+		next.watchedAt, s.watchAt = s.clock.Now, s.clock.Now+peers.PingEvery
 	}
 }
 

@@ -127,7 +127,7 @@ func (s *Shard) open(id uint32, trust replica.Trust) {
 	store := s.disk.State.Group(id)
 	r := replica.Open(replica.Config{
 		Group: id, Self: s.id, Trust: trust,
-		Disk: s.disk.Disk.Disk, Host: replicaHost{s}, Log: s.Log, Tuning: s.Replica,
+		Disk: s.disk.Disk.Disk, Host: replicaHost{s}, Scheduler: s.scheduler, Log: s.Log, Tuning: s.Replica,
 		Tasks: ledger.Env{Cluster: s.dir.Cluster, Tuning: s.Ledger},
 	}, func(r *replica.Replica) replica.Machine {
 		if id == directory.Group {
@@ -243,6 +243,18 @@ func (s *Shard) wake(g *group) {
 		g.awake = true
 		s.awake = append(s.awake, g)
 	}
+}
+
+func (h replicaHost) WriteTime() time.Duration { return h.s.Node.Condition().WriteTime }
+
+func (h replicaHost) Overdue(member uint64) bool { return h.s.link(member).Status().Overdue }
+
+func (h replicaHost) Gone(member uint64) bool {
+	if member == h.s.id {
+		return false
+	}
+	status := h.s.link(member).Status()
+	return status.Silent || status.Suspected
 }
 
 // Leads reports whether the replica of one of this shard's groups is serving.

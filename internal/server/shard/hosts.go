@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -46,12 +47,13 @@ func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
 func (h replicaHost) LeaderChanged(r *replica.Replica) {
 	g := &h.s.groups[r.Group()]
 	g.hint.Store(r.Leader())
+	h.s.noteLeaderless(g)
 	h.s.noteLeader(g, r.Leader())
-	if r.Serving() {
+	if r.Serving() && r.Term() != g.ledTerm { // A leader may stop serving and begin again in one term.
+		g.ledTerm = r.Term()
 		h.s.counts.Elections++
 	}
-	h.s.deferred = append(h.s.deferred, g.waiting...)
-	g.waiting = nil
+	h.s.unstrand(g)
 }
 
 func (h replicaHost) MayPull() bool {
@@ -84,10 +86,12 @@ type directoryHost struct{ replicaHost }
 func (h directoryHost) Learn(d *wire.Directory) { h.s.Learn(d) }
 
 func (h directoryHost) Probe(member uint64) bool {
-	if member != h.s.id {
-		h.s.Peers.Of(member).Probe(h.s.clock.Now) // The directory's shard is on the control loop.
+	if member == h.s.id {
+		return false
 	}
-	return h.s.Silent(member)
+	peer := h.s.Peers.Of(member)
+	peer.Probe(h.s.clock.Now) // The directory's shard is on the control loop.
+	return peer.Status().Silent || peer.Status().Deaf
 }
 
 // partitionHost implements partition.Host.
@@ -100,6 +104,10 @@ func (h partitionHost) IdleBytes(more int) int {
 	return h.s.IdleBytes/h.s.partitionShards()/max(len(h.s.replicas), 1) + more*min(ordinaryTaskBytes, h.s.IdleBytes/idleTasks)
 }
 
+func (h partitionHost) MemoryShort() bool { return h.s.Node.Condition().MemoryShort }
+
+func (h partitionHost) Logger() *slog.Logger { return h.s.Log }
+
 func (h partitionHost) Uptime() time.Duration { return h.s.clock.Uptime }
 
 func (h partitionHost) Cancels(p chores.Provider) wire.Cancels { return h.s.dir.Cancels(p) }
@@ -108,7 +116,9 @@ func (h partitionHost) MadeForRestore() bool { return h.s.dir.RestoredFrom != ""
 
 func (h partitionHost) Holds(group uint32, task string) bool { return h.s.dir.Partition(task) == group }
 
-func (h partitionHost) Settings(p chores.Provider) *v1.SetProviderRequest { return h.s.dir.Settings(p) }
+func (h partitionHost) DirectorySettings(p chores.Provider) *v1.SetProviderRequest {
+	return h.s.dir.Settings(p)
+}
 
 func (h partitionHost) Send(command *wire.Command, done func(*wire.Reply)) {
 	group := directory.Group

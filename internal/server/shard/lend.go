@@ -3,17 +3,19 @@ package shard
 import (
 	"slices"
 
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/wire"
 )
 
 // lend has another shard of this node carry out a call, because the call's group is that shard's.
 // The two share only the command and the reply, so neither waits for the other.
 func (s *Shard) lend(c *Call) {
+	c.request.Move(call.Lent)
 	s.lent = append(s.lent, c)
 	group, command, within := c.group, c.Command, c.deadline-c.request.WaitUntil
 	giveBack := func(reply *wire.Reply) {
 		s.Post(func() {
-			if !c.finished {
+			if !c.finished() {
 				c.Finish(reply)
 			}
 		})
@@ -33,9 +35,9 @@ func (s *Shard) checkLent() {
 	lent := s.lent
 	s.lent = nil
 	for _, c := range lent {
-		if !c.finished && s.clock.Now > c.deadline {
+		if !c.finished() && s.clock.Now > c.deadline {
 			s.giveUp(c)
 		}
 	}
-	s.lent = append(slices.DeleteFunc(lent, func(c *Call) bool { return c.finished }), s.lent...)
+	s.lent = append(slices.DeleteFunc(lent, func(c *Call) bool { return c.finished() }), s.lent...)
 }

@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"intentledger/internal/server/directory"
-	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
 
@@ -34,7 +33,7 @@ func (s *Shard) Knows(level uint32) bool {
 
 // refuseAboveLevel keeps from the log a command that some member may not understand.
 func (s *Shard) refuseAboveLevel(c *Call, level uint32) (refused bool) {
-	switch needed := ledger.LevelFor(c.Command); {
+	switch needed := c.request.Operation.LevelFor(c.Command); {
 	case needed <= level:
 		return false
 	case needed == wire.UnknownLevel:

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"intentledger/internal/server/peers"
@@ -11,11 +13,15 @@ import (
 // An envelope is sent once it holds this much, far below the transport's limit.
 const fullEnvelopeBytes = 4 << 20
 
+// numberedStartsLevel is the first at which every replica puts the number of its start on its messages.
+const numberedStartsLevel = 2
+
 // links is a shard's traffic with other nodes. Each pass sends a peer one envelope, or a few.
 type links struct {
 	linkByID map[uint64]*link
 	allLinks []*link // in a fixed order
 	toSend   []*link
+	callsAt  sync.Map // each link's, by member. All shards use the control shard's.
 }
 
 type link struct {
@@ -25,7 +31,9 @@ type link struct {
 	outBytes int // of its forwards and answers; Raft bounds its own
 
 	answerDebt time.Duration        // when the large answers sent to it will have been paid for
-	forwards   int                  // calls that wait for its answer
+	callsAt    *atomic.Int64        // the uptime at which calls last passed between it and any shard, or 0
+	watchedAt  time.Duration        // its last turn to be pinged for the sake of its calls
+	announceAt time.Duration        // the earliest that clients may be told again of its loss
 	inbound    map[inboundKey]*Call // its calls, being served here
 }
 
@@ -33,6 +41,8 @@ func (s *Shard) link(id uint64) *link {
 	l := s.linkByID[id]
 	if l == nil {
 		l = &link{Peer: s.Peers.Of(id), inbound: map[inboundKey]*Call{}}
+		shared, _ := s.Shards[Control].callsAt.LoadOrStore(id, new(atomic.Int64))
+		l.callsAt = shared.(*atomic.Int64)
 		s.linkByID[id] = l
 		s.allLinks = append(s.allLinks, l)
 	}
@@ -94,17 +104,6 @@ func HealthOf(e *wire.Envelope) peers.Health {
 	}
 }
 
-func (s *Shard) tickLinks() {
-	for _, l := range s.allLinks {
-		if l.forwards+len(l.inbound) > 0 {
-			l.Use()
-		}
-		if len(l.inbound) > 0 && l.Status().Silent {
-			s.abandonInbound(l)
-		}
-	}
-}
-
 // FromMember reports whether an envelope from a peer address is from another member of this node's
 // cluster, as far as this shard knows, and is not meant for a third. An address can pass from one
 // node to another, and Raft must never take a message that was made for another member's log.
@@ -130,12 +129,19 @@ func (s *Shard) Receive(addr string, e *wire.Envelope) {
 			s.receiveMessage(e, m)
 		}
 	}
-	s.receiveCalls(s.link(e.From), e)
+	from := s.link(e.From)
+	s.receiveCalls(from, e)
+	s.receiveSuccessions(from, e.Successions)
 }
 
 func (s *Shard) receiveMessage(e *wire.Envelope, m *wire.GroupMessage) {
 	// A report is judged against the plans that its sender has seen settled.
 	if m.GetReport() != nil && e.DirectoryVersion > s.dir.Version {
+		return
+	}
+	// By this level every member numbers its starts, so this is from a process that has been replaced.
+	// Before it, a node may be rolled back to a release that does not.
+	if m.GetRaft() != nil && m.Start == 0 && s.level() >= numberedStartsLevel {
 		return
 	}
 	switch {
@@ -151,22 +157,8 @@ func (s *Shard) receiveMessage(e *wire.Envelope, m *wire.GroupMessage) {
 
 // Suspect says that a member is probably gone: its port is closed, or its answer is long overdue.
 func (s *Shard) Suspect(member uint64) {
-	s.checkForwardsAt = 0
+	s.recheckForwards()
 	for _, r := range s.replicas {
 		r.Suspect(member)
-	}
-}
-
-// noteLeader takes the news of a group's leader. Clients hear of a suspicion only once a majority has
-// acted on it, since a node that is itself cut off suspects all the healthy ones.
-func (s *Shard) noteLeader(g *group, leader uint64) {
-	previous := g.followed
-	if leader == 0 || leader == previous {
-		return
-	}
-	g.followed, s.checkForwardsAt = leader, 0
-	s.Post(s.checkForwards) // The calls that the last leader has must not wait for a tick.
-	if previous != 0 && previous != s.id && s.link(previous).Announce() {
-		s.Node.Replaced(s.dir.Member(previous).GetAddr())
 	}
 }

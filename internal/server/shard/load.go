@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"intentledger/internal/server/balance"
@@ -12,6 +13,9 @@ const (
 	// Followers that are behind get this much a second, besides twice what the shard's leaders
 	// write, so that they always gain.
 	copyBytesPerS = 24 << 20
+	// maxUnpaced is how many of a node's leaders may copy with no pace at once, though each shard may have
+	// one. Each has up to 4 MiB on its way to a follower, and the transport drops what exceeds 32 MiB.
+	maxUnpaced = 6
 )
 
 // loads is how much a shard's leaders have had to do.
@@ -32,21 +36,37 @@ func (h replicaHost) MayHandBack(r *replica.Replica, to uint64) bool {
 }
 
 func (s *Shard) tickLoad() {
-	const perTick = copyBytesPerS / int(time.Second/loop.TickEvery)
+	perTick := cmp.Or(s.Replica.CopyBytesPerS, copyBytesPerS) / int(time.Second/loop.TickEvery)
 	s.copyCredit = min(s.copyCredit, 0) + perTick + 2*s.landedBytes
 	s.landedBytes = 0
+
+	turns := max(maxUnpaced/s.partitionShards(), 1)
+	for _, r := range s.replicas {
+		unpaced := turns > 0 && r.NeedsLaggard()
+		r.SetUnpaced(unpaced)
+		if unpaced {
+			turns--
+		}
+	}
 }
 
-// Weigh is called once in each balance.WeighEvery. It returns the requests a second at the shard's leaders.
-func (s *Shard) Weigh() (load int) {
+// Weight is what a shard's leaders have had to do.
+type Weight struct {
+	Load          int           // requests a second
+	LongestCostly time.Duration // of the calls of tasks whose calls are slow
+}
+
+// Weigh is called once in each balance.WeighEvery.
+func (s *Shard) Weigh() Weight {
+	weight := Weight{LongestCostly: s.scheduler.TakeLongestCostly()}
 	for _, r := range s.replicas {
 		g := &s.groups[r.Group()]
 		g.load, g.served = (g.load+g.served)/2, 0
 		if r.Serving() {
-			load += g.load
+			weight.Load += g.load
 		}
 	}
-	return load
+	return weight
 }
 
 // Shed says why leaderships have been handed over.
@@ -55,7 +75,7 @@ type Shed struct{ ToFaster, ToLighter bool }
 // ShedLeaders hands over the leaderships that a verdict calls for.
 func (s *Shard) ShedLeaders(verdict balance.Verdict) (shed Shed) {
 	for _, r := range s.replicas {
-		if !r.Serving() {
+		if r.Leader() != s.id { // A slow leader may have stopped serving.
 			continue
 		}
 		// In the placement's order, which spreads a node's partitions over its peers.

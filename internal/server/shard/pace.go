@@ -4,27 +4,81 @@ import (
 	"slices"
 	"time"
 
+	"intentledger/internal/server/partition"
 	"intentledger/internal/server/replica"
 )
 
-// A shard's leaders propose in rounds: while one round's entries are out, requests gather for the
-// next, and then share its packets and syncs. A lone caller never finds a round under way. After
-// roundAtMost the next begins anyway, so a slow group or a long link holds up no other for long.
+// A shard's leaders propose in rounds: requests gather for the next one, and then share its packets,
+// its sync and its wake-ups. A round may begin once the last one's entries are applied, or the log is
+// idle. After roundAtMost it begins anyway, so a slow group or disk holds up no other for long.
 const roundAtMost = 3 * time.Millisecond
+
+// Rounds that follow each other at once turn every saving into more and smaller rounds. So they are
+// gapPerCall apart for each call beyond the first that recent rounds had, up to longestGap. A lone
+// caller never waits, and the gap never holds a shard below 5,000 calls a second.
+const gapPerCall, longestGap = 200 * time.Microsecond, time.Millisecond
+
+// Callers who do nothing but wait for their answers gain no companions in a gap, and only lose its time.
+// So the gap is at most this part of the usual time between two writes of one attempt.
+const gapPerThought = 20
 
 // fullRound writes, over all of a node's shards, share a sync well enough and wait for nothing. They
 // must not wait for an idle log: among several shards, another would always start a write first.
 const fullRound = 96
 
 type rounds struct {
-	inRound bool
+	inRound  bool
+	arrived  int           // calls since the last round began
+	roundAt  time.Duration // when that was, as uptime
+	roundGap time.Duration
+	mostGap  time.Duration // see gapPerThought
 }
 
-// pace needs no timer: acknowledgements and new requests bring passes, and at worst the next tick does.
+// NextRound is how long new calls would only wait for the next round, unless a pass ends the wait
+// sooner. The host need not read clients until then, and must bring a pass then.
+func (s *Shard) NextRound(uptime time.Duration) time.Duration {
+	since := uptime - s.roundAt
+	proposedLately := func(r *replica.Replica) bool { return r.ProposedWithin(roundAtMost) }
+	switch {
+	case since >= roundAtMost || s.roundIsFull():
+		return 0
+	case since < s.roundGap:
+		return s.roundGap - since
+	case s.disk.Writing() && slices.ContainsFunc(s.replicas, proposedLately):
+		return roundAtMost - since
+	}
+	return 0
+}
+
+// tickRounds bounds the gap. By Little's law, an attempt writes once in attempts / rate.
+func (s *Shard) tickRounds() {
+	attempts := 0
+	for _, r := range s.replicas {
+		if p, ok := r.Machine().(*partition.Partition); ok && r.Serving() {
+			attempts += p.LiveAttempts()
+		}
+	}
+	thought := time.Duration(attempts) * time.Second / time.Duration(max(s.scheduler.WritesPerS(), 1))
+	s.mostGap = min(thought/gapPerThought, longestGap)
+}
+
+// endPass notes a round, if the pass has begun one.
+func (s *Shard) endPass() {
+	if !s.inRound && s.arrived > 0 {
+		wanted := min(time.Duration(s.arrived-1)*gapPerCall, 2*longestGap)
+		s.roundGap = min((3*s.roundGap+wanted)/4, s.mostGap)
+		s.roundAt, s.arrived = s.clock.Uptime, 0
+	}
+	s.pace()
+}
+
+// pace sets inRound, which keeps the replicas from proposing. At the longest gap, what followers
+// are sent meanwhile waits too, and shares the next round's sync. With fewer callers that costs more
+// time than it saves.
 func (s *Shard) pace() {
 	was := s.inRound
-	proposedLately := func(r *replica.Replica) bool { return r.ProposedWithin(roundAtMost) }
-	s.inRound = !s.roundIsFull() && slices.ContainsFunc(s.replicas, proposedLately)
+	s.inRound = s.NextRound(s.clock.Uptime) > 0
+	s.disk.Held = s.inRound && s.roundGap == longestGap
 	if was && !s.inRound {
 		for _, r := range s.replicas {
 			if r.Queued() {

@@ -14,6 +14,10 @@ type Report struct {
 	CatchingUp bool // One of its replicas is.
 	Strained   bool // It has been overloaded of late.
 	Whole      bool // It holds all the replicas that it should, in groups that work.
+	Recovered  bool // All the replicas that their groups count on can vote and take entries.
+	Empty      bool // It has no replica, and should have none.
+	Unvouched  bool // One of its replicas waits for its peers' word.
+	Accepted   bool // One of its replicas is known to be this member's latest start.
 
 	writesPerS, unsavedBytes int
 }
@@ -23,27 +27,27 @@ func (s *Shard) Report() Report { return *s.report.Load() }
 
 func (s *Shard) publishReport() {
 	report := Report{
-		Strained:   s.admission.OverloadedWithin(balance.StrainedFor, s.clock.Now),
+		Strained:   s.scheduler.OverloadedWithin(balance.StrainedFor),
 		Whole:      !s.removed(),
-		writesPerS: s.admission.WritesPerS(),
+		Recovered:  true,
+		Empty:      len(s.replicas) == 0 && len(s.wanted) == 0,
+		writesPerS: s.scheduler.WritesPerS(),
 	}
 	for _, r := range s.replicas {
 		report.CatchingUp = report.CatchingUp || r.CatchingUp()
+		report.Unvouched = report.Unvouched || !r.Vouched()
+		report.Accepted = report.Accepted || r.Accepted()
 		report.unsavedBytes += r.Unsaved()
 	}
 	for _, g := range s.wanted {
 		r := g.replica
 		working := r != nil && r.InGoodStanding() && !r.Damaged() && r.Leader() != 0
 		report.Whole = report.Whole && working
+		isNewcomer := s.dir.Placements[g.id].Joining == s.id
+		report.Recovered = report.Recovered && (isNewcomer || r != nil && r.Recovered())
 	}
 	if report != s.Report() {
 		s.report.Store(new(report))
-	}
-}
-
-func (s *Shard) count(c *Call, reply *wire.Reply) {
-	if op := c.Command.GetOp(); op != nil {
-		s.counts.Answered(op, reply.Result.GetError(), s.clock.Uptime-c.submittedAt)
 	}
 }
 
@@ -52,8 +56,10 @@ func (h partitionHost) LeaseExpired() { h.s.counts.LeaseExpiries++ }
 // Vitals describes the shard from its memory.
 func (s *Shard) Vitals() *tally.Vitals {
 	v := &tally.Vitals{Counts: s.counts, Providers: map[chores.Provider]tally.Backlog{}}
-	v.Overloaded, v.QueuedWrites = s.admission.Overloaded(s.clock.Now), s.admission.Len()
+	v.Overloaded, v.QueuedWrites = s.scheduler.Overloaded(), s.scheduler.Len()
+	v.Shed = s.scheduler.Shed()
 	for _, r := range s.replicas {
+		v.QueuedWrites += r.Writes().Uncommitted()
 		if !r.InGoodStanding() {
 			v.Waiting++
 		}

@@ -2,48 +2,98 @@ package shard
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/wire"
 )
 
 const (
 	// listWithin is how long a list of waiting claims waits for a partition: through an election.
 	listWithin = time.Second
-	// maxGathered bounds the claims that all partitions together send for one page.
+	// maxGathered bounds the claims or names that all partitions together send for one page.
 	maxGathered = 24_000
 )
 
-func (s *Shard) listWaiting(c *Call, query *wire.WaitingQuery) {
-	routes := s.dir.Routes
-	share := query.CloneVT()
-	share.Limit = min(query.Limit, uint32(max(maxGathered/len(routes), 1)))
-	command := wire.ForReview(c.Command.Namespace, &wire.Review{Kind: &wire.Review_Waiting{Waiting: share}})
-	pages := map[uint32]*wire.WaitingPage{}
+// askEveryPartition gives done the replies of those that answered in time, by partition, and the others' numbers.
+func (s *Shard) askEveryPartition(commandFor func(*v1.Route) *wire.Command, done func(replies map[uint32]*wire.ReviewReply, unreached []uint32)) {
+	replies := map[uint32]*wire.ReviewReply{}
+	var unreached []uint32
 	all := NewGather(func() {
-		var answered []*wire.WaitingPage
-		var unreached []uint32
-		for _, route := range routes {
-			if page := pages[route.Partition]; page != nil {
-				answered = append(answered, page)
-			} else {
+		slices.Sort(unreached)
+		done(replies, unreached)
+	})
+	for _, route := range s.dir.Routes {
+		s.AskGroup(route.Partition, commandFor(route), listWithin, all.Part(func(reply *wire.Reply) {
+			if reply.Review == nil {
 				unreached = append(unreached, route.Partition)
+			} else {
+				replies[route.Partition] = reply.Review
 			}
+		}))
+	}
+	all.End()
+}
+
+func same(command *wire.Command) func(*v1.Route) *wire.Command {
+	return func(*v1.Route) *wire.Command { return command }
+}
+
+// shareOfPage is the most that one partition sends for a page.
+func (s *Shard) shareOfPage(limit uint32) uint32 {
+	return min(limit, uint32(max(maxGathered/len(s.dir.Routes), 1)))
+}
+
+func (s *Shard) listWaiting(c *Call, query *wire.WaitingQuery) {
+	share := query.CloneVT()
+	share.Limit = s.shareOfPage(query.Limit)
+	command := wire.ForReview(c.Command.Namespace, &wire.Review{Kind: &wire.Review_Waiting{Waiting: share}})
+	s.askEveryPartition(same(command), func(replies map[uint32]*wire.ReviewReply, unreached []uint32) {
+		var pages []*wire.WaitingPage
+		for _, partition := range slices.Sorted(maps.Keys(replies)) {
+			pages = append(pages, replies[partition].Waiting)
 		}
-		merged := mergeWaiting(answered, int(query.Limit))
+		merged := mergeWaiting(pages, int(query.Limit))
 		merged.Unreached = unreached
 		for _, w := range merged.Waiters {
 			provider := w.Claim.Claim.Provider
-			owner := pages[s.dir.Partition(provider)]
+			owner := replies[s.dir.Partition(provider)].GetWaiting()
 			w.NoWorker = owner != nil && !owner.NewlyLed && !slices.Contains(owner.Polled, provider)
 		}
 		c.Finish(&wire.Reply{Review: &wire.ReviewReply{Waiting: merged}})
 	})
-	for _, route := range routes {
-		s.AskGroup(route.Partition, command, listWithin, all.Part(func(reply *wire.Reply) { pages[route.Partition] = reply.Review.GetWaiting() }))
+}
+
+func (s *Shard) countWaiting(c *Call) {
+	s.askEveryPartition(same(c.Command), func(replies map[uint32]*wire.ReviewReply, unreached []uint32) {
+		var parts []*v1.Backlog
+		for _, reply := range replies {
+			parts = append(parts, reply.Backlogs.GetBacklogs()...)
+		}
+		counted := &v1.CountWaitingResponse{Backlogs: mergeBacklogs(parts), Unreached: unreached}
+		c.Finish(&wire.Reply{Review: &wire.ReviewReply{Backlogs: counted}})
+	})
+}
+
+// mergeBacklogs adds up the partitions' parts of each backlog, and puts the largest first.
+func mergeBacklogs(parts []*v1.Backlog) (merged []*v1.Backlog) {
+	byName := func(a, b *v1.Backlog) int {
+		return cmp.Or(cmp.Compare(a.Namespace, b.Namespace), cmp.Compare(a.Provider, b.Provider), cmp.Compare(a.State, b.State))
 	}
-	all.End()
+	slices.SortFunc(parts, byName)
+	for _, part := range parts {
+		if len(merged) == 0 || byName(merged[len(merged)-1], part) != 0 {
+			merged = append(merged, part)
+			continue
+		}
+		whole := merged[len(merged)-1]
+		whole.Claims += part.Claims
+		whole.LongestMs = max(whole.LongestMs, part.LongestMs)
+	}
+	slices.SortStableFunc(merged, func(a, b *v1.Backlog) int { return cmp.Compare(b.Claims, a.Claims) })
+	return merged
 }
 
 // mergeWaiting ends its page where the first of the partitions' own ended early, since that

@@ -5,17 +5,20 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/partition"
 	"intentledger/internal/server/wire"
 )
 
 // isForControl reports whether a command is for the directory, or for the node or cluster as a whole.
-func isForControl(c *wire.Command) bool {
-	switch c.Kind.(type) {
+func isForControl(q *call.Request) bool {
+	if q.Encoded() {
+		return false
+	}
+	switch q.Command.Kind.(type) {
 	case *wire.Command_Op:
-		return ledger.OperationOf(c.Request()).Home == ledger.AtDirectory
+		return q.Operation.Home == ledger.AtDirectory
 	case *wire.Command_Review, *wire.Command_Backup, *wire.Command_Restore:
 		return false
 	}
@@ -24,7 +27,11 @@ func isForControl(c *wire.Command) bool {
 
 // someGroupOf names the partition that a command is for, or one of them. It is only a guess at the
 // shard that will have the least to pass on, so it need not check the command.
-func someGroupOf(dir *directory.Map, c *wire.Command) uint32 {
+func someGroupOf(dir *directory.Map, q *call.Request) uint32 {
+	if q.Task.Name != "" {
+		return dir.PartitionAt(q.Hash)
+	}
+	c := q.Command
 	switch kind := c.Kind.(type) {
 	case *wire.Command_Backup:
 		return max(kind.Backup.Partition, 1)
@@ -41,8 +48,11 @@ func someGroupOf(dir *directory.Map, c *wire.Command) uint32 {
 	case op.GetReport() != nil && op.Task() == "":
 		route, _ := ledger.RouteOfToken(op.GetReport().Token)
 		return dir.PartitionAt(route.FirstHash())
+	case c.GetReview().GetFind() != nil:
+		route, _ := ledger.RouteOfToken(c.GetReview().GetFind().Token)
+		return dir.PartitionAt(route.FirstHash())
 	}
-	return dir.Partition(partition.Task(c))
+	return dir.PartitionAt(q.Hash)
 }
 
 // route takes a call that has just been submitted to its group, or splits it among several.
@@ -55,7 +65,9 @@ func (s *Shard) route(c *Call) {
 	}
 	command, op := c.Command, c.Command.GetOp()
 	switch {
-	case isForControl(command):
+	case op.GetSetProvider() != nil:
+		s.setProvider(c)
+	case isForControl(&c.request):
 		s.dispatchTo(directory.Group, c)
 	case command.GetRestore() != nil:
 		s.restore(c, command.GetRestore())
@@ -63,14 +75,20 @@ func (s *Shard) route(c *Call) {
 		s.backup(c)
 	case command.GetReview().GetWaiting() != nil:
 		s.listWaiting(c, command.GetReview().GetWaiting())
+	case command.GetReview().GetNames() != nil:
+		s.listNames(c, command.GetReview().GetNames())
+	case command.GetReview().GetBacklogs() != nil:
+		s.countWaiting(c)
+	case command.GetReview().GetFind() != nil:
+		s.dispatchByToken(c, command.GetReview().GetFind().Token)
 	case op.GetReport() != nil && op.Task() == "":
-		s.reportByToken(c, op.GetReport().Token)
+		s.dispatchByToken(c, op.GetReport().Token)
 	case op.GetRenew() != nil:
 		s.renew(c, op.GetRenew())
 	case op.GetSettle() != nil:
 		s.settle(c, op.GetSettle())
 	default:
-		s.dispatchTo(someGroupOf(s.dir, command), c)
+		s.dispatchTo(someGroupOf(s.dir, &c.request), c)
 	}
 }
 

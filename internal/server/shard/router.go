@@ -5,27 +5,26 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"intentledger/internal/server/chain"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
 
-// router takes calls to their leaders. A call is in one place at a time: deferred, in its
-// group's waiting list, waiting for the directory, with a local replica, lent to another
-// shard, or forwarded.
+// router takes calls to their leaders. One that is call.Routing is deferred, in its group's
+// waiting list, or waiting for the directory.
 // Every command is safe to repeat, so whenever a leader may be lost, the call moves on.
 type router struct {
-	submitted chain.List[Call, *Call] // all that Submit has taken and that is not answered
-	deferred  []*Call                 // to dispatch at the end of this pass
-	stranded  []*group                // groups whose waiting list may hold calls
+	deferred []*Call  // to dispatch at the end of this pass
+	stranded []*group // groups whose waiting list may hold calls
 
 	unknownProvider  []*Call
 	readingDirectory bool
 
-	forwarded       map[uint64]*Call
-	forwardOrder    []uint64 // ids, some of them answered already
-	lastID          uint64
-	checkForwardsAt time.Duration
+	forwarded    map[uint64]*Call
+	calls, polls forwardList
+	lastID       uint64
+	watchAt      time.Duration // the next turn of a node whose calls are here
+
+	successions
 
 	lent []*Call // to other shards, some of them answered already
 }
@@ -59,15 +58,20 @@ func (s *Shard) dispatch(c *Call) {
 		return
 	}
 	if g.replica != nil && g.replica.Serving() {
-		if s.admit(c) {
-			g.replica.Serve(&c.request)
+		g.served++
+		if c.origin == nil {
+			s.keptHere++
 		}
+		g.replica.Serve(&c.request)
+		return
+	}
+	if c.origin != nil {
+		s.relay(c)
 		return
 	}
 	switch target := s.target(g); {
-	case target != 0 && c.origin != nil:
-		c.Finish(nil)
 	case target != 0:
+		s.passedOn++
 		s.forward(c, s.link(target))
 	case s.cutOff(g):
 		s.giveUp(c)
@@ -76,7 +80,24 @@ func (s *Shard) dispatch(c *Call) {
 	}
 }
 
-// strand keeps a call until its group's leader changes, or until the next tick.
+// relay takes another node's call, which this node cannot serve, to the leader. That is done only
+// once and only by a replica, so a call crosses two links at most. Otherwise it is held through an
+// election, or sent back.
+func (s *Shard) relay(c *Call) {
+	g := c.group
+	switch leader := s.reachableLeader(g); {
+	case leader != 0 && leader != c.origin.ID && c.relayUntil > s.clock.Now:
+		c.deadline, c.relayUntil = c.relayUntil, 0
+		s.forward(c, s.link(leader))
+	case leader != 0 || !g.hasReplica() && s.target(g) != 0 || s.cutOff(g):
+		c.Finish(nil)
+	default:
+		c.deadline = min(c.deadline, s.clock.Now+holdFor)
+		s.strand(c)
+	}
+}
+
+// strand keeps a call until its group's leader changes, or until the first tick at which it may be sent again.
 func (s *Shard) strand(c *Call) {
 	if len(c.group.waiting) == 0 {
 		s.stranded = append(s.stranded, c.group)
@@ -84,46 +105,10 @@ func (s *Shard) strand(c *Call) {
 	c.group.waiting = append(c.group.waiting, c)
 }
 
-// target is the other node to try for a group, or 0 if it is better to wait. A replica
-// hears of a new leader by itself. Other nodes ask any replica, which holds the call
-// through an election.
-func (s *Shard) target(g *group) uint64 {
-	usable := func(id uint64) bool { return id != 0 && id != s.id && !s.avoids(g, id) }
-	if g.replica != nil && g.replica.Active() {
-		if leader := g.replica.Leader(); usable(leader) {
-			return leader
-		}
-		return 0
-	}
-	if hint := g.hint.Load(); usable(hint) {
-		return hint
-	}
-	replicas := s.dir.Replicas(g.id)
-	for i := range replicas {
-		if id := replicas[(g.turn+i)%len(replicas)]; usable(id) {
-			return id
-		}
-	}
-	return 0
-}
-
-// avoids reports whether a group's calls must keep away from another member. A suspicion is reason
-// enough only with no replica here, since one would hear if anything came of it.
-func (s *Shard) avoids(g *group, member uint64) bool {
-	status := s.link(member).Status()
-	return status.Silent || status.Suspected && g.replica == nil
-}
-
-// cutOff reports whether this node hears no majority of a group. Its clients should then
-// try another node rather than wait here.
-func (s *Shard) cutOff(g *group) bool {
-	replicas, heard := s.dir.Replicas(g.id), 0
-	for _, id := range replicas {
-		if !s.Silent(id) {
-			heard++
-		}
-	}
-	return heard <= len(s.dir.Placements[g.id].Target)/2
+// unstrand is for a group whose leader has changed.
+func (s *Shard) unstrand(g *group) {
+	s.deferred = append(s.deferred, g.waiting...)
+	g.waiting = nil
 }
 
 func (s *Shard) giveUp(c *Call) {
@@ -142,11 +127,19 @@ func (s *Shard) tickRouter() {
 	stranded := s.stranded
 	s.stranded = nil
 	for _, g := range stranded {
-		s.deferred = append(s.deferred, g.waiting...)
+		waiting := g.waiting
 		g.waiting = nil
+		for _, c := range waiting {
+			if s.clock.Now < c.resendAt {
+				s.strand(c)
+			} else {
+				s.deferred = append(s.deferred, c)
+			}
+		}
 	}
 	s.checkForwards()
 	s.checkLent()
+	s.tickSuccessions()
 }
 
 // askDirectory settles whether providers that this node has not heard of exist. One read
@@ -167,7 +160,7 @@ func (s *Shard) askDirectory() {
 			case reply.Directory == nil:
 				c.Fail(connect.CodeUnavailable, "provider %q is not known to this node, and the directory has no majority", p.Name)
 			default:
-				c.Fail(connect.CodeNotFound, "provider %q has not been set; call SetProvider first", p.Name)
+				c.Fail(connect.CodeNotFound, "provider %q has not been set in the namespace %q; call SetProvider there first", p.Name, p.Namespace)
 			}
 		}
 		s.askDirectory()

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/admission"
+	"intentledger/internal/server/call"
 	"intentledger/internal/server/clock"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/lanes"
@@ -18,6 +18,7 @@ import (
 	"intentledger/internal/server/partition"
 	"intentledger/internal/server/peers"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/sched"
 	"intentledger/internal/server/wire"
 )
 
@@ -50,9 +51,13 @@ type Condition struct {
 	peers.Health
 	Resting     bool // It wants no leaderships.
 	DiskStalled bool
-	MemoryFull  bool
+	GrowthPerS  int // Bytes that live tasks may gain, or 0 for any number.
 	Clock       clock.Offset
 }
+
+// AdmitForward finds room on the node for an operation that another has forwarded. Unless it refuses,
+// release must be called once the operation has ended, if it is not nil. Any goroutine may call either.
+type AdmitForward func(*wire.Command) (release func(), refused *v1.Error)
 
 // Config describes the shards of a node.
 type Config struct {
@@ -63,10 +68,13 @@ type Config struct {
 	Peers *peers.Table
 	Probe partition.Probe
 	Log   *slog.Logger
+	// AdmitForward may be nil.
+	AdmitForward AdmitForward
 	// IdleBytes is the memory that all shards together spend on tasks with no work under way.
 	IdleBytes int
 	Ledger    *ledger.Tuning
 	Replica   replica.Tuning
+	Sched     sched.Tuning
 }
 
 // Set is the shards of a node, and what they have in common.
@@ -86,12 +94,15 @@ type group struct {
 	shard *Shard
 	hint  atomic.Uint64 // the last known leader
 
+	leaderNews
 	replica  *replica.Replica
 	followed uint64 // the replica's last leader, even while it has none
+	ledTerm  uint64 // the last in which it served
 	awake    bool
 	turn     int // the replica to try when there is no hint
 	waiting  []*Call
-	retired  bool // its replica is closed, because a directory without it is being stored
+	opening  []*call.Request // see warmOpenings
+	retired  bool            // its replica is closed, because a directory without it is being stored
 	erasing  bool
 	served   int // requests since the load was last weighed
 	load     int
@@ -103,9 +114,10 @@ func NewSet(c Config, disk *lanes.Disk, loops []loop.Env, uptime time.Duration, 
 	for i, env := range loops {
 		s := &Shard{Set: set, index: i, env: env, rand: rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64()))}
 		s.clock.Uptime = uptime
-		s.admission = admission.New()
+		s.scheduler = sched.New(c.Sched)
 		s.disk = disk.NewUser(env, &s.clock)
 		s.forwarded, s.linkByID = map[uint64]*Call{}, map[uint64]*link{}
+		s.calls, s.polls = forwardedCalls, forwardedPolls
 		s.passBeganAt.Store(int64(uptime))
 		s.report.Store(&Report{})
 		set.Shards = append(set.Shards, s)
@@ -135,16 +147,22 @@ func (set *Set) partitionShards() int { return len(set.Shards) - 1 }
 // Assign chooses the shard to which a call must be submitted, and returns its index. Any goroutine
 // may call it.
 func (set *Set) Assign(c *Call) int {
-	index := Control
 	dir := set.Node.Directory()
+	if c.Command == nil {
+		c.checkEncoded(dir)
+	} else {
+		c.request.Describe(c.Command)
+		c.method = uint8(ledger.MethodNumber(c.Command.GetOp()))
+	}
+	index := Control
 	switch {
-	case dir == nil || isForControl(c.Command):
+	case dir == nil || isForControl(&c.request):
 	case set.partitionShards() == 1:
 		index = Control + 1
 	case set.renewsAtSeveral(dir, c.Command.GetOp().GetRenew()):
 		index = set.leastStuck()
 	default:
-		index = set.IndexOf(someGroupOf(dir, c.Command))
+		index = set.IndexOf(someGroupOf(dir, &c.request))
 	}
 	c.shard = set.Shards[index]
 	return index
@@ -173,6 +191,9 @@ func (set *Set) Recipients(e *wire.Envelope) (shards uint64) {
 	}
 	for _, f := range e.Forwards {
 		shards |= 1 << set.IndexOf(f.GetGroup())
+	}
+	for _, news := range e.Successions {
+		shards |= 1 << set.IndexOf(news.Group)
 	}
 	for _, a := range e.Answers {
 		shards |= 1 << forwardedBy(a.Id)

@@ -5,7 +5,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/partition"
 	"intentledger/internal/server/wire"
 )
 
@@ -13,10 +13,36 @@ import (
 // not hold up the answer for the others.
 const renewWithin = 250 * time.Millisecond
 
+// fewRenewals are renewed one by one. More gain from being warmed together, by their partitions.
+const fewRenewals = 64
+
+// renewHere renews the live attempts whose leaders are on this shard, and returns the others.
+func (s *Shard) renewHere(namespace string, attempts []*v1.Attempt) (others []*v1.Attempt) {
+	if len(attempts) > fewRenewals {
+		return attempts
+	}
+	for _, a := range attempts {
+		g := &s.groups[s.dir.Partition(a.Task)]
+		if g.shard == s && s.Leads(g.id) && g.replica.Machine().(*partition.Partition).Renew(namespace, a) {
+			g.served++
+		} else {
+			others = append(others, a)
+		}
+	}
+	return others
+}
+
 func (s *Shard) renew(c *Call, request *v1.RenewRequest) {
+	response := &v1.RenewResponse{}
+	reply := &wire.Reply{Result: &v1.Result{Response: &v1.Result_Renew{Renew: response}}}
+	others := s.renewHere(c.Command.Namespace, request.Attempts)
+	if len(others) == 0 {
+		c.Finish(reply)
+		return
+	}
 	var order []uint32
 	parts := map[uint32]*v1.RenewRequest{}
-	for _, a := range request.Attempts {
+	for _, a := range others {
 		id := s.dir.Partition(a.Task)
 		if parts[id] == nil {
 			parts[id] = &v1.RenewRequest{}
@@ -24,8 +50,7 @@ func (s *Shard) renew(c *Call, request *v1.RenewRequest) {
 		}
 		parts[id].Attempts = append(parts[id].Attempts, a)
 	}
-	response := &v1.RenewResponse{}
-	all := NewGather(func() { c.Finish(&wire.Reply{Result: &v1.Result{Response: &v1.Result_Renew{Renew: response}}}) })
+	all := NewGather(func() { c.Finish(reply) })
 	for _, id := range order {
 		command := wire.ForOp(c.Command.Namespace, &v1.Op{Request: &v1.Op_Renew{Renew: parts[id]}})
 		s.AskGroup(id, command, renewWithin, all.Part(func(reply *wire.Reply) {
@@ -40,6 +65,10 @@ func (s *Shard) renew(c *Call, request *v1.RenewRequest) {
 	all.End()
 }
 
+// settleAnswerBytes is shared equally among a Settle's findings. It is half of what a link takes in a
+// burst, so that the answers get through even if they all come from one leader.
+const settleAnswerBytes = 8 << 20
+
 // settle lands each finding alone. If any fails, the call has the first such error.
 func (s *Shard) settle(c *Call, request *v1.SettleRequest) {
 	results := make([]*v1.Result, len(request.Findings))
@@ -52,21 +81,22 @@ func (s *Shard) settle(c *Call, request *v1.SettleRequest) {
 			}
 			response.Claims = append(response.Claims, result.GetSettle().GetClaims()...)
 		}
-		size := 0
-		for _, claim := range response.Claims {
-			if size += len(claim.Request) + len(claim.Receipt); size > ledger.MaxListedPayloadBytes {
-				claim.Request, claim.Receipt = nil, nil
-			}
-		}
 		c.Finish(&wire.Reply{Result: &v1.Result{Response: &v1.Result_Settle{Settle: response}}})
 	})
 	for i, finding := range request.Findings {
-		command := &wire.Command{
-			Namespace: c.Command.Namespace,
-			Actor:     c.Command.Actor,
-			Kind:      &wire.Command_Settlement{Settlement: chores.Settlement(finding)},
-		}
+		settlement := chores.Settlement(finding)
+		settlement.AnswerBytes = uint32(settleAnswerBytes / len(request.Findings))
+		command := &wire.Command{Namespace: c.Command.Namespace, Actor: c.Command.Actor, Kind: &wire.Command_Settlement{Settlement: settlement}}
 		s.AskGroup(s.dir.Partition(finding.Task), command, Patiently, all.Part(func(reply *wire.Reply) { results[i] = reply.Result }))
 	}
 	all.End()
+}
+
+// fitSettlement keeps the answer to one finding within its share, before that crosses a link.
+func fitSettlement(settlement *wire.Settlement, reply *wire.Reply) {
+	for _, claim := range reply.GetResult().GetSettle().GetClaims() {
+		if limit := int(settlement.GetAnswerBytes()); limit > 0 && claim.SizeVT() > limit {
+			claim.Request, claim.Receipt, claim.Amended = nil, nil, nil
+		}
+	}
 }

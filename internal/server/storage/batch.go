@@ -1,5 +1,11 @@
 package storage
 
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
 // Batch is a set of changes to one group, which is written at most once. It is filled on the loop,
 // so it leaves the copying of large values, and all that the KV does, to the lane.
 type Batch struct {
@@ -14,6 +20,7 @@ type Batch struct {
 
 type change struct {
 	key        []byte
+	number     int // Its place in the batch. Of two changes to a key, the later wins.
 	first, end int // Its value's parts.
 	deletes    bool
 }
@@ -40,7 +47,7 @@ func (b *Batch) Put(key, value []byte) { b.PutLasting(key, [][]byte{b.copyOf(val
 
 // PutLasting sets a record to the concatenation of parts, whose bytes must never change.
 func (b *Batch) PutLasting(key []byte, parts [][]byte) {
-	b.changes = append(b.changes, change{key: b.copyOf(key), first: len(b.parts), end: len(b.parts) + len(parts)})
+	b.changes = append(b.changes, change{key: b.copyOf(key), number: len(b.changes), first: len(b.parts), end: len(b.parts) + len(parts)})
 	b.parts = append(b.parts, parts...)
 	b.size += len(key)
 	for _, part := range parts {
@@ -71,6 +78,12 @@ func (b *Batch) Purge(r KeyRange) {
 
 // Size returns the bytes of all keys and values so far.
 func (b *Batch) Size() int { return b.size }
+
+// sort orders the changes by key. Each is then inserted near the last, so the search for its place
+// in Pebble's memtable finds most of its path in the processor's cache.
+func (b *Batch) sort() {
+	slices.SortFunc(b.changes, func(x, y change) int { return cmp.Or(bytes.Compare(x.key, y.key), x.number-y.number) })
+}
 
 func (b *Batch) addTo(out KVBatch, prefix byte, number uint32) {
 	var key, joined []byte

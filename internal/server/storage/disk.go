@@ -42,13 +42,15 @@ type Options struct {
 	// SegmentSize is the size past which the next frame starts a new file. The default is a
 	// sixteenth of Retention.
 	SegmentSize int64
-	// CacheBytes is the memory for the state's blocks and unflushed writes. The default is 128 MiB.
+	// CacheBytes is the most memory for the state's blocks and unflushed writes. A small state takes
+	// less: see blockCache. The default is 128 MiB.
 	CacheBytes int64
 }
 
 func (o Options) withDefaults() Options {
 	o.Retention = cmp.Or(o.Retention, 512<<20)
 	o.SegmentSize = min(cmp.Or(o.SegmentSize, o.Retention/16), maxSegmentSize)
+	o.CacheBytes = cmp.Or(o.CacheBytes, 128<<20)
 	return o
 }
 

@@ -1,10 +1,13 @@
 package storage_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,12 +22,24 @@ import (
 
 // The tests here run the real folder code and Pebble on faulty files.
 
-// crashes records what a power cut would leave before each change to a file system.
+// crashes records what a power cut would leave before each change to a file system. Most changes
+// leave what an earlier one left, and each outcome is kept once.
 type crashes struct {
 	mem   *vfs.MemFS
 	mu    sync.Mutex
 	stage int // How many stages of the test have returned.
 	left  []crash
+	seen  map[crashKey]bool
+}
+
+// A crashKey is the same for two crashes only if they leave the same names and bytes in one stage.
+type crashKey struct {
+	files [sha256.Size]byte
+	stage int
+}
+
+func newCrashes() *crashes {
+	return &crashes{mem: vfs.NewCrashableMem(), seen: map[crashKey]bool{}}
 }
 
 type crash struct {
@@ -45,8 +60,39 @@ func (c *crashes) record(stages int) {
 	c.stage += stages
 	// Nothing unsynced survives, or all of it does, as after a kill.
 	for _, percent := range []int{0, 100} {
-		c.left = append(c.left, crash{c.mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: newRand(1)}), c.stage})
+		fs := c.mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: newRand(1)})
+		sum := sha256.New()
+		if err := dump(sum, fs, "/"); err != nil {
+			panic(err)
+		}
+		if key := (crashKey{[sha256.Size]byte(sum.Sum(nil)), c.stage}); !c.seen[key] {
+			c.seen[key] = true
+			c.left = append(c.left, crash{fs, c.stage})
+		}
 	}
+}
+
+// dump writes out every name and byte at or under a path.
+func dump(w io.Writer, fs vfs.FS, path string) error {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(w, path, info.IsDir(), info.Size())
+	if !info.IsDir() {
+		file, err := fs.Open(path)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(w, file)
+		return errors.Join(err, file.Close())
+	}
+	names, err := fs.List(path)
+	slices.Sort(names)
+	for _, name := range names {
+		err = errors.Join(err, dump(w, fs, fs.PathJoin(path, name)))
+	}
+	return err
 }
 
 func TestACrashAtEveryStepOfAFoldersLife(t *testing.T) {
@@ -58,7 +104,7 @@ func TestACrashAtEveryStepOfAFoldersLife(t *testing.T) {
 		fill(t, d.State.Group(1))
 		return exportPages(t, d.State.Group(1), 4000)
 	}()
-	c := &crashes{mem: vfs.NewCrashableMem()}
+	c := newCrashes()
 	fs := errorfs.Wrap(c.mem, errorfs.InjectorFunc(c.watch))
 	var d *storage.Disk
 	open := func() (err error) { d, err = storage.OpenOn(fs, "/data", tiny); return err }

@@ -28,7 +28,7 @@ const (
 
 // These match the names that we and Pebble give to files and folders. No others are moved or removed.
 var (
-	ourFile = regexp.MustCompile(`^(\d{6,}\.(log|spare|sst|blob)|(MANIFEST|OPTIONS)-\d+|LOCK|LOSSES|any|` +
+	ourFile = regexp.MustCompile(`^(\d{6,}\.(log|spare|sst|blob)|(MANIFEST|OPTIONS)-\d+|LOCK|LOSSES|any|probe|` +
 		`marker\.(manifest|format-version)\.\d+\..+|temporary\.\d+\.dbtmp)(\.(parity|suspect|new))*(~\d+)?$`)
 	ourFolder = regexp.MustCompile(`^(files|log|state|\d+)$`)
 )
@@ -45,11 +45,15 @@ func (o Options) Open(dir, identity string) (*Disk, error) {
 		if err != nil {
 			return err
 		}
-		if witness == nil {
+		isMapped := witness != nil
+		if !isMapped {
 			witness, unmap = &Witness{}, func() error { return nil }
 		}
 		if d, err = f.mount(witness, o); err != nil {
 			return errors.Join(err, unmap())
+		}
+		if isMapped && d.Log.takeOverWitness(identity) {
+			d.Log.contradicted = false
 		}
 		d.release = unmap
 		return nil
@@ -76,7 +80,7 @@ func withLock(dir string, use func(folder) error) (unlock func() error, err erro
 	if err != nil {
 		return nil, err
 	}
-	f := folder{vfs.Default, dir}
+	f := folder{systemFS(), dir}
 	err = dirlock.Lock(lock, dirlock.Exclusive)
 	if errors.Is(err, dirlock.ErrHeld) {
 		err = errors.New("it is in use by another node")
@@ -153,15 +157,13 @@ func (f folder) makeDirs() error {
 // mount tries again when a try itself meets damage, which the next one then repairs.
 func (f folder) mount(witness *Witness, o Options) (*Disk, error) {
 	const maxTries = 5
+	f.fs = &zeroingFS{FS: f.fs}
 	if err := f.prepare(); err != nil {
 		return nil, err
 	}
 	var found []error
 	for try := 1; ; try++ {
-		kv := newPebble(f.sub(stateDir), found)
-		if o.CacheBytes > 0 {
-			kv.options.CacheSize, kv.options.MemTableSize = o.CacheBytes, uint64(o.CacheBytes/4)
-		}
+		kv := newPebble(f.sub(stateDir), found, o.withDefaults().CacheBytes)
 		d, err := f.mountWith(kv, witness, o)
 		repairable := errors.Is(err, ErrDamaged) && !errors.Is(err, ErrBeyondRepair)
 		if !repairable || try == maxTries {

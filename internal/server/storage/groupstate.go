@@ -41,18 +41,30 @@ func (g *GroupState) Get(key []byte) []byte {
 // Scan visits the records in [lo, hi) in ascending order, until visit returns false. A nil hi is
 // no bound. visit's arguments are valid only during the call.
 func (g *GroupState) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
-	g.scan(lo, hi, false, visit)
+	g.scan(g.state.kv, KeyRange{lo, hi}, false, visit)
 }
 
 // ScanBack is Scan in descending order.
 func (g *GroupState) ScanBack(lo, hi []byte, visit func(key, value []byte) bool) {
-	g.scan(lo, hi, true, visit)
+	g.scan(g.state.kv, KeyRange{lo, hi}, true, visit)
 }
 
-func (g *GroupState) scan(lo, hi []byte, backward bool, visit func(key, value []byte) bool) {
+// ScanKeys is Scan without the values, and so reads no blob file.
+func (g *GroupState) ScanKeys(lo, hi []byte, visit func(key []byte) bool) {
+	g.scan(keysOnly{g.state.kv}, KeyRange{lo, hi}, false, func(key, _ []byte) bool { return visit(key) })
+}
+
+// keysOnly is a Reader whose Scan only ascends, and gives nil values.
+type keysOnly struct{ KV }
+
+func (k keysOnly) Scan(lo, hi []byte, _ bool, visit func(key, value []byte) bool) error {
+	return k.ScanKeys(lo, hi, func(key []byte) bool { return visit(key, nil) })
+}
+
+func (g *GroupState) scan(r Reader, keys KeyRange, backward bool, visit func(key, value []byte) bool) {
 	for {
 		v, found := g.version.Load(), false
-		g.must(v.scan(g.state.kv, KeyRange{lo, hi}, backward, func(key, value []byte) bool {
+		g.must(v.scan(r, keys, backward, func(key, value []byte) bool {
 			found = true
 			return visit(key, value)
 		}))
@@ -102,6 +114,7 @@ func (g *GroupState) Write(b *Batch, m Mark) error {
 		v.holes = v.holes.without(union(slices.Concat(b.mends, b.purges)))
 		g.putHoles(changes, g.Holes(), v.holes)
 	}
+	b.sort()
 	b.addTo(changes, spacePrefix, b.space)
 	if g.id == OwnGroup {
 		b.addTo(changes, ownCopyPrefix, 0)

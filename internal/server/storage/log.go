@@ -9,7 +9,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// maxIdleBuffer bounds each of the two frame buffers between uses.
+// maxIdleBuffer bounds each of the two frame buffers between uses, unless its last frame filled a quarter of it.
+// Large frames come in runs, and new memory for each would cost the loop its page faults.
 const maxIdleBuffer = 4 << 20
 
 // segment is one file of the log.
@@ -33,10 +34,11 @@ type segment struct {
 // The staged frame has no bound of its own: the caller limits what it appends while a Write is out.
 type Log struct {
 	locks
-	options   Options
-	random    func() uint64
-	id        uint64
-	witnessed bool
+	options      Options
+	random       func() uint64
+	id           uint64
+	witnessed    bool
+	contradicted bool
 	// Damage took records that no summary made up for, so positions or hard states may be missing.
 	incomplete bool
 	droppedEnd bool // Open dropped a last frame that was not proved to be torn.
@@ -44,7 +46,8 @@ type Log struct {
 	segments   []*segment // Numbered consecutively. The staged frame goes into the last.
 	written    location   // Every entry before it can be read from its file.
 
-	frame    []byte // Staged.
+	frame    []byte        // Staged.
+	entries  []stagedEntry // For which it has room.
 	outline  outliner
 	mustSync bool        // The staged changes include one that needs a sync.
 	touched  []*GroupLog // The groups with staged changes.
@@ -86,6 +89,7 @@ func (l *Log) create() error {
 // may now act on that frame, so a copy without it must no longer pass.
 func (l *Log) consultWitness() {
 	l.witnessed = !l.incomplete && l.writer.witness.names(l.writer.sum)
+	l.contradicted = l.writer.witness.contradicts(l.writer.sum)
 	if l.witnessed {
 		l.writer.witness.confirm(l.writer.sum)
 	}
@@ -95,6 +99,9 @@ func (l *Log) consultWitness() {
 // proved to be there. The data of some entries may still be missing.
 // If not, the first Write arms the witness again, and so must record whatever follows from that.
 func (l *Log) Witnessed() bool { return l.witnessed }
+
+// Contradicted reports whether, at Open, the witness knew of a synced write that the log does not end in.
+func (l *Log) Contradicted() bool { return l.contradicted }
 
 // LostRecords reports that Open found damage that may have taken positions or hard states. The log
 // is then not witnessed. One that is not witnessed may also have lost its end without a trace.
@@ -161,13 +168,15 @@ func (l *Log) Progress() (done, needed uint64) {
 
 func (l *Log) stage(numbers ...uint64) { l.frame = appendNumbers(l.frame, numbers...) }
 
-// stageEntry stages an entry's part of a record, and returns where its bytes will lie.
+// stageEntry stages an entry's part of a record, and returns where its bytes will lie. It only leaves
+// room for those. The lane copies them and takes their checksum, so that the loop need not touch them.
 func (l *Log) stageEntry(group uint32, e *raftpb.Entry) location {
 	size := entryHeaderSize + len(e.GetData())
 	l.stage(e.GetTerm(), uint64(size))
 	at := l.next()
 	at.size = uint32(size)
-	l.frame = appendEntry(l.frame, group, e)
+	l.entries = append(l.entries, stagedEntry{e, group, len(l.frame)})
+	l.frame = slices.Grow(l.frame, size)[:len(l.frame)+size]
 	l.outline.skipLast(logBlock(l.frame).body(), size)
 	return at
 }
@@ -209,11 +218,12 @@ func (l *Log) Seal() *Write {
 	l.frame = l.outline.appendTo(l.frame)
 	l.out = &Write{
 		writer: &l.writer, segment: s, offset: s.size, blocks: l.frame, frameSize: frameSize, end: l.next(),
-		touched: l.touched, dropped: l.dropped, eraseThrough: l.expiry.eraseThrough, removesFile: l.expiry.removeFile,
+		entries: l.entries, touched: l.touched, dropped: l.dropped, eraseThrough: l.expiry.eraseThrough, removesFile: l.expiry.removeFile,
 	}
 	l.sealed++
 	s.size += int64(len(l.frame))
 	l.frame, l.idle = append(l.idle[:0], zeros[:frameHeaderSize]...), nil
+	l.entries = make([]stagedEntry, 0, len(l.entries))
 	l.mustSync, l.touched, l.dropped, l.expiry.removeFile = false, nil, nil, false
 	if l.activeIsDone() {
 		l.startSegment(s.number + 1)
@@ -236,7 +246,7 @@ func (l *Log) Done(w *Write) {
 	}
 	l.out, l.written = nil, w.end
 	l.expiry.unwantedFiles = w.unwantedFiles
-	if cap(w.blocks) <= maxIdleBuffer {
+	if cap(w.blocks) <= max(maxIdleBuffer, 4*len(w.blocks)) {
 		l.idle = w.blocks
 	}
 	for _, g := range w.touched {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"testing"
@@ -40,7 +41,7 @@ func (f *feeder) write(b *testing.B, s batchShape) {
 		g.Release(index)
 		f.count++
 	}
-	f.log.Compact(func(id uint32) uint64 { return f.log.Group(id).Last().Index })
+	f.log.Compact(func(uint32) uint64 { return math.MaxUint64 })
 	w := f.log.Seal()
 	check(b, w.Run())
 	f.log.Done(w)
@@ -98,4 +99,28 @@ func BenchmarkOpenFullLog(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkReplay times what a replica does after it has stopped leading: it reads its recent
+// entries back one at a time, on its loop.
+func BenchmarkReplay(b *testing.B) {
+	for _, shape := range batchShapes[1:] {
+		b.Run(shape.String(), func(b *testing.B) { timeReplay(b, shape) })
+	}
+}
+
+func timeReplay(b *testing.B, shape batchShape) {
+	d := benchDisk(b, filepath.Join(b.TempDir(), "data"))
+	newFeeder(d.Log).fill(b, shape, 48<<20)
+	g := d.Log.Group(0)
+	var took []time.Duration
+	for index := uint64(1); index <= g.Last().Index; index++ {
+		began := time.Now()
+		_, err := g.Entries(index, index+1, 0)
+		check(b, err)
+		took = append(took, time.Since(began))
+	}
+	reportLatency(b, "entry", took)
+	b.ReportMetric(0, "ns/op")
+	check(b, d.Close())
 }

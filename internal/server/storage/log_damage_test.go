@@ -237,22 +237,24 @@ func TestAnyFlippedBitLosesAtMostItsEntry(t *testing.T) {
 	h := newHistory(t, false)
 	intact := h.open(t)
 	for _, name := range segmentsOf(h.disk) {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			lost := 0
-			for bit := range len(h.disk.Files()[name]) * 8 {
-				m := h.disk.Clone()
-				m.Files()[name][bit/8] ^= 1 << (bit % 8)
-				hasWitness := bit%3 > 0
-				if !hasWitness {
-					m.Reboot(newRand(1))
+		for place := range 8 {
+			t.Run(fmt.Sprint(name, " bit ", place), func(t *testing.T) {
+				t.Parallel()
+				lost := 0
+				for bit := place; bit < len(h.disk.Files()[name])*8; bit += 8 {
+					m := h.disk.Clone()
+					m.Files()[name][bit/8] ^= 1 << (bit % 8)
+					hasWitness := bit%3 > 0
+					if !hasWitness {
+						m.Reboot(newRand(1))
+					}
+					lost += h.requireRepair(t, m, h.spoiledIn(m, intact), hasWitness, fmt.Sprintf("bit %d", bit))
 				}
-				lost += h.requireRepair(t, m, h.spoiledIn(m, intact), hasWitness, fmt.Sprintf("bit %d", bit))
-			}
-			if lost == 0 {
-				t.Error("no entry was lost")
-			}
-		})
+				if lost == 0 {
+					t.Error("no entry was lost")
+				}
+			})
+		}
 	}
 }
 

@@ -34,6 +34,8 @@ type File interface {
 // Errors that stem from corruption wrap ErrDamaged.
 type KV interface {
 	Reader
+	// ScanKeys is an ascending Scan that need not read the values.
+	ScanKeys(lo, hi []byte, visit func(key []byte) bool) error
 	NewBatch() KVBatch
 	Snapshot() (Snapshot, error)
 	Flush() error

@@ -33,6 +33,9 @@ type pebbleKV struct {
 	reclaimer reclaimer
 	finder    finder
 
+	pacer    pacer
+	reshaped chan struct{} // Holds a signal if a flush or a compaction has ended.
+
 	dir        folder
 	options    *pebble.Options
 	files      *parityFS
@@ -48,14 +51,15 @@ type pebbleKV struct {
 }
 
 // newPebble returns a store that is not open yet. found is what earlier tries have repaired.
-func newPebble(dir folder, found []error) *pebbleKV {
-	p := &pebbleKV{dir: dir, found: found, files: &parityFS{FS: dir.fs, dir: dir}}
+func newPebble(dir folder, found []error, cacheLimit int64) *pebbleKV {
+	p := &pebbleKV{dir: dir, found: found, files: &parityFS{FS: dir.fs, dir: dir}, reshaped: make(chan struct{}, 1)}
 	p.failed, p.fail = context.WithCancelCause(context.Background())
 	p.halted, p.setHalted = context.WithCancel(context.Background())
 
 	o := pebbleOptions()
+	o.CacheSize, o.MemTableSize = cacheLimit, uint64(baseCache(cacheLimit)/4) // Memtables start small, and count against the cache.
 	p.reclaimer.steer(o)
-	fs := &guardedFS{FS: p.files, halt: p.halt, suspect: p.suspect}
+	fs := &guardedFS{FS: p.files, pacer: &p.pacer, halt: p.halt, suspect: p.suspect}
 	o.FS, o.Logger = fs, pebbleLogger{p.halt}
 	o.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -69,6 +73,11 @@ func newPebble(dir folder, found []error) *pebbleKV {
 			p.backgroundError(info.Err) // Pebble reports it nowhere else.
 		},
 		BackgroundError: p.backgroundError,
+		WriteStallBegin: func(pebble.WriteStallBeginInfo) { p.pacer.writesStalled.Store(true) },
+		WriteStallEnd:   func() { p.pacer.writesStalled.Store(false) },
+		FlushBegin:      func(pebble.FlushInfo) { p.pacer.flushBegins() },
+		FlushEnd:        func(pebble.FlushInfo) { p.noteReshaped() },
+		CompactionEnd:   func(pebble.CompactionInfo) { p.noteReshaped() },
 	}
 	o.DisableConsistencyCheck = true // The repair makes its own, and changes the sizes of files.
 	o.MaxManifestFileSize = 64 << 10 // Its copy is written again at each change.
@@ -105,7 +114,12 @@ func (p *pebbleKV) open(originals folder) error {
 }
 
 func (p *pebbleKV) openDB(o *pebble.Options) error {
+	var cache *blockCache
 	err := p.await(p.halted, func() (err error) {
+		cache = newBlockCache(o.CacheSize)
+		defer cache.Unref() // The store takes a reference of its own.
+		o = o.Clone()
+		o.Cache = cache.Cache
 		p.db, err = pebble.Open(p.dir.path, o)
 		return err
 	})
@@ -114,7 +128,29 @@ func (p *pebbleKV) openDB(o *pebble.Options) error {
 	}
 	p.pebbleReader, p.finder.reader = pebbleReader{p.db, p}, p.db
 	p.reclaimer.ctx, p.reclaimer.cancel = context.WithCancel(p.failed)
+	p.reclaimer.running.Go(func() { p.followShape(p.reclaimer.ctx, cache) })
 	return nil
+}
+
+// noteReshaped may be called under Pebble's locks.
+func (p *pebbleKV) noteReshaped() {
+	select {
+	case p.reshaped <- struct{}{}:
+	default:
+	}
+}
+
+// followShape fits the cache and the pace of compactions to the store's tables, until it closes.
+func (p *pebbleKV) followShape(ctx context.Context, cache *blockCache) {
+	for ctx.Err() == nil {
+		m := p.db.Metrics()
+		cache.fit(m.Total().TablesSize)
+		p.pacer.compactionsLate.Store(int(m.Levels[0].Sublevels) > p.options.L0CompactionThreshold)
+		select {
+		case <-p.reshaped:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // suspect fails the store with damage, and tells the next opening where to look.
@@ -204,11 +240,13 @@ func (p *pebbleKV) Flush() error {
 	if !p.dirty.Swap(false) {
 		return context.Cause(p.failed)
 	}
+	defer p.pacer.hurry()()
 	return p.guard(p.db.Flush)
 }
 
 // Close waits a while for a store that has failed, so that a damaged one can be replaced.
 func (p *pebbleKV) Close() error {
+	defer p.pacer.hurry()()
 	until, cancel := context.WithCancel(p.halted)
 	defer cancel()
 	defer context.AfterFunc(p.failed, func() { time.AfterFunc(closePatience, cancel) })()
@@ -267,6 +305,18 @@ func (r pebbleReader) Scan(lo, hi []byte, backward bool, visit func(key, value [
 		if err != nil || !visit(it.Key(), value) {
 			return err
 		}
+	}
+	return nil
+}
+
+func (r pebbleReader) ScanKeys(lo, hi []byte, visit func(key []byte) bool) (err error) {
+	it, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	if err != nil {
+		return classify(err)
+	}
+	defer func() { err = r.kv.noticed(closeIterator(it, err)) }() // visit may panic.
+	for ok := it.First(); ok && visit(it.Key()); {
+		ok = it.Next()
 	}
 	return nil
 }

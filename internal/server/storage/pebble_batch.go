@@ -53,7 +53,7 @@ type reclaimer struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	turn    sync.Mutex
-	running sync.WaitGroup // A goroutine for each replica that was just dropped, and one for erasure.
+	running sync.WaitGroup // A goroutine for each replica that was just dropped, one for erasure, and followShape.
 
 	commits         sync.RWMutex // Locked to keep batches out while a key is read and written again.
 	allowsNoGarbage atomic.Bool  // Pebble is to rewrite any blob file that has some.

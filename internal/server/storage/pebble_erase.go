@@ -59,6 +59,7 @@ func (r erasureRound) run(snapshots []any) error {
 			return err
 		}
 	}
+	defer r.kv.pacer.hurry()() // A round takes its own rests, to fit its deadline.
 	if err := r.rewriteTables(); err != nil {
 		return err
 	}

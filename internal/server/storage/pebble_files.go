@@ -17,14 +17,16 @@ import (
 // and never be repaired. The checks here find such a file first.
 
 const (
-	blobSuffix    = ".blob"
-	tableSuffix   = ".sst"
-	optionsPrefix = "OPTIONS-"
+	blobSuffix      = ".blob"
+	tableSuffix     = ".sst"
+	optionsPrefix   = "OPTIONS-"
+	pebbleLogSuffix = ".log"
 )
 
 // guardedFS keeps from Pebble the errors that it would answer with a panic.
 type guardedFS struct {
 	vfs.FS
+	pacer   *pacer
 	halt    func(error)
 	suspect func(name string, damage error) error
 
@@ -38,6 +40,9 @@ func (fs *guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, err
 	case strings.HasPrefix(filepath.Base(path), optionsPrefix):
 		// It has no checksum, and only repeats the options that are compiled in. Pebble reads it to
 		// compare them, and then writes a new one.
+		return vfs.NewMemFile(nil), nil
+	case strings.HasSuffix(path, pebbleLogSuffix):
+		// Pebble's write-ahead log is off, so this holds only an end mark. A bad sector in it must stop nothing.
 		return vfs.NewMemFile(nil), nil
 	case isBlob(path):
 		file, _, err := openBlob(fs.FS, path, options...)
@@ -97,7 +102,7 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if isBlob(name) { // Pebble panics if it cannot finish one.
 		file = haltingFile{file, fs.halt}
 	}
-	return paced(file), nil
+	return fs.pacer.paced(file), nil
 }
 
 func (fs *guardedFS) checkBlocks(path string) error {

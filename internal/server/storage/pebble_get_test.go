@@ -18,7 +18,7 @@ func TestALookupDoesNotKeepTheSpaceOfADeletedRange(t *testing.T) {
 		}
 	}
 	dir := t.TempDir()
-	kv := newPebble(folder{vfs.Default, dir}, nil)
+	kv := newPebble(folder{vfs.Default, dir}, nil, 128<<20)
 	check(kv.open(folder{}))
 	defer func() { check(kv.Close()) }()
 	b, value := kv.NewBatch(), make([]byte, 4<<10)

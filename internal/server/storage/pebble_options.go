@@ -16,9 +16,6 @@ func pebbleOptions() *pebble.Options {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true, // The Raft log is the write-ahead log.
 
-		// Memtables start small, and count against the cache.
-		CacheSize:                   128 << 20,
-		MemTableSize:                32 << 20,
 		MemTableStopWritesThreshold: 2,
 
 		// Every flush overlaps every table, so merging keys is most of the work. Letting many

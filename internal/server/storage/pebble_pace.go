@@ -2,6 +2,7 @@ package storage
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,29 +13,67 @@ import (
 // request's dozen hops could then take 10 ms. So such work rests between short stints.
 const (
 	stint = 300 * time.Microsecond
-	rest  = 50 * time.Microsecond // In an idle process it lasts about a millisecond.
+	// A long rest keeps the work to a quarter of a processor. A short one only lets the others in, though
+	// in an idle process it too lasts about a millisecond.
+	longRest, shortRest = 3 * stint, 50 * time.Microsecond
+	// With long rests a flush takes most of a second. Writes would stall behind it if flushes came more often than this.
+	calmFlushGap = 2 * time.Second
 )
 
 // roomyCores leave a processor free beside the shards, a flush and a compaction. Resting there
 // would only slow flushes until writes to the store stall.
 const roomyCores = 6
 
-func paced(file vfs.File) vfs.File {
+// pacer has flushes and compactions rest for as long as the store keeps up with its writes.
+type pacer struct {
+	writesStalled   atomic.Bool  // Pebble takes no batch until a flush or a compaction has ended.
+	compactionsLate atomic.Bool  // Flushed tables pile up, and each lookup must try them all.
+	flushesOften    atomic.Bool  // The last two began less than calmFlushGap apart.
+	awaited         atomic.Int32 // By how many callers, such as an erasure.
+
+	flushedAt time.Time // Pebble runs one flush at a time.
+}
+
+func (p *pacer) flushBegins() {
+	now := time.Now()
+	p.flushesOften.Store(now.Sub(p.flushedAt) < calmFlushGap)
+	p.flushedAt = now
+}
+
+// hurry keeps the rests short until its result is called.
+func (p *pacer) hurry() (done func()) {
+	p.awaited.Add(1)
+	return func() { p.awaited.Add(-1) }
+}
+
+func (p *pacer) paced(file vfs.File) vfs.File {
 	if runtime.GOMAXPROCS(0) >= roomyCores {
 		return file
 	}
-	return &pacedFile{File: file, restedAt: time.Now()}
+	return &pacedFile{File: file, pacer: p, restedAt: time.Now()}
+}
+
+// rest is 0 while the store is behind.
+func (p *pacer) rest() time.Duration {
+	switch {
+	case p.writesStalled.Load() || p.compactionsLate.Load():
+		return 0
+	case p.flushesOften.Load() || p.awaited.Load() > 0:
+		return shortRest
+	}
+	return longRest
 }
 
 // pacedFile is a table or blob file that is being written.
 type pacedFile struct {
 	vfs.File
+	pacer    *pacer
 	restedAt time.Time
 }
 
 func (f *pacedFile) Write(p []byte) (int, error) {
 	if time.Since(f.restedAt) > stint {
-		time.Sleep(rest)
+		time.Sleep(f.pacer.rest())
 		f.restedAt = time.Now()
 	}
 	return f.File.Write(p)

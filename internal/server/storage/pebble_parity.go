@@ -14,7 +14,7 @@ const (
 	manifestPrefix = "MANIFEST-"
 	flushCategory  = "pebble-memtable-flush"
 	// Pebble writes a block at a time. Fewer system calls pay for the parity.
-	writeBufferSize = 64 << 10
+	writeBufferSize = 256 << 10
 )
 
 // parityFS keeps a parity beside each of Pebble's tables, blob files and manifests.

@@ -158,11 +158,18 @@ func entrySum(group uint32, at Point, typeAndData []byte) uint32 {
 	return crc32.Update(uint32(seed>>32), castagnoli, typeAndData)
 }
 
-func appendEntry(b []byte, group uint32, e *raftpb.Entry) []byte {
-	start := len(b)
-	b = append(append(b, 0, 0, 0, 0, byte(e.GetType())), e.GetData()...)
-	le.PutUint32(b[start:], entrySum(group, Point{e.GetIndex(), e.GetTerm()}, b[start+4:]))
-	return b
+// A stagedEntry has room in a frame, from an offset on.
+type stagedEntry struct {
+	*raftpb.Entry
+	group  uint32
+	offset int
+}
+
+func (e stagedEntry) putInto(frame []byte) {
+	b := frame[e.offset:][:entryHeaderSize+len(e.GetData())]
+	b[4] = byte(e.GetType())
+	copy(b[entryHeaderSize:], e.GetData())
+	le.PutUint32(b, entrySum(e.group, Point{e.GetIndex(), e.GetTerm()}, b[4:]))
 }
 
 func isEntry(b []byte, group uint32, at Point) bool {

@@ -342,7 +342,7 @@ func TestACrashAtEveryStepOfARepair(t *testing.T) {
 		hurt(t, dir, name, flipEarly, rng)
 		hurt(t, dir, name+".parity", remove, nil)
 	}
-	c := &crashes{mem: vfs.NewCrashableMem()}
+	c := newCrashes()
 	_, err := vfs.Clone(vfs.Default, c.mem, dir, "/data", vfs.CloneSync)
 	must(t, err)
 	root, err := c.mem.OpenDir("/")

@@ -29,6 +29,11 @@ func usage() (cpu time.Duration, writtenBytes, peakMB float64) {
 
 func reportLatency(b *testing.B, name string, took []time.Duration) {
 	slices.Sort(took)
+	var sum time.Duration
+	for _, one := range took {
+		sum += one
+	}
+	b.ReportMetric(float64(sum.Nanoseconds())/1e3/float64(len(took)), name+"-mean-µs")
 	b.ReportMetric(float64(took[len(took)/2].Nanoseconds())/1e3, name+"-p50-µs")
 	b.ReportMetric(float64(took[len(took)*99/100].Nanoseconds())/1e3, name+"-p99-µs")
 	b.ReportMetric(float64(took[len(took)-1].Nanoseconds())/1e3, name+"-max-µs")

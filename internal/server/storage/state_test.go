@@ -187,3 +187,37 @@ func TestReadsBesideTheLaneSeeAWholeState(t *testing.T) {
 	}
 	must(t, errors.Join(<-lane, d.Close()))
 }
+
+func TestScanKeysGivesTheKeysOfARangeAndStopsAtAHole(t *testing.T) {
+	onBoth(t, func(t *testing.T, boot func() *machine) {
+		m := boot()
+		g := m.State.Group(1)
+		must(t, errors.Join(put(g, 1, "a", "1", "b", strings.Repeat("2", 1000), "c", "", "d", "4"), put(m.State.Group(2), 1, "bb", ""), m.State.Flush()))
+		var keys []string
+		collect := func(key []byte) bool { keys = append(keys, string(key)); return true }
+		g.ScanKeys([]byte("b"), []byte("d"), collect)
+		g.ScanKeys(nil, nil, func(key []byte) bool { return !collect(key) })
+		must(t, g.MarkHole(storage.OneKey([]byte("c"))))
+		wantError(t, caught(func() { g.ScanKeys(nil, nil, collect) }), storage.ErrHole)
+		same(t, keys, []string{"b", "c", "a", "a", "b"})
+	})
+}
+
+func TestTheLastChangeToAKeyInABatchWins(t *testing.T) {
+	onBoth(t, func(t *testing.T, boot func() *machine) {
+		g, rng, want := boot().State.Group(1), newRand(1), map[string]string{}
+		b := g.NewBatch()
+		for i := range 1000 {
+			key := fmt.Sprint(rng.IntN(50))
+			if rng.IntN(2) == 0 {
+				b.Delete([]byte(key))
+				delete(want, key)
+			} else {
+				want[key] = fmt.Sprint(i)
+				b.Put([]byte(key), []byte(want[key]))
+			}
+		}
+		must(t, g.Write(b, mark(1)))
+		same(t, records(g), want)
+	})
+}

@@ -22,6 +22,8 @@ func (w *Witness) names(sum uint64) bool {
 	return sum != 0 && (w.synced.Load() == sum || w.writing.Load() == sum)
 }
 
+func (w *Witness) contradicts(sum uint64) bool { return w.synced.Load() != 0 && !w.names(sum) }
+
 func (w *Witness) expect(sum uint64) { w.writing.Store(sum) }
 
 func (w *Witness) confirm(sum uint64) {

@@ -2,15 +2,23 @@ package storage
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"intentledger/internal/common/dirlock"
 )
 
-const witnessDir = "/dev/shm"
+const (
+	witnessDir = "/dev/shm"
+	// ownerSuffix names the file that says which log a witness is about. The witness itself cannot
+	// grow: a release of level 1 would clear it at every start.
+	ownerSuffix = "-log"
+)
 
 func witnessPath(identity string) string {
 	sum := sha256.Sum256([]byte(identity))
@@ -19,21 +27,41 @@ func witnessPath(identity string) string {
 
 // mapWitness returns nil where no private file can be had in tmpfs. To run beside an existing
 // witness without updating it would let it vouch for an old copy later, so that is an error.
+//
+// A witness that another process still has is removed too. It would vouch for a copy of that process's
+// folder, and both would then act as one start of the node.
 func mapWitness(identity string) (*Witness, func() error, error) {
 	var fs unix.Statfs_t
 	if unix.Statfs(witnessDir, &fs) != nil || fs.Type != unix.TMPFS_MAGIC {
 		return nil, nil, nil
 	}
 	path := witnessPath(identity)
-	page, err := mapPrivate(path)
+	page, release, err := mapAndLock(path)
 	if err == nil {
-		return (*Witness)(unsafe.Pointer(&page[0])), func() error { return unix.Munmap(page) }, nil
+		return (*Witness)(unsafe.Pointer(&page[0])), release, nil
 	}
 	var st unix.Stat_t
 	if unix.Lstat(path, &st) == nil && int(st.Uid) == os.Geteuid() && os.Remove(path) != nil {
 		return nil, nil, fmt.Errorf("the witness %s can be neither used nor removed: %w", path, err)
 	}
 	return nil, nil, nil
+}
+
+// mapAndLock opens the file a second time for the lock. A lock on the mapped one can outlast a killed process.
+func mapAndLock(path string) (page []byte, release func() error, err error) {
+	page, err = mapPrivate(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	lock, err := os.Open(path)
+	if err != nil {
+		return nil, nil, errors.Join(err, unix.Munmap(page))
+	}
+	release = func() error { return errors.Join(unix.Munmap(page), lock.Close()) }
+	if err := dirlock.Lock(lock, dirlock.Exclusive); err != nil {
+		return nil, nil, errors.Join(err, release())
+	}
+	return page, release, nil
 }
 
 func mapPrivate(path string) ([]byte, error) {
@@ -59,10 +87,26 @@ func mapPrivate(path string) ([]byte, error) {
 	return unix.Mmap(fd, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
+// takeOverWitness records that the witness is about this log, and reports whether it may have been about
+// another. Folders of different clusters can take turns at one address, and neither is then an old copy.
+func (l *Log) takeOverWitness(identity string) (wasAnothers bool) {
+	owner, err := mapPrivate(witnessPath(identity) + ownerSuffix)
+	if err != nil {
+		return true
+	}
+	defer func() { _ = unix.Munmap(owner) }()
+	if binary.LittleEndian.Uint64(owner) == l.id {
+		return false
+	}
+	if !l.witnessed {
+		l.writer.witness.CopyFrom(&Witness{})
+	}
+	binary.LittleEndian.PutUint64(owner, l.id)
+	return true
+}
+
 // ForgetWitness removes the witness of a node that is not running, as a reboot would.
 func ForgetWitness(identity string) error {
-	if err := os.Remove(witnessPath(identity)); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return nil
+	path := witnessPath(identity)
+	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+ownerSuffix))
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"bufio"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -110,5 +111,45 @@ func TestAWitnessThatOthersCouldWriteIsNotBelieved(t *testing.T) {
 	}
 	if _, err := os.Stat(witnessPath(dir)); err == nil {
 		t.Error("it was left to go stale")
+	}
+}
+
+func TestACopyOfARunningNodesFolderIsNotWitnessed(t *testing.T) {
+	dir, copied := witnessedDir(t), filepath.Join(t.TempDir(), "copy")
+	runWriter(t, dir, 1)
+	running, err := smallSegments.Open(dir, dir)
+	check(t, err)
+	defer func() { check(t, running.Close()) }()
+	check(t, os.CopyFS(copied, os.DirFS(dir)))
+	if _, witnessed := reopen(t, copied, dir); witnessed {
+		t.Error("two processes have the witness's word")
+	}
+}
+
+func TestOnlyAnOlderCopyOfTheSameLogIsContradicted(t *testing.T) {
+	dir, old, another := witnessedDir(t), filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "another")
+	openAndWrite := func(folder string) (contradicted bool) {
+		d, err := smallSegments.Open(folder, dir)
+		check(t, err)
+		d.Log.Group(1).SetHardState(rand.Uint64(), 0, 0)
+		w := d.Log.Seal()
+		check(t, w.Run())
+		d.Log.Done(w)
+		check(t, d.Close())
+		return d.Log.Contradicted()
+	}
+	for _, folder := range []string{dir, another, dir, dir} {
+		if openAndWrite(folder) {
+			t.Errorf("%s is contradicted, though it has lost nothing", folder)
+		}
+	}
+	check(t, os.CopyFS(old, os.DirFS(dir)))
+	openAndWrite(dir)
+	if !openAndWrite(old) {
+		t.Error("an older copy is not contradicted")
+	}
+	check(t, ForgetWitness(dir))
+	if openAndWrite(dir) {
+		t.Error("a log is contradicted after a reboot")
 	}
 }

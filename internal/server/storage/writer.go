@@ -47,6 +47,7 @@ type Write struct {
 	offset    int64
 	blocks    []byte // The frame, and then its outline.
 	frameSize int
+	entries   []stagedEntry // Still to be put into the frame.
 	end       location
 	touched   []*GroupLog
 	dropped   []*segment
@@ -85,6 +86,9 @@ type writer struct {
 
 func (wr *writer) write(w *Write, witness *Witness) error {
 	frame := w.blocks[:w.frameSize]
+	for _, e := range w.entries {
+		e.putInto(frame)
+	}
 	sum := finishFrame(frame, frameHeader{salt: w.segment.salt, offset: uint32(w.offset), prev: wr.sum})
 	finishOutline(w.blocks[w.frameSize:], frame)
 	witness.expect(sum)

@@ -21,7 +21,7 @@ var Methods = func() (names [ledger.Methods]string) {
 // An outcome is 0 for success, an error's code, or lastCode plus a refusal's reason.
 const (
 	lastCode = int(connect.CodeUnauthenticated)
-	outcomes = lastCode + int(v1.Reason_REASON_UNFOUNDED) + 1
+	outcomes = lastCode + int(v1.Reason_REASON_DIFFERS) + 1
 )
 
 // Operations are counted by method and outcome.
@@ -30,11 +30,10 @@ type Operations [len(Methods)][outcomes]uint64
 // Add counts an operation. failed is nil if it succeeded.
 func (o *Operations) Add(op *v1.Op, failed *v1.Error) { o[ledger.MethodNumber(op)][outcome(failed)]++ }
 
-// Answered counts an operation, and the time that it took.
-func (c *Counts) Answered(op *v1.Op, failed *v1.Error, took time.Duration) {
-	m := ledger.MethodNumber(op)
-	c.Operations[m][outcome(failed)]++
-	c.Latency[m].Observe(took)
+// Answered counts an operation by its ledger.MethodNumber, and the time that it took.
+func (c *Counts) Answered(method int, failed *v1.Error, took time.Duration) {
+	c.Operations[method][outcome(failed)]++
+	c.Latency[method].Observe(took)
 }
 
 func outcome(failed *v1.Error) int {

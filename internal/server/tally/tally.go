@@ -18,6 +18,8 @@ type Vitals struct {
 
 	Member, DiskStalled, Overloaded bool
 	QueuedWrites, SilentPeers       int
+	// Recovering says that a group counts on a replica here that cannot vote or take entries yet.
+	Recovering bool
 
 	ScrubProgress     float64 // From 0 to 1.
 	ScrubFinishedAtMs int64

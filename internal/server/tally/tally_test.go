@@ -59,6 +59,6 @@ func BenchmarkAnswered(b *testing.B) {
 	ops := []*v1.Op{{Request: &v1.Op_Begin{}}, {Request: &v1.Op_Claim{}}, {Request: &v1.Op_Commit{}}, {Request: &v1.Op_Renew{}}}
 	var c Counts
 	for i := 0; b.Loop(); i++ {
-		c.Answered(ops[i%len(ops)], nil, time.Duration(i%4096)*time.Microsecond)
+		c.Answered(ledger.MethodNumber(ops[i%len(ops)]), nil, time.Duration(i%4096)*time.Microsecond)
 	}
 }

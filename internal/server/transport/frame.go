@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"net"
 	"slices"
 	"strings"
@@ -28,6 +27,9 @@ const (
 	// firstAllocation is all that a length can claim before its bytes arrive. After that a frame's
 	// buffer is at most four times what has arrived.
 	firstAllocation = 256 << 10
+
+	// sharedFrameBytes is how much of others' bytes a small forwarded command may keep in memory.
+	sharedFrameBytes = 2 << 10
 
 	greeting          = "intentledger/2 "
 	greetingOfFormat1 = "intentledger/1 "
@@ -74,30 +76,68 @@ func appendFrame(b []byte, e *wire.Envelope, size int) []byte {
 	return b
 }
 
-// readFrame decodes the next envelope, whose strings and bytes share a buffer of its own.
-func readFrame(r io.Reader) (*wire.Envelope, error) {
-	var header [frameHeaderSize]byte
-	if _, err := io.ReadFull(r, header[:]); err != nil {
-		return nil, err
-	}
-	length := binary.LittleEndian.Uint32(header[4:])
-	if length > MaxEnvelopeSize {
-		return nil, fmt.Errorf("%w: a frame of %d bytes, past the limit of %d", errProtocol, length, MaxEnvelopeSize)
-	}
-	var body []byte
-	for size := int(length); len(body) < size; {
-		grown := make([]byte, min(size, max(firstAllocation, 4*len(body))))
-		if _, err := io.ReadFull(r, grown[copy(grown, body):]); err != nil {
-			return nil, err
+// A frameReader turns a connection's bytes into envelopes.
+type frameReader struct {
+	deliver func(*wire.Envelope)
+	header  [frameHeaderSize]byte
+	filled  int // Of the header.
+	body    []byte
+}
+
+// Held is how much it has of a frame.
+func (r *frameReader) Held() int { return len(r.body) }
+
+// Receive delivers each envelope that data completes.
+func (r *frameReader) Receive(data []byte) error {
+	for {
+		n := copy(r.header[r.filled:], data)
+		if r.filled, data = r.filled+n, data[n:]; r.filled < frameHeaderSize {
+			return nil
 		}
-		body = grown
+		length := binary.LittleEndian.Uint32(r.header[4:])
+		if length > MaxEnvelopeSize {
+			return fmt.Errorf("%w: a frame of %d bytes, past the limit of %d", errProtocol, length, MaxEnvelopeSize)
+		}
+		size := int(length)
+		n = min(size-len(r.body), len(data))
+		if need := len(r.body) + n; need > cap(r.body) {
+			r.body = append(make([]byte, 0, min(size, max(firstAllocation, 4*need))), r.body...)
+		}
+		if r.body, data = append(r.body, data[:n]...), data[n:]; len(r.body) < size {
+			return nil
+		}
+		e, err := decodeFrame(r.header[:], r.body)
+		if err != nil {
+			return err
+		}
+		r.filled, r.body = 0, nil
+		r.deliver(e)
 	}
-	if crc32.Update(crc32.Checksum(header[4:], castagnoli), castagnoli, body) != binary.LittleEndian.Uint32(header[:]) {
+}
+
+// decodeFrame returns an envelope whose strings and bytes share body.
+func decodeFrame(header, body []byte) (*wire.Envelope, error) {
+	if crc32.Update(crc32.Checksum(header[4:], castagnoli), castagnoli, body) != binary.LittleEndian.Uint32(header) {
 		return nil, fmt.Errorf("%w: a frame with a wrong checksum", errProtocol)
 	}
 	e := &wire.Envelope{}
 	if err := e.UnmarshalVTUnsafe(body); err != nil {
 		return nil, fmt.Errorf("%w: %w", errProtocol, err)
 	}
+	for _, f := range e.Forwards {
+		if f.Command != nil && len(body) > 2*f.Command.SizeVT()+sharedFrameBytes {
+			f.Command = detach(f.Command)
+		}
+	}
 	return e, nil
+}
+
+// detach copies a forwarded command out of its frame. It may be parked for minutes, and would keep
+// all the frame in memory. CloneVT would not do, since it shares strings.
+func detach(c *wire.Command) *wire.Command {
+	own := &wire.Command{}
+	if err := own.UnmarshalVTUnsafe(wire.Encode(c)); err != nil {
+		panic(err)
+	}
+	return own
 }

@@ -6,7 +6,12 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"runtime"
+	"slices"
+	"strings"
 	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 func TestALengthAloneClaimsLittleMemory(t *testing.T) {
@@ -56,4 +61,33 @@ func FuzzFrame(f *testing.F) {
 			t.Errorf("%v came back as %v, %v", e, again, err)
 		}
 	})
+}
+
+func TestASmallForwardDoesNotKeepItsFrame(t *testing.T) {
+	forward := func(bytes int) *wire.Forward {
+		begin := &v1.BeginRequest{Task: "trip", Step: strings.Repeat("s", bytes)}
+		return &wire.Forward{Command: wire.ForOp("default", wire.OpOf(begin))}
+	}
+	frame := frameOf(&wire.Envelope{Forwards: []*wire.Forward{forward(5), forward(512 << 10)}})
+	e, err := decodeFrame(frame[:frameHeaderSize], frame[frameHeaderSize:])
+	must(t, err)
+	clear(frame) // Whatever still points into it changes.
+	if !e.Forwards[0].EqualVT(forward(5)) {
+		t.Errorf("it became %v", e.Forwards[0])
+	}
+}
+
+func TestFramesAreReadHoweverTheyAreCut(t *testing.T) {
+	sent := []*wire.Envelope{envelope(1, 50), {}, envelope(2, 0)}
+	input := slices.Concat(frameOf(sent[0]), frameOf(sent[1]), frameOf(sent[2]))
+	for size := 1; size <= len(input); size++ {
+		var got []*wire.Envelope
+		r := frameReader{deliver: func(e *wire.Envelope) { got = append(got, e) }}
+		for piece := range slices.Chunk(input, size) {
+			must(t, r.Receive(piece))
+		}
+		if !slices.EqualFunc(got, sent, (*wire.Envelope).EqualVT) {
+			t.Fatalf("in pieces of %d bytes: %v", size, got)
+		}
+	}
 }

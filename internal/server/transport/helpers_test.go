@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -83,6 +85,16 @@ func envelope(id uint64, size int) *wire.Envelope {
 }
 
 func frameOf(e *wire.Envelope) []byte { return appendFrame(nil, e, e.SizeVT()) }
+
+// readFrame decodes the first frame of input.
+func readFrame(input *bytes.Reader) (first *wire.Envelope, err error) {
+	r := frameReader{deliver: func(e *wire.Envelope) { first = cmp.Or(first, e) }}
+	data, _ := io.ReadAll(input)
+	if err = r.Receive(data); first == nil {
+		return nil, cmp.Or(err, io.ErrUnexpectedEOF)
+	}
+	return first, nil
+}
 
 // sendUntilHeard repeats an envelope, as a node repeats its heartbeat.
 func sendUntilHeard(t *testing.T, from, to *node) {

@@ -8,16 +8,62 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"syscall"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"intentledger/internal/server/socket"
+	"intentledger/internal/server/wire"
 )
 
-const readBufferSize = 64 << 10
+// places bounds the connections to the peer port. At the limit a new one takes the place of the
+// oldest that has yet to say who it is, so idle strangers keep no member out.
+type places struct {
+	mu        sync.Mutex
+	greeted   int
+	strangers []*socket.Conn // Oldest first.
+}
+
+func (p *places) take(conn *socket.Conn, limit int) (taken bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.greeted >= limit {
+		return false
+	}
+	if p.greeted+len(p.strangers) >= limit {
+		_ = p.strangers[0].Close()
+		p.strangers = slices.Delete(p.strangers, 0, 1)
+	}
+	p.strangers = append(p.strangers, conn)
+	return true
+}
+
+// identify ends a connection's time as a stranger. It is true if the connection keeps a place, which
+// must then be given back.
+func (p *places) identify(conn *socket.Conn, greeted bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.Index(p.strangers, conn)
+	if i < 0 {
+		return false
+	}
+	p.strangers = slices.Delete(p.strangers, i, i+1)
+	if greeted {
+		p.greeted++
+	}
+	return greeted
+}
+
+func (p *places) give() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.greeted--
+}
 
 func (t *Transport) accept() {
-	slots := make(chan struct{}, t.limits.inbound)
 	for {
-		conn, err := t.listener.Accept()
+		tcp, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -26,79 +72,83 @@ func (t *Transport) accept() {
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		select {
-		case slots <- struct{}{}:
-			go func() {
-				defer func() { <-slots }()
-				defer conn.Close()
-				defer context.AfterFunc(t.closed, func() { _ = conn.Close() })()
-				if err := t.serve(conn); err != nil && t.closed.Err() == nil {
-					t.warn("dropped a peer's connection", conn.RemoteAddr().String(), err)
-				}
-			}()
-		default:
-			t.warn("refused a peer's connection", conn.RemoteAddr().String(), fmt.Errorf("%d are open", cap(slots)))
+		conn := socket.New(tcp)
+		if !t.places.take(conn, t.limits.inbound) {
+			t.warn("refused a peer's connection", conn.RemoteAddr().String(), fmt.Errorf("%d are open", t.limits.inbound))
 			_ = conn.Close()
+			continue
 		}
+		go func() {
+			defer conn.Close()
+			defer context.AfterFunc(t.closed, func() { _ = conn.Close() })()
+			if err := t.serve(conn); err != nil && t.closed.Err() == nil {
+				t.warn("dropped a peer's connection", conn.RemoteAddr().String(), err)
+			}
+		}()
 	}
 }
 
-// serve reads a connection to its end. It returns no error for the ways in which healthy peers
+// serve returns when a connection has ended. It returns no error for the ways in which healthy peers
 // and port probes go away.
-func (t *Transport) serve(raw net.Conn) error {
-	_ = raw.SetDeadline(time.Now().Add(t.limits.handshake))
-	socket := &inboundConn{Conn: raw}
-	var stream io.Reader = socket
-	if t.config.TLS != nil {
-		stream = tls.Server(socket, t.config.mutualTLS())
-	}
-	r := bufio.NewReaderSize(stream, len(greeting)+maxAddressSize+1)
-	from, err := readGreeting(r)
-	if errors.Is(err, io.EOF) {
-		return nil
-	} else if err != nil {
+func (t *Transport) serve(conn *socket.Conn) error {
+	from, early, err := t.greet(conn)
+	if !t.places.identify(conn, err == nil) {
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
 		return err
 	}
-	socket.admit(t.limits.idle * 3 / 2)
-	for t.closed.Err() == nil {
-		e, err := readFrame(r)
-		if errors.Is(err, errProtocol) {
-			return err
-		} else if err != nil {
-			break
+	defer t.places.give()
+	in := &inbound{conn: conn, ended: make(chan error, 1)}
+	in.deliver = func(e *wire.Envelope) { t.config.Receive(from, e) }
+	if err := in.Receive(early); err != nil {
+		return err
+	}
+	if err := t.sockets.Watch(conn, in); err != nil {
+		return err
+	}
+	for in.heard.Swap(false) {
+		select {
+		case err := <-in.ended:
+			if errors.Is(err, errProtocol) {
+				return err
+			}
+			return nil
+		case <-t.closed.Done():
+			return nil
+		case <-time.After(t.limits.idle * 3 / 2):
 		}
-		t.config.Receive(from, e)
 	}
 	return nil
 }
 
-// inboundConn gives a peer that has passed the handshake a read buffer, beneath TLS so that one
-// system call fetches many records, and a deadline that moves with every read.
-type inboundConn struct {
-	net.Conn
-	buffer *bufio.Reader
-}
-
-func (c *inboundConn) admit(idle time.Duration) {
-	socket, _ := c.Conn.(syscall.Conn).SyscallConn() // It fails only on a nil connection.
-	c.buffer = bufio.NewReaderSize(idleReader{c.Conn, socket, idle}, readBufferSize)
-}
-
-func (c *inboundConn) Read(b []byte) (int, error) {
-	if c.buffer != nil {
-		return c.buffer.Read(b)
+// greet returns the sender's address, and what has been read beyond its first line.
+func (t *Transport) greet(conn *socket.Conn) (from string, early []byte, err error) {
+	_ = conn.SetDeadline(time.Now().Add(t.limits.handshake))
+	var stream io.Reader = conn
+	if t.config.TLS != nil {
+		secure := tls.Server(conn, t.config.mutualTLS())
+		defer conn.Start(secure)
+		stream = secure
 	}
-	return c.Conn.Read(b)
+	r := bufio.NewReaderSize(stream, len(greeting)+maxAddressSize+1)
+	from, err = readGreeting(r)
+	early, _ = r.Peek(r.Buffered())
+	return from, early, err
 }
 
-type idleReader struct {
-	conn   net.Conn
-	socket syscall.RawConn
-	idle   time.Duration
+// inbound is the socket.Receiver of a peer's connection.
+type inbound struct {
+	frameReader
+	conn  *socket.Conn
+	heard atomic.Bool
+	ended chan error
 }
 
-func (r idleReader) Read(b []byte) (int, error) {
-	_ = r.conn.SetReadDeadline(time.Now().Add(r.idle))
-	_ = r.socket.Control(delayAcks)
-	return r.conn.Read(b)
+func (in *inbound) Receive(data []byte) error {
+	in.heard.Store(true)
+	in.conn.DelayAcks()
+	return in.frameReader.Receive(data)
 }
+
+func (in *inbound) Ended(err error) { in.ended <- err }

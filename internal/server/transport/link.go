@@ -1,42 +1,37 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
-	"sync"
 	"syscall"
-)
 
-// tlsWriteSize is how many bytes of TLS records go into one system call.
-const tlsWriteSize = 256 << 10
+	"intentledger/internal/server/socket"
+)
 
 // link is an outgoing connection.
 type link struct {
-	stream net.Conn
-	cork   *corkedConn // Nil without TLS.
-	ended  <-chan struct{}
-	close  context.CancelFunc
+	*socket.Conn
+	ended <-chan struct{}
+	close context.CancelFunc
 }
 
-// dial connects to a peer. If the handshake fails, it returns a link that has ended.
-func (t *Transport) dial(addr string) (*link, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, c syscall.RawConn) error {
-		// Without the option a silent peer is noticed later, which costs only time.
-		return c.Control(func(fd uintptr) { _ = setStuckTimeout(int(fd)) })
-	}}
-	raw, err := dialer.DialContext(t.closed, "tcp", addr)
+// dial connects to the peer. If the handshake fails, it returns a link that has ended.
+func (p *peer) dial() (*link, error) {
+	t := p.transport
+	tcp, err := p.connect()
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(t.closed)
-	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	l := &link{stream: raw, ended: ctx.Done(), close: cancel}
-	if err := t.handshake(l, addr); err != nil {
+	l := &link{Conn: socket.New(tcp), ended: ctx.Done(), close: cancel}
+	context.AfterFunc(ctx, func() { _ = l.Close() })
+	stream, err := t.handshake(l, p.addr)
+	if err != nil {
 		if t.closed.Err() == nil {
-			t.warn("cannot connect to a peer", addr, err)
+			t.warn("cannot connect to a peer", p.addr, err)
 		}
 		cancel()
 		return l, nil
@@ -44,64 +39,67 @@ func (t *Transport) dial(addr string) (*link, error) {
 	go func() {
 		// The peer sends nothing, so a read returns only when the connection is over.
 		defer cancel()
-		_, err := l.stream.Read(make([]byte, 1))
+		_, err := stream.Read(make([]byte, 1))
 		if op := (*net.OpError)(nil); errors.As(err, &op) && op.Op == "remote error" {
-			t.warn("a peer rejected this node's TLS handshake", addr, err)
+			t.warn("a peer rejected this node's TLS handshake", p.addr, err)
 		}
 	}()
 	return l, nil
 }
 
-func (t *Transport) handshake(l *link, addr string) error {
+// connect gives each of the peer's addresses its own time. It reports a refusal only if all refuse.
+func (p *peer) connect() (net.Conn, error) {
+	host, port, err := net.SplitHostPort(p.addr)
+	if err != nil {
+		return nil, err
+	}
+	addrs, err := p.name.resolve(p.transport, host)
+	dialer := net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, c syscall.RawConn) error {
+		// Without the option a silent peer is noticed later, which costs only time.
+		return c.Control(func(fd uintptr) { _ = setStuckTimeout(int(fd)) })
+	}}
+	for _, addr := range addrs {
+		conn, failed := dialer.DialContext(p.transport.closed, "tcp", net.JoinHostPort(addr.Unmap().String(), port))
+		if failed == nil {
+			return conn, nil
+		}
+		if err == nil || unroutable(err) || errors.Is(err, syscall.ECONNREFUSED) && !unroutable(failed) {
+			err = failed
+		}
+	}
+	return nil, err
+}
+
+// unroutable is true of an address of a kind that this machine cannot use, which says nothing about the peer.
+func unroutable(err error) bool {
+	return errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EADDRNOTAVAIL)
+}
+
+// handshake returns the link as its reader sees it.
+func (t *Transport) handshake(l *link, addr string) (stream io.Reader, err error) {
+	stream = l.Conn
 	if t.config.TLS != nil {
 		config := t.config.mutualTLS()
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(addr)
 		}
-		l.cork = &corkedConn{Conn: l.stream, buffer: bufio.NewWriterSize(l.stream, tlsWriteSize)}
-		secure := tls.Client(l.cork, config)
-		l.stream = secure
+		secure := tls.Client(l.Conn, config)
 		ctx, cancel := context.WithTimeout(t.closed, t.limits.handshake)
 		defer cancel()
 		if err := secure.HandshakeContext(ctx); err != nil {
-			return err
+			return nil, err
 		}
-		l.cork.corked = true
+		l.Start(secure)
+		stream = secure
 	}
-	return l.write([]byte(greeting + t.config.Advertise + "\n"))
+	return stream, l.Send([]byte(greeting + t.config.Advertise + "\n"))
 }
 
-func (l *link) write(b []byte) error {
+func (l *link) hasEnded() bool {
 	select {
 	case <-l.ended:
-		return net.ErrClosed
+		return true
 	default:
+		return false
 	}
-	if _, err := l.stream.Write(b); err != nil || l.cork == nil {
-		return err
-	}
-	return l.cork.flush()
-}
-
-// corkedConn gathers TLS records, each of which would otherwise be a system call.
-type corkedConn struct {
-	net.Conn
-	corked bool       // From the end of the handshake.
-	mu     sync.Mutex // TLS may also write an alert while it reads.
-	buffer *bufio.Writer
-}
-
-func (c *corkedConn) Write(b []byte) (int, error) {
-	if !c.corked {
-		return c.Conn.Write(b)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.buffer.Write(b)
-}
-
-func (c *corkedConn) flush() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.buffer.Flush()
 }

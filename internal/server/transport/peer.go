@@ -3,9 +3,11 @@ package transport
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"syscall"
 	"time"
 
+	"intentledger/internal/server/socket"
 	"intentledger/internal/server/wire"
 )
 
@@ -39,11 +41,40 @@ type peer struct {
 	queue    []queued
 	bytes    int
 	dropped  bool
-	oversize int // The size of an envelope that was dropped for it.
+	oversize int  // The size of an envelope that was dropped for it.
+	used     bool // Something was sent since the goroutine last looked.
+
+	// Whoever encodes and writes holds this.
+	sending sync.Mutex
+	ready   *link // Nil unless there is a link, and it has taken all that it was given.
+	buffer  []byte
 
 	// The goroutine's own.
-	spare  []queued
-	buffer []byte
+	spare []queued
+	name  hostName
+}
+
+// claim needs transport.mu. If it is true, the envelope is small and nothing is before it, and the
+// caller must sendAtOnce. That spares waking the goroutine.
+func (p *peer) claim(size int) bool {
+	if size > socket.LightBytes || len(p.queue) > 0 || !p.sending.TryLock() {
+		return false
+	}
+	if p.ready == nil {
+		p.sending.Unlock()
+		return false
+	}
+	return true
+}
+
+// sendAtOnce never waits. The goroutine sends whatever the system does not take.
+func (p *peer) sendAtOnce(e *wire.Envelope, size int) {
+	defer p.sending.Unlock()
+	p.buffer = appendFrame(p.buffer[:0], e, size)
+	if !p.ready.TrySend(p.buffer) {
+		p.ready = nil
+		p.signal()
+	}
 }
 
 func (p *peer) enqueue(e *wire.Envelope, size int) {
@@ -56,6 +87,10 @@ func (p *peer) enqueue(e *wire.Envelope, size int) {
 		p.queue = append(p.queue, queued{e, size})
 		p.bytes += cost
 	}
+	p.signal()
+}
+
+func (p *peer) signal() {
 	select {
 	case p.wake <- struct{}{}:
 	default:
@@ -76,12 +111,14 @@ func (p *peer) take() (batch []queued, dropped bool) {
 	return batch, dropped
 }
 
-// retire removes the peer, unless something has just been queued.
+// retire removes the peer, unless something has been sent or queued since the last try.
 func (p *peer) retire() bool {
 	t := p.transport
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(p.queue) > 0 || p.dropped {
+	used := p.used
+	p.used = false
+	if used || len(p.queue) > 0 || p.dropped {
 		return false
 	}
 	delete(t.peers, p.addr)
@@ -92,7 +129,7 @@ func (p *peer) run() {
 	t := p.transport
 	var pause time.Duration
 	for failures := 0; ; failures++ {
-		link, err := t.dial(p.addr)
+		link, err := p.dial()
 		if err != nil {
 			// What waited for this dial is stale, and its senders are told to try again.
 			batch, _ := p.take()
@@ -101,6 +138,9 @@ func (p *peer) run() {
 			began := time.Now()
 			finished := p.pump(link)
 			link.close()
+			p.sending.Lock()
+			p.ready = nil
+			p.sending.Unlock()
 			if finished {
 				return
 			}
@@ -137,7 +177,9 @@ func (p *peer) await() bool {
 		case <-t.closing:
 			return false
 		case <-time.After(t.limits.idle):
-			return !p.retire()
+			if p.retire() {
+				return false
+			}
 		}
 	}
 }
@@ -146,15 +188,14 @@ func (p *peer) await() bool {
 func (p *peer) pump(l *link) bool {
 	t := p.transport
 	// Checking at intervals spares every write a timer's reset.
-	const checks = 4
-	ticker := time.NewTicker(t.limits.idle / checks)
+	ticker := time.NewTicker(t.limits.idle / 2)
 	defer ticker.Stop()
-	for quiet, ok := 0, p.flush(l); ok; {
+	for ok := p.flush(l); ok; {
 		select {
 		case <-p.wake:
-			quiet, ok = 0, p.flush(l)
+			ok = p.flush(l)
 		case <-ticker.C:
-			if quiet++; quiet > checks && p.retire() {
+			if p.retire() {
 				return true
 			}
 		case <-l.ended:
@@ -169,6 +210,8 @@ func (p *peer) pump(l *link) bool {
 
 // flush sends all that is queued in one write, and reports whether that worked.
 func (p *peer) flush(l *link) bool {
+	p.sending.Lock()
+	defer p.sending.Unlock()
 	batch, dropped := p.take()
 	b := p.buffer[:0]
 	for _, q := range batch {
@@ -181,7 +224,12 @@ func (p *peer) flush(l *link) bool {
 	if dropped {
 		p.broken(false)
 	}
-	return len(b) == 0 || l.write(b) == nil
+	if l.hasEnded() || l.Send(b) != nil {
+		p.ready = nil
+		return false
+	}
+	p.ready = l
+	return true
 }
 
 func (p *peer) broken(refused bool) {

@@ -5,6 +5,3 @@ import "golang.org/x/sys/unix"
 func setStuckTimeout(fd int) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(stuckTimeout.Seconds()))
 }
-
-// delayAcks has nothing to ask for: this kernel delays them by default.
-func delayAcks(uintptr) {}

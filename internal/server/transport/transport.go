@@ -1,7 +1,7 @@
 // Package transport carries envelopes between nodes over TCP, with no promise of delivery.
 //
 // A connection carries one direction. Inside TLS, if there is any, it begins with the line
-// "intentledger/1 <the sender's peer address>\n", and goes on with frames.
+// "intentledger/2 <the sender's peer address>\n", and goes on with frames.
 package transport
 
 import (
@@ -12,16 +12,18 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"intentledger/internal/server/socket"
 	"intentledger/internal/server/wire"
 )
 
 // Config says where a Transport listens and whom it tells. The callbacks run on the transport's
-// goroutines, several at a time, and never inside Send.
+// goroutines, or on a loop that reads its Sockets, several at a time, and never inside Send.
 type Config struct {
 	Listen string
 	// Advertise is the address at which peers reach this node. The default is the one it listens on.
@@ -30,7 +32,7 @@ type Config struct {
 	// roles, and both ends must show a certificate. Without ClientCAs, clients are checked against RootCAs.
 	TLS func() *tls.Config
 	// Receive gets each envelope, with the address that its sender advertises. The envelope is the
-	// callee's to keep. While Receive blocks, no more is read from that connection.
+	// callee's to keep. While Receive blocks, other connections may go unread too.
 	Receive func(from string, e *wire.Envelope)
 	// Broken says that envelopes for addr may have been lost. With refused, nothing listens there:
 	// the peer's process is dead.
@@ -49,12 +51,18 @@ func (c Config) mutualTLS() *tls.Config {
 // limits are fixed, except in tests.
 type limits struct {
 	queueBytes int           // For each peer. Past it Send drops, unless the queue is empty.
-	inbound    int           // Connections. More are closed at once.
+	inbound    int           // Connections.
 	handshake  time.Duration // For TLS and the first line.
-	idle       time.Duration // Then the sender closes. The receiver waits half as long again.
+	idle       time.Duration // By then the sender has closed. The receiver waits half as long again, at least.
+	lookUp     func(ctx context.Context, host string) ([]netip.Addr, error)
 }
 
-var defaultLimits = limits{queueBytes: 32 << 20, inbound: 4096, handshake: 5 * time.Second, idle: time.Minute}
+var defaultLimits = limits{
+	queueBytes: 32 << 20, inbound: inboundFor(socket.MaxOpenFiles()), handshake: 5 * time.Second, idle: time.Minute, lookUp: lookUpHost,
+}
+
+// inboundFor leaves most of the files that the process may open to clients and to the store.
+func inboundFor(files int64) int { return int(min(4096, files/8)) }
 
 const (
 	// dialTimeout is no longer than the kernel's first wait for a lost SYN, which then doubles.
@@ -62,6 +70,9 @@ const (
 	// stuckTimeout is how long sent bytes may go unacknowledged. A peer behind a partition sends no
 	// reset, and TCP's own backoff would leave the connection silent long after it healed.
 	stuckTimeout = 2 * time.Second
+	// checkReaderEvery bounds the wait of a ping behind a shard's long pass. Peers wait three times their worst
+	// recent round trip before they suspect a node, but at least 30 ms, so this much slows no takeover.
+	checkReaderEvery = 4 * time.Millisecond
 	// drainTimeout is how long Close waits for queued envelopes to leave.
 	drainTimeout = 200 * time.Millisecond
 )
@@ -71,6 +82,8 @@ type Transport struct {
 	config   Config
 	limits   limits
 	listener net.Listener
+	places   places
+	sockets  *socket.Set
 	warnings rate.Sometimes
 
 	closing chan struct{}   // Senders are to finish.
@@ -96,15 +109,20 @@ func listen(c Config, l limits) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
+	sockets, err := socket.NewSet(socket.Pace{CheckEvery: checkReaderEvery})
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
 	c.Advertise = cmp.Or(c.Advertise, listener.Addr().String())
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	t := &Transport{
-		config: c, limits: l, listener: listener,
+		config: c, limits: l, listener: listener, sockets: sockets,
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		closing:  make(chan struct{}),
 		peers:    map[string]*peer{},
 	}
 	t.closed, t.cut = context.WithCancel(context.Background())
+	context.AfterFunc(t.closed, sockets.Close)
 	go t.accept()
 	return t, nil
 }
@@ -112,14 +130,23 @@ func listen(c Config, l limits) (*Transport, error) {
 // Addr returns the address that the transport advertises.
 func (t *Transport) Addr() string { return t.config.Advertise }
 
-// Send queues e for the node at addr, or drops it. It never blocks. e is encoded later, so it must
-// not be changed afterwards.
+// Sockets are the connections from peers, which a loop may read itself.
+func (t *Transport) Sockets() *socket.Set { return t.sockets }
+
+// Send sends or queues e for the node at addr, or drops it. It never blocks. e may be encoded later,
+// so it must not be changed afterwards.
 func (t *Transport) Send(addr string, e *wire.Envelope) {
 	size := e.SizeVT()
+	if p := t.claimOrQueue(addr, e, size); p != nil {
+		p.sendAtOnce(e, size)
+	}
+}
+
+func (t *Transport) claimOrQueue(addr string, e *wire.Envelope, size int) (claimed *peer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.peers == nil {
-		return
+		return nil
 	}
 	p := t.peers[addr]
 	if p == nil {
@@ -127,11 +154,16 @@ func (t *Transport) Send(addr string, e *wire.Envelope) {
 		t.peers[addr] = p
 		t.senders.Go(p.run)
 	}
+	p.used = true
+	if p.claim(size) {
+		return p
+	}
 	p.enqueue(e, size)
+	return nil
 }
 
 // Close gives what is queued a moment to leave, and closes every connection. It does not wait for
-// callbacks that are under way.
+// callbacks that are under way. No loop may be reading its Sockets any more.
 func (t *Transport) Close() error {
 	t.mu.Lock()
 	again := t.peers == nil

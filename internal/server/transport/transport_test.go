@@ -2,9 +2,14 @@ package transport
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/netip"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -236,6 +241,79 @@ func BenchmarkStream(b *testing.B) {
 			for b.Loop() {
 				from.Send(to.Addr(), e)
 				<-to.got
+			}
+		})
+	}
+}
+
+func TestIdleStrangersKeepNoMemberOutAndHoldFewFiles(t *testing.T) {
+	t.Parallel()
+	l := defaultLimits
+	l.inbound, l.handshake = inboundFor(256), time.Hour
+	member, b := plain(t), start(t, Config{}, l)
+	sendUntilHeard(t, member, b)
+	var strangers []net.Conn
+	for range 300 {
+		strangers = append(strangers, connect(t, b, ""))
+	}
+	for _, conn := range strangers[:len(strangers)-256/8] {
+		wantClosed(t, conn)
+	}
+	sendUntilHeard(t, plain(t), b)
+	if len(member.broken) > 0 {
+		t.Error("a member lost its connection to a stranger")
+	}
+}
+
+func TestASlowNameServerDelaysOnlyTheFirstDial(t *testing.T) {
+	t.Parallel()
+	var lookups atomic.Int32
+	l := defaultLimits
+	l.lookUp = func(ctx context.Context, _ string) ([]netip.Addr, error) {
+		took := dialTimeout * 3 / 2
+		if lookups.Add(1) > 1 {
+			took = time.Hour
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(took):
+			return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, nil
+		}
+	}
+	logged := make(logLines, 10)
+	a := start(t, Config{Log: slog.New(slog.NewTextHandler(logged, nil))}, l)
+	addr, conns := rawPeer(t)
+	a.Send(strings.Replace(addr, "127.0.0.1", "node-b.example", 1), envelope(1, 0))
+	must(t, receive(t, conns).Close())
+	receive(t, conns)
+	if line := receive(t, logged); !strings.Contains(line, "DNS is slow") {
+		t.Errorf("it logged %q", line)
+	}
+}
+
+type logLines chan string
+
+func (l logLines) Write(line []byte) (int, error) {
+	l <- string(line)
+	return len(line), nil
+}
+
+func TestSmallEnvelopesStayInOrderWhenTheSocketFills(t *testing.T) {
+	t.Parallel()
+	for name, config := range map[string]*tls.Config{"plain": nil, "TLS": clusterTLS(t)} {
+		t.Run(name, func(t *testing.T) {
+			a, b := start(t, Config{TLS: always(config)}, defaultLimits), start(t, Config{TLS: always(config)}, defaultLimits)
+			a.Send(b.Addr(), envelope(0, 0))
+			receive(t, b.got)
+			const count, size = 1000, 20_000 // More than the system buffers, and less than the queue holds.
+			for id := range uint64(count) {
+				a.Send(b.Addr(), envelope(id, size))
+			}
+			for id := range uint64(count) {
+				if got := receive(t, b.got); !got.EqualVT(envelope(id, size)) {
+					t.Fatalf("envelope %d came in the place of %d, or differs", got.From, id)
+				}
 			}
 		})
 	}

@@ -38,6 +38,7 @@ type Command struct {
 	//	*Command_Backup
 	//	*Command_Restore
 	//	*Command_ReleasePartition
+	//	*Command_LogProvider
 	//	*Command_PutKey
 	//	*Command_RevokeKey
 	//	*Command_ReadDirectory
@@ -49,6 +50,7 @@ type Command struct {
 	//	*Command_Settled
 	//	*Command_KnownLevel
 	//	*Command_WorkerSeen
+	//	*Command_ProviderSpread
 	//	*Command_Init
 	//	*Command_Status
 	//	*Command_Vouch
@@ -177,6 +179,15 @@ func (x *Command) GetReleasePartition() *ReleaseHold {
 	return nil
 }
 
+func (x *Command) GetLogProvider() *Provider {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_LogProvider); ok {
+			return x.LogProvider
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetPutKey() *StoredKey {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_PutKey); ok {
@@ -271,6 +282,15 @@ func (x *Command) GetWorkerSeen() *Provider {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_WorkerSeen); ok {
 			return x.WorkerSeen
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetProviderSpread() *Provider {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ProviderSpread); ok {
+			return x.ProviderSpread
 		}
 	}
 	return nil
@@ -374,6 +394,10 @@ type Command_ReleasePartition struct {
 	ReleasePartition *ReleaseHold `protobuf:"bytes,33,opt,name=release_partition,json=releasePartition,proto3,oneof"`
 }
 
+type Command_LogProvider struct {
+	LogProvider *Provider `protobuf:"bytes,40,opt,name=log_provider,json=logProvider,proto3,oneof"` // Only its namespace and settings.
+}
+
 type Command_PutKey struct {
 	// For the directory, as is an op that sets a provider.
 	PutKey *StoredKey `protobuf:"bytes,6,opt,name=put_key,json=putKey,proto3,oneof"`
@@ -419,6 +443,10 @@ type Command_WorkerSeen struct {
 	WorkerSeen *Provider `protobuf:"bytes,23,opt,name=worker_seen,json=workerSeen,proto3,oneof"` // Only its name and cancels.
 }
 
+type Command_ProviderSpread struct {
+	ProviderSpread *Provider `protobuf:"bytes,41,opt,name=provider_spread,json=providerSpread,proto3,oneof"` // Every partition has logged this version of its settings.
+}
+
 type Command_Init struct {
 	// For a node.
 	Init *v1.InitRequest `protobuf:"bytes,9,opt,name=init,proto3,oneof"`
@@ -460,6 +488,8 @@ func (*Command_Restore) isCommand_Kind() {}
 
 func (*Command_ReleasePartition) isCommand_Kind() {}
 
+func (*Command_LogProvider) isCommand_Kind() {}
+
 func (*Command_PutKey) isCommand_Kind() {}
 
 func (*Command_RevokeKey) isCommand_Kind() {}
@@ -481,6 +511,8 @@ func (*Command_Settled) isCommand_Kind() {}
 func (*Command_KnownLevel) isCommand_Kind() {}
 
 func (*Command_WorkerSeen) isCommand_Kind() {}
+
+func (*Command_ProviderSpread) isCommand_Kind() {}
 
 func (*Command_Init) isCommand_Kind() {}
 
@@ -508,8 +540,9 @@ type Reply struct {
 	HoldFloor     uint64                  `protobuf:"varint,9,opt,name=hold_floor,json=holdFloor,proto3" json:"hold_floor,omitempty"` // With a partition's status.
 	Review        *ReviewReply            `protobuf:"bytes,15,opt,name=review,proto3" json:"review,omitempty"`
 	Backup        *BackupReply            `protobuf:"bytes,16,opt,name=backup,proto3" json:"backup,omitempty"`
-	Load          *NodeLoad               `protobuf:"bytes,19,opt,name=load,proto3" json:"load,omitempty"`            // After a Backup or a Restore.
-	Unchanged     bool                    `protobuf:"varint,20,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // A write that changed nothing, as a repeat does.
+	Load          *NodeLoad               `protobuf:"bytes,19,opt,name=load,proto3" json:"load,omitempty"`                         // After a Backup or a Restore.
+	Unchanged     bool                    `protobuf:"varint,20,opt,name=unchanged,proto3" json:"unchanged,omitempty"`              // A write that changed nothing, as a repeat does.
+	ToSpread      *Provider               `protobuf:"bytes,40,opt,name=to_spread,json=toSpread,proto3" json:"to_spread,omitempty"` // After a SetProvider: every partition must log this before the client is answered.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +666,13 @@ func (x *Reply) GetUnchanged() bool {
 		return x.Unchanged
 	}
 	return false
+}
+
+func (x *Reply) GetToSpread() *Provider {
+	if x != nil {
+		return x.ToSpread
+	}
+	return nil
 }
 
 // The data of a Raft entry of format 1: all the commands that queued.
@@ -766,8 +806,9 @@ type Settlement struct {
 	PastBound   bool                   `protobuf:"varint,2,opt,name=past_bound,json=pastBound,proto3" json:"past_bound,omitempty"`       // The check was handed out after the late-call bound had passed.
 	LastRecheck bool                   `protobuf:"varint,3,opt,name=last_recheck,json=lastRecheck,proto3" json:"last_recheck,omitempty"` // ABSENT ends the watch on a voided claim.
 	// From the leader itself:
-	WaitedMs      uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // The claim has been in doubt for this long, on monotonic clocks.
-	NoCancel      bool   `protobuf:"varint,5,opt,name=no_cancel,json=noCancel,proto3" json:"no_cancel,omitempty"` // A KEPT that holds only while the provider's workers have no cancel function.
+	WaitedMs      uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`           // The claim has been in doubt for this long, on monotonic clocks.
+	NoCancel      bool   `protobuf:"varint,5,opt,name=no_cancel,json=noCancel,proto3" json:"no_cancel,omitempty"`           // A KEPT that holds only while the provider's workers have no cancel function.
+	AnswerBytes   uint32 `protobuf:"varint,40,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"` // A claim that is larger is answered without its payloads. 0: no limit.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +876,13 @@ func (x *Settlement) GetNoCancel() bool {
 		return x.NoCancel
 	}
 	return false
+}
+
+func (x *Settlement) GetAnswerBytes() uint32 {
+	if x != nil {
+		return x.AnswerBytes
+	}
+	return 0
 }
 
 // A linearizable read of the directory. Afterwards the asking node's cache is as new.
@@ -1187,7 +1235,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xed\v\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xf7\f\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1199,7 +1247,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06review\x18\x1e \x01(\v2\x19.intentledger.wire.ReviewH\x00R\x06review\x123\n" +
 	"\x06backup\x18\x1f \x01(\v2\x19.intentledger.wire.BackupH\x00R\x06backup\x126\n" +
 	"\arestore\x18  \x01(\v2\x1a.intentledger.wire.RestoreH\x00R\arestore\x12M\n" +
-	"\x11release_partition\x18! \x01(\v2\x1e.intentledger.wire.ReleaseHoldH\x00R\x10releasePartition\x127\n" +
+	"\x11release_partition\x18! \x01(\v2\x1e.intentledger.wire.ReleaseHoldH\x00R\x10releasePartition\x12@\n" +
+	"\flog_provider\x18( \x01(\v2\x1b.intentledger.wire.ProviderH\x00R\vlogProvider\x127\n" +
 	"\aput_key\x18\x06 \x01(\v2\x1c.intentledger.wire.StoredKeyH\x00R\x06putKey\x12\x1f\n" +
 	"\n" +
 	"revoke_key\x18\a \x01(\tH\x00R\trevokeKey\x12I\n" +
@@ -1213,7 +1262,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\vknown_level\x18\x15 \x01(\v2\x1d.intentledger.wire.KnownLevelH\x00R\n" +
 	"knownLevel\x12>\n" +
 	"\vworker_seen\x18\x17 \x01(\v2\x1b.intentledger.wire.ProviderH\x00R\n" +
-	"workerSeen\x122\n" +
+	"workerSeen\x12F\n" +
+	"\x0fprovider_spread\x18) \x01(\v2\x1b.intentledger.wire.ProviderH\x00R\x0eproviderSpread\x122\n" +
 	"\x04init\x18\t \x01(\v2\x1c.intentledger.v1.InitRequestH\x00R\x04init\x128\n" +
 	"\x06status\x18\n" +
 	" \x01(\v2\x1e.intentledger.v1.StatusRequestH\x00R\x06status\x125\n" +
@@ -1222,7 +1272,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\ainspect\x18\r \x01(\v2\x1a.intentledger.wire.InspectH\x00R\ainspect\x12H\n" +
 	"\frelease_hold\x18\x16 \x01(\v2#.intentledger.v1.ReleaseHoldRequestH\x00R\vreleaseHold\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actorB\x06\n" +
-	"\x04kind\"\xaf\x05\n" +
+	"\x04kind\"\xe9\x05\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -1237,7 +1287,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06review\x18\x0f \x01(\v2\x1e.intentledger.wire.ReviewReplyR\x06review\x126\n" +
 	"\x06backup\x18\x10 \x01(\v2\x1e.intentledger.wire.BackupReplyR\x06backup\x12/\n" +
 	"\x04load\x18\x13 \x01(\v2\x1b.intentledger.wire.NodeLoadR\x04load\x12\x1c\n" +
-	"\tunchanged\x18\x14 \x01(\bR\tunchanged\"\x91\x01\n" +
+	"\tunchanged\x18\x14 \x01(\bR\tunchanged\x128\n" +
+	"\tto_spread\x18( \x01(\v2\x1b.intentledger.wire.ProviderR\btoSpread\"\x91\x01\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x126\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1a.intentledger.wire.CommandR\bcommands\x12\x1b\n" +
@@ -1245,7 +1296,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\tnew_as_of\x18\x04 \x01(\x04R\anewAsOf\"P\n" +
 	"\x06Expiry\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xbc\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xdf\x01\n" +
 	"\n" +
 	"Settlement\x122\n" +
 	"\afinding\x18\x01 \x01(\v2\x18.intentledger.v1.FindingR\afinding\x12\x1d\n" +
@@ -1253,7 +1304,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"past_bound\x18\x02 \x01(\bR\tpastBound\x12!\n" +
 	"\flast_recheck\x18\x03 \x01(\bR\vlastRecheck\x12\x1b\n" +
 	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\x12\x1b\n" +
-	"\tno_cancel\x18\x05 \x01(\bR\bnoCancel\"\x0f\n" +
+	"\tno_cancel\x18\x05 \x01(\bR\bnoCancel\x12!\n" +
+	"\fanswer_bytes\x18( \x01(\rR\vanswerBytes\"\x0f\n" +
 	"\rReadDirectory\"\t\n" +
 	"\aInspect\"N\n" +
 	"\bSighting\x12\x16\n" +
@@ -1306,11 +1358,11 @@ var file_wire_command_proto_goTypes = []any{
 	(*Backup)(nil),                 // 15: intentledger.wire.Backup
 	(*Restore)(nil),                // 16: intentledger.wire.Restore
 	(*ReleaseHold)(nil),            // 17: intentledger.wire.ReleaseHold
-	(*StoredKey)(nil),              // 18: intentledger.wire.StoredKey
-	(*v1.Member)(nil),              // 19: intentledger.v1.Member
-	(*v1.DrainRequest)(nil),        // 20: intentledger.v1.DrainRequest
-	(*v1.RemoveRequest)(nil),       // 21: intentledger.v1.RemoveRequest
-	(*Provider)(nil),               // 22: intentledger.wire.Provider
+	(*Provider)(nil),               // 18: intentledger.wire.Provider
+	(*StoredKey)(nil),              // 19: intentledger.wire.StoredKey
+	(*v1.Member)(nil),              // 20: intentledger.v1.Member
+	(*v1.DrainRequest)(nil),        // 21: intentledger.v1.DrainRequest
+	(*v1.RemoveRequest)(nil),       // 22: intentledger.v1.RemoveRequest
 	(*v1.InitRequest)(nil),         // 23: intentledger.v1.InitRequest
 	(*v1.StatusRequest)(nil),       // 24: intentledger.v1.StatusRequest
 	(*v1.VouchRequest)(nil),        // 25: intentledger.v1.VouchRequest
@@ -1339,42 +1391,45 @@ var file_wire_command_proto_depIdxs = []int32{
 	15, // 5: intentledger.wire.Command.backup:type_name -> intentledger.wire.Backup
 	16, // 6: intentledger.wire.Command.restore:type_name -> intentledger.wire.Restore
 	17, // 7: intentledger.wire.Command.release_partition:type_name -> intentledger.wire.ReleaseHold
-	18, // 8: intentledger.wire.Command.put_key:type_name -> intentledger.wire.StoredKey
-	5,  // 9: intentledger.wire.Command.read_directory:type_name -> intentledger.wire.ReadDirectory
-	19, // 10: intentledger.wire.Command.join:type_name -> intentledger.v1.Member
-	20, // 11: intentledger.wire.Command.drain:type_name -> intentledger.v1.DrainRequest
-	21, // 12: intentledger.wire.Command.remove:type_name -> intentledger.v1.RemoveRequest
-	7,  // 13: intentledger.wire.Command.sighting:type_name -> intentledger.wire.Sighting
-	9,  // 14: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
-	11, // 15: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
-	8,  // 16: intentledger.wire.Command.known_level:type_name -> intentledger.wire.KnownLevel
-	22, // 17: intentledger.wire.Command.worker_seen:type_name -> intentledger.wire.Provider
-	23, // 18: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
-	24, // 19: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
-	25, // 20: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
-	26, // 21: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
-	6,  // 22: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
-	27, // 23: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
-	28, // 24: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
-	29, // 25: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
-	30, // 26: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
-	31, // 27: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
-	32, // 28: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
-	33, // 29: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
-	34, // 30: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
-	35, // 31: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
-	36, // 32: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
-	37, // 33: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
-	38, // 34: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
-	0,  // 35: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	39, // 36: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	40, // 37: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	10, // 38: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	18, // 8: intentledger.wire.Command.log_provider:type_name -> intentledger.wire.Provider
+	19, // 9: intentledger.wire.Command.put_key:type_name -> intentledger.wire.StoredKey
+	5,  // 10: intentledger.wire.Command.read_directory:type_name -> intentledger.wire.ReadDirectory
+	20, // 11: intentledger.wire.Command.join:type_name -> intentledger.v1.Member
+	21, // 12: intentledger.wire.Command.drain:type_name -> intentledger.v1.DrainRequest
+	22, // 13: intentledger.wire.Command.remove:type_name -> intentledger.v1.RemoveRequest
+	7,  // 14: intentledger.wire.Command.sighting:type_name -> intentledger.wire.Sighting
+	9,  // 15: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
+	11, // 16: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
+	8,  // 17: intentledger.wire.Command.known_level:type_name -> intentledger.wire.KnownLevel
+	18, // 18: intentledger.wire.Command.worker_seen:type_name -> intentledger.wire.Provider
+	18, // 19: intentledger.wire.Command.provider_spread:type_name -> intentledger.wire.Provider
+	23, // 20: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
+	24, // 21: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
+	25, // 22: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
+	26, // 23: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
+	6,  // 24: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
+	27, // 25: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
+	28, // 26: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
+	29, // 27: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
+	30, // 28: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
+	31, // 29: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
+	32, // 30: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
+	33, // 31: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
+	34, // 32: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
+	35, // 33: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
+	36, // 34: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
+	37, // 35: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
+	38, // 36: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
+	18, // 37: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
+	0,  // 38: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	39, // 39: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	40, // 40: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	10, // 41: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }
@@ -1396,6 +1451,7 @@ func file_wire_command_proto_init() {
 		(*Command_Backup)(nil),
 		(*Command_Restore)(nil),
 		(*Command_ReleasePartition)(nil),
+		(*Command_LogProvider)(nil),
 		(*Command_PutKey)(nil),
 		(*Command_RevokeKey)(nil),
 		(*Command_ReadDirectory)(nil),
@@ -1407,6 +1463,7 @@ func file_wire_command_proto_init() {
 		(*Command_Settled)(nil),
 		(*Command_KnownLevel)(nil),
 		(*Command_WorkerSeen)(nil),
+		(*Command_ProviderSpread)(nil),
 		(*Command_Init)(nil),
 		(*Command_Status)(nil),
 		(*Command_Vouch)(nil),

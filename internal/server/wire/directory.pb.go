@@ -367,10 +367,12 @@ func (x *Placement) GetJoining() uint64 {
 }
 
 type Provider struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Settings      *v1.SetProviderRequest `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Cancels       Cancels                `protobuf:"varint,3,opt,name=cancels,proto3,enum=intentledger.wire.Cancels" json:"cancels,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Settings  *v1.SetProviderRequest `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Cancels   Cancels                `protobuf:"varint,3,opt,name=cancels,proto3,enum=intentledger.wire.Cancels" json:"cancels,omitempty"`
+	// A setting that decides what is safe has changed, and some partition may not have logged that yet.
+	Spreading     bool `protobuf:"varint,4,opt,name=spreading,proto3" json:"spreading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +426,13 @@ func (x *Provider) GetCancels() Cancels {
 		return x.Cancels
 	}
 	return Cancels_CANCELS_UNSPECIFIED
+}
+
+func (x *Provider) GetSpreading() bool {
+	if x != nil {
+		return x.Spreading
+	}
+	return false
 }
 
 type StoredKey struct {
@@ -513,11 +522,12 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04plan\x18\x03 \x01(\x04R\x04plan\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x18\n" +
 	"\aleaving\x18\x05 \x03(\x04R\aleaving\x12\x18\n" +
-	"\ajoining\x18\x06 \x01(\x04R\ajoining\"\x9f\x01\n" +
+	"\ajoining\x18\x06 \x01(\x04R\ajoining\"\xbd\x01\n" +
 	"\bProvider\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12?\n" +
 	"\bsettings\x18\x02 \x01(\v2#.intentledger.v1.SetProviderRequestR\bsettings\x124\n" +
-	"\acancels\x18\x03 \x01(\x0e2\x1a.intentledger.wire.CancelsR\acancels\"G\n" +
+	"\acancels\x18\x03 \x01(\x0e2\x1a.intentledger.wire.CancelsR\acancels\x12\x1c\n" +
+	"\tspreading\x18\x04 \x01(\bR\tspreading\"G\n" +
 	"\tStoredKey\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.intentledger.v1.KeyR\x03key\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash*C\n" +

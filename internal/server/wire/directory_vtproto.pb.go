@@ -155,6 +155,7 @@ func (m *Provider) CloneVT() *Provider {
 	r := new(Provider)
 	r.Namespace = m.Namespace
 	r.Cancels = m.Cancels
+	r.Spreading = m.Spreading
 	if rhs := m.Settings; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.SetProviderRequest }); ok {
 			r.Settings = vtpb.CloneVT()
@@ -436,6 +437,9 @@ func (this *Provider) EqualVT(that *Provider) bool {
 		return false
 	}
 	if this.Cancels != that.Cancels {
+		return false
+	}
+	if this.Spreading != that.Spreading {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -857,6 +861,16 @@ func (m *Provider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Spreading {
+		i--
+		if m.Spreading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Cancels != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cancels))
 		i--
@@ -1119,6 +1133,9 @@ func (m *Provider) SizeVT() (n int) {
 	}
 	if m.Cancels != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cancels))
+	}
+	if m.Spreading {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2320,6 +2337,26 @@ func (m *Provider) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spreading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spreading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3655,6 +3692,26 @@ func (m *Provider) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spreading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spreading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

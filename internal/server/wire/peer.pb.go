@@ -48,6 +48,7 @@ type Envelope struct {
 	WallMs           int64                  `protobuf:"varint,23,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                // By the sender's own clock.
 	Busy             bool                   `protobuf:"varint,24,opt,name=busy,proto3" json:"busy,omitempty"`                                  // One of the sender's shards is in a long pass, so its groups may be slow to answer.
 	MemoryShort      bool                   `protobuf:"varint,30,opt,name=memory_short,json=memoryShort,proto3" json:"memory_short,omitempty"` // The sender is near its limit of memory, so its groups should open no tasks.
+	Successions      []*Succession          `protobuf:"bytes,31,rep,name=successions,proto3" json:"successions,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -222,6 +223,66 @@ func (x *Envelope) GetMemoryShort() bool {
 	return false
 }
 
+func (x *Envelope) GetSuccessions() []*Succession {
+	if x != nil {
+		return x.Successions
+	}
+	return nil
+}
+
+// The sender has been elected in place of a leader that seems to be lost. Only a hint, which a node of level 1 ignores.
+type Succession struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Replaced      uint64                 `protobuf:"varint,2,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Succession) Reset() {
+	*x = Succession{}
+	mi := &file_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Succession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Succession) ProtoMessage() {}
+
+func (x *Succession) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Succession.ProtoReflect.Descriptor instead.
+func (*Succession) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Succession) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Succession) GetReplaced() uint64 {
+	if x != nil {
+		return x.Replaced
+	}
+	return 0
+}
+
 // From a node that belongs to no cluster.
 type Greeting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -239,7 +300,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[1]
+	mi := &file_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +312,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[1]
+	mi := &file_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +325,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Greeting) GetSelf() *v1.Member {
@@ -324,19 +385,22 @@ func (x *Greeting) GetHoldsData() bool {
 }
 
 type Forward struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Group         *uint32                `protobuf:"varint,2,opt,name=group,proto3,oneof" json:"group,omitempty"`           // Absent: for the node itself.
-	Command       *Command               `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`              // Absent in a reminder of an earlier Forward.
-	WaitMs        uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"` // What is left of the command's own.
-	Abandons      bool                   `protobuf:"varint,5,opt,name=abandons,proto3" json:"abandons,omitempty"`           // The sender no longer waits for an earlier Forward.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Group    *uint32                `protobuf:"varint,2,opt,name=group,proto3,oneof" json:"group,omitempty"`           // Absent: for the node itself.
+	Command  *Command               `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`              // Absent in a reminder of an earlier Forward.
+	WaitMs   uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"` // What is left of the command's own.
+	Abandons bool                   `protobuf:"varint,5,opt,name=abandons,proto3" json:"abandons,omitempty"`           // The sender no longer waits for an earlier Forward.
+	// If it is not 0, a follower may pass the command on to its leader, and the sender waits this long.
+	// A node of level 1 never sets or heeds it.
+	RelayMs       uint32 `protobuf:"varint,6,opt,name=relay_ms,json=relayMs,proto3" json:"relay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_wire_peer_proto_msgTypes[2]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +412,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[2]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +425,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -399,20 +463,27 @@ func (x *Forward) GetAbandons() bool {
 	return false
 }
 
+func (x *Forward) GetRelayMs() uint32 {
+	if x != nil {
+		return x.RelayMs
+	}
+	return 0
+}
+
 type Answer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Run            uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`                                              // The run that asked.
 	Reply          *Reply                 `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`                                            // Absent: the node does not lead that group.
-	Leader         uint64                 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`                                         // Then, who it believes does.
-	MayHaveApplied bool                   `protobuf:"varint,5,opt,name=may_have_applied,json=mayHaveApplied,proto3" json:"may_have_applied,omitempty"` // And whether the command may land all the same.
+	Leader         uint64                 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`                                         // Then, who it believes does. With a reply: who gave it, if the call was relayed.
+	MayHaveApplied bool                   `protobuf:"varint,5,opt,name=may_have_applied,json=mayHaveApplied,proto3" json:"may_have_applied,omitempty"` // Without a reply: whether the command may land all the same.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +495,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +508,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -491,6 +562,8 @@ type GroupMessage struct {
 	//	*GroupMessage_EntryRequest
 	//	*GroupMessage_EntryReply
 	Kind          isGroupMessage_Kind `protobuf_oneof:"kind"`
+	Start         uint64              `protobuf:"fixed64,13,opt,name=start,proto3" json:"start,omitempty"`                                 // The number of the sender's start. 0 if it has no replica, or is of level 1.
+	KnownStarts   []*Start            `protobuf:"bytes,14,rep,name=known_starts,json=knownStarts,proto3" json:"known_starts,omitempty"`    // As in Standing. Most appends and their answers leave it out.
 	OwedHolds     []uint64            `protobuf:"fixed64,15,rep,packed,name=owed_holds,json=owedHolds,proto3" json:"owed_holds,omitempty"` // As in Standing.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -498,7 +571,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +583,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +596,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -621,6 +694,20 @@ func (x *GroupMessage) GetEntryReply() *EntryReply {
 	return nil
 }
 
+func (x *GroupMessage) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *GroupMessage) GetKnownStarts() []*Start {
+	if x != nil {
+		return x.KnownStarts
+	}
+	return nil
+}
+
 func (x *GroupMessage) GetOwedHolds() []uint64 {
 	if x != nil {
 		return x.OwedHolds
@@ -686,6 +773,59 @@ func (*GroupMessage_EntryRequest) isGroupMessage_Kind() {}
 
 func (*GroupMessage_EntryReply) isGroupMessage_Kind() {}
 
+// A replica takes a higher number each time that it must be vouched for. Peers ignore lower ones from then on.
+type Start struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Number        uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Start) Reset() {
+	*x = Start{}
+	mi := &file_wire_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Start) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Start) ProtoMessage() {}
+
+func (x *Start) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Start.ProtoReflect.Descriptor instead.
+func (*Start) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Start) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Start) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // A raftpb.Message, without what the envelope already says.
 type RaftMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -708,7 +848,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +860,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +873,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -838,7 +978,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +990,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1003,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -898,7 +1038,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1050,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1063,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -950,7 +1090,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1102,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1115,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ask) GetNonce() uint64 {
@@ -991,15 +1131,16 @@ type Report struct {
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Last          *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	Blank         bool                   `protobuf:"varint,4,opt,name=blank,proto3" json:"blank,omitempty"`
-	Config        *Config                `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`   // The newest that it knows to be committed. Absent if it has none.
-	Pending       []*Config              `protobuf:"bytes,6,rep,name=pending,proto3" json:"pending,omitempty"` // Later ones in its log.
+	Config        *Config                `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`                      // The newest that it knows to be committed. Absent if it has none.
+	Pending       []*Config              `protobuf:"bytes,6,rep,name=pending,proto3" json:"pending,omitempty"`                    // Later ones in its log.
+	WentBack      bool                   `protobuf:"varint,7,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // As in Standing.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1152,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1165,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -1069,6 +1210,13 @@ func (x *Report) GetPending() []*Config {
 	return nil
 }
 
+func (x *Report) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
+	}
+	return false
+}
+
 // Who belongs to a Raft group. The entry that changes that holds the result, and so do
 // the stored state and a snapshot's offer.
 type Config struct {
@@ -1079,17 +1227,18 @@ type Config struct {
 	Voters   []uint64               `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Outgoing []uint64               `protobuf:"varint,5,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"` // The earlier voters, while both sets must agree.
 	Learners []*Learner             `protobuf:"bytes,6,rep,name=learners,proto3" json:"learners,omitempty"`
-	// Only in a stored state and a snapshot's offer: records that were mended from a peer may show
-	// the entries up to this index already.
+	// Only in a stored state and a snapshot's offer: some records may show the entries up to this index
+	// already, because they were mended from a peer or saved ahead of the others.
 	AheadUntil    uint64 `protobuf:"varint,15,opt,name=ahead_until,json=aheadUntil,proto3" json:"ahead_until,omitempty"`
-	Level         uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"` // Only with a state: the highest of the entries that led to it.
+	AheadTerm     uint64 `protobuf:"varint,16,opt,name=ahead_term,json=aheadTerm,proto3" json:"ahead_term,omitempty"` // Of that entry, or 0 if it is not known. From level 2.
+	Level         uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`                           // Only with a state: the highest of the entries that led to it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
 	*x = Config{}
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1250,7 @@ func (x *Config) String() string {
 func (*Config) ProtoMessage() {}
 
 func (x *Config) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1263,7 @@ func (x *Config) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Config.ProtoReflect.Descriptor instead.
 func (*Config) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Config) GetIndex() uint64 {
@@ -1166,6 +1315,13 @@ func (x *Config) GetAheadUntil() uint64 {
 	return 0
 }
 
+func (x *Config) GetAheadTerm() uint64 {
+	if x != nil {
+		return x.AheadTerm
+	}
+	return 0
+}
+
 func (x *Config) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
@@ -1183,7 +1339,7 @@ type Learner struct {
 
 func (x *Learner) Reset() {
 	*x = Learner{}
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1351,7 @@ func (x *Learner) String() string {
 func (*Learner) ProtoMessage() {}
 
 func (x *Learner) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1364,7 @@ func (x *Learner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Learner.ProtoReflect.Descriptor instead.
 func (*Learner) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Learner) GetId() uint64 {
@@ -1237,7 +1393,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1405,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1418,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PageRequest) GetTerm() uint64 {
@@ -1287,17 +1443,21 @@ func (x *PageRequest) GetCursor() []byte {
 }
 
 type Page struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *PageRequest           `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	Next          []byte                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"` // Empty after the last page.
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request *PageRequest           `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Data    []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Next    []byte                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"` // Empty after the last page.
+	// Which view of the state the page is of, and the Config of its mark. From level 2, two views at
+	// one index may show different tasks. Release 0.2.0 sends neither.
+	View          uint64 `protobuf:"varint,4,opt,name=view,proto3" json:"view,omitempty"`
+	Config        []byte `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1469,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1482,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Page) GetRequest() *PageRequest {
@@ -1346,6 +1506,20 @@ func (x *Page) GetNext() []byte {
 	return nil
 }
 
+func (x *Page) GetView() uint64 {
+	if x != nil {
+		return x.View
+	}
+	return 0
+}
+
+func (x *Page) GetConfig() []byte {
+	if x != nil {
+		return x.Config
+	}
+	return nil
+}
+
 // Asks for entries whose place the sender's log knows, but whose data it has lost.
 type EntryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1357,7 +1531,7 @@ type EntryRequest struct {
 
 func (x *EntryRequest) Reset() {
 	*x = EntryRequest{}
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1543,7 @@ func (x *EntryRequest) String() string {
 func (*EntryRequest) ProtoMessage() {}
 
 func (x *EntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1556,7 @@ func (x *EntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRequest.ProtoReflect.Descriptor instead.
 func (*EntryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EntryRequest) GetNonce() uint64 {
@@ -1413,7 +1587,7 @@ type EntryReply struct {
 
 func (x *EntryReply) Reset() {
 	*x = EntryReply{}
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1599,7 @@ func (x *EntryReply) String() string {
 func (*EntryReply) ProtoMessage() {}
 
 func (x *EntryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1612,7 @@ func (x *EntryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryReply.ProtoReflect.Descriptor instead.
 func (*EntryReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EntryReply) GetReport() *Report {
@@ -1486,7 +1660,7 @@ type FoundEntry struct {
 
 func (x *FoundEntry) Reset() {
 	*x = FoundEntry{}
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1672,7 @@ func (x *FoundEntry) String() string {
 func (*FoundEntry) ProtoMessage() {}
 
 func (x *FoundEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1685,7 @@ func (x *FoundEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundEntry.ProtoReflect.Descriptor instead.
 func (*FoundEntry) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FoundEntry) GetIndex() uint64 {
@@ -1532,7 +1706,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xb3\x05\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xf4\x05\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1554,7 +1728,12 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\bstrained\x18\x16 \x01(\bR\bstrained\x12\x17\n" +
 	"\awall_ms\x18\x17 \x01(\x03R\x06wallMs\x12\x12\n" +
 	"\x04busy\x18\x18 \x01(\bR\x04busy\x12!\n" +
-	"\fmemory_short\x18\x1e \x01(\bR\vmemoryShort\"\xe0\x01\n" +
+	"\fmemory_short\x18\x1e \x01(\bR\vmemoryShort\x12?\n" +
+	"\vsuccessions\x18\x1f \x03(\v2\x1d.intentledger.wire.SuccessionR\vsuccessions\">\n" +
+	"\n" +
+	"Succession\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
+	"\breplaced\x18\x02 \x01(\x04R\breplaced\"\xe0\x01\n" +
 	"\bGreeting\x12+\n" +
 	"\x04self\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x04self\x12\x10\n" +
 	"\x03met\x18\x02 \x03(\tR\x03met\x12\x16\n" +
@@ -1564,20 +1743,21 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\asurveys\x18\x06 \x01(\bR\asurveys\x12\x14\n" +
 	"\x05level\x18\a \x01(\rR\x05level\x12\x1d\n" +
 	"\n" +
-	"holds_data\x18\b \x01(\bR\tholdsData\"\xa9\x01\n" +
+	"holds_data\x18\b \x01(\bR\tholdsData\"\xc4\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x124\n" +
 	"\acommand\x18\x03 \x01(\v2\x1a.intentledger.wire.CommandR\acommand\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1a\n" +
-	"\babandons\x18\x05 \x01(\bR\babandonsB\b\n" +
+	"\babandons\x18\x05 \x01(\bR\babandons\x12\x19\n" +
+	"\brelay_ms\x18\x06 \x01(\rR\arelayMsB\b\n" +
 	"\x06_group\"\x9c\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12.\n" +
 	"\x05reply\x18\x03 \x01(\v2\x18.intentledger.wire.ReplyR\x05reply\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\x04R\x06leader\x12(\n" +
-	"\x10may_have_applied\x18\x05 \x01(\bR\x0emayHaveApplied\"\xe6\x04\n" +
+	"\x10may_have_applied\x18\x05 \x01(\bR\x0emayHaveApplied\"\xb9\x05\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
 	"\x04raft\x18\x02 \x01(\v2\x1e.intentledger.wire.RaftMessageH\x00R\x04raft\x12*\n" +
@@ -1590,10 +1770,15 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\rentry_request\x18\t \x01(\v2\x1f.intentledger.wire.EntryRequestH\x00R\fentryRequest\x12@\n" +
 	"\ventry_reply\x18\n" +
 	" \x01(\v2\x1d.intentledger.wire.EntryReplyH\x00R\n" +
-	"entryReply\x12\x1d\n" +
+	"entryReply\x12\x14\n" +
+	"\x05start\x18\r \x01(\x06R\x05start\x12;\n" +
+	"\fknown_starts\x18\x0e \x03(\v2\x18.intentledger.wire.StartR\vknownStarts\x12\x1d\n" +
 	"\n" +
 	"owed_holds\x18\x0f \x03(\x06R\towedHoldsB\x06\n" +
-	"\x04kind\"\xa6\x03\n" +
+	"\x04kind\"7\n" +
+	"\x05Start\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\"\xa6\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1618,14 +1803,15 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x1b\n" +
 	"\x03Ask\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xe1\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xfe\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12/\n" +
 	"\x04last\x18\x03 \x01(\v2\x1b.intentledger.wire.PositionR\x04last\x12\x14\n" +
 	"\x05blank\x18\x04 \x01(\bR\x05blank\x121\n" +
 	"\x06config\x18\x05 \x01(\v2\x19.intentledger.wire.ConfigR\x06config\x123\n" +
-	"\apending\x18\x06 \x03(\v2\x19.intentledger.wire.ConfigR\apending\"\xef\x01\n" +
+	"\apending\x18\x06 \x03(\v2\x19.intentledger.wire.ConfigR\apending\x12\x1b\n" +
+	"\twent_back\x18\a \x01(\bR\bwentBack\"\x8e\x02\n" +
 	"\x06Config\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x18\n" +
@@ -1634,7 +1820,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\boutgoing\x18\x05 \x03(\x04R\boutgoing\x126\n" +
 	"\blearners\x18\x06 \x03(\v2\x1a.intentledger.wire.LearnerR\blearners\x12\x1f\n" +
 	"\vahead_until\x18\x0f \x01(\x04R\n" +
-	"aheadUntil\x12\x14\n" +
+	"aheadUntil\x12\x1d\n" +
+	"\n" +
+	"ahead_term\x18\x10 \x01(\x04R\taheadTerm\x12\x14\n" +
 	"\x05level\x18\a \x01(\rR\x05level\"/\n" +
 	"\aLearner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1642,11 +1830,13 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"h\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x94\x01\n" +
 	"\x04Page\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.intentledger.wire.PageRequestR\arequest\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\"[\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\x12\x12\n" +
+	"\x04view\x18\x04 \x01(\x04R\x04view\x12\x16\n" +
+	"\x06config\x18\x05 \x01(\fR\x06config\"[\n" +
 	"\fEntryRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x125\n" +
 	"\aentries\x18\x02 \x03(\v2\x1b.intentledger.wire.PositionR\aentries\"\xd7\x01\n" +
@@ -1674,71 +1864,75 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),       // 0: intentledger.wire.Envelope
-	(*Greeting)(nil),       // 1: intentledger.wire.Greeting
-	(*Forward)(nil),        // 2: intentledger.wire.Forward
-	(*Answer)(nil),         // 3: intentledger.wire.Answer
-	(*GroupMessage)(nil),   // 4: intentledger.wire.GroupMessage
-	(*RaftMessage)(nil),    // 5: intentledger.wire.RaftMessage
-	(*RaftEntry)(nil),      // 6: intentledger.wire.RaftEntry
-	(*Position)(nil),       // 7: intentledger.wire.Position
-	(*Ask)(nil),            // 8: intentledger.wire.Ask
-	(*Report)(nil),         // 9: intentledger.wire.Report
-	(*Config)(nil),         // 10: intentledger.wire.Config
-	(*Learner)(nil),        // 11: intentledger.wire.Learner
-	(*PageRequest)(nil),    // 12: intentledger.wire.PageRequest
-	(*Page)(nil),           // 13: intentledger.wire.Page
-	(*EntryRequest)(nil),   // 14: intentledger.wire.EntryRequest
-	(*EntryReply)(nil),     // 15: intentledger.wire.EntryReply
-	(*FoundEntry)(nil),     // 16: intentledger.wire.FoundEntry
-	(*Directory)(nil),      // 17: intentledger.wire.Directory
-	(*Delta)(nil),          // 18: intentledger.wire.Delta
-	(*v1.Member)(nil),      // 19: intentledger.v1.Member
-	(*Command)(nil),        // 20: intentledger.wire.Command
-	(*Reply)(nil),          // 21: intentledger.wire.Reply
-	(*SalvageRequest)(nil), // 22: intentledger.wire.SalvageRequest
-	(*Salvage)(nil),        // 23: intentledger.wire.Salvage
-	(*Handoff)(nil),        // 24: intentledger.wire.Handoff
+	(*Succession)(nil),     // 1: intentledger.wire.Succession
+	(*Greeting)(nil),       // 2: intentledger.wire.Greeting
+	(*Forward)(nil),        // 3: intentledger.wire.Forward
+	(*Answer)(nil),         // 4: intentledger.wire.Answer
+	(*GroupMessage)(nil),   // 5: intentledger.wire.GroupMessage
+	(*Start)(nil),          // 6: intentledger.wire.Start
+	(*RaftMessage)(nil),    // 7: intentledger.wire.RaftMessage
+	(*RaftEntry)(nil),      // 8: intentledger.wire.RaftEntry
+	(*Position)(nil),       // 9: intentledger.wire.Position
+	(*Ask)(nil),            // 10: intentledger.wire.Ask
+	(*Report)(nil),         // 11: intentledger.wire.Report
+	(*Config)(nil),         // 12: intentledger.wire.Config
+	(*Learner)(nil),        // 13: intentledger.wire.Learner
+	(*PageRequest)(nil),    // 14: intentledger.wire.PageRequest
+	(*Page)(nil),           // 15: intentledger.wire.Page
+	(*EntryRequest)(nil),   // 16: intentledger.wire.EntryRequest
+	(*EntryReply)(nil),     // 17: intentledger.wire.EntryReply
+	(*FoundEntry)(nil),     // 18: intentledger.wire.FoundEntry
+	(*Directory)(nil),      // 19: intentledger.wire.Directory
+	(*Delta)(nil),          // 20: intentledger.wire.Delta
+	(*v1.Member)(nil),      // 21: intentledger.v1.Member
+	(*Command)(nil),        // 22: intentledger.wire.Command
+	(*Reply)(nil),          // 23: intentledger.wire.Reply
+	(*SalvageRequest)(nil), // 24: intentledger.wire.SalvageRequest
+	(*Salvage)(nil),        // 25: intentledger.wire.Salvage
+	(*Handoff)(nil),        // 26: intentledger.wire.Handoff
 }
 var file_wire_peer_proto_depIdxs = []int32{
-	17, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
-	1,  // 1: intentledger.wire.Envelope.greeting:type_name -> intentledger.wire.Greeting
-	4,  // 2: intentledger.wire.Envelope.messages:type_name -> intentledger.wire.GroupMessage
-	2,  // 3: intentledger.wire.Envelope.forwards:type_name -> intentledger.wire.Forward
-	3,  // 4: intentledger.wire.Envelope.answers:type_name -> intentledger.wire.Answer
-	18, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
-	19, // 6: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
-	20, // 7: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
-	21, // 8: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
-	5,  // 9: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
-	8,  // 10: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
-	9,  // 11: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
-	12, // 12: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
-	13, // 13: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
-	22, // 14: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
-	23, // 15: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
-	14, // 16: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
-	15, // 17: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
-	6,  // 18: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
-	7,  // 19: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
-	24, // 20: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
-	7,  // 21: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
-	10, // 22: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
-	10, // 23: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
-	11, // 24: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
-	12, // 25: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
-	7,  // 26: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
-	9,  // 27: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
-	16, // 28: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
-	7,  // 29: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
-	6,  // 30: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
+	2,  // 1: intentledger.wire.Envelope.greeting:type_name -> intentledger.wire.Greeting
+	5,  // 2: intentledger.wire.Envelope.messages:type_name -> intentledger.wire.GroupMessage
+	3,  // 3: intentledger.wire.Envelope.forwards:type_name -> intentledger.wire.Forward
+	4,  // 4: intentledger.wire.Envelope.answers:type_name -> intentledger.wire.Answer
+	20, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
+	1,  // 6: intentledger.wire.Envelope.successions:type_name -> intentledger.wire.Succession
+	21, // 7: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
+	22, // 8: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
+	23, // 9: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
+	7,  // 10: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
+	10, // 11: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
+	11, // 12: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
+	14, // 13: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
+	15, // 14: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
+	24, // 15: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
+	25, // 16: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
+	16, // 17: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
+	17, // 18: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
+	6,  // 19: intentledger.wire.GroupMessage.known_starts:type_name -> intentledger.wire.Start
+	8,  // 20: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
+	9,  // 21: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
+	26, // 22: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
+	9,  // 23: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
+	12, // 24: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
+	12, // 25: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
+	13, // 26: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
+	14, // 27: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
+	9,  // 28: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
+	11, // 29: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
+	18, // 30: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
+	9,  // 31: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
+	8,  // 32: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1750,8 +1944,8 @@ func file_wire_peer_proto_init() {
 	file_wire_command_proto_init()
 	file_wire_directory_proto_init()
 	file_wire_repair_proto_init()
-	file_wire_peer_proto_msgTypes[2].OneofWrappers = []any{}
-	file_wire_peer_proto_msgTypes[4].OneofWrappers = []any{
+	file_wire_peer_proto_msgTypes[3].OneofWrappers = []any{}
+	file_wire_peer_proto_msgTypes[5].OneofWrappers = []any{
 		(*GroupMessage_Raft)(nil),
 		(*GroupMessage_Ask)(nil),
 		(*GroupMessage_Report)(nil),
@@ -1768,7 +1962,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,7 +35,12 @@ type Review struct {
 	//	*Review_Describe
 	//	*Review_History
 	//	*Review_Waiting
-	Kind          isReview_Kind `protobuf_oneof:"kind"`
+	//	*Review_Find
+	//	*Review_Backlogs
+	//	*Review_Names
+	Kind isReview_Kind `protobuf_oneof:"kind"`
+	// With an import: a claim of another task has its token, and another receipt.
+	TokenIsShared bool `protobuf:"varint,9,opt,name=token_is_shared,json=tokenIsShared,proto3" json:"token_is_shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +145,40 @@ func (x *Review) GetWaiting() *WaitingQuery {
 	return nil
 }
 
+func (x *Review) GetFind() *TokenQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Review_Find); ok {
+			return x.Find
+		}
+	}
+	return nil
+}
+
+func (x *Review) GetBacklogs() *BacklogQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Review_Backlogs); ok {
+			return x.Backlogs
+		}
+	}
+	return nil
+}
+
+func (x *Review) GetNames() *NameQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Review_Names); ok {
+			return x.Names
+		}
+	}
+	return nil
+}
+
+func (x *Review) GetTokenIsShared() bool {
+	if x != nil {
+		return x.TokenIsShared
+	}
+	return false
+}
+
 type isReview_Kind interface {
 	isReview_Kind()
 }
@@ -175,6 +214,18 @@ type Review_Waiting struct {
 	Waiting *WaitingQuery `protobuf:"bytes,5,opt,name=waiting,proto3,oneof"` // The node asks every partition, and merges their pages.
 }
 
+type Review_Find struct {
+	Find *TokenQuery `protobuf:"bytes,8,opt,name=find,proto3,oneof"`
+}
+
+type Review_Backlogs struct {
+	Backlogs *BacklogQuery `protobuf:"bytes,10,opt,name=backlogs,proto3,oneof"` // The node asks every partition, and adds their counts up.
+}
+
+type Review_Names struct {
+	Names *NameQuery `protobuf:"bytes,11,opt,name=names,proto3,oneof"` // The same, and merges their pages.
+}
+
 func (*Review_Close) isReview_Kind() {}
 
 func (*Review_Upkeep) isReview_Kind() {}
@@ -189,19 +240,134 @@ func (*Review_History) isReview_Kind() {}
 
 func (*Review_Waiting) isReview_Kind() {}
 
+func (*Review_Find) isReview_Kind() {}
+
+func (*Review_Backlogs) isReview_Kind() {}
+
+func (*Review_Names) isReview_Kind() {}
+
+// Asks the partition at the token's route for the claim that has it, in any task of the namespace.
+type TokenQuery struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Token          string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	EveryNamespace bool                   `protobuf:"varint,2,opt,name=every_namespace,json=everyNamespace,proto3" json:"every_namespace,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TokenQuery) Reset() {
+	*x = TokenQuery{}
+	mi := &file_wire_review_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenQuery) ProtoMessage() {}
+
+func (x *TokenQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_review_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenQuery.ProtoReflect.Descriptor instead.
+func (*TokenQuery) Descriptor() ([]byte, []int) {
+	return file_wire_review_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TokenQuery) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *TokenQuery) GetEveryNamespace() bool {
+	if x != nil {
+		return x.EveryNamespace
+	}
+	return false
+}
+
+type BacklogQuery struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Pending        bool                   `protobuf:"varint,1,opt,name=pending,proto3" json:"pending,omitempty"`
+	EveryNamespace bool                   `protobuf:"varint,2,opt,name=every_namespace,json=everyNamespace,proto3" json:"every_namespace,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BacklogQuery) Reset() {
+	*x = BacklogQuery{}
+	mi := &file_wire_review_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BacklogQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BacklogQuery) ProtoMessage() {}
+
+func (x *BacklogQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_review_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BacklogQuery.ProtoReflect.Descriptor instead.
+func (*BacklogQuery) Descriptor() ([]byte, []int) {
+	return file_wire_review_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BacklogQuery) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *BacklogQuery) GetEveryNamespace() bool {
+	if x != nil {
+		return x.EveryNamespace
+	}
+	return false
+}
+
 type ReviewReply struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Task          *v1.DescribeTaskResponse `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"` // Also after a close.
 	History       *v1.GetHistoryResponse   `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
 	Waiting       *WaitingPage             `protobuf:"bytes,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Import        *v1.ImportResponse       `protobuf:"bytes,4,opt,name=import,proto3" json:"import,omitempty"`
+	Found         *v1.Claim                `protobuf:"bytes,5,opt,name=found,proto3" json:"found,omitempty"` // Absent if no claim has the token.
+	Backlogs      *v1.CountWaitingResponse `protobuf:"bytes,6,opt,name=backlogs,proto3" json:"backlogs,omitempty"`
+	FoundIn       string                   `protobuf:"bytes,7,opt,name=found_in,json=foundIn,proto3" json:"found_in,omitempty"` // The namespace of found.
+	Names         *NamePage                `protobuf:"bytes,8,opt,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReviewReply) Reset() {
 	*x = ReviewReply{}
-	mi := &file_wire_review_proto_msgTypes[1]
+	mi := &file_wire_review_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +379,7 @@ func (x *ReviewReply) String() string {
 func (*ReviewReply) ProtoMessage() {}
 
 func (x *ReviewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[1]
+	mi := &file_wire_review_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +392,7 @@ func (x *ReviewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviewReply.ProtoReflect.Descriptor instead.
 func (*ReviewReply) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{1}
+	return file_wire_review_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReviewReply) GetTask() *v1.DescribeTaskResponse {
@@ -257,6 +423,249 @@ func (x *ReviewReply) GetImport() *v1.ImportResponse {
 	return nil
 }
 
+func (x *ReviewReply) GetFound() *v1.Claim {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *ReviewReply) GetBacklogs() *v1.CountWaitingResponse {
+	if x != nil {
+		return x.Backlogs
+	}
+	return nil
+}
+
+func (x *ReviewReply) GetFoundIn() string {
+	if x != nil {
+		return x.FoundIn
+	}
+	return ""
+}
+
+func (x *ReviewReply) GetNames() *NamePage {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type NameQuery struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Prefix         string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Contains       string                 `protobuf:"bytes,2,opt,name=contains,proto3" json:"contains,omitempty"`
+	From           *NamePlace             `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	Limit          uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	EveryNamespace bool                   `protobuf:"varint,5,opt,name=every_namespace,json=everyNamespace,proto3" json:"every_namespace,omitempty"`
+	FirstHash      uint64                 `protobuf:"varint,6,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"` // Of the partition that is asked. Set by the node.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *NameQuery) Reset() {
+	*x = NameQuery{}
+	mi := &file_wire_review_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameQuery) ProtoMessage() {}
+
+func (x *NameQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_review_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameQuery.ProtoReflect.Descriptor instead.
+func (*NameQuery) Descriptor() ([]byte, []int) {
+	return file_wire_review_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NameQuery) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *NameQuery) GetContains() string {
+	if x != nil {
+		return x.Contains
+	}
+	return ""
+}
+
+func (x *NameQuery) GetFrom() *NamePlace {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *NameQuery) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *NameQuery) GetEveryNamespace() bool {
+	if x != nil {
+		return x.EveryNamespace
+	}
+	return false
+}
+
+func (x *NameQuery) GetFirstHash() uint64 {
+	if x != nil {
+		return x.FirstHash
+	}
+	return 0
+}
+
+// A place in a search of names. All partitions go through their ranges of hashes side by side, so
+// one place says how far each has got.
+type NamePlace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"` // The task's routing hash, less its partition's first.
+	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamePlace) Reset() {
+	*x = NamePlace{}
+	mi := &file_wire_review_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamePlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamePlace) ProtoMessage() {}
+
+func (x *NamePlace) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_review_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamePlace.ProtoReflect.Descriptor instead.
+func (*NamePlace) Descriptor() ([]byte, []int) {
+	return file_wire_review_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NamePlace) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *NamePlace) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *NamePlace) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type NamePage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tasks []*NamePlace           `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"` // In order.
+	Next  *NamePlace             `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`   // Where the search goes on. Absent at its end.
+	// From the node:
+	Unreached       []uint32 `protobuf:"varint,3,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	SearchedPercent uint32   `protobuf:"varint,4,opt,name=searched_percent,json=searchedPercent,proto3" json:"searched_percent,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *NamePage) Reset() {
+	*x = NamePage{}
+	mi := &file_wire_review_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamePage) ProtoMessage() {}
+
+func (x *NamePage) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_review_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamePage.ProtoReflect.Descriptor instead.
+func (*NamePage) Descriptor() ([]byte, []int) {
+	return file_wire_review_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NamePage) GetTasks() []*NamePlace {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+func (x *NamePage) GetNext() *NamePlace {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *NamePage) GetUnreached() []uint32 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
+func (x *NamePage) GetSearchedPercent() uint32 {
+	if x != nil {
+		return x.SearchedPercent
+	}
+	return 0
+}
+
 type WaitingQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Provider      string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
@@ -264,13 +673,14 @@ type WaitingQuery struct {
 	After         *WaitingPlace          `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	Pending       bool                   `protobuf:"varint,6,opt,name=pending,proto3" json:"pending,omitempty"`
+	State         v1.ClaimState          `protobuf:"varint,7,opt,name=state,proto3,enum=intentledger.v1.ClaimState" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitingQuery) Reset() {
 	*x = WaitingQuery{}
-	mi := &file_wire_review_proto_msgTypes[2]
+	mi := &file_wire_review_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +692,7 @@ func (x *WaitingQuery) String() string {
 func (*WaitingQuery) ProtoMessage() {}
 
 func (x *WaitingQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[2]
+	mi := &file_wire_review_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +705,7 @@ func (x *WaitingQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingQuery.ProtoReflect.Descriptor instead.
 func (*WaitingQuery) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{2}
+	return file_wire_review_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WaitingQuery) GetProvider() string {
@@ -333,6 +743,13 @@ func (x *WaitingQuery) GetPending() bool {
 	return false
 }
 
+func (x *WaitingQuery) GetState() v1.ClaimState {
+	if x != nil {
+		return x.State
+	}
+	return v1.ClaimState(0)
+}
+
 // A place in the order of waiting claims.
 type WaitingPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -344,7 +761,7 @@ type WaitingPlace struct {
 
 func (x *WaitingPlace) Reset() {
 	*x = WaitingPlace{}
-	mi := &file_wire_review_proto_msgTypes[3]
+	mi := &file_wire_review_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +773,7 @@ func (x *WaitingPlace) String() string {
 func (*WaitingPlace) ProtoMessage() {}
 
 func (x *WaitingPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[3]
+	mi := &file_wire_review_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +786,7 @@ func (x *WaitingPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingPlace.ProtoReflect.Descriptor instead.
 func (*WaitingPlace) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{3}
+	return file_wire_review_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WaitingPlace) GetSinceMs() int64 {
@@ -402,7 +819,7 @@ type WaitingPage struct {
 
 func (x *WaitingPage) Reset() {
 	*x = WaitingPage{}
-	mi := &file_wire_review_proto_msgTypes[4]
+	mi := &file_wire_review_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +831,7 @@ func (x *WaitingPage) String() string {
 func (*WaitingPage) ProtoMessage() {}
 
 func (x *WaitingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[4]
+	mi := &file_wire_review_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +844,7 @@ func (x *WaitingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingPage.ProtoReflect.Descriptor instead.
 func (*WaitingPage) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{4}
+	return file_wire_review_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WaitingPage) GetWaiters() []*Waiter {
@@ -488,7 +905,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_wire_review_proto_msgTypes[5]
+	mi := &file_wire_review_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +917,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[5]
+	mi := &file_wire_review_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +930,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{5}
+	return file_wire_review_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Waiter) GetClaim() *v1.WaitingClaim {
@@ -576,7 +993,7 @@ var File_wire_review_proto protoreflect.FileDescriptor
 
 const file_wire_review_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/review.proto\"\x9e\x03\n" +
+	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/review.proto\"\xf0\x04\n" +
 	"\x06Review\x129\n" +
 	"\x05close\x18\x01 \x01(\v2!.intentledger.v1.CloseTaskRequestH\x00R\x05close\x12\x18\n" +
 	"\x06upkeep\x18\x02 \x01(\tH\x00R\x06upkeep\x128\n" +
@@ -584,20 +1001,54 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x05fence\x18\a \x01(\v2$.intentledger.v1.FenceAttemptRequestH\x00R\x05fence\x12B\n" +
 	"\bdescribe\x18\x03 \x01(\v2$.intentledger.v1.DescribeTaskRequestH\x00R\bdescribe\x12>\n" +
 	"\ahistory\x18\x04 \x01(\v2\".intentledger.v1.GetHistoryRequestH\x00R\ahistory\x12;\n" +
-	"\awaiting\x18\x05 \x01(\v2\x1f.intentledger.wire.WaitingQueryH\x00R\awaitingB\x06\n" +
-	"\x04kind\"\xfa\x01\n" +
+	"\awaiting\x18\x05 \x01(\v2\x1f.intentledger.wire.WaitingQueryH\x00R\awaiting\x123\n" +
+	"\x04find\x18\b \x01(\v2\x1d.intentledger.wire.TokenQueryH\x00R\x04find\x12=\n" +
+	"\bbacklogs\x18\n" +
+	" \x01(\v2\x1f.intentledger.wire.BacklogQueryH\x00R\bbacklogs\x124\n" +
+	"\x05names\x18\v \x01(\v2\x1c.intentledger.wire.NameQueryH\x00R\x05names\x12&\n" +
+	"\x0ftoken_is_shared\x18\t \x01(\bR\rtokenIsSharedB\x06\n" +
+	"\x04kind\"K\n" +
+	"\n" +
+	"TokenQuery\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12'\n" +
+	"\x0fevery_namespace\x18\x02 \x01(\bR\x0eeveryNamespace\"Q\n" +
+	"\fBacklogQuery\x12\x18\n" +
+	"\apending\x18\x01 \x01(\bR\apending\x12'\n" +
+	"\x0fevery_namespace\x18\x02 \x01(\bR\x0eeveryNamespace\"\xb9\x03\n" +
 	"\vReviewReply\x129\n" +
 	"\x04task\x18\x01 \x01(\v2%.intentledger.v1.DescribeTaskResponseR\x04task\x12=\n" +
 	"\ahistory\x18\x02 \x01(\v2#.intentledger.v1.GetHistoryResponseR\ahistory\x128\n" +
 	"\awaiting\x18\x03 \x01(\v2\x1e.intentledger.wire.WaitingPageR\awaiting\x127\n" +
-	"\x06import\x18\x04 \x01(\v2\x1f.intentledger.v1.ImportResponseR\x06import\"\xb5\x01\n" +
+	"\x06import\x18\x04 \x01(\v2\x1f.intentledger.v1.ImportResponseR\x06import\x12,\n" +
+	"\x05found\x18\x05 \x01(\v2\x16.intentledger.v1.ClaimR\x05found\x12A\n" +
+	"\bbacklogs\x18\x06 \x01(\v2%.intentledger.v1.CountWaitingResponseR\bbacklogs\x12\x19\n" +
+	"\bfound_in\x18\a \x01(\tR\afoundIn\x121\n" +
+	"\x05names\x18\b \x01(\v2\x1b.intentledger.wire.NamePageR\x05names\"\xcf\x01\n" +
+	"\tNameQuery\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
+	"\bcontains\x18\x02 \x01(\tR\bcontains\x120\n" +
+	"\x04from\x18\x03 \x01(\v2\x1c.intentledger.wire.NamePlaceR\x04from\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12'\n" +
+	"\x0fevery_namespace\x18\x05 \x01(\bR\x0eeveryNamespace\x12\x1d\n" +
+	"\n" +
+	"first_hash\x18\x06 \x01(\x04R\tfirstHash\"U\n" +
+	"\tNamePlace\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xb9\x01\n" +
+	"\bNamePage\x122\n" +
+	"\x05tasks\x18\x01 \x03(\v2\x1c.intentledger.wire.NamePlaceR\x05tasks\x120\n" +
+	"\x04next\x18\x02 \x01(\v2\x1c.intentledger.wire.NamePlaceR\x04next\x12\x1c\n" +
+	"\tunreached\x18\x03 \x03(\rR\tunreached\x12)\n" +
+	"\x10searched_percent\x18\x04 \x01(\rR\x0fsearchedPercent\"\xe8\x01\n" +
 	"\fWaitingQuery\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x1c\n" +
 	"\n" +
 	"min_age_ms\x18\x05 \x01(\x04R\bminAgeMs\x125\n" +
 	"\x05after\x18\x03 \x01(\v2\x1f.intentledger.wire.WaitingPlaceR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x18\n" +
-	"\apending\x18\x06 \x01(\bR\apendingJ\x04\b\x02\x10\x03\"?\n" +
+	"\apending\x18\x06 \x01(\bR\apending\x121\n" +
+	"\x05state\x18\a \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05stateJ\x04\b\x02\x10\x03\"?\n" +
 	"\fWaitingPlace\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"\xbf\x01\n" +
@@ -631,43 +1082,61 @@ func file_wire_review_proto_rawDescGZIP() []byte {
 	return file_wire_review_proto_rawDescData
 }
 
-var file_wire_review_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_wire_review_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_wire_review_proto_goTypes = []any{
 	(*Review)(nil),                  // 0: intentledger.wire.Review
-	(*ReviewReply)(nil),             // 1: intentledger.wire.ReviewReply
-	(*WaitingQuery)(nil),            // 2: intentledger.wire.WaitingQuery
-	(*WaitingPlace)(nil),            // 3: intentledger.wire.WaitingPlace
-	(*WaitingPage)(nil),             // 4: intentledger.wire.WaitingPage
-	(*Waiter)(nil),                  // 5: intentledger.wire.Waiter
-	(*v1.CloseTaskRequest)(nil),     // 6: intentledger.v1.CloseTaskRequest
-	(*v1.ImportRequest)(nil),        // 7: intentledger.v1.ImportRequest
-	(*v1.FenceAttemptRequest)(nil),  // 8: intentledger.v1.FenceAttemptRequest
-	(*v1.DescribeTaskRequest)(nil),  // 9: intentledger.v1.DescribeTaskRequest
-	(*v1.GetHistoryRequest)(nil),    // 10: intentledger.v1.GetHistoryRequest
-	(*v1.DescribeTaskResponse)(nil), // 11: intentledger.v1.DescribeTaskResponse
-	(*v1.GetHistoryResponse)(nil),   // 12: intentledger.v1.GetHistoryResponse
-	(*v1.ImportResponse)(nil),       // 13: intentledger.v1.ImportResponse
-	(*v1.WaitingClaim)(nil),         // 14: intentledger.v1.WaitingClaim
+	(*TokenQuery)(nil),              // 1: intentledger.wire.TokenQuery
+	(*BacklogQuery)(nil),            // 2: intentledger.wire.BacklogQuery
+	(*ReviewReply)(nil),             // 3: intentledger.wire.ReviewReply
+	(*NameQuery)(nil),               // 4: intentledger.wire.NameQuery
+	(*NamePlace)(nil),               // 5: intentledger.wire.NamePlace
+	(*NamePage)(nil),                // 6: intentledger.wire.NamePage
+	(*WaitingQuery)(nil),            // 7: intentledger.wire.WaitingQuery
+	(*WaitingPlace)(nil),            // 8: intentledger.wire.WaitingPlace
+	(*WaitingPage)(nil),             // 9: intentledger.wire.WaitingPage
+	(*Waiter)(nil),                  // 10: intentledger.wire.Waiter
+	(*v1.CloseTaskRequest)(nil),     // 11: intentledger.v1.CloseTaskRequest
+	(*v1.ImportRequest)(nil),        // 12: intentledger.v1.ImportRequest
+	(*v1.FenceAttemptRequest)(nil),  // 13: intentledger.v1.FenceAttemptRequest
+	(*v1.DescribeTaskRequest)(nil),  // 14: intentledger.v1.DescribeTaskRequest
+	(*v1.GetHistoryRequest)(nil),    // 15: intentledger.v1.GetHistoryRequest
+	(*v1.DescribeTaskResponse)(nil), // 16: intentledger.v1.DescribeTaskResponse
+	(*v1.GetHistoryResponse)(nil),   // 17: intentledger.v1.GetHistoryResponse
+	(*v1.ImportResponse)(nil),       // 18: intentledger.v1.ImportResponse
+	(*v1.Claim)(nil),                // 19: intentledger.v1.Claim
+	(*v1.CountWaitingResponse)(nil), // 20: intentledger.v1.CountWaitingResponse
+	(v1.ClaimState)(0),              // 21: intentledger.v1.ClaimState
+	(*v1.WaitingClaim)(nil),         // 22: intentledger.v1.WaitingClaim
 }
 var file_wire_review_proto_depIdxs = []int32{
-	6,  // 0: intentledger.wire.Review.close:type_name -> intentledger.v1.CloseTaskRequest
-	7,  // 1: intentledger.wire.Review.import:type_name -> intentledger.v1.ImportRequest
-	8,  // 2: intentledger.wire.Review.fence:type_name -> intentledger.v1.FenceAttemptRequest
-	9,  // 3: intentledger.wire.Review.describe:type_name -> intentledger.v1.DescribeTaskRequest
-	10, // 4: intentledger.wire.Review.history:type_name -> intentledger.v1.GetHistoryRequest
-	2,  // 5: intentledger.wire.Review.waiting:type_name -> intentledger.wire.WaitingQuery
-	11, // 6: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
-	12, // 7: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
-	4,  // 8: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
-	13, // 9: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
-	3,  // 10: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
-	5,  // 11: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
-	14, // 12: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 0: intentledger.wire.Review.close:type_name -> intentledger.v1.CloseTaskRequest
+	12, // 1: intentledger.wire.Review.import:type_name -> intentledger.v1.ImportRequest
+	13, // 2: intentledger.wire.Review.fence:type_name -> intentledger.v1.FenceAttemptRequest
+	14, // 3: intentledger.wire.Review.describe:type_name -> intentledger.v1.DescribeTaskRequest
+	15, // 4: intentledger.wire.Review.history:type_name -> intentledger.v1.GetHistoryRequest
+	7,  // 5: intentledger.wire.Review.waiting:type_name -> intentledger.wire.WaitingQuery
+	1,  // 6: intentledger.wire.Review.find:type_name -> intentledger.wire.TokenQuery
+	2,  // 7: intentledger.wire.Review.backlogs:type_name -> intentledger.wire.BacklogQuery
+	4,  // 8: intentledger.wire.Review.names:type_name -> intentledger.wire.NameQuery
+	16, // 9: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
+	17, // 10: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
+	9,  // 11: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
+	18, // 12: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
+	19, // 13: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
+	20, // 14: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
+	6,  // 15: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
+	5,  // 16: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
+	5,  // 17: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
+	5,  // 18: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
+	8,  // 19: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
+	21, // 20: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
+	10, // 21: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
+	22, // 22: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_wire_review_proto_init() }
@@ -683,15 +1152,18 @@ func file_wire_review_proto_init() {
 		(*Review_Describe)(nil),
 		(*Review_History)(nil),
 		(*Review_Waiting)(nil),
+		(*Review_Find)(nil),
+		(*Review_Backlogs)(nil),
+		(*Review_Names)(nil),
 	}
-	file_wire_review_proto_msgTypes[5].OneofWrappers = []any{}
+	file_wire_review_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_review_proto_rawDesc), len(file_wire_review_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,8 +33,11 @@ type Standing struct {
 	// this replica has stored a hold for it.
 	OwedHolds []uint64 `protobuf:"fixed64,4,rep,packed,name=owed_holds,json=owedHolds,proto3" json:"owed_holds,omitempty"`
 	// While blank: the index of the Config that made it a learner, or 0. It votes once it holds that.
-	WelcomedAt    uint64 `protobuf:"varint,5,opt,name=welcomed_at,json=welcomedAt,proto3" json:"welcomed_at,omitempty"`
-	LostRecords   bool   `protobuf:"varint,15,opt,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"` // Damage may have taken the end of its log, and it has not caught up since.
+	WelcomedAt    uint64   `protobuf:"varint,5,opt,name=welcomed_at,json=welcomedAt,proto3" json:"welcomed_at,omitempty"`
+	KnownStarts   []*Start `protobuf:"bytes,6,rep,name=known_starts,json=knownStarts,proto3" json:"known_starts,omitempty"`   // The highest of each member that the group has had, this one included.
+	Superseded    bool     `protobuf:"varint,7,opt,name=superseded,proto3" json:"superseded,omitempty"`                       // It was vouched for until it heard of a later start, and has not been opened since.
+	WentBack      bool     `protobuf:"varint,8,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`           // The witness showed its disk to be an old copy, and it has not caught up since.
+	LostRecords   bool     `protobuf:"varint,15,opt,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"` // Damage may have taken the end of its log, and it has not caught up since.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +107,27 @@ func (x *Standing) GetWelcomedAt() uint64 {
 	return 0
 }
 
+func (x *Standing) GetKnownStarts() []*Start {
+	if x != nil {
+		return x.KnownStarts
+	}
+	return nil
+}
+
+func (x *Standing) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
+func (x *Standing) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
+	}
+	return false
+}
+
 func (x *Standing) GetLostRecords() bool {
 	if x != nil {
 		return x.LostRecords
@@ -168,7 +192,7 @@ var File_wire_standing_proto protoreflect.FileDescriptor
 
 const file_wire_standing_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/standing.proto\x12\x11intentledger.wire\x1a\x0fwire/peer.proto\"\xcf\x01\n" +
+	"\x13wire/standing.proto\x12\x11intentledger.wire\x1a\x0fwire/peer.proto\"\xc9\x02\n" +
 	"\bStanding\x12\x18\n" +
 	"\avouched\x18\x01 \x01(\bR\avouched\x12\x14\n" +
 	"\x05blank\x18\x02 \x01(\bR\x05blank\x120\n" +
@@ -176,7 +200,12 @@ const file_wire_standing_proto_rawDesc = "" +
 	"\n" +
 	"owed_holds\x18\x04 \x03(\x06R\towedHolds\x12\x1f\n" +
 	"\vwelcomed_at\x18\x05 \x01(\x04R\n" +
-	"welcomedAt\x12!\n" +
+	"welcomedAt\x12;\n" +
+	"\fknown_starts\x18\x06 \x03(\v2\x18.intentledger.wire.StartR\vknownStarts\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\a \x01(\bR\n" +
+	"superseded\x12\x1b\n" +
+	"\twent_back\x18\b \x01(\bR\bwentBack\x12!\n" +
 	"\flost_records\x18\x0f \x01(\bR\vlostRecords\"L\n" +
 	"\x05Floor\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\x04R\x04peer\x12/\n" +
@@ -198,16 +227,18 @@ var file_wire_standing_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_wire_standing_proto_goTypes = []any{
 	(*Standing)(nil), // 0: intentledger.wire.Standing
 	(*Floor)(nil),    // 1: intentledger.wire.Floor
-	(*Position)(nil), // 2: intentledger.wire.Position
+	(*Start)(nil),    // 2: intentledger.wire.Start
+	(*Position)(nil), // 3: intentledger.wire.Position
 }
 var file_wire_standing_proto_depIdxs = []int32{
 	1, // 0: intentledger.wire.Standing.floors:type_name -> intentledger.wire.Floor
-	2, // 1: intentledger.wire.Floor.last:type_name -> intentledger.wire.Position
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: intentledger.wire.Standing.known_starts:type_name -> intentledger.wire.Start
+	3, // 2: intentledger.wire.Floor.last:type_name -> intentledger.wire.Position
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_wire_standing_proto_init() }

@@ -21,10 +21,27 @@ func Failed(err *v1.Error) *v1.Result {
 }
 
 // ForOp wraps a client's operation as a command.
-func ForOp(namespace string, op *v1.Op) *Command {
-	command := new(commandParts).wrap(op)
-	command.Namespace = namespace
-	return command
+func ForOp(namespace string, op *v1.Op) *Command { return new(commandParts).wrap(namespace, op) }
+
+// commandParts take one allocation.
+type commandParts struct {
+	command Command
+	kind    Command_Op
+}
+
+func (p *commandParts) wrap(namespace string, op *v1.Op) *Command {
+	p.command.Namespace, p.command.Kind, p.kind.Op = namespace, &p.kind, op
+	return &p.command
+}
+
+// Append adds a message's encoding, of size bytes, to a buffer.
+func Append(buffer []byte, m interface{ MarshalToSizedBufferVT([]byte) (int, error) }, size int) []byte {
+	start := len(buffer)
+	buffer = slices.Grow(buffer, size)[:start+size]
+	if _, err := m.MarshalToSizedBufferVT(buffer[start:]); err != nil {
+		panic(err) // Generated code cannot fail at that.
+	}
+	return buffer
 }
 
 // Encode marshals a message. Generated code cannot fail at that.

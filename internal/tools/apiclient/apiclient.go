@@ -36,6 +36,7 @@ type Client struct {
 	Stream ledgerv1connect.StreamClient
 
 	addr, key string
+	url       string
 	secure    bool
 	http      *http.Transport
 }
@@ -62,6 +63,34 @@ func New(addr string, creds Credentials) (*Client, error) {
 	return (&Client{key: creds.Key, secure: secure, http: transport}).At(addr)
 }
 
+// probeTimeout is how long a node has to show that it runs, when there are others to try.
+const probeTimeout = time.Second
+
+// NewOfAny returns a client of the first of some nodes that answers, or else of the last.
+func NewOfAny(ctx context.Context, addrs []string, creds Credentials) (*Client, error) {
+	for _, addr := range addrs[:len(addrs)-1] {
+		client, err := New(addr, creds)
+		if err != nil || client.answers(ctx) {
+			return client, err
+		}
+		client.Close()
+	}
+	return New(addrs[len(addrs)-1], creds)
+}
+
+func (c *Client) answers(ctx context.Context) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := (&http.Client{Transport: c.http, Timeout: probeTimeout}).Do(request)
+	if err != nil {
+		return false
+	}
+	_ = response.Body.Close()
+	return true
+}
+
 // At returns a client of another node at HOST:PORT. The two share credentials and connections.
 func (c *Client) At(addr string) (*Client, error) {
 	if _, _, err := netaddr.Split(addr); err != nil {
@@ -84,10 +113,20 @@ func (c *Client) At(addr string) (*Client, error) {
 		Review: ledgerv1connect.NewReviewClient(client),
 		Stream: ledgerv1connect.NewStreamClient(client),
 		addr:   addr,
+		url:    url,
 		key:    c.key,
 		secure: c.secure,
 		http:   c.http,
 	}, nil
+}
+
+// In returns a client whose key works in a namespace. Only an operator of * may choose another than its own.
+func (c *Client) In(namespace string) (*Client, error) {
+	if c.key == "" {
+		return nil, errors.New("a namespace can be chosen only with an API key")
+	}
+	key, _, _ := strings.Cut(c.key, "@")
+	return (&Client{key: key + "@" + namespace, secure: c.secure, http: c.http}).At(c.addr)
 }
 
 // Addr is the node's HOST:PORT.

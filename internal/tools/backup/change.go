@@ -57,6 +57,9 @@ func decode(data []byte) ([]facts.Change, error) {
 	}
 	var entry facts.Entry
 	err := entry.Decode(data)
+	for i := range entry.Changes {
+		entry.Changes[i].Listing = facts.Unlisted // It is true only of that moment, and a backup joins changes.
+	}
 	return entry.Changes, err
 }
 

@@ -80,6 +80,9 @@ func (f *Folder) Copy(ctx context.Context, o Options, follow bool) error {
 	if err != nil {
 		return err
 	}
+	if err := f.erase(ctx); err != nil {
+		return err
+	}
 	return f.mergeDue(ctx)
 }
 
@@ -119,7 +122,7 @@ func (c *copier) run(ctx context.Context, follow bool) error {
 			return err
 		}
 		checked.Store(true)
-		return every(ctx, saveEvery, func() error { return c.folder.mergeDue(ctx) })
+		return c.folder.tidy(ctx, follow)
 	})
 	group.Go(func() error {
 		return every(ctx, saveEvery, func() error {

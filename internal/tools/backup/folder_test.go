@@ -89,6 +89,9 @@ func TestFilesGiveEachHistoryWholeHoweverTheyOverlapAndAreMerged(t *testing.T) {
 		if round%3 == 0 {
 			must(t, f.mergeDue(t.Context()))
 		}
+		if round%25 == 7 {
+			must(t, f.erase(t.Context()))
+		}
 		if round%10 == 9 && !maps.Equal(histories(t, f), want) {
 			t.Fatalf("after round %d the histories differ", round)
 		}

@@ -54,25 +54,34 @@ func (f *Folder) mergeDue(ctx context.Context) error {
 }
 
 func (f *Folder) merge(ctx context.Context, files []File) error {
-	r, err := f.readFiles(files, files[0].Range)
+	merged, err := f.rewrite(ctx, files, files[0].Range)
 	if err != nil {
 		return err
 	}
-	defer r.close()
-	w, err := f.newFile(files[0].Range)
+	return f.replace(files, merged)
+}
+
+// rewrite puts what some files hold of a range of tasks into one new file, if they hold anything.
+func (f *Folder) rewrite(ctx context.Context, files []File, tasks Range) ([]File, error) {
+	r, err := f.readFiles(files, tasks)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	defer r.close()
+	w, err := f.newFile(tasks)
+	if err != nil {
+		return nil, err
 	}
 	defer w.discard()
 	if err := r.each(func(c change) error { return cmp.Or(ctx.Err(), w.add(c.Change)) }); err != nil {
-		return err
+		return nil, err
 	}
-	merged, err := w.finish()
-	if err != nil {
-		return err
-	}
+	return w.finish()
+}
+
+func (f *Folder) replace(old, rewritten []File) error {
 	return f.update(func(m *Manifest) {
-		m.Files = slices.DeleteFunc(m.Files, func(file File) bool { return slices.Contains(files, file) })
-		m.Files = append(m.Files, merged...)
+		m.Files = slices.DeleteFunc(m.Files, func(file File) bool { return slices.Contains(old, file) })
+		m.Files = append(m.Files, rewritten...)
 	})
 }

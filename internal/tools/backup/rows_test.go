@@ -15,7 +15,7 @@ trip-1,lodging,Zoë,2027-03-03,2027-03-06,hotel,"{""id"": 1}",30000
 
 func TestRowsAreReadAsSpreadsheetsSaveThem(t *testing.T) {
 	want := &v1.ImportRequest{
-		Task: "trip-1", Provider: "hotel", Receipt: []byte(`{"id": 1}`), Amount: 30000,
+		Task: "trip-1", Provider: "hotel", Receipt: []byte(`{"id": 1}`), Amount: 30000, RequestUnknown: true,
 		Intent: &v1.Intent{Kind: "lodging", Subject: "Zoë", Span: &v1.Span{From: 20880, To: 20883}},
 	}
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(sampleRows, ",", "\t"))
@@ -51,6 +51,10 @@ func TestWhatCouldBeMisreadIsRefused(t *testing.T) {
 		{",30000", "", "has 7 cells"},
 		{"2027-03-03", "03/03/2027", "from:"},
 		{"2027-03-03", "46449", "number for a date"},
+		{"2027-03-03,2027-03-06", "20270303,20270306", "may be a date"},
+		{"2027-03-03,2027-03-06", "3032027,6032027", "may be a date"},
+		{"2027-03-03,2027-03-06", "270303,270306", "may be a date"},
+		{"2027-03-03", "3", "one is a date and the other a number"},
 		{"2027-03-06", "", "needs both"},
 		{"trip-1", "1.23457E+11", "rounded"},
 		{"trip-1", "", "task: it is needed"},
@@ -62,5 +66,63 @@ func TestWhatCouldBeMisreadIsRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), c.says) {
 			t.Errorf("with %q for %q: %v; want %q", c.new, c.old, err, c.says)
 		}
+	}
+}
+
+func TestARowCanSayAllThatAClaimCan(t *testing.T) {
+	const token = "7KSH32G7V4TH57TC4R2R"
+	rows, err := ParseRows([]byte(`task,kind,provider,from,to,request,amount,needs,on-loss,amends,replaces
+t,payment,bank,+20270303,+20270306,{},0,flight + lodging/Ann Lee/3/6 + `+token+`,cancel,`+token+`,
+t,payment,bank,,,,,,,,`+token+`
+t,payment,bank,,,,,,,`+token+`,`+token+`
+t,payment,bank,,,,,lodging/ann/3,,,
+t,payment,bank,,,,,,refund,,
+`), nil)
+	must(t, err)
+	for i, want := range []*v1.ImportRequest{{
+		Task: "t", Provider: "bank", Intent: &v1.Intent{Kind: "payment", Span: &v1.Span{From: 20270303, To: 20270306}}, Request: []byte("{}"),
+		Needs: []*v1.Need{
+			{Intent: &v1.Intent{Kind: "flight"}},
+			{Intent: &v1.Intent{Kind: "lodging", Subject: "Ann Lee", Span: &v1.Span{From: 3, To: 6}}},
+			{Token: token},
+		},
+		CancelOnLoss: true, Follows: &v1.Follows{Token: token, How: v1.Succession_SUCCESSION_AMEND},
+	}, {
+		Task: "t", Provider: "bank", Intent: &v1.Intent{Kind: "payment"}, AmountUnknown: true, RequestUnknown: true,
+		Follows: &v1.Follows{Token: token, How: v1.Succession_SUCCESSION_REPLACE},
+	}} {
+		if !rows[i].Effect.EqualVT(want) {
+			t.Errorf("row %d is %v, %v; want %v", i, rows[i].Effect, rows[i].Err, want)
+		}
+	}
+	for i, says := range []string{"both amend and replace", "KIND/SUBJECT/FROM/TO", "neither list nor cancel"} {
+		if err := rows[2+i].Err; err == nil || !strings.Contains(err.Error(), says) {
+			t.Errorf("row %d: %v; want %q", 2+i, err, says)
+		}
+	}
+}
+
+func TestAReceiptWithTwoReadingsIsRefused(t *testing.T) {
+	for typed, refused := range map[string]bool{
+		"482913": true, " 1.5 ": true, "true": true, "null": true,
+		"": false, `"482913"`: false, `{"id": 1}`: false, "[1]": false, "H-1234": false, "0482913": false,
+	} {
+		if err := CheckReceipt(typed, false); (err != nil) != refused || CheckReceipt(typed, true) != nil {
+			t.Errorf("%q: %v", typed, err)
+		}
+	}
+}
+
+func TestAnEffectIsPendingOnlyOnAPlainYes(t *testing.T) {
+	parse := func(pending string) (*v1.ImportRequest, error) {
+		return ParseEffect(map[string]string{"task": "t", "kind": "payment", "provider": "bank", "pending": pending})
+	}
+	for typed, want := range map[string]bool{"": false, "no": false, "FALSE": false, "Yes": true, "TRUE": true} {
+		if effect, err := parse(typed); err != nil || effect.Pending != want {
+			t.Errorf("%q: %v, %v", typed, effect, err)
+		}
+	}
+	if _, err := parse("maybe"); err == nil || !strings.Contains(err.Error(), "neither yes nor no") {
+		t.Errorf("maybe: %v", err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -15,14 +16,11 @@ import (
 // A tool that amends changes an effect in place. Its arguments pick the effect, as a cancellation's
 // do, and whatever its configuration leaves out stays as that effect has it.
 
-// aimAmendment makes e an amendment of the effect that the call names, or else refuses the call.
-// The read may be out of date, which is safe: the ledger lets an effect be amended only once.
-func (c *call) aimAmendment(ctx context.Context, e *client.Effect, known string) *mcp.CallToolResult {
-	ctx, stop := context.WithTimeout(ctx, c.config.Wait.Duration+slack)
-	defer stop()
+// findTarget returns the effect that the call names, as it stands.
+func (c *call) findTarget(ctx context.Context) (*client.Claim, error) {
 	claims, err := c.claims(ctx, c.step.Task)
 	if err != nil {
-		return unreadLedger(err)
+		return nil, correction{unreadLedger(err)}
 	}
 	c.before = claims
 	candidates := where(claims, func(claim *client.Claim) bool {
@@ -31,38 +29,56 @@ func (c *call) aimAmendment(ctx context.Context, e *client.Effect, known string)
 	picked := where(candidates, c.names)
 	switch {
 	case len(candidates) == 0:
-		return notDone("task %q has nothing on record that this tool can change. If a call's outcome is still unknown, repeat that call first.", clip(c.step.Task))
+		return nil, correction{notDone("task %q has nothing on record that this tool can change. If a call's outcome is still unknown, repeat that call first.", clip(c.step.Task))}
 	case len(picked) == 0:
-		return notDone("these arguments name nothing that stands. You have:\n%s", c.config.describe(candidates, c.taskArguments()))
+		return nil, correction{notDone("these arguments name nothing that stands. You have:\n%s", c.config.describe(candidates, c.taskArguments()))}
 	case len(picked) > 1:
-		return notDone("these arguments fit %d effects, so none was changed. Tell the user.", len(picked))
+		return nil, correction{notDone("these arguments fit %d effects, so none was changed. Tell the user.", len(picked))}
 	}
-	now := picked[0]
-	base := &v1.Amended{Token: now.Token, Amount: now.Amount}
-	if len(now.Amended) > 0 && known != now.Token {
-		// The model has not shown that it knows of the last change, so this may be a retry of that.
-		base = now.Amended[len(now.Amended)-1]
+	return picked[0], nil
+}
+
+// aimAmendment makes e an amendment of the effect that the call names.
+func (c *call) aimAmendment(ctx context.Context, a *client.Attempt, e *client.Effect) error {
+	// An earlier call may be in doubt. Only once it is settled does the ledger show what stands.
+	standing, err := a.Inherited(ctx)
+	if err != nil {
+		return err
 	}
-	e.Amount, err = c.tool.newTotal(base.Amount, e.Amount)
-	switch {
-	case err != nil && base.Token == now.Token:
-		return notDone("%v. Correct that and call again.", err)
-	case err != nil:
-		return c.changedAlready(now)
+	now, err := c.findTarget(ctx)
+	if err != nil {
+		return err
 	}
-	c.step.Name, e.Amends, e.Budget = now.Step, base.Token, now.Budget
+	c.target = now
+	intent := e.Intent.CloneVT()
 	if c.tool.Subject == nil {
-		e.Intent.Subject = now.Intent.Subject
+		intent.Subject = now.Intent.Subject
 	}
 	if c.tool.From == nil {
-		e.Intent.Span = now.Intent.Span
+		intent.Span = now.Intent.Span
 	}
-	return nil
+	e.Intent, e.Budget = intent, now.Budget
+	if c.missedLastChange() {
+		// The claim names a base that is amended already. The ledger replays it if it repeats
+		// an earlier call, and can never grant it.
+		e.Amends, e.Amount = now.Amended[len(now.Amended)-1].Token, now.Amount
+		return nil
+	}
+	if e.Amount, err = c.tool.newTotal(now, e.Amount); err != nil {
+		return correction{notDone("%v. Correct that and call again, or tell the user.", err)}
+	}
+	e.Amends = now.Token
+	return keep(ctx, a, standing) // An amendment makes no further effect, so none of them is in its way.
+}
+
+// missedLastChange reports that the target has been amended, and the model has not shown that it knows.
+func (c *call) missedLastChange() bool {
+	return len(c.target.Amended) > 0 && c.added[inAdditionTo] != c.target.Token
 }
 
 // names reports whether the call's arguments are those that its tool's amends gives for an effect.
 func (c *call) names(claim *client.Claim) bool {
-	wanted, err := c.tool.Amends.about(original(claim))
+	wanted, err := c.config.argumentsFor(c.tool.Amends, original(claim))
 	for name, value := range wanted {
 		if !sameValue(value, c.args[name]) {
 			return false
@@ -71,27 +87,31 @@ func (c *call) names(claim *client.Claim) bool {
 	return err == nil
 }
 
-// original gives an amended effect the token and receipt of its first call, by which its provider knows it.
+// original gives an amended effect the token, request and receipt of its first call, by which its provider knows it.
 func original(claim *client.Claim) *client.Claim {
 	if len(claim.Amended) == 0 {
 		return claim
 	}
-	return &client.Claim{Token: claim.Amended[0].Token, Receipt: claim.Amended[0].Receipt, Request: claim.Request}
+	first := claim.Amended[0]
+	return &client.Claim{Task: claim.Task, Provider: claim.Provider, Token: first.Token, Receipt: first.Receipt, Request: first.Request}
 }
 
 // newTotal takes what the call's amount, adds or subtracts came to.
-func (t *tool) newTotal(old, stated int64) (int64, error) {
-	switch {
+func (t *tool) newTotal(effect *client.Claim, stated int64) (int64, error) {
+	switch old := effect.Amount; {
 	case t.Amount != nil:
 		return stated, nil
+	case effect.AmountUnknown:
+		return 0, errors.New("the effect's amount is not on record")
 	case t.Subtracts != nil && stated > old:
 		return 0, fmt.Errorf("that would take %d off a total of %d (in minor units, such as cents)", stated, old)
 	case t.Subtracts != nil:
 		return old - stated, nil
 	case stated > math.MaxInt64-old:
 		return 0, errors.New("the amount is too large")
+	default:
+		return old + stated, nil
 	}
-	return old + stated, nil
 }
 
 func (c *call) changedAlready(now *client.Claim) *mcp.CallToolResult {
@@ -100,21 +120,20 @@ func (c *call) changedAlready(now *client.Claim) *mcp.CallToolResult {
 }
 
 // refuseAmendment is nil unless the refusal concerns the effect that the call would change.
-func (c *call) refuseAmendment(ctx context.Context, err error) *mcp.CallToolResult {
-	holders := client.InTheWay(err)
-	overEffect := errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrDiffers)
-	if c.tool.Amends == nil || !overEffect || len(holders) == 0 {
-		return nil
-	}
-	switch now := c.whole(ctx, holders)[0]; {
-	case !stands(now) || !c.names(now):
+func (c *call) refuseAmendment(err error) *mcp.CallToolResult {
+	overEffect := errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrDiffers) || errors.Is(err, client.ErrDrift)
+	isTarget := func(holder *client.Claim) bool { return holder.Token == c.target.Token }
+	switch now := c.target; {
+	case now == nil || !overEffect || now.Disputed:
 		return nil
 	case now.Pending:
 		return notDone("it cannot be changed while its provider has yet to confirm it. Repeat this call later, or tell the user.")
-	case now.Unfounded && errors.Is(err, client.ErrDiffers) && c.repeats(now):
-		return nil
-	case len(now.Amended) > 0:
+	case now.Unfounded && c.repeats(now) && c.missedLastChange():
+		return c.refuseUnfounded(now)
+	case c.missedLastChange():
 		return c.changedAlready(now)
+	case slices.ContainsFunc(client.InTheWay(err), isTarget):
+		return notDone("it cannot be changed that way (%s). Tell the user.", clip(err.Error()))
 	}
-	return notDone("it cannot be changed that way (%s). Tell the user.", clip(err.Error()))
+	return nil
 }

@@ -31,7 +31,7 @@ func (c *Config) cancelsBy(tool string) (cancels []*cancel) {
 func (u *cancel) naming(args object) object {
 	named := object{}
 	for name, value := range u.Arguments {
-		if len(refsIn(value)) > 0 {
+		if variesByEffect(value) {
 			named[name] = args[name]
 		}
 	}
@@ -42,7 +42,7 @@ func (u *cancel) naming(args object) object {
 func (c *Config) cancelSchema(schema object, cancels []*cancel) object {
 	properties, _ := schema["properties"].(object)
 	for name := range properties {
-		if !slices.ContainsFunc(cancels, func(u *cancel) bool { return len(refsIn(u.Arguments[name])) > 0 }) {
+		if !slices.ContainsFunc(cancels, func(u *cancel) bool { return variesByEffect(u.Arguments[name]) }) {
 			schema = without(schema, name)
 		}
 	}
@@ -62,11 +62,35 @@ func (c *Config) cancelSchema(schema object, cancels []*cancel) object {
 // cancelCall returns how a claim's effect is undone, or nil if this proxy cannot do that.
 func (c *Config) cancelCall(claim *client.Claim) (*cancel, object) {
 	if p := c.Providers[claim.Provider]; p != nil && p.Cancel != nil {
-		if args, err := p.Cancel.Arguments.about(original(claim)); err == nil {
+		if args, err := c.argumentsFor(p.Cancel.Arguments, original(claim)); err == nil {
 			return p.Cancel, args
 		}
 	}
 	return nil, nil
+}
+
+// cancelsWhole reports whether the configured cancellation is known to undo all of an effect. It names
+// the first call, so that holds only for amendments that a tool made to that call's effect in place. And
+// it must not pass the first call's amount once the total is another. all is the task's claims.
+func (c *Config) cancelsWhole(claim *client.Claim, all []*client.Claim) bool {
+	if len(claim.Amended) == 0 {
+		return true
+	}
+	amendments := where(all, func(part *client.Claim) bool { return isPartOf(claim, part) && part.Token != claim.Amended[0].Token })
+	for _, amendment := range amendments {
+		if _, err := journaled(amendment); err != nil {
+			return false
+		}
+	}
+	passed, first := c.Providers[claim.Provider].Cancel.Arguments, c.toolOf(original(claim))
+	switch {
+	case claim.Amount == claim.Amended[0].Amount:
+		return true
+	case first == nil: // Any argument of the first call could be its amount.
+		return !passed.uses(fromArgs)
+	}
+	amounts := slices.Concat(first.Amount.refs(), first.Charged.refs())
+	return !slices.ContainsFunc(refsIn(object(passed)), func(ref part) bool { return slices.Contains(amounts, ref) })
 }
 
 // picks reports whether the agent's arguments ask for the cancellation with wanted. Any
@@ -101,13 +125,14 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object) *mc
 	if err != nil {
 		return unreadLedger(err)
 	}
-	var standing, picked []*client.Claim
-	undone := false
+	var standing, picked, gone []*client.Claim
 	for _, claim := range claims {
 		u, wanted := p.config.cancelCall(claim)
 		match := u != nil && u.Tool == tool && p.config.picks(u, wanted, given)
 		if claim.State == v1.ClaimState_CLAIM_STATE_COMPENSATED {
-			undone = undone || match
+			if match {
+				gone = append(gone, claim)
+			}
 		} else if match && claim.State != v1.ClaimState_CLAIM_STATE_AMENDED {
 			picked = append(picked, claim)
 		} else if stands(claim) || claim.State == v1.ClaimState_CLAIM_STATE_FOUND {
@@ -120,31 +145,51 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object) *mc
 	}
 	switch {
 	case len(picked) == 1:
-		result := p.undo(ctx, picked[0])
+		result := p.undo(ctx, picked[0], claims)
 		if result.IsError {
 			return result
 		}
 		return p.withConsequences(ctx, result, task, taskArgs, claims, picked[0].Token)
 	case len(picked) > 1:
 		return notDone("these arguments fit %d effects, so none was cancelled. Tell the user.", len(picked))
-	case undone:
-		return p.withConsequences(ctx, textResult("It was already cancelled."), task, taskArgs, nil, "")
+	case len(gone) > 0:
+		return p.cancelAgain(ctx, gone[len(gone)-1], standing, taskArgs)
 	case len(standing) == 0:
 		return notDone("task %q has nothing on record to cancel. If a call's outcome is still unknown, repeat that call first.", clip(task))
 	}
 	return notDone("nothing on record is cancelled by exactly these arguments. You have:\n%s", p.config.describe(standing, taskArgs))
 }
 
-// undo has a step of its own, so that it need not wait for a booking in progress.
-func (p *Proxy) undo(ctx context.Context, claim *client.Claim) *mcp.CallToolResult {
-	attempt, err := p.ledger.Begin(ctx, p.timed(client.Step{Task: claim.Task, Name: "cancel/" + claim.Token}))
-	if err == nil {
-		defer attempt.Release(ctx) //nolint:errcheck // If it fails, the lease's expiry does the same.
-		_, err = attempt.Cancel(ctx, claim.Token)
+// cancelAgain answers the cancellation of an effect that has gone. If someone else has booked
+// in its place, success would have the model believe that nothing stands.
+func (p *Proxy) cancelAgain(ctx context.Context, gone *client.Claim, standing []*client.Claim, taskArgs object) *mcp.CallToolResult {
+	successors := where(standing, func(c *client.Claim) bool {
+		return c.Fence > gone.Fence && c.Intent.Kind == gone.Intent.Kind && c.Intent.Subject == gone.Intent.Subject
+	})
+	if len(successors) > 0 && !p.session.madeChanges(gone.Task, gone) {
+		return notDone("it had been cancelled already, and this was arranged after it and still stands:\n%s\nAsk the user before you cancel that too.",
+			p.config.describe(successors, taskArgs))
 	}
+	p.session.noteChanges(gone.Task, gone)
+	return p.withConsequences(ctx, textResult("It was already cancelled."), gone.Task, taskArgs, nil, "")
+}
+
+// undo has a step of its own, so that it need not wait for a booking in progress. That step counts on
+// nothing, and is undone only if an earlier try made it older than the effect's step.
+func (p *Proxy) undo(ctx context.Context, claim *client.Claim, all []*client.Claim) *mcp.CallToolResult {
+	p.session.noteChanges(claim.Task, claim)
+	step := client.Step{Task: claim.Task, Name: "cancel/" + claim.Token}
+	err := p.attempt(ctx, step, func(*client.Undone) bool { return true }, func(a *client.Attempt) error {
+		_, err := a.Cancel(ctx, claim.Token)
+		return err
+	})
 	switch {
 	case err == nil:
 		return textResult("Cancelled.")
+	case errors.Is(err, client.ErrKept) && !p.config.cancelsWhole(claim, all):
+		return notDone("it has been changed since it was made, and the cancel tool is not known to undo all of it. It stands. Tell the user.")
+	case errors.Is(err, client.ErrTaskClosed), errors.Is(err, client.ErrStale), errors.Is(err, client.ErrUndone):
+		return advised(err)
 	case errors.Is(err, client.ErrKept):
 		return notDone("the provider will not cancel it, so it stands. Use it, or tell the user.")
 	case errors.Is(err, client.ErrConflict):

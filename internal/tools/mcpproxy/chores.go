@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/client/checks"
 )
@@ -23,25 +24,37 @@ func (p *Proxy) setProviders(ctx context.Context) (served []client.Provider, err
 			Capacity: conf.Capacity, MaxChecksPerSecond: conf.MaxChecksPerS, NeedsToken: conf.needsToken(),
 			PendingCheck: conf.PendingCheck.Duration,
 		}
-		// Without a version, a file that is out of date cannot shorten the bound. The SDK logs that.
+		// Without a version, a file that is out of date cannot weaken the settings. The SDK logs that.
 		err := p.ledger.SetProvider(ctx, provider)
 		if refused, ok := errors.AsType[*client.Error](err); ok && refused.Code == connect.CodePermissionDenied {
 			p.log.Warn("this key may not set providers, so the cluster's settings apply and not the file's", "provider", name)
+			if err := p.findProvider(ctx, name); err != nil {
+				return nil, fmt.Errorf("providers.%s: %w", name, err)
+			}
 		} else if err != nil {
 			return nil, fmt.Errorf("set providers.%s in the ledger: %w", name, err)
 		}
-		d := duties{p, conf}
+		d := duties{p, conf, name}
 		if conf.Check != nil {
-			provider.Check = d.withCharge(d.check())
+			provider.Check = d.whileFitting((*fitting).provider, d.withCharge(d.check()))
 		}
 		if conf.Cancel != nil {
-			provider.Cancel = checks.Cancel(d.undo)
+			provider.Cancel = d.whileFitting((*fitting).cancel, checks.Cancel(d.undo))
+			provider.CancelsAmendments = true // undo refuses those that it may not cover.
 		}
 		if conf.Check != nil || conf.Cancel != nil {
 			served = append(served, provider)
 		}
 	}
 	return served, nil
+}
+
+// findProvider fails if the provider has not been set, so that the host shows why, and not each of the model's calls.
+// It asks by a poll that takes no chores.
+func (p *Proxy) findProvider(ctx context.Context, name string) error {
+	poll := &v1.PollChoresRequest{Provider: name, Working: []string{"none"}, CannotCancel: p.config.Providers[name].Cancel == nil}
+	_, err := p.ledger.Do(ctx, &v1.Op{Request: &v1.Op_PollChores{PollChores: poll}})
+	return err
 }
 
 // needsToken reports whether the provider is idempotent or fencing.
@@ -53,6 +66,7 @@ func (p *provider) needsToken() bool {
 type duties struct {
 	*Proxy
 	*provider
+	name string
 }
 
 func (d duties) check() checks.Func {
@@ -70,12 +84,25 @@ func (d duties) check() checks.Func {
 	}
 }
 
+// whileFitting does a chore only if the tools that it rests on still fit the file. For a check those
+// include the tools that book: if one has stopped taking the token, a miss proves nothing.
+func (d duties) whileFitting(part func(*fitting, string), chore checks.Func) checks.Func {
+	return func(ctx context.Context, claim *client.Claim) (client.Finding, error) {
+		switch err := d.stillFits(ctx, func(f *fitting) { part(f, d.name) }); {
+		case errors.Is(err, errTooManyRequests):
+			return client.Finding{Outcome: client.Throttled}, nil
+		case err != nil:
+			return client.Finding{Outcome: client.Unknown}, err
+		}
+		return chore(ctx, claim)
+	}
+}
+
 // withCharge adds the actual amount to what a check finds.
 func (d duties) withCharge(check checks.Func) checks.Func {
 	return func(ctx context.Context, claim *client.Claim) (client.Finding, error) {
 		finding, err := check(ctx, claim)
-		req, _ := journaled(claim) // Another SDK's claim names no tool.
-		if t := d.config.Tools[req.Tool]; t != nil {
+		if t := d.config.toolOf(claim); t != nil {
 			finding.Amount = d.charged(t, finding.Receipt)
 		}
 		return finding, err
@@ -102,10 +129,20 @@ func (d duties) search(miss matchers) checks.Search {
 			return nil, false, checks.ErrEnded
 		}
 		receipt, err := k.receiptIn(a)
-		if err == nil && pending {
-			err = checks.ErrPending
+		if err != nil {
+			return nil, false, err
 		}
-		return receipt, true, err
+		// The record stands in for the call's result, so what the tool's own matchers say of it counts too.
+		t, record := d.config.toolOf(claim), stored(receipt)
+		switch {
+		case t != nil && t.declined(record):
+			return nil, false, unread(k.Tool, a)
+		case pending, t != nil && t.Pending.match(record):
+			return receipt, true, checks.ErrPending
+		case k.Pending != nil:
+			return receipt, true, checks.ErrConfirmed
+		}
+		return receipt, true, nil
 	}
 }
 
@@ -121,17 +158,13 @@ func (k *check) receiptIn(a answer) ([]byte, error) {
 	if record == nil {
 		return nil, fmt.Errorf("the answer of %s has no %q", k.Tool, k.Result)
 	}
-	result := textResult(string(encode(record)))
-	if fields, ok := record.(object); ok {
-		result.StructuredContent = fields
-	}
-	return answer{result: result}.receipt(), nil
+	return answer{result: textResult(string(encode(record)))}.receipt(), nil
 }
 
 func (d duties) repeat(ctx context.Context, claim *client.Claim) ([]byte, error) {
-	req, err := journaled(claim)
-	t := d.config.Tools[req.Tool]
-	if err != nil || t == nil || t.Provider != claim.Provider {
+	req, _ := journaled(claim)
+	t := d.config.toolOf(claim)
+	if t == nil {
 		return nil, errors.New("the claim is not for one of this provider's configured tools")
 	}
 	a := d.sendForChore(ctx, req.Tool, t.withToken(req.Arguments, claim.Token))
@@ -150,6 +183,15 @@ func (d duties) repeat(ctx context.Context, claim *client.Claim) ([]byte, error)
 }
 
 func (d duties) undo(ctx context.Context, claim *client.Claim) (fee int64, err error) {
+	var all []*client.Claim
+	if len(claim.Amended) > 0 { // A chore lacks the requests of the amendments in between.
+		if all, err = d.claims(ctx, claim.Task); err != nil {
+			return 0, err
+		}
+	}
+	if !d.config.cancelsWhole(claim, all) {
+		return 0, checks.ErrKept
+	}
 	_, cancelled, err := d.ask(ctx, original(claim), d.Cancel.Tool, d.Cancel.Arguments, d.Cancel.Cancelled, d.Cancel.Kept)
 	if err == nil && !cancelled {
 		err = checks.ErrKept
@@ -159,7 +201,7 @@ func (d duties) undo(ctx context.Context, claim *client.Claim) (fee int64, err e
 
 // ask calls a tool about a claim. An answer that is both yes and no, or neither, is an error.
 func (d duties) ask(ctx context.Context, claim *client.Claim, tool string, args arguments, yes, no matchers) (answer, bool, error) {
-	filled, err := args.about(claim)
+	filled, err := d.config.argumentsFor(args, claim)
 	if err != nil {
 		return answer{}, false, fmt.Errorf("the arguments of %s: %w", tool, err)
 	}
@@ -179,17 +221,4 @@ func unread(tool string, a answer) error {
 		return fmt.Errorf("%s: %w", tool, a.err)
 	}
 	return fmt.Errorf("the answer of %s (isError: %v) matches none of the configured outcomes, or several", tool, a.result.IsError)
-}
-
-// about fills the arguments in for a claim.
-func (a arguments) about(claim *client.Claim) (object, error) {
-	req, _ := journaled(claim) // Another SDK's claim will do, unless {args} are needed.
-	return a.fill(scope{fromToken: claim.Token, fromArgs: req.Arguments, fromResult: stored(claim.Receipt).document()})
-}
-
-func journaled(claim *client.Claim) (req request, err error) {
-	if err = parseJSON(claim.Request, &req); err == nil && req.Tool == "" {
-		err = errors.New("the claim was not made by a proxy")
-	}
-	return req, err
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"intentledger/internal/server/ledger"
 )
 
 // Config is a proxy's configuration file, which docs/mcp.md describes. Load makes one.
@@ -60,6 +62,9 @@ type tool struct {
 	Amends    arguments `json:"amends"`
 	Adds      template  `json:"adds"`
 	Subtracts template  `json:"subtracts"`
+
+	namingFields []string // The fields of its result by which its provider's cancel names the effect.
+	searchable   bool     // Its provider's check searches.
 }
 
 // slot maps a call's arguments to an intent.
@@ -170,7 +175,7 @@ func (c *Config) validateSteps(m *mistakes) {
 		if c.Tools[name].Amends != nil {
 			continue // Its step is that of the effect which it changes.
 		}
-		kind := strings.ToLower(strings.TrimSpace(c.Tools[name].Kind))
+		kind := ledger.Normalize(c.Tools[name].Kind)
 		first := cmp.Or(firstOfKind[kind], name)
 		firstOfKind[kind] = first
 		m.add(c.Tools[name].Step.shape() != c.Tools[first].Step.shape(), "tools."+name+".step",
@@ -260,8 +265,8 @@ func (t *tool) validate(m *mistakes, key string, c *Config) {
 	p := c.Providers[t.Provider]
 	m.add(p == nil, key+".provider", "%q is not under providers", t.Provider)
 	m.add(p != nil && p.Check != nil && t.Token == "", key+".token", "is needed, or providers.%s.check could never find the call", t.Provider)
-	searched := p != nil && p.Check != nil && p.Check.Tool != ""
-	m.add(t.Pending != nil && searched && p.Check.Pending == nil, key+".pending", "needs providers.%s.check.pending, or a check would take a pending effect for final", t.Provider)
+	t.findEvidence(c)
+	m.add(t.Pending != nil && t.searchable && p.Check.Pending == nil, key+".pending", "needs providers.%s.check.pending, or a check would take a pending effect for final", t.Provider)
 }
 
 func (p *provider) validate(m *mistakes, key string, c *Config) {

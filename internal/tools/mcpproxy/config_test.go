@@ -116,6 +116,27 @@ func TestAResultTooLargeToStoreKeepsItsFields(t *testing.T) {
 	}
 }
 
+func TestAReceiptIsPlainJSONAndRebuildsItsResult(t *testing.T) {
+	for _, c := range [][2]string{
+		{`{"content": [{"type": "text", "text": "{ \"id\": 9007199254740993 }"}]}`, `{ "id": 9007199254740993 }`},
+		{`{"content": [{"type": "text", "text": "Booked"}]}`, `"Booked"`},
+		{`{"content": [{"type": "text", "text": "[1]"}]}`, `[1]`},
+		{`{"content": [{"type": "text", "text": "Booked"}], "structuredContent": {"id": 9007199254740993}}`, `,"id":9007199254740993}`},
+		{`{"content": [{"type": "text", "text": "{\"id\": 7}"}], "structuredContent": {"result": "{\"id\": 7}"}}`, `,"id":7,"result":`},
+		{`{"content": [{"type": "text", "text": "{\"content\": []}"}]}`, `,"content":[]}`},
+		{`{"content": [{"type": "image", "data": "AA==", "mimeType": "image/png"}]}`, `{"_mcp":`},
+	} {
+		a := answer{result: new(mcp.CallToolResult)}
+		if err := a.result.UnmarshalJSON([]byte(c[0])); err != nil {
+			t.Fatal(err)
+		}
+		receipt := a.receipt()
+		if back := stored(receipt); !strings.Contains(string(receipt), c[1]) || back.text() != a.text() || len(back.result.Content) != 1 {
+			t.Errorf("%s is stored as %s, and reads %q", c[0], receipt, back.text())
+		}
+	}
+}
+
 func TestARequestIsJournaledInOneSpellingWithEveryDigit(t *testing.T) {
 	var args object
 	if err := parseJSON([]byte(`{"z": {"b": 9007199254740993, "a": "\u00e9"}, "a": 1}`), &args); err != nil {

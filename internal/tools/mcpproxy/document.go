@@ -1,6 +1,8 @@
 package mcpproxy
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"regexp"
 	"strconv"
@@ -15,6 +17,9 @@ import (
 
 // object is a JSON object in a document.
 type object = map[string]any
+
+// readings are several documents for one thing. A path is looked for in each, in order.
+type readings []any
 
 // parseJSON decodes data, which may then be overwritten.
 func parseJSON(data []byte, into any) error {
@@ -42,6 +47,14 @@ func at(doc any, path string) any {
 
 // find tells a null from a value that is not there.
 func find(doc any, path string) (value any, ok bool) {
+	if all, several := doc.(readings); several {
+		for _, one := range all {
+			if value, ok = find(one, path); ok {
+				return value, true
+			}
+		}
+		return nil, false
+	}
 	if path == "" {
 		return doc, doc != nil
 	}
@@ -80,6 +93,51 @@ func with(doc object, path string, value any) object {
 		out[name] = value
 	}
 	return out
+}
+
+// merged returns a copy of base with the fields of over in place of its own.
+func merged(base, over object) object {
+	out := make(object, len(base)+len(over))
+	maps.Copy(out, base)
+	maps.Copy(out, over)
+	return out
+}
+
+// parseArguments refuses an object with a name twice, since servers differ in which value they take.
+func parseArguments(data []byte) (args object, err error) {
+	if len(data) > maxPayload || parseJSON(data, &args) != nil || args == nil {
+		return nil, errors.New("the arguments must be a JSON object of less than 1 MiB")
+	}
+	var names []map[string]bool // For each object or list that is open.
+	for tokens := json.NewTokenizer(data); tokens.Next(); {
+		switch {
+		case tokens.Delim == '{' || tokens.Delim == '[':
+			names = append(names, map[string]bool{})
+		case tokens.Delim == '}' || tokens.Delim == ']':
+			names = names[:len(names)-1]
+		case tokens.Delim == 0 && tokens.IsKey:
+			name, seen := string(tokens.String()), names[len(names)-1]
+			if seen[name] {
+				return nil, fmt.Errorf("the argument %q is given twice", clip(name))
+			}
+			seen[name] = true
+		}
+	}
+	return args, nil
+}
+
+// lookalike returns a name in doc that differs only in case from one on the path, or else "".
+func lookalike(doc any, path string) string {
+	for name := range strings.SplitSeq(path, ".") {
+		fields, _ := doc.(object)
+		for other := range fields {
+			if other != name && strings.EqualFold(other, name) {
+				return other
+			}
+		}
+		doc = at(doc, name)
+	}
+	return ""
 }
 
 var trailingZeros = regexp.MustCompile(`^(-?\d+)\.0+$`)

@@ -11,19 +11,16 @@ import (
 	"intentledger/client"
 )
 
-// request is what a claim journals: the call, without its token.
-type request struct {
-	Tool      string `json:"tool"`
-	Arguments object `json:"arguments"`
-}
-
 // effect maps a call's arguments to its step and its effect, less the request and the call.
 // Its errors are for the model.
 func (t *tool) effect(args object) (client.Step, client.Effect, error) {
+	if err := t.refuseLookalikes(args); err != nil {
+		return client.Step{}, client.Effect{}, err
+	}
 	r := reader{args: args}
 	step := client.Step{Task: r.text(t.Task), Name: r.text(t.Step)}
 	e := client.Effect{Provider: t.Provider, Budget: t.Budget, Intent: r.intent(t.slot()), CancelOnLoss: t.OnLoss != ""}
-	e.AgainstLatest = true // A model does not run its step again from the top, so an old receipt would mislead it.
+	e.AmountIsZero = true // The arguments are the whole call, so a check may repeat it whatever its amount.
 	for _, need := range t.Needs {
 		e.Needs = append(e.Needs, client.NeedIntent(r.intent(need)))
 	}
@@ -31,6 +28,23 @@ func (t *tool) effect(args object) (client.Step, client.Effect, error) {
 		e.Amount, r.err = parseAmount(amount, *t.Decimals)
 	}
 	return step, e, r.err
+}
+
+// refuseLookalikes guards the arguments that the proxy reads or sets. Some servers ignore the case
+// of a name, and would act on another value than the ledger has.
+func (t *tool) refuseLookalikes(args object) error {
+	paths := append(sorted(t.Amends), t.Token)
+	for _, field := range t.templates() {
+		for _, ref := range field.refs() {
+			paths = append(paths, ref.path)
+		}
+	}
+	for _, path := range paths {
+		if other := lookalike(args, path); other != "" {
+			return fmt.Errorf("the argument %q could be taken for %q", other, path)
+		}
+	}
+	return nil
 }
 
 // reader fills templates from a call's arguments, and keeps the first error.

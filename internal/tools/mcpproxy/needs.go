@@ -20,11 +20,13 @@ const keepAsIs = "keep_as_is"
 const putItRight = "If it is no longer wanted or its amount is wrong, cancel it or change it. If you cannot, tell the user."
 
 func (c *call) repeats(claim *client.Claim) bool {
-	return bytes.Equal(claim.Request, encode(request{c.params.Name, c.args}))
+	req, err := journaled(claim)
+	return err == nil && req.Tool == c.params.Name && bytes.Equal(encode(req.Arguments), encode(c.args))
 }
 
-// keepOnNewNeeds gives the unfounded effect with the token the call's needs, if the call repeats it.
-func (c *call) keepOnNewNeeds(ctx context.Context, a *client.Attempt, token string, needs []*client.Need) error {
+// keepOnNewNeeds gives the unfounded effect that keep_as_is names the call's needs, if the call repeats it.
+func (c *call) keepOnNewNeeds(ctx context.Context, a *client.Attempt) error {
+	token := c.added[keepAsIs]
 	if token == "" {
 		return nil
 	}
@@ -33,7 +35,7 @@ func (c *call) keepOnNewNeeds(ctx context.Context, a *client.Attempt, token stri
 	if i < 0 || !claims[i].Unfounded || !c.repeats(claims[i]) {
 		return err
 	}
-	_, err = a.KeepOn(ctx, token, needs...)
+	_, err = a.KeepOn(ctx, token, c.effect.Needs...)
 	return err
 }
 
@@ -53,7 +55,7 @@ func (c *call) refuseUnmet(ctx context.Context, unsettled []*client.Claim) *mcp.
 			describeIntent(unsettled[0].Intent), unsettled[0].Provider)
 	}
 	text := "this call is only for something that stands, and needs each of:"
-	for _, need := range c.needs {
+	for _, need := range c.effect.Needs {
 		text += "\n- " + describeIntent(need.Intent)
 	}
 	claims, err := c.claims(ctx, c.step.Task)
@@ -77,6 +79,7 @@ func (p *Proxy) withConsequences(ctx context.Context, result *mcp.CallToolResult
 		stood[claim.Token] = stands(claim) && claim.Token != own
 	}
 	if gone := where(claims, func(c *client.Claim) bool { return stood[c.Token] && isCancelled(c) }); len(gone) > 0 {
+		p.session.noteChanges(task, gone...)
 		result = withNote(result, "This is being cancelled as well, with no call from you:\n"+p.config.describe(gone, taskArgs))
 	}
 	if left := where(claims, func(c *client.Claim) bool { return c.Unfounded && stands(c) }); len(left) > 0 {

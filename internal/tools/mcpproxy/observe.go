@@ -9,13 +9,17 @@ import (
 	"intentledger/client"
 )
 
-// ObserveOnly makes the proxy protect nothing: it lists every tool and sends every call as the agent
-// wrote it. The client that is given to Run must be in observe-only mode too.
+// ObserveOnly makes the proxy protect nothing: it lists every tool, and sends each call that changes no
+// effect as the agent wrote it. The client that is given to Run must be in observe-only mode too.
 func (c *Config) ObserveOnly() { c.observeOnly = true }
 
-// observe sends a call, and has the ledger judge it in the background if the file protects its tool.
-// Amendments are not judged, since the ledger has no receipt by which to find their effect.
+// observe sends a call, and has it recorded in the background if the file protects its tool.
 func (p *Proxy) observe(ctx context.Context, params *mcp.CallToolParamsRaw) (*mcp.CallToolResult, error) {
+	t := p.config.Tools[params.Name]
+	if t != nil && t.Amends != nil || len(p.config.cancelsBy(params.Name)) > 0 {
+		// The ledger would go on showing the effect as it was, and protection would later act on that.
+		return notDone("nothing can be cancelled or changed while the proxy is in observe-only mode. Tell the user."), nil
+	}
 	var sent *answer
 	send := func() answer {
 		if sent == nil {
@@ -23,8 +27,7 @@ func (p *Proxy) observe(ctx context.Context, params *mcp.CallToolParamsRaw) (*mc
 		}
 		return *sent
 	}
-	t := p.config.Tools[params.Name]
-	if t != nil && t.Amends == nil {
+	if t != nil {
 		err := p.judgeAround(ctx, t, params, send)
 		if sent == nil {
 			p.log.Warn("a call goes out UNPROTECTED, and protection would have refused its arguments", "tool", params.Name, "error", err)
@@ -36,21 +39,24 @@ func (p *Proxy) observe(ctx context.Context, params *mcp.CallToolParamsRaw) (*mc
 
 // judgeAround calls send as the effect's call, unless the arguments make no effect.
 func (p *Proxy) judgeAround(ctx context.Context, t *tool, params *mcp.CallToolParamsRaw, send func() answer) error {
-	var args object
-	if len(params.Arguments) > maxPayload || parseJSON(params.Arguments, &args) != nil {
-		return errors.New("they must be a JSON object of less than 1 MiB")
+	args, err := parseArguments(params.Arguments)
+	if err != nil {
+		return err
 	}
+	key := scalar(at(args, t.Token))
 	args = t.withToken(args, nil)
 	step, effect, err := t.effect(args)
 	if err != nil {
 		return err
 	}
-	effect.Request = encode(request{params.Name, args})
+	req := p.config.requestFor(params.Name, args)
+	req.Key = &key
+	effect.Request = encode(req)
 	effect.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
 		if _, err := g.ReadToken(); err != nil { // Otherwise a failed call would count as never sent.
 			return nil, err
 		}
-		return t.verdictOn(send())
+		return p.record(t, send(), g)
 	}
 	if _, ours := p.config.Budgets[effect.Budget]; ours {
 		// The client sends this in the background, and logs a failure.

@@ -1,6 +1,8 @@
 package mcpproxy
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -25,86 +27,115 @@ type call struct {
 	*Proxy
 	tool   *tool
 	params *mcp.CallToolParamsRaw
-	args   object // As journaled.
+	args   object            // As journaled.
+	added  map[string]string // The proxy's own arguments.
 	step   client.Step
-	answer *answer // Set once the upstream has been called.
-	needs  []*client.Need
-	before []*client.Claim // For an amendment: the task's claims when it began.
+	effect client.Effect
+
+	history   []*client.Claim     // The task's effects, each as it was committed and as it was changed. Read only if they bear on the call.
+	confirmed bool                // The model has cited the change for which its step was reopened.
+	unseen    *mcp.CallToolResult // Why the call gave its grant back, if it did.
+
+	cannotSend error           // Why the upstream must not be called now. A repeat is still replayed.
+	answer     *answer         // Set once the upstream has been called.
+	before     []*client.Claim // For an amendment: the task's claims when it began,
+	target     *client.Claim   // and the effect that it changes.
 }
 
-func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolParamsRaw, args object) (*mcp.CallToolResult, error) {
-	added := map[string]string{}
-	for _, name := range t.addedArguments() {
-		added[name] = scalar(args[name])
-		delete(args, name)
-	}
-	c := &call{Proxy: p, tool: t, params: params, args: t.withToken(args, nil)}
-	// A mistake that only the upstream caught would leave a claim in doubt.
-	if schema := p.schemas[params.Name]; schema != nil {
-		if err := schema.Validate(withFloats(t.withToken(c.args, tokenStandIn))); err != nil {
-			return notDone("the arguments do not fit the tool's schema: %s. Correct them and call again.", clip(err.Error())), nil
-		}
-	}
-	step, effect, err := t.effect(c.args)
-	if err != nil {
-		return notDone("%v. Correct that and call again.", err), nil
-	}
-	c.step, c.needs = p.timed(step), effect.Needs
-	if t.Amends != nil {
-		if refusal := c.aimAmendment(agent, &effect, added[inAdditionTo]); refusal != nil {
-			return refusal, nil
-		}
-	}
-	encoded := make(chan []byte, 1) // Large arguments take as long as Begin does.
-	go func() { encoded <- encode(request{params.Name, c.args}) }()
+// A correction is a refusal that the proxy makes by itself, in words for the model.
+type correction struct{ result *mcp.CallToolResult }
 
+func (correction) Error() string { return "the call was refused" }
+
+func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolParamsRaw, in *arrival) (r reply) {
+	c := &call{Proxy: p, tool: t, params: params, added: map[string]string{}}
+	var err error
+	defer func() { c.noteOutcome(in.place.task, r, err) }()
+	if err = c.prepare(agent, in.args); err != nil {
+		return refused(c.refusal(agent, err))
+	}
 	// The agent's cancellation counts only until the call is sent. After that, giving up
 	// would turn an answer that is on its way into a doubt.
 	ctx, stop := context.WithCancelCause(context.WithoutCancel(agent))
+	defer stop(nil)
 	detach := context.AfterFunc(agent, func() { stop(context.Cause(agent)) })
-	deadline := time.AfterFunc(c.step.Patience+slack, func() { stop(errNoAnswer) })
+	patience := p.config.Wait.Duration + slack
+	deadline := time.AfterFunc(patience, func() { stop(errNoAnswer) })
 	defer deadline.Stop()
-	effect.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
+	c.effect.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
 		if !detach() || !deadline.Stop() {
 			return nil, client.Declined(errNoAnswer)
 		}
-		defer deadline.Reset(c.step.Patience + slack)
-		token, err := g.ReadToken()
-		if err != nil {
-			return nil, err
-		}
-		receipt, err := c.sendOnce(ctx, token)
-		if amount := c.charged(c.tool, receipt); amount != nil {
-			g.Charged(*amount)
-		}
-		if t.Pending.match(*c.answer) {
-			g.Pending()
-		}
-		return receipt, err
+		defer deadline.Reset(patience)
+		return c.sendOnce(ctx, g)
 	}
-	attempt, err := p.ledger.Begin(ctx, c.step)
-	if err != nil {
-		defer stop(nil)
-		return c.refusal(ctx, err), nil
-	}
-	// The agent need not wait for this write. Its next call at the step does, in the ledger.
-	defer p.releases.Go(func() { _ = attempt.Release(ctx); stop(nil) })
-	effect.Request = <-encoded
-	done, err := c.run(ctx, attempt, effect, added)
-	result, failed := c.outcome(ctx, done, err)
-	if done.GetPending() {
-		result = withNote(result, "The provider has accepted this, and has yet to confirm it. It may still fail. Do not arrange an alternative, and tell the user that it is pending.")
-	}
-	if err == nil && t.Amends != nil {
-		result = p.withConsequences(ctx, result, c.step.Task, c.taskArguments(), c.before, "")
-	}
-	return result, failed
+	var done client.Performed
+	err = p.attempt(ctx, c.step, c.mayReopen, func(a *client.Attempt) (err error) {
+		done, err = c.run(ctx, a)
+		return err
+	})
+	return c.replyTo(ctx, done, err)
 }
 
-func (p *Proxy) timed(s client.Step) client.Step {
-	s.Lease, s.Patience = p.config.Lease.Duration, p.config.Wait.Duration
-	return s
+func (c *call) noteOutcome(task string, r reply, err error) {
+	asked := cmp.Or(c.effect.Intent, &client.Intent{Kind: c.tool.Kind})
+	if r.got != nil {
+		c.session.noteGiven(task, r.got)
+	}
+	if r.asAsked {
+		c.session.noteSuccess(task, asked)
+	} else if c.unseen == nil { // Otherwise it only awaits a confirmation.
+		c.session.noteFailure(task, failedCall{
+			tool: c.params.Name, asked: asked, needs: c.effect.Needs,
+			pending: r.got.GetPending(), blocked: slices.ContainsFunc(client.InTheWay(err), stands),
+		})
+	}
 }
+
+// prepare works out the call's step and effect.
+func (c *call) prepare(ctx context.Context, args object) (err error) {
+	ctx, stop := context.WithTimeoutCause(ctx, c.config.Wait.Duration+slack, errors.New("there was no answer in time"))
+	defer stop()
+	for _, name := range c.tool.addedArguments() {
+		c.added[name] = scalar(args[name])
+		delete(args, name)
+	}
+	c.args = c.tool.withToken(args, nil)
+	c.cannotSend = c.stillFits(ctx, func(f *fitting) { f.provider(c.tool.Provider) })
+	// A mistake that only the upstream caught would leave a claim in doubt.
+	if schema := c.catalog.Load().schemas[c.params.Name]; schema != nil && c.cannotSend == nil {
+		if err := schema.Validate(withFloats(c.tool.withToken(c.args, tokenStandIn))); err != nil {
+			return correction{notDone("the arguments do not fit the tool's schema: %s. Correct them and call again.", clip(err.Error()))}
+		}
+	}
+	if c.step, c.effect, err = c.tool.effect(c.args); err != nil {
+		return correction{notDone("%v. Correct that and call again.", err)}
+	}
+	c.effect.Request = encode(c.config.requestFor(c.params.Name, c.args))
+	if c.tool.Amends == nil {
+		return nil
+	}
+	target, err := c.findTarget(ctx)
+	if err == nil && target.Step != "" {
+		c.step.Name = target.Step
+	}
+	return err
+}
+
+// mayReopen lets the call go on in spite of changes that its model made, or has been shown.
+func (c *call) mayReopen(undone *client.Undone) bool {
+	if c.answer != nil {
+		return false
+	}
+	if c.added[despite] == confirmation(undone) {
+		c.confirmed = true
+		c.session.noteShown(undone.Task, undone.Effects...)
+	}
+	return c.added[despite] == confirmation(undone) || c.session.madeChanges(undone.Task, undone.Effects...)
+}
+
+// confirmation is the token by which a model shows that it has read an UNDONE refusal. A further change gives another.
+func confirmation(undone *client.Undone) string { return undone.Effects[len(undone.Effects)-1].Token }
 
 // withToken sets or, with nil, removes the token's argument. What the agent put there is
 // never used: it would change on a retry.
@@ -115,70 +146,106 @@ func (t *tool) withToken(args object, token any) object {
 	return with(args, t.Token, token)
 }
 
-func (c *call) run(ctx context.Context, a *client.Attempt, e client.Effect, added map[string]string) (client.Performed, error) {
-	if err := c.keepOnNewNeeds(ctx, a, added[keepAsIs], e.Needs); err != nil {
-		return client.Performed{}, err
+func (c *call) run(ctx context.Context, a *client.Attempt) (client.Performed, error) {
+	e := c.effect
+	err := c.keepOnNewNeeds(ctx, a)
+	if err == nil && c.tool.Amends != nil {
+		err = c.aimAmendment(ctx, a, &e)
+	} else if err == nil {
+		err = c.keepKnown(ctx, a)
 	}
-	if err := c.keepKnown(ctx, a, added[inAdditionTo]); err != nil {
+	if err == nil {
+		err = c.readChanges(ctx, a)
+	}
+	if err != nil {
 		return client.Performed{}, err
 	}
 	done, err := a.Perform(ctx, e)
-	if _, ours := c.config.Budgets[e.Budget]; ours && c.answer == nil && errors.Is(err, client.ErrNotFound) {
-		// The task's first call. Settings that someone else has made are a conflict, and stand.
-		if _, set := c.ledger.SetTask(ctx, c.step.Task, client.TaskSettings{Budgets: c.config.Budgets}); set == nil {
-			return a.Perform(ctx, e)
-		}
+	if err != nil && c.answer == nil && c.unseen == nil && c.mend(ctx, &e, err) {
+		return a.Perform(ctx, e)
 	}
 	return done, err
 }
 
-// keepKnown accounts for the effect with the token, and for the step's earlier ones, in addition to
-// which it was itself made. Any later one is still news to the agent. An amendment makes no further
-// effect, so it accounts for all.
-func (c *call) keepKnown(ctx context.Context, a *client.Attempt, token string) error {
-	all := c.tool.Amends != nil
-	if token == "" && !all {
+// mend reports whether it has removed the cause of a refusal.
+func (c *call) mend(ctx context.Context, e *client.Effect, refusal error) bool {
+	if errors.Is(refusal, client.ErrStale) { // The attempt's view has moved on, so the model must be told.
+		return false
+	}
+	if _, ours := c.config.Budgets[e.Budget]; ours && errors.Is(refusal, client.ErrNotFound) {
+		// The task's first call. Settings that someone else has made are a conflict, and stand.
+		_, err := c.ledger.SetTask(ctx, c.step.Task, client.TaskSettings{Budgets: c.config.Budgets})
+		return err == nil
+	}
+	// The same call may have been journaled with other variables, or with none. The ledger compares bytes.
+	effect := c.target
+	if effect == nil && errors.Is(refusal, client.ErrDiffers) {
+		effect = c.whole(ctx, client.InTheWay(refusal))[0]
+	} else if effect == nil || !c.missedLastChange() {
+		return false
+	}
+	earlier := c.onRecord(ctx, nil, func(claim *client.Claim) bool { return isPartOf(effect, claim) && c.repeats(claim) })
+	if len(earlier) == 0 || bytes.Equal(earlier[0].Request, e.Request) {
+		return false
+	}
+	e.Request = earlier[0].Request
+	return true
+}
+
+// keepKnown accounts for the effect that in_addition_to names, and for the step's earlier ones, in addition
+// to which it was itself made. Any later one is still news to the agent.
+func (c *call) keepKnown(ctx context.Context, a *client.Attempt) error {
+	if c.added[inAdditionTo] == "" {
 		return nil
 	}
 	standing, err := a.Inherited(ctx)
-	i := slices.IndexFunc(standing, func(c *client.Claim) bool { return c.Token == token })
-	if err != nil || i < 0 && !all {
+	i := slices.IndexFunc(standing, func(effect *client.Claim) bool { return effect.Token == c.added[inAdditionTo] })
+	if i < 0 {
 		return err
 	}
+	return keep(ctx, a, where(standing, func(effect *client.Claim) bool { return effect.Fence <= standing[i].Fence }))
+}
+
+func keep(ctx context.Context, a *client.Attempt, effects []*client.Claim) error {
 	var keeps errgroup.Group
 	keeps.SetLimit(64)
-	for _, effect := range standing {
-		if all || effect.Fence <= standing[i].Fence {
-			keeps.Go(func() error {
-				if _, err := a.Keep(ctx, effect.Token); !errors.Is(err, client.ErrNotPerformed) {
-					return err
-				}
-				return nil // It was cancelled meanwhile.
-			})
-		}
+	for _, effect := range effects {
+		keeps.Go(func() error {
+			if _, err := a.Keep(ctx, effect.Token); !errors.Is(err, client.ErrNotPerformed) {
+				return err
+			}
+			return nil // It was cancelled meanwhile.
+		})
 	}
 	return keeps.Wait()
 }
 
-var errUnclear = errors.New("the tool's answer shows neither success nor a decline")
-
-func (c *call) sendOnce(ctx context.Context, token string) ([]byte, error) {
-	a := c.sendForAgent(ctx, c.params, c.tool.withToken(c.args, token))
-	c.answer = &a
-	return c.tool.verdictOn(a)
-}
-
-// verdictOn returns the receipt, a decline, or an error that leaves the call in doubt.
-func (t *tool) verdictOn(a answer) ([]byte, error) {
-	switch {
-	case a.neverRan != nil:
-		return nil, client.Declined(a.neverRan)
-	case t.succeeded(a):
-		return a.receipt(), nil
-	case t.declined(a):
+func (c *call) sendOnce(ctx context.Context, g *client.Grant) ([]byte, error) {
+	if c.cannotSend != nil {
+		c.answer = &answer{err: c.cannotSend, neverRan: c.cannotSend}
+		return nil, client.Declined(c.cannotSend)
+	}
+	if c.unseen = c.refuseUnseen(g.Needs); c.unseen != nil {
 		return nil, client.Declined(nil)
 	}
-	return nil, errUnclear
+	token, err := g.ReadToken()
+	if err != nil {
+		return nil, err
+	}
+	c.answer = new(c.sendForAgent(ctx, c.params, c.tool.withToken(c.args, token)))
+	return c.record(c.tool, *c.answer, g)
+}
+
+// record gives the grant what an answer says, and returns the verdict on it.
+func (p *Proxy) record(t *tool, a answer, g *client.Grant) ([]byte, error) {
+	receipt, err := t.verdictOn(a)
+	if amount := p.charged(t, receipt); amount != nil {
+		_ = g.Charged(*amount) // If that write fails, the commit carries the amount.
+	}
+	if t.Pending.match(a) {
+		g.Pending()
+	}
+	return receipt, err
 }
 
 // charged reads the actual amount from a receipt. Nil leaves the amount that was claimed on record.
@@ -196,50 +263,4 @@ func (p *Proxy) charged(t *tool, receipt []byte) *int64 {
 		return nil
 	}
 	return &amount
-}
-
-func (t *tool) succeeded(a answer) bool {
-	anyResultCounts := t.Done == nil && !a.unconfirmed
-	return !a.failed() && !t.Declined.match(a) && (anyResultCounts || t.accepted(a))
-}
-
-func (t *tool) accepted(a answer) bool { return t.Done.match(a) || t.Pending.match(a) }
-
-// declined is false for an answer that is also done: the rules contradict each other there.
-func (t *tool) declined(a answer) bool { return t.Declined.matchNegative(a) && !t.accepted(a) }
-
-// outcome is the upstream's own answer wherever that tells the whole story.
-func (c *call) outcome(ctx context.Context, done client.Performed, err error) (*mcp.CallToolResult, error) {
-	switch a := c.answer; {
-	case err == nil && !stands(done.Claim):
-		// A commit that had to be resent shows the claim as it is by then.
-		return failure("The call took effect, but another caller has since asked to cancel it. Repeat this exact call if you still want it."), nil
-	case err == nil && a == nil:
-		return replay(done.Claim, "This exact call was already made, and was not made again. Above is its result."), nil
-	case a == nil:
-		return c.refusal(ctx, err), nil
-	case err == nil && c.tool.succeeded(*a):
-		return a.result, nil
-	case err == nil:
-		return replay(done.Claim, "The call had no clear answer, but the provider has confirmed that it took effect. Above is the provider's record."), nil
-	case errors.Is(err, client.ErrNotPerformed) && a.neverRan != nil:
-		return notDone("%s, so the call had no effect. Repeat it later, or tell the user.", clip(a.neverRan.Error())), nil
-	case errors.Is(err, client.ErrNotPerformed) && c.tool.declined(*a):
-		return a.result, a.err
-	case errors.Is(err, client.ErrNotPerformed):
-		return notDone("the call failed (%s), and the provider has confirmed that it had no effect. You may try again, or choose something else.", clip(a.text())), nil
-	default:
-		// Not even a clear answer is final unless the ledger has recorded it: a late success
-		// may be cancelled as a stray, and a check may repeat a call that was declined.
-		return failure("Outcome unknown: the call may have taken effect (its answer: %s). Do not try an alternative. Repeat this exact call later, which is safe, or tell the user.", clip(a.text())), nil
-	}
-}
-
-func replay(effect *client.Claim, note string) *mcp.CallToolResult {
-	return withNote(stored(effect.Receipt).result, note)
-}
-
-func withNote(result *mcp.CallToolResult, note string) *mcp.CallToolResult {
-	result.Content = append(result.Content, &mcp.TextContent{Text: note})
-	return result
 }

@@ -1,9 +1,8 @@
 // Package mcpproxy stands between an agent and an MCP server, and turns the calls of
 // side-effecting tools into protected effects. docs/mcp.md is the guide.
 //
-// The proxy remembers nothing between calls, so a restarted one, a second one and the first
-// all give the same answer. Each call is one attempt at a step that is released and never
-// finished: the next call inherits what stands, and the ledger's drift guard applies to it.
+// Each call is one attempt at a step that is released and never finished: the next call inherits
+// what stands, and the ledger's drift guard applies to it. So any proxy can carry on another's work.
 package mcpproxy
 
 import (
@@ -12,15 +11,13 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
-	"github.com/google/jsonschema-go/jsonschema"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"golang.org/x/sync/singleflight"
 
 	"intentledger/client"
 )
-
-// maxCalls bounds the protected calls in progress. More are refused at once.
-const maxCalls = 1024
 
 var identity = &mcp.Implementation{Name: "intentledger", Version: "1"}
 
@@ -31,9 +28,11 @@ type Proxy struct {
 	agent    *Stdio // Nil if it serves only chores.
 	features []string
 	upstream *mcp.ClientSession
-	ledger   *client.Client                  // Set by Run.
-	schemas  map[string]*jsonschema.Resolved // Of protected tools, as they were at the start.
-	calls    chan struct{}                   // Has an element for each protected call in progress.
+	ledger   *client.Client          // Set by Run.
+	catalog  atomic.Pointer[catalog] // The upstream's tools, as last listed.
+	listings singleflight.Group
+	line     line
+	session  session
 	open     openCalls
 	releases sync.WaitGroup
 
@@ -44,7 +43,7 @@ type Proxy struct {
 // Connect starts or reaches the upstream, and checks the configuration against its tools.
 // ctx bounds only that. The agent may be nil. The caller must Close the proxy.
 func Connect(ctx context.Context, c *Config, agent *Stdio, log *slog.Logger) (*Proxy, error) {
-	p := &Proxy{config: c, log: log, agent: agent, schemas: map[string]*jsonschema.Resolved{}, calls: make(chan struct{}, maxCalls), ready: make(chan struct{})}
+	p := &Proxy{config: c, log: log, agent: agent, ready: make(chan struct{})}
 	p.features = c.chooseFeatures(ctx, agent)
 	p.open.stopsAfterTimeout = c.Pass == nil
 	var err error
@@ -52,20 +51,15 @@ func Connect(ctx context.Context, c *Config, agent *Stdio, log *slog.Logger) (*P
 	if p.upstream, err = mcp.NewClient(identity, p.clientOptions()).Connect(ctx, c.Upstream.transport(), newest); err != nil {
 		return nil, fmt.Errorf("upstream: %w", withoutURL(err))
 	}
-	tools, err := p.upstreamTools(ctx)
+	listed, err := p.listUpstream(ctx)
 	if err != nil {
 		err = fmt.Errorf("upstream: %w", withoutURL(err))
 	} else {
-		err = c.fit(tools)
+		err = c.fit(listed.tools)
 	}
 	if err != nil {
 		p.Close()
 		return nil, err
-	}
-	for name := range c.Tools {
-		if p.schemas[name], err = validator(tools[name].InputSchema); err != nil {
-			log.Warn("arguments will not be checked against the tool's schema", "tool", name, "error", err)
-		}
 	}
 	p.server = p.newServer()
 	close(p.ready)
@@ -108,6 +102,7 @@ func (p *Proxy) Run(ctx context.Context, ledger *client.Client) error {
 	if agent == nil {
 		<-serving.Done()
 	} else {
+		agent.arrive, agent.depart = p.arrive, p.depart
 		err = p.server.Run(serving, agent)
 	}
 	p.releases.Wait()

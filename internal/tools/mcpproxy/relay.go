@@ -38,8 +38,7 @@ func (p *Proxy) relay(next mcp.MethodHandler) mcp.MethodHandler {
 	return func(ctx context.Context, method string, req mcp.Request) (mcp.Result, error) {
 		switch params := req.GetParams().(type) {
 		case *mcp.CallToolParamsRaw:
-			restoreArguments(params, req.GetExtra())
-			result, err := p.callTool(ctx, params)
+			result, err := p.callTool(ctx, params, p.agent.arrivalOf(req.GetExtra()))
 			return result, unwrapped(err)
 		case *mcp.ListToolsParams:
 			return pass(ctx, params, p.listTools)

@@ -26,6 +26,11 @@ type Stdio struct {
 
 	writing sync.Mutex // Held from when an answer is no longer awaited until it has been written.
 	awaited sync.Map   // By id, the methods of the calls that are neither answered nor cancelled.
+
+	// arrive is told of each tool call in the order of the input, and depart as it is answered.
+	arrive   func(tool string, arguments json.RawMessage) *arrival
+	depart   func(*arrival)
+	arrivals sync.Map // By the key of its id, each request that the SDK has yet to answer.
 }
 
 // NewStdio starts to read standard input. That cannot be interrupted, so it goes on until the input ends.
@@ -137,8 +142,13 @@ func (c *stdioConn) decode(line []byte) (jsonrpc.Message, error) {
 	}
 	msg, err := jsonrpc.DecodeMessage(line)
 	if req, ok := msg.(*jsonrpc.Request); ok && req.IsCall() {
+		if _, inUse := c.arrivals.LoadOrStore(keyOf(req.ID), new(arrival)); inUse {
+			return nil, errors.New("the request's id is that of one in progress")
+		}
+		if req.Method == "tools/call" {
+			c.announce(req)
+		}
 		c.awaited.Store(req.ID, req.Method)
-		setArgumentsAside(req)
 	} else if ok && req.Method == "notifications/cancelled" {
 		var params mcp.CancelledParams
 		_ = json.Unmarshal(req.Params, &params) // A malformed one names no call.
@@ -148,23 +158,30 @@ func (c *stdioConn) decode(line []byte) (jsonrpc.Message, error) {
 	return msg, err
 }
 
-// argumentsAside is the header in which a tool call's arguments pass the SDK's server. That
-// has no use for them, but would scan them six times on its way to the other parameters.
-const argumentsAside = "Arguments"
+// arrivalKey is the header by which a tool call's handler finds its arrival.
+const arrivalKey = "Arrival"
 
-func setArgumentsAside(req *jsonrpc.Request) {
+func keyOf(id jsonrpc.ID) string { return string(encode(id.Raw())) }
+
+// announce takes the arguments out of a tool call. The SDK's server has no use for them, but would
+// scan them six times on its way to the other parameters.
+func (s *Stdio) announce(req *jsonrpc.Request) {
 	var params map[string]json.RawMessage
-	if req.Method == "tools/call" && parseJSON(req.Params, &params) == nil && params["arguments"] != nil {
-		req.Extra = &mcp.RequestExtra{Header: http.Header{argumentsAside: {string(params["arguments"])}}}
+	var tool string
+	if parseJSON(req.Params, &params) == nil {
+		_ = parseJSON(params["name"], &tool) // The SDK refuses a call with no name.
+	}
+	s.arrivals.Store(keyOf(req.ID), s.arrive(tool, params["arguments"]))
+	req.Extra = &mcp.RequestExtra{Header: http.Header{arrivalKey: {keyOf(req.ID)}}}
+	if params["arguments"] != nil {
 		delete(params, "arguments")
 		req.Params = encode(params)
 	}
 }
 
-func restoreArguments(params *mcp.CallToolParamsRaw, extra *mcp.RequestExtra) {
-	if extra != nil && extra.Header[argumentsAside] != nil {
-		params.Arguments = json.RawMessage(extra.Header.Get(argumentsAside))
-	}
+func (s *Stdio) arrivalOf(extra *mcp.RequestExtra) *arrival {
+	in, _ := s.arrivals.Load(extra.Header.Get(arrivalKey))
+	return in.(*arrival)
 }
 
 func (c *stdioConn) Write(_ context.Context, msg jsonrpc.Message) error {
@@ -175,6 +192,9 @@ func (c *stdioConn) Write(_ context.Context, msg jsonrpc.Message) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	if res, ok := msg.(*jsonrpc.Response); ok {
+		if in, ok := c.arrivals.LoadAndDelete(keyOf(res.ID)); ok {
+			c.depart(in.(*arrival))
+		}
 		if _, awaited := c.awaited.LoadAndDelete(res.ID); !awaited {
 			return nil // MCP forbids an answer to a cancelled call.
 		}

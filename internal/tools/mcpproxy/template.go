@@ -5,23 +5,24 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
 )
 
-// What a template can draw on, besides the environment, which is read once at the start.
+// What a template can draw on.
 const (
 	fromArgs   = "args"
 	fromResult = "result"
 	fromToken  = "token"
+	fromEnv    = "env"
 )
 
 // template is a text with placeholders, such as "trip-{args.trip_id}". nil is none given.
 type template []part
 
-// part is fixed text, or else a placeholder.
+// part is fixed text, or else a placeholder, which has a source. An environment variable is read at the
+// start and becomes fixed text, with its name as the path.
 type part struct{ text, source, path string }
 
 func (p part) String() string {
@@ -43,12 +44,12 @@ func parseTemplate(text string) (template, error) {
 			t = append(t, part{text: piece})
 		case m == nil:
 			return nil, fmt.Errorf("%s is none of {args.NAME}, {env.NAME}, {result.NAME} and {token}; for a plain brace, write two", piece)
-		case m[2] != "env":
+		case m[2] != fromEnv:
 			t = append(t, part{source: m[1] + m[2], path: m[3]})
-		case strings.TrimSpace(os.Getenv(m[3])) == "":
+		case variable(m[3]) == "":
 			return nil, fmt.Errorf("the environment variable %s is not set", m[3])
 		default:
-			t = append(t, part{text: strings.TrimSpace(os.Getenv(m[3]))})
+			t = append(t, part{text: variable(m[3]), path: m[3]})
 		}
 	}
 	return t, nil
@@ -109,11 +110,29 @@ func (a *arguments) UnmarshalJSON(data []byte) (err error) {
 	*a = mapLeaves(doc, func(v any) any {
 		if text, ok := v.(string); ok {
 			t, bad := parseTemplate(text)
-			v, err = t, cmp.Or(err, bad)
+			v, err = t.withVariablesFromClaim(), cmp.Or(err, bad)
 		}
 		return v
 	}).(object)
 	return err
+}
+
+// credential matches the names of variables that must not be stored in a claim.
+var credential = regexp.MustCompile(`(?i)SECRET|PASSW(OR)?D|(API|ACCESS|PRIVATE)_?KEY|(API|ACCESS|AUTH|BEARER)_?TOKEN`)
+
+// withVariablesFromClaim turns environment variables back into placeholders, which a claim fills.
+func (t template) withVariablesFromClaim() template {
+	for i, p := range t {
+		if p.source == "" && p.path != "" && !credential.MatchString(p.path) {
+			t[i] = part{source: fromEnv, path: p.path}
+		}
+	}
+	return t
+}
+
+// variesByEffect reports whether a part of an arguments document draws on a claim's own call.
+func variesByEffect(doc any) bool {
+	return slices.ContainsFunc(refsIn(doc), func(p part) bool { return p.source != fromEnv })
 }
 
 // refsIn returns the placeholders in any part of an arguments document.

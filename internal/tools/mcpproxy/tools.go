@@ -2,7 +2,6 @@ package mcpproxy
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -12,17 +11,24 @@ import (
 // stand, and wants one more. A retry that has forgotten them cannot give it.
 const inAdditionTo = "in_addition_to"
 
+// despite is the argument by which a model shows that it knows of a failure or of someone else's change, and still
+// wants its call. A late retry cannot give it.
+const despite = "despite"
+
 // addedArguments are the proxy's own, which the upstream never sees.
 func (t *tool) addedArguments() []string {
 	if t.Needs != nil {
-		return []string{inAdditionTo, keepAsIs}
+		return []string{inAdditionTo, despite, keepAsIs}
 	}
-	return []string{inAdditionTo}
+	return []string{inAdditionTo, despite}
 }
 
 func (t *tool) inputSchema(theirs object) object {
-	schema := without(theirs, t.Token)
-	for _, name := range t.addedArguments() {
+	return withAdded(without(theirs, t.Token), t.addedArguments()...)
+}
+
+func withAdded(schema object, arguments ...string) object {
+	for _, name := range arguments {
 		schema = with(schema, "properties."+name, object{
 			"type":        "string",
 			"description": "Leave this out, unless this tool has refused a call and told you what to put here.",
@@ -46,7 +52,7 @@ func (p *Proxy) listTools(ctx context.Context, params *mcp.ListToolsParams) (*mc
 		if t := p.config.Tools[theirs.Name]; t != nil {
 			ours.InputSchema, ours.OutputSchema = t.inputSchema(schema), nil
 		} else if cancels := p.config.cancelsBy(theirs.Name); len(cancels) > 0 {
-			ours.InputSchema, ours.OutputSchema = p.config.cancelSchema(schema, cancels), nil
+			ours.InputSchema, ours.OutputSchema = withAdded(p.config.cancelSchema(schema, cancels), despite), nil
 		} else if !p.config.readOnly(theirs) {
 			continue
 		}
@@ -59,45 +65,32 @@ func (c *Config) readOnly(t *mcp.Tool) bool {
 	return t != nil && (slices.Contains(c.ReadOnly, t.Name) || c.TrustReadOnlyHints && t.Annotations != nil && t.Annotations.ReadOnlyHint)
 }
 
-func (p *Proxy) callTool(ctx context.Context, params *mcp.CallToolParamsRaw) (*mcp.CallToolResult, error) {
-	if len(params.Arguments) == 0 || string(params.Arguments) == "null" {
-		params.Arguments = json.RawMessage("{}")
-	}
-	if p.config.observeOnly {
+func (p *Proxy) callTool(ctx context.Context, params *mcp.CallToolParamsRaw, in *arrival) (*mcp.CallToolResult, error) {
+	params.Arguments = in.raw
+	switch {
+	case in.lined:
+		r := p.inTurn(ctx, params, in)
+		return r.result, r.err
+	case p.config.observeOnly:
 		return p.observe(ctx, params)
 	}
-	t, cancels := p.config.Tools[params.Name], p.config.cancelsBy(params.Name)
-	if t == nil && len(cancels) == 0 {
-		return p.callReadOnly(ctx, params)
-	}
-	select {
-	case p.calls <- struct{}{}:
-		defer func() { <-p.calls }()
-	default:
-		return notDone("%d calls are in progress. Wait for some to end, then call again.", maxCalls), nil
-	}
-	var args object
-	if len(params.Arguments) > maxPayload || parseJSON(params.Arguments, &args) != nil {
-		return notDone("the arguments must be a JSON object of less than 1 MiB."), nil
-	}
-	if t == nil {
-		return p.cancelEffect(ctx, params.Name, args), nil
-	}
-	return p.perform(ctx, t, params, args)
+	return p.callReadOnly(ctx, params)
 }
 
 func (p *Proxy) callReadOnly(ctx context.Context, params *mcp.CallToolParamsRaw) (*mcp.CallToolResult, error) {
-	allowed := slices.Contains(p.config.ReadOnly, params.Name)
-	if !allowed && p.config.TrustReadOnlyHints {
-		tools, err := p.upstreamTools(ctx)
+	if !slices.Contains(p.config.ReadOnly, params.Name) {
+		listed, err := p.listUpstream(ctx)
 		if err != nil {
 			return nil, err
 		}
-		allowed = p.config.readOnly(tools[params.Name])
-	}
-	if !allowed {
-		return notDone("%q is not available: the proxy's configuration has it under neither tools nor read_only. Use a listed tool, or tell the user.", clip(params.Name)), nil
+		if !p.config.readOnly(listed.tools[params.Name]) {
+			return notAvailable(params.Name), nil
+		}
 	}
 	a := p.sendForAgent(ctx, params, params.Arguments)
 	return a.result, a.err
+}
+
+func notAvailable(name string) *mcp.CallToolResult {
+	return notDone("%q is not available: the proxy's configuration has it under neither tools nor read_only. Use a listed tool, or tell the user.", clip(name))
 }

@@ -35,6 +35,14 @@ func (u *upstreamConfig) transport() mcp.Transport {
 
 var errNeedsInput = errors.New("the tool asked for more input, which this proxy cannot pass on")
 
+// refusedByProtocol has the error codes that MCP gives to a call whose tool was not run.
+var refusedByProtocol = map[int64]error{
+	mcp.CodeURLElicitationRequired:            errNeedsInput,
+	mcp.CodeMissingRequiredClientCapabilities: errNeedsInput,
+	mcp.CodeUnsupportedProtocolVersion:        errors.New("the server no longer speaks the proxy's revision of MCP"),
+	mcp.CodeHeaderMismatch:                    errors.New("the server refused the request's headers"),
+}
+
 // sendForAgent makes the agent's call, once.
 func (p *Proxy) sendForAgent(ctx context.Context, params *mcp.CallToolParamsRaw, args any) answer {
 	return p.send(ctx, &mcp.CallToolParams{Meta: forwardable(params.Meta), Name: params.Name, Arguments: args}, false)
@@ -61,8 +69,8 @@ func (p *Proxy) send(ctx context.Context, params *mcp.CallToolParams, chore bool
 		if result.RequestState == "" {
 			a.neverRan = errNeedsInput
 		}
-	case wire != nil && wire.Code == mcp.CodeURLElicitationRequired:
-		a.neverRan = errNeedsInput
+	case wire != nil && refusedByProtocol[wire.Code] != nil:
+		a.neverRan = refusedByProtocol[wire.Code]
 	case err != nil:
 		a.neverRan = delivery.neverRan()
 	}
@@ -86,15 +94,4 @@ func forwardable(meta mcp.Meta) mcp.Meta {
 		}
 	}
 	return out
-}
-
-func (p *Proxy) upstreamTools(ctx context.Context) (map[string]*mcp.Tool, error) {
-	tools := map[string]*mcp.Tool{}
-	for t, err := range p.upstream.Tools(ctx, nil) {
-		if err != nil {
-			return nil, err
-		}
-		tools[t.Name] = t
-	}
-	return tools, nil
 }

@@ -55,6 +55,12 @@ def with_pydantic_ai(turns, adapted):
     return (run_agent if adapted else pydantic_ai.Agent.run), agent, "Go."
 
 
+class BareToolNode(ToolNode):
+    """Within an attempt every ToolNode is adapted, so this one goes back to LangGraph's own method."""
+
+    _arun_one = langgraph._tools._arun_one
+
+
 def with_langgraph(turns, adapted):
     script = iter([*([{"id": args["guest"], "name": "book", "args": args} for args in turn] for turn in turns), []])
 
@@ -62,7 +68,7 @@ def with_langgraph(turns, adapted):
         return {"messages": [AIMessage("", tool_calls=next(script))]}
 
     builder = StateGraph(MessagesState).add_node(model).add_edge(START, "model")
-    builder.add_node("tools", (langgraph.tool_node if adapted else ToolNode)([book]))
+    builder.add_node("tools", (ToolNode if adapted else BareToolNode)([book]))
     graph = builder.add_conditional_edges("model", tools_condition).add_edge("tools", "model").compile()
     return (langgraph.arun_graph if adapted else type(graph).ainvoke), graph, {"messages": [("user", "Go.")]}
 

@@ -87,7 +87,8 @@ class Hotel:
         return room
 
     def cancel(self, claim):
-        self.rooms.pop(claim.token, None)
+        for part in [*claim.amended, claim]:
+            self.rooms.pop(part.token, None)
         return Finding("cancelled")
 
     def standing(self):

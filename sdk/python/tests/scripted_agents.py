@@ -21,6 +21,8 @@ ASK = "Plan my trip."
 
 
 class Scripted:
+    repeats_ids = False
+
     def __init__(self, task, streamed, tools, script, approved=()):
         self.streamed, self.script = streamed, list(script)
         self.step = {"task": task, "step": "plan", "lease": 60, "patience": 10}  # So only a release lets a retry in.
@@ -33,8 +35,9 @@ class Scripted:
         self.heard.append(answers)
         turn = self.script.pop(0)
         turn = turn(answers) if callable(turn) else turn
-        # Some models number their calls afresh in each run.
-        return turn if isinstance(turn, str) else [(f"{len(self.heard)}-{i}", *call) for i, call in enumerate(turn)]
+        # Some models number their calls afresh in each run, and some in each turn.
+        number = 1 if self.repeats_ids else len(self.heard)
+        return turn if isinstance(turn, str) else [(f"{number}-{i}", *call) for i, call in enumerate(turn)]
 
     def __call__(self, *resumed, **options):
         return asyncio.run(self.run(*resumed, **options))
@@ -63,6 +66,9 @@ class OpenAI(Scripted):
 
     def approvals_asked(self, paused):
         return len(paused.native.interruptions)
+
+    def ids_asked(self, paused):
+        return {item.call_id for item in paused.native.interruptions}
 
     def is_latest(self, call_id):
         return call_id.startswith(f"{len(self.heard)}-")
@@ -111,6 +117,9 @@ class Pydantic(Scripted):
 
     def approvals_asked(self, paused):
         return len(self.deferred.approvals)
+
+    def ids_asked(self, paused):
+        return {call.tool_call_id for call in self.deferred.approvals}
 
     async def invoke(self, ledger, paused, answers, options):
         if paused is None:

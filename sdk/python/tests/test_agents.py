@@ -1,7 +1,10 @@
 """The adapters of the OpenAI Agents SDK and Pydantic AI, held to the same behaviour."""
 
 import asyncio
+import copy
 import re
+import time
+from contextlib import nullcontext
 
 import agents
 import pydantic_ai
@@ -110,7 +113,7 @@ def test_refusals_reach_the_model_however_often(crashed, agent, hotel):
 
 def test_the_model_is_told_when_another_booking_stands(crashed, agent, hotel):
     retry = agent([book("Station")], "Done.", if_differs="keep")
-    assert retry().result and retry.heard[1][0].startswith("Harbour\nYour request was not carried out")
+    assert retry().result and retry.heard[1][0].startswith("Harbour\nNot done as asked")
 
 
 @pytest.mark.parametrize(("choice", "standing"), [("cancel", ["Station"]), ("keep", ["Harbour", "Station"])])
@@ -177,13 +180,24 @@ def test_a_refusal_is_remembered_across_a_pause(agent, ledger, task):
         trip(trip(), [True])
 
 
-def test_a_booking_that_is_cancelled_during_a_pause_is_missed(agent, ledger, task, hotel, bank):
+def test_a_run_does_not_resume_once_a_later_request_has_cancelled_its_booking(agent, ledger, task, hotel, bank):
     trip = agent([book("Harbour")], [pay(300)], "Done.", approved=["pay"])
     paused = trip()
     ledger.run(task, "change", lambda attempt: attempt.cancel(next(iter(hotel.rooms))).state)
-    with pytest.raises(il.Unmet):
+    with pytest.raises(il.Undone):
         trip(paused, [True])
-    assert bank.total() == 0 and "has since been cancelled" in trip.heard[-1][0]
+    assert bank.total() == 0
+
+
+def test_a_booking_that_its_hotel_ends_during_a_pause_is_missed(agent, ledger, hotel, bank):
+    trip = agent([book("Harbour")], [pay(300)], "Done.", approved=["pay"])
+    paused = trip()
+    (token,) = hotel.rooms
+    ledger.report(token, "ended")
+    with pytest.raises(il.Unmet) as unmet:
+        trip(paused, [True])
+    assert bank.total() == 0 and token in trip.heard[-1][0]
+    assert {intent.kind for intent in unmet.value.intents} == {"lodging", "payment"}
 
 
 def test_parallel_calls_are_all_made_and_equal_ones_once(agent, hotel, bank):
@@ -425,3 +439,112 @@ def test_an_approved_charge_does_not_go_if_the_booking_before_it_is_sold_out(age
     with pytest.raises(il.Unmet):
         trip(trip(), [True, True])
     assert bank.total() == 0
+
+
+def test_a_charge_does_not_follow_a_booking_that_is_declined(agent, hotel, bank):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    def full(grant: il.Grant) -> str:
+        time.sleep(0.2)
+        raise il.Declined("sold out")
+
+    with pytest.raises(il.Unmet):
+        agent([("full", {}), pay(300)], "Sorry.", more=[full])()
+    assert bank.total() == 0
+
+
+def test_a_charge_does_not_go_beside_a_booking_that_is_kept_in_place_of_another(crashed, agent, hotel, bank):
+    retry = agent([book("Station"), pay(500)], [pay(300)], "Done.", if_differs="keep")
+    assert retry().result and (hotel.standing(), bank.total()) == (["Harbour"], 300)
+
+
+def test_only_the_same_tool_makes_good_a_call_with_bad_arguments(agent):
+    bad = ("book", {"name": "Harbour"})
+    with pytest.raises(il.Unmet):
+        agent([bad], [pay(300)], "Done.")()
+    assert agent([bad], [book("Harbour")], "Done.")().result
+
+
+@pytest.mark.parametrize(("approved", "standing"), [(True, ["Station"]), (False, ["Harbour"])])
+def test_a_cancel_waits_for_the_approval_of_its_turn(crashed, agent, hotel, approved, standing):
+    cancel = ("cancel_effect", {"token": next(iter(hotel.rooms))})
+    trip = agent([cancel, book("Station", JUNE)], "Done.", approved=["book"])
+    paused = trip()
+    assert hotel.standing() == ["Harbour"]
+    with nullcontext() if approved else pytest.raises(il.Unmet):
+        trip(paused, [approved] * trip.approvals_asked(paused))
+    assert hotel.standing() == standing
+
+
+@pytest.mark.parametrize("booked_by", ["another step", "an earlier attempt"])
+def test_the_old_room_does_not_make_good_a_failed_swap(agent, ledger, task, hotel, booked_by):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap")
+    def move(grant: il.Grant, name: str) -> str:
+        if name == "Full":
+            raise il.Declined("sold out")
+        return hotel.book(grant, name)
+
+    with ledger.begin(task, "book" if booked_by == "another step" else "plan"):
+        move("Harbour")
+    with pytest.raises(il.Unmet):
+        agent([("move", {"name": "Full"})], "Sorry.", more=[move])()
+    assert agent([("move", {"name": "Station"})], "Done.", more=[move])().result and hotel.standing() == ["Station"]
+
+
+def test_an_approval_is_asked_again_if_what_it_needs_has_changed(agent, ledger, task, hotel, bank):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap")
+    def move(grant: il.Grant, name: str) -> str:
+        return hotel.book(grant, name)
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")])
+    def settle(grant: il.Grant, cents: int) -> str:
+        return bank.charge(grant.token, cents)
+
+    ledger.run(task, "book", lambda _: move("Harbour"))
+    script = [("settle", {"cents": 300})], [("settle", {"cents": 450})], "Done."
+    trip = agent(*script, approved=["settle"], more=[settle])
+    paused = trip()
+    ledger.run(task, "change", lambda _: move("Station"))
+    paused = trip(paused, [True])
+    assert paused.paused and bank.total() == 0
+    assert trip(paused, [True]).result == "Done." and bank.total() == 450
+
+
+def test_an_old_approval_does_not_pass_for_a_call_with_the_same_id(agent, ledger, task, hotel, bank):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap")
+    def move(grant: il.Grant, name: str) -> str:
+        return hotel.book(grant, name)
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")])
+    def settle(grant: il.Grant) -> str:
+        return bank.charge(grant.token, 300)
+
+    ledger.run(task, "book", lambda _: move("Harbour"))
+    trip = agent([("settle", {})], [("settle", {})], "Sorry.", "Done.", approved=["settle"], more=[settle])
+    trip.repeats_ids = True
+    first = trip()
+    as_first_asked = copy.copy(trip)
+    ledger.run(task, "change", lambda _: move("Station"))
+    second = trip(first, [True])
+    assert second.paused and not trip.ids_asked(second) & as_first_asked.ids_asked(first)
+    with pytest.raises((il.Unmet, il.Stale)):
+        as_first_asked(first, [True])
+    assert bank.total() == 0
+    assert trip(second, [True]).result == "Done." and bank.total() == 300
+
+
+def test_an_approval_from_a_pause_that_is_not_on_record_is_asked_again(agent, bank):
+    trip = agent([pay(300)], [pay(300)], "Done.", approved=["pay"])
+    paused = trip(trip(step="elsewhere"), [True])
+    assert paused.paused and bank.total() == 0
+    assert trip(paused, [True]).result == "Done." and bank.total() == 300
+
+
+def test_a_call_that_a_later_request_has_overruled_ends_the_run(agent, ledger, task, hotel):
+    def overruled(_):
+        ledger.run(task, "change", lambda attempt: attempt.cancel(next(iter(hotel.rooms))).state)
+        return [book("Station")]
+
+    trip = agent([book("Harbour")], overruled, "Sorry.")
+    with pytest.raises(il.Undone):
+        trip()
+    assert trip.script == ["Sorry."] and hotel.standing() == []

@@ -206,8 +206,6 @@ def test_a_batch_check_that_gets_one_answer_wrong_spoils_no_other(ledger, task):
         return [il.Finding("barred") if c.request else "nonsense" for c in claims]
 
     provider = il.Provider(task, check_batch=check, batch_size=10)
-    with pytest.raises(il.NotFound):
-        ledger.serve(provider)
     ledger.set_provider(provider)
     for i in range(4):
         with ledger.begin(f"{task}-{i}", "s", patience=0) as attempt, pytest.raises(il.Unresolved):
@@ -215,6 +213,14 @@ def test_a_batch_check_that_gets_one_answer_wrong_spoils_no_other(ledger, task):
     ledger.serve(provider)
     eventually(lambda: [len(ledger.get_task(f"{task}-{i}").open) for i in range(4)] == [1, 0, 0, 0])
     assert max(sizes) > 1
+
+
+def test_a_worker_waits_for_its_provider_to_be_set(ledger, task):
+    provider = il.Provider(task, check=lambda _: il.Finding("exists", receipt="found"))
+    ledger.serve(provider)
+    ledger.set_provider(provider)
+    with ledger.begin(task, "hotel") as attempt:
+        assert attempt.perform(ROOM, lambda _: 1 / 0, provider=task).receipt == "found"
 
 
 def in_doubt(ledger, task):
@@ -249,14 +255,12 @@ def test_a_receipt_typed_by_hand_can_become_a_result(cluster, ledger, task, type
 def test_a_settlement_that_was_not_recorded_is_an_error(ledger, task):
     token, first = in_doubt(ledger, task), il.Finding("exists", "HB-1", 300)
     assert ledger.settle(task, token, first, "by phone").state == ledger.settle(task, token, first, "again").state
-    for other in (
-        il.Finding("exists", "HB-2"),
-        il.Finding("exists", amount=339),
-        il.Finding("barred"),
-        il.Finding("cancelled"),
-    ):
+    for other in (il.Finding("exists", "HB-2"), il.Finding("exists", amount=339), il.Finding("barred")):
         with pytest.raises(il.Conflict):
             ledger.settle(task, token, other, "by mail")
+    assert ledger.settle(task, token, il.Finding("cancelled"), "undone by hand").state == "compensated"
+    with pytest.raises(il.Conflict):
+        ledger.settle(task, token, il.Finding("kept"), "by mail")
 
 
 @pytest.mark.parametrize("bound", [0, 0.0, -1])

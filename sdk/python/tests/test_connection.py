@@ -1,6 +1,8 @@
 import socket
 import subprocess
+import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -93,9 +95,9 @@ def test_the_environments_proxy_is_not_used(cluster, monkeypatch):
 def test_a_parked_request_is_sent_once_however_long_it_waits(task, monkeypatch):
     begins, exchange = [], Link.exchange
 
-    def counted(link, op, *rest):
-        begins.append(op.request.field == "begin")
-        return exchange(link, op, *rest)
+    def counted(link, request, *rest):
+        begins.append(type(request).__name__ == "BeginRequest")
+        return exchange(link, request, *rest)
 
     with Ledger(silence=1) as ledger:
         first = ledger.begin(task, "hotel")
@@ -106,7 +108,7 @@ def test_a_parked_request_is_sent_once_however_long_it_waits(task, monkeypatch):
 
 
 def test_the_largest_payloads_share_a_connection(cluster, task, hotel):
-    """Together they are several times the flow-control windows, each way."""
+    """Together they are several times the window for large operations."""
 
     def step(i):
         payload = chr(ord("a") + i) * ((1 << 20) - 2)
@@ -138,3 +140,79 @@ def test_a_worker_that_starts_in_an_outage_serves_once_it_is_over(binary, tmp_pa
             with ledger.begin(task, "plan") as attempt:
                 attempt.cancel(attempt.perform(Intent("lodging"), hotel.book, provider=hotel.provider).token)
     assert hotel.standing() == []
+
+
+def test_a_name_whose_other_address_is_frozen_reaches_the_live_node(cluster, monkeypatch, task):
+    port, resolve = int(cluster[0].rpartition(":")[2]), socket.getaddrinfo
+
+    def resolver(host, *rest):
+        hosts = ["127.0.0.2", "127.0.0.1"] if host == "localhost" else [host]
+        return [found for one in hosts for found in resolve(one, *rest)]
+
+    def read(_):
+        with Ledger(f"localhost:{port}") as ledger:
+            return ledger.effects(task)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolver)
+    with socket.create_server(("127.0.0.2", port)), ThreadPoolExecutor(12) as pool:  # It accepts, and says nothing.
+        assert list(pool.map(read, range(12))) == [[]] * 12
+
+
+def slow_lookups(monkeypatch, seconds):
+    resolve = socket.getaddrinfo
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *name: time.sleep(seconds) or resolve(*name))
+
+
+def test_a_name_whose_first_name_server_is_silent_still_connects(cluster, monkeypatch, task):
+    slow_lookups(monkeypatch, 5)
+    with Ledger(cluster[0].replace("127.0.0.1", "localhost")) as ledger:
+        assert ledger.effects(task) == []
+
+
+def test_a_slow_lookup_does_not_hide_that_a_node_speaks_tls(secure, monkeypatch, task):
+    slow_lookups(monkeypatch, 2)
+    with Ledger(secure[0], silence=1) as ledger, pytest.raises(Denied, match="speaks TLS"):
+        ledger.effects(task)
+
+
+def test_a_name_whose_other_address_drops_every_packet_reaches_the_live_node(cluster, monkeypatch, task):
+    port, resolve = int(cluster[0].rpartition(":")[2]), socket.getaddrinfo
+
+    def read(_):
+        with Ledger(f"localhost:{port}") as ledger:
+            return ledger.effects(task)
+
+    # Once its backlog is full, a listener answers no further connection, like a dead machine.
+    with socket.create_server(("127.0.0.2", port), backlog=0), socket.create_connection(("127.0.0.2", port)):
+        found = [*resolve("127.0.0.2", port), *resolve("127.0.0.1", port)]
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *_: found)
+        with ThreadPoolExecutor(12) as pool:
+            assert list(pool.map(read, range(12))) == [[]] * 12
+
+
+def test_greenlets_are_refused_before_any_step_begins(cluster, task):
+    program = """
+from gevent import monkey
+monkey.patch_all()
+import sys, intentledger
+try:
+    intentledger.Ledger(sys.argv[1]).run(sys.argv[2], "hotel", lambda _: print("it ran"))
+except intentledger.Invalid as refusal:
+    print(refusal)
+"""
+    assert "greenlets" in subprocess.check_output([sys.executable, "-c", program, cluster[0], task], text=True)
+    with Ledger(cluster) as ledger:
+        assert ledger.history(task) == []
+
+
+def test_a_worker_thread_connects_by_name_after_the_main_thread_has_returned(cluster):
+    program = """
+import sys, threading, intentledger
+def work():
+    threading.main_thread().join()
+    with intentledger.Ledger(sys.argv[1], timeout=10) as ledger:
+        print(ledger.effects("trip"))
+threading.Thread(target=work).start()
+"""
+    address = cluster[0].replace("127.0.0.1", "localhost")
+    assert subprocess.check_output([sys.executable, "-c", program, address], text=True) == "[]\n"

@@ -97,7 +97,7 @@ def test_the_model_is_told_when_another_booking_stands(agent, hotel):
     retry = agent([book("Station", MAY)], "Done.")
     assert list(retry.book.args) == ["name", "start", "end"]
     assert retry().result == agent()().result == "Done."
-    assert retry.heard[1].startswith("Harbour\nYour request was not carried out")
+    assert retry.heard[1].startswith("Harbour\nNot done as asked")
     assert hotel.standing() == ["Harbour"]
 
 

@@ -16,7 +16,7 @@ from langgraph.graph.message import add_messages
 from langgraph.types import Command, interrupt
 
 import intentledger as il
-from intentledger.langgraph import arun_graph, run_graph, tool_node
+from intentledger.langgraph import _memory, arun_graph, run_graph, tool_node
 
 THREAD = {"configurable": {"thread_id": 1}}
 
@@ -181,7 +181,7 @@ def test_a_call_that_was_left_undone_is_still_undone_after_a_pause(run, book):
     graph = saved(try_to_book, ask)
     assert run(graph, {"log": []}).interrupts
     for given in (Command(resume=1), None):
-        with pytest.raises(il.Unmet, match="Full"):
+        with pytest.raises(il.Unmet, match="lodging for full"):
             run(graph, given)
     assert run(graph, None, allow_undone=True).result == {"log": [None, 1]}
 
@@ -205,5 +205,22 @@ def test_a_graph_does_not_finish_on_an_effect_that_was_cancelled_during_its_paus
         assert not run(graph, Command(resume=1)).interrupts
     else:
         ledger.run(task, "undo", cancel)
-        with pytest.raises(il.Unmet, match="larch"):
+        with pytest.raises(il.Undone):
             run(graph, Command(resume=1))
+
+
+def test_a_graph_that_version_0_1_paused_remembers_its_calls(run, ledger, task, book, hotel):
+    def as_it_was_saved():
+        """That version saved each call's end in this form."""
+        attempt, place = il.Attempt.current(), _memory._place()
+        missed = {"intent": {"kind": "car", "subject": "", "span": [1, 3]}, "blockers": [], "rivals": []}
+        book()
+        attempt.decide("intentledger/call/1/1", {"place": place, "token": next(iter(hotel.rooms)), "undone": None})
+        attempt.decide("intentledger/call/1/2", {"place": place, "token": None, "undone": missed})
+
+    graph = saved(as_it_was_saved, ask, lambda: book("Quay"))
+    with ledger.begin(task, "trip"):
+        graph.invoke({"log": []}, THREAD)
+    with pytest.raises(il.Unmet) as unmet:
+        run(graph, Command(resume=1))
+    assert unmet.value.intents == [il.Intent("car", span=il.Span(1, 3))] and hotel.standing() == ["Larch", "Quay"]

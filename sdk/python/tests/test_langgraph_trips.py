@@ -110,7 +110,7 @@ def test_a_change_and_its_payment_may_come_in_one_turn(run, agent, hotel, if_dif
 
 def test_a_model_hears_of_the_stale_charge_and_can_keep_it(run, agent, hotel):
     def keep(heard):
-        (charge,) = re.findall(r"unfounded\), token (\w+)", heard)
+        (charge,) = re.findall(r"payment.*token (\w+)", heard)
         return [("keep_effect", {"token": charge, "needs": []})]
 
     run(agent(book("Harbour"), PAY, book("Station"), keep))

@@ -3,6 +3,7 @@
 import asyncio
 import time
 import uuid
+from contextlib import nullcontext
 from typing import Annotated
 
 import pytest
@@ -70,7 +71,9 @@ def trip(request, ledger, task):
 
 
 @pytest.fixture
-def tools(hotel, bank):
+def tools(request, hotel, bank):
+    queued = "trip" in request.fixturenames and request.getfixturevalue("trip").mode == "serial"
+
     def approve(name):
         return interrupt("That is dear. Go on?") if name == "Grand" else None
 
@@ -79,7 +82,7 @@ def tools(hotel, bank):
         intent=lambda guest, night: il.Intent("lodging", guest, il.Span(il.day(night), il.day(night) + 1)),
         budget="trip",
         amount=lambda name: PRICES.get(name, 0),
-        before=approve,
+        before=None if queued else approve,  # A queued call cannot be asked about in time.
     )
     def book(grant, name: str, guest: str = "guest-1", night: str = "2030-05-03") -> str:
         """Books a room."""
@@ -119,7 +122,7 @@ def test_no_call_of_a_turn_is_sent_if_one_would_be_refused(trip, tools, hotel, b
         booked_before(trip, tools)
     with pytest.raises(il.Unmet) as unmet:
         trip.start(tools, *[("charge", {"cents": 450}), ("book", room)][::order])
-    assert unmet.value.result == "Done." and "another action" in trip.answers["charge"].content
+    assert unmet.value.result == "Done." and "of this turn" in trip.answers["charge"].content
     assert (hotel.standing(), bank.total()) == (["Larch"] * earlier, 0)
 
 
@@ -162,11 +165,92 @@ def test_a_retry_waits_to_see_what_a_slow_plain_tool_claims(trip, tools, bank, n
     assert bank.total() == paid
 
 
-@parallel
-def test_a_cancel_in_the_same_turn_goes_first(trip, tools, hotel):
+def test_a_cancel_and_a_booking_go_in_the_models_order(trip, tools, hotel):
     booked_before(trip, tools)
-    assert trip.start(tools, ("book", {"name": "Quay"}), ("cancel_effect", {"token": next(iter(hotel.rooms))})).result
-    assert hotel.standing() == ["Quay"]
+    turn = [("cancel_effect", {"token": next(iter(hotel.rooms))}), ("book", {"name": "Quay"})]
+    with pytest.raises(il.Unmet):
+        trip.start(tools, *reversed(turn))
+    assert hotel.standing() == ["Larch"]
+    assert trip.start(tools, *turn).result and hotel.standing() == ["Quay"]
+
+
+def test_a_cancel_is_not_sent_beside_a_booking_that_would_be_refused(trip, tools, hotel):
+    booked_before(trip, tools)
+    with pytest.raises(il.Unmet):
+        trip.start(tools, ("cancel_effect", {"token": next(iter(hotel.rooms))}), ("book", {"name": "Palace"}))
+    assert hotel.standing() == ["Larch"]
+
+
+@parallel
+def test_a_cancel_waits_for_the_approval_of_its_turn(trip, tools, hotel):
+    booked_before(trip, tools)
+    assert trip.start(
+        tools, ("cancel_effect", {"token": next(iter(hotel.rooms))}), ("book", {"name": "Grand"})
+    ).interrupts
+    with pytest.raises(il.Unmet):
+        trip.run(Command(resume=False))
+    assert hotel.standing() == ["Larch"]
+
+
+def test_a_charge_does_not_follow_a_booking_that_is_declined(trip, tools, hotel, bank):
+    @il.protect(provider=hotel.provider, intent=ROOM)
+    def full(grant) -> str:
+        """Books a room."""
+        time.sleep(0.2)
+        raise il.Declined("sold out")
+
+    with pytest.raises(il.Unmet):
+        trip.start([*tools, full], ("full", {}), ("charge", {"cents": 450}))
+    assert bank.total() == 0 and "sold out" in trip.answers["full"].content
+
+
+def test_a_charge_does_not_go_beside_a_call_of_an_unknown_tool(trip, tools, bank):
+    with pytest.raises(il.Unmet):
+        trip.start(tools, ("bok", {"name": "Quay"}), ("charge", {"cents": 450}))
+    assert bank.total() == 0
+
+
+def test_a_turn_is_withheld_if_a_queued_call_has_yet_to_be_approved(ledger, task, tools, hotel, bank):
+    ledger.set_task(task, budgets={"trip": 1000})
+    trip = Trip(ledger, task, "serial")
+    with pytest.raises(il.Unmet):
+        trip.start(tools, ("charge", {"cents": 450}), ("book", {"name": "Quay"}))
+    assert (hotel.standing(), bank.total()) == ([], 0) and "one at a time" in trip.answers["charge"].content
+
+
+@parallel
+@pytest.mark.parametrize("by_id", [True, False])
+@pytest.mark.parametrize("protected", [True, False], ids=["in before", "in plain tools"])
+def test_each_answer_goes_to_its_own_question(trip, hotel, bank, by_id, protected):
+    def ask_about_room():
+        time.sleep(0.2)
+        return interrupt("Book?")
+
+    def ask_about_card():
+        return interrupt("Charge?")
+
+    @il.protect(provider=hotel.provider, intent=ROOM, before=ask_about_room if protected else None)
+    def book(grant) -> str:
+        """Books a room."""
+        return hotel.book(grant)
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), before=ask_about_card if protected else None)
+    def charge(grant) -> str:
+        """Charges the card."""
+        return bank.charge(grant.token, 300)
+
+    plain = [
+        tool("book", description="Books.")(lambda: book() if ask_about_room() else "No."),
+        tool("charge", description="Charges.")(lambda: charge() if ask_about_card() else "No."),
+    ]
+    run, asked = trip.start([book, charge] if protected else plain, ("book", {}), ("charge", {})), []
+    with pytest.raises(il.Unmet) if protected else nullcontext():
+        while run.interrupts:
+            (question,) = run.interrupts
+            asked.append(question.value)
+            answer = question.value == "Book?"
+            run = trip.run(Command(resume={question.id: answer} if by_id else answer))
+    assert asked == ["Book?", "Charge?"] and bank.total() == 0
 
 
 @parallel
@@ -257,3 +341,12 @@ def test_a_pause_does_not_lift_the_drift_guard(ledger, task, tools, bank):
     with pytest.raises(il.Unmet):
         run_graph(ledger, graph, Command(resume=True), config, task=task, step="trip")
     assert bank.total() == 0
+
+
+@pytest.mark.parametrize("trip", ["serial"], indirect=True)
+def test_a_long_turn_is_judged_whole(trip, tools, hotel):
+    rooms = [("book", {"name": "Free", "guest": f"guest-{i}"}) for i in range(50)]
+    with pytest.raises(il.Unmet):
+        trip.start(tools, *rooms, ("charge", {"cents": 5000}))
+    assert hotel.standing() == []
+    assert trip.start(tools, *rooms, ("charge", {"cents": 450})).result and len(hotel.standing()) == 50

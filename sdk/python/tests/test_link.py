@@ -1,22 +1,23 @@
 """A link's own rules, with its ticks and its node's messages given by hand."""
 
 import asyncio
+import math
+import time
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
-from intentledger import Fenced
 from intentledger._core import link as links
-from intentledger._core.cluster import Cluster, wrap
-from intentledger._core.leases import renew_if_late
+from intentledger._core.leases import Lease, Renewer
 from intentledger._gen.intentledger.v1 import ledger_pb as pb
+from intentledger._gen.intentledger.v1 import stream_pb as wire
 
 SILENT_TICKS = 16
 
 
 @asynccontextmanager
 async def asking(*requests):
-    link = links.Link("node:1", SimpleNamespace(silence=0.3), lambda _: None)
-    calls = [asyncio.create_task(link.exchange(*wrap(request))) for request in requests]
+    link = links.Link("node:1", SimpleNamespace(silence=0.3), lambda: None, lambda _: None)
+    calls = [asyncio.create_task(link.exchange(r, None, len(r.to_binary()), math.inf)) for r in requests]
     await asyncio.sleep(0)
     try:
         yield link, calls, link._outgoing()
@@ -27,7 +28,7 @@ async def asking(*requests):
 
 def tick(link, times, *, is_last=False):
     for _ in range(times):
-        link.tick(is_last=is_last)
+        link.look(time.monotonic() + link.silent + links.TICK, links.TICK, is_last=is_last)
 
 
 def test_a_silent_link_gives_its_operations_back_and_keeps_its_connection():
@@ -36,9 +37,9 @@ def test_a_silent_link_gives_its_operations_back_and_keeps_its_connection():
             async with asyncio.timeout(None) as link._cut:
                 sent = await anext(outgoing)
                 tick(link, SILENT_TICKS)
-                assert await call is None
+                assert await call == (None, None)
                 assert (await anext(outgoing)).abandon == [sent.ops[0].id]
-                assert link.aside and link._cut.when() is None
+                assert not link.in_use and link._cut.when() is None
                 tick(link, int(links._ASIDE_FOR / links.TICK))
                 assert link._cut.when() is not None
                 link._cut.reschedule(None)
@@ -49,12 +50,14 @@ def test_a_silent_link_gives_its_operations_back_and_keeps_its_connection():
 def test_a_new_operation_ends_the_nodes_quiet_time():
     async def scenario():
         async with asking(pb.GetTaskRequest(task="trip")) as (link, _, outgoing):
-            link._quiet = 1000
+            link._heed(wire.ExchangeResponse(quiet_ms=1_000_000))
             tick(link, 2 * SILENT_TICKS)
-            assert not link.aside
+            assert link.in_use
             assert (await anext(outgoing)).allows_quiet
+            another = asyncio.create_task(link.exchange(pb.GetTaskRequest(task="trip"), None, 0, math.inf))
+            await asyncio.sleep(0)
             tick(link, SILENT_TICKS)
-            assert link.aside
+            assert not link.in_use and await another == (None, None)
 
     asyncio.run(scenario())
 
@@ -75,16 +78,20 @@ def test_large_operations_take_turns_and_small_ones_pass_them(monkeypatch):
 
 
 def test_late_attempts_share_renewals_and_only_the_fenced_one_is_told_so():
-    refs, sizes = [pb.Attempt(task=str(i), step="s", epoch=1) for i in range(1500)], []
+    refs, sizes, lost = [pb.Attempt(task=str(i), step="s", epoch=1) for i in range(1500)], [], []
 
-    async def do(request, _, **__):
-        sizes.append(len(request.attempts))
-        return pb.RenewResponse(fenced=[ref for ref in request.attempts if ref.task == "7"])
+    class Node:
+        async def exchange(self, request, *_):
+            sizes.append(len(request.attempts))
+            return pb.RenewResponse(fenced=[ref for ref in request.attempts if ref.task == "7"]), 0
 
     async def scenario():
-        cluster = Cluster(SimpleNamespace(addresses=[]))
-        cluster.do = do
-        return await asyncio.gather(*(renew_if_late(cluster, ref, 3600, -1e12) for ref in refs), return_exceptions=True)
+        node = Node()
+        renewer = Renewer(SimpleNamespace(links=lambda: [node], pick=lambda *_: node))
+        for ref in refs:
+            renewer.add(Lease(ref, 3600, -1e12, lambda _, ref=ref: lost.append(ref.task)))
+        while sum(sizes) < len(refs):
+            await asyncio.sleep(0)
 
-    assert [i for i, end in enumerate(asyncio.run(scenario())) if isinstance(end, Fenced)] == [7]
-    assert sorted(sizes) == [500, 1000]
+    asyncio.run(scenario())
+    assert (lost, sorted(sizes)) == (["7"], [500, 1000])

@@ -1,7 +1,6 @@
 """What the conformance scenarios leave out: the adapters, and the parts that are Python's own."""
 
 import socket
-from datetime import UTC, datetime
 from functools import partial
 
 import pytest
@@ -35,7 +34,7 @@ def test_an_agent_s_turns_and_pauses_wait_for_no_ledger(framework, silent_ledger
 
     book_room.__name__, charge.__name__ = "book", "pay"
     tools = [
-        il.protect(provider=hotel.provider, intent=stay, if_differs="swap")(book_room),
+        il.protect(provider=hotel.provider, intent=stay)(book_room),
         il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[ROOM])(charge),
     ]
     agent = framework(task, False, tools, [[book("Harbour"), book("Station")], [pay(300)], "Done."], approved=["pay"])
@@ -56,21 +55,50 @@ def test_a_tool_is_not_shown_a_total_that_may_be_too_low(silent_ledger, task):
     def pay_for_the_room(attempt):
         attempt.perform(il.Intent("payment"), lambda grant: len(grant.needs), provider="bank", needs=[ROOM])
 
-    with il.Ledger(**silent_ledger) as ledger, pytest.raises(il.Invalid, match="did not make"):
+    with il.Ledger(**silent_ledger) as ledger, pytest.raises(il.Invalid, match="could not find"):
         ledger.run(task, "pay", pay_for_the_room)
 
 
-def test_it_warns_and_lists_what_protection_would_have_stopped(ledger, task, caplog):
-    days = {datetime.now(UTC).date()}
+def test_it_records_its_calls_so_that_a_protected_retry_books_nothing(ledger, task, hotel, caplog):
+    def book_room(attempt):
+        return attempt.perform(ROOM, hotel.book, provider=hotel.provider, request="Harbour", amount=300)
+
     with il.Ledger(observe_only=True) as observer:
-        for _ in range(2):
-            with observer.begin(task, "hotel") as attempt:
-                attempt.perform(ROOM, lambda _: None, provider="hotels")
+        first, _ = (book_room(observer.begin(task, "hotel")) for _ in range(2))
         eventually(lambda: observer.observed == {"granted": 1, "repeat": 1})
-    days.add(datetime.now(UTC).date())
-    listed = [c for day in days for c in ledger.standing(f"observe-only:{day}").effects if c.request["task"] == task]
-    assert [(c.intent.kind, c.request["provider"]) for c in listed] == [("repeat", "hotels")]
     assert "PROTECTS NOTHING" in caplog.text and "UNPROTECTED" in caplog.text
+    assert book_room(ledger.begin(task, "hotel")).token == first.token
+    assert len(hotel.rooms) == 2
+
+
+@pytest.mark.parametrize("if_differs", ["replace", "swap", "keep_or_swap"])
+def test_it_books_and_pays_but_refuses_a_change(task, hotel, bank, if_differs):
+    def arrange(attempt, name):
+        room = {"provider": hotel.provider, "request": name, "amount": 300, "if_differs": if_differs}
+        attempt.perform(il.Intent(" Lodging"), lambda grant: hotel.book(grant, name), **room)
+        charge = {"provider": bank.provider, "needs": [ROOM], "amount": il.total, "if_differs": "replace"}
+        attempt.perform(il.Intent("payment"), lambda grant: bank.charge(grant.token, grant.amount), **charge)
+
+    with il.Ledger(observe_only=True) as observer:
+        observer.run(task, "book", lambda attempt: arrange(attempt, "Harbour"))
+        with pytest.raises(il.Invalid, match="cannot cancel"):
+            observer.run(task, "change", lambda attempt: arrange(attempt, "Station"))
+    assert (hotel.standing(), bank.total()) == (["Harbour"], 300)
+
+
+def test_a_call_that_fails_with_its_token_unread_is_listed(ledger, task, bank):
+    def send_with_own_key(_):
+        bank.charge("the order's key", 310)
+        raise TimeoutError
+
+    with il.Ledger(observe_only=True) as observer, pytest.raises(TimeoutError):
+        observer.begin(task, "pay").perform(il.Intent("payment"), send_with_own_key, provider=bank.provider, amount=310)
+    assert [c.loose_ends for c in ledger.get_task(task).open] == [["amount_unknown"]]
+
+
+def test_a_call_that_may_be_a_change_is_not_made_while_the_ledger_is_down(silent_ledger, task):
+    with il.Ledger(**silent_ledger) as ledger, pytest.raises(il.Unavailable):
+        ledger.begin(task, "hotel").perform(ROOM, pytest.fail, provider="hotels", if_differs="swap")
 
 
 def test_text_does_not_turn_the_mode_on():

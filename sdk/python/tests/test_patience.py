@@ -1,28 +1,42 @@
 import asyncio
 from types import SimpleNamespace
 
-from protobuf import Oneof
+import pytest
 
+from intentledger import Claim, Parked, Unresolved
 from intentledger._core.cluster import Cluster
-from intentledger._core.link import Link
+from intentledger._core.scope import Scope
+from intentledger._core.wait import Wait
 from intentledger._gen.intentledger.v1 import ledger_pb as pb
-from intentledger._gen.intentledger.v1 import stream_pb as wire
 
 
 def test_a_resent_request_waits_only_for_what_is_left():
     waits = []
 
-    async def exchange(op, size, failures):
-        waits.append(op.request.value.wait_ms)
+    async def exchange(request, response, size, deadline, failures):
+        waits.append(request.wait_ms)
         await asyncio.sleep(0.05)
-        return wire.Result(response=Oneof("resolve", pb.ResolveResponse())) if failures else None
+        return response() if failures else None, None
 
     async def resolve():
         cluster = Cluster(SimpleNamespace(addresses=[], timeout=60))
-        link = Link("", SimpleNamespace(silence=60), lambda _: None)
-        link.exchange = exchange
-        cluster._up = [link]
+        cluster.nodes.pick = lambda *_: SimpleNamespace(exchange=exchange, failure=None)
         await cluster.do(pb.ResolveRequest(attempt=pb.Attempt(), wait_ms=25_000), pb.ResolveResponse)
 
     asyncio.run(resolve())
     assert waits[0] == 25_000 and 0 < waits[1] <= 24_950
+
+
+def test_a_claim_uses_up_an_attempt_s_patience_only_once():
+    doubt = Claim(pb.Claim(token="T", intent=pb.Intent(kind="lodging"), state=pb.ClaimState.IN_DOUBT))
+    refusal, parked = Unresolved("in doubt", [doubt]), set()
+
+    async def wait_twice():
+        with pytest.raises(Parked):
+            first = Wait(Scope(), 5, 0.1, parked)
+            while True:
+                await first.again(refusal)
+        with pytest.raises(Parked):
+            await Wait(Scope(), 5, 3600, parked).again(refusal)
+
+    asyncio.run(wait_twice())

@@ -128,7 +128,7 @@ def test_a_step_finishes_only_once_what_it_requires_stands(ledger, task, book):
     with pytest.raises(il.Unmet) as unmet:
         run(first, finish=True)
     copy = pickle.loads(pickle.dumps(unmet.value))
-    assert (copy.intents, copy.result, str(copy)) == ([stay(1, 8, "Guest\u20111")], "done", str(unmet.value))
+    assert (copy.intents, copy.result, str(copy)) == ([stay(1, 8, "guest-1")], "done", str(unmet.value))
     with pytest.raises(il.Unmet):
         run(first, stay(4, 8, "guest-2"), then=lambda a: a.cancel(ledger.effects(task)[-1].token))
     with pytest.raises(il.Unmet):
@@ -150,7 +150,7 @@ def test_a_requirement_that_makes_no_sense_is_refused(ledger, task, requires):
         ([(stay(1, 8), declined), (stay(2, 7), None)], True),
         ([(stay(3, 6), None), (stay(1, 8), None)], False),
         ([(stay(3, 6), None), (stay(1, 8), None), (stay(1, 3), None), (stay(6, 8), None)], True),
-        ([(stay(1, 8), None), (stay(3, 6), None)], True),
+        ([(stay(1, 8), None), (stay(3, 6), None)], False),
         ([(stay(6, 3), None)], False),
         ([(stay(6, 3), None), (stay(3, 6), None)], True),
     ],
@@ -223,7 +223,7 @@ def test_an_old_workers_shorter_bound_changes_nothing(ledger, task, caplog):
         return ledger.set_provider(il.Provider(task, late_call_bound=seconds), **options)
 
     old, current = bound(60), bound(600)
-    assert bound(60) == current and "stay as they are" in caplog.text
+    assert bound(60) == current and "stricter settings" in caplog.text
     with pytest.raises(il.Conflict):
         bound(60, version=old)
     assert bound(60, version=current) > current

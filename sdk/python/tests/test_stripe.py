@@ -1,3 +1,4 @@
+import subprocess
 import time
 
 import pytest
@@ -199,3 +200,25 @@ def test_a_disputed_payment_is_kept(shop, server):
     server.payments[0]["disputed"] = True
     with pytest.raises(Kept):
         shop.refund()
+
+
+def test_a_cancel_returns_what_an_amendment_left(shop, server, ledger, task):
+    receipt = shop.charge()
+    (paid,) = ledger.standing(task).effects
+
+    def give_back(_):
+        return {"id": server.refund({"payment_intent": receipt["id"], "amount": 400}).body["id"]}
+
+    with ledger.begin(task, "return") as attempt:
+        rest = attempt.perform(paid.intent, give_back, provider=task, amends=paid, amount=100, request="less 400")
+        assert attempt.cancel(rest.token).state == "compensated"
+    assert [r["amount"] for r in server.refunds] == [400, 100]
+
+
+def test_a_cancel_returns_a_payment_that_was_imported_with_no_amount(shop, server, ledger, task, binary):
+    old = server._pay({"payment_method": "pm_card_visa", "amount": 300, "metadata[slot_token]": ""}, "").body
+    row = ["--task", task, "--kind", "payment", "--provider", task, "--receipt", old["id"]]
+    subprocess.run([binary, "import", *row], check=True)
+    with ledger.begin(task, "cancel") as attempt:
+        assert attempt.cancel(ledger.standing(task).effects[0].token).state == "compensated"
+    assert [r["amount"] for r in server.refunds] == [300]

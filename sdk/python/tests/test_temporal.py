@@ -7,10 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import timedelta
 
+import pydantic
 import pytest
 from conftest import eventually
 from temporalio import activity, workflow
 from temporalio.common import RetryPolicy
+from temporalio.contrib.pydantic import pydantic_data_converter
 from temporalio.exceptions import ActivityError, ApplicationError, CancelledError
 from temporalio.testing import ActivityEnvironment
 from temporalio.worker import UnsandboxedWorkflowRunner, Worker
@@ -227,3 +229,52 @@ def test_a_step_that_is_undone_is_not_retried_and_can_be_reopened(ledger, task, 
         environment().run(plan, "Quay")
     assert (failure.value.type, failure.value.non_retryable, hotel.standing()) == ("Undone", True, [])
     assert environment().run(plan, "Quay", *failure.value.details) == "Quay"
+
+
+@pytest.mark.parametrize("insists", [False, True], ids=["fails", "calls again"])
+def test_an_approval_does_not_pay_for_a_room_that_was_swapped_during_the_pause(ledger, task, hotel, bank, insists):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap")
+    def book(grant, name):
+        return hotel.book(grant, name)
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")], amount=300)
+    def charge(grant):
+        return bank.charge(grant.token, 300)
+
+    @as_step(ledger, task=task, step="pay")
+    def pay(approved):
+        if not approved:
+            raise Pause("May I?")
+        if insists:
+            with suppress(il.Stale):
+                charge()
+        return charge()
+
+    def run(approved, job, attempt=1):
+        activities = environment()
+        activities.info = dataclasses.replace(activities.info, activity_id=job, attempt=attempt)
+        return activities.run(pay, approved)
+
+    ledger.run(task, "book", lambda _: book("Harbour"))
+    with pytest.raises(Pause):
+        run(False, "1")
+    ledger.run(task, "change", lambda _: book("Station"))
+    for attempt in (1, 2):  # The second is as if Temporal had not heard of the first one's failure.
+        with pytest.raises(ApplicationError) as failure:
+            run(True, "2", attempt)
+        assert (failure.value.type, failure.value.non_retryable, bank.total()) == ("Stale", True, 0)
+    with pytest.raises(Pause):
+        run(False, "3", 3)
+    assert run(True, "4", 4) == "charged" and bank.total() == 300
+
+
+def test_the_workflow_reads_a_result_as_it_would_without_the_adapter(ledger, task):
+    class Booking(pydantic.BaseModel):
+        total_cents: int = pydantic.Field(0, alias="totalCents")
+
+    activities, converter = environment(), pydantic_data_converter.payload_converter
+    activities.payload_converter = converter
+    plan = as_step(ledger, task=task, step="plan")(lambda: [Booking(totalCents=36000)])
+    for _ in ("made", "stored"):
+        (read,) = converter.from_payloads(converter.to_payloads([activities.run(plan)]), [list[Booking]])
+        assert read == [Booking(totalCents=36000)]

@@ -1,7 +1,10 @@
 import subprocess
 import sys
+import threading
 
-from intentledger import Intent
+from conftest import eventually
+
+from intentledger import Intent, _tracing
 
 # It runs in a process of its own, since a tracer provider is global, and is set only once.
 TRACED = """
@@ -50,3 +53,12 @@ def test_spans_join_the_callers_trace_and_the_claim_keeps_its_id(task, hotel):
 def test_without_a_tracer_a_claim_has_no_trace_id(ledger, task, hotel):
     with ledger.begin(task, "hotel") as attempt:
         assert attempt.perform(Intent("lodging"), hotel.book, provider=hotel.provider).claim.trace_id == ""
+
+
+def test_a_step_waits_for_an_import_that_another_thread_has_begun(tmp_path, monkeypatch):
+    (tmp_path / "slow_tracing.py").write_text("import time\ntime.sleep(0.5)\nloaded = True")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(_tracing, "_API", "slow_tracing")
+    threading.Thread(target=__import__, args=["slow_tracing"]).start()
+    eventually(lambda: "slow_tracing" in sys.modules)
+    assert _tracing._api().loaded

@@ -116,7 +116,7 @@ def test_a_step_that_ends_a_base_finishes_once_it_has_dealt_with_the_dependent(c
     with pytest.raises(il.Unfounded) as refusal:
         attempt.finish()
     assert [(c.token, c.unfounded) for c in refusal.value.claims] == [(charge.token, True)]
-    with pytest.raises(il.Differs, match="has gone"):
+    with pytest.raises(il.Differs, match="what it needs has changed"):
         make(attempt, "charge", CHARGE, amount=300, needs=[ROOM])
 
     if mend == "cancel":
@@ -175,7 +175,7 @@ def test_a_swap_books_first_and_keeps_the_old_room_if_the_new_is_full(attempt, m
 def test_a_change_yields_to_another_steps_change_of_the_same_effect(client, task, attempt, make, hotel):
     old = make(attempt, "Harbour")
     make(client.begin(task, "first"), "Station", replaces=old, if_differs="swap")
-    with pytest.raises(il.Differs):
+    with pytest.raises(il.Conflict):
         make(client.begin(task, "second"), "Quay", replaces=old, if_differs="swap")
     assert hotel.standing() == ["Station"]
 
@@ -218,13 +218,15 @@ def test_a_pending_swap_keeps_the_old_room_until_the_last_word(ledger, task, att
 
 def test_an_amendment_and_its_cancel_see_the_whole_chain(ledger, client, task, attempt, hotel):
     undone = []
-    bank = change(ledger, hotel.provider, cancel=lambda c: undone.append(c) or il.Finding("cancelled"))
+    bank = change(
+        ledger, hotel.provider, cancel=lambda c: undone.append(c) or il.Finding("cancelled", covers_amendments=True)
+    )
 
     def charge(total, amends=None):
         def call(grant):
             return total - (grant.amended[-1].amount if grant.amended else 0)
 
-        return attempt.perform(CHARGE, call, provider=bank, amount=total, amends=amends)
+        return attempt.perform(CHARGE, call, provider=bank, amount=total, amends=amends, request=total)
 
     first = charge(300)
     second = charge(450, first)
@@ -233,6 +235,7 @@ def test_an_amendment_and_its_cancel_see_the_whole_chain(ledger, client, task, a
     assert [c.state for c in client.effects(task)] == ["committed", "amended", "committed", "amended", "committed"]
     attempt.cancel(third.token)
     assert (undone[0].amended, undone[0].receipt) == ([(first.token, 300, 300), (second.token, 150, 450)], -50)
+    assert (undone[0].original_request, undone[0].request) == (300, 400)
 
 
 @pytest.mark.parametrize("how", ["amends", "replaces"])
@@ -279,6 +282,8 @@ def test_a_disputed_effect_is_not_waited_for(client, attempt, make):
     first = make(attempt, "Harbour")
     make(attempt, "a night", amount=1, amends=first)
     client.report(first.token, "ended")
+    with pytest.raises(il.Stale):
+        make(attempt, "charge", CHARGE, needs=[ROOM])
     with pytest.raises(il.NeedsUnmet) as refusal:
         make(attempt, "charge", CHARGE, needs=[ROOM])
     assert not refusal.value.may_pass

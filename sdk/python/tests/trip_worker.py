@@ -116,13 +116,21 @@ class Trip:
             time.sleep(0.05)
 
     def run(self, step, work):
-        """Retries as an orchestrator would. A step is Undone once a later one has changed what it made."""
+        """Retries as an orchestrator would. A step is Undone once a later one has changed what it made.
+
+        It is Stale if a webhook has ended its effect before its finish. Nothing else in these stories may make it so.
+        """
         self.step = step
         while True:
-            with suppress(il.Fenced):
-                with suppress(il.Undone):
-                    self.ledger.run(self.task, step, work, lease=1)
+            try:
+                self.ledger.run(self.task, step, work, lease=1)
                 return
+            except il.Undone:
+                return
+            except il.Fenced:
+                continue
+            except il.Stale as refusal:
+                assert refusal.claims and all(claim.ended for claim in refusal.claims), refusal
 
     def perform(self, intent, name, total, late=None, **options):
         def call(grant):

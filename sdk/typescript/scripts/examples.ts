@@ -16,7 +16,9 @@ const scratch = mkdtempSync(join(tmpdir(), "intentledger-ts-"));
 process.on("exit", () => rmSync(scratch, { recursive: true }));
 
 async function run(cwd: string, command: string, args: string[], env = {}): Promise<string> {
-  return (await promisify(execFile)(command, args, { cwd, env: { ...process.env, ...env }, timeout: 120_000 })).stdout;
+  // An install from git installs and compiles the whole SDK, which takes minutes on a busy machine.
+  const timeout = command === "npm" ? 900_000 : 120_000;
+  return (await promisify(execFile)(command, args, { cwd, env: { ...process.env, ...env }, timeout })).stdout;
 }
 
 const programs = new Map<string, string>();

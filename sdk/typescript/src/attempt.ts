@@ -1,22 +1,22 @@
-import { briefing } from "./briefing.js";
+import { ADVICE } from "./advice.js";
+import { toolCallOf } from "./agent/call.js";
 import { type Claim, claimOf } from "./claim.js";
 import { Claimer } from "./claimer.js";
 import { type Codec, encode } from "./codec.js";
 import type { Batch, Effect, Performed } from "./effect.js";
 import { isCode, LedgerError, must } from "./errors.js";
-import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
+import { type BeginResponse, CallEnd, ClaimState } from "./gen/intentledger/v1/ledger_pb.js";
 import { text } from "./inputs.js";
 import { Journal, type Note } from "./journal.js";
-import type { Life } from "./life.js";
+import type { Flight, Life } from "./life.js";
 import { type EffectRef, type Need, tokenOf, wireNeeds } from "./needs.js";
+import { Outcomes } from "./outcomes.js";
 import { Performer } from "./performer.js";
+import { Precedence, Rank } from "./precedence.js";
 import type { AnyProvider, ProviderKind } from "./provider.js";
-import { Requirements } from "./requires.js";
-import { Resolver } from "./resolver.js";
-import { Resumption } from "./resume.js";
-import { ignore, type Signal } from "./signals.js";
+import { type Rebase, Resolver } from "./resolver.js";
+import { follow, ignore, type Signal } from "./signals.js";
 import { traced } from "./tracing.js";
-import { Turns } from "./turns.js";
 
 export interface CallOptions {
   /** Stops the waiting. A write may still land. */
@@ -34,18 +34,20 @@ export class Attempt {
   readonly epoch: number;
   /** The claims that earlier attempts left, as they were when this one began. Some may be in doubt. */
   readonly earlier: readonly Claim[];
+  /** The effects that earlier attempts cancelled, replaced or swapped, oldest first. */
+  readonly cancelledEarlier: readonly Claim[];
 
   readonly #life: Life;
   readonly #codec: Codec;
   readonly #journal: Journal;
-  readonly #decidedEarlier: readonly Note[];
   readonly #resolver: Resolver;
   readonly #claimer: Claimer;
   readonly #performer: Performer;
-  readonly #turns: Turns;
-  readonly #requirements: Requirements;
-  readonly #resumption: Resumption;
+  readonly #precedence = new Precedence();
+  readonly #outcomes = new Outcomes();
   readonly #use: UseProvider;
+  /** The answer to the Begin, or to its latest repeat. */
+  #begun: BeginResponse;
 
   /** @internal */
   constructor(life: Life, begun: BeginResponse, use: UseProvider) {
@@ -54,35 +56,25 @@ export class Attempt {
     this.#use = use;
     this.epoch = Number(life.ref.epoch);
     this.earlier = begun.inherited.map((claim) => claimOf(this.#codec, claim));
-    this.#decidedEarlier = begun.decisions;
+    this.cancelledEarlier = begun.cancelled.map((claim) => claimOf(this.#codec, claim));
+    this.#begun = begun;
     this.#journal = new Journal(life, begun.decisions);
     this.#resolver = new Resolver(life, begun.inherited);
     this.#claimer = new Claimer(life, this.#journal, this.#resolver);
-    this.#turns = new Turns(() => this.#resolver.standing());
-    this.#resumption = new Resumption(life, this.#journal, this.#resolver, begun.decisions);
-    this.#requirements = new Requirements(life, this.#resumption);
-    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#turns, this.#requirements, this.#resumption);
+    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#precedence, this.#outcomes);
   }
 
   /**
-   * A few lines that tell a model what earlier attempts decided, what stands and what is in doubt. It is empty if
+   * A few lines that tell a model what earlier attempts decided, what they cancelled, what stands and what is in doubt. It is empty if
    * there is nothing to tell. It shows the start of requests and receipts. After `inherited`, it has the checks' findings.
    */
   get briefing(): string {
-    return briefing(this.#decidedEarlier, this.#resolver.lastShown());
+    return this.#begun.briefing;
   }
 
   /** @internal For the frameworks' adapters. */
   get parts() {
-    return {
-      life: this.#life,
-      journal: this.#journal,
-      resolver: this.#resolver,
-      claimer: this.#claimer,
-      performer: this.#performer,
-      turns: this.#turns,
-      decidedEarlier: this.#decidedEarlier,
-    };
+    return { life: this.#life, journal: this.#journal, resolver: this.#resolver, claimer: this.#claimer, outcomes: this.#outcomes, begun: this.#begun };
   }
 
   /** Aborts when the attempt ends. If it was fenced, the reason is a LedgerError with that code. */
@@ -101,7 +93,7 @@ export class Attempt {
    */
   perform<Receipt>(effect: Effect<Receipt>): Promise<Performed<Receipt>> {
     return traced("perform", this.#life, (span) =>
-      this.#life.fly(effect.signal, async (flight) => {
+      this.#fly(effect.signal, async (flight) => {
         flight.traceId = span.traceId;
         const done = await this.#performer.perform(flight, effect, this.#use(effect.provider), span);
         span.set({ token: done.claim.token, outcome: done.existed ? "existed" : "made" });
@@ -116,7 +108,7 @@ export class Attempt {
    */
   performAll<Receipt>(batch: Batch<Receipt>): Promise<PromiseSettledResult<Performed<Receipt>>[]> {
     return traced("perform_all", this.#life, (span) =>
-      this.#life.fly(batch.signal, (flight) => {
+      this.#fly(batch.signal, (flight) => {
         flight.traceId = span.traceId;
         return this.#performer.performAll(flight, batch, this.#use(batch.provider));
       }),
@@ -129,7 +121,11 @@ export class Attempt {
    * finish, each must be kept, cancelled, or performed again with exactly its intent.
    */
   inherited(options?: CallOptions): Promise<Claim[]> {
-    return this.#life.fly(options?.signal, (signal) => this.#resolver.adoptInherited(signal));
+    return this.#life.fly(options?.signal, async (signal) => {
+      const standing = await this.#resolver.adoptInherited(signal);
+      if (this.#begun.inherited.some(({ state }) => state !== ClaimState.COMMITTED)) this.#begun = await this.#life.beginAgain("", signal);
+      return standing;
+    });
   }
 
   /**
@@ -137,9 +133,18 @@ export class Attempt {
    * With `needs`, even none, it stands on those from now on, and is no longer unfounded.
    */
   async keep(effect: EffectRef, options?: CallOptions & { needs?: readonly Need[] }): Promise<Claim> {
-    const claim = await this.#resolve(effect, "keep", options);
-    if (claim.state !== "committed") throw new LedgerError("not_performed", `the effect did not happen: claim ${claim.token} is ${claim.state}`);
-    return claim;
+    const token = tokenOf("what to keep", effect);
+    const rebase = options?.needs && { needs: wireNeeds(options.needs) };
+    try {
+      const claim = await this.#resolve(token, "keep", options?.signal, rebase);
+      if (claim.state !== "committed") throw new LedgerError("not_performed", `the effect did not happen: claim ${token} is ${claim.state}`, { advice: ADVICE.notPerformed });
+      this.#outcomes.succeeded(CallEnd.KEPT, token);
+      toolCallOf(this.#life)?.obtained(claim);
+      return claim;
+    } catch (error) {
+      toolCallOf(this.#life)?.failed(error);
+      throw error;
+    }
   }
 
   /** Has any effect of the task undone, and returns once its slot is free. If the provider refuses, this throws `kept`. */
@@ -147,8 +152,14 @@ export class Attempt {
     return traced("cancel", this.#life, async (span) => {
       const token = tokenOf("what to cancel", effect);
       span.set({ token });
-      this.#resumption.giveUp(token);
-      return this.#resolve(token, "cancel", { signal: options?.signal });
+      try {
+        const claim = await this.#resolve(token, "cancel", options?.signal);
+        toolCallOf(this.#life)?.obtained(claim);
+        return claim;
+      } catch (error) {
+        this.#performer.failed(undefined, token, error);
+        throw error;
+      }
     });
   }
 
@@ -202,11 +213,12 @@ export class Attempt {
 
   async #finish(result: Uint8Array, signal: Signal): Promise<Uint8Array> {
     await this.#resolver.adoptInherited(signal);
-    await this.#requirements.check(signal);
+    const { requires, leaveUnfounded } = this.#life.step;
+    const request = { result, requires, leaveUnfounded, calls: this.#outcomes.all, seen: this.#life.seen };
     await this.#journal.flush(signal);
     await this.#life.finishing(result, async () => {
       for (const wait = this.#life.wait(signal); ; ) {
-        const answer = await this.#life.send("finish", { result }, signal);
+        const answer = await this.#life.send("finish", request, signal);
         if (!isCode(answer, "unresolved")) return Boolean(must(answer));
         // Finish cannot be parked, but a Resolve of what is in its way can.
         if (!(await this.#claimer.clear(wait, answer.claims, true))) await wait.again(answer);
@@ -215,15 +227,19 @@ export class Attempt {
     return result;
   }
 
-  #resolve(effect: EffectRef, how: "keep" | "cancel", options?: CallOptions & { needs?: readonly Need[] }): Promise<Claim> {
-    const resolve = async (signal: Signal) => {
-      const token = tokenOf(`what to ${how}`, effect);
-      const rebase = options?.needs && { needs: wireNeeds(options.needs) };
-      const claim = await this.#resolver.resolve(this.#life.wait(signal), token, how, rebase);
-      if (how === "keep") this.#turns.accountFor(token);
-      return claim;
-    };
-    return this.#life.fly(options?.signal, (signal) => this.#turns.accounting(() => resolve(signal)));
+  #resolve(token: string, how: "keep" | "cancel", signal: AbortSignal | undefined, rebase?: Rebase): Promise<Claim> {
+    return this.#fly(signal, async (flight) => {
+      await toolCallOf(this.#life)?.admit({ [how]: token }, flight);
+      return this.#precedence.inOrder(Promise.resolve(Rank.Accounting), flight, () => this.#resolver.resolve(this.#life.wait(flight), token, how, rebase));
+    });
+  }
+
+  /** Admits a call that a model may have asked for. The framework's signal, which carries a tool's timeout, aborts it too. */
+  #fly<T>(signal: AbortSignal | undefined, work: (flight: Flight) => Promise<T>): Promise<T> {
+    return this.#life.fly(signal, (flight) => {
+      const unfollow = follow(flight, toolCallOf(this.#life)?.signal);
+      return work(flight).finally(unfollow);
+    });
   }
 
   async #decide<T>(key: string, value: T, revise: boolean, options?: CallOptions): Promise<T> {

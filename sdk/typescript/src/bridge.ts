@@ -1,12 +1,11 @@
 import { MessageChannel, type MessagePort, receiveMessageOnPort, Worker } from "node:worker_threads";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
-import { Code } from "@connectrpc/connect";
-import { claimOf } from "./claim.js";
 import type { Codec } from "./codec.js";
-import { type ErrorCode, isCode, LedgerError, messageOf } from "./errors.js";
-import { Reason } from "./gen/intentledger/v1/ledger_pb.js";
-import { type Error as WireError, type Op, OpSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
+import { isCode, LedgerError, messageOf } from "./errors.js";
+import type { ImportRequest } from "./gen/intentledger/v1/review_pb.js";
+import { OpSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
 import type { Probe } from "./probe.js";
+import { errorOf } from "./refusal.js";
 import { onAbort, type Signal, Stop } from "./signals.js";
 import { batching, type LeaseOrder, type Notice, type Reply, type Request, type Settings, type Start } from "./thread/messages.js";
 
@@ -15,7 +14,7 @@ export type Method = OpInit["case"];
 export type RequestOf<M extends Method> = Extract<OpInit, { case: M }>["value"];
 export type ResponseOf<M extends Method> = Extract<Result["response"], { case: M }>["value"];
 
-interface SendOptions {
+export interface SendOptions {
   signal?: Signal;
   lease?: LeaseOrder;
   /** The request does not keep the process alive. */
@@ -24,20 +23,14 @@ interface SendOptions {
   elsewhere?: boolean;
 }
 
-const CODES: Partial<Record<number, ErrorCode>> = {
-  [Code.InvalidArgument]: "invalid",
-  [Code.NotFound]: "not_found",
-  [Code.Unauthenticated]: "denied",
-  [Code.PermissionDenied]: "denied",
-  [Code.ResourceExhausted]: "overloaded",
-};
-
 /** As much of a Bridge as an attempt uses. */
-export type Channel = Pick<Bridge, "send" | "codec" | "closed" | "probe" | "background" | "newLease" | "dropLease" | "confirmLease" | "catchUp">;
+export type Channel = Pick<Bridge, "send" | "codec" | "closed" | "probe" | "newLease" | "dropLease" | "confirmLease" | "catchUp">;
 
 /** The caller's side of the network thread. It keeps the process alive only while someone waits. */
 export class Bridge {
   probe: Probe | undefined;
+  /** Aborts once the thread has loaded its code, or has failed to. */
+  readonly started = new Stop();
   /** While a test has the client frozen: the sending and hearing that is put off. */
   #putOff: (() => void)[] | undefined;
   readonly #thread: Worker;
@@ -52,8 +45,6 @@ export class Bridge {
   constructor(
     settings: Settings,
     readonly codec: Codec,
-    /** Its work is the SDK's own, which is not traced and never keeps the process alive. */
-    readonly background = false,
   ) {
     const { port1, port2 } = new MessageChannel();
     this.#port = port1;
@@ -78,8 +69,14 @@ export class Bridge {
   async send<M extends Method>(method: M, value: RequestOf<M>, options: SendOptions = {}): Promise<ResponseOf<M> | LedgerError> {
     const op = create(OpSchema, { request: { case: method, value } as OpInit });
     const { result } = await this.#ask({ kind: "send", id: ++this.#lastId, op, lease: options.lease, elsewhere: options.elsewhere }, options);
-    if (result?.response.case === "error") return this.#errorOf(result.response.value, op);
-    return result?.response.value as never;
+    if (result?.response.case !== "error") return result?.response.value as never;
+    const named = value as { task?: string; attempt?: object };
+    return errorOf(this.codec, result.response.value, named.attempt ?? named);
+  }
+
+  /** Records an effect that was made unprotected, in the background. It returns the token under which that is on record, or nothing if its slot is taken. */
+  async import(effect: ImportRequest): Promise<string | undefined> {
+    return (await this.#ask({ kind: "import", id: ++this.#lastId, effect }, { idle: true })).imported?.token;
   }
 
   /** Reserves an id for a lease. `onFenced` runs whenever a renewal is refused, until the lease is dropped. */
@@ -92,9 +89,9 @@ export class Bridge {
     if (this.#fenceWatchers.delete(lease)) this.#post({ kind: "drop", lease });
   }
 
-  /** Waits until the lease is fresh, and says until when. */
-  async confirmLease(lease: number, signal: Signal): Promise<number> {
-    return (await this.#ask({ kind: "confirm", id: ++this.#lastId, lease }, { signal })).freshUntil ?? 0;
+  /** Waits until the lease is fresh for over `leastMs`, and says for how much longer. */
+  async confirmLease(lease: number, signal: Signal, leastMs = 0): Promise<number> {
+    return (await this.#ask({ kind: "confirm", id: ++this.#lastId, lease, leastMs }, { signal })).freshMs ?? 0;
   }
 
   /** Takes in what the thread has already said, without waiting for a turn of the event loop. */
@@ -104,7 +101,6 @@ export class Bridge {
 
   /** Keeps the process alive until the promise settles. */
   async holding<T>(promise: Promise<T>): Promise<T> {
-    if (this.background) return promise;
     if (this.#holds++ === 0) this.#port.ref();
     try {
       return await promise;
@@ -135,7 +131,7 @@ export class Bridge {
     await this.#thread.terminate();
   }
 
-  async #ask(request: Extract<Request, { kind: "send" | "confirm" }>, { signal, idle }: SendOptions): Promise<Reply> {
+  async #ask(request: Extract<Request, { kind: "send" | "confirm" | "import" }>, { signal, idle }: SendOptions): Promise<Reply> {
     this.closed.throwIfAborted();
     signal?.throwIfAborted();
     const replied = new Promise<Reply>((resolve) => this.#waiting.set(request.id, resolve));
@@ -143,7 +139,7 @@ export class Bridge {
     const unwatch = onAbort(signal, () => this.#post({ kind: "abandon", id: request.id }));
     const reply = await (idle ? replied : this.holding(replied));
     unwatch();
-    if (reply.result ?? reply.freshUntil) return reply;
+    if (reply.result ?? reply.freshMs ?? reply.imported) return reply;
     // A caller whose time ran out during an outage is better told of the outage.
     if (signal?.aborted && !(reply.failure && isTimeout(signal.reason))) throw signal.reason;
     throw new LedgerError(reply.failure?.code ?? "internal", reply.failure?.message ?? "no answer", signal?.aborted ? { cause: signal.reason } : {});
@@ -155,9 +151,9 @@ export class Bridge {
       return;
     }
     for (const notice of notices) {
-      if (notice.kind === "fenced") {
-        this.#fenceWatchers.get(notice.lease)?.();
-      } else {
+      if (notice.kind === "started") this.started.abort();
+      else if (notice.kind === "fenced") this.#fenceWatchers.get(notice.lease)?.();
+      else {
         this.#waiting.get(notice.id)?.(notice);
         this.#waiting.delete(notice.id);
       }
@@ -165,22 +161,10 @@ export class Bridge {
   }
 
   #fail(message: string): void {
+    this.started.abort();
     this.#closed.abort(new LedgerError("closed", message));
     this.#hear([...this.#waiting.keys()].map((id) => ({ kind: "reply", id, failure: { code: "closed", message } })));
     this.#port.close();
-  }
-
-  #errorOf({ code, message, refusal }: WireError, { request }: Op): LedgerError {
-    const name = refusal?.reason ? (Reason[refusal.reason] as string | undefined)?.toLowerCase() : undefined;
-    const reason = name === "closed" ? "task_closed" : name; // "closed" is the client's own.
-    const claims = refusal?.claims.map((claim) => claimOf(this.codec, claim));
-    const standing = refusal?.standing.map((claim) => claimOf(this.codec, claim));
-    const version = refusal?.version ? Number(refusal.version) : undefined;
-    const undone =
-      refusal?.finish && request.case === "begin"
-        ? { task: request.value.task, step: request.value.step, finish: Number(refusal.finish), result: this.codec.decode(refusal.result) }
-        : undefined;
-    return new LedgerError((reason as ErrorCode | undefined) ?? CODES[code] ?? "internal", message, { claims, standing, undone, version });
   }
 }
 

@@ -1,16 +1,16 @@
+import { ADVICE, data } from "./advice.js";
 import { type Claim, claimOf } from "./claim.js";
 import type { Granted } from "./claimer.js";
 import { decodeReceipt, encode } from "./codec.js";
 import type { Grant } from "./effect.js";
 import { Declined, invalid, isCode, isControlFlow, LedgerError, messageOf, must } from "./errors.js";
 import { GrantState } from "./grant.js";
-import { integer } from "./inputs.js";
 import type { Flight, Life } from "./life.js";
 import { type Accepted, unwrap } from "./pending.js";
 import type { PassPoint } from "./probe.js";
 import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
-import { abortable, ignore, onAbort, Stop } from "./signals.js";
+import { ignore } from "./signals.js";
 
 /** Gives the step's result, if the commit of this receipt may also finish the step. */
 type LastWord = (receipt: unknown) => Uint8Array | undefined;
@@ -63,7 +63,7 @@ export class Caller {
   }
 
   /** Gives up grants that no call has seen. */
-  async decline(flight: Flight, group: Granted[]): Promise<void> {
+  async #decline(flight: Flight, group: Granted[]): Promise<void> {
     if (this.life.signal.aborted) return;
     await Promise.all(group.map(({ claim: { token } }) => this.life.report("fail", { token, declined: true }, flight).catch(ignore)));
   }
@@ -74,14 +74,17 @@ export class Caller {
     try {
       const value = await this.life.whenFresh(flight, () => {
         progress.started = true;
-        return pass ? pass("before_call").then(() => runCall(flight, state, call)) : runCall(flight, state, call);
+        return pass ? pass("before_call").then(() => state.run(call)) : state.run(call);
       });
       if (pass) await pass("after_call");
       return { value };
     } catch (error) {
-      if (progress.started) return { error };
-      await this.decline(flight, group);
-      throw error;
+      if (!progress.started) {
+        await this.#decline(flight, group);
+        throw error;
+      }
+      await state.charging; // A check that finds the effect does not know its amount.
+      return { error };
     }
   }
 
@@ -89,7 +92,7 @@ export class Caller {
     const { token } = granted.claim;
     try {
       const claim = await this.#commit(flight, granted, accepted, state.chargedFor(token), lastWord);
-      this.resolver.noteSuccession(claim);
+      this.resolver.note(claim);
       return () => Promise.resolve(claim);
     } catch (error) {
       if (hasEnded(error)) throw ended(error.claims);
@@ -105,13 +108,13 @@ export class Caller {
   }
 
   /** Sent even by an attempt that knows it is fenced: the receipt saves a check. */
-  async #commit(flight: Flight, granted: Granted, accepted: Accepted<unknown>, charged: number | undefined, lastWord?: LastWord): Promise<Claim> {
+  async #commit(flight: Flight, granted: Granted, accepted: Accepted<unknown>, amount: bigint | undefined, lastWord?: LastWord): Promise<Claim> {
     const { codec } = this.life.bridge;
     const { receipt: value, pending } = unwrap(accepted);
     const receipt = encode(codec, "receipt", value);
-    const amount = charged === undefined ? undefined : integer("the amount charged", charged);
     const result = lastWord?.(decodeReceipt(codec, receipt));
-    const request = { token: granted.claim.token, receipt, amount, pending, finish: result !== undefined, result };
+    const finishing = result && { finish: true, result, seen: this.life.seen, requires: this.life.step.requires };
+    const request = { token: granted.claim.token, receipt, amount, pending, ...finishing };
     const answer = this.life.report("commit", request, flight).then(must);
     if (result) await this.life.finishing(result, async () => (await answer).finished);
     const { claim } = await answer; // It comes without its payloads.
@@ -122,19 +125,17 @@ export class Caller {
   async #recordFailure(flight: Flight, { claim: { token } }: Granted, cause: unknown, declined: boolean): Promise<Rest> {
     const unsent = declined && !(cause instanceof Declined);
     const pauses = isControlFlow(cause);
-    const notPerformed = () => new LedgerError("not_performed", `the effect did not happen: ${messageOf(cause)}`, { cause });
     const explain = (error: unknown): never => {
       if (pauses) throw cause;
       if (!(error instanceof LedgerError) || error.code === "not_performed") throw error;
-      const { code, message, claims, parked } = error;
-      throw new LedgerError(code, `${message} (the call failed: ${messageOf(cause)})`, { claims, parked, cause });
+      throw error.saying(`${error.message} (the call failed: ${messageOf(cause)})`, { cause });
     };
     await this.life.report("fail", { token, declined }, flight).then(must).catch(explain);
     if (pauses) this.resolver.loose = true; // Nobody waits for its check.
     if (unsent || pauses) throw cause;
-    if (declined) throw notPerformed();
+    if (declined) throw notPerformed(cause);
     if (this.life.observed) throw cause; // Nobody checks, so it is not known to have had no effect.
-    return () => this.#adopt(flight, token, notPerformed).catch(explain);
+    return () => this.#adopt(flight, token, () => notPerformed(cause)).catch(explain);
   }
 
   async #adopt(flight: Flight, token: string, failure: (claim: Claim) => LedgerError): Promise<Claim> {
@@ -144,29 +145,17 @@ export class Caller {
   }
 }
 
+export function notPerformed(cause: unknown): LedgerError {
+  // Only a decline's words were written to be shown. Other errors may hold URLs or keys.
+  const reason = cause instanceof Declined && cause.message ? ` Its reason: ${data(cause.message)}` : "";
+  return new LedgerError("not_performed", `the effect did not happen: ${messageOf(cause)}`, { cause, advice: ADVICE.notPerformed + reason });
+}
+
 /** Whether a Commit was refused because a report had already ended its claim. */
 function hasEnded(error: unknown): error is LedgerError {
   return isCode(error, "conflict") && error.claims.some((claim) => claim.ended);
 }
 
 function ended(claims: readonly Claim[]): LedgerError {
-  return new LedgerError("not_performed", "the effect does not stand: its provider took the call, and it has since failed or been cancelled", { claims });
-}
-
-/**
- * Leaves a call behind if the flight is aborted while its grant is unused. One that ignores its signal
- * would otherwise outlast the lease, and a check would make the call that it never made.
- */
-async function runCall<T>(flight: Flight, state: GrantState, call: () => T): Promise<Awaited<T>> {
-  const leftBehind = new Stop();
-  const unwatch = onAbort(flight, () => {
-    if (state.sealIfUnused()) leftBehind.abort(flight.reason);
-  });
-  const unwatchToken = state.watch();
-  try {
-    return await abortable(Promise.resolve(call()), leftBehind);
-  } finally {
-    unwatchToken();
-    unwatch();
-  }
+  return new LedgerError("not_performed", "the effect does not stand: its provider took the call, and it has since failed or been cancelled", { claims, advice: ADVICE.notPerformed });
 }

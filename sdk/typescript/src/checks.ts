@@ -4,8 +4,8 @@ import type { Claim } from "./claim.js";
 import { EndedAtProvider, invalid, Throttled } from "./errors.js";
 import { toBeAwaited } from "./grant.js";
 import { integer } from "./inputs.js";
-import { type Accepted, unwrap } from "./pending.js";
-import { type CheckFinding, type Chore, kindsOfChecks, type ProviderKind } from "./provider.js";
+import { type Accepted, Confirmed, unwrap } from "./pending.js";
+import { bareRecords, type CheckFinding, type Chore, kindsOfChecks, type ProviderKind } from "./provider.js";
 import { within } from "./signals.js";
 
 type Check<Request, Receipt> = (claim: Claim<Request>, signal: AbortSignal) => Promise<CheckFinding<Receipt>>;
@@ -13,6 +13,12 @@ type Check<Request, Receipt> = (claim: Claim<Request>, signal: AbortSignal) => P
 function ofKind<Request, Receipt>(kind: ProviderKind | undefined, check: Check<Request, Receipt>): Check<Request, Receipt> {
   kindsOfChecks.set(check, kind);
   return check;
+}
+
+function exists<Receipt>(record: Accepted<Receipt>): CheckFinding<Receipt> {
+  const finding = { outcome: "exists" as const, ...unwrap(record) };
+  if (!(record instanceof Confirmed)) bareRecords.add(finding);
+  return finding;
 }
 
 /** Returns the receipts of all effects that carry the claim's token. */
@@ -30,7 +36,7 @@ export function fencingCheck<Request = unknown, Receipt = unknown>(findOrBar: Ch
     // Nor may a miss that is spelt another way pass for a receipt.
     const spellsAMiss = receipt === false || (Array.isArray(receipt) && receipt.length === 0);
     if (spellsAMiss) throw new Error(`findOrBar returned ${JSON.stringify(receipt)}, instead of a receipt or null`);
-    return receipt === null ? { outcome: "barred" } : { outcome: "exists", ...unwrap(receipt) };
+    return receipt === null ? { outcome: "barred" } : exists(receipt);
   });
 }
 
@@ -41,7 +47,7 @@ export function lookupCheck<Request = unknown, Receipt = unknown>(search: Search
     if (!Array.isArray(hits)) throw new Error("the search returned no array");
     // Adopting one would hide the others.
     if (hits.length > 1) throw new Error(`${hits.length} effects carry token ${claim.token}; undo all but one`);
-    return hits.length === 0 ? { outcome: "absent" } : { outcome: "exists", ...unwrap(hits[0] as Accepted<Receipt>) };
+    return hits.length === 0 ? { outcome: "absent" } : exists(hits[0] as Accepted<Receipt>);
   });
 }
 
@@ -89,7 +95,7 @@ export function idempotentCheck<Request = unknown, Receipt = unknown>(keys: Idem
       const { request, token } = claim;
       const readToken = () => toBeAwaited(() => Promise.resolve(token));
       const receipt = await within(limitMs, signal, async (limited) => keys.repeat(request, { readToken, token, signal: limited.native }));
-      return { outcome: "exists", ...unwrap(receipt) };
+      return exists(receipt);
     } catch (error) {
       if (error instanceof EndedAtProvider) throw error;
       if (keys.isStoredDecline?.(error) === true) return { outcome: "barred" };

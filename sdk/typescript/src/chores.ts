@@ -14,13 +14,14 @@ const IDLE_POLLS = 2;
 const MAX_POLLS = 256;
 const IDLE_WAIT_MS = 20_000;
 const EXTRA_WAIT_MS = 1_000;
+const UNSET_POLL_MS = 1_000;
 const MAX_WORKING_IDS = 1_000;
 const WARN_EVERY_MS = 1_000;
 
 const CHECK_OUTCOMES = ["exists", "barred", "absent", "ended", "unknown", "throttled"] as const;
 const CANCEL_OUTCOMES = ["cancelled", "kept", "ended", "unknown", "throttled"] as const;
 
-type WireFinding = ReturnType<typeof wireFinding> & { task: string; token: string; choreId: string; stampedInFuture: boolean };
+type WireFinding = Partial<ReturnType<typeof wireFinding>> & { task: string; token: string; choreId: string; stampedInFuture: boolean };
 
 /** Runs a provider's checks and cancellations. While idle it does not keep the process alive, unless `wait` is called. */
 export class ChoreWorker {
@@ -33,6 +34,7 @@ export class ChoreWorker {
   readonly #polls = new Set<Promise<void>>();
   readonly #stopped: Promise<void>;
   #parked = 0;
+  #wasUnset = false;
   #failure: Error | undefined;
   #warnedAt = -Infinity;
 
@@ -54,7 +56,7 @@ export class ChoreWorker {
     return !this.#stop.signal.aborted;
   }
 
-  /** Keeps the process alive until the worker stops. It throws if it cannot serve at all, as when the provider has not been set. */
+  /** Keeps the process alive until the worker stops. It throws if it cannot serve at all, as when its key is refused. */
   async wait(): Promise<void> {
     await this.#bridge.holding(this.#stopped);
     if (this.#failure) throw this.#failure;
@@ -126,6 +128,11 @@ export class ChoreWorker {
     } catch (error) {
       if (isCode(error, "unavailable", "overloaded")) {
         this.#warn("polling for chores", error);
+      } else if (isCode(error, "not_found")) {
+        // An operator may be about to set the provider.
+        if (!this.#wasUnset) this.#warn("polling for chores", error);
+        this.#wasUnset = true;
+        await sleep(UNSET_POLL_MS, signal, true);
       } else if (this.running) {
         this.#failure = error as Error;
         this.#report(`intentledger: stopped serving ${JSON.stringify(this.#provider.name)}: ${messageOf(error)}`);
@@ -160,7 +167,7 @@ export class ChoreWorker {
         return { ...about, ...wireFinding(codec, answers[i], checking ? CHECK_OUTCOMES : CANCEL_OUTCOMES) };
       } catch (error) {
         this.#warn(`${what} of ${token}`, error);
-        return { ...about, outcome: Outcome.UNKNOWN, receipt: new Uint8Array(), amount: undefined, pending: false };
+        return { ...about, outcome: Outcome.UNKNOWN };
       }
     });
   }
@@ -173,8 +180,7 @@ export class ChoreWorker {
       if (findings.length !== claims.length) throw new Error(`${findings.length} findings for ${claims.length} claims`);
       return findings;
     }
-    const duty = checking ? provider.check?.bind(provider) : provider.cancel?.bind(provider);
-    const ask = async (claim: Claim): Promise<Finding> => (duty ? duty(claim, signal) : { outcome: "unknown" });
+    const ask = async (claim: Claim): Promise<Finding> => (checking ? provider.check?.(claim, signal) : cancel(provider, claim, signal)) ?? { outcome: "unknown" };
     return Promise.all(claims.map((claim) => ask(claim).catch(findingIfEnded)));
   }
 
@@ -182,7 +188,7 @@ export class ChoreWorker {
   async #settle(findings: WireFinding[]): Promise<void> {
     while (findings.length > 0) {
       let bytes = 0;
-      const last = findings.findIndex(({ receipt }) => (bytes += receipt.length) >= MAX_PAYLOAD);
+      const last = findings.findIndex(({ receipt }) => (bytes += receipt?.length ?? 0) >= MAX_PAYLOAD);
       const part = findings.splice(0, last < 0 ? findings.length : last + 1);
       await lingering(this.#stop.signal, (signal) => this.#bridge.send("settle", { findings: part }, { signal }))
         .then(must)
@@ -196,6 +202,20 @@ export class ChoreWorker {
     this.#warnedAt = now();
     this.#report(`intentledger: ${what} failed at ${JSON.stringify(this.#provider.name)}, and will be repeated: ${JSON.stringify(messageOf(error))}`);
   }
+}
+
+/** A function that never looks at the earlier parts of an amended effect cannot have undone them. */
+async function cancel(provider: Provider, claim: Claim, signal: AbortSignal): Promise<Finding> {
+  const { amended } = claim;
+  let looked = false;
+  Object.defineProperty(claim, "amended", {
+    get() {
+      looked = true;
+      return amended;
+    },
+  });
+  const finding = (await provider.cancel?.(claim, signal)) ?? { outcome: "unknown" };
+  return finding.outcome === "cancelled" && amended.length > 0 ? { coversAmendments: looked, ...finding } : finding;
 }
 
 function findingIfEnded(error: unknown): Finding {

@@ -18,8 +18,11 @@ export interface Intent {
 
 export type ClaimState = Lowercase<Exclude<keyof typeof v1.ClaimState, "UNSPECIFIED">>;
 
-/** An earlier form of an amended effect. Its amount is the total that it then had. */
-export type Amended<Receipt = unknown> = Pick<Claim<unknown, Receipt>, "token" | "receipt" | "amount">;
+/** An earlier form of an amended effect. Its amount is the total that it then had. Only the original has its request. */
+export type Amended<Receipt = unknown> = Pick<Claim<unknown, Receipt>, "token" | "request" | "receipt" | "amount">;
+
+/** Why a claim is listed for a person. docs/review.md explains each. */
+export type LooseEnd = Lowercase<Exclude<keyof typeof v1.LooseEnd, "UNSPECIFIED">>;
 
 /** The ledger's record of one provider call. */
 export interface Claim<Request = unknown, Receipt = unknown> {
@@ -34,21 +37,20 @@ export interface Claim<Request = unknown, Receipt = unknown> {
   readonly fence: number;
   readonly state: ClaimState;
   readonly provider: string;
+  /** Undefined if it was imported without one. */
   readonly request: Request;
   /** Undefined until the effect is known to exist. */
   readonly receipt: Receipt;
   readonly budget: string;
-  /** In minor units: reserved until known, then actual. */
+  /** In minor units: reserved until known, then actual. It is NaN if it is unknown, so that no sum can leave it out. */
   readonly amount: number;
-  /** In a task's log, for an effect that has been amended: what was claimed, if the actual amount is another. */
-  readonly claimedAmount?: number;
   /** Its place among the task's effects; 0 if never committed. */
   readonly commitSeq: number;
   /** Of the attempt that committed or adopted it. */
   readonly commitEpoch: number;
   /** Unix time on the ledger's clock. If clocks disagree, a check that is not a ready one is shown an earlier time. */
   readonly claimedAtMs: number;
-  /** No check may repeat its call, since its age cannot be told. */
+  /** No check may repeat its call, since it is void, or its age, amount or request cannot be told. */
   readonly searchOnly: boolean;
   /** The provider has accepted the call, and its result is still to come. */
   readonly pending: boolean;
@@ -58,6 +60,11 @@ export interface Claim<Request = unknown, Receipt = unknown> {
   readonly ended: boolean;
   /** That was said of a part of this amended effect, so a person must look. */
   readonly disputed: boolean;
+  readonly looseEnds: readonly LooseEnd[];
+  /** What amendments gave back, of it and of the effects that it replaces. */
+  readonly refunded: number;
+  /** One line for a model, on a claim that was refused over, kept or cancelled. Otherwise empty. */
+  readonly summary: string;
   /** It was claimed by `performAll`. */
   readonly grouped: boolean;
   /** Of the OpenTelemetry trace in which it was claimed, or empty. */
@@ -73,7 +80,7 @@ export interface Claim<Request = unknown, Receipt = unknown> {
 /** Takes a claim that the ledger always sends. Payloads are decoded when they are read. */
 export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
   if (!claim?.intent) throw new Error("intentledger: an answer lacks its claim");
-  const shown: Claim = {
+  return {
     token: claim.token,
     task: claim.task,
     step: claim.step,
@@ -89,35 +96,32 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
       return decodeReceipt(codec, claim.receipt);
     },
     budget: claim.budget,
-    amount: Number(claim.amount),
+    amount: claim.amountUnknown ? NaN : Number(claim.amount),
     commitSeq: Number(claim.commitSeq),
     commitEpoch: Number(claim.commitEpoch),
     claimedAtMs: Number(claim.claimedAtMs),
-    searchOnly: claim.searchOnly,
+    searchOnly: claim.searchOnly || claim.amountUnknown || claim.requestUnknown,
     pending: claim.pending,
     unfounded: claim.unfounded,
     ended: claim.ended,
     disputed: claim.disputed,
+    looseEnds: claim.looseEnds.map((end) => (v1.LooseEnd[end] as string | undefined)?.toLowerCase() as LooseEnd),
+    refunded: Number(claim.refunded),
+    summary: claim.summary,
     grouped: claim.grouped,
     traceId: claim.traceId,
     follows: claim.follows && { token: claim.follows.token, how: v1.Succession[claim.follows.how].toLowerCase() as "replace" | "swap" | "amend" },
-    amended: claim.amended.map(({ token, receipt, amount }) => ({
+    amended: claim.amended.map(({ token, request, receipt, amount }) => ({
       token,
+      get request() {
+        return codec.decode(request);
+      },
       get receipt() {
         return decodeReceipt(codec, receipt);
       },
       amount: Number(amount),
     })),
   };
-  wires.set(shown, claim);
-  return shown;
-}
-
-const wires = new WeakMap<Claim, v1.Claim>();
-
-/** A claim as the ledger sent it, with its payloads as they are stored. A copy of a Claim has none. */
-export function wireOf(claim: Claim): v1.Claim | undefined {
-  return wires.get(claim);
 }
 
 export function intentOf({ kind, subject, span }: v1.Intent): Intent {

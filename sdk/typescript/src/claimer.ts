@@ -1,22 +1,20 @@
 import { randomUUID } from "node:crypto";
-import type { RequestOf } from "./bridge.js";
 import { type Claim, claimOf } from "./claim.js";
 import { isCode, LedgerError, must } from "./errors.js";
-import { type Claim as WireClaim, type ClaimResponse, Succession } from "./gen/intentledger/v1/ledger_pb.js";
+import { type Claim as WireClaim, type ClaimResponse, IfDiffers } from "./gen/intentledger/v1/ledger_pb.js";
 import { MAX_PAYLOAD } from "./inputs.js";
 import type { Journal, Note } from "./journal.js";
 import type { Flight, Life } from "./life.js";
-import { mayBeMet } from "./needs.js";
+import type { Shown } from "./needs.js";
+import type { Slot } from "./plan.js";
 import type { Resolver } from "./resolver.js";
 import { GRACE_MS, ignore, type Signal, within } from "./signals.js";
-import type { Follows } from "./succession.js";
 import type { Wait } from "./wait.js";
 
 /** Keeps a Claim well within the ledger's limits. */
 const NOTES_PER_CLAIM = 100;
 
-export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "budget" | "amount" | "needs" | "cancelOnLoss"> & { request: Uint8Array; follows?: Follows };
-type Member = Slot & { claimId: string; decisions: Note[]; traceId: string; follows?: { seq?: bigint } };
+type Member = Slot & { claimId: string; decisions: Note[]; traceId: string; seen: string };
 
 /** A Claim, or if it is grouped, a ClaimAll. */
 interface Request {
@@ -32,14 +30,17 @@ export interface Answer {
   needsToken: boolean;
   claim: Claim;
   needs: Claim[];
+  /** What stands in the claim's place, if that has since been amended. */
+  amendedTo: Claim | undefined;
+  /** What was cancelled to make room for it. */
+  cancelled: Claim | undefined;
+  /** What to tell a model, if it differs. */
+  advice: string;
   /** What the answer to a Commit leaves out. */
   payloads: Pick<WireClaim, "request" | "amended">;
 }
 
-/** How a dry claim is judged. docs/protocol.md has the fields. */
-export type DryRun = Pick<RequestOf<"claim">, "dry" | "strict">;
-
-export type Granted = Omit<Answer, "granted" | "differs">;
+export type Granted = Pick<Answer, "needsToken" | "claim" | "needs" | "payloads">;
 
 /**
  * Gets an attempt's grants, and clears what stands in their way.
@@ -73,16 +74,22 @@ export class Claimer {
     return this.#claim(flight, slots, true);
   }
 
-  /** Answers or throws as `claim` would, but takes no slot. */
-  async claimDry(signal: Signal, slot: Slot, how: DryRun): Promise<ClaimResponse> {
+  /** Waits as a claim would until its needs are met, and returns them. */
+  async needsOf(flight: Flight, slot: Slot): Promise<Shown> {
+    const request = { ...slot, claimId: randomUUID(), seen: flight.seen, dry: { needsOnly: true } };
+    const { needs, refunded } = await this.dry(flight, (waitMs) => this.life.send("claim", { ...request, waitMs }, flight));
+    return { needs: needs.map((need) => claimOf(this.life.bridge.codec, need)), refunded: Number(refunded) };
+  }
+
+  /** Sends a request that takes no slot, and waits or clears the way for it as for a claim. */
+  async dry<T>(signal: Signal, send: (waitMs: number) => Promise<T | LedgerError>): Promise<T> {
     const wait = this.life.wait(signal);
     for (let look = true; ; look = false) {
-      const request = { ...slot, ...how, claimId: randomUUID(), follows: this.#sequenced(slot.follows), waitMs: look ? 0 : wait.next() };
-      const answer = await this.life.send("claim", request, signal);
+      const answer = await send(look ? 0 : wait.next());
       if (!(answer instanceof LedgerError)) return answer;
       if (!mayBeCleared(answer)) throw answer;
       if (await this.clear(wait, answer.claims, false)) continue;
-      if (!mayPass(answer)) throw answer;
+      if (!answer.mayPass) throw answer;
       if (!look) await wait.again(answer);
     }
   }
@@ -98,7 +105,7 @@ export class Claimer {
     for (;;) {
       if (disowned !== this.#disowned.size) [named, disowned] = [withNewIds(), this.#disowned.size]; // An id's grant may be among them.
       const decisions = grouped ? [] : this.journal.unsent;
-      const members = named.map((slot) => ({ ...slot, decisions, traceId: flight.traceId, follows: this.#sequenced(slot.follows) }));
+      const members = named.map((slot) => ({ ...slot, decisions, traceId: flight.traceId, seen: flight.seen }));
       const answer = await this.#send({ members, grouped, waitMs: look ? 0 : wait.next() }, flight);
       if (!(answer instanceof LedgerError)) {
         const answers = answer.map((response, i) => this.#answerOf(response, slots[i]));
@@ -114,23 +121,19 @@ export class Claimer {
       this.resolver.loose = true;
       if (!mayBeCleared(answer)) throw answer;
       // The ledger itself waits for the cancellation that a replacement has begun.
-      const others = answer.claims.filter(({ token, state }) => state !== "cancelling" || token !== slots[0]?.follows?.token);
+      const others = answer.claims.filter(({ token, state }) => state !== "cancelling" || token !== answer.cancelled?.token);
       if ((await this.clear(wait, others, false)) || disowned !== this.#disowned.size) look = true;
-      else if (!mayPass(answer)) throw answer;
+      else if (!answer.mayPass) throw answer;
       else if (look) look = false;
       else await wait.again(answer);
     }
   }
 
-  /** A replacement cancels its base, so like a Resolve it has a seq. */
-  #sequenced(follows: Follows | undefined): Member["follows"] {
-    return follows?.how === Succession.REPLACE ? { ...follows, seq: this.resolver.seqToReplace(follows.token) } : follows;
-  }
-
-  #answerOf({ granted, differs, needsToken, claim, needs }: ClaimResponse, slot: Slot | undefined): Answer {
+  #answerOf({ granted, differs, needsToken, claim, needs, amendedTo, cancelled, advice }: ClaimResponse, slot: Slot | undefined): Answer {
     const { codec } = this.life.bridge;
     const payloads = { request: slot?.request ?? new Uint8Array(), amended: claim?.amended ?? [] };
-    return { granted, differs, needsToken, claim: claimOf(codec, claim), needs: needs.map((need) => claimOf(codec, need)), payloads };
+    const read = (wire?: WireClaim) => claimOf(codec, wire);
+    return { granted, differs, needsToken, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo), cancelled: cancelled && read(cancelled) };
   }
 
   /**
@@ -158,12 +161,14 @@ export class Claimer {
   }
 
   async #ask({ members, grouped, waitMs }: Request, signal: Signal): Promise<ClaimResponse[] | LedgerError> {
-    const common = { attempt: this.life.ref, strict: true, workerTimeMs: BigInt(Math.floor(Date.now())) };
+    const seq = this.resolver.nextSeq();
+    const common = { attempt: this.life.ref, strict: true, seq, standsAlone: this.life.standsAlone, workerTimeMs: BigInt(Math.floor(Date.now())) };
+    const claims = members.map((member) => ({ ...member, ...common, follows: member.follows && { ...member.follows, seq } }));
     if (grouped) {
-      const answer = await this.life.send("claimAll", { claims: members.map((member) => ({ ...member, ...common })), waitMs }, signal);
+      const answer = await this.life.send("claimAll", { claims, waitMs }, signal);
       return answer instanceof LedgerError ? answer : answer.claims;
     }
-    const answer = await this.life.send("claim", { ...members[0], ...common, waitMs }, signal);
+    const answer = await this.life.send("claim", { ...claims[0], waitMs }, signal);
     return answer instanceof LedgerError ? answer : [answer];
   }
 
@@ -185,10 +190,10 @@ export class Claimer {
    * learn its token is to repeat it. If that fails, `clear` declines the grant later.
    */
   async #withdraw(request: Request, signal: Signal): Promise<void> {
-    const [{ follows, decisions } = { decisions: [] }] = request.members;
-    // Otherwise the repeat could itself begin the cancellation that the caller no longer wants.
-    if (follows?.how === Succession.REPLACE && !(await this.resolver.glance(follows.token))) return;
-    const answers = must(await this.#ask({ ...request, waitMs: 0 }, signal));
+    const decisions = request.members[0]?.decisions ?? [];
+    // The repeat must not itself begin a cancellation that the caller no longer wants.
+    const members = request.members.map((member) => ({ ...member, follows: undefined, ifDiffers: IfDiffers.REFUSE }));
+    const answers = must(await this.#ask({ ...request, members, waitMs: 0 }, signal));
     const unused = answers.flatMap(({ granted, claim }) => (granted && claim && this.#disown(claim.token) ? [claim.token] : []));
     if (unused.length > 0) this.journal.journaled(decisions);
     await Promise.all(unused.map((token) => this.life.send("fail", { token, declined: true }, signal)));
@@ -206,12 +211,5 @@ function isSettled({ state }: Claim): boolean {
 }
 
 function mayBeCleared(refusal: LedgerError): boolean {
-  return ["unresolved", "conflict", "unmet"].includes(refusal.code);
-}
-
-/** Whether waiting may lift a refusal of a claim. A slot that is still being booked may come free. */
-function mayPass(refusal: LedgerError): boolean {
-  const { code, claims } = refusal;
-  const beingBooked = code === "conflict" && claims.length > 0 && claims.every(({ state }) => state === "claimed");
-  return code === "unresolved" || beingBooked || mayBeMet(refusal);
+  return ["unresolved", "conflict", "unmet", "over_budget"].includes(refusal.code);
 }

@@ -25,11 +25,6 @@ export function day(date: CalendarDate): number {
   return at.getTime() / MS_PER_DAY;
 }
 
-/** The ledger does not know a span's unit. A number that would be a day of 2000 to 2099 is taken for one. */
-export function looksLikeDay(n: number | bigint): boolean {
-  return n >= 10_957 && n < 47_482;
-}
-
 /** The inverse of `day`, as YYYY-MM-DD. */
 export function dateOf(dayNumber: number | bigint): string {
   return new Date(Number(dayNumber) * MS_PER_DAY).toISOString().replace(/T.*/, "");

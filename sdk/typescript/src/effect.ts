@@ -1,14 +1,14 @@
 import type { Amended, Claim, Intent } from "./claim.js";
-import type { EffectRef, Need } from "./needs.js";
+import type { Basis, EffectRef, Need } from "./needs.js";
 import type { Accepted } from "./pending.js";
 import type { AnyProvider } from "./provider.js";
 
 /** What to do if the slot already holds an effect with another provider, request or amount, or one that is unfounded. */
-export const POLICIES = ["refuse", "keep", "replace", "swap"] as const;
+export const POLICIES = ["refuse", "keep", "replace", "swap", "keep_or_swap"] as const;
 export type Policy = (typeof POLICIES)[number];
 
 /** The right to make one provider call. */
-export interface Grant {
+export interface Grant extends Basis {
   /**
    * Gives the token that goes with the call, as its idempotency key or reference. Await it just before
    * sending. At an idempotent or fencing provider, a call that throws, is aborted or dies before this
@@ -20,13 +20,14 @@ export interface Grant {
   readonly token: string;
   /** Grows with every claim in the task. */
   readonly fence: number;
-  /** The effects that this one needs, oldest first, with their actual amounts. */
-  readonly needs: readonly Claim[];
   /** For an amendment: the effects that it changes, the original first. */
   readonly amended: readonly Amended[];
-  /** Aborts if the attempt is fenced or ends. Pass it to the call. */
+  /** Aborts if the attempt is fenced or ends; at the deadline, two seconds later if the token has been read. Pass it to the call. */
   readonly signal: AbortSignal;
-  /** Records the actual amount, if it is not the one that was claimed. */
+  /**
+   * Records the actual amount at once, if it is not the one that was claimed. Call it before `readToken` if you
+   * can: that then waits for the record, and throws `over_budget` if the amount does not fit.
+   */
   readonly charged: (amount: number) => void;
 }
 
@@ -35,14 +36,15 @@ export interface Effect<Receipt> {
   intent: Intent;
   /** A provider's name, or the provider itself, whose chores this process then serves. */
   provider: string | AnyProvider;
-  /** Journaled before the call. It must be enough for the provider's check to look the call up or to repeat it. */
+  /** Journaled before the call. It must be enough for the provider's check to look the call up or to repeat it. It may be a function, like `amount`. */
   request?: unknown;
   budget?: string;
-  /** In minor units. */
-  amount?: number;
+  /** In minor units. A function works it out from the needs. It may run more than once, and must do nothing else. */
+  amount?: number | ((basis: Basis) => number);
   /**
    * Default "refuse", which throws `differs`. "keep" returns the existing effect. "replace" cancels it first, if the
-   * ledger would grant the new claim. "swap" cancels it last, so it stays if the call fails.
+   * ledger would grant the new claim. "swap" cancels it last, so it stays if the call fails. "keep_or_swap" keeps
+   * what this step booked, and swaps what another step did.
    */
   ifDiffers?: Policy;
   /**
@@ -56,7 +58,7 @@ export interface Effect<Receipt> {
   replaces?: EffectRef;
   /** An effect that the call changes in place. `amount` is the new total. Provider, budget and kind must be that effect's. */
   amends?: EffectRef;
-  /** Runs before anything is claimed or cancelled, and what it throws reaches the caller. It is the place for approvals and other guards. */
+  /** Runs before anything is claimed or cancelled, and what it throws reaches the caller. It is the place for approvals. Only true or nothing lets the call go. */
   before?: () => unknown;
   /**
    * Sends the request once, carrying the grant's token, and returns the provider's receipt, or a Pending.
@@ -74,7 +76,9 @@ export interface Effect<Receipt> {
 }
 
 /** One effect of a batch. */
-export interface Member extends Pick<Effect<unknown>, "intent" | "request" | "budget" | "amount" | "needs" | "onLoss"> {
+export interface Member extends Pick<Effect<unknown>, "intent" | "budget" | "needs" | "onLoss"> {
+  request?: unknown;
+  amount?: number;
   ifDiffers?: "refuse" | "keep";
 }
 
@@ -100,6 +104,8 @@ export interface Performed<Receipt> {
   /** As stored, so it is the same on the first attempt as on a retry. */
   receipt: Receipt;
   claim: Claim<unknown, Receipt>;
+  /** If an earlier attempt made this very call and then amended the effect: what stands in its place. */
+  amendedTo?: Claim<unknown, Receipt>;
   /** It was there already, and `call` was not run. */
   existed: boolean;
   /** It is not what was asked for, and was kept because `ifDiffers` says so. */

@@ -1,4 +1,3 @@
-import { advise } from "./advice.js";
 import type { Claim, Intent } from "./claim.js";
 
 /** Why a request failed. docs/typescript-sdk.md says what to do about each. */
@@ -15,6 +14,8 @@ export type ErrorCode =
   | "undone"
   | "unmet"
   | "unfounded"
+  | "stale"
+  | "differs"
   // Other failures of a request.
   | "invalid"
   | "not_found"
@@ -23,7 +24,6 @@ export type ErrorCode =
   | "unavailable"
   | "internal"
   // What the SDK finds by itself.
-  | "differs"
   | "not_performed"
   | "withheld"
   | "sealed"
@@ -31,14 +31,16 @@ export type ErrorCode =
   | "ended"
   | "closed";
 
-/** The finish of a step whose result no longer holds. */
+/** A step whose work another step, a person or a provider has since changed. */
 export interface Undone {
   readonly task: string;
   readonly step: string;
-  /** The epoch that finished it. */
+  /** Names this refusal to `reopen`. */
   readonly finish: number;
-  /** What it finished with. Do not act on it. */
+  /** What it finished with, if it had finished. Do not act on it. */
   readonly result: unknown;
+  /** The steps that made the changes. A person's change has an empty name. */
+  readonly changedBy: readonly string[];
 }
 
 interface Details extends ErrorOptions {
@@ -50,6 +52,9 @@ interface Details extends ErrorOptions {
   missing?: Intent;
   undone?: Undone;
   version?: number;
+  advice?: string;
+  mayPass?: boolean;
+  view?: string;
 }
 
 /** Every failure that the SDK reports, except that an aborted call throws its signal's reason. */
@@ -71,6 +76,15 @@ export class LedgerError extends Error {
   readonly made: Claim | undefined;
   /** With `unmet` from `finish`: what is still to be done. */
   readonly missing: Intent | undefined;
+  /**
+   * A short text that tells a model what happened and what to do next. It is undefined if
+   * the failure is not the model's to handle, as when the attempt is fenced.
+   */
+  readonly advice: string | undefined;
+  /** The same request may succeed later with no help from its caller. */
+  readonly mayPass: boolean;
+  /** @internal With `stale`: what the caller has seen, once it has this error. */
+  readonly view: string | undefined;
 
   constructor(
     readonly code: ErrorCode,
@@ -86,16 +100,17 @@ export class LedgerError extends Error {
     this.standing = details.standing ?? [];
     this.undone = details.undone;
     this.version = details.version;
+    this.advice = details.advice;
+    this.mayPass = details.mayPass ?? false;
+    this.view = details.view;
     // Keeps payloads out of logs.
-    for (const name of ["claims", "standing", "cancelled", "made", "undone"]) Object.defineProperty(this, name, { enumerable: false });
+    for (const name of ["claims", "standing", "cancelled", "made", "undone", "advice"]) Object.defineProperty(this, name, { enumerable: false });
   }
 
-  /**
-   * A short text that tells a model what happened and what to do next. It is undefined if
-   * the failure is not the model's to handle, as when the attempt is fenced.
-   */
-  get advice(): string | undefined {
-    return advise(this);
+  /** @internal A copy with another message, and more details. */
+  saying(message: string, more: Details): LedgerError {
+    const { claims, standing, undone, parked, cancelled, made, advice, view, cause } = this;
+    return new LedgerError(this.code, message, { claims, standing, undone, parked, cancelled, made, advice, view, cause, ...more });
   }
 }
 
@@ -128,6 +143,11 @@ export function isControlFlow(error: unknown): boolean {
 
 export function isCode(value: unknown, ...codes: ErrorCode[]): value is LedgerError {
   return value instanceof LedgerError && codes.includes(value.code);
+}
+
+/** Whether a failure is about the call, so that a model may mend it. All others end its run. */
+export function isForTheModel(error: unknown): error is LedgerError {
+  return error instanceof LedgerError && (error.advice !== undefined || isCode(error, "invalid", "not_found"));
 }
 
 export function invalid(message: string, cause?: unknown): LedgerError {

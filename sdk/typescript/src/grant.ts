@@ -1,17 +1,22 @@
 import type { Granted } from "./claimer.js";
 import type { Grant } from "./effect.js";
-import { Declined, invalid, LedgerError, must } from "./errors.js";
+import { Declined, invalid, isCode, LedgerError, must } from "./errors.js";
+import { integer } from "./inputs.js";
 import type { Flight, Life } from "./life.js";
+import { basisOf } from "./needs.js";
 import type { ProviderKind } from "./provider.js";
-import { ignore } from "./signals.js";
+import { abortable, GRACE_MS, ignore, onAbort, Stop } from "./signals.js";
 
 /** How long a call has to read its token. A worker that dies within it is taken to have sent its call. */
 const PROMPT_MS = 20;
 
 /** The SDK's side of the grants for one call. It knows whether the call has read a token. */
 export class GrantState {
+  /** Settles once the amounts charged have reached the ledger, with the failure if the last one was not recorded. */
+  charging: Promise<unknown> | undefined;
   readonly #kind: ProviderKind | undefined;
-  readonly #charged = new Map<string, number>();
+  readonly #charged = new Map<string, bigint>();
+  readonly #stop = new Stop();
   /** A marked token is unread, and the ledger may have been told so. */
   #state: "unread" | "marked" | "read" | "sealed" = "unread";
   #markingRead: Promise<void> | undefined;
@@ -23,12 +28,15 @@ export class GrantState {
     private readonly flight: Flight,
   ) {
     // The ledger does not say which kind the provider is, so the stricter one is assumed.
-    this.#kind = kind ?? (group.some(({ needsToken }) => needsToken) ? "idempotent" : undefined);
+    const assumed = group.some(({ needsToken }) => needsToken) ? "idempotent" : undefined;
+    // An observed tool may still send a key of its own, so an unread token proves nothing.
+    this.#kind = life.observed ? undefined : (kind ?? assumed);
   }
 
-  grantFor({ claim: { token, fence, amended }, needs }: Granted): Grant {
-    const [kind, flight] = [this.#kind, this.flight];
+  grantFor({ claim: { token, fence, amended, refunded }, needs }: Granted): Grant {
+    const [kind, stop] = [this.#kind, this.#stop];
     const take = () => this.#take(token);
+    const basis = basisOf(() => ({ needs, refunded }));
     return {
       readToken: () => toBeAwaited(() => this.#read(token)),
       // eslint-disable-next-line @typescript-eslint/no-deprecated -- This is its definition.
@@ -38,41 +46,58 @@ export class GrantState {
         return take();
       },
       fence,
+      amended,
+      refunded,
       get needs() {
-        return allKnown("needs", needs);
+        return basis.needs;
       },
-      get amended() {
-        return allKnown("amended", amended);
+      get total() {
+        return basis.total;
       },
       get signal() {
-        return flight.native;
+        return stop.native;
       },
-      charged: (amount) => void this.#charged.set(token, amount),
+      charged: (amount) => this.#charge(token, integer("the amount charged", amount, 0n)),
     };
   }
 
-  chargedFor(token: string): number | undefined {
+  chargedFor(token: string): bigint | undefined {
     return this.#charged.get(token);
   }
 
   /**
-   * Tells the ledger if the call waits with its token unread, so that no check makes it should this
-   * process die. Only an idempotent provider's check would. It returns a way to stop watching.
+   * Leaves a call behind if the flight is aborted while its grant is unused. One that ignores its signal
+   * would otherwise outlast the lease, and a check would make the call that it never made.
    */
-  watch(): () => void {
-    if (this.#kind !== "idempotent") return ignore;
-    const timer = setTimeout(() => {
-      if (this.#state !== "unread") return;
-      this.#state = "marked";
-      this.#mark(false).catch(ignore); // It fails only once the claim or its call is over, or in a long outage.
-    }, PROMPT_MS);
-    return () => clearTimeout(timer);
+  async run<T>(call: () => T): Promise<Awaited<T>> {
+    const leftBehind = new Stop();
+    const unwatch = onAbort(this.flight, () => {
+      const { reason } = this.flight;
+      if (this.#sealIfUnused()) leftBehind.abort(reason);
+      // A call that has gone out gets a moment past the deadline, since an abort would leave it in doubt.
+      if (this.#state === "read" && isCode(reason, "deadline")) setTimeout(() => this.#stop.abort(reason), GRACE_MS).unref();
+      else this.#stop.abort(reason);
+    });
+    const timer = this.#kind === "idempotent" ? setTimeout(() => this.#markUnread(), PROMPT_MS) : undefined;
+    try {
+      return await abortable(Promise.resolve(call()), leftBehind);
+    } finally {
+      clearTimeout(timer);
+      unwatch();
+    }
+  }
+
+  /** Tells the ledger that the call waits with its token unread, so that no idempotent check makes it should this process die. */
+  #markUnread(): void {
+    if (this.#state !== "unread") return;
+    this.#state = "marked";
+    this.#mark(false).catch(ignore); // It fails only once the claim or its call is over, or in a long outage.
   }
 
   /** Whether a call that threw has certainly made no effect. Only its own Declined counts: one from a nested effect arrives wrapped. */
   sentNothing(thrown: unknown): boolean {
     if (thrown instanceof Declined) this.#state = "sealed";
-    return this.sealIfUnused();
+    return this.#sealIfUnused();
   }
 
   /** For a call that returned, and so has probably sent its request, with a token or without. */
@@ -81,17 +106,29 @@ export class GrantState {
   }
 
   /** Whether it is certain that no call was sent. If so, none will be. Only at a provider of a known kind does every call carry the token. */
-  sealIfUnused(): boolean {
+  #sealIfUnused(): boolean {
     if (this.#kind && this.#state !== "read") this.#state = "sealed";
     return this.#state === "sealed";
   }
 
+  /** The Commit carries the amount too. This is for a call whose answer is lost. */
+  #charge(token: string, amount: bigint): void {
+    this.#charged.set(token, amount);
+    const mark = async () => must(await this.life.send("mark", { token, amount }, this.flight));
+    this.charging = (this.charging ?? Promise.resolve()).then(mark).then(ignore, (failure: unknown) => failure);
+  }
+
   async #read(token: string): Promise<string> {
+    const failure = this.charging && (await this.charging);
+    if (failure && this.#state !== "read") {
+      this.#state = "sealed";
+      throw failure as Error;
+    }
     try {
       // Until the ledger knows of the read, it would void the claim of a call that went out.
       if (this.#state === "marked") await (this.#markingRead ??= this.#mark(true));
     } catch (cause) {
-      if (this.sealIfUnused()) throw sealed(cause);
+      if (this.#sealIfUnused()) throw sealed(cause);
     }
     return this.#take(token);
   }
@@ -106,11 +143,6 @@ export class GrantState {
   async #mark(read: boolean): Promise<void> {
     await Promise.all(this.group.map(async ({ claim: { token } }) => must(await this.life.send("mark", { token, read }, this.flight))));
   }
-}
-
-function allKnown<T extends { token: string }>(name: string, effects: readonly T[]): readonly T[] {
-  if (effects.every(({ token }) => token)) return effects;
-  throw invalid(`grant.${name} has an effect that this attempt did not make, so observe-only mode cannot show it`);
 }
 
 function sealed(cause?: unknown): LedgerError {

@@ -3,15 +3,15 @@
 export type { Attempt, CallOptions } from "./attempt.js";
 export { fencingCheck, type IdempotencyKeys, idempotentCheck, lookupCheck, opaqueCheck, type Search } from "./checks.js";
 export type { ChoreWorker } from "./chores.js";
-export type { Amended, Claim, ClaimState, Intent, Span } from "./claim.js";
+export type { Amended, Claim, ClaimState, Intent, LooseEnd, Span } from "./claim.js";
 export { type Codec, json } from "./codec.js";
 export { type CalendarDate, dateOf, day, free, nights } from "./dates.js";
 export type { Batch, Effect, Grant, Item, Member, Performed, Policy } from "./effect.js";
 export { Declined, EndedAtProvider, type ErrorCode, LedgerError, Throttled, type Undone } from "./errors.js";
 export { type Finished, Ledger, type TaskSettings } from "./ledger.js";
-export type { EffectRef, Need } from "./needs.js";
+export type { Basis, EffectRef, Need } from "./needs.js";
 export type { LedgerOptions } from "./options.js";
-export { Pending } from "./pending.js";
+export { Confirmed, Pending } from "./pending.js";
 export type { CancelFinding, CheckFinding, Finding, Provider, ProviderKind } from "./provider.js";
 export type { Entry, Standing, Task } from "./reads.js";
 export type { ReportOptions, ReportOutcome } from "./report.js";

@@ -3,9 +3,6 @@ import type { Decision } from "./gen/intentledger/v1/ledger_pb.js";
 import type { Life } from "./life.js";
 import type { Signal } from "./signals.js";
 
-/** Starts the keys of the decisions that are the SDK's own. */
-export const OWN_KEYS = "intentledger/";
-
 export interface Note {
   key: string;
   value: Uint8Array;

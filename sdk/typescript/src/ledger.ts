@@ -1,6 +1,7 @@
 import { AsyncLocalStorage } from "node:async_hooks";
+import { toolCallOf } from "./agent/call.js";
 import { Attempt, type CallOptions } from "./attempt.js";
-import { Bridge } from "./bridge.js";
+import { Bridge, type SendOptions } from "./bridge.js";
 import { ChoreWorker } from "./chores.js";
 import type { Claim } from "./claim.js";
 import { json } from "./codec.js";
@@ -9,7 +10,6 @@ import { Gate } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, oneOf, text } from "./inputs.js";
 import { Life } from "./life.js";
 import { Observer } from "./observe/observer.js";
-import { Shadow } from "./observe/shadow.js";
 import { StandIn } from "./observe/standin.js";
 import { type LedgerOptions, settingsOf } from "./options.js";
 import { type AnyProvider, type Finding, kindOf, type Provider, type ProviderKind, wireSettings } from "./provider.js";
@@ -43,22 +43,21 @@ export class Ledger {
   readonly #observer: Observer | undefined;
   readonly #current = new AsyncLocalStorage<Attempt | undefined>();
   readonly #workers = new Map<string, ChoreWorker>();
+  /** The providers of protected tools. The next attempt starts serving them, since it may inherit a claim that awaits their check. */
+  readonly #toServe = new Set<AnyProvider>();
   /** Of the providers that this client has set, served or called, by name. */
   readonly #kinds = new Map<string, ProviderKind>();
 
   /** Starts connecting in the background. It throws only for bad options; a wrong key fails the first request. */
   constructor(options: LedgerOptions = {}) {
-    this.#bridge = new Bridge(settingsOf(options), options.codec ?? json, options.background);
+    this.#bridge = new Bridge(settingsOf(options), options.codec ?? json);
     this.#warn = options.warn ?? console.warn;
-    if (options.observeOnly) {
-      const judge = new Ledger({ ...options, observeOnly: false, background: true, codec: json });
-      this.#observer = new Observer(judge, this.#bridge, this.#warn);
-    }
+    if (options.observeOnly) this.#observer = new Observer(this.#bridge, this.#warn);
   }
 
   /**
-   * In observe-only mode, the number of calls by what protection would have done: "granted", "repeat", "finished", "replaced",
-   * a refusal's code such as "differs", or "unjudged" if the ledger could not tell. A call is counted a moment after it has started.
+   * In observe-only mode, the number of calls by what protection would have done: "granted", "repeat", "differs",
+   * "conflict", or "unjudged" if the ledger could not tell. A call is counted a moment after it has ended.
    */
   get observed(): Record<string, number> {
     return { ...this.#observer?.counts };
@@ -68,7 +67,7 @@ export class Ledger {
    * Makes one attempt at a step, and returns the step's result as stored. If the step is
    * already done, `work` does not run. Otherwise its result finishes the step, and anything
    * that it throws releases the step for a retry. `run` never retries by itself.
-   * If an effect of a finished step has since been cancelled, it throws `undone`.
+   * If an effect that the step counts on has since been changed, it throws `undone`.
    */
   async run<T>(step: Step, work: (attempt: Attempt) => T | Promise<T>): Promise<T> {
     const life = this.#lifeOf(step);
@@ -90,15 +89,21 @@ export class Ledger {
     const protectedTool = async (args: Args, options?: CallOptions) => {
       const effect = effectOf(tool, args, options?.signal);
       const current = this.#current.getStore();
-      if (current) return (await current.perform(effect)).receipt;
-      if (!tool.step) throw invalid("a protected tool was called outside ledger.run, and names no step of its own");
       const step = valueFor(tool.step, args);
+      // An event listener runs in the async context of whoever emitted the event, which may be another task's run.
+      if (current && (!step || step.task === current.parts.life.ref.task)) {
+        refuseUnseenAgent(current, options);
+        return (await current.perform(effect)).receipt;
+      }
+      if (!step) throw invalid("a protected tool was called outside ledger.run, and names no step of its own");
       const life = this.#lifeOf({ ...step, signal: step.signal ?? options?.signal });
+      life.standsAlone = true;
       const attempt = await this.#begin(life);
       if (attempt.done) throw invalid(`${step.task}/${step.step} has finished, so the tool needs a step of its own`);
       // The step is never finished, so that a later call with other arguments is judged, and not handed this receipt.
       return this.#during(life, attempt, async () => (await attempt.perform(effect)).receipt);
     };
+    if (typeof tool.provider === "object") this.#toServe.add(tool.provider);
     foresight.set(protectedTool, (args) => effectOf(tool, args as Args));
     return protectedTool;
   }
@@ -114,20 +119,20 @@ export class Ledger {
   }
 
   /**
-   * Creates a provider or replaces its settings. It needs an operator's key. Settings that would shorten the
-   * late-call bound, or give one to a provider that has none, need the current `version`, and with another throw
-   * `conflict`. With none, this changes nothing and warns: an old worker is safe under the longer bound.
+   * Creates a provider or replaces its settings. It needs an operator's key. Weaker settings, such as a shorter
+   * late-call bound, need the current `version`, and with another throw `conflict`. With none, this
+   * warns and leaves the stricter ones in force, under which an old worker is safe.
    */
   async setProvider(provider: AnyProvider, options?: CallOptions): Promise<void> {
     this.#learnKind(provider);
-    const observer = this.#observer;
-    if (observer && !provider.version) {
-      observer.setLater("", (signal) => observer.ledger.setProvider(provider, { signal }));
-      return;
-    }
-    const answer = await this.#bridge.send("setProvider", wireSettings(provider, this.#kinds.has(provider.name)), options);
-    if (isCode(answer, "conflict") && !provider.version) this.#warn(`intentledger: the provider keeps its settings: ${answer.message}`);
-    else must(answer);
+    const settings = wireSettings(provider, this.#kinds.has(provider.name));
+    const set = async (how?: SendOptions) => {
+      const answer = await this.#bridge.send("setProvider", settings, how);
+      if (isCode(answer, "conflict") && !provider.version) this.#warn(`intentledger: the provider keeps its stricter settings: ${answer.message}`);
+      else must(answer);
+    };
+    if (this.#observer && !provider.version) this.#observer.later("", () => set({ idle: true }));
+    else await set(options);
   }
 
   /**
@@ -153,13 +158,10 @@ export class Ledger {
       gate: oneOf("gate", settings.gate ?? "task", ["task", "step"]) === "step" ? Gate.STEP : Gate.TASK,
       settingsVersion: integer("version", settings.version ?? 0, 0n),
     };
-    const observer = this.#observer;
-    if (observer && !settings.version) {
-      const asked = structuredClone(settings);
-      observer.setLater(task, (signal) => observer.ledger.setTask(task, asked, { signal }));
-      return 0;
-    }
-    return Number(must(await this.#bridge.send("setTask", request, options)).settingsVersion);
+    const set = async (how?: SendOptions) => Number(must(await this.#bridge.send("setTask", request, how)).settingsVersion);
+    if (!this.#observer || settings.version) return set(options);
+    this.#observer.later(task, () => set({ idle: true }));
+    return 0;
   }
 
   /** An unknown task is empty. */
@@ -204,10 +206,7 @@ export class Ledger {
 
   /** Fails all requests with `closed`. Live attempts are not released: their leases run out. In observe-only mode it first waits up to two seconds for the last verdicts. */
   async close(): Promise<void> {
-    if (this.#observer) {
-      await this.#observer.drain();
-      await this.#observer.ledger.close();
-    }
+    await this.#observer?.drain();
     return this.#bridge.close();
   }
 
@@ -230,18 +229,22 @@ export class Ledger {
 
   #lifeOf(step: Step): Life {
     const settings = settingsOfStep(step);
-    if (!this.#observer) return new Life(this.#bridge, settings);
-    const shadow = new Shadow(this.#observer, settings);
-    return new Life(new StandIn(this.#bridge, shadow), settings, shadow);
+    return this.#observer ? new Life(new StandIn(this.#bridge, this.#observer), settings, true) : new Life(this.#bridge, settings);
   }
 
   async #begin(life: Life): Promise<Attempt | Finished> {
     try {
+      for (const provider of this.#toServe) this.#use(provider);
+      this.#toServe.clear();
       const begun = await traced("begin", life, async (span) => {
         const answer = await life.begin();
         if (answer.done) span.set({ outcome: "finished" });
         return answer;
       });
+      if (!begun.done && !begun.view) {
+        await life.release();
+        throw invalid("the cluster is too old for this SDK: upgrade all of its nodes first");
+      }
       if (!begun.done) return new Attempt(life, begun, (provider) => this.#use(provider));
       life.dispose();
       return { done: true, result: this.#bridge.codec.decode(begun.result) };
@@ -265,4 +268,15 @@ export class Ledger {
       await this.#bridge.holding(attempt.release());
     }
   }
+}
+
+/** The AI SDK gives a tool the id of its call. If the adapter does not know that id, it cannot hold the call to its turn. */
+function refuseUnseenAgent({ parts: { life } }: Attempt, options: object | undefined): void {
+  const { toolCallId } = (options ?? {}) as { toolCallId?: string };
+  const known = toolCallOf(life);
+  if (!known || toolCallId === undefined || toolCallId === known.id || life.observed) return;
+  const error = invalid("a sub-agent's turn cannot be seen, because of its telemetry option: remove that, or run it with intentledger/vercel and a step of its own");
+  known.failed(error);
+  life.givenUp.abort(error);
+  throw error;
 }

@@ -2,10 +2,9 @@ import { randomUUID } from "node:crypto";
 import type { Channel, Method, RequestOf, ResponseOf } from "./bridge.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
-import type { Shadow } from "./observe/shadow.js";
-import { abortable, follow, GRACE_MS, ignore, lingering, now, onAbort, type Signal, Stop, within } from "./signals.js";
+import { abortable, follow, GRACE_MS, ignore, lingering, Moment, now, onAbort, type Signal, Stop, within } from "./signals.js";
 import type { StepSettings } from "./step.js";
-import { freshUntil } from "./thread/messages.js";
+import { freshPartOf } from "./thread/messages.js";
 import { Wait } from "./wait.js";
 
 /** A call of one of the attempt's methods that has not returned yet. It is aborted when the attempt ends. */
@@ -14,11 +13,18 @@ export class Flight extends Stop {
   calling = false;
   /** For its claims. */
   traceId = "";
+
+  /** `seen` is the view on which the caller made the call. A refusal of a parallel call does not bring it up to date. */
+  constructor(readonly seen: string) {
+    super();
+  }
 }
 
 /** Bounds how often `begin` starts afresh, since a lease may be too short for any node. */
 const MAX_LOST_BEGINS = 3;
+const LATE_RENEWAL_MS = 5_000;
 
+const LOST_EARLY = new LedgerError("fenced", "FENCED: the lease ran out before its grant had come");
 const ENDED = new LedgerError("ended", "the attempt has finished or was released");
 
 /** The course of one attempt: its lease, the calls in flight, and why it ended. */
@@ -28,23 +34,32 @@ export class Life {
   readonly givenUp = new Stop();
   /** The step's result, once this attempt has stored it. */
   result: Uint8Array | undefined;
+  /** What the caller has seen of the task, in the ledger's terms. */
+  seen = "";
+  /** The step is one tool call's, and is never finished. */
+  standsAlone = false;
 
   readonly #ended = new Stop();
   readonly #deadline: number;
   readonly #flights = new Set<Flight>();
   readonly #cleanups: (() => void)[];
+  /** The tokens of the claims in doubt on which a wait has spent the whole patience. */
+  readonly #parked = new Set<string>();
+  #attemptId = randomUUID();
   #lease: number;
   #onQuiet: (() => void)[] = [];
-  #freshUntil = 0;
+  /** The lease is known to hold for `ms` from `since`. */
+  #fresh = { since: new Moment(), ms: 0 };
   /** Requests are out that would fence this epoch by succeeding. */
   #finishing = 0;
   #releasing = false;
+  #onFencedEarly: () => void = ignore;
 
   constructor(
     readonly bridge: Channel,
     readonly step: StepSettings,
-    /** Set in observe-only mode, where `bridge` is a stand-in for the ledger. It is told of each call. */
-    readonly observed?: Shadow,
+    /** Set in observe-only mode, where `bridge` is a stand-in for the ledger. */
+    readonly observed = false,
   ) {
     this.ref = { task: step.task, step: step.step, epoch: 0n };
     this.#deadline = now() + step.deadlineMs;
@@ -64,29 +79,31 @@ export class Life {
   }
 
   wait(signal: Signal): Wait {
-    return new Wait(this.step, this.#deadline, signal);
+    return new Wait(this.step, this.#deadline, this.#parked, signal);
   }
 
   async begin(): Promise<BeginResponse> {
     const { task, step, leaseMs, takeover, rank, reopen } = this.step;
-    let request = { task, step, leaseMs, takeover, rank, reopen, attemptId: randomUUID() };
+    const request = { task, step, leaseMs, takeover, rank, reopen };
     let lost = 0;
     for (const wait = this.wait(this.signal); ; ) {
-      const sentAt = now();
-      this.#freshUntil = freshUntil(sentAt, leaseMs);
+      const sentAt = new Moment();
+      this.#fresh = { since: sentAt, ms: freshPartOf(leaseMs) };
       const lease = { id: this.#lease, until: this.#deadline };
-      let answer = await this.bridge.send("begin", { ...request, waitMs: wait.next() }, { signal: this.signal, lease, elsewhere: lost % 2 === 1 });
+      let answer = await this.bridge.send("begin", { ...request, attemptId: this.#attemptId, waitMs: wait.next() }, { signal: this.signal, lease, elsewhere: lost % 2 === 1 });
       // A lease cannot be renewed until the answer has come, so a slow node can use it up.
-      const late = now() - sentAt > leaseMs / 2;
+      const late = sentAt.elapsedMs > leaseMs / 2;
       if (late && !(answer instanceof LedgerError)) answer = await this.#unlessFenced(answer);
       if (!(answer instanceof LedgerError)) {
         this.ref.epoch = answer.attempt?.epoch ?? 0n;
+        this.seen = answer.view;
         if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref);
         return answer;
       }
       if (late && answer.code === "fenced" && lost < MAX_LOST_BEGINS) {
         // That attempt has done nothing. Another may have followed it, which this one must not fence.
-        request = { ...request, takeover: false, attemptId: randomUUID() };
+        request.takeover = false;
+        this.#attemptId = randomUUID();
         lost++;
         this.bridge.dropLease(this.#lease);
         this.#lease = this.bridge.newLease(() => this.#hearFenced());
@@ -97,18 +114,23 @@ export class Life {
     }
   }
 
-  async #unlessFenced(begun: BeginResponse): Promise<BeginResponse | LedgerError> {
-    if (!begun.attempt) return begun;
-    const { task, step, epoch } = begun.attempt;
-    // Either may prove to be the slow node.
-    for (const elsewhere of [true, false]) {
-      const sentAt = now();
-      const { fenced } = must(await this.bridge.send("renew", { attempts: [begun.attempt] }, { signal: this.signal, elsewhere }));
-      // The answer is for all the attempts that were late just now.
-      if (fenced.some((other) => other.task === task && other.step === step && other.epoch === epoch)) return leaseLost(begun.attempt);
-      if (now() - sentAt <= this.step.leaseMs / 2) break;
-    }
+  /** Repeats the Begin, for its briefing as of now. With a saved view, the answer also tells what has changed since that. */
+  async beginAgain(resumes: string, signal: Signal): Promise<BeginResponse> {
+    const { task, step, leaseMs, rank } = this.step;
+    const begun = must(await this.send("begin", { task, step, leaseMs, rank, resumes, attemptId: this.#attemptId }, signal));
+    if (begun.attempt?.epoch !== this.ref.epoch) this.end(leaseLost(this.ref));
+    this.signal.throwIfAborted();
     return begun;
+  }
+
+  /** An attempt that is lost already can still be begun again unseen. So this waits a while for its first renewal. */
+  #unlessFenced(begun: BeginResponse): Promise<BeginResponse | LedgerError> {
+    return within(LATE_RENEWAL_MS, this.signal, async (wait) => {
+      this.#onFencedEarly = () => wait.abort(LOST_EARLY);
+      if (begun.attempt) await this.bridge.confirmLease(this.#lease, wait, (this.step.leaseMs * 3) / 8).catch(ignore);
+      this.signal.throwIfAborted();
+      return wait.reason === LOST_EARLY ? LOST_EARLY : begun;
+    });
   }
 
   /** Sends an operation of this attempt, as Bridge.send does. */
@@ -150,11 +172,15 @@ export class Life {
     this.#checkDeadline();
     this.signal.throwIfAborted();
     if (this.result ?? this.#releasing) throw ENDED;
-    const flight = new Flight();
+    const flight = new Flight(this.seen);
     const unfollow = follow(flight, signal);
     this.#flights.add(flight);
     try {
       return await work(flight);
+    } catch (error) {
+      // The caller is now told what has changed, so it may go on.
+      if (isCode(error, "stale") && error.view) this.seen = error.view;
+      throw error;
     } finally {
       unfollow();
       this.#flights.delete(flight);
@@ -182,8 +208,8 @@ export class Life {
       this.bridge.catchUp();
       this.#checkDeadline();
       signal.throwIfAborted();
-      if (now() < this.#freshUntil) return await send();
-      this.#freshUntil = await this.bridge.confirmLease(this.#lease, signal);
+      if (this.#fresh.since.elapsedMs < this.#fresh.ms) return await send();
+      this.#fresh = { since: new Moment(), ms: await this.bridge.confirmLease(this.#lease, signal) };
     }
   }
 
@@ -237,7 +263,8 @@ export class Life {
 
   /** Takes a renewal's word, unless the attempt is still beginning, or may have fenced itself by finishing. A later renewal would say it again. */
   #hearFenced(): void {
-    if (this.#finishing === 0 && this.ref.epoch > 0n) this.end(leaseLost(this.ref));
+    if (this.ref.epoch === 0n) this.#onFencedEarly();
+    else if (this.#finishing === 0) this.end(leaseLost(this.ref));
   }
 }
 

@@ -1,6 +1,6 @@
 // How an effect names others: those that it needs, and the one that it follows.
 import { type Claim, type Intent, wireIntent } from "./claim.js";
-import { invalid, type LedgerError } from "./errors.js";
+import { invalid } from "./errors.js";
 import { text } from "./inputs.js";
 
 /** An effect: its token, its claim, or what `perform` returned for it. */
@@ -20,11 +20,46 @@ export function wireNeeds(needs: readonly Need[]) {
   return needs.map((need) => (isIntent(need) ? { intent: wireIntent(need) } : { token: tokenOf("each of needs that is not an intent", need) }));
 }
 
-export function isIntent(need: unknown): need is Intent {
+function isIntent(need: unknown): need is Intent {
   return typeof need === "object" && need !== null && "kind" in need;
 }
 
-/** Whether a refusal is over a needed effect that may yet become final. */
-export function mayBeMet({ code, claims }: LedgerError): boolean {
-  return code === "unmet" && claims.some(({ state }) => state === "claimed" || state === "in_doubt" || state === "found" || state === "committed");
+/** What an amount or a request may be worked out from. */
+export interface Basis {
+  /** The effects that the call needs, oldest first, with their actual amounts. */
+  readonly needs: readonly Claim[];
+  /** The sum of their amounts. Reading it throws if one is unknown, or if they are of different budgets. */
+  readonly total: number;
+  /** For a replacement: what amendments gave back of the effects that it replaces. */
+  readonly refunded: number;
+}
+
+/** What the ledger shows for a Basis. */
+export interface Shown {
+  needs: readonly Claim[];
+  refunded: number;
+}
+
+export function basisOf(shown: () => Shown): Basis {
+  const read = () => {
+    const { needs } = shown();
+    if (needs.every(({ token }) => token)) return needs;
+    throw invalid("observe-only mode cannot show the needs: the ledger has no record of one, or did not answer");
+  };
+  return {
+    get needs() {
+      return read();
+    },
+    get refunded() {
+      return shown().refunded;
+    },
+    get total() {
+      const priced = read().filter(({ amount }) => amount !== 0);
+      const unknown = priced.find(({ amount }) => Number.isNaN(amount));
+      if (unknown) throw invalid(`the needs have no total, because the amount of ${unknown.token} is unknown`);
+      const budgets = [...new Set(priced.map(({ budget }) => budget))];
+      if (budgets.length > 1) throw invalid(`the needs have no total, because they are of the budgets ${JSON.stringify(budgets)}: pay for each with a call of its own`);
+      return priced.reduce((sum, { amount }) => sum + amount, 0);
+    },
+  };
 }

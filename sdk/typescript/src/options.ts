@@ -23,12 +23,10 @@ export interface LedgerOptions {
   /** Hears of failures in the background, such as a provider's check throwing. Default: console.warn. */
   warn?: (message: string) => void;
   /**
-   * PROTECTS NOTHING. Every call goes out at once, whatever the ledger would say, and nothing is checked or cancelled. The calls
+   * PROTECTS NOTHING. Calls go out whatever the ledger would say, and are recorded afterwards. Changes are refused. The calls
    * that protection would have stopped go to `warn`, and are counted in `observed`. It is for a roll-out: see docs/observe-only.md.
    */
   observeOnly?: boolean;
-  /** @internal For the client that judges the calls of one in observe-only mode. */
-  background?: boolean;
   /** @internal A test's own ledger must not be given the key and the CA of a real one. */
   ignoreEnvironment?: boolean;
 }

@@ -1,5 +1,4 @@
-/** What a call or a check gives in place of a receipt when the provider has only accepted the call, and its result is still to come. */
-export class Pending<Receipt> {
+class Wrapped<Receipt> {
   /** Private, so that no other object with a `receipt` has this type. */
   readonly #receipt: Receipt;
 
@@ -12,9 +11,16 @@ export class Pending<Receipt> {
   }
 }
 
+/** What a call or a check gives in place of a receipt when the provider has only accepted the call, and its result is still to come. */
+export class Pending<Receipt> extends Wrapped<Receipt> {}
+
+/** What a check gives to say that a pending effect is now final, though its receipt has not changed. */
+export class Confirmed<Receipt> extends Wrapped<Receipt> {}
+
 /** A provider's answer to a call that it took. */
-export type Accepted<Receipt> = Receipt | Pending<Receipt>;
+export type Accepted<Receipt> = Receipt | Pending<Receipt> | Confirmed<Receipt>;
 
 export function unwrap<Receipt>(answer: Accepted<Receipt>): { receipt: Receipt; pending?: true } {
-  return answer instanceof Pending ? { receipt: answer.receipt, pending: true } : { receipt: answer };
+  if (!(answer instanceof Wrapped)) return { receipt: answer };
+  return { receipt: answer.receipt, ...(answer instanceof Pending && { pending: true }) };
 }

@@ -27,8 +27,11 @@ export type CheckFinding<Receipt = unknown> =
   | Undecided;
 
 export type CancelFinding =
-  /** The effect is undone for good. The amount is the fee retained. */
-  | { outcome: "cancelled"; amount?: number }
+  /**
+   * The effect is undone for good. The amount is the fee retained. For an amended effect this counts only if the
+   * function has read `claim.amended`, or says `coversAmendments`. Otherwise the effect is taken as kept.
+   */
+  | { outcome: "cancelled"; amount?: number; coversAmendments?: boolean }
   /** The effect exists and will never be undone. */
   | { outcome: "kept" }
   | HasEnded
@@ -45,6 +48,9 @@ export type ProviderKind = (typeof KINDS)[number];
 
 /** The ready checks, with their provider's kind if it needs the token. */
 export const kindsOfChecks = new WeakMap<object, ProviderKind | undefined>();
+
+/** The findings that a ready check made of a bare record. The very receipt that was called pending then confirms nothing. */
+export const bareRecords = new WeakSet<object>();
 
 export function kindOf({ kind, check }: AnyProvider): ProviderKind | undefined {
   return kind === undefined ? check && kindsOfChecks.get(check) : oneOf("the provider's kind", kind, KINDS);
@@ -68,7 +74,7 @@ export interface Provider<Request = unknown, Receipt = unknown> {
 
   /** The longest that a call can take to show after its claim fell in doubt. Without it, "absent" never frees a slot. */
   lateCallBoundMs?: number;
-  /** Of the settings being replaced. It is needed only to shorten `lateCallBoundMs`. */
+  /** Of the settings being replaced. It is needed only to weaken them, as by a shorter `lateCallBoundMs`. */
   version?: number;
   /** The most requests that the provider serves at once, calls and batches together. Default: inferred. */
   capacity?: number;
@@ -115,7 +121,7 @@ export function wireSettings(provider: AnyProvider, needsToken: boolean): Reques
 /** Throws if the finding is not among the given outcomes, or cannot be stored. */
 export function wireFinding(codec: Codec, finding: Finding | undefined, outcomes: readonly Finding["outcome"][]) {
   const outcome = oneOf("the outcome", finding?.outcome, outcomes);
-  const stated = finding as { receipt?: unknown; amount?: number; pending?: boolean };
+  const stated = finding as { receipt?: unknown; amount?: number; pending?: boolean; coversAmendments?: boolean };
   // A check that passes on a Pending from the tool's own code must not make the effect final.
   const { receipt, amount, pending } = { ...stated, ...unwrap(stated.receipt) };
   return {
@@ -123,5 +129,7 @@ export function wireFinding(codec: Codec, finding: Finding | undefined, outcomes
     receipt: outcome === "exists" ? encode(codec, "receipt", receipt) : new Uint8Array(),
     amount: amount === undefined ? undefined : integer("the amount", amount, 0n),
     pending: outcome === "exists" && Boolean(pending),
+    receiptOnly: bareRecords.has(stated),
+    coversAmendments: outcome === "cancelled" ? stated.coversAmendments : undefined,
   };
 }

@@ -1,15 +1,15 @@
 // Reads of a task's record, for the Ledger and for attempts.
-import type { Channel } from "./bridge.js";
+import type { Channel, SendOptions } from "./bridge.js";
 import { type Claim, claimOf } from "./claim.js";
 import { must } from "./errors.js";
-import type { GetStandingResponse } from "./gen/intentledger/v1/ledger_pb.js";
+import type { GetStandingResponse, Intent } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, text } from "./inputs.js";
 import { type Signal, sleep } from "./signals.js";
 import { MIN_ROUND_MS } from "./wait.js";
 
 export interface Task {
   budgets: { name: string; limit: number; reserved: number; spent: number }[];
-  /** Claimed, unresolved, duplicate, unfounded and disputed claims. */
+  /** Claimed, unresolved, duplicate, and those with loose ends. */
   open: Claim[];
   version: number;
 }
@@ -18,8 +18,10 @@ export interface Task {
 export interface Standing {
   /** Those that were committed and still hold a slot, in the order of their commits, with the tokens that each needs. */
   effects: (Claim & { readonly needs: readonly string[] })[];
-  /** Of their actual amounts, by kind. */
+  /** Of their actual amounts, by kind. A total is NaN if an amount is unknown, or if it would add up different budgets. */
   totals: Record<string, number>;
+  /** The same by kind and budget, as for a trip in several currencies. */
+  totalsByBudget: { kind: string; budget: string; amount: number }[];
   /** The number of claims that are under way or in doubt. Their effects may exist too. */
   uncommitted: number;
 }
@@ -44,32 +46,37 @@ export async function readEffects(bridge: Channel, task: string, after: number, 
   for (;;) {
     const request = { task: text("task", task), afterSeq: integer("after", all.at(-1)?.seq ?? after, 0n) };
     const { effects, more } = must(await bridge.send("listEffects", request, { signal }));
-    for (const { seq, claim, claimedAmount } of effects) {
-      const shown = claimOf(bridge.codec, claim);
-      if (claimedAmount !== undefined) Object.assign(shown, { claimedAmount: Number(claimedAmount) });
-      all.push({ seq: Number(seq), claim: shown });
-    }
+    for (const { seq, claim } of effects) all.push({ seq: Number(seq), claim: claimOf(bridge.codec, claim) });
     if (!more) return all;
   }
 }
 
 export async function readStanding(bridge: Channel, task: string, signal?: Signal): Promise<Standing> {
+  return standingOf(bridge, await readPages(bridge, { task: text("task", task) }, { signal }));
+}
+
+/** Reads again until all the pages show one moment. */
+export async function readPages(bridge: Channel, request: { task: string; overlapping?: Intent }, options: SendOptions): Promise<GetStandingResponse[]> {
   for (;;) {
     const pages: GetStandingResponse[] = [];
     for (let afterSeq = 0n; pages.length === 0 || afterSeq !== 0n; ) {
-      const page = must(await bridge.send("getStanding", { task: text("task", task), afterSeq }, { signal }));
+      const page = must(await bridge.send("getStanding", { ...request, afterSeq }, options));
       pages.push(page);
       afterSeq = page.nextSeq;
     }
-    const oneMoment = new Set(pages.map(({ version }) => version)).size === 1;
-    if (oneMoment) return standingOf(bridge, pages);
-    await sleep(MIN_ROUND_MS, signal);
+    if (new Set(pages.map(({ version }) => version)).size === 1) return pages;
+    await sleep(MIN_ROUND_MS, options.signal);
   }
 }
 
 function standingOf(bridge: Channel, pages: GetStandingResponse[]): Standing {
   const effects = pages.flatMap((page) => page.effects).map(({ claim, needs }) => Object.assign(claimOf(bridge.codec, claim), { needs }));
+  const byBudget = new Map<string, Standing["totalsByBudget"][number]>();
+  for (const { kind, budget, amount, unknown } of pages.flatMap((page) => page.totalsByBudget)) {
+    const key = JSON.stringify([kind, budget]);
+    byBudget.set(key, { kind, budget, amount: (byBudget.get(key)?.amount ?? 0) + (unknown > 0 ? NaN : Number(amount)) });
+  }
   const totals = new Map<string, number>();
-  for (const { intent, amount } of effects) totals.set(intent.kind, (totals.get(intent.kind) ?? 0) + amount);
-  return { effects, totals: Object.fromEntries(totals), uncommitted: Number(pages[0]?.uncommitted) };
+  for (const { kind, amount } of byBudget.values()) totals.set(kind, totals.has(kind) ? NaN : amount);
+  return { effects, totals: Object.fromEntries(totals), totalsByBudget: [...byBudget.values()], uncommitted: Number(pages[0]?.uncommitted) };
 }

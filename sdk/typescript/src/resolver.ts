@@ -2,25 +2,25 @@ import { type Claim, claimOf } from "./claim.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import { type Claim as WireClaim, Resolution } from "./gen/intentledger/v1/ledger_pb.js";
 import type { Life } from "./life.js";
-import { mayBeMet, type wireNeeds } from "./needs.js";
-import { abortable, GRACE_MS, ignore, type Signal, within } from "./signals.js";
+import type { wireNeeds } from "./needs.js";
+import { abortable, ignore, type Signal } from "./signals.js";
 import type { Wait } from "./wait.js";
 
 /** `hold` adopts provisionally: the drift guard still wants a word on the effect. */
 type How = "hold" | "keep" | "cancel";
 
 /** The bases on which a kept effect stands from now on. */
-type Rebase = { needs: ReturnType<typeof wireNeeds> } | undefined;
+export type Rebase = { needs: ReturnType<typeof wireNeeds> } | undefined;
 
 /** Brings claims whose outcome is open to an end, on behalf of one attempt. */
 export class Resolver {
   /** A claim of this attempt may be open with nobody attending to it. */
   loose = false;
   /** Earlier attempts' claims as last seen. A settled one needs no more waiting or adopting. */
-  readonly #inherited = new Map<string, { claim: Claim; shown: WireClaim; settled: boolean }>();
+  readonly #inherited = new Map<string, { claim: Claim; settled: boolean }>();
   readonly #underWay = new Map<string, Promise<unknown>>();
-  /** A cancel was given up, and a copy of it may yet land. */
-  readonly #unsure = new Set<string>();
+  /** Kept, or handed to a call. */
+  readonly #accounted = new Set<string>();
   /** Effects whose place a committed successor has taken. */
   readonly #succeeded = new Set<string>();
   #seq = 0n;
@@ -31,13 +31,8 @@ export class Resolver {
   ) {
     for (const shown of earlier) {
       const claim = claimOf(life.bridge.codec, shown);
-      this.#inherited.set(claim.token, { claim, shown, settled: claim.state === "committed" });
+      this.#inherited.set(claim.token, { claim, settled: claim.state === "committed" });
     }
-  }
-
-  /** Earlier attempts' claims as the ledger last showed them, less those that have a successor. */
-  lastShown(): WireClaim[] {
-    return [...this.#inherited.values()].map(({ shown }) => shown).filter(({ token }) => !this.#succeeded.has(token));
   }
 
   /** Waits for the facts about earlier attempts' claims, and returns the effects that stand. */
@@ -56,9 +51,24 @@ export class Resolver {
     return [...this.#inherited.values()].map(({ claim }) => claim).filter((claim) => claim.state === "committed" && !this.#succeeded.has(claim.token));
   }
 
+  /** Those of them that the attempt has yet to keep or cancel. */
+  owed(): Claim[] {
+    return this.standing().filter(({ token }) => !this.#accounted.has(token));
+  }
+
+  accountFor(token: string): void {
+    this.#accounted.add(token);
+  }
+
   /** Takes note of a claim as the ledger has shown it. */
-  noteSuccession({ follows, commitSeq }: Claim): void {
-    if (follows && commitSeq > 0) this.#succeeded.add(follows.token);
+  note(claim: Claim): void {
+    if (this.#inherited.has(claim.token)) this.#inherited.set(claim.token, { claim, settled: true });
+    if (claim.follows && claim.commitSeq > 0) this.#succeeded.add(claim.follows.token);
+  }
+
+  /** Each request that may keep or cancel an effect has a higher seq than the last, so that the ledger can refuse a late copy. */
+  nextSeq(): bigint {
+    return ++this.#seq;
   }
 
   async hold(wait: Wait, token: string): Promise<void> {
@@ -80,46 +90,24 @@ export class Resolver {
     return resolving;
   }
 
-  /** The seq for a Claim that cancels its base. Until a Resolve follows, a copy of that Claim may yet land. */
-  seqToReplace(token: string): bigint {
-    this.#unsure.add(token);
-    return ++this.#seq;
-  }
-
-  /** Returns a claim if it is settled, without waiting. No earlier request can cancel it afterwards. It never throws. */
-  async glance(token: string): Promise<Claim | undefined> {
-    if (this.#underWay.has(token)) return undefined;
-    const request = { token, seq: ++this.#seq, resolution: Resolution.ADOPT, provisional: true };
-    const answer = await within(GRACE_MS, this.life.signal, (signal) => this.life.send("resolve", request, signal)).catch(ignore);
-    return answer && !(answer instanceof LedgerError) ? this.#resolved(answer.claim) : undefined;
-  }
-
-  mayBeCancelled(token: string): boolean {
-    return this.#unsure.has(token) || this.#underWay.has(token);
-  }
-
   async #ask(wait: Wait, token: string, how: How, rebase: Rebase): Promise<Claim> {
     const resolution = how === "cancel" ? Resolution.CANCEL : Resolution.ADOPT;
-    const request = { token, seq: ++this.#seq, resolution, provisional: how === "hold", rebase };
+    const request = { token, resolution, provisional: how === "hold", rebase, seen: this.life.seen };
     try {
       for (;;) {
-        const answer = await this.life.send("resolve", { ...request, waitMs: wait.next() }, wait.signal);
-        const mayPass = answer instanceof LedgerError && (answer.code === "unresolved" || mayBeMet(answer));
-        if (!mayPass) return this.#resolved(must(answer).claim);
-        await wait.again(answer);
+        const answer = await this.life.send("resolve", { ...request, seq: this.nextSeq(), waitMs: wait.next() }, wait.signal);
+        if (answer instanceof LedgerError && answer.mayPass) {
+          await wait.again(answer);
+          continue;
+        }
+        const claim = claimOf(this.life.bridge.codec, must(answer).claim);
+        this.note(claim);
+        if (how === "keep") this.accountFor(token);
+        return claim;
       }
     } catch (error) {
-      if (how === "cancel") this.#unsure.add(token);
       this.loose = true;
       throw error;
     }
-  }
-
-  #resolved(shown: WireClaim | undefined): Claim {
-    const claim = claimOf(this.life.bridge.codec, shown);
-    this.#unsure.delete(claim.token);
-    if (shown && this.#inherited.has(claim.token)) this.#inherited.set(claim.token, { claim, shown, settled: true });
-    this.noteSuccession(claim);
-    return claim;
   }
 }

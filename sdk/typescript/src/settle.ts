@@ -7,12 +7,13 @@ import { LedgerError, must } from "./errors.js";
 import { type FindingSchema, Outcome } from "./gen/intentledger/v1/ledger_pb.js";
 import { text } from "./inputs.js";
 import { type Finding, wireFinding } from "./provider.js";
+import { readTask } from "./reads.js";
 
 /** For each outcome that a person can state, the states in which it holds. */
 const AGREEING_STATES: Partial<Record<Finding["outcome"], ClaimState[]>> = {
   exists: ["found", "committed", "cancelling", "stray", "duplicate", "amended"],
   barred: ["void"],
-  cancelled: ["compensated"],
+  cancelled: ["compensated", "void"],
   ended: ["compensated", "void"],
   kept: ["found", "committed", "duplicate"],
 };
@@ -45,10 +46,13 @@ async function sendByHand(bridge: Bridge, { task, token }: About, stated: Messag
 /** The ledger ignores a finding that does not fit the claim's state, so its answer is compared with what was stated. */
 export async function settleByHand(bridge: Bridge, about: About, finding: Finding, note: string, signal?: AbortSignal): Promise<Claim> {
   const stated = wireFinding(bridge.codec, finding, Object.keys(AGREEING_STATES) as Finding["outcome"][]);
+  // To keep an effect that has gone is to accept its loss, which only takes it off the list.
+  const wasListed = finding.outcome === "kept" && (await readTask(bridge, about.task, signal)).open.some(({ token }) => token === about.token);
   const recorded = await sendByHand(bridge, about, stated, note, signal);
   const claim = claimOf(bridge.codec, recorded);
   const conflict = (why: string) => new LedgerError("conflict", `CONFLICT: ${about.token} ${why}`, { claims: [claim] });
-  if (!AGREEING_STATES[finding.outcome]?.includes(claim.state)) throw conflict(`is ${claim.state}, which ${finding.outcome} does not change`);
+  const lossAccepted = wasListed && claim.looseEnds.length === 0 && (claim.state === "compensated" || claim.state === "void");
+  if (!lossAccepted && !AGREEING_STATES[finding.outcome]?.includes(claim.state)) throw conflict(`is ${claim.state}, which ${finding.outcome} does not change`);
   // Compared as values, since the same receipt may have been typed as plain text.
   const otherReceipt = stated.receipt.length > 0 && !isDeepStrictEqual(bridge.codec.decode(stated.receipt), claim.receipt);
   const otherAmount = stated.amount !== undefined && stated.amount !== recorded.amount;

@@ -6,6 +6,17 @@ export function now(): number {
   return Number(process.hrtime.bigint()) / 1e6;
 }
 
+/** A moment, on the monotonic clock and on the wall clock. */
+export class Moment {
+  readonly monotonic = now();
+  readonly #wall = Date.now();
+
+  /** The monotonic clock stops while the machine is suspended, and the wall clock can be set back. So the greater count is taken. */
+  get elapsedMs(): number {
+    return Math.max(now() - this.monotonic, Date.now() - this.#wall);
+  }
+}
+
 /**
  * An AbortController and its signal in one. A request needs several, and Node's own are slow
  * to make, so one of those exists only once the caller's code asks for it.

@@ -13,7 +13,7 @@ export interface Step {
   leaseMs?: number;
   /** Fences a live attempt, instead of waiting for it to end. */
   takeover?: boolean;
-  /** The orchestrator's attempt number, if it has one. A rank below one that was granted is fenced. */
+  /** Orders the tries of a step, and must never start over: a rank below one that was granted is fenced. */
   rank?: number;
   /**
    * Bounds each wait for a live attempt, a closed gate, a slot being booked, a check or a
@@ -24,9 +24,11 @@ export interface Step {
   deadlineMs?: number;
   /** The needs without which the step is not done. Finishing throws `unmet` unless the task's standing effects cover each. */
   requires?: readonly Intent[];
+  /** Lets the step finish though it has changed what a charge was for. The charge is listed until another step puts it right. */
+  leaveUnfounded?: boolean;
   /**
-   * The `undone` refusal of this step, to run it again on purpose. It overrides only the finish that the refusal
-   * named, so a late copy reopens nothing. The attempt inherits the effects that still stand, and no decisions.
+   * The `undone` refusal of this step, to run it again on purpose, as the task's latest request. It overrides only
+   * that refusal, so a late copy reopens nothing. The attempt inherits the effects that still stand, and no decisions.
    */
   reopen?: Pick<LedgerError, "undone">;
   /** Ends the attempt. */
@@ -45,6 +47,7 @@ export function settingsOfStep(step: Step) {
     patienceMs: millis("patienceMs", step.patienceMs ?? 90_000),
     deadlineMs: step.deadlineMs === undefined ? Infinity : millis("deadlineMs", step.deadlineMs, 1),
     requires: Array.from(step.requires ?? [], checkedNeed),
+    leaveUnfounded: step.leaveUnfounded === true,
     reopen: finishToReopen(step),
     signal: step.signal,
   };
@@ -56,8 +59,8 @@ function finishToReopen({ task, step, reopen }: Step): bigint {
   return integer("reopen", reopen.undone.finish, 1n);
 }
 
-function checkedNeed(need: Intent): Intent {
-  const { kind, span } = wireIntent(need);
+function checkedNeed(need: Intent) {
+  const { kind, subject, span } = wireIntent(need);
   if (kind.trim() === "" || (span && span.from >= span.to)) throw invalid("each of requires needs a kind, and a span that is absent or not empty");
-  return need;
+  return { kind, subject, span };
 }

@@ -1,37 +1,15 @@
-// An effect may follow another, its base: it replaces it, is swapped for it, or amends it.
+// The failures of a replacement or a swap that got halfway.
+import { ADVICE, describe as lineOf, listing } from "./advice.js";
 import type { Claim } from "./claim.js";
-import type { Effect, Policy } from "./effect.js";
-import { invalid, LedgerError } from "./errors.js";
-import { Succession } from "./gen/intentledger/v1/ledger_pb.js";
-import { tokenOf } from "./needs.js";
-
-export interface Follows {
-  token: string;
-  how: Succession;
-}
-
-/** Whether an effect that differs is to make way. */
-export function displaces(policy: Policy): boolean {
-  return policy === "replace" || policy === "swap";
-}
-
-export function inPlaceOf(token: string, policy: Policy): Follows {
-  return { token, how: policy === "swap" ? Succession.SWAP : Succession.REPLACE };
-}
-
-/** Undefined unless the effect names its base. */
-export function followsOf({ amends, replaces }: Pick<Effect<unknown>, "amends" | "replaces">, policy: Policy): Follows | undefined {
-  if (amends === undefined) return replaces === undefined ? undefined : inPlaceOf(tokenOf("replaces", replaces), policy);
-  if (replaces !== undefined || displaces(policy)) throw invalid("an effect with amends changes another in place, so it cannot also replace or swap one");
-  return { token: tokenOf("amends", amends), how: Succession.AMEND };
-}
+import { LedgerError } from "./errors.js";
 
 /** Makes a failure say that an effect was cancelled on the way. A tool's own error stays the same object, so that it can still be caught. */
 export function afterCancelling(cancelled: Claim, error: unknown): unknown {
   const what = `${describe(cancelled)} was cancelled`;
   if (error instanceof LedgerError) {
-    const { code, message, claims, standing, parked, cause } = error;
-    return new LedgerError(code, `${what}, and then its replacement failed: ${message}`, { claims, standing, parked, cause, cancelled });
+    // The ledger's own advice already says so.
+    const advice = error.cancelled ? error.advice : error.advice && `${error.advice}\nThis was cancelled to make room, and no longer stands: ${lineOf(cancelled)}`;
+    return error.saying(`${what}, and then its replacement failed: ${error.message}`, { cancelled, advice });
   }
   if (error instanceof Error) {
     // These fail quietly on a frozen error, which must still reach the caller.
@@ -44,8 +22,8 @@ export function afterCancelling(cancelled: Claim, error: unknown): unknown {
 /** Makes a failure say that a swap's new effect stands. */
 export function afterSwapping(made: Claim, error: unknown): unknown {
   if (!(error instanceof LedgerError)) return error;
-  const { code, message, claims, parked, cause } = error;
-  return new LedgerError(code, `${describe(made)} was made, but the effect that it takes the place of is not cancelled: ${message}`, { claims, parked, cause, made });
+  const advice = error.advice && `${listing(error.code === "kept" ? ADVICE.swapKept : ADVICE.swapUnresolved, error.claims)}\nThis stands now: ${lineOf(made)}`;
+  return error.saying(`${describe(made)} was made, but the effect that it takes the place of is not cancelled: ${error.message}`, { made, advice });
 }
 
 function describe({ intent, provider, token }: Claim): string {

@@ -1,10 +1,10 @@
 import type { Intent } from "./claim.js";
 import type { Effect, Grant, Policy } from "./effect.js";
 import { LedgerError } from "./errors.js";
-import type { EffectRef, Need } from "./needs.js";
+import type { Basis, EffectRef, Need } from "./needs.js";
 import type { Accepted } from "./pending.js";
 import type { AnyProvider } from "./provider.js";
-import { advised } from "./requires.js";
+import { advised } from "./outcomes.js";
 import type { Step } from "./step.js";
 
 /** A fixed value, or one that follows from the tool's arguments. */
@@ -14,20 +14,20 @@ type From<Args, T> = T | ((args: Args) => T);
 export interface Tool<Args, Receipt> {
   intent: From<Args, Intent>;
   provider: From<Args, string | AnyProvider>;
-  /** Runs before anything is claimed, and what it throws reaches the caller. It is the place for approvals and other guards. */
+  /** Runs before anything is claimed, and what it throws reaches the caller. It is the place for approvals. Only true or nothing lets the call go. */
   before?: (args: Args) => unknown;
   /** The tool itself. */
   call: (args: Args, grant: Grant) => Accepted<Receipt> | Promise<Accepted<Receipt>>;
   /** What is journaled for the provider's check, and compared on a retry. Default: the arguments. */
-  request?: (args: Args) => unknown;
+  request?: (args: Args, basis: Basis) => unknown;
   budget?: From<Args, string>;
-  amount?: From<Args, number>;
+  amount?: number | ((args: Args, basis: Basis) => number);
   ifDiffers?: Policy;
   needs?: From<Args, readonly Need[]>;
   onLoss?: Effect<Receipt>["onLoss"];
   replaces?: From<Args, EffectRef>;
   amends?: From<Args, EffectRef>;
-  /** Lets the tool be called outside `Ledger.run`. Each such call is then an attempt at this step. */
+  /** Lets the tool be called outside a `Ledger.run` of this step's task. Each such call is then an attempt at this step. */
   step?: From<Args, Step>;
 }
 
@@ -39,15 +39,15 @@ export function valueFor<Args, T>(from: From<Args, T>, args: Args): T {
 }
 
 export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, signal?: AbortSignal): Effect<Receipt> {
+  const { request, amount } = tool;
   return {
     intent: valueFor(tool.intent, args),
     provider: valueFor(tool.provider, args),
-    request: tool.request ? tool.request(args) : args,
+    request: (basis: Basis) => (request ? request(args, basis) : args),
     budget: valueFor(tool.budget, args),
-    // An argument that a model left out must not slip past the budget as 0.
-    amount: tool.amount === undefined ? 0 : (valueFor<Args, number | undefined>(tool.amount, args) ?? NaN),
+    amount: typeof amount === "function" ? (basis) => amount(args, basis) : amount,
     ifDiffers: tool.ifDiffers,
-    // Nor may one that it left out make a change pass for a new effect, or a charge for one that needs nothing.
+    // An argument that a model left out must not make a change pass for a new effect, or a charge for one that needs nothing.
     needs: tool.needs && (valueFor<Args, readonly Need[] | undefined>(tool.needs, args) ?? [""]),
     onLoss: tool.onLoss,
     replaces: tool.replaces && (valueFor<Args, EffectRef | undefined>(tool.replaces, args) ?? ""),
@@ -60,7 +60,7 @@ export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, s
 
 /**
  * Makes a tool return the advice for a refusal that a model can act on. All else, such as being
- * fenced, is still thrown. The step then cannot finish until some effect stands in that call's slot.
+ * fenced, is still thrown. The step then cannot finish until a later call has made that one good.
  */
 export function advising<Args extends unknown[], Result>(tool: (...args: Args) => Promise<Result>): (...args: Args) => Promise<Result | string> {
   return async (...args) => {

@@ -19,7 +19,7 @@ const UNTRACED: TraceSpan = { traceId: "", set: () => undefined };
 /** Runs work in a span, so that a provider call's own spans are its children. */
 export function traced<T>(name: string, life: Life, work: (span: TraceSpan) => Promise<T>): Promise<T> {
   const provider = (Reflect.get(globalThis, REGISTRY) as { trace?: TracerProvider } | undefined)?.trace;
-  if (!provider || life.bridge.background) return work(UNTRACED);
+  if (!provider) return work(UNTRACED);
   return provider.getTracer("intentledger").startActiveSpan(`intentledger.${name}`, async (started) => {
     const span = traceSpanOf(started);
     span.set({ task: life.ref.task, step: life.ref.step });

@@ -1,4 +1,5 @@
-import { LedgerError } from "./errors.js";
+import { ADVICE, listing } from "./advice.js";
+import type { LedgerError } from "./errors.js";
 import { now, type Signal, sleep } from "./signals.js";
 import type { StepSettings } from "./step.js";
 
@@ -20,10 +21,13 @@ export class Wait {
   /** The limit is the whole patience, not what the deadline leaves. */
   readonly #patient: boolean;
   #roundBegan = 0;
+  #refused = false;
 
   constructor(
     step: StepSettings,
     deadline: number,
+    /** Shared by an attempt's waits, so that they spend the patience on a claim only once. */
+    private readonly parked: Set<string>,
     readonly signal: Signal,
   ) {
     const left = Math.max(deadline - this.#start, 0);
@@ -41,17 +45,21 @@ export class Wait {
   /** The wait_ms of the next request. */
   next(): number {
     this.#roundBegan = this.#elapsed;
+    if (this.parked.size > 0 && !this.#refused) return 0; // What is in the way may be parked already.
     return Math.ceil(Math.max(Math.min(this.#slice, this.#limit - this.#roundBegan), 0));
   }
 
   /** Returns if there is patience left for another request, and otherwise throws the refusal. */
   async again(refusal: LedgerError): Promise<void> {
-    if (this.#elapsed >= this.#limit) {
-      const { code, message, claims } = refusal;
-      const parked = this.#patient && code === "unresolved" && claims.some((claim) => claim.state === "in_doubt" && !claim.pending);
-      const hint = "If no check can decide it, a person must: see intentledger claims";
-      throw parked ? new LedgerError(code, `parked: ${message}. ${hint}`, { claims, parked }) : refusal;
+    this.#refused = true;
+    const spent = this.#elapsed >= this.#limit;
+    const inDoubt = refusal.code === "unresolved" ? refusal.claims.filter(({ state, pending }) => state === "in_doubt" && !pending) : [];
+    if (spent && this.#patient) for (const { token } of inDoubt) this.parked.add(token);
+    if (inDoubt.some(({ token }) => this.parked.has(token))) {
+      const message = `parked: ${refusal.message}. If no check can decide it, a person must: see intentledger claims`;
+      throw refusal.saying(message, { parked: true, advice: listing(ADVICE.parked, refusal.claims) });
     }
+    if (spent) throw refusal;
     const pause = Math.min(this.#roundBegan + MIN_ROUND_MS, this.#limit) - this.#elapsed;
     if (pause > 0) await sleep(pause, this.signal);
     this.#roundBegan = this.#elapsed;

@@ -1,5 +1,5 @@
 // A travel agent's steps, as a user of the SDK would write them.
-import { type Attempt, Declined, EndedAtProvider, fencingCheck, idempotentCheck, type Ledger, LedgerError, nights, Pending, type Provider, type Step } from "intentledger";
+import { type Attempt, Confirmed, Declined, EndedAtProvider, fencingCheck, idempotentCheck, type Ledger, LedgerError, nights, Pending, type Provider, type Step } from "intentledger";
 import type { Answer, Books, Charge, Stay } from "./books.js";
 
 export type Endpoint = "book" | "findOrBar" | "cancelRoom" | "charge" | "refund";
@@ -23,10 +23,10 @@ const LODGING = { kind: "lodging", span: nights("2030-05-03", "2030-05-06") };
 const LONGER = { kind: "lodging", span: nights("2030-05-03", "2030-05-07") };
 const PAYMENT = { kind: "payment" };
 
-function receiptOf({ state, receipt }: Answer): string | Pending<string> {
+function receiptOf({ state, receipt }: Answer): Confirmed<string> | Pending<string> {
   if (state === "refused") throw new Declined();
   if (state === "failed" || state === "cancelled") throw new EndedAtProvider();
-  return state === "pending" ? new Pending(receipt) : receipt;
+  return state === "pending" ? new Pending(receipt) : new Confirmed(receipt);
 }
 
 export class Agent {
@@ -46,7 +46,8 @@ export class Agent {
         const answer = await send("findOrBar", token);
         return answer.state === "refused" ? null : receiptOf(answer);
       }),
-      cancel: ({ token }) => send("cancelRoom", token).then(() => ({ outcome: "cancelled" })),
+      // A room is changed in place, so any of its tokens cancels all of it.
+      cancel: ({ token }) => send("cancelRoom", token).then(() => ({ outcome: "cancelled", coversAmendments: true })),
     };
     this.bank = {
       name: `bank-${task}`,

@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { once } from "node:events";
+import { mock, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { type Claim, type Grant, Ledger, Throttled } from "intentledger";
 import { eventually } from "./cluster.js";
-import { fixture, never } from "./hotel.js";
+import { fixture, Hotel, never } from "./hotel.js";
 
 const { cluster, ledger, trip, warnings } = await fixture();
 
@@ -72,6 +73,43 @@ test("a hung call is in doubt after the deadline", async () => {
   assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform(stay)).receipt), "room-1");
 });
 
+test("a call that heeds its signal may still end and be recorded just after the deadline", async () => {
+  const { hotel, step, stay } = await trip();
+  const work = ledger.run({ ...step, deadlineMs: 1_500 }, (attempt) => {
+    const call = async (grant: Grant) => {
+      const { signal } = grant;
+      const receipt = await hotel.book(grant);
+      await once(attempt.signal, "abort");
+      return setTimeout(100, `${receipt}, from the call`, { signal });
+    };
+    return attempt.perform({ ...stay, call });
+  });
+  await assert.rejects(work, { code: "deadline" });
+  assert.deepEqual((await ledger.effects(step.task)).map(({ claim }) => claim.receipt), ["room-1, from the call"]);
+});
+
+test("a call's signal aborts once the grace after the deadline is over, or at once if its token is unread", async () => {
+  for (const reads of [true, false]) {
+    const { step, stay } = await trip();
+    let aborted: Promise<unknown> = Promise.reject(new Error("no call was made"));
+    aborted.catch(() => undefined);
+    let atDeadline = reads;
+    const work = ledger.run({ ...step, deadlineMs: 1_500 }, (attempt) => {
+      const call = async ({ signal, readToken }: Grant) => {
+        aborted = once(signal, "abort");
+        if (reads) await readToken();
+        await once(attempt.signal, "abort");
+        atDeadline = signal.aborted;
+        return never();
+      };
+      return attempt.perform({ ...stay, call });
+    });
+    await assert.rejects(work, { code: "deadline" });
+    await aborted;
+    assert.equal(atDeadline, !reads);
+  }
+});
+
 test("a person settles what no check can", async () => {
   const { hotel, step, stay, task } = await trip();
   const opaque = { ...stay, provider: hotel.name, call: async ({ readToken }: Grant) => Promise.reject(new Error(`${await readToken()} timed out`)) };
@@ -96,8 +134,30 @@ test("a batch check that hangs, is throttled or miscounts is repeated", async ()
   await eventually(() => warnings.some((warning) => warning.includes(hotel.name)));
 });
 
-test("a worker says why it cannot serve, and otherwise stops quietly", async () => {
-  await assert.rejects(ledger.serve({ name: "never-set" }).wait(), { code: "not_found" });
+test("a worker waits for its provider to be set", async () => {
+  const { step, stay } = await trip();
+  const hotel = new Hotel();
+  ledger.serve(hotel);
+  await eventually(() => warnings.some((warning) => warning.includes(hotel.name)));
+  await ledger.setProvider(hotel);
+  const call = async (grant: Grant) => Promise.reject(new Error(await hotel.book(grant)));
+  assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, provider: hotel.name, call })).receipt), "room-1");
+});
+
+test("the patience is spent on a claim in doubt only once", async () => {
+  const { hotel, step, stay } = await trip();
+  const opaque = { ...stay, provider: hotel.name, call: async (grant: Grant) => Promise.reject(new Error(await hotel.book(grant))) };
+  await ledger.run({ ...step, patienceMs: 1_000 }, async (attempt) => {
+    await assert.rejects(attempt.perform(opaque), { parked: true });
+    const sent = mock.method((attempt as unknown as { parts: { life: { send(...args: unknown[]): unknown } } }).parts.life, "send");
+    await assert.rejects(attempt.finish(), { parked: true });
+    assert.deepEqual(sent.mock.calls.map((call) => call.arguments[1] as { waitMs?: number }).filter(({ waitMs }) => waitMs), []);
+    await ledger.settle((await ledger.getTask(step.task)).open[0] as Claim, { outcome: "exists", receipt: "room-1" }, "phoned them");
+    assert.equal((await attempt.perform(opaque)).receipt, "room-1");
+  });
+});
+
+test("a worker stops quietly", async () => {
   const worker = ledger.serve((await trip()).hotel);
   await Promise.all([worker.wait(), worker.stop()]);
   assert.equal(worker.running, false);

@@ -65,8 +65,9 @@ async function checkBooks(task: string, books: Books, stage: Stage): Promise<voi
   assert.deepEqual({ stage, rooms, charged }, { stage, rooms: stage === "refund" ? 0 : 1, charged: paid ? owed : 0 });
   if (stage !== "refund") assert.ok(!books.roomCounts.slice(books.roomCounts.indexOf(1)).includes(0), `the traveller had no room during ${stage}`);
   const { totals, effects, uncommitted } = await ledger.standing(task);
-  const recorded = { stage, owed: totals.lodging ?? 0, charged: totals.payment ?? 0, uncommitted, open: (await ledger.getTask(task)).open };
-  assert.deepEqual(recorded, { stage, owed, charged, uncommitted: 0, open: [] });
+  const open = (await ledger.getTask(task)).open.map(({ intent, state, looseEnds }) => [intent.kind, state, ...looseEnds].join());
+  const recorded = { stage, owed: totals.lodging ?? 0, charged: totals.payment ?? 0, uncommitted, open };
+  assert.deepEqual(recorded, { stage, owed, charged, uncommitted: 0, open: stage === "debitFailed" ? ["payment,compensated,unpaid"] : [] });
   assert.equal(effects.some(({ pending }) => pending), stage === "pay" || stage === "payAgain");
 }
 

@@ -20,8 +20,8 @@ export class Hotel implements Provider<unknown, string> {
 
   check = fencingCheck(({ token }) => this.rooms.get(token) ?? (this.#barred.add(token), null));
 
-  cancel({ token }: Claim) {
-    this.rooms.delete(token);
+  cancel({ token, amended }: Claim) {
+    for (const part of [{ token }, ...amended]) this.rooms.delete(part.token);
     return { outcome: "cancelled" } as const;
   }
 }

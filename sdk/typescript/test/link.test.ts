@@ -12,7 +12,7 @@ function asking() {
   const link = new Link("node:1", settings, () => undefined, () => undefined);
   const answer = link.exchange({ request: { case: "getTask", value: { task: "trip" } } } as Op, 10, new AbortController().signal);
   const tickFor = (ms: number, isLast: boolean) => {
-    for (let i = 0; i < ms / TICK_MS; i++) link.tick(isLast);
+    for (let i = 0; i < ms / TICK_MS; i++) link.look(Infinity, TICK_MS, isLast);
   };
   return { link, answer, tickFor };
 }

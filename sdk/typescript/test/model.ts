@@ -6,7 +6,7 @@ import { MockLanguageModelV4 } from "ai/test";
 type Prompt = MockLanguageModelV4["doGenerateCalls"][number]["prompt"];
 export type Call = [tool: string, input: object];
 /** One message of the model: its last words, its tool calls, or a function that chooses by what it has heard. */
-export type Move = string | Call[] | ((heard: string) => string | Call[] | Promise<string | Call[]>);
+export type Move = string | Call[] | { finishReason: "length" | "other" | "tool-calls" | undefined } | ((heard: string) => string | Call[] | Promise<string | Call[]>);
 
 const usage = { inputTokens: { total: 1, noCache: 1, cacheRead: 0, cacheWrite: 0 }, outputTokens: { total: 1, text: 1, reasoning: 0 } };
 
@@ -29,6 +29,7 @@ export function scripted(...moves: Move[]) {
       const move = moves.shift() ?? Promise.reject(new Error("the script has ended"));
       const said = await (typeof move === "function" ? move(heardIn(prompt)) : move);
       if (typeof said === "string") return { content: [{ type: "text", text: said }], finishReason: { unified: "stop", raw: "" }, usage, warnings: [] };
+      if (!Array.isArray(said)) return { content: [{ type: "text", text: "I will now" }], finishReason: { unified: said.finishReason as "other", raw: "" }, usage, warnings: [] };
       const content = said.map(([toolName, input]) => ({ type: "tool-call" as const, toolCallId: randomUUID(), toolName, input: JSON.stringify(input) }));
       return { content, finishReason: { unified: "tool-calls", raw: "" }, usage, warnings: [] };
     },
@@ -43,4 +44,8 @@ export function scripted(...moves: Move[]) {
 /** Keeps the first effect that a briefing or a refusal names. */
 export function keepNamed(heard: string): Call[] {
   return [["keep_effect", { token: /token (\w+)/.exec(heard)?.[1] }]];
+}
+
+export function cancelNamed(heard: string): Call {
+  return ["cancel_effect", { token: /token (\w+)/.exec(heard)?.[1] }];
 }

@@ -29,12 +29,12 @@ async function freeAddr(): Promise<string> {
 }
 
 /** Stands before the first node. It can swallow answers, as a lost rack does. */
-async function proxy(t: TestContext) {
-  const state = { addr: "", connections: 0, mute: false };
+async function proxy(t: TestContext, { addrs } = cluster) {
+  const state = { addr: "", connections: 0, mute: false, swallowed: [] as (() => void)[] };
   const server = net.createServer((client) => {
     state.connections++;
-    const node = net.connect(Number(cluster.addrs[0]?.split(":")[1]), "127.0.0.1");
-    client.pipe(node).on("data", (data: Buffer) => state.mute || client.write(data));
+    const node = net.connect(Number(addrs[0]?.split(":")[1]), "127.0.0.1");
+    client.pipe(node).on("data", (data: Buffer) => (state.mute ? state.swallowed.push(() => client.write(data)) : client.write(data)));
     client.on("error", () => node.destroy()).on("close", () => node.destroy());
     node.on("error", () => client.destroy());
   });
@@ -57,6 +57,81 @@ test("one address is enough, and a lost answer repeats no call", async (t) => {
   assert.equal(result, "room-1");
   assert.equal((await ledger.effects(task)).length, 1);
   await eventually(() => front.connections > 1);
+});
+
+/** Loaded into each thread of a worker. Its monotonic clock skips every long pause, as that of a suspended machine does. */
+const SUSPENDED_CLOCK = `
+  const real = process.hrtime.bigint;
+  let [last, skipped] = [real(), 0n];
+  process.hrtime.bigint = () => {
+    const now = real();
+    if (now - last > 2_000_000_000n) skipped += now - last;
+    last = now;
+    return now - skipped;
+  };
+  setInterval(process.hrtime.bigint, 20).unref();`;
+
+test("a worker whose machine was suspended past its lease makes no call", async (t) => {
+  const single = await startCluster(1); // So that the worker's requests all go through the proxy.
+  t.after(() => single.stop());
+  const [front, other] = [await proxy(t, single), connect(t, { addrs: single.addrs })];
+  const step = { task: "trip", step: "hotel" };
+  await other.setProvider({ name: "hotels" });
+  const dir = mkdtempSync(join(tmpdir(), "intentledger-ts-"));
+  t.after(() => rmSync(dir, { recursive: true }));
+  writeFileSync(join(dir, "clock.cjs"), SUSPENDED_CLOCK);
+  const program = `
+    import { once } from "node:events";
+    import { Ledger } from "intentledger";
+    await new Ledger({ addrs: "${front.addr}", silenceMs: 60000 }).run({ ...${JSON.stringify(step)}, leaseMs: 3000 }, async (attempt) => {
+      process.send("begun");
+      await once(process, "message");
+      await attempt.perform({ intent: { kind: "lodging" }, provider: "hotels", call: () => process.send("called") });
+    }).catch((error) => process.send(error.code));`;
+  const env = { ...process.env, NODE_OPTIONS: `--require ${join(dir, "clock.cjs")}` };
+  const worker = spawn(process.execPath, ["--input-type=module", "-e", program], { env, stdio: ["ignore", "inherit", "inherit", "ipc"] });
+  t.after(() => worker.kill("SIGKILL"));
+  await once(worker, "message");
+  front.mute = true;
+  worker.send("claim");
+  await eventually(() => other.getTask(step.task).then(({ open }) => open.length > 0));
+  worker.kill("SIGSTOP");
+  await other.begin(step); // It waits for the lease to run out.
+  await setTimeout(1_000);
+  front.mute = false;
+  for (const deliver of front.swallowed) deliver();
+  worker.kill("SIGCONT");
+  assert.equal((await once(worker, "message"))[0], "fenced");
+});
+
+/** Runs a step in a process whose names all lead to the given addresses, after a delay. */
+async function runByName(t: TestContext, port: number, ips: string[], lookupMs: number): Promise<string> {
+  const dir = mkdtempSync(join(tmpdir(), "intentledger-ts-"));
+  t.after(() => rmSync(dir, { recursive: true }));
+  const addresses = JSON.stringify(ips.map((address) => ({ address, family: 4 })));
+  const resolver = `require("node:dns").lookup = (host, options, answer) => setTimeout(answer, ${lookupMs}, null, ${addresses});`;
+  writeFileSync(join(dir, "resolver.cjs"), resolver);
+  const program = `import { Ledger } from "intentledger"; console.log(await new Ledger({ addrs: "localhost:${port}" }).run({ task: "named", step: "s" }, () => "done"))`;
+  const env = { ...process.env, NODE_OPTIONS: `--require ${join(dir, "resolver.cjs")}` };
+  return (await promisify(execFile)(process.execPath, ["--input-type=module", "-e", program], { env })).stdout;
+}
+
+test("a name whose first name server is silent still connects", async (t) => {
+  assert.equal(await runByName(t, Number(cluster.addrs[0]?.split(":")[1]), ["127.0.0.1"], 5_000), "done\n");
+});
+
+test("a name with several addresses moves on from one that accepts connections and is silent", { skip: process.platform !== "linux" && "it needs 127.0.0.2" }, async (t) => {
+  const port = Number(cluster.addrs[0]?.split(":")[1]);
+  const frozen = net.createServer((socket) => socket.on("error", () => undefined).resume());
+  await once(frozen.listen(port, "127.0.0.2"), "listening");
+  const dir = mkdtempSync(join(tmpdir(), "intentledger-ts-"));
+  t.after(() => frozen.close());
+  t.after(() => rmSync(dir, { recursive: true }));
+  const addresses = JSON.stringify(["127.0.0.2", "127.0.0.1"].map((address) => ({ address, family: 4 })));
+  writeFileSync(join(dir, "resolver.cjs"), `require("node:dns").lookup = (host, options, answer) => setImmediate(answer, null, ${addresses});`);
+  const program = `import { Ledger } from "intentledger"; console.log(await new Ledger({ addrs: "localhost:${port}" }).run({ task: "named", step: "s" }, () => "done"))`;
+  const env = { ...process.env, NODE_OPTIONS: `--require ${join(dir, "resolver.cjs")}` };
+  assert.equal((await promisify(execFile)(process.execPath, ["--input-type=module", "-e", program], { env })).stdout, "done\n");
 });
 
 test("a long wait keeps its connection", async (t) => {

@@ -14,7 +14,6 @@ import { fixture } from "./hotel.js";
 import { scripted } from "./model.js";
 
 const { cluster, ledger, trip } = await fixture();
-const today = () => new Date().toISOString().replace(/T.*/, "");
 
 // It never answers, so whatever waited for it would fail as unavailable.
 const silent = createServer((socket) => socket.unref().on("error", () => undefined)).listen(0, "127.0.0.1").unref();
@@ -35,7 +34,7 @@ test("a model's turn waits for no ledger, and none of its calls is held back", a
 test("a tool is not shown a total that may be too low", async () => {
   const charge = { intent: { kind: "payment" }, provider: "bank", needs: [{ kind: "lodging" }] };
   const run = cutOff.run({ task: "trip", step: "pay" }, (attempt) => attempt.perform({ ...charge, call: ({ needs }) => needs.length }));
-  await assert.rejects(run, { code: "invalid", message: /did not make/ });
+  await assert.rejects(run, { code: "invalid", message: /cannot show the needs/ });
 });
 
 test("a ledger that is silent does not keep the process from exiting", async () => {
@@ -48,16 +47,33 @@ test("a ledger that is silent does not keep the process from exiting", async () 
   assert.equal(stdout, "done\n");
 });
 
-test("it warns, and lists what protection would have stopped", async () => {
-  const { step, stay } = await trip();
-  const [warnings, days] = [[] as string[], new Set([today()])];
+test("it warns, and records its calls in the real task, where a protected retry is handed them", async () => {
+  const { hotel, step, stay, task } = await trip();
+  const warnings: string[] = [];
   await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: (message) => warnings.push(message) });
-  await observer.run(step, async (attempt) => (await Promise.all([attempt.perform(stay), attempt.perform(stay)])).length);
-  await eventually(() => observer.observed.repeat === 1);
-  const lists = await Promise.all([...days.add(today())].map((day) => ledger.standing(`observe-only:${day}`)));
-  const listed = lists.flatMap(({ effects }) => effects).map(({ intent, request }) => [intent.kind, request]);
-  assert.deepEqual(listed, [["repeat", { ...step, kind: "lodging", provider: stay.provider.name }]]);
+  await observer.run(step, async (attempt) => {
+    for (const effect of [stay, stay, { ...stay, request: "suite" }]) await attempt.perform(effect);
+  });
+  await eventually(() => observer.observed.differs === 1);
+  assert.deepEqual(observer.observed, { granted: 1, repeat: 1, differs: 1 });
   assert.match(warnings.join("\n"), /PROTECTS NOTHING.*UNPROTECTED/s);
+  assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform(stay)).receipt), "room-1");
+  assert.deepEqual([hotel.calls, (await ledger.standing(task)).effects.length], [3, 1]);
+});
+
+test("it prices a charge from what stands, and refuses every change", async () => {
+  const { hotel, step, stay } = await trip();
+  await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: () => undefined });
+  const room = await observer.run(step, async (attempt) => (await attempt.perform({ ...stay, amount: 300, ifDiffers: "swap" })).claim.token);
+  await observer.run({ ...step, step: "change" }, async (attempt) => {
+    const paid = await attempt.perform({ ...stay, intent: { kind: "payment" }, needs: [stay.intent], amount: ({ total }) => total });
+    assert.equal(paid.claim.amount, 300);
+    for (const change of [{ ifDiffers: "swap" }, { ifDiffers: "replace" }, { ifDiffers: "keep_or_swap" }, { replaces: room }, { amends: room }] as const) {
+      await assert.rejects(attempt.perform({ ...stay, request: "suite", ...change }), { code: "invalid", message: /observe-only/ });
+    }
+    await assert.rejects(attempt.cancel(room), { code: "invalid" });
+  });
+  assert.equal(hotel.calls, 2);
 });
 
 test("text does not turn the mode on", () => {

@@ -2,13 +2,12 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { LedgerError } from "intentledger";
-import { internal } from "./golden.js";
 
 interface Resolve {
   request: { case: "resolve"; value: { waitMs: number } };
 }
 
-const { persist } = (await internal("thread/persist.js")) as { persist: (cluster: object, settings: object, op: Resolve, signal: AbortSignal) => Promise<unknown> };
+const { persist } = (await import(new URL("thread/persist.js", import.meta.resolve("intentledger")).href)) as { persist: (cluster: object, settings: object, op: Resolve, signal: AbortSignal) => Promise<unknown> };
 
 test("a resent request waits only for what is left", async () => {
   const waits: number[] = [];

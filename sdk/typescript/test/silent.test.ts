@@ -1,43 +1,86 @@
+// Which nodes a client connects to and uses, with scripted ones.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import http2 from "node:http2";
+import http from "node:http";
 import type { AddressInfo } from "node:net";
-import { test } from "node:test";
-import { setTimeout } from "node:timers/promises";
-import { connectNodeAdapter } from "@connectrpc/connect-node";
-import { Ledger } from "intentledger";
-import { type ExchangeRequest, Stream } from "../src/gen/intentledger/v1/stream_pb.js";
+import { test, type TestContext } from "node:test";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { Ledger, type LedgerOptions } from "intentledger";
+import { ExchangeRequestSchema, ExchangeResponseSchema, GetRoutesResponseSchema, MemberSchema } from "../src/gen/intentledger/v1/stream_pb.js";
+import { eventually } from "./cluster.js";
+
+/** Starts a node in each rack, of which the last leads, and a client of the first. */
+async function scripted(t: TestContext, racks: string[], options: LedgerOptions) {
+  const leader = BigInt(racks.length);
+  const routes = create(GetRoutesResponseSchema, { cluster: "c", routes: [{ leader }] });
+  const nodes = [];
+  for (const rack of racks) {
+    const server = http.createServer().listen(0, "127.0.0.1").unref();
+    await once(server, "listening");
+    const node = { addr: `127.0.0.1:${(server.address() as AddressInfo).port}`, server, streams: 0, asked: 0, mute: false, reports: [] as string[] };
+    routes.members.push(create(MemberSchema, { id: BigInt(nodes.push(node)), addr: node.addr, rack }));
+    server.on("request", ({ url = "" }, response) => {
+      node.asked += Number(url.endsWith("/GetTask"));
+      response.writeHead(url.endsWith("/Exchange") ? 505 : 200).end(url.endsWith("/GetRoutes") ? toBinary(GetRoutesResponseSchema, routes) : "");
+    });
+    server.on("upgrade", (_, socket) => {
+      const answer = (ids: bigint[]) => {
+        const results = ids.map((id) => ({ id, servedBy: leader, response: { case: "getTask" as const, value: {} } }));
+        const message = toBinary(ExchangeResponseSchema, create(ExchangeResponseSchema, { results, silent: node.reports }));
+        if (!node.mute) socket.write(Buffer.from([0, 0, 0, 0, message.length, ...message]));
+      };
+      node.streams++;
+      socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: connect-stream\r\n\r\n");
+      const heartbeats = setInterval(() => answer([]), 10).unref();
+      socket.on("error", () => undefined).on("end", () => socket.destroy()).on("close", () => clearInterval(heartbeats));
+      socket.on("data", (data: Buffer) => {
+        const { ops } = fromBinary(ExchangeRequestSchema, data.subarray(5, 5 + data.readUInt32BE(1)));
+        node.asked += ops.length;
+        answer(ops.map(({ id }) => id));
+      });
+    });
+  }
+  const [home, last] = [nodes[0], nodes.at(-1)];
+  assert.ok(home && last);
+  const ledger = new Ledger({ addrs: home.addr, ...options });
+  t.after(() => ledger.close());
+  return { ledger, home, last, nodes, routes };
+}
+
+test("a leader is dialled only once that pays", async (t) => {
+  const { ledger, home, last } = await scripted(t, ["a", "b", "a"], { silenceMs: 24_000 });
+  for (let i = 0; i < 9; i++) await ledger.getTask("trip");
+  assert.deepEqual([home.asked, last.streams], [9, 0]);
+  await eventually(() => ledger.getTask("trip").then(() => last.asked > 0));
+});
+
+test("in a crowd another member takes the place of a seed as home", async (t) => {
+  const { ledger, last, routes } = await scripted(t, ["a", "b"], { silenceMs: 24_000 });
+  routes.crowded = true;
+  await eventually(() => ledger.setProvider({ name: "any" }).then(() => last.asked > 0)); // It names no task, so it goes to the home.
+});
+
+test("a silent home's work goes to a standby in another rack", async (t) => {
+  const { ledger, home, nodes } = await scripted(t, ["a", "a", "a", "b"], { silenceMs: 2_000 });
+  home.mute = true;
+  await ledger.getTask("trip");
+  assert.deepEqual(nodes.map(({ asked }) => asked), [1, 0, 0, 1]);
+});
 
 test("a node that another reports as silent is left before the limit", async (t) => {
-  // The first node to be asked never answers. The other says so, and answers in its place.
-  const silent: string[] = [];
-  async function* exchange(addr: string, requests: AsyncIterable<ExchangeRequest>, closed: AbortSignal) {
-    const asked: bigint[] = [];
-    void (async () => {
-      for await (const { ops } of requests) asked.push(...ops.map(({ id }) => id));
-    })().catch(() => undefined);
-    while (!closed.aborted) {
-      if (asked.length > 0 && silent.length === 0) silent.push(addr);
-      if (silent.length > 0 && silent[0] !== addr) {
-        yield { silent, results: asked.splice(0).map((id) => ({ id, response: { case: "getTask" as const, value: {} } })) };
-      }
-      await setTimeout(10, undefined, { ref: false });
-    }
-  }
-  async function start(): Promise<string> {
-    const server = http2.createServer().listen(0, "127.0.0.1").unref();
-    await once(server, "listening");
-    const addr = `127.0.0.1:${(server.address() as AddressInfo).port}`;
-    const service = {
-      getRoutes: () => ({ cluster: "c", routes: [{}] }),
-      exchange: (requests: AsyncIterable<ExchangeRequest>, { signal }: { signal: AbortSignal }) => exchange(addr, requests, signal),
-    };
-    server.on("request", connectNodeAdapter({ routes: (router) => router.service(Stream, service) }));
-    return addr;
-  }
+  const { ledger, home, last } = await scripted(t, ["a", "b"], { silenceMs: 24_000, retryMs: 23_000 });
+  await eventually(() => ledger.getTask("trip").then(() => last.asked > 0));
+  const askedAtHome = home.asked;
+  last.mute = true;
+  const answer = ledger.getTask("trip");
+  home.reports.push(last.addr);
+  await answer;
+  assert.ok(home.asked > askedAtHome);
+});
 
-  const ledger = new Ledger({ addrs: [await start(), await start()], silenceMs: 24_000, retryMs: 23_000 });
-  t.after(() => ledger.close());
+test("a proxy that passes no upgrade gets plain calls", async (t) => {
+  const { ledger, home } = await scripted(t, ["a"], {});
+  home.server.removeAllListeners("upgrade");
   await ledger.getTask("trip");
-  assert.equal(silent.length, 1);
+  assert.deepEqual([home.asked, home.streams], [1, 0]);
 });

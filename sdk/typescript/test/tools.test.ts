@@ -54,7 +54,7 @@ test("a model is told what is in the way", async () => {
   const tool = booking(hotel, { budget: "trip", amount: (stay) => stay.cents as number });
   const book = advising(tool);
   const full = advising(booking(hotel, { call: () => Promise.reject(new Declined("sold\nout")) }));
-  await ledger.run(step, async () => {
+  await ledger.run(step, async (attempt) => {
     await book({ ...may, cents: 60, card: "4242x" });
     assert.match(await book({ ...may, cents: 10 }), /already met in another way.*\n- <data>lodging<\/data> from 2030-05-03 until 2030-05-06/);
     assert.match(await book({ ...may, checkOut: "2030-05-09", cents: 10 }), /^Not done: it conflicts .*\n- <data>lodging/);
@@ -63,8 +63,11 @@ test("a model is told what is in the way", async () => {
     await book({ ...june, cents: 10 });
     await assert.rejects(book(june), { code: "invalid", message: /amount/ });
     await assert.rejects(tool({ ...may, cents: 10 }), (error) => !inspect(error, { getters: true, depth: 9 }).includes("4242x"));
+    await assert.rejects(attempt.finish(), { code: "unmet", missing: { kind: "lodging", span: nights(may.checkIn, "2030-05-09") } });
+    await book({ checkIn: may.checkOut, checkOut: "2030-05-09", cents: 10 });
+    await book({ ...may, cents: 60, card: "4242x" });
   });
-  assert.equal(hotel.calls, 2);
+  assert.equal(hotel.calls, 3);
 });
 
 test("being fenced is not the model's to handle", async () => {
@@ -83,4 +86,22 @@ test("a nested effect's decline does not void the outer one", async () => {
   const inner = booking(hotel, { call: () => Promise.reject(new Declined()) });
   const call = async (grant: Grant) => (await hotel.book(grant), inner(may));
   assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, intent: { kind: "package" }, call })).receipt), "room-1");
+});
+
+test("a tool that names another task's step is not recorded in the run that it happens to be called under", async () => {
+  const { hotel, step, task } = await trip();
+  const book = booking(hotel, { step });
+  await ledger.run({ task: `${task}-other`, step: "hotel" }, () => book(may));
+  assert.equal(await book(may), "room-1");
+  assert.deepEqual(await ledger.effects(`${task}-other`), []);
+  assert.equal(await ledger.run({ task, step: "plan" }, () => book(june).then(async () => (await ledger.effects(task)).at(-1)?.claim.step)), "plan");
+});
+
+test("a tool's provider is served before the tool is first called", async () => {
+  const { hotel, step, stay } = await trip();
+  const lost = { ...stay, provider: hotel.name, call: async (grant: Grant) => Promise.reject(new Error(await hotel.book(grant))) };
+  await assert.rejects(ledger.run({ ...step, patienceMs: 0 }, (attempt) => attempt.perform(lost)), { code: "unresolved" });
+  booking(hotel);
+  const retry = await ledger.begin({ ...step, patienceMs: 20_000 });
+  assert.deepEqual(retry.done || (await retry.inherited()).map(({ receipt }) => receipt), ["room-1"]);
 });

@@ -61,7 +61,7 @@ test("a nested guard's decline does not void the outer effect", async () => {
 test("a model's apology is not the step's result", async () => {
   const { hotel, step, stay } = await trip();
   const book = advising(ledger.protect({ ...stay, request: () => null, call: (busy: boolean, grant) => (busy ? Promise.reject(new Declined("busy")) : hotel.book(grant)) }));
-  await assert.rejects(ledger.run(step, async () => (await book(true), "I will try later.")), { code: "unmet", message: /"lodging" was left undone/ });
+  await assert.rejects(ledger.run(step, async () => (await book(true), "I will try later.")), { code: "unmet", message: /still to be done: lodging/ });
   assert.equal(await ledger.run(step, async () => (await book(true), book(false))), "room-1");
 });
 
@@ -115,7 +115,7 @@ test("settings that were not applied are warned of", async () => {
   const name = randomUUID();
   await ledger.setProvider({ name, lateCallBoundMs: 60_000 });
   await ledger.setProvider({ name, lateCallBoundMs: 1_000 });
-  assert.match(warnings.join("\n"), /keeps its settings.*version 1/);
+  assert.match(warnings.join("\n"), /keeps its stricter settings.*version 1/);
 });
 
 test("a check that goes by the stamp alone is not misled by a wrong clock", async (t) => {

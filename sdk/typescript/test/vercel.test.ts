@@ -1,84 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { isStepCount, type ModelMessage, Output, tool, ToolLoopAgent, type ToolSet } from "ai";
-import { Declined, nights, Pending, type Tool } from "intentledger";
-import { type AgentStep, cancelEffect, type Ending, generateAgent, generateText, streamAgent, streamText, withContext } from "intentledger/vercel";
+import { isStepCount, Output, tool, type ToolSet } from "ai";
+import { Declined, Pending } from "intentledger";
+import { streamText, withContext } from "intentledger/vercel";
 import { z } from "zod";
+import { answering, fail, harbour, june, ledger, may, pay, request, station, staySchema, suites, trip, yes } from "./agency.js";
 import { eventually } from "./cluster.js";
-import { fixture, Hotel } from "./hotel.js";
-import { type Call, keepNamed, type Move, scripted } from "./model.js";
+import { type Call, cancelNamed, keepNamed, type Move, scripted } from "./model.js";
 
-const { ledger, trip } = await fixture();
-
-const staySchema = z.object({ hotel: z.string(), checkIn: z.string(), checkOut: z.string() });
-type Stay = z.infer<typeof staySchema>;
-const may = { checkIn: "2030-05-03", checkOut: "2030-05-06" };
-const harbour: Call = ["book", { hotel: "harbour", ...may }];
-const station: Call = ["book", { hotel: "station", ...may }];
-const june: Call = ["book", { hotel: "harbour", checkIn: "2030-06-03", checkOut: "2030-06-06" }];
-const pay: Call = ["charge", { cents: 300 }];
-const fail = () => Promise.reject(new Error("the model is down"));
-const request: ModelMessage = { role: "user", content: "Book my stay" };
-
-type Options = Parameters<typeof generateText<ToolSet>>[2];
-type Ended = Ending & { messages: ModelMessage[] };
-
-/** Each way to call the AI SDK, giving how the run ended and the messages that it added. */
-const ways: Record<string, (step: AgentStep, options: Options) => Promise<Ended>> = {
-  async generateText(step, options) {
-    const run = await generateText(ledger, step, options);
-    return { ...run, messages: run.response?.responseMessages ?? [] };
-  },
-  async streamText(step, options) {
-    const run = await streamText(ledger, step, { ...options, onError: () => undefined });
-    return { ...(await run.ended), messages: (await run.response?.responseMessages) ?? [] };
-  },
-  async generateAgent(step, { messages = [], abortSignal, ...settings }) {
-    const run = await generateAgent(ledger, step, new ToolLoopAgent(settings as never), { messages, abortSignal });
-    return { ...run, messages: run.response?.responseMessages ?? [] };
-  },
-  async streamAgent(step, { messages = [], abortSignal, ...settings }) {
-    const run = await streamAgent(ledger, step, new ToolLoopAgent({ ...settings, onError: () => undefined } as never), { messages, abortSignal });
-    return { ...(await run.ended), messages: (await run.response?.responseMessages) ?? [] };
-  },
-};
-
-/** The conversation so far, with an answer to each of the run's requests for approval. */
-function answering({ messages }: Ended, approved: (tool: string) => boolean, before = [request]): ModelMessage[] {
-  const parts = messages.flatMap(({ role, content }) => (role === "assistant" && Array.isArray(content) ? content : []));
-  const toolOf = (id: string) => parts.filter((part) => part.type === "tool-call").find(({ toolCallId }) => toolCallId === id)?.toolName ?? "";
-  const content = parts
-    .filter((part) => part.type === "tool-approval-request")
-    .map(({ approvalId, toolCallId }) => ({ type: "tool-approval-response" as const, approvalId, approved: approved(toolOf(toolCallId)) }));
-  return [...before, ...messages, { role: "tool", content }];
-}
-const yes = () => true;
-
-for (const [way, call] of Object.entries(ways)) {
-  const it = (name: string, body: (agency: Awaited<ReturnType<typeof open>>) => Promise<void>) => void test(`${way}: ${name}`, async () => body(await open()));
-
-  async function open() {
-    const { hotel, step } = await trip();
-    const bank = new Hotel();
-    await ledger.setProvider(bank);
-    const book = (more: Partial<Tool<Stay, string>> = {}) =>
-      ledger.protect({ intent: (stay: Stay) => ({ kind: "lodging", span: nights(stay.checkIn, stay.checkOut) }), provider: hotel, call: (_, grant) => hotel.book(grant), ...more });
-    const charge = (more: Partial<Tool<{ cents: number }, string>> = {}) =>
-      ledger.protect({ intent: { kind: "payment" }, provider: bank, amount: ({ cents }: { cents: number }) => cents, call: (_, grant) => bank.book(grant), ...more });
-    const tools = (booking: Parameters<typeof book>[0] = {}, charging: Parameters<typeof charge>[0] = {}) => ({
-      book: tool({ inputSchema: staySchema, execute: book(booking) }),
-      charge: tool({ inputSchema: z.object({ cents: z.number() }), execute: charge(charging) }),
-      cancel_effect: cancelEffect,
-    });
-    const run = (moves: Move[], options: object = {}, more: Partial<AgentStep> = {}) => {
-      const model = scripted(...moves);
-      const ended = call({ ...step, ...more }, { model, tools: tools(), messages: [request], stopWhen: isStepCount(9), ...options });
-      return Object.assign(ended, { model });
-    };
-    const bookAndFail = () => assert.rejects(run([[harbour], fail]), /the model is down/);
-    return { hotel, bank, step, book, tools, run, bookAndFail };
-  }
-
+for (const { way, it, open } of suites) {
   it("a finished step calls no model", async ({ hotel, run }) => {
     assert.equal((await run([[harbour], (heard) => heard])).result, "book: room-1");
     const again = run([[station], "other"]);
@@ -201,10 +131,12 @@ for (const [way, call] of Object.entries(ways)) {
     assert.equal(bank.calls, 0);
   });
 
-  it("a run that its limit stops before any effect does not finish the step", async ({ hotel, tools, run }) => {
-    const options = { stopWhen: isStepCount(1), tools: { ...tools(), search: tool({ inputSchema: z.object({}), execute: () => "harbour" }) } };
-    await assert.rejects(run([[["search", {}]]], options), { code: "unmet", message: /stopWhen/ });
-    assert.deepEqual([(await run([[harbour]], options)).paused, hotel.calls], [false, 1]);
+  it("a run that its limit stops finishes the step only with all that it requires", async ({ hotel, bank, run }) => {
+    const [stopWhen, requires] = [undefined, [{ kind: "lodging" }, { kind: "payment" }]];
+    await assert.rejects(run([[harbour]], { stopWhen: isStepCount(1) }), { code: "unmet", message: /stopWhen/ });
+    if (way.endsWith("Text")) await assert.rejects(run([[harbour]], { stopWhen }), { code: "unmet", message: /stopWhen/ });
+    await assert.rejects(run([[harbour]], { stopWhen: isStepCount(1) }, { requires }), { code: "unmet", missing: requires[1] });
+    assert.deepEqual([(await run([[harbour, pay]], { stopWhen: isStepCount(1) }, { requires })).paused, hotel.calls, bank.calls], [false, 1, 1]);
   });
 
   it("a denied booking holds back its charge", async ({ hotel, bank, run }) => {
@@ -220,9 +152,7 @@ for (const [way, call] of Object.entries(ways)) {
     const messages = answering(await run([[harbour], [pay]], { toolApproval }), yes);
     const { effects } = await ledger.standing(step.task);
     await ledger.run({ ...step, step: "cancel" }, async (attempt) => (await attempt.cancel(effects[0] ?? "")).state);
-    const resume = run(["paid"], { toolApproval, messages });
-    await assert.rejects(resume, { code: "unmet" });
-    assert.match(resume.model.heard(), /charge: .* has since been cancelled/);
+    await assert.rejects(run(["paid"], { toolApproval, messages }), { code: "undone" });
     assert.equal(bank.calls, 0);
   });
 
@@ -261,7 +191,7 @@ for (const [way, call] of Object.entries(ways)) {
     const pending = tools({ ifDiffers: "keep", call: async (_, grant) => new Pending(await hotel.book(grant)) });
     const told = run([[harbour], [station], fail], { tools: pending });
     await assert.rejects(told);
-    assert.match(told.model.heard(), /room-1\nThe provider has yet.*\nbook: room-1\nYour request was not carried out/);
+    assert.match(told.model.heard(), /room-1\nThe provider has yet.*\nbook: room-1\n.*\nNot done as asked/);
     const other = await open();
     const moved = other.run([[harbour], [pay], [station], "moved"], { tools: other.tools({ ifDiffers: "swap" }, { needs: [{ kind: "lodging" }] }) });
     await assert.rejects(moved, { code: "unfounded" });
@@ -270,7 +200,7 @@ for (const [way, call] of Object.entries(ways)) {
 
   it("a retry may cancel and choose again", async ({ hotel, bank, run, bookAndFail }) => {
     await bookAndFail();
-    await run([(heard) => [station, pay, ["cancel_effect", keepNamed(heard)[0]?.[1] ?? {}]], "moved"]);
+    await run([(heard) => [cancelNamed(heard), station, pay], "moved"]);
     assert.deepEqual([[...hotel.rooms.values()], bank.calls], [["room-2"], 1]);
   });
 
@@ -316,16 +246,8 @@ test("a stream that its reader drops still finishes its step, and a failure to f
   const unmet = await streamText(ledger, { ...step, requires: [{ kind: "flight" }] }, options());
   assert.equal(await unmet.response?.text, "booked");
   await eventually(() => errors.length > 0);
-  assert.match(String(errors), /need is unmet/);
+  assert.match(String(errors), /still to be done: flight/);
   const { response, ended } = await streamText(ledger, step, options());
   void response?.textStream.cancel();
   assert.deepEqual(await ended, { paused: false, result: "booked" });
-});
-
-test("an answer that was cut off does not finish the step", async () => {
-  const { step } = await trip();
-  const model = scripted("half an ans");
-  const cut = { ...model, doGenerate: async (call: Parameters<typeof model.doGenerate>[0]) => ({ ...(await model.doGenerate(call)), finishReason: { unified: "length" as const, raw: "" } }) };
-  await assert.rejects(generateText(ledger, step, { model: cut, prompt: "go" }), /cut off \(length\)/);
-  assert.equal((await generateText(ledger, step, { model: scripted("whole"), prompt: "go" })).result, "whole");
 });

@@ -44,6 +44,8 @@ const (
 	LedgerClaimProcedure = "/intentledger.v1.Ledger/Claim"
 	// LedgerClaimAllProcedure is the procedure name of the Ledger's ClaimAll RPC.
 	LedgerClaimAllProcedure = "/intentledger.v1.Ledger/ClaimAll"
+	// LedgerCheckTurnProcedure is the procedure name of the Ledger's CheckTurn RPC.
+	LedgerCheckTurnProcedure = "/intentledger.v1.Ledger/CheckTurn"
 	// LedgerMarkProcedure is the procedure name of the Ledger's Mark RPC.
 	LedgerMarkProcedure = "/intentledger.v1.Ledger/Mark"
 	// LedgerCommitProcedure is the procedure name of the Ledger's Commit RPC.
@@ -118,6 +120,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_intentledger_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ClaimAll"),
 			Procedure:  LedgerClaimAllProcedure,
+		}
+	})
+	ledgerCheckTurnSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("CheckTurn"),
+			Procedure:  LedgerCheckTurnProcedure,
 		}
 	})
 	ledgerMarkSpec = sync.OnceValue(func() connect.Spec {
@@ -217,6 +226,7 @@ type LedgerClient interface {
 	// Effects.
 	Claim(context.Context, *v1.ClaimRequest) (*v1.ClaimResponse, error)
 	ClaimAll(context.Context, *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error)
+	CheckTurn(context.Context, *v1.CheckTurnRequest) (*v1.CheckTurnResponse, error)
 	Mark(context.Context, *v1.MarkRequest) (*v1.MarkResponse, error)
 	Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error)
 	Fail(context.Context, *v1.FailRequest) (*v1.FailResponse, error)
@@ -250,6 +260,7 @@ type LedgerHandler interface {
 	// Effects.
 	Claim(context.Context, *v1.ClaimRequest) (*v1.ClaimResponse, error)
 	ClaimAll(context.Context, *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error)
+	CheckTurn(context.Context, *v1.CheckTurnRequest) (*v1.CheckTurnResponse, error)
 	Mark(context.Context, *v1.MarkRequest) (*v1.MarkResponse, error)
 	Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error)
 	Fail(context.Context, *v1.FailRequest) (*v1.FailResponse, error)
@@ -277,6 +288,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerReleaseSpec(), Handler: adapter.release},
 		connect.Method{Spec: ledgerClaimSpec(), Handler: adapter.claim},
 		connect.Method{Spec: ledgerClaimAllSpec(), Handler: adapter.claimAll},
+		connect.Method{Spec: ledgerCheckTurnSpec(), Handler: adapter.checkTurn},
 		connect.Method{Spec: ledgerMarkSpec(), Handler: adapter.mark},
 		connect.Method{Spec: ledgerCommitSpec(), Handler: adapter.commit},
 		connect.Method{Spec: ledgerFailSpec(), Handler: adapter.fail},
@@ -321,6 +333,10 @@ func (UnimplementedLedgerHandler) Claim(context.Context, *v1.ClaimRequest) (*v1.
 
 func (UnimplementedLedgerHandler) ClaimAll(context.Context, *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.ClaimAll is not implemented")
+}
+
+func (UnimplementedLedgerHandler) CheckTurn(context.Context, *v1.CheckTurnRequest) (*v1.CheckTurnResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.CheckTurn is not implemented")
 }
 
 func (UnimplementedLedgerHandler) Mark(context.Context, *v1.MarkRequest) (*v1.MarkResponse, error) {
@@ -426,6 +442,14 @@ func (c *ledgerClient) Claim(ctx context.Context, req *v1.ClaimRequest) (*v1.Cla
 func (c *ledgerClient) ClaimAll(ctx context.Context, req *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error) {
 	var res v1.ClaimAllResponse
 	if err := c.client.CallUnary(ctx, ledgerClaimAllSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) CheckTurn(ctx context.Context, req *v1.CheckTurnRequest) (*v1.CheckTurnResponse, error) {
+	var res v1.CheckTurnResponse
+	if err := c.client.CallUnary(ctx, ledgerCheckTurnSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -607,6 +631,18 @@ func (h ledgerHandler) claimAll(ctx context.Context, _ connect.Spec, stream conn
 		return err
 	}
 	res, err := h.svc.ClaimAll(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) checkTurn(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CheckTurnRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CheckTurn(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,12 @@ const (
 	ReviewGetHistoryProcedure = "/intentledger.v1.Review/GetHistory"
 	// ReviewListWaitingProcedure is the procedure name of the Review's ListWaiting RPC.
 	ReviewListWaitingProcedure = "/intentledger.v1.Review/ListWaiting"
+	// ReviewCountWaitingProcedure is the procedure name of the Review's CountWaiting RPC.
+	ReviewCountWaitingProcedure = "/intentledger.v1.Review/CountWaiting"
+	// ReviewFindClaimProcedure is the procedure name of the Review's FindClaim RPC.
+	ReviewFindClaimProcedure = "/intentledger.v1.Review/FindClaim"
+	// ReviewListTasksProcedure is the procedure name of the Review's ListTasks RPC.
+	ReviewListTasksProcedure = "/intentledger.v1.Review/ListTasks"
 	// ReviewListProvidersProcedure is the procedure name of the Review's ListProviders RPC.
 	ReviewListProvidersProcedure = "/intentledger.v1.Review/ListProviders"
 	// ReviewCloseTaskProcedure is the procedure name of the Review's CloseTask RPC.
@@ -64,6 +70,27 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("ListWaiting"),
 			Procedure:  ReviewListWaitingProcedure,
+		}
+	})
+	reviewCountWaitingSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("CountWaiting"),
+			Procedure:  ReviewCountWaitingProcedure,
+		}
+	})
+	reviewFindClaimSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("FindClaim"),
+			Procedure:  ReviewFindClaimProcedure,
+		}
+	})
+	reviewListTasksSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("ListTasks"),
+			Procedure:  ReviewListTasksProcedure,
 		}
 	})
 	reviewListProvidersSpec = sync.OnceValue(func() connect.Spec {
@@ -102,12 +129,18 @@ type ReviewClient interface {
 	DescribeTask(context.Context, *v1.DescribeTaskRequest) (*v1.DescribeTaskResponse, error)
 	// Linearizable.
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
-	// The claims that are unresolved, DUPLICATE, unfounded or disputed, and calls of over a minute.
+	// The claims that are unresolved or have a loose end, and calls of over a minute.
 	ListWaiting(context.Context, *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error)
+	// Counts what ListWaiting lists. An operator of * is told of every namespace.
+	CountWaiting(context.Context, *v1.CountWaitingRequest) (*v1.CountWaitingResponse, error)
+	// Linearizable. It asks only the partition that the token leads to.
+	FindClaim(context.Context, *v1.FindClaimRequest) (*v1.FindClaimResponse, error)
+	// Searches tasks' names. There is no index of them: each page goes through a bounded share of all tasks.
+	ListTasks(context.Context, *v1.ListTasksRequest) (*v1.ListTasksResponse, error)
 	ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error)
 	// Answers once the task is closed. DescribeTask shows how far it has settled.
 	CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error)
-	// Records an effect that was made outside the ledger. Needs an operator.
+	// Records an effect that was made outside the ledger. Needs an operator, unless it is observed.
 	Import(context.Context, *v1.ImportRequest) (*v1.ImportResponse, error)
 	// Ends an attempt whose call hangs, as an expired lease would. Needs an operator.
 	FenceAttempt(context.Context, *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error)
@@ -125,12 +158,18 @@ type ReviewHandler interface {
 	DescribeTask(context.Context, *v1.DescribeTaskRequest) (*v1.DescribeTaskResponse, error)
 	// Linearizable.
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
-	// The claims that are unresolved, DUPLICATE, unfounded or disputed, and calls of over a minute.
+	// The claims that are unresolved or have a loose end, and calls of over a minute.
 	ListWaiting(context.Context, *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error)
+	// Counts what ListWaiting lists. An operator of * is told of every namespace.
+	CountWaiting(context.Context, *v1.CountWaitingRequest) (*v1.CountWaitingResponse, error)
+	// Linearizable. It asks only the partition that the token leads to.
+	FindClaim(context.Context, *v1.FindClaimRequest) (*v1.FindClaimResponse, error)
+	// Searches tasks' names. There is no index of them: each page goes through a bounded share of all tasks.
+	ListTasks(context.Context, *v1.ListTasksRequest) (*v1.ListTasksResponse, error)
 	ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error)
 	// Answers once the task is closed. DescribeTask shows how far it has settled.
 	CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error)
-	// Records an effect that was made outside the ledger. Needs an operator.
+	// Records an effect that was made outside the ledger. Needs an operator, unless it is observed.
 	Import(context.Context, *v1.ImportRequest) (*v1.ImportResponse, error)
 	// Ends an attempt whose call hangs, as an expired lease would. Needs an operator.
 	FenceAttempt(context.Context, *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error)
@@ -143,6 +182,9 @@ func RegisterReviewHandler(server *connect.Server, svc ReviewHandler) {
 		connect.Method{Spec: reviewDescribeTaskSpec(), Handler: adapter.describeTask},
 		connect.Method{Spec: reviewGetHistorySpec(), Handler: adapter.getHistory},
 		connect.Method{Spec: reviewListWaitingSpec(), Handler: adapter.listWaiting},
+		connect.Method{Spec: reviewCountWaitingSpec(), Handler: adapter.countWaiting},
+		connect.Method{Spec: reviewFindClaimSpec(), Handler: adapter.findClaim},
+		connect.Method{Spec: reviewListTasksSpec(), Handler: adapter.listTasks},
 		connect.Method{Spec: reviewListProvidersSpec(), Handler: adapter.listProviders},
 		connect.Method{Spec: reviewCloseTaskSpec(), Handler: adapter.closeTask},
 		connect.Method{Spec: reviewImportSpec(), Handler: adapter._import},
@@ -163,6 +205,18 @@ func (UnimplementedReviewHandler) GetHistory(context.Context, *v1.GetHistoryRequ
 
 func (UnimplementedReviewHandler) ListWaiting(context.Context, *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.ListWaiting is not implemented")
+}
+
+func (UnimplementedReviewHandler) CountWaiting(context.Context, *v1.CountWaitingRequest) (*v1.CountWaitingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.CountWaiting is not implemented")
+}
+
+func (UnimplementedReviewHandler) FindClaim(context.Context, *v1.FindClaimRequest) (*v1.FindClaimResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.FindClaim is not implemented")
+}
+
+func (UnimplementedReviewHandler) ListTasks(context.Context, *v1.ListTasksRequest) (*v1.ListTasksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.ListTasks is not implemented")
 }
 
 func (UnimplementedReviewHandler) ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error) {
@@ -204,6 +258,30 @@ func (c *reviewClient) GetHistory(ctx context.Context, req *v1.GetHistoryRequest
 func (c *reviewClient) ListWaiting(ctx context.Context, req *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error) {
 	var res v1.ListWaitingResponse
 	if err := c.client.CallUnary(ctx, reviewListWaitingSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) CountWaiting(ctx context.Context, req *v1.CountWaitingRequest) (*v1.CountWaitingResponse, error) {
+	var res v1.CountWaitingResponse
+	if err := c.client.CallUnary(ctx, reviewCountWaitingSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) FindClaim(ctx context.Context, req *v1.FindClaimRequest) (*v1.FindClaimResponse, error) {
+	var res v1.FindClaimResponse
+	if err := c.client.CallUnary(ctx, reviewFindClaimSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) ListTasks(ctx context.Context, req *v1.ListTasksRequest) (*v1.ListTasksResponse, error) {
+	var res v1.ListTasksResponse
+	if err := c.client.CallUnary(ctx, reviewListTasksSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -273,6 +351,42 @@ func (h reviewHandler) listWaiting(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	res, err := h.svc.ListWaiting(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) countWaiting(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CountWaitingRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CountWaiting(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) findClaim(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.FindClaimRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FindClaim(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) listTasks(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListTasksRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListTasks(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -172,11 +172,14 @@ func (a *attempt) think(then func()) {
 }
 
 // retry schedules the step's next delivery, once. It needs a.mu.
-func (a *attempt) retry() {
+func (a *attempt) retry() { a.retryReopening(nil) }
+
+func (a *attempt) retryReopening(undone *client.Undone) {
 	if !a.replaced {
 		a.replaced = true
-		d := a.dice.Fork(forRetry)
-		a.f.deliver(a.step, a.delivery.next(), a.f.Now()+a.f.w.Retry.Draw(&d))
+		next, d := a.delivery.next(), a.dice.Fork(forRetry)
+		next.reopen = undone
+		a.f.deliver(a.step, next, a.f.Now()+a.f.w.Retry.Draw(&d))
 	}
 }
 

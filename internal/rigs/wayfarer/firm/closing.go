@@ -112,8 +112,9 @@ func (a *attempt) charge(ctx context.Context, at *spot) error {
 
 // overtaken is true of the errors that mean that the trip is no longer as it was read.
 func overtaken(err error) bool {
-	return slices.ContainsFunc([]error{client.ErrNotPerformed, client.ErrUnmet, client.ErrConflict, client.ErrDiffers, client.ErrUnresolved, client.ErrDrift},
-		func(target error) bool { return errors.Is(err, target) })
+	return slices.ContainsFunc([]error{
+		client.ErrNotPerformed, client.ErrUnmet, client.ErrConflict, client.ErrDiffers, client.ErrUnresolved, client.ErrDrift, client.ErrStale,
+	}, func(target error) bool { return errors.Is(err, target) })
 }
 
 func (a *attempt) chargeFor(ctx context.Context, b bill, at *spot) error {

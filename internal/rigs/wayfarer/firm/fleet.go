@@ -21,16 +21,21 @@ import (
 // replaceAfter is how long the firm takes to start a worker in the place of a dead one.
 const replaceAfter = 5 * time.Second
 
+// handshakesAtOnce leaves the generator cores for the workers that are connected.
+const handshakesAtOnce = 3
+
 // fleet is the workers on which agents run. The first never dies: it also sets tasks up, and an
 // attempt always has somewhere to run.
 type fleet struct {
-	options client.Options
-	fail    func(error)
-	places  []atomic.Pointer[worker]
+	options    client.Options
+	fail       func(error)
+	places     []atomic.Pointer[worker]
+	handshakes cable.Handshakes
 
 	mu      sync.Mutex
 	started []*worker // The dead too, since a silent one's sockets stay open.
 	closed  bool
+	onStart func(place int, w *worker) // nil until eachWorker
 }
 
 // A worker stands for one process: it shares no connection or batch with any other.
@@ -45,6 +50,7 @@ type worker struct {
 
 func (fl *fleet) start(workers int, o client.Options, fail func(error)) error {
 	fl.options, fl.fail, fl.places = o, fail, make([]atomic.Pointer[worker], workers)
+	fl.handshakes = cable.NewHandshakes(handshakesAtOnce)
 	for place := range workers {
 		if err := fl.startWorker(place); err != nil {
 			return err
@@ -68,14 +74,30 @@ func (fl *fleet) startWorker(place int) (err error) {
 		if exhausted && len(fl.places) > 1 {
 			fl.fail(fmt.Errorf("%d workers need more connections than this generator can open; spread them over more with --shard: %w", len(fl.places), err))
 		}
-		return conn, err
+		if err != nil {
+			return nil, err
+		}
+		return fl.handshakes.Limit(conn), nil
 	}
 	if w.Client, err = client.New(o); err != nil {
 		return err
 	}
 	fl.started = append(fl.started, w)
 	fl.places[place].Store(w)
+	if fl.onStart != nil {
+		fl.onStart(place, w)
+	}
 	return nil
+}
+
+// eachWorker calls do for every worker, and from now on for each replacement.
+func (fl *fleet) eachWorker(do func(place int, w *worker)) {
+	fl.mu.Lock()
+	defer fl.mu.Unlock()
+	fl.onStart = do
+	for place := range fl.places {
+		do(place, fl.places[place].Load())
+	}
 }
 
 func (fl *fleet) first() *worker { return fl.places[0].Load() }

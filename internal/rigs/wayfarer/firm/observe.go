@@ -73,7 +73,7 @@ func (a *attempt) observe(t client.TraceEvent) {
 			cancel.What, cancel.Token = audit.Cancel, audit.TokenOf(follows.Token)
 			a.record(cancel)
 		}
-		if answer := t.Result.GetClaim(); answer.GetGranted() {
+		if answer := t.Result.GetClaim(); answer.GetGranted() && op.Claim.Dry == nil {
 			e.What, e.Intent, e.Amount = audit.Claim, intentOf(op.Claim.Intent), op.Claim.Amount
 			e.Provider = slices.Index(a.f.names, op.Claim.Provider)
 			a.record(shown(e, answer.Claim))
@@ -108,7 +108,7 @@ func (a *attempt) observe(t client.TraceEvent) {
 func (a *attempt) observeBegin(e audit.Event, result *v1.Result) {
 	answer := result.GetBegin()
 	e.What, a.epoch = audit.Begin, answer.GetAttempt().GetEpoch()
-	if answer.GetDone() || result.GetError().GetRefusal().GetReason() == v1.Reason_REASON_UNDONE {
+	if answer.GetDone() || len(result.GetError().GetRefusal().GetResult()) > 0 { // An UNDONE step has one if it had finished.
 		e.Outcome = audit.Done
 	}
 	a.record(e)

@@ -14,6 +14,9 @@ import (
 	"intentledger/internal/rigs/wayfarer/workload"
 )
 
+// stepResult is every step's result. It tells an UNDONE refusal of a finished step from that of an unfinished one.
+var stepResult = []byte{1}
+
 // runProtected is the stub that uses the ledger.
 func (a *attempt) runProtected() {
 	sdk, err := a.begin()
@@ -50,21 +53,23 @@ func (a *attempt) conclude(err error) {
 	}
 	_, finished := errors.AsType[*client.Finished](err)
 	// A late duplicate may find that another step has cancelled an effect. That was meant, so it stays so.
-	done := err == nil || finished || errors.Is(err, client.ErrUndone)
+	undone, _ := errors.AsType[*client.Undone](err)
+	done := err == nil || finished || undone != nil && len(undone.Result) > 0
 	if !done {
-		a.stop(err)
+		a.stop(err, undone)
 	}
 	a.end(done)
 }
 
 // begin waits out a live attempt instead of taking over, so that a step that is delivered
-// twice costs no healthy attempt its work.
+// twice costs no healthy attempt its work. A step that was overtaken before it finished is still
+// wanted, so it is reopened.
 func (a *attempt) begin() (*client.Attempt, error) {
 	a.worker = a.f.fleet.assign(a, a.dice.Fork(forWorker), a.f.killsWorkers)
-	step := client.Step{Task: a.step.trip.task.name, Name: a.step.id.String(), Lease: a.f.w.Lease}
+	step := client.Step{Task: a.step.trip.task.name, Name: a.step.id.String(), Lease: a.f.w.Lease, Reopen: a.delivery.reopen}
 	for {
 		sdk, err := a.worker.Begin(a, step)
-		if undone, ok := errors.AsType[*client.Undone](err); ok && a.delivery.redo.reopens(undone) {
+		if undone, ok := errors.AsType[*client.Undone](err); ok && (len(undone.Result) == 0 || a.delivery.redo.reopens(undone)) {
 			step.Reopen = undone
 			continue
 		}
@@ -76,8 +81,8 @@ func (a *attempt) begin() (*client.Attempt, error) {
 	}
 }
 
-// stop deals with an attempt that ended without finishing its step.
-func (a *attempt) stop(err error) {
+// stop deals with an attempt that ended without finishing its step. reopen is its UNDONE refusal, or nil.
+func (a *attempt) stop(err error, reopen *client.Undone) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.setLiveLocked(false)
@@ -92,6 +97,8 @@ func (a *attempt) stop(err error) {
 		a.overhead, a.longest.To = report.Forever, a.f.Now()
 	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied):
 		a.f.fail(fmt.Errorf("step %s of %s: %w", a.step.id, a.step.trip.task.name, err))
+	case errors.Is(err, client.ErrStale), errors.Is(err, client.ErrUndone): // The retry looks at the task afresh.
+		a.retryReopening(reopen)
 	case !errors.Is(err, client.ErrFenced):
 		a.f.surprise(fmt.Errorf("step %s of %s: %w", a.step.id, a.step.trip.task.name, err))
 		a.retry()
@@ -118,7 +125,7 @@ func (a *attempt) work(ctx context.Context) error {
 }
 
 func (a *attempt) finish(ctx context.Context) error {
-	return a.patiently(func() error { return a.sdk.Finish(ctx, nil) })
+	return a.patiently(func() error { return a.sdk.Finish(ctx, stepResult) })
 }
 
 // patiently repeats a request of the step's own for as long as the ledger says to wait.
@@ -194,7 +201,7 @@ func (a *attempt) book(ctx context.Context, w plan.Want, at *spot, last bool) (h
 	for {
 		// The finish rides with the last commit, unless something is to happen between them.
 		if effect.Finish = nil; last && a.draw(workload.AfterCommit, *at) == (fault{}) {
-			effect.Finish = func([]byte) []byte { return nil }
+			effect.Finish = func([]byte) []byte { return stepResult }
 		}
 		this := *at
 		performed, err := a.perform(ctx, effect, &sample)

@@ -71,13 +71,14 @@ type step struct {
 type delivery struct {
 	duplicate bool
 	try       int
-	redo      *redo // nil unless a pending effect has failed
+	redo      *redo          // nil unless a pending effect has failed
+	reopen    *client.Undone // nil unless the attempt before was refused so
 }
 
 func (d delivery) first() bool { return d == delivery{} }
 
 func (d delivery) next() delivery {
-	d.try++
+	d.try, d.reopen = d.try+1, nil
 	return d
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// One worker stands for the firm's whole fleet, so only the ledger limits its chores.
+	// Without chore workers, one client stands for the firm's whole fleet, so only the ledger limits its chores.
 	fleetBatches = 1 << 20
 	// largestBatch is the most chores that the ledger hands out at once.
 	largestBatch = 1000
@@ -32,11 +32,12 @@ func (f *Firm) lateCallBound(index int) time.Duration {
 
 func (f *Firm) describe(index int) client.Provider {
 	p := f.providers[index]
-	d := client.Provider{Name: f.names[index], StormControlOff: f.StormControlOff, MaxBatches: fleetBatches}
+	d := client.Provider{Name: f.names[index], StormControlOff: f.StormControlOff}
 	d.NeedsToken = p.Kind == workload.Idempotent || p.Kind == workload.Fencing
 	if !f.HideCapacity {
 		d.Capacity = uint32(p.Capacity)
 	}
+	d.CancelsAmendments = true
 	d.Cancel = func(_ context.Context, c *client.Claim) (client.Finding, error) {
 		return finding(client.Finding{Outcome: client.Cancelled}, f.undo(index, c))
 	}
@@ -110,12 +111,32 @@ func (f *Firm) check(index int, claims []*client.Claim) ([]client.Finding, error
 func (f *Firm) startWorkers() {
 	ctx, stop := context.WithCancel(context.Background())
 	f.stopWorkers = stop
+	if f.w.ChoreWorkers == 0 {
+		f.serve(ctx, f.others, fleetBatches)
+	}
+	f.fleet.eachWorker(func(place int, w *worker) {
+		if servesChores(place, f.w) {
+			f.serve(ctx, w.Client, 0)
+		}
+	})
+	f.workers.Go(func() { f.watchParked(ctx) })
+}
+
+// servesChores spreads the chore workers evenly over the places, so that they die in proportion.
+// The first place, whose worker never dies, is one of them.
+func servesChores(place int, w *workload.Workload) bool {
+	return place*w.ChoreWorkers%w.Workers < w.ChoreWorkers
+}
+
+// serve does all providers' chores, until ctx ends or the client is closed.
+func (f *Firm) serve(ctx context.Context, c *client.Client, maxBatches int) {
 	for i := range f.providers {
+		p := f.describe(i)
+		p.MaxBatches = maxBatches
 		f.workers.Go(func() {
-			if err := f.others.Serve(ctx, f.describe(i)); err != nil && !f.stopped.Load() {
+			if err := c.Serve(ctx, p); err != nil && !errors.Is(err, client.ErrClosed) && !f.stopped.Load() {
 				f.fail(fmt.Errorf("serve provider %s: %w", f.names[i], err))
 			}
 		})
 	}
-	f.workers.Go(func() { f.watchParked(ctx) })
 }

@@ -94,6 +94,7 @@ func (c *Cluster) Pause(targets []int, d time.Duration) error {
 			}
 		})
 		p.pauses++
+		c.loans.borrow(p, n.cpus, d)
 		return n.Pause()
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"intentledger/client"
 	"intentledger/internal/tools/localcluster"
@@ -29,10 +30,12 @@ type Cluster struct {
 	nodes   []*node
 	network *network
 	died    func(error)
+	loans   loans
 }
 
 type node struct {
 	*localcluster.Node
+	cpus    []int // nil if it is not pinned
 	mu      sync.Mutex
 	process *process // nil while it is meant to be down
 	cpu     float64  // seconds used by its earlier processes
@@ -40,13 +43,14 @@ type node struct {
 
 // process is one life of a node.
 type process struct {
+	ended  atomic.Bool
 	pauses int
 	cpu    float64 // as last read
 }
 
 // Start returns once every partition serves. died is told of each node that ends unasked.
 func Start(ctx context.Context, o Options, died func(error)) (_ *Cluster, err error) {
-	c := &Cluster{died: died}
+	c := &Cluster{died: died, loans: loans{lent: map[*process][]int{}}}
 	local := localcluster.Options{
 		Dir: o.Dir, Binary: o.Binary, Nodes: o.Nodes, Racks: o.Racks, BasePort: o.BasePort, Partitions: o.Partitions, Secure: o.TLS,
 	}
@@ -72,9 +76,12 @@ func Start(ctx context.Context, o Options, died func(error)) (_ *Cluster, err er
 	if c.local, err = localcluster.Start(ctx, local); err != nil {
 		return nil, err
 	}
-	for _, n := range c.local.Nodes {
+	for i, n := range c.local.Nodes {
 		c.nodes = append(c.nodes, &node{Node: n})
-		c.watch(c.nodes[len(c.nodes)-1])
+		if o.CPUs != nil {
+			c.nodes[i].cpus = o.CPUs[i]
+		}
+		c.watch(c.nodes[i])
 	}
 	if differ {
 		err = c.addArgs(ctx, o.Args)
@@ -102,6 +109,8 @@ func (c *Cluster) watch(n *node) {
 	n.process = p
 	go func() {
 		err := n.Wait()
+		p.ended.Store(true)
+		c.loans.giveBack(p)
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		if n.process == p {

@@ -3,6 +3,7 @@ package nodes
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -33,6 +34,28 @@ func UsageOf(pid int) (u Usage) {
 	}
 	u.RSS, u.PeakRSS = mib("VmRSS:"), mib("VmHWM:")
 	return u
+}
+
+// MachineTime is the time of all the machine's cores, in the kernel's ticks.
+type MachineTime struct{ all, stolen float64 }
+
+// ReadMachineTime is zero where there is no /proc.
+func ReadMachineTime() (t MachineTime) {
+	const stealColumn = 8 // The later ones are counted in earlier ones too.
+	stat, _ := os.ReadFile("/proc/stat")
+	line, _, _ := strings.Cut(string(stat), "\n")
+	if fields := strings.Fields(line); len(fields) > stealColumn {
+		for _, field := range fields[1 : stealColumn+1] {
+			t.stolen, _ = strconv.ParseFloat(field, 64)
+			t.all += t.stolen
+		}
+	}
+	return t
+}
+
+// StealPercentSince returns the share of the time for which a virtual machine's host ran something else.
+func (t MachineTime) StealPercentSince(earlier MachineTime) float64 {
+	return math.Round(1000*(t.stolen-earlier.stolen)/max(t.all-earlier.all, 1)) / 10
 }
 
 // frozen is false while a thread of a process that was told to stop may still be writing.

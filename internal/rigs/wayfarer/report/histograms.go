@@ -29,12 +29,14 @@ func (r *Report) eachWaits(seconds bool, visit func(name string, w *Waits)) {
 		visit(at+"ledger_wait_next_30s", &e.LedgerWaitNext)
 		visit(at+"provider_wait_prior_30s", &e.ProviderWaitPrior)
 		visit(at+"provider_wait_next_30s", &e.ProviderWaitNext)
+		visit(at+"lateness_next_30s", &e.LatenessNext)
 		visit(at+"resolved", &e.Resolved)
 	}
 	for i := 0; seconds && i < len(r.Series); i++ {
 		visit(fmt.Sprintf("series.%d.ledger_wait", i), &r.Series[i].LedgerWait)
 		visit(fmt.Sprintf("series.%d.provider_wait", i), &r.Series[i].ProviderWait)
 		visit(fmt.Sprintf("series.%d.ledger_wait_begun", i), &r.Series[i].BegunWait)
+		visit(fmt.Sprintf("series.%d.lateness", i), &r.Series[i].Lateness)
 	}
 }
 

@@ -47,6 +47,7 @@ func Merge(shards []*Report) (*Report, error) {
 			e.ResolvedP99S = min(e.ResolvedP99S/1000, e.ResolvedAllS)
 		}
 	}
+	all.explainTails()
 	all.encodeHistograms()
 	return all, nil
 }
@@ -106,6 +107,7 @@ func (r *Report) add(s *Report) {
 	}
 	g := &r.Generator
 	g.KeptUp, g.Cores, g.RSSMiBMax = g.KeptUp && s.Generator.KeptUp, g.Cores+s.Generator.Cores, max(g.RSSMiBMax, s.Generator.RSSMiBMax)
+	g.StealPercent, g.Collections = max(g.StealPercent, s.Generator.StealPercent), append(g.Collections, s.Generator.Collections...)
 	for i, second := range s.Series {
 		if i == len(r.Series) {
 			r.Series = append(r.Series, Second{AtS: second.AtS})
@@ -113,6 +115,7 @@ func (r *Report) add(s *Report) {
 		r.Series[i].Commits += second.Commits
 		r.Series[i].LiveAttempts += second.LiveAttempts
 		r.Series[i].Orphans += second.Orphans
+		r.Series[i].StealPercent = max(r.Series[i].StealPercent, second.StealPercent)
 	}
 	for i, e := range s.Events {
 		r.Events[i].add(e)

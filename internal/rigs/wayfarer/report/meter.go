@@ -15,7 +15,8 @@ const (
 	// Infinite stands for Forever in a report, since JSON has no infinity.
 	Infinite = 1e308
 
-	windowLength = 30 * time.Second
+	// WindowLength is how long before and after an event its waits are summed up.
+	WindowLength = 30 * time.Second
 )
 
 // In gives a duration in a unit, to three decimals.
@@ -81,6 +82,7 @@ type Meter struct {
 	warmup                   time.Duration
 	shapes, seconds          []pair
 	begun                    []histogram // the ledger's wait, by the second in which it began
+	late                     []histogram // the generator's lateness, by the second in which the trip was due
 	retries, reads, lateness histogram
 	windows                  []window // by time
 }
@@ -112,7 +114,7 @@ func (m *Meter) Attempt(shape int, first bool, due time.Duration, samples []Samp
 			continue
 		}
 		m.newWork(atLedger, shape, due, s.Ledger)
-		m.begunIn(int(s.Ledger.From / time.Second)).add(s.Ledger.For)
+		inSecond(&m.begun, int(s.Ledger.From/time.Second)).add(s.Ledger.For)
 		if s.Called {
 			m.newWork(atProvider, shape, due, s.Provider)
 		}
@@ -125,7 +127,7 @@ func (m *Meter) newWork(where, shape int, due time.Duration, w Wait) {
 	}
 	m.second(int(w.To / time.Second))[where].add(w.For)
 	for _, window := range slices.Backward(m.windows) {
-		if window.from+windowLength <= w.From {
+		if window.from+WindowLength <= w.From {
 			break
 		}
 		if window.from <= w.To {
@@ -141,18 +143,23 @@ func (m *Meter) second(i int) pair {
 	return m.seconds[i]
 }
 
-func (m *Meter) begunIn(second int) histogram {
-	for len(m.begun) <= second {
-		m.begun = append(m.begun, newHistogram(2))
+func inSecond(series *[]histogram, second int) histogram {
+	for len(*series) <= second {
+		*series = append(*series, newHistogram(2))
 	}
-	return m.begun[second]
+	return (*series)[second]
 }
 
 // Read adds the wait of a read.
 func (m *Meter) Read(due, wait time.Duration) { m.add(m.reads, due, wait) }
 
 // Arrival adds how late the generator started a trip.
-func (m *Meter) Arrival(due, late time.Duration) { m.add(m.lateness, due, late) }
+func (m *Meter) Arrival(due, late time.Duration) {
+	m.add(m.lateness, due, late)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	inSecond(&m.late, int(due/time.Second)).add(late)
+}
 
 func (m *Meter) add(h histogram, due, d time.Duration) {
 	if due >= m.warmup {
@@ -200,14 +207,15 @@ func (m *Meter) Fill(r *Report, shapeNames, gates []string) {
 	r.Generator.Lateness = m.lateness.waits()
 	for i := range r.Series {
 		r.Series[i].LedgerWait, r.Series[i].ProviderWait = m.second(i)[atLedger].waits(), m.second(i)[atProvider].waits()
-		r.Series[i].BegunWait = m.begunIn(i).waits()
+		r.Series[i].BegunWait, r.Series[i].Lateness = inSecond(&m.begun, i).waits(), inSecond(&m.late, i).waits()
 	}
 	for _, w := range m.windows {
-		e, first, last := w.event, int((w.from-windowLength)/time.Second), int(w.from/time.Second)
+		e, first, last := w.event, int((w.from-WindowLength)/time.Second), int(w.from/time.Second)
 		e.LedgerWaitPrior, e.ProviderWaitPrior = m.merge(atLedger, first, last), m.merge(atProvider, first, last)
 		e.LedgerWaitNext = w.pair[atLedger].waits()
 		e.ProviderWaitNext = w.pair[atProvider].waits()
 		r.Events = append(r.Events, e)
 	}
+	r.explainTails()
 	r.encodeHistograms()
 }

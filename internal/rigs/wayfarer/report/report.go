@@ -39,6 +39,7 @@ type Report struct {
 	ReadWait         Waits `json:"read_wait"`
 	LateEffectsStood Waits `json:"late_effects_stood"`
 
+	Slowest   []SlowSecond     `json:"slowest"`
 	Shapes    map[string]Shape `json:"shapes"`
 	Events    []*Event         `json:"events"`
 	Drawn     Drawn            `json:"drawn"`
@@ -82,6 +83,9 @@ type Event struct {
 	LedgerWaitNext    Waits `json:"ledger_wait_next_30s"`
 	ProviderWaitPrior Waits `json:"provider_wait_prior_30s"`
 	ProviderWaitNext  Waits `json:"provider_wait_next_30s"`
+	LatenessNext      Waits `json:"lateness_next_30s"` // the generator's
+
+	SlowestNext []SlowSecond `json:"slowest_next_30s"`
 
 	Recovery
 	*Service
@@ -126,9 +130,19 @@ type Drawn struct {
 // Generator says whether the figures can be trusted.
 type Generator struct {
 	KeptUp    bool    `json:"kept_up"`
+	Punctual  bool    `json:"punctual"`
 	Lateness  Waits   `json:"lateness"`
 	Cores     float64 `json:"cores"`
 	RSSMiBMax float64 `json:"rss_mib_max"`
+	// StealPercent is the share of this machine's time that its host gave to others.
+	StealPercent float64      `json:"steal_percent"`
+	Collections  []Collection `json:"collections,omitzero"`
+}
+
+// Collection is one of the generator's garbage collections.
+type Collection struct {
+	AtS  float64 `json:"at_s"`
+	ForS float64 `json:"for_s"`
 }
 
 // Second is the second that ends at AtS.
@@ -138,6 +152,9 @@ type Second struct {
 	LiveAttempts int64   `json:"live_attempts"`
 	Orphans      int64   `json:"orphans"`
 	NodeRSSMiB   float64 `json:"node_rss_mib"`
+	NodeCores    float64 `json:"node_cores"`
+	StealPercent float64 `json:"steal_percent"`
+	Lateness     Waits   `json:"lateness"` // the generator's
 	LedgerWait   Waits   `json:"ledger_wait"`
 	ProviderWait Waits   `json:"provider_wait"`
 	// BegunWait is of the ledger waits that began in this second, where the others ended in it.

@@ -62,3 +62,32 @@ func TestPlotKeepsNamesAsText(t *testing.T) {
 		t.Errorf("%+v", picture)
 	}
 }
+
+func TestTheReportSaysWhereTheTailLiesAndWhetherTheGeneratorWasLate(t *testing.T) {
+	for late, punctual := range map[time.Duration]bool{9 * time.Millisecond: true, 11 * time.Millisecond: false} {
+		m := report.NewMeter(1, 0)
+		add := func(n int, wait, from time.Duration) {
+			m.Attempt(0, true, from, slices.Repeat([]report.Sample{{Ledger: report.Wait{For: wait, From: from, To: from + wait}}}, n))
+		}
+		add(900, time.Millisecond, 0)
+		for range 1000 {
+			m.Arrival(0, 0)
+		}
+		m.Watch(&report.Event{Do: "kill", AtS: 1}, time.Second)
+		add(5, time.Second, time.Second)
+		add(15, time.Second, 2*time.Second)
+		m.Arrival(2*time.Second, late) // Too rare for the whole run's p99, but not for the event's.
+		r := &report.Report{DurationS: 3, Series: []report.Second{{AtS: 1}, {AtS: 2}, {AtS: 3}}}
+		m.Fill(r, []string{"trip"}, []string{"task"})
+
+		want := []report.SlowSecond{{AtS: 3, Share: 0.75}, {AtS: 2, Share: 0.25}}
+		if !slices.Equal(r.Slowest, want) || !slices.Equal(r.Events[0].SlowestNext, want) {
+			t.Errorf("the slowest seconds are %v, and %v after the event", r.Slowest, r.Events[0].SlowestNext)
+		}
+		var text strings.Builder
+		r.Print(&text)
+		if r.Generator.Punctual != punctual || strings.Contains(text.String(), "says little") == punctual {
+			t.Errorf("with a lateness of %v:\n%s", late, &text)
+		}
+	}
+}

@@ -33,10 +33,14 @@ func (r *Report) Print(out io.Writer) {
 	if r.NodeRSSMiBMax > 0 {
 		fmt.Fprintf(out, "nodes: %.3f CPU s per 1,000 effects, at most %.0f MiB each\n", r.ServerCPUPer1000, r.NodeRSSMiBMax)
 	}
-	fmt.Fprintf(out, "generator: %.1f cores, %.0f MiB\n\n", r.Generator.Cores, r.Generator.RSSMiBMax)
+	fmt.Fprintf(out, "generator: %v\n\n", &r.Generator)
 	r.printWaits(out)
-	for _, e := range r.Events {
+	r.printSlowest(out, "the slowest 1% of new work began in:", r.Slowest)
+	for i, e := range r.Events {
 		e.print(out)
+		if i+1 == len(r.Events) || r.Events[i+1].AtS != e.AtS {
+			r.printSlowest(out, fmt.Sprintf("  in the 30 s after, the generator's p99 lateness was %s ms, and the slowest 1%% began in:", figure(e.LatenessNext.P99)), e.SlowestNext)
+		}
 	}
 	d := r.Drawn
 	fmt.Fprintf(out, "\ndrawn: %d crashes, %d pauses, %d adopted, %d compensated, %d voided, %d fenced commits\n",

@@ -55,6 +55,7 @@ func (w *Workload) read(o *object) {
 	})
 	w.ClosedTrips = o.count("closed_trips", 0, 0, maxCount)
 	w.Workers = o.count("workers", 1, 1, maxParts)
+	w.ChoreWorkers = o.count("chore_workers", 0, 0, w.Workers)
 	w.Lease = time.Duration(o.count("lease_ms", 5000, 1, maxCount)) * time.Millisecond
 	w.Retry = o.millis("retry_ms", 5000)
 	w.Duplicate, w.DuplicateAfter = o.chance("duplicate", 0), o.millis("duplicate_ms", 0)

@@ -17,7 +17,7 @@ type Workload struct {
 	EffectsPerS             float64
 	Bursts                  []Burst
 	ClosedTrips             int
-	Workers                 int
+	Workers, ChoreWorkers   int
 	Lease                   time.Duration
 	Retry                   Times
 	Duplicate               float64

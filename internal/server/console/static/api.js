@@ -2,7 +2,13 @@
 // tab, and is never in a URL or a cookie.
 
 const keyItem = "intentledger-key";
-const answerWithinMs = 15_000;
+const patienceMs = 15_000;
+
+/** The namespace that an operator of * has chosen, or empty. */
+let namespace = "";
+export const chosenNamespace = () => namespace;
+/** @param {string} chosen */
+export const chooseNamespace = (chosen) => void (namespace = chosen);
 
 export class ApiError extends Error {
   /** @param {string} code A Connect code. @param {string} message */
@@ -17,10 +23,10 @@ export const forgetKey = () => sessionStorage.removeItem(keyItem);
 /** @param {string} key */
 export const keepKey = (key) => sessionStorage.setItem(keyItem, key);
 
-/** @param {string} path @param {object} [body] */
-async function request(path, body) {
+/** @param {string} path @param {string} inNamespace @param {object} [body] */
+async function request(path, inNamespace, body, answerWithinMs = patienceMs) {
   const headers = new Headers({ "Content-Type": "application/json" });
-  if (hasKey()) headers.set("Authorization", `Bearer ${sessionStorage.getItem(keyItem)}`);
+  if (hasKey()) headers.set("Authorization", `Bearer ${sessionStorage.getItem(keyItem)}${inNamespace && `@${encodeURI(inNamespace)}`}`);
   let response, answer;
   try {
     response = await fetch(path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal: AbortSignal.timeout(answerWithinMs) });
@@ -33,10 +39,13 @@ async function request(path, body) {
 }
 
 /** @returns {Promise<Identity>} */
-export const whoami = () => request("console/whoami");
+export const whoami = () => request("console/whoami", namespace);
 
 /**
  * @template {keyof Responses} Method
- * @param {Method} method @param {object} [body] @returns {Promise<Responses[Method]>}
+ * @param {Method} method @param {object} [body] @param {number} [answerWithinMs] @returns {Promise<Responses[Method]>}
  */
-export const call = (method, body = {}) => request(`intentledger.v1.${method}`, body);
+export const call = (method, body = {}, answerWithinMs = patienceMs) => request(`intentledger.v1.${method}`, namespace, body, answerWithinMs);
+
+/** For a search, which with the key of an operator of * then covers every namespace. @type {typeof call} */
+export const callEverywhere = (method, body) => request(`intentledger.v1.${method}`, "", body);

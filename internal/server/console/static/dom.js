@@ -1,5 +1,7 @@
 // Building pages. Strings only ever become text nodes, so users' text cannot become markup.
 
+import { chosenNamespace } from "./api.js";
+
 /** Characters that hide, or reorder their neighbours. Joiners stay, since scripts and emoji need them. */
 const invisible = /(?![\n\t]|\u200c|\u200d)[\p{Cc}\p{Cf}]/gu;
 
@@ -24,9 +26,10 @@ export function h(tag, properties, ...children) {
   return element;
 }
 
-/** @param {string} page @param {Record<string, string | number | undefined>} [params] */
+/** An address stays in the chosen namespace, unless `ns` names another.
+ * @param {string} page @param {Record<string, string | number | undefined>} [params] */
 export function href(page, params = {}) {
-  const query = new URLSearchParams(Object.entries(params).flatMap(([key, value]) => (value === undefined || value === "" ? [] : [[key, String(value)]])));
+  const query = new URLSearchParams(Object.entries({ ns: chosenNamespace(), ...params }).flatMap(([key, value]) => (value === undefined || value === "" ? [] : [[key, String(value)]])));
   return `#/${page}${query.size ? "?" : ""}${query}`;
 }
 
@@ -57,7 +60,13 @@ export const pager = (...children) => h("nav", { className: "pager", ariaLabel: 
 /** @param {string[]} headings @param {Child[][]} rows */
 export function table(headings, rows) {
   const head = h("tr", {}, headings.map((text) => h("th", { scope: "col" }, text)));
-  const body = rows.map((cells) => h("tr", {}, cells.map((cell) => h("td", {}, cell))));
+  /** On a phone the headings are hidden, and each cell shows its own. @param {Child} content @param {number} column */
+  function cell(content, column) {
+    const td = h("td", {}, content);
+    td.dataset.heading = headings[column];
+    return td;
+  }
+  const body = rows.map((cells) => h("tr", {}, cells.map(cell)));
   return h("div", { className: "sheet" }, h("table", {}, h("thead", {}, head), h("tbody", {}, body)));
 }
 
@@ -81,3 +90,17 @@ export const field = (label, control) => h("label", { className: "field" }, h("s
 
 /** @param {Child[]} items */
 export const commas = (items) => items.map((item, i) => [i > 0 && ", ", item]);
+
+/** Shows a modal dialog, which goes once it is closed. @param {string} title @param {Child[]} children */
+export function openDialog(title, ...children) {
+  const dialog = h("dialog", { ariaLabel: title, onclose: () => dialog.remove() }, h("h2", {}, title), children);
+  document.body.append(dialog);
+  dialog.showModal();
+  return dialog;
+}
+
+/** A dialog's last row. @param {string} remark @param {HTMLElement} confirm */
+export function actions(remark, confirm) {
+  const cancel = h("button", { type: "button", onclick: () => cancel.closest("dialog")?.close() }, "Cancel");
+  return h("div", { className: "actions" }, muted(remark), cancel, confirm);
+}

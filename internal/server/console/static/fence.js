@@ -1,16 +1,16 @@
 // Ending an attempt whose call hangs.
 
 import { call } from "./api.js";
-import { field, form, h, line, link, name, notice } from "./dom.js";
-import { effect, stateOf, timelineOf } from "./words.js";
+import { actions, field, form, h, line, link, name, notice, openDialog } from "./dom.js";
+import { effect, stateBadge, stateOf, timelineOf, token } from "./words.js";
 
 /** Nothing, unless the key may fence and the claim's call is under way. @param {Claim} claim @param {Context} context */
 export function fenceButton(claim, context) {
-  return context.who.role === "operator" && stateOf(claim) === "CLAIMED" && h("button", { onclick: () => openDialog(claim, context) }, "Fence…");
+  return context.who.role === "operator" && stateOf(claim) === "CLAIMED" && h("button", { value: `fence ${claim.token}`, onclick: () => openFenceDialog(claim, context) }, "Fence…");
 }
 
 /** @param {Claim} claim @param {Context} context */
-function openDialog(claim, { settled }) {
+function openFenceDialog(claim, { settled }) {
   const { task, step, epoch } = claim;
   const note = h("textarea", { required: true, rows: 2, placeholder: "Why?" });
   const problem = line();
@@ -18,22 +18,51 @@ function openDialog(claim, { settled }) {
   async function submit() {
     try {
       await call("Review/FenceAttempt", { attempt: { task, step, epoch }, note: note.value.trim() });
+      const outcome = report(claim, await eventsSinceGrant(claim));
       dialog.close();
-      settled(notice("good", "The attempt ", name(step), `/${epoch} has ended. `, link(timelineOf(claim), "See its timeline.")));
+      settled(outcome);
     } catch (error) {
       problem.replaceChildren(notice("bad", "The ledger did not confirm this, and it is safe to send it again. ", /** @type {Error} */ (error).message));
     }
   }
 
-  const title = "Fence an attempt";
-  const dialog = h("dialog", { ariaLabel: title, onclose: () => dialog.remove() },
-    h("h2", {}, title),
+  const dialog = openDialog("Fence an attempt",
     h("p", {}, "The attempt ", name(step), `/${epoch} of `, name(task), " is calling for ", effect(claim), "."),
     h("p", {}, "It can then commit nothing more, and a retry may begin. Its calls are not stopped: each is checked, like any other in doubt."),
     form(() => void submit(),
       field("Note (required; the history keeps it)", note),
       problem,
-      h("div", { className: "actions" }, h("button", { type: "button", onclick: () => dialog.close() }, "Cancel"), h("button", { className: "primary" }, "Fence"))));
-  document.body.append(dialog);
-  dialog.showModal();
+      actions("", h("button", { className: "primary" }, "Fence"))));
+}
+
+/** The events of a claim and the end of its attempt, newest first. @param {Claim} claim */
+async function eventsSinceGrant(claim) {
+  const { task, step, epoch } = claim;
+  /** @type {TaskEvent[]} */
+  const events = [];
+  /** @type {string | undefined} */
+  let cursor = "0";
+  while (cursor && !events.some((e) => e.kind === "EVENT_KIND_GRANTED")) {
+    /** @type {Responses["Review/GetHistory"]} */
+    const page = await call("Review/GetHistory", { task, cursor, newestFirst: true, limit: 1000 });
+    /** @param {TaskEvent} e */
+    const endsAttempt = (e) => e.kind === "EVENT_KIND_ENDED" && e.step === step && e.epoch === epoch;
+    events.push(...(page.events ?? []).filter((e) => e.claim?.token === claim.token || endsAttempt(e)));
+    cursor = page.nextCursor;
+  }
+  return events;
+}
+
+/**
+ * The request also succeeds if the call or its attempt had ended, so only the history tells what it did.
+ * @param {Claim} claim @param {TaskEvent[]} events
+ */
+function report(claim, events) {
+  const attempt = ["The attempt ", name(claim.step), `/${claim.epoch}`];
+  const now = events.find((e) => e.kind === "EVENT_KIND_MOVED")?.claim ?? claim;
+  const state = [token(claim), " is ", stateBadge(now), ". ", link(timelineOf(claim), "See its timeline.")];
+  const fenced = events.filter((e) => e.cause === "CAUSE_FENCED");
+  if (fenced.some((e) => e.claim)) return notice("good", attempt, " has ended. ", state);
+  if (fenced.length > 0) return notice("warn", h("strong", {}, "The call had already ended. "), attempt, " was fenced all the same, so its step needs a retry. ", state);
+  return notice("bad", h("strong", {}, "Nothing was fenced. "), attempt, " had already ended, and your note was not recorded. ", state);
 }

@@ -1,18 +1,21 @@
 // The frame: addresses, signing in, refreshing and keys. An address is #/PAGE?PARAMS, so a task's
 // name never reaches a server's or a proxy's log of URLs.
 
-import { ApiError, forgetKey, hasKey, keepKey, whoami } from "./api.js";
+import { ApiError, call, chooseNamespace, chosenNamespace, forgetKey, hasKey, keepKey, whoami } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { empty, field, form, h, href, link, muted, name, nodes, notice, visible } from "./dom.js";
+import { markDrawn, watchHealth } from "./health.js";
 import { providersPage } from "./providers.js";
 import { queuePage } from "./queue.js";
 import { redraw } from "./redraw.js";
+import { searchPage } from "./search.js";
 import { taskPage } from "./task.js";
 
 /** @type {Map<string, {title: string, draw: (context: Context) => Promise<Child>}>} */
 const pages = new Map([
   ["queue", { title: "Review queue", draw: queuePage }],
   ["task", { title: "Task", draw: taskPage }],
+  ["search", { title: "Search", draw: searchPage }],
   ["providers", { title: "Providers", draw: providersPage }],
   ["cluster", { title: "Cluster", draw: clusterPage }],
 ]);
@@ -21,10 +24,12 @@ const liveEveryMs = 5000;
 /** @param {string} id */
 const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 const main = part("page");
-const search = /** @type {HTMLInputElement} */ (part("task-name"));
+const search = /** @type {HTMLInputElement} */ (part("query"));
 
 /** @type {Identity | undefined} */
 let who;
+/** @type {string[]} Those that an operator of * may choose. */
+let namespaces = [];
 let latest = 0; // A slow answer for an earlier address must not replace a later page.
 
 function address() {
@@ -39,15 +44,28 @@ function settled(message) {
   void draw();
 }
 
+async function identify() {
+  const asked = chosenNamespace();
+  const answer = await whoami();
+  if (asked === chosenNamespace()) who = answer;
+  if (answer.choosesNamespace) {
+    const { keys = [] } = await call("Admin/ListKeys").catch(() => ({ keys: [] })); // Pages must open while the directory is down.
+    namespaces = [...new Set(["default", answer.namespace, ...keys.map((key) => key.namespace)])].filter((other) => other !== "*").sort();
+  }
+  return answer;
+}
+
 async function content() {
   const { page, params } = address();
   if (!page) return empty("There is no such page", link(href("queue"), "Go to the review queue."));
-  who ??= await whoami();
-  const refresh = h("button", { onclick: () => void draw(), title: "Shortcut: r" }, "Refresh");
+  if (chosenNamespace() !== (params.get("ns") ?? "")) who = undefined;
+  chooseNamespace(params.get("ns") ?? "");
+  const self = who ?? (await identify());
+  const refreshButton = h("button", { onclick: () => void draw(), title: "Shortcut: r" }, "Refresh");
   const subject = params.get("name");
   const title = h("h1", {}, page.title, subject && [" ", name(subject)]);
-  const body = await page.draw({ params, who, settled });
-  return [h("div", { className: "title" }, title, muted(`as of ${new Date().toISOString().slice(11, 19)} UTC`), refresh), body];
+  const body = await page.draw({ params, who: self, settled });
+  return [h("div", { className: "title" }, title, muted(`as of ${new Date().toISOString().slice(11, 19)} UTC`), refreshButton), body];
 }
 
 /** @param {boolean} [unasked] The user's focus then stays where it is. */
@@ -57,10 +75,15 @@ async function draw(unasked) {
   main.classList.toggle("asked", !unasked);
   const result = await content().catch((error) => (turn === latest ? failure(error) : null));
   if (turn !== latest) return;
+  if (unasked && mustKeepStill()) return void (main.ariaBusy = "false");
   const { id, page, params } = address();
   document.title = `${visible(params.get("name") ?? page?.title ?? "Not found")} · intentledger`;
-  for (const a of document.querySelectorAll("header nav a")) a.ariaCurrent = a.getAttribute("href") === href(id) ? "page" : null;
-  redraw(part("who"), nodes(identity()));
+  for (const a of part("pages").querySelectorAll("a")) {
+    a.href = href(a.dataset.page ?? "");
+    a.ariaCurrent = a.dataset.page === id ? "page" : null;
+  }
+  if (!unasked) part("who").replaceChildren(...nodes(identity()));
+  markDrawn(isLive());
   if (unasked) redraw(main, nodes(result));
   else main.replaceChildren(...nodes(result));
   main.ariaBusy = "false";
@@ -95,19 +118,26 @@ function identity() {
     forgetKey();
     location.reload();
   };
-  return [who && muted(`${who.name}, ${who.role} in ${who.namespace} `), h("button", { onclick }, "Sign out")];
+  return [who && muted(`${who.name}, ${who.role} in `, who.choosesNamespace ? namespaceChoice(who.namespace) : who.namespace, " "), h("button", { onclick }, "Sign out")];
+}
+
+/** @param {string} current */
+function namespaceChoice(current) {
+  const onchange = () => (location.hash = href(address().id === "providers" ? "providers" : "queue", { ns: choice.value }));
+  const choice = h("select", { ariaLabel: "Namespace", onchange }, namespaces.map((value) => h("option", { value, selected: value === current }, value)));
+  return choice;
 }
 
 addEventListener("hashchange", () => {
   part("notices").replaceChildren();
-  document.querySelector("dialog")?.close();
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   window.scrollTo(0, 0);
   void draw();
 });
 
 part("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const to = href("task", { name: search.value });
+  const to = href("search", { q: search.value });
   search.value = "";
   search.blur();
   if (to === location.hash) void draw();
@@ -123,17 +153,24 @@ addEventListener("keydown", (event) => {
   }
 });
 
-/** The queue with claims in it, and a task, stay as they are: no Settle button may move under the pointer. */
-function isLive() {
-  const { id } = address();
-  return id === "cluster" || id === "providers" || (id === "queue" && !main.querySelector(".queue"));
+let lastUsedAt = -Infinity;
+for (const use of ["pointermove", "pointerdown", "keydown", "wheel"]) addEventListener(use, () => (lastUsedAt = performance.now()), { passive: true });
+
+/** No button that acts on a claim may move while someone could be reaching for it. */
+function mustKeepStill() {
+  const inUse = performance.now() - lastUsedAt < liveEveryMs || document.querySelector("dialog, .tick:checked") !== null;
+  return inUse && main.querySelector("button[value]") !== null;
 }
 
-function refreshIfLive() {
-  if (who && isLive() && main.ariaBusy === "false" && !document.hidden) void draw(true);
+/** A search goes through all tasks' names, so it is not repeated unasked. */
+const isLive = () => who !== undefined && address().id !== "search";
+
+function refresh() {
+  if (isLive() && !mustKeepStill() && main.ariaBusy === "false" && !document.hidden) void draw(true);
 }
 
-setInterval(refreshIfLive, liveEveryMs);
-document.addEventListener("visibilitychange", refreshIfLive);
+setInterval(refresh, liveEveryMs);
+document.addEventListener("visibilitychange", refresh);
 
 void draw();
+void watchHealth(() => who !== undefined);

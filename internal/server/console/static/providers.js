@@ -32,7 +32,7 @@ export async function providersPage({ params, who }) {
   });
   return [
     hold(status),
-    unreached([...new Set(backlogs.flatMap(({ waiting }) => waiting.unreached ?? []))]),
+    unreached([...new Set(backlogs.flatMap(({ waiting }) => waiting.unreached ?? []))], "claims"),
     providers.length > 0
       ? table(["Provider", "Waiting claims", "The oldest", "Chores due", "Batches out", "Late-call bound", "Needs the token", "Settings version"], rows)
       : empty("No provider is set", "A claim must name one. Set it with an SDK, or with ", h("code", {}, "intentledger provider set"), "."),

@@ -4,7 +4,7 @@
 const controls = "a, summary, input, select, button";
 
 /** Tells a control from the others on its page, before and after a refresh. @param {Element} control */
-const identityOf = (control) => `${control.tagName} ${control.getAttribute("href") ?? ""}`;
+const identityOf = (control) => `${control.tagName} ${control.getAttribute("href") ?? control.getAttribute("value") ?? ""}`;
 
 /**
  * Replaces the children of a page. What was unfolded, typed or focused stays so, and a part that
@@ -35,7 +35,7 @@ export function redraw(page, children) {
 }
 
 /** @param {HTMLElement} page */
-const fieldsOf = (page) => [...page.querySelectorAll("input"), ...page.querySelectorAll("select")];
+const fieldsOf = (page) => [...page.querySelectorAll("input"), ...page.querySelectorAll("select")].filter((field) => field.type !== "checkbox");
 
 /** @param {HTMLElement} page @param {Element} control */
 const alike = (page, control) => [...page.querySelectorAll(controls)].filter((other) => identityOf(other) === identityOf(control));

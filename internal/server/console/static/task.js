@@ -1,10 +1,12 @@
-// One task: its totals, its open claims, and a page of its history.
+// One task: its books, its open claims, and a page of its history.
 
 import { call } from "./api.js";
-import { empty, h, href, line, link, muted, name, notice, pager, table, tiles } from "./dom.js";
+import { readBooks } from "./books.js";
+import { closeButton } from "./close.js";
+import { empty, h, href, line, link, muted, name, notice, pager, table } from "./dom.js";
 import { fenceButton } from "./fence.js";
 import { settleButton } from "./settle.js";
-import { whatStands } from "./standing.js";
+import { statement } from "./standing.js";
 import { timeline } from "./timeline.js";
 import { count, counted, effect, moment, stateBadge, stateMeaning, timelineOf, token } from "./words.js";
 
@@ -19,15 +21,16 @@ export async function taskPage(context) {
   const { params, who } = context;
   const task = params.get("name") ?? "";
   const summary = await call("Review/DescribeTask", { task });
-  if (!summary.known) return empty("Nothing is recorded under this name", `The namespace ${who.namespace} has no such task. Names must match exactly.`);
+  const similar = link(href("search", { q: task, list: 1 }), "Find similar names.");
+  if (!summary.known) return empty("Nothing is recorded under this name", `The namespace ${who.namespace} has no such task. `, similar);
   if (summary.closure?.shrunkAtMs) {
-    return [totals(summary, []), closure(summary.closure), empty("Only a tombstone is left", `Its history was dropped on ${moment(summary.closure.shrunkAtMs).full}, after its retention period.`)];
+    return [overview(summary, similar), closure(summary.closure), empty("Only a tombstone is left", `Its history was dropped on ${moment(summary.closure.shrunkAtMs).full}, after its retention period.`)];
   }
   const step = params.get("step") ?? "";
   const focus = params.get("claim") ?? "";
-  const [{ open = [], budgets = [] }, standing, page] = await Promise.all([
+  const [{ open = [], budgets = [] }, books, page] = await Promise.all([
     call("Ledger/GetTask", { task }),
-    call("Ledger/GetStanding", { task }),
+    readBooks(task, summary),
     history(task, step, params),
   ]);
   const here = { name: task, step, claim: focus };
@@ -37,10 +40,10 @@ export async function taskPage(context) {
     page.later && [link(href("task", { ...here, after: page.later }), "Later →"), link(href("task", here), "Latest ⇥")],
   );
   return [
-    totals(summary, budgets),
+    h("div", { className: "filters" }, overview(summary, similar), !summary.closure && closeButton(task, context)),
     summary.closure && closure(summary.closure),
-    whatStands(task, standing),
-    open.length > 0 && openClaims(open, focus, context),
+    statement(books, budgets),
+    open.length > 0 && openClaims(open, focus, summary.closure !== undefined, context),
     h("h2", {}, "Timeline", step && [" of the step ", name(step), " ", link(href("task", { ...here, step: "" }), "Show all steps")]),
     elsewhere && notice("info", token(elsewhere), " is not on this page. ", link(href("task", { ...here, step: elsewhere.step }), "Show the events of its step.")),
     paging(),
@@ -72,17 +75,10 @@ async function history(task, step, params) {
   return newestFirst ? { events: events.reverse(), earlier: cursor, later: back } : { events, earlier: back, later: cursor };
 }
 
-/** @param {TaskSummary} summary @param {Budget[]} budgets */
-function totals(summary, budgets) {
-  return [
-    h("p", { className: "totals muted" }, `Created ${moment(summary.createdAtMs).full} · ${counted(summary.liveAttempts, "live attempt")} · `,
-      `${counted(summary.claims, "claim")} · ${count(summary.effects)} in its log of commits and undoings`),
-    budgets.length > 0 && tiles(budgets.map((b) => [`Budget ${b.name}`, [`${count(b.spent)} of ${count(b.limit)} `, muted(`spent, ${count(b.reserved)} reserved`)], isOverspent(b)])),
-  ];
+/** @param {TaskSummary} summary @param {Child} similar */
+function overview(summary, similar) {
+  return h("p", { className: "totals muted" }, `Created ${moment(summary.createdAtMs).full} · ${counted(summary.liveAttempts, "live attempt")} · ${counted(summary.claims, "claim")} · `, similar);
 }
-
-/** An actual amount is recorded even past the limit. @param {Budget} budget */
-const isOverspent = ({ spent = "0", reserved = "0", limit = "0" }) => BigInt(spent) + BigInt(reserved) > BigInt(limit);
 
 /** @param {Closure} c */
 function closure(c) {
@@ -92,16 +88,16 @@ function closure(c) {
     !c.settled && `Still to settle: ${counted(c.waiting, "waiting claim")}, and ${counted(c.effectsLeft, "effect")} to cancel.`);
 }
 
-/** @param {Claim[]} open @param {string} focus @param {Context} context */
-function openClaims(open, focus, context) {
+/** @param {Claim[]} open @param {string} focus @param {boolean} closed The close then decides on a FOUND claim. @param {Context} context */
+function openClaims(open, focus, closed, context) {
   /** @param {Claim} c */
   const rank = (c) => (c.token === focus ? 0 : c.state === "CLAIM_STATE_CLAIMED" ? 2 : 1);
   const rows = open.toSorted((a, b) => rank(a) - rank(b)).slice(0, shownClaims).map((claim) => [
     stateBadge(claim),
     [line(effect(claim)), link(timelineOf(claim), token(claim))],
     link(href("task", { name: claim.task, step: claim.step, claim: claim.token }), name(claim.step), `/${claim.epoch}`),
-    [stateMeaning(claim), claim.searchOnly && " Its age cannot be told, so no check repeats its call."],
-    [settleButton(claim, context), fenceButton(claim, context)],
+    [stateMeaning(claim), claim.searchOnly && " Its age cannot be told, so no check repeats its call.", claim.why && line(claim.why, " ", muted(claim.remedy))],
+    [!(closed && claim.state === "CLAIM_STATE_FOUND") && settleButton(claim, context), fenceButton(claim, context)],
   ]);
   return [
     h("h2", {}, "Open claims"),

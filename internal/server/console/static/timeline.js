@@ -1,7 +1,7 @@
 // A page of history, with time running down and the attempts of a step side by side. The last
 // lane is for what no attempt did: providers' findings, people's, the settings and the close.
 
-import { badge, h, href, line, link, muted, name } from "./dom.js";
+import { badge, h, href, line, link, muted, name, visible } from "./dom.js";
 import { correctButton } from "./settle.js";
 import { count, duration, effect, moment, payload, stateBadge, stateOf, stateWords, token } from "./words.js";
 
@@ -78,9 +78,11 @@ export function timeline(task, history, focus, latest, context) {
       const owner = span && (span.first === row || span.shared) &&
         Object.assign(link(href("task", { name: task, step: e.step }), name(e.step ?? ""), `/${e.epoch}`), { className: "owner", title: "Show only this step" });
       const className = ["event", tone(e), (!span || span.shared) && "alone", focus && e.claim?.token === focus && "focus"].filter(Boolean).join(" ");
+      const box = h("div", { className }, owner, words(e, present), correctable.has(e) && correctButton(e, context));
+      if (span && !owner) box.dataset.attempt = visible(`${e.step}/${e.epoch}`); // A phone has no columns to tell it.
       return [
         place(h("time", {}, newDay && line(day), time), -1, row),
-        place(h("div", { className }, owner, words(e, present), correctable.has(e) && correctButton(e, context)), span?.lane ?? lanes, row),
+        place(box, span?.lane ?? lanes, row),
       ];
     }));
   grid.style.setProperty("--lanes", String(lanes + 1));

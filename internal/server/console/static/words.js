@@ -4,7 +4,7 @@ import { badge, commas, h, href, link, name, notice } from "./dom.js";
 
 const numbers = new Intl.NumberFormat("en");
 
-/** @param {string | number | undefined} n */
+/** @param {string | number | bigint | undefined} n */
 export const count = (n) => numbers.format(BigInt(n ?? 0));
 
 /** @param {string | number | undefined} n @param {string} noun */
@@ -30,7 +30,7 @@ export function moment(ms) {
 const states = {
   CLAIMED: ["info", "A live attempt holds it, and its call may be under way."],
   IN_DOUBT: ["warn", "Nobody knows whether the provider acted."],
-  FOUND: ["warn", "The provider acted. A retry of its step, or closing its task, keeps or cancels the effect."],
+  FOUND: ["warn", "The provider acted. A retry of its step, or closing its task, keeps or cancels the effect. So can you."],
   COMMITTED: ["good", "The effect stands."],
   CANCELLING: ["warn", "The effect is being cancelled."],
   COMPENSATED: ["plain", "The effect was undone or has ended, and the slot is free."],
@@ -40,13 +40,13 @@ const states = {
   DUPLICATE: ["bad", "The effect should not stand, and the provider will not undo it."],
 };
 
-/** @param {Claim} claim */
+/** @param {{state: string}} claim */
 export const stateOf = (claim) => claim.state.replace("CLAIM_STATE_", "");
 
 /** What a claim may be beside its state. @type {["pending" | "unfounded" | "disputed" | "ended", Parameters<typeof badge>[0], string][]} */
 const marks = [
   ["pending", "warn", "The provider's last word is still to come."],
-  ["unfounded", "bad", "An effect that it needs has gone."],
+  ["unfounded", "bad", "The effects that it needs have changed."],
   ["disputed", "bad", "It was amended, and the provider says that a part of it has ended."],
   ["ended", "plain", "The provider says that it has failed, lapsed or been cancelled."],
 ];
@@ -69,9 +69,23 @@ export function stateBadge(claim) {
 /** @param {Claim} claim */
 export const token = (claim) => h("code", { className: "token" }, claim.token);
 
+/** The ledger does not know a span's unit. As on the server, it is taken for days since 1970 if both ends are in this century.
+ * @param {{from?: string, to?: string}} span */
+function spanWords({ from = "0", to = "0" }) {
+  const [year2000, year2100, dayMs] = [10_957, 47_482, 86_400_000];
+  const areDays = Number(from) >= year2000 && Number(to) < year2100;
+  /** @param {string} end */
+  const shown = (end) => h("span", { className: "unbroken" }, areDays ? moment(String(Number(end) * dayMs)).day : end);
+  return [" from ", shown(from), " to ", shown(to)];
+}
+
 /** @param {Claim} claim */
-export function effect({ intent: { kind, subject, span }, provider, amount }) {
-  return [name(kind), subject && [" for ", name(subject)], span && ` [${span.from ?? 0}, ${span.to ?? 0})`, " at ", name(provider), amount && `, amount ${count(amount)}`];
+export const intent = ({ intent: { kind, subject, span } }) => [name(kind), subject && [" for ", name(subject)], span && spanWords(span)];
+
+/** @param {Claim} claim */
+export function effect(claim) {
+  const cost = claim.amountUnknown ? ", amount unknown" : claim.amount && `, amount ${count(claim.amount)}`;
+  return [intent(claim), " at ", name(claim.provider), cost];
 }
 
 /** @param {Claim} claim */
@@ -82,12 +96,12 @@ export const partitionLink = (partition) => link(href("cluster", { partition }),
 
 const namedPartitions = 40;
 
-/** @param {number[]} partitions */
-export function unreached(partitions) {
+/** @param {number[]} partitions @param {string} things What the list is of. */
+export function unreached(partitions, things) {
   if (partitions.length === 0) return null;
   const links = partitions.toSorted((a, b) => a - b).map(partitionLink);
   const rest = links.splice(namedPartitions);
-  return notice("bad", h("strong", {}, "This list is incomplete. "), `${counted(partitions.length, "partition")} could not answer, and claims there are missing: `,
+  return notice("bad", h("strong", {}, "This list is incomplete. "), `${counted(partitions.length, "partition")} could not answer, and ${things} there are missing: `,
     commas(links), rest.length > 0 && h("details", {}, h("summary", {}, `and ${count(rest.length)} more`), commas(rest)));
 }
 
@@ -100,6 +114,9 @@ export function hold(status) {
 }
 
 const shortPayload = 160;
+/** The long ones that have been asked for, which stay whole when the page refreshes. @type {Set<string>} */
+const unfolded = new Set();
+addEventListener("hashchange", () => unfolded.clear());
 
 /** Text if it is UTF-8, and otherwise base64. A long one is drawn in full only when asked for. @param {string} base64 */
 export function payload(base64) {
@@ -110,9 +127,14 @@ export function payload(base64) {
   } catch {
     // It stays as base64.
   }
+  const whole = () => h("code", { className: "payload", tabIndex: 0 }, text);
+  if (unfolded.has(base64)) return whole();
   const shown = h("code", { className: "payload" }, text.slice(0, shortPayload));
   if (text.length > shortPayload) {
-    const onclick = () => shown.replaceWith(h("code", { className: "payload", tabIndex: 0 }, text));
+    const onclick = () => {
+      unfolded.add(base64);
+      shown.replaceWith(whole());
+    };
     shown.append("… ", h("button", { type: "button", className: "quiet", onclick }, `all ${count(bytes.length)} bytes`));
   }
   return shown;

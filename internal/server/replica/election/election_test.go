@@ -11,6 +11,7 @@ const ms = time.Millisecond
 type host struct {
 	now       time.Duration
 	random    *rand.Rand
+	writeTime time.Duration
 	busyUntil map[uint64]time.Duration
 }
 
@@ -18,6 +19,8 @@ func newHost() *host { return &host{now: time.Hour, random: rand.New(rand.NewPCG
 
 func (h *host) Now() time.Duration { return h.now }
 func (h *host) Rand() *rand.Rand   { return h.random }
+
+func (h *host) WriteTime() time.Duration { return h.writeTime }
 
 func (h *host) Busy(member uint64) bool { return h.now < h.busyUntil[member] }
 
@@ -71,6 +74,30 @@ func TestEachFailedElectionDoublesTheNextUpToALimit(t *testing.T) {
 	timer.ElectionEnded()
 	timer.ElectionBegan()
 	expectBetween(t, "after a success, it campaigns again", h.until(timer.CampaignDue), 200*ms, 400*ms)
+}
+
+func TestSlowWritesLengthenAnElectionAndTheWaitForARival(t *testing.T) {
+	h := newHost()
+	h.writeTime = 100 * ms
+	timer := NewTimer(h)
+	timer.ElectionBegan()
+	expectBetween(t, "it campaigns again", h.until(timer.CampaignDue), 700*ms, 900*ms)
+	timer.GrantedPreVote()
+	expectBetween(t, "it gives up on a rival", h.until(timer.CampaignDue), 550*ms, 550*ms)
+	timer.GrantedPreVote()
+	expectBetween(t, "it gives up on that rival's next try", h.until(timer.CampaignDue), 0, 0)
+}
+
+func TestARivalIsPassedOverOnlyForAWhile(t *testing.T) {
+	h := newHost()
+	timer := NewTimer(h)
+	for range 2 {
+		timer.HeardLeader(0)
+		if !timer.ClaimPrecedence() || !timer.CampaignDue() {
+			t.Errorf("the timer is %+v", timer)
+		}
+		expectBetween(t, "the rival has its turn", h.until(func() bool { return !timer.ClaimPrecedence() }), 200*ms, 200*ms)
+	}
 }
 
 func TestAWeakCandidateEndsTheWaitForATurnButNotTheBackOff(t *testing.T) {

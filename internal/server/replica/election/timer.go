@@ -27,8 +27,15 @@ const (
 	// An election has this long to finish, doubled for each that failed, up to 16 times:
 	// slow disks must still be able to elect.
 	electionTime = 200 * time.Millisecond
+	// It gets the time of this many of the node's writes too. The candidate and then a voter must each
+	// wait for a write that is out, and make another.
+	electionWrites, longestWrite = 5, time.Second
+	// A new cluster's nodes enter it up to this far apart.
+	foundedWithin = 500 * time.Millisecond
 	// The preferred leader asks for its place back after following this long.
 	reclaimAfter = 2 * time.Second
+	// Its stand-in asks sooner, and not for long: each new leader gives orphans' leases a full term.
+	standInEvery, standInWithin = 50 * time.Millisecond, time.Second
 )
 
 // Host is the node, as elections see it.
@@ -37,6 +44,8 @@ type Host interface {
 	Rand() *rand.Rand
 	// Busy reports that a member's node has just said that one of its shards is held up.
 	Busy(member uint64) bool
+	// WriteTime is how long the node's writes to its log have lately taken.
+	WriteTime() time.Duration
 }
 
 // Jitter draws a time from d to twice d.
@@ -65,13 +74,17 @@ func Turn(order []uint64, self, leader uint64, couldNotServe bool) int {
 
 // Timer keeps the deadlines of a member that does not lead.
 type Timer struct {
-	host        Host
-	heardAt     time.Duration // from the leader
-	forgetAt    time.Duration
-	campaignAt  time.Duration
-	reclaimAt   time.Duration
-	turn        int // as of the last leader
-	failedTerms int // terms begun since there was last a leader
+	host                    Host
+	heardAt                 time.Duration // from the leader
+	forgetAt                time.Duration
+	campaignAt              time.Duration
+	reclaimAt               time.Duration
+	standInAt, standInUntil time.Duration
+	turn                    int // as of the last leader
+	failedTerms             int // terms begun since there was last a leader
+	// These begin anew with each leader and each election.
+	yielded       bool          // It has let a rival go first.
+	precedesUntil time.Duration // 0 until it has passed a rival over.
 }
 
 // NewTimer returns a Timer whose deadlines have all passed.
@@ -80,6 +93,7 @@ func NewTimer(host Host) *Timer { return &Timer{host: host} }
 // HeardLeader puts off the next campaign.
 func (t *Timer) HeardLeader(turn int) {
 	t.heardAt = t.host.Now()
+	t.yielded, t.precedesUntil = false, 0
 	t.expectLeaderBy(t.heardAt+forgetAfter, turn)
 }
 
@@ -103,6 +117,10 @@ func (t *Timer) NoLeader(turn int) {
 	t.campaignAt, t.turn = t.host.Now()+time.Duration(turn)*stagger, turn
 }
 
+// AwaitFounder follows NoLeader in a new cluster, and waits for the preferred leader to enter it. Otherwise the
+// node that enters first would win every group, and have to hand most of them back under load.
+func (t *Timer) AwaitFounder() { t.campaignAt += foundedWithin }
+
 // CampaignNow waits for nobody.
 func (t *Timer) CampaignNow() { t.campaignAt = t.host.Now() }
 
@@ -116,15 +134,41 @@ func (t *Timer) WeakCandidate() {
 
 // ElectionBegan gives an election, this member's or a rival's, time to finish.
 func (t *Timer) ElectionBegan() {
-	t.campaignAt = t.after(electionTime << min(t.failedTerms, 4))
+	t.campaignAt = t.after(electionTime<<min(t.failedTerms, 4)) + t.diskAllowance()
+	t.yielded, t.precedesUntil = false, 0
 	t.failedTerms++
+}
+
+// GrantedPreVote waits for the rival's request for a vote, which it sends only once its term is on disk. It
+// does so once, since a rival that cannot win keeps asking.
+func (t *Timer) GrantedPreVote() {
+	if !t.yielded {
+		t.campaignAt, t.yielded = max(t.campaignAt, t.host.Now()+stagger+t.diskAllowance()), true
+	}
+}
+
+// ClaimPrecedence reports whether this member may pass a rival over. The first time, it then campaigns at
+// once. It may do so only for a while, since it may be unable to win.
+func (t *Timer) ClaimPrecedence() bool {
+	if t.precedesUntil == 0 {
+		t.precedesUntil = t.host.Now() + electionTime
+		t.CampaignNow()
+	}
+	return t.host.Now() < t.precedesUntil
+}
+
+func (t *Timer) diskAllowance() time.Duration {
+	return electionWrites * min(t.host.WriteTime(), longestWrite)
 }
 
 // ElectionEnded notes that the group has a leader.
 func (t *Timer) ElectionEnded() { t.failedTerms = 0 }
 
 // NewLeader notes that this member has begun to follow another.
-func (t *Timer) NewLeader() { t.reclaimAt = t.after(reclaimAfter) }
+func (t *Timer) NewLeader() {
+	t.reclaimAt = t.after(reclaimAfter)
+	t.standInAt, t.standInUntil = t.host.Now()+standInEvery, t.host.Now()+standInWithin
+}
 
 // Ineligible notes that this member may not lead at present.
 func (t *Timer) Ineligible() { t.reclaimAt = t.host.Now() + reclaimAfter }
@@ -140,6 +184,16 @@ func (t *Timer) Campaigned() { t.campaignAt = t.after(stagger) }
 
 // ReclaimDue reports whether the preferred leader should ask for its place back.
 func (t *Timer) ReclaimDue() bool { return t.host.Now() >= t.reclaimAt }
+
+// StandInDue is true a few times just after a change of leader, when the next in turn may ask for the place.
+func (t *Timer) StandInDue() bool {
+	now := t.host.Now()
+	due := now >= t.standInAt && now < t.standInUntil
+	if due {
+		t.standInAt = now + standInEvery
+	}
+	return due
+}
 
 // PostponeReclaim sets the next time to ask.
 func (t *Timer) PostponeReclaim() { t.reclaimAt = t.after(reclaimAfter / 2) }

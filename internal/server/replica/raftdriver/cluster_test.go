@@ -18,6 +18,8 @@ type member struct {
 	copied    int
 	applyLate bool // it leaves committed entries unapplied
 	woken     bool
+	diskHangs bool // no append ends
+	stalled   bool // and its node has noticed
 }
 
 type memoryLog struct{ *raft.MemoryStorage }
@@ -28,6 +30,7 @@ func (l memoryLog) HardState() (term, vote, commit uint64) {
 }
 
 func (m *member) Wake()              { m.woken = true }
+func (m *member) DiskStalled() bool  { return m.stalled }
 func (m *member) OldThrough() uint64 { return m.old }
 func (m *member) MayCopy() bool      { return !m.noCredit }
 func (m *member) Copied(size int)    { m.copied += size }
@@ -51,6 +54,9 @@ func (m *member) flush(t *testing.T) (out []*pb.Message) {
 			results := message.Responses
 			switch message.GetType() {
 			case pb.MsgStorageAppend:
+				if m.diskHangs {
+					continue
+				}
 				m.store(t, message)
 			case pb.MsgStorageApply:
 				if m.applyLate {

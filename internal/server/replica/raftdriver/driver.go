@@ -94,7 +94,13 @@ func (d *Driver) StepSnapshot(from, term uint64, snapshot *pb.Snapshot) {
 func (d *Driver) HasReady() bool { return d.node.HasReady() }
 
 // Ready returns what Raft has decided since the last call.
-func (d *Driver) Ready() raft.Ready { return d.node.Ready() }
+func (d *Driver) Ready() raft.Ready {
+	rd := d.node.Ready()
+	if !d.replica.DiskStalled() {
+		d.hastenPreVotes(&rd)
+	}
+	return rd
+}
 
 // BasicStatus is Raft's own view, which may be ahead of the last Ready.
 func (d *Driver) BasicStatus() raft.BasicStatus { return d.node.BasicStatus() }

@@ -18,6 +18,8 @@ type Log interface {
 type Replica interface {
 	// Wake asks for a call of Ready.
 	Wake()
+	// DiskStalled reports that a write has been out for too long.
+	DiskStalled() bool
 	// Snapshot is as in raft.Storage.
 	Snapshot() (*pb.Snapshot, error)
 	// ReadableBefore returns hi, or the index of the first entry from lo on whose data is lost.

@@ -1,6 +1,8 @@
 package raftdriver
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -48,6 +50,31 @@ func (d *Driver) ResumeAppends(term uint64, peers []uint64) {
 	d.withheld = false
 	for _, peer := range peers {
 		d.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &peer, Term: &term})
+	}
+}
+
+// OrderToCampaign returns the message that ends a hand-over. The library makes it only for a follower
+// whose acknowledgement of the whole log it has seen.
+func (d *Driver) OrderToCampaign(peer uint64) *pb.Message {
+	return &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &d.self, To: &peer, Term: new(d.BasicStatus().GetTerm())}
+}
+
+// hastenPreVotes takes the granted pre-votes out of the responses that wait for the disk, since they promise
+// nothing. If they waited, the next in turn would ask meanwhile, both would be granted, and the vote would be
+// split. A member whose disk hangs must not do this: it could not give the vote itself.
+func (d *Driver) hastenPreVotes(rd *raft.Ready) {
+	isGrant := func(m *pb.Message) bool { return m.GetType() == pb.MsgPreVoteResp && !m.GetReject() }
+	for _, m := range rd.Messages {
+		for _, response := range m.Responses {
+			switch {
+			case !isGrant(response):
+			case response.GetTo() == d.self:
+				d.Step(response)
+			default:
+				rd.Messages = append(rd.Messages, response)
+			}
+		}
+		m.Responses = slices.DeleteFunc(m.Responses, isGrant)
 	}
 }
 

@@ -148,3 +148,21 @@ func TestAHandOverIsGivenUpAfterQuorumCheckTicks(t *testing.T) {
 	c.propose("a")
 	c.expectLog(1, 2, 2)
 }
+
+func TestAPreVoteWaitsOnlyForADiskThatHasStalled(t *testing.T) {
+	c := newCluster(t)
+	c.deliver = allButTo(1)
+	for _, id := range []uint64{2, 3} {
+		c.members[id].ForgetLeader()
+		c.members[id].diskHangs = true
+	}
+	c.members[3].stalled = true
+	c.members[2].Campaign()
+	c.run()
+	c.expect(2, raft.StatePreCandidate, 1, raft.None)
+
+	c.members[3].stalled = false
+	c.members[2].Campaign()
+	c.run()
+	c.expect(2, raft.StateCandidate, 2, raft.None) // The vote itself waits for the disk.
+}

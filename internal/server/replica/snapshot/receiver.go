@@ -35,6 +35,7 @@ type pull struct {
 	Offer
 	into     *storage.Import
 	request  *wire.PageRequest // for the next page
+	view     uint64            // that the first page was of
 	askedAt  time.Duration
 	heardAt  time.Duration
 	writing  bool
@@ -42,6 +43,15 @@ type pull struct {
 }
 
 func (p *pull) awaitsPage() bool { return p != nil && !p.writing && !p.complete }
+
+// isOfAnotherView reports whether the leader has replaced its view since the offer or the first page. A partial
+// checkpoint changes the store and leaves its mark's index as it was, so such a page would not fit the rest.
+func (p *pull) isOfAnotherView(page *wire.Page) bool {
+	if len(p.request.Cursor) > 0 {
+		return page.View != p.view
+	}
+	return page.View != 0 && !bytes.Equal(page.Config, p.At.Config)
+}
 
 // NewReceiver returns a Receiver that is pulling nothing.
 func NewReceiver(host Host, state *storage.GroupState) *Receiver {
@@ -107,7 +117,11 @@ func (r *Receiver) ReceivePage(from uint64, page *wire.Page, complete func(Offer
 	if !p.awaitsPage() || from != p.From || !page.Request.EqualVT(p.request) {
 		return
 	}
-	p.writing = true
+	if p.isOfAnotherView(page) {
+		r.Abandon() // The leader offers its new view.
+		return
+	}
+	p.view, p.writing = page.View, true
 	garbled := false
 	r.host.Work(func() error {
 		err := p.into.Add(page.Data)

@@ -38,6 +38,7 @@ type Sender struct {
 	pageBytes int
 
 	view      *storage.Export          // nil while nothing is on offer
+	views     uint64                   // how many there have been
 	viewedAt  time.Duration            // when Offer was last called
 	offeredAt map[uint64]time.Duration // or when that follower last asked for a page
 	pinned    uint64                   // the index of the view that a page was last read from
@@ -57,6 +58,7 @@ func (s *Sender) Offer(atLeast uint64) storage.Mark {
 	}
 	if s.view == nil {
 		s.view = s.state.Export()
+		s.views++
 	}
 	s.viewedAt = s.host.Now()
 	return s.view.Mark()
@@ -65,7 +67,7 @@ func (s *Sender) Offer(atLeast uint64) storage.Mark {
 // Offered notes that a follower has been sent the offer.
 func (s *Sender) Offered(to uint64) { s.offeredAt[to] = s.host.Now() }
 
-// SendPage answers a request, unless it is for another view.
+// SendPage answers a request, unless it is for another index.
 func (s *Sender) SendPage(to uint64, request *wire.PageRequest) {
 	view := s.view
 	if view == nil || request.Index != view.Mark().Index {
@@ -73,7 +75,7 @@ func (s *Sender) SendPage(to uint64, request *wire.PageRequest) {
 	}
 	s.Offered(to)
 	s.pinned, s.pinnedAt = request.Index, s.host.Now()
-	page := &wire.Page{Request: request}
+	page := &wire.Page{Request: request, View: s.views, Config: view.Mark().Config}
 	s.host.Work(func() (err error) {
 		page.Data, page.Next, err = view.Page(request.Cursor, s.pageBytes)
 		return err

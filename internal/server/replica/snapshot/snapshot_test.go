@@ -55,12 +55,14 @@ func (p *pair) must(err error) {
 func key(i int) []byte { return fmt.Append(nil, "key ", i) }
 
 // save gives all the leader's records a value.
-func (p *pair) save(index uint64, value string) {
+func (p *pair) save(index uint64, value string) { p.saveWithConfig(index, value, "") }
+
+func (p *pair) saveWithConfig(index uint64, value, config string) {
 	batch := p.from.NewBatch()
 	for i := range records {
 		batch.Put(key(i), []byte(value))
 	}
-	p.must(p.from.Write(batch, storage.Mark{Point: storage.Point{Index: index, Term: term}}))
+	p.must(p.from.Write(batch, storage.Mark{Point: storage.Point{Index: index, Term: term}, Config: []byte(config)}))
 }
 
 func (p *pair) Now() time.Duration { return p.now }
@@ -140,6 +142,33 @@ func TestALaterOfferReplacesAPull(t *testing.T) {
 	p.receiver.Accept(p.offer(11))
 	p.run()
 	p.expectInstalled(11, "second")
+}
+
+// A partial checkpoint changes the store, and perhaps its mark's Config, but not its mark's index.
+func TestAPullTakesNothingFromAnotherViewAtTheSameIndex(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps  int
+		config string
+	}{"before the first page": {0, "ahead"}, "between pages": {6, ""}} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			p.receiver.Accept(p.offer(0))
+			p.step(c.steps)
+			p.sender.Close()
+			p.saveWithConfig(10, "second", c.config)
+			p.receiver.Accept(p.offer(0))
+			p.run()
+			if len(p.installed) > 0 {
+				t.Fatal("the first offer is installed with the second view's pages")
+			}
+			p.receiver.Accept(p.offer(0))
+			p.run()
+			p.expectInstalled(10, "second")
+			if got := string(p.to.Mark().Config); got != c.config {
+				t.Errorf("its Config is %q, want %q", got, c.config)
+			}
+		})
+	}
 }
 
 func TestALostOrGarbledPageIsAskedForAgain(t *testing.T) {

@@ -25,6 +25,15 @@ type inquiry struct {
 	topTerm    uint64
 	newest     *wire.Config
 	pending    []*wire.Config
+
+	losses         map[uint64]diskLoss // see rollback.go
+	confirmsLosses bool                // the voters are being asked a second time
+}
+
+// renew makes all reports so far, and those that are on their way, count for nothing.
+func (q *inquiry) renew(nonce uint64) {
+	q.nonce = nonce
+	clear(q.reportedAt)
 }
 
 // Nonce identifies this start of the replica. An answer to an earlier start proves nothing, since
@@ -92,6 +101,7 @@ func (s *Standing) Receive(from uint64, report *wire.Report) (vouches bool) {
 	}
 	_, repeated := q.reportedAt[from]
 	q.reportedAt[from] = s.replica.Now()
+	q.losses[from] = diskLoss{report.WentBack, report.Blank}
 	q.topTerm = max(q.topTerm, report.Term)
 	s.NoteConfigs(report.Config, report.Pending)
 	s.moveFloor(from, report, repeated)
@@ -154,7 +164,7 @@ func (s *Standing) knownVoter() bool {
 }
 
 func (s *Standing) vouchIfAllReported() {
-	if s.knownVoter() && len(s.Unreported()) == 0 {
+	if s.knownVoter() && len(s.Unreported()) == 0 && s.settleLosses() {
 		s.vouch(s.inquiry.topTerm)
 	}
 }

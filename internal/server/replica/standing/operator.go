@@ -25,12 +25,16 @@ func (s *Standing) Newcomer() bool {
 // Overrule takes an operator's word that the replica may take part without the peers that do not
 // answer. Whatever only they and this replica's lost past held is gone, so OweHold must come first.
 // It stages a far later term, and returns it. If Raft is running, it must be raised to that term.
+//
+// The word lapses if a peer shows a start of this member that the replica had not heard of. The operator
+// may have meant that process, and it may hold writes that this one lacks.
 func (s *Standing) Overrule() (term uint64) {
 	maps.DeleteFunc(s.floors, func(peer uint64, _ storage.Point) bool {
 		at, reported := s.inquiry.reportedAt[peer]
 		return !reported || s.replica.Now()-at > goneAfter
 	})
 	s.blank = false
+	s.withdrawProposal()
 	own, _, _ := s.log.HardState()
 	term = max(own, s.inquiry.topTerm) + termsSkipped
 	s.vouch(term)

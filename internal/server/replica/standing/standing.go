@@ -30,6 +30,8 @@ const (
 	Founding
 	// Restored: an operator says that the disk is an old copy, as its peers' may be too.
 	Restored
+	// Contradicted: the witness shows that the disk is older than this machine last left it.
+	Contradicted
 )
 
 // Log is the part of a group's log that holds the standing. Changes are staged, and become durable
@@ -67,10 +69,16 @@ type Standing struct {
 	// lostRecords says that damage may have taken the end of its log. Until it has reached its floors,
 	// the absence of an entry there proves nothing.
 	lostRecords bool
+	wentBack    bool // see rollback.go
 	// floors holds each peer's reported log end that this replica's own has not reached. It
 	// may have acknowledged that much, so it helps no shorter log to win.
 	floors    map[uint64]storage.Point
 	owedHolds []uint64 // Messages share it, so it is replaced and never changed.
+	// starts has the highest start known of each member; see starts.go. Messages share it too.
+	starts        []*wire.Start
+	proposed      uint64 // its own number since it was last not vouched for, which starts may lack
+	acceptedUntil time.Duration
+	superseded    bool // it has just lost its standing to a later start
 
 	inquiry inquiry
 }
@@ -80,7 +88,7 @@ func New(self uint64, log Log, replica Replica, logger *slog.Logger) *Standing {
 	return &Standing{
 		self: self, log: log, replica: replica, logger: logger,
 		floors:  map[uint64]storage.Point{},
-		inquiry: inquiry{reportedAt: map[uint64]time.Duration{}},
+		inquiry: inquiry{reportedAt: map[uint64]time.Duration{}, losses: map[uint64]diskLoss{}},
 	}
 }
 
@@ -107,6 +115,7 @@ func (s *Standing) Recover(start Start) (trusted bool) {
 	s.blank = stored.Blank || s.log.Last().Index == 0
 	s.vouched = start.Trust == Founding || start.Trust == Witnessed && stored.Vouched
 	s.lostRecords = stored.LostRecords || start.LostRecords && !s.vouched
+	s.wentBack = stored.WentBack || start.Trust == Contradicted && !s.blank
 	s.welcomedAt, s.owedHolds = stored.WelcomedAt, stored.OwedHolds
 	if start.Trust == Restored {
 		s.owedHolds = append(s.owedHolds, s.replica.Rand().Uint64())
@@ -114,7 +123,16 @@ func (s *Standing) Recover(start Start) (trusted bool) {
 	for _, f := range stored.Floors {
 		s.floors[f.Peer] = Point(f.Last)
 	}
-	s.inquiry.nonce = s.replica.Rand().Uint64()
+	s.starts = stored.KnownStarts
+	if s.vouched {
+		s.raiseStart(s.self, firstStart)
+	} else {
+		s.proposeStart()
+	}
+	s.inquiry.renew(s.replica.Rand().Uint64())
+	if stored.Superseded {
+		s.inquiry.askAt = s.replica.Now() + supersededWaits
+	}
 	s.NoteConfigs(start.Committed, start.Pending)
 	s.store()
 	if s.vouched {
@@ -126,7 +144,7 @@ func (s *Standing) Recover(start Start) (trusted bool) {
 
 // store stages what will hold once the staged log is durable.
 func (s *Standing) store() {
-	stored := wire.Standing{Vouched: s.vouched, OwedHolds: s.owedHolds}
+	stored := wire.Standing{Vouched: s.vouched, OwedHolds: s.owedHolds, KnownStarts: s.starts, Superseded: s.superseded}
 	last := s.log.Last()
 	for _, id := range s.FloorPeers() {
 		if Behind(last, s.floors[id]) {
@@ -138,6 +156,7 @@ func (s *Standing) store() {
 		stored.WelcomedAt = s.welcomedAt
 	}
 	stored.LostRecords = s.lostRecords && (len(stored.Floors) > 0 || !s.vouched)
+	stored.WentBack = s.wentBack && (len(stored.Floors) > 0 || !s.vouched)
 	s.log.SetStanding(wire.Encode(&stored))
 }
 
@@ -161,13 +180,14 @@ func (s *Standing) Appended() {
 
 // Synced drops the floors that the durable log has reached.
 func (s *Standing) Synced() {
-	if !s.catchingUp() {
+	if !s.catchingUp() && !s.wentBack {
 		return
 	}
 	synced := s.replica.Synced()
 	floorsBefore, wasBlank := len(s.floors), s.blank
 	maps.DeleteFunc(s.floors, func(_ uint64, floor storage.Point) bool { return !Behind(synced, floor) })
 	s.blank = s.staysBlank(synced, len(s.floors))
+	s.wentBack = s.wentBack && !s.Good()
 	if len(s.floors) != floorsBefore || s.blank != wasBlank {
 		s.store()
 	}
@@ -181,6 +201,7 @@ func (s *Standing) vouch(term uint64) {
 		s.log.SetHardState(term, s.self, commit)
 	}
 	s.vouched = true
+	s.raiseStart(s.self, s.proposed)
 	s.store()
 }
 

@@ -214,6 +214,10 @@ type openStore struct{ *process }
 
 func (o openStore) Get(key []byte) ([]byte, error) { return view{o.process, o.disk.store.now}.Get(key) }
 
+func (o openStore) ScanKeys(lo, hi []byte, visit func(key []byte) bool) error {
+	return o.Scan(lo, hi, false, func(key, _ []byte) bool { return visit(key) })
+}
+
 func (o openStore) Scan(lo, hi []byte, backward bool, visit func(key, value []byte) bool) error {
 	return view{o.process, o.disk.store.now}.Scan(lo, hi, backward, visit)
 }

@@ -2,8 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, Self, Unpack
 
 from . import _base
@@ -78,22 +77,16 @@ class AsyncAttempt(BaseAttempt):
         if not self._over():
             await self._engine.arun(lambda _: steps.release(self._state))
 
-    @asynccontextmanager
-    async def _entered(self) -> AsyncIterator[None]:
-        try:
-            with self._current():
-                async with interrupted_by(self._state.broken):
-                    yield
-        finally:
-            await self.release()
-
     async def __aenter__(self) -> Self:
-        self._exits = self._entered()
-        await self._exits.__aenter__()
+        self._outer, self._body = _base.running.set(self), interrupted_by(self._state.broken)
         return self
 
     async def __aexit__(self, *failure: Any) -> None:
-        await self._exits.__aexit__(*failure)
+        try:
+            self._body.__exit__(*failure)
+        finally:
+            _base.running.reset(self._outer)
+            await self.release()
 
 
 class AsyncWorker:

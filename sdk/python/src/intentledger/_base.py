@@ -3,20 +3,19 @@
 import asyncio
 import logging
 import os
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from contextlib import AbstractContextManager
 from contextvars import ContextVar
 from typing import Any, Never, Self, TypedDict, TypeVar
 
-from ._briefing import briefing
-from ._core import observer, outcomes, resolve
+from ._core import observer, resolve
 from ._core import step as steps
-from ._core.attempt import AttemptState, Step
+from ._core.asks import Cancel, Keep
+from ._core.attempt import KEY_PREFIX, AttemptState, Step
 from ._core.effect import Effect
 from ._core.perform import perform, perform_all
 from ._core.scope import spawn
 from ._core.standin import begin_observed
-from ._core.turn import Member
 from ._core.worker import Server
 from ._engine import Engine, Job, Work
 from ._gen.intentledger.v1 import ledger_pb as pb
@@ -24,7 +23,7 @@ from ._model import Claim, Intent, Performed
 from ._options import EffectOptions, Item, Need, effect_of, effects_of, need_messages
 from ._provider import Provider, remember
 from ._settings import Settings
-from ._tool_call import tool_call
+from ._tool_call import turned_down, watched
 from ._tracing import TraceSpan, span
 from ._values import decode
 from .errors import Ended, Invalid, LedgerError, Refused, Undone
@@ -40,7 +39,7 @@ class StepOptions(TypedDict, total=False):
     takeover: bool
     """Fence a live attempt, instead of waiting for it to end."""
     rank: int
-    """The orchestrator's attempt number. One below a rank that was granted before is Fenced."""
+    """Orders the tries of a step, and must never start over: one below a rank that was granted is Fenced."""
     patience: float
     """Bounds each wait for a live attempt, a gate, a slot, a check or a cancellation. Default 90."""
     deadline: float | None
@@ -49,6 +48,8 @@ class StepOptions(TypedDict, total=False):
     """The refusal of a step that is Undone, or its `finish`: run the step again, unless it has been since."""
     requires: Sequence[Intent]
     """The step finishes only if effects that stand in its task cover each of these. Otherwise it is Unmet."""
+    leave_unfounded: bool
+    """The step may finish though it has left a charge unfounded. That stays listed until a payment step mends it."""
     allow_undone: bool
     """Whether it may finish though a protected call failed and nothing has filled that slot since.
 
@@ -77,9 +78,9 @@ class BaseLedger:
             ca: A PEM file to trust instead of the system's; it turns TLS on. Default: $INTENTLEDGER_CA.
             silence: How long a node may owe an answer and say nothing before its work goes to another.
             timeout: How long a request may go unanswered by all nodes before it is Unavailable.
-            observe_only: PROTECTS NOTHING. Every call goes out at once, whatever the ledger would say, and nothing
-                is checked or cancelled. The calls that protection would have stopped are logged, and counted in
-                `observed`. It is for a roll-out: see docs/observe-only.md.
+            observe_only: PROTECTS NOTHING. Calls go out whatever the ledger would say, and are recorded afterwards.
+                Changes to what stands are refused. The calls that protection would have stopped are logged, and
+                counted in `observed`. It is for a roll-out: see docs/observe-only.md.
         """
         self._engine = Engine(Settings(addresses, key, ca, silence, timeout, observe_only))
         if observe_only:
@@ -89,8 +90,8 @@ class BaseLedger:
     def observed(self) -> dict[str, int]:
         """In observe-only mode, the number of calls by what protection would have done.
 
-        That is "granted", "repeat", "finished", "replaced", a refusal's name such as "differs", or "unjudged"
-        if the ledger could not tell. A call is counted a moment after it has started.
+        That is "granted", "repeat", a refusal's name such as "differs", or "unjudged" if the ledger could not
+        tell. A call is counted a moment after it has ended.
         """
         return dict(self._engine.observed)
 
@@ -112,7 +113,7 @@ def settings_job(task: str, version: int | None, request: Callable[..., Awaitabl
     async def send(job: Job) -> int:
         if job.observer is None or version:
             return await job.scope.wait(request(job.cluster, *args, version))
-        job.observer.set_later(task, lambda: request(job.cluster, *args, version))
+        job.observer.later(task, lambda: request(job.cluster, *args, version))
         return 0
 
     return send
@@ -151,6 +152,8 @@ class BaseAttempt:
         """Numbers the attempts at a step, from 1."""
         self.earlier = state.earlier
         """The claims that earlier attempts left, as they were when this one began. Some may be in doubt."""
+        self.cancelled = [Claim(c) for c in state.begun.cancelled]
+        """The effects that earlier attempts cancelled, replaced or swapped, oldest first."""
 
     @classmethod
     def current(cls) -> Self:
@@ -158,7 +161,7 @@ class BaseAttempt:
 
         With none this fails, so a protected tool never runs unprotected.
         """
-        if (attempt := _attempt.get(None)) is None:
+        if (attempt := running.get(None)) is None:
             raise LedgerError(
                 "no attempt is current: call this inside ledger.run() or `with ledger.begin()`, "
                 "and give other threads a contextvars.copy_context()"
@@ -169,15 +172,15 @@ class BaseAttempt:
     def decisions(self) -> dict[str, Any]:
         """The step's journaled decisions, earlier attempts' included."""
         decisions = self._state.decisions.copy()
-        return {key: decode(d.value) for key, d in decisions.items() if not outcomes.is_own(key)}
+        return {key: decode(d.value) for key, d in decisions.items() if not key.startswith(KEY_PREFIX)}
 
     @property
     def briefing(self) -> str:
-        """For a model, before it acts: what earlier attempts decided, what stands and what is in doubt.
+        """For a model, before it acts: what earlier attempts decided, what stands, was cancelled or is in doubt.
 
         It is as of this attempt's beginning, and empty if they left nothing.
         """
-        return briefing(outcomes.earlier_decisions(self._state), self.earlier)
+        return self._state.begun.briefing
 
     def check(self) -> None:
         """Raises the reason why the attempt is over, if it is. Long blocking work can call it to stop early."""
@@ -210,8 +213,7 @@ class BaseAttempt:
             effect = self._effect(intent, options)
         except Invalid as error:
             return _then_raise(self._turned_down_job(None, error), error)
-        member, place = self._member(), self._state.locate()
-        return lambda job: perform(self._state, job.scope, job.post, effect, member, place)
+        return watched(self._state, [effect], lambda job: perform(self._state, job.scope, job.post, effect))
 
     def _perform_all_job(self, items: Sequence[Item], provider: str | Provider) -> Work[list[Performed | Refused]]:
         self._check_process()
@@ -219,40 +221,27 @@ class BaseAttempt:
             effects = effects_of(self._state.ref, items, provider)
         except Invalid as error:
             return _then_raise(self._turned_down_job(None, error), error)
-        place = self._state.locate()
-        return lambda job: perform_all(self._state, job.scope, job.post, effects, place)
+        return watched(self._state, effects, lambda job: perform_all(self._state, job.scope, job.post, effects))
 
     def _turned_down_job(self, intent: Intent | None, error: Exception) -> Work[None]:
         """Notes that a protected call failed before its claim."""
-        if (member := self._member()) is not None:
-            member.failure = error
-        return self._job(steps.turned_down, intent, error, self._state.locate())
-
-    def _member(self) -> Member | None:
-        """This call's part in a model's turn. A step that a tool runs for itself has none."""
-        call = tool_call.get(None)
-        return call.member if call is not None and call.attempt is self._state else None
+        self._check_process()
+        return turned_down(self._state, intent, error)
 
     def _keep_job(self, token: str, needs: Sequence[Need] | None) -> Work[Claim]:
         rebase = None if needs is None else pb.Rebase(needs=need_messages(needs))
-        return self._job(resolve.keep, token, rebase, self._state.locate())
+        return watched(self._state, [Keep(token)], self._job(resolve.keep, token, rebase))
 
     def _cancel_job(self, token: str) -> Work[Claim]:
-        if (call := tool_call.get(None)) is not None:
-            call.cancelled = True
-        return self._job(resolve.cancel, token, self._state.locate())
+        return watched(self._state, [Cancel(token)], self._job(resolve.cancel, token))
 
     def _job(self, action: Callable[..., Coroutine[Any, Any, T]], *args: object) -> Work[T]:
         self._check_process()
         return lambda job: action(self._state, job.scope, *args)
 
-    @contextmanager
-    def _current(self) -> Iterator[None]:
-        mark = _attempt.set(self)
-        try:
-            yield
-        finally:
-            _attempt.reset(mark)
+
+running: ContextVar[BaseAttempt] = ContextVar("intentledger.attempt")
 
 
-_attempt: ContextVar[BaseAttempt] = ContextVar("intentledger.attempt")
+def current_attempt() -> BaseAttempt | None:
+    return running.get(None)

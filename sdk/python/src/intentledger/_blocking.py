@@ -3,7 +3,6 @@
 import inspect
 import os
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import ExitStack
 from typing import Any, Self, Unpack
 
 from . import _base
@@ -105,13 +104,12 @@ class Attempt(BaseAttempt):
             self._engine.run(lambda _: steps.release(self._state))
 
     def __enter__(self) -> Self:
-        self._exits = ExitStack()
-        self._exits.callback(self.release)
-        self._exits.enter_context(self._current())
+        self._outer = _base.running.set(self)
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._exits.close()
+        _base.running.reset(self._outer)
+        self.release()
 
 
 class Worker:
@@ -134,7 +132,7 @@ class Ledger(BaseLedger):
         If the step is done, that is the stored result and `work` does not run. Otherwise what `work`
         returns finishes the step, and an exception releases it. This never retries by itself.
 
-        If the step is done but one of its effects has since been cancelled, this raises Undone.
+        If a later request has changed one of its effects, this raises Undone, whether or not it was done.
 
         Take both names from the business, never from a run or tool-call id: a retry must use the same.
         """
@@ -155,9 +153,8 @@ class Ledger(BaseLedger):
     def set_provider(self, provider: Provider, *, version: int | None = None) -> int:
         """Creates a provider or replaces its settings. It takes an operator's key.
 
-        Returns the version of the settings that stand. Shortening the late-call bound, or giving one to a provider
-        that has none, takes that `version`. With none this logs a warning and changes nothing, so that an old
-        worker can still start. With another it raises Conflict.
+        Returns the version of the settings that stand. Weakening them takes that `version`. With none this logs
+        a warning and weakens nothing, so that an old worker can still start. With another it raises Conflict.
         """
         return self._engine.run(settings_job("", version, tasks.set_provider, provider))
 

@@ -13,25 +13,26 @@ import selectors
 import threading
 import weakref
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import Future
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
 from ._core.call import Abandoned, Call, Unsent
 from ._core.cluster import Cluster
+from ._core.inbox import soon
 from ._core.leases import Renewer
 from ._core.observer import Observer
-from ._core.scope import GRACE, Scope
+from ._core.scope import GRACE, Interruption, Scope, in_thread
 from ._settings import Settings
-from .errors import Ended
+from .errors import Ended, Invalid
 
 T = TypeVar("T")
 Mail = Call | asyncio.Task[Any]
 
 
-@dataclass(frozen=True)
+@dataclass
 class Job:
     """What the core is given for one call of the API."""
 
@@ -58,6 +59,8 @@ class _CoreThread:
     """The core of one client in one process."""
 
     def __init__(self, settings: Settings, observed: Counter[str]) -> None:
+        if in_thread(threading.get_native_id).result() == threading.get_native_id():  # Renewals need a real one.
+            raise Invalid("gevent or eventlet has made threads into greenlets: use a pool of processes or real threads")
         self._settings, self._observed = settings, observed
         self._observer: Observer | None = None
         self._jobs: dict[asyncio.Task[Any], Scope] = {}
@@ -75,9 +78,9 @@ class _CoreThread:
 
     async def _main(self) -> None:
         self._cluster = Cluster(self._settings)
-        self._renewer = Renewer(self._cluster)
+        self._renewer = Renewer(self._cluster.nodes)
         if self._settings.observe_only:
-            self._observer = Observer(self._cluster, self._renewer, self._observed)
+            self._observer = Observer(self._cluster, self._observed)
         self._ready.set()
         await self._closing.wait()
         if self._observer is not None:
@@ -96,12 +99,13 @@ class _CoreThread:
                 task.exception()  # A caller that has gone leaves it unread, which is no cause for a log.
             post(task)
 
-        task = asyncio.create_task(work(Job(self._cluster, self._renewer, scope, post, self._observer)))
+        job = Job(self._cluster, self._renewer, scope, post, self._observer)
+        task = self.loop.create_task(work(job), context=contextvars.Context())
         self._jobs[task] = scope
         task.add_done_callback(ended)
 
     def stop(self) -> None:
-        self.loop.call_soon_threadsafe(self._closing.set)
+        soon(self.loop, self._closing.set)
         self._thread.join()
 
     def drop_sockets(self) -> None:
@@ -150,47 +154,46 @@ class Engine:
             atexit.unregister(self.close)
             core.stop()
 
-    @contextmanager
-    def _submitted(self, work: Work[Any], post: Callable[[Mail], object]) -> Iterator[None]:
-        """If the body raises, the caller has stopped waiting, and the job is cancelled."""
-        scope, core = Scope(), None
-        try:
-            with self._locked():
-                if self.closed:
-                    raise Ended("the client is closed")
-                if self._core is None:
-                    self._core = _CoreThread(self._settings, self.observed)
-                    atexit.register(self.close)
-                core = self._core
-                core.loop.call_soon_threadsafe(core.launch, work, scope, post, context=contextvars.Context())
-            yield
-        except BaseException:
-            if core is not None:
-                _soon(core.loop, scope.cancel, Abandoned("the caller stopped waiting"))
-            raise
+    def _submit(self, work: Work[Any], scope: Scope, post: Callable[[Mail], object]) -> None:
+        with self._locked():
+            if self.closed:
+                raise Ended("the client is closed")
+            if self._core is None:
+                self._core = _CoreThread(self._settings, self.observed)
+                atexit.register(self.close)
+            soon(self._core.loop, self._core.launch, work, scope, post)
+
+    def _abandon(self, scope: Scope) -> None:
+        if (core := self._core) is not None:
+            soon(core.loop, scope.cancel, Abandoned("the caller stopped waiting"))
 
     def run(self, work: Work[T], send: Callable[[Any], object] | None = None) -> T:
         box: queue.SimpleQueue[Mail] = queue.SimpleQueue()
-        call = None
-        with self._submitted(work, box.put):
+        scope, call = Scope(), None
+        try:
+            self._submit(work, scope, box.put)
             while isinstance(mail := _receive(box), Call):
                 call = mail
                 if send is not None and call.start():
-                    with _reported(call):
+                    with call:
                         call.returned(send(call.argument))
+        except BaseException:
+            self._abandon(scope)
+            raise
         return _result(mail, call)  # type: ignore[no-any-return]
 
     async def arun(self, work: Work[T], send: Callable[[Any], Awaitable[object]] | None = None) -> T:
-        loop = asyncio.get_running_loop()
-        box: asyncio.Queue[Mail] = asyncio.Queue()
-        call = None
-        with self._submitted(work, lambda mail: _soon(loop, box.put_nowait, mail)):
-            while isinstance(mail := await _areceive(box), Call):
+        box, scope, call = _AsyncBox(), Scope(), None
+        try:
+            self._submit(work, scope, box.put)
+            while isinstance(mail := await box.receive(), Call):
                 call = mail
                 if send is not None and call.start():
-                    with _reported(call):
-                        async with interrupted_by(call.grant._stop):
-                            call.returned(await send(call.argument))
+                    with call, interrupted_by(call.grant._stop):
+                        call.returned(await send(call.argument))
+        except BaseException:
+            self._abandon(scope)
+            raise
         return _result(mail, call)  # type: ignore[no-any-return]
 
 
@@ -217,30 +220,32 @@ def _receive(box: queue.SimpleQueue[Mail]) -> Mail:
         pulse.beat()
 
 
-async def _areceive(box: asyncio.Queue[Mail]) -> Mail:
-    if (pulse := while_waiting.get(None)) is None:
-        return await box.get()
-    while True:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(pulse.every):
-                return await box.get()
-        pulse.beat()
+class _AsyncBox:
+    """A queue for one task, which another thread fills."""
 
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._mail: list[Mail] = []
+        self._came = self._loop.create_future()
 
-def _soon(loop: asyncio.AbstractEventLoop, function: Callable[..., object], *args: object) -> None:
-    with suppress(RuntimeError):  # That loop is closed.
-        loop.call_soon_threadsafe(function, *args)
+    def put(self, mail: Mail) -> None:
+        self._mail.append(mail)
+        soon(self._loop, self._wake)
 
+    def _wake(self) -> None:
+        if not self._came.done():
+            self._came.set_result(None)
 
-@contextmanager
-def _reported(call: Call) -> Iterator[None]:
-    """Any failure is the core's to judge. One that ends the caller, like a cancellation, also goes on."""
-    try:
-        yield
-    except BaseException as e:
-        call.raised(e)
-        if not isinstance(e, Exception):
-            raise
+    async def receive(self) -> Mail:
+        pulse = while_waiting.get(None)
+        while not self._mail:
+            if self._came.done():
+                self._came = self._loop.create_future()
+            if pulse is None:
+                await self._came
+            elif not (await asyncio.wait([self._came], timeout=pulse.every))[0]:
+                pulse.beat()
+        return self._mail.pop(0)
 
 
 def _result(task: asyncio.Task[T], call: Call | None) -> T:
@@ -253,17 +258,8 @@ def _result(task: asyncio.Task[T], call: Call | None) -> T:
     return task.result()
 
 
-@asynccontextmanager
-async def interrupted_by(stop: Future[Exception]) -> AsyncIterator[None]:
+def interrupted_by(stop: Future[Exception]) -> Interruption:
     """Cancels the body when `stop` is set, from any thread, and raises its value instead."""
-    loop, inside = asyncio.get_running_loop(), True
-    try:
-        async with asyncio.timeout(None) as cut:
-            stop.add_done_callback(lambda _: _soon(loop, lambda: cut.reschedule(0) if inside else None))
-            yield
-    except TimeoutError:
-        if cut.expired():
-            raise stop.result() from None
-        raise
-    finally:
-        inside = False
+    body = Interruption()
+    stop.add_done_callback(lambda stopped: soon(body.loop, body.cut, stopped.result()))
+    return body

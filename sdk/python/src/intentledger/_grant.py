@@ -3,19 +3,12 @@
 import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from typing import Any, TypeVar
+from typing import Any
 
 from ._gen.intentledger.v1 import ledger_pb as pb
+from ._input import whole
 from ._model import Amended, Claim
-from .errors import Ended, Invalid
-
-E = TypeVar("E", Claim, Amended)
-
-
-def _all_known(name: str, effects: list[E]) -> list[E]:
-    if not all(effect.token for effect in effects):
-        raise Invalid(f"grant.{name} has an effect that this attempt did not make, so observe-only mode cannot show it")
-    return effects
+from .errors import Ended, Invalid, OverBudget
 
 
 class Grant:
@@ -34,8 +27,11 @@ class Grant:
         "was" is "read", "sealed", or the function that a read must now call first. In that case
         "then" is "read" or "sealed".
         """
-        self.charged: int | None = None
-        """Set this to the actual amount, if it is not the one that was claimed."""
+        self._exposed: set[str] = set()
+        """The tokens of this call that have been read, at any kind of provider. Copies share it."""
+        self._charged: int | None = None
+        self._bad_amount: Exception | None = None
+        self._record_amount: Callable[[int, bool], None] = lambda amount, before_call: None
         self._stop: Future[Exception] = Future()
         self._needs: list[Claim] = []
         self._claim: Claim | None = None
@@ -49,24 +45,57 @@ class Grant:
             grant = cls(claim.token, claim.fence, needs_token=needs_token)
             grant._claim, grant._needs = claim, [Claim(c) for c in answer.needs]
             if grants:
-                grant._first, grant._stop = grants[0]._first, grants[0]._stop
+                grant._first, grant._exposed, grant._stop = grants[0]._first, grants[0]._exposed, grants[0]._stop
             grants.append(grant)
         return grants
 
     @property
     def needs(self) -> list[Claim]:
         """The effects that the call needs, oldest first, with their receipts and actual amounts."""
-        return _all_known("needs", self._needs)
+        if not all(need.token for need in self._needs):
+            raise Invalid("observe-only mode could not find what this call needs, so it cannot show grant.needs")
+        return self._needs
 
     @property
     def amended(self) -> list[Amended]:
         """For an amendment: the effect that it changes, and the amendments since, in order."""
-        return _all_known("amended", [] if self._claim is None else self._claim.amended)
+        return [] if self._claim is None else self._claim.amended
 
     @property
     def request(self) -> Any:
         """The request as a check will see it. In a batch call it tells which item this grant is for."""
         return None if self._claim is None else self._claim.request
+
+    @property
+    def amount(self) -> int:
+        """The amount that was claimed, which is what a check that repeats the call will send."""
+        return 0 if self._claim is None else self._claim.amount
+
+    @property
+    def refunded(self) -> int:
+        """What amendments gave back of the effects that this one replaces."""
+        return 0 if self._claim is None else self._claim.refunded
+
+    @property
+    def charged(self) -> int | None:
+        """Set this to the actual amount, if it is not the one that was claimed.
+
+        It is written to the ledger at once, so that it survives a crash. If the call is still to come, setting
+        it waits for that write, also in a coroutine, and raises OverBudget if the amount does not fit.
+        """
+        return self._charged
+
+    @charged.setter
+    def charged(self, amount: int | None) -> None:
+        # A provider that takes no token may have been called already, unless the claim was left to be priced here.
+        unpriced = self._claim is None or self._claim._amount == 0
+        try:
+            self._charged = None if amount is None else whole("grant.charged", amount)
+            if amount is not None and self._pid == os.getpid():
+                self._record_amount(amount, not self._exposed and (self._needs_token or unpriced))
+        except (Invalid, OverBudget) as error:
+            self._bad_amount = error
+            raise
 
     @property
     def token(self) -> str:
@@ -96,6 +125,7 @@ class Grant:
         self._stop.add_done_callback(lambda _: stop())
 
     def _read(self) -> None:
+        self._exposed.add(self._token)
         if not self._needs_token or "read" in self._first.copy().values():
             return
         # The parent would not see this read, and could decline a call that was made.

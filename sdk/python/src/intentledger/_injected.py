@@ -18,6 +18,8 @@ _OF_ONE_RUN = {
     *("BaseCallbackManager", "BaseRunManager"),  # LangChain
     *("RunContext", "RunContextWrapper", "ToolContext"),  # Pydantic AI, OpenAI Agents
 }
+_PACKAGES_WITH_A_CONTEXT = ("google.adk.", "mcp.", "fastmcp.", "workflows.", "llama_index.")
+"""These call theirs just `Context`, as an application may call a model of its own."""
 
 
 def default_request(tool: Callable[..., Any], signature: inspect.Signature) -> Callable[[Mapping[str, Any]], Any]:
@@ -52,15 +54,23 @@ def _markers(annotation: Any) -> Iterator[Any]:
         yield origin or annotation
 
 
+def _classes(marker: Any) -> tuple[type, ...]:
+    return (marker if isinstance(marker, type) else type(marker)).__mro__
+
+
 def _names(marker: Any) -> set[str]:
-    return {kind.__name__ for kind in (marker if isinstance(marker, type) else type(marker)).__mro__}
+    return {kind.__name__ for kind in _classes(marker)}
 
 
 def _of_one_run(marker: Any) -> bool:
     names = _names(marker)
     if "InjectedState" in names:  # A single field, other than the conversation, is the business's own.
         return getattr(marker, "field", None) in (None, "messages")
-    return bool(names & _OF_ONE_RUN)
+    return bool(names & _OF_ONE_RUN) or any(map(_is_a_framework_context, _classes(marker)))
+
+
+def _is_a_framework_context(kind: type) -> bool:
+    return kind.__name__.endswith("Context") and kind.__module__.startswith(_PACKAGES_WITH_A_CONTEXT)
 
 
 def _storable(value: Any) -> bool:

@@ -14,7 +14,7 @@ from ._values import decode
 State = Literal[
     "claimed", "in_doubt", "found", "committed", "cancelling", "compensated", "void", "stray", "duplicate", "amended"
 ]
-IfDiffers = Literal["refuse", "keep", "replace", "swap"]
+IfDiffers = Literal["refuse", "keep", "replace", "swap", "keep_or_swap"]
 
 _EPOCH = date(1970, 1, 1).toordinal()
 
@@ -57,6 +57,11 @@ def intent_from(message: pb.Intent) -> Intent:
     return Intent(message.kind, message.subject, None if span is None else Span(span.from_, span.to))
 
 
+def intent_message(intent: Intent) -> pb.Intent:
+    span = None if intent.span is None else pb.Span(from_=intent.span.start, to=intent.span.end)
+    return pb.Intent(kind=intent.kind, subject=intent.subject, span=span)
+
+
 class Follows(NamedTuple):
     """The effect that a claim takes the place of."""
 
@@ -85,7 +90,15 @@ class Claim:
         self.state = cast(State, message.state.name.lower())
         self.provider = message.provider
         self.budget = message.budget
-        self.amount = message.amount
+        self.amount_unknown, self.request_unknown = message.amount_unknown, message.request_unknown
+        """Reading `amount` or `request` then raises, so that nothing is sent on a made-up 0."""
+        self._amount = message.amount
+        self.refunded = message.refunded
+        """What amendments gave back, of it and of the effects that it replaces."""
+        self.loose_ends = [end.name.lower() for end in message.loose_ends]
+        """Why it is listed for a person."""
+        self.why, self.remedy = message.why, message.remedy
+        """In a task's `open`: its loose ends in words, and what clears them."""
         self.fence = message.fence
         self.commit_seq = message.commit_seq
         self.claimed_at = message.claimed_at_ms / 1000
@@ -100,14 +113,15 @@ class Claim:
         self.disputed = message.disputed
         """That was said of a part of this amended effect, so a person must look."""
         self.grouped = message.grouped
-        self.claimed_amount: int | None = None
-        """In a task's log, for an effect that has been amended: what was claimed, if the actual amount is another."""
         self.trace_id = message.trace_id
         """Of the OpenTelemetry trace in which it was claimed, or empty."""
+        self.summary = message.summary
+        """One line for a model. Only a claim that the ledger refused or handed over has it."""
         base = message.follows
         self.follows = None if base is None else Follows(base.token, cast(Any, base.how.name.lower()))
-        self.amended = [Amended(part.token, decode(part.receipt), part.amount) for part in message.amended]
-        """What this amendment changes, the original first. A cancel must undo all of them, and this one."""
+        self._amended = [Amended(part.token, decode(part.receipt), part.amount) for part in message.amended]
+        self._amended_was_read = False
+        self._original_request = message.amended[0].request if message.amended else None
         self._earliest = self.claimed_at - message.worker_lag_ms / 1000
         self._born = born  # By `_clock.now`, for a claim that came with a chore.
         self.raw_request = message.request
@@ -119,9 +133,28 @@ class Claim:
         by_the_cluster = 0 if self._born is None else _clock.now() - self._born
         return max(time.time() - self._earliest, by_the_cluster)
 
+    @property
+    def amended(self) -> list[Amended]:
+        """What this amendment changes, the original first. A cancel must undo all of them, and this one."""
+        self._amended_was_read = True
+        return self._amended
+
+    @property
+    def amount(self) -> int:
+        if self.amount_unknown:
+            raise LookupError(f"the amount of {self.token} is unknown, until a person settles it with one")
+        return self._amount
+
     @cached_property
     def request(self) -> Any:
+        if self.request_unknown:
+            raise LookupError(f"{self.token} was imported without its request")
         return decode(self.raw_request)
+
+    @property
+    def original_request(self) -> Any:
+        """The request that first made the effect. An amendment's own `request` has only its change."""
+        return self.request if self._original_request is None else decode(self._original_request)
 
     @cached_property
     def receipt(self) -> Any:
@@ -142,6 +175,21 @@ def free(want: Span, holders: Iterable[Claim]) -> list[Span]:
     return runs
 
 
+class Needs(list[Claim]):
+    """The effects that a call needs, oldest first, as a function that prices it is given them."""
+
+    refunded = 0
+    """What amendments gave back of the charge that the call would replace."""
+
+
+def total(effects: Iterable[Claim]) -> int:
+    """The sum of their amounts. Raises ValueError if they have different budgets, which may be different currencies."""
+    effects = list(effects)
+    if len(budgets := {effect.budget for effect in effects}) > 1:
+        raise ValueError(f"amounts of the budgets {sorted(budgets)} cannot be added")
+    return sum(effect.amount for effect in effects)
+
+
 @dataclass(frozen=True)
 class Performed:
     """The committed effect in a slot."""
@@ -151,6 +199,10 @@ class Performed:
     """It was there already, and no call was made."""
     differs: bool = False
     """It is not what was asked for, and stands because `if_differs` said to keep it."""
+    amended_to: Claim | None = None
+    """The call repeats one whose effect has since been amended. This is what stands now."""
+    advice: str = ""
+    """With `differs`: what to tell a model."""
 
     @property
     def receipt(self) -> Any:
@@ -172,11 +224,13 @@ class Standing:
     effects: list[Claim]
     """In the order of their commits. Some may be pending, unfounded, being cancelled or duplicates."""
     totals: dict[str, int]
-    """Of their actual amounts, by kind."""
+    """Of their actual amounts, by kind. A kind with an unknown amount, or with several budgets, is left out."""
     needs: dict[str, list[str]]
     """By an effect's token, the tokens of the standing effects that it needs."""
     uncommitted: int
     """How many claims are under way or in doubt. Their effects may exist too."""
+    totals_by_budget: dict[tuple[str, str], int]
+    """By kind and budget. One with an unknown amount is left out."""
 
 
 class Budget(NamedTuple):
@@ -187,7 +241,7 @@ class Budget(NamedTuple):
 
 @dataclass(frozen=True)
 class Task:
-    """A task's budgets, and its claims that are under way, unresolved, duplicates, unfounded or disputed."""
+    """A task's budgets, and its claims that are under way, unresolved or listed for a person."""
 
     budgets: dict[str, Budget]
     open: list[Claim]

@@ -1,13 +1,14 @@
 """What a caller says of a provider call, and the claim that it makes."""
 
-from collections.abc import Mapping, Sequence
+import contextvars
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from typing import Any, Literal, Required, TypedDict, get_args
 
-from ._core.effect import Effect, replacing
+from ._core.effect import Effect
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._input import checked_intent, payload, whole
-from ._model import Claim, IfDiffers, Intent, Performed
+from ._model import Claim, IfDiffers, Intent, Needs, Performed, intent_message
 from ._provider import Provider, needs_token
 from ._tracing import trace_id
 from .errors import Invalid
@@ -25,8 +26,8 @@ class EffectOptions(TypedDict, total=False):
     request: Any
     """Journaled before the call. It must be enough for the check to look the call up or to repeat it."""
     budget: str
-    amount: int
-    """In minor units."""
+    amount: int | Callable[[Needs], int] | None
+    """In minor units. It and `request` may be functions of the list of effects that the call needs."""
     if_differs: IfDiffers
     """What to do if the slot holds an effect with another provider, request or amount. Default "refuse"."""
     needs: Sequence[Need]
@@ -51,7 +52,7 @@ class Item:
     _: KW_ONLY
     request: Any = None
     budget: str = ""
-    amount: int = 0
+    amount: int | None = None
     if_differs: Literal["refuse", "keep"] = "refuse"
     needs: Sequence[Need] = ()
     on_loss: OnLoss = "list"
@@ -68,11 +69,10 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
     _check_choice("on_loss", on_loss, get_args(OnLoss))
     request = pb.ClaimRequest(
         attempt=attempt,
-        intent=_intent_message(intent),
+        intent=intent_message(intent),
         provider=provider.name if isinstance(provider, Provider) else provider,
-        request=payload("request", options.get("request")),
         budget=options.get("budget", ""),
-        amount=whole("amount", options.get("amount", 0)),
+        if_differs=pb.IfDiffers[if_differs.upper()],
         strict=True,
         trace_id=trace_id(),
         decisions=[pb.Decision(key=k, value=payload("decision", v)) for k, v in options.get("decisions", {}).items()],
@@ -80,7 +80,32 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
         cancel_on_loss=on_loss == "cancel",
         follows=_follows(options.get("replaces"), options.get("amends"), if_differs),
     )
-    return Effect(intent, request, if_differs, options.get("finish", False), needs_token(provider))
+    terms, finish = (options.get("request"), options.get("amount")), options.get("finish", False)
+    if not any(map(callable, terms)):
+        return Effect(intent, _with_terms(request, *terms), finish, needs_token(provider))
+    if not request.needs:
+        raise Invalid("amount and request can be functions of the needs only if the call has needs")
+    context = contextvars.copy_context()
+    return Effect(
+        intent, request, finish, needs_token(provider), lambda needs: context.run(_priced, request, terms, needs)
+    )
+
+
+def _with_terms(claim: pb.ClaimRequest, request: Any, amount: Any) -> pb.ClaimRequest:
+    claim.request = payload("request", request)
+    claim.amount, claim.amount_is_zero = whole("amount", 0 if amount is None else amount), amount == 0
+    return claim
+
+
+def _priced(claim: pb.ClaimRequest, terms: tuple[Any, Any], needs: Needs) -> pb.ClaimRequest:
+    try:
+        request, amount = (term(needs) if callable(term) else term for term in terms)
+    except (ValueError, LookupError) as e:  # Such as an unknown amount, or two currencies.
+        raise Invalid(f"the call cannot be priced from its needs: {e}") from e
+    if callable(terms[1]):
+        whole("amount", amount)
+    claim.priced_on = [pb.Priced(token=need.token, amount=need._amount) for need in needs]
+    return _with_terms(claim, request, amount)
 
 
 def effects_of(attempt: pb.Attempt, items: Sequence[Item], provider: str | Provider) -> list[Effect]:
@@ -89,6 +114,8 @@ def effects_of(attempt: pb.Attempt, items: Sequence[Item], provider: str | Provi
     effects = []
     for item in items:
         _check_choice("an item's if_differs", item.if_differs, ("refuse", "keep"))
+        if callable(item.amount) or callable(item.request):
+            raise Invalid("an item's amount and request cannot be functions")
         options: Any = {**vars(item), "provider": provider}
         effects.append(effect_of(attempt, options.pop("intent"), options))
     return effects
@@ -98,7 +125,7 @@ def need_messages(needs: Sequence[Need]) -> list[pb.Need]:
     if isinstance(needs, str) or not isinstance(needs, Sequence):
         raise Invalid(f"needs must be a list of tokens, effects or intents, not {needs!r}")
     return [
-        pb.Need(intent=_intent_message(checked_intent(need)))
+        pb.Need(intent=intent_message(checked_intent(need)))
         if isinstance(need, Intent)
         else pb.Need(token=_token("each of needs, if it is no Intent,", need))
         for need in needs
@@ -107,8 +134,9 @@ def need_messages(needs: Sequence[Need]) -> list[pb.Need]:
 
 def _follows(replaces: Ref | None, amends: Ref | None, if_differs: IfDiffers) -> pb.Follows | None:
     if amends is None:
-        return None if replaces is None else replacing(_token("replaces", replaces), if_differs)
-    if replaces is not None or if_differs in ("replace", "swap"):
+        how = pb.Succession.SWAP if if_differs in ("swap", "keep_or_swap") else pb.Succession.REPLACE
+        return None if replaces is None else pb.Follows(token=_token("replaces", replaces), how=how)
+    if replaces is not None or if_differs not in ("refuse", "keep"):
         raise Invalid("a call that amends an effect cannot also replace or swap one")
     return pb.Follows(token=_token("amends", amends), how=pb.Succession.AMEND)
 
@@ -119,11 +147,6 @@ def _token(name: str, effect: Ref) -> str:
     if not isinstance(effect, str) or not effect:
         raise Invalid(f"{name} must be an effect or its token, not {effect!r}")
     return effect
-
-
-def _intent_message(intent: Intent) -> pb.Intent:
-    span = None if intent.span is None else pb.Span(from_=intent.span.start, to=intent.span.end)
-    return pb.Intent(kind=intent.kind, subject=intent.subject, span=span)
 
 
 def _check_choice(name: str, value: str, choices: Sequence[str]) -> None:

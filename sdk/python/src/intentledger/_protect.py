@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
 from ._asyncio import AsyncAttempt
+from ._base import BaseAttempt
 from ._blocking import Attempt
 from ._grant import Grant
 from ._injected import default_request
@@ -16,7 +17,7 @@ from ._options import EffectOptions, Need, OnLoss, Ref
 from ._provider import Provider
 from ._tool_call import tool_call
 from ._values import Pending
-from .errors import Declined, Invalid, NotPerformed
+from .errors import Declined, Invalid, NotPerformed, Stale
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -40,6 +41,15 @@ def from_arguments(
     return lambda arguments: source(**{name: arguments[name] for name in names})
 
 
+def _from_arguments_and_needs(what: str, source: Any, tool: inspect.Signature) -> Callable[[Mapping[str, Any]], Any]:
+    """If `source` asks for `needs`, its value is a function of those, which `perform` calls once it has them."""
+    if not callable(source) or "needs" in tool.parameters or "needs" not in inspect.signature(source).parameters:
+        return from_arguments(what, source, tool)
+    parameters = [inspect.Parameter(name, inspect.Parameter.KEYWORD_ONLY) for name in (*tool.parameters, "needs")]
+    value_of = from_arguments(what, source, inspect.Signature(parameters))
+    return lambda arguments: lambda needs: value_of({**arguments, "needs": needs})
+
+
 def arguments_of(signature: inspect.Signature, args: tuple[Any, ...], kwargs: Mapping[str, Any]) -> dict[str, Any]:
     bound = signature.bind(*args, **kwargs)
     bound.apply_defaults()
@@ -50,7 +60,7 @@ def protect(
     *,
     intent: Intent | Callable[..., Intent],
     provider: str | Provider | Callable[..., str | Provider],
-    amount: int | Callable[..., int] = 0,
+    amount: int | Callable[..., int] | None = None,
     budget: str | Callable[..., str] = "",
     if_differs: IfDiffers = "refuse",
     needs: Sequence[Need] | Callable[..., Sequence[Need]] = (),
@@ -67,11 +77,11 @@ def protect(
     Pending, so does every call until the provider has confirmed the effect.
 
     All options but `if_differs` and `on_loss` may be functions of any of the tool's
-    arguments, which they ask for by name. The request is by default all of the arguments, less those that a
-    framework injects for one run.
+    arguments, which they ask for by name. `amount` and `request` may also ask for `needs`, the effects that the
+    call needs. The request is by default all of the arguments, less those that a framework injects for one run.
 
-    `before` runs ahead of each claim, so it can wait for an approval while nothing is held. It refuses the
-    call by raising, or by returning False. It may be async if the tool is.
+    `before` runs ahead of each claim, so it can wait for an approval while nothing is held. The call goes
+    ahead only if it returns True or nothing. It may be async if the tool is.
     """
 
     def decorate(tool: Callable[Concatenate[Grant, P], R]) -> Callable[P, R]:
@@ -83,12 +93,14 @@ def protect(
             raise TypeError(f"before must be a function, not {before!r}")
         if inspect.iscoroutinefunction(before) and not is_async:
             raise TypeError(f"before is async, so {tool.__name__} must be too")
+        returns_text = full.return_annotation in (str, "str")
         signature = full.replace(parameters=parameters[1:])
         intent_of = from_arguments("intent", intent, signature)
         guard = from_arguments("before", cast(Any, before), signature)
-        sources: dict[str, Any] = {"provider": provider, "amount": amount, "budget": budget, "request": request}
-        sources |= {"needs": needs, "replaces": replaces, "amends": amends}
+        sources: dict[str, Any] = dict(provider=provider, budget=budget, needs=needs, replaces=replaces, amends=amends)
         options_of = {name: from_arguments(name, source, signature) for name, source in sources.items()}
+        options_of["amount"] = _from_arguments_and_needs("amount", amount, signature)
+        options_of["request"] = _from_arguments_and_needs("request", request, signature)
         if request is None:
             options_of["request"] = default_request(tool, signature)
 
@@ -105,13 +117,13 @@ def protect(
             try:
                 arguments = arguments_of(signature, args, kwargs)
                 wanted, options = plan(arguments)
-                with _guarding():
+                with _guarding(attempt):
                     _heed(guard(arguments))
             except Exception as error:
                 attempt._engine.run(attempt._turned_down_job(wanted, error))
                 raise
             performed = attempt.perform(wanted, lambda grant: _receipt(tool(grant, *args, **kwargs)), **options)
-            return _answer(performed, plan)
+            return _answer(performed, plan, returns_text)
 
         async def awaiting(*args: Any, **kwargs: Any) -> Any:
             async def call(grant: Grant) -> Any:
@@ -121,18 +133,18 @@ def protect(
             try:
                 arguments = arguments_of(signature, args, kwargs)
                 wanted, options = plan(arguments)
-                with _guarding():
+                with _guarding(attempt):
                     answer = guard(arguments)
                     _heed(await answer if inspect.isawaitable(answer) else answer)
             except Exception as error:
                 await attempt._engine.arun(attempt._turned_down_job(wanted, error))
                 raise
-            return _answer(await attempt.perform(wanted, call, **options), plan)
+            return _answer(await attempt.perform(wanted, call, **options), plan, returns_text)
 
         wrapper: Any = functools.wraps(tool)(awaiting if is_async else blocking)
         wrapper.__signature__ = signature
         wrapper.__annotations__ = {k: v for k, v in tool.__annotations__.items() if k != parameters[0].name}
-        wrapper._intentledger_plan = plan
+        wrapper._intentledger_plan, wrapper._intentledger_guarded = plan, before is not None
         return cast(Callable[P, R], wrapper)
 
     return decorate
@@ -143,13 +155,20 @@ def plan_of(function: object) -> Plan | None:
     return getattr(function, "_intentledger_plan", None)
 
 
+def has_guard(function: object) -> bool:
+    return getattr(function, "_intentledger_guarded", False)
+
+
 @contextmanager
-def _guarding() -> Iterator[None]:
-    """A guard's Declined must not go on, where it could pass for that of an enclosing call."""
+def _guarding(attempt: BaseAttempt) -> Iterator[None]:
+    stale_before = attempt._state.latest_stale
     try:
         yield
-    except Declined as e:
+    except Declined as e:  # It must not go on, where it could pass for that of an enclosing call.
         raise NotPerformed(f"the call was not made: {e}") from e
+    # A parallel call was told of a change meanwhile. The ledger would take that to hold for this approval too.
+    if (stale := attempt._state.latest_stale) is not None and stale is not stale_before:
+        raise Stale(f"{stale}; ask for the approval again", stale.claims, stale.advice)
 
 
 def _heed(answer: object) -> None:
@@ -157,6 +176,8 @@ def _heed(answer: object) -> None:
         raise TypeError("before returned an awaitable, which a blocking tool cannot wait for")
     if answer is False:
         raise Declined("it was not approved")
+    if answer is not True and answer is not None:
+        raise Declined(f"it was not approved: only True is a yes, and the answer was of type {type(answer).__name__}")
 
 
 def _receipt(returned: Any) -> Any:
@@ -166,8 +187,11 @@ def _receipt(returned: Any) -> Any:
     return Pending(call.to_receipt(returned.receipt)) if isinstance(returned, Pending) else call.to_receipt(returned)
 
 
-def _answer(performed: Performed, plan: Plan) -> Any:
+def _answer(performed: Performed, plan: Plan, returns_text: bool) -> Any:
+    receipt = performed.receipt
+    if returns_text and (receipt is None or isinstance(receipt, int | float)):
+        receipt = performed.claim.raw_receipt.decode("utf-8-sig").strip()  # A person typed a code, or nothing.
     if (call := tool_call.get(None)) is None:
-        return Pending(performed.receipt) if performed.pending else performed.receipt
+        return Pending(receipt) if performed.pending else receipt
     call.effects.append(performed)
-    return call.from_receipt(performed.receipt, plan)
+    return call.from_receipt(receipt, plan)

@@ -1,7 +1,7 @@
 """Outside systems, and what their checks and cancellations can find."""
 
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import KW_ONLY, dataclass
+from dataclasses import KW_ONLY, dataclass, field
 from typing import Any, Literal, get_args
 
 from ._gen.intentledger.v1 import ledger_pb as pb
@@ -28,6 +28,11 @@ class Finding:
     """With "exists" or "pending": what the call would have returned."""
     amount: int | None = None
     """With "exists": the actual amount. With "cancelled": the fee retained."""
+    _: KW_ONLY
+    covers_amendments: bool = False
+    """With "cancelled": all parts of an amended effect are undone. A cancel that read `claim.amended` need not say."""
+    receipt_only: bool = field(default=False, compare=False, repr=False)
+    """With "exists": a record was found, and not a verdict. A receipt that was called pending then confirms nothing."""
 
 
 def finding_message(task: str, token: str, finding: Finding) -> pb.Finding:
@@ -41,6 +46,7 @@ def finding_message(task: str, token: str, finding: Finding) -> pb.Finding:
         token=token,
         outcome=pb.Outcome.EXISTS if pending else pb.Outcome[finding.outcome.upper()],
         pending=pending,
+        receipt_only=finding.receipt_only,
         receipt=payload("receipt", finding.receipt),
         amount=None if finding.amount is None else whole("amount", finding.amount),
     )

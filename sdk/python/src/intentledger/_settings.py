@@ -31,7 +31,7 @@ class Address(NamedTuple):
             return self.host == "localhost"
 
 
-def _parse(text: str) -> Address:
+def parse_address(text: str) -> Address:
     try:
         url = urlsplit(text if "://" in text else "//" + text)
         port = _DEFAULT_PORTS.get(url.scheme) if url.port is None else url.port
@@ -59,7 +59,7 @@ class Settings:
         if addresses is None:
             addresses = os.environ.get("INTENTLEDGER_ADDR") or "127.0.0.1:7400"
         names = addresses.split(",") if isinstance(addresses, str) else addresses
-        self.addresses = list({_parse(name.strip()) for name in names if name.strip()})
+        self.addresses = list({parse_address(name.strip()) for name in names if name.strip()})
         if not self.addresses:
             raise Invalid("give the address of at least one node")
         if millis("silence", silence) < _MIN_SILENCE * 1000:
@@ -82,7 +82,7 @@ class Settings:
 
 def _trusting(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.set_alpn_protocols(["h2"])
+    context.set_alpn_protocols(["http/1.1"])
     try:
         if ca:
             # This drops a byte order mark, and comments in any script.

@@ -1,17 +1,29 @@
-"""What an adapter tells a protected tool about the call that a model made of it."""
+"""What happens around each protected call: it waits for its model's turn, and its end is recorded."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, TypeVar
 
+from ._core import journal
+from ._core.asks import Ask, Cancel, Keep, failure, is_change
 from ._core.attempt import AttemptState
-from ._core.turn import Member
-from ._model import Performed
+from ._core.call import Unsent
+from ._core.record import Entry
+from ._core.turn import Member, Phase
+from ._engine import Job, Work
+from ._gen.intentledger.v1 import ledger_pb as pb
+from ._model import Claim, Intent, Performed, intent_message
+from ._signals import is_signal
+from .errors import Conflict, Differs, Drift, Invalid, Kept, NotFound, Refused, Stale
+
+T = TypeVar("T")
 
 
 @dataclass
 class ToolCall:
+    """A call that a model made of a tool, as its adapter describes it."""
+
     attempt: AttemptState
     member: Member
     to_receipt: Callable[[Any], Any]
@@ -21,9 +33,106 @@ class ToolCall:
     effects: list[Performed] = field(default_factory=list)
     """The effects behind the tool's result."""
     cancelled: bool = False
+    error: BaseException | None = None
+    """The failure of its latest protected call, which the framework may turn into a message of its own."""
 
     def may_have_ended_a_base(self) -> bool:
         return self.cancelled or any(e.claim.follows is not None or e.claim.unfounded for e in self.effects)
 
 
 tool_call: ContextVar[ToolCall] = ContextVar("intentledger.tool_call")
+
+
+def tool_call_of(a: AttemptState) -> ToolCall | None:
+    """The model's call that this code runs in. A step that a tool runs for itself has none."""
+    call = tool_call.get(None)
+    return call if call is not None and call.attempt is a else None
+
+
+def watched(a: AttemptState, asks: Sequence[Ask], work: Work[T]) -> Work[T]:
+    """Wraps the job of a protected call. Call it on the caller's thread."""
+    recorder = _Recorder(a)
+    call = recorder.call
+
+    async def run(job: Job) -> T:
+        try:
+            if call is not None and not a.observed:
+                with a.flight(job.scope):
+                    await call.member.turn.admit(a, job.scope, call.member, asks)
+            result = await work(job)
+            ends: list[Any] = result if isinstance(result, list) else [result]
+            for ask, end in zip(asks, ends, strict=True):
+                recorder.ended(ask, end)
+            return result
+        except Exception as error:
+            for ask in asks:
+                recorder.ended(ask, error.error if isinstance(error, Unsent) else error)
+            raise
+        finally:
+            await journal.save(a, job.scope)
+
+    return run
+
+
+def turned_down(a: AttemptState, intent: Intent | None, error: Exception) -> Work[None]:
+    """Records a protected call that failed before it could claim. Call it on the caller's thread."""
+    named = None if intent is None else intent_message(intent)
+    _Recorder(a).failed(pb.CallOutcome(end=pb.CallEnd.FAILED, intent=named), error)
+    return lambda job: journal.save(a, job.scope)
+
+
+class _Recorder:
+    """Turns the end of a call into entries of the attempt's record, and stops the call's turn if it failed."""
+
+    def __init__(self, a: AttemptState) -> None:
+        self._record, self._place, self.call = a.calls, a.calls.locate(), tool_call_of(a)
+
+    def ended(self, ask: Ask, end: Performed | Claim | BaseException) -> None:
+        if self.call is not None and self.call.member.phase is Phase.ENDED:
+            return  # The model was told of a timeout, and never hears of this.
+        if self.call is not None and isinstance(ask, Cancel):
+            self.call.cancelled = True
+        if isinstance(end, BaseException):
+            self._refused(ask, end)
+        elif isinstance(end, Performed):
+            standing = end.amended_to or end.claim
+            self._add(pb.CallOutcome(end=pb.CallEnd.KEPT if end.differs else pb.CallEnd.OBTAINED, token=standing.token))
+            if self.call is not None and (end.differs or standing.disputed):
+                self.call.member.fail()
+        elif isinstance(ask, Keep):
+            self._add(pb.CallOutcome(end=pb.CallEnd.KEPT, token=end.token))
+        else:
+            self._add(pb.CallOutcome(token=end.token))
+
+    def failed(self, outcome: pb.CallOutcome | None, error: BaseException, *, change: bool = False) -> None:
+        if self.call is not None and is_signal(error):
+            return  # Its adapter knows whether this is a pause, and records it as the tool ends.
+        self._record.cause = error
+        if outcome is not None:
+            self._add(outcome, change=change)
+        if self.call is not None:
+            self.call.error = error
+            self.call.member.fail()
+
+    def _refused(self, ask: Ask, error: BaseException) -> None:
+        claims = error.claims if isinstance(error, Refused) else []
+        standing = [c.token for c in claims if c.state == "committed"]
+        outcome = failure(ask)
+        if outcome is not None:
+            outcome.in_the_way = standing
+        if isinstance(error, Kept) and (error.standing or isinstance(ask, Cancel)):
+            outcome = None  # No retry can undo it, and it is listed for a person.
+        elif isinstance(ask, Cancel) and isinstance(error, Invalid | NotFound):
+            outcome = pb.CallOutcome(end=pb.CallEnd.FAILED)  # The token names nothing.
+        self.failed(outcome, error, change=is_change(ask) and not isinstance(error, Differs | Drift))
+        if isinstance(error, Differs) or (isinstance(error, Conflict) and not is_change(ask)):
+            self._record.shown.update(standing)
+        if isinstance(error, Stale):
+            # Going on without an effect that the caller had obtained is as if that call had failed.
+            held = self._record.held()
+            for lost in (c for c in claims if c.token in held and c.state == "compensated"):
+                self._add(pb.CallOutcome(end=pb.CallEnd.FAILED, intent=intent_message(lost.intent)))
+
+    def _add(self, outcome: pb.CallOutcome, *, change: bool = False) -> None:
+        tool, id = ("", None) if self.call is None else (self.call.member.tool, self.call.member.id)
+        self._record.add(Entry(outcome, tool, id, change), self._place)

@@ -1,12 +1,20 @@
 """OpenTelemetry spans, if the application has a tracer. This never imports the package: one that traces already has."""
 
+import importlib
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any
 
 from ._model import Performed
 from .errors import Finished, name_of
+
+_API = "opentelemetry.trace"
+
+
+def _api() -> Any:
+    """Another thread may be halfway through importing the package. `import_module` waits for it to finish."""
+    return importlib.import_module(_API) if _API in sys.modules else None
 
 
 class TraceSpan:
@@ -22,19 +30,25 @@ class TraceSpan:
         return done
 
 
-@contextmanager
-def span(name: str, task: str, step: str, **attributes: str) -> Iterator[TraceSpan]:
+_UNTRACED = nullcontext(TraceSpan())
+
+
+def span(name: str, task: str, step: str, **attributes: str) -> AbstractContextManager[TraceSpan]:
     """It is the current span, so a provider call's own spans are its children."""
-    api = sys.modules.get("opentelemetry.trace")
+    api = _api()
     if api is None or isinstance(api.get_tracer_provider(), api.ProxyTracerProvider | api.NoOpTracerProvider):
-        yield TraceSpan()
-        return
+        return _UNTRACED
+    return _traced(api, name, task=task, step=step, **attributes)
+
+
+@contextmanager
+def _traced(api: Any, name: str, **attributes: str) -> Iterator[TraceSpan]:
     # Only an error's name is recorded, since its text may hold a provider's words or a key.
     with api.get_tracer("intentledger").start_as_current_span(
         f"intentledger.{name}", record_exception=False, set_status_on_exception=False
     ) as started:
         current = TraceSpan(started)
-        current.set(task=task, step=step, **attributes)
+        current.set(**attributes)
         try:
             yield current
         except Finished:
@@ -48,6 +62,6 @@ def span(name: str, task: str, step: str, **attributes: str) -> Iterator[TraceSp
 
 def trace_id() -> str:
     """What a claim keeps of the caller's trace. It is empty if there is none."""
-    api = sys.modules.get("opentelemetry.trace")
+    api = _api()
     number = 0 if api is None else api.get_current_span().get_span_context().trace_id
     return f"{number:032x}" if number else ""

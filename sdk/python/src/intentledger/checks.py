@@ -106,7 +106,7 @@ def _found(receipt: Any, if_none: Outcome) -> Finding:
         return Finding("pending", receipt.receipt)
     if if_none != "exists" and receipt is not None and not receipt:
         raise Invalid(f"a search returned {receipt!r}: it must return a receipt, or None if there is none")
-    return Finding(if_none) if receipt is None else Finding("exists", receipt)
+    return Finding(if_none) if receipt is None else Finding("exists", receipt, receipt_only=True)
 
 
 def _failed(error: Exception) -> Finding:

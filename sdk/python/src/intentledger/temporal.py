@@ -4,8 +4,9 @@ import asyncio
 import contextvars
 import functools
 import inspect
+import json
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, ParamSpec, TypeVar, cast
 
 from temporalio import activity
@@ -13,15 +14,16 @@ from temporalio.api.common.v1 import Payload
 from temporalio.common import RawValue
 from temporalio.exceptions import ApplicationError
 
-from ._asyncio import AsyncLedger
+from ._adapter.approval import Approval
+from ._asyncio import AsyncAttempt, AsyncLedger
 from ._base import BaseAttempt, StepOptions
-from ._blocking import Ledger
+from ._blocking import Attempt, Ledger
 from ._engine import Pulse, while_waiting
 from ._input import whole
 from ._model import Intent
 from ._protect import arguments_of, from_arguments
-from ._values import encode
-from .errors import NotPerformed, TaskClosed, Undone
+from ._values import Pending, encode
+from .errors import NotPerformed, Stale, TaskClosed, Undone, Unmet
 
 __all__ = ["Pause", "as_step", "is_pause"]
 
@@ -37,11 +39,19 @@ class Pause(ApplicationError):
     """Raise this from an activity, or from a tool's `before`, to wait for a person.
 
     The step is released, and Temporal does not retry. The workflow waits for its signal, and then
-    runs the activity again.
+    runs the activity again. If what the step counts on or needs has changed by then, the activity fails
+    with the type "Stale", and is not retried: the workflow must have it ask again.
     """
 
     def __init__(self, message: str, *details: Any) -> None:
         super().__init__(message, *details, type=_PAUSE, non_retryable=True)
+
+
+class _ApprovalVoid(ApplicationError):
+    """It is no Pause, since a workflow that keeps its approval would just run the activity again."""
+
+    def __init__(self, stale: Stale) -> None:
+        super().__init__(f"the approval is out of date: {stale}", stale.advice, type="Stale", non_retryable=True)
 
 
 def is_pause(error: BaseException) -> bool:
@@ -59,6 +69,7 @@ def as_step(
     patience: float = 60,
     requires: Sequence[Intent] | Callable[..., Sequence[Intent]] = (),
     allow_undone: bool = False,
+    leave_unfounded: bool = False,
     reopen: int | Callable[..., int | None] | None = None,
 ) -> Callable[[Callable[P, R]], Callable[P, R]]:
     """Runs each try of an activity as an attempt at a step. Put it below `@activity.defn`.
@@ -69,7 +80,7 @@ def as_step(
     A try takes the step over at once, and one that Temporal scheduled earlier cannot take it back. `round` only
     orders tries that were scheduled in the same millisecond, as all are in an ActivityEnvironment.
 
-    If a protected call was left undone and nothing has filled its slot since, the try fails as Unmet.
+    If a protected call failed and was not made good, the try fails as Unmet.
     A step that is Undone is not retried. The failure's one detail is the number that `reopen` takes.
     """
 
@@ -82,7 +93,7 @@ def as_step(
         reopen_of = from_arguments("reopen", cast(Any, reopen), signature)
         requires_of = from_arguments("requires", requires, signature)
 
-        def attempt(work: Any, args: Any, kwargs: Any) -> Any:
+        def step_for(args: Any, kwargs: Any) -> tuple[str, str, StepOptions]:
             info, arguments = activity.info(), arguments_of(signature, args, kwargs)
             limit = info.start_to_close_timeout
             options = StepOptions(
@@ -93,29 +104,62 @@ def as_step(
                 deadline=limit.total_seconds() if limit and limit.days < 30 else None,  # Unset can show as years.
                 requires=requires_of(arguments),
                 allow_undone=allow_undone,
+                leave_unfounded=leave_unfounded,
                 reopen=reopen_of(arguments),
             )
-
-            def adapted(begun: BaseAttempt) -> Any:
-                begun._state.required.by_adapter = True
-                return work()
-
-            return ledger.run(task_of(arguments), step_of(arguments), adapted, **options)
+            return task_of(arguments), step_of(arguments), options
 
         def run(*args: Any, **kwargs: Any) -> Any:
+            def work(attempt: Attempt) -> Any:
+                if (approval := _approval_for(attempt)).view:
+                    attempt._engine.run(attempt._job(approval.take_up))
+                try:
+                    with _checking_approval(attempt):
+                        return attempt.finish(_storable(function(*args, **kwargs)))
+                except (Pause, _ApprovalVoid):
+                    attempt._engine.run(attempt._job(approval.ask))
+                    raise
+
             with _retry_rules(), _heartbeats(None):
-                return _restored(attempt(lambda: _storable(function(*args, **kwargs)), args, kwargs))
+                task, step, options = step_for(args, kwargs)
+                return _restored(cast(Ledger, ledger).run(task, step, work, **options))
 
         async def arun(*args: Any, **kwargs: Any) -> Any:
-            async def work() -> Any:
-                return _storable(await cast(Any, function(*args, **kwargs)))
+            async def work(attempt: AsyncAttempt) -> Any:
+                if (approval := _approval_for(attempt)).view:
+                    await attempt._engine.arun(attempt._job(approval.take_up))
+                try:
+                    with _checking_approval(attempt):
+                        return await attempt.finish(_storable(await cast(Any, function(*args, **kwargs))))
+                except (Pause, _ApprovalVoid):
+                    await attempt._engine.arun(attempt._job(approval.ask))
+                    raise
 
             with _retry_rules(), _heartbeats(asyncio.get_running_loop()):
-                return _restored(await attempt(work, args, kwargs))
+                task, step, options = step_for(args, kwargs)
+                return _restored(await cast(AsyncLedger, ledger).run(task, step, work, **options))
 
         return cast(Callable[P, R], functools.wraps(function)(arun if is_async else run))
 
     return decorate
+
+
+def _approval_for(attempt: BaseAttempt) -> Approval:
+    attempt._state.calls.by_adapter = True
+    info = activity.info()
+    return Approval(attempt._state, f"{info.workflow_run_id}/{info.activity_id}", is_retry=info.attempt > 1)
+
+
+@contextmanager
+def _checking_approval(attempt: BaseAttempt) -> Iterator[None]:
+    """A try whose approval is out of date says so, whatever the activity has made of that refusal."""
+    try:
+        yield
+    except (Stale, Unmet) as error:
+        stale = attempt._state.stale or error
+        if attempt._state.keeps_view and isinstance(stale, Stale):
+            raise _ApprovalVoid(stale) from stale
+        raise
 
 
 def _rank(info: activity.Info, round: int) -> int:
@@ -172,13 +216,26 @@ def _heartbeats(loop: asyncio.AbstractEventLoop | None) -> Iterator[None]:
 
 
 def _storable(result: Any) -> Any:
-    """A result that Temporal can carry must not fail the try after its bookings are made."""
+    """A result with classes of its own is stored as Temporal's converter writes it, which the workflow can read."""
+    if _is_plain(result):
+        return result
     try:
-        encode(result)
-    except (TypeError, ValueError):
         (payload,) = activity.payload_converter().to_payloads([result])
-        return {_PAYLOAD: payload.SerializeToString()}
-    return result
+    except (TypeError, ValueError, RuntimeError):  # The try must not fail for this after its bookings are made.
+        return result
+    if payload.metadata.get("encoding") == b"json/plain" and len(payload.metadata) == 1:
+        with suppress(ValueError):  # It holds NaN or an infinity.
+            encode(as_json := json.loads(payload.data))
+            return as_json
+    return {_PAYLOAD: payload.SerializeToString()}
+
+
+def _is_plain(value: Any) -> bool:
+    if type(value) is dict:
+        return all(type(key) is str and _is_plain(part) for key, part in value.items())
+    if type(value) is list:
+        return all(map(_is_plain, value))
+    return value is None or type(value) in (str, int, bool, bytes, Pending)
 
 
 def _restored(stored: Any) -> Any:

@@ -1,22 +1,30 @@
 import { AsyncLocalStorage } from "node:async_hooks";
-import type { Intent } from "../claim.js";
-import type { Performed } from "../effect.js";
+import type { Claim } from "../claim.js";
 import type { Life } from "../life.js";
-import type { Plan } from "../performer.js";
+import type { Plan } from "../plan.js";
 import type { Signal } from "../signals.js";
+
+/** What a call asks of the ledger: one of an effect, or the token of one to cancel or to keep. */
+export interface Ask {
+  plan?: Plan;
+  cancel?: string;
+  keep?: string;
+}
 
 /** What an adapter hears of the protected calls that one of a model's tool calls makes. */
 export interface ToolCall {
+  readonly id: string;
   readonly life: Life;
   /** The framework's, which also carries a tool's timeout. */
   readonly signal: AbortSignal | undefined;
-  /** Returns if the call may claim. A batch has no plan: it is judged when it claims. */
-  admit(plan: Plan | undefined, signal: Signal): Promise<void>;
-  performed(result: Performed<unknown>): void;
-  failed(intent: Intent, error: unknown): void;
+  /** Returns if the call may go to the ledger. A batch has no `ask`: it is judged when it claims. */
+  admit(ask: Ask | undefined, signal: Signal): Promise<void>;
+  /** The claim was made, handed over, kept or cancelled. With advice, it is not what was asked for. */
+  obtained(claim: Claim, advice?: string): void;
+  failed(error: unknown): void;
 }
 
-export const currentToolCall = new AsyncLocalStorage<ToolCall>();
+export const currentToolCall = new AsyncLocalStorage<ToolCall | undefined>();
 
 /** A tool may run a step of its own, whose calls are not the model's. */
 export function toolCallOf(life: Life): ToolCall | undefined {

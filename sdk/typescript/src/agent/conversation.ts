@@ -1,91 +1,102 @@
 import { randomUUID } from "node:crypto";
 import type { Attempt } from "../attempt.js";
-import { briefing } from "../briefing.js";
-import { type Claim, wireIntent } from "../claim.js";
-import { isCode, LedgerError } from "../errors.js";
-import { describeIntent, overlap } from "../intents.js";
-import { readStanding } from "../reads.js";
-import { MissedCalls } from "./missed.js";
+import { wireIntent } from "../claim.js";
+import { isCode, isForTheModel, LedgerError } from "../errors.js";
+import { IfDiffers } from "../gen/intentledger/v1/ledger_pb.js";
+import { follow, Stop } from "../signals.js";
 import { journalPause, type Pause, recallPause } from "./pause.js";
-import { type Turn, withheld } from "./turn.js";
+import type { Member, Turn } from "./turn.js";
 
 /** What a model has been told of an attempt's effects, and what it has left undone. It knows of no framework. */
 export class Conversation {
-  readonly missed = new MissedCalls();
+  /** Aborts when the attempt ends, or a tool fails in a way that no model can mend. A framework would hand any error to the model, and go on. */
+  readonly stopped = new Stop();
   /** The tokens of the effects that the model counts on. */
   readonly told = new Set<string>();
+  /** The tools whose last call had arguments that made no intent. Only a later success of the same tool makes up for that. */
+  readonly malformed = new Set<string>();
   /** Why the latest call was left undone. */
   lastFailure: unknown;
-  /** What the calls that were approved during the pause get, if they must not be sent after all. */
-  refusalOfApproved: LedgerError | undefined;
-  /** The latest turn: at first the one that paused, if the conversation resumes. */
-  lastTurn: Pick<Pause, "turnRefused" | "order" | "deferred"> = { turnRefused: false, order: [], deferred: [] };
-  /** The effects that the briefing showed as standing. */
-  #briefed = new Set<string>();
+  /** The pause that the conversation carries on from. */
+  resumed: Pause | undefined;
+  /** The tokens of the effects that the briefing showed as standing. */
+  #briefed: string[] = [];
+  /** The view that is in force until the model has read its briefing. */
+  #resumedView: string | undefined;
 
-  constructor(readonly attempt: Attempt) {}
+  constructor(readonly attempt: Attempt) {
+    follow(this.stopped, attempt.parts.life.signal);
+  }
 
   /**
-   * Takes up the pause that these marks belong to, if any, and returns the briefing on whatever else earlier attempts
-   * left. It first waits for the checks, as the model's first call would, so that the model is told what they found.
+   * Takes up the pause that these marks belong to, if any, and returns the briefing on what earlier attempts left.
+   * It first waits for the checks, as the model's first call would, so that the model is told what they found.
    */
   async open(marks: ReadonlySet<string>): Promise<string> {
-    const { resolver, decidedEarlier } = this.attempt.parts;
     await this.attempt.inherited().catch((error: unknown) => {
       if (!isCode(error, "unresolved")) throw error;
     });
-    const pause = recallPause(this.attempt, marks);
-    for (const missed of pause?.missed ?? []) this.missed.add(missed);
-    if (pause) this.lastTurn = pause;
-    if (pause?.turnRefused) this.refusalOfApproved = withheld();
-    const lost = await Promise.all((pause?.told ?? []).map((token) => this.#countOn(token)));
-    await this.#noteLost(lost.filter((claim) => claim !== undefined));
-    await this.#restoreDrift();
-    const text = briefing(decidedEarlier, resolver.lastShown().filter(({ token }) => !this.told.has(token)));
-    this.#briefed = new Set(resolver.standing().map(({ token }) => token).filter((token) => text.includes(token)));
-    return text;
+    this.resumed = recallPause(this.attempt, marks);
+    const { briefing, briefed } = this.resumed ? await this.#resume(this.resumed) : this.attempt.parts.begun;
+    this.#briefed = briefed;
+    return briefing;
+  }
+
+  /** Notes that the model is being called. It then reads the briefing, which tells it what has changed during a pause. */
+  briefed(): void {
+    const { life, begun } = this.attempt.parts;
+    if (life.seen === this.#resumedView) life.seen = begun.view;
   }
 
   /** Notes the calls of a turn that the framework never ran. */
-  closeTurn({ members, refused }: Turn): void {
-    const deferred = members.filter((member) => member.deferred).map(({ id, tool, input }) => ({ id, tool, input }));
-    this.lastTurn = { turnRefused: refused, order: members.map(({ id }) => id), deferred };
-    for (const { id, tool, state, foresee } of members.filter(({ role }) => role === "claims")) {
-      const neverRan = state === "waiting" || state === "paused" || state === "rejected";
-      if (neverRan) this.missed.add({ tool, intent: foresee()?.intent, about: state === "paused" ? id : undefined });
-    }
+  closeTurn({ members }: Turn): void {
+    for (const member of members) if (member.isProtected && member.state !== "ended") this.neverMade(member);
   }
 
-  async pause(marks: string[]): Promise<void> {
-    // What the model has itself cancelled or replaced is not missed on the resume.
-    const standing = this.told.size > 0 ? await this.#standing() : [];
-    const told = standing.map(({ token }) => token).filter((token) => this.told.has(token));
-    await journalPause(this.attempt, { ...this.lastTurn, marks, told, missed: this.missed.all });
+  neverMade({ tool, ask }: Member): void {
+    const { outcomes } = this.attempt.parts;
+    if (ask?.plan) outcomes.missed(ask.plan.intent, ask.plan.slot.follows?.token);
+    else if (ask?.cancel) outcomes.missed(undefined, ask.cancel);
+    else if (!ask) this.malformed.add(tool);
   }
 
-  /** Throws `unmet` if a call was left undone, and nothing has filled its slot since. */
-  async checkNothingMissed(): Promise<void> {
-    if (this.missed.all.length === 0 || this.attempt.parts.life.observed) return;
-    const missed = this.missed.firstUnmet(await this.#standing());
-    if (!missed) return;
-    const { task, step } = this.attempt.parts.life.ref;
-    const what = missed.intent ? `for ${describeIntent(missed.intent)}` : `of ${JSON.stringify(missed.tool)}`;
-    throw new LedgerError("unmet", `the step's need is unmet: a call ${what} was left undone in ${task}/${step}`, { cause: this.lastFailure });
+  async pause(marks: string[], { members, refused }: Turn): Promise<void> {
+    const { life, outcomes } = this.attempt.parts;
+    await journalPause(this.attempt, {
+      marks,
+      view: life.seen,
+      told: [...this.told],
+      outcomes: outcomes.all,
+      malformed: [...this.malformed],
+      turnRefused: refused,
+      order: members.map(({ id }) => id),
+      awaited: members.filter(({ state }) => state === "paused").map(({ id }) => id),
+      deferred: members.filter(({ deferred }) => deferred).map(({ id, tool, input }) => ({ id, tool, input })),
+    });
   }
 
-  /**
-   * A model that was briefed on an effect, and has ended its work without cancelling it, has kept it.
-   * Only the finish may count on that: any sooner, it would lift the drift guard.
-   */
-  async keepBriefed(): Promise<void> {
-    const owed = this.attempt.parts.turns.owed().filter(({ token }) => this.#briefed.has(token));
-    await Promise.all(owed.map((claim) => this.attempt.keep(claim)));
+  /** Returns the step's result once it is stored. Unless that is allowed, it throws `unmet` if a call was left undone. */
+  async finish(result: unknown, allowUndone: boolean): Promise<unknown> {
+    const { life, outcomes, resolver } = this.attempt.parts;
+    const [tool] = this.malformed;
+    if (allowUndone) outcomes.all = [];
+    else if (tool && !life.observed) throw new LedgerError("unmet", `the step's need is unmet: a call of ${JSON.stringify(tool)} was left undone in ${life.ref.task}/${life.ref.step}`, { cause: this.lastFailure });
+    // A model that was briefed on an effect, and has ended its work without cancelling it, has kept it.
+    // Only the finish may count on that: any sooner, it would lift the drift guard.
+    await Promise.all(resolver.owed().filter(({ token }) => this.#briefed.includes(token)).map(({ token }) => this.#keep(token)));
+    return this.attempt.finish(result);
   }
 
-  async #standing(): Promise<Claim[]> {
-    const { life } = this.attempt.parts;
-    const { effects } = await readStanding(life.bridge, life.ref.task, life.signal);
-    return effects.filter(({ state }) => state === "committed");
+  async #resume(pause: Pause) {
+    const { life, outcomes, resolver } = this.attempt.parts;
+    outcomes.all = pause.outcomes;
+    for (const tool of pause.malformed) this.malformed.add(tool);
+    for (const token of pause.told) this.told.add(token);
+    await Promise.all(resolver.owed().filter(({ token }) => this.told.has(token)).map(({ token }) => this.#keep(token)));
+    await this.#restoreDrift();
+    const begun = await life.fly(undefined, (signal) => life.beginAgain(pause.view, signal));
+    life.seen = this.#resumedView = begun.view;
+    return begun;
   }
 
   /**
@@ -93,37 +104,20 @@ export class Conversation {
    * so it has itself refused in the same way, by a dry claim that differs. Otherwise a pause would lift the guard.
    */
   async #restoreDrift(): Promise<void> {
-    const { claimer, life, turns } = this.attempt.parts;
-    const rivals = new Set(this.missed.all.flatMap(({ rivals = [] }) => rivals));
-    for (const { intent, provider } of turns.owed().filter(({ token }) => rivals.has(token))) {
-      const slot = { intent: wireIntent(intent), provider, request: Buffer.from(randomUUID()) };
-      await life.fly(undefined, (signal) => claimer.claimDry(signal, slot, { strict: true, dry: {} }));
+    const { life, outcomes, resolver } = this.attempt.parts;
+    const inTheWay = outcomes.all.flatMap((outcome) => outcome.inTheWay ?? []);
+    for (const { intent, provider } of resolver.owed().filter(({ token }) => inTheWay.includes(token))) {
+      const claim = { intent: wireIntent(intent), provider, request: Buffer.from(randomUUID()), claimId: randomUUID(), ifDiffers: IfDiffers.REFUSE };
+      const answer = await life.send("claim", { ...claim, strict: true, dry: {}, waitMs: life.wait(life.signal).next() }, life.signal);
+      if (answer instanceof LedgerError && !["differs", "conflict", "drift"].includes(answer.code)) throw answer;
     }
   }
 
-  async #noteLost(gone: Claim[]): Promise<void> {
-    if (gone.length === 0) return;
-    const { step } = this.attempt.parts.life.ref;
-    const effects = await this.#standing();
-    // An earlier attempt to resume may itself have replaced it.
-    const claims = gone.filter(({ token }) => !effects.some((effect) => effect.step === step && effect.follows?.token === token));
-    for (const { intent, token } of claims) this.missed.add({ intent, about: token });
-    const standing = effects.filter((effect) => claims.some(({ intent }) => overlap(intent, effect.intent)));
-    if (claims.length > 0) this.refusalOfApproved = new LedgerError("undone", "an effect of this step was cancelled while it was paused", { claims, standing });
-  }
-
-  /** Keeps an effect that the model believes to stand. Returns its claim if it has been cancelled meanwhile. */
-  async #countOn(token: string): Promise<Claim | undefined> {
-    const { life, resolver, turns } = this.attempt.parts;
-    try {
-      const claim = await life.fly(undefined, (signal) => resolver.resolve(life.wait(signal), token, "keep"));
-      turns.accountFor(token);
-      if (claim.state !== "committed") return claim;
-      this.told.add(token);
-    } catch (error) {
-      // It was amended, and stands under another token.
-      if (!isCode(error, "conflict")) throw error;
-    }
-    return undefined;
+  /** Unlike the model's own keep, this makes no failed call good. If it is refused, so is the finish. */
+  async #keep(token: string): Promise<void> {
+    const { life, resolver } = this.attempt.parts;
+    await resolver.resolve(life.wait(life.signal), token, "keep").catch((error: unknown) => {
+      if (!isForTheModel(error)) throw error;
+    });
   }
 }

@@ -1,103 +1,97 @@
-// docs/observe-only.md describes what every SDK does in observe-only mode, and the names that they share.
-import { randomUUID } from "node:crypto";
+// docs/observe-only.md describes what every SDK does in observe-only mode.
+import { create } from "@bufbuild/protobuf";
 import type { Bridge } from "../bridge.js";
-import { isCode, LedgerError, messageOf } from "../errors.js";
-import type { Ledger } from "../ledger.js";
-import type { Provider } from "../provider.js";
-import { GRACE_MS, now, sleep } from "../signals.js";
+import { LedgerError, messageOf } from "../errors.js";
+import type { Claim, ClaimRequest, Intent } from "../gen/intentledger/v1/ledger_pb.js";
+import { type ImportRequest, ImportRequestSchema } from "../gen/intentledger/v1/review_pb.js";
+import { readPages } from "../reads.js";
+import { abortable, GRACE_MS, ignore, now, onAbort, type Signal, sleep, within } from "../signals.js";
 
-const WARNING = "intentledger: OBSERVE-ONLY MODE PROTECTS NOTHING: every call goes out, duplicates included";
+const WARNING = "intentledger: OBSERVE-ONLY MODE PROTECTS NOTHING: calls go out unchecked, duplicates included";
 /** Bounds the memory that a slow ledger can cost. */
 const MAX_BACKLOG = 10_000;
-const JOB_TIMEOUT_MS = 30_000;
 const WARN_EVERY_MS = 1_000;
 const DRAIN_POLL_MS = 5;
 
-/** Stands for all providers in the ledger, so that no real worker is given a chore, and no claim is left waiting. */
-export const SHADOW: Provider = { name: "observe-only", check: () => ({ outcome: "barred" }), cancel: () => ({ outcome: "cancelled" }) };
-
-export const BACKLOG_FULL = new LedgerError("overloaded", "too many calls are waiting to be judged");
-
-/** What the day's list says of a call. */
-export type Entry = Record<"task" | "step" | "kind" | "provider", string>;
-
-/** Talks to the ledger in the background for a client whose callers must never wait for it. */
+/** Talks to the ledger in the background for a client whose calls do not wait for it. */
 export class Observer {
   readonly counts: Record<string, number> = {};
-  /** By task, the end of its last job. */
+  /** By task, the end of its last job. Providers' settings are queued under the empty name. */
   readonly #queues = new Map<string, Promise<void>>();
   #backlog = 0;
-  #prepared = false;
   #warnedAt = -Infinity;
   #drainUntil = 0;
   #draining: Promise<void> | undefined;
 
   constructor(
-    /** An ordinary client, which never keeps the process alive. */
-    readonly ledger: Ledger,
-    private readonly foreground: Bridge,
+    private readonly bridge: Bridge,
     private readonly report: (message: string) => void,
   ) {
     report(WARNING);
   }
 
-  get full(): boolean {
-    return this.#backlog >= MAX_BACKLOG;
-  }
-
-  /** Runs a job after the task's earlier ones. */
-  later(task: string, job: (signal: AbortSignal) => Promise<unknown>): void {
-    const run = async () => {
-      await job(AbortSignal.timeout(JOB_TIMEOUT_MS)).catch((error: unknown) => this.#warn(error));
-      this.#backlog--;
-      if (this.#queues.get(task) === end) this.#queues.delete(task);
-    };
-    const end = (this.#queues.get(task) ?? Promise.resolve()).then(run);
+  /** Runs a job after the providers' settings and the task's earlier jobs. If it fails, `failed` is told. */
+  later(task: string, job: () => Promise<unknown>, failed: () => void = ignore): void {
+    const full = this.#backlog >= MAX_BACKLOG;
+    const run = full ? Promise.reject(new Error("too many calls are waiting to be recorded")) : Promise.all([this.#queues.get(""), this.#queues.get(task)]).then(job);
+    const end = run.then(ignore, (error: unknown) => {
+      this.#warn(error);
+      failed();
+    });
+    if (full) return;
     this.#queues.set(task, end);
     this.#backlog++;
+    void end.then(() => {
+      this.#backlog--;
+      if (this.#queues.get(task) === end) this.#queues.delete(task);
+    });
     void this.drain();
   }
 
-  /** Sends settings that a caller would otherwise wait for on its way to a call. */
-  setLater(task: string, set: (signal: AbortSignal) => Promise<unknown>): void {
-    if (this.full) this.#warn(BACKLOG_FULL);
-    else this.later(task, set);
+  /** Imports a call that has been made, and counts the verdict. */
+  record(asked: ClaimRequest, made: Claim): void {
+    const { task, step, intent, provider, token, request, receipt, budget, amountUnknown, pending } = made;
+    const amount = amountUnknown ? 0n : made.amount;
+    const { needs, cancelOnLoss } = asked;
+    const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, observed: true });
+    const job = async () => {
+      const verdict = await this.#import(effect);
+      this.#count(verdict);
+      const entry = JSON.stringify({ task, step, kind: intent?.kind, provider });
+      if (verdict !== "granted") this.report(`intentledger: a call went out UNPROTECTED, and protection would have stepped in: ${verdict} ${entry}`);
+    };
+    this.later(task, job, () => this.#count("unjudged"));
   }
 
-  /** Keeps the process alive for a moment while there is a backlog, so that a short program's calls are judged too. */
+  async #import(effect: ImportRequest): Promise<string> {
+    const token = await this.bridge.import(effect);
+    if (token) return token === effect.token ? "granted" : "repeat";
+    const holders = await this.#read(effect.task, effect.intent);
+    if (holders.some((holder) => isRepeat(effect, holder))) return "repeat";
+    return holders.some((holder) => sameSpan(effect, holder)) ? "differs" : "conflict";
+  }
+
+  /** What stands in a task, once this client's own calls are on record. It waits only briefly. */
+  async standing(task: string, overlapping: Intent | undefined): Promise<Claim[]> {
+    await this.bridge.holding(new Promise<void>((resolve) => onAbort(this.bridge.started, resolve))); // That is not the ledger's delay.
+    return within(GRACE_MS, undefined, async (signal) => {
+      await abortable(this.#queues.get(task) ?? Promise.resolve(), signal);
+      return this.#read(task, overlapping, signal);
+    }).catch((cause: unknown) => {
+      throw new LedgerError("unavailable", `observe-only mode could not read what stands: ${messageOf(cause)}`, { cause });
+    });
+  }
+
+  /** Keeps the process alive for a moment while there is a backlog, so that a short program's calls are recorded too. */
   drain(): Promise<void> {
     this.#drainUntil = now() + GRACE_MS;
-    this.#draining ??= this.foreground.holding(this.#drain()).finally(() => (this.#draining = undefined));
+    this.#draining ??= this.#drain().finally(() => (this.#draining = undefined));
     return this.#draining;
   }
 
-  /** Sets and serves the shadow provider. */
-  async prepare(signal: AbortSignal): Promise<void> {
-    try {
-      if (!this.#prepared) await this.ledger.setProvider(SHADOW, { signal });
-    } catch (error) {
-      if (!isCode(error, "denied")) throw error; // With an agent's key, an operator must have set it.
-    }
-    this.#prepared = true;
-    this.ledger.serve(SHADOW);
-  }
-
-  unjudged(error: unknown): void {
-    this.#warn(error);
-    this.#count("unjudged");
-  }
-
-  /** Counts a call. One that protection would have changed is also logged, and put on the day's list. */
-  async judged(verdict: string, entry: Entry, signal: AbortSignal): Promise<void> {
-    try {
-      if (verdict === "granted") return;
-      this.report(`intentledger: a call went out UNPROTECTED, and protection would have stepped in: ${verdict} ${JSON.stringify(entry)}`);
-      const step = { task: `${SHADOW.name}:${new Date().toISOString().slice(0, "2030-01-01".length)}`, step: randomUUID(), signal };
-      const effect = { intent: { kind: verdict, subject: step.step }, provider: SHADOW.name, request: entry, amount: 1, call: () => undefined };
-      await this.ledger.run(step, async (attempt) => (await attempt.perform(effect)).receipt);
-    } finally {
-      this.#count(verdict);
-    }
+  async #read(task: string, overlapping: Intent | undefined, signal?: Signal): Promise<Claim[]> {
+    const pages = await readPages(this.bridge, { task, overlapping }, { signal, idle: true });
+    return pages.flatMap(({ effects }) => effects.flatMap(({ claim }) => claim ?? []));
   }
 
   async #drain(): Promise<void> {
@@ -114,4 +108,15 @@ export class Observer {
     this.#warnedAt = now();
     this.report(`intentledger: observe-only mode could not use the ledger: ${messageOf(error)}`);
   }
+}
+
+type Call = Pick<Claim, "intent" | "provider" | "request">;
+
+/** Compares a call with an effect that the ledger says overlaps it. */
+export function isRepeat(call: Call, holder: Call): boolean {
+  return sameSpan(call, holder) && call.provider === holder.provider && Buffer.from(call.request).equals(holder.request);
+}
+
+function sameSpan({ intent: a }: Call, { intent: b }: Call): boolean {
+  return a?.span?.from === b?.span?.from && a?.span?.to === b?.span?.to;
 }

@@ -1,119 +1,113 @@
 import { randomInt } from "node:crypto";
 import { create } from "@bufbuild/protobuf";
 import type { Bridge, Channel, Method, RequestOf, ResponseOf } from "../bridge.js";
-import { intentOf } from "../claim.js";
 import { invalid, LedgerError } from "../errors.js";
 import * as v1 from "../gen/intentledger/v1/ledger_pb.js";
 import { type Op, OpSchema, ResultSchema } from "../gen/intentledger/v1/stream_pb.js";
-import { overlap } from "../intents.js";
-import type { Shadow } from "./shadow.js";
+import { isRepeat, type Observer } from "./observer.js";
 
 const TOKEN_ALPHABET = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
 const TOKEN_LENGTH = 20;
+const MAY_CANCEL = [v1.IfDiffers.REPLACE, v1.IfDiffers.SWAP, v1.IfDiffers.KEEP_OR_SWAP];
 
-/**
- * Answers an attempt's requests in observe-only mode: at once, in this process, and with a grant for every claim.
- * It knows only of that attempt's calls, and its lease cannot be lost.
- */
+/** Answers an attempt's requests in observe-only mode: in this process, and with a grant for every claim but a change. Its lease cannot be lost. */
 export class StandIn implements Channel {
   readonly codec;
   readonly closed;
   readonly probe = undefined;
-  readonly background = false;
-  readonly #claims = new Map<string, v1.Claim>();
+  /** This attempt's calls, by token. */
+  readonly #calls = new Map<string, { asked: v1.ClaimRequest; claim: v1.Claim }>();
   readonly #decisions = new Map<string, v1.Decision>();
 
   constructor(
     bridge: Bridge,
-    private readonly shadow: Shadow,
+    private readonly observer: Observer,
   ) {
     this.codec = bridge.codec;
     this.closed = bridge.closed;
   }
 
-  send<M extends Method>(method: M, value: RequestOf<M>): Promise<ResponseOf<M> | LedgerError> {
-    const answer = this.#answer(create(OpSchema, { request: { case: method, value } as never }));
-    if (answer instanceof LedgerError) return Promise.resolve(answer);
-    return Promise.resolve(create(ResultSchema, { response: { case: method, value: answer } as never }).response.value as never);
+  async send<M extends Method>(method: M, value: RequestOf<M>): Promise<ResponseOf<M> | LedgerError> {
+    const answer = await this.#answer(create(OpSchema, { request: { case: method, value } as never })).catch((error: unknown) => error as LedgerError);
+    return answer instanceof Error ? answer : (create(ResultSchema, { response: { case: method, value: answer } as never }).response.value as never);
   }
 
   newLease = (): number => 0;
+  dropLease = (): void => undefined;
   confirmLease = (): Promise<number> => Promise.resolve(Infinity);
   catchUp = (): void => undefined;
 
-  /** An attempt drops its lease however it ends. If it has finished, the shadow has heard that first. */
-  dropLease(): void {
-    this.shadow.ended(false);
-  }
-
   /** Returns the fields of the response that are not empty. */
-  #answer({ request }: Op): object {
+  async #answer({ request }: Op): Promise<object> {
     switch (request.case) {
       case "begin":
-        return { attempt: { task: request.value.task, step: request.value.step, epoch: 1n } };
+        return { attempt: { task: request.value.task, step: request.value.step, epoch: 1n }, view: "observed" };
       case "claim":
         return this.#grant(request.value);
       case "claimAll":
-        return { claims: request.value.claims.map((member) => this.#grant(member)) };
+        return { claims: await Promise.all(request.value.claims.map((member) => this.#grant(member))) };
+      case "mark":
+        return { claim: this.#update(request.value) };
       case "commit":
-        return this.#commit(request.value);
+        return { claim: this.#record(request.value), finished: request.value.finish };
       case "fail":
-        if (request.value.declined) this.shadow.declined(request.value.token);
-        return {};
+        if (request.value.declined) return {};
+        this.#callOf(request.value.token).claim.amountUnknown = true; // It may not have happened, so it is listed for a person.
+        return { claim: this.#record(request.value) };
       case "resolve":
-        return this.#resolve(request.value);
+        if (request.value.resolution === v1.Resolution.CANCEL) throw changeRefused();
+        return { claim: this.#callOf(request.value.token).claim };
       case "decide":
         return this.#decide(request.value);
-      case "getStanding":
-        return { effects: this.#effects().map((claim) => ({ claim })) };
-      case "finish":
-        this.shadow.ended(true);
-        return {};
       default:
         return {};
     }
   }
 
-  #grant({ attempt, intent, provider, request, budget, amount, follows, needs, dry }: v1.ClaimRequest): object {
-    if (dry) return { granted: true };
+  async #grant(asked: v1.ClaimRequest): Promise<object> {
+    const { attempt: { task = "", step, epoch } = {}, intent, provider, request, budget, amount } = asked;
+    if (asked.follows) throw changeRefused();
+    const needs = (await Promise.all(asked.needs.map((need) => this.#meeting(task, need)))).flat();
+    if (asked.dry) return { granted: true, needs };
+    const holders = MAY_CANCEL.includes(asked.ifDiffers) ? await this.observer.standing(task, intent) : [];
+    if (!holders.every((holder) => isRepeat(asked, holder))) throw changeRefused();
     const token = Array.from({ length: TOKEN_LENGTH }, () => TOKEN_ALPHABET.charAt(randomInt(TOKEN_ALPHABET.length))).join("");
-    const terms = { task: attempt?.task, step: attempt?.step, epoch: attempt?.epoch, intent, provider, request, budget, amount };
-    const claim = create(v1.ClaimSchema, { ...terms, token, state: v1.ClaimState.CLAIMED });
-    // An effect that is not known is shown with no token. Left out, it would make a total too low.
-    const unknown = create(v1.ClaimSchema, { intent: {} });
-    if (follows?.how === v1.Succession.AMEND) {
-      const [base = unknown] = this.#named(follows);
-      claim.amended = [...base.amended, create(v1.AmendedSchema, { token: base.token, receipt: base.receipt, amount: base.amount })];
-    }
-    this.#claims.set(token, claim);
-    return { granted: true, claim, needs: needs.map((need) => this.#named(need)).flatMap((bases) => (bases.length > 0 ? bases : [unknown])) };
+    const amountUnknown = amount === 0n && !asked.amountIsZero && needs.some((need) => need.amount > 0n);
+    const claim = create(v1.ClaimSchema, { task, step, epoch, intent, provider, request, budget, amount, amountUnknown, token, state: v1.ClaimState.CLAIMED });
+    this.#calls.set(token, { asked, claim });
+    return { granted: true, claim, needs };
   }
 
-  #effects(): v1.Claim[] {
-    return [...this.#claims.values()].filter(({ state }) => state === v1.ClaimState.COMMITTED);
+  /** A need that is not on record is shown as a claim with no token. Left out, it would make a total too low. */
+  async #meeting(task: string, { token, intent }: v1.Need): Promise<v1.Claim[]> {
+    const standing = await this.observer.standing(task, intent).catch(() => []);
+    const bases = standing.filter((claim) => intent ?? claim.token === token);
+    return bases.length > 0 ? bases : [create(v1.ClaimSchema, { intent: {} })];
   }
 
-  #named({ token, intent }: { token: string; intent?: v1.Intent }): v1.Claim[] {
-    return this.#effects().filter((claim) => (intent && claim.intent ? overlap(intentOf(intent), intentOf(claim.intent)) : claim.token === token));
+  #update({ token, amount }: { token: string; amount?: bigint }): v1.Claim {
+    return Object.assign(this.#callOf(token).claim, amount !== undefined && { amount, amountUnknown: false });
   }
 
-  #commit({ token, receipt, amount, pending, finish }: v1.CommitRequest): object {
-    const granted = this.#claims.get(token) as v1.Claim;
-    const claim = { ...granted, state: v1.ClaimState.COMMITTED, receipt, pending, amount: amount ?? granted.amount };
-    this.#claims.set(token, claim);
-    for (const earlier of claim.amended) this.#claims.delete(earlier.token);
-    if (finish) this.shadow.ended(true);
-    return { claim, finished: finish };
+  #record(ending: { token: string; amount?: bigint; receipt?: Uint8Array; pending?: boolean }): v1.Claim {
+    const { receipt = new Uint8Array(), pending = false } = ending;
+    const claim = Object.assign(this.#update(ending), { receipt, pending, state: v1.ClaimState.COMMITTED });
+    this.observer.record(this.#callOf(claim.token).asked, claim);
+    return claim;
   }
 
-  #resolve({ token, resolution }: v1.ResolveRequest): object {
-    if (resolution === v1.Resolution.CANCEL) return invalid("observe-only mode cancels nothing: ask the provider yourself");
-    const [claim] = this.#named({ token });
-    return claim ? { claim } : new LedgerError("not_found", `observe-only mode knows only of this attempt's calls, and none has the token ${token}`);
+  #callOf(token: string) {
+    const call = this.#calls.get(token);
+    if (!call) throw new LedgerError("not_found", `observe-only mode knows only of this attempt's calls, and none has the token ${token}`);
+    return call;
   }
 
   #decide({ decision }: v1.DecideRequest): object {
     if (decision && !this.#decisions.has(decision.key)) this.#decisions.set(decision.key, decision);
     return { decision: decision && this.#decisions.get(decision.key) };
   }
+}
+
+function changeRefused(): LedgerError {
+  return invalid("observe-only mode cannot cancel, replace, swap or amend an effect: make this change with a protected client");
 }

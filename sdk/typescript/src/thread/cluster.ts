@@ -1,189 +1,230 @@
+// A handshake costs a node as much as forwarding a dozen requests, and a fleet's new workers come by the thousand. So a
+// client connects to one node, its home, which forwards for it. It then dials in the background, one node at a time: a
+// standby in another rack, and each leader that it uses enough. Any node serves any request.
+import xxhash from "xxhash-wasm";
 import { LedgerError } from "../errors.js";
-import type { Member } from "../gen/intentledger/v1/stream_pb.js";
-import { ignore, now, onAbort, type Signal, sleep, within } from "../signals.js";
-import { Link, TICK_MS } from "./link.js";
+import type { GetRoutesResponse } from "../gen/intentledger/v1/stream_pb.js";
+import { now, onAbort, type Signal, sleep, Stop } from "../signals.js";
+import { HEARTBEAT_MS, Link, TICK_MS } from "./link.js";
 import type { Settings } from "./messages.js";
 
-/** Members kept connected besides the seeds, so that there is somewhere to go when a rack is lost. */
-const MAX_STANDBYS = 5;
-const MAX_LEADER_HINTS = 10_000;
-const REFRESH_MS = 10_000;
-/** Short beside the shortest lease: after a full outage, the first node back must be found before leases run out. */
-const REDIAL_MS = 100;
-/** While another node is up the pause doubles up to this, so that a fleet does not bury a slow node in connections. */
-const LONG_REDIAL_MS = 1_000;
-const DENIED_REDIAL_MS = 1_000;
-/** A member that has never answered is probably out of reach for good. */
-const STRANGER_REDIAL_MS = 10_000;
+/** So many requests for a leader, within one sweep, are worth a connection. */
+const DIAL_PAYS = 10;
+const SWEEP_MS = 60_000;
+/** A standby is dialled in the second half of this, when a rush of new workers is over. */
+const STANDBY_WITHIN_MS = 5_000;
+/** How long a dial holds up the next. */
+const [DIAL_TURN_MS, URGENT_DIAL_TURN_MS] = [1_000, 250];
+/** The first is short beside any lease. It grows, so that a fleet does not bury a slow node in connections. */
+const [REDIAL_MS, LONG_REDIAL_MS, STRANGER_REDIAL_MS] = [100, 1_000, 10_000];
 
-interface Node {
-  readonly addr: string;
-  readonly seed: boolean;
-  /** Set only once it has answered, so a dead node never holds up an operation. */
-  link?: Link;
-  /** Why there is no link; unset during the first dial. */
-  failure?: LedgerError;
+const hasher = await xxhash();
+const jittered = (ms: number) => (ms * (1 + Math.random())) / 2;
+
+class Node {
+  /** Empty unless it is a working member. */
+  rack = "";
+  link: Link | undefined;
+  failure: LedgerError | undefined;
+  demand = 0;
+  /** The random part spreads a fleet's homes. */
+  dialledAt = -1e9 - Math.random();
+  pauseMs = 0;
+
+  /** `known`: it is a seed, or has answered before. Any other may be out of reach for good. */
+  constructor(readonly addr: string, public known = false) {}
 }
 
-/**
- * Which nodes exist and which are up. Any node serves any request, so they go to one usual
- * node, until it gives cause for doubt or an answer names a task's leader.
- */
+/** Which nodes to connect to, and which of them gets a request. */
 export class Cluster {
-  readonly #nodes = new Map<string, Node>();
-  readonly #waiting = new Set<() => void>();
-  /** Who last served each recent task. It is only a hint. */
-  readonly #leaders = new Map<string, Link>();
-  #members: Member[] = [];
-  #current: Link | undefined;
-  #id: string | undefined;
+  readonly #seeds: Node[];
+  readonly #nodes: Map<string, Node>;
+  /** Those with a link. The first is the home, and one that fails goes last. */
+  #up: Node[] = [];
+  readonly #dials = new Map<Node, Link>();
+  #standbyAt = Infinity;
+  crowded = false;
+  #routes: GetRoutesResponse | undefined;
+  #members = new Map<bigint, Node>();
+  /** An answer has named a member that is not among those. */
+  #stale = false;
   /** Set for good once the user's addresses have led to two clusters. Each would grant the same slot. */
   #mixed: LedgerError | undefined;
+  #changed = new Stop();
+  #nextLook: NodeJS.Timeout | undefined;
 
   constructor(private readonly settings: Settings) {
-    for (const addr of shuffled(settings.seeds)) this.#add(addr, true);
-    setInterval(() => {
-      for (const { link } of this.#nodes.values()) link?.tick(link.inUse && this.#inUse().length === 1);
-    }, TICK_MS);
-    setInterval(() => {
-      this.pick()?.routes().then(({ members }) => this.#learn(members), ignore);
-    }, REFRESH_MS);
+    this.#seeds = settings.seeds.map((addr) => new Node(addr, true));
+    this.#nodes = new Map(this.#seeds.map((seed) => [seed.addr, seed]));
+    setInterval(() => this.#sweep(), SWEEP_MS);
+    this.#look(0);
   }
 
-  /** Returns the usual link, or another if that is `avoid` and there is a choice. */
-  pick(avoid?: Link): Link | undefined {
-    if (this.#mixed) return undefined;
-    if (!this.#current?.inUse) this.#current = this.#other(this.#current) ?? this.#current;
-    if (!this.#current?.inUse) return undefined;
-    return this.#current === avoid ? (this.#other(avoid) ?? avoid) : this.#current;
+  /** The task's leader if that has a link, or else the home. Every second try goes elsewhere. */
+  pick(task = "", tries = 0): Link | undefined {
+    const leader = this.#members.get(this.#routeOf(task)?.leader ?? 0n);
+    const usual = leader?.link?.inUse ? leader : this.#inUse()[0];
+    if (this.#mixed || !usual) return undefined;
+    const others = tries % 2 ? this.#avoiding(usual).filter((node) => node !== usual && node.link?.inUse) : [];
+    return (others[(tries >> 1) % others.length] ?? usual).link;
   }
 
-  /** The link to the node that last served the task, if it is up. */
-  leaderOf(task: string): Link | undefined {
-    const link = this.#leaders.get(task);
-    return this.#mixed || !link?.inUse ? undefined : link;
-  }
-
-  /** Notes who served a result, which saves the task's next operations a hop. */
+  /** Notes who led a request, and counts it towards a dial. With 0, that was the node which it went through. */
   served(task: string, by: bigint, through: Link): void {
-    const leader = by === 0n ? through : this.#nodes.get(this.#members.find(({ id }) => id === by)?.addr ?? "")?.link;
-    if (this.#leaders.size === MAX_LEADER_HINTS) this.#leaders.clear();
-    this.#leaders.set(task, leader ?? through);
+    const route = this.#routeOf(task);
+    if (!route) return;
+    if (by !== 0n || this.#members.get(route.leader)?.link !== through) route.leader = by || (this.#routes?.members.find(({ addr }) => addr === through.addr)?.id ?? 0n);
+    const leader = this.#members.get(route.leader);
+    if (leader) leader.demand++;
+    else this.#stale ||= by !== 0n;
   }
 
-  /** Turns traffic away from a node that answers but cannot serve, as when it is cut off from its peers. */
-  doubt(link: Link): void {
-    if (this.#current === link) this.#current = this.pick(link);
+  /** Turns traffic away from a node that does not serve. If it is cut off, so may all be that have links. */
+  doubt({ addr }: Link, task = ""): void {
+    const node = this.#nodes.get(addr);
+    for (const route of this.#routes?.routes ?? []) if (this.#members.get(route.leader) === node) route.leader = 0n;
+    [this.#up, this.#standbyAt] = [this.#avoiding(node), 0];
+    for (const replica of this.#routeOf(task)?.replicas.flatMap((id) => this.#members.get(id) ?? []) ?? []) replica.demand += DIAL_PAYS / 2;
+  }
+
+  /** Has a standby dialled now, if there is none. */
+  hurry(): void {
+    this.#standbyAt = 0;
   }
 
   /** Why the seeds are down. It is a denial only once all of them have been tried. */
   trouble(): LedgerError | undefined {
-    const failures = [...this.#nodes.values()].filter((node) => node.seed).map((node) => node.failure);
+    const failures = this.#seeds.map((seed) => seed.failure);
     const denial = failures.every(Boolean) ? failures.find((failure) => failure?.code === "denied") : undefined;
     return this.#mixed ?? denial ?? failures.find((failure) => failure && failure.code !== "denied");
   }
 
   /** Waits until a dial ends, a link is back or the signal aborts. */
-  changed(signal: Signal): Promise<void> {
-    return new Promise((resolve) => {
-      let unwatch: (() => void) | undefined = undefined;
-      const wake = () => {
-        this.#waiting.delete(wake);
-        unwatch?.();
-        resolve();
-      };
-      this.#waiting.add(wake);
-      unwatch = onAbort(signal, wake);
+  async changed(signal: Signal): Promise<void> {
+    const either = new Stop();
+    const unwatch = [this.#changed, signal].map((one) => onAbort(one, () => either.abort()));
+    await sleep(SWEEP_MS, either);
+    for (const undo of unwatch) undo();
+  }
+
+  /** Its leader is only a hint: a wrong one costs a hop. */
+  #routeOf(task: string) {
+    const [routes, hash] = [task ? (this.#routes?.routes ?? []) : [], hasher.h64(task)];
+    let low = 0;
+    for (let step = 1 << 20; step > 0; step >>= 1) if ((routes[low + step]?.firstHash ?? Infinity) <= hash) low += step;
+    return routes[low];
+  }
+
+  #inUse(): Node[] {
+    return this.#up.filter(({ link }) => link?.inUse);
+  }
+
+  /** All that have links, with this one last and the others of its rack before it, since a rack fails as a whole. */
+  #avoiding(failed: Node | undefined): Node[] {
+    const rank = (node: Node) => Number(node === failed) + Number(node.rack === failed?.rack);
+    return this.#up.toSorted((a, b) => rank(a) - rank(b));
+  }
+
+  #racks(without?: Node): Set<string> {
+    return new Set(this.#inUse().flatMap((node) => (node !== without && node.rack) || []));
+  }
+
+  /** It comes once a heartbeat, and once a tick while a link is in doubt. */
+  #look(sleptMs: number): void {
+    const inDoubt = this.#up.filter(({ link }) => link?.look(now(), sleptMs, link.inUse && this.#inUse().length === 1));
+    if (inDoubt.some(({ link }) => link && link.silentMs >= this.settings.silenceMs / 2)) this.hurry();
+    this.#dialNext();
+    this.#lookIn(inDoubt.length > 0 ? TICK_MS : HEARTBEAT_MS);
+  }
+
+  #lookIn(ms: number): void {
+    clearTimeout(this.#nextLook);
+    this.#nextLook = setTimeout(() => this.#look(ms), ms);
+  }
+
+  /** Closes the links that went unused, other than a home and a standby. Routes come with each dial, so stale ones cost the newest link. */
+  #sweep(): void {
+    const others = this.#inUse().slice(1);
+    for (const node of others) {
+      const unused = !node.link?.used && node.rack && this.#racks(node).size > 1;
+      if (unused || (this.#stale && node === others.at(-1))) node.link?.fail(new Error("the connection was not needed"));
+      if (node.link) node.link.used = false;
+    }
+    for (const node of this.#nodes.values()) node.demand = 0;
+  }
+
+  #dialNext(): void {
+    const [at, racks, isUp] = [now(), this.#racks(), this.#inUse().length > 0];
+    const needsStandby = racks.size < 2 && at >= this.#standbyAt;
+    const turnMs = needsStandby || !isUp ? Math.min(URGENT_DIAL_TURN_MS * this.#dials.size, DIAL_TURN_MS) : DIAL_TURN_MS;
+    if ([...this.#dials.keys()].some(({ dialledAt }) => at < dialledAt + turnMs)) return;
+    const wanted = [...this.#nodes.values()].filter((node) => {
+      const hurry = !isUp && node.known && node.failure?.code !== "denied";
+      if (node.link || this.#dials.has(node) || at < node.dialledAt + (hurry ? REDIAL_MS / 2 : node.pauseMs)) return false;
+      if (!node.rack) return this.#seeds.includes(node); // Such a seed may be the only way in, or lead to another cluster.
+      const pays = node.demand >= DIAL_PAYS && !(this.crowded && at < this.#standbyAt);
+      return !isUp || pays || (needsStandby && !racks.has(node.rack));
     });
+    const [next] = wanted.sort((a, b) => (isUp ? 0 : Number(b.known) - Number(a.known)) || a.dialledAt - b.dialledAt);
+    if (next) void this.#connect(next);
   }
 
-  /** Prefers a node outside the rack of the one that failed, since a rack fails as a whole. */
-  #other(failed: Link | undefined): Link | undefined {
-    const up = shuffled(this.#inUse().filter((link) => link !== failed));
-    return up.find((link) => this.#rack(link.addr) !== this.#rack(failed?.addr)) ?? up[0];
-  }
-
-  #inUse(): Link[] {
-    return [...this.#nodes.values()].flatMap(({ link }) => (link?.inUse ? [link] : []));
-  }
-
-  #rack(addr: string | undefined): string | undefined {
-    return this.#members.find((member) => member.addr === addr)?.rack;
-  }
-
-  #add(addr: string, seed: boolean): void {
-    const node = { addr, seed };
-    this.#nodes.set(addr, node);
-    void this.#keepConnected(node);
-  }
-
-  /** Takes standbys from the racks that have the fewest. */
-  #learn(members: Member[]): void {
-    this.#members = members;
-    const strangers = shuffled(members.filter(({ addr }) => !this.#nodes.has(addr)));
-    while (this.#nodes.size < this.settings.seeds.length + MAX_STANDBYS) {
-      const racks = [...this.#nodes.keys()].map((addr) => this.#rack(addr));
-      const crowd = (member: Member) => racks.filter((rack) => rack === member.rack).length;
-      const next = strangers.sort((a, b) => crowd(a) - crowd(b)).shift();
-      if (!next) return;
-      this.#add(next.addr, false);
+  async #connect(node: Node): Promise<void> {
+    const link = new Link(node.addr, this.settings, () => this.#announce(), (addr) => this.#reportSilent(addr));
+    node.dialledAt = now();
+    this.#dials.set(node, link);
+    try {
+      this.#linked(node, link, await link.open(this.#routes).finally(() => this.#dials.delete(node)));
+      await new Promise<void>((resolve) => onAbort(link.failed, resolve));
+      if (now() - node.dialledAt >= LONG_REDIAL_MS) node.pauseMs = 0;
+      [this.#up, this.#standbyAt] = [this.#avoiding(node).slice(0, -1), now() + jittered(STANDBY_WITHIN_MS)];
+    } catch (error) {
+      link.fail(error);
     }
-  }
-
-  async #keepConnected(node: Node): Promise<void> {
-    let pause = REDIAL_MS / 2;
-    let known = node.seed;
-    while (node.seed || this.#members.some(({ addr }) => addr === node.addr)) {
-      const began = now();
-      const link = new Link(node.addr, this.settings, () => this.#announce(), (addr) => this.#nodes.get(addr)?.link?.reportSilent());
-      try {
-        await this.#open(node, link);
-        known = true;
-        this.#record(node, link, undefined);
-        await new Promise<void>((resolve) => onAbort(link.failed, resolve));
-        if (now() - began >= LONG_REDIAL_MS) pause = REDIAL_MS / 2;
-        link.failed.throwIfAborted();
-      } catch (error) {
-        this.#record(node, undefined, error as LedgerError);
-      }
-      const denied = node.failure?.code === "denied";
-      pause = denied ? DENIED_REDIAL_MS : Math.min(2 * pause, known ? LONG_REDIAL_MS : STRANGER_REDIAL_MS);
-      const left = (ms: number) => began + (ms * (1 + Math.random())) / 2 - now();
-      await sleep(left(known && !denied ? REDIAL_MS : pause));
-      await within(Math.max(left(pause), 0), undefined, async (over) => {
-        while (!over.aborted && this.pick()) await this.changed(over);
-      });
-    }
-    this.#nodes.delete(node.addr);
-  }
-
-  async #open(node: Node, link: Link): Promise<void> {
-    const { cluster, members, routes } = await link.open();
-    if (routes.length === 0) throw link.fail(new Error("it has no partitions; has the cluster been created with init?"));
-    // A member's address, seen from here, may lead to some other cluster: loopback behind a tunnel does.
-    this.#id ??= cluster;
-    if (cluster !== this.#id) {
-      const message = `${node.addr} belongs to another cluster than this client has been using; check its addresses, and start it again`;
-      if (node.seed) this.#mixed ??= new LedgerError("denied", message);
-      throw link.fail(new Error("it belongs to another cluster"));
-    }
-    this.#learn(members);
-  }
-
-  #record(node: Node, link: Link | undefined, failure: LedgerError | undefined): void {
-    node.link = link;
-    node.failure = failure;
+    const pauseMs = jittered(Math.min(Math.max(3 * node.pauseMs, REDIAL_MS), node.known ? LONG_REDIAL_MS : STRANGER_REDIAL_MS));
+    Object.assign(node, { link: undefined, failure: link.failed.reason as LedgerError, demand: 0, pauseMs });
     this.#announce();
   }
 
-  #announce(): void {
-    for (const wake of [...this.#waiting]) wake();
+  #linked(node: Node, link: Link, routes: GetRoutesResponse): void {
+    if (this.#routes && routes.cluster !== this.#routes.cluster) {
+      // A member's address, seen from here, may just lead astray: loopback behind a tunnel does.
+      if (this.#seeds.includes(node)) this.#mixed ??= new LedgerError("denied", `${node.addr} belongs to another cluster than this client has been using; check its addresses, and start it again`);
+      throw new Error("it belongs to another cluster");
+    }
+    if (this.#inUse().length === 0) {
+      this.#standbyAt = now() + jittered(STANDBY_WITHIN_MS);
+      for (const slower of this.#dials.values()) slower.fail(new Error("another node answered first"));
+    }
+    if (routes.routes.length > 0) this.#install(routes);
+    this.crowded ||= routes.crowded;
+    // A few seeds could not be the homes of a whole fleet.
+    const takesOver = this.crowded && this.#seeds.some((seed) => seed === this.#up[0]) && !this.#seeds.includes(node);
+    this.#up.splice(takesOver ? 0 : Infinity, 0, Object.assign(node, { link, failure: undefined, known: true }));
+    this.#announce();
   }
-}
 
-function shuffled<T>(items: readonly T[]): T[] {
-  return items
-    .map((item) => ({ item, order: Math.random() }))
-    .sort((a, b) => a.order - b.order)
-    .map(({ item }) => item);
+  #install(routes: GetRoutesResponse): void {
+    [this.#routes, this.#stale, this.#members] = [routes, false, new Map<bigint, Node>()];
+    const oneRack = new Set(routes.members.map(({ rack }) => rack)).size === 1; // Each node then counts as a rack.
+    for (const known of this.#nodes.values()) known.rack = "";
+    for (const { id, addr, rack } of routes.members.filter(({ lost, removed }) => !lost && !removed)) {
+      const member = Object.assign(this.#nodes.get(addr) ?? new Node(addr), { rack: oneRack ? addr : rack || addr });
+      this.#nodes.set(addr, member);
+      this.#members.set(id, member);
+    }
+  }
+
+  #reportSilent(addr: string): void {
+    const link = this.#nodes.get(addr)?.link;
+    if (!link?.reportSilent()) return;
+    this.doubt(link);
+    this.#lookIn(TICK_MS);
+  }
+
+  #announce(): void {
+    this.#changed.abort();
+    this.#changed = new Stop();
+    this.#dialNext();
+  }
 }

@@ -1,20 +1,21 @@
-import http2 from "node:http2";
-import { type Client, createClient } from "@connectrpc/connect";
-import { createConnectTransport } from "@connectrpc/connect-node";
-import { LedgerError } from "../errors.js";
-import { type GetRoutesResponse, type Op, type Result, Stream } from "../gen/intentledger/v1/stream_pb.js";
-import { now, onAbort, type Signal } from "../signals.js";
-import { classify, dial, speaksTLS } from "./dial.js";
-import type { Settings } from "./messages.js";
+import type { Socket } from "node:net";
+import { create, type DescMethod, fromBinary, isMessage, type Message, toBinary } from "@bufbuild/protobuf";
+import type { LedgerError } from "../errors.js";
+import { Ledger } from "../gen/intentledger/v1/ledger_pb.js";
+import { ErrorSchema, ExchangeRequestSchema, ExchangeResponseSchema, type GetRoutesResponse, type Op, OpSchema, type Result, ResultSchema, Stream } from "../gen/intentledger/v1/stream_pb.js";
+import { now, onAbort, type Signal, Stop, within } from "../signals.js";
+import { classify, failureOf, type Http, locate } from "./http.js";
+import { CODES, type Settings } from "./messages.js";
 
-export const TICK_MS = 20;
+export const [TICK_MS, HEARTBEAT_MS] = [20, 100];
 /** A node that another has reported as silent gets only this fraction of the usual limit. */
 const REPORTED_SHARE = 8;
 const PROBE_TIMEOUT_MS = 3_000;
 // A message is cut before it passes either limit, so only a lone operation is larger.
 const FRAME_BYTES = 256 << 10;
 const FRAME_OPS = 1_000;
-const WINDOW_BYTES = 8 << 20;
+/** A message begins with flags and its length. */
+const [HEADER_BYTES, LAST_MESSAGE] = [5, 2];
 // Operations of over LARGE_BYTES take turns for LARGE_WINDOW bytes, so that renewals never queue behind much, and a
 // node is not sent what it could only refuse. One with no answer for LARGE_HELD_MS is probably parked, and gives way.
 const LARGE_BYTES = 32 << 10;
@@ -42,12 +43,18 @@ export class Link {
   readonly #unsent = { renewals: new Set<bigint>(), others: new Set<bigint>(), large: new Set<bigint>() };
   readonly #largeOut = new Map<bigint, { size: number; until: number }>();
   #abandoned: bigint[] = [];
-  #wake: (() => void) | undefined;
+  #woken = false;
+  /** What has come of the next message, and how many bytes it lacks. */
+  #chunks: Buffer[] = [];
+  #missing = 0;
   #lastId = 0n;
-  #client: Client<typeof Stream> | undefined;
-  #silentTicks = 0;
-  /** Ticks that the node has said it may be silent for. A new operation ends them. */
-  #quietTicks = 0;
+  #http: Http | undefined;
+  #socket: Socket | undefined;
+  used = false;
+  silentMs = 0;
+  /** Silence counts from the later of these. The second is for a request that may be slow to upload. */
+  #silentFrom = 0;
+  excusedUntil = 0;
   /** It has gone silent, and gets no operations until it speaks. */
   #aside = false;
   /** Another node has said that this one is silent, and nothing has come from it since. */
@@ -56,7 +63,7 @@ export class Link {
   constructor(
     readonly addr: string,
     private readonly settings: Settings,
-    private readonly onBack: () => void,
+    private readonly onChange: () => void,
     private readonly onSilent: (addr: string) => void,
   ) {}
 
@@ -65,33 +72,45 @@ export class Link {
     return this.#life.signal;
   }
 
+  get streams(): boolean {
+    return this.#socket !== undefined;
+  }
+
   get inUse(): boolean {
     return !this.failed.aborted && !this.#aside;
   }
 
-  /** Connects, and returns the node's routes. It throws a LedgerError. */
-  async open(): Promise<GetRoutesResponse> {
+  /** Connects, and returns the node's routes. It leaves them out if they are the `known` ones. */
+  async open(known?: GetRoutesResponse): Promise<GetRoutesResponse> {
+    const http = (this.#http = await locate(this.addr, this.settings));
+    this.failed.throwIfAborted();
+    onAbort(this.failed, () => http.agent.destroy());
     const timer = setTimeout(() => this.fail(new Error("no answer while connecting")), PROBE_TIMEOUT_MS + this.settings.silenceMs);
     try {
-      this.#client = await this.#connect();
-      const routes = await this.routes();
-      void this.#receive(this.#client);
-      return routes;
-    } catch (error) {
-      const failure = this.fail(error);
-      const hungUp = this.#client && !this.settings.tls && failure.code !== "denied";
-      if (hungUp && (await speaksTLS(this.addr, this.settings.silenceMs))) {
-        throw new LedgerError("denied", `node ${this.addr} speaks TLS: set INTENTLEDGER_CA or use an https:// address`);
-      }
-      throw failure;
+      const answer = await http.call(Stream.method.getRoutes, create(Stream.method.getRoutes.input, { knownCluster: known?.cluster, knownVersion: known?.version }));
+      if (isMessage(answer, ErrorSchema)) throw this.fail(answer);
+      if (!known && (answer as GetRoutesResponse).routes.length === 0) throw new Error("it has no partitions; has the cluster been created with init?");
+      this.#socket = await http.upgrade();
+      this.#socket?.on("data", (data: Buffer) => this.#receive(data)).on("drain", () => this.#wake());
+      this.#socket?.on("error", (error) => this.fail(error)).on("end", () => this.fail(new Error("the connection closed")));
+      onAbort(this.failed, () => this.#socket?.destroy());
+      return answer as GetRoutesResponse;
     } finally {
       clearTimeout(timer);
     }
   }
 
-  routes(): Promise<GetRoutesResponse> {
-    if (!this.#client) throw new Error("intentledger: the link is not open");
-    return this.#client.getRoutes({}, this.#callOptions());
+  /** Makes a call of its own, which has no heartbeats. It returns the response or an Error message. */
+  call(method: DescMethod, request: Message, signal?: Signal): Promise<Message | undefined> {
+    const limitMs = PROBE_TIMEOUT_MS + this.settings.silenceMs + ((request as { waitMs?: number }).waitMs ?? 0);
+    const failure = (error: unknown) => create(ErrorSchema, { code: CODES.unavailable, message: classify(this.addr, error).message });
+    return within(limitMs, signal, async ({ native }) => this.#http?.call(method, request, native).catch(failure));
+  }
+
+  /** Behind a proxy that passes no upgrades, each operation is such a call. */
+  async #exchangeAlone({ request }: Op, signal: Signal): Promise<Result | undefined> {
+    const value = request.case && (await this.call(Ledger.method[request.case], request.value, signal));
+    return signal.aborted ? undefined : create(ResultSchema, { response: { case: isMessage(value, ErrorSchema) ? "error" : request.case, value } as Result["response"] });
   }
 
   /** Sends an operation once. It returns why the link failed or was set aside, if so, and undefined if the signal aborts. */
@@ -99,59 +118,60 @@ export class Link {
     if (this.failed.aborted) return Promise.resolve(this.failed.reason as LedgerError);
     if (this.#aside) return Promise.resolve(this.#silence());
     if (signal.aborted) return Promise.resolve(undefined);
-    const id = ++this.#lastId;
+    this.used = true;
+    if (this.#http && !this.#socket) return this.#exchangeAlone(op, signal);
+    const [id, at] = [++this.#lastId, now()];
+    if (this.#silentFrom > at || this.#owed.size + this.silentMs === 0) this.#silentFrom = at; // It ends any quiet time.
     const bySize = size > LARGE_BYTES ? this.#unsent.large : this.#unsent.others;
     const queue = op.request.case === "renew" ? this.#unsent.renewals : bySize;
     return new Promise((resolve) => {
       const settle = (outcome?: Result | LedgerError) => {
         this.#owed.delete(id);
-        if (this.#largeOut.delete(id)) this.#wake?.();
+        if (this.#largeOut.delete(id)) this.#wake();
         unwatch();
         resolve(outcome);
       };
       const abandon = (why?: LedgerError) => {
         if (!queue.delete(id)) this.#abandoned.push(id);
-        this.#wake?.();
+        this.#wake();
         settle(why);
       };
       const unwatch = onAbort(signal, () => abandon());
       this.#owed.set(id, { op: { ...op, id }, size, settle, abandon });
       queue.add(id);
-      this.#wake?.();
+      this.#wake();
     });
-  }
-
-  /** Excuses silence for a while, for a request that may take that long to upload. */
-  excuse(ms: number): void {
-    this.#silentTicks = Math.min(this.#silentTicks, -ms / TICK_MS);
   }
 
   /**
    * Sends the link's operations elsewhere if it has gone silent. A node that owes answers sends
-   * something every 100 ms, so a long wait_ms is not silence. Ticks are counted instead of read off the
-   * clock, so that a pause of this process, however long, is one tick.
+   * something every 100 ms, so a long wait_ms is not silence. A look adds no more than was meant to be
+   * slept, so neither is a pause of this process. It returns whether the link is in doubt.
    *
    * The connection is kept, since a fleet that redials would finish a slow node off. The last link
    * is closed, though: its address may be a load balancer's, and lead to another node next time.
    */
-  tick(isLast: boolean): void {
+  look(at: number, sleptMs: number, isLast: boolean): boolean {
     for (const [id, { until }] of this.#largeOut) {
-      if (until > now()) break;
+      if (until > at) break;
       this.#largeOut.delete(id);
-      this.#wake?.();
+      this.#wake();
     }
-    if (this.#quietTicks > 0) this.#quietTicks--;
-    else if (this.#owed.size > 0 || this.#aside) this.#silentTicks++;
+    if (this.#owed.size > 0 || this.#aside) this.silentMs += sleptMs;
+    this.silentMs = Math.max(Math.min(this.silentMs, at - Math.max(this.#silentFrom, this.excusedUntil)), 0);
     const share = this.#reported && !isLast ? REPORTED_SHARE : 1;
-    const pastLimitMs = this.#silentTicks * TICK_MS - this.settings.silenceMs / share;
+    const pastLimitMs = this.silentMs - this.settings.silenceMs / share;
     if (pastLimitMs >= ASIDE_MS || (pastLimitMs >= 0 && isLast)) this.fail(this.#silence());
     else if (pastLimitMs >= 0 && !this.#aside) this.#setAside();
+    return this.#owed.size > 0 && (this.#reported || this.silentMs >= HEARTBEAT_MS);
   }
 
-  /** Takes another node's word that this one has fallen silent. */
-  reportSilent(): void {
+  /** Takes another node's word that this one is silent, and says whether that is news. An empty renewal makes its silence count from now. */
+  reportSilent(): boolean {
+    if (this.#reported) return false;
     this.#reported = true;
-    this.#quietTicks = 0;
+    void this.exchange(create(OpSchema, { request: { case: "renew", value: {} } }), 0, new Stop());
+    return true;
   }
 
   /** The node answers the operations that are abandoned, and so shows when it is back. */
@@ -159,6 +179,7 @@ export class Link {
     this.#aside = true;
     const why = this.#silence();
     for (const call of this.#owed.values()) call.abandon(why);
+    this.onChange();
   }
 
   #silence(): LedgerError {
@@ -166,11 +187,10 @@ export class Link {
   }
 
   #heard(): void {
-    this.#silentTicks = Math.min(this.#silentTicks, 0);
-    this.#reported = false;
+    [this.silentMs, this.#silentFrom, this.#reported] = [0, now(), false];
     if (!this.#aside) return;
     this.#aside = false;
-    this.onBack();
+    this.onChange();
   }
 
   /** Returns the first failure, which stands. */
@@ -178,55 +198,41 @@ export class Link {
     this.#life.abort(classify(this.addr, error));
     const failure = this.failed.reason as LedgerError;
     for (const call of this.#owed.values()) call.settle(failure);
-    this.#wake?.();
     return failure;
   }
 
-  /** The session is the link's own, so that a new link never inherits one to a dead node. */
-  async #connect(): Promise<Client<typeof Stream>> {
-    const socket = await dial(this.addr, this.settings, this.failed);
-    const authority = `${this.settings.tls ? "https" : "http"}://${this.addr}`;
-    const session = http2.connect(authority, { createConnection: () => socket, settings: { initialWindowSize: WINDOW_BYTES } });
-    session.on("connect", () => session.destroyed || session.setLocalWindowSize(WINDOW_BYTES));
-    session.on("error", (error) => this.fail(error));
-    session.on("close", () => this.fail(new Error("the connection closed")));
-    onAbort(this.failed, () => session.destroy());
-    const sessionManager = {
-      authority: new URL(authority).origin,
-      request: (method: string, path: string, headers: http2.OutgoingHttpHeaders) =>
-        new Promise<http2.ClientHttp2Stream>((resolve) => {
-          resolve(session.request({ ...headers, ":method": method, ":path": path }).on("error", () => undefined));
-        }),
-      // Bytes are signs of life, so that a large answer in transit is not silence.
-      notifyResponseByteRead: () => this.#heard(),
-    };
-    return createClient(Stream, createConnectTransport({ baseUrl: authority, httpVersion: "2", sessionManager, acceptCompression: [] }));
+  #receive(data: Buffer): void {
+    this.#heard(); // Bytes are signs of life, so that a large answer in transit is not silence.
+    this.#chunks.push(data);
+    if ((this.#missing -= data.length) > 0) return;
+    let rest = this.#chunks.length === 1 ? data : Buffer.concat(this.#chunks);
+    const sizeOfNext = () => HEADER_BYTES + (rest.length < HEADER_BYTES ? 0 : rest.readUInt32BE(1));
+    for (let size; (size = sizeOfNext()) <= rest.length; rest = rest.subarray(size)) {
+      const message = rest.subarray(HEADER_BYTES, size);
+      if (rest.readUInt8() & LAST_MESSAGE) return void this.fail(failureOf(message));
+      // A copy, or each payload would take the whole of a shared buffer along to the caller's thread.
+      const { results, silent, quietMs } = fromBinary(ExchangeResponseSchema, new Uint8Array(message));
+      this.#silentFrom = now() + quietMs;
+      for (const addr of silent) this.onSilent(addr);
+      for (const result of results) this.#owed.get(result.id)?.settle(result);
+    }
+    [this.#chunks, this.#missing] = [rest.length > 0 ? [rest] : [], sizeOfNext() - rest.length];
   }
 
-  #callOptions() {
-    return { signal: this.failed, headers: this.settings.key ? { authorization: `Bearer ${this.settings.key}` } : undefined };
-  }
-
-  async #receive(client: Client<typeof Stream>): Promise<void> {
-    try {
-      for await (const { results, silent, quietMs } of client.exchange(this.#frames(), this.#callOptions())) {
-        this.#quietTicks = Math.floor(quietMs / TICK_MS);
-        for (const addr of silent) this.onSilent(addr);
-        for (const result of results) this.#owed.get(result.id)?.settle(result);
+  /** Sends whatever has queued in this turn of the event loop, so batches grow with the load. */
+  #wake(): void {
+    if (this.#woken) return;
+    this.#woken = true;
+    setImmediate(() => {
+      this.#woken = false;
+      while (this.#socket?.writable && !this.#socket.writableNeedDrain) {
+        const frame = create(ExchangeRequestSchema, { ops: this.#takeOps(), abandon: this.#abandoned.splice(0, FRAME_OPS), allowsQuiet: true });
+        if (frame.ops.length + frame.abandon.length === 0) return;
+        const [header, message] = [Buffer.alloc(HEADER_BYTES), toBinary(ExchangeRequestSchema, frame)];
+        header.writeUInt32BE(message.length, 1);
+        this.#socket.write(Buffer.concat([header, message]));
       }
-      this.fail(new Error("the stream ended"));
-    } catch (error) {
-      this.fail(error);
-    }
-  }
-
-  /** Yields whatever has queued, with no timer, so batches grow with the load. */
-  async *#frames(): AsyncGenerator<{ ops: Op[]; abandon: bigint[]; allowsQuiet: boolean }> {
-    while (!this.failed.aborted) {
-      const frame = { ops: this.#takeOps(), abandon: this.#abandoned.splice(0, FRAME_OPS), allowsQuiet: true };
-      if (frame.ops.length + frame.abandon.length > 0) yield frame;
-      else await new Promise<void>((resolve) => (this.#wake = resolve));
-    }
+    });
   }
 
   #takeOps(): Op[] {
@@ -242,7 +248,6 @@ export class Link {
         if (ops.length === FRAME_OPS || (ops.length > 0 && bytes > FRAME_BYTES)) return ops;
         ops.push(call.op);
         queue.delete(id);
-        this.#quietTicks = 0;
         if (isLarge) this.#largeOut.set(id, { size: call.size, until: now() + LARGE_HELD_MS });
       }
     }

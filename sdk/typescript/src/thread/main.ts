@@ -3,9 +3,9 @@
 import { workerData } from "node:worker_threads";
 import { LedgerError } from "../errors.js";
 import type { Result } from "../gen/intentledger/v1/stream_pb.js";
-import { now, type Signal, Stop, within } from "../signals.js";
+import { Moment, type Signal, Stop, within } from "../signals.js";
 import { Cluster } from "./cluster.js";
-import { LateRenewals } from "./late.js";
+import { importEffect } from "./import.js";
 import { batching, type Reply, type Request, type Start } from "./messages.js";
 import { persist } from "./persist.js";
 import { Renewer } from "./renewer.js";
@@ -16,7 +16,7 @@ const { settings, port } = workerData as Start;
 const post = batching(port);
 const cluster = new Cluster(settings);
 const renewer = new Renewer(cluster, (lease) => post({ kind: "fenced", lease }));
-const late = new LateRenewals((op, elsewhere) => persist(cluster, settings, op, new Stop(), elsewhere));
+post({ kind: "started" });
 const running = new Map<number, Stop>();
 
 port.on("message", (requests: Request[]) => {
@@ -27,19 +27,20 @@ port.on("message", (requests: Request[]) => {
   }
 });
 
-async function answer(request: Extract<Request, { kind: "send" | "confirm" }>): Promise<void> {
+async function answer(request: Extract<Request, { kind: "send" | "confirm" | "import" }>): Promise<void> {
   const abandon = new Stop();
   running.set(request.id, abandon);
-  const outcome = await (request.kind === "send" ? send(request, abandon) : confirm(request.lease, abandon));
+  let outcome;
+  if (request.kind === "send") outcome = await send(request, abandon);
+  else if (request.kind === "confirm") outcome = await confirm(request, abandon);
+  else outcome = await importEffect(cluster, settings, request.effect);
   running.delete(request.id);
   post({ kind: "reply", id: request.id, ...outcome });
 }
 
 async function send({ op, lease, elsewhere }: Extract<Request, { kind: "send" }>, signal: Signal): Promise<Outcome> {
-  const sentAt = now();
-  const result = await (op.request.case === "renew"
-    ? late.renew(op.request.value.attempts, elsewhere ?? false, signal)
-    : persist(cluster, settings, op, signal, elsewhere));
+  const sentAt = new Moment();
+  const result = await persist(cluster, settings, op, signal, elsewhere);
   if (result instanceof LedgerError) return { failure: { code: result.code, message: result.message } };
   if (lease && op.request.case === "begin" && result?.response.case === "begin" && result.response.value.attempt) {
     renewer.add(lease, result.response.value.attempt, op.request.value.leaseMs, sentAt);
@@ -55,8 +56,8 @@ function dropEchoes({ response }: Result): void {
   if (claim) claim.request = claim.receipt = new Uint8Array();
 }
 
-async function confirm(lease: number, signal: Signal): Promise<Outcome> {
-  const freshUntil = await within(settings.retryMs, signal, (limited) => renewer.confirm(lease, limited));
-  if (freshUntil !== undefined || signal.aborted) return { freshUntil };
+async function confirm({ lease, leastMs }: Extract<Request, { kind: "confirm" }>, signal: Signal): Promise<Outcome> {
+  const freshMs = await within(settings.retryMs, signal, (limited) => renewer.confirm(lease, leastMs, limited));
+  if (freshMs !== undefined || signal.aborted) return { freshMs };
   return { failure: { code: "unavailable", message: `no node confirmed the lease in ${settings.retryMs} ms` } };
 }

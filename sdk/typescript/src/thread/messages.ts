@@ -1,7 +1,11 @@
 // What passes between the caller's thread and the network thread. Times are on the clock of now().
 import type { MessagePort } from "node:worker_threads";
 import type { ErrorCode } from "../errors.js";
+import type { ImportRequest } from "../gen/intentledger/v1/review_pb.js";
 import type { Op, Result } from "../gen/intentledger/v1/stream_pb.js";
+
+/** The gRPC status codes. */
+export const CODES = { canceled: 1, invalid_argument: 3, deadline_exceeded: 4, not_found: 5, permission_denied: 7, resource_exhausted: 8, failed_precondition: 9, unimplemented: 12, internal: 13, unavailable: 14, unauthenticated: 16 };
 
 export interface Settings {
   seeds: string[];
@@ -24,10 +28,11 @@ export interface LeaseOrder {
   until: number;
 }
 
-/** Each `send` and `confirm` gets exactly one Reply, even if it is abandoned. */
+/** Each `send`, `confirm` and `import` gets exactly one Reply, even if it is abandoned. */
 export type Request =
   | { kind: "send"; id: number; op: Op; lease?: LeaseOrder; elsewhere?: boolean }
-  | { kind: "confirm"; id: number; lease: number }
+  | { kind: "confirm"; id: number; lease: number; leastMs: number }
+  | { kind: "import"; id: number; effect: ImportRequest }
   | { kind: "abandon"; id: number }
   | { kind: "drop"; lease: number };
 
@@ -36,13 +41,15 @@ export interface Reply {
   id: number;
   /** The ledger's final answer to a `send`. */
   result?: Result;
-  /** The answer to a `confirm`: the lease holds at least until then. */
-  freshUntil?: number;
+  /** The answer to a `confirm`: how much longer the lease is fresh. */
+  freshMs?: number;
+  /** The answer to an `import`. It has no token if the slot is taken. */
+  imported?: { token?: string };
   /** Why there is no answer. An abandoned request may have no failure either. */
   failure?: { code: ErrorCode; message: string };
 }
 
-export type Notice = Reply | { kind: "fenced"; lease: number };
+export type Notice = Reply | { kind: "fenced"; lease: number } | { kind: "started" };
 
 /** Returns a function that posts all it is given in one turn of the event loop as one message. */
 export function batching(port: MessagePort): (item: Request | Notice) => void {
@@ -57,6 +64,6 @@ export function batching(port: MessagePort): (item: Request | Notice) => void {
 }
 
 /** A lease counts as fresh for all but its last eighth, which is left for a call to get under way. */
-export function freshUntil(confirmedAt: number, leaseMs: number): number {
-  return confirmedAt + (leaseMs * 7) / 8;
+export function freshPartOf(leaseMs: number): number {
+  return (leaseMs * 7) / 8;
 }

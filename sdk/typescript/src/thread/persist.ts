@@ -1,9 +1,8 @@
-import { Code } from "@connectrpc/connect";
 import { invalid, LedgerError } from "../errors.js";
 import type { Op, Result } from "../gen/intentledger/v1/stream_pb.js";
 import { now, type Signal, sleep, within } from "../signals.js";
 import type { Cluster } from "./cluster.js";
-import type { Settings } from "./messages.js";
+import { CODES, type Settings } from "./messages.js";
 
 // Past these a node would end the stream, and with it everybody's operations. The ledger's own limits are lower.
 const MAX_OP_BYTES = (8 << 20) - 1024;
@@ -11,7 +10,9 @@ const MAX_BUDGETS = 1 << 15;
 /** The most that a tag with a length or a number takes. */
 const FIELD_BYTES = 12;
 
-const PASSING: readonly number[] = [Code.Unavailable, Code.Canceled, Code.DeadlineExceeded];
+/** In a crowd, the polls that a failover has cut off must not all come back at once. */
+const POLL_SPREAD_MS = 2_000;
+const PASSING = [CODES.unavailable, CODES.canceled, CODES.deadline_exceeded];
 
 /**
  * Sends an operation until it has a final answer; every one is safe to repeat. If it must
@@ -33,9 +34,9 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
   const task = taskOf(op);
   const waitUntil = now() + waitMsOf(op);
   let last: LedgerError | undefined;
-  let avoid = elsewhere && task ? (cluster.leaderOf(task) ?? cluster.pick()) : undefined;
   while (!signal.aborted) {
-    const link = (task && !last && !elsewhere && cluster.leaderOf(task)) || cluster.pick(avoid);
+    if (last && cluster.crowded && op.request.case === "pollChores" && waitMsOf(op) > 0) await sleep(Math.random() * POLL_SPREAD_MS, signal);
+    const link = cluster.pick(task, Number(elsewhere && !last));
     if (!link) {
       last = cluster.trouble() ?? last;
       if (last?.code === "denied") break;
@@ -44,7 +45,7 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
     }
     // Several nodes in a row are seldom dead. More likely the request takes longer to
     // upload than the silence limit, and would go round them for ever.
-    if (failures.links > 1) link.excuse(settings.silenceMs << Math.min(failures.links - 2, 6));
+    if (failures.links > 1) link.excusedUntil = now() + (settings.silenceMs << Math.min(failures.links - 2, 6));
     const result = await link.exchange(last ? withWaitUntil(op, waitUntil) : op, size, signal);
     if (!result) break;
     if (result instanceof LedgerError) {
@@ -54,15 +55,15 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
       continue;
     }
     if (result.response.case !== "error") {
-      if (task && op.request.case !== "renew") cluster.served(task, result.servedBy, link);
+      if (task && link.streams) cluster.served(task, result.servedBy, link);
       return result;
     }
     const { code, message, refusal } = result.response.value;
     if (PASSING.includes(code)) {
       last = new LedgerError("unavailable", message);
-      cluster.doubt((avoid = link));
+      cluster.doubt(link, task);
       await backoff(failures.unavailable++, signal);
-    } else if (code === (Code.ResourceExhausted as number) && refusal) {
+    } else if (code === CODES.resource_exhausted && refusal) {
       last = new LedgerError("overloaded", message);
       // Never less than the node asked for. The jitter widens with each refusal, to spread a backlog.
       const asked = Math.max(refusal.retryAfterMs, 10);
@@ -85,9 +86,10 @@ function withWaitUntil(op: Op, until: number): Op {
   return { ...op, request: { ...op.request, value } as Op["request"] };
 }
 
+/** The name whose partition serves an operation. */
 function taskOf({ request: { value } }: Op): string | undefined {
+  if (value && "working" in value) return value.provider;
   if (value && "task" in value) return value.task;
-  if (value && "attempts" in value) return value.attempts[0]?.task;
   if (value && "claims" in value) return value.claims[0]?.attempt?.task;
   return value && "attempt" in value ? value.attempt?.task : undefined;
 }

@@ -2,7 +2,7 @@
 import type { Tool, ToolApprovalConfiguration, ToolApprovalStatus, ToolSet } from "ai";
 
 export type Approvals = ToolApprovalConfiguration<ToolSet, unknown>;
-export type HearApproval = (callId: string, status: string | undefined) => void;
+export type HearApproval = (callId: string, status: unknown) => void;
 
 type Decide = ToolApprovalStatus | ((input: unknown, options: { toolCallId: string }) => ToolApprovalStatus | PromiseLike<ToolApprovalStatus>);
 

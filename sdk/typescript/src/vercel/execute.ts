@@ -1,8 +1,7 @@
 // Runs a tool's `execute` as part of an attempt, and words what the model hears of it.
 import type { JSONValue, Tool, ToolResultPart } from "ai";
-import { isForTheModel } from "../agent/forecast.js";
 import type { ModelCall } from "../agent/modelcall.js";
-import { isControlFlow, LedgerError } from "../errors.js";
+import { isControlFlow, isForTheModel, LedgerError } from "../errors.js";
 
 type ModelOutput = ToolResultPart["output"];
 
@@ -11,11 +10,9 @@ export interface Execution {
   /** Runs a part of the tool where its protected calls find the attempt and the call. */
   enter: <T>(work: () => T) => T;
   /** Takes what the model must hear beside the tool's output. */
-  note: (notes: string[]) => void;
+  note?: (notes: string[]) => void;
   /** What the model must hear of the deferred calls that were started along with this one. */
-  ofDeferred: Promise<string[]>;
-  /** Ends the whole run. The AI SDK would hand any error to the model, and go on. */
-  stop: (error: unknown) => void;
+  ofDeferred?: Promise<string[]>;
 }
 
 /** The AI SDK shows a model a tool's error as `String(error)`. */
@@ -68,17 +65,19 @@ async function* iterate(execution: Execution, outputs: AsyncIterable<unknown>): 
 
 async function answered({ call, note, ofDeferred }: Execution): Promise<void> {
   const own = await call.answered();
-  note([...own, ...(await ofDeferred)]);
+  const others = (await ofDeferred) ?? [];
+  note?.([...own, ...others]);
 }
 
-async function fail({ call, stop, ofDeferred }: Execution, error: unknown): Promise<never> {
+async function fail({ call, ofDeferred }: Execution, error: unknown): Promise<never> {
+  const { stopped } = call.conversation;
   const endsRun = isControlFlow(error) || (error instanceof LedgerError && !isForTheModel(error));
-  if (endsRun) stop(error);
+  if (endsRun) stopped.abort(error);
   const notes = await call.threw(error).catch((failure: unknown) => {
-    stop(failure);
+    stopped.abort(failure);
     return [];
   });
-  const others = await ofDeferred;
+  const others = (await ofDeferred) ?? [];
   if (!isForTheModel(error)) throw error;
   throw new Advice([error.advice ?? `Not done: ${error.message}`, ...notes, ...others].join("\n"), { cause: error });
 }

@@ -22,16 +22,19 @@ export function marksOf(messages: ModelMessage[]): Set<string> {
 }
 
 /** The calls that the last message approves or denies, in the model's order. They are a resumed run's first turn. */
-export function answeredCalls(messages: ModelMessage[]): { call: ToolCallPart; approved: boolean }[] {
+export function answeredCalls(messages: ModelMessage[]): { call: ToolCallPart; approvalId: string; approved: boolean }[] {
   const last = partsOf(messages.slice(-1));
-  const answers = new Map(last.filter((part) => part.type === "tool-approval-response").map(({ approvalId, approved }) => [approvalId, approved]));
-  if (answers.size === 0) return [];
+  const answers = last.filter((part) => part.type === "tool-approval-response");
+  if (answers.length === 0) return [];
   const parts = partsOf(messages);
   return parts.flatMap((request) => {
     if (request.type !== "tool-approval-request") return [];
-    const approved = answers.get(request.approvalId);
+    const { approvalId } = request;
+    const given = answers.filter((answer) => answer.approvalId === approvalId);
+    // Only a plain yes counts, and not one that another answer contradicts.
+    const approved = given.every((answer) => (answer.approved as unknown) === true);
     const call = parts.filter((part) => part.type === "tool-call").findLast(({ toolCallId }) => toolCallId === request.toolCallId);
     const alreadyMade = approved && last.some((part) => part.type === "tool-result" && part.toolCallId === request.toolCallId);
-    return call && approved !== undefined && !alreadyMade ? [{ call, approved }] : [];
+    return call && given.length > 0 && !alreadyMade ? [{ call, approvalId, approved }] : [];
   });
 }

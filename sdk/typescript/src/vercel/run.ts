@@ -1,12 +1,13 @@
 // Runs a call of the AI SDK as an attempt, and decides whether it has finished the step.
 import type { FinishReason, StoppedBy } from "ai";
+import { currentToolCall } from "../agent/call.js";
 import { LedgerError } from "../errors.js";
 import type { Ledger } from "../ledger.js";
 import type { Step } from "../step.js";
 import { Session } from "./session.js";
 
 export interface AgentStep extends Step {
-  /** Lets the step finish though a protected call was refused, denied or failed, and nothing has filled its slot. */
+  /** Lets the step finish though a protected call was refused, denied or failed, and nothing has made it good. */
   allowUndone?: boolean;
 }
 
@@ -49,8 +50,6 @@ type Start<Response> = (session: Session, abortSignal: AbortSignal) => Promise<R
 /** Leaves `ledger.run` in a way that releases the step. */
 class Paused extends Error {}
 
-const CUT_OFF: FinishReason[] = ["error", "length", "content-filter", "interrupted"];
-
 export async function generate<Response extends Outcome>(ledger: Ledger, step: AgentStep, signal: AbortSignal | undefined, start: Start<Response>): Promise<Run<Response>> {
   let response: Response | undefined;
   const ending = await attempt(ledger, step, signal, async (session, abortSignal) => (response = await start(session, abortSignal)));
@@ -85,9 +84,11 @@ async function attempt(ledger: Ledger, step: AgentStep, signal: AbortSignal | un
   try {
     const result = await ledger.run({ ...step, signal: signals.length > 1 ? AbortSignal.any(signals) : signals[0] }, async (current) => {
       const session = new Session(ledger, current);
+      const { stopped } = session.conversation;
+      // A tool may start a run with a step of its own, which is no sub-agent of the tool's step.
+      const running = currentToolCall.run(undefined, () => start(session, stopped.native));
       // The AI SDK may wrap the reason for an abort, or return as if all were well.
-      const outcome = await start(session, session.stopped.native).finally(() => session.stopped.throwIfAborted());
-      return resultOf(session, step, outcome);
+      return finish(session, step, await running.finally(() => stopped.throwIfAborted()));
     });
     return { paused: false, result };
   } catch (error) {
@@ -96,24 +97,22 @@ async function attempt(ledger: Ledger, step: AgentStep, signal: AbortSignal | un
   }
 }
 
-/** Throws unless the step is to finish. */
-async function resultOf(session: Session, step: AgentStep, outcome: Outcome): Promise<unknown> {
+/** Finishes the step if the run is known to have ended normally, and otherwise throws. */
+async function finish(session: Session, { task, step, requires, allowUndone = false }: AgentStep, outcome: Outcome): Promise<unknown> {
   const { text, finishReason, content } = await outcome.finalStep;
-  if (CUT_OFF.includes(finishReason)) throw new Error(`intentledger: the model's answer was cut off (${finishReason}), so ${step.task}/${step.step} is not finished`);
-  session.closeTurn();
   const stoppedBy = await outcome.stoppedBy;
+  const whole = finishReason === "stop" || (finishReason === "tool-calls" && stoppedBy !== "model");
+  if (!whole) throw new Error(`intentledger: the model's answer was cut off (${finishReason}), so ${task}/${step} is not finished`);
+  const turn = session.closeTurn();
   if (stoppedBy === "approval" || stoppedBy === "tool-without-execute") {
-    await session.conversation.pause(marksOfPause(content));
+    await session.conversation.pause(marksOfPause(content), turn);
     throw new Paused();
   }
-  const stoppedEmptyHanded = stoppedBy === "stop-condition" && session.conversation.told.size === 0;
-  if (!step.allowUndone) await session.conversation.checkNothingMissed();
-  // The default stopWhen ends a run after one message, which may have been only a search.
-  if (stoppedEmptyHanded && !step.allowUndone && !step.requires?.length) {
-    throw new LedgerError("unmet", `stopWhen ended the run before it had made any effect, so ${step.task}/${step.step} is not finished: raise its limit, or give the step allowUndone`);
+  // The default stopWhen ends a run after one message, which may have booked and not yet paid.
+  if (stoppedBy !== "model" && !allowUndone && !requires?.length && !session.conversation.attempt.parts.life.observed) {
+    throw new LedgerError("unmet", `stopWhen ended the run before the model did, so ${task}/${step} is not finished: raise its limit, or name what it must do in the step's requires`);
   }
-  await session.conversation.keepBriefed();
-  return session.settings.output ? outcome.output : text;
+  return session.conversation.finish(session.settings.output ? await outcome.output : text, allowUndone);
 }
 
 /** An approval's id is the better mark, since some models number their calls from 0 in every conversation. */

@@ -1,17 +1,18 @@
 import type { Instructions, LanguageModelCallEndEvent, ModelMessage, Tool, ToolExecutionOptions, ToolSet } from "ai";
+import { ADVICE } from "../advice.js";
 import { currentToolCall } from "../agent/call.js";
 import { Conversation } from "../agent/conversation.js";
 import { ModelCall } from "../agent/modelcall.js";
-import { type Member, Turn } from "../agent/turn.js";
+import { type Member, Turn, withheld } from "../agent/turn.js";
 import type { Attempt } from "../attempt.js";
+import { LedgerError } from "../errors.js";
 import type { Ledger } from "../ledger.js";
-import { follow, Stop } from "../signals.js";
-import { foresight } from "../tool.js";
 import { type Approvals, overhearing, overhearingTool } from "./approvals.js";
-import { type AskedCall, deferredCalls, tellOf } from "./deferred.js";
+import { deferredCalls, type LatePart, latePartOf, tellOf } from "./deferred.js";
 import { execute, modelOutput } from "./execute.js";
+import { type AskedCall, memberOf } from "./members.js";
 import { answeredCalls, marksOf, messagesOf } from "./messages.js";
-import { keepEffect, resolving } from "./tools.js";
+import { keepEffect } from "./tools.js";
 
 type OnModelCallStart = (event: unknown) => unknown;
 type OnModelCallEnd = (event: LanguageModelCallEndEvent) => unknown;
@@ -37,8 +38,8 @@ export interface Settings {
 /** Ties one call of the AI SDK to one attempt. */
 export class Session {
   readonly conversation: Conversation;
-  /** Aborts when the attempt ends, or a tool fails in a way that no model can mend. */
-  readonly stopped = new Stop();
+  /** How the deferred calls ended, until a stream takes them. */
+  readonly late: LatePart[] = [];
   /** The caller's own, once `adapt` has seen them. */
   settings: Settings = {};
 
@@ -51,6 +52,8 @@ export class Session {
   readonly #approved = new Set<string>();
   /** The calls that waited for another's approval, and have yet to start. */
   #deferred: AskedCall[] = [];
+  /** What the calls of a resumed turn get, if they must not be sent after all. */
+  #refusal: LedgerError | undefined;
   readonly #notes = new Map<string, string[]>();
 
   constructor(
@@ -58,7 +61,6 @@ export class Session {
     private readonly attempt: Attempt,
   ) {
     this.conversation = new Conversation(attempt);
-    follow(this.stopped, attempt.parts.life.signal);
   }
 
   /** Returns the options to call the AI SDK with. */
@@ -82,6 +84,7 @@ export class Session {
       // A streamed call's approval is settled before its message ends, so a turn is closed before the next message starts.
       onLanguageModelCallStart: (event) => {
         this.closeTurn();
+        this.conversation.briefed();
         return onModelCallStart?.(event);
       },
     };
@@ -93,49 +96,48 @@ export class Session {
     const answered = answeredCalls(messages);
     if (answered.length === 0) return;
     for (const { call, approved } of answered) {
-      this.conversation.missed.forget(call.toolCallId); // It is missed again if it does not succeed now.
       if (approved) this.#approved.add(call.toolCallId);
       else this.#blocked.set(call.toolCallId, "rejected");
     }
-    const { order, deferred } = this.conversation.lastTurn;
-    const isOfPausedTurn = answered.some(({ call }) => order.includes(call.toolCallId));
-    const waited = isOfPausedTurn ? await deferredCalls(deferred, this.settings.tools) : [];
+    const { marks = [], order = [], awaited = [], deferred = [], turnRefused } = this.conversation.resumed ?? {};
+    // Without its pause, nobody knows what had been booked when the approval was asked for.
+    const onRecord = answered.every(({ approvalId, call }) => marks.includes(approvalId) && order.includes(call.toolCallId));
+    // The AI SDK runs the calls that the last message approves, whatever became of the turn's other questions.
+    const whole = awaited.every((id) => answered.some(({ call }) => call.toolCallId === id));
+    if (!onRecord) this.#refusal = new LedgerError("withheld", "not sent, because no pause of this step asked for its approval", { advice: ADVICE.unknownApproval });
+    else if (turnRefused) this.#refusal = withheld();
+    else if (!whole) this.#refusal = new LedgerError("withheld", "not sent, because the turn's approvals were not answered together", { advice: ADVICE.partlyApproved });
+    const waited = onRecord ? await deferredCalls(deferred, this.settings.tools) : [];
     this.#deferred = waited.filter(({ invalid }) => !invalid);
     this.#asked = [...answered.map(({ call }) => call), ...waited].sort((a, b) => order.indexOf(a.toolCallId) - order.indexOf(b.toolCallId));
   }
 
-  closeTurn(): void {
-    this.conversation.closeTurn(this.#currentTurn());
+  /** Returns the turn that has ended. */
+  closeTurn(): Turn {
+    const turn = this.#currentTurn();
+    this.conversation.closeTurn(turn);
+    this.#refusal = undefined;
     this.#asked = [];
     this.#deferred = [];
     this.#turn = undefined;
     this.#blocked.clear();
     this.#approved.clear();
+    return turn;
   }
 
-  readonly #hearApproval = (callId: string, status: string | undefined): void => {
-    if (status === "denied") this.#blocked.set(callId, "rejected");
-    if (status === "user-approval" && !this.#approved.has(callId)) this.#blocked.set(callId, "paused");
+  readonly #hearApproval = (callId: string, status: unknown): void => {
+    if (status === undefined || status === "approved" || status === "not-applicable") return;
+    if (status !== "user-approval") this.#blocked.set(callId, "rejected");
+    else if (!this.#approved.has(callId) && !this.#blocked.has(callId)) this.#blocked.set(callId, "paused");
   };
 
   #currentTurn(): Turn {
-    const resume = this.#approved.size > 0 ? { refusal: this.conversation.refusalOfApproved } : undefined;
-    return (this.#turn ??= new Turn(this.attempt, this.#asked.map((call) => this.#memberOf(call)), resume));
+    return (this.#turn ??= new Turn(this.attempt, this.#asked.map((call) => this.#memberOf(call)), { refusal: this.#refusal }));
   }
 
-  #memberOf({ toolCallId: id, toolName: name, input, invalid }: AskedCall): Member {
-    const execute: object | undefined = this.settings.tools?.[name]?.execute;
-    const effectOf = execute && foresight.get(execute);
-    const foresee = () => {
-      try {
-        return effectOf && !invalid ? this.attempt.parts.performer.plan(effectOf(input, this.settings.toolsContext?.[name])) : undefined;
-      } catch {
-        return undefined; // The call itself will fail so, and be dealt with then.
-      }
-    };
-    const role = effectOf ? "claims" : execute && resolving.has(execute) ? "resolves" : "plain";
-    const state = invalid ? "rejected" : (this.#blocked.get(id) ?? (execute ? "waiting" : "ended"));
-    return { id, tool: name, input, role, state, foresee };
+  #memberOf(call: AskedCall): Member {
+    const member = memberOf(this.attempt, this.settings, call);
+    return { ...member, state: this.#blocked.get(member.id) ?? member.state };
   }
 
   #adaptTool(name: string, tool: Tool): Tool {
@@ -155,7 +157,6 @@ export class Session {
       call,
       enter: <T>(work: () => T) => this.ledger.within(this.attempt, () => currentToolCall.run(call, work)),
       note: (notes: string[]) => this.#notes.set(asked.toolCallId, notes),
-      stop: (error: unknown) => this.stopped.abort(error),
       ofDeferred: this.#executeDeferred(options),
     };
     return execute(execution, () => tool.execute?.(asked.input, options));
@@ -163,9 +164,11 @@ export class Session {
 
   /** The first approved call to start takes them along. If none is approved, they are never made. */
   #executeDeferred(options: ToolExecutionOptions<unknown>): Promise<string[]> {
-    const told = this.#deferred.splice(0).map((asked) => {
+    const told = this.#deferred.splice(0).map(async (asked) => {
       const own = { ...options, toolCallId: asked.toolCallId, context: this.settings.toolsContext?.[asked.toolName] };
-      return tellOf(asked, this.#execute(asked, own), () => this.#notes.get(asked.toolCallId) ?? []);
+      const part = await latePartOf(asked, this.#execute(asked, own));
+      this.late.push(part);
+      return [tellOf(part), ...(this.#notes.get(asked.toolCallId) ?? [])].join("\n");
     });
     return Promise.all(told);
   }
@@ -176,7 +179,9 @@ export class Session {
     const member = turn.members.find(({ id, state }) => id === asked.toolCallId && state === "waiting");
     if (member) return new ModelCall(this.conversation, turn, member, signal);
     const alone = this.#memberOf(asked);
-    return new ModelCall(this.conversation, new Turn(this.attempt, [alone]), alone, signal);
+    // The AI SDK runs a call on some answers that are not a plain yes.
+    const refusal = this.#blocked.has(alone.id) ? withheld() : undefined;
+    return new ModelCall(this.conversation, new Turn(this.attempt, [alone], { refusal }), alone, signal);
   }
 }
 

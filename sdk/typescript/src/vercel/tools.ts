@@ -3,43 +3,43 @@ import { dynamicTool, jsonSchema, type JSONSchema7, type Tool } from "ai";
 import { describe } from "../advice.js";
 import { currentToolCall } from "../agent/call.js";
 import { ModelCall } from "../agent/modelcall.js";
+import type { CallOptions } from "../attempt.js";
 import { invalid } from "../errors.js";
 import { foresight } from "../tool.js";
 
-/** The `execute` functions of the tools that keep or cancel. */
-export const resolving = new WeakSet<object>();
+/** The `execute` functions of the tools that keep or cancel, with which they do. */
+export const resolving = new WeakMap<object, "keep" | "cancel">();
 
 interface Resolution {
   token: string;
   needs?: string[] | null;
 }
 
-function resolvingTool(description: string, properties: JSONSchema7["properties"], resolve: (input: Resolution, call: ModelCall) => Promise<string>): Tool {
+function resolvingTool(how: "keep" | "cancel", description: string, properties: JSONSchema7["properties"], resolve: (input: Resolution, call: ModelCall) => Promise<string>): Tool {
   const execute = (input: unknown) => {
     const call = currentToolCall.getStore();
     if (!(call instanceof ModelCall)) throw invalid("keepEffect and cancelEffect work only in a run of intentledger/vercel");
     return resolve(input as Resolution, call);
   };
-  resolving.add(execute);
+  resolving.set(execute, how);
   const inputSchema = jsonSchema({ type: "object", properties: { token: { type: "string" }, ...properties }, required: ["token"], additionalProperties: false });
   return dynamicTool({ description, inputSchema, execute });
 }
 
 /** Lets the model keep an effect. A run that inherits one has it as `keep_effect` unasked. */
 export const keepEffect = resolvingTool(
+  "keep",
   "Keep a booking or other action that an earlier run made, given its token. If something that it was for has gone, give as `needs` the tokens of what it is for now.",
   { needs: { type: "array", items: { type: "string" } } },
   async ({ token, needs }, call) => {
-    const claim = await call.conversation.attempt.keep(token, { needs: needs ?? undefined, signal: call.signal });
-    call.kept(claim);
+    const claim = await call.conversation.attempt.keep(token, { needs: needs ?? undefined });
     return `Kept: ${describe(claim)}`;
   },
 );
 
 /** Lets the model cancel any effect of the task. A run has it only if it is among its tools. */
-export const cancelEffect = resolvingTool("Cancel a booking or other action of this task, given its token.", {}, async ({ token }, call) => {
-  const claim = await call.conversation.attempt.cancel(token, { signal: call.signal });
-  call.cancelled(claim);
+export const cancelEffect = resolvingTool("cancel", "Cancel a booking or other action of this task, given its token.", {}, async ({ token }, call) => {
+  const claim = await call.conversation.attempt.cancel(token);
   return `No longer stands: ${describe(claim)}`;
 });
 
@@ -48,12 +48,12 @@ export const cancelEffect = resolvingTool("Cancel a booking or other action of t
  * Unlike with a plain closure, the adapter still knows of the call when it is denied, queued or badly formed.
  */
 export function withContext<Input, Context, Args, Receipt>(
-  protectedTool: (args: Args) => Promise<Receipt>,
+  protectedTool: (args: Args, options?: CallOptions) => Promise<Receipt>,
   argsOf: (input: Input, context: Context) => Args,
 ): (input: Input, options: { context: Context }) => Promise<Receipt> {
   const foresee = foresight.get(protectedTool);
   if (!foresee) throw invalid("withContext takes a function that ledger.protect returned");
-  const execute = (input: Input, { context }: { context: Context }) => protectedTool(argsOf(input, context));
+  const execute = (input: Input, options: { context: Context }) => protectedTool(argsOf(input, options.context), options as CallOptions);
   foresight.set(execute, (input, context) => foresee(argsOf(input as Input, context as Context), context));
   return execute;
 }

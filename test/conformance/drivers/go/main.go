@@ -20,30 +20,31 @@ import (
 )
 
 type command struct {
-	ID, N, Target, Ms, Limit, Calls                         int64
-	Op, Attempt, Task, Step, Kind, Subject, Budget          string
-	Provider, Request, Receipt, Result, Key, Value          string
-	Token, Outcome, Error, Fail, Requires, Cancel, Corrects string
-	Needs, Replaces, Amends, Subjects                       string
-	Takeover, Revise, Declined, Wait, Reopen, Pending       bool
-	Rank, Version                                           uint64
-	Amount                                                  *int64
-	LeaseMs                                                 int64  `json:"lease_ms"`
-	PatienceMs                                              int64  `json:"patience_ms"`
-	DeadlineMs                                              int64  `json:"deadline_ms"`
-	LateCallBoundMs                                         int64  `json:"late_call_bound_ms"`
-	ChoreTimeoutMs                                          int64  `json:"chore_timeout_ms"`
-	KeyLifeMs                                               int64  `json:"key_life_ms"`
-	MarginMs                                                int64  `json:"margin_ms"`
-	CheckIn                                                 string `json:"check_in"`
-	CheckOut                                                string `json:"check_out"`
-	RequiresSubject                                         string `json:"requires_subject"`
-	RequiresIn                                              string `json:"requires_in"`
-	RequiresOut                                             string `json:"requires_out"`
-	NeedsKind                                               string `json:"needs_kind"`
-	OnLoss                                                  string `json:"on_loss"`
-	PendingCheckMs                                          int64  `json:"pending_check_ms"`
-	IfDiffers                                               string `json:"if_differs"`
+	ID, N, Target, Ms, Limit, Calls                           int64
+	Op, Attempt, Task, Step, Kind, Subject, Budget            string
+	Provider, Request, Receipt, Result, Key, Value            string
+	Token, Outcome, Error, Fail, Requires, Cancel, Corrects   string
+	Needs, Replaces, Amends, Subjects                         string
+	Takeover, Revise, Declined, Wait, Reopen, Pending, Priced bool
+	Rank, Version                                             uint64
+	Amount, Charged                                           *int64
+	LeaveUnfounded                                            bool   `json:"leave_unfounded"`
+	LeaseMs                                                   int64  `json:"lease_ms"`
+	PatienceMs                                                int64  `json:"patience_ms"`
+	DeadlineMs                                                int64  `json:"deadline_ms"`
+	LateCallBoundMs                                           int64  `json:"late_call_bound_ms"`
+	ChoreTimeoutMs                                            int64  `json:"chore_timeout_ms"`
+	KeyLifeMs                                                 int64  `json:"key_life_ms"`
+	MarginMs                                                  int64  `json:"margin_ms"`
+	CheckIn                                                   string `json:"check_in"`
+	CheckOut                                                  string `json:"check_out"`
+	RequiresSubject                                           string `json:"requires_subject"`
+	RequiresIn                                                string `json:"requires_in"`
+	RequiresOut                                               string `json:"requires_out"`
+	NeedsKind                                                 string `json:"needs_kind"`
+	OnLoss                                                    string `json:"on_loss"`
+	PendingCheckMs                                            int64  `json:"pending_check_ms"`
+	IfDiffers                                                 string `json:"if_differs"`
 }
 
 type object = map[string]any
@@ -117,7 +118,7 @@ func ms(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
 func (d *driver) wallClock() time.Time { return time.Now().Add(ms(d.clockErrorMs.Load())) }
 
 func (d *driver) failure(err error) object {
-	reply := object{"error": nameOf(err), "message": err.Error()}
+	reply := object{"error": nameOf(err), "message": err.Error(), "advice": client.Advice(err)}
 	if failed, ok := errors.AsType[*client.NotReplaced](err); ok {
 		reply["cancelled"] = string(failed.Cancelled.Receipt)
 	}
@@ -161,6 +162,7 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	found, _ := d.attempts.Load(c.Attempt)
 	a, _ := found.(*client.Attempt)
 	step := client.Step{Task: c.Task, Name: c.Step, Lease: ms(c.LeaseMs), Takeover: c.Takeover, Rank: c.Rank, Patience: ms(c.PatienceMs)}
+	step.LeaveUnfounded = c.LeaveUnfounded
 	if c.Requires != "" {
 		step.Requires = []*client.Intent{{Kind: c.Requires, Subject: c.RequiresSubject, Span: span(c.RequiresIn, c.RequiresOut)}}
 	}
@@ -182,7 +184,7 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 		p, err := a.Perform(ctx, d.effect(c))
 		return object{
 			"provider": p.GetProvider(), "receipt": string(p.GetReceipt()), "amount": p.GetAmount(),
-			"existed": p.Existed, "differs": p.Differs, "pending": p.GetPending(),
+			"existed": p.Existed, "differs": p.Differs, "pending": p.GetPending(), "amended_to": string(p.AmendedTo.GetReceipt()),
 		}, err
 	case "perform_all":
 		return d.performAll(ctx, a, c)
@@ -207,7 +209,9 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 		return object{"value": string(value)}, err
 	case "inherited":
 		claims, err := a.Inherited(ctx)
-		return object{"receipts": receipts(claims)}, err
+		return object{"receipts": receipts(claims), "cancelled": receipts(a.Cancelled())}, err
+	case "briefing":
+		return object{"text": a.Briefing()}, nil
 	case "effects":
 		effects, err := d.ledger.Effects(ctx, c.Task, 0)
 		states := []string{}
@@ -280,7 +284,7 @@ func (d *driver) effect(c command) client.Effect {
 	e := client.Effect{
 		Intent:   &client.Intent{Kind: c.Kind, Subject: c.Subject, Span: span(c.CheckIn, c.CheckOut)},
 		Provider: c.Provider, Request: []byte(c.Request), Budget: c.Budget,
-		IfDiffers: map[string]client.Policy{"keep": client.Keep, "replace": client.Replace, "swap": client.Swap}[c.IfDiffers],
+		IfDiffers: map[string]client.Policy{"keep": client.Keep, "replace": client.Replace, "swap": client.Swap, "keep_or_swap": client.KeepOrSwap}[c.IfDiffers],
 		Replaces:  c.Replaces, Amends: c.Amends, CancelOnLoss: c.OnLoss == "cancel",
 		Call: func(ctx context.Context, g *client.Grant) ([]byte, error) {
 			if c.Fail == "unread" {
@@ -289,6 +293,9 @@ func (d *driver) effect(c command) client.Effect {
 			}
 			if c.Wait {
 				_, _ = d.ask(object{"ask": "wait", "id": c.ID})
+			}
+			if c.Charged != nil {
+				_ = g.Charged(*c.Charged) // ReadToken has the same error.
 			}
 			token, err := g.ReadToken()
 			if err != nil {
@@ -307,7 +314,7 @@ func (d *driver) effect(c command) client.Effect {
 				return nil, client.Declined(nil)
 			}
 			if answer.Amount != nil {
-				g.Charged(*answer.Amount)
+				_ = g.Charged(*answer.Amount) // The commit carries it too.
 			}
 			return []byte(answer.Receipt), err
 		},
@@ -324,7 +331,15 @@ func (d *driver) effect(c command) client.Effect {
 	if c.Amount != nil {
 		e.Amount = *c.Amount
 	}
+	if c.Priced {
+		e.Request, e.Amount, e.Price = nil, 0, priceOfNeeds
+	}
 	return e
+}
+
+func priceOfNeeds(b client.Basis) (request []byte, amount int64, err error) {
+	amount, err = b.Total()
+	return []byte(strings.Join(receipts(b.Needs), ",")), amount, err
 }
 
 func (d *driver) performAll(ctx context.Context, a *client.Attempt, c command) (object, error) {
@@ -375,7 +390,7 @@ func (d *driver) standing(ctx context.Context, task string) (object, error) {
 func (d *driver) provider(c command) client.Provider {
 	p := client.Provider{
 		Name: c.Provider, LateCallBound: ms(c.LateCallBoundMs), Version: c.Version, ChoreTimeout: ms(c.ChoreTimeoutMs), Check: d.check(c),
-		PendingCheck: ms(c.PendingCheckMs),
+		PendingCheck: ms(c.PendingCheckMs), CancelsAmendments: c.Cancel != "part",
 	}
 	if c.Cancel != "none" {
 		p.Cancel = d.chore("cancel")
@@ -444,7 +459,7 @@ func nameOf(err error) string {
 		{"over_budget", client.ErrOverBudget}, {"kept", client.ErrKept}, {"differs", client.ErrDiffers},
 		{"not_performed", client.ErrNotPerformed}, {"invalid", client.ErrInvalid}, {"not_found", client.ErrNotFound},
 		{"denied", client.ErrDenied}, {"ended", client.ErrEnded}, {"undone", client.ErrUndone},
-		{"unmet", client.ErrUnmet}, {"unfounded", client.ErrUnfounded}, {"aborted", context.Canceled},
+		{"unmet", client.ErrUnmet}, {"unfounded", client.ErrUnfounded}, {"stale", client.ErrStale}, {"aborted", context.Canceled},
 	} {
 		if errors.Is(err, e.err) {
 			return e.name

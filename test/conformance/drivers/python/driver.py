@@ -16,6 +16,7 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import intentledger as il
+from intentledger._base import running
 
 BLOCKING = {"blocking": True, "asyncio": False}[sys.argv[1]]
 ledger = il.Ledger() if BLOCKING else il.AsyncLedger()
@@ -61,11 +62,14 @@ def receipt_of(grant, answer):
         raise il.Declined
     if "error" in answer:
         raise TimeoutError(answer["error"])
-    grant.charged = answer.get("amount")
+    if "amount" in answer:
+        grant.charged = answer["amount"]
     return il.Pending(answer["receipt"]) if answer.get("pending") else answer["receipt"]
 
 
 def ask_call(c, grant):
+    if "charged" in c:
+        grant.charged = c["charged"]
     seen = {name: [effect.receipt for effect in getattr(grant, name)] for name in ("needs", "amended")}
     return ask(ask="call", id=c["id"], token=grant.token, **seen)
 
@@ -131,7 +135,7 @@ def provider_of(c):
 
     def about(kind):
         def question(claim):
-            amended = [part.token for part in claim.amended]
+            amended = [] if kind == "cancel" and c.get("cancel") == "part" else [part.token for part in claim.amended]
             return ask(ask=kind, provider=claim.provider, token=claim.token, request=claim.request, amended=amended)
 
         return question
@@ -188,7 +192,10 @@ def perform(attempt, c):
 def terms_of(c):
     """The options that a single call and an item of a batch share."""
     needs = [c["needs"]] if "needs" in c else [il.Intent(c["needs_kind"])] if "needs_kind" in c else []
-    return options(c, "request", "budget", "amount", "if_differs", "on_loss") | {"needs": needs}
+    terms = options(c, "request", "budget", "amount", "if_differs", "on_loss") | {"needs": needs}
+    if c.get("priced"):
+        terms |= {"amount": il.total, "request": lambda needs: ",".join(need.receipt for need in needs)}
+    return terms
 
 
 def item_of(c, subject):
@@ -199,11 +206,11 @@ def guarded(attempt, tool):
     """Calls a protected tool in an attempt that outlives this command, which a `with` block would release."""
 
     async def awaiting():
-        with attempt._current():
-            return await tool()
+        running.set(attempt)
+        return await tool()
 
-    with attempt._current():
-        return tool() if BLOCKING else awaiting()
+    running.set(attempt)
+    return tool() if BLOCKING else awaiting()
 
 
 def is_sealed(grant):
@@ -235,7 +242,7 @@ async def sdk(function, *args, **kwargs):
 async def do(c):
     global ledger
     a = attempts.get(c.get("attempt"))
-    step = options(c, "lease_ms", "takeover", "rank", "patience_ms", "deadline_ms")
+    step = options(c, "lease_ms", "takeover", "rank", "patience_ms", "deadline_ms", "leave_unfounded")
     if "requires" in c:
         step["requires"] = [intent_of(c, "requires", "requires_subject", "requires_in", "requires_out")]
     if c.get("reopen"):
@@ -249,7 +256,13 @@ async def do(c):
             return {"epoch": a.epoch}
         case "perform":
             p = await (abortable(c, perform, a, c) if BLOCKING else perform(a, c))
-            reply = {"provider": p.claim.provider, "receipt": p.receipt, "amount": p.claim.amount}
+            reply = {
+                "provider": p.claim.provider,
+                "receipt": p.receipt,
+                "amount": None if p.claim.amount_unknown else p.claim.amount,
+            }
+            if p.amended_to is not None:
+                reply["amended_to"] = p.amended_to.receipt
             return reply | {"existed": p.existed, "differs": p.differs, "pending": p.pending}
         case "perform_all":
             items = [item_of(c, subject) for subject in c["subjects"].split(",")]
@@ -265,7 +278,10 @@ async def do(c):
         case "decide":
             return {"value": await sdk(a.decide, c["key"], c["value"], **options(c, "revise"))}
         case "inherited":
-            return {"receipts": [claim.receipt for claim in await sdk(a.inherited)]}
+            receipts = [claim.receipt for claim in await sdk(a.inherited)]
+            return {"receipts": receipts, "cancelled": [claim.receipt for claim in a.cancelled]}
+        case "briefing":
+            return {"text": a.briefing}
         case "effects":
             return {"states": [claim.state for claim in await sdk(ledger.effects, c["task"])]}
         case "span":
@@ -333,7 +349,7 @@ async def reply(c):
         if cancelled := getattr(e, "cancelled", None):
             line["cancelled"] = cancelled[0].receipt
         if isinstance(e, il.Refused):
-            line["standing"] = [claim.receipt for claim in e.standing]
+            line |= {"standing": [claim.receipt for claim in e.standing], "advice": e.advice}
         if isinstance(e, il.Undone):
             undone_refusals.append(e)
             line |= {"result": e.result, "undone": [claim.receipt for claim in e.claims]}

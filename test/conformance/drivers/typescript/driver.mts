@@ -2,16 +2,16 @@
 // `npm run conformance` in sdk/typescript builds and runs it.
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
-import { type Attempt, type Claim, Declined, type Effect, EndedAtProvider, fencingCheck, type Finding, type Grant, idempotentCheck } from "intentledger";
+import { type Attempt, type Basis, type Claim, Declined, type Effect, EndedAtProvider, fencingCheck, type Finding, type Grant, idempotentCheck } from "intentledger";
 import { Ledger, LedgerError, nights, Pending, type Policy, type Provider, type ReportOutcome, type Step } from "intentledger";
 
 type Text = "op" | "attempt" | "task" | "step" | "kind" | "provider" | "request" | "receipt" | "key" | "value" | "token" | "outcome" | "subjects";
 type OptionalText = "subject" | "budget" | "result" | "check_in" | "check_out" | "error" | "fail" | "requires" | "requires_subject" | "requires_in" | "requires_out" | "cancel" | "corrects";
 type TripText = "needs" | "needs_kind" | "replaces" | "amends";
-type OptionalNumber = "pending_check_ms" | "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms" | "version" | "key_life_ms" | "margin_ms";
+type OptionalNumber = "pending_check_ms" | "charged" | "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms" | "version" | "key_life_ms" | "margin_ms";
 type Command = Record<Text, string> &
   Record<"id" | "n" | "target" | "ms" | "limit" | "calls", number> &
-  Partial<Record<OptionalText | TripText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined" | "wait" | "reopen" | "pending", boolean>> & {
+  Partial<Record<OptionalText | TripText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined" | "wait" | "reopen" | "pending" | "priced" | "leave_unfounded", boolean>> & {
     if_differs?: Policy;
     on_loss?: "cancel";
   };
@@ -47,7 +47,7 @@ function stepOf(c: Command): Step {
   const { task, step, takeover, rank } = c;
   const requires = c.requires ? [{ kind: c.requires, subject: c.requires_subject, span: spanOf(c.requires_in, c.requires_out) }] : [];
   const reopen = c.reopen ? undone : undefined;
-  return { task, step, takeover, rank, requires, reopen, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
+  return { task, step, takeover, rank, requires, reopen, leaveUnfounded: c.leave_unfounded, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
 }
 
 function spanOf(checkIn?: string, checkOut?: string) {
@@ -60,6 +60,7 @@ function effectOf(c: Command): Effect<string> {
   aborts.set(id, abort);
   return {
     ...{ provider, request, budget, amount, replaces, amends },
+    ...(c.priced && { amount: ({ total }: Basis) => total, request: ({ needs }: Basis) => receipts(needs).join() }),
     intent: { kind, subject, span: spanOf(c.check_in, c.check_out) },
     ifDiffers: c.if_differs,
     needs: [...(c.needs ? [c.needs] : []), ...(c.needs_kind ? [{ kind: c.needs_kind }] : [])],
@@ -75,6 +76,7 @@ function effectOf(c: Command): Effect<string> {
       }
       const { signal, charged } = grant;
       if (c.wait) await ask({ ask: "wait", id });
+      if (c.charged !== undefined) charged(c.charged);
       const token = await grant.readToken();
       const interrupted = () => write({ ask: "interrupted", id });
       signal.addEventListener("abort", interrupted);
@@ -93,7 +95,7 @@ function receipts(claims: readonly { receipt: unknown }[]): unknown[] {
 
 async function performAll(attempt: Attempt, c: Command): Promise<object> {
   const { provider, call, before, signal, intent, ...shared } = effectOf(c);
-  const effects = c.subjects.split(",").map((subject) => ({ ...shared, intent: { ...intent, subject }, ifDiffers: c.if_differs as "keep" }));
+  const effects = c.subjects.split(",").map((subject) => ({ ...shared, amount: c.amount, intent: { ...intent, subject }, ifDiffers: c.if_differs as "keep" }));
   const callEach = async (grants: Grant[]) => {
     const outcomes = [];
     for (const grant of grants) outcomes.push(await Promise.resolve(call(grant)).catch((error: unknown) => error as Error));
@@ -103,10 +105,12 @@ async function performAll(attempt: Attempt, c: Command): Promise<object> {
   return { outcomes: results.map((result) => (result.status === "fulfilled" ? result.value.receipt : nameOf(result.reason))) };
 }
 
-function chore(kind: string) {
+function chore(kind: string, readsAmended = true) {
   // The harness also answers unfittingly, on purpose.
-  return async ({ provider, token, request, amended }: Claim) => {
-    const { outcome, receipt } = await ask({ ask: kind, provider, token, request, amended: amended.map((earlier) => earlier.token) });
+  return async (claim: Claim) => {
+    const { provider, token, request } = claim;
+    const amended = readsAmended ? claim.amended.map((earlier) => earlier.token) : [];
+    const { outcome, receipt } = await ask({ ask: kind, provider, token, request, amended });
     return (outcome === "pending" ? { outcome: "exists", receipt, pending: true } : { outcome, receipt }) as never;
   };
 }
@@ -126,7 +130,7 @@ function checkOf({ kind, provider, key_life_ms, margin_ms }: Command): Provider[
 
 function providerOf(c: Command): Provider {
   const settings = { name: c.provider, lateCallBoundMs: c.late_call_bound_ms, version: c.version, choreTimeoutMs: c.chore_timeout_ms, pendingCheckMs: c.pending_check_ms };
-  return { ...settings, check: checkOf(c), cancel: c.cancel === "none" ? undefined : chore("cancel") };
+  return { ...settings, check: checkOf(c), cancel: c.cancel === "none" ? undefined : chore("cancel", c.cancel !== "part") };
 }
 
 async function onLedger(c: Command): Promise<object | undefined> {
@@ -151,7 +155,7 @@ async function onLedger(c: Command): Promise<object | undefined> {
       return { states: (await ledger.effects(c.task)).map(({ claim }) => claim.state) };
     case "standing": {
       const { effects, totals } = await ledger.standing(c.task);
-      return { receipts: receipts(effects), total: Object.values(totals).reduce((sum, total) => sum + total, 0) };
+      return { receipts: receipts(effects), total: Object.values(totals).filter(Number.isFinite).reduce((sum, total) => sum + total, 0) };
     }
     case "report":
       await ledger.report(c.token, c.outcome as ReportOutcome, { amount: c.amount });
@@ -201,15 +205,17 @@ async function onAttempt(c: Command): Promise<object | undefined> {
   if (!attempt) throw new Error(`unknown attempt ${c.attempt}`);
   switch (c.op) {
     case "perform": {
-      const { claim, ...performed } = await attempt.perform(effectOf(c));
-      return { ...performed, provider: claim.provider, amount: claim.amount, pending: claim.pending };
+      const { claim, amendedTo, ...performed } = await attempt.perform(effectOf(c));
+      return { ...performed, amended_to: amendedTo?.receipt, provider: claim.provider, amount: claim.amount, pending: claim.pending };
     }
     case "perform_all":
       return performAll(attempt, c);
     case "decide":
       return { value: await (c.revise ? attempt.revise(c.key, c.value) : attempt.decide(c.key, c.value)) };
     case "inherited":
-      return { receipts: (await attempt.inherited()).map((claim) => claim.receipt) };
+      return { receipts: receipts(await attempt.inherited()), cancelled: receipts(attempt.cancelledEarlier) };
+    case "briefing":
+      return { text: attempt.briefing };
     case "finish":
       await attempt.finish(c.result);
       return;
@@ -239,7 +245,7 @@ function failure(error: unknown): object {
   if (!(error instanceof LedgerError)) return reply;
   if (error.undone) undone = error;
   const ofUndone = error.undone && { result: error.undone.result, undone: receipts(error.claims) };
-  return { ...reply, ...ofUndone, cancelled: error.cancelled?.receipt, standing: receipts(error.standing) };
+  return { ...reply, ...ofUndone, advice: error.advice ?? "", cancelled: error.cancelled?.receipt, standing: receipts(error.standing) };
 }
 
 for await (const line of createInterface({ input: process.stdin })) {

@@ -5,60 +5,44 @@ from contextlib import contextmanager, suppress
 from typing import Any
 
 from .._base import BaseAttempt
-from .._blocking import Attempt
 from .._core import task as tasks
 from .._core.turn import Member
 from .._engine import Job, Work
 from .._model import Claim, Performed
 from .._tool_call import ToolCall, tool_call
 from .._values import encode
-from ..errors import Invalid, NotFound, Refused, Unfounded, describe
-
-FOR_THE_MODEL = (Refused, Invalid, NotFound)
-"""Being fenced, or losing the cluster, is nothing that a model can mend, so that ends the run."""
+from ..errors import Invalid, NotFound, Refused, Undone, Unfounded
+from . import turns
 
 
-def keep_effect(token: str, needs: list[str] | None = None) -> str:
-    """Keep a booking or other action that an earlier run made, given its token.
-
-    If something that it was for has gone, give as `needs` the tokens of what it is for now.
-    """
-    claim = Attempt.current().keep(token, needs=needs)
-    if (call := tool_call.get(None)) is not None:
-        call.effects.append(Performed(claim, existed=True))
-    return f"Kept: {describe(claim)}"
-
-
-def cancel_effect(token: str) -> str:
-    """Cancel a booking or other action of this task, given its token."""
-    return f"No longer stands: {describe(Attempt.current().cancel(token))}"
+def is_for_the_model(error: BaseException | None) -> bool:
+    """A model cannot mend being fenced, losing the cluster or being overruled by a later request. Those end the run."""
+    return isinstance(error, Refused | Invalid | NotFound) and not isinstance(error, Undone)
 
 
 @contextmanager
 def running(
     attempt: BaseAttempt,
     member: Member,
+    pauses: tuple[type[BaseException], ...] = (),
     to_receipt: Callable[[Any], Any] = lambda value: value,
     from_receipt: Callable[[Any, object], Any] = lambda receipt, _: receipt,
 ) -> Iterator[ToolCall]:
-    attempt._state.required.by_adapter = True
+    """Goes around the framework's call of a tool. `pauses` are the exceptions by which it waits for a person."""
     call = ToolCall(attempt._state, member, to_receipt, from_receipt)
     mark = tool_call.set(call)
     try:
         yield call
-    except Exception as error:
-        member.error = error
-        if member.protected and not member.asked:  # Such as a toolset that asks for an approval.
-            member.failure = member.failure or error
+    except pauses as pause:
+        turns.end(attempt._state, member, pause=pause)
         raise
+    except BaseException:  # A timeout comes as a cancellation.
+        turns.end(attempt._state, member, failed=True)
+        raise
+    else:
+        turns.end(attempt._state, member)
     finally:
-        member.ended = True
         tool_call.reset(mark)
-
-
-def misfit(tool: str) -> Invalid:
-    """A framework answers by itself when the arguments do not fit the schema, and the tool never hears of it."""
-    return Invalid(f"the arguments of {tool} do not fit its schema")
 
 
 def refusal(call: ToolCall, error: Exception) -> str:
@@ -80,12 +64,8 @@ def unfounded_job(attempt: BaseAttempt) -> Work[list[Claim]]:
 
 def notes(effects: list[Performed], unfounded: list[Claim]) -> list[str]:
     """What the model must hear beside a tool's own answer."""
-    lines = [
-        f"Your request was not carried out, because this already stands: {describe(e.claim)}"
-        for e in effects
-        if e.differs
-    ]
-    if any(e.pending for e in effects):
+    lines = [effect.advice for effect in effects if effect.differs]
+    if any(effect.pending for effect in effects):
         lines.append("The provider has yet to confirm this. Do not repeat it, and do not call it done.")
     if unfounded:
         lines.append(Unfounded("", unfounded).advice)

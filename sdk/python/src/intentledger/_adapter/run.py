@@ -1,32 +1,32 @@
 """One run of an agent as an attempt, for frameworks that pause by ending the run with calls unanswered.
 
 A resumed run does not make its finished calls again. So at a pause, what the model knows is journaled under
-a hash of the calls that wait. A run that resumes from those calls knows the same, and any other is briefed.
+a hash of its last message's calls. A run that resumes from those calls knows the same, and any other is briefed.
+
+An approval names its call by id, and some models use the same ids again. So a call whose id was in an earlier pause
+is given a new one, and the old approval cannot pass for it.
 """
 
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+import re
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager
-from dataclasses import asdict, dataclass
-from functools import partial
+from dataclasses import dataclass
 from typing import Any, Generic, TypeVar, cast
 
 import xxhash
 
 from .._asyncio import AsyncAttempt, AsyncLedger
-from .._base import StepOptions
-from .._core import outcomes
+from .._base import BaseAttempt, StepOptions
 from .._core import step as steps
-from .._core import task as tasks
-from .._core.attempt import AttemptState
-from .._core.required import MissedCall
-from .._core.scope import Scope
-from .._core.turn import Member, withheld
+from .._core.attempt import KEY_PREFIX
+from .._core.record import Entry
 from .._values import decode, encode
-from ..errors import Finished
-from . import memory, turns
-from .turns import Planned
+from ..errors import Finished, Unmet, Withheld
+from . import memory
 
 T = TypeVar("T")
+
+_PAUSES = f"{KEY_PREFIX}paused/"
 
 Waiting = Sequence[tuple[str, str, str]]
 """The id, the tool's name and the JSON arguments of each call by which a pause is known."""
@@ -44,92 +44,66 @@ class Run(Generic[T]):
     """The framework's own result. None if the step was already done, so that nothing ran."""
 
 
+_NORMAL_REASON = re.compile(
+    "(stop|stop_sequence|end_turn|eos|eos_token|completed?|tool_calls?|tool_use|function_call)+", re.IGNORECASE
+)
+"""A streamed message may have the reasons of all its chunks in a row."""
+
+
+def odd_reason(reasons: Iterable[object]) -> str:
+    """The first of a model's reasons for stopping that is not known to be normal. Some models give none."""
+    return next((str(reason) for reason in reasons if reason and not _NORMAL_REASON.fullmatch(str(reason))), "")
+
+
+def cut_off(attempt: BaseAttempt, why: str, result: Any) -> None:
+    """Raises Unmet, for a run that stopped before its model had ended its work. Observe-only mode refuses nothing."""
+    if not attempt._state.observed:
+        unmet = Unmet(f"UNMET: the step is not finished, because {why}. Run it again")
+        unmet.result = result
+        raise unmet
+
+
 class Conversation:
     def __init__(self, attempt: AsyncAttempt) -> None:
         self.attempt = attempt
         self.briefing = ""
-        self._awaited: dict[str | None, Callable[[], MissedCall]] = {}
-        """The latest turn's protected calls that have not started. One that a guardrail refuses never does."""
-        self._started: dict[str | None, Member] = {}
-        self._resumed = False
-        """The latest turn is from before a pause."""
+        self.unknown_pause: Withheld | None = None
+        """Set if the run resumes calls whose pause is not on record. Nobody can tell what their approvals were for."""
+        pauses = [d for key, d in attempt._state.earlier_decisions.items() if key.startswith(_PAUSES)]
+        self._used_ids = {call_id for pause in pauses for call_id in decode(pause.value).get("ids", ())}
+
+    def unused_id(self, call_id: str) -> str:
+        return f"{call_id}_{self.attempt.epoch}" if call_id in self._used_ids else call_id
 
     async def start(self, resumed_from: Waiting, *, brief: bool) -> None:
         attempt, state = self.attempt, self.attempt._state
         pause = state.earlier_decisions.get(_key(resumed_from)) if resumed_from else None
         if pause is not None:
-            await self._recall(decode(pause.value))
+            known = decode(pause.value)
+            state.calls.entries += map(Entry.restored, known["calls"])
+            await attempt._engine.arun(attempt._job(memory.resume, known))
+        elif resumed_from:
+            advice = "Not done: this was asked for in another run. Check that it still applies, and ask again."
+            self.unknown_pause = Withheld("not sent, because its pause is not on record", advice=advice)
         knows_all = pause is not None and not state.drift.owed
-        if brief and not knows_all and memory.has_news(attempt):
-            self.briefing = await attempt._engine.arun(memory.briefing_job(attempt))
+        if brief and state.begun.briefing and not knows_all:
+            news = await attempt._engine.arun(attempt._job(memory.brief))
+            self.briefing = news.briefing
+            if pause is None:  # Otherwise the calls that waited were chosen, and approved, on the older view.
+                state.seen = news.view
 
-    async def _recall(self, known: Mapping[str, Any]) -> None:
-        attempt, state = self.attempt, self.attempt._state
-        self._resumed = True
-        for missed in known["undone"]:
-            state.required.left_undone(outcomes.missed_call(missed))
-        self._awaited = {call: partial(outcomes.missed_call, missed) for call, missed in known["awaited"].items()}
-        state.drift.shown.update(known["shown"])
-        if known["turn_refused"] and self._awaited:
-            turns.refuse_next_turn(state, withheld())
-        await attempt._engine.arun(memory.count_on_job(attempt, known["effects"]))
-
-    def new_turn(self, calls: Sequence[Planned]) -> None:
-        """Takes the calls of each message of the model."""
-        self._give_up_awaited()
-        self._awaited = {call.id: partial(self._missed, call) for call in calls if call.claims}
-        self._started, self._resumed = {}, False
-
-    def join(self, own: str, calls: Sequence[Planned]) -> Member:
-        self._awaited.pop(own, None)
-        # A booking that waited for its charge's approval may be sold out by now, so it goes first if it came first.
-        member = turns.join(self.attempt, own, calls, in_order=self._resumed)
-        if any(call.id == own and call.claims for call in calls):
-            self._started[own] = member
-        return member
-
-    async def pause(self, waiting: Waiting, unanswered: Sequence[Planned]) -> None:
-        if not waiting:
-            return
-        awaited = {call.id: self._missed(call) for call in unanswered if call.claims}
-        never_started = self._give_up_awaited(but=[call.id for call in unanswered])
-        ended = [member for call, member in self._started.items() if call not in awaited]
-        turn_refused = never_started or any(member.error or member.failure for member in ended)
-        await self.attempt._engine.arun(self.attempt._job(_journal_pause, _key(waiting), awaited, turn_refused))
-
-    async def finish(self, result: Any) -> Any:
-        self._give_up_awaited()
-        return await self.attempt.finish(result)
-
-    def _missed(self, call: Planned) -> MissedCall:
-        effect = turns.foresee(self.attempt, call).effect
-        return MissedCall(None if effect is None else effect.intent)
-
-    def _give_up_awaited(self, but: Sequence[str | None] = ()) -> bool:
-        """Says whether there were any."""
-        given_up = [missed() for call, missed in self._awaited.items() if call not in but]
-        for missed in given_up:
-            self.attempt._state.required.left_undone(missed)
-        return bool(given_up)
+    async def pause(self, waiting: Waiting) -> None:
+        state, key = self.attempt._state, _key(waiting)
+        known = memory.at_pause(state) | {"calls": [entry.stored() for entry in state.calls.entries]}
+        known["ids"] = [call_id for call_id, _, _ in waiting]
+        if key in state.earlier_decisions:  # The calls were answered in part. Those answers rest on the older view.
+            known["view"] = decode(state.earlier_decisions[key].value)["view"]
+        await self.attempt._engine.arun(self.attempt._job(steps.decide, key, encode(known), True))
 
 
 def _key(waiting: Waiting) -> str:
     # Ids alone would not do: some models number their calls afresh in every turn.
-    return f"{outcomes.KEY_PREFIX}pause/{xxhash.xxh3_128_hexdigest(repr(sorted(waiting)).encode())}"
-
-
-async def _journal_pause(
-    a: AttemptState, scope: Scope, key: str, awaited: Mapping[str | None, MissedCall], turn_refused: bool
-) -> None:
-    standing = await scope.wait(tasks.committed(a.cluster, a.step.task))
-    known = {
-        "effects": [c.token for c in standing if c.step == a.step.name and c.token not in a.drift.owed],
-        "shown": sorted(a.drift.shown),
-        "undone": [asdict(missed) for missed in a.required.undone],
-        "awaited": {call: asdict(missed) for call, missed in awaited.items()},
-        "turn_refused": turn_refused,
-    }
-    await steps.decide(a, scope, key, encode(known), revise=True)
+    return _PAUSES + xxhash.xxh3_128_hexdigest(repr(sorted(waiting)).encode())
 
 
 @asynccontextmanager
@@ -146,7 +120,7 @@ async def conversing(
         done = finished
     else:
         async with attempt:
-            attempt._state.required.by_adapter = True
+            attempt._state.calls.by_adapter = True
             yield Conversation(attempt)
         return
     yield done

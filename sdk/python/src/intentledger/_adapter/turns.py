@@ -1,78 +1,143 @@
-"""Finds the turn that a tool call belongs to. Frameworks run each call by itself, on a thread or as a task."""
+"""Makes a turn of the calls in a model's message, and records those that end without their protected call."""
 
-import threading
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
-from weakref import WeakKeyDictionary
 
 from .._base import BaseAttempt
+from .._core.asks import Ask, Cancel, Keep, failure, is_change
 from .._core.attempt import AttemptState
-from .._core.turn import Member, Turn
-from .._protect import plan_of
-from ..errors import Invalid, Refused
-from .calls import cancel_effect, keep_effect
+from .._core.record import Entry
+from .._core.turn import Member, Phase, Turn, Unapproved
+from .._gen.intentledger.v1 import ledger_pb as pb
+from .._protect import has_guard, plan_of
+from .._tool_call import tool_call_of
+from .tools import cancel_effect, keep_effect
 
 
 class Planned(NamedTuple):
     """A call that a model has asked for."""
 
     id: str | None
+    tool: str
     function: object
     """The Python function behind the tool, if there is one."""
     arguments: Callable[[], Mapping[str, Any]]
     """Gives them as the function would get them."""
-    blocked: Exception | None = None
-    """Why it will not start: it awaits an approval, or was denied one. A framework's pause here pauses the rest."""
-
-    @property
-    def claims(self) -> bool:
-        return plan_of(self.function) is not None
-
-
-_lock = threading.Lock()
-_turns: WeakKeyDictionary[AttemptState, dict[tuple[str | None, ...], dict[str | None, Member]]] = WeakKeyDictionary()
-"""The turns of which some member has yet to start, by the ids of their calls."""
-_refusals: WeakKeyDictionary[AttemptState, Refused] = WeakKeyDictionary()
+    guarded: bool = False
+    """The framework may refuse it as it starts."""
+    answered: bool = False
+    """It will not run, since it already has its answer."""
+    refused: bool = False
+    """It will not run, since it is malformed, was rejected or has already failed."""
+    pause: BaseException | None = None
+    """It will not run until it is approved. The rest of its turn raises this."""
 
 
-def refuse_next_turn(state: AttemptState, refusal: Refused) -> None:
-    """For calls that the model chose before a pause, and without knowing what it is now told."""
-    _refusals[state] = refusal
+def is_protected(function: object) -> bool:
+    return plan_of(function) is not None or function in (keep_effect, cancel_effect)
 
 
-def _take_refusal(state: AttemptState, calls: Sequence[Planned]) -> Refused | None:
-    return _refusals.pop(state, None) if any(call.claims for call in calls) else None
-
-
-def join(attempt: BaseAttempt, own: str | None, calls: Sequence[Planned], *, in_order: bool = False) -> Member:
-    """Marks a call as started, and returns its part in the turn of `calls`."""
-    key = tuple(call.id for call in calls)
-    if own not in key or len(key) == 1:
-        alone = Member(protected=True, started=True)
-        Turn([alone], _take_refusal(attempt._state, calls))
-        return alone
-    with _lock:
-        turns = _turns.setdefault(attempt._state, {})
-        if key not in turns or turns[key][own].started:  # The second is a turn that is being retried.
-            turns[key] = {call.id: foresee(attempt, call) for call in calls}
-            Turn(turns[key].values(), _take_refusal(attempt._state, calls), in_order=in_order)
-        member = turns[key][own]
-        member.started = True
-        if all(m.started or m.ended for m in member.turn.members):
-            del turns[key]
-    return member
-
-
-def foresee(attempt: BaseAttempt, call: Planned) -> Member:
-    if (plan := plan_of(call.function)) is None:
-        return Member(protected=call.function in (keep_effect, cancel_effect), ended=call.blocked is not None)
-    member = Member(protected=True, ended=call.blocked is not None, failure=call.blocked)
-    # This matters only for a call that is queued behind the others. If it cannot be foreseen, say because
-    # its intent needs an injected argument, it is judged when it comes.
+def member_of(attempt: BaseAttempt, call: Planned) -> Member:
+    member = Member(call.id, call.tool, is_protected(call.function), failed=call.refused, pause=call.pause)
+    member.guarded = call.guarded or has_guard(call.function)
+    if call.answered or call.refused or call.pause:
+        member.phase = Phase.ENDED
+    # It may not be foreseeable, as when its intent needs an injected argument. The turn then waits for it to start.
     with suppress(Exception):
-        try:
-            member.effect = attempt._effect(*plan(call.arguments()))
-        except Invalid as error:
-            member.failure = error
+        member.asks = _asks(attempt, call)
     return member
+
+
+def _asks(attempt: BaseAttempt, call: Planned) -> list[Ask]:
+    if plan := plan_of(call.function):
+        return [attempt._effect(*plan(call.arguments()))]
+    if call.function is keep_effect:
+        return [Keep(call.arguments()["token"])]
+    return [Cancel(call.arguments()["token"])] if call.function is cancel_effect else []
+
+
+def turn_of(attempt: BaseAttempt, calls: Sequence[Planned], parent: Member | None) -> Turn:
+    attempt._state.calls.by_adapter = True
+    turn = Turn([member_of(attempt, call) for call in calls], parent)
+    if parent is not None and any(call.refused for call in calls):
+        parent.fail()
+    if parent is not None and any(call.pause for call in calls):
+        parent.pause = Unapproved()
+    return turn
+
+
+def enclosing_call(attempt: BaseAttempt) -> Member | None:
+    """The tool call that runs this agent, if it is a sub-agent."""
+    call = tool_call_of(attempt._state)
+    return None if call is None else call.member
+
+
+def record_failure(a: AttemptState, member: Member, *, waiting: bool = False) -> None:
+    """For a tool call that did not give the model its effects, though no protected call has said so."""
+    outcomes = [outcome for outcome in map(failure, member.asks) if outcome is not None]
+    if member.protected and not member.asks:
+        outcomes.append(pb.CallOutcome(end=pb.CallEnd.FAILED))
+    change = any(map(is_change, member.asks))
+    for outcome in outcomes:
+        a.calls.add(Entry(outcome, member.tool, member.id, change, waiting), a.calls.locate())
+
+
+def end(a: AttemptState, member: Member, *, failed: bool = False, pause: BaseException | None = None) -> None:
+    """Marks a tool call as over. A protected one that never came to its claim has failed, whatever it answered."""
+    if member.phase is Phase.ENDED:
+        return
+    if pause is not None:
+        member.pause = pause
+        record_failure(a, member, waiting=True)
+        if member.turn.parent is not None:
+            member.turn.parent.pause = Unapproved()
+    elif (failed or (member.protected and member.under_way)) and not member.failed:
+        record_failure(a, member)
+        member.fail()
+    member.move(Phase.ENDED)
+
+
+def sub_agent_cut_off(a: AttemptState, parent: Member | None) -> None:
+    """The tool that ran the agent has failed, as if it had raised, though it returns half an answer."""
+    if parent is not None:
+        record_failure(a, parent)
+        parent.fail()
+
+
+class Turns:
+    """The turns of one run of an agent, under a framework that shows each message of the model."""
+
+    def __init__(self, attempt: BaseAttempt) -> None:
+        self.attempt, self.parent = attempt, enclosing_call(attempt)
+        self.current: Turn | None = None
+        self._resumed = False
+
+    def open(self, calls: Sequence[Planned], *, resumed: bool = False) -> None:
+        """With `resumed`, the calls are from before a pause, and those that will not run are already on record."""
+        self.current, self._resumed = turn_of(self.attempt, calls, self.parent), resumed
+        if resumed:
+            return
+        self.attempt._state.calls.stop_waiting()
+        for member in self.current.members:
+            if member.failed or member.pause:
+                record_failure(self.attempt._state, member, waiting=member.pause is not None)
+
+    def join(self, call: Planned) -> Member:
+        """Marks a call as started."""
+        members = [] if self.current is None else [m for m in self.current.members if m.id == call.id]
+        if not members:  # The framework itself makes it, such as for a tool that runs a model's code.
+            members = turn_of(self.attempt, [call], enclosing_call(self.attempt)).members
+        member = next((m for m in members if m.under_way), members[0])
+        if member.phase is Phase.QUEUED:
+            member.move(Phase.RUNNING)
+            if self._resumed:
+                self.attempt._state.calls.resumed(call.id)
+        return member
+
+    def close(self) -> None:
+        """The run has gone on from its turn, so a protected call that has not started never will."""
+        for member in [] if self.current is None else self.current.members:
+            if member.protected and member.under_way:
+                end(self.attempt._state, member)
+        self.current = None

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import os
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -14,21 +14,21 @@ from protobuf import Message
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._input import checked_intent, millis, whole
-from .._model import Claim, Intent
-from ..errors import Ended, Fenced, Invalid, TaskClosed, Unavailable, Undone
+from .._model import Claim, Intent, intent_message
+from ..errors import Ended, Fenced, Invalid, Stale, TaskClosed, Unavailable, Undone
 from .cluster import Cluster, R
 from .drift import DriftGuard
-from .effect import Effect
 from .leases import Lease
-from .required import Required
+from .record import CallRecord
 from .scope import GRACE, Scope
 from .wait import Wait
 
 UNANSWERED = (Ended, Unavailable)
 """After these an operation may have landed, or may still."""
 
-REPLACING = "intentledger/replacing/"
-"""With an effect's token, the key of a decision that every SDK journals before it has that cancelled to make room."""
+
+KEY_PREFIX = "intentledger/"
+"""Of the decisions that are the SDK's own."""
 
 
 @dataclass(frozen=True)
@@ -42,6 +42,7 @@ class Step:
     deadline: float | None = None
     requires: Sequence[Intent] = ()
     allow_undone: bool | None = None
+    leave_unfounded: bool = False
     reopen: Undone | int | None = None
 
     def __post_init__(self) -> None:
@@ -62,33 +63,29 @@ class Step:
         return self.reopen.finish if isinstance(self.reopen, Undone) else self.reopen or 0
 
 
-def _replacements(decisions: Sequence[pb.Decision]) -> dict[str, pb.Intent]:
-    """The intent of each, by the token of the old effect."""
-    begun = (d for d in decisions if d.key.startswith(REPLACING))
-    return {d.key.removeprefix(REPLACING): pb.Intent.from_json(d.value) for d in begun}
-
-
 class AttemptState:
-    def __init__(self, cluster: Cluster, step: Step, begun: pb.BeginResponse, sent: float) -> None:
+    def __init__(self, cluster: Cluster, step: Step, attempt_id: str, begun: pb.BeginResponse, sent: float) -> None:
         assert begun.attempt is not None
         self.cluster, self.step, self.ref = cluster, step, begun.attempt
+        self._id, self.begun = attempt_id, begun
+        self.seen = begun.view
+        """What the caller knows of the task. The ledger refuses requests as Stale if that is out of date."""
+        self.stale: Stale | None = None
+        """The latest such refusal."""
+        self.keeps_view = False
+        """The whole attempt rests on an approval that was given on `seen`, so no refusal moves that on."""
+        self.latest_stale: Stale | None = None
         self.lease = Lease(self.ref, step.lease, sent, self._lease_lost)
         self.earlier_decisions = {d.key: d for d in begun.decisions}
         self.decisions = self.earlier_decisions.copy()
         self.earlier = [Claim(c) for c in begun.inherited]
-        self.inherited = {c.token: c for c in self.earlier}  # Each as last seen.
-        self.unsettled = [c.token for c in self.inherited.values() if c.state != "committed"]
+        self.unsettled = [c.token for c in self.earlier if c.state != "committed"]
         self.drift = DriftGuard(self.earlier)
-        self.required = Required([checked_intent(intent) for intent in step.requires], step.allow_undone)
-        self.replacements = {} if step.allow_undone else _replacements(begun.decisions)
-        """Those that earlier attempts began, and that this one has yet to ask for or give up. See `resume`."""
-        self.commits: dict[str, Claim] | None = None
-        """The task's log by token, if it has been read."""
-        self.observed: Callable[[Effect, str], None] | None = None
-        """Set in observe-only mode. It hears of each call, and its token."""
+        self.requires = [intent_message(checked_intent(intent)) for intent in step.requires]
+        self.calls = CallRecord(step.allow_undone)
+        self.observed = False
+        """It is in observe-only mode."""
         self.pid = os.getpid()
-        self.locate: Callable[[], Any] = lambda: None
-        """An adapter's way to say where in a graph the calling thread is. See `outcomes`."""
 
         self.ended: Exception | None = None
         """Why no more work may start."""
@@ -115,11 +112,10 @@ class AttemptState:
         self.disowned: set[str] = set()
         self.seq = itertools.count(1)
         self.resolving: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self.unsure: set[str] = set()
-        """A cancel is under way or was given up, and a copy of it may yet land."""
+        self._parked: set[str] = set()
 
     def wait(self, scope: Scope) -> Wait:
-        return Wait(scope, self.step.lease, self.step.patience)
+        return Wait(scope, self.step.lease, self.step.patience, self._parked)
 
     @contextmanager
     def flight(self, scope: Scope) -> Iterator[None]:
@@ -132,6 +128,12 @@ class AttemptState:
         self.idle.clear()
         try:
             yield
+        except Stale as refusal:  # It is leaving for the caller, who may then go on.
+            self.latest_stale = refusal
+            self.stale = refusal
+            if not self.keeps_view:
+                self.seen = refusal.view or self.seen
+            raise
         finally:
             self.flights.remove(scope)
             self.calling.discard(scope)
@@ -146,6 +148,17 @@ class AttemptState:
         except (Fenced, TaskClosed) as e:
             self.end(e)
             raise
+        except Undone as refusal:
+            refusal.task, refusal.step = self.step.task, self.step.name
+            raise
+
+    async def refresh(self, scope: Scope, resumes: str = "") -> pb.BeginResponse:
+        """Repeats the Begin, whose answer is as of now. `resumes` is a view that an earlier run saved."""
+        lease_ms = millis("lease", self.step.lease)
+        request = pb.BeginRequest(
+            task=self.ref.task, step=self.ref.step, attempt_id=self._id, lease_ms=lease_ms, resumes=resumes
+        )
+        return await self.do(scope, request, pb.BeginResponse)
 
     async def report(self, scope: Scope, request: Message[Any], response: type[R], linger: float = GRACE) -> R:
         """Sends a Commit or Fail. Only this process knows what they say, so they outlast the scope.
@@ -165,12 +178,6 @@ class AttemptState:
         request = pb.FailRequest(attempt=self.ref, token=token, declined=declined)
         return Claim((await self.report(scope, request, pb.FailResponse, linger)).claim)
 
-    def succeeded(self, claim: Claim) -> None:
-        """Forgets the effect whose place a committed claim has taken."""
-        if claim.follows is not None:
-            self.drift.accounted(claim.follows.token)
-            self.inherited.pop(claim.follows.token, None)
-
     def disown(self, token: str) -> bool:
         """Makes sure that nothing is ever sent under a token, unless it has been taken for a call."""
         if token not in self.taken:
@@ -180,7 +187,7 @@ class AttemptState:
     def end(self, cause: Exception, *, orderly: bool = False) -> None:
         """Stops the renewals and cancels all calls. The first cause stands."""
         if self.ended is None:
-            self.ended, self.lease.over = cause, True
+            self.ended, self.lease.on_lost = cause, None
             if self.deadline is not None:
                 self.deadline.cancel()
             if not orderly:

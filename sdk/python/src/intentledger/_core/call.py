@@ -3,14 +3,14 @@
 import asyncio
 import threading
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Any, NamedTuple
 
 from .._grant import Grant
-from .._input import payload, whole
+from .._input import payload
 from .._signals import is_signal
 from .._values import Pending
 from ..errors import Ended, Invalid
+from .inbox import soon
 
 
 class Abandoned(Ended):
@@ -37,9 +37,8 @@ Outcome = Receipt | BaseException
 
 
 def _receipt(grant: Grant, returned: object) -> Receipt:
-    amount = None if grant.charged is None else whole("charged", grant.charged)
     value = returned.receipt if isinstance(returned, Pending) else returned
-    return Receipt(payload("receipt", value), amount, isinstance(returned, Pending))
+    return Receipt(payload("receipt", value), grant.charged, isinstance(returned, Pending))
 
 
 class Call:
@@ -77,6 +76,15 @@ class Call:
             self._report(None)
         return allowed
 
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> bool:
+        """Any failure is the core's to judge. One that ends the caller, like a cancellation, also goes on."""
+        if error is not None:
+            self.raised(error)
+        return isinstance(error, Exception)
+
     def returned(self, answer: object) -> None:
         if not self._batch:
             self._report([_receipt(self.grant, answer)])
@@ -107,8 +115,7 @@ class Call:
         self.grant._stop.set_result(cause)
 
     def _report(self, outcomes: list[Outcome] | None) -> None:
-        with suppress(RuntimeError):  # The client is closed, and the caller is about to hear so.
-            self._loop.call_soon_threadsafe(self._end, outcomes)
+        soon(self._loop, self._end, outcomes)
 
     def _end(self, outcomes: list[Outcome] | None) -> None:
         if not self.outcomes.done():

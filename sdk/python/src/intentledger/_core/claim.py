@@ -3,77 +3,80 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from ..errors import Conflict, LedgerError, NeedsUnmet, Refused, Unresolved
+from ..errors import Conflict, LedgerError, NeedsUnmet, Refused, Stale, Unresolved
 from .attempt import UNANSWERED, AttemptState
+from .cluster import R
 from .resolve import clear
 from .scope import GRACE, Scope
 
 Request = pb.ClaimRequest | pb.ClaimAllRequest
-Cancelling = Callable[[], Awaitable[None]]
 
 
-async def claim(
-    a: AttemptState, scope: Scope, request: pb.ClaimRequest, cancelling: Cancelling | None = None
-) -> pb.ClaimResponse:
-    """Returns a grant that is taken for this flight's call, or the committed effect in exactly the slot.
+class _Asker:
+    """Repeats a request that the ledger refuses for now, and clears what the attempt itself has left in its way."""
 
-    A dry request waits and is refused like any other, and its grant has no claim.
-    A replacement gives `cancelling`, which is awaited once the ledger has begun to cancel its base.
-    """
-    return (await _claim(a, scope, request, cancelling))[0]
+    def __init__(self, a: AttemptState, scope: Scope) -> None:
+        self._a, self._wait = a, a.wait(scope)
+        self._look_first = a.loose
+        """The next request must not wait, since no wait would clear a claim of this attempt's own."""
+
+    def next_ms(self) -> int:
+        self._wait.scope.check()
+        return 0 if self._look_first else self._wait.next_ms()
+
+    async def refused(self, refusal: Refused, *, grant_lost: bool = False) -> None:
+        """Returns when it is time to ask again, or raises the refusal."""
+        self._a.loose = True
+        passing = isinstance(refusal, Unresolved) or (refusal.may_pass and not isinstance(refusal, Stale))
+        if not passing and not isinstance(refusal, Conflict | NeedsUnmet):
+            raise refusal
+        if await clear(self._a, self._wait, refusal.claims, every=False) or grant_lost:
+            self._look_first = True
+        elif not passing:
+            raise refusal
+        elif self._look_first:
+            self._look_first = False
+        else:
+            await self._wait.again(refusal)
 
 
-async def claim_all(a: AttemptState, scope: Scope, requests: list[pb.ClaimRequest]) -> list[pb.ClaimResponse]:
-    """As `claim`, for claims that are granted together or not at all."""
-    return await _claim(a, scope, pb.ClaimAllRequest(claims=requests), None)
-
-
-async def _claim(
-    a: AttemptState, scope: Scope, request: Request, cancelling: Cancelling | None
-) -> list[pb.ClaimResponse]:
-    wait, disowned, members = a.wait(scope), -1, _members(request)
-    base = members[0].follows if cancelling is not None else None
-    # What is in the way may be this attempt's own, which no wait would clear. And a replacement must
-    # hear that its base is being cancelled, to say so if it fails.
-    look = a.loose or base is not None
+async def patiently(
+    a: AttemptState, scope: Scope, request: pb.ClaimRequest | pb.CheckTurnRequest, answer: type[R]
+) -> R:
+    """Sends a dry request, which waits and is refused as a claim is."""
+    asker = _Asker(a, scope)
     while True:
-        scope.check()
+        request.wait_ms = asker.next_ms()
+        try:
+            return await a.do(scope, request, answer)
+        except Refused as refusal:
+            await asker.refused(refusal)
+
+
+async def claim(a: AttemptState, scope: Scope, request: Request) -> list[pb.ClaimResponse]:
+    """For each claim, returns a grant that is taken for this flight's call, or the effect that it is handed."""
+    asker, disowned, members = _Asker(a, scope), -1, _members(request)
+    while True:
         for member in members:
             # The id outlives refusals, so that a late copy of a refused request is a mere repeat.
             # It changes only if its grant may be among those disowned.
             if disowned != len(a.disowned):
                 member.claim_id = secrets.token_hex(16)
-            member.worker_time_ms = max(int(time.time() * 1000), 1)
+            member.worker_time_ms, member.seq = max(int(time.time() * 1000), 1), next(a.seq)
+            if member.follows is not None:
+                member.follows.seq = member.seq
         disowned = len(a.disowned)
-        request.wait_ms = 0 if look else wait.next_ms()
-        if base is not None:
-            base.seq = next(a.seq)
-            a.unsure.add(base.token)
+        request.wait_ms = asker.next_ms()
         try:
             answers = await _ask(a, scope, request)
         except UNANSWERED:
-            if members[0].dry is None:
-                await _withdraw(a, request)
+            await _withdraw(a, request)
             raise
         except Refused as refusal:
-            a.loose = True
-            if not isinstance(refusal, Unresolved | Conflict | NeedsUnmet):
-                raise
-            if cancelling is not None and _is_cancelling(base, refusal):
-                await cancelling()
-                look = True
-            elif await clear(a, wait, refusal.claims, every=False) or disowned != len(a.disowned):
-                look = True
-            elif not _passing(refusal):
-                raise
-            elif look:
-                look = False
-            else:
-                await wait.again(refusal)
+            await asker.refused(refusal, grant_lost=disowned != len(a.disowned))
             continue
         if not (tokens := _granted(a, request, answers)):
             return answers
@@ -110,21 +113,6 @@ async def _give_back(a: AttemptState, scope: Scope, tokens: list[str]) -> None:
             await a.fail(scope, token, declined=True)
 
 
-def _is_cancelling(base: pb.Follows | None, refusal: Refused) -> bool:
-    named = base is not None and any(c.token == base.token and c.state == "cancelling" for c in refusal.claims)
-    return named and isinstance(refusal, Unresolved)
-
-
-def _passing(refusal: Refused) -> bool:
-    """Whether waiting may lift a refusal. A slot that is still being booked may come free."""
-    states = {c.state for c in refusal.claims}
-    if isinstance(refusal, NeedsUnmet):
-        return refusal.may_pass
-    # A conflict over a succession names the effect that has gone.
-    lasting = states & {"committed", "duplicate", "compensated", "amended", "void"}
-    return isinstance(refusal, Unresolved) or (bool(states) and not lasting)
-
-
 def _journaled(a: AttemptState, request: pb.ClaimRequest) -> None:
     for d in request.decisions:
         # Like the ledger, keep this attempt's first value.
@@ -141,8 +129,10 @@ async def _withdraw(a: AttemptState, request: Request) -> None:
     if a.ended is not None:
         return
     request.wait_ms = 0
-    if isinstance(request, pb.ClaimRequest) and request.follows and request.follows.how == pb.Succession.REPLACE:
-        request.follows = None  # The repeat must not begin a cancellation. The id alone finds a grant.
+    if isinstance(request, pb.ClaimRequest):  # The repeat must not begin a cancellation. The id alone finds a grant.
+        request.if_differs = pb.IfDiffers.REFUSE
+        if request.follows is not None and request.follows.how == pb.Succession.REPLACE:
+            request.follows = None
     with suppress(LedgerError, TimeoutError):
         async with asyncio.timeout(GRACE):
             await _give_back(a, Scope(), _granted(a, request, await _ask(a, Scope(), request)))

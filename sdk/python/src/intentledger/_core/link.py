@@ -3,25 +3,23 @@
 import asyncio
 import itertools
 import ssl
+import struct
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import closing
-from typing import NamedTuple
+from collections.abc import AsyncIterator, Callable
+from contextlib import closing, suppress
+from typing import Any
 
-from connectrpc.code import Code
-from connectrpc.errors import ConnectError
-from pyqwest import Client
+from protobuf import Message, Oneof
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import stream_pb as wire
-from .._gen.intentledger.v1.review_connect import ReviewClient
-from .._gen.intentledger.v1.stream_connect import StreamClient
 from .._settings import Address, Settings
 from ..errors import Denied, LedgerError, Unavailable
-from .http2 import Connection
+from .http import READ_BYTES, UNAVAILABLE, Connection, Http, error_from
+from .scope import spawn
 
-TICK = 0.02
+TICK, HEARTBEAT = 0.02, 0.1
 _DIAL_TIMEOUT = 3.0
 # A node that another has reported as silent gets only this fraction of the usual limit.
 _REPORTED_SHARE = 8
@@ -31,149 +29,176 @@ _MESSAGE_BYTES, _MESSAGE_OPS = 256 << 10, 1000
 # a node is not sent what it could only refuse. One with no answer for _LARGE_HELD_FOR may be parked, and gives way.
 _LARGE_BYTES, _LARGE_WINDOW, _LARGE_HELD_FOR = 32 << 10, 2 << 20, 0.5
 _ASIDE_FOR = 3.0  # How long a silent link is kept, in case its node is only slow.
-
-_OnUp = Callable[["Link", wire.GetRoutesResponse], None]
-ReviewCall = Callable[..., Awaitable[object]]
-"""A method of ReviewClient."""
-
-
-def _as_error(failure: ConnectError) -> wire.Error:
-    """The form that a failure has on the stream. Code lists its members in the order of gRPC's numbers, from 1."""
-    details = (detail for detail in failure.details if detail.type_name == pb.Refusal.desc().type_name)
-    refusal = next((pb.Refusal.from_binary(detail.message_bytes) for detail in details), None)
-    return wire.Error(code=list(Code).index(failure.code) + 1, message=failure.message, refusal=refusal)
-
-
-class _Unsent(NamedTuple):
-    id: int
-    op: wire.Op
-    size: int
-    failures: int
+_OnUp = Callable[[wire.GetRoutesResponse], None]
+_Unsent = tuple[wire.Op, int, int]  # With its size, and how often it has failed.
+# An operation's field in Op, by the type of its request.
+_FIELDS = {field.value.message.name: field.name for field in wire.Op.desc().fields if field.name != "id"}  # type: ignore[union-attr]
+_HEADER, _LAST_MESSAGE = struct.Struct(">BI"), 2  # A message's flags and length.
+_DENIALS = 7, 16  # By gRPC status code.
 
 
 class Link:
     """Its queues hold one entry for each caller that is waiting, and are dropped when it fails."""
 
-    def __init__(self, address: Address, settings: Settings, on_silent: Callable[[str], None]) -> None:
-        self.address, self._settings, self._on_silent = address, settings, on_silent
+    def __init__(
+        self, address: Address, settings: Settings, on_change: Callable[[], None], on_silent: Callable[[str], None]
+    ) -> None:
+        """`on_change` hears that it is set aside or back, and `on_silent` of the members that its node reports."""
+        self.address, self._settings, self._on_change, self._on_silent = address, settings, on_change, on_silent
+        self._http = Http(address, settings)
+        self._streams = True
+        """False behind a proxy that passes no upgrades. Each operation is then a call of its own."""
         self._ids = itertools.count(1)
-        self._waiting: dict[int, asyncio.Future[wire.Result | None]] = {}
+        self._waiting: dict[int, tuple[asyncio.Future[wire.Result | None], float]] = {}  # With its deadline.
         self._queue: deque[_Unsent] = deque()
         self._large_queue: deque[_Unsent] = deque()
         self._large_out: dict[int, tuple[int, float]] = {}  # By id: the size, and when it gives way.
         self._abandoned: list[int] = []
         self._wake = asyncio.Event()
-        self._silent = 0  # Ticks; below zero while a large operation is excused.
-        self._quiet = 0  # Ticks that the node has said it may be silent for. A new operation ends them.
-        self.aside = False
-        """It has gone silent, and gets no operations until it speaks."""
+        self.silent = 0.0
+        self._silent_from = self._excused_until = 0.0  # Silence counts from the later of these.
+        self.in_use = True
+        """False once it has failed, and while it is set aside as silent."""
+        self.used = False
         self._reported = False  # Another node has said that this one is silent, and nothing has come from it since.
         self._cut: asyncio.Timeout | None = None
         self.failure: LedgerError | None = None
-        self.cluster = ""
 
-    async def run(self, on_up: _OnUp, on_back: Callable[[], None]) -> LedgerError:
+    async def run(self, turn: int, known: wire.GetRoutesRequest, on_up: _OnUp) -> LedgerError:
         """Connects and serves until the link fails, and returns why it did."""
         failure: LedgerError = Unavailable(f"node {self.address} closed the connection")
         try:
-            await self._serve(on_up, on_back)
+            await self._http.look_up(turn)
+            with closing(self._http):
+                await self._serve(known, on_up)
+        except LedgerError as e:
+            failure = e
         except TimeoutError:
             failure = Unavailable(f"node {self.address} was silent")
         except ssl.SSLCertVerificationError as e:
             failure = Denied(f"the certificate of node {self.address}: {e.verify_message}; check INTENTLEDGER_CA")
-        except OSError as e:
+        except (OSError, ValueError) as e:  # The second if it is no ledger.
             failure = Unavailable(f"node {self.address}: {e}")
             if getattr(e, "reason", "") in ("WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE"):
                 failure = Denied(f"node {self.address} does not speak TLS, but a CA or an https:// address asks for it")
-        except ConnectError as e:
-            denied = e.code in (Code.UNAUTHENTICATED, Code.PERMISSION_DENIED)
-            failure = (Denied if denied else Unavailable)(f"node {self.address}: {e.message}")
-            if self._cut is None and not denied and self._settings.tls is None and await self._speaks_tls():
-                failure = Denied(f"node {self.address} speaks TLS: set INTENTLEDGER_CA or use an https:// address")
         finally:
-            self.failure = failure
-            self._wake.set()
-            for op_id in list(self._waiting):
-                self._answer(op_id, None)
+            self.failure, self._cut = failure, None
+            self._give_back()
         return failure
 
-    async def _serve(self, on_up: _OnUp, on_back: Callable[[], None]) -> None:
-        node, tls, key = self.address, self._settings.tls, self._settings.key
-        async with asyncio.timeout(_DIAL_TIMEOUT):
-            _, http = await asyncio.get_running_loop().create_connection(Connection, node.host, node.port, ssl=tls)
-        with closing(http):
-            url, headers = f"{'https' if tls else 'http'}://{node}", {"authorization": f"Bearer {key}"} if key else {}
-            client = StreamClient(url, http_client=Client(http), accept_compression=(), send_compression=None)
-            self._reviewer = ReviewClient(url, http_client=Client(http), accept_compression=(), send_compression=None)
-            self._headers = headers
-            async with asyncio.timeout(_DIAL_TIMEOUT):
-                routes = await client.get_routes(wire.GetRoutesRequest(), headers=headers)
-            self.cluster = routes.cluster
-            async with asyncio.timeout(None) as self._cut:
-                on_up(self, routes)
-                async for message in client.exchange(self._outgoing(), headers=headers):
-                    self._silent, self._quiet = 0, int(message.quiet_ms / 1000 / TICK)
-                    self._reported = False
-                    for address in message.silent:
-                        self._on_silent(address)
-                    if self.aside:
-                        self.aside = False
-                        on_back()
-                    for result in message.results:
-                        self._answer(result.id, result)
+    async def _serve(self, known: wire.GetRoutesRequest, on_up: _OnUp) -> None:
+        async with asyncio.timeout(_DIAL_TIMEOUT) as self._cut:
+            routes = await self._http.call("Stream", known, wire.GetRoutesResponse)
+            if isinstance(routes, wire.Error):
+                raise self._ended(routes)
+            stream = await self._http.upgrade()
+            self._cut.reschedule(None)
+            if stream is None:
+                self._streams = False
+                on_up(routes)
+                await asyncio.Event().wait()
+                return
+            sending = spawn(self._send(stream.writer))
+            try:
+                on_up(routes)
+                await self._receive(stream)
+            finally:
+                sending.cancel()
+                stream.writer.transport.abort()
 
-    async def _speaks_tls(self) -> bool:
-        """A TLS server hangs up on a plain client with no word of why, which would look like an outage for ever."""
-        trusts_nobody = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        try:
-            async with asyncio.timeout(self._settings.silence):
-                await asyncio.open_connection(self.address.host, self.address.port, ssl=trusts_nobody)
-        except OSError as e:
-            return isinstance(e, ssl.SSLCertVerificationError)
-        return True
+    def _ended(self, error: wire.Error) -> LedgerError:
+        return (Denied if error.code in _DENIALS else Unavailable)(f"node {self.address}: {error.message}")
+
+    async def _send(self, writer: asyncio.StreamWriter) -> None:
+        with suppress(OSError):  # The reader has the reason.
+            async for message in self._outgoing():
+                data = message.to_binary()
+                writer.write(_HEADER.pack(0, len(data)) + data)
+                await writer.drain()
+
+    async def _receive(self, stream: Connection) -> None:
+        buffer = bytearray(stream.http.trailing_data[0])
+        while True:
+            while len(buffer) >= _HEADER.size:
+                flags, size = _HEADER.unpack_from(buffer)
+                if len(buffer) < (end := _HEADER.size + size):
+                    break
+                message = bytes(buffer[_HEADER.size : end])
+                del buffer[:end]
+                if flags & _LAST_MESSAGE:
+                    raise self._ended(error_from(message, last_message=True))
+                self._heed(wire.ExchangeResponse.from_binary(message))
+            if not (data := await stream.reader.read(READ_BYTES)):
+                return
+            buffer += data
+            self.silent, self._silent_from = 0, time.monotonic()  # So a large answer in transit is not silence.
+
+    def _heed(self, message: wire.ExchangeResponse) -> None:
+        self._silent_from, self._reported = time.monotonic() + message.quiet_ms / 1000, False
+        for address in message.silent:
+            self._on_silent(address)
+        if not self.in_use and self._cut and self._cut.when() is None:
+            self.in_use = True
+            self._on_change()
+        for result in message.results:
+            self._answer(result.id, result)
 
     def _answer(self, op_id: int, result: wire.Result | None) -> None:
         if self._large_out.pop(op_id, None):
             self._wake.set()
-        answer = self._waiting.pop(op_id, None)
+        answer, _ = self._waiting.pop(op_id, (None, 0))
         if answer is not None and not answer.done():
             answer.set_result(result)
 
-    async def exchange(self, op: wire.Op, size: int, failures: int = 0) -> wire.Result | None:
-        """Returns None if the link fails first, or is set aside."""
-        if self.failure is not None or self.aside:
-            return None
-        op_id = next(self._ids)
-        answer: asyncio.Future[wire.Result | None] = asyncio.get_running_loop().create_future()
-        self._waiting[op_id] = answer
-        unsent = _Unsent(op_id, op, size, failures)
-        if op.request is not None and op.request.field == "renew":
-            self._queue.appendleft(unsent)  # A backlog here must not cost a lease.
-        elif size > _LARGE_BYTES:
-            self._large_queue.append(unsent)
+    async def exchange(
+        self, request: Message[Any], response: type[Message[Any]], size: int, deadline: float, failures: int = 0
+    ) -> tuple[object, int | None]:
+        """Returns the response or an Error, and on the stream its `served_by`.
+
+        There is no answer if the link fails first or is set aside, or if the deadline passes.
+        """
+        if not self.in_use:
+            return None, None
+        self.used, field = True, _FIELDS.get(type(request).__name__)
+        if not (field and self._streams):
+            return await self._call("Ledger" if field else "Review", request, response, deadline, failures), None
+        op = wire.Op(id=next(self._ids), request=Oneof(field, request))  # type: ignore[arg-type]
+        answer: asyncio.Future[wire.Result | None] = asyncio.Future()
+        now = time.monotonic()
+        if self._silent_from > now or not (self._waiting or self.silent):  # It ends any quiet time.
+            self._silent_from = now
+        self._waiting[op.id] = answer, deadline
+        if field == "renew":
+            self._queue.appendleft((op, size, failures))  # A backlog here must not cost a lease.
         else:
-            self._queue.append(unsent)
+            (self._large_queue if size > _LARGE_BYTES else self._queue).append((op, size, failures))
         self._wake.set()
         try:
-            return await answer
-        finally:
-            if self._waiting.pop(op_id, None) is not None:
-                self._abandoned.append(op_id)
-                self._wake.set()
+            result = await answer
+        except asyncio.CancelledError:
+            self._abandon(op.id)
+            raise
+        return (result.response.value, result.served_by) if result and result.response else (None, None)
 
-    async def review(self, call: ReviewCall, request: object, failures: int) -> object:
-        """Returns the response or an Error. Such a call has no heartbeats, so each try is given longer."""
+    async def _call(
+        self, service: str, request: Message[Any], response: type[Message[Any]], deadline: float, failures: int
+    ) -> object:
+        """A call of its own has no heartbeats, so each try is given longer."""
+        limit = _DIAL_TIMEOUT * (1 + failures) + getattr(request, "wait_ms", 0) / 1000
         try:
-            async with asyncio.timeout(_DIAL_TIMEOUT * (1 + failures)):
-                return await call(self._reviewer, request, headers=self._headers)
-        except TimeoutError:
-            return _as_error(ConnectError(Code.UNAVAILABLE, f"node {self.address} was silent"))
-        except ConnectError as e:
-            return _as_error(e)
+            async with asyncio.timeout(min(limit, deadline - time.monotonic())):
+                return await self._http.call(service, request, response)
+        except (OSError, ValueError, Denied) as e:
+            return wire.Error(code=UNAVAILABLE, message=f"node {self.address}: {e!r}")
+
+    def _abandon(self, op_id: int) -> None:
+        if op_id in self._waiting:
+            self._answer(op_id, None)
+            self._abandoned.append(op_id)
+            self._wake.set()
 
     async def _outgoing(self) -> AsyncIterator[wire.ExchangeRequest]:
         while self.failure is None:
-            self._release_large()
             ops = self._take_ops()
             abandon, self._abandoned = self._abandoned[:_MESSAGE_OPS], self._abandoned[_MESSAGE_OPS:]
             if ops or abandon:
@@ -182,64 +207,66 @@ class Link:
                 self._wake.clear()
                 await self._wake.wait()
 
-    def _release_large(self) -> None:
-        while self._large_queue and sum(size for size, _ in self._large_out.values()) < _LARGE_WINDOW:
-            unsent = self._large_queue.popleft()
-            if unsent.id in self._waiting:
-                self._large_out[unsent.id] = unsent.size, time.monotonic() + _LARGE_HELD_FOR
-                self._queue.append(unsent)
-
     def _take_ops(self) -> list[wire.Op]:
+        while self._large_queue and sum(size for size, _ in self._large_out.values()) < _LARGE_WINDOW:
+            op, size, _ = unsent = self._large_queue.popleft()
+            if op.id in self._waiting:
+                self._large_out[op.id] = size, time.monotonic() + _LARGE_HELD_FOR
+                self._queue.append(unsent)
         ops: list[wire.Op] = []
         total = 0
         while self._queue and total < _MESSAGE_BYTES and len(ops) < _MESSAGE_OPS:
-            op_id, op, size, failures = self._queue.popleft()
-            if op_id not in self._waiting:
-                continue
-            ops.append(wire.Op(id=op_id, request=op.request))
-            total += size
-            self._quiet = 0
-            # A node owes no heartbeat until it has all of an operation, and the path may be slow.
-            if excused := (size >> 16) << min(failures, 6):
-                self._silent = min(self._silent, -excused)
+            op, size, failures = self._queue.popleft()
+            if op.id in self._waiting:
+                ops.append(op)
+                total += size
+                # A node owes no heartbeat until it has all of an operation, and the path may be slow.
+                if excused := (size >> 16) << min(failures, 6):
+                    self._excused_until = time.monotonic() + excused * TICK
         return ops
 
-    def tick(self, *, is_last: bool) -> None:
-        """Sends the link's operations elsewhere once it has owed an answer and said nothing for too long.
+    def look(self, now: float, slept: float, *, is_last: bool) -> bool:
+        """Sends the link's operations elsewhere if it has owed an answer and said nothing for too long.
 
-        A node sends heartbeats while an operation is parked, so a long wait is not silence. Silence
-        is counted in ticks, not read off the clock: a pause of this process, however long, is one.
+        A node sends heartbeats while an operation is parked, so a long wait is not silence. A look adds no more
+        than was meant to be `slept`, so neither is a pause of this process. It returns whether the link is in doubt.
 
         The connection is kept, since a fleet that redials would finish a slow node off. The last link
         is closed, though: its address may be a load balancer's, and lead to another node next time.
         """
-        for op_id in [op_id for op_id, (_, until) in self._large_out.items() if until <= time.monotonic()]:
+        for op_id in [op_id for op_id, (_, deadline) in self._waiting.items() if deadline <= now]:
+            self._abandon(op_id)
+        for op_id in [op_id for op_id, (_, until) in self._large_out.items() if until <= now]:
             del self._large_out[op_id]
             self._wake.set()
-        if self._quiet > 0:
-            self._quiet -= 1
-        elif self._waiting or self.aside:
-            self._silent += 1
+        self.silent += slept if self._waiting or not self.in_use else 0
+        self.silent = max(min(self.silent, now - max(self._silent_from, self._excused_until)), 0)
         share = _REPORTED_SHARE if self._reported and not is_last else 1
-        past_limit = self._silent * TICK - self._settings.silence / share
+        past_limit = self.silent - self._settings.silence / share
         if past_limit >= _ASIDE_FOR or (past_limit >= 0 and is_last):
-            self._close()
-        elif past_limit >= 0 and not self.aside:
-            self._set_aside()
+            self.close()
+        elif past_limit >= 0 and self.in_use:
+            self._give_back()
+            self._on_change()
+        return bool(self._waiting) and (self._reported or self.silent >= HEARTBEAT)
 
-    def report_silent(self) -> None:
-        """Takes another node's word that this one has fallen silent."""
-        self._reported, self._quiet = True, 0
+    def report_silent(self) -> bool:
+        """Takes another node's word that this one has fallen silent, and says whether that is news.
 
-    def _close(self) -> None:
-        self.aside = True
+        It is sent an empty renewal, so that its silence counts from now, and not from when a caller next waits for it.
+        """
+        is_news, self._reported = not self._reported, True
+        if is_news:
+            spawn(self.exchange(pb.RenewRequest(), pb.RenewResponse, 0, time.monotonic() + _ASIDE_FOR))
+        return is_news
+
+    def close(self) -> None:
+        self.in_use = False
         if self._cut and not self._cut.expired():
             self._cut.reschedule(0)
 
-    def _set_aside(self) -> None:
-        """The node answers the operations that are abandoned, and so shows when it is back."""
-        self.aside = True
-        self._abandoned.extend(self._waiting)
+    def _give_back(self) -> None:
+        """A node that is only silent answers the operations that are abandoned, and so shows when it is back."""
+        self.in_use = False
         for op_id in list(self._waiting):
-            self._answer(op_id, None)
-        self._wake.set()
+            self._abandon(op_id)

@@ -1,69 +1,101 @@
-"""Tells the ledger of a tool that is waiting with its token unread.
+"""What the ledger is told while a tool runs, so that recovery has it if the worker is killed.
 
-If the worker is then killed, the claim is voided. Otherwise it would fall in doubt, and an idempotent
-provider's check would make a call that the tool had never sent.
+- A tool is waiting with its token unread. The claim is then voided. Otherwise it would fall in doubt, and an
+  idempotent provider's check would make a call that the tool had never sent.
+- A tool has set `grant.charged`.
 """
 
 import asyncio
 import threading
-from collections.abc import Iterator
-from concurrent.futures import CancelledError
-from contextlib import contextmanager, suppress
+from collections.abc import Coroutine
+from concurrent.futures import CancelledError, Future
+from contextlib import suppress
 from functools import partial
+from typing import Any
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from ..errors import Ended, LedgerError
 from .attempt import AttemptState
 from .call import Call
-from .scope import Scope, spawn
+from .scope import GRACE, Scope, spawn
 
 _PROMPTLY = 0.02
 """A tool that reads its token within this long costs no write. A kill within it is not covered."""
 
 
-@contextmanager
-def marked_if_unread(a: AttemptState, call: Call) -> Iterator[None]:
-    """Goes around a call, on the core's thread."""
-    if not call.grant._needs_token:
-        yield
-        return
-    loop, core = asyncio.get_running_loop(), threading.get_ident()
-    scopes: list[Scope] = []
-    over: Ended | None = None
-    timer: asyncio.TimerHandle
+class Marks:
+    """Made on the core's thread as a call is offered, and closed once the call has ended."""
 
-    async def mark(*, read: bool) -> None:
-        if over is not None:
-            raise over
-        scopes.append(scope := Scope())
-        requests = [pb.MarkRequest(attempt=a.ref, token=grant._token, read=read) for grant in call.grants]
-        await scope.each([partial(a.do, request=request, response=pb.MarkResponse) for request in requests])
+    def __init__(self, a: AttemptState, call: Call) -> None:
+        self._a, self._tokens = a, [grant._token for grant in call.grants]
+        self._loop, self._core = asyncio.get_running_loop(), threading.get_ident()
+        self._scopes: list[Scope] = []
+        self._over: Ended | None = None
+        self._sending_amount = asyncio.Lock()
+        self._timer = self._loop.call_later(_PROMPTLY, self._look, call) if call.grant._needs_token else None
+        for grant in call.grants:
+            grant._record_amount = partial(self._record_amount, grant._token)
 
-    async def mark_unread() -> None:
-        with suppress(LedgerError):  # The claim is then as safe as an unmarked one.
-            await mark(read=False)
+    async def close(self) -> None:
+        """Gives the amounts that are on their way a moment to land, since a Fail carries none."""
+        if self._timer is not None:
+            self._timer.cancel()
+        if self._sending_amount.locked():
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._sending_amount.acquire(), GRACE)
+                self._sending_amount.release()
+        self._over = Ended("the call has ended")
+        for scope in self._scopes:
+            scope.cancel(self._over)
 
-    def mark_read() -> None:
-        """On the tool's thread, which it blocks."""
-        if threading.get_ident() == core:
-            raise Ended("the token cannot be read for the first time in an on_cancel function")
+    def _look(self, call: Call) -> None:
+        if not call.started:
+            self._timer = self._loop.call_later(_PROMPTLY, self._look, call)
+        elif call.grant._withhold(lambda: self._wait_for(self._mark_tokens(read=True))):
+            spawn(self._best_effort(self._mark_tokens(read=False)))  # If it fails, the claim is as an unmarked one.
+
+    def _record_amount(self, token: str, amount: int, before_call: bool) -> None:
+        """On the tool's thread. After the call no failure may cost the tool its receipt, and the Commit repeats it."""
+        marking = self._mark_amount(
+            pb.MarkRequest(attempt=self._a.ref, token=token, amount=amount, read=not before_call)
+        )
+        if before_call:
+            self._wait_for(marking)
+            return
+        with suppress(Ended, TimeoutError, CancelledError):
+            sent = self._start(self._best_effort(marking))
+            if asyncio._get_running_loop() is None:  # An event loop is not held up for it.
+                sent.result(GRACE)
+
+    def _start(self, marking: Coroutine[Any, Any, None]) -> Future[None]:
         try:
-            asyncio.run_coroutine_threadsafe(mark(read=True), loop).result()
-        except (RuntimeError, CancelledError):
+            return asyncio.run_coroutine_threadsafe(marking, self._loop)
+        except RuntimeError:
             raise Ended("the client is closed") from None
 
-    def look() -> None:
-        nonlocal timer
-        if not call.started:
-            timer = loop.call_later(_PROMPTLY, look)
-        elif call.grant._withhold(mark_read):
-            spawn(mark_unread())
+    def _wait_for(self, marking: Coroutine[Any, Any, None]) -> None:
+        """On the tool's thread, which it blocks."""
+        if threading.get_ident() == self._core:
+            marking.close()
+            raise Ended("an on_cancel function cannot set the amount, or read the token for the first time")
+        try:
+            self._start(marking).result()
+        except CancelledError:
+            raise Ended("the client is closed") from None
 
-    timer = loop.call_later(_PROMPTLY, look)
-    try:
-        yield
-    finally:
-        timer.cancel()
-        over = Ended("the call has ended")
-        for scope in scopes:
-            scope.cancel(over)
+    async def _best_effort(self, marking: Coroutine[Any, Any, None]) -> None:
+        with suppress(LedgerError):
+            await marking
+
+    async def _mark_tokens(self, *, read: bool) -> None:
+        await self._send([pb.MarkRequest(attempt=self._a.ref, token=token, read=read) for token in self._tokens])
+
+    async def _mark_amount(self, request: pb.MarkRequest) -> None:
+        async with self._sending_amount:
+            await self._send([request])
+
+    async def _send(self, requests: list[pb.MarkRequest]) -> None:
+        if self._over is not None:
+            raise self._over
+        self._scopes.append(scope := Scope())
+        await scope.each([partial(self._a.do, request=request, response=pb.MarkResponse) for request in requests])

@@ -6,128 +6,92 @@ docs/observe-only.md describes what every SDK does in this mode, and the names t
 import asyncio
 import logging
 import math
-import secrets
 import time
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from datetime import UTC, datetime
 
-from .._model import Intent, Performed
-from .._options import EffectOptions, effect_of
-from .._provider import Finding, Provider
-from ..errors import Denied, Unavailable
-from . import step as steps
+from .._gen.intentledger.v1 import ledger_pb as pb
+from .._gen.intentledger.v1 import review_pb
+from .._model import Claim, intent_from
+from ..errors import Conflict, LedgerError, Refused, TaskClosed, Unavailable, name_of
 from . import task as tasks
-from .attempt import AttemptState, Step
-from .call import Call
 from .cluster import Cluster
-from .effect import Effect
-from .leases import Renewer
-from .perform import perform
-from .scope import GRACE, Scope, spawn
-from .worker import Server
+from .scope import GRACE, spawn
 
 _log = logging.getLogger("intentledger")
 
-WARNING = "intentledger: OBSERVE-ONLY MODE PROTECTS NOTHING: every call goes out, duplicates included"
-SHADOW = Provider("observe-only", check=lambda _: Finding("barred"), cancel=lambda _: Finding("cancelled"))
-"""Stands for all providers in the ledger, so that no real worker is given a chore, and no claim is left waiting."""
-BACKLOG_FULL = Unavailable("too many calls are waiting to be judged")
+WARNING = "intentledger: OBSERVE-ONLY MODE PROTECTS NOTHING: calls go out unchecked, duplicates included"
 _MAX_BACKLOG = 10_000
-_JOB_TIMEOUT = 30.0
 
-Job = Callable[[Scope], Awaitable[object]]
+Job = Callable[[], Awaitable[object]]
 
 
 class Observer:
-    def __init__(self, cluster: Cluster, renewer: Renewer, counts: Counter[str]) -> None:
-        self.cluster, self._renewer, self._counts = cluster, renewer, counts
-        self._queues: dict[str, deque[Job]] = {}
-        """By task. The first job of each is running."""
+    def __init__(self, cluster: Cluster, counts: Counter[str]) -> None:
+        self._cluster, self._counts = cluster, counts
+        self._queues: dict[str, tuple[deque[Job], asyncio.Task[None]]] = {}
+        """By task: its jobs, of which the first is running, and what runs them."""
         self._backlog = 0
-        self._idle = asyncio.Event()
-        self._idle.set()
-        self._preparing, self._prepared = asyncio.Lock(), False
         self._warned = -math.inf
 
-    @property
-    def full(self) -> bool:
-        return self._backlog >= _MAX_BACKLOG
-
-    def later(self, task: str, job: Job) -> None:
-        """Runs a job after the task's earlier ones."""
+    def later(self, task: str, job: Job) -> bool:
+        """Runs a job after the task's earlier ones. False if too many are waiting."""
+        if self._backlog >= _MAX_BACKLOG:
+            self._warn(Unavailable("too many calls are waiting to be recorded"))
+            return False
         self._backlog += 1
-        self._idle.clear()
-        queue = self._queues.setdefault(task, deque())
-        queue.append(job)
-        if len(queue) == 1:
-            spawn(self._work(task, queue))
+        if task not in self._queues:
+            self._queues[task] = deque(), spawn(self._work(task))
+        self._queues[task][0].append(job)
+        return True
 
-    def set_later(self, task: str, request: Callable[[], Awaitable[object]]) -> None:
-        """Sends settings that a caller would otherwise wait for on its way to a call."""
-        if self.full:
-            self._warn(BACKLOG_FULL)
-        else:
-            self.later(task, lambda scope: scope.wait(request()))
-
-    async def _work(self, task: str, queue: deque[Job]) -> None:
+    async def _work(self, task: str) -> None:
+        queue, _ = self._queues[task]
         while queue:
-            scope = Scope()
-            late = Unavailable(f"no verdict within {_JOB_TIMEOUT} s")
-            timer = asyncio.get_running_loop().call_later(_JOB_TIMEOUT, scope.cancel, late)
             try:
-                await queue[0](scope)
+                await queue[0]()
             except Exception as error:  # The task's later jobs must run whatever it was.
                 self._warn(error)
-            timer.cancel()
             queue.popleft()
             self._backlog -= 1
         del self._queues[task]
-        if not self._queues:
-            self._idle.set()
 
     async def drain(self) -> None:
-        """Gives the backlog a moment, so that a short program's calls are judged too."""
+        """Gives the backlog a moment, so that a short program's calls are recorded too."""
+        if self._queues:
+            await asyncio.wait([worker for _, worker in self._queues.values()], timeout=GRACE)
+
+    async def standing(self, task: str, intents: list[pb.Intent | None]) -> list[list[pb.Claim]]:
+        """For each intent, the effects that overlap it, once this client's calls are on record. It waits briefly."""
         with suppress(TimeoutError):
-            await asyncio.wait_for(self._idle.wait(), GRACE)
+            async with asyncio.timeout(GRACE):
+                if task in self._queues:
+                    await asyncio.wait([self._queues[task][1]])
+                return [await tasks.overlapping(self._cluster, task, intent) for intent in intents]
+        raise Unavailable(f"observe-only mode could not read what stands within {GRACE} s")
 
-    async def begin(self, scope: Scope, step: Step) -> AttemptState:
-        """Begins a protected attempt, for calls at the shadow provider."""
-        await scope.wait(self._prepare())
-        return await steps.begin(self.cluster, self._renewer.add, scope, step)
+    def record(self, call: review_pb.ImportRequest) -> None:
+        if not self.later(call.task, lambda: self._import(call)):
+            self._counts["unjudged"] += 1
 
-    async def _prepare(self) -> None:
-        async with self._preparing:
-            if not self._prepared:
-                with suppress(Denied):  # With an agent's key, an operator must have set it.
-                    await tasks.set_provider(self.cluster, SHADOW, None)
-                await Server(self.cluster, SHADOW, None).start()
-                self._prepared = True
-
-    def unjudged(self, error: Exception) -> None:
-        self._warn(error)
-        self._counts["unjudged"] += 1
-
-    async def judged(self, scope: Scope, step: Step, effect: Effect, verdict: str) -> None:
-        """Counts a call. One that protection would have changed is also logged, and put on the day's list."""
-        entry = {"task": step.task, "step": step.name, "kind": effect.intent.kind, "provider": effect.request.provider}
+    async def _import(self, call: review_pb.ImportRequest) -> None:
+        assert call.intent is not None
+        verdict = "granted"
         try:
-            if verdict != "granted":
-                message = "intentledger: a call went out UNPROTECTED, and protection would have stepped in: %s %s"
-                _log.warning(message, verdict, entry)
-                await self._list(scope, verdict, entry)
-        finally:
-            self._counts[verdict] += 1
-
-    async def _list(self, scope: Scope, verdict: str, entry: dict[str, str]) -> None:
-        name = secrets.token_hex(16)
-        a = await self.begin(scope, Step(f"{SHADOW.name}:{datetime.now(UTC).date()}", name))
-        try:
-            options: EffectOptions = {"provider": SHADOW.name, "request": entry, "amount": 1, "finish": True}
-            await record(a, scope, Intent(verdict, name), options, None)
-        finally:
-            await steps.release(a)
+            await self._cluster.do(call, review_pb.ImportResponse)
+        except Conflict as refusal:
+            verdict = _verdict(call, refusal.claims)
+        except (Refused, TaskClosed) as refusal:
+            verdict = name_of(refusal)
+        except LedgerError:
+            self._counts["unjudged"] += 1
+            raise
+        if verdict != "granted":
+            entry = {"task": call.task, "step": call.step, "kind": call.intent.kind, "provider": call.provider}
+            message = "intentledger: a call went out UNPROTECTED, and protection would have stepped in: %s %s"
+            _log.warning(message, verdict, entry | {"token": call.token})
+        self._counts[verdict] += 1
 
     def _warn(self, error: Exception) -> None:
         """At most once a second, so that an outage does not flood the log."""
@@ -136,11 +100,13 @@ class Observer:
             _log.warning("intentledger: observe-only mode could not use the ledger: %r", error)
 
 
-async def record(a: AttemptState, scope: Scope, intent: Intent, options: EffectOptions, receipt: object) -> Performed:
-    """Performs an effect whose call does nothing but return the receipt."""
+def repeats(call: review_pb.ImportRequest | pb.ClaimRequest, held: Claim) -> bool:
+    same_call = (call.provider, call.request) == (held.provider, held.raw_request)
+    return same_call and (held.amount_unknown or call.amount in (0, held.amount)) and not held.unfounded
 
-    def answer(call: Call) -> None:
-        if call.start():
-            call.returned(receipt)
 
-    return await perform(a, scope, answer, effect_of(a.ref, intent, options), None, None)
+def _verdict(call: review_pb.ImportRequest, holders: list[Claim]) -> str:
+    assert call.intent is not None
+    if len(holders) != 1 or holders[0].intent.span != intent_from(call.intent).span:
+        return "conflict"
+    return "repeat" if repeats(call, holders[0]) else "differs"

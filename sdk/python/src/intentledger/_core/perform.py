@@ -1,166 +1,114 @@
 """A protected call from its claim to its end, alone or in a group."""
 
+import asyncio
+import copy
 from collections.abc import Sequence
 from contextlib import suppress
-from typing import Any
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._model import Claim, Performed
-from ..errors import Differs, LedgerError, Refused, describe
-from . import outcomes, resume
-from .attempt import AttemptState
+from .._model import Claim, Needs, Performed
+from ..errors import Kept, LedgerError, NotFound, Refused, Unresolved, words
+from .attempt import UNANSWERED, AttemptState
 from .call import Offer, Unsent
-from .claim import claim, claim_all
-from .effect import Effect, differs
+from .claim import claim, patiently
+from .effect import Effect
 from .resolve import adopt_inherited, resolve
-from .scope import Scope
-from .send import decline, send, send_all
-from .turn import Member
+from .scope import GRACE, Scope, in_thread
+from .send import send, send_all
+from .task import overlapping
+
+_CANCELLED_FIRST = "This was cancelled to make room, and no longer stands:"
+_BOTH_STAND = "The new one was made, but the provider will not undo the old one, below, so both stand. Tell the user."
+_STILL_CANCELLING = "The new one was made, and the old one, below, is still being cancelled. Do not book again."
 
 
-async def perform(
-    a: AttemptState, scope: Scope, offer: Offer, effect: Effect, member: Member | None, place: Any
-) -> Performed:
-    """`member` is the call's part in a model's turn, and `place` is where in a graph it is made."""
+async def perform(a: AttemptState, scope: Scope, offer: Offer, effect: Effect) -> Performed:
     with a.flight(scope):
-        cancelled: list[Claim] = []
-        try:
-            await adopt_inherited(a, scope)
-            performed = await _fill(a, scope, offer, effect, member, cancelled)
-        except Exception as error:
-            _mention(cancelled, error.error if isinstance(error, Unsent) else error)
-            await _note_failure(a, scope, effect, error, place)
-            raise
-        await _note_success(a, scope, performed, place)
-        if effect.if_differs == "swap":
-            await _await_swapped(a, scope, performed.claim)
+        effect.request.seen = a.seen
+        await adopt_inherited(a, scope)
+        request = await _priced(a, scope, effect)
+        async with a.drift.claiming(scope, effect):
+            answer = await _claim(a, scope, request)
+        performed = await _make(a, scope, offer, effect, answer) if answer.granted else _handed(a, answer)
+        await _await_swapped(a, scope, performed.claim)
         return performed
 
 
-async def _fill(
-    a: AttemptState, scope: Scope, offer: Offer, effect: Effect, member: Member | None, cancelled: list[Claim]
-) -> Performed:
-    """Makes the effect, or returns the one that was made before."""
-    resume.take_up(a, effect)
-    if (earlier := await resume.since_amended(a, scope, effect)) is not None:
-        if member is not None and not member.asked:
-            member.effect = None  # It claims nothing, so the rest of its turn must not be judged beside it.
-        return Performed(earlier, existed=True)
-    if resume.repeats_its_base(a, effect):
-        effect = effect.following(None)
-    if member is not None and not a.observed:
-        await member.turn.admit(a, scope, member, effect)
-    async with a.drift.claiming(scope, effect):
-        answer = await _obtain(a, scope, effect, cancelled)
-    if not answer.granted:
-        return _handed(answer)
-    _note_grants(a, [effect], [answer])
-    return Performed(await send(a, scope, offer, effect, answer))
-
-
-def _note_grants(a: AttemptState, effects: Sequence[Effect], answers: Sequence[pb.ClaimResponse]) -> None:
-    if a.observed:
-        for effect, answer in zip(effects, answers, strict=True):
-            a.observed(effect, Claim(answer.claim).token)
-
-
 async def perform_all(
-    a: AttemptState, scope: Scope, offer: Offer, effects: Sequence[Effect], place: Any
+    a: AttemptState, scope: Scope, offer: Offer, effects: Sequence[Effect]
 ) -> list[Performed | Refused]:
     with a.flight(scope):
-        try:
-            await adopt_inherited(a, scope)
-            for effect in effects:
-                resume.take_up(a, effect)
-            async with a.drift.claiming(scope, *effects):
-                answers = await _obtain_all(a, scope, effects)
-            _note_grants(a, effects, answers)
-            granted = [answer for answer in answers if answer.granted]
-            sent = iter(await send_all(a, scope, offer, effects[0], granted) if granted else ())
-        except Exception as error:
-            for effect in effects:
-                await _note_failure(a, scope, effect, error, place)
-            raise
-        results = [next(sent) if answer.granted else _handed(answer) for answer in answers]
-        for effect, result in zip(effects, results, strict=True):
-            if isinstance(result, Performed):
-                await _note_success(a, scope, result, place)
-            else:
-                await _note_failure(a, scope, effect, result, place)
-        return results
+        if not effects:
+            return []
+        for effect in effects:
+            effect.request.seen = a.seen
+        await adopt_inherited(a, scope)
+        async with a.drift.claiming(scope, *effects):
+            answers = await claim(a, scope, pb.ClaimAllRequest(claims=[effect.request for effect in effects]))
+        granted = [answer for answer in answers if answer.granted]
+        sent = iter(await send_all(a, scope, offer, effects[0], granted) if granted else ())
+        return [next(sent) if answer.granted else _handed(a, answer) for answer in answers]
 
 
-def _handed(answer: pb.ClaimResponse) -> Performed:
-    return Performed(Claim(answer.claim), existed=True, differs=answer.differs)
-
-
-async def _note_success(a: AttemptState, scope: Scope, performed: Performed, place: Any) -> None:
-    a.succeeded(performed.claim)
-    a.required.performed(performed.claim, existed=performed.existed)
-    await outcomes.obtained(a, scope, performed.claim, place)
-
-
-async def _note_failure(a: AttemptState, scope: Scope, effect: Effect, error: Exception, place: Any) -> None:
-    if isinstance(error, Differs):
-        a.drift.shown.update(c.token for c in error.claims)
-    await outcomes.left_undone(a, scope, effect.intent, error, place)
-
-
-async def _obtain(a: AttemptState, scope: Scope, effect: Effect, cancelled: list[Claim]) -> pb.ClaimResponse:
-    """Returns the effect that exists, or else a claim that is granted. Adds what it replaces to `cancelled`."""
-    while True:
-        answer = await _claim(a, scope, effect, cancelled)
-        if answer.granted:
-            return answer
-        held = Claim(answer.claim)
-        if answer.differs and effect.displaces(held, a.step.name):
-            effect = effect.following(held.token)
-        elif await _accept(a, scope, effect, answer):
-            return answer
-
-
-async def _claim(a: AttemptState, scope: Scope, effect: Effect, cancelled: list[Claim]) -> pb.ClaimResponse:
-    if (base := effect.follows(pb.Succession.REPLACE)) is None:
-        return await claim(a, scope, effect.request)
-
-    async def await_cancellation() -> None:
-        gone = await resolve(a, a.wait(scope), base, "hold")
-        if gone.state == "compensated" and not gone.ended and all(c.token != base for c in cancelled):
-            cancelled.append(gone)
-
-    await resume.journal_replacement(a, scope, base, effect)
-    answer = await claim(a, scope, effect.request, await_cancellation)
-    if answer.granted and base in a.unsure:  # An earlier attempt cancelled it, or the answer that said so was lost.
-        with suppress(LedgerError):  # The grant must be seen to its end in any case.
-            await await_cancellation()
+async def _claim(a: AttemptState, scope: Scope, request: pb.ClaimRequest) -> pb.ClaimResponse:
+    base, intent = request.follows, request.intent
+    replaces = request.if_differs == pb.IfDiffers.REPLACE if base is None else base.how == pb.Succession.REPLACE
+    try:
+        (answer,) = await claim(a, scope, request)
+    except (Refused, NotFound, *UNANSWERED):
+        if replaces and a.ended is None:
+            await _give_up_replacing(a, base, intent)
+        raise
     return answer
 
 
-async def _accept(a: AttemptState, scope: Scope, effect: Effect, answer: pb.ClaimResponse) -> bool:
-    """Takes an effect that was handed over. False if it has gone meanwhile."""
-    held = Claim(answer.claim)
-    if answer.differs and effect.if_differs != "keep":
-        raise differs(held)
-    # Only a Resolve accounts for an effect that differs, or disarms a late copy of a cancel.
-    if held.token in a.unsure or (answer.differs and held.token in a.inherited):
-        held = await resolve(a, a.wait(scope), held.token, "keep")
-    if held.state == "committed":
-        a.drift.accounted(held.token)
-    return held.state == "committed"
+async def _give_up_replacing(a: AttemptState, base: pb.Follows | None, intent: pb.Intent | None) -> None:
+    """A late copy of the claim could still cancel the effect. An adoption with a higher seq prevents that."""
+    with suppress(LedgerError, TimeoutError):
+        async with asyncio.timeout(GRACE):
+            for effect in [base] if base else await overlapping(a.cluster, a.ref.task, intent):
+                adoption = pb.ResolveRequest(
+                    attempt=a.ref, token=effect.token, resolution=pb.Resolution.ADOPT, provisional=True, seq=next(a.seq)
+                )
+                await a.do(Scope(), adoption, pb.ResolveResponse)
 
 
-async def _obtain_all(a: AttemptState, scope: Scope, effects: Sequence[Effect]) -> list[pb.ClaimResponse]:
-    while effects:
-        answers, usable = await claim_all(a, scope, [effect.request for effect in effects]), False
-        try:
-            pairs = zip(effects, answers, strict=True)
-            usable = all([answer.granted or await _accept(a, scope, effect, answer) for effect, answer in pairs])
-        finally:
-            if not usable:
-                await decline(a, scope, [answer for answer in answers if answer.granted])
-        if usable:
-            return answers
-    return []
+async def _priced(a: AttemptState, scope: Scope, effect: Effect) -> pb.ClaimRequest:
+    """If the amount or the request comes from the needs, reads those first. The claim is Stale if they then change."""
+    if effect.price is None:
+        return effect.request
+    look = copy.copy(effect.request)
+    look.claim_id, look.dry = "pricing", pb.DryRun(needs_only=True)
+    answer = await patiently(a, scope, look, pb.ClaimResponse)
+    needs = Needs(map(Claim, answer.needs))
+    needs.refunded = answer.refunded
+    return await scope.wait(asyncio.wrap_future(in_thread(effect.price, needs)))
+
+
+def _handed(a: AttemptState, answer: pb.ClaimResponse) -> Performed:
+    held, amended_to = Claim(answer.claim), None if answer.amended_to is None else Claim(answer.amended_to)
+    a.drift.obtained(amended_to or held)
+    return Performed(held, existed=True, differs=answer.differs, amended_to=amended_to, advice=answer.advice)
+
+
+async def _make(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, answer: pb.ClaimResponse) -> Performed:
+    try:
+        made = await send(a, scope, offer, effect, answer)
+    except Exception as error:
+        if answer.cancelled is not None:
+            _mention(Claim(answer.cancelled), error.error if isinstance(error, Unsent) else error)
+        raise
+    a.drift.obtained(made)
+    return Performed(made)
+
+
+def _mention(cancelled: Claim, error: BaseException) -> None:
+    if not isinstance(error, LedgerError):
+        error.add_note(f"Before this failure, {cancelled!r} was cancelled to make room.")
+        return
+    error.cancelled = [*error.cancelled, cancelled]
+    if isinstance(error, Refused):
+        error.advice += "\n" + words(_CANCELLED_FIRST, [cancelled])
 
 
 async def _await_swapped(a: AttemptState, scope: Scope, new: Claim) -> None:
@@ -172,13 +120,7 @@ async def _await_swapped(a: AttemptState, scope: Scope, new: Claim) -> None:
         return
     try:
         await resolve(a, a.wait(scope), new.follows.token, "hold")
-    except Refused as refusal:
+    except (Kept, Unresolved) as refusal:
         refusal.standing = [new]
+        refusal.advice = words(_BOTH_STAND if isinstance(refusal, Kept) else _STILL_CANCELLING, refusal.claims)
         raise
-
-
-def _mention(cancelled: list[Claim], error: BaseException) -> None:
-    if cancelled and isinstance(error, LedgerError):
-        error.cancelled = [*error.cancelled, *cancelled]
-    elif cancelled:
-        error.add_note(f"Before this failure, {describe(cancelled[0])} was cancelled to make room.")

@@ -2,12 +2,11 @@
 
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import Any, Literal
+from typing import Literal
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim
 from ..errors import Conflict, Kept, NotPerformed, Unresolved
-from . import outcomes
 from .attempt import AttemptState
 from .scope import Scope
 from .wait import Wait
@@ -22,26 +21,21 @@ async def resolve(a: AttemptState, wait: Wait, token: str, how: How, rebase: pb.
     turn = a.resolving[token]
     await wait.scope.wait(turn.acquire())
     try:
-        if how == "cancel":
-            a.unsure.add(token)
         claim = await _resolve(a, wait, token, how, rebase)
     except Exception:
         a.loose = True
         raise
     finally:
         turn.release()
-    a.unsure.discard(token)
-    if token in a.inherited:
-        a.inherited[token] = claim
     if how != "hold" or claim.state != "committed":
         a.drift.accounted(token)
-    if claim.state == "committed":
-        a.succeeded(claim)
+    if claim.state == "committed" and claim.follows is not None:
+        a.drift.accounted(claim.follows.token)
     return claim
 
 
 async def _resolve(a: AttemptState, wait: Wait, token: str, how: How, rebase: pb.Rebase | None) -> Claim:
-    seq = next(a.seq)
+    seq, seen = next(a.seq), a.seen
     resolution = pb.Resolution.CANCEL if how == "cancel" else pb.Resolution.ADOPT
     while True:
         request = pb.ResolveRequest(
@@ -52,6 +46,7 @@ async def _resolve(a: AttemptState, wait: Wait, token: str, how: How, rebase: pb
             resolution=resolution,
             provisional=how == "hold",
             rebase=rebase,
+            seen=seen,
         )
         try:
             return Claim((await a.do(wait.scope, request, pb.ResolveResponse)).claim)
@@ -66,11 +61,10 @@ async def _hold(a: AttemptState, wait: Wait, token: str) -> None:
 
 
 async def adopt_inherited(a: AttemptState, scope: Scope) -> None:
-    wait = a.wait(scope)
-    while a.unsettled:
+    wait = a.wait(scope) if a.unsettled else None
+    while wait and a.unsettled:
         token = a.unsettled[0]
-        if token in a.inherited and a.inherited[token].state not in ("committed", "compensated", "void"):
-            await _hold(a, wait, token)
+        await _hold(a, wait, token)
         if token in a.unsettled:  # A parallel call may have come first.
             a.unsettled.remove(token)
 
@@ -101,7 +95,8 @@ async def clear(a: AttemptState, wait: Wait, claims: Iterable[Claim], *, every: 
 async def inherited(a: AttemptState, scope: Scope) -> list[Claim]:
     with a.flight(scope):
         await adopt_inherited(a, scope)
-        return [c for c in a.inherited.values() if c.state == "committed"]
+        claims = map(Claim, (await a.refresh(scope)).inherited)
+        return [c for c in claims if c.state == "committed"]
 
 
 async def adopt(a: AttemptState, scope: Scope, token: str, rebase: pb.Rebase | None = None) -> Claim:
@@ -112,15 +107,11 @@ async def adopt(a: AttemptState, scope: Scope, token: str, rebase: pb.Rebase | N
     return claim
 
 
-async def keep(a: AttemptState, scope: Scope, token: str, rebase: pb.Rebase | None, place: Any) -> Claim:
+async def keep(a: AttemptState, scope: Scope, token: str, rebase: pb.Rebase | None) -> Claim:
     with a.flight(scope):
-        claim = await adopt(a, scope, token, rebase)
-        await outcomes.obtained(a, scope, claim, place)
-        return claim
+        return await adopt(a, scope, token, rebase)
 
 
-async def cancel(a: AttemptState, scope: Scope, token: str, place: Any) -> Claim:
+async def cancel(a: AttemptState, scope: Scope, token: str) -> Claim:
     with a.flight(scope), a.drift.accounting():
-        a.replacements.pop(token, None)
-        await outcomes.cancelling(a, scope, token, place)
         return await resolve(a, a.wait(scope), token, "cancel")

@@ -3,7 +3,6 @@
 import math
 
 from .._gen.intentledger.v1 import review_pb as pb
-from .._gen.intentledger.v1.review_connect import ReviewClient
 from .._model import Claim, Event
 from .._values import decode
 from ..errors import Invalid
@@ -16,7 +15,7 @@ async def close_task(cluster: Cluster, task: str, cancel: bool, note: str, reten
     if isinstance(retention, bool) or not isinstance(retention, int | float) or not 0 <= retention < 1e12:
         raise Invalid(f"retention must be a number of seconds, or 0 for never, not {retention!r}")
     request = pb.CloseTaskRequest(task=task, cancel=cancel, note=note, retention_ms=math.ceil(retention * 1000))
-    await cluster.review(ReviewClient.close_task, request, pb.CloseTaskResponse)
+    await cluster.do(request, pb.CloseTaskResponse)
 
 
 async def history(cluster: Cluster, task: str) -> list[Event]:
@@ -24,7 +23,7 @@ async def history(cluster: Cluster, task: str) -> list[Event]:
     cursor = 0
     while True:
         request = pb.GetHistoryRequest(task=task, cursor=cursor, limit=_PAGE)
-        page = await cluster.review(ReviewClient.get_history, request, pb.GetHistoryResponse)
+        page = await cluster.do(request, pb.GetHistoryResponse)
         events += map(_event, page.events)
         cursor = page.next_cursor
         if not cursor:

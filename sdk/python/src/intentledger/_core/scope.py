@@ -1,13 +1,40 @@
 """Cancellation that carries its cause, and that a report to the ledger can outlast."""
 
 import asyncio
+import threading
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
-from typing import Any, TypeVar
+from concurrent.futures import Future
+from typing import Any, Self, TypeVar
+
+from ..errors import LedgerError
 
 T = TypeVar("T")
 
 GRACE = 2.0
 """How long the SDK outlasts its caller to tell the ledger how a claim ended. It covers a failover."""
+
+
+class Interruption:
+    """As `asyncio.timeout`, with no timer: once its loop calls `cut`, the body is cancelled and raises the cause."""
+
+    def __init__(self) -> None:
+        self.loop = asyncio.get_running_loop()
+        self._task = asyncio.current_task(self.loop)
+        self._cause: Exception | None = None
+        self._cancelling = self._task.cancelling() if self._task else 0
+
+    def cut(self, cause: Exception | None) -> None:
+        if self._task is not None and self._cause is None:
+            self._cause = cause
+            self._task.cancel()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: object, *_: object) -> None:
+        task, self._task = self._task, None
+        if task and self._cause and task.uncancel() <= self._cancelling and kind is asyncio.CancelledError:
+            raise self._cause from None
 
 
 class Scope:
@@ -36,17 +63,12 @@ class Scope:
 
     async def wait(self, work: Awaitable[T], linger: float = 0) -> T:
         """Awaits `work`, but raises the cause `linger` seconds after a cancellation."""
-        loop = asyncio.get_running_loop()
-        try:
-            async with asyncio.timeout(None) as cut:
-                self.on_cancel(lambda: cut.reschedule(loop.time() + linger))
+        with Interruption() as body:
+            self.on_cancel(lambda: body.loop.call_later(linger, body.cut, self.cause))
+            try:
                 return await work
-        except TimeoutError:
-            if self.cause is None:
-                raise
-        finally:
-            self.on_cancel(None)
-        raise self.cause
+            finally:
+                self._on_cancel = None
 
     async def each(self, jobs: Sequence[Callable[["Scope"], Awaitable[T]]]) -> list[T]:
         """Runs jobs side by side, each in a scope that is cancelled with this one. A failure cuts off no other."""
@@ -75,3 +97,22 @@ def spawn(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
     _background.add(task)
     task.add_done_callback(_background.discard)
     return task
+
+
+def in_thread(function: Callable[..., T], *arguments: object) -> Future[T]:
+    """Runs a blocking function on a daemon thread.
+
+    An executor's thread would keep the process from exiting, and executors stop once the main thread has returned.
+    """
+    future: Future[T] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run() -> None:
+        try:
+            future.set_result(function(*arguments))
+        except BaseException as e:
+            fits = isinstance(e, Exception) and not isinstance(e, StopIteration)  # What asyncio can carry.
+            future.set_exception(e if fits else LedgerError(repr(e)))
+
+    threading.Thread(target=run, name="intentledger-call", daemon=True).start()
+    return future

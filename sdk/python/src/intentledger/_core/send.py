@@ -24,7 +24,7 @@ from .attempt import AttemptState
 from .call import Call, Offer, Outcome, Receipt, Unsent
 from .effect import Effect
 from .link import TICK
-from .marks import marked_if_unread
+from .marks import Marks
 from .resolve import resolve
 from .scope import Scope
 from .wait import Wait
@@ -58,7 +58,7 @@ async def send_all(
     return results
 
 
-async def decline(a: AttemptState, scope: Scope, answers: Sequence[pb.ClaimResponse]) -> None:
+async def _decline(a: AttemptState, scope: Scope, answers: Sequence[pb.ClaimResponse]) -> None:
     """Gives back grants under which nothing was sent."""
     if not isinstance(a.ended, Fenced | TaskClosed):  # Then the ledger would ignore it.
         for answer in answers:
@@ -73,13 +73,17 @@ async def _call(
         if not a.lease.holds():  # The renewer is about to find out whether it has run out.
             await asyncio.sleep(TICK / 4)
             continue
-        grants = Grant._of(answers, needs_token=answers[0].needs_token or effect.needs_token)
+        # An observed tool may send a key of its own, so its unread token proves nothing.
+        grants = Grant._of(answers, needs_token=not a.observed and (answers[0].needs_token or effect.needs_token))
         call = Call(grants, lambda: scope.cause is None and a.lease.holds(), batch=batch)
-        with marked_if_unread(a, call):
+        marks = Marks(a, call)
+        try:
             ends = await _offer(scope, offer, call)
+        finally:
+            await marks.close()
         if ends is not None:
             return call, ends
-    await decline(a, scope, answers)
+    await _decline(a, scope, answers)
     raise scope.cause
 
 
@@ -109,10 +113,10 @@ async def _record(a: AttemptState, call: Call, grant: Grant, outcome: Outcome, s
 
 
 async def _commit(a: AttemptState, scope: Scope, token: str, receipt: Receipt, *, finish: bool) -> Claim:
-    # Finishing must cut off none of the attempt's other work, and skip no test of what it requires.
+    # Finishing must cut off none of the attempt's other work, and pass over no call that failed.
     # A pending receipt would pass for a final one as the step's result.
     finish = finish and not receipt.pending and len(a.flights) == 1 and not a.closing
-    finish = finish and not a.required and not a.replacements
+    finish = finish and not a.calls.any_failed
     request = pb.CommitRequest(
         attempt=a.ref,
         token=token,
@@ -121,6 +125,8 @@ async def _commit(a: AttemptState, scope: Scope, token: str, receipt: Receipt, *
         pending=receipt.pending,
         finish=finish,
         result=receipt.data if finish else b"",
+        seen=a.seen if finish else "",
+        requires=a.requires if finish else [],
     )
     a.finishing += finish
     try:
@@ -154,9 +160,13 @@ async def _conclude(a: AttemptState, wait: Wait, call: Call, claim: Claim, outco
         if a.closing:
             wait.scope.cancel(Ended("the attempt was released"))
         claim = await resolve(a, wait, claim.token, "keep")
+    if error is not None and any(error is grant._bad_amount for grant in call.grants):
+        if claim.state == "committed":  # The call was made after all, and the amount on record is not the tool's.
+            raise Invalid(f"the call under {claim.token} was made, but its amount was not recorded: {error}")
+        raise Unsent(error)
     if claim.state == "committed":
         return claim
     if error is not None:
-        raise NotPerformed(f"the effect did not happen: {type(error).__name__}: {error}") from error
+        raise NotPerformed.after(error, "the effect did not happen") from error
     why = "its provider says that it has ended" if claim.ended else f"it is {claim.state}"
     raise NotPerformed(f"the effect under token {claim.token} does not stand: {why}", [claim])

@@ -1,132 +1,139 @@
-"""Answers an attempt's requests in observe-only mode: at once, in this process, and with a grant for every claim."""
+"""Answers an attempt's requests in observe-only mode, in this process, and records its calls afterwards."""
 
 import base64
 import copy
 import math
 import secrets
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any, cast
 
 from protobuf import Message
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._model import intent_from
-from .._slots import overlap
-from ..errors import Invalid, NotFound
+from .._gen.intentledger.v1.review_pb import ImportRequest
+from .._model import Claim
+from ..errors import Invalid, LedgerError, NotFound
 from . import step as steps
 from .attempt import AttemptState, Step
 from .cluster import Cluster, R
 from .leases import Lease
-from .observer import Observer
+from .observer import Observer, repeats
 from .scope import Scope
-from .shadow import Shadow
 
 _TOKEN_LENGTH = 20
+_NO_CHANGES = "observe-only mode cannot cancel, replace, swap or amend an effect: use a protected client"
+_UNKNOWN_NEED = pb.Claim(intent=pb.Intent())
+"""Shown in place of a need that was not found. Left out, it would make a total too low."""
 
 
 async def begin_observed(observer: Observer, scope: Scope, step: Step) -> AttemptState:
     def hold_for_ever(lease: Lease) -> None:
         lease.confirmed = math.inf
 
-    shadow = Shadow(observer, step)
-    lenient = replace(step, requires=(), allow_undone=True)
-    try:
-        a = await steps.begin(cast(Cluster, _StandIn(shadow)), hold_for_ever, scope, lenient)
-    except BaseException:
-        shadow.ended(finished=False)
-        raise
-    a.observed = shadow.called
-    a.broken.add_done_callback(lambda _: shadow.ended(finished=False))
+    stand_in = cast(Cluster, _StandIn(observer, step))
+    a = await steps.begin(stand_in, hold_for_ever, scope, replace(step, allow_undone=True))
+    a.observed = True
     return a
 
 
 class _StandIn:
-    """As much of a Cluster as an attempt uses. It knows only of that attempt's calls."""
+    """As much of a Cluster as an attempt uses."""
 
-    def __init__(self, shadow: Shadow) -> None:
-        self._shadow = shadow
+    def __init__(self, observer: Observer, step: Step) -> None:
+        self._observer, self._task, self._step = observer, step.task, step.name
+        self._asked: dict[str, pb.ClaimRequest] = {}
         self._claims: dict[str, pb.Claim] = {}
         self._decisions: dict[str, pb.Decision] = {}
 
     async def do(self, request: Message[Any], response: type[R], *, elsewhere: bool = False) -> R:
-        return cast(R, self._answer(request) or response())
+        return cast(R, await self._answer(request) or response())
 
-    def _answer(self, request: Message[Any]) -> object:
+    async def _answer(self, request: Message[Any]) -> object:
         """None stands for an empty answer."""
         match request:
             case pb.BeginRequest():
-                return pb.BeginResponse(attempt=pb.Attempt(task=request.task, step=request.step, epoch=1))
+                return pb.BeginResponse(attempt=pb.Attempt(task=self._task, step=self._step, epoch=1), view="observed")
             case pb.ClaimRequest():
-                return self._grant(request)
+                return await self._grant(request)
             case pb.ClaimAllRequest():
-                return pb.ClaimAllResponse(claims=[self._grant(member) for member in request.claims])
+                return pb.ClaimAllResponse(claims=[await self._grant(member) for member in request.claims])
+            case pb.CheckTurnRequest():
+                verdicts = [pb.TurnVerdict(wave=wave) for wave in range(len(request.calls))]
+                return pb.CheckTurnResponse(passes=True, verdicts=verdicts, view="observed")
+            case pb.MarkRequest() if request.has_field("amount"):
+                self._claims[request.token].amount = request.amount
             case pb.CommitRequest():
-                return self._commit(request)
+                return pb.CommitResponse(claim=self._commit(request), finished=request.finish)
             case pb.FailRequest():
-                return self._fail(request)
+                return pb.FailResponse(claim=self._fail(request))
             case pb.ResolveRequest():
-                return self._resolve(request)
+                return pb.ResolveResponse(claim=self._resolve(request))
             case pb.DecideRequest(decision=pb.Decision() as decision):
                 return pb.DecideResponse(decision=self._decisions.setdefault(decision.key, decision))
-            case pb.GetStandingRequest():
-                return pb.GetStandingResponse(effects=[pb.StandingEffect(claim=c) for c in self._effects()])
-            case pb.FinishRequest() | pb.ReleaseRequest():
-                self._shadow.ended(finished=isinstance(request, pb.FinishRequest))
         return None
 
-    def _grant(self, r: pb.ClaimRequest) -> pb.ClaimResponse:
+    async def _grant(self, r: pb.ClaimRequest) -> pb.ClaimResponse:
+        needs = await self._needs(r)
         if r.dry is not None:
-            return pb.ClaimResponse(granted=True)
-        assert r.attempt is not None
-        claim = pb.Claim(
-            token=base64.b32encode(secrets.token_bytes(_TOKEN_LENGTH)).decode()[:_TOKEN_LENGTH],
-            task=r.attempt.task,
-            step=r.attempt.step,
-            epoch=r.attempt.epoch,
-            state=pb.ClaimState.CLAIMED,
-            intent=r.intent,
-            provider=r.provider,
-            request=r.request,
-            budget=r.budget,
-            amount=r.amount,
-        )
-        # An effect that is not known is shown with no token. Left out, it would make a total too low.
-        if r.follows is not None and r.follows.how == pb.Succession.AMEND:
-            base = next(iter(self._named(pb.Need(token=r.follows.token))), pb.Claim())
-            claim.amended = [*base.amended, pb.Amended(token=base.token, receipt=base.receipt, amount=base.amount)]
-        needs = [base for need in r.needs for base in self._named(need) or [pb.Claim(intent=pb.Intent())]]
-        self._claims[claim.token] = claim
+            if _UNKNOWN_NEED in needs:
+                raise Invalid("observe-only mode could not find what this call needs, so it cannot price it")
+            return pb.ClaimResponse(granted=True, needs=needs)
+        await self._refuse_change(r)
+        token = base64.b32encode(secrets.token_bytes(_TOKEN_LENGTH)).decode()[:_TOKEN_LENGTH]
+        claim = pb.Claim(token=token, task=self._task, step=self._step, epoch=1, state=pb.ClaimState.CLAIMED)
+        claim.intent, claim.provider, claim.request = r.intent, r.provider, r.request
+        claim.budget, claim.amount = r.budget, r.amount
+        self._asked[token], self._claims[token] = r, claim
         return pb.ClaimResponse(granted=True, claim=claim, needs=needs)
 
-    def _effects(self) -> list[pb.Claim]:
-        return [c for c in self._claims.values() if c.state == pb.ClaimState.COMMITTED]
+    async def _refuse_change(self, r: pb.ClaimRequest) -> None:
+        """This mode cancels nothing, so a change would leave the old effect standing beside the new."""
+        if r.follows is not None:
+            raise Invalid(_NO_CHANGES)
+        if r.if_differs not in (pb.IfDiffers.REFUSE, pb.IfDiffers.KEEP):
+            (holders,) = await self._observer.standing(self._task, [r.intent])
+            if not all(repeats(r, Claim(held)) for held in holders):
+                raise Invalid(_NO_CHANGES)
 
-    def _named(self, need: pb.Need) -> list[pb.Claim]:
-        if need.intent is None:
-            return [c for c in self._effects() if c.token == need.token]
-        return [c for c in self._effects() if c.intent and overlap(intent_from(need.intent), intent_from(c.intent))]
+    async def _needs(self, r: pb.ClaimRequest) -> list[pb.Claim]:
+        if not r.needs:
+            return []
+        with suppress(LedgerError):
+            found = await self._observer.standing(self._task, [need.intent for need in r.needs])
+            named = [[c for c in cs if need.token in ("", c.token)] for need, cs in zip(r.needs, found, strict=True)]
+            if all(named):
+                return sorted({c.token: c for cs in named for c in cs}.values(), key=lambda c: c.commit_seq)
+        return [_UNKNOWN_NEED]
 
-    def _commit(self, r: pb.CommitRequest) -> pb.CommitResponse:
+    def _commit(self, r: pb.CommitRequest) -> pb.Claim:
         claim = self._claims[r.token] = copy.copy(self._claims[r.token])
         claim.state, claim.receipt, claim.pending = pb.ClaimState.COMMITTED, r.receipt, r.pending
         if r.has_field("amount"):
             claim.amount = r.amount
-        for earlier in claim.amended:
-            self._claims.pop(earlier.token, None)
-        if r.finish:
-            self._shadow.ended(finished=True)
-        return pb.CommitResponse(claim=claim, finished=r.finish)
+        self._record(claim, unclear=False)
+        return claim
 
-    def _fail(self, r: pb.FailRequest) -> pb.FailResponse:
-        if r.declined:
-            self._shadow.declined(r.token)
+    def _fail(self, r: pb.FailRequest) -> pb.Claim:
         claim = copy.copy(self._claims[r.token])
+        if not r.declined:  # It may have acted, so a protected retry must not make it again.
+            self._record(claim, unclear=True)
         claim.state = pb.ClaimState.VOID
-        return pb.FailResponse(claim=claim)
+        return claim
 
-    def _resolve(self, r: pb.ResolveRequest) -> pb.ResolveResponse:
+    def _record(self, claim: pb.Claim, *, unclear: bool) -> None:
+        """An unclear call has an unknown amount, which lists it for a person."""
+        asked = self._asked[claim.token]
+        call = ImportRequest(task=self._task, step=self._step, token=claim.token, observed=True)
+        call.intent, call.provider, call.request = asked.intent, asked.provider, asked.request
+        call.receipt, call.budget, call.amount = claim.receipt, claim.budget, 0 if unclear else claim.amount
+        call.amount_unknown, call.pending = unclear, claim.pending
+        call.needs, call.cancel_on_loss = asked.needs, asked.cancel_on_loss
+        self._observer.record(call)
+
+    def _resolve(self, r: pb.ResolveRequest) -> pb.Claim:
         if r.resolution == pb.Resolution.CANCEL:
-            raise Invalid("observe-only mode cancels nothing: ask the provider yourself")
-        for claim in self._named(pb.Need(token=r.token)):
-            return pb.ResolveResponse(claim=claim)
-        raise NotFound(f"observe-only mode knows only of this attempt's calls, and none has the token {r.token!r}")
+            raise Invalid(_NO_CHANGES)
+        if (claim := self._claims.get(r.token)) is None or claim.state != pb.ClaimState.COMMITTED:
+            raise NotFound(f"observe-only mode keeps only this attempt's calls, and none has the token {r.token!r}")
+        return claim

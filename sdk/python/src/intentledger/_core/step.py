@@ -4,12 +4,10 @@ import asyncio
 import secrets
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
 
 from .._clock import now
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._input import millis
-from .._model import Intent
 from .._values import decode
 from ..errors import (
     Busy,
@@ -24,11 +22,10 @@ from ..errors import (
     Unmet,
     Unresolved,
 )
-from . import outcomes, resume
-from . import task as tasks
 from .attempt import AttemptState, Step
 from .cluster import Cluster
-from .leases import Lease, renew_if_late
+from .leases import RENEW_TIMEOUT, Lease
+from .link import TICK
 from .resolve import adopt, adopt_inherited, clear
 from .scope import GRACE, Scope, spawn
 from .wait import Wait
@@ -44,20 +41,19 @@ async def begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope, 
     if step.deadline is not None:
         timer = loop.call_later(step.deadline, scope.cancel, late)
     try:
-        a = await _begin(cluster, scope, step)
+        a = await _begin(cluster, renew, scope, step)
     finally:
         if timer is not None:
             timer.cancel()
     if timer is not None:
         a.deadline = loop.call_at(timer.when(), a.end, late)
-    renew(a.lease)
     # A caller that gives up before it has the attempt would leave it renewed for ever.
     scope.on_cancel(lambda: spawn(release(a)))
     return a
 
 
-async def _begin(cluster: Cluster, scope: Scope, step: Step) -> AttemptState:
-    attempt_id, wait = secrets.token_hex(16), Wait(scope, step.lease, step.patience)
+async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope, step: Step) -> AttemptState:
+    attempt_id, wait = secrets.token_hex(16), Wait(scope, step.lease, step.patience, set())
     lost = 0
     while True:
         sent = now()
@@ -75,8 +71,12 @@ async def _begin(cluster: Cluster, scope: Scope, step: Step) -> AttemptState:
         )
         try:
             answer = await scope.wait(cluster.do(request, pb.BeginResponse, elsewhere=lost % 2 == 1))
-            if answer.attempt is not None and now() > late_from:
-                sent = await scope.wait(renew_if_late(cluster, answer.attempt, step.lease, sent))
+            if answer.done:
+                raise Finished(decode(answer.result))
+            a = AttemptState(cluster, step, attempt_id, answer, sent)
+            renew(a.lease)
+            if now() > late_from:
+                await _await_renewal(a, scope)
         except Fenced:
             if now() <= late_from or lost == _MAX_LOST_BEGINS or wait.over():
                 raise
@@ -89,9 +89,21 @@ async def _begin(cluster: Cluster, scope: Scope, step: Step) -> AttemptState:
         except Undone as refusal:
             refusal.task, refusal.step = step.task, step.name
             raise
-        if answer.done:
-            raise Finished(decode(answer.result))
-        return AttemptState(cluster, step, answer, sent)
+        if not answer.view:
+            await release(a)
+            raise LedgerError("this SDK needs a cluster at level 2: upgrade the nodes first")
+        return a
+
+
+async def _await_renewal(a: AttemptState, scope: Scope) -> None:
+    """An attempt that is lost already can still be begun again unseen. Its first renewal goes to another node."""
+    a.lease.tries, until = 1, now() + RENEW_TIMEOUT
+    while a.ended is None and now() < until and now() - a.lease.confirmed > a.step.lease / 2:
+        await asyncio.sleep(TICK)
+        if scope.cause is not None:
+            a.end(scope.cause)
+    if a.ended is not None:
+        raise a.ended
 
 
 async def decide(a: AttemptState, scope: Scope, key: str, value: bytes, revise: bool) -> bytes:
@@ -110,53 +122,41 @@ async def finish(a: AttemptState, scope: Scope, result: bytes) -> bytes:
         return a.result
     with a.flight(scope):
         await adopt_inherited(a, scope)
-        if a.required.by_adapter:
+        if a.calls.by_adapter:
             await _keep_shown(a, scope)
         wait = a.wait(scope)
         while True:
             try:
-                await _test_required(a, scope, result)
                 await _finish(a, scope, result)
                 return result
             except Unresolved as refusal:
                 # Finish cannot be parked, but a Resolve of what is in its way can.
                 if not await clear(a, wait, refusal.claims, every=True):
                     await wait.again(refusal)
+            except Unmet as refusal:
+                refusal.result = decode(result)
+                raise refusal from a.calls.cause
 
 
 async def _keep_shown(a: AttemptState, scope: Scope) -> None:
-    """A model that was told what fills its slot, and ends its work, has accepted it. It may lack a tool to say so."""
-    for token in a.drift.shown & a.drift.owed.keys():
+    """Accounts for the inherited effects that a model was told of. By ending its work, it has accepted them."""
+    for token in (a.calls.shown | a.calls.briefed) & a.drift.owed.keys():
         with suppress(NotPerformed, Conflict):
             await adopt(a, scope, token)
 
 
-async def _test_required(a: AttemptState, scope: Scope, result: bytes) -> None:
-    if not a.required and not a.replacements:
-        return
-    # In this order, a claim that is adopted between the two reads shows in one of them.
-    task = await scope.wait(tasks.get_task(a.cluster, a.step.task))
-    standing = await scope.wait(tasks.committed(a.cluster, a.step.task))
-    unmet = list(dict.fromkeys([*a.required.unmet(standing), *await resume.half_done(a, scope, standing)]))
-    if not unmet:
-        return
-    # A call of this step that is still in doubt may yet prove to have filled a slot.
-    if pending := [c for c in task.open if c.step == a.step.name and c.state in ("in_doubt", "found")]:
-        raise Unresolved(f"UNRESOLVED: claim {pending[0].token} is {pending[0].state}", pending)
-    raise Unmet(unmet, decode(result)) from a.required.cause
-
-
-async def turned_down(a: AttemptState, scope: Scope, intent: Intent | None, error: Exception, place: Any) -> None:
-    """Notes a protected call that failed before it could claim."""
-    if a.ended is None and not a.closing:
-        with a.flight(scope):
-            await outcomes.left_undone(a, scope, intent, error, place)
-
-
 async def _finish(a: AttemptState, scope: Scope, result: bytes) -> None:
+    request = pb.FinishRequest(
+        attempt=a.ref,
+        result=result,
+        calls=a.calls.for_finish(result),
+        seen=a.seen,
+        requires=a.requires,
+        leave_unfounded=a.step.leave_unfounded,
+    )
     a.finishing += 1
     try:
-        await a.do(scope, pb.FinishRequest(attempt=a.ref, result=result), pb.FinishResponse)
+        await a.do(scope, request, pb.FinishResponse)
     finally:
         a.finishing -= 1
     a.finished(result)

@@ -26,7 +26,7 @@ _AGREES = {
     "pending": ("in_doubt", "found", "committed"),
     "barred": ("void",),
     "absent": ("void",),
-    "cancelled": ("compensated",),
+    "cancelled": ("compensated", "void"),
     "kept": ("found", "committed", "duplicate"),
 }
 
@@ -49,35 +49,30 @@ async def get_task(cluster: Cluster, task: str) -> Task:
     return Task(budgets, [Claim(c) for c in answer.open], answer.settings_version)
 
 
-def _logged(effect: pb.Effect) -> Claim:
-    claim = Claim(effect.claim)
-    if effect.has_field("claimed_amount"):
-        claim.claimed_amount = effect.claimed_amount
-    return claim
-
-
 async def effects(cluster: Cluster, task: str, after: int) -> list[Claim]:
     found: list[Claim] = []
     while True:
         request = pb.ListEffectsRequest(task=task, after_seq=whole("after", after) + len(found))
         page = await cluster.do(request, pb.ListEffectsResponse)
-        found += map(_logged, page.effects)
+        found += (Claim(effect.claim) for effect in page.effects)
         if not page.more:
             return found
 
 
-async def _standing_pages(cluster: Cluster, task: str) -> list[pb.GetStandingResponse]:
+async def _standing_pages(
+    cluster: Cluster, task: str, overlapping: pb.Intent | None = None
+) -> list[pb.GetStandingResponse]:
     pages: list[pb.GetStandingResponse] = []
     while not pages or pages[-1].next_seq:
-        request = pb.GetStandingRequest(task=task, after_seq=pages[-1].next_seq if pages else 0)
+        after = pages[-1].next_seq if pages else 0
+        request = pb.GetStandingRequest(task=task, after_seq=after, overlapping=overlapping)
         pages.append(await cluster.do(request, pb.GetStandingResponse))
     return pages
 
 
-async def committed(cluster: Cluster, task: str) -> list[Claim]:
-    """The effects that stand and are not being cancelled. In a long list, they may not be of one moment."""
-    claims = (Claim(effect.claim) for page in await _standing_pages(cluster, task) for effect in page.effects)
-    return [c for c in claims if c.state == "committed"]
+async def overlapping(cluster: Cluster, task: str, intent: pb.Intent | None) -> list[pb.Claim]:
+    """The effects in force that overlap the intent, or with None, all of them."""
+    return [e.claim for page in await _standing_pages(cluster, task, intent) for e in page.effects if e.claim]
 
 
 async def standing(cluster: Cluster, task: str) -> Standing:
@@ -87,15 +82,21 @@ async def standing(cluster: Cluster, task: str) -> Standing:
             break
     else:
         raise Unavailable(f"task {task!r} changed during each of {_STANDING_TRIES} reads of what stands")
-    totals: Counter[str] = Counter()
-    for page in pages:
-        totals.update(dict(page.totals))
+    sums: Counter[tuple[str, str]] = Counter()
+    unknown = set()
+    for part in (part for page in pages for part in page.totals_by_budget):
+        sums[part.kind, part.budget] += part.amount
+        if part.unknown:
+            unknown.add((part.kind, part.budget))
+    budgets_of_kind = Counter(kind for kind, _ in sums)
+    known = {key: amount for key, amount in sorted(sums.items()) if key not in unknown}
     listed = [(Claim(effect.claim), list(effect.needs)) for page in pages for effect in page.effects]
     return Standing(
-        [c for c, _ in listed],
-        dict(sorted(totals.items())),
-        {c.token: needs for c, needs in listed},
-        pages[0].uncommitted,
+        effects=[c for c, _ in listed],
+        totals={kind: amount for (kind, _), amount in known.items() if budgets_of_kind[kind] == 1},
+        needs={c.token: needs for c, needs in listed},
+        uncommitted=pages[0].uncommitted,
+        totals_by_budget=known,
     )
 
 
@@ -120,8 +121,8 @@ async def set_provider(cluster: Cluster, provider: Provider, version: int | None
     except Conflict as refusal:
         if version is not None:
             raise
-        # The longer bound is the safe one, and failing here would keep a restarted worker from serving.
-        _log.warning("the settings of provider %r stay as they are: %s", provider.name, refusal)
+        # The settings that stand are the safer ones, and failing here would keep a restarted worker from serving.
+        _log.warning("provider %r keeps its stricter settings: %s", provider.name, refusal)
         stands = refusal.version
     remember(provider)
     return stands
@@ -146,12 +147,15 @@ async def _correct(cluster: Cluster, finding: pb.Finding, wrong: Any) -> Claim:
 async def settle(cluster: Cluster, task: str, token: str, finding: Finding, note: str, corrects: Any) -> Claim:
     message = finding_message(task, token, finding)
     message.manual, message.note = True, note
+    listed = (await get_task(cluster, task)).open if finding.outcome == "kept" else []
     claim = await (_record(cluster, message) if corrects is None else _correct(cluster, message, corrects))
+    if any(c.token == token and c.state in ("compensated", "void") for c in listed) and not claim.loose_ends:
+        return claim  # "kept" has accepted the loss of an effect that had gone.
     # The ledger ignores a finding that does not fit the claim's state, and answers as for any other.
     if claim.state not in _AGREES.get(finding.outcome, (claim.state,)):
         raise Conflict(f"CONFLICT: claim {token} is {claim.state}, so {finding.outcome!r} was not recorded", [claim])
     other_receipt = finding.receipt is not None and claim.receipt != decode(message.receipt)
-    other_amount = finding.amount is not None and claim.amount != finding.amount
+    other_amount = finding.amount is not None and (claim.amount_unknown or claim.amount != finding.amount)
     if finding.outcome == "exists" and (other_receipt or other_amount):
         raise Conflict(
             f"CONFLICT: claim {token} is already on record with another receipt or amount; see corrects", [claim]

@@ -15,8 +15,9 @@ _MAX_SLICE = 30.0
 class Wait:
     """The ledger does the waiting, in slices. Between two, the SDK can clear what is in the way."""
 
-    def __init__(self, scope: Scope, lease: float, patience: float) -> None:
-        self.scope, self._limit = scope, patience
+    def __init__(self, scope: Scope, lease: float, patience: float, parked: set[str]) -> None:
+        """`parked` has the tokens of claims in doubt that have already used up this attempt's patience."""
+        self.scope, self._limit, self._parked = scope, patience, parked
         # A step that will be retried has usually been within two leases. Half the limit makes
         # sure that even a hurried caller gets to adopt what one that won't has left.
         self._slice = min(2 * lease, patience / 2, _MAX_SLICE)
@@ -38,10 +39,13 @@ class Wait:
 
     async def again(self, refusal: Refused) -> None:
         """Returns when it is time for another request. Raises the refusal if patience has run out."""
-        if (elapsed := self._elapsed()) >= self._limit:
-            if self._limit and isinstance(refusal, Unresolved) and any(c.state == "in_doubt" for c in refusal.claims):
-                hint = "If no check can decide it, a person must: see intentledger claims"
-                raise Parked(f"parked: {refusal}. {hint}", refusal.claims) from None
+        elapsed = self._elapsed()
+        in_doubt = {c.token for c in refusal.claims if c.state == "in_doubt" and isinstance(refusal, Unresolved)}
+        if self._limit and in_doubt and (elapsed >= self._limit or in_doubt & self._parked):
+            self._parked |= in_doubt
+            hint = "If no check can decide it, a person must: see intentledger claims"
+            raise Parked(f"parked: {refusal}. {hint}", refusal.claims) from None
+        if elapsed >= self._limit:
             raise refusal
         await self.scope.wait(asyncio.sleep(min(self._round + MIN_ROUND, self._limit) - elapsed))
         self._round = self._elapsed()

@@ -5,7 +5,6 @@ import inspect
 import logging
 import math
 import os
-import threading
 import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
@@ -18,14 +17,14 @@ from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim
 from .._provider import Finding, Provider, finding_message, remember, traits_of
 from .._values import MAX_PAYLOAD
-from ..errors import Invalid, LedgerError, Unavailable
+from ..errors import Invalid, LedgerError, NotFound, Unavailable
 from .cluster import Cluster
-from .scope import GRACE, spawn
+from .scope import GRACE, in_thread, spawn
 from .wait import MIN_ROUND
 
 _log = logging.getLogger("intentledger")
 
-# An idle worker keeps two polls parked. It adds one for each batch in progress, so in a storm they
+# An idle worker keeps two polls parked, or one in a crowd. It adds one for each batch in progress, so in a storm they
 # double with every round trip. Those extra ones lapse soon after.
 _IDLE_POLLS, _EXTRA_WAIT = 2, 1.0
 _MAX_WORKING_IDS = 1000
@@ -55,17 +54,17 @@ class Server:
         self.pid = os.getpid()
         self._pulses: list[asyncio.Task[None]] = []  # One, once it has started.
         self._stopped = False
-        self._warned = -math.inf
+        self._warned, self._was_unset = -math.inf, False
 
     async def start(self) -> None:
-        """Fails if the worker cannot serve at all, as when the provider has not been set."""
+        """Fails if the worker cannot serve at all, as when its key is refused."""
         p = self._provider
         if self._user_loop is None and any(map(inspect.iscoroutinefunction, (p.check, p.cancel, p.check_batch))):
             raise Invalid(f"provider {p.name!r} has async functions, so serve it from an AsyncLedger")
         remember(p)
         try:
             await self._poll(0)
-        except Unavailable as e:  # A worker that starts in an outage is needed most when that ends.
+        except (Unavailable, NotFound) as e:  # An outage ends, and an operator may be about to set the provider.
             self._warn("polling failed, and will be repeated", e)
         self._pulses.append(spawn(self._keep_working()))
         self._top_up()
@@ -81,10 +80,10 @@ class Server:
 
     def _top_up(self) -> None:
         """Every poll has room for the batch that it may bring."""
-        busy = len(self._batches)
-        while not self._stopped and len(self._polls) < min(_IDLE_POLLS + busy, self._provider.max_batches - busy):
+        busy, idle = len(self._batches), 1 if self._cluster.nodes.crowded else _IDLE_POLLS
+        while not self._stopped and len(self._polls) < min(idle + busy, self._provider.max_batches - busy):
             longest = self._traits.longest_poll
-            wait = longest if len(self._polls) < _IDLE_POLLS else min(longest, _EXTRA_WAIT)
+            wait = longest if len(self._polls) < idle else min(longest, _EXTRA_WAIT)
             self._polls.add(spawn(self._park(math.ceil(wait * 1000))))
 
     async def _park(self, wait_ms: int) -> None:
@@ -158,6 +157,8 @@ class Server:
                 if not isinstance(answer, Finding) or answer.outcome not in _ANSWERS[kind]:
                     raise Invalid(f"a {kind.name.lower()} must return a Finding that is one of {_ANSWERS[kind]}")
                 finding = finding_message(claim.task, claim.token, answer)
+                if answer.outcome == "cancelled" and chore.claim is not None and chore.claim.amended:
+                    finding.covers_amendments = answer.covers_amendments or claim._amended_was_read
             except Invalid as e:
                 self._warn(f"the answer about {claim.token} does not fit", e)
                 finding = finding_message(claim.task, claim.token, Finding("unknown"))
@@ -170,7 +171,7 @@ class Server:
             if inspect.iscoroutinefunction(function):
                 result = function(argument)
             else:
-                batch.threads.append(_in_thread(function, argument))
+                batch.threads.append(in_thread(function, argument))
                 result = await asyncio.wrap_future(batch.threads[-1])
             if inspect.isawaitable(result) and self._user_loop is not None:
                 running = asyncio.wrap_future(asyncio.run_coroutine_threadsafe(_awaited(result), self._user_loop))
@@ -195,27 +196,12 @@ class Server:
             findings = findings[count:]
 
     def _warn(self, what: str, error: Exception) -> None:
-        """At most once a second, so that an outage does not flood the log."""
-        if time.monotonic() - self._warned >= 1:
-            self._warned = time.monotonic()
+        """At most once a second, so that an outage does not flood the log, and once that the provider is not set."""
+        unset = isinstance(error, NotFound)
+        if time.monotonic() - self._warned >= 1 and not (unset and self._was_unset):
+            self._warned, self._was_unset = time.monotonic(), unset
             _log.warning("provider %r: %s: %r", self._provider.name, what, error)
 
 
 async def _awaited(result: Awaitable[Any]) -> Any:
     return await result
-
-
-def _in_thread(function: Callable[[Any], Any], argument: Any) -> Future[Any]:
-    """A daemon, unlike an executor's, so that a hung provider cannot keep the process from exiting."""
-    future: Future[Any] = Future()
-    future.set_running_or_notify_cancel()
-
-    def run() -> None:
-        try:
-            future.set_result(function(argument))
-        except BaseException as e:
-            fits = isinstance(e, Exception) and not isinstance(e, StopIteration)  # What asyncio can carry.
-            future.set_exception(e if fits else LedgerError(repr(e)))
-
-    threading.Thread(target=run, name="intentledger-chore", daemon=True).start()
-    return future

@@ -5,8 +5,7 @@ have forgotten, so those that it remembers are kept for it, and a call that it l
 It remembers what is in its conversation, and what its checkpointer has saved the outcome of.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache
 from typing import Any, TypedDict
 
@@ -16,13 +15,18 @@ from langgraph.config import get_config
 from langgraph.types import Command
 
 from .._adapter import memory
-from .._asyncio import AsyncAttempt
 from .._base import BaseAttempt
 from .._blocking import Attempt
-from .._core import outcomes
-from ..errors import Conflict, NotPerformed
+from .._core import journal
+from .._core import step as steps
+from .._core.attempt import KEY_PREFIX
+from .._engine import Work
+from .._values import decode, encode
 
-TOKENS = "intentledger_tokens"  # In a ToolMessage's response_metadata.
+TOKENS = "intentledger_tokens"
+"""In the response_metadata of the ToolMessage of each protected call that has run: the effects behind it."""
+_STEP, _VIEW = "intentledger_step", "intentledger_view"  # In a checkpoint's metadata.
+_PAUSED = f"{KEY_PREFIX}paused/"
 
 Reader = Callable[[RunnableConfig], CheckpointTuple | None]
 
@@ -53,38 +57,67 @@ def _place() -> Place | None:
     return Place(thread=str(task.get("thread_id")), tasks=tasks, checkpoints=dict(task["checkpoint_map"]))
 
 
-def recall(attempt: Attempt, read: Reader, input: Any, config: RunnableConfig) -> None:
-    """Prepares an attempt for a graph with a checkpointer."""
+def recall(attempt: Attempt, read: Reader, input: Any, config: RunnableConfig) -> str:
+    """Prepares an attempt for a graph with a checkpointer.
+
+    If the graph starts again, on a conversation that this step has had before, returns the view that it had then.
+    """
     state, settings = attempt._state, config.get("configurable", {})
-    state.locate, thread = _place, str(settings.get("thread_id"))
-    earlier = {key: o for key, o in outcomes.journaled(state).items() if o.place["thread"] == thread}
-    if not earlier:
-        return
-    history = _History(read, settings, input, oldest=min(o.place["checkpoints"][""] for o in earlier.values()))
-    remembered = {key: o for key, o in earlier.items() if history.has_outcome(o.place)}
+    state.calls.locate, thread = _place, str(settings.get("thread_id"))
+    if attempt.epoch == 1:
+        return ""
+    history = _History(read, settings, input)
+    earlier = {key: saved for key, saved in journal.earlier(state).items() if saved.place["thread"] == thread}
+    remembered = history.with_outcomes(earlier)
     if lost := sorted(earlier.keys() - remembered.keys()):
-        attempt._engine.run(attempt._job(outcomes.forget, lost))
-    for undone in filter(None, (o.undone for o in remembered.values())):
-        state.required.left_undone(undone)
-    if history.resumes:  # With new input, the graph starts again, and knows only what its state shows.
-        tokens = {o.token for o in remembered.values() if o.token is not None}
-        attempt._engine.run(memory.count_on_job(attempt, tokens))
+        attempt._engine.run(attempt._job(journal.forget, lost))
+    state.calls.entries += [saved.entry for saved in remembered.values()]
+    known = _known_at(attempt, history.head)
+    if not history.resumes:  # With new input, it knows only the effects that its state shows.
+        return str(known.get("view", ""))
+    attempt._engine.run(attempt._job(memory.resume, known))
+    return ""
+
+
+def checkpoint_metadata(attempt: BaseAttempt) -> dict[str, str]:
+    """LangGraph copies this into each checkpoint, for a run that resumes after a crash."""
+    return {_STEP: f"{attempt.task}/{attempt.step}", _VIEW: attempt._state.seen}
+
+
+def pause_job(attempt: BaseAttempt, checkpoint: str) -> Work[bytes]:
+    """The view may have moved on since the invocation began, and an approval is given on the latest."""
+    return attempt._job(steps.decide, _PAUSED + checkpoint, encode(memory.at_pause(attempt._state)), True)
+
+
+def _known_at(attempt: BaseAttempt, saved: CheckpointTuple | None) -> Mapping[str, Any]:
+    if saved is None:
+        return {}
+    if pause := attempt._state.earlier_decisions.get(_PAUSED + saved.checkpoint["id"]):
+        return dict(decode(pause.value))
+    is_ours = saved.metadata.get(_STEP) == checkpoint_metadata(attempt)[_STEP]
+    return {"view": saved.metadata.get(_VIEW)} if is_ours else {}
 
 
 class _History:
     """The checkpoints that lead to the one that an invocation starts from."""
 
-    def __init__(self, read: Reader, settings: Mapping[str, Any], input: Any, oldest: str) -> None:
+    def __init__(self, read: Reader, settings: Mapping[str, Any], input: Any) -> None:
         self._settings = settings
         self._read = cache(lambda *address: read(self._address(*address)))
         self.resumes = input is None or isinstance(input, Command)
         named = settings.get("checkpoint_id")
         self._latest = self._read("", None)
-        self._head = self._read("", named)
+        self.head = self._read("", named)
         # From a checkpoint that is named, LangGraph may run finished tasks again.
         answers = isinstance(input, Command) and input.resume is not None
-        self._continues = self.resumes and (not named or (answers and _id(self._head) == _id(self._latest)))
-        self._ancestors = set(self._walk(oldest))
+        self._continues = self.resumes and (not named or (answers and _id(self.head) == _id(self._latest)))
+
+    def with_outcomes(self, calls: Mapping[str, journal.Saved]) -> dict[str, journal.Saved]:
+        """Those of the calls that the graph will not make again."""
+        if not calls:
+            return {}
+        ancestors = set(self._walk(oldest=min(call.place["checkpoints"][""] for call in calls.values())))
+        return {key: call for key, call in calls.items() if self._has_outcome(call.place, ancestors)}
 
     def _address(self, namespace: str, checkpoint: str | None) -> RunnableConfig:
         address = {"checkpoint_ns": namespace, "checkpoint_id": checkpoint}
@@ -92,7 +125,7 @@ class _History:
 
     def _walk(self, oldest: str) -> Iterator[str]:
         """The ids of checkpoints rise with time."""
-        saved = self._head
+        saved = self.head
         while saved is not None and saved.parent_config is not None:
             parent = saved.parent_config["configurable"]["checkpoint_id"]
             if parent < oldest:
@@ -102,12 +135,12 @@ class _History:
                 yield parent
             saved = self._read("", parent)
 
-    def has_outcome(self, place: Place) -> bool:
+    def _has_outcome(self, place: Place, ancestors: set[str]) -> bool:
         """Whether the graph goes on with the result of a task that made the call, and so will not run it again."""
         start = place["checkpoints"][""]
-        if start in self._ancestors:
+        if start in ancestors:
             return True
-        if start != _id(self._head) or not self._continues:
+        if start != _id(self.head) or not self._continues:
             return False
         finished = {task for address in place["checkpoints"].items() for task in self._finished(*address)}
         return not finished.isdisjoint(place["tasks"])
@@ -133,19 +166,3 @@ def messages_of(state: Any) -> Sequence[Any]:
 def told(state: Any) -> set[str]:
     """The tokens of the effects that are in the conversation."""
     return {token for m in messages_of(state) for token in getattr(m, "response_metadata", {}).get(TOKENS, ())}
-
-
-def _owed(attempt: BaseAttempt, tokens: Iterable[str]) -> list[str]:
-    return [token for token in tokens if token in attempt._state.drift.owed]
-
-
-def keep(attempt: Attempt, tokens: Iterable[str]) -> None:
-    for token in _owed(attempt, tokens):
-        with suppress(NotPerformed, Conflict):  # It has been cancelled or amended since.
-            attempt.keep(token)
-
-
-async def akeep(attempt: AsyncAttempt, tokens: Iterable[str]) -> None:
-    for token in _owed(attempt, tokens):
-        with suppress(NotPerformed, Conflict):
-            await attempt.keep(token)

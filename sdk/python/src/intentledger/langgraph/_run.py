@@ -16,8 +16,10 @@ from .._adapter import memory
 from .._asyncio import AsyncLedger
 from .._base import BaseAttempt, StepOptions
 from .._blocking import Attempt, Ledger
+from .._engine import Job, Work
 from ..errors import Finished
-from ._memory import akeep, current_task, keep, messages_of, recall, told
+from ._ending import ending_job
+from ._memory import checkpoint_metadata, current_task, messages_of, pause_job, recall
 
 
 @dataclass(frozen=True)
@@ -55,24 +57,24 @@ def run_graph(
     never from a thread, run or tool-call id: a retry must use the same. If the input's `messages` end
     with the user's, a retry's briefing goes at the start of that one, unless `brief` is False.
 
-    If a protected call was left undone and nothing has filled its slot since, this releases the step
-    and raises Unmet. If the step is done but an effect of it has been cancelled since, it raises Undone.
+    If a protected call failed and was not made good, or the model was cut off, this releases the step and
+    raises Unmet. If a later request has changed what the step did, it raises Undone.
     """
     try:
         attempt = ledger.begin(task, step, **options)
     except Finished as done:
         return Run(done.result)
     with attempt:
-        attempt._state.required.by_adapter = True
-        if saver := _saver(graph):
-            recall(attempt, saver.get_tuple, input, _whole_config(graph, config))
-        if brief and _takes_briefing(attempt, input):
-            input = _briefed(input, attempt._engine.run(memory.briefing_job(attempt)))
+        attempt._state.calls.by_adapter = True
+        saver = _saver(graph)
+        earlier_view = recall(attempt, saver.get_tuple, input, _whole_config(graph, config)) if saver else ""
+        input = attempt._engine.run(_briefing_job(attempt, input, earlier_view, brief=brief))
         pauses = _Pauses()
-        state = graph.invoke(input, pauses.added_to(config))
+        state = graph.invoke(input, _config_for(attempt, config, pauses))
         if interrupts := pauses.of(state):
+            attempt._engine.run(pause_job(attempt, pauses.checkpoint))
             return Run(interrupts=interrupts)
-        keep(attempt, told(state))
+        attempt._engine.run(ending_job(attempt, graph, state, result))
         return Run(attempt.finish(result(state)))
 
 
@@ -94,27 +96,44 @@ async def arun_graph(
     except Finished as done:
         return Run(done.result)
     async with attempt:
-        attempt._state.required.by_adapter = True
+        attempt._state.calls.by_adapter = True
+        earlier_view = ""
         if saver := _saver(graph):
             loop = asyncio.get_running_loop()
 
             def read(address: RunnableConfig) -> CheckpointTuple | None:
                 return asyncio.run_coroutine_threadsafe(saver.aget_tuple(address), loop).result()
 
-            await asyncio.to_thread(recall, Attempt.current(), read, input, _whole_config(graph, config))
-        if brief and _takes_briefing(attempt, input):
-            input = _briefed(input, await attempt._engine.arun(memory.briefing_job(attempt)))
+            earlier_view = await asyncio.to_thread(recall, Attempt.current(), read, input, _whole_config(graph, config))
+        input = await attempt._engine.arun(_briefing_job(attempt, input, earlier_view, brief=brief))
         pauses = _Pauses()
-        state = await graph.ainvoke(input, pauses.added_to(config))
+        state = await graph.ainvoke(input, _config_for(attempt, config, pauses))
         if interrupts := pauses.of(state):
+            await attempt._engine.arun(pause_job(attempt, pauses.checkpoint))
             return Run(interrupts=interrupts)
-        await akeep(attempt, told(state))
+        await attempt._engine.arun(ending_job(attempt, graph, state, result))
         return Run(await attempt.finish(result(state)))
 
 
-def _takes_briefing(attempt: BaseAttempt, input: Any) -> bool:
+def _briefing_job(attempt: BaseAttempt, input: Any, earlier_view: str, *, brief: bool) -> Work[Any]:
+    """Gives the input with its briefing. A conversation that cannot be briefed keeps its earlier view."""
+    state, takes_briefing = attempt._state, brief and _ends_with_the_user(input)
+
+    async def run(job: Job) -> Any:
+        if takes_briefing and (state.begun.briefing or earlier_view):
+            news = await memory.brief(state, job.scope, earlier_view)
+            state.seen = news.view
+            return _briefed(input, news.briefing)
+        if earlier_view:
+            state.seen = (await state.refresh(job.scope, earlier_view)).view
+        return input
+
+    return run
+
+
+def _ends_with_the_user(input: Any) -> bool:
     messages = input.get("messages") if isinstance(input, Mapping) else None
-    if not (memory.has_news(attempt) and isinstance(messages, list) and messages):
+    if not (isinstance(messages, list) and messages):
         return False
     try:
         return isinstance(convert_to_messages(messages[-1:])[0], HumanMessage)
@@ -157,6 +176,12 @@ def _whole_config(graph: Runnable[Any, Any], config: RunnableConfig | None) -> R
     return merge_configs(getattr(graph, "config", None), config)
 
 
+def _config_for(attempt: BaseAttempt, config: RunnableConfig | None, pauses: "_Pauses") -> RunnableConfig:
+    given = ensure_config(config)
+    callbacks = merge_configs({"callbacks": given["callbacks"]}, {"callbacks": [pauses]})["callbacks"]
+    return {**(config or {}), "callbacks": callbacks, "metadata": given["metadata"] | checkpoint_metadata(attempt)}
+
+
 class _Pauses(GraphCallbackHandler):
     """Hears of every pause. The state that an invocation returns shows no sign of a breakpoint."""
 
@@ -164,15 +189,13 @@ class _Pauses(GraphCallbackHandler):
 
     def __init__(self) -> None:
         self._interrupts: Sequence[Interrupt] = ()
+        self.checkpoint = ""
         self._outside = current_task().get("checkpoint_ns")
-
-    def added_to(self, config: RunnableConfig | None) -> RunnableConfig:
-        callbacks = merge_configs({"callbacks": ensure_config(config)["callbacks"]}, {"callbacks": [self]})
-        return {**(config or {}), "callbacks": callbacks["callbacks"]}
 
     def on_interrupt(self, event: GraphInterruptEvent) -> None:
         # A graph that a node runs on a thread of its own pauses for that node to deal with.
         if current_task().get("checkpoint_ns") == self._outside:
+            self.checkpoint = event.checkpoint_id
             self._interrupts = list(event.interrupts) or [Interrupt(None, id=event.checkpoint_id)]
 
     def of(self, state: Any) -> Sequence[Interrupt]:

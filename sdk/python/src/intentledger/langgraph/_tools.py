@@ -1,93 +1,117 @@
-"""The node that runs a model's tool calls, and the tools with which it can act on a refusal."""
+"""Makes every ToolNode that runs within an attempt keep to its model's turns.
 
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+LangChain's `create_agent` builds its own node, and a sub-agent's is out of sight within a tool. So this wraps
+the two methods through which any ToolNode runs a call. Outside an attempt they are as they were.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager
 from typing import Any
 
+from langchain_core.messages import ToolCall as ModelCall
 from langchain_core.messages import ToolMessage
 from langchain_core.tools import BaseTool, tool
-from langgraph.prebuilt import ToolNode
-from langgraph.prebuilt.tool_node import ToolCallRequest
+from langgraph.errors import GraphInterrupt
+from langgraph.prebuilt import ToolNode, ToolRuntime
 
-from .._adapter import calls
-from .._asyncio import AsyncAttempt
-from .._base import BaseAttempt
-from .._blocking import Attempt
-from .._model import Performed
+from .._adapter import calls, memory, tools, turns
+from .._base import BaseAttempt, current_attempt
+from .._core import journal
+from .._engine import Job
+from .._model import Claim
+from .._protect import has_guard, plan_of
 from .._tool_call import ToolCall
-from ..errors import Invalid
+from ..errors import Declined, LedgerError, NotPerformed
 from . import _receipts, _turns
-from ._memory import TOKENS, akeep, keep, messages_of, told
+from ._memory import TOKENS, messages_of, told
 
-keep_effect = tool(calls.keep_effect)
-cancel_effect = tool(calls.cancel_effect)
+keep_effect = tool(tools.keep_effect)
+cancel_effect = tool(tools.cancel_effect)
 
 
 def tool_node(tools: Sequence[BaseTool | Callable[..., Any]], *, name: str = "tools") -> ToolNode:
-    """A ToolNode that gives the model a refusal's advice, and records which effects it has been told of.
-
-    Of the protected calls of one turn, it sends none if one would be refused. Being fenced, or losing the
-    cluster, is nothing that a model can mend, so that ends the invocation.
-    """
-    return ToolNode(tools, name=name, wrap_tool_call=_wrap, awrap_tool_call=_awrap)
+    """A ToolNode. Within an attempt it gives the model a refusal's advice, and sends a turn whole or not at all."""
+    return ToolNode(tools, name=name)
 
 
-def _wrap(request: ToolCallRequest, execute: Callable[[ToolCallRequest], Any]) -> Any:
-    attempt = Attempt.current()
-    try:
-        with _running(attempt, request) as call:
-            keep(attempt, told(request.state))
-            output = execute(request)
-            if rejection := _rejection(request, call, output):
-                attempt._engine.run(attempt._turned_down_job(None, rejection))
-    except calls.FOR_THE_MODEL as e:
-        output = _refusal(request, call, e)
-    unfounded = attempt._engine.run(calls.unfounded_job(attempt)) if call.may_have_ended_a_base() else []
-    return _marked(output, call.effects, calls.notes(call.effects, unfounded))
+class _Call:
+    """One tool call in a node. The blocking and the async wrapper both go through these stages."""
 
+    def __init__(self, attempt: BaseAttempt, node: ToolNode, call: ModelCall, runtime: ToolRuntime) -> None:
+        self._attempt, self._state, self._call = attempt, attempt._state, call
+        self._tool = node.tools_by_name.get(call["name"])
+        self._told = told(runtime.state) if self._state.drift.owed else set()
+        self._answers = _answers_for(runtime)
+        self._member = _turns.join(attempt, call, node, runtime.state)
+        self._pause: BaseException | None = None
+        self._output: Any = None
 
-async def _awrap(request: ToolCallRequest, execute: Callable[[ToolCallRequest], Awaitable[Any]]) -> Any:
-    attempt = AsyncAttempt.current()
-    try:
-        with _running(attempt, request) as call:
-            await akeep(attempt, told(request.state))
-            output = await execute(request)
-            if rejection := _rejection(request, call, output):
-                await attempt._engine.arun(attempt._turned_down_job(None, rejection))
-    except calls.FOR_THE_MODEL as e:
-        output = _refusal(request, call, e)
-    return _marked(output, call.effects, await calls.notes_on(attempt, call))
+    def running(self) -> AbstractContextManager[ToolCall]:
+        def to_receipt(value: Any) -> Any:
+            return _receipts.to_receipt(value, self._call["id"])
 
+        return calls.running(self._attempt, self._member, (GraphInterrupt,), to_receipt, self._from_receipt)
 
-def _running(attempt: BaseAttempt, request: ToolCallRequest) -> AbstractContextManager[ToolCall]:
-    call_id, member = request.tool_call["id"], _turns.join(attempt, request)
+    async def start(self, job: Job) -> None:
+        """LangGraph hands out a node's answers in the order that its interrupts come.
 
-    def from_receipt(receipt: Any, plan: object) -> Any:
-        value = _receipts.from_receipt(receipt, call_id)
-        is_pair = request.tool is not None and request.tool.response_format == "content_and_artifact"
-        if not is_pair or plan is not _turns.plan_of_tool(request.tool):
+        So on a resume the calls ask in the model's order, and each gets the answer to its own question.
+        """
+        await memory.keep_owed(self._state, job.scope, self._told)
+        if self._answers and (pause := await self._member.turn.earlier_pause(self._state, job.scope, self._member)):
+            raise pause
+        if any(answer is None for answer in self._answers) and has_guard(_turns.function_of(self._tool)):
+            # A `before` would return that answer, and so pass for one that has no objection.
+            raise NotPerformed.after(Declined("it was not approved: the answer was None"), "the call was not made")
+
+    def returned(self, running: ToolCall, output: Any) -> None:
+        """The node, or a middleware, may have turned an exception into a message."""
+        self._output = output
+        if any(message.status == "error" for message in _tool_messages(output)):
+            if isinstance(running.error, LedgerError):
+                raise running.error
+            turns.end(self._state, self._member, failed=True)
+
+    def raised(self, running: ToolCall, error: Exception) -> None:
+        if isinstance(error, GraphInterrupt):
+            self._pause = error
+        elif calls.is_for_the_model(error):
+            text = calls.refusal(running, error)
+            self._output = ToolMessage(text, name=self._call["name"], tool_call_id=self._call["id"], status="error")
+        else:
+            raise error
+
+    async def end(self, job: Job, running: ToolCall) -> list[Claim]:
+        """Returns the effects that the call has left unfounded. Of a turn's questions, the first is asked first."""
+        await journal.save(self._state, job.scope)
+        if self._pause is not None:
+            raise await self._member.turn.earlier_pause(self._state, job.scope, self._member) or self._pause
+        return await calls.unfounded_job(self._attempt)(job) if running.may_have_ended_a_base() else []
+
+    def answer(self, running: ToolCall, unfounded: list[Claim]) -> Any:
+        for message in _tool_messages(self._output):
+            if running.effects or self._member.protected:
+                message.response_metadata[TOKENS] = [(e.amended_to or e.claim).token for e in running.effects]
+            for note in calls.notes(running.effects, unfounded):
+                content = message.content
+                message.content = f"{content}\n{note}" if isinstance(content, str) else [*content, note]
+        return self._output
+
+    def _from_receipt(self, receipt: Any, plan: object) -> Any:
+        value = _receipts.from_receipt(receipt, self._call["id"])
+        is_pair = self._tool is not None and self._tool.response_format == "content_and_artifact"
+        if not is_pair or plan is not plan_of(_turns.function_of(self._tool)):
             return value
         # JSON has no tuples, and a check knows only of the content.
         return tuple(value) if isinstance(value, list) and len(value) == 2 else (value, None)
 
-    return calls.running(attempt, member, lambda value: _receipts.to_receipt(value, call_id), from_receipt)
 
-
-def _rejection(request: ToolCallRequest, call: ToolCall, output: Any) -> Invalid | None:
-    ran = call.member.asked or call.member.failure is not None
-    if ran or _turns.plan_of_tool(request.tool) is None or getattr(output, "status", None) != "error":
-        return None
-    return calls.misfit(request.tool_call["name"])
-
-
-def _marked(output: Any, effects: list[Performed], notes: list[str]) -> Any:
-    for message in _tool_messages(output) if effects or notes else ():
-        if effects:
-            message.response_metadata[TOKENS] = [e.claim.token for e in effects]
-        for note in notes:
-            content = message.content
-            message.content = f"{content}\n{note}" if isinstance(content, str) else [*content, note]
-    return output
+def _answers_for(runtime: ToolRuntime) -> list[Any]:
+    """The answers that `interrupt` has to give in this task. LangGraph has no public way to them."""
+    if (scratchpad := runtime.config.get("configurable", {}).get("__pregel_scratchpad")) is None:
+        return []
+    for_any_task = scratchpad.get_null_resume(False)
+    return [*scratchpad.resume] if for_any_task is None else [*scratchpad.resume, for_any_task]
 
 
 def _tool_messages(output: Any) -> Iterator[ToolMessage]:
@@ -97,6 +121,34 @@ def _tool_messages(output: Any) -> Iterator[ToolMessage]:
         yield from (message for message in messages if isinstance(message, ToolMessage))
 
 
-def _refusal(request: ToolCallRequest, call: ToolCall, error: Exception) -> ToolMessage:
-    text = calls.refusal(call, error)
-    return ToolMessage(text, name=request.tool_call["name"], tool_call_id=request.tool_call["id"], status="error")
+_run_one, _arun_one = ToolNode._run_one, ToolNode._arun_one
+
+
+def _run_in_turn(node: ToolNode, asked: ModelCall, input_type: Any, runtime: ToolRuntime) -> Any:
+    if (attempt := current_attempt()) is None:
+        return _run_one(node, asked, input_type, runtime)
+    call = _Call(attempt, node, asked, runtime)
+    try:
+        with call.running() as running:
+            attempt._engine.run(call.start)
+            call.returned(running, _run_one(node, asked, input_type, runtime))
+    except Exception as error:
+        call.raised(running, error)
+    return call.answer(running, attempt._engine.run(lambda job: call.end(job, running)))
+
+
+async def _arun_in_turn(node: ToolNode, asked: ModelCall, input_type: Any, runtime: ToolRuntime) -> Any:
+    if (attempt := current_attempt()) is None:
+        return await _arun_one(node, asked, input_type, runtime)
+    call = _Call(attempt, node, asked, runtime)
+    try:
+        with call.running() as running:
+            await attempt._engine.arun(call.start)
+            call.returned(running, await _arun_one(node, asked, input_type, runtime))
+    except Exception as error:
+        call.raised(running, error)
+    return call.answer(running, await attempt._engine.arun(lambda job: call.end(job, running)))
+
+
+ToolNode._run_one = _run_in_turn  # type: ignore[method-assign, assignment]
+ToolNode._arun_one = _arun_in_turn  # type: ignore[method-assign, assignment]

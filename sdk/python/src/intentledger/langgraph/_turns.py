@@ -1,49 +1,95 @@
 """Finds a tool call's turn in the graph's state."""
 
+import threading
 from collections.abc import Mapping
 from functools import partial
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from langchain_core.messages import AIMessage, ToolCall, ToolMessage
 from langchain_core.tools import BaseTool
-from langgraph.prebuilt.tool_node import ToolCallRequest
+from langgraph.prebuilt import ToolNode
 
 from .._adapter import turns
 from .._base import BaseAttempt
-from .._core.turn import Member
-from .._protect import Plan, plan_of
-from ._memory import messages_of
+from .._core.attempt import AttemptState
+from .._core.turn import Member, Phase, Turn
+from ._memory import TOKENS, messages_of
+
+Tools = Mapping[str, BaseTool]
+
+_lock = threading.Lock()
+_turns: WeakKeyDictionary[AttemptState, dict[object, Turn]] = WeakKeyDictionary()
+"""The turns of which some call has yet to start. With `Send`, each call comes to its node by itself."""
 
 
-def join(attempt: BaseAttempt, request: ToolCallRequest) -> Member:
-    tools = {tool.name: tool for tool in request.runtime.tools}
-    calls = [_planned(tools.get(call["name"]), call) for call in _calls_of_turn(request)]
-    return turns.join(attempt, request.tool_call["id"], calls)
+def join(attempt: BaseAttempt, call: ToolCall, node: ToolNode, state: Any) -> Member:
+    """Marks a call as started, and returns its part in its turn."""
+    tools = node.tools_by_name
+    has_middleware = (node._wrap_tool_call or node._awrap_tool_call) is not None  # It may ask for an approval.
+    message, calls = _turn_in(state, call, tools)
+    parent = turns.enclosing_call(attempt)
+    key = parent, message, tuple(planned.id for planned in calls)
+    with _lock:
+        open_turns = _turns.setdefault(attempt._state, {})
+        member = _queued(open_turns.get(key), call)
+        if member is None:  # It is the first of its turn, or its node is being retried.
+            open_turns[key] = turns.turn_of(attempt, [c._replace(guarded=has_middleware) for c in calls], parent)
+            member = _queued(open_turns[key], call)
+        assert member is not None
+        member.protected = turns.is_protected(function_of(tools.get(call["name"])))  # Another node may not know it.
+        member.move(Phase.RUNNING)
+        if all(m.phase is not Phase.QUEUED for m in member.turn.members):
+            del open_turns[key]
+    return member
 
 
-def _calls_of_turn(request: ToolCallRequest) -> list[ToolCall]:
-    """Those calls of the model's message that are for this node, and have no answer yet."""
-    own, names = request.tool_call["id"], {tool.name for tool in request.runtime.tools}
-    answered = set()
-    for message in reversed(messages_of(request.state)):
-        if isinstance(message, ToolMessage):
-            answered.add(message.tool_call_id)
-        elif isinstance(message, AIMessage) and any(call["id"] == own for call in message.tool_calls):
-            return [c for c in message.tool_calls if c["id"] == own or (c["name"] in names and c["id"] not in answered)]
-    return [request.tool_call]
+def _queued(turn: Turn | None, call: ToolCall) -> Member | None:
+    members = [] if turn is None else turn.members
+    return next((m for m in members if m.phase is Phase.QUEUED and (m.id, m.tool) == (call["id"], call["name"])), None)
 
 
-def plan_of_tool(tool: BaseTool | None) -> Plan | None:
-    return plan_of(_function_of(tool))
+def _turn_in(state: Any, own: ToolCall, tools: Tools) -> tuple[str | None, list[turns.Planned]]:
+    """The id of the model's message that has the call, and all of its calls."""
+    answers: dict[str | None, ToolMessage] = {}
+    for message in reversed(messages_of(state)):
+        if isinstance(message, ToolMessage) and message.tool_call_id != own["id"]:
+            answers[message.tool_call_id] = message
+        elif isinstance(message, AIMessage) and any(_is_same(call, own) for call in message.tool_calls):
+            return message.id, [_with_answer(call, answers.get(call.id)) for call in planned_calls(message, tools)]
+    return None, [_planned(own, tools)]
 
 
-def _function_of(tool: BaseTool | None) -> object:
+def _is_same(call: ToolCall, other: ToolCall) -> bool:
+    return (call["id"], call["name"]) == (other["id"], other["name"])
+
+
+def _with_answer(call: turns.Planned, answer: ToolMessage | None) -> turns.Planned:
+    if answer is None:
+        return call
+    never_ran = turns.is_protected(call.function) and TOKENS not in answer.response_metadata
+    return call._replace(answered=True, refused=call.refused or never_ran or answer.status == "error")
+
+
+def planned_calls(message: AIMessage, tools: Tools) -> list[turns.Planned]:
+    """LangChain keeps the calls whose arguments are not JSON apart, and no node runs them."""
+    malformed = [ToolCall(id=call["id"], name=call["name"] or "", args={}) for call in message.invalid_tool_calls]
+    refused = [_planned(call, tools)._replace(refused=True, arguments=_malformed) for call in malformed]
+    return [*(_planned(call, tools) for call in message.tool_calls), *refused]
+
+
+def function_of(tool: BaseTool | None) -> object:
     return getattr(tool, "func", None) or getattr(tool, "coroutine", None)
 
 
-def _planned(tool: BaseTool | None, call: ToolCall) -> turns.Planned:
-    return turns.Planned(call["id"], _function_of(tool), partial(_arguments, tool, call))
+def _planned(call: ToolCall, tools: Tools) -> turns.Planned:
+    tool = tools.get(call["name"])
+    return turns.Planned(call["id"], call["name"], function_of(tool), partial(_arguments, tool, call))
 
 
 def _arguments(tool: Any, call: ToolCall) -> Mapping[str, Any]:
     return dict(tool.tool_call_schema.model_validate(call["args"]))
+
+
+def _malformed() -> Mapping[str, Any]:
+    raise ValueError("the arguments are not JSON")

@@ -1,7 +1,7 @@
 """The OpenAI Agents SDK: one run of an agent is one attempt, and its function tools are the effects."""
 
-from .._adapter.calls import cancel_effect, keep_effect
 from .._adapter.run import Run
+from .._adapter.tools import cancel_effect, keep_effect
 from ._run import run_agent
 from ._tools import agent_tools
 

@@ -7,7 +7,7 @@ import threading
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
 from dataclasses import replace
-from typing import Any, Literal, TypeVar, cast
+from typing import Any, Literal, TypeVar
 
 from protobuf import Message
 
@@ -68,14 +68,14 @@ class Halt:
 
 
 class _GatedCluster:
-    """As much of a Cluster as attempts use. Nothing passes, either way, while the run is halted."""
+    """As much of a Cluster and its Nodes as attempts use. Nothing passes, either way, while the run is halted."""
 
     def __init__(self, cluster: Cluster, halt: Halt) -> None:
         self._cluster, self._halt = cluster, halt
-        self.doubt = cluster.doubt
+        self.pick, self.doubt, self.hurry = cluster.nodes.pick, cluster.nodes.doubt, cluster.nodes.hurry
 
     def links(self) -> list[Link]:
-        return [] if self._halt.silent else self._cluster.links()
+        return [] if self._halt.silent else self._cluster.nodes.links()
 
     async def do(self, request: Message[Any], response: type[R], *, elsewhere: bool = False) -> R:
         await self._awake()
@@ -101,7 +101,7 @@ class _HaltingEngine(Engine):
     def _gated(self, work: Work[T]) -> Work[T]:
         async def gated(job: Job) -> T:
             if self._gate is None:
-                gate = cast(Cluster, _GatedCluster(job.cluster, self._halt))
+                gate: Any = _GatedCluster(job.cluster, self._halt)
                 self._gate = gate, Renewer(gate)
             cluster, renewer = self._gate
             return await work(replace(job, cluster=cluster, renewer=renewer))

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file intentledger/v1/ledger.proto.
  */
 export const file_intentledger_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChxpbnRlbnRsZWRnZXIvdjEvbGVkZ2VyLnByb3RvEg9pbnRlbnRsZWRnZXIudjEiNAoHQXR0ZW1wdBIMCgR0YXNrGAEgASgJEgwKBHN0ZXAYAiABKAkSDQoFZXBvY2gYAyABKAQiTAoGSW50ZW50EgwKBGtpbmQYASABKAkSDwoHc3ViamVjdBgCIAEoCRIjCgRzcGFuGAMgASgLMhUuaW50ZW50bGVkZ2VyLnYxLlNwYW4iIAoEU3BhbhIMCgRmcm9tGAEgASgDEgoKAnRvGAIgASgDIqQECgVDbGFpbRINCgV0b2tlbhgBIAEoCRIMCgR0YXNrGAIgASgJEgwKBHN0ZXAYAyABKAkSDQoFZXBvY2gYBCABKAQSJwoGaW50ZW50GAUgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBINCgVmZW5jZRgGIAEoBBIqCgVzdGF0ZRgHIAEoDjIbLmludGVudGxlZGdlci52MS5DbGFpbVN0YXRlEhAKCHByb3ZpZGVyGAggASgJEg8KB3JlcXVlc3QYCSABKAwSDwoHcmVjZWlwdBgKIAEoDBIOCgZidWRnZXQYCyABKAkSDgoGYW1vdW50GAwgASgDEhIKCmNvbW1pdF9zZXEYDSABKAQSFAoMY29tbWl0X2Vwb2NoGA4gASgEEhUKDWNsYWltZWRfYXRfbXMYDyABKAMSFQoNd29ya2VyX2xhZ19tcxgQIAEoBBITCgtzZWFyY2hfb25seRgRIAEoCBIPCgdwZW5kaW5nGBIgASgIEhEKCXVuZm91bmRlZBgTIAEoCBINCgVlbmRlZBgUIAEoCBIQCghkaXNwdXRlZBgVIAEoCBIPCgdncm91cGVkGBYgASgIEikKB2ZvbGxvd3MYFyABKAsyGC5pbnRlbnRsZWRnZXIudjEuRm9sbG93cxIpCgdhbWVuZGVkGBggAygLMhguaW50ZW50bGVkZ2VyLnYxLkFtZW5kZWQSEAoIdHJhY2VfaWQYGSABKAkiTwoHRm9sbG93cxINCgV0b2tlbhgBIAEoCRIoCgNob3cYAiABKA4yGy5pbnRlbnRsZWRnZXIudjEuU3VjY2Vzc2lvbhILCgNzZXEYAyABKAQiOQoHQW1lbmRlZBINCgV0b2tlbhgBIAEoCRIPCgdyZWNlaXB0GAIgASgMEg4KBmFtb3VudBgDIAEoAyI+CgROZWVkEg0KBXRva2VuGAEgASgJEicKBmludGVudBgCIAEoCzIXLmludGVudGxlZGdlci52MS5JbnRlbnQikQEKDEJlZ2luUmVxdWVzdBIMCgR0YXNrGAEgASgJEgwKBHN0ZXAYAiABKAkSEgoKYXR0ZW1wdF9pZBgDIAEoCRIQCghsZWFzZV9tcxgEIAEoDRIQCgh0YWtlb3ZlchgFIAEoCBIPCgd3YWl0X21zGAYgASgNEgwKBHJhbmsYByABKAQSDgoGcmVvcGVuGAggASgEIrEBCg1CZWdpblJlc3BvbnNlEikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBIMCgRkb25lGAIgASgIEg4KBnJlc3VsdBgDIAEoDBIsCglkZWNpc2lvbnMYBCADKAsyGS5pbnRlbnRsZWRnZXIudjEuRGVjaXNpb24SKQoJaW5oZXJpdGVkGAUgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltIjoKDFJlbmV3UmVxdWVzdBIqCghhdHRlbXB0cxgBIAMoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0ImYKDVJlbmV3UmVzcG9uc2USKAoGZmVuY2VkGAEgAygLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSKwoJdW5yZWFjaGVkGAIgAygLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQiNQoIRGVjaXNpb24SCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgMEg0KBWVwb2NoGAMgASgEIncKDURlY2lkZVJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0EisKCGRlY2lzaW9uGAIgASgLMhkuaW50ZW50bGVkZ2VyLnYxLkRlY2lzaW9uEg4KBnJldmlzZRgDIAEoCCI9Cg5EZWNpZGVSZXNwb25zZRIrCghkZWNpc2lvbhgBIAEoCzIZLmludGVudGxlZGdlci52MS5EZWNpc2lvbiJKCg1GaW5pc2hSZXF1ZXN0EikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBIOCgZyZXN1bHQYAiABKAwiEAoORmluaXNoUmVzcG9uc2UiOwoOUmVsZWFzZVJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0IhEKD1JlbGVhc2VSZXNwb25zZSK/AwoMQ2xhaW1SZXF1ZXN0EikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBIQCghjbGFpbV9pZBgCIAEoCRInCgZpbnRlbnQYAyABKAsyFy5pbnRlbnRsZWRnZXIudjEuSW50ZW50EhAKCHByb3ZpZGVyGAQgASgJEg8KB3JlcXVlc3QYBSABKAwSDgoGYnVkZ2V0GAYgASgJEg4KBmFtb3VudBgHIAEoAxIsCglkZWNpc2lvbnMYCCADKAsyGS5pbnRlbnRsZWRnZXIudjEuRGVjaXNpb24SDwoHd2FpdF9tcxgJIAEoDRIWCg53b3JrZXJfdGltZV9tcxgKIAEoAxIOCgZzdHJpY3QYCyABKAgSJAoDZHJ5GAwgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkRyeVJ1bhIkCgVuZWVkcxgNIAMoCzIVLmludGVudGxlZGdlci52MS5OZWVkEhYKDmNhbmNlbF9vbl9sb3NzGA4gASgIEikKB2ZvbGxvd3MYDyABKAsyGC5pbnRlbnRsZWRnZXIudjEuRm9sbG93cxIQCgh0cmFjZV9pZBgQIAEoCSJRCg9DbGFpbUFsbFJlcXVlc3QSLQoGY2xhaW1zGAEgAygLMh0uaW50ZW50bGVkZ2VyLnYxLkNsYWltUmVxdWVzdBIPCgd3YWl0X21zGAIgASgNIkIKEENsYWltQWxsUmVzcG9uc2USLgoGY2xhaW1zGAEgAygLMh4uaW50ZW50bGVkZ2VyLnYxLkNsYWltUmVzcG9uc2UiSgoGRHJ5UnVuEhEKCWNhbmNlbGxlZBgBIAMoCRItCgZiZXNpZGUYAiADKAsyHS5pbnRlbnRsZWRnZXIudjEuUGxhbm5lZENsYWltIlcKDFBsYW5uZWRDbGFpbRInCgZpbnRlbnQYASABKAsyFy5pbnRlbnRsZWRnZXIudjEuSW50ZW50Eg4KBmJ1ZGdldBgCIAEoCRIOCgZhbW91bnQYAyABKAMilAEKDUNsYWltUmVzcG9uc2USDwoHZ3JhbnRlZBgBIAEoCBIlCgVjbGFpbRgCIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIPCgdkaWZmZXJzGAMgASgIEiUKBW5lZWRzGAUgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEhMKC25lZWRzX3Rva2VuGAQgASgIIlUKC01hcmtSZXF1ZXN0EikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBINCgV0b2tlbhgCIAEoCRIMCgRyZWFkGAMgASgIIg4KDE1hcmtSZXNwb25zZSKrAQoNQ29tbWl0UmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSDQoFdG9rZW4YAiABKAkSDwoHcmVjZWlwdBgDIAEoDBITCgZhbW91bnQYBCABKANIAIgBARIOCgZmaW5pc2gYBSABKAgSDgoGcmVzdWx0GAYgASgMEg8KB3BlbmRpbmcYByABKAhCCQoHX2Ftb3VudCJJCg5Db21taXRSZXNwb25zZRIlCgVjbGFpbRgBIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIQCghmaW5pc2hlZBgCIAEoCCJZCgtGYWlsUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSDQoFdG9rZW4YAiABKAkSEAoIZGVjbGluZWQYAyABKAgiNQoMRmFpbFJlc3BvbnNlEiUKBWNsYWltGAEgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltItcBCg5SZXNvbHZlUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSDQoFdG9rZW4YAiABKAkSLwoKcmVzb2x1dGlvbhgDIAEoDjIbLmludGVudGxlZGdlci52MS5SZXNvbHV0aW9uEg8KB3dhaXRfbXMYBCABKA0SEwoLcHJvdmlzaW9uYWwYBSABKAgSCwoDc2VxGAYgASgEEicKBnJlYmFzZRgHIAEoCzIXLmludGVudGxlZGdlci52MS5SZWJhc2UiLgoGUmViYXNlEiQKBW5lZWRzGAEgAygLMhUuaW50ZW50bGVkZ2VyLnYxLk5lZWQiOAoPUmVzb2x2ZVJlc3BvbnNlEiUKBWNsYWltGAEgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltIocBCg1SZXBvcnRSZXF1ZXN0Eg0KBXRva2VuGAEgASgJEigKB291dGNvbWUYAiABKA4yFy5pbnRlbnRsZWRnZXIudjEuUmVwb3J0Eg8KB3JlY2VpcHQYAyABKAwSEwoGYW1vdW50GAQgASgDSACIAQESDAoEdGFzaxgFIAEoCUIJCgdfYW1vdW50IjcKDlJlcG9ydFJlc3BvbnNlEiUKBWNsYWltGAEgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltIkYKBkJ1ZGdldBIMCgRuYW1lGAEgASgJEg0KBWxpbWl0GAIgASgDEhAKCHJlc2VydmVkGAMgASgDEg0KBXNwZW50GAQgASgDIswBCg5TZXRUYXNrUmVxdWVzdBIMCgR0YXNrGAEgASgJEj0KB2J1ZGdldHMYAiADKAsyLC5pbnRlbnRsZWRnZXIudjEuU2V0VGFza1JlcXVlc3QuQnVkZ2V0c0VudHJ5EiMKBGdhdGUYAyABKA4yFS5pbnRlbnRsZWRnZXIudjEuR2F0ZRIYChBzZXR0aW5nc192ZXJzaW9uGAQgASgEGi4KDEJ1ZGdldHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIisKD1NldFRhc2tSZXNwb25zZRIYChBzZXR0aW5nc192ZXJzaW9uGAEgASgEIh4KDkdldFRhc2tSZXF1ZXN0EgwKBHRhc2sYASABKAkiewoPR2V0VGFza1Jlc3BvbnNlEigKB2J1ZGdldHMYASADKAsyFy5pbnRlbnRsZWRnZXIudjEuQnVkZ2V0EiQKBG9wZW4YAiADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SGAoQc2V0dGluZ3NfdmVyc2lvbhgDIAEoBCJEChJMaXN0RWZmZWN0c1JlcXVlc3QSDAoEdGFzaxgBIAEoCRIRCglhZnRlcl9zZXEYAiABKAQSDQoFbGltaXQYAyABKA0iTQoTTGlzdEVmZmVjdHNSZXNwb25zZRIoCgdlZmZlY3RzGAEgAygLMhcuaW50ZW50bGVkZ2VyLnYxLkVmZmVjdBIMCgRtb3JlGAIgASgIImwKBkVmZmVjdBILCgNzZXEYASABKAQSJQoFY2xhaW0YAiABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SGwoOY2xhaW1lZF9hbW91bnQYAyABKANIAIgBAUIRCg9fY2xhaW1lZF9hbW91bnQiNQoSR2V0U3RhbmRpbmdSZXF1ZXN0EgwKBHRhc2sYASABKAkSEQoJYWZ0ZXJfc2VxGAIgASgEIvABChNHZXRTdGFuZGluZ1Jlc3BvbnNlEjAKB2VmZmVjdHMYASADKAsyHy5pbnRlbnRsZWRnZXIudjEuU3RhbmRpbmdFZmZlY3QSQAoGdG90YWxzGAIgAygLMjAuaW50ZW50bGVkZ2VyLnYxLkdldFN0YW5kaW5nUmVzcG9uc2UuVG90YWxzRW50cnkSEAoIbmV4dF9zZXEYAyABKAQSDwoHdmVyc2lvbhgEIAEoBBITCgt1bmNvbW1pdHRlZBgFIAEoBBotCgtUb3RhbHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIkYKDlN0YW5kaW5nRWZmZWN0EiUKBWNsYWltGAEgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEg0KBW5lZWRzGAIgAygJIroCChJTZXRQcm92aWRlclJlcXVlc3QSDAoEbmFtZRgBIAEoCRISCgptYXhfY2hlY2tzGAIgASgNEhIKCmJhdGNoX3NpemUYAyABKA0SHwoSbGF0ZV9jYWxsX2JvdW5kX21zGAQgASgNSACIAQESGAoQY2hvcmVfdGltZW91dF9tcxgFIAEoDRIYChBtYXhfY2hlY2tzX3Blcl9zGAYgASgNEhAKCGNhcGFjaXR5GAcgASgNEhkKEXN0b3JtX2NvbnRyb2xfb2ZmGAggASgIEhMKC25lZWRzX3Rva2VuGAkgASgIEg8KB3ZlcnNpb24YCiABKAQSFQoNa2V5c19wZXJfaXRlbRgLIAEoCBIYChBwZW5kaW5nX2NoZWNrX21zGAwgASgNQhUKE19sYXRlX2NhbGxfYm91bmRfbXMiJgoTU2V0UHJvdmlkZXJSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEInkKEVBvbGxDaG9yZXNSZXF1ZXN0EhAKCHByb3ZpZGVyGAEgASgJEg8KB3dhaXRfbXMYAiABKA0SDwoHd29ya2luZxgDIAMoCRIVCg1jYW5ub3RfY2FuY2VsGAQgASgIEhkKEWhlZWRzX3NlYXJjaF9vbmx5GAUgASgIIjwKElBvbGxDaG9yZXNSZXNwb25zZRImCgZjaG9yZXMYASADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2hvcmUidAoFQ2hvcmUSCgoCaWQYASABKAkSKAoEa2luZBgCIAEoDjIaLmludGVudGxlZGdlci52MS5DaG9yZUtpbmQSJQoFY2xhaW0YAyABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SDgoGYWdlX21zGAQgASgEIoICCgdGaW5kaW5nEgwKBHRhc2sYASABKAkSDQoFdG9rZW4YAiABKAkSEAoIY2hvcmVfaWQYAyABKAkSKQoHb3V0Y29tZRgEIAEoDjIYLmludGVudGxlZGdlci52MS5PdXRjb21lEg8KB3JlY2VpcHQYBSABKAwSEwoGYW1vdW50GAYgASgDSACIAQESDgoGbWFudWFsGAcgASgIEgwKBG5vdGUYCCABKAkSGQoRc3RhbXBlZF9pbl9mdXR1cmUYCSABKAgSFQoIY29ycmVjdHMYCiABKAxIAYgBARIPCgdwZW5kaW5nGAsgASgIQgkKB19hbW91bnRCCwoJX2NvcnJlY3RzIjsKDVNldHRsZVJlcXVlc3QSKgoIZmluZGluZ3MYASADKAsyGC5pbnRlbnRsZWRnZXIudjEuRmluZGluZyI4Cg5TZXR0bGVSZXNwb25zZRImCgZjbGFpbXMYASADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0izQEKB1JlZnVzYWwSJwoGcmVhc29uGAEgASgOMhcuaW50ZW50bGVkZ2VyLnYxLlJlYXNvbhImCgZjbGFpbXMYAiADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0SDgoGcmVzdWx0GAQgASgMEg4KBmZpbmlzaBgFIAEoBBIoCghzdGFuZGluZxgGIAMoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIPCgd2ZXJzaW9uGAcgASgEKqgCCgpDbGFpbVN0YXRlEhsKF0NMQUlNX1NUQVRFX1VOU1BFQ0lGSUVEEAASFwoTQ0xBSU1fU1RBVEVfQ0xBSU1FRBABEhgKFENMQUlNX1NUQVRFX0lOX0RPVUJUEAISFQoRQ0xBSU1fU1RBVEVfRk9VTkQQAxIZChVDTEFJTV9TVEFURV9DT01NSVRURUQQBBIaChZDTEFJTV9TVEFURV9DQU5DRUxMSU5HEAUSGwoXQ0xBSU1fU1RBVEVfQ09NUEVOU0FURUQQBhIUChBDTEFJTV9TVEFURV9WT0lEEAcSFQoRQ0xBSU1fU1RBVEVfU1RSQVkQCBIZChVDTEFJTV9TVEFURV9EVVBMSUNBVEUQCRIXChNDTEFJTV9TVEFURV9BTUVOREVEEAoqawoKU3VjY2Vzc2lvbhIaChZTVUNDRVNTSU9OX1VOU1BFQ0lGSUVEEAASFgoSU1VDQ0VTU0lPTl9SRVBMQUNFEAESEwoPU1VDQ0VTU0lPTl9TV0FQEAISFAoQU1VDQ0VTU0lPTl9BTUVORBADKlUKClJlc29sdXRpb24SGgoWUkVTT0xVVElPTl9VTlNQRUNJRklFRBAAEhQKEFJFU09MVVRJT05fQURPUFQQARIVChFSRVNPTFVUSU9OX0NBTkNFTBACKmAKBlJlcG9ydBIWChJSRVBPUlRfVU5TUEVDSUZJRUQQABIUChBSRVBPUlRfQ09ORklSTUVEEAESEAoMUkVQT1JUX0VOREVEEAISFgoSUkVQT1JUX1VORE9fRkFJTEVEEAMqOgoER2F0ZRIUChBHQVRFX1VOU1BFQ0lGSUVEEAASDQoJR0FURV9UQVNLEAESDQoJR0FURV9TVEVQEAIqVAoJQ2hvcmVLaW5kEhoKFkNIT1JFX0tJTkRfVU5TUEVDSUZJRUQQABIUChBDSE9SRV9LSU5EX0NIRUNLEAESFQoRQ0hPUkVfS0lORF9DQU5DRUwQAirGAQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASEgoOT1VUQ09NRV9FWElTVFMQARISCg5PVVRDT01FX0JBUlJFRBACEhIKDk9VVENPTUVfQUJTRU5UEAMSFQoRT1VUQ09NRV9DQU5DRUxMRUQQBBIQCgxPVVRDT01FX0tFUFQQBRITCg9PVVRDT01FX1VOS05PV04QBhIVChFPVVRDT01FX1RIUk9UVExFRBAHEhEKDU9VVENPTUVfRU5ERUQQCCr5AQoGUmVhc29uEhYKElJFQVNPTl9VTlNQRUNJRklFRBAAEhEKDVJFQVNPTl9GRU5DRUQQARIPCgtSRUFTT05fQlVTWRACEhUKEVJFQVNPTl9VTlJFU09MVkVEEAMSEwoPUkVBU09OX0NPTkZMSUNUEAQSEAoMUkVBU09OX0RSSUZUEAUSFgoSUkVBU09OX09WRVJfQlVER0VUEAYSDwoLUkVBU09OX0tFUFQQBxIRCg1SRUFTT05fQ0xPU0VEEAgSEQoNUkVBU09OX1VORE9ORRAJEhAKDFJFQVNPTl9VTk1FVBAKEhQKEFJFQVNPTl9VTkZPVU5ERUQQCzLPCwoGTGVkZ2VyEkYKBUJlZ2luEh0uaW50ZW50bGVkZ2VyLnYxLkJlZ2luUmVxdWVzdBoeLmludGVudGxlZGdlci52MS5CZWdpblJlc3BvbnNlEkYKBVJlbmV3Eh0uaW50ZW50bGVkZ2VyLnYxLlJlbmV3UmVxdWVzdBoeLmludGVudGxlZGdlci52MS5SZW5ld1Jlc3BvbnNlEkkKBkRlY2lkZRIeLmludGVudGxlZGdlci52MS5EZWNpZGVSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLkRlY2lkZVJlc3BvbnNlEkkKBkZpbmlzaBIeLmludGVudGxlZGdlci52MS5GaW5pc2hSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLkZpbmlzaFJlc3BvbnNlEkwKB1JlbGVhc2USHy5pbnRlbnRsZWRnZXIudjEuUmVsZWFzZVJlcXVlc3QaIC5pbnRlbnRsZWRnZXIudjEuUmVsZWFzZVJlc3BvbnNlEkYKBUNsYWltEh0uaW50ZW50bGVkZ2VyLnYxLkNsYWltUmVxdWVzdBoeLmludGVudGxlZGdlci52MS5DbGFpbVJlc3BvbnNlEk8KCENsYWltQWxsEiAuaW50ZW50bGVkZ2VyLnYxLkNsYWltQWxsUmVxdWVzdBohLmludGVudGxlZGdlci52MS5DbGFpbUFsbFJlc3BvbnNlEkMKBE1hcmsSHC5pbnRlbnRsZWRnZXIudjEuTWFya1JlcXVlc3QaHS5pbnRlbnRsZWRnZXIudjEuTWFya1Jlc3BvbnNlEkkKBkNvbW1pdBIeLmludGVudGxlZGdlci52MS5Db21taXRSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLkNvbW1pdFJlc3BvbnNlEkMKBEZhaWwSHC5pbnRlbnRsZWRnZXIudjEuRmFpbFJlcXVlc3QaHS5pbnRlbnRsZWRnZXIudjEuRmFpbFJlc3BvbnNlEkwKB1Jlc29sdmUSHy5pbnRlbnRsZWRnZXIudjEuUmVzb2x2ZVJlcXVlc3QaIC5pbnRlbnRsZWRnZXIudjEuUmVzb2x2ZVJlc3BvbnNlEkkKBlJlcG9ydBIeLmludGVudGxlZGdlci52MS5SZXBvcnRSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLlJlcG9ydFJlc3BvbnNlEkwKB1NldFRhc2sSHy5pbnRlbnRsZWRnZXIudjEuU2V0VGFza1JlcXVlc3QaIC5pbnRlbnRsZWRnZXIudjEuU2V0VGFza1Jlc3BvbnNlEkwKB0dldFRhc2sSHy5pbnRlbnRsZWRnZXIudjEuR2V0VGFza1JlcXVlc3QaIC5pbnRlbnRsZWRnZXIudjEuR2V0VGFza1Jlc3BvbnNlElgKC0xpc3RFZmZlY3RzEiMuaW50ZW50bGVkZ2VyLnYxLkxpc3RFZmZlY3RzUmVxdWVzdBokLmludGVudGxlZGdlci52MS5MaXN0RWZmZWN0c1Jlc3BvbnNlElgKC0dldFN0YW5kaW5nEiMuaW50ZW50bGVkZ2VyLnYxLkdldFN0YW5kaW5nUmVxdWVzdBokLmludGVudGxlZGdlci52MS5HZXRTdGFuZGluZ1Jlc3BvbnNlElgKC1NldFByb3ZpZGVyEiMuaW50ZW50bGVkZ2VyLnYxLlNldFByb3ZpZGVyUmVxdWVzdBokLmludGVudGxlZGdlci52MS5TZXRQcm92aWRlclJlc3BvbnNlElUKClBvbGxDaG9yZXMSIi5pbnRlbnRsZWRnZXIudjEuUG9sbENob3Jlc1JlcXVlc3QaIy5pbnRlbnRsZWRnZXIudjEuUG9sbENob3Jlc1Jlc3BvbnNlEkkKBlNldHRsZRIeLmludGVudGxlZGdlci52MS5TZXR0bGVSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLlNldHRsZVJlc3BvbnNlQitaKWludGVudGxlZGdlci9hcGkvaW50ZW50bGVkZ2VyL3YxO2xlZGdlcnYxYgZwcm90bzM");
+  fileDesc("ChxpbnRlbnRsZWRnZXIvdjEvbGVkZ2VyLnByb3RvEg9pbnRlbnRsZWRnZXIudjEiNAoHQXR0ZW1wdBIMCgR0YXNrGAEgASgJEgwKBHN0ZXAYAiABKAkSDQoFZXBvY2gYAyABKAQiTAoGSW50ZW50EgwKBGtpbmQYASABKAkSDwoHc3ViamVjdBgCIAEoCRIjCgRzcGFuGAMgASgLMhUuaW50ZW50bGVkZ2VyLnYxLlNwYW4iIAoEU3BhbhIMCgRmcm9tGAEgASgDEgoKAnRvGAIgASgDIoMGCgVDbGFpbRINCgV0b2tlbhgBIAEoCRIMCgR0YXNrGAIgASgJEgwKBHN0ZXAYAyABKAkSDQoFZXBvY2gYBCABKAQSJwoGaW50ZW50GAUgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBINCgVmZW5jZRgGIAEoBBIqCgVzdGF0ZRgHIAEoDjIbLmludGVudGxlZGdlci52MS5DbGFpbVN0YXRlEhAKCHByb3ZpZGVyGAggASgJEg8KB3JlcXVlc3QYCSABKAwSDwoHcmVjZWlwdBgKIAEoDBIOCgZidWRnZXQYCyABKAkSDgoGYW1vdW50GAwgASgDEhIKCmNvbW1pdF9zZXEYDSABKAQSFAoMY29tbWl0X2Vwb2NoGA4gASgEEhUKDWNsYWltZWRfYXRfbXMYDyABKAMSFQoNd29ya2VyX2xhZ19tcxgQIAEoBBITCgtzZWFyY2hfb25seRgRIAEoCBIPCgdwZW5kaW5nGBIgASgIEhEKCXVuZm91bmRlZBgTIAEoCBINCgVlbmRlZBgUIAEoCBIQCghkaXNwdXRlZBgVIAEoCBIPCgdncm91cGVkGBYgASgIEikKB2ZvbGxvd3MYFyABKAsyGC5pbnRlbnRsZWRnZXIudjEuRm9sbG93cxIpCgdhbWVuZGVkGBggAygLMhguaW50ZW50bGVkZ2VyLnYxLkFtZW5kZWQSEAoIdHJhY2VfaWQYGSABKAkSDwoHc3VtbWFyeRgaIAEoCRIYCgtuZWVkc190b2tlbhgbIAEoCEgAiAEBEi0KCmxvb3NlX2VuZHMYHCADKA4yGS5pbnRlbnRsZWRnZXIudjEuTG9vc2VFbmQSCwoDd2h5GB0gASgJEg4KBnJlbWVkeRgeIAEoCRIWCg5hbW91bnRfdW5rbm93bhgfIAEoCBIXCg9yZXF1ZXN0X3Vua25vd24YICABKAgSEwoLd3JpdHRlbl9vZmYYISABKAgSEAoIcmVmdW5kZWQYIiABKANCDgoMX25lZWRzX3Rva2VuIk8KB0ZvbGxvd3MSDQoFdG9rZW4YASABKAkSKAoDaG93GAIgASgOMhsuaW50ZW50bGVkZ2VyLnYxLlN1Y2Nlc3Npb24SCwoDc2VxGAMgASgEImQKB0FtZW5kZWQSDQoFdG9rZW4YASABKAkSDwoHcmVjZWlwdBgCIAEoDBIOCgZhbW91bnQYAyABKAMSDwoHcmVxdWVzdBgEIAEoDBIYChByZWNlaXB0X2xlZnRfb3V0GAUgASgIIj4KBE5lZWQSDQoFdG9rZW4YASABKAkSJwoGaW50ZW50GAIgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudCKiAQoMQmVnaW5SZXF1ZXN0EgwKBHRhc2sYASABKAkSDAoEc3RlcBgCIAEoCRISCgphdHRlbXB0X2lkGAMgASgJEhAKCGxlYXNlX21zGAQgASgNEhAKCHRha2VvdmVyGAUgASgIEg8KB3dhaXRfbXMYBiABKA0SDAoEcmFuaxgHIAEoBBIOCgZyZW9wZW4YCCABKAQSDwoHcmVzdW1lcxgJIAEoCSKNAgoNQmVnaW5SZXNwb25zZRIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSDAoEZG9uZRgCIAEoCBIOCgZyZXN1bHQYAyABKAwSLAoJZGVjaXNpb25zGAQgAygLMhkuaW50ZW50bGVkZ2VyLnYxLkRlY2lzaW9uEikKCWluaGVyaXRlZBgFIAMoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIMCgR2aWV3GAYgASgJEikKCWNhbmNlbGxlZBgHIAMoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIQCghicmllZmluZxgIIAEoCRIPCgdicmllZmVkGAkgAygJIjoKDFJlbmV3UmVxdWVzdBIqCghhdHRlbXB0cxgBIAMoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0ImYKDVJlbmV3UmVzcG9uc2USKAoGZmVuY2VkGAEgAygLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSKwoJdW5yZWFjaGVkGAIgAygLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQiNQoIRGVjaXNpb24SCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgMEg0KBWVwb2NoGAMgASgEIncKDURlY2lkZVJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0EisKCGRlY2lzaW9uGAIgASgLMhkuaW50ZW50bGVkZ2VyLnYxLkRlY2lzaW9uEg4KBnJldmlzZRgDIAEoCCI9Cg5EZWNpZGVSZXNwb25zZRIrCghkZWNpc2lvbhgBIAEoCzIZLmludGVudGxlZGdlci52MS5EZWNpc2lvbiLJAQoNRmluaXNoUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSDgoGcmVzdWx0GAIgASgMEgwKBHNlZW4YAyABKAkSKQoIcmVxdWlyZXMYBCADKAsyFy5pbnRlbnRsZWRnZXIudjEuSW50ZW50EisKBWNhbGxzGAUgAygLMhwuaW50ZW50bGVkZ2VyLnYxLkNhbGxPdXRjb21lEhcKD2xlYXZlX3VuZm91bmRlZBgGIAEoCCKAAQoLQ2FsbE91dGNvbWUSJQoDZW5kGAEgASgOMhguaW50ZW50bGVkZ2VyLnYxLkNhbGxFbmQSJwoGaW50ZW50GAIgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBINCgV0b2tlbhgDIAEoCRISCgppbl90aGVfd2F5GAQgAygJIhAKDkZpbmlzaFJlc3BvbnNlIjsKDlJlbGVhc2VSZXF1ZXN0EikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdCIRCg9SZWxlYXNlUmVzcG9uc2Ui9gQKDENsYWltUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSEAoIY2xhaW1faWQYAiABKAkSJwoGaW50ZW50GAMgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBIQCghwcm92aWRlchgEIAEoCRIPCgdyZXF1ZXN0GAUgASgMEg4KBmJ1ZGdldBgGIAEoCRIOCgZhbW91bnQYByABKAMSLAoJZGVjaXNpb25zGAggAygLMhkuaW50ZW50bGVkZ2VyLnYxLkRlY2lzaW9uEg8KB3dhaXRfbXMYCSABKA0SFgoOd29ya2VyX3RpbWVfbXMYCiABKAMSDgoGc3RyaWN0GAsgASgIEiQKA2RyeRgMIAEoCzIXLmludGVudGxlZGdlci52MS5EcnlSdW4SJAoFbmVlZHMYDSADKAsyFS5pbnRlbnRsZWRnZXIudjEuTmVlZBIWCg5jYW5jZWxfb25fbG9zcxgOIAEoCBIpCgdmb2xsb3dzGA8gASgLMhguaW50ZW50bGVkZ2VyLnYxLkZvbGxvd3MSEAoIdHJhY2VfaWQYECABKAkSLgoKaWZfZGlmZmVycxgRIAEoDjIaLmludGVudGxlZGdlci52MS5JZkRpZmZlcnMSCwoDc2VxGBIgASgEEgwKBHNlZW4YEyABKAkSKgoJcHJpY2VkX29uGBQgAygLMhcuaW50ZW50bGVkZ2VyLnYxLlByaWNlZBIWCg5hbW91bnRfaXNfemVybxgVIAEoCBIUCgxzdGFuZHNfYWxvbmUYFiABKAgSEAoIc3BlbGxpbmcYFyABKAciJwoGUHJpY2VkEg0KBXRva2VuGAEgASgJEg4KBmFtb3VudBgCIAEoAyKGAQoQQ2hlY2tUdXJuUmVxdWVzdBIpCgdhdHRlbXB0GAEgASgLMhguaW50ZW50bGVkZ2VyLnYxLkF0dGVtcHQSKAoFY2FsbHMYAiADKAsyGS5pbnRlbnRsZWRnZXIudjEuVHVybkNhbGwSDwoHd2FpdF9tcxgDIAEoDRIMCgRzZWVuGAQgASgJImgKCFR1cm5DYWxsEiwKBWNsYWltGAEgASgLMh0uaW50ZW50bGVkZ2VyLnYxLkNsYWltUmVxdWVzdBIOCgZjYW5jZWwYAiABKAkSDAoEa2VlcBgDIAEoCRIQCgh1bnByaWNlZBgEIAEoCCJhChFDaGVja1R1cm5SZXNwb25zZRIOCgZwYXNzZXMYASABKAgSLgoIdmVyZGljdHMYAiADKAsyHC5pbnRlbnRsZWRnZXIudjEuVHVyblZlcmRpY3QSDAoEdmlldxgDIAEoCSKVAQoLVHVyblZlcmRpY3QSDAoEY29kZRgBIAEoDRIPCgdtZXNzYWdlGAIgASgJEikKB3JlZnVzYWwYAyABKAsyGC5pbnRlbnRsZWRnZXIudjEuUmVmdXNhbBIuCgZhbnN3ZXIYBCABKAsyHi5pbnRlbnRsZWRnZXIudjEuQ2xhaW1SZXNwb25zZRIMCgR3YXZlGAUgASgNIlEKD0NsYWltQWxsUmVxdWVzdBItCgZjbGFpbXMYASADKAsyHS5pbnRlbnRsZWRnZXIudjEuQ2xhaW1SZXF1ZXN0Eg8KB3dhaXRfbXMYAiABKA0iQgoQQ2xhaW1BbGxSZXNwb25zZRIuCgZjbGFpbXMYASADKAsyHi5pbnRlbnRsZWRnZXIudjEuQ2xhaW1SZXNwb25zZSJeCgZEcnlSdW4SEQoJY2FuY2VsbGVkGAEgAygJEi0KBmJlc2lkZRgCIAMoCzIdLmludGVudGxlZGdlci52MS5QbGFubmVkQ2xhaW0SEgoKbmVlZHNfb25seRgDIAEoCCJXCgxQbGFubmVkQ2xhaW0SJwoGaW50ZW50GAEgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBIOCgZidWRnZXQYAiABKAkSDgoGYW1vdW50GAMgASgDIo0CCg1DbGFpbVJlc3BvbnNlEg8KB2dyYW50ZWQYASABKAgSJQoFY2xhaW0YAiABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SDwoHZGlmZmVycxgDIAEoCBIlCgVuZWVkcxgFIAMoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRITCgtuZWVkc190b2tlbhgEIAEoCBIqCgphbWVuZGVkX3RvGAYgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEikKCWNhbmNlbGxlZBgHIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIOCgZhZHZpY2UYCCABKAkSEAoIcmVmdW5kZWQYCSABKAMidQoLTWFya1JlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0Eg0KBXRva2VuGAIgASgJEgwKBHJlYWQYAyABKAgSEwoGYW1vdW50GAQgASgDSACIAQFCCQoHX2Ftb3VudCIOCgxNYXJrUmVzcG9uc2Ui5AEKDUNvbW1pdFJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0Eg0KBXRva2VuGAIgASgJEg8KB3JlY2VpcHQYAyABKAwSEwoGYW1vdW50GAQgASgDSACIAQESDgoGZmluaXNoGAUgASgIEg4KBnJlc3VsdBgGIAEoDBIPCgdwZW5kaW5nGAcgASgIEgwKBHNlZW4YCCABKAkSKQoIcmVxdWlyZXMYCSADKAsyFy5pbnRlbnRsZWRnZXIudjEuSW50ZW50QgkKB19hbW91bnQiSQoOQ29tbWl0UmVzcG9uc2USJQoFY2xhaW0YASABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SEAoIZmluaXNoZWQYAiABKAgiWQoLRmFpbFJlcXVlc3QSKQoHYXR0ZW1wdBgBIAEoCzIYLmludGVudGxlZGdlci52MS5BdHRlbXB0Eg0KBXRva2VuGAIgASgJEhAKCGRlY2xpbmVkGAMgASgIIkUKDEZhaWxSZXNwb25zZRIlCgVjbGFpbRgBIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIOCgZhZHZpY2UYAiABKAki5QEKDlJlc29sdmVSZXF1ZXN0EikKB2F0dGVtcHQYASABKAsyGC5pbnRlbnRsZWRnZXIudjEuQXR0ZW1wdBINCgV0b2tlbhgCIAEoCRIvCgpyZXNvbHV0aW9uGAMgASgOMhsuaW50ZW50bGVkZ2VyLnYxLlJlc29sdXRpb24SDwoHd2FpdF9tcxgEIAEoDRITCgtwcm92aXNpb25hbBgFIAEoCBILCgNzZXEYBiABKAQSJwoGcmViYXNlGAcgASgLMhcuaW50ZW50bGVkZ2VyLnYxLlJlYmFzZRIMCgRzZWVuGAggASgJIi4KBlJlYmFzZRIkCgVuZWVkcxgBIAMoCzIVLmludGVudGxlZGdlci52MS5OZWVkIjgKD1Jlc29sdmVSZXNwb25zZRIlCgVjbGFpbRgBIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbSKHAQoNUmVwb3J0UmVxdWVzdBINCgV0b2tlbhgBIAEoCRIoCgdvdXRjb21lGAIgASgOMhcuaW50ZW50bGVkZ2VyLnYxLlJlcG9ydBIPCgdyZWNlaXB0GAMgASgMEhMKBmFtb3VudBgEIAEoA0gAiAEBEgwKBHRhc2sYBSABKAlCCQoHX2Ftb3VudCI3Cg5SZXBvcnRSZXNwb25zZRIlCgVjbGFpbRgBIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbSJGCgZCdWRnZXQSDAoEbmFtZRgBIAEoCRINCgVsaW1pdBgCIAEoAxIQCghyZXNlcnZlZBgDIAEoAxINCgVzcGVudBgEIAEoAyLMAQoOU2V0VGFza1JlcXVlc3QSDAoEdGFzaxgBIAEoCRI9CgdidWRnZXRzGAIgAygLMiwuaW50ZW50bGVkZ2VyLnYxLlNldFRhc2tSZXF1ZXN0LkJ1ZGdldHNFbnRyeRIjCgRnYXRlGAMgASgOMhUuaW50ZW50bGVkZ2VyLnYxLkdhdGUSGAoQc2V0dGluZ3NfdmVyc2lvbhgEIAEoBBouCgxCdWRnZXRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ASIrCg9TZXRUYXNrUmVzcG9uc2USGAoQc2V0dGluZ3NfdmVyc2lvbhgBIAEoBCIeCg5HZXRUYXNrUmVxdWVzdBIMCgR0YXNrGAEgASgJInsKD0dldFRhc2tSZXNwb25zZRIoCgdidWRnZXRzGAEgAygLMhcuaW50ZW50bGVkZ2VyLnYxLkJ1ZGdldBIkCgRvcGVuGAIgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEhgKEHNldHRpbmdzX3ZlcnNpb24YAyABKAQiRAoSTGlzdEVmZmVjdHNSZXF1ZXN0EgwKBHRhc2sYASABKAkSEQoJYWZ0ZXJfc2VxGAIgASgEEg0KBWxpbWl0GAMgASgNIk0KE0xpc3RFZmZlY3RzUmVzcG9uc2USKAoHZWZmZWN0cxgBIAMoCzIXLmludGVudGxlZGdlci52MS5FZmZlY3QSDAoEbW9yZRgCIAEoCCJsCgZFZmZlY3QSCwoDc2VxGAEgASgEEiUKBWNsYWltGAIgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEhsKDmNsYWltZWRfYW1vdW50GAMgASgDSACIAQFCEQoPX2NsYWltZWRfYW1vdW50ImMKEkdldFN0YW5kaW5nUmVxdWVzdBIMCgR0YXNrGAEgASgJEhEKCWFmdGVyX3NlcRgCIAEoBBIsCgtvdmVybGFwcGluZxgDIAEoCzIXLmludGVudGxlZGdlci52MS5JbnRlbnQiogIKE0dldFN0YW5kaW5nUmVzcG9uc2USMAoHZWZmZWN0cxgBIAMoCzIfLmludGVudGxlZGdlci52MS5TdGFuZGluZ0VmZmVjdBJACgZ0b3RhbHMYAiADKAsyMC5pbnRlbnRsZWRnZXIudjEuR2V0U3RhbmRpbmdSZXNwb25zZS5Ub3RhbHNFbnRyeRIQCghuZXh0X3NlcRgDIAEoBBIPCgd2ZXJzaW9uGAQgASgEEhMKC3VuY29tbWl0dGVkGAUgASgEEjAKEHRvdGFsc19ieV9idWRnZXQYBiADKAsyFi5pbnRlbnRsZWRnZXIudjEuVG90YWwaLQoLVG90YWxzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ASJGCgVUb3RhbBIMCgRraW5kGAEgASgJEg4KBmJ1ZGdldBgCIAEoCRIOCgZhbW91bnQYAyABKAMSDwoHdW5rbm93bhgEIAEoDSJGCg5TdGFuZGluZ0VmZmVjdBIlCgVjbGFpbRgBIAEoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRINCgVuZWVkcxgCIAMoCSK6AgoSU2V0UHJvdmlkZXJSZXF1ZXN0EgwKBG5hbWUYASABKAkSEgoKbWF4X2NoZWNrcxgCIAEoDRISCgpiYXRjaF9zaXplGAMgASgNEh8KEmxhdGVfY2FsbF9ib3VuZF9tcxgEIAEoDUgAiAEBEhgKEGNob3JlX3RpbWVvdXRfbXMYBSABKA0SGAoQbWF4X2NoZWNrc19wZXJfcxgGIAEoDRIQCghjYXBhY2l0eRgHIAEoDRIZChFzdG9ybV9jb250cm9sX29mZhgIIAEoCBITCgtuZWVkc190b2tlbhgJIAEoCBIPCgd2ZXJzaW9uGAogASgEEhUKDWtleXNfcGVyX2l0ZW0YCyABKAgSGAoQcGVuZGluZ19jaGVja19tcxgMIAEoDUIVChNfbGF0ZV9jYWxsX2JvdW5kX21zIiYKE1NldFByb3ZpZGVyUmVzcG9uc2USDwoHdmVyc2lvbhgBIAEoBCJ5ChFQb2xsQ2hvcmVzUmVxdWVzdBIQCghwcm92aWRlchgBIAEoCRIPCgd3YWl0X21zGAIgASgNEg8KB3dvcmtpbmcYAyADKAkSFQoNY2Fubm90X2NhbmNlbBgEIAEoCBIZChFoZWVkc19zZWFyY2hfb25seRgFIAEoCCI8ChJQb2xsQ2hvcmVzUmVzcG9uc2USJgoGY2hvcmVzGAEgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNob3JlInQKBUNob3JlEgoKAmlkGAEgASgJEigKBGtpbmQYAiABKA4yGi5pbnRlbnRsZWRnZXIudjEuQ2hvcmVLaW5kEiUKBWNsYWltGAMgASgLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEg4KBmFnZV9tcxgEIAEoBCLOAgoHRmluZGluZxIMCgR0YXNrGAEgASgJEg0KBXRva2VuGAIgASgJEhAKCGNob3JlX2lkGAMgASgJEikKB291dGNvbWUYBCABKA4yGC5pbnRlbnRsZWRnZXIudjEuT3V0Y29tZRIPCgdyZWNlaXB0GAUgASgMEhMKBmFtb3VudBgGIAEoA0gAiAEBEg4KBm1hbnVhbBgHIAEoCBIMCgRub3RlGAggASgJEhkKEXN0YW1wZWRfaW5fZnV0dXJlGAkgASgIEhUKCGNvcnJlY3RzGAogASgMSAGIAQESDwoHcGVuZGluZxgLIAEoCBIUCgxyZWNlaXB0X29ubHkYDCABKAgSHgoRY292ZXJzX2FtZW5kbWVudHMYDSABKAhIAogBAUIJCgdfYW1vdW50QgsKCV9jb3JyZWN0c0IUChJfY292ZXJzX2FtZW5kbWVudHMiOwoNU2V0dGxlUmVxdWVzdBIqCghmaW5kaW5ncxgBIAMoCzIYLmludGVudGxlZGdlci52MS5GaW5kaW5nIjgKDlNldHRsZVJlc3BvbnNlEiYKBmNsYWltcxgBIAMoCzIWLmludGVudGxlZGdlci52MS5DbGFpbSL4AgoHUmVmdXNhbBInCgZyZWFzb24YASABKA4yFy5pbnRlbnRsZWRnZXIudjEuUmVhc29uEiYKBmNsYWltcxgCIAMoCzIWLmludGVudGxlZGdlci52MS5DbGFpbRIWCg5yZXRyeV9hZnRlcl9tcxgDIAEoDRIOCgZyZXN1bHQYBCABKAwSDgoGZmluaXNoGAUgASgEEigKCHN0YW5kaW5nGAYgAygLMhYuaW50ZW50bGVkZ2VyLnYxLkNsYWltEg8KB3ZlcnNpb24YByABKAQSDgoGYWR2aWNlGAggASgJEhAKCG1heV9wYXNzGAkgASgIEgwKBHZpZXcYCiABKAkSEgoKY2hhbmdlZF9ieRgLIAMoCRIoCgdtaXNzaW5nGAwgAygLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBIpCgljYW5jZWxsZWQYDSABKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SEAoIZmluaXNoZWQYDiABKAgqqAIKCkNsYWltU3RhdGUSGwoXQ0xBSU1fU1RBVEVfVU5TUEVDSUZJRUQQABIXChNDTEFJTV9TVEFURV9DTEFJTUVEEAESGAoUQ0xBSU1fU1RBVEVfSU5fRE9VQlQQAhIVChFDTEFJTV9TVEFURV9GT1VORBADEhkKFUNMQUlNX1NUQVRFX0NPTU1JVFRFRBAEEhoKFkNMQUlNX1NUQVRFX0NBTkNFTExJTkcQBRIbChdDTEFJTV9TVEFURV9DT01QRU5TQVRFRBAGEhQKEENMQUlNX1NUQVRFX1ZPSUQQBxIVChFDTEFJTV9TVEFURV9TVFJBWRAIEhkKFUNMQUlNX1NUQVRFX0RVUExJQ0FURRAJEhcKE0NMQUlNX1NUQVRFX0FNRU5ERUQQCiqQAgoITG9vc2VFbmQSGQoVTE9PU0VfRU5EX1VOU1BFQ0lGSUVEEAASFwoTTE9PU0VfRU5EX1NURVBfRElFRBABEhIKDkxPT1NFX0VORF9MT1NUEAISFwoTTE9PU0VfRU5EX1VORk9VTkRFRBADEhwKGExPT1NFX0VORF9DQU5DRUxfUkVGVVNFRBAEEhQKEExPT1NFX0VORF9VTlBBSUQQBRIcChhMT09TRV9FTkRfQU1PVU5UX1VOS05PV04QBhIdChlMT09TRV9FTkRfQ0FOQ0VMX1VOUFJPVkVOEAcSGgoWTE9PU0VfRU5EX0NPTlRSQURJQ1RFRBAIEhYKEkxPT1NFX0VORF9ESVNQVVRFRBAJKmsKClN1Y2Nlc3Npb24SGgoWU1VDQ0VTU0lPTl9VTlNQRUNJRklFRBAAEhYKElNVQ0NFU1NJT05fUkVQTEFDRRABEhMKD1NVQ0NFU1NJT05fU1dBUBACEhQKEFNVQ0NFU1NJT05fQU1FTkQQAyp+CgdDYWxsRW5kEhgKFENBTExfRU5EX1VOU1BFQ0lGSUVEEAASEwoPQ0FMTF9FTkRfRkFJTEVEEAESGgoWQ0FMTF9FTkRfQ0FOQ0VMX0ZBSUxFRBACEhUKEUNBTExfRU5EX09CVEFJTkVEEAMSEQoNQ0FMTF9FTkRfS0VQVBAEKp0BCglJZkRpZmZlcnMSGgoWSUZfRElGRkVSU19VTlNQRUNJRklFRBAAEhUKEUlGX0RJRkZFUlNfUkVGVVNFEAESEwoPSUZfRElGRkVSU19LRUVQEAISFgoSSUZfRElGRkVSU19SRVBMQUNFEAMSEwoPSUZfRElGRkVSU19TV0FQEAQSGwoXSUZfRElGRkVSU19LRUVQX09SX1NXQVAQBSpVCgpSZXNvbHV0aW9uEhoKFlJFU09MVVRJT05fVU5TUEVDSUZJRUQQABIUChBSRVNPTFVUSU9OX0FET1BUEAESFQoRUkVTT0xVVElPTl9DQU5DRUwQAipgCgZSZXBvcnQSFgoSUkVQT1JUX1VOU1BFQ0lGSUVEEAASFAoQUkVQT1JUX0NPTkZJUk1FRBABEhAKDFJFUE9SVF9FTkRFRBACEhYKElJFUE9SVF9VTkRPX0ZBSUxFRBADKjoKBEdhdGUSFAoQR0FURV9VTlNQRUNJRklFRBAAEg0KCUdBVEVfVEFTSxABEg0KCUdBVEVfU1RFUBACKlQKCUNob3JlS2luZBIaChZDSE9SRV9LSU5EX1VOU1BFQ0lGSUVEEAASFAoQQ0hPUkVfS0lORF9DSEVDSxABEhUKEUNIT1JFX0tJTkRfQ0FOQ0VMEAIqxgEKB091dGNvbWUSFwoTT1VUQ09NRV9VTlNQRUNJRklFRBAAEhIKDk9VVENPTUVfRVhJU1RTEAESEgoOT1VUQ09NRV9CQVJSRUQQAhISCg5PVVRDT01FX0FCU0VOVBADEhUKEU9VVENPTUVfQ0FOQ0VMTEVEEAQSEAoMT1VUQ09NRV9LRVBUEAUSEwoPT1VUQ09NRV9VTktOT1dOEAYSFQoRT1VUQ09NRV9USFJPVFRMRUQQBxIRCg1PVVRDT01FX0VOREVEEAgqnwIKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fRkVOQ0VEEAESDwoLUkVBU09OX0JVU1kQAhIVChFSRUFTT05fVU5SRVNPTFZFRBADEhMKD1JFQVNPTl9DT05GTElDVBAEEhAKDFJFQVNPTl9EUklGVBAFEhYKElJFQVNPTl9PVkVSX0JVREdFVBAGEg8KC1JFQVNPTl9LRVBUEAcSEQoNUkVBU09OX0NMT1NFRBAIEhEKDVJFQVNPTl9VTkRPTkUQCRIQCgxSRUFTT05fVU5NRVQQChIUChBSRUFTT05fVU5GT1VOREVEEAsSEAoMUkVBU09OX1NUQUxFEAwSEgoOUkVBU09OX0RJRkZFUlMQDTKjDAoGTGVkZ2VyEkYKBUJlZ2luEh0uaW50ZW50bGVkZ2VyLnYxLkJlZ2luUmVxdWVzdBoeLmludGVudGxlZGdlci52MS5CZWdpblJlc3BvbnNlEkYKBVJlbmV3Eh0uaW50ZW50bGVkZ2VyLnYxLlJlbmV3UmVxdWVzdBoeLmludGVudGxlZGdlci52MS5SZW5ld1Jlc3BvbnNlEkkKBkRlY2lkZRIeLmludGVudGxlZGdlci52MS5EZWNpZGVSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLkRlY2lkZVJlc3BvbnNlEkkKBkZpbmlzaBIeLmludGVudGxlZGdlci52MS5GaW5pc2hSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLkZpbmlzaFJlc3BvbnNlEkwKB1JlbGVhc2USHy5pbnRlbnRsZWRnZXIudjEuUmVsZWFzZVJlcXVlc3QaIC5pbnRlbnRsZWRnZXIudjEuUmVsZWFzZVJlc3BvbnNlEkYKBUNsYWltEh0uaW50ZW50bGVkZ2VyLnYxLkNsYWltUmVxdWVzdBoeLmludGVudGxlZGdlci52MS5DbGFpbVJlc3BvbnNlEk8KCENsYWltQWxsEiAuaW50ZW50bGVkZ2VyLnYxLkNsYWltQWxsUmVxdWVzdBohLmludGVudGxlZGdlci52MS5DbGFpbUFsbFJlc3BvbnNlElIKCUNoZWNrVHVybhIhLmludGVudGxlZGdlci52MS5DaGVja1R1cm5SZXF1ZXN0GiIuaW50ZW50bGVkZ2VyLnYxLkNoZWNrVHVyblJlc3BvbnNlEkMKBE1hcmsSHC5pbnRlbnRsZWRnZXIudjEuTWFya1JlcXVlc3QaHS5pbnRlbnRsZWRnZXIudjEuTWFya1Jlc3BvbnNlEkkKBkNvbW1pdBIeLmludGVudGxlZGdlci52MS5Db21taXRSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLkNvbW1pdFJlc3BvbnNlEkMKBEZhaWwSHC5pbnRlbnRsZWRnZXIudjEuRmFpbFJlcXVlc3QaHS5pbnRlbnRsZWRnZXIudjEuRmFpbFJlc3BvbnNlEkwKB1Jlc29sdmUSHy5pbnRlbnRsZWRnZXIudjEuUmVzb2x2ZVJlcXVlc3QaIC5pbnRlbnRsZWRnZXIudjEuUmVzb2x2ZVJlc3BvbnNlEkkKBlJlcG9ydBIeLmludGVudGxlZGdlci52MS5SZXBvcnRSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLlJlcG9ydFJlc3BvbnNlEkwKB1NldFRhc2sSHy5pbnRlbnRsZWRnZXIudjEuU2V0VGFza1JlcXVlc3QaIC5pbnRlbnRsZWRnZXIudjEuU2V0VGFza1Jlc3BvbnNlEkwKB0dldFRhc2sSHy5pbnRlbnRsZWRnZXIudjEuR2V0VGFza1JlcXVlc3QaIC5pbnRlbnRsZWRnZXIudjEuR2V0VGFza1Jlc3BvbnNlElgKC0xpc3RFZmZlY3RzEiMuaW50ZW50bGVkZ2VyLnYxLkxpc3RFZmZlY3RzUmVxdWVzdBokLmludGVudGxlZGdlci52MS5MaXN0RWZmZWN0c1Jlc3BvbnNlElgKC0dldFN0YW5kaW5nEiMuaW50ZW50bGVkZ2VyLnYxLkdldFN0YW5kaW5nUmVxdWVzdBokLmludGVudGxlZGdlci52MS5HZXRTdGFuZGluZ1Jlc3BvbnNlElgKC1NldFByb3ZpZGVyEiMuaW50ZW50bGVkZ2VyLnYxLlNldFByb3ZpZGVyUmVxdWVzdBokLmludGVudGxlZGdlci52MS5TZXRQcm92aWRlclJlc3BvbnNlElUKClBvbGxDaG9yZXMSIi5pbnRlbnRsZWRnZXIudjEuUG9sbENob3Jlc1JlcXVlc3QaIy5pbnRlbnRsZWRnZXIudjEuUG9sbENob3Jlc1Jlc3BvbnNlEkkKBlNldHRsZRIeLmludGVudGxlZGdlci52MS5TZXR0bGVSZXF1ZXN0Gh8uaW50ZW50bGVkZ2VyLnYxLlNldHRsZVJlc3BvbnNlQitaKWludGVudGxlZGdlci9hcGkvaW50ZW50bGVkZ2VyL3YxO2xlZGdlcnYxYgZwcm90bzM");
 
 /**
  * @generated from message intentledger.v1.Attempt
@@ -265,6 +265,70 @@ export type Claim = Message<"intentledger.v1.Claim"> & {
    * @generated from field: string trace_id = 25;
    */
   traceId: string;
+
+  /**
+   * One line for a model. Only the first five claims of a refusal's lists have it, and the claim of a
+   * Resolve, of a Fail, and of a Claim that is not granted.
+   *
+   * @generated from field: string summary = 26;
+   */
+  summary: string;
+
+  /**
+   * Its provider's setting at the grant. Absent before cluster level 2.
+   *
+   * @generated from field: optional bool needs_token = 27;
+   */
+  needsToken?: boolean | undefined;
+
+  /**
+   * Why it is listed for a person. It may be COMPENSATED or VOID.
+   *
+   * @generated from field: repeated intentledger.v1.LooseEnd loose_ends = 28;
+   */
+  looseEnds: LooseEnd[];
+
+  /**
+   * Only in GetTask's open: the loose ends in words. It holds users' text.
+   *
+   * @generated from field: string why = 29;
+   */
+  why: string;
+
+  /**
+   * What clears them, likewise.
+   *
+   * @generated from field: string remedy = 30;
+   */
+  remedy: string;
+
+  /**
+   * amount is not 0 but unknown. No check may repeat its call.
+   *
+   * @generated from field: bool amount_unknown = 31;
+   */
+  amountUnknown: boolean;
+
+  /**
+   * It was imported without its request.
+   *
+   * @generated from field: bool request_unknown = 32;
+   */
+  requestUnknown: boolean;
+
+  /**
+   * A person has accepted that it stands unwanted. Needs ignore it.
+   *
+   * @generated from field: bool written_off = 33;
+   */
+  writtenOff: boolean;
+
+  /**
+   * What amendments gave back, of it and of the effects that it replaces, while their needs stood.
+   *
+   * @generated from field: int64 refunded = 34;
+   */
+  refunded: bigint;
 };
 
 /**
@@ -324,6 +388,20 @@ export type Amended = Message<"intentledger.v1.Amended"> & {
    * @generated from field: int64 amount = 3;
    */
   amount: bigint;
+
+  /**
+   * Only the original's.
+   *
+   * @generated from field: bytes request = 4;
+   */
+  request: Uint8Array;
+
+  /**
+   * For want of room. A cancellation is then listed as unproven.
+   *
+   * @generated from field: bool receipt_left_out = 5;
+   */
+  receiptLeftOut: boolean;
 };
 
 /**
@@ -407,11 +485,19 @@ export type BeginRequest = Message<"intentledger.v1.BeginRequest"> & {
   rank: bigint;
 
   /**
-   * The finish of an UNDONE refusal: run the step again, if that is still the finish that stands.
+   * The finish of an UNDONE refusal: run the step again as the task's latest, unless it has begun again since.
    *
    * @generated from field: uint64 reopen = 8;
    */
   reopen: bigint;
+
+  /**
+   * A view that an earlier run saved, if this attempt carries that run on. It changes only the answer's
+   * view and briefing, so a repeat of the Begin may bring it. The views of parallel attempts may be joined by commas.
+   *
+   * @generated from field: string resumes = 9;
+   */
+  resumes: string;
 };
 
 /**
@@ -453,6 +539,35 @@ export type BeginResponse = Message<"intentledger.v1.BeginResponse"> & {
    * @generated from field: repeated intentledger.v1.Claim inherited = 5;
    */
   inherited: Claim[];
+
+  /**
+   * What the attempt has seen of the task. It is opaque text, and empty below cluster level 2. Send it as
+   * `seen`, and save it with a run or an approval that a later attempt may carry on.
+   *
+   * @generated from field: string view = 6;
+   */
+  view: string;
+
+  /**
+   * Effects that earlier attempts cancelled, replaced or swapped, oldest first.
+   *
+   * @generated from field: repeated intentledger.v1.Claim cancelled = 7;
+   */
+  cancelled: Claim[];
+
+  /**
+   * What a retry's model should read before it acts, or empty. A repeat of the Begin gives it as of now.
+   *
+   * @generated from field: string briefing = 8;
+   */
+  briefing: string;
+
+  /**
+   * The tokens that the briefing shows as standing.
+   *
+   * @generated from field: repeated string briefed = 9;
+   */
+  briefed: string[];
 };
 
 /**
@@ -593,6 +708,34 @@ export type FinishRequest = Message<"intentledger.v1.FinishRequest"> & {
    * @generated from field: bytes result = 2;
    */
   result: Uint8Array;
+
+  /**
+   * As in a Claim.
+   *
+   * @generated from field: string seen = 3;
+   */
+  seen: string;
+
+  /**
+   * UNMET unless COMMITTED effects cover each.
+   *
+   * @generated from field: repeated intentledger.v1.Intent requires = 4;
+   */
+  requires: Intent[];
+
+  /**
+   * How the attempt's calls ended, in order, from its first failure on. UNMET unless each failure is made good.
+   *
+   * @generated from field: repeated intentledger.v1.CallOutcome calls = 5;
+   */
+  calls: CallOutcome[];
+
+  /**
+   * Finish although claims are unfounded by this step. They stay listed until another step mends them.
+   *
+   * @generated from field: bool leave_unfounded = 6;
+   */
+  leaveUnfounded: boolean;
 };
 
 /**
@@ -601,6 +744,44 @@ export type FinishRequest = Message<"intentledger.v1.FinishRequest"> & {
  */
 export const FinishRequestSchema: GenMessage<FinishRequest> = /*@__PURE__*/
   messageDesc(file_intentledger_v1_ledger, 14);
+
+/**
+ * @generated from message intentledger.v1.CallOutcome
+ */
+export type CallOutcome = Message<"intentledger.v1.CallOutcome"> & {
+  /**
+   * @generated from field: intentledger.v1.CallEnd end = 1;
+   */
+  end: CallEnd;
+
+  /**
+   * With FAILED: what the call asked for.
+   *
+   * @generated from field: intentledger.v1.Intent intent = 2;
+   */
+  intent?: Intent | undefined;
+
+  /**
+   * With FAILED: the effect that the call tried to change, if it is known. Otherwise the effect that the end is about.
+   *
+   * @generated from field: string token = 3;
+   */
+  token: string;
+
+  /**
+   * With FAILED: the tokens of its refusal's claims, or of the effect that differed.
+   *
+   * @generated from field: repeated string in_the_way = 4;
+   */
+  inTheWay: string[];
+};
+
+/**
+ * Describes the message intentledger.v1.CallOutcome.
+ * Use `create(CallOutcomeSchema)` to create a new message.
+ */
+export const CallOutcomeSchema: GenMessage<CallOutcome> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 15);
 
 /**
  * @generated from message intentledger.v1.FinishResponse
@@ -613,7 +794,7 @@ export type FinishResponse = Message<"intentledger.v1.FinishResponse"> & {
  * Use `create(FinishResponseSchema)` to create a new message.
  */
 export const FinishResponseSchema: GenMessage<FinishResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 15);
+  messageDesc(file_intentledger_v1_ledger, 16);
 
 /**
  * Gives the step up at once, as an expired lease would.
@@ -632,7 +813,7 @@ export type ReleaseRequest = Message<"intentledger.v1.ReleaseRequest"> & {
  * Use `create(ReleaseRequestSchema)` to create a new message.
  */
 export const ReleaseRequestSchema: GenMessage<ReleaseRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 16);
+  messageDesc(file_intentledger_v1_ledger, 17);
 
 /**
  * @generated from message intentledger.v1.ReleaseResponse
@@ -645,7 +826,7 @@ export type ReleaseResponse = Message<"intentledger.v1.ReleaseResponse"> & {
  * Use `create(ReleaseResponseSchema)` to create a new message.
  */
 export const ReleaseResponseSchema: GenMessage<ReleaseResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 17);
+  messageDesc(file_intentledger_v1_ledger, 18);
 
 /**
  * @generated from message intentledger.v1.ClaimRequest
@@ -758,6 +939,54 @@ export type ClaimRequest = Message<"intentledger.v1.ClaimRequest"> & {
    * @generated from field: string trace_id = 16;
    */
   traceId: string;
+
+  /**
+   * @generated from field: intentledger.v1.IfDiffers if_differs = 17;
+   */
+  ifDiffers: IfDiffers;
+
+  /**
+   * For a replacement that if_differs brings about: as follows.seq.
+   *
+   * @generated from field: uint64 seq = 18;
+   */
+  seq: bigint;
+
+  /**
+   * The view that the caller acts on. Empty: as of the attempt's Begin.
+   *
+   * @generated from field: string seen = 19;
+   */
+  seen: string;
+
+  /**
+   * The needs from which the amount or the request was worked out. If they are others by now, or have
+   * other amounts, the claim is STALE.
+   *
+   * @generated from field: repeated intentledger.v1.Priced priced_on = 20;
+   */
+  pricedOn: Priced[];
+
+  /**
+   * An amount of 0 is meant. Otherwise that of a claim which needs priced effects is unknown until a Mark or the Commit.
+   *
+   * @generated from field: bool amount_is_zero = 21;
+   */
+  amountIsZero: boolean;
+
+  /**
+   * Its step never finishes, so the step's death leaves no loose end.
+   *
+   * @generated from field: bool stands_alone = 22;
+   */
+  standsAlone: boolean;
+
+  /**
+   * Set by the node, if folding changes the intent's kind or subject: a hash of them as they were sent.
+   *
+   * @generated from field: fixed32 spelling = 23;
+   */
+  spelling: number;
 };
 
 /**
@@ -765,7 +994,188 @@ export type ClaimRequest = Message<"intentledger.v1.ClaimRequest"> & {
  * Use `create(ClaimRequestSchema)` to create a new message.
  */
 export const ClaimRequestSchema: GenMessage<ClaimRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 18);
+  messageDesc(file_intentledger_v1_ledger, 19);
+
+/**
+ * @generated from message intentledger.v1.Priced
+ */
+export type Priced = Message<"intentledger.v1.Priced"> & {
+  /**
+   * @generated from field: string token = 1;
+   */
+  token: string;
+
+  /**
+   * @generated from field: int64 amount = 2;
+   */
+  amount: bigint;
+};
+
+/**
+ * Describes the message intentledger.v1.Priced.
+ * Use `create(PricedSchema)` to create a new message.
+ */
+export const PricedSchema: GenMessage<Priced> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 20);
+
+/**
+ * Judges the calls that a model asks for at once, each as if the earlier ones had succeeded. It grants
+ * and cancels nothing. It is advice: another request may change the task before the calls are made.
+ *
+ * @generated from message intentledger.v1.CheckTurnRequest
+ */
+export type CheckTurnRequest = Message<"intentledger.v1.CheckTurnRequest"> & {
+  /**
+   * @generated from field: intentledger.v1.Attempt attempt = 1;
+   */
+  attempt?: Attempt | undefined;
+
+  /**
+   * In the model's order.
+   *
+   * @generated from field: repeated intentledger.v1.TurnCall calls = 2;
+   */
+  calls: TurnCall[];
+
+  /**
+   * How long to wait instead of a refusal that may pass.
+   *
+   * @generated from field: uint32 wait_ms = 3;
+   */
+  waitMs: number;
+
+  /**
+   * As in a Claim.
+   *
+   * @generated from field: string seen = 4;
+   */
+  seen: string;
+};
+
+/**
+ * Describes the message intentledger.v1.CheckTurnRequest.
+ * Use `create(CheckTurnRequestSchema)` to create a new message.
+ */
+export const CheckTurnRequestSchema: GenMessage<CheckTurnRequest> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 21);
+
+/**
+ * It has one of claim, cancel and keep.
+ *
+ * @generated from message intentledger.v1.TurnCall
+ */
+export type TurnCall = Message<"intentledger.v1.TurnCall"> & {
+  /**
+   * Its attempt, claim_id, wait_ms, seen and priced_on are ignored.
+   *
+   * @generated from field: intentledger.v1.ClaimRequest claim = 1;
+   */
+  claim?: ClaimRequest | undefined;
+
+  /**
+   * A token.
+   *
+   * @generated from field: string cancel = 2;
+   */
+  cancel: string;
+
+  /**
+   * A token.
+   *
+   * @generated from field: string keep = 3;
+   */
+  keep: string;
+
+  /**
+   * The claim's amount or request will come from its needs, so neither is judged.
+   *
+   * @generated from field: bool unpriced = 4;
+   */
+  unpriced: boolean;
+};
+
+/**
+ * Describes the message intentledger.v1.TurnCall.
+ * Use `create(TurnCallSchema)` to create a new message.
+ */
+export const TurnCallSchema: GenMessage<TurnCall> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 22);
+
+/**
+ * @generated from message intentledger.v1.CheckTurnResponse
+ */
+export type CheckTurnResponse = Message<"intentledger.v1.CheckTurnResponse"> & {
+  /**
+   * Every call would get exactly what it asks for. Otherwise send none.
+   *
+   * @generated from field: bool passes = 1;
+   */
+  passes: boolean;
+
+  /**
+   * One for each call.
+   *
+   * @generated from field: repeated intentledger.v1.TurnVerdict verdicts = 2;
+   */
+  verdicts: TurnVerdict[];
+
+  /**
+   * seen, with this attempt's own changes. Save it if the turn pauses for an approval.
+   *
+   * @generated from field: string view = 3;
+   */
+  view: string;
+};
+
+/**
+ * Describes the message intentledger.v1.CheckTurnResponse.
+ * Use `create(CheckTurnResponseSchema)` to create a new message.
+ */
+export const CheckTurnResponseSchema: GenMessage<CheckTurnResponse> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 23);
+
+/**
+ * @generated from message intentledger.v1.TurnVerdict
+ */
+export type TurnVerdict = Message<"intentledger.v1.TurnVerdict"> & {
+  /**
+   * As in a stream's Error, if the call would be refused. Otherwise code is 0.
+   *
+   * @generated from field: uint32 code = 1;
+   */
+  code: number;
+
+  /**
+   * @generated from field: string message = 2;
+   */
+  message: string;
+
+  /**
+   * @generated from field: intentledger.v1.Refusal refusal = 3;
+   */
+  refusal?: Refusal | undefined;
+
+  /**
+   * That of a claim's dry run, if it would not be refused.
+   *
+   * @generated from field: intentledger.v1.ClaimResponse answer = 4;
+   */
+  answer?: ClaimResponse | undefined;
+
+  /**
+   * Make the calls in rising order of their waves, and stop at the first failure. Those of one wave may go together.
+   *
+   * @generated from field: uint32 wave = 5;
+   */
+  wave: number;
+};
+
+/**
+ * Describes the message intentledger.v1.TurnVerdict.
+ * Use `create(TurnVerdictSchema)` to create a new message.
+ */
+export const TurnVerdictSchema: GenMessage<TurnVerdict> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 24);
 
 /**
  * Claims of one attempt at one provider, for one batch call. If any would be refused, that is the
@@ -792,7 +1202,7 @@ export type ClaimAllRequest = Message<"intentledger.v1.ClaimAllRequest"> & {
  * Use `create(ClaimAllRequestSchema)` to create a new message.
  */
 export const ClaimAllRequestSchema: GenMessage<ClaimAllRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 19);
+  messageDesc(file_intentledger_v1_ledger, 25);
 
 /**
  * @generated from message intentledger.v1.ClaimAllResponse
@@ -811,7 +1221,7 @@ export type ClaimAllResponse = Message<"intentledger.v1.ClaimAllResponse"> & {
  * Use `create(ClaimAllResponseSchema)` to create a new message.
  */
 export const ClaimAllResponseSchema: GenMessage<ClaimAllResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 20);
+  messageDesc(file_intentledger_v1_ledger, 26);
 
 /**
  * @generated from message intentledger.v1.DryRun
@@ -830,6 +1240,13 @@ export type DryRun = Message<"intentledger.v1.DryRun"> & {
    * @generated from field: repeated intentledger.v1.PlannedClaim beside = 2;
    */
   beside: PlannedClaim[];
+
+  /**
+   * Judge only the attempt, the gate and the needs. The answer has only needs, from which to price the claim.
+   *
+   * @generated from field: bool needs_only = 3;
+   */
+  needsOnly: boolean;
 };
 
 /**
@@ -837,7 +1254,7 @@ export type DryRun = Message<"intentledger.v1.DryRun"> & {
  * Use `create(DryRunSchema)` to create a new message.
  */
 export const DryRunSchema: GenMessage<DryRun> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 21);
+  messageDesc(file_intentledger_v1_ledger, 27);
 
 /**
  * @generated from message intentledger.v1.PlannedClaim
@@ -864,7 +1281,7 @@ export type PlannedClaim = Message<"intentledger.v1.PlannedClaim"> & {
  * Use `create(PlannedClaimSchema)` to create a new message.
  */
 export const PlannedClaimSchema: GenMessage<PlannedClaim> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 22);
+  messageDesc(file_intentledger_v1_ledger, 28);
 
 /**
  * @generated from message intentledger.v1.ClaimResponse
@@ -892,7 +1309,7 @@ export type ClaimResponse = Message<"intentledger.v1.ClaimResponse"> & {
   differs: boolean;
 
   /**
-   * With a grant: the effects that it needs, oldest first.
+   * With a grant, dry or not: the effects that it needs, oldest first.
    *
    * @generated from field: repeated intentledger.v1.Claim needs = 5;
    */
@@ -904,6 +1321,34 @@ export type ClaimResponse = Message<"intentledger.v1.ClaimResponse"> & {
    * @generated from field: bool needs_token = 4;
    */
   needsToken: boolean;
+
+  /**
+   * If claim is AMENDED: the amendment that stands in its place. The call is a repeat of the one that made claim.
+   *
+   * @generated from field: intentledger.v1.Claim amended_to = 6;
+   */
+  amendedTo?: Claim | undefined;
+
+  /**
+   * With a grant: the effect that was cancelled to make room for it.
+   *
+   * @generated from field: intentledger.v1.Claim cancelled = 7;
+   */
+  cancelled?: Claim | undefined;
+
+  /**
+   * With differs: what to tell a model.
+   *
+   * @generated from field: string advice = 8;
+   */
+  advice: string;
+
+  /**
+   * With a dry run: the refunded that the claim would have.
+   *
+   * @generated from field: int64 refunded = 9;
+   */
+  refunded: bigint;
 };
 
 /**
@@ -911,7 +1356,7 @@ export type ClaimResponse = Message<"intentledger.v1.ClaimResponse"> & {
  * Use `create(ClaimResponseSchema)` to create a new message.
  */
 export const ClaimResponseSchema: GenMessage<ClaimResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 23);
+  messageDesc(file_intentledger_v1_ledger, 29);
 
 /**
  * For a provider with needs_token, where no call can leave before its token is read. Fencing voids
@@ -935,6 +1380,14 @@ export type MarkRequest = Message<"intentledger.v1.MarkRequest"> & {
    * @generated from field: bool read = 3;
    */
   read: boolean;
+
+  /**
+   * The actual amount, noted as soon as the tool knows it. read is then ignored. An increase that does not
+   * fit the budget is OVER_BUDGET.
+   *
+   * @generated from field: optional int64 amount = 4;
+   */
+  amount?: bigint | undefined;
 };
 
 /**
@@ -942,7 +1395,7 @@ export type MarkRequest = Message<"intentledger.v1.MarkRequest"> & {
  * Use `create(MarkRequestSchema)` to create a new message.
  */
 export const MarkRequestSchema: GenMessage<MarkRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 24);
+  messageDesc(file_intentledger_v1_ledger, 30);
 
 /**
  * @generated from message intentledger.v1.MarkResponse
@@ -955,7 +1408,7 @@ export type MarkResponse = Message<"intentledger.v1.MarkResponse"> & {
  * Use `create(MarkResponseSchema)` to create a new message.
  */
 export const MarkResponseSchema: GenMessage<MarkResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 25);
+  messageDesc(file_intentledger_v1_ledger, 31);
 
 /**
  * @generated from message intentledger.v1.CommitRequest
@@ -1002,6 +1455,20 @@ export type CommitRequest = Message<"intentledger.v1.CommitRequest"> & {
    * @generated from field: bool pending = 7;
    */
   pending: boolean;
+
+  /**
+   * With finish: as in a Finish.
+   *
+   * @generated from field: string seen = 8;
+   */
+  seen: string;
+
+  /**
+   * The same.
+   *
+   * @generated from field: repeated intentledger.v1.Intent requires = 9;
+   */
+  requires: Intent[];
 };
 
 /**
@@ -1009,7 +1476,7 @@ export type CommitRequest = Message<"intentledger.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 26);
+  messageDesc(file_intentledger_v1_ledger, 32);
 
 /**
  * @generated from message intentledger.v1.CommitResponse
@@ -1033,7 +1500,7 @@ export type CommitResponse = Message<"intentledger.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 27);
+  messageDesc(file_intentledger_v1_ledger, 33);
 
 /**
  * The provider call did not succeed.
@@ -1064,7 +1531,7 @@ export type FailRequest = Message<"intentledger.v1.FailRequest"> & {
  * Use `create(FailRequestSchema)` to create a new message.
  */
 export const FailRequestSchema: GenMessage<FailRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 28);
+  messageDesc(file_intentledger_v1_ledger, 34);
 
 /**
  * @generated from message intentledger.v1.FailResponse
@@ -1074,6 +1541,13 @@ export type FailResponse = Message<"intentledger.v1.FailResponse"> & {
    * @generated from field: intentledger.v1.Claim claim = 1;
    */
   claim?: Claim | undefined;
+
+  /**
+   * If the claim is VOID: what to tell a model, less the provider's reason.
+   *
+   * @generated from field: string advice = 2;
+   */
+  advice: string;
 };
 
 /**
@@ -1081,7 +1555,7 @@ export type FailResponse = Message<"intentledger.v1.FailResponse"> & {
  * Use `create(FailResponseSchema)` to create a new message.
  */
 export const FailResponseSchema: GenMessage<FailResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 29);
+  messageDesc(file_intentledger_v1_ledger, 35);
 
 /**
  * Answers once the claim is COMMITTED (adopt), or COMPENSATED or VOID (either).
@@ -1132,6 +1606,13 @@ export type ResolveRequest = Message<"intentledger.v1.ResolveRequest"> & {
    * @generated from field: intentledger.v1.Rebase rebase = 7;
    */
   rebase?: Rebase | undefined;
+
+  /**
+   * As in a Claim.
+   *
+   * @generated from field: string seen = 8;
+   */
+  seen: string;
 };
 
 /**
@@ -1139,7 +1620,7 @@ export type ResolveRequest = Message<"intentledger.v1.ResolveRequest"> & {
  * Use `create(ResolveRequestSchema)` to create a new message.
  */
 export const ResolveRequestSchema: GenMessage<ResolveRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 30);
+  messageDesc(file_intentledger_v1_ledger, 36);
 
 /**
  * @generated from message intentledger.v1.Rebase
@@ -1158,7 +1639,7 @@ export type Rebase = Message<"intentledger.v1.Rebase"> & {
  * Use `create(RebaseSchema)` to create a new message.
  */
 export const RebaseSchema: GenMessage<Rebase> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 31);
+  messageDesc(file_intentledger_v1_ledger, 37);
 
 /**
  * @generated from message intentledger.v1.ResolveResponse
@@ -1175,7 +1656,7 @@ export type ResolveResponse = Message<"intentledger.v1.ResolveResponse"> & {
  * Use `create(ResolveResponseSchema)` to create a new message.
  */
 export const ResolveResponseSchema: GenMessage<ResolveResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 32);
+  messageDesc(file_intentledger_v1_ledger, 38);
 
 /**
  * A provider's word, as from a webhook. It may come early, twice or out of order, and never commits.
@@ -1220,7 +1701,7 @@ export type ReportRequest = Message<"intentledger.v1.ReportRequest"> & {
  * Use `create(ReportRequestSchema)` to create a new message.
  */
 export const ReportRequestSchema: GenMessage<ReportRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 33);
+  messageDesc(file_intentledger_v1_ledger, 39);
 
 /**
  * @generated from message intentledger.v1.ReportResponse
@@ -1239,7 +1720,7 @@ export type ReportResponse = Message<"intentledger.v1.ReportResponse"> & {
  * Use `create(ReportResponseSchema)` to create a new message.
  */
 export const ReportResponseSchema: GenMessage<ReportResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 34);
+  messageDesc(file_intentledger_v1_ledger, 40);
 
 /**
  * @generated from message intentledger.v1.Budget
@@ -1275,7 +1756,7 @@ export type Budget = Message<"intentledger.v1.Budget"> & {
  * Use `create(BudgetSchema)` to create a new message.
  */
 export const BudgetSchema: GenMessage<Budget> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 35);
+  messageDesc(file_intentledger_v1_ledger, 41);
 
 /**
  * Optional: a task exists from its first Begin, with no budget and GATE_TASK.
@@ -1315,7 +1796,7 @@ export type SetTaskRequest = Message<"intentledger.v1.SetTaskRequest"> & {
  * Use `create(SetTaskRequestSchema)` to create a new message.
  */
 export const SetTaskRequestSchema: GenMessage<SetTaskRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 36);
+  messageDesc(file_intentledger_v1_ledger, 42);
 
 /**
  * @generated from message intentledger.v1.SetTaskResponse
@@ -1332,7 +1813,7 @@ export type SetTaskResponse = Message<"intentledger.v1.SetTaskResponse"> & {
  * Use `create(SetTaskResponseSchema)` to create a new message.
  */
 export const SetTaskResponseSchema: GenMessage<SetTaskResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 37);
+  messageDesc(file_intentledger_v1_ledger, 43);
 
 /**
  * An unknown task reads as empty.
@@ -1351,7 +1832,7 @@ export type GetTaskRequest = Message<"intentledger.v1.GetTaskRequest"> & {
  * Use `create(GetTaskRequestSchema)` to create a new message.
  */
 export const GetTaskRequestSchema: GenMessage<GetTaskRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 38);
+  messageDesc(file_intentledger_v1_ledger, 44);
 
 /**
  * @generated from message intentledger.v1.GetTaskResponse
@@ -1380,7 +1861,7 @@ export type GetTaskResponse = Message<"intentledger.v1.GetTaskResponse"> & {
  * Use `create(GetTaskResponseSchema)` to create a new message.
  */
 export const GetTaskResponseSchema: GenMessage<GetTaskResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 39);
+  messageDesc(file_intentledger_v1_ledger, 45);
 
 /**
  * @generated from message intentledger.v1.ListEffectsRequest
@@ -1409,7 +1890,7 @@ export type ListEffectsRequest = Message<"intentledger.v1.ListEffectsRequest"> &
  * Use `create(ListEffectsRequestSchema)` to create a new message.
  */
 export const ListEffectsRequestSchema: GenMessage<ListEffectsRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 40);
+  messageDesc(file_intentledger_v1_ledger, 46);
 
 /**
  * Append-only, so every read is a prefix of every later one, across pages too.
@@ -1433,7 +1914,7 @@ export type ListEffectsResponse = Message<"intentledger.v1.ListEffectsResponse">
  * Use `create(ListEffectsResponseSchema)` to create a new message.
  */
 export const ListEffectsResponseSchema: GenMessage<ListEffectsResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 41);
+  messageDesc(file_intentledger_v1_ledger, 47);
 
 /**
  * A commit, or the end of an earlier one. Adding these up overcharges: use GetStanding.
@@ -1468,7 +1949,7 @@ export type Effect = Message<"intentledger.v1.Effect"> & {
  * Use `create(EffectSchema)` to create a new message.
  */
 export const EffectSchema: GenMessage<Effect> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 42);
+  messageDesc(file_intentledger_v1_ledger, 48);
 
 /**
  * @generated from message intentledger.v1.GetStandingRequest
@@ -1485,6 +1966,13 @@ export type GetStandingRequest = Message<"intentledger.v1.GetStandingRequest"> &
    * @generated from field: uint64 after_seq = 2;
    */
   afterSeq: bigint;
+
+  /**
+   * If set, only the effects that overlap it are listed.
+   *
+   * @generated from field: intentledger.v1.Intent overlapping = 3;
+   */
+  overlapping?: Intent | undefined;
 };
 
 /**
@@ -1492,7 +1980,7 @@ export type GetStandingRequest = Message<"intentledger.v1.GetStandingRequest"> &
  * Use `create(GetStandingRequestSchema)` to create a new message.
  */
 export const GetStandingRequestSchema: GenMessage<GetStandingRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 43);
+  messageDesc(file_intentledger_v1_ledger, 49);
 
 /**
  * The effects in force, as they are now: those that were committed, and still hold a slot.
@@ -1508,7 +1996,7 @@ export type GetStandingResponse = Message<"intentledger.v1.GetStandingResponse">
   effects: StandingEffect[];
 
   /**
-   * Of this page's actual amounts, by kind.
+   * Of this page's actual amounts, by kind. It leaves out a kind whose effects have different budgets, or an unknown amount.
    *
    * @generated from field: map<string, int64> totals = 2;
    */
@@ -1534,6 +2022,13 @@ export type GetStandingResponse = Message<"intentledger.v1.GetStandingResponse">
    * @generated from field: uint64 uncommitted = 5;
    */
   uncommitted: bigint;
+
+  /**
+   * Of this page.
+   *
+   * @generated from field: repeated intentledger.v1.Total totals_by_budget = 6;
+   */
+  totalsByBudget: Total[];
 };
 
 /**
@@ -1541,7 +2036,41 @@ export type GetStandingResponse = Message<"intentledger.v1.GetStandingResponse">
  * Use `create(GetStandingResponseSchema)` to create a new message.
  */
 export const GetStandingResponseSchema: GenMessage<GetStandingResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 44);
+  messageDesc(file_intentledger_v1_ledger, 50);
+
+/**
+ * @generated from message intentledger.v1.Total
+ */
+export type Total = Message<"intentledger.v1.Total"> & {
+  /**
+   * @generated from field: string kind = 1;
+   */
+  kind: string;
+
+  /**
+   * @generated from field: string budget = 2;
+   */
+  budget: string;
+
+  /**
+   * @generated from field: int64 amount = 3;
+   */
+  amount: bigint;
+
+  /**
+   * How many effects' amounts it lacks.
+   *
+   * @generated from field: uint32 unknown = 4;
+   */
+  unknown: number;
+};
+
+/**
+ * Describes the message intentledger.v1.Total.
+ * Use `create(TotalSchema)` to create a new message.
+ */
+export const TotalSchema: GenMessage<Total> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_ledger, 51);
 
 /**
  * @generated from message intentledger.v1.StandingEffect
@@ -1565,7 +2094,7 @@ export type StandingEffect = Message<"intentledger.v1.StandingEffect"> & {
  * Use `create(StandingEffectSchema)` to create a new message.
  */
 export const StandingEffectSchema: GenMessage<StandingEffect> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 45);
+  messageDesc(file_intentledger_v1_ledger, 52);
 
 /**
  * A claim must name a provider that has been set; a node asks the directory before it
@@ -1638,8 +2167,9 @@ export type SetProviderRequest = Message<"intentledger.v1.SetProviderRequest"> &
   needsToken: boolean;
 
   /**
-   * Of the settings being replaced. Without the current one, a request that shortens the bound, or
-   * gives one to a provider that has none, is CONFLICT. That refusal and ListProviders show it.
+   * Of the settings being replaced. Without the current one, a request that shortens or first sets the bound,
+   * clears needs_token or sets keys_per_item is CONFLICT, and only its stricter settings are applied. That
+   * refusal and ListProviders show it.
    *
    * @generated from field: uint64 version = 10;
    */
@@ -1665,7 +2195,7 @@ export type SetProviderRequest = Message<"intentledger.v1.SetProviderRequest"> &
  * Use `create(SetProviderRequestSchema)` to create a new message.
  */
 export const SetProviderRequestSchema: GenMessage<SetProviderRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 46);
+  messageDesc(file_intentledger_v1_ledger, 53);
 
 /**
  * @generated from message intentledger.v1.SetProviderResponse
@@ -1682,7 +2212,7 @@ export type SetProviderResponse = Message<"intentledger.v1.SetProviderResponse">
  * Use `create(SetProviderResponseSchema)` to create a new message.
  */
 export const SetProviderResponseSchema: GenMessage<SetProviderResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 47);
+  messageDesc(file_intentledger_v1_ledger, 54);
 
 /**
  * @generated from message intentledger.v1.PollChoresRequest
@@ -1726,7 +2256,7 @@ export type PollChoresRequest = Message<"intentledger.v1.PollChoresRequest"> & {
  * Use `create(PollChoresRequestSchema)` to create a new message.
  */
 export const PollChoresRequestSchema: GenMessage<PollChoresRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 48);
+  messageDesc(file_intentledger_v1_ledger, 55);
 
 /**
  * @generated from message intentledger.v1.PollChoresResponse
@@ -1745,7 +2275,7 @@ export type PollChoresResponse = Message<"intentledger.v1.PollChoresResponse"> &
  * Use `create(PollChoresResponseSchema)` to create a new message.
  */
 export const PollChoresResponseSchema: GenMessage<PollChoresResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 49);
+  messageDesc(file_intentledger_v1_ledger, 56);
 
 /**
  * @generated from message intentledger.v1.Chore
@@ -1780,7 +2310,7 @@ export type Chore = Message<"intentledger.v1.Chore"> & {
  * Use `create(ChoreSchema)` to create a new message.
  */
 export const ChoreSchema: GenMessage<Chore> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 50);
+  messageDesc(file_intentledger_v1_ledger, 57);
 
 /**
  * @generated from message intentledger.v1.Finding
@@ -1853,6 +2383,21 @@ export type Finding = Message<"intentledger.v1.Finding"> & {
    * @generated from field: bool pending = 11;
    */
   pending: boolean;
+
+  /**
+   * With EXISTS: the check returned a record and no verdict. The very receipt that was called pending then confirms nothing.
+   *
+   * @generated from field: bool receipt_only = 12;
+   */
+  receiptOnly: boolean;
+
+  /**
+   * With CANCELLED of an amended effect. True: every part is undone. False: it does not count, and is
+   * taken as KEPT. Absent: it counts, and is listed as unproven.
+   *
+   * @generated from field: optional bool covers_amendments = 13;
+   */
+  coversAmendments?: boolean | undefined;
 };
 
 /**
@@ -1860,7 +2405,7 @@ export type Finding = Message<"intentledger.v1.Finding"> & {
  * Use `create(FindingSchema)` to create a new message.
  */
 export const FindingSchema: GenMessage<Finding> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 51);
+  messageDesc(file_intentledger_v1_ledger, 58);
 
 /**
  * Each finding lands or fails alone. One for a timed-out chore still counts.
@@ -1879,7 +2424,7 @@ export type SettleRequest = Message<"intentledger.v1.SettleRequest"> & {
  * Use `create(SettleRequestSchema)` to create a new message.
  */
 export const SettleRequestSchema: GenMessage<SettleRequest> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 52);
+  messageDesc(file_intentledger_v1_ledger, 59);
 
 /**
  * @generated from message intentledger.v1.SettleResponse
@@ -1898,7 +2443,7 @@ export type SettleResponse = Message<"intentledger.v1.SettleResponse"> & {
  * Use `create(SettleResponseSchema)` to create a new message.
  */
 export const SettleResponseSchema: GenMessage<SettleResponse> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 53);
+  messageDesc(file_intentledger_v1_ledger, 60);
 
 /**
  * The detail of every refusal. The error's message starts with the reason's short
@@ -1927,7 +2472,7 @@ export type Refusal = Message<"intentledger.v1.Refusal"> & {
   retryAfterMs: number;
 
   /**
-   * With UNDONE, whose claims are the effects that no longer stand:
+   * With UNDONE, whose claims are the effects that no longer stand, or that are a later step's:
    *
    * The old one. A unary call leaves out one of over 2 KiB.
    *
@@ -1955,6 +2500,55 @@ export type Refusal = Message<"intentledger.v1.Refusal"> & {
    * @generated from field: uint64 version = 7;
    */
   version: bigint;
+
+  /**
+   * What to tell a model: what happened, and what to do next. Empty if it is not a model's to handle.
+   *
+   * @generated from field: string advice = 8;
+   */
+  advice: string;
+
+  /**
+   * The same request may succeed later with no help from its caller. wait_ms waits for that.
+   *
+   * @generated from field: bool may_pass = 9;
+   */
+  mayPass: boolean;
+
+  /**
+   * With STALE: the view to send as seen, once the caller has been told of this refusal.
+   *
+   * @generated from field: string view = 10;
+   */
+  view: string;
+
+  /**
+   * With UNDONE: the steps that made the changes. A person's change is an empty name.
+   *
+   * @generated from field: repeated string changed_by = 11;
+   */
+  changedBy: string[];
+
+  /**
+   * With a Finish's UNMET.
+   *
+   * @generated from field: repeated intentledger.v1.Intent missing = 12;
+   */
+  missing: Intent[];
+
+  /**
+   * The effect that this step has already cancelled to make room for the claim.
+   *
+   * @generated from field: intentledger.v1.Claim cancelled = 13;
+   */
+  cancelled?: Claim | undefined;
+
+  /**
+   * With UNDONE: the step had finished. Its result may be empty.
+   *
+   * @generated from field: bool finished = 14;
+   */
+  finished: boolean;
 };
 
 /**
@@ -1962,7 +2556,7 @@ export type Refusal = Message<"intentledger.v1.Refusal"> & {
  * Use `create(RefusalSchema)` to create a new message.
  */
 export const RefusalSchema: GenMessage<Refusal> = /*@__PURE__*/
-  messageDesc(file_intentledger_v1_ledger, 54);
+  messageDesc(file_intentledger_v1_ledger, 61);
 
 /**
  * @generated from enum intentledger.v1.ClaimState
@@ -2047,6 +2641,83 @@ export const ClaimStateSchema: GenEnum<ClaimState> = /*@__PURE__*/
   enumDesc(file_intentledger_v1_ledger, 0);
 
 /**
+ * @generated from enum intentledger.v1.LooseEnd
+ */
+export enum LooseEnd {
+  /**
+   * @generated from enum value: LOOSE_END_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * Its step lost its lease after it had acted, and has not been retried.
+   *
+   * @generated from enum value: LOOSE_END_STEP_DIED = 1;
+   */
+  STEP_DIED = 1,
+
+  /**
+   * It has gone and has no successor, though nobody asked to do without it.
+   *
+   * @generated from enum value: LOOSE_END_LOST = 2;
+   */
+  LOST = 2,
+
+  /**
+   * Its needs now match other effects than those that it was made for.
+   *
+   * @generated from enum value: LOOSE_END_UNFOUNDED = 3;
+   */
+  UNFOUNDED = 3,
+
+  /**
+   * Its provider will not undo it.
+   *
+   * @generated from enum value: LOOSE_END_CANCEL_REFUSED = 4;
+   */
+  CANCEL_REFUSED = 4,
+
+  /**
+   * It has gone, unasked, while some of the effects that it needed stand.
+   *
+   * @generated from enum value: LOOSE_END_UNPAID = 5;
+   */
+  UNPAID = 5,
+
+  /**
+   * @generated from enum value: LOOSE_END_AMOUNT_UNKNOWN = 6;
+   */
+  AMOUNT_UNKNOWN = 6,
+
+  /**
+   * Its cancellation is not known to have undone all of it.
+   *
+   * @generated from enum value: LOOSE_END_CANCEL_UNPROVEN = 7;
+   */
+  CANCEL_UNPROVEN = 7,
+
+  /**
+   * A report disagrees with the record.
+   *
+   * @generated from enum value: LOOSE_END_CONTRADICTED = 8;
+   */
+  CONTRADICTED = 8,
+
+  /**
+   * Its provider says that a part of this amended effect has ended.
+   *
+   * @generated from enum value: LOOSE_END_DISPUTED = 9;
+   */
+  DISPUTED = 9,
+}
+
+/**
+ * Describes the enum intentledger.v1.LooseEnd.
+ */
+export const LooseEndSchema: GenEnum<LooseEnd> = /*@__PURE__*/
+  enumDesc(file_intentledger_v1_ledger, 1);
+
+/**
  * @generated from enum intentledger.v1.Succession
  */
 export enum Succession {
@@ -2082,7 +2753,104 @@ export enum Succession {
  * Describes the enum intentledger.v1.Succession.
  */
 export const SuccessionSchema: GenEnum<Succession> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_ledger, 1);
+  enumDesc(file_intentledger_v1_ledger, 2);
+
+/**
+ * @generated from enum intentledger.v1.CallEnd
+ */
+export enum CallEnd {
+  /**
+   * @generated from enum value: CALL_END_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * Its caller did not get exactly what it asked for.
+   *
+   * @generated from enum value: CALL_END_FAILED = 1;
+   */
+  FAILED = 1,
+
+  /**
+   * @generated from enum value: CALL_END_CANCEL_FAILED = 2;
+   */
+  CANCEL_FAILED = 2,
+
+  /**
+   * It made the effect, or was handed it with no difference.
+   *
+   * @generated from enum value: CALL_END_OBTAINED = 3;
+   */
+  OBTAINED = 3,
+
+  /**
+   * The caller has seen the effect, and keeps it.
+   *
+   * @generated from enum value: CALL_END_KEPT = 4;
+   */
+  KEPT = 4,
+}
+
+/**
+ * Describes the enum intentledger.v1.CallEnd.
+ */
+export const CallEndSchema: GenEnum<CallEnd> = /*@__PURE__*/
+  enumDesc(file_intentledger_v1_ledger, 3);
+
+/**
+ * What a claim does when another effect is COMMITTED in exactly its slot.
+ *
+ * @generated from enum intentledger.v1.IfDiffers
+ */
+export enum IfDiffers {
+  /**
+   * It is handed that effect, with differs, and the caller decides.
+   *
+   * @generated from enum value: IF_DIFFERS_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * DIFFERS.
+   *
+   * @generated from enum value: IF_DIFFERS_REFUSE = 1;
+   */
+  REFUSE = 1,
+
+  /**
+   * It is handed that effect, with differs, and the attempt keeps it.
+   *
+   * @generated from enum value: IF_DIFFERS_KEEP = 2;
+   */
+  KEEP = 2,
+
+  /**
+   * It follows that effect, as SUCCESSION_REPLACE.
+   *
+   * @generated from enum value: IF_DIFFERS_REPLACE = 3;
+   */
+  REPLACE = 3,
+
+  /**
+   * It follows that effect, as SUCCESSION_SWAP.
+   *
+   * @generated from enum value: IF_DIFFERS_SWAP = 4;
+   */
+  SWAP = 4,
+
+  /**
+   * KEEP if this step made that effect and it is not unfounded, and otherwise SWAP.
+   *
+   * @generated from enum value: IF_DIFFERS_KEEP_OR_SWAP = 5;
+   */
+  KEEP_OR_SWAP = 5,
+}
+
+/**
+ * Describes the enum intentledger.v1.IfDiffers.
+ */
+export const IfDiffersSchema: GenEnum<IfDiffers> = /*@__PURE__*/
+  enumDesc(file_intentledger_v1_ledger, 4);
 
 /**
  * @generated from enum intentledger.v1.Resolution
@@ -2108,7 +2876,7 @@ export enum Resolution {
  * Describes the enum intentledger.v1.Resolution.
  */
 export const ResolutionSchema: GenEnum<Resolution> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_ledger, 2);
+  enumDesc(file_intentledger_v1_ledger, 5);
 
 /**
  * @generated from enum intentledger.v1.Report
@@ -2145,7 +2913,7 @@ export enum Report {
  * Describes the enum intentledger.v1.Report.
  */
 export const ReportSchema: GenEnum<Report> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_ledger, 3);
+  enumDesc(file_intentledger_v1_ledger, 6);
 
 /**
  * Whose new claims an unresolved claim holds up.
@@ -2175,7 +2943,7 @@ export enum Gate {
  * Describes the enum intentledger.v1.Gate.
  */
 export const GateSchema: GenEnum<Gate> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_ledger, 4);
+  enumDesc(file_intentledger_v1_ledger, 7);
 
 /**
  * @generated from enum intentledger.v1.ChoreKind
@@ -2201,7 +2969,7 @@ export enum ChoreKind {
  * Describes the enum intentledger.v1.ChoreKind.
  */
 export const ChoreKindSchema: GenEnum<ChoreKind> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_ledger, 5);
+  enumDesc(file_intentledger_v1_ledger, 8);
 
 /**
  * @generated from enum intentledger.v1.Outcome
@@ -2273,7 +3041,7 @@ export enum Outcome {
  * Describes the enum intentledger.v1.Outcome.
  */
 export const OutcomeSchema: GenEnum<Outcome> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_ledger, 6);
+  enumDesc(file_intentledger_v1_ledger, 9);
 
 /**
  * All are failed_precondition.
@@ -2329,7 +3097,7 @@ export enum Reason {
   CLOSED = 8,
 
   /**
-   * The step finished, and an effect of it has since been cancelled.
+   * An effect that the step counts on has been changed since, or the step would change a later one's work.
    *
    * @generated from enum value: REASON_UNDONE = 9;
    */
@@ -2348,13 +3116,27 @@ export enum Reason {
    * @generated from enum value: REASON_UNFOUNDED = 11;
    */
   UNFOUNDED = 11,
+
+  /**
+   * What the attempt counts on or needs has changed since its view. Tell the caller.
+   *
+   * @generated from enum value: REASON_STALE = 12;
+   */
+  STALE = 12,
+
+  /**
+   * The slot has an effect that is not the one asked for. Only for a claim with if_differs.
+   *
+   * @generated from enum value: REASON_DIFFERS = 13;
+   */
+  DIFFERS = 13,
 }
 
 /**
  * Describes the enum intentledger.v1.Reason.
  */
 export const ReasonSchema: GenEnum<Reason> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_ledger, 7);
+  enumDesc(file_intentledger_v1_ledger, 10);
 
 /**
  * @generated from service intentledger.v1.Ledger
@@ -2419,6 +3201,14 @@ export const Ledger: GenService<{
     methodKind: "unary";
     input: typeof ClaimAllRequestSchema;
     output: typeof ClaimAllResponseSchema;
+  },
+  /**
+   * @generated from rpc intentledger.v1.Ledger.CheckTurn
+   */
+  checkTurn: {
+    methodKind: "unary";
+    input: typeof CheckTurnRequestSchema;
+    output: typeof CheckTurnResponseSchema;
   },
   /**
    * @generated from rpc intentledger.v1.Ledger.Mark

@@ -143,7 +143,7 @@ class Span(Message[_SpanFields]):
         from_: int
         to: int
 
-_ClaimFields: TypeAlias = Literal["token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended", "trace_id"]
+_ClaimFields: TypeAlias = Literal["token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended", "trace_id", "summary", "needs_token", "loose_ends", "why", "remedy", "amount_unknown", "request_unknown", "written_off", "refunded"]
 
 class Claim(Message[_ClaimFields]):
     """
@@ -284,9 +284,64 @@ class Claim(Message[_ClaimFields]):
             ```proto
             string trace_id = 25;
             ```
+        summary:
+            One line for a model. Only the first five claims of a refusal's lists have it, and the claim of a
+            Resolve, of a Fail, and of a Claim that is not granted.
+
+            ```proto
+            string summary = 26;
+            ```
+        needs_token:
+            Its provider's setting at the grant. Absent before cluster level 2.
+
+            ```proto
+            optional bool needs_token = 27;
+            ```
+        loose_ends:
+            Why it is listed for a person. It may be COMPENSATED or VOID.
+
+            ```proto
+            repeated intentledger.v1.LooseEnd loose_ends = 28 [packed = true];
+            ```
+        why:
+            Only in GetTask's open: the loose ends in words. It holds users' text.
+
+            ```proto
+            string why = 29;
+            ```
+        remedy:
+            What clears them, likewise.
+
+            ```proto
+            string remedy = 30;
+            ```
+        amount_unknown:
+            amount is not 0 but unknown. No check may repeat its call.
+
+            ```proto
+            bool amount_unknown = 31;
+            ```
+        request_unknown:
+            It was imported without its request.
+
+            ```proto
+            bool request_unknown = 32;
+            ```
+        written_off:
+            A person has accepted that it stands unwanted. Needs ignore it.
+
+            ```proto
+            bool written_off = 33;
+            ```
+        refunded:
+            What amendments gave back, of it and of the effects that it replaces, while their needs stood.
+
+            ```proto
+            int64 refunded = 34;
+            ```
     """
 
-    __slots__ = ("token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended", "trace_id")
+    __slots__ = ("token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended", "trace_id", "summary", "needs_token", "loose_ends", "why", "remedy", "amount_unknown", "request_unknown", "written_off", "refunded")
 
     if TYPE_CHECKING:
 
@@ -318,6 +373,15 @@ class Claim(Message[_ClaimFields]):
             follows: Follows | None = None,
             amended: list[Amended] | None = None,
             trace_id: str = "",
+            summary: str = "",
+            needs_token: bool | None = None,
+            loose_ends: list[LooseEnd] | None = None,
+            why: str = "",
+            remedy: str = "",
+            amount_unknown: bool = False,
+            request_unknown: bool = False,
+            written_off: bool = False,
+            refunded: int = 0,
         ) -> None:
             pass
 
@@ -346,6 +410,15 @@ class Claim(Message[_ClaimFields]):
         follows: Follows | None
         amended: list[Amended]
         trace_id: str
+        summary: str
+        needs_token: bool
+        loose_ends: list[LooseEnd]
+        why: str
+        remedy: str
+        amount_unknown: bool
+        request_unknown: bool
+        written_off: bool
+        refunded: int
 
 _FollowsFields: TypeAlias = Literal["token", "how", "seq"]
 
@@ -392,7 +465,7 @@ class Follows(Message[_FollowsFields]):
         how: Succession
         seq: int
 
-_AmendedFields: TypeAlias = Literal["token", "receipt", "amount"]
+_AmendedFields: TypeAlias = Literal["token", "receipt", "amount", "request", "receipt_left_out"]
 
 class Amended(Message[_AmendedFields]):
     """
@@ -413,9 +486,21 @@ class Amended(Message[_AmendedFields]):
             ```proto
             int64 amount = 3;
             ```
+        request:
+            Only the original's.
+
+            ```proto
+            bytes request = 4;
+            ```
+        receipt_left_out:
+            For want of room. A cancellation is then listed as unproven.
+
+            ```proto
+            bool receipt_left_out = 5;
+            ```
     """
 
-    __slots__ = ("token", "receipt", "amount")
+    __slots__ = ("token", "receipt", "amount", "request", "receipt_left_out")
 
     if TYPE_CHECKING:
 
@@ -425,12 +510,16 @@ class Amended(Message[_AmendedFields]):
             token: str = "",
             receipt: bytes = b"",
             amount: int = 0,
+            request: bytes = b"",
+            receipt_left_out: bool = False,
         ) -> None:
             pass
 
         token: str
         receipt: bytes
         amount: int
+        request: bytes
+        receipt_left_out: bool
 
 _NeedFields: TypeAlias = Literal["token", "intent"]
 
@@ -468,7 +557,7 @@ class Need(Message[_NeedFields]):
         token: str
         intent: Intent | None
 
-_BeginRequestFields: TypeAlias = Literal["task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank", "reopen"]
+_BeginRequestFields: TypeAlias = Literal["task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank", "reopen", "resumes"]
 
 class BeginRequest(Message[_BeginRequestFields]):
     """
@@ -516,14 +605,21 @@ class BeginRequest(Message[_BeginRequestFields]):
             uint64 rank = 7;
             ```
         reopen:
-            The finish of an UNDONE refusal: run the step again, if that is still the finish that stands.
+            The finish of an UNDONE refusal: run the step again as the task's latest, unless it has begun again since.
 
             ```proto
             uint64 reopen = 8;
             ```
+        resumes:
+            A view that an earlier run saved, if this attempt carries that run on. It changes only the answer's
+            view and briefing, so a repeat of the Begin may bring it. The views of parallel attempts may be joined by commas.
+
+            ```proto
+            string resumes = 9;
+            ```
     """
 
-    __slots__ = ("task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank", "reopen")
+    __slots__ = ("task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank", "reopen", "resumes")
 
     if TYPE_CHECKING:
 
@@ -538,6 +634,7 @@ class BeginRequest(Message[_BeginRequestFields]):
             wait_ms: int = 0,
             rank: int = 0,
             reopen: int = 0,
+            resumes: str = "",
         ) -> None:
             pass
 
@@ -549,8 +646,9 @@ class BeginRequest(Message[_BeginRequestFields]):
         wait_ms: int
         rank: int
         reopen: int
+        resumes: str
 
-_BeginResponseFields: TypeAlias = Literal["attempt", "done", "result", "decisions", "inherited"]
+_BeginResponseFields: TypeAlias = Literal["attempt", "done", "result", "decisions", "inherited", "view", "cancelled", "briefing", "briefed"]
 
 class BeginResponse(Message[_BeginResponseFields]):
     """
@@ -583,9 +681,34 @@ class BeginResponse(Message[_BeginResponseFields]):
             ```proto
             repeated intentledger.v1.Claim inherited = 5;
             ```
+        view:
+            What the attempt has seen of the task. It is opaque text, and empty below cluster level 2. Send it as
+            `seen`, and save it with a run or an approval that a later attempt may carry on.
+
+            ```proto
+            string view = 6;
+            ```
+        cancelled:
+            Effects that earlier attempts cancelled, replaced or swapped, oldest first.
+
+            ```proto
+            repeated intentledger.v1.Claim cancelled = 7;
+            ```
+        briefing:
+            What a retry's model should read before it acts, or empty. A repeat of the Begin gives it as of now.
+
+            ```proto
+            string briefing = 8;
+            ```
+        briefed:
+            The tokens that the briefing shows as standing.
+
+            ```proto
+            repeated string briefed = 9;
+            ```
     """
 
-    __slots__ = ("attempt", "done", "result", "decisions", "inherited")
+    __slots__ = ("attempt", "done", "result", "decisions", "inherited", "view", "cancelled", "briefing", "briefed")
 
     if TYPE_CHECKING:
 
@@ -597,6 +720,10 @@ class BeginResponse(Message[_BeginResponseFields]):
             result: bytes = b"",
             decisions: list[Decision] | None = None,
             inherited: list[Claim] | None = None,
+            view: str = "",
+            cancelled: list[Claim] | None = None,
+            briefing: str = "",
+            briefed: list[str] | None = None,
         ) -> None:
             pass
 
@@ -605,6 +732,10 @@ class BeginResponse(Message[_BeginResponseFields]):
         result: bytes
         decisions: list[Decision]
         inherited: list[Claim]
+        view: str
+        cancelled: list[Claim]
+        briefing: str
+        briefed: list[str]
 
 _RenewRequestFields: TypeAlias = Literal["attempts"]
 
@@ -784,7 +915,7 @@ class DecideResponse(Message[_DecideResponseFields]):
 
         decision: Decision | None
 
-_FinishRequestFields: TypeAlias = Literal["attempt", "result"]
+_FinishRequestFields: TypeAlias = Literal["attempt", "result", "seen", "requires", "calls", "leave_unfounded"]
 
 class FinishRequest(Message[_FinishRequestFields]):
     """
@@ -801,9 +932,33 @@ class FinishRequest(Message[_FinishRequestFields]):
             ```proto
             bytes result = 2;
             ```
+        seen:
+            As in a Claim.
+
+            ```proto
+            string seen = 3;
+            ```
+        requires:
+            UNMET unless COMMITTED effects cover each.
+
+            ```proto
+            repeated intentledger.v1.Intent requires = 4;
+            ```
+        calls:
+            How the attempt's calls ended, in order, from its first failure on. UNMET unless each failure is made good.
+
+            ```proto
+            repeated intentledger.v1.CallOutcome calls = 5;
+            ```
+        leave_unfounded:
+            Finish although claims are unfounded by this step. They stay listed until another step mends them.
+
+            ```proto
+            bool leave_unfounded = 6;
+            ```
     """
 
-    __slots__ = ("attempt", "result")
+    __slots__ = ("attempt", "result", "seen", "requires", "calls", "leave_unfounded")
 
     if TYPE_CHECKING:
 
@@ -812,11 +967,71 @@ class FinishRequest(Message[_FinishRequestFields]):
             *,
             attempt: Attempt | None = None,
             result: bytes = b"",
+            seen: str = "",
+            requires: list[Intent] | None = None,
+            calls: list[CallOutcome] | None = None,
+            leave_unfounded: bool = False,
         ) -> None:
             pass
 
         attempt: Attempt | None
         result: bytes
+        seen: str
+        requires: list[Intent]
+        calls: list[CallOutcome]
+        leave_unfounded: bool
+
+_CallOutcomeFields: TypeAlias = Literal["end", "intent", "token", "in_the_way"]
+
+class CallOutcome(Message[_CallOutcomeFields]):
+    """
+    ```proto
+    message intentledger.v1.CallOutcome
+    ```
+
+    Attributes:
+        end:
+            ```proto
+            intentledger.v1.CallEnd end = 1;
+            ```
+        intent:
+            With FAILED: what the call asked for.
+
+            ```proto
+            optional intentledger.v1.Intent intent = 2;
+            ```
+        token:
+            With FAILED: the effect that the call tried to change, if it is known. Otherwise the effect that the end is about.
+
+            ```proto
+            string token = 3;
+            ```
+        in_the_way:
+            With FAILED: the tokens of its refusal's claims, or of the effect that differed.
+
+            ```proto
+            repeated string in_the_way = 4;
+            ```
+    """
+
+    __slots__ = ("end", "intent", "token", "in_the_way")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            end: CallEnd | None = None,
+            intent: Intent | None = None,
+            token: str = "",
+            in_the_way: list[str] | None = None,
+        ) -> None:
+            pass
+
+        end: CallEnd
+        intent: Intent | None
+        token: str
+        in_the_way: list[str]
 
 _FinishResponseFields: TypeAlias = NoReturn
 
@@ -884,7 +1099,7 @@ class ReleaseResponse(Message[_ReleaseResponseFields]):
         ) -> None:
             pass
 
-_ClaimRequestFields: TypeAlias = Literal["attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id"]
+_ClaimRequestFields: TypeAlias = Literal["attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling"]
 
 class ClaimRequest(Message[_ClaimRequestFields]):
     """
@@ -985,9 +1200,50 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             ```proto
             string trace_id = 16;
             ```
+        if_differs:
+            ```proto
+            intentledger.v1.IfDiffers if_differs = 17;
+            ```
+        seq:
+            For a replacement that if_differs brings about: as follows.seq.
+
+            ```proto
+            uint64 seq = 18;
+            ```
+        seen:
+            The view that the caller acts on. Empty: as of the attempt's Begin.
+
+            ```proto
+            string seen = 19;
+            ```
+        priced_on:
+            The needs from which the amount or the request was worked out. If they are others by now, or have
+            other amounts, the claim is STALE.
+
+            ```proto
+            repeated intentledger.v1.Priced priced_on = 20;
+            ```
+        amount_is_zero:
+            An amount of 0 is meant. Otherwise that of a claim which needs priced effects is unknown until a Mark or the Commit.
+
+            ```proto
+            bool amount_is_zero = 21;
+            ```
+        stands_alone:
+            Its step never finishes, so the step's death leaves no loose end.
+
+            ```proto
+            bool stands_alone = 22;
+            ```
+        spelling:
+            Set by the node, if folding changes the intent's kind or subject: a hash of them as they were sent.
+
+            ```proto
+            fixed32 spelling = 23;
+            ```
     """
 
-    __slots__ = ("attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id")
+    __slots__ = ("attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling")
 
     if TYPE_CHECKING:
 
@@ -1010,6 +1266,13 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             cancel_on_loss: bool = False,
             follows: Follows | None = None,
             trace_id: str = "",
+            if_differs: IfDiffers | None = None,
+            seq: int = 0,
+            seen: str = "",
+            priced_on: list[Priced] | None = None,
+            amount_is_zero: bool = False,
+            stands_alone: bool = False,
+            spelling: int = 0,
         ) -> None:
             pass
 
@@ -1029,6 +1292,262 @@ class ClaimRequest(Message[_ClaimRequestFields]):
         cancel_on_loss: bool
         follows: Follows | None
         trace_id: str
+        if_differs: IfDiffers
+        seq: int
+        seen: str
+        priced_on: list[Priced]
+        amount_is_zero: bool
+        stands_alone: bool
+        spelling: int
+
+_PricedFields: TypeAlias = Literal["token", "amount"]
+
+class Priced(Message[_PricedFields]):
+    """
+    ```proto
+    message intentledger.v1.Priced
+    ```
+
+    Attributes:
+        token:
+            ```proto
+            string token = 1;
+            ```
+        amount:
+            ```proto
+            int64 amount = 2;
+            ```
+    """
+
+    __slots__ = ("token", "amount")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            token: str = "",
+            amount: int = 0,
+        ) -> None:
+            pass
+
+        token: str
+        amount: int
+
+_CheckTurnRequestFields: TypeAlias = Literal["attempt", "calls", "wait_ms", "seen"]
+
+class CheckTurnRequest(Message[_CheckTurnRequestFields]):
+    """
+    Judges the calls that a model asks for at once, each as if the earlier ones had succeeded. It grants
+    and cancels nothing. It is advice: another request may change the task before the calls are made.
+
+    ```proto
+    message intentledger.v1.CheckTurnRequest
+    ```
+
+    Attributes:
+        attempt:
+            ```proto
+            optional intentledger.v1.Attempt attempt = 1;
+            ```
+        calls:
+            In the model's order.
+
+            ```proto
+            repeated intentledger.v1.TurnCall calls = 2;
+            ```
+        wait_ms:
+            How long to wait instead of a refusal that may pass.
+
+            ```proto
+            uint32 wait_ms = 3;
+            ```
+        seen:
+            As in a Claim.
+
+            ```proto
+            string seen = 4;
+            ```
+    """
+
+    __slots__ = ("attempt", "calls", "wait_ms", "seen")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            attempt: Attempt | None = None,
+            calls: list[TurnCall] | None = None,
+            wait_ms: int = 0,
+            seen: str = "",
+        ) -> None:
+            pass
+
+        attempt: Attempt | None
+        calls: list[TurnCall]
+        wait_ms: int
+        seen: str
+
+_TurnCallFields: TypeAlias = Literal["claim", "cancel", "keep", "unpriced"]
+
+class TurnCall(Message[_TurnCallFields]):
+    """
+    It has one of claim, cancel and keep.
+
+    ```proto
+    message intentledger.v1.TurnCall
+    ```
+
+    Attributes:
+        claim:
+            Its attempt, claim_id, wait_ms, seen and priced_on are ignored.
+
+            ```proto
+            optional intentledger.v1.ClaimRequest claim = 1;
+            ```
+        cancel:
+            A token.
+
+            ```proto
+            string cancel = 2;
+            ```
+        keep:
+            A token.
+
+            ```proto
+            string keep = 3;
+            ```
+        unpriced:
+            The claim's amount or request will come from its needs, so neither is judged.
+
+            ```proto
+            bool unpriced = 4;
+            ```
+    """
+
+    __slots__ = ("claim", "cancel", "keep", "unpriced")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            claim: ClaimRequest | None = None,
+            cancel: str = "",
+            keep: str = "",
+            unpriced: bool = False,
+        ) -> None:
+            pass
+
+        claim: ClaimRequest | None
+        cancel: str
+        keep: str
+        unpriced: bool
+
+_CheckTurnResponseFields: TypeAlias = Literal["passes", "verdicts", "view"]
+
+class CheckTurnResponse(Message[_CheckTurnResponseFields]):
+    """
+    ```proto
+    message intentledger.v1.CheckTurnResponse
+    ```
+
+    Attributes:
+        passes:
+            Every call would get exactly what it asks for. Otherwise send none.
+
+            ```proto
+            bool passes = 1;
+            ```
+        verdicts:
+            One for each call.
+
+            ```proto
+            repeated intentledger.v1.TurnVerdict verdicts = 2;
+            ```
+        view:
+            seen, with this attempt's own changes. Save it if the turn pauses for an approval.
+
+            ```proto
+            string view = 3;
+            ```
+    """
+
+    __slots__ = ("passes", "verdicts", "view")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            passes: bool = False,
+            verdicts: list[TurnVerdict] | None = None,
+            view: str = "",
+        ) -> None:
+            pass
+
+        passes: bool
+        verdicts: list[TurnVerdict]
+        view: str
+
+_TurnVerdictFields: TypeAlias = Literal["code", "message", "refusal", "answer", "wave"]
+
+class TurnVerdict(Message[_TurnVerdictFields]):
+    """
+    ```proto
+    message intentledger.v1.TurnVerdict
+    ```
+
+    Attributes:
+        code:
+            As in a stream's Error, if the call would be refused. Otherwise code is 0.
+
+            ```proto
+            uint32 code = 1;
+            ```
+        message:
+            ```proto
+            string message = 2;
+            ```
+        refusal:
+            ```proto
+            optional intentledger.v1.Refusal refusal = 3;
+            ```
+        answer:
+            That of a claim's dry run, if it would not be refused.
+
+            ```proto
+            optional intentledger.v1.ClaimResponse answer = 4;
+            ```
+        wave:
+            Make the calls in rising order of their waves, and stop at the first failure. Those of one wave may go together.
+
+            ```proto
+            uint32 wave = 5;
+            ```
+    """
+
+    __slots__ = ("code", "message", "refusal", "answer", "wave")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            code: int = 0,
+            message: str = "",
+            refusal: Refusal | None = None,
+            answer: ClaimResponse | None = None,
+            wave: int = 0,
+        ) -> None:
+            pass
+
+        code: int
+        message: str
+        refusal: Refusal | None
+        answer: ClaimResponse | None
+        wave: int
 
 _ClaimAllRequestFields: TypeAlias = Literal["claims", "wait_ms"]
 
@@ -1099,7 +1618,7 @@ class ClaimAllResponse(Message[_ClaimAllResponseFields]):
 
         claims: list[ClaimResponse]
 
-_DryRunFields: TypeAlias = Literal["cancelled", "beside"]
+_DryRunFields: TypeAlias = Literal["cancelled", "beside", "needs_only"]
 
 class DryRun(Message[_DryRunFields]):
     """
@@ -1120,9 +1639,15 @@ class DryRun(Message[_DryRunFields]):
             ```proto
             repeated intentledger.v1.PlannedClaim beside = 2;
             ```
+        needs_only:
+            Judge only the attempt, the gate and the needs. The answer has only needs, from which to price the claim.
+
+            ```proto
+            bool needs_only = 3;
+            ```
     """
 
-    __slots__ = ("cancelled", "beside")
+    __slots__ = ("cancelled", "beside", "needs_only")
 
     if TYPE_CHECKING:
 
@@ -1131,11 +1656,13 @@ class DryRun(Message[_DryRunFields]):
             *,
             cancelled: list[str] | None = None,
             beside: list[PlannedClaim] | None = None,
+            needs_only: bool = False,
         ) -> None:
             pass
 
         cancelled: list[str]
         beside: list[PlannedClaim]
+        needs_only: bool
 
 _PlannedClaimFields: TypeAlias = Literal["intent", "budget", "amount"]
 
@@ -1177,7 +1704,7 @@ class PlannedClaim(Message[_PlannedClaimFields]):
         budget: str
         amount: int
 
-_ClaimResponseFields: TypeAlias = Literal["granted", "claim", "differs", "needs", "needs_token"]
+_ClaimResponseFields: TypeAlias = Literal["granted", "claim", "differs", "needs", "needs_token", "amended_to", "cancelled", "advice", "refunded"]
 
 class ClaimResponse(Message[_ClaimResponseFields]):
     """
@@ -1205,7 +1732,7 @@ class ClaimResponse(Message[_ClaimResponseFields]):
             bool differs = 3;
             ```
         needs:
-            With a grant: the effects that it needs, oldest first.
+            With a grant, dry or not: the effects that it needs, oldest first.
 
             ```proto
             repeated intentledger.v1.Claim needs = 5;
@@ -1216,9 +1743,33 @@ class ClaimResponse(Message[_ClaimResponseFields]):
             ```proto
             bool needs_token = 4;
             ```
+        amended_to:
+            If claim is AMENDED: the amendment that stands in its place. The call is a repeat of the one that made claim.
+
+            ```proto
+            optional intentledger.v1.Claim amended_to = 6;
+            ```
+        cancelled:
+            With a grant: the effect that was cancelled to make room for it.
+
+            ```proto
+            optional intentledger.v1.Claim cancelled = 7;
+            ```
+        advice:
+            With differs: what to tell a model.
+
+            ```proto
+            string advice = 8;
+            ```
+        refunded:
+            With a dry run: the refunded that the claim would have.
+
+            ```proto
+            int64 refunded = 9;
+            ```
     """
 
-    __slots__ = ("granted", "claim", "differs", "needs", "needs_token")
+    __slots__ = ("granted", "claim", "differs", "needs", "needs_token", "amended_to", "cancelled", "advice", "refunded")
 
     if TYPE_CHECKING:
 
@@ -1230,6 +1781,10 @@ class ClaimResponse(Message[_ClaimResponseFields]):
             differs: bool = False,
             needs: list[Claim] | None = None,
             needs_token: bool = False,
+            amended_to: Claim | None = None,
+            cancelled: Claim | None = None,
+            advice: str = "",
+            refunded: int = 0,
         ) -> None:
             pass
 
@@ -1238,8 +1793,12 @@ class ClaimResponse(Message[_ClaimResponseFields]):
         differs: bool
         needs: list[Claim]
         needs_token: bool
+        amended_to: Claim | None
+        cancelled: Claim | None
+        advice: str
+        refunded: int
 
-_MarkRequestFields: TypeAlias = Literal["attempt", "token", "read"]
+_MarkRequestFields: TypeAlias = Literal["attempt", "token", "read", "amount"]
 
 class MarkRequest(Message[_MarkRequestFields]):
     """
@@ -1264,9 +1823,16 @@ class MarkRequest(Message[_MarkRequestFields]):
             ```proto
             bool read = 3;
             ```
+        amount:
+            The actual amount, noted as soon as the tool knows it. read is then ignored. An increase that does not
+            fit the budget is OVER_BUDGET.
+
+            ```proto
+            optional int64 amount = 4;
+            ```
     """
 
-    __slots__ = ("attempt", "token", "read")
+    __slots__ = ("attempt", "token", "read", "amount")
 
     if TYPE_CHECKING:
 
@@ -1276,12 +1842,14 @@ class MarkRequest(Message[_MarkRequestFields]):
             attempt: Attempt | None = None,
             token: str = "",
             read: bool = False,
+            amount: int | None = None,
         ) -> None:
             pass
 
         attempt: Attempt | None
         token: str
         read: bool
+        amount: int
 
 _MarkResponseFields: TypeAlias = NoReturn
 
@@ -1301,7 +1869,7 @@ class MarkResponse(Message[_MarkResponseFields]):
         ) -> None:
             pass
 
-_CommitRequestFields: TypeAlias = Literal["attempt", "token", "receipt", "amount", "finish", "result", "pending"]
+_CommitRequestFields: TypeAlias = Literal["attempt", "token", "receipt", "amount", "finish", "result", "pending", "seen", "requires"]
 
 class CommitRequest(Message[_CommitRequestFields]):
     """
@@ -1345,9 +1913,21 @@ class CommitRequest(Message[_CommitRequestFields]):
             ```proto
             bool pending = 7;
             ```
+        seen:
+            With finish: as in a Finish.
+
+            ```proto
+            string seen = 8;
+            ```
+        requires:
+            The same.
+
+            ```proto
+            repeated intentledger.v1.Intent requires = 9;
+            ```
     """
 
-    __slots__ = ("attempt", "token", "receipt", "amount", "finish", "result", "pending")
+    __slots__ = ("attempt", "token", "receipt", "amount", "finish", "result", "pending", "seen", "requires")
 
     if TYPE_CHECKING:
 
@@ -1361,6 +1941,8 @@ class CommitRequest(Message[_CommitRequestFields]):
             finish: bool = False,
             result: bytes = b"",
             pending: bool = False,
+            seen: str = "",
+            requires: list[Intent] | None = None,
         ) -> None:
             pass
 
@@ -1371,6 +1953,8 @@ class CommitRequest(Message[_CommitRequestFields]):
         finish: bool
         result: bytes
         pending: bool
+        seen: str
+        requires: list[Intent]
 
 _CommitResponseFields: TypeAlias = Literal["claim", "finished"]
 
@@ -1452,7 +2036,7 @@ class FailRequest(Message[_FailRequestFields]):
         token: str
         declined: bool
 
-_FailResponseFields: TypeAlias = Literal["claim"]
+_FailResponseFields: TypeAlias = Literal["claim", "advice"]
 
 class FailResponse(Message[_FailResponseFields]):
     """
@@ -1465,9 +2049,15 @@ class FailResponse(Message[_FailResponseFields]):
             ```proto
             optional intentledger.v1.Claim claim = 1;
             ```
+        advice:
+            If the claim is VOID: what to tell a model, less the provider's reason.
+
+            ```proto
+            string advice = 2;
+            ```
     """
 
-    __slots__ = ("claim",)
+    __slots__ = ("claim", "advice")
 
     if TYPE_CHECKING:
 
@@ -1475,12 +2065,14 @@ class FailResponse(Message[_FailResponseFields]):
             self,
             *,
             claim: Claim | None = None,
+            advice: str = "",
         ) -> None:
             pass
 
         claim: Claim | None
+        advice: str
 
-_ResolveRequestFields: TypeAlias = Literal["attempt", "token", "resolution", "wait_ms", "provisional", "seq", "rebase"]
+_ResolveRequestFields: TypeAlias = Literal["attempt", "token", "resolution", "wait_ms", "provisional", "seq", "rebase", "seen"]
 
 class ResolveRequest(Message[_ResolveRequestFields]):
     """
@@ -1528,9 +2120,15 @@ class ResolveRequest(Message[_ResolveRequestFields]):
             ```proto
             optional intentledger.v1.Rebase rebase = 7;
             ```
+        seen:
+            As in a Claim.
+
+            ```proto
+            string seen = 8;
+            ```
     """
 
-    __slots__ = ("attempt", "token", "resolution", "wait_ms", "provisional", "seq", "rebase")
+    __slots__ = ("attempt", "token", "resolution", "wait_ms", "provisional", "seq", "rebase", "seen")
 
     if TYPE_CHECKING:
 
@@ -1544,6 +2142,7 @@ class ResolveRequest(Message[_ResolveRequestFields]):
             provisional: bool = False,
             seq: int = 0,
             rebase: Rebase | None = None,
+            seen: str = "",
         ) -> None:
             pass
 
@@ -1554,6 +2153,7 @@ class ResolveRequest(Message[_ResolveRequestFields]):
         provisional: bool
         seq: int
         rebase: Rebase | None
+        seen: str
 
 _RebaseFields: TypeAlias = Literal["needs"]
 
@@ -2033,7 +2633,7 @@ class Effect(Message[_EffectFields]):
         claim: Claim | None
         claimed_amount: int
 
-_GetStandingRequestFields: TypeAlias = Literal["task", "after_seq"]
+_GetStandingRequestFields: TypeAlias = Literal["task", "after_seq", "overlapping"]
 
 class GetStandingRequest(Message[_GetStandingRequestFields]):
     """
@@ -2052,9 +2652,15 @@ class GetStandingRequest(Message[_GetStandingRequestFields]):
             ```proto
             uint64 after_seq = 2;
             ```
+        overlapping:
+            If set, only the effects that overlap it are listed.
+
+            ```proto
+            optional intentledger.v1.Intent overlapping = 3;
+            ```
     """
 
-    __slots__ = ("task", "after_seq")
+    __slots__ = ("task", "after_seq", "overlapping")
 
     if TYPE_CHECKING:
 
@@ -2063,13 +2669,15 @@ class GetStandingRequest(Message[_GetStandingRequestFields]):
             *,
             task: str = "",
             after_seq: int = 0,
+            overlapping: Intent | None = None,
         ) -> None:
             pass
 
         task: str
         after_seq: int
+        overlapping: Intent | None
 
-_GetStandingResponseFields: TypeAlias = Literal["effects", "totals", "next_seq", "version", "uncommitted"]
+_GetStandingResponseFields: TypeAlias = Literal["effects", "totals", "next_seq", "version", "uncommitted", "totals_by_budget"]
 
 class GetStandingResponse(Message[_GetStandingResponseFields]):
     """
@@ -2087,7 +2695,7 @@ class GetStandingResponse(Message[_GetStandingResponseFields]):
             repeated intentledger.v1.StandingEffect effects = 1;
             ```
         totals:
-            Of this page's actual amounts, by kind.
+            Of this page's actual amounts, by kind. It leaves out a kind whose effects have different budgets, or an unknown amount.
 
             ```proto
             map<string, int64> totals = 2;
@@ -2110,9 +2718,15 @@ class GetStandingResponse(Message[_GetStandingResponseFields]):
             ```proto
             uint64 uncommitted = 5;
             ```
+        totals_by_budget:
+            Of this page.
+
+            ```proto
+            repeated intentledger.v1.Total totals_by_budget = 6;
+            ```
     """
 
-    __slots__ = ("effects", "totals", "next_seq", "version", "uncommitted")
+    __slots__ = ("effects", "totals", "next_seq", "version", "uncommitted", "totals_by_budget")
 
     if TYPE_CHECKING:
 
@@ -2124,6 +2738,7 @@ class GetStandingResponse(Message[_GetStandingResponseFields]):
             next_seq: int = 0,
             version: int = 0,
             uncommitted: int = 0,
+            totals_by_budget: list[Total] | None = None,
         ) -> None:
             pass
 
@@ -2132,6 +2747,55 @@ class GetStandingResponse(Message[_GetStandingResponseFields]):
         next_seq: int
         version: int
         uncommitted: int
+        totals_by_budget: list[Total]
+
+_TotalFields: TypeAlias = Literal["kind", "budget", "amount", "unknown"]
+
+class Total(Message[_TotalFields]):
+    """
+    ```proto
+    message intentledger.v1.Total
+    ```
+
+    Attributes:
+        kind:
+            ```proto
+            string kind = 1;
+            ```
+        budget:
+            ```proto
+            string budget = 2;
+            ```
+        amount:
+            ```proto
+            int64 amount = 3;
+            ```
+        unknown:
+            How many effects' amounts it lacks.
+
+            ```proto
+            uint32 unknown = 4;
+            ```
+    """
+
+    __slots__ = ("kind", "budget", "amount", "unknown")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            kind: str = "",
+            budget: str = "",
+            amount: int = 0,
+            unknown: int = 0,
+        ) -> None:
+            pass
+
+        kind: str
+        budget: str
+        amount: int
+        unknown: int
 
 _StandingEffectFields: TypeAlias = Literal["claim", "needs"]
 
@@ -2236,8 +2900,9 @@ class SetProviderRequest(Message[_SetProviderRequestFields]):
             bool needs_token = 9;
             ```
         version:
-            Of the settings being replaced. Without the current one, a request that shortens the bound, or
-            gives one to a provider that has none, is CONFLICT. That refusal and ListProviders show it.
+            Of the settings being replaced. Without the current one, a request that shortens or first sets the bound,
+            clears needs_token or sets keys_per_item is CONFLICT, and only its stricter settings are applied. That
+            refusal and ListProviders show it.
 
             ```proto
             uint64 version = 10;
@@ -2457,7 +3122,7 @@ class Chore(Message[_ChoreFields]):
         claim: Claim | None
         age_ms: int
 
-_FindingFields: TypeAlias = Literal["task", "token", "chore_id", "outcome", "receipt", "amount", "manual", "note", "stamped_in_future", "corrects", "pending"]
+_FindingFields: TypeAlias = Literal["task", "token", "chore_id", "outcome", "receipt", "amount", "manual", "note", "stamped_in_future", "corrects", "pending", "receipt_only", "covers_amendments"]
 
 class Finding(Message[_FindingFields]):
     """
@@ -2523,9 +3188,22 @@ class Finding(Message[_FindingFields]):
             ```proto
             bool pending = 11;
             ```
+        receipt_only:
+            With EXISTS: the check returned a record and no verdict. The very receipt that was called pending then confirms nothing.
+
+            ```proto
+            bool receipt_only = 12;
+            ```
+        covers_amendments:
+            With CANCELLED of an amended effect. True: every part is undone. False: it does not count, and is
+            taken as KEPT. Absent: it counts, and is listed as unproven.
+
+            ```proto
+            optional bool covers_amendments = 13;
+            ```
     """
 
-    __slots__ = ("task", "token", "chore_id", "outcome", "receipt", "amount", "manual", "note", "stamped_in_future", "corrects", "pending")
+    __slots__ = ("task", "token", "chore_id", "outcome", "receipt", "amount", "manual", "note", "stamped_in_future", "corrects", "pending", "receipt_only", "covers_amendments")
 
     if TYPE_CHECKING:
 
@@ -2543,6 +3221,8 @@ class Finding(Message[_FindingFields]):
             stamped_in_future: bool = False,
             corrects: bytes | None = None,
             pending: bool = False,
+            receipt_only: bool = False,
+            covers_amendments: bool | None = None,
         ) -> None:
             pass
 
@@ -2557,6 +3237,8 @@ class Finding(Message[_FindingFields]):
         stamped_in_future: bool
         corrects: bytes
         pending: bool
+        receipt_only: bool
+        covers_amendments: bool
 
 _SettleRequestFields: TypeAlias = Literal["findings"]
 
@@ -2618,7 +3300,7 @@ class SettleResponse(Message[_SettleResponseFields]):
 
         claims: list[Claim]
 
-_RefusalFields: TypeAlias = Literal["reason", "claims", "retry_after_ms", "result", "finish", "standing", "version"]
+_RefusalFields: TypeAlias = Literal["reason", "claims", "retry_after_ms", "result", "finish", "standing", "version", "advice", "may_pass", "view", "changed_by", "missing", "cancelled", "finished"]
 
 class Refusal(Message[_RefusalFields]):
     """
@@ -2647,7 +3329,7 @@ class Refusal(Message[_RefusalFields]):
             uint32 retry_after_ms = 3;
             ```
         result:
-            With UNDONE, whose claims are the effects that no longer stand:
+            With UNDONE, whose claims are the effects that no longer stand, or that are a later step's:
 
             The old one. A unary call leaves out one of over 2 KiB.
 
@@ -2672,9 +3354,51 @@ class Refusal(Message[_RefusalFields]):
             ```proto
             uint64 version = 7;
             ```
+        advice:
+            What to tell a model: what happened, and what to do next. Empty if it is not a model's to handle.
+
+            ```proto
+            string advice = 8;
+            ```
+        may_pass:
+            The same request may succeed later with no help from its caller. wait_ms waits for that.
+
+            ```proto
+            bool may_pass = 9;
+            ```
+        view:
+            With STALE: the view to send as seen, once the caller has been told of this refusal.
+
+            ```proto
+            string view = 10;
+            ```
+        changed_by:
+            With UNDONE: the steps that made the changes. A person's change is an empty name.
+
+            ```proto
+            repeated string changed_by = 11;
+            ```
+        missing:
+            With a Finish's UNMET.
+
+            ```proto
+            repeated intentledger.v1.Intent missing = 12;
+            ```
+        cancelled:
+            The effect that this step has already cancelled to make room for the claim.
+
+            ```proto
+            optional intentledger.v1.Claim cancelled = 13;
+            ```
+        finished:
+            With UNDONE: the step had finished. Its result may be empty.
+
+            ```proto
+            bool finished = 14;
+            ```
     """
 
-    __slots__ = ("reason", "claims", "retry_after_ms", "result", "finish", "standing", "version")
+    __slots__ = ("reason", "claims", "retry_after_ms", "result", "finish", "standing", "version", "advice", "may_pass", "view", "changed_by", "missing", "cancelled", "finished")
 
     if TYPE_CHECKING:
 
@@ -2688,6 +3412,13 @@ class Refusal(Message[_RefusalFields]):
             finish: int = 0,
             standing: list[Claim] | None = None,
             version: int = 0,
+            advice: str = "",
+            may_pass: bool = False,
+            view: str = "",
+            changed_by: list[str] | None = None,
+            missing: list[Intent] | None = None,
+            cancelled: Claim | None = None,
+            finished: bool = False,
         ) -> None:
             pass
 
@@ -2698,6 +3429,13 @@ class Refusal(Message[_RefusalFields]):
         finish: int
         standing: list[Claim]
         version: int
+        advice: str
+        may_pass: bool
+        view: str
+        changed_by: list[str]
+        missing: list[Intent]
+        cancelled: Claim | None
+        finished: bool
 
 class ClaimState(Enum):
     """
@@ -2780,6 +3518,82 @@ class ClaimState(Enum):
     DUPLICATE = 9
     AMENDED = 10
 
+class LooseEnd(Enum):
+    """
+    ```proto
+    enum intentledger.v1.LooseEnd
+    ```
+
+    Attributes:
+        UNSPECIFIED:
+            ```proto
+            LOOSE_END_UNSPECIFIED = 0
+            ```
+        STEP_DIED:
+            Its step lost its lease after it had acted, and has not been retried.
+
+            ```proto
+            LOOSE_END_STEP_DIED = 1
+            ```
+        LOST:
+            It has gone and has no successor, though nobody asked to do without it.
+
+            ```proto
+            LOOSE_END_LOST = 2
+            ```
+        UNFOUNDED:
+            Its needs now match other effects than those that it was made for.
+
+            ```proto
+            LOOSE_END_UNFOUNDED = 3
+            ```
+        CANCEL_REFUSED:
+            Its provider will not undo it.
+
+            ```proto
+            LOOSE_END_CANCEL_REFUSED = 4
+            ```
+        UNPAID:
+            It has gone, unasked, while some of the effects that it needed stand.
+
+            ```proto
+            LOOSE_END_UNPAID = 5
+            ```
+        AMOUNT_UNKNOWN:
+            ```proto
+            LOOSE_END_AMOUNT_UNKNOWN = 6
+            ```
+        CANCEL_UNPROVEN:
+            Its cancellation is not known to have undone all of it.
+
+            ```proto
+            LOOSE_END_CANCEL_UNPROVEN = 7
+            ```
+        CONTRADICTED:
+            A report disagrees with the record.
+
+            ```proto
+            LOOSE_END_CONTRADICTED = 8
+            ```
+        DISPUTED:
+            Its provider says that a part of this amended effect has ended.
+
+            ```proto
+            LOOSE_END_DISPUTED = 9
+            ```
+    """
+
+    UNSPECIFIED = 0
+    STEP_DIED = 1
+    LOST = 2
+    UNFOUNDED = 3
+    CANCEL_REFUSED = 4
+    UNPAID = 5
+    AMOUNT_UNKNOWN = 6
+    CANCEL_UNPROVEN = 7
+    CONTRADICTED = 8
+    DISPUTED = 9
+
 class Succession(Enum):
     """
     ```proto
@@ -2816,6 +3630,101 @@ class Succession(Enum):
     REPLACE = 1
     SWAP = 2
     AMEND = 3
+
+class CallEnd(Enum):
+    """
+    ```proto
+    enum intentledger.v1.CallEnd
+    ```
+
+    Attributes:
+        UNSPECIFIED:
+            ```proto
+            CALL_END_UNSPECIFIED = 0
+            ```
+        FAILED:
+            Its caller did not get exactly what it asked for.
+
+            ```proto
+            CALL_END_FAILED = 1
+            ```
+        CANCEL_FAILED:
+            ```proto
+            CALL_END_CANCEL_FAILED = 2
+            ```
+        OBTAINED:
+            It made the effect, or was handed it with no difference.
+
+            ```proto
+            CALL_END_OBTAINED = 3
+            ```
+        KEPT:
+            The caller has seen the effect, and keeps it.
+
+            ```proto
+            CALL_END_KEPT = 4
+            ```
+    """
+
+    UNSPECIFIED = 0
+    FAILED = 1
+    CANCEL_FAILED = 2
+    OBTAINED = 3
+    KEPT = 4
+
+class IfDiffers(Enum):
+    """
+    What a claim does when another effect is COMMITTED in exactly its slot.
+
+    ```proto
+    enum intentledger.v1.IfDiffers
+    ```
+
+    Attributes:
+        UNSPECIFIED:
+            It is handed that effect, with differs, and the caller decides.
+
+            ```proto
+            IF_DIFFERS_UNSPECIFIED = 0
+            ```
+        REFUSE:
+            DIFFERS.
+
+            ```proto
+            IF_DIFFERS_REFUSE = 1
+            ```
+        KEEP:
+            It is handed that effect, with differs, and the attempt keeps it.
+
+            ```proto
+            IF_DIFFERS_KEEP = 2
+            ```
+        REPLACE:
+            It follows that effect, as SUCCESSION_REPLACE.
+
+            ```proto
+            IF_DIFFERS_REPLACE = 3
+            ```
+        SWAP:
+            It follows that effect, as SUCCESSION_SWAP.
+
+            ```proto
+            IF_DIFFERS_SWAP = 4
+            ```
+        KEEP_OR_SWAP:
+            KEEP if this step made that effect and it is not unfounded, and otherwise SWAP.
+
+            ```proto
+            IF_DIFFERS_KEEP_OR_SWAP = 5
+            ```
+    """
+
+    UNSPECIFIED = 0
+    REFUSE = 1
+    KEEP = 2
+    REPLACE = 3
+    SWAP = 4
+    KEEP_OR_SWAP = 5
 
 class Resolution(Enum):
     """
@@ -3051,7 +3960,7 @@ class Reason(Enum):
             REASON_CLOSED = 8
             ```
         UNDONE:
-            The step finished, and an effect of it has since been cancelled.
+            An effect that the step counts on has been changed since, or the step would change a later one's work.
 
             ```proto
             REASON_UNDONE = 9
@@ -3068,6 +3977,18 @@ class Reason(Enum):
             ```proto
             REASON_UNFOUNDED = 11
             ```
+        STALE:
+            What the attempt counts on or needs has changed since its view. Tell the caller.
+
+            ```proto
+            REASON_STALE = 12
+            ```
+        DIFFERS:
+            The slot has an effect that is not the one asked for. Only for a claim with if_differs.
+
+            ```proto
+            REASON_DIFFERS = 13
+            ```
     """
 
     UNSPECIFIED = 0
@@ -3082,10 +4003,12 @@ class Reason(Enum):
     UNDONE = 9
     UNMET = 10
     UNFOUNDED = 11
+    STALE = 12
+    DIFFERS = 13
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1"G\n\x07Attempt\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"a\n\x06Intent\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12)\n\x04span\x18\x03 \x01(\x0b2\x15.intentledger.v1.SpanR\x04span"*\n\x04Span\x12\x12\n\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n\x02to\x18\x02 \x01(\x03R\x02to"\x87\x06\n\x05Claim\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n\x04step\x18\x03 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12/\n\x06intent\x18\x05 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05fence\x18\x06 \x01(\x04R\x05fence\x121\n\x05state\x18\x07 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x18\n\x07request\x18\t \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\n \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x0c \x01(\x03R\x06amount\x12\x1d\n\ncommit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n\x0ccommit_epoch\x18\x0e \x01(\x04R\x0bcommitEpoch\x12"\n\rclaimed_at_ms\x18\x0f \x01(\x03R\x0bclaimedAtMs\x12"\n\rworker_lag_ms\x18\x10 \x01(\x04R\x0bworkerLagMs\x12\x1f\n\x0bsearch_only\x18\x11 \x01(\x08R\nsearchOnly\x12\x18\n\x07pending\x18\x12 \x01(\x08R\x07pending\x12\x1c\n\tunfounded\x18\x13 \x01(\x08R\tunfounded\x12\x14\n\x05ended\x18\x14 \x01(\x08R\x05ended\x12\x1a\n\x08disputed\x18\x15 \x01(\x08R\x08disputed\x12\x18\n\x07grouped\x18\x16 \x01(\x08R\x07grouped\x122\n\x07follows\x18\x17 \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x122\n\x07amended\x18\x18 \x03(\x0b2\x18.intentledger.v1.AmendedR\x07amended\x12\x19\n\x08trace_id\x18\x19 \x01(\tR\x07traceId"`\n\x07Follows\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12-\n\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n\x03seq\x18\x03 \x01(\x04R\x03seq"Q\n\x07Amended\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x02 \x01(\x0cR\x07receipt\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"M\n\x04Need\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent"\xd1\x01\n\x0cBeginRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n\nattempt_id\x18\x03 \x01(\tR\tattemptId\x12\x19\n\x08lease_ms\x18\x04 \x01(\rR\x07leaseMs\x12\x1a\n\x08takeover\x18\x05 \x01(\x08R\x08takeover\x12\x17\n\x07wait_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n\x04rank\x18\x07 \x01(\x04R\x04rank\x12\x16\n\x06reopen\x18\x08 \x01(\x04R\x06reopen"\xde\x01\n\rBeginResponse\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04done\x18\x02 \x01(\x08R\x04done\x12\x16\n\x06result\x18\x03 \x01(\x0cR\x06result\x127\n\tdecisions\x18\x04 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x124\n\tinherited\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\tinherited"D\n\x0cRenewRequest\x124\n\x08attempts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x08attempts"y\n\rRenewResponse\x120\n\x06fenced\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x06fenced\x126\n\tunreached\x18\x02 \x03(\x0b2\x18.intentledger.v1.AttemptR\tunreached"H\n\x08Decision\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x0cR\x05value\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"\x92\x01\n\rDecideRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x125\n\x08decision\x18\x02 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision\x12\x16\n\x06revise\x18\x03 \x01(\x08R\x06revise"G\n\x0eDecideResponse\x125\n\x08decision\x18\x01 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision"[\n\rFinishRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x16\n\x06result\x18\x02 \x01(\x0cR\x06result"\x10\n\x0eFinishResponse"D\n\x0eReleaseRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt"\x11\n\x0fReleaseResponse"\xd1\x04\n\x0cClaimRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x19\n\x08claim_id\x18\x02 \x01(\tR\x07claimId\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x18\n\x07request\x18\x05 \x01(\x0cR\x07request\x12\x16\n\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x07 \x01(\x03R\x06amount\x127\n\tdecisions\x18\x08 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n\x07wait_ms\x18\t \x01(\rR\x06waitMs\x12$\n\x0eworker_time_ms\x18\n \x01(\x03R\x0cworkerTimeMs\x12\x16\n\x06strict\x18\x0b \x01(\x08R\x06strict\x12)\n\x03dry\x18\x0c \x01(\x0b2\x17.intentledger.v1.DryRunR\x03dry\x12+\n\x05needs\x18\r \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs\x12$\n\x0ecancel_on_loss\x18\x0e \x01(\x08R\x0ccancelOnLoss\x122\n\x07follows\x18\x0f \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x12\x19\n\x08trace_id\x18\x10 \x01(\tR\x07traceId"a\n\x0fClaimAllRequest\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs"J\n\x10ClaimAllResponse\x126\n\x06claims\x18\x01 \x03(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06claims"]\n\x06DryRun\x12\x1c\n\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n\x06beside\x18\x02 \x03(\x0b2\x1d.intentledger.v1.PlannedClaimR\x06beside"o\n\x0cPlannedClaim\x12/\n\x06intent\x18\x01 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"\xc0\x01\n\rClaimResponse\x12\x18\n\x07granted\x18\x01 \x01(\x08R\x07granted\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07differs\x18\x03 \x01(\x08R\x07differs\x12,\n\x05needs\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\x05needs\x12\x1f\n\x0bneeds_token\x18\x04 \x01(\x08R\nneedsToken"k\n\x0bMarkRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n\x04read\x18\x03 \x01(\x08R\x04read"\x0e\n\x0cMarkResponse"\xe5\x01\n\rCommitRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06finish\x18\x05 \x01(\x08R\x06finish\x12\x16\n\x06result\x18\x06 \x01(\x0cR\x06result\x12\x18\n\x07pending\x18\x07 \x01(\x08R\x07pendingB\t\n\x07_amount"Z\n\x0eCommitResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08finished\x18\x02 \x01(\x08R\x08finished"s\n\x0bFailRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n\x08declined\x18\x03 \x01(\x08R\x08declined"<\n\x0cFailResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\x95\x02\n\x0eResolveRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12;\n\nresolution\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ResolutionR\nresolution\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n\x0bprovisional\x18\x05 \x01(\x08R\x0bprovisional\x12\x10\n\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n\x06rebase\x18\x07 \x01(\x0b2\x17.intentledger.v1.RebaseR\x06rebase"5\n\x06Rebase\x12+\n\x05needs\x18\x01 \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs"?\n\x0fResolveResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xae\x01\n\rReportRequest\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x121\n\x07outcome\x18\x02 \x01(\x0e2\x17.intentledger.v1.ReportR\x07outcome\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x12\n\x04task\x18\x05 \x01(\tR\x04taskB\t\n\x07_amount">\n\x0eReportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"d\n\x06Budget\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08reserved\x18\x03 \x01(\x03R\x08reserved\x12\x14\n\x05spent\x18\x04 \x01(\x03R\x05spent"\xfe\x01\n\x0eSetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12F\n\x07budgets\x18\x02 \x03(\x0b2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\x07budgets\x12)\n\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x1a:\n\x0cBudgetsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"<\n\x0fSetTaskResponse\x12)\n\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion"$\n\x0eGetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\x9b\x01\n\x0fGetTaskResponse\x121\n\x07budgets\x18\x01 \x03(\x0b2\x17.intentledger.v1.BudgetR\x07budgets\x12*\n\x04open\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x04open\x12)\n\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion"[\n\x12ListEffectsRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"\\\n\x13ListEffectsResponse\x121\n\x07effects\x18\x01 \x03(\x0b2\x17.intentledger.v1.EffectR\x07effects\x12\x12\n\x04more\x18\x02 \x01(\x08R\x04more"\x87\x01\n\x06Effect\x12\x10\n\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12*\n\x0eclaimed_amount\x18\x03 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n\x0f_claimed_amount"E\n\x12GetStandingRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq"\xac\x02\n\x13GetStandingResponse\x129\n\x07effects\x18\x01 \x03(\x0b2\x1f.intentledger.v1.StandingEffectR\x07effects\x12H\n\x06totals\x18\x02 \x03(\x0b20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n\x08next_seq\x18\x03 \x01(\x04R\x07nextSeq\x12\x18\n\x07version\x18\x04 \x01(\x04R\x07version\x12 \n\x0buncommitted\x18\x05 \x01(\x04R\x0buncommitted\x1a9\n\x0bTotalsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"T\n\x0eStandingEffect\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n\x05needs\x18\x02 \x03(\tR\x05needs"\xd3\x03\n\x12SetProviderRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n\nmax_checks\x18\x02 \x01(\rR\tmaxChecks\x12\x1d\n\nbatch_size\x18\x03 \x01(\rR\tbatchSize\x120\n\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12\'\n\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n\x08capacity\x18\x07 \x01(\rR\x08capacity\x12*\n\x11storm_control_off\x18\x08 \x01(\x08R\x0fstormControlOff\x12\x1f\n\x0bneeds_token\x18\t \x01(\x08R\nneedsToken\x12\x18\n\x07version\x18\n \x01(\x04R\x07version\x12"\n\rkeys_per_item\x18\x0b \x01(\x08R\x0bkeysPerItem\x12(\n\x10pending_check_ms\x18\x0c \x01(\rR\x0ependingCheckMsB\x15\n\x13_late_call_bound_ms"/\n\x13SetProviderResponse\x12\x18\n\x07version\x18\x01 \x01(\x04R\x07version"\xb3\x01\n\x11PollChoresRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n\x07working\x18\x03 \x03(\tR\x07working\x12#\n\rcannot_cancel\x18\x04 \x01(\x08R\x0ccannotCancel\x12*\n\x11heeds_search_only\x18\x05 \x01(\x08R\x0fheedsSearchOnly"D\n\x12PollChoresResponse\x12.\n\x06chores\x18\x01 \x03(\x0b2\x16.intentledger.v1.ChoreR\x06chores"\x8c\x01\n\x05Chore\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12.\n\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n\x05claim\x18\x03 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n\x06age_ms\x18\x04 \x01(\x04R\x05ageMs"\xe4\x02\n\x07Finding\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n\x08chore_id\x18\x03 \x01(\tR\x07choreId\x122\n\x07outcome\x18\x04 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x18\n\x07receipt\x18\x05 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06manual\x18\x07 \x01(\x08R\x06manual\x12\x12\n\x04note\x18\x08 \x01(\tR\x04note\x12*\n\x11stamped_in_future\x18\t \x01(\x08R\x0fstampedInFuture\x12\x1f\n\x08corrects\x18\n \x01(\x0cH\x01R\x08corrects\x88\x01\x01\x12\x18\n\x07pending\x18\x0b \x01(\x08R\x07pendingB\t\n\x07_amountB\x0b\n\t_corrects"E\n\rSettleRequest\x124\n\x08findings\x18\x01 \x03(\x0b2\x18.intentledger.v1.FindingR\x08findings"@\n\x0eSettleResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims"\x8e\x02\n\x07Refusal\x12/\n\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n\x06claims\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12$\n\x0eretry_after_ms\x18\x03 \x01(\rR\x0cretryAfterMs\x12\x16\n\x06result\x18\x04 \x01(\x0cR\x06result\x12\x16\n\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n\x08standing\x18\x06 \x03(\x0b2\x16.intentledger.v1.ClaimR\x08standing\x12\x18\n\x07version\x18\x07 \x01(\x04R\x07version*\xa8\x02\n\nClaimState\x12\x1b\n\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13CLAIM_STATE_CLAIMED\x10\x01\x12\x18\n\x14CLAIM_STATE_IN_DOUBT\x10\x02\x12\x15\n\x11CLAIM_STATE_FOUND\x10\x03\x12\x19\n\x15CLAIM_STATE_COMMITTED\x10\x04\x12\x1a\n\x16CLAIM_STATE_CANCELLING\x10\x05\x12\x1b\n\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n\x10CLAIM_STATE_VOID\x10\x07\x12\x15\n\x11CLAIM_STATE_STRAY\x10\x08\x12\x19\n\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n\x13CLAIM_STATE_AMENDED\x10\n*k\n\nSuccession\x12\x1a\n\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n\x12SUCCESSION_REPLACE\x10\x01\x12\x13\n\x0fSUCCESSION_SWAP\x10\x02\x12\x14\n\x10SUCCESSION_AMEND\x10\x03*U\n\nResolution\x12\x1a\n\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n\x11RESOLUTION_CANCEL\x10\x02*`\n\x06Report\x12\x16\n\x12REPORT_UNSPECIFIED\x10\x00\x12\x14\n\x10REPORT_CONFIRMED\x10\x01\x12\x10\n\x0cREPORT_ENDED\x10\x02\x12\x16\n\x12REPORT_UNDO_FAILED\x10\x03*:\n\x04Gate\x12\x14\n\x10GATE_UNSPECIFIED\x10\x00\x12\r\n\tGATE_TASK\x10\x01\x12\r\n\tGATE_STEP\x10\x02*T\n\tChoreKind\x12\x1a\n\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n\x11CHORE_KIND_CANCEL\x10\x02*\xc6\x01\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n\x0eOUTCOME_BARRED\x10\x02\x12\x12\n\x0eOUTCOME_ABSENT\x10\x03\x12\x15\n\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n\x0cOUTCOME_KEPT\x10\x05\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n\x11OUTCOME_THROTTLED\x10\x07\x12\x11\n\rOUTCOME_ENDED\x10\x08*\xf9\x01\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n\rREASON_FENCED\x10\x01\x12\x0f\n\x0bREASON_BUSY\x10\x02\x12\x15\n\x11REASON_UNRESOLVED\x10\x03\x12\x13\n\x0fREASON_CONFLICT\x10\x04\x12\x10\n\x0cREASON_DRIFT\x10\x05\x12\x16\n\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n\x0bREASON_KEPT\x10\x07\x12\x11\n\rREASON_CLOSED\x10\x08\x12\x11\n\rREASON_UNDONE\x10\t\x12\x10\n\x0cREASON_UNMET\x10\n\x12\x14\n\x10REASON_UNFOUNDED\x10\x0b2\xcf\x0b\n\x06Ledger\x12F\n\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n\x07Release\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12O\n\x08ClaimAll\x12 .intentledger.v1.ClaimAllRequest\x1a!.intentledger.v1.ClaimAllResponse\x12C\n\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n\x07Resolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12I\n\x06Report\x12\x1e.intentledger.v1.ReportRequest\x1a\x1f.intentledger.v1.ReportResponse\x12L\n\x07SetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n\x07GetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n\x0bListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n\x0bGetStanding\x12#.intentledger.v1.GetStandingRequest\x1a$.intentledger.v1.GetStandingResponse\x12X\n\x0bSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n\nPollChores\x12".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n\x06Settle\x12\x1e.intentledger.v1.SettleRequest\x1a\x1f.intentledger.v1.SettleResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1"G\n\x07Attempt\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"a\n\x06Intent\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12)\n\x04span\x18\x03 \x01(\x0b2\x15.intentledger.v1.SpanR\x04span"*\n\x04Span\x12\x12\n\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n\x02to\x18\x02 \x01(\x03R\x02to"\xc8\x08\n\x05Claim\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n\x04step\x18\x03 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12/\n\x06intent\x18\x05 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05fence\x18\x06 \x01(\x04R\x05fence\x121\n\x05state\x18\x07 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x18\n\x07request\x18\t \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\n \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x0c \x01(\x03R\x06amount\x12\x1d\n\ncommit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n\x0ccommit_epoch\x18\x0e \x01(\x04R\x0bcommitEpoch\x12"\n\rclaimed_at_ms\x18\x0f \x01(\x03R\x0bclaimedAtMs\x12"\n\rworker_lag_ms\x18\x10 \x01(\x04R\x0bworkerLagMs\x12\x1f\n\x0bsearch_only\x18\x11 \x01(\x08R\nsearchOnly\x12\x18\n\x07pending\x18\x12 \x01(\x08R\x07pending\x12\x1c\n\tunfounded\x18\x13 \x01(\x08R\tunfounded\x12\x14\n\x05ended\x18\x14 \x01(\x08R\x05ended\x12\x1a\n\x08disputed\x18\x15 \x01(\x08R\x08disputed\x12\x18\n\x07grouped\x18\x16 \x01(\x08R\x07grouped\x122\n\x07follows\x18\x17 \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x122\n\x07amended\x18\x18 \x03(\x0b2\x18.intentledger.v1.AmendedR\x07amended\x12\x19\n\x08trace_id\x18\x19 \x01(\tR\x07traceId\x12\x18\n\x07summary\x18\x1a \x01(\tR\x07summary\x12$\n\x0bneeds_token\x18\x1b \x01(\x08H\x00R\nneedsToken\x88\x01\x01\x128\n\nloose_ends\x18\x1c \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x10\n\x03why\x18\x1d \x01(\tR\x03why\x12\x16\n\x06remedy\x18\x1e \x01(\tR\x06remedy\x12%\n\x0eamount_unknown\x18\x1f \x01(\x08R\ramountUnknown\x12\'\n\x0frequest_unknown\x18  \x01(\x08R\x0erequestUnknown\x12\x1f\n\x0bwritten_off\x18! \x01(\x08R\nwrittenOff\x12\x1a\n\x08refunded\x18" \x01(\x03R\x08refundedB\x0e\n\x0c_needs_token"`\n\x07Follows\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12-\n\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n\x03seq\x18\x03 \x01(\x04R\x03seq"\x95\x01\n\x07Amended\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x02 \x01(\x0cR\x07receipt\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07request\x18\x04 \x01(\x0cR\x07request\x12(\n\x10receipt_left_out\x18\x05 \x01(\x08R\x0ereceiptLeftOut"M\n\x04Need\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent"\xeb\x01\n\x0cBeginRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n\nattempt_id\x18\x03 \x01(\tR\tattemptId\x12\x19\n\x08lease_ms\x18\x04 \x01(\rR\x07leaseMs\x12\x1a\n\x08takeover\x18\x05 \x01(\x08R\x08takeover\x12\x17\n\x07wait_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n\x04rank\x18\x07 \x01(\x04R\x04rank\x12\x16\n\x06reopen\x18\x08 \x01(\x04R\x06reopen\x12\x18\n\x07resumes\x18\t \x01(\tR\x07resumes"\xde\x02\n\rBeginResponse\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04done\x18\x02 \x01(\x08R\x04done\x12\x16\n\x06result\x18\x03 \x01(\x0cR\x06result\x127\n\tdecisions\x18\x04 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x124\n\tinherited\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\tinherited\x12\x12\n\x04view\x18\x06 \x01(\tR\x04view\x124\n\tcancelled\x18\x07 \x03(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08briefing\x18\x08 \x01(\tR\x08briefing\x12\x18\n\x07briefed\x18\t \x03(\tR\x07briefed"D\n\x0cRenewRequest\x124\n\x08attempts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x08attempts"y\n\rRenewResponse\x120\n\x06fenced\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x06fenced\x126\n\tunreached\x18\x02 \x03(\x0b2\x18.intentledger.v1.AttemptR\tunreached"H\n\x08Decision\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x0cR\x05value\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"\x92\x01\n\rDecideRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x125\n\x08decision\x18\x02 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision\x12\x16\n\x06revise\x18\x03 \x01(\x08R\x06revise"G\n\x0eDecideResponse\x125\n\x08decision\x18\x01 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision"\x81\x02\n\rFinishRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x16\n\x06result\x18\x02 \x01(\x0cR\x06result\x12\x12\n\x04seen\x18\x03 \x01(\tR\x04seen\x123\n\x08requires\x18\x04 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x122\n\x05calls\x18\x05 \x03(\x0b2\x1c.intentledger.v1.CallOutcomeR\x05calls\x12\'\n\x0fleave_unfounded\x18\x06 \x01(\x08R\x0eleaveUnfounded"\x9e\x01\n\x0bCallOutcome\x12*\n\x03end\x18\x01 \x01(\x0e2\x18.intentledger.v1.CallEndR\x03end\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05token\x18\x03 \x01(\tR\x05token\x12\x1c\n\nin_the_way\x18\x04 \x03(\tR\x08inTheWay"\x10\n\x0eFinishResponse"D\n\x0eReleaseRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt"\x11\n\x0fReleaseResponse"\xcd\x06\n\x0cClaimRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x19\n\x08claim_id\x18\x02 \x01(\tR\x07claimId\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x18\n\x07request\x18\x05 \x01(\x0cR\x07request\x12\x16\n\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x07 \x01(\x03R\x06amount\x127\n\tdecisions\x18\x08 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n\x07wait_ms\x18\t \x01(\rR\x06waitMs\x12$\n\x0eworker_time_ms\x18\n \x01(\x03R\x0cworkerTimeMs\x12\x16\n\x06strict\x18\x0b \x01(\x08R\x06strict\x12)\n\x03dry\x18\x0c \x01(\x0b2\x17.intentledger.v1.DryRunR\x03dry\x12+\n\x05needs\x18\r \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs\x12$\n\x0ecancel_on_loss\x18\x0e \x01(\x08R\x0ccancelOnLoss\x122\n\x07follows\x18\x0f \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x12\x19\n\x08trace_id\x18\x10 \x01(\tR\x07traceId\x129\n\nif_differs\x18\x11 \x01(\x0e2\x1a.intentledger.v1.IfDiffersR\tifDiffers\x12\x10\n\x03seq\x18\x12 \x01(\x04R\x03seq\x12\x12\n\x04seen\x18\x13 \x01(\tR\x04seen\x124\n\tpriced_on\x18\x14 \x03(\x0b2\x17.intentledger.v1.PricedR\x08pricedOn\x12$\n\x0eamount_is_zero\x18\x15 \x01(\x08R\x0camountIsZero\x12!\n\x0cstands_alone\x18\x16 \x01(\x08R\x0bstandsAlone\x12\x1a\n\x08spelling\x18\x17 \x01(\x07R\x08spelling"6\n\x06Priced\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n\x06amount\x18\x02 \x01(\x03R\x06amount"\xa4\x01\n\x10CheckTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12/\n\x05calls\x18\x02 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n\x07wait_ms\x18\x03 \x01(\rR\x06waitMs\x12\x12\n\x04seen\x18\x04 \x01(\tR\x04seen"\x87\x01\n\x08TurnCall\x123\n\x05claim\x18\x01 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x05claim\x12\x16\n\x06cancel\x18\x02 \x01(\tR\x06cancel\x12\x12\n\x04keep\x18\x03 \x01(\tR\x04keep\x12\x1a\n\x08unpriced\x18\x04 \x01(\x08R\x08unpriced"y\n\x11CheckTurnResponse\x12\x16\n\x06passes\x18\x01 \x01(\x08R\x06passes\x128\n\x08verdicts\x18\x02 \x03(\x0b2\x1c.intentledger.v1.TurnVerdictR\x08verdicts\x12\x12\n\x04view\x18\x03 \x01(\tR\x04view"\xbb\x01\n\x0bTurnVerdict\x12\x12\n\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n\x07message\x18\x02 \x01(\tR\x07message\x122\n\x07refusal\x18\x03 \x01(\x0b2\x18.intentledger.v1.RefusalR\x07refusal\x126\n\x06answer\x18\x04 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06answer\x12\x12\n\x04wave\x18\x05 \x01(\rR\x04wave"a\n\x0fClaimAllRequest\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs"J\n\x10ClaimAllResponse\x126\n\x06claims\x18\x01 \x03(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06claims"|\n\x06DryRun\x12\x1c\n\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n\x06beside\x18\x02 \x03(\x0b2\x1d.intentledger.v1.PlannedClaimR\x06beside\x12\x1d\n\nneeds_only\x18\x03 \x01(\x08R\tneedsOnly"o\n\x0cPlannedClaim\x12/\n\x06intent\x18\x01 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"\xe1\x02\n\rClaimResponse\x12\x18\n\x07granted\x18\x01 \x01(\x08R\x07granted\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07differs\x18\x03 \x01(\x08R\x07differs\x12,\n\x05needs\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\x05needs\x12\x1f\n\x0bneeds_token\x18\x04 \x01(\x08R\nneedsToken\x125\n\namended_to\x18\x06 \x01(\x0b2\x16.intentledger.v1.ClaimR\tamendedTo\x124\n\tcancelled\x18\x07 \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x1a\n\x08refunded\x18\t \x01(\x03R\x08refunded"\x93\x01\n\x0bMarkRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n\x04read\x18\x03 \x01(\x08R\x04read\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n\x07_amount"\x0e\n\x0cMarkResponse"\xae\x02\n\rCommitRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06finish\x18\x05 \x01(\x08R\x06finish\x12\x16\n\x06result\x18\x06 \x01(\x0cR\x06result\x12\x18\n\x07pending\x18\x07 \x01(\x08R\x07pending\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x123\n\x08requires\x18\t \x03(\x0b2\x17.intentledger.v1.IntentR\x08requiresB\t\n\x07_amount"Z\n\x0eCommitResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08finished\x18\x02 \x01(\x08R\x08finished"s\n\x0bFailRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n\x08declined\x18\x03 \x01(\x08R\x08declined"T\n\x0cFailResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n\x06advice\x18\x02 \x01(\tR\x06advice"\xa9\x02\n\x0eResolveRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12;\n\nresolution\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ResolutionR\nresolution\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n\x0bprovisional\x18\x05 \x01(\x08R\x0bprovisional\x12\x10\n\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n\x06rebase\x18\x07 \x01(\x0b2\x17.intentledger.v1.RebaseR\x06rebase\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen"5\n\x06Rebase\x12+\n\x05needs\x18\x01 \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs"?\n\x0fResolveResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xae\x01\n\rReportRequest\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x121\n\x07outcome\x18\x02 \x01(\x0e2\x17.intentledger.v1.ReportR\x07outcome\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x12\n\x04task\x18\x05 \x01(\tR\x04taskB\t\n\x07_amount">\n\x0eReportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"d\n\x06Budget\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08reserved\x18\x03 \x01(\x03R\x08reserved\x12\x14\n\x05spent\x18\x04 \x01(\x03R\x05spent"\xfe\x01\n\x0eSetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12F\n\x07budgets\x18\x02 \x03(\x0b2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\x07budgets\x12)\n\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x1a:\n\x0cBudgetsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"<\n\x0fSetTaskResponse\x12)\n\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion"$\n\x0eGetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\x9b\x01\n\x0fGetTaskResponse\x121\n\x07budgets\x18\x01 \x03(\x0b2\x17.intentledger.v1.BudgetR\x07budgets\x12*\n\x04open\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x04open\x12)\n\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion"[\n\x12ListEffectsRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"\\\n\x13ListEffectsResponse\x121\n\x07effects\x18\x01 \x03(\x0b2\x17.intentledger.v1.EffectR\x07effects\x12\x12\n\x04more\x18\x02 \x01(\x08R\x04more"\x87\x01\n\x06Effect\x12\x10\n\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12*\n\x0eclaimed_amount\x18\x03 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n\x0f_claimed_amount"\x80\x01\n\x12GetStandingRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x129\n\x0boverlapping\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x0boverlapping"\xee\x02\n\x13GetStandingResponse\x129\n\x07effects\x18\x01 \x03(\x0b2\x1f.intentledger.v1.StandingEffectR\x07effects\x12H\n\x06totals\x18\x02 \x03(\x0b20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n\x08next_seq\x18\x03 \x01(\x04R\x07nextSeq\x12\x18\n\x07version\x18\x04 \x01(\x04R\x07version\x12 \n\x0buncommitted\x18\x05 \x01(\x04R\x0buncommitted\x12@\n\x10totals_by_budget\x18\x06 \x03(\x0b2\x16.intentledger.v1.TotalR\x0etotalsByBudget\x1a9\n\x0bTotalsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"e\n\x05Total\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07unknown\x18\x04 \x01(\rR\x07unknown"T\n\x0eStandingEffect\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n\x05needs\x18\x02 \x03(\tR\x05needs"\xd3\x03\n\x12SetProviderRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n\nmax_checks\x18\x02 \x01(\rR\tmaxChecks\x12\x1d\n\nbatch_size\x18\x03 \x01(\rR\tbatchSize\x120\n\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12\'\n\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n\x08capacity\x18\x07 \x01(\rR\x08capacity\x12*\n\x11storm_control_off\x18\x08 \x01(\x08R\x0fstormControlOff\x12\x1f\n\x0bneeds_token\x18\t \x01(\x08R\nneedsToken\x12\x18\n\x07version\x18\n \x01(\x04R\x07version\x12"\n\rkeys_per_item\x18\x0b \x01(\x08R\x0bkeysPerItem\x12(\n\x10pending_check_ms\x18\x0c \x01(\rR\x0ependingCheckMsB\x15\n\x13_late_call_bound_ms"/\n\x13SetProviderResponse\x12\x18\n\x07version\x18\x01 \x01(\x04R\x07version"\xb3\x01\n\x11PollChoresRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n\x07working\x18\x03 \x03(\tR\x07working\x12#\n\rcannot_cancel\x18\x04 \x01(\x08R\x0ccannotCancel\x12*\n\x11heeds_search_only\x18\x05 \x01(\x08R\x0fheedsSearchOnly"D\n\x12PollChoresResponse\x12.\n\x06chores\x18\x01 \x03(\x0b2\x16.intentledger.v1.ChoreR\x06chores"\x8c\x01\n\x05Chore\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12.\n\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n\x05claim\x18\x03 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n\x06age_ms\x18\x04 \x01(\x04R\x05ageMs"\xcf\x03\n\x07Finding\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n\x08chore_id\x18\x03 \x01(\tR\x07choreId\x122\n\x07outcome\x18\x04 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x18\n\x07receipt\x18\x05 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06manual\x18\x07 \x01(\x08R\x06manual\x12\x12\n\x04note\x18\x08 \x01(\tR\x04note\x12*\n\x11stamped_in_future\x18\t \x01(\x08R\x0fstampedInFuture\x12\x1f\n\x08corrects\x18\n \x01(\x0cH\x01R\x08corrects\x88\x01\x01\x12\x18\n\x07pending\x18\x0b \x01(\x08R\x07pending\x12!\n\x0creceipt_only\x18\x0c \x01(\x08R\x0breceiptOnly\x120\n\x11covers_amendments\x18\r \x01(\x08H\x02R\x10coversAmendments\x88\x01\x01B\t\n\x07_amountB\x0b\n\t_correctsB\x14\n\x12_covers_amendments"E\n\rSettleRequest\x124\n\x08findings\x18\x01 \x03(\x0b2\x18.intentledger.v1.FindingR\x08findings"@\n\x0eSettleResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims"\xf9\x03\n\x07Refusal\x12/\n\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n\x06claims\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12$\n\x0eretry_after_ms\x18\x03 \x01(\rR\x0cretryAfterMs\x12\x16\n\x06result\x18\x04 \x01(\x0cR\x06result\x12\x16\n\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n\x08standing\x18\x06 \x03(\x0b2\x16.intentledger.v1.ClaimR\x08standing\x12\x18\n\x07version\x18\x07 \x01(\x04R\x07version\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x19\n\x08may_pass\x18\t \x01(\x08R\x07mayPass\x12\x12\n\x04view\x18\n \x01(\tR\x04view\x12\x1d\n\nchanged_by\x18\x0b \x03(\tR\tchangedBy\x121\n\x07missing\x18\x0c \x03(\x0b2\x17.intentledger.v1.IntentR\x07missing\x124\n\tcancelled\x18\r \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08finished\x18\x0e \x01(\x08R\x08finished*\xa8\x02\n\nClaimState\x12\x1b\n\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13CLAIM_STATE_CLAIMED\x10\x01\x12\x18\n\x14CLAIM_STATE_IN_DOUBT\x10\x02\x12\x15\n\x11CLAIM_STATE_FOUND\x10\x03\x12\x19\n\x15CLAIM_STATE_COMMITTED\x10\x04\x12\x1a\n\x16CLAIM_STATE_CANCELLING\x10\x05\x12\x1b\n\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n\x10CLAIM_STATE_VOID\x10\x07\x12\x15\n\x11CLAIM_STATE_STRAY\x10\x08\x12\x19\n\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n\x13CLAIM_STATE_AMENDED\x10\n*\x90\x02\n\x08LooseEnd\x12\x19\n\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n\x0eLOOSE_END_LOST\x10\x02\x12\x17\n\x13LOOSE_END_UNFOUNDED\x10\x03\x12\x1c\n\x18LOOSE_END_CANCEL_REFUSED\x10\x04\x12\x14\n\x10LOOSE_END_UNPAID\x10\x05\x12\x1c\n\x18LOOSE_END_AMOUNT_UNKNOWN\x10\x06\x12\x1d\n\x19LOOSE_END_CANCEL_UNPROVEN\x10\x07\x12\x1a\n\x16LOOSE_END_CONTRADICTED\x10\x08\x12\x16\n\x12LOOSE_END_DISPUTED\x10\t*k\n\nSuccession\x12\x1a\n\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n\x12SUCCESSION_REPLACE\x10\x01\x12\x13\n\x0fSUCCESSION_SWAP\x10\x02\x12\x14\n\x10SUCCESSION_AMEND\x10\x03*~\n\x07CallEnd\x12\x18\n\x14CALL_END_UNSPECIFIED\x10\x00\x12\x13\n\x0fCALL_END_FAILED\x10\x01\x12\x1a\n\x16CALL_END_CANCEL_FAILED\x10\x02\x12\x15\n\x11CALL_END_OBTAINED\x10\x03\x12\x11\n\rCALL_END_KEPT\x10\x04*\x9d\x01\n\tIfDiffers\x12\x1a\n\x16IF_DIFFERS_UNSPECIFIED\x10\x00\x12\x15\n\x11IF_DIFFERS_REFUSE\x10\x01\x12\x13\n\x0fIF_DIFFERS_KEEP\x10\x02\x12\x16\n\x12IF_DIFFERS_REPLACE\x10\x03\x12\x13\n\x0fIF_DIFFERS_SWAP\x10\x04\x12\x1b\n\x17IF_DIFFERS_KEEP_OR_SWAP\x10\x05*U\n\nResolution\x12\x1a\n\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n\x11RESOLUTION_CANCEL\x10\x02*`\n\x06Report\x12\x16\n\x12REPORT_UNSPECIFIED\x10\x00\x12\x14\n\x10REPORT_CONFIRMED\x10\x01\x12\x10\n\x0cREPORT_ENDED\x10\x02\x12\x16\n\x12REPORT_UNDO_FAILED\x10\x03*:\n\x04Gate\x12\x14\n\x10GATE_UNSPECIFIED\x10\x00\x12\r\n\tGATE_TASK\x10\x01\x12\r\n\tGATE_STEP\x10\x02*T\n\tChoreKind\x12\x1a\n\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n\x11CHORE_KIND_CANCEL\x10\x02*\xc6\x01\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n\x0eOUTCOME_BARRED\x10\x02\x12\x12\n\x0eOUTCOME_ABSENT\x10\x03\x12\x15\n\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n\x0cOUTCOME_KEPT\x10\x05\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n\x11OUTCOME_THROTTLED\x10\x07\x12\x11\n\rOUTCOME_ENDED\x10\x08*\x9f\x02\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n\rREASON_FENCED\x10\x01\x12\x0f\n\x0bREASON_BUSY\x10\x02\x12\x15\n\x11REASON_UNRESOLVED\x10\x03\x12\x13\n\x0fREASON_CONFLICT\x10\x04\x12\x10\n\x0cREASON_DRIFT\x10\x05\x12\x16\n\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n\x0bREASON_KEPT\x10\x07\x12\x11\n\rREASON_CLOSED\x10\x08\x12\x11\n\rREASON_UNDONE\x10\t\x12\x10\n\x0cREASON_UNMET\x10\n\x12\x14\n\x10REASON_UNFOUNDED\x10\x0b\x12\x10\n\x0cREASON_STALE\x10\x0c\x12\x12\n\x0eREASON_DIFFERS\x10\r2\xa3\x0c\n\x06Ledger\x12F\n\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n\x07Release\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12O\n\x08ClaimAll\x12 .intentledger.v1.ClaimAllRequest\x1a!.intentledger.v1.ClaimAllResponse\x12R\n\tCheckTurn\x12!.intentledger.v1.CheckTurnRequest\x1a".intentledger.v1.CheckTurnResponse\x12C\n\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n\x07Resolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12I\n\x06Report\x12\x1e.intentledger.v1.ReportRequest\x1a\x1f.intentledger.v1.ReportResponse\x12L\n\x07SetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n\x07GetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n\x0bListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n\x0bGetStanding\x12#.intentledger.v1.GetStandingRequest\x1a$.intentledger.v1.GetStandingResponse\x12X\n\x0bSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n\nPollChores\x12".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n\x06Settle\x12\x1e.intentledger.v1.SettleRequest\x1a\x1f.intentledger.v1.SettleResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [],
     {
         "Attempt": Attempt,
@@ -3103,10 +4026,16 @@ _DESC = file_desc(
         "DecideRequest": DecideRequest,
         "DecideResponse": DecideResponse,
         "FinishRequest": FinishRequest,
+        "CallOutcome": CallOutcome,
         "FinishResponse": FinishResponse,
         "ReleaseRequest": ReleaseRequest,
         "ReleaseResponse": ReleaseResponse,
         "ClaimRequest": ClaimRequest,
+        "Priced": Priced,
+        "CheckTurnRequest": CheckTurnRequest,
+        "TurnCall": TurnCall,
+        "CheckTurnResponse": CheckTurnResponse,
+        "TurnVerdict": TurnVerdict,
         "ClaimAllRequest": ClaimAllRequest,
         "ClaimAllResponse": ClaimAllResponse,
         "DryRun": DryRun,
@@ -3133,6 +4062,7 @@ _DESC = file_desc(
         "Effect": Effect,
         "GetStandingRequest": GetStandingRequest,
         "GetStandingResponse": GetStandingResponse,
+        "Total": Total,
         "StandingEffect": StandingEffect,
         "SetProviderRequest": SetProviderRequest,
         "SetProviderResponse": SetProviderResponse,
@@ -3144,7 +4074,10 @@ _DESC = file_desc(
         "SettleResponse": SettleResponse,
         "Refusal": Refusal,
         "ClaimState": ClaimState,
+        "LooseEnd": LooseEnd,
         "Succession": Succession,
+        "CallEnd": CallEnd,
+        "IfDiffers": IfDiffers,
         "Resolution": Resolution,
         "Report": Report,
         "Gate": Gate,

@@ -19,7 +19,7 @@ from . import ledger_pb
 if TYPE_CHECKING:
     from protobuf import DescFile
 
-    from .ledger_pb import Attempt, Claim, Intent, Outcome, SetProviderRequest, SetTaskRequest
+    from .ledger_pb import Attempt, Claim, ClaimState, Follows, Intent, Need, Outcome, SetProviderRequest, SetTaskRequest
 
 
 _DescribeTaskRequestFields: TypeAlias = Literal["task"]
@@ -376,7 +376,7 @@ class Event(Message[_EventFields]):
         text: str
         related: str
 
-_ListWaitingRequestFields: TypeAlias = Literal["provider", "min_age_ms", "limit", "cursor", "pending"]
+_ListWaitingRequestFields: TypeAlias = Literal["provider", "min_age_ms", "limit", "cursor", "pending", "state"]
 
 class ListWaitingRequest(Message[_ListWaitingRequestFields]):
     """
@@ -415,9 +415,15 @@ class ListWaitingRequest(Message[_ListWaitingRequestFields]):
             ```proto
             bool pending = 5;
             ```
+        state:
+            Unspecified: all.
+
+            ```proto
+            intentledger.v1.ClaimState state = 6;
+            ```
     """
 
-    __slots__ = ("provider", "min_age_ms", "limit", "cursor", "pending")
+    __slots__ = ("provider", "min_age_ms", "limit", "cursor", "pending", "state")
 
     if TYPE_CHECKING:
 
@@ -429,6 +435,7 @@ class ListWaitingRequest(Message[_ListWaitingRequestFields]):
             limit: int = 0,
             cursor: str = "",
             pending: bool = False,
+            state: ClaimState | None = None,
         ) -> None:
             pass
 
@@ -437,6 +444,7 @@ class ListWaitingRequest(Message[_ListWaitingRequestFields]):
         limit: int
         cursor: str
         pending: bool
+        state: ClaimState
 
 _ListWaitingResponseFields: TypeAlias = Literal["claims", "next_cursor", "unreached", "total"]
 
@@ -469,7 +477,7 @@ class ListWaitingResponse(Message[_ListWaitingResponseFields]):
             repeated uint32 unreached = 3 [packed = true];
             ```
         total:
-            The provider's waiting claims, of any age, in the partitions that answered.
+            The waiting claims of that provider and state, of any age, in the partitions that answered.
 
             ```proto
             uint64 total = 4;
@@ -570,6 +578,343 @@ class WaitingClaim(Message[_WaitingClaimFields]):
         remedy: str
         last_outcome: Outcome
         age_ms: int
+
+_CountWaitingRequestFields: TypeAlias = Literal["pending"]
+
+class CountWaitingRequest(Message[_CountWaitingRequestFields]):
+    """
+    ```proto
+    message intentledger.v1.CountWaitingRequest
+    ```
+
+    Attributes:
+        pending:
+            As in ListWaiting.
+
+            ```proto
+            bool pending = 1;
+            ```
+    """
+
+    __slots__ = ("pending",)
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            pending: bool = False,
+        ) -> None:
+            pass
+
+        pending: bool
+
+_CountWaitingResponseFields: TypeAlias = Literal["backlogs", "unreached"]
+
+class CountWaitingResponse(Message[_CountWaitingResponseFields]):
+    """
+    ```proto
+    message intentledger.v1.CountWaitingResponse
+    ```
+
+    Attributes:
+        backlogs:
+            Largest first.
+
+            ```proto
+            repeated intentledger.v1.Backlog backlogs = 1;
+            ```
+        unreached:
+            Partitions that did not answer. Their claims are not counted.
+
+            ```proto
+            repeated uint32 unreached = 2 [packed = true];
+            ```
+    """
+
+    __slots__ = ("backlogs", "unreached")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            backlogs: list[Backlog] | None = None,
+            unreached: list[int] | None = None,
+        ) -> None:
+            pass
+
+        backlogs: list[Backlog]
+        unreached: list[int]
+
+_BacklogFields: TypeAlias = Literal["namespace", "provider", "state", "claims", "longest_ms"]
+
+class Backlog(Message[_BacklogFields]):
+    """
+    The claims that wait in one state at one provider.
+
+    ```proto
+    message intentledger.v1.Backlog
+    ```
+
+    Attributes:
+        namespace:
+            ```proto
+            string namespace = 1;
+            ```
+        provider:
+            ```proto
+            string provider = 2;
+            ```
+        state:
+            ```proto
+            intentledger.v1.ClaimState state = 3;
+            ```
+        claims:
+            ```proto
+            uint64 claims = 4;
+            ```
+        longest_ms:
+            The age_ms of the one that has waited longest.
+
+            ```proto
+            uint64 longest_ms = 5;
+            ```
+    """
+
+    __slots__ = ("namespace", "provider", "state", "claims", "longest_ms")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            namespace: str = "",
+            provider: str = "",
+            state: ClaimState | None = None,
+            claims: int = 0,
+            longest_ms: int = 0,
+        ) -> None:
+            pass
+
+        namespace: str
+        provider: str
+        state: ClaimState
+        claims: int
+        longest_ms: int
+
+_FindClaimRequestFields: TypeAlias = Literal["token"]
+
+class FindClaimRequest(Message[_FindClaimRequestFields]):
+    """
+    ```proto
+    message intentledger.v1.FindClaimRequest
+    ```
+
+    Attributes:
+        token:
+            Its case and any spaces or hyphens do not matter.
+
+            ```proto
+            string token = 1;
+            ```
+    """
+
+    __slots__ = ("token",)
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            token: str = "",
+        ) -> None:
+            pass
+
+        token: str
+
+_FindClaimResponseFields: TypeAlias = Literal["claim", "namespace"]
+
+class FindClaimResponse(Message[_FindClaimResponseFields]):
+    """
+    A token that the first release granted, or that an import gave, does not lead to its task. Nor
+    does a tombstone keep its tokens.
+
+    ```proto
+    message intentledger.v1.FindClaimResponse
+    ```
+
+    Attributes:
+        claim:
+            As it is now. Absent if none was found.
+
+            ```proto
+            optional intentledger.v1.Claim claim = 1;
+            ```
+        namespace:
+            An operator of * who has chosen none searches all, here and in ListTasks.
+
+            ```proto
+            string namespace = 2;
+            ```
+    """
+
+    __slots__ = ("claim", "namespace")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            claim: Claim | None = None,
+            namespace: str = "",
+        ) -> None:
+            pass
+
+        claim: Claim | None
+        namespace: str
+
+_ListTasksRequestFields: TypeAlias = Literal["prefix", "contains", "limit", "cursor"]
+
+class ListTasksRequest(Message[_ListTasksRequestFields]):
+    """
+    ```proto
+    message intentledger.v1.ListTasksRequest
+    ```
+
+    Attributes:
+        prefix:
+            ```proto
+            string prefix = 1;
+            ```
+        contains:
+            Anywhere in the name, in any case.
+
+            ```proto
+            string contains = 2;
+            ```
+        limit:
+            Default 100, at most 1,000.
+
+            ```proto
+            uint32 limit = 3;
+            ```
+        cursor:
+            The next_cursor of the page before.
+
+            ```proto
+            string cursor = 4;
+            ```
+    """
+
+    __slots__ = ("prefix", "contains", "limit", "cursor")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            prefix: str = "",
+            contains: str = "",
+            limit: int = 0,
+            cursor: str = "",
+        ) -> None:
+            pass
+
+        prefix: str
+        contains: str
+        limit: int
+        cursor: str
+
+_ListTasksResponseFields: TypeAlias = Literal["tasks", "next_cursor", "unreached", "searched_percent"]
+
+class ListTasksResponse(Message[_ListTasksResponseFields]):
+    """
+    The pages together have once each task that matches and existed before the first, tombstones included.
+
+    ```proto
+    message intentledger.v1.ListTasksResponse
+    ```
+
+    Attributes:
+        tasks:
+            In no useful order.
+
+            ```proto
+            repeated intentledger.v1.TaskName tasks = 1;
+            ```
+        next_cursor:
+            Empty on the last page. A page before it may be short, or even empty.
+
+            ```proto
+            string next_cursor = 2;
+            ```
+        unreached:
+            Partitions that did not answer. Their part of this page is missing.
+
+            ```proto
+            repeated uint32 unreached = 3 [packed = true];
+            ```
+        searched_percent:
+            Of all tasks, by this page and those before it.
+
+            ```proto
+            uint32 searched_percent = 4;
+            ```
+    """
+
+    __slots__ = ("tasks", "next_cursor", "unreached", "searched_percent")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            tasks: list[TaskName] | None = None,
+            next_cursor: str = "",
+            unreached: list[int] | None = None,
+            searched_percent: int = 0,
+        ) -> None:
+            pass
+
+        tasks: list[TaskName]
+        next_cursor: str
+        unreached: list[int]
+        searched_percent: int
+
+_TaskNameFields: TypeAlias = Literal["namespace", "name"]
+
+class TaskName(Message[_TaskNameFields]):
+    """
+    ```proto
+    message intentledger.v1.TaskName
+    ```
+
+    Attributes:
+        namespace:
+            ```proto
+            string namespace = 1;
+            ```
+        name:
+            ```proto
+            string name = 2;
+            ```
+    """
+
+    __slots__ = ("namespace", "name")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            namespace: str = "",
+            name: str = "",
+        ) -> None:
+            pass
+
+        namespace: str
+        name: str
 
 _ListProvidersRequestFields: TypeAlias = NoReturn
 
@@ -701,7 +1046,7 @@ class CloseTaskResponse(Message[_CloseTaskResponseFields]):
 
         closure: Closure | None
 
-_ClosureFields: TypeAlias = Literal["cancel", "closed_at_ms", "actor", "note", "retention_ms", "settled", "waiting", "watched", "effects_left", "cancelled", "kept", "shrinks_at_ms", "shrunk_at_ms"]
+_ClosureFields: TypeAlias = Literal["cancel", "closed_at_ms", "actor", "note", "retention_ms", "settled", "waiting", "watched", "effects_left", "cancelled", "kept", "shrinks_at_ms", "shrunk_at_ms", "for_person"]
 
 class Closure(Message[_ClosureFields]):
     """
@@ -733,13 +1078,13 @@ class Closure(Message[_ClosureFields]):
             uint64 retention_ms = 5;
             ```
         settled:
-            Nothing is left to cancel, and no claim is unresolved or DUPLICATE. A late effect can undo this.
+            Nothing is left to cancel, and no claim is unresolved or pending, or has a loose end. A late effect can undo this.
 
             ```proto
             bool settled = 6;
             ```
         waiting:
-            Claims that are unresolved or DUPLICATE.
+            Claims that are unresolved or pending, or have a loose end.
 
             ```proto
             uint64 waiting = 7;
@@ -763,7 +1108,7 @@ class Closure(Message[_ClosureFields]):
             uint64 cancelled = 10;
             ```
         kept:
-            Effects that the cancellation got past because their provider will not undo them.
+            Effects that the cancellation got past: their provider will not undo them, or what they need stands.
 
             ```proto
             uint64 kept = 11;
@@ -780,9 +1125,15 @@ class Closure(Message[_ClosureFields]):
             ```proto
             int64 shrunk_at_ms = 13;
             ```
+        for_person:
+            Those of the waiting claims that no chore will free.
+
+            ```proto
+            uint64 for_person = 14;
+            ```
     """
 
-    __slots__ = ("cancel", "closed_at_ms", "actor", "note", "retention_ms", "settled", "waiting", "watched", "effects_left", "cancelled", "kept", "shrinks_at_ms", "shrunk_at_ms")
+    __slots__ = ("cancel", "closed_at_ms", "actor", "note", "retention_ms", "settled", "waiting", "watched", "effects_left", "cancelled", "kept", "shrinks_at_ms", "shrunk_at_ms", "for_person")
 
     if TYPE_CHECKING:
 
@@ -802,6 +1153,7 @@ class Closure(Message[_ClosureFields]):
             kept: int = 0,
             shrinks_at_ms: int = 0,
             shrunk_at_ms: int = 0,
+            for_person: int = 0,
         ) -> None:
             pass
 
@@ -818,8 +1170,9 @@ class Closure(Message[_ClosureFields]):
         kept: int
         shrinks_at_ms: int
         shrunk_at_ms: int
+        for_person: int
 
-_ImportRequestFields: TypeAlias = Literal["task", "step", "intent", "provider", "token", "request", "receipt", "budget", "amount", "note"]
+_ImportRequestFields: TypeAlias = Literal["task", "step", "intent", "provider", "token", "request", "receipt", "budget", "amount", "note", "needs", "cancel_on_loss", "follows", "amount_unknown", "request_unknown", "observed", "pending"]
 
 class ImportRequest(Message[_ImportRequestFields]):
     """
@@ -836,8 +1189,8 @@ class ImportRequest(Message[_ImportRequestFields]):
             string task = 1;
             ```
         step:
-            The step that made it, whose retry then inherits it. It must be neither live nor finished.
-            Default: "imported".
+            The step that made it, whose retry then inherits it. It must be neither live nor finished. By
+            default it is "imported", and every step that claims the effect's kind must account for it.
 
             ```proto
             string step = 2;
@@ -877,9 +1230,49 @@ class ImportRequest(Message[_ImportRequestFields]):
             ```proto
             string note = 10;
             ```
+        needs:
+            With none, it takes those of its base if it amends one, or of the first claim that is handed it.
+
+            ```proto
+            repeated intentledger.v1.Need needs = 11;
+            ```
+        cancel_on_loss:
+            ```proto
+            bool cancel_on_loss = 12;
+            ```
+        follows:
+            The effect that it amends, or that it has replaced.
+
+            ```proto
+            optional intentledger.v1.Follows follows = 13;
+            ```
+        amount_unknown:
+            It is then listed until a person gives the amount.
+
+            ```proto
+            bool amount_unknown = 14;
+            ```
+        request_unknown:
+            No claim for its slot then replaces or swaps it.
+
+            ```proto
+            bool request_unknown = 15;
+            ```
+        observed:
+            From an observe-only worker. An agent's key will do, and the step may be live or finished.
+
+            ```proto
+            bool observed = 16;
+            ```
+        pending:
+            As in a Commit: the provider has accepted the call, and its result is still to come.
+
+            ```proto
+            bool pending = 17;
+            ```
     """
 
-    __slots__ = ("task", "step", "intent", "provider", "token", "request", "receipt", "budget", "amount", "note")
+    __slots__ = ("task", "step", "intent", "provider", "token", "request", "receipt", "budget", "amount", "note", "needs", "cancel_on_loss", "follows", "amount_unknown", "request_unknown", "observed", "pending")
 
     if TYPE_CHECKING:
 
@@ -896,6 +1289,13 @@ class ImportRequest(Message[_ImportRequestFields]):
             budget: str = "",
             amount: int = 0,
             note: str = "",
+            needs: list[Need] | None = None,
+            cancel_on_loss: bool = False,
+            follows: Follows | None = None,
+            amount_unknown: bool = False,
+            request_unknown: bool = False,
+            observed: bool = False,
+            pending: bool = False,
         ) -> None:
             pass
 
@@ -909,6 +1309,13 @@ class ImportRequest(Message[_ImportRequestFields]):
         budget: str
         amount: int
         note: str
+        needs: list[Need]
+        cancel_on_loss: bool
+        follows: Follows | None
+        amount_unknown: bool
+        request_unknown: bool
+        observed: bool
+        pending: bool
 
 _ImportResponseFields: TypeAlias = Literal["claim", "imported"]
 
@@ -1161,6 +1568,12 @@ class Cause(Enum):
             ```proto
             CAUSE_FENCED = 19
             ```
+        NEEDS_GREW:
+            An effect has been added that the claim's needs match.
+
+            ```proto
+            CAUSE_NEEDS_GREW = 20
+            ```
     """
 
     UNSPECIFIED = 0
@@ -1182,6 +1595,7 @@ class Cause(Enum):
     REBASED = 17
     SUCCEEDED = 18
     FENCED = 19
+    NEEDS_GREW = 20
 
 class Wait(Enum):
     """
@@ -1272,6 +1686,12 @@ class Wait(Enum):
             ```proto
             WAIT_CALL_HANGS = 16
             ```
+        LOOSE_END:
+            See the claim's loose_ends.
+
+            ```proto
+            WAIT_LOOSE_END = 17
+            ```
     """
 
     UNSPECIFIED = 0
@@ -1291,10 +1711,11 @@ class Wait(Enum):
     DISPUTED = 14
     PENDING = 15
     CALL_HANGS = 16
+    LOOSE_END = 17
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/review.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto")\n\x13DescribeTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\xdb\x01\n\x14DescribeTaskResponse\x12\x14\n\x05known\x18\x01 \x01(\x08R\x05known\x12"\n\rcreated_at_ms\x18\x02 \x01(\x03R\x0bcreatedAtMs\x12#\n\rlive_attempts\x18\x03 \x01(\x04R\x0cliveAttempts\x12\x16\n\x06claims\x18\x04 \x01(\x04R\x06claims\x12\x18\n\x07effects\x18\x05 \x01(\x04R\x07effects\x122\n\x07closure\x18\x06 \x01(\x0b2\x18.intentledger.v1.ClosureR\x07closure"x\n\x11GetHistoryRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n\x0cnewest_first\x18\x04 \x01(\x08R\x0bnewestFirst"e\n\x12GetHistoryResponse\x12.\n\x06events\x18\x01 \x03(\x0b2\x16.intentledger.v1.EventR\x06events\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\x04R\nnextCursor"\xb0\x04\n\x05Event\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12.\n\x04kind\x18\x03 \x01(\x0e2\x1a.intentledger.v1.EventKindR\x04kind\x12,\n\x05cause\x18\x04 \x01(\x0e2\x16.intentledger.v1.CauseR\x05cause\x12\x12\n\x04step\x18\x05 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12,\n\x05claim\x18\x07 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07payload\x18\x08 \x01(\x0cR\x07payload\x12\x10\n\x03key\x18\t \x01(\tR\x03key\x12\x19\n\x08lease_ms\x18\n \x01(\rR\x07leaseMs\x12\x12\n\x04rank\x18\x0b \x01(\x04R\x04rank\x122\n\x07outcome\x18\x0c \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x10\n\x03fee\x18\r \x01(\x03R\x03fee\x12\x16\n\x06manual\x18\x0e \x01(\x08R\x06manual\x12\x14\n\x05actor\x18\x0f \x01(\tR\x05actor\x12\x12\n\x04note\x18\x10 \x01(\tR\x04note\x12;\n\x08settings\x18\x11 \x01(\x0b2\x1f.intentledger.v1.SetTaskRequestR\x08settings\x12\x12\n\x04text\x18\x12 \x01(\tR\x04text\x12\x18\n\x07related\x18\x13 \x01(\tR\x07related"\x96\x01\n\x12ListWaitingRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x1c\n\nmin_age_ms\x18\x02 \x01(\x04R\x08minAgeMs\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x18\n\x07pending\x18\x05 \x01(\x08R\x07pending"\xa1\x01\n\x13ListWaitingResponse\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.WaitingClaimR\x06claims\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached\x12\x14\n\x05total\x18\x04 \x01(\x04R\x05total"\x80\x02\n\x0cWaitingClaim\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x19\n\x08since_ms\x18\x02 \x01(\x03R\x07sinceMs\x12)\n\x04wait\x18\x03 \x01(\x0e2\x15.intentledger.v1.WaitR\x04wait\x12\x10\n\x03why\x18\x04 \x01(\tR\x03why\x12\x16\n\x06remedy\x18\x05 \x01(\tR\x06remedy\x12;\n\x0clast_outcome\x18\x06 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x0blastOutcome\x12\x15\n\x06age_ms\x18\x07 \x01(\x04R\x05ageMs"\x16\n\x14ListProvidersRequest"Z\n\x15ListProvidersResponse\x12A\n\tproviders\x18\x01 \x03(\x0b2#.intentledger.v1.SetProviderRequestR\tproviders"u\n\x10CloseTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n\x06cancel\x18\x02 \x01(\x08R\x06cancel\x12\x12\n\x04note\x18\x03 \x01(\tR\x04note\x12!\n\x0cretention_ms\x18\x04 \x01(\x04R\x0bretentionMs"G\n\x11CloseTaskResponse\x122\n\x07closure\x18\x01 \x01(\x0b2\x18.intentledger.v1.ClosureR\x07closure"\xf9\x02\n\x07Closure\x12\x16\n\x06cancel\x18\x01 \x01(\x08R\x06cancel\x12 \n\x0cclosed_at_ms\x18\x02 \x01(\x03R\nclosedAtMs\x12\x14\n\x05actor\x18\x03 \x01(\tR\x05actor\x12\x12\n\x04note\x18\x04 \x01(\tR\x04note\x12!\n\x0cretention_ms\x18\x05 \x01(\x04R\x0bretentionMs\x12\x18\n\x07settled\x18\x06 \x01(\x08R\x07settled\x12\x18\n\x07waiting\x18\x07 \x01(\x04R\x07waiting\x12\x18\n\x07watched\x18\x08 \x01(\x04R\x07watched\x12!\n\x0ceffects_left\x18\t \x01(\x04R\x0beffectsLeft\x12\x1c\n\tcancelled\x18\n \x01(\x04R\tcancelled\x12\x12\n\x04kept\x18\x0b \x01(\x04R\x04kept\x12"\n\rshrinks_at_ms\x18\x0c \x01(\x03R\x0bshrinksAtMs\x12 \n\x0cshrunk_at_ms\x18\r \x01(\x03R\nshrunkAtMs"\x92\x02\n\rImportRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x14\n\x05token\x18\x05 \x01(\tR\x05token\x12\x18\n\x07request\x18\x06 \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\x07 \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x08 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\t \x01(\x03R\x06amount\x12\x12\n\x04note\x18\n \x01(\tR\x04note"Z\n\x0eImportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08imported\x18\x02 \x01(\x08R\x08imported"]\n\x13FenceAttemptRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04note\x18\x02 \x01(\tR\x04note"\x16\n\x14FenceAttemptResponse*\xf6\x01\n\tEventKind\x12\x1a\n\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x12\n\x0eEVENT_KIND_SET\x10\x01\x12\x14\n\x10EVENT_KIND_BEGAN\x10\x02\x12\x14\n\x10EVENT_KIND_ENDED\x10\x03\x12\x16\n\x12EVENT_KIND_DECIDED\x10\x04\x12\x16\n\x12EVENT_KIND_GRANTED\x10\x05\x12\x14\n\x10EVENT_KIND_MOVED\x10\x06\x12\x18\n\x14EVENT_KIND_ACCOUNTED\x10\x07\x12\x15\n\x11EVENT_KIND_CLOSED\x10\x08\x12\x16\n\x12EVENT_KIND_RELATED\x10\t*\xf8\x02\n\x05Cause\x12\x15\n\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n\x0eCAUSE_FINISHED\x10\x01\x12\x12\n\x0eCAUSE_RELEASED\x10\x02\x12\x11\n\rCAUSE_EXPIRED\x10\x03\x12\x14\n\x10CAUSE_TAKEN_OVER\x10\x04\x12\x10\n\x0cCAUSE_COMMIT\x10\x05\x12\x0e\n\nCAUSE_FAIL\x10\x06\x12\x0f\n\x0bCAUSE_ADOPT\x10\x07\x12\x10\n\x0cCAUSE_CANCEL\x10\x08\x12\x18\n\x14CAUSE_REFUSED_COMMIT\x10\t\x12\x10\n\x0cCAUSE_CLOSED\x10\n\x12\x11\n\rCAUSE_FINDING\x10\x0b\x12\x0e\n\nCAUSE_HELD\x10\x0c\x12\x12\n\x0eCAUSE_IMPORTED\x10\r\x12\x10\n\x0cCAUSE_REPORT\x10\x0f\x12\x13\n\x0fCAUSE_BASE_LOST\x10\x10\x12\x11\n\rCAUSE_REBASED\x10\x11\x12\x13\n\x0fCAUSE_SUCCEEDED\x10\x12\x12\x10\n\x0cCAUSE_FENCED\x10\x13*\x82\x03\n\x04Wait\x12\x14\n\x10WAIT_UNSPECIFIED\x10\x00\x12\x16\n\x12WAIT_CHECK_PENDING\x10\x01\x12\x12\n\x0eWAIT_NO_WORKER\x10\x02\x12\x11\n\rWAIT_NO_BOUND\x10\x03\x12\x19\n\x15WAIT_BOUND_NOT_PASSED\x10\x04\x12\x18\n\x14WAIT_PROVIDER_UNSURE\x10\x05\x12\x1b\n\x17WAIT_PROVIDER_THROTTLES\x10\x06\x12\x14\n\x10WAIT_NOT_ADOPTED\x10\x07\x12\x1d\n\x19WAIT_CANCELLATION_PENDING\x10\x08\x12\x12\n\x0eWAIT_DUPLICATE\x10\t\x12\x17\n\x13WAIT_TURN_TO_CANCEL\x10\n\x12\x14\n\x10WAIT_SEARCH_ONLY\x10\x0b\x12\r\n\tWAIT_HELD\x10\x0c\x12\x12\n\x0eWAIT_UNFOUNDED\x10\r\x12\x11\n\rWAIT_DISPUTED\x10\x0e\x12\x10\n\x0cWAIT_PENDING\x10\x0f\x12\x13\n\x0fWAIT_CALL_HANGS\x10\x102\xf2\x04\n\x06Review\x12[\n\x0cDescribeTask\x12$.intentledger.v1.DescribeTaskRequest\x1a%.intentledger.v1.DescribeTaskResponse\x12U\n\nGetHistory\x12".intentledger.v1.GetHistoryRequest\x1a#.intentledger.v1.GetHistoryResponse\x12X\n\x0bListWaiting\x12#.intentledger.v1.ListWaitingRequest\x1a$.intentledger.v1.ListWaitingResponse\x12^\n\rListProviders\x12%.intentledger.v1.ListProvidersRequest\x1a&.intentledger.v1.ListProvidersResponse\x12R\n\tCloseTask\x12!.intentledger.v1.CloseTaskRequest\x1a".intentledger.v1.CloseTaskResponse\x12I\n\x06Import\x12\x1e.intentledger.v1.ImportRequest\x1a\x1f.intentledger.v1.ImportResponse\x12[\n\x0cFenceAttempt\x12$.intentledger.v1.FenceAttemptRequest\x1a%.intentledger.v1.FenceAttemptResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/review.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto")\n\x13DescribeTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\xdb\x01\n\x14DescribeTaskResponse\x12\x14\n\x05known\x18\x01 \x01(\x08R\x05known\x12"\n\rcreated_at_ms\x18\x02 \x01(\x03R\x0bcreatedAtMs\x12#\n\rlive_attempts\x18\x03 \x01(\x04R\x0cliveAttempts\x12\x16\n\x06claims\x18\x04 \x01(\x04R\x06claims\x12\x18\n\x07effects\x18\x05 \x01(\x04R\x07effects\x122\n\x07closure\x18\x06 \x01(\x0b2\x18.intentledger.v1.ClosureR\x07closure"x\n\x11GetHistoryRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n\x0cnewest_first\x18\x04 \x01(\x08R\x0bnewestFirst"e\n\x12GetHistoryResponse\x12.\n\x06events\x18\x01 \x03(\x0b2\x16.intentledger.v1.EventR\x06events\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\x04R\nnextCursor"\xb0\x04\n\x05Event\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12.\n\x04kind\x18\x03 \x01(\x0e2\x1a.intentledger.v1.EventKindR\x04kind\x12,\n\x05cause\x18\x04 \x01(\x0e2\x16.intentledger.v1.CauseR\x05cause\x12\x12\n\x04step\x18\x05 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12,\n\x05claim\x18\x07 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07payload\x18\x08 \x01(\x0cR\x07payload\x12\x10\n\x03key\x18\t \x01(\tR\x03key\x12\x19\n\x08lease_ms\x18\n \x01(\rR\x07leaseMs\x12\x12\n\x04rank\x18\x0b \x01(\x04R\x04rank\x122\n\x07outcome\x18\x0c \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x10\n\x03fee\x18\r \x01(\x03R\x03fee\x12\x16\n\x06manual\x18\x0e \x01(\x08R\x06manual\x12\x14\n\x05actor\x18\x0f \x01(\tR\x05actor\x12\x12\n\x04note\x18\x10 \x01(\tR\x04note\x12;\n\x08settings\x18\x11 \x01(\x0b2\x1f.intentledger.v1.SetTaskRequestR\x08settings\x12\x12\n\x04text\x18\x12 \x01(\tR\x04text\x12\x18\n\x07related\x18\x13 \x01(\tR\x07related"\xc9\x01\n\x12ListWaitingRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x1c\n\nmin_age_ms\x18\x02 \x01(\x04R\x08minAgeMs\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x18\n\x07pending\x18\x05 \x01(\x08R\x07pending\x121\n\x05state\x18\x06 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state"\xa1\x01\n\x13ListWaitingResponse\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.WaitingClaimR\x06claims\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached\x12\x14\n\x05total\x18\x04 \x01(\x04R\x05total"\x80\x02\n\x0cWaitingClaim\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x19\n\x08since_ms\x18\x02 \x01(\x03R\x07sinceMs\x12)\n\x04wait\x18\x03 \x01(\x0e2\x15.intentledger.v1.WaitR\x04wait\x12\x10\n\x03why\x18\x04 \x01(\tR\x03why\x12\x16\n\x06remedy\x18\x05 \x01(\tR\x06remedy\x12;\n\x0clast_outcome\x18\x06 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x0blastOutcome\x12\x15\n\x06age_ms\x18\x07 \x01(\x04R\x05ageMs"/\n\x13CountWaitingRequest\x12\x18\n\x07pending\x18\x01 \x01(\x08R\x07pending"j\n\x14CountWaitingResponse\x124\n\x08backlogs\x18\x01 \x03(\x0b2\x18.intentledger.v1.BacklogR\x08backlogs\x12\x1c\n\tunreached\x18\x02 \x03(\rR\tunreached"\xad\x01\n\x07Backlog\x12\x1c\n\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n\x08provider\x18\x02 \x01(\tR\x08provider\x121\n\x05state\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x16\n\x06claims\x18\x04 \x01(\x04R\x06claims\x12\x1d\n\nlongest_ms\x18\x05 \x01(\x04R\tlongestMs"(\n\x10FindClaimRequest\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token"_\n\x11FindClaimResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1c\n\tnamespace\x18\x02 \x01(\tR\tnamespace"t\n\x10ListTasksRequest\x12\x16\n\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n\x08contains\x18\x02 \x01(\tR\x08contains\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n\x06cursor\x18\x04 \x01(\tR\x06cursor"\xae\x01\n\x11ListTasksResponse\x12/\n\x05tasks\x18\x01 \x03(\x0b2\x19.intentledger.v1.TaskNameR\x05tasks\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached\x12)\n\x10searched_percent\x18\x04 \x01(\rR\x0fsearchedPercent"<\n\x08TaskName\x12\x1c\n\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n\x04name\x18\x02 \x01(\tR\x04name"\x16\n\x14ListProvidersRequest"Z\n\x15ListProvidersResponse\x12A\n\tproviders\x18\x01 \x03(\x0b2#.intentledger.v1.SetProviderRequestR\tproviders"u\n\x10CloseTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n\x06cancel\x18\x02 \x01(\x08R\x06cancel\x12\x12\n\x04note\x18\x03 \x01(\tR\x04note\x12!\n\x0cretention_ms\x18\x04 \x01(\x04R\x0bretentionMs"G\n\x11CloseTaskResponse\x122\n\x07closure\x18\x01 \x01(\x0b2\x18.intentledger.v1.ClosureR\x07closure"\x98\x03\n\x07Closure\x12\x16\n\x06cancel\x18\x01 \x01(\x08R\x06cancel\x12 \n\x0cclosed_at_ms\x18\x02 \x01(\x03R\nclosedAtMs\x12\x14\n\x05actor\x18\x03 \x01(\tR\x05actor\x12\x12\n\x04note\x18\x04 \x01(\tR\x04note\x12!\n\x0cretention_ms\x18\x05 \x01(\x04R\x0bretentionMs\x12\x18\n\x07settled\x18\x06 \x01(\x08R\x07settled\x12\x18\n\x07waiting\x18\x07 \x01(\x04R\x07waiting\x12\x18\n\x07watched\x18\x08 \x01(\x04R\x07watched\x12!\n\x0ceffects_left\x18\t \x01(\x04R\x0beffectsLeft\x12\x1c\n\tcancelled\x18\n \x01(\x04R\tcancelled\x12\x12\n\x04kept\x18\x0b \x01(\x04R\x04kept\x12"\n\rshrinks_at_ms\x18\x0c \x01(\x03R\x0bshrinksAtMs\x12 \n\x0cshrunk_at_ms\x18\r \x01(\x03R\nshrunkAtMs\x12\x1d\n\nfor_person\x18\x0e \x01(\x04R\tforPerson"\x9f\x04\n\rImportRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x14\n\x05token\x18\x05 \x01(\tR\x05token\x12\x18\n\x07request\x18\x06 \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\x07 \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x08 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\t \x01(\x03R\x06amount\x12\x12\n\x04note\x18\n \x01(\tR\x04note\x12+\n\x05needs\x18\x0b \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs\x12$\n\x0ecancel_on_loss\x18\x0c \x01(\x08R\x0ccancelOnLoss\x122\n\x07follows\x18\r \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x12%\n\x0eamount_unknown\x18\x0e \x01(\x08R\ramountUnknown\x12\'\n\x0frequest_unknown\x18\x0f \x01(\x08R\x0erequestUnknown\x12\x1a\n\x08observed\x18\x10 \x01(\x08R\x08observed\x12\x18\n\x07pending\x18\x11 \x01(\x08R\x07pending"Z\n\x0eImportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08imported\x18\x02 \x01(\x08R\x08imported"]\n\x13FenceAttemptRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04note\x18\x02 \x01(\tR\x04note"\x16\n\x14FenceAttemptResponse*\xf6\x01\n\tEventKind\x12\x1a\n\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x12\n\x0eEVENT_KIND_SET\x10\x01\x12\x14\n\x10EVENT_KIND_BEGAN\x10\x02\x12\x14\n\x10EVENT_KIND_ENDED\x10\x03\x12\x16\n\x12EVENT_KIND_DECIDED\x10\x04\x12\x16\n\x12EVENT_KIND_GRANTED\x10\x05\x12\x14\n\x10EVENT_KIND_MOVED\x10\x06\x12\x18\n\x14EVENT_KIND_ACCOUNTED\x10\x07\x12\x15\n\x11EVENT_KIND_CLOSED\x10\x08\x12\x16\n\x12EVENT_KIND_RELATED\x10\t*\x8e\x03\n\x05Cause\x12\x15\n\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n\x0eCAUSE_FINISHED\x10\x01\x12\x12\n\x0eCAUSE_RELEASED\x10\x02\x12\x11\n\rCAUSE_EXPIRED\x10\x03\x12\x14\n\x10CAUSE_TAKEN_OVER\x10\x04\x12\x10\n\x0cCAUSE_COMMIT\x10\x05\x12\x0e\n\nCAUSE_FAIL\x10\x06\x12\x0f\n\x0bCAUSE_ADOPT\x10\x07\x12\x10\n\x0cCAUSE_CANCEL\x10\x08\x12\x18\n\x14CAUSE_REFUSED_COMMIT\x10\t\x12\x10\n\x0cCAUSE_CLOSED\x10\n\x12\x11\n\rCAUSE_FINDING\x10\x0b\x12\x0e\n\nCAUSE_HELD\x10\x0c\x12\x12\n\x0eCAUSE_IMPORTED\x10\r\x12\x10\n\x0cCAUSE_REPORT\x10\x0f\x12\x13\n\x0fCAUSE_BASE_LOST\x10\x10\x12\x11\n\rCAUSE_REBASED\x10\x11\x12\x13\n\x0fCAUSE_SUCCEEDED\x10\x12\x12\x10\n\x0cCAUSE_FENCED\x10\x13\x12\x14\n\x10CAUSE_NEEDS_GREW\x10\x14*\x96\x03\n\x04Wait\x12\x14\n\x10WAIT_UNSPECIFIED\x10\x00\x12\x16\n\x12WAIT_CHECK_PENDING\x10\x01\x12\x12\n\x0eWAIT_NO_WORKER\x10\x02\x12\x11\n\rWAIT_NO_BOUND\x10\x03\x12\x19\n\x15WAIT_BOUND_NOT_PASSED\x10\x04\x12\x18\n\x14WAIT_PROVIDER_UNSURE\x10\x05\x12\x1b\n\x17WAIT_PROVIDER_THROTTLES\x10\x06\x12\x14\n\x10WAIT_NOT_ADOPTED\x10\x07\x12\x1d\n\x19WAIT_CANCELLATION_PENDING\x10\x08\x12\x12\n\x0eWAIT_DUPLICATE\x10\t\x12\x17\n\x13WAIT_TURN_TO_CANCEL\x10\n\x12\x14\n\x10WAIT_SEARCH_ONLY\x10\x0b\x12\r\n\tWAIT_HELD\x10\x0c\x12\x12\n\x0eWAIT_UNFOUNDED\x10\r\x12\x11\n\rWAIT_DISPUTED\x10\x0e\x12\x10\n\x0cWAIT_PENDING\x10\x0f\x12\x13\n\x0fWAIT_CALL_HANGS\x10\x10\x12\x12\n\x0eWAIT_LOOSE_END\x10\x112\xf7\x06\n\x06Review\x12[\n\x0cDescribeTask\x12$.intentledger.v1.DescribeTaskRequest\x1a%.intentledger.v1.DescribeTaskResponse\x12U\n\nGetHistory\x12".intentledger.v1.GetHistoryRequest\x1a#.intentledger.v1.GetHistoryResponse\x12X\n\x0bListWaiting\x12#.intentledger.v1.ListWaitingRequest\x1a$.intentledger.v1.ListWaitingResponse\x12[\n\x0cCountWaiting\x12$.intentledger.v1.CountWaitingRequest\x1a%.intentledger.v1.CountWaitingResponse\x12R\n\tFindClaim\x12!.intentledger.v1.FindClaimRequest\x1a".intentledger.v1.FindClaimResponse\x12R\n\tListTasks\x12!.intentledger.v1.ListTasksRequest\x1a".intentledger.v1.ListTasksResponse\x12^\n\rListProviders\x12%.intentledger.v1.ListProvidersRequest\x1a&.intentledger.v1.ListProvidersResponse\x12R\n\tCloseTask\x12!.intentledger.v1.CloseTaskRequest\x1a".intentledger.v1.CloseTaskResponse\x12I\n\x06Import\x12\x1e.intentledger.v1.ImportRequest\x1a\x1f.intentledger.v1.ImportResponse\x12[\n\x0cFenceAttempt\x12$.intentledger.v1.FenceAttemptRequest\x1a%.intentledger.v1.FenceAttemptResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
         ledger_pb.desc(),
     ],
@@ -1307,6 +1728,14 @@ _DESC = file_desc(
         "ListWaitingRequest": ListWaitingRequest,
         "ListWaitingResponse": ListWaitingResponse,
         "WaitingClaim": WaitingClaim,
+        "CountWaitingRequest": CountWaitingRequest,
+        "CountWaitingResponse": CountWaitingResponse,
+        "Backlog": Backlog,
+        "FindClaimRequest": FindClaimRequest,
+        "FindClaimResponse": FindClaimResponse,
+        "ListTasksRequest": ListTasksRequest,
+        "ListTasksResponse": ListTasksResponse,
+        "TaskName": TaskName,
         "ListProvidersRequest": ListProvidersRequest,
         "ListProvidersResponse": ListProvidersResponse,
         "CloseTaskRequest": CloseTaskRequest,

@@ -9,7 +9,7 @@
 
 from __future__ import annotations
 
-from typing import Literal, NoReturn, TYPE_CHECKING, TypeAlias
+from typing import Literal, TYPE_CHECKING, TypeAlias
 
 from protobuf import Message
 from protobuf._codegen import file_desc
@@ -19,7 +19,7 @@ from . import ledger_pb
 if TYPE_CHECKING:
     from protobuf import DescFile, Oneof
 
-    from .ledger_pb import BeginRequest, BeginResponse, ClaimAllRequest, ClaimAllResponse, ClaimRequest, ClaimResponse, CommitRequest, CommitResponse, DecideRequest, DecideResponse, FailRequest, FailResponse, FinishRequest, FinishResponse, GetStandingRequest, GetStandingResponse, GetTaskRequest, GetTaskResponse, ListEffectsRequest, ListEffectsResponse, MarkRequest, MarkResponse, PollChoresRequest, PollChoresResponse, Refusal, ReleaseRequest, ReleaseResponse, RenewRequest, RenewResponse, ReportRequest, ReportResponse, ResolveRequest, ResolveResponse, SetProviderRequest, SetProviderResponse, SetTaskRequest, SetTaskResponse, SettleRequest, SettleResponse
+    from .ledger_pb import BeginRequest, BeginResponse, CheckTurnRequest, CheckTurnResponse, ClaimAllRequest, ClaimAllResponse, ClaimRequest, ClaimResponse, CommitRequest, CommitResponse, DecideRequest, DecideResponse, FailRequest, FailResponse, FinishRequest, FinishResponse, GetStandingRequest, GetStandingResponse, GetTaskRequest, GetTaskResponse, ListEffectsRequest, ListEffectsResponse, MarkRequest, MarkResponse, PollChoresRequest, PollChoresResponse, Refusal, ReleaseRequest, ReleaseResponse, RenewRequest, RenewResponse, ReportRequest, ReportResponse, ResolveRequest, ResolveResponse, SetProviderRequest, SetProviderResponse, SetTaskRequest, SetTaskResponse, SettleRequest, SettleResponse
 
 
 _ExchangeRequestFields: TypeAlias = Literal["ops", "abandon", "allows_quiet"]
@@ -88,7 +88,8 @@ class ExchangeResponse(Message[_ExchangeResponseFields]):
             ```
         quiet_ms:
             The next message may come this much later than usual, unless the client sends another
-            operation. A node with many waiting streams sets it on empty messages, if it is allowed.
+            operation. A node with many waiting streams sets it while only polls and long waits are
+            outstanding, if it is allowed.
 
             ```proto
             uint32 quiet_ms = 3;
@@ -112,7 +113,7 @@ class ExchangeResponse(Message[_ExchangeResponseFields]):
         silent: list[str]
         quiet_ms: int
 
-_OpFields: TypeAlias = Literal["id", "begin", "renew", "decide", "finish", "release", "claim", "commit", "fail", "resolve", "set_task", "get_task", "list_effects", "set_provider", "poll_chores", "settle", "mark", "claim_all", "report", "get_standing"]
+_OpFields: TypeAlias = Literal["id", "begin", "renew", "decide", "finish", "release", "claim", "commit", "fail", "resolve", "set_task", "get_task", "list_effects", "set_provider", "poll_chores", "settle", "mark", "claim_all", "report", "get_standing", "check_turn"]
 
 class Op(Message[_OpFields]):
     """
@@ -141,14 +142,14 @@ class Op(Message[_OpFields]):
             self,
             *,
             id: int = 0,
-            request: Oneof[Literal["begin"], BeginRequest] | Oneof[Literal["renew"], RenewRequest] | Oneof[Literal["decide"], DecideRequest] | Oneof[Literal["finish"], FinishRequest] | Oneof[Literal["release"], ReleaseRequest] | Oneof[Literal["claim"], ClaimRequest] | Oneof[Literal["commit"], CommitRequest] | Oneof[Literal["fail"], FailRequest] | Oneof[Literal["resolve"], ResolveRequest] | Oneof[Literal["set_task"], SetTaskRequest] | Oneof[Literal["get_task"], GetTaskRequest] | Oneof[Literal["list_effects"], ListEffectsRequest] | Oneof[Literal["set_provider"], SetProviderRequest] | Oneof[Literal["poll_chores"], PollChoresRequest] | Oneof[Literal["settle"], SettleRequest] | Oneof[Literal["mark"], MarkRequest] | Oneof[Literal["claim_all"], ClaimAllRequest] | Oneof[Literal["report"], ReportRequest] | Oneof[Literal["get_standing"], GetStandingRequest] | None = None,
+            request: Oneof[Literal["begin"], BeginRequest] | Oneof[Literal["renew"], RenewRequest] | Oneof[Literal["decide"], DecideRequest] | Oneof[Literal["finish"], FinishRequest] | Oneof[Literal["release"], ReleaseRequest] | Oneof[Literal["claim"], ClaimRequest] | Oneof[Literal["commit"], CommitRequest] | Oneof[Literal["fail"], FailRequest] | Oneof[Literal["resolve"], ResolveRequest] | Oneof[Literal["set_task"], SetTaskRequest] | Oneof[Literal["get_task"], GetTaskRequest] | Oneof[Literal["list_effects"], ListEffectsRequest] | Oneof[Literal["set_provider"], SetProviderRequest] | Oneof[Literal["poll_chores"], PollChoresRequest] | Oneof[Literal["settle"], SettleRequest] | Oneof[Literal["mark"], MarkRequest] | Oneof[Literal["claim_all"], ClaimAllRequest] | Oneof[Literal["report"], ReportRequest] | Oneof[Literal["get_standing"], GetStandingRequest] | Oneof[Literal["check_turn"], CheckTurnRequest] | None = None,
         ) -> None:
             pass
 
         id: int
-        request: Oneof[Literal["begin"], BeginRequest] | Oneof[Literal["renew"], RenewRequest] | Oneof[Literal["decide"], DecideRequest] | Oneof[Literal["finish"], FinishRequest] | Oneof[Literal["release"], ReleaseRequest] | Oneof[Literal["claim"], ClaimRequest] | Oneof[Literal["commit"], CommitRequest] | Oneof[Literal["fail"], FailRequest] | Oneof[Literal["resolve"], ResolveRequest] | Oneof[Literal["set_task"], SetTaskRequest] | Oneof[Literal["get_task"], GetTaskRequest] | Oneof[Literal["list_effects"], ListEffectsRequest] | Oneof[Literal["set_provider"], SetProviderRequest] | Oneof[Literal["poll_chores"], PollChoresRequest] | Oneof[Literal["settle"], SettleRequest] | Oneof[Literal["mark"], MarkRequest] | Oneof[Literal["claim_all"], ClaimAllRequest] | Oneof[Literal["report"], ReportRequest] | Oneof[Literal["get_standing"], GetStandingRequest] | None
+        request: Oneof[Literal["begin"], BeginRequest] | Oneof[Literal["renew"], RenewRequest] | Oneof[Literal["decide"], DecideRequest] | Oneof[Literal["finish"], FinishRequest] | Oneof[Literal["release"], ReleaseRequest] | Oneof[Literal["claim"], ClaimRequest] | Oneof[Literal["commit"], CommitRequest] | Oneof[Literal["fail"], FailRequest] | Oneof[Literal["resolve"], ResolveRequest] | Oneof[Literal["set_task"], SetTaskRequest] | Oneof[Literal["get_task"], GetTaskRequest] | Oneof[Literal["list_effects"], ListEffectsRequest] | Oneof[Literal["set_provider"], SetProviderRequest] | Oneof[Literal["poll_chores"], PollChoresRequest] | Oneof[Literal["settle"], SettleRequest] | Oneof[Literal["mark"], MarkRequest] | Oneof[Literal["claim_all"], ClaimAllRequest] | Oneof[Literal["report"], ReportRequest] | Oneof[Literal["get_standing"], GetStandingRequest] | Oneof[Literal["check_turn"], CheckTurnRequest] | None
 
-_ResultFields: TypeAlias = Literal["id", "begin", "renew", "decide", "finish", "release", "claim", "commit", "fail", "resolve", "set_task", "get_task", "list_effects", "set_provider", "poll_chores", "settle", "error", "mark", "claim_all", "report", "get_standing", "served_by"]
+_ResultFields: TypeAlias = Literal["id", "begin", "renew", "decide", "finish", "release", "claim", "commit", "fail", "resolve", "set_task", "get_task", "list_effects", "set_provider", "poll_chores", "settle", "error", "mark", "claim_all", "report", "get_standing", "check_turn", "served_by"]
 
 class Result(Message[_ResultFields]):
     """
@@ -181,13 +182,13 @@ class Result(Message[_ResultFields]):
             self,
             *,
             id: int = 0,
-            response: Oneof[Literal["begin"], BeginResponse] | Oneof[Literal["renew"], RenewResponse] | Oneof[Literal["decide"], DecideResponse] | Oneof[Literal["finish"], FinishResponse] | Oneof[Literal["release"], ReleaseResponse] | Oneof[Literal["claim"], ClaimResponse] | Oneof[Literal["commit"], CommitResponse] | Oneof[Literal["fail"], FailResponse] | Oneof[Literal["resolve"], ResolveResponse] | Oneof[Literal["set_task"], SetTaskResponse] | Oneof[Literal["get_task"], GetTaskResponse] | Oneof[Literal["list_effects"], ListEffectsResponse] | Oneof[Literal["set_provider"], SetProviderResponse] | Oneof[Literal["poll_chores"], PollChoresResponse] | Oneof[Literal["settle"], SettleResponse] | Oneof[Literal["error"], Error] | Oneof[Literal["mark"], MarkResponse] | Oneof[Literal["claim_all"], ClaimAllResponse] | Oneof[Literal["report"], ReportResponse] | Oneof[Literal["get_standing"], GetStandingResponse] | None = None,
+            response: Oneof[Literal["begin"], BeginResponse] | Oneof[Literal["renew"], RenewResponse] | Oneof[Literal["decide"], DecideResponse] | Oneof[Literal["finish"], FinishResponse] | Oneof[Literal["release"], ReleaseResponse] | Oneof[Literal["claim"], ClaimResponse] | Oneof[Literal["commit"], CommitResponse] | Oneof[Literal["fail"], FailResponse] | Oneof[Literal["resolve"], ResolveResponse] | Oneof[Literal["set_task"], SetTaskResponse] | Oneof[Literal["get_task"], GetTaskResponse] | Oneof[Literal["list_effects"], ListEffectsResponse] | Oneof[Literal["set_provider"], SetProviderResponse] | Oneof[Literal["poll_chores"], PollChoresResponse] | Oneof[Literal["settle"], SettleResponse] | Oneof[Literal["error"], Error] | Oneof[Literal["mark"], MarkResponse] | Oneof[Literal["claim_all"], ClaimAllResponse] | Oneof[Literal["report"], ReportResponse] | Oneof[Literal["get_standing"], GetStandingResponse] | Oneof[Literal["check_turn"], CheckTurnResponse] | None = None,
             served_by: int = 0,
         ) -> None:
             pass
 
         id: int
-        response: Oneof[Literal["begin"], BeginResponse] | Oneof[Literal["renew"], RenewResponse] | Oneof[Literal["decide"], DecideResponse] | Oneof[Literal["finish"], FinishResponse] | Oneof[Literal["release"], ReleaseResponse] | Oneof[Literal["claim"], ClaimResponse] | Oneof[Literal["commit"], CommitResponse] | Oneof[Literal["fail"], FailResponse] | Oneof[Literal["resolve"], ResolveResponse] | Oneof[Literal["set_task"], SetTaskResponse] | Oneof[Literal["get_task"], GetTaskResponse] | Oneof[Literal["list_effects"], ListEffectsResponse] | Oneof[Literal["set_provider"], SetProviderResponse] | Oneof[Literal["poll_chores"], PollChoresResponse] | Oneof[Literal["settle"], SettleResponse] | Oneof[Literal["error"], Error] | Oneof[Literal["mark"], MarkResponse] | Oneof[Literal["claim_all"], ClaimAllResponse] | Oneof[Literal["report"], ReportResponse] | Oneof[Literal["get_standing"], GetStandingResponse] | None
+        response: Oneof[Literal["begin"], BeginResponse] | Oneof[Literal["renew"], RenewResponse] | Oneof[Literal["decide"], DecideResponse] | Oneof[Literal["finish"], FinishResponse] | Oneof[Literal["release"], ReleaseResponse] | Oneof[Literal["claim"], ClaimResponse] | Oneof[Literal["commit"], CommitResponse] | Oneof[Literal["fail"], FailResponse] | Oneof[Literal["resolve"], ResolveResponse] | Oneof[Literal["set_task"], SetTaskResponse] | Oneof[Literal["get_task"], GetTaskResponse] | Oneof[Literal["list_effects"], ListEffectsResponse] | Oneof[Literal["set_provider"], SetProviderResponse] | Oneof[Literal["poll_chores"], PollChoresResponse] | Oneof[Literal["settle"], SettleResponse] | Oneof[Literal["error"], Error] | Oneof[Literal["mark"], MarkResponse] | Oneof[Literal["claim_all"], ClaimAllResponse] | Oneof[Literal["report"], ReportResponse] | Oneof[Literal["get_standing"], GetStandingResponse] | Oneof[Literal["check_turn"], CheckTurnResponse] | None
         served_by: int
 
 _ErrorFields: TypeAlias = Literal["code", "message", "refusal"]
@@ -236,25 +237,44 @@ class Error(Message[_ErrorFields]):
         message: str
         refusal: Refusal | None
 
-_GetRoutesRequestFields: TypeAlias = NoReturn
+_GetRoutesRequestFields: TypeAlias = Literal["known_cluster", "known_version"]
 
 class GetRoutesRequest(Message[_GetRoutesRequestFields]):
     """
     ```proto
     message intentledger.v1.GetRoutesRequest
     ```
+
+    Attributes:
+        known_cluster:
+            Those of an earlier answer. If they are still this node's, it leaves the members and routes out.
+            Leaders change within a version, so this is for clients that follow served_by.
+
+            ```proto
+            string known_cluster = 1;
+            ```
+        known_version:
+            ```proto
+            uint64 known_version = 2;
+            ```
     """
 
-    __slots__ = ()
+    __slots__ = ("known_cluster", "known_version")
 
     if TYPE_CHECKING:
 
         def __init__(
             self,
+            *,
+            known_cluster: str = "",
+            known_version: int = 0,
         ) -> None:
             pass
 
-_GetRoutesResponseFields: TypeAlias = Literal["members", "routes", "cluster"]
+        known_cluster: str
+        known_version: int
+
+_GetRoutesResponseFields: TypeAlias = Literal["members", "routes", "cluster", "crowded", "version"]
 
 class GetRoutesResponse(Message[_GetRoutesResponseFields]):
     """
@@ -277,9 +297,21 @@ class GetRoutesResponse(Message[_GetRoutesResponseFields]):
             ```proto
             string cluster = 3;
             ```
+        crowded:
+            The node has many clients, so a new one may be one of a rush. It should put off whatever can wait.
+
+            ```proto
+            bool crowded = 4;
+            ```
+        version:
+            0 from a node that does not heed known_version.
+
+            ```proto
+            uint64 version = 5;
+            ```
     """
 
-    __slots__ = ("members", "routes", "cluster")
+    __slots__ = ("members", "routes", "cluster", "crowded", "version")
 
     if TYPE_CHECKING:
 
@@ -289,12 +321,16 @@ class GetRoutesResponse(Message[_GetRoutesResponseFields]):
             members: list[Member] | None = None,
             routes: list[Route] | None = None,
             cluster: str = "",
+            crowded: bool = False,
+            version: int = 0,
         ) -> None:
             pass
 
         members: list[Member]
         routes: list[Route]
         cluster: str
+        crowded: bool
+        version: int
 
 _MemberFields: TypeAlias = Literal["id", "name", "rack", "addr", "peer_addr", "draining", "lost", "removed"]
 
@@ -429,7 +465,7 @@ class Route(Message[_RouteFields]):
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto"u\n\x0fExchangeRequest\x12%\n\x03ops\x18\x01 \x03(\x0b2\x13.intentledger.v1.OpR\x03ops\x12\x18\n\x07abandon\x18\x02 \x03(\x04R\x07abandon\x12!\n\x0callows_quiet\x18\x03 \x01(\x08R\x0ballowsQuiet"x\n\x10ExchangeResponse\x121\n\x07results\x18\x01 \x03(\x0b2\x17.intentledger.v1.ResultR\x07results\x12\x16\n\x06silent\x18\x02 \x03(\tR\x06silent\x12\x19\n\x08quiet_ms\x18\x03 \x01(\rR\x07quietMs"\xaa\t\n\x02Op\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x125\n\x05begin\x18\x02 \x01(\x0b2\x1d.intentledger.v1.BeginRequestH\x00R\x05begin\x125\n\x05renew\x18\x03 \x01(\x0b2\x1d.intentledger.v1.RenewRequestH\x00R\x05renew\x128\n\x06decide\x18\x04 \x01(\x0b2\x1e.intentledger.v1.DecideRequestH\x00R\x06decide\x128\n\x06finish\x18\x05 \x01(\x0b2\x1e.intentledger.v1.FinishRequestH\x00R\x06finish\x12;\n\x07release\x18\x06 \x01(\x0b2\x1f.intentledger.v1.ReleaseRequestH\x00R\x07release\x125\n\x05claim\x18\x07 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestH\x00R\x05claim\x128\n\x06commit\x18\x08 \x01(\x0b2\x1e.intentledger.v1.CommitRequestH\x00R\x06commit\x122\n\x04fail\x18\t \x01(\x0b2\x1c.intentledger.v1.FailRequestH\x00R\x04fail\x12;\n\x07resolve\x18\n \x01(\x0b2\x1f.intentledger.v1.ResolveRequestH\x00R\x07resolve\x12<\n\x08set_task\x18\x0b \x01(\x0b2\x1f.intentledger.v1.SetTaskRequestH\x00R\x07setTask\x12<\n\x08get_task\x18\x0c \x01(\x0b2\x1f.intentledger.v1.GetTaskRequestH\x00R\x07getTask\x12H\n\x0clist_effects\x18\r \x01(\x0b2#.intentledger.v1.ListEffectsRequestH\x00R\x0blistEffects\x12H\n\x0cset_provider\x18\x0e \x01(\x0b2#.intentledger.v1.SetProviderRequestH\x00R\x0bsetProvider\x12E\n\x0bpoll_chores\x18\x0f \x01(\x0b2".intentledger.v1.PollChoresRequestH\x00R\npollChores\x128\n\x06settle\x18\x10 \x01(\x0b2\x1e.intentledger.v1.SettleRequestH\x00R\x06settle\x122\n\x04mark\x18\x13 \x01(\x0b2\x1c.intentledger.v1.MarkRequestH\x00R\x04mark\x12?\n\tclaim_all\x18\x14 \x01(\x0b2 .intentledger.v1.ClaimAllRequestH\x00R\x08claimAll\x128\n\x06report\x18\x15 \x01(\x0b2\x1e.intentledger.v1.ReportRequestH\x00R\x06report\x12H\n\x0cget_standing\x18\x16 \x01(\x0b2#.intentledger.v1.GetStandingRequestH\x00R\x0bgetStandingB\t\n\x07request"\x8f\n\n\x06Result\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x126\n\x05begin\x18\x02 \x01(\x0b2\x1e.intentledger.v1.BeginResponseH\x00R\x05begin\x126\n\x05renew\x18\x03 \x01(\x0b2\x1e.intentledger.v1.RenewResponseH\x00R\x05renew\x129\n\x06decide\x18\x04 \x01(\x0b2\x1f.intentledger.v1.DecideResponseH\x00R\x06decide\x129\n\x06finish\x18\x05 \x01(\x0b2\x1f.intentledger.v1.FinishResponseH\x00R\x06finish\x12<\n\x07release\x18\x06 \x01(\x0b2 .intentledger.v1.ReleaseResponseH\x00R\x07release\x126\n\x05claim\x18\x07 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseH\x00R\x05claim\x129\n\x06commit\x18\x08 \x01(\x0b2\x1f.intentledger.v1.CommitResponseH\x00R\x06commit\x123\n\x04fail\x18\t \x01(\x0b2\x1d.intentledger.v1.FailResponseH\x00R\x04fail\x12<\n\x07resolve\x18\n \x01(\x0b2 .intentledger.v1.ResolveResponseH\x00R\x07resolve\x12=\n\x08set_task\x18\x0b \x01(\x0b2 .intentledger.v1.SetTaskResponseH\x00R\x07setTask\x12=\n\x08get_task\x18\x0c \x01(\x0b2 .intentledger.v1.GetTaskResponseH\x00R\x07getTask\x12I\n\x0clist_effects\x18\r \x01(\x0b2$.intentledger.v1.ListEffectsResponseH\x00R\x0blistEffects\x12I\n\x0cset_provider\x18\x0e \x01(\x0b2$.intentledger.v1.SetProviderResponseH\x00R\x0bsetProvider\x12F\n\x0bpoll_chores\x18\x0f \x01(\x0b2#.intentledger.v1.PollChoresResponseH\x00R\npollChores\x129\n\x06settle\x18\x10 \x01(\x0b2\x1f.intentledger.v1.SettleResponseH\x00R\x06settle\x12.\n\x05error\x18\x11 \x01(\x0b2\x16.intentledger.v1.ErrorH\x00R\x05error\x123\n\x04mark\x18\x13 \x01(\x0b2\x1d.intentledger.v1.MarkResponseH\x00R\x04mark\x12@\n\tclaim_all\x18\x14 \x01(\x0b2!.intentledger.v1.ClaimAllResponseH\x00R\x08claimAll\x129\n\x06report\x18\x15 \x01(\x0b2\x1f.intentledger.v1.ReportResponseH\x00R\x06report\x12I\n\x0cget_standing\x18\x16 \x01(\x0b2$.intentledger.v1.GetStandingResponseH\x00R\x0bgetStanding\x12\x1b\n\tserved_by\x18\x12 \x01(\x04R\x08servedByB\n\n\x08response"i\n\x05Error\x12\x12\n\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n\x07message\x18\x02 \x01(\tR\x07message\x122\n\x07refusal\x18\x03 \x01(\x0b2\x18.intentledger.v1.RefusalR\x07refusal"\x12\n\x10GetRoutesRequest"\x90\x01\n\x11GetRoutesResponse\x121\n\x07members\x18\x01 \x03(\x0b2\x17.intentledger.v1.MemberR\x07members\x12.\n\x06routes\x18\x02 \x03(\x0b2\x16.intentledger.v1.RouteR\x06routes\x12\x18\n\x07cluster\x18\x03 \x01(\tR\x07cluster"\xbb\x01\n\x06Member\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n\x04rack\x18\x03 \x01(\tR\x04rack\x12\x12\n\x04addr\x18\x04 \x01(\tR\x04addr\x12\x1b\n\tpeer_addr\x18\x05 \x01(\tR\x08peerAddr\x12\x1a\n\x08draining\x18\x06 \x01(\x08R\x08draining\x12\x12\n\x04lost\x18\x07 \x01(\x08R\x04lost\x12\x18\n\x07removed\x18\x08 \x01(\x08R\x07removed"x\n\x05Route\x12\x1c\n\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1d\n\nfirst_hash\x18\x02 \x01(\x06R\tfirstHash\x12\x1a\n\x08replicas\x18\x03 \x03(\x04R\x08replicas\x12\x16\n\x06leader\x18\x04 \x01(\x04R\x06leader2\xb1\x01\n\x06Stream\x12S\n\x08Exchange\x12 .intentledger.v1.ExchangeRequest\x1a!.intentledger.v1.ExchangeResponse(\x010\x01\x12R\n\tGetRoutes\x12!.intentledger.v1.GetRoutesRequest\x1a".intentledger.v1.GetRoutesResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto"u\n\x0fExchangeRequest\x12%\n\x03ops\x18\x01 \x03(\x0b2\x13.intentledger.v1.OpR\x03ops\x12\x18\n\x07abandon\x18\x02 \x03(\x04R\x07abandon\x12!\n\x0callows_quiet\x18\x03 \x01(\x08R\x0ballowsQuiet"x\n\x10ExchangeResponse\x121\n\x07results\x18\x01 \x03(\x0b2\x17.intentledger.v1.ResultR\x07results\x12\x16\n\x06silent\x18\x02 \x03(\tR\x06silent\x12\x19\n\x08quiet_ms\x18\x03 \x01(\rR\x07quietMs"\xee\t\n\x02Op\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x125\n\x05begin\x18\x02 \x01(\x0b2\x1d.intentledger.v1.BeginRequestH\x00R\x05begin\x125\n\x05renew\x18\x03 \x01(\x0b2\x1d.intentledger.v1.RenewRequestH\x00R\x05renew\x128\n\x06decide\x18\x04 \x01(\x0b2\x1e.intentledger.v1.DecideRequestH\x00R\x06decide\x128\n\x06finish\x18\x05 \x01(\x0b2\x1e.intentledger.v1.FinishRequestH\x00R\x06finish\x12;\n\x07release\x18\x06 \x01(\x0b2\x1f.intentledger.v1.ReleaseRequestH\x00R\x07release\x125\n\x05claim\x18\x07 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestH\x00R\x05claim\x128\n\x06commit\x18\x08 \x01(\x0b2\x1e.intentledger.v1.CommitRequestH\x00R\x06commit\x122\n\x04fail\x18\t \x01(\x0b2\x1c.intentledger.v1.FailRequestH\x00R\x04fail\x12;\n\x07resolve\x18\n \x01(\x0b2\x1f.intentledger.v1.ResolveRequestH\x00R\x07resolve\x12<\n\x08set_task\x18\x0b \x01(\x0b2\x1f.intentledger.v1.SetTaskRequestH\x00R\x07setTask\x12<\n\x08get_task\x18\x0c \x01(\x0b2\x1f.intentledger.v1.GetTaskRequestH\x00R\x07getTask\x12H\n\x0clist_effects\x18\r \x01(\x0b2#.intentledger.v1.ListEffectsRequestH\x00R\x0blistEffects\x12H\n\x0cset_provider\x18\x0e \x01(\x0b2#.intentledger.v1.SetProviderRequestH\x00R\x0bsetProvider\x12E\n\x0bpoll_chores\x18\x0f \x01(\x0b2".intentledger.v1.PollChoresRequestH\x00R\npollChores\x128\n\x06settle\x18\x10 \x01(\x0b2\x1e.intentledger.v1.SettleRequestH\x00R\x06settle\x122\n\x04mark\x18\x13 \x01(\x0b2\x1c.intentledger.v1.MarkRequestH\x00R\x04mark\x12?\n\tclaim_all\x18\x14 \x01(\x0b2 .intentledger.v1.ClaimAllRequestH\x00R\x08claimAll\x128\n\x06report\x18\x15 \x01(\x0b2\x1e.intentledger.v1.ReportRequestH\x00R\x06report\x12H\n\x0cget_standing\x18\x16 \x01(\x0b2#.intentledger.v1.GetStandingRequestH\x00R\x0bgetStanding\x12B\n\ncheck_turn\x18\x17 \x01(\x0b2!.intentledger.v1.CheckTurnRequestH\x00R\tcheckTurnB\t\n\x07request"\xd4\n\n\x06Result\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x126\n\x05begin\x18\x02 \x01(\x0b2\x1e.intentledger.v1.BeginResponseH\x00R\x05begin\x126\n\x05renew\x18\x03 \x01(\x0b2\x1e.intentledger.v1.RenewResponseH\x00R\x05renew\x129\n\x06decide\x18\x04 \x01(\x0b2\x1f.intentledger.v1.DecideResponseH\x00R\x06decide\x129\n\x06finish\x18\x05 \x01(\x0b2\x1f.intentledger.v1.FinishResponseH\x00R\x06finish\x12<\n\x07release\x18\x06 \x01(\x0b2 .intentledger.v1.ReleaseResponseH\x00R\x07release\x126\n\x05claim\x18\x07 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseH\x00R\x05claim\x129\n\x06commit\x18\x08 \x01(\x0b2\x1f.intentledger.v1.CommitResponseH\x00R\x06commit\x123\n\x04fail\x18\t \x01(\x0b2\x1d.intentledger.v1.FailResponseH\x00R\x04fail\x12<\n\x07resolve\x18\n \x01(\x0b2 .intentledger.v1.ResolveResponseH\x00R\x07resolve\x12=\n\x08set_task\x18\x0b \x01(\x0b2 .intentledger.v1.SetTaskResponseH\x00R\x07setTask\x12=\n\x08get_task\x18\x0c \x01(\x0b2 .intentledger.v1.GetTaskResponseH\x00R\x07getTask\x12I\n\x0clist_effects\x18\r \x01(\x0b2$.intentledger.v1.ListEffectsResponseH\x00R\x0blistEffects\x12I\n\x0cset_provider\x18\x0e \x01(\x0b2$.intentledger.v1.SetProviderResponseH\x00R\x0bsetProvider\x12F\n\x0bpoll_chores\x18\x0f \x01(\x0b2#.intentledger.v1.PollChoresResponseH\x00R\npollChores\x129\n\x06settle\x18\x10 \x01(\x0b2\x1f.intentledger.v1.SettleResponseH\x00R\x06settle\x12.\n\x05error\x18\x11 \x01(\x0b2\x16.intentledger.v1.ErrorH\x00R\x05error\x123\n\x04mark\x18\x13 \x01(\x0b2\x1d.intentledger.v1.MarkResponseH\x00R\x04mark\x12@\n\tclaim_all\x18\x14 \x01(\x0b2!.intentledger.v1.ClaimAllResponseH\x00R\x08claimAll\x129\n\x06report\x18\x15 \x01(\x0b2\x1f.intentledger.v1.ReportResponseH\x00R\x06report\x12I\n\x0cget_standing\x18\x16 \x01(\x0b2$.intentledger.v1.GetStandingResponseH\x00R\x0bgetStanding\x12C\n\ncheck_turn\x18\x17 \x01(\x0b2".intentledger.v1.CheckTurnResponseH\x00R\tcheckTurn\x12\x1b\n\tserved_by\x18\x12 \x01(\x04R\x08servedByB\n\n\x08response"i\n\x05Error\x12\x12\n\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n\x07message\x18\x02 \x01(\tR\x07message\x122\n\x07refusal\x18\x03 \x01(\x0b2\x18.intentledger.v1.RefusalR\x07refusal"\\\n\x10GetRoutesRequest\x12#\n\rknown_cluster\x18\x01 \x01(\tR\x0cknownCluster\x12#\n\rknown_version\x18\x02 \x01(\x04R\x0cknownVersion"\xc4\x01\n\x11GetRoutesResponse\x121\n\x07members\x18\x01 \x03(\x0b2\x17.intentledger.v1.MemberR\x07members\x12.\n\x06routes\x18\x02 \x03(\x0b2\x16.intentledger.v1.RouteR\x06routes\x12\x18\n\x07cluster\x18\x03 \x01(\tR\x07cluster\x12\x18\n\x07crowded\x18\x04 \x01(\x08R\x07crowded\x12\x18\n\x07version\x18\x05 \x01(\x04R\x07version"\xbb\x01\n\x06Member\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n\x04rack\x18\x03 \x01(\tR\x04rack\x12\x12\n\x04addr\x18\x04 \x01(\tR\x04addr\x12\x1b\n\tpeer_addr\x18\x05 \x01(\tR\x08peerAddr\x12\x1a\n\x08draining\x18\x06 \x01(\x08R\x08draining\x12\x12\n\x04lost\x18\x07 \x01(\x08R\x04lost\x12\x18\n\x07removed\x18\x08 \x01(\x08R\x07removed"x\n\x05Route\x12\x1c\n\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1d\n\nfirst_hash\x18\x02 \x01(\x06R\tfirstHash\x12\x1a\n\x08replicas\x18\x03 \x03(\x04R\x08replicas\x12\x16\n\x06leader\x18\x04 \x01(\x04R\x06leader2\xb1\x01\n\x06Stream\x12S\n\x08Exchange\x12 .intentledger.v1.ExchangeRequest\x1a!.intentledger.v1.ExchangeResponse(\x010\x01\x12R\n\tGetRoutes\x12!.intentledger.v1.GetRoutesRequest\x1a".intentledger.v1.GetRoutesResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
         ledger_pb.desc(),
     ],

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"math"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// Basis is what an effect is priced from.
+type Basis struct {
+	Needs []*Claim // The effects that Effect.Needs names, oldest first.
+	// Refunded is as in Grant. Take it off a new charge for the whole, or the customer pays it again.
+	Refunded int64
+}
+
+// Total adds up the amounts of the needs. It is ErrInvalid if one amount
+// is unknown, or if they are of different budgets, which may be in different currencies.
+func (b Basis) Total() (total int64, err error) {
+	for _, c := range b.Needs {
+		switch {
+		case c.AmountUnknown:
+			return 0, invalidf("the amount of %s is unknown", describeClaim(c))
+		case c.Budget != b.Needs[0].Budget:
+			return 0, invalidf("amounts of the budgets %q and %q cannot be added", b.Needs[0].Budget, c.Budget)
+		case c.Amount > math.MaxInt64-total:
+			return 0, invalidf("the total is too large")
+		}
+		total += c.Amount
+	}
+	return total, nil
+}
+
+// price has Effect.Price fill in the request and the amount, and notes which needs it saw.
+func (a *Attempt) price(f *flight, e *Effect) error {
+	if e.Price == nil {
+		return nil
+	}
+	res, err := a.patiently(f.ctx, func(ctx context.Context, waitMs uint32) (*v1.Result, error) {
+		req := a.claimRequest(f, "price", e)
+		req.Dry, req.WaitMs = &v1.DryRun{NeedsOnly: true}, waitMs
+		return a.do(ctx, &v1.Op{Request: &v1.Op_Claim{Claim: req}})
+	})
+	if err != nil {
+		return err
+	}
+	needs := res.GetClaim().GetNeeds()
+	e.pricedOn = nil
+	for _, need := range needs {
+		e.pricedOn = append(e.pricedOn, &v1.Priced{Token: need.Token, Amount: need.Amount})
+	}
+	e.Request, e.Amount, err = e.Price(Basis{Needs: needs, Refunded: res.GetClaim().Refunded})
+	return err
+}

@@ -1,0 +1,109 @@
+package wayfarer
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"intentledger/internal/rigs/wayfarer/nodes"
+	"intentledger/internal/rigs/wayfarer/report"
+	"intentledger/internal/rigs/wayfarer/workload"
+)
+
+const (
+	leastRoom, mostRoom = 128 << 20, 6 << 30
+	// The room is sized from these two, which are generous.
+	garbagePerEffect, garbagePerWorker = 24 << 10, 512 << 10
+	// roomPerScannedByte keeps marking below 1% of the time in a run whose garbage was not foreseen.
+	roomPerScannedByte = 64
+	// collectAhead lets a planned collection end, and its backlog clear, before the measurement begins.
+	collectAhead = 8 * time.Second
+	pieceBytes   = 16 << 20
+)
+
+// A collector runs the generator's garbage collections in place of the runtime. With this many
+// goroutines, marking all but stops the generator, and the stall would count as the ledger's wait.
+// So it collects just before the measurement, and then not until a large room is full of garbage.
+type collector struct {
+	room    uint64        // Bytes that may be allocated between two collections.
+	limit   uint64        // The most that the room may grow to.
+	planned time.Duration // When to collect whatever the garbage. Not if it is 0 or less.
+}
+
+// newCollector turns the runtime's collections off, and makes the room's memory ready.
+func newCollector(w *workload.Workload) *collector {
+	from, length := w.Warmup, w.Duration-w.Warmup
+	if len(w.Events) > 0 {
+		from = max(from, w.Events[0].At-report.WindowLength)
+	}
+	foreseen := uint64(w.Workers) * garbagePerWorker
+	if w.ClosedTrips == 0 {
+		foreseen += uint64(min(w.EffectsPerS*(length+collectAhead).Seconds()*garbagePerEffect, mostRoom))
+	}
+	limit := max(leastRoom, min(mostRoom, machineMemory()/4))
+	c := &collector{room: min(max(foreseen, leastRoom), limit), limit: limit, planned: from - collectAhead}
+	debug.SetGCPercent(-1)
+	c.clearRoom(c.room)
+	return c
+}
+
+// clearRoom fills what is left of the room, and collects. The first touch of a page can stall a
+// virtual machine for 10 ms, and the runtime gives back the pages that were not in use at a collection.
+func (c *collector) clearRoom(left uint64) {
+	pieces := make([][]byte, left/pieceBytes)
+	var touching errgroup.Group
+	touching.SetLimit(max(1, runtime.GOMAXPROCS(0)/2)) // Trips may be running.
+	for i := range pieces {
+		touching.Go(func() error {
+			pieces[i] = make([]byte, pieceBytes)
+			nodes.Touch(pieces[i])
+			return nil
+		})
+	}
+	_ = touching.Wait()
+	clear(pieces)
+	runtime.GC()
+}
+
+// run collects until ctx ends, and then hands the job back to the runtime. It returns when each collection ran.
+func (c *collector) run(ctx context.Context, now func() time.Duration) (collections []report.Collection) {
+	defer debug.SetGCPercent(100)
+	for atLast := metric("/gc/heap/allocs:bytes"); ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		began, used := now(), metric("/gc/heap/allocs:bytes")-atLast
+		isPlanned := c.planned > 0 && began >= c.planned
+		if !isPlanned && used < c.room {
+			continue
+		}
+		if isPlanned {
+			c.planned = 0
+		}
+		c.clearRoom(c.room - min(used, c.room))
+		collections = append(collections, report.Collection{AtS: report.In(time.Second, began), ForS: report.In(time.Second, now()-began)})
+		c.room = max(c.room, min(roomPerScannedByte*metric("/gc/scan/total:bytes"), c.limit))
+		atLast = metric("/gc/heap/allocs:bytes")
+	}
+	return collections
+}
+
+func metric(name string) uint64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
+
+// machineMemory returns the machine's or the container's, in bytes, or else a laptop's.
+func machineMemory() uint64 {
+	read := func(path, format string, fallback uint64) uint64 {
+		text, _ := os.ReadFile(path)
+		_, _ = fmt.Sscanf(string(text), format, &fallback)
+		return fallback
+	}
+	machine := read("/proc/meminfo", "MemTotal: %d", 8<<20) << 10
+	return min(machine, read("/sys/fs/cgroup/memory.max", "%d", machine))
+}

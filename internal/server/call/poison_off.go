@@ -1,0 +1,5 @@
+//go:build !race && !poison
+
+package call
+
+const poisons = false

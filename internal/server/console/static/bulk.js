@@ -1,0 +1,149 @@
+// Settling many claims at once. Each is sent and confirmed by itself, exactly as from its own dialog.
+
+import { choiceBox, choicesFor } from "./choices.js";
+import { actions, field, form, h, line, link, name, nodes, notice, openDialog, table } from "./dom.js";
+import { hasTwoReadings, isBrokenJson, readingChoice, storedReceipt } from "./receipt.js";
+import { sendFinding } from "./record.js";
+import { count, counted, effect, stateOf, stateWords, timelineOf } from "./words.js";
+
+/** @typedef {import("./choices.js").Choice} Choice */
+/**
+ * A claim, with what a list says of it. It has no `claim` if none that waits has its token.
+ * @typedef {{claim?: Claim, token: string, outcome: string, receipt: string, amount: string, note: string, line?: number, problem?: string}} Entry
+ */
+/** @typedef {{entry: Entry, claim: Claim, choice: Choice}} Planned */
+/** @typedef {{entry: Entry, why: string}} LeftAlone */
+
+const sentAtOnce = 4;
+
+/** Says which outcome an entry gets, or why it gets none. @param {Entry} entry @param {Choice | undefined} chosen @returns {Planned | LeftAlone} */
+function plan(entry, chosen) {
+  const { claim, outcome, problem } = entry;
+  if (problem) return { entry, why: problem };
+  if (!claim) return { entry, why: "No claim with this token waits in this namespace." };
+  if (!outcome && !chosen) return { entry, why: "No outcome is chosen." };
+  const choice = choicesFor(claim).find((c) => (outcome ? c.outcome === outcome : c === chosen));
+  if (!choice) return { entry, why: `It is ${stateWords(claim)}, which this outcome does not fit.` };
+  if (choice.needsAmount && entry.amount === "") return { entry, why: "It needs its amount, from a list." };
+  if (!choice.amount && (entry.amount !== "" && Number(entry.amount) !== 0 || entry.receipt !== "")) return { entry, why: `${choice.outcome} takes no receipt or amount.` };
+  if (isBrokenJson(entry.receipt)) return { entry, why: "Its receipt is not valid JSON. If it is meant as text, put it in double quotes." };
+  return { entry, claim, choice };
+}
+
+/** @param {Planned} planned */
+const lacksReceipt = ({ entry, choice }) => choice.outcome === "EXISTS" && choice.from.includes("IN_DOUBT") && entry.receipt === "";
+
+/** @param {Entry} entry */
+const label = ({ line: at, token, claim }) => [
+  line(at !== undefined && `Line ${at}: `, h("code", { className: "token" }, token.slice(0, 40))),
+  claim && line(link(timelineOf(claim), name(claim.task))),
+];
+
+/** @param {LeftAlone[]} left */
+const leftTable = (left) => h("div", { className: "scrolls" }, table(["Claim", "Why not"], left.map(({ entry, why }) => [label(entry), why])));
+
+/** A list's amounts may be prices, which a cancellation would take for fees. @param {Choice} choice @param {Planned[]} planned */
+const amountsMean = (choice, planned) => choice.amount && planned.some((p) => p.entry.amount !== "") && h("strong", {}, `Each amount is recorded as: ${choice.amount}. `);
+
+/** @param {Planned[]} planned @param {LeftAlone[]} left */
+function preview(planned, left) {
+  const groups = [...Map.groupBy(planned, (p) => p.choice)];
+  const rows = planned.map(({ entry, claim, choice }) => [label(entry), effect(claim), choice.outcome, name(entry.receipt), entry.amount]);
+  return [
+    groups.map(([choice, same]) => line(h("strong", {}, `${count(same.length)} as ${choice.outcome}: `), `${choice.title}. `, amountsMean(choice, same), h("span", { className: "risk" }, choice.risk))),
+    planned.length > 0 && h("details", {}, h("summary", {}, "Show each"), h("div", { className: "scrolls" }, table(["Claim", "Effect", "Outcome", "Receipt", "Amount"], rows))),
+    left.length > 0 && [notice("warn", `${counted(left.length, "claim")} will be left alone:`), leftTable(left)],
+  ];
+}
+
+/** @param {Entry[]} entries @param {string[]} remarks @param {Context} context @param {() => void} [onSent] */
+export function openBulkDialog(entries, remarks, { who, settled }, onSent) {
+  if (entries.length === 0) return settled(notice("info", "No claim is ticked, or matches. ", remarks.join(" ")));
+  const undecided = entries.flatMap(({ claim, outcome, problem }) => (claim && !outcome && !problem ? choicesFor(claim) : []));
+  const note = h("textarea", { required: true, rows: 2, placeholder: "How do you know?", oninput: () => note.setCustomValidity(note.value.trim() ? "" : "Say how you know.") });
+  const reading = readingChoice();
+  const noReceipts = h("input", { type: "checkbox", required: true });
+  const summary = line();
+  const questions = line();
+  const progress = h("div", { role: "status" });
+  const confirm = h("button", { className: "primary" });
+  /** @type {Planned[]} */
+  let planned = [];
+  /** @type {LeftAlone[]} */
+  let left = [];
+
+  /** @param {Choice} [chosen] For the entries that have no outcome of their own. */
+  function choose(chosen) {
+    const plans = entries.map((entry) => plan(entry, chosen));
+    planned = plans.filter((p) => "choice" in p);
+    left = plans.filter((p) => "why" in p);
+    const bare = planned.filter(lacksReceipt).length;
+    summary.replaceChildren(...nodes((chosen !== undefined || undecided.length === 0) && preview(planned, left)));
+    questions.replaceChildren(...nodes([
+      planned.some((p) => hasTwoReadings(p.entry.receipt)) && field("Some receipts may be text or numbers. What do the tools return?", reading),
+      bare > 0 && h("label", {}, noReceipts, ` The tools of the ${count(bare)} with no receipt return nothing. Otherwise give their receipts in a list.`),
+    ]));
+    confirm.textContent = planned.length > 0 ? `Settle ${counted(planned.length, "claim")}` : "Settle";
+    confirm.disabled = planned.length === 0;
+  }
+
+  /** @param {Planned} p @returns {Finding} */
+  function findingOf({ entry, claim, choice }) {
+    const extra = choice.amount && { receipt: storedReceipt(entry.receipt, reading.value), amount: entry.amount || undefined };
+    const words = [note.value.trim(), entry.note].filter(Boolean).join("; ");
+    return { task: claim.task, token: claim.token, outcome: `OUTCOME_${choice.outcome}`, manual: true, note: words, ...extra };
+  }
+
+  async function submit() {
+    for (const control of dialog.querySelectorAll("input, select, textarea, .primary")) control.toggleAttribute("disabled", true);
+    const queue = [...planned];
+    /** @type {Claim[]} */
+    const done = [];
+    const work = async () => {
+      for (let next = queue.shift(); next; next = queue.shift()) {
+        const result = dialog.open ? await send(findingOf(next), who.name) : "You stopped before it was sent.";
+        if (typeof result === "string") left.push({ entry: next.entry, why: result });
+        else done.push(result);
+        progress.textContent = `Settled ${count(done.length)} of ${count(planned.length)}. Cancel stops the rest.`;
+      }
+    };
+    await Promise.all(Array.from({ length: sentAtOnce }, work));
+    dialog.close();
+    if (done.length > 0) onSent?.();
+    settled(report(done, left));
+  }
+
+  const options = [...Map.groupBy(undecided, (choice) => choice)].map(([choice, same]) => choiceBox(choice, () => choose(choice), `fits ${count(same.length)}`));
+  choose();
+  const dialog = openDialog(`Settle ${counted(entries.length, "claim")} by hand`,
+    remarks.map((remark) => notice("warn", remark)),
+    form(() => void submit(),
+      options.length > 0 && h("fieldset", {}, h("legend", {}, entries.some((e) => e.outcome) ? "What became of those with no outcome?" : "What became of them?"), options),
+      summary,
+      questions,
+      field(`Note (required; each history keeps it, under the name ${who.name})`, note),
+      progress,
+      actions("This cannot be taken back.", confirm)));
+}
+
+/** @param {Finding} finding @param {string} actor @returns {Promise<Claim | string>} The claim as settled, or why it was not. */
+async function send(finding, actor) {
+  try {
+    const { now, recorded } = await sendFinding(finding, actor);
+    if (recorded === finding) return now;
+    return `${recorded ? "An earlier send of yours was recorded instead" : "Someone else settled or moved it first"}. It is ${stateWords(now)}.`;
+  } catch (error) {
+    return `The ledger did not confirm this, and it is safe to send it again. ${/** @type {Error} */ (error).message}`;
+  }
+}
+
+/** @param {Claim[]} done @param {LeftAlone[]} left */
+function report(done, left) {
+  const states = [...Map.groupBy(done, stateOf)].map(([state, same]) => ` Now ${state}: ${count(same.length)}.`);
+  const anyFound = done.some((claim) => stateOf(claim) === "FOUND");
+  return line(
+    notice(left.length > 0 ? "warn" : "good", h("strong", {}, `Settled ${counted(done.length, "claim")}.`), states,
+      anyFound && " A FOUND claim waits until its step is retried, or you settle it as KEPT or CANCELLED.",
+      left.length > 0 && h("strong", {}, ` Not settled: ${count(left.length)}.`)),
+    left.length > 0 && leftTable(left));
+}

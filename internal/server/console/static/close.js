@@ -1,0 +1,47 @@
+// Closing a task.
+
+import { call } from "./api.js";
+import { choiceBox } from "./choices.js";
+import { actions, field, form, h, line, name, notice, openDialog } from "./dom.js";
+
+const keeping = {
+  outcome: "KEEP", title: "Keep its effects",
+  means: "What stands stays, and so does whatever a check finds.",
+  risk: "The ledger can then never cancel them.",
+};
+const cancelling = {
+  outcome: "CANCEL", title: "Cancel its effects",
+  means: "The providers' workers undo them, newest first. A charge is refunded once its bookings have gone.",
+  risk: "Providers may keep fees, and nothing can be booked again in this task.",
+};
+
+/** Nothing, unless the key is an operator's. @param {string} task @param {Context} context */
+export function closeButton(task, context) {
+  return context.who.role === "operator" && h("button", { onclick: () => openCloseDialog(task, context) }, "Close the task…");
+}
+
+/** @param {string} task @param {Context} context */
+function openCloseDialog(task, { settled }) {
+  let cancel = false;
+  const note = h("textarea", { required: true, rows: 2, placeholder: "Why?" });
+  const problem = line();
+
+  async function submit() {
+    try {
+      await call("Review/CloseTask", { task, cancel, note: note.value.trim() });
+      dialog.close();
+      settled(notice("good", name(task), " is closed."));
+    } catch (error) {
+      const { message } = /** @type {Error} */ (error);
+      problem.replaceChildren(notice("bad", message.includes("CONFLICT") ? "Someone else closed it first. " : "The ledger did not confirm this, and it is safe to send it again. ", message));
+    }
+  }
+
+  const dialog = openDialog("Close a task",
+    h("p", {}, "The attempts of ", name(task), " are fenced, and later ones are refused."),
+    form(() => void submit(),
+      h("fieldset", {}, [keeping, cancelling].map((way) => choiceBox(way, () => (cancel = way === cancelling)))),
+      field("Note (required; the history keeps it)", note),
+      problem,
+      actions("This cannot be taken back.", h("button", { className: "primary" }, "Close for good"))));
+}

@@ -1,0 +1,88 @@
+// The search box's page. A token or a whole name leads straight to its task, and a part of a name to a list.
+
+import { ApiError, call, callEverywhere } from "./api.js";
+import { empty, h, href, line, link, muted, name, nodes, notice, pager, table } from "./dom.js";
+import { redraw } from "./redraw.js";
+import { counted, unreached } from "./words.js";
+
+const pageSize = 50;
+
+/** @param {Context} context */
+export async function searchPage({ params, who }) {
+  const typed = params.get("q") ?? "";
+  const part = typed.trim();
+  const cursor = params.get("cursor") ?? "";
+  const destination = !params.has("list") && ((await taskOfToken(part)) ?? (await taskNamed(typed)) ?? (await taskNamed(part)));
+  if (destination) {
+    if (location.hash.startsWith("#/search")) location.replace(destination); // Unless the user has moved on.
+    return muted("Opening the task…");
+  }
+  const results = line();
+  const typedAt = location.hash;
+  const show = (/** @type {Found} */ found) => redraw(results, nodes(resultsOf(found, typed, who)));
+  /** @type {Found} */
+  const found = { tasks: [], silent: new Set(), percent: 0, cursor };
+  await searchOn(found, part);
+  show(found);
+
+  // The page is shown at once, and fills for as long as it stays in the window.
+  async function searchRest() {
+    while (isUnderWay(found) && location.hash === typedAt) {
+      await searchOn(found, part);
+      if (!results.isConnected) return;
+      show(found);
+    }
+  }
+  searchRest().catch((error) => results.append(notice("bad", "The search has stopped. ", error.message)));
+  return results;
+}
+
+/** @typedef {{tasks: TaskName[], silent: Set<number>, percent: number, cursor: string | undefined}} Found */
+
+/** @param {Found} found */
+const isUnderWay = (found) => found.cursor !== undefined && found.tasks.length < pageSize;
+
+/** @param {Found} found @param {string} part */
+async function searchOn(found, part) {
+  const page = await callEverywhere("Review/ListTasks", { contains: part, cursor: found.cursor, limit: pageSize - found.tasks.length });
+  const tasks = (page.tasks ?? []).toSorted((a, b) => a.name.localeCompare(b.name));
+  found.tasks.push(...tasks); // At the end, so that no link moves under the pointer.
+  for (const partition of page.unreached ?? []) found.silent.add(partition);
+  found.percent = page.searchedPercent ?? 0;
+  found.cursor = page.nextCursor;
+}
+
+/** @param {Found} found @param {string} typed @param {Identity} who */
+function resultsOf(found, typed, who) {
+  const { tasks, silent, percent, cursor } = found;
+  const part = name(typed.trim());
+  const missing = line(unreached([...silent], "tasks"));
+  if (tasks.length === 0 && !cursor && silent.size === 0) return empty("Nothing was found", "No claim was found with the token ", part, ", and no task with it in its name.");
+  const sofar = cursor ? `, in the ${percent}% that have been searched.${isUnderWay(found) ? " Searching…" : ""}` : ".";
+  const namespaces = who.choosesNamespace ? ["Namespace"] : [];
+  const rows = tasks.map((task) => [link(href("task", { name: task.name, ns: who.choosesNamespace ? task.namespace : "" }), name(task.name)), ...namespaces.map(() => task.namespace)]);
+  return [
+    missing,
+    h("p", {}, `${counted(tasks.length, "task")} with `, part, ` in the name${sofar}`),
+    rows.length > 0 && table(["Task", ...namespaces], rows),
+    pager(cursor && !isUnderWay(found) && link(href("search", { q: typed, list: 1, cursor }), "Search on →")),
+  ];
+}
+
+/** @param {string} token */
+async function taskOfToken(token) {
+  try {
+    const { claim, namespace } = await callEverywhere("Review/FindClaim", { token });
+    return claim && href("task", { name: claim.task, claim: claim.token, ns: namespace });
+  } catch (error) {
+    // It is no token, or the cluster is being upgraded. Either way it may be a name.
+    if (error instanceof ApiError && ["invalid_argument", "unimplemented"].includes(error.code)) return undefined;
+    throw error;
+  }
+}
+
+/** @param {string} task */
+async function taskNamed(task) {
+  const known = task !== "" && (await call("Review/DescribeTask", { task })).known;
+  return known ? href("task", { name: task }) : undefined;
+}

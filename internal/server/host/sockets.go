@@ -1,0 +1,97 @@
+package host
+
+import (
+	"time"
+
+	"intentledger/internal/server/socket"
+)
+
+const (
+	// A shard that was busy for more than leaveAbove of a window leaves its sockets to their own
+	// goroutines, and so to another core. It takes them back after a window below returnBelow.
+	busyWindow              = 20 * time.Millisecond
+	leaveAbove, returnBelow = 0.8, 0.35
+	// The goroutine that then reads clients lets their messages gather for this long.
+	clientsGatherFor = 500 * time.Microsecond
+	// A shard writes to this many clients after a pass. More are left to that goroutine.
+	mostWrites = 16
+)
+
+// sockets are the connections that a loop reads and writes itself, while it has time to spare.
+type sockets struct {
+	sleeper *socket.Sleeper
+	clients *socket.Set // Nil for the control loop.
+	peers   *socket.Set // Nil unless the loop is the node's only shard.
+
+	attends   bool
+	windowAt  time.Time
+	busySince time.Time
+	busy      time.Duration // In this window.
+	waitFor   []*socket.Set
+}
+
+// sleep returns after d, or when there is work. Clients' messages count only if they are wanted.
+func (s *sockets) sleep(d time.Duration, wantsClients bool, hasWork func() bool) {
+	s.waitFor = s.waitFor[:0]
+	if s.attends && wantsClients {
+		s.waitFor = append(s.waitFor, s.clients)
+	}
+	if s.attends && s.peers != nil {
+		s.waitFor = append(s.waitFor, s.peers)
+	}
+	s.busy += time.Since(s.busySince)
+	s.sleeper.Sleep(d, hasWork, s.waitFor...)
+	s.busySince = time.Now()
+}
+
+// read begins a pass. What it reads is in the inboxes when it returns.
+func (s *sockets) read(now time.Time, wantsClients bool) {
+	if s.clients == nil {
+		return
+	}
+	s.weigh(now)
+	if !s.attends {
+		return
+	}
+	if s.peers != nil {
+		s.peers.Attend(s.sleeper)
+		s.peers.Read()
+	}
+	s.clients.Attend(s.sleeper)
+	if wantsClients {
+		s.clients.Read()
+	}
+}
+
+// write ends a pass.
+func (s *sockets) write() {
+	if s.attends {
+		s.clients.Flush(mostWrites)
+	}
+}
+
+func (s *sockets) owes() bool { return s.attends && s.clients.Owes() }
+
+func (s *sockets) weigh(now time.Time) {
+	window := now.Sub(s.windowAt)
+	if window < busyWindow {
+		return
+	}
+	share := float64(s.busy+now.Sub(s.busySince)) / float64(window)
+	s.windowAt, s.busySince, s.busy = now, now, 0
+	switch {
+	case share < returnBelow:
+		s.attends = true
+	case share > leaveAbove:
+		s.leave()
+	}
+}
+
+func (s *sockets) leave() {
+	s.attends = false
+	for _, set := range []*socket.Set{s.clients, s.peers} {
+		if set != nil {
+			set.Leave()
+		}
+	}
+}

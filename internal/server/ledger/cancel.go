@@ -1,0 +1,106 @@
+package ledger
+
+import (
+	"math"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// What rules 1 to 3 say of a step that asks to cancel an effect.
+
+// objectionToCancel is nil if the request may go on. losesNeed says that the effect is about to be unfounded.
+func (t rulebook) objectionToCancel(s *step, c *claim, seen string, losesNeed bool) *objection {
+	if !t.notes() {
+		return nil
+	}
+	if next := t.othersSuccessor(c, s); next != nil {
+		return &objection{kind: hasSuccessor, claims: []*claim{c, next}}
+	}
+	if c.endedUnowned() {
+		return t.undoneBy(s) // It cancels nothing, so its view does not matter.
+	}
+	if !c.stands() {
+		return nil
+	}
+	if o := t.outdated(s, seen); o != nil {
+		return o
+	}
+	return t.mayChange(s, c, losesNeed || c.flags.has(flagUnfounded))
+}
+
+// othersSuccessor returns what stands, or is being booked, in place of an effect that another step has changed.
+// It is nil if nothing does, or if that is the step's own.
+func (t rulebook) othersSuccessor(c *claim, s *step) *claim {
+	if c.state != cancelling && c.state != compensated || t.cancellerOf(c) == s.name {
+		return nil
+	}
+	last := c
+	for next := t.nextInPlaceOf(last); next != nil; next = t.nextInPlaceOf(last) {
+		last = next
+	}
+	if last == c || last.stepName == s.name || !last.state.holds() || last.state == cancelling {
+		return nil
+	}
+	return last
+}
+
+// nextInPlaceOf returns the successor of an effect that has gone, or nil. A step that cancels and then books
+// names no base, so its later claim of the same kind and subject counts as one.
+func (t rulebook) nextInPlaceOf(c *claim) *claim {
+	if c.stands() {
+		return nil
+	}
+	if next := t.successorOf(c); next != nil {
+		return next
+	}
+	change := t.lastChangeOf(c)
+	if change == nil || change.attempt == 0 {
+		return nil
+	}
+	owner := t.stepNameOf(change.attempt)
+	var leaving *claim // The step may have booked several. One that stays counts before one that is being cancelled.
+	for _, other := range t.holders(new(c.heldSlot().atAnyTime())) {
+		switch {
+		case other.at <= change.at || other.stepName != owner || other.state.late():
+		case other.state != cancelling:
+			return other
+		default:
+			leaving = other
+		}
+	}
+	return leaving
+}
+
+func (s slot) atAnyTime() slot {
+	return slot{kind: s.kind, subject: s.subject, from: math.MinInt64, to: math.MaxInt64}
+}
+
+// endedUnowned reports whether an effect has gone, and no step owns what follows it.
+func (c *claim) endedUnowned() bool {
+	return c.state == compensated && c.commitSeq != 0 && c.cancelledBy == 0
+}
+
+// takeOver makes an attempt's step the owner of what follows an effect that had ended by itself.
+func (x *call) takeOver(c *claim, attempt offset) {
+	if x.notes() && c.endedUnowned() {
+		f := x.move(c, compensated, causeNoted)
+		f.attempt, f.status.cancelledBy = attempt, attempt
+		x.record(&f, nil, c)
+	}
+}
+
+// cancelGone is what a cancel does to an effect that has gone already, or is going.
+func (x *call) cancelGone(s *step, c *claim) {
+	if x.givesUp(s, c) {
+		x.note(s.began, c.at, &wire.Note{GivenUp: true})
+	}
+	x.takeOver(c, s.began)
+}
+
+// givesUp reports whether a cancel is for an effect that the step had begun to replace, and now does without.
+func (t rulebook) givesUp(s *step, c *claim) bool {
+	return t.notes() && t.graph.at(c.at).vacated && t.cancellerOf(c) == s.name && t.successorOf(c) == nil
+}
+
+func cancels(r *v1.ResolveRequest) bool { return r.Resolution == v1.Resolution_RESOLUTION_CANCEL }

@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"fmt"
+	"unicode/utf8"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A checker keeps the first problem that it meets. A request may be nil until a check of
+// one of its fields has passed, so fields are read with getters and set only after ok.
+type checker struct{ problem string }
+
+func (c *checker) err() *v1.Error {
+	if c.problem == "" {
+		return nil
+	}
+	return &v1.Error{Code: uint32(connect.CodeInvalidArgument), Message: c.problem}
+}
+
+// each checks a list. check names its fields relative to the element.
+func each[T any](c *checker, field string, list []T, limit int, check func(T)) {
+	c.count(field, len(list), limit)
+	for i := 0; i < len(list) && c.ok(); i++ {
+		check(list[i])
+		if !c.ok() {
+			c.problem = fmt.Sprintf("%s[%d]%s", field, i, c.problem)
+		}
+	}
+}
+
+func (c *checker) name(field, s string) {
+	if s == "" {
+		c.fail(field, "is empty; it must be 1 to %d bytes", MaxNameBytes)
+	}
+	c.text(field, s, MaxNameBytes)
+}
+
+func (c *checker) text(field, s string, limit int) {
+	c.size(field, len(s), limit)
+	if c.ok() && !utf8.ValidString(s) {
+		c.fail(field, "is not valid UTF-8")
+	}
+}
+
+func (c *checker) payload(field string, b []byte) { c.size(field, len(b), MaxPayloadBytes) }
+
+func (c *checker) size(field string, n, limit int) {
+	if n > limit {
+		c.fail(field, "is %d bytes; the limit is %d", n, limit)
+	}
+}
+
+func (c *checker) count(field string, n, limit int) {
+	if n > limit {
+		c.fail(field, "has %d entries; the limit is %d", n, limit)
+	}
+}
+
+func (c *checker) atMost(field string, n, limit uint32) {
+	if n > limit {
+		c.fail(field, "is %d; the limit is %d", n, limit)
+	}
+}
+
+// amount has no upper limit, because budgets add amounts in 128 bits.
+func (c *checker) amount(field string, n int64) {
+	if n < 0 {
+		c.fail(field, "is %d; it must not be negative", n)
+	}
+}
+
+// enum refuses the unspecified value as well as an unknown one.
+func (c *checker) enum(field string, value int32, names map[int32]string) {
+	if value == 0 {
+		c.fail(field, "is missing")
+	} else if names[value] == "" {
+		c.fail(field, "has the unknown value %d", value)
+	}
+}
+
+func (c *checker) ok() bool { return c.problem == "" }
+
+func (c *checker) fail(field, format string, args ...any) {
+	if c.ok() {
+		c.problem = field + " " + fmt.Sprintf(format, args...)
+	}
+}

@@ -1,0 +1,195 @@
+package ledger_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
+	"intentledger/internal/server/ledger"
+)
+
+func newScriptAtLevel(t *testing.T, tuning *ledger.Tuning) *script {
+	s := newScript(newReplica(t, tuning))
+	s.env.Level = release.Level
+	return s
+}
+
+func (s *script) play(format string, args ...any) string {
+	return s.line(strings.Fields(fmt.Sprintf(format, args...)))
+}
+
+func TestAnAddedEffectMarksItsDependentsAFewAtATime(t *testing.T) {
+	t.Parallel()
+	const charges = 200
+	for _, tuning := range []*ledger.Tuning{nil, eager} {
+		s := newScriptAtLevel(t, tuning)
+		s.play("begin book a")
+		s.play("claim book/1 H hotel subject=ann")
+		s.play("commit book/1 H")
+		for i := range charges {
+			s.play("claim book/1 P%d charge subject=%[1]d needs=@hotel", i)
+			s.play("commit book/1 P%d", i)
+		}
+		s.play("claim book/1 B hotel subject=bob")
+		s.play("commit book/1 B")
+		if marked := len(s.getTask().Open); marked != 64 || !s.Stalled() {
+			t.Fatalf("one command marked %d, and the task waits for upkeep: %v", marked, s.Stalled())
+		}
+		s.play("claim book/1 L charge subject=late needs=@hotel") // It is made for both rooms.
+		s.play("commit book/1 L")
+		for upkeeps := 0; s.Stalled() && upkeeps < charges; upkeeps++ {
+			s.reopen()
+			s.play("upkeep")
+		}
+		if open := s.getTask().Open; len(open) != charges || s.Stalled() || s.Claim(s.token("L")).Unfounded {
+			t.Errorf("%d of %d charges are listed, and the task waits for upkeep: %v", len(open), charges, s.Stalled())
+		}
+	}
+}
+
+func TestACancellationSaysWhichReceiptsItLacksAndIsThenUnproven(t *testing.T) {
+	t.Parallel()
+	s, receipt := newScriptAtLevel(t, nil), strings.Repeat("r", 200<<10)
+	s.play("begin book a")
+	s.play("claim book/1 A0 flight request=original")
+	s.play("commit book/1 A0 receipt=%s", receipt)
+	for i := 1; i <= 10; i++ {
+		s.play("claim book/1 A%d flight request=%[1]d amends=A%d", i, i-1)
+		s.play("commit book/1 A%d receipt=%s", i, receipt)
+	}
+	s.play("cancel book/1 A10")
+	chain := s.Claim(s.token("A10")).Amended
+	for i, part := range chain {
+		if lacks := i >= 1 && i <= 4; part.ReceiptLeftOut != lacks || (len(part.Receipt) == 0) != lacks {
+			t.Errorf("part %d has %d bytes of its receipt, and says that it was left out: %v", i, len(part.Receipt), part.ReceiptLeftOut)
+		}
+	}
+	if len(chain) != 10 || string(chain[0].Request) != "original" {
+		t.Errorf("the chain has %d parts, and the original's request is %q", len(chain), chain[0].Request)
+	}
+	s.play("finding A10 CANCELLED covers-all")
+	if got, want := s.play("listed"), "listed: [A10 COMPENSATED cancel_unproven]"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+// A looseTrip draws commands that cause and mend loose ends.
+type looseTrip struct {
+	*rand.Rand
+	epochs map[string]int
+	ids    []string
+	steps  map[string]string // The attempt that asked for each id.
+}
+
+func (g *looseTrip) pick(choices ...string) string { return choices[g.IntN(len(choices))] }
+
+// recent mostly names one of the latest claims, so that calls end.
+func (g *looseTrip) recent() string {
+	return g.ids[max(len(g.ids)-1-g.IntN(1+g.IntN(12)), 0)]
+}
+
+func (g *looseTrip) next(n int) string {
+	step := fmt.Sprint("s", n/25+g.IntN(2))
+	attempt, id := fmt.Sprintf("%s/%d", step, g.epochs[step]), fmt.Sprint("c", n)
+	effect := g.pick("hotel subject=ann", "hotel subject=bob", "flight", "charge needs=@hotel", "charge needs=@hotel on-loss", "charge", "fee needs="+g.recent()) +
+		g.pick("", " amount=100", " amount=200") + g.pick("", "", " amends="+g.recent(), " replaces="+g.recent(), " swaps="+g.recent())
+	switch draw, old := g.IntN(100), g.recent(); {
+	case draw < 10:
+		return fmt.Sprintf("begin %s %d reopen=%d", step, n, g.epochs[step])
+	case draw < 35:
+		g.steps[id] = attempt
+		return fmt.Sprint("claim ", attempt, " ", id, " ", effect)
+	case draw < 55 && g.steps[old] != "":
+		return fmt.Sprint("commit ", g.steps[old], " ", old, g.pick("", "", "", " pending", " amount=300"))
+	case draw < 56:
+		return fmt.Sprint("import ", id, " car no-amount receipt=", id)
+	case draw < 58:
+		return fmt.Sprint("import ", id, " ", effect, " receipt=", id, g.pick("", " no-request"))
+	case draw < 65:
+		return fmt.Sprint(g.pick("adopt ", "cancel "), attempt, " ", old)
+	case draw < 70:
+		return g.pick("expire ", "finish ") + attempt
+	case draw < 75:
+		return fmt.Sprint("report ", old, g.pick(" ENDED", " CONFIRMED", " CONFIRMED amount=50", " UNDO_FAILED"))
+	case draw < 80:
+		return fmt.Sprint("finding ", old, g.pick(" KEPT", " CANCELLED", " EXISTS amount=70"), " manual note=", id)
+	default:
+		return fmt.Sprint("finding ", old, g.pick(" EXISTS", " EXISTS", " BARRED", " KEPT", " CANCELLED", " CANCELLED covers-all", " CANCELLED covers-part"))
+	}
+}
+
+// clearByHand does what the remedies say.
+func clearByHand(s *script, c *v1.Claim, note int) string {
+	outcome := "CANCELLED"
+	switch {
+	case c.State == v1.ClaimState_CLAIM_STATE_IN_DOUBT:
+		outcome = "ENDED"
+	case slices.Contains(c.LooseEnds, v1.LooseEnd_LOOSE_END_AMOUNT_UNKNOWN):
+		outcome = "EXISTS amount=1"
+	case c.State == v1.ClaimState_CLAIM_STATE_COMMITTED || c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE:
+		outcome = "KEPT"
+	}
+	return fmt.Sprintf("finding %s %s manual note=%d", s.ids[c.Token], outcome, note)
+}
+
+func TestLooseEndsAreTheSameOnEveryCopyAndAPersonCanClearThemAll(t *testing.T) {
+	t.Parallel()
+	seen := map[v1.LooseEnd]int{}
+	for seed := range uint64(60) {
+		steady, reloaded, follower := newScriptAtLevel(t, nil), newScriptAtLevel(t, eager), newScriptAtLevel(t, eager)
+		play := func(line string) string {
+			before := steady.End()
+			answer := steady.play("%s", line)
+			reloaded.reopen()
+			if other := reloaded.play("%s", line); other != answer {
+				t.Fatalf("seed %d, %s: after a reload the answer is %q, not %q", seed, line, other, answer)
+			}
+			if err := follower.Follow(before, steady.Export(before)); err != nil {
+				t.Fatal(err)
+			}
+			follower.flush()
+			if steady.Digest() != reloaded.Digest() || steady.Digest() != follower.Digest() {
+				t.Fatalf("seed %d, %s: the copies differ", seed, line)
+			}
+			return answer
+		}
+		g := &looseTrip{Rand: rand.New(rand.NewPCG(seed, 7)), epochs: map[string]int{}, ids: []string{"none"}, steps: map[string]string{}}
+		for n := range 300 {
+			w := strings.Fields(g.next(n))
+			answer := play(strings.Join(w, " "))
+			if w[0] == "begin" {
+				epoch := g.epochs[w[1]]
+				_, _ = fmt.Sscanf(answer, "epoch %d", &epoch) // A refusal leaves it as it was.
+				g.epochs[w[1]] = epoch
+			}
+			if id := fmt.Sprint("c", n); steady.tokens[id] != "" {
+				g.ids = append(g.ids, id)
+			}
+			for _, c := range steady.getTask().Open {
+				for _, end := range c.LooseEnds {
+					seen[end]++
+				}
+			}
+		}
+		play("listed")
+		play(g.pick("close", "close cancel"))
+		for round := 0; len(steady.getTask().Open) > 0 || steady.Stalled(); round++ {
+			if round == 50 {
+				t.Fatalf("seed %d: a person cannot clear these: %s", seed, play("listed"))
+			}
+			play("upkeep")
+			for _, c := range steady.getTask().Open {
+				play(clearByHand(steady, c, round))
+			}
+		}
+	}
+	for number, name := range v1.LooseEnd_name {
+		if number != 0 && seen[v1.LooseEnd(number)] == 0 {
+			t.Errorf("no run saw %s", name)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package ledger
+
+import (
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// looseEndNames come gravest first.
+var looseEndNames = []struct {
+	flag flags
+	name v1.LooseEnd
+}{
+	{flagUnproven, v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN},
+	{flagContradicted, v1.LooseEnd_LOOSE_END_CONTRADICTED},
+	{flagDisputed, v1.LooseEnd_LOOSE_END_DISPUTED},
+	{flagAmountUnknown, v1.LooseEnd_LOOSE_END_AMOUNT_UNKNOWN},
+	{flagCancelRefused, v1.LooseEnd_LOOSE_END_CANCEL_REFUSED},
+	{flagUnfounded, v1.LooseEnd_LOOSE_END_UNFOUNDED},
+	{flagUnpaid, v1.LooseEnd_LOOSE_END_UNPAID},
+	{flagLost, v1.LooseEnd_LOOSE_END_LOST},
+	{flagStepDied, v1.LooseEnd_LOOSE_END_STEP_DIED},
+}
+
+// showLooseEnds is the part of showBare for what is unknown or loose.
+func (t presenter) showLooseEnds(shown *v1.Claim, c *claim) {
+	shown.Refunded = t.graph.at(c.at).refunded
+	shown.AmountUnknown, shown.RequestUnknown = c.flags.has(flagAmountUnknown), c.flags.has(flagRequestUnknown)
+	shown.WrittenOff = c.flags.has(flagWrittenOff)
+	shown.SearchOnly = shown.SearchOnly || shown.AmountUnknown && c.checkable()
+	ends := c.looseEnds()
+	if ends.has(flagUnproven) {
+		ends &^= flagDisputed // No part was reported as ended. The flag only keeps claims from building on it.
+	}
+	if c.state == duplicate && !shown.WrittenOff {
+		ends |= flagCancelRefused
+	}
+	for i := 0; ends != 0 && i < len(looseEndNames); i++ {
+		if ends.has(looseEndNames[i].flag) {
+			shown.LooseEnds = append(shown.LooseEnds, looseEndNames[i].name)
+		}
+	}
+}
+
+// ExplainLooseEnds says why a claim is listed for a person, and what takes it off the list. Both are
+// empty if it has no loose end.
+func ExplainLooseEnds(c *v1.Claim) (why, remedy string) {
+	var whys, remedies []string
+	for _, end := range c.LooseEnds {
+		why, remedy := explainLooseEnd(c, end)
+		whys, remedies = append(whys, why), append(remedies, remedy)
+	}
+	return strings.Join(whys, " "), strings.Join(remedies, " ")
+}
+
+func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
+	p, stands := c.Provider, state(c.State).holds()
+	switch end {
+	case v1.LooseEnd_LOOSE_END_STEP_DIED:
+		if !stands {
+			return "The step that cancelled it died, and has not been retried.",
+				"Retry that step, which the task's history names. If nothing more is to be done, settle this as KEPT, or close the task."
+		}
+		return "Its step died or gave up after it had acted, and has not been retried.",
+			"Retry the step " + c.Step + ", or reopen it if it is undone. If the effect is right as it is, settle it as KEPT, or close the task."
+	case v1.LooseEnd_LOOSE_END_LOST:
+		remedy = "Have a step book another in its place, or cancel it to do without. To accept the loss, settle it as CANCELLED."
+		if c.Ended {
+			return "It has failed, lapsed or been cancelled at " + p + ", and nothing has taken its place.", remedy
+		}
+		return "It was cancelled for a replacement, which has not been made.", remedy
+	case v1.LooseEnd_LOOSE_END_UNPAID:
+		return "It has failed or been cancelled, and nothing has taken its place, but some of the effects that it was for still stand.",
+			"Have a step make it again, or cancel those effects. To accept the loss, settle it as CANCELLED."
+	case v1.LooseEnd_LOOSE_END_UNFOUNDED:
+		return "The effects that it needs are no longer those that it was made for: one has been added, cancelled or changed, or has ended.",
+			"Have a step replace it, cancel it, amend it with its needs named, or keep it on a new base. Or put it right at " + p +
+				", and settle it as CANCELLED or KEPT."
+	case v1.LooseEnd_LOOSE_END_CANCEL_REFUSED:
+		remedy = "Get it undone some other way, then settle it as CANCELLED, with any fee. To accept the loss, settle it as KEPT: needs then ignore it."
+		if c.State == v1.ClaimState_CLAIM_STATE_COMMITTED {
+			remedy += " To go on using it, settle it as EXISTS."
+		}
+		return "The effect should no longer stand, and it could not be undone at " + p + ".", remedy
+	case v1.LooseEnd_LOOSE_END_AMOUNT_UNKNOWN:
+		return "Nobody has said what it cost, so no step can amend it or need it.",
+			"Look it up at " + p + ", and settle it as EXISTS with its amount, which may be 0."
+	case v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN:
+		if stands {
+			return "It was amended, and its cancel function did not say that it undid every part.",
+				"Undo the rest at " + p + ", then settle it as CANCELLED. If it is to stay, correct its amount and settle it as KEPT."
+		}
+		return "Its cancellation is not known to have undone all of it: it was amended, or its amount was unknown.",
+			"See that nothing of it is left at " + p + ", then settle it as CANCELLED."
+	case v1.LooseEnd_LOOSE_END_CONTRADICTED:
+		if stands {
+			return "A report from " + p + " gave another amount than was on record, or it was imported with the token of another task's claim.",
+				"Look it up at " + p + ". If it stands, correct its amount if need be, put right what needs it, and settle it as KEPT. " +
+					"Otherwise settle it as CANCELLED."
+		}
+		return "It was reported as ended, and then as confirmed.",
+			"Look it up at " + p + ". Settle it as CANCELLED if it does not stand. Otherwise settle it as EXISTS, and it is cancelled."
+	}
+	return "The effect was amended, and " + p + " has reported that a part of it has ended.",
+		"Look it up at " + p + ". Settle it as CANCELLED if nothing is left, and otherwise correct its amount and settle it as KEPT."
+}

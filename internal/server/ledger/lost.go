@@ -1,0 +1,81 @@
+package ledger
+
+// An effect is lost when it goes although nobody asked to do without it: its provider ended it, its
+// replacement was never made, or it was cancelled because something that it needs had gone. It is
+// listed until another effect takes its place, a step cancels it, or a person accepts the loss.
+//
+// A lost effect with needs, such as a charge, is unpaid instead. That matters only while some of those stand.
+
+// lossOf returns the flag, if any, for a claim that is about to become COMPENSATED.
+func (t rulebook) lossOf(c *claim, next *status) flags {
+	unwanted := c.flags.has(flagCancelRefused | flagWrittenOff)
+	ended := c.state == committed && next.flags.has(flagEnded) && !unwanted
+	meantToReturn := c.state == cancelling && (c.flags.has(flagUnpaid) || t.graph.at(c.at).vacated)
+	switch n := t.graph.at(c.at); {
+	case !ended && !meantToReturn, t.closure != nil && t.closure.cancel:
+		return 0
+	case len(n.needs)+len(n.wants) == 0 && !c.flags.has(flagUnfounded):
+		return flagLost
+	case t.needsStand(c) || t.needsAreBeingReplaced(c):
+		return flagUnpaid
+	}
+	return 0
+}
+
+// needsStand reports whether a claim's needs name any effect now.
+func (t rulebook) needsStand(c *claim) bool {
+	return len(take(t.namedByNeeds(c), 1)) > 0
+}
+
+// needsAreBeingReplaced reports whether a claim's needs match an effect that was cancelled for a
+// replacement which is still to come.
+func (t rulebook) needsAreBeingReplaced(c *claim) bool {
+	for _, wanted := range t.graph.at(c.at).wants {
+		for _, gone := range t.lostIn(&wanted) {
+			if gone.at != c.at && !gone.flags.has(flagEnded) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// lostIn returns the first lost or unpaid effects whose slots overlap s.
+func (t rulebook) lostIn(s *slot) (lost []*claim) {
+	index := t.active.loose
+	if index == nil {
+		return nil
+	}
+	for first := range t.searches(s) {
+		for at := range index.lostSlots.reaching(first, s.from, s.to) {
+			if len(lost) == dependentsPerCommand {
+				break
+			}
+			if c := index.lost.get(at); c.overlaps(s) {
+				lost = append(lost, c)
+			}
+		}
+	}
+	return lost
+}
+
+// mendLosses stops listing the lost effects whose place a claim has just taken.
+func (x *call) mendLosses(c *claim) {
+	held := c.heldSlot()
+	for _, lost := range x.lostIn(&held) {
+		x.doWithout(lost)
+	}
+	if base := x.activeAt(x.graph.at(c.at).follows); base != nil && base.state == compensated {
+		x.doWithout(base)
+	}
+}
+
+// dropMootCharge stops listing an unpaid claim once nothing is left to pay for.
+func (x *call) dropMootCharge(c *claim) {
+	if c.looseEnds().has(flagUnpaid) && !x.needsStand(c) && !x.needsAreBeingReplaced(c) {
+		x.doWithout(c)
+	}
+}
+
+// doWithout stops listing an effect as lost or unpaid.
+func (x *call) doWithout(c *claim) { x.setFlags(c, c.flags&^(flagLost|flagUnpaid)) }

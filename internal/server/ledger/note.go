@@ -1,0 +1,42 @@
+package ledger
+
+import (
+	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/wire"
+)
+
+// levelOfNotes is the cluster level from which histories have noted facts. The rules that rest on
+// them apply from that level on.
+const levelOfNotes = wire.RulesLevel
+
+// notes reports whether the cluster's level allows noted facts.
+func (t rulebook) notes() bool { return t.env.Level >= levelOfNotes }
+
+// note records a noted fact about an attempt and a claim, either of which may be 0. The attempt need not be live.
+func (x *call) note(attempt, claim offset, n *wire.Note) {
+	payload, err := n.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	x.record(&fact{kind: factNoted, attempt: attempt, claim: claim, payload: payload}, nil, nil)
+}
+
+func (t folder) foldNoted(f *fact) {
+	var n wire.Note
+	if err := n.UnmarshalVT(f.payload); err != nil {
+		panic(history.Corrupt("the note at %d is malformed: %v", f.at, err))
+	}
+	if n.Change != wire.Change_CHANGE_UNSPECIFIED {
+		t.foldChange(f, n.Change)
+	}
+	if n.Reopened {
+		t.foldReopened(f)
+	}
+	if n.RepeatedBy != 0 {
+		t.foldRepeated(f, n.RepeatedBy)
+	}
+	if n.GivenUp {
+		t.endVacancy(f.claim)
+	}
+	t.foldNodeNote(f, &n)
+}

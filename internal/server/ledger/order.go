@@ -1,0 +1,181 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// Rule 1: the later request wins. Steps are ordered by their first Begin, so the late retry of an old
+// request can neither undo what a newer one did, nor go on once its own work has been changed.
+
+// order is higher for a later step. It is 0 for one that a summary from before level 2 holds as ended.
+func (s *step) order() offset { return cmp.Or(s.first, s.began) }
+
+// undoneBy returns why an unfinished step may not go on, if another step or a person has changed an
+// effect that it counts on. Otherwise it is nil.
+func (t rulebook) undoneBy(s *step) *objection {
+	if t.changeLog == nil {
+		return nil
+	}
+	var lost, leaving []*claim
+	for _, ch := range t.notice(s).byOthers {
+		t.env.visits++
+		if s.hasLink(linkRival, ch.claim) {
+			continue
+		}
+		switch c := t.changedEffect(ch); {
+		case c == nil:
+		case c.state == cancelling:
+			leaving = append(leaving, c)
+		default:
+			lost = append(lost, c)
+		}
+		if len(lost)+len(leaving) == MaxRefusalClaims {
+			break
+		}
+	}
+	switch {
+	case len(lost) > 0:
+		return &objection{kind: stepUndone, claims: lost}
+	case len(leaving) > 0:
+		return &objection{kind: effectLeaving, claims: leaving}
+	}
+	return nil
+}
+
+// mayChange is nil if a step may cancel or follow an effect. An unfounded one is anybody's to mend.
+func (t rulebook) mayChange(s *step, c *claim, unfounded bool) *objection {
+	if !t.notes() || unfounded {
+		return nil
+	}
+	if later := t.laterOwner(c, s); later != "" {
+		return &objection{kind: laterEffect, claims: []*claim{c}, laterStep: later}
+	}
+	return nil
+}
+
+// laterOwner names a later step that made an effect, or finished on what an earlier attempt of s had made. It is
+// empty if there is none.
+func (t rulebook) laterOwner(c *claim, s *step) string {
+	own, finisher := s.entry(c.at) != nil, t.graph.at(c.at).finishedOnBy
+	switch {
+	case !own && t.mustFindStep(c.stepName).order() > s.order():
+		return c.stepName
+	case own && c.at < s.began && finisher > s.order():
+		return t.stepNameOf(finisher)
+	}
+	return ""
+}
+
+// noteShared marks an effect that a step is handed while its maker may still be retried. A finished maker
+// runs again only as the latest step, so most effects need no mark.
+func (x *call) noteShared(c *claim) {
+	if x.notes() && !x.graph.at(c.at).shared && !x.mustFindStep(c.stepName).done() {
+		x.note(0, c.at, &wire.Note{Shared: true})
+	}
+}
+
+// foldFinishedOn has each shared effect remember the latest step that finished on it.
+func (t folder) foldFinishedOn(s *step) {
+	for _, at := range s.linked(linkRelies) {
+		if n := t.graph.at(at); n.shared && n.finishedOnBy < s.order() {
+			t.graph.edit(at).finishedOnBy = s.order()
+		}
+	}
+}
+
+// mayClaim is nil unless the claim in a verdict would change, or bring back, the work of a later step.
+func (t rulebook) mayClaim(v *claimVerdict) *objection {
+	s, base := v.step, v.base
+	if base != nil {
+		alreadyCancelled := !base.state.holds() && t.cancellerOf(base) == s.name
+		if alreadyCancelled || v.unfounded(base) {
+			return nil
+		}
+		if o := t.mayChange(s, base, false); o != nil && base.state.holds() {
+			return o
+		}
+		if s.entry(base.at) != nil {
+			return nil
+		}
+	}
+	anyTime := v.slot.atAnyTime()
+	wouldChangeLast := func(c *claim) bool {
+		isBase := base != nil && c.at == base.at
+		return !isBase && c.stands() && c.stepName != s.name && c.overlaps(&anyTime)
+	}
+	if slices.ContainsFunc(v.dry.cancelled, wouldChangeLast) {
+		return nil
+	}
+	if last, c := t.lastChangeByStep(&v.slot, s.order()); last != nil && last.order > s.order() {
+		return &objection{kind: laterChange, claims: []*claim{c}}
+	}
+	return nil
+}
+
+// lastChangeByStep finds the latest change, after a position, that one step made to another's effect
+// of a slot's kind and subject. What a step does with its own effects binds nobody.
+func (t rulebook) lastChangeByStep(s *slot, after offset) (last *change, effect *claim) {
+	if t.changeLog == nil {
+		return nil, nil
+	}
+	for _, changes := range t.changeLog.binding.about(s) {
+		for _, ch := range slices.Backward(since(changes, after)) {
+			t.env.visits++
+			if c := t.changedEffect(ch); c != nil {
+				last, effect, after = ch, c, ch.at
+				break
+			}
+		}
+	}
+	return last, effect
+}
+
+// beginAgain is Begin at an unfinished step, for an attempt that nothing else keeps out.
+func (x *call) beginAgain(s *step, r *v1.BeginRequest) *v1.Result {
+	reopens := x.notes() && r.Reopen == s.epoch
+	if o := x.undoneBy(s); o != nil && !reopens {
+		return x.object(s, o)
+	}
+	if s.live() {
+		x.end(s, causeTakenOver, nil)
+	}
+	handed := s.linked(linkRelies)
+	x.grantAttempt(s, r)
+	if reopens {
+		x.note(s.began, 0, &wire.Note{Reopened: true})
+	} else if x.notes() {
+		x.goOnCounting(s, handed)
+	}
+	return x.beginResult(s, r)
+}
+
+// goOnCounting has a new attempt count on the effects that earlier ones were handed. One that has ended, or that
+// the step itself has changed, is among them, since a resumed run may not know that yet.
+func (x *call) goOnCounting(s *step, handed []offset) {
+	for _, at := range handed {
+		c := x.claimAt(at)
+		last := x.lastChangeOf(c)
+		ownChange := last != nil && last.order == s.order()
+		if s.entry(at) == nil && (!c.gone() || x.endedAtProvider(c) || ownChange) {
+			x.recordLink(s, linkRelies, c)
+		}
+	}
+}
+
+func (t rulebook) endedAtProvider(c *claim) bool {
+	last := t.lastChangeOf(c)
+	return last != nil && last.by == wire.Change_CHANGE_BY_PROVIDER
+}
+
+// foldReopened makes an unfinished step the latest. Its decisions are made anew, as a finished one's are.
+func (t folder) foldReopened(f *fact) {
+	s := t.stepOf(f.attempt)
+	t.weight -= s.weight()
+	s.first, s.noticed, s.decisions, s.decisionBytes = f.attempt, nil, nil, 0
+	t.weight += s.weight()
+	t.stepChanged(s, f.at)
+}

@@ -1,0 +1,289 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// Rule 3: a change happens once. This file tells a call that was made before from a new one, and
+// decides what becomes of a claim whose slot holds something else.
+
+func amends(r *v1.ClaimRequest) bool { return r.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND }
+
+// decidesItself reports whether the client compares calls and chooses what to do about a difference, as
+// one without if_differs does. It is only ever handed effects that are COMMITTED.
+func decidesItself(r *v1.ClaimRequest) bool {
+	return r.IfDiffers == v1.IfDiffers_IF_DIFFERS_UNSPECIFIED
+}
+
+// partsOf returns the claims that make up an effect: the original, and then its amendments up to c.
+func (t rulebook) partsOf(c *claim) []*claim {
+	parts := []*claim{c}
+	for at := t.graph.amendedBy(c.at); at != 0; at = t.graph.amendedBy(at) {
+		parts = append(parts, t.claimAt(at))
+	}
+	slices.Reverse(parts)
+	return parts
+}
+
+// sameRequest reports whether a claim was granted for the request's provider and payload, and also for its amount.
+// The actual amount may be another, and would make an identical retry cancel a good effect.
+func (t rulebook) sameRequest(c *claim, r *v1.ClaimRequest) (payload, amount bool) {
+	var granted fact
+	t.readKind(c.at, factGranted, &granted)
+	return c.provider == r.Provider && bytes.Equal(granted.payload, r.Request), t.wasClaimedFor(c, r, &granted)
+}
+
+func (t rulebook) sameCall(c *claim, r *v1.ClaimRequest) bool {
+	payload, amount := t.sameRequest(c, r)
+	return payload && amount
+}
+
+// differs reports whether an effect, as it stands, is not what a claim asks for.
+func (t rulebook) differs(c *claim, r *v1.ClaimRequest) bool {
+	return c.state == committed && c.flags.has(flagUnfounded) || !t.sameCall(c, r)
+}
+
+// awaitsRepeat reports whether an earlier attempt of the step made a claim, and the live one has not
+// yet repeated or kept it. A part that has failed at its provider cannot be repeated.
+func (s *step) awaitsRepeat(c *claim) bool {
+	e := s.entry(c.at)
+	return e != nil && !e.accounted && !c.flags.has(flagEnded)
+}
+
+// A repeat is a request that was handed a part of an amended effect, or the effect that it would follow. Each is repeated only once, so
+// without this record a second copy of the request would pass for a new call.
+type repeat struct {
+	claimID uint64 // Hashed.
+	part    offset
+}
+
+func hashClaimID(r *v1.ClaimRequest) uint64 { return xxhash.Sum64String(r.ClaimId) | 1 }
+
+func (t folder) foldRepeated(f *fact, claimID uint64) {
+	s := t.stepOf(f.attempt)
+	s.repeats = append(s.repeats, repeat{claimID, f.claim})
+	t.stepChanged(s, f.at)
+}
+
+// repeatedBefore returns the part that an earlier copy of a request was handed, or nil.
+func (t rulebook) repeatedBefore(s *step, wanted *slot, r *v1.ClaimRequest) *claim {
+	if len(s.repeats) == 0 || r.Dry != nil {
+		return nil
+	}
+	id := hashClaimID(r)
+	for _, earlier := range s.repeats {
+		if earlier.claimID != id {
+			continue
+		}
+		part := t.claimAt(earlier.part)
+		if payload, amount := t.sameRequest(part, r); payload && (amends(r) || amount && part.heldSlot() == *wanted) {
+			return part
+		}
+	}
+	return nil
+}
+
+// repeatedCall returns the claim of an earlier attempt that a retry's request repeats, or nil. The base that
+// it names does not matter: a retry that looks up what stands finds its own change, and names that.
+func (t rulebook) repeatedCall(r *v1.ClaimRequest, v *claimVerdict) *claim {
+	s := v.step
+	if !t.notes() || len(s.claims) == 0 || s.claims[0].at > s.began || t.graph == nil && r.Follows == nil {
+		return nil
+	}
+	if part := t.repeatedBefore(s, &v.slot, r); part != nil {
+		return part
+	}
+	if amends(r) {
+		return t.repeatedAmendment(r, v)
+	}
+	effects := t.effectsFilling(&v.slot)
+	if len(effects) == 0 { // An amendment may have moved the effect to another slot.
+		effects = t.owedClaims(s, v.slot.kind, &dryRun{})
+	}
+	for _, effect := range effects {
+		original := t.partsOf(effect)[0]
+		wasChange := t.graph.at(original.at).follows != 0 || r.Follows.GetToken() == effect.tokenText() && len(r.Request) > 0
+		fits := original.heldSlot() == v.slot && (r.Follows == nil || wasChange) && !v.dry.cancels(effect)
+		if fits && s.awaitsRepeat(original) && !t.outOfDate(effect, r, v) && t.sameCall(original, r) {
+			return original
+		}
+	}
+	return nil
+}
+
+// repeatedAmendment goes by the payload alone. The amount and the intent are a new total, which a retry
+// may have worked out from its own earlier change.
+func (t rulebook) repeatedAmendment(r *v1.ClaimRequest, v *claimVerdict) *claim {
+	base := t.findClaimByText(r.Follows.Token)
+	if base == nil || t.heir(base).state != committed {
+		return nil
+	}
+	for _, part := range t.unrepeatedAmendments(t.heir(base), r, v) {
+		payload, amount := t.sameRequest(part, r)
+		// With no payload, only the total and the intent can show that it is the same call.
+		same := payload && (len(r.Request) > 0 || amount && part.heldSlot() == v.slot)
+		// Another total for other needs is a new amendment, however it is worded.
+		if same && (amount || len(r.Needs) == 0 || !v.mendsOwnChange(t.heir(base))) {
+			return part
+		}
+	}
+	return nil
+}
+
+// mendsOwnChange reports whether the live attempt itself has left an effect unfounded, and so must change it again.
+func (v *claimVerdict) mendsOwnChange(effect *claim) bool {
+	return v.losesNeed || effect.blamed == v.step.began
+}
+
+// unrepeatedAmendments returns the parts of an effect that a retry must repeat or keep before it adds another.
+func (t rulebook) unrepeatedAmendments(effect *claim, r *v1.ClaimRequest, v *claimVerdict) []*claim {
+	s := v.step
+	if !t.notes() || len(s.claims) == 0 || s.claims[0].at > s.began {
+		return nil
+	}
+	return slices.DeleteFunc(t.partsOf(effect)[1:], func(part *claim) bool {
+		seenByClient := decidesItself(r) && part.state == amended
+		return seenByClient || !s.awaitsRepeat(part) || v.dry.keeps(part)
+	})
+}
+
+// matchingPart returns the part of an effect that was made by the very call that a claim asks for, or nil.
+// So a payment's repeat does not take back a refund of it.
+func (t rulebook) matchingPart(effect *claim, r *v1.ClaimRequest, v *claimVerdict) *claim {
+	switch {
+	case t.outOfDate(effect, r, v):
+		return nil
+	case v.unpriced || t.sameCall(effect, r):
+		return effect
+	case !t.notes():
+		return nil
+	}
+	for i, part := range t.partsOf(effect) {
+		if (i > 0) == amends(r) && part.heldSlot() == v.slot && t.sameCall(part, r) {
+			return part
+		}
+	}
+	return nil
+}
+
+// outOfDate reports whether an effect was made for other needs than those that a claim has.
+func (t rulebook) outOfDate(effect *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
+	if v.unfounded(effect) {
+		return true
+	}
+	if !t.notes() || len(r.Needs) == 0 || len(t.graph.at(effect.at).needs) == 0 {
+		return false
+	}
+	had := t.standingNeeds(effect)
+	needed, _ := t.findNeeds(r.Needs, nil)
+	return slices.ContainsFunc(needed, func(c *claim) bool { return c.at != effect.at && !hasClaim(had, c) })
+}
+
+func hasClaim(claims []*claim, c *claim) bool {
+	return slices.ContainsFunc(claims, func(other *claim) bool { return other.at == c.at })
+}
+
+// ruleOnEffect decides a claim that has met v.claim, a COMMITTED effect in exactly its slot.
+func (t rulebook) ruleOnEffect(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
+	held := v.claim
+	v.repeated = t.matchingPart(held, r, v)
+	if v.repeated != nil || decidesItself(r) {
+		return t.ruleOnHanding(v)
+	}
+	how := v1.Succession_SUCCESSION_SWAP
+	switch r.IfDiffers {
+	case v1.IfDiffers_IF_DIFFERS_REFUSE:
+		return claimDiffers
+	case v1.IfDiffers_IF_DIFFERS_KEEP:
+		return t.ruleOnHanding(v)
+	case v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP:
+		if held.stepName == v.step.name && !t.outOfDate(held, r, v) {
+			return t.ruleOnHanding(v)
+		}
+	case v1.IfDiffers_IF_DIFFERS_REPLACE:
+		how = v1.Succession_SUCCESSION_REPLACE
+	}
+	v.unfit = t.whyNotDisplace(held, r, v)
+	if v.unfit != "" {
+		return claimDiffers
+	}
+	v.claim, v.mends = nil, t.outOfDate(held, r, v)
+	v.follows = &v1.Follows{Token: held.tokenText(), How: how, Seq: max(r.Seq, r.Follows.GetSeq())}
+	return t.ruleOnSlot(r, v)
+}
+
+// ruleOnHanding keeps a caller from being told "done" of an effect that may have failed in part.
+func (t rulebook) ruleOnHanding(v *claimVerdict) claimRuling {
+	if v.claim.state != committed {
+		return claimRepeatsGone
+	}
+	if t.notes() && v.claim.flags.has(flagDisputed) {
+		return claimDisputed
+	}
+	return claimExists
+}
+
+// whyNotDisplace is empty if if_differs may cancel an effect that the caller has not named.
+func (t rulebook) whyNotDisplace(held *claim, r *v1.ClaimRequest, v *claimVerdict) string {
+	switch {
+	case v.grouped:
+		return "a group replaces nothing"
+	case amends(r):
+		return "an amendment replaces nothing"
+	case len(v.others) > 1:
+		return "several effects have that slot"
+	case held.spelled && held.spelling != r.Spelling:
+		return "its intent was spelled in another way, so it may be someone else's"
+	}
+	return ""
+}
+
+// handOver notes that an attempt now counts on the effect in a verdict.
+func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
+	s, effect := v.step, v.claim
+	if r.Seq > s.seq(effect) { // A late copy of an earlier cancel must not take it away again.
+		x.record(&fact{kind: factSequenced, attempt: s.began, claim: effect.at, number: r.Seq}, s, nil)
+	}
+	part := v.repeated
+	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil
+	if part != nil && x.notes() && couldPassForNew && s.awaitsRepeat(part) && x.repeatedBefore(s, &v.slot, r) == nil {
+		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})
+	}
+	switch {
+	case part == nil && !decidesItself(r):
+		x.keep(s, effect)
+	case part != nil && s.awaitsRepeat(part) && part.at != effect.at && !decidesItself(r):
+		x.record(&fact{kind: factAccounted, attempt: s.began, claim: part.at}, s, nil)
+	}
+	if v.leavesLaterParts(r) {
+		return
+	}
+	for _, c := range v.others {
+		x.lendNeeds(c, r)
+		x.accountFor(s, c)
+	}
+}
+
+// keep accounts for an effect with all of its amendments.
+func (x *call) keep(s *step, effect *claim) {
+	if x.notes() && effect.state == committed {
+		for _, part := range x.partsOf(effect) {
+			if part.state == amended && s.awaitsRepeat(part) {
+				x.record(&fact{kind: factAccounted, attempt: s.began, claim: part.at}, s, nil)
+			}
+		}
+	}
+	x.accountFor(s, effect)
+}
+
+// leavesLaterParts reports whether a claim repeats a part of an effect whose later amendments its step has yet to repeat.
+func (v *claimVerdict) leavesLaterParts(r *v1.ClaimRequest) bool {
+	s, part, effect := v.step, v.repeated, v.claim
+	return part != nil && part.at != effect.at && s.entry(part.at) != nil && s.entry(effect.at) != nil && !decidesItself(r)
+}

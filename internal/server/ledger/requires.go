@@ -1,0 +1,146 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A step finishes only once what it requires stands, each of its failed calls is made good (rule 4), and no
+// replacement that an earlier attempt began is left half done.
+
+// maxCoverSearches bounds what one Finish costs: a search finds the next piece of a span.
+const maxCoverSearches = 10_000
+
+// A shortfall gathers what a step still lacks.
+type shortfall struct {
+	rulebook
+	step     *step
+	missing  []*v1.Intent
+	searches int
+}
+
+func (t rulebook) shortfallOf(s *step, requires []*v1.Intent, calls []*v1.CallOutcome) shortfall {
+	lack := shortfall{rulebook: t, step: s}
+	for _, intent := range requires {
+		if !lack.covered(slotOf(intent)) {
+			lack.add(intent)
+		}
+	}
+	lack.addFailures(calls)
+	for _, c := range t.halfReplaced(s) {
+		lack.add(t.showBare(c).Intent)
+	}
+	return lack
+}
+
+func (lack *shortfall) add(intent *v1.Intent) {
+	if len(lack.missing) < MaxRefusalClaims && !slices.ContainsFunc(lack.missing, intent.EqualVT) {
+		own := intent.CloneVT() // The request's strings may lie in a buffer that is reused.
+		own.Kind, own.Subject = strings.Clone(own.Kind), strings.Clone(own.Subject)
+		lack.missing = append(lack.missing, own)
+	}
+}
+
+// sound reports whether an effect stands, and no part of it may have failed.
+func (c *claim) sound() bool { return c.state == committed && !c.flags.has(flagDisputed) }
+
+// covered reports whether sound effects together fill a slot's span. With no span, any one will do.
+func (lack *shortfall) covered(s slot) bool {
+	if !s.spanned {
+		return slices.ContainsFunc(lack.holders(&s), (*claim).sound)
+	}
+	for point := s; point.from < s.to; {
+		lack.searches++
+		if lack.searches > maxCoverSearches {
+			return false
+		}
+		point.to = point.from + 1
+		reach := point.from
+		for _, c := range lack.holders(&point) {
+			if c.sound() {
+				reach = max(reach, c.to)
+			}
+		}
+		if reach == point.from {
+			return false
+		}
+		point.from = reach
+	}
+	return true
+}
+
+// A success is an effect that the caller obtained or kept, and that is still sound.
+type success struct {
+	named, effect *claim // The effect is the named one, or its latest amendment.
+	kept          bool
+}
+
+// addFailures goes through the calls backwards, so that each failure meets the successes that came after it.
+func (lack *shortfall) addFailures(calls []*v1.CallOutcome) {
+	var later []success
+	for _, outcome := range slices.Backward(calls) {
+		c := lack.findClaimByText(outcome.Token)
+		switch outcome.End {
+		case v1.CallEnd_CALL_END_FAILED:
+			if !lack.madeGood(outcome, later) {
+				lack.add(outcome.Intent)
+			}
+		case v1.CallEnd_CALL_END_CANCEL_FAILED:
+			keptAfterAll := func(s success) bool { return s.kept && s.effect.at == lack.heir(c).at }
+			if c != nil && lack.stillStanding(c) && !slices.ContainsFunc(later, keptAfterAll) {
+				lack.add(lack.showBare(c).Intent)
+			}
+		default:
+			if c != nil && lack.heir(c).sound() {
+				later = append(later, success{c, lack.heir(c), outcome.End == v1.CallEnd_CALL_END_KEPT})
+			}
+		}
+	}
+}
+
+// stillStanding reports whether an effect, or what has taken its place by an amendment or another step's change, holds a slot.
+func (lack *shortfall) stillStanding(c *claim) bool {
+	return lack.heir(c).state.holds() || lack.othersSuccessor(lack.heir(c), lack.step) != nil
+}
+
+// madeGood reports whether a later call got what a failed one asked for, or its caller kept what stands in its place.
+func (lack *shortfall) madeGood(failed *v1.CallOutcome, later []success) bool {
+	wanted := slotOf(failed.Intent)
+	return slices.ContainsFunc(later, func(s success) bool {
+		names := func(token string) bool { return token == s.named.tokenText() || token == s.effect.tokenText() }
+		switch held := s.effect.heldSlot(); {
+		case held.kind != wanted.kind:
+			return false
+		case names(failed.Token) || s.named.at < s.effect.at && lack.hasPart(s.effect, failed.Token):
+			return s.kept // The old effect does not make good a failed change.
+		case !slices.ContainsFunc(failed.InTheWay, names):
+			return held.overlaps(&wanted)
+		case s.effect.at < lack.step.began && lack.step.entry(s.effect.at) != nil:
+			// A retry chose otherwise, and went back to the first choice. If it asked for both subjects, it means two.
+			return s.kept || held.subject == wanted.subject
+		default:
+			// What was in the way may leave the rest of the slot open.
+			return held.overlaps(&wanted) && lack.covered(wanted)
+		}
+	})
+}
+
+func (t rulebook) hasPart(effect *claim, token string) bool {
+	return slices.ContainsFunc(t.partsOf(effect), func(part *claim) bool { return part.tokenText() == token })
+}
+
+func (x *call) refuseShortfall(lack shortfall) *v1.Result {
+	if lack.searches > maxCoverSearches {
+		return x.errorf(connect.CodeInvalidArgument, "requires: the spans are made up of over %d effects; require less", maxCoverSearches)
+	}
+	first := claim{terms: terms{slot: slotOf(lack.missing[0])}}
+	result := x.refuse(v1.Reason_REASON_UNMET, x.halfReplaced(lack.step), "%s/%s cannot finish while this is still to be done: %s", x.key.Name, lack.step.name, first.what())
+	if refusal := result.GetError().GetRefusal(); refusal != nil {
+		refusal.Missing = lack.missing
+	}
+	return result
+}

@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/answers"
+)
+
+// These turn decisions and claims into the API's messages, whose names and payloads share the history's memory.
+
+func (t presenter) showDecision(at offset) *v1.Decision {
+	var f fact
+	t.readKind(at, factDecided, &f)
+	shown := answers.Decisions.Get()
+	shown.Key, shown.Value, shown.Epoch = f.name, f.payload, f.epoch
+	return shown
+}
+
+func (t folder) brief(c *claim) ClaimView {
+	return ClaimView{
+		Token: c.tokenText(), Provider: c.provider, Step: c.stepName,
+		State: v1.ClaimState(c.state), Watched: c.flags.has(flagWatched), SearchOnly: c.flags.has(flagFuture), WaitedMs: c.waitedMs,
+		Pending: c.flags.has(flagPending), Unfounded: c.flags.has(flagUnfounded), Disputed: c.flags.has(flagDisputed), Listed: c.listed(),
+		ClaimedAtMs: t.bornMs + c.claimedMs, MovedAtMs: t.bornMs + c.movedMs,
+	}
+}
+
+func (t presenter) show(c *claim) *v1.Claim {
+	shown := t.showBare(c)
+	shown.Request, shown.Receipt = t.payload(c.at), t.payload(c.receipt)
+	shown.Amended = t.chainOf(c)
+	return shown
+}
+
+// An answer points to one of these, so that an optional bool costs no allocation. They never change.
+var yes, no = true, false
+
+// showBare leaves out the payloads.
+func (t presenter) showBare(c *claim) *v1.Claim {
+	s := answers.ShownClaims.Get()
+	s.Intent.Kind, s.Intent.Subject = c.kind, c.subject
+	if c.spanned {
+		s.Intent.Span = answers.Spans.Get()
+		s.Intent.Span.From, s.Intent.Span.To = c.from, c.to
+	}
+	s.Token, s.Task, s.Step, s.Epoch = c.tokenText(), t.key.Name, c.stepName, c.epoch
+	s.Fence, s.State, s.Provider, s.Budget, s.Amount = c.fence, v1.ClaimState(c.state), c.provider, c.budget, c.amount
+	s.CommitSeq, s.CommitEpoch, s.ClaimedAtMs = c.commitSeq, c.commitEpoch, t.bornMs+c.claimedMs
+	s.WorkerLagMs, s.SearchOnly, s.TraceId = c.workerLagMs, c.flags.has(flagFuture), c.trace.String()
+	s.Pending, s.Unfounded, s.Ended = c.flags.has(flagPending), c.flags.has(flagUnfounded), c.flags.has(flagEnded)
+	s.Disputed, s.Grouped = c.flags.has(flagDisputed), c.flags.has(flagGrouped)
+	t.showLooseEnds(s, c)
+	switch {
+	case c.needsToken:
+		s.NeedsToken = &yes
+	case c.spelled:
+		s.NeedsToken = &no
+	}
+	if n := t.graph.at(c.at); n.follows != 0 {
+		var base fact
+		t.readKind(n.follows, factGranted, &base)
+		text := base.terms.token.text()
+		s.Follows = &v1.Follows{Token: string(text[:]), How: successionOf[n.how]}
+	}
+	return s
+}
+
+// showList shows at most limit claims, with payloads for as long as they fit in room.
+func (t presenter) showList(claims []*claim, limit, room int) []*v1.Claim {
+	return t.showWithin(claims[:min(len(claims), limit)], room, 0)
+}
+
+// showWithin also leaves payloads out once the call has made so many reads, unless that is 0.
+func (t presenter) showWithin(claims []*claim, room, reads int) []*v1.Claim {
+	list := slices.Grow([]*v1.Claim(nil), len(claims))
+	for _, c := range claims {
+		var shown *v1.Claim
+		if t.env.chunks.HasRead(reads) {
+			room = -1
+		}
+		if room >= 0 {
+			shown = t.show(c)
+			room -= len(shown.Request) + len(shown.Receipt)
+			for _, base := range shown.Amended {
+				room -= base.SizeVT()
+			}
+		}
+		if room < 0 {
+			shown = t.showBare(c)
+		}
+		list = append(list, shown)
+	}
+	return list
+}

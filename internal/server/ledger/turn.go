@@ -1,0 +1,291 @@
+package ledger
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/advice"
+)
+
+// Rule 4: a turn is the calls that a model asks for at once. None is sent unless all pass a dry run, in
+// which each is judged as if those before it had succeeded.
+
+// A turnCall is one of them, with its verdict.
+type turnCall struct {
+	*v1.TurnCall
+	wave    uint32
+	request *v1.ClaimRequest // The dry run of a claim.
+	// For a cancel or a keep, only the ruling and what explains it are set.
+	verdict claimVerdict
+}
+
+// A turn is the judgement of all its calls.
+type turn struct {
+	rulebook
+	step    *step
+	seen    string
+	calls   []turnCall
+	dry     dryRun      // What the calls that were judged would do.
+	planned []*turnCall // The claims among them that would be granted, or were refused.
+}
+
+func (t rulebook) judgeTurn(s *step, r *v1.CheckTurnRequest) *turn {
+	u := &turn{rulebook: t, step: s, seen: r.Seen, calls: make([]turnCall, len(r.Calls))}
+	for i, asked := range r.Calls {
+		u.calls[i].TurnCall = asked
+		if asked.Claim != nil {
+			dry := asked.Claim.CloneVT()
+			dry.Attempt, dry.Seen, dry.PricedOn, dry.Dry = r.Attempt, r.Seen, nil, &v1.DryRun{}
+			dry.Seq = math.MaxUint64 // The call itself will come after all earlier requests.
+			if dry.Follows != nil {
+				dry.Follows.Seq = dry.Seq
+			}
+			u.calls[i].request = dry
+		}
+	}
+	var previous *turnCall
+	for _, c := range u.inOrder() {
+		u.judge(c)
+		if previous != nil {
+			c.wave = previous.wave + uint32(count(!goTogether(previous, c)))
+		}
+		previous = c
+	}
+	return u
+}
+
+// goTogether reports whether two calls in a row may be sent at once: new bookings of one kind may.
+func goTogether(a, b *turnCall) bool {
+	isNew := func(c *turnCall) bool {
+		return c.request != nil && c.verdict.ruling == claimGranted && c.verdict.base == nil && len(c.Claim.Needs) == 0 && !c.verdict.plannedTwice
+	}
+	return isNew(a) && isNew(b) && a.verdict.slot.kind == b.verdict.slot.kind
+}
+
+// inOrder returns the calls in the model's order, with two exceptions. Those that only account for an earlier
+// attempt's effects come first, or the drift guard would refuse the others. And a claim comes after those that it needs.
+func (u *turn) inOrder() (ordered []*turnCall) {
+	var rest []*turnCall
+	cancels := false
+	for i := range u.calls {
+		c := &u.calls[i]
+		cancels = cancels || c.Cancel != ""
+		if u.step.owed > 0 && (c.Keep != "" || !cancels && u.onlyAccounts(c)) {
+			ordered = append(ordered, c)
+		} else {
+			rest = append(rest, c)
+		}
+	}
+	waitsFor := map[*turnCall][]*turnCall{}
+	for _, c := range rest {
+		for _, other := range rest {
+			if other != c && slices.ContainsFunc(c.Claim.GetNeeds(), other.meets) {
+				waitsFor[c] = append(waitsFor[c], other)
+			}
+		}
+	}
+	placed := map[*turnCall]bool{}
+	var place func(c *turnCall)
+	place = func(c *turnCall) {
+		if placed[c] {
+			return
+		}
+		placed[c] = true
+		for _, base := range waitsFor[c] {
+			place(base)
+		}
+		ordered = append(ordered, c)
+	}
+	for _, c := range rest {
+		place(c)
+	}
+	return ordered
+}
+
+func (u *turn) onlyAccounts(c *turnCall) bool {
+	if c.request == nil || len(c.request.Needs) > 0 || amends(c.request) {
+		return false
+	}
+	v := u.judgeClaim(c.request)
+	return v.ruling == claimExists && v.repeated != nil && u.step.awaitsRepeat(v.repeated)
+}
+
+// meets reports whether the call claims something that a need names.
+func (c *turnCall) meets(need *v1.Need) bool {
+	return c.Claim != nil && need.Intent != nil && new(slotOf(c.Claim.Intent)).overlaps(new(slotOf(need.Intent)))
+}
+
+func (u *turn) judge(c *turnCall) {
+	v := &c.verdict
+	v.step = u.step
+	if c.request != nil {
+		u.judgeClaimOfTurn(c)
+		return
+	}
+	v.unknownToken = c.Cancel + c.Keep
+	effect := u.findClaimByText(v.unknownToken)
+	if effect == nil {
+		v.ruling = claimCancelsUnknown
+		return
+	}
+	v.base, v.others = effect, []*claim{effect}
+	if c.Cancel != "" {
+		v.objection = u.objectionToCancel(u.step, effect, u.seen, u.dry.cancelsNeedOf(u.rulebook, effect))
+	}
+	switch {
+	case v.objection != nil:
+		v.ruling = claimObjected
+	case effect.awaitsFacts():
+		v.ruling = claimBaseUnsettled
+	case c.Cancel != "" && effect.stands() && u.openSuccessor(effect) != nil:
+		v.ruling, v.others = claimBaseUnsettled, []*claim{u.openSuccessor(effect)}
+	case effect.state == amended:
+		v.ruling, v.others = claimBaseFollowed, []*claim{u.heir(effect)}
+	case c.Keep != "" && (!effect.stands() || u.dry.cancels(effect)):
+		v.ruling = claimKeepsNothing
+	case c.Keep != "":
+		u.dry.kept = append(u.dry.kept, u.partsOf(effect)...)
+	case effect.state.holds() && (effect.state == duplicate || u.kept(effect)):
+		v.ruling = claimCancelsKept
+	case !u.dry.cancels(effect):
+		u.dry.cancelled = append(u.dry.cancelled, effect)
+	}
+}
+
+func (u *turn) judgeClaimOfTurn(c *turnCall) {
+	r, v := c.request, &c.verdict
+	v.slot, v.unpriced = slotOf(r.Intent), c.Unpriced
+	if slices.ContainsFunc(u.planned, func(other *turnCall) bool { return other.verdict.ruling == claimGranted && sameClaim(other.request, r) }) {
+		v.plannedTwice = true // It will be handed what the first makes.
+		return
+	}
+	// A need that the turn itself changes cannot be judged yet, and an effect that rests on it will be unfounded.
+	needs := len(r.Needs)
+	r.Needs = slices.DeleteFunc(r.Needs, u.changes)
+	v.losesNeed = len(r.Needs) < needs
+	v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), beside: u.dry.beside, kept: u.dry.kept}
+	v.ruling = u.ruleOnClaim(r, v)
+	if v.ruling == claimExists && v.repeated != nil {
+		u.dry.kept = append(u.dry.kept, v.repeated)
+		if !v.leavesLaterParts(r) {
+			u.dry.kept = append(u.dry.kept, v.claim)
+		}
+		return
+	}
+	u.planned = append(u.planned, c)
+	if v.ruling == claimGranted {
+		u.dry.cancelled = v.dry.cancelled
+		u.dry.beside = append(u.dry.beside, plannedClaim{v.slot, r.Budget, r.Amount})
+	}
+}
+
+func sameClaim(a, b *v1.ClaimRequest) bool {
+	return a.Intent.EqualVT(b.Intent) && a.Provider == b.Provider && a.Amount == b.Amount && bytes.Equal(a.Request, b.Request) && !amends(b)
+}
+
+// changes reports whether the calls so far would book or cancel something that a need names.
+func (u *turn) changes(need *v1.Need) bool {
+	if need.Intent == nil {
+		return false
+	}
+	wanted := slotOf(need.Intent)
+	books := slices.ContainsFunc(u.planned, func(c *turnCall) bool { return c.meets(need) })
+	return books || slices.ContainsFunc(u.dry.cancelled, func(c *claim) bool { return c.state.holds() && c.overlaps(&wanted) })
+}
+
+// waitable reports whether the turn is refused, and every refusal may pass.
+func (u *turn) waitable() bool {
+	waits := false
+	for i := range u.calls {
+		switch v := &u.calls[i].verdict; {
+		case v.waitable():
+			waits = true
+		case !v.asAsked():
+			return false
+		}
+	}
+	return waits
+}
+
+// asAsked reports whether the caller would get exactly what it asks for.
+func (v *claimVerdict) asAsked() bool {
+	return v.ruling == claimGranted || v.ruling == claimExists && v.repeated != nil
+}
+
+func (t rulebook) turnWaits(r *v1.CheckTurnRequest) bool {
+	s := t.findStep(r.Attempt.Step)
+	if !s.runs(r.Attempt.Epoch) {
+		return false
+	}
+	if o := t.outdated(s, r.Seen); o != nil {
+		return o.waitable()
+	}
+	u := t.judgeTurn(s, r)
+	return u.gated() != nil || u.waitable()
+}
+
+// gated returns a call that an unresolved claim holds up, or nil.
+func (u *turn) gated() *turnCall {
+	for i := range u.calls {
+		if ruling := u.calls[i].verdict.ruling; ruling == claimGated || ruling == claimBaseUnsettled {
+			return &u.calls[i]
+		}
+	}
+	return nil
+}
+
+func (x *call) checkTurn(r *v1.CheckTurnRequest) *v1.Result {
+	s := x.findStep(r.Attempt.Step)
+	if !s.runs(r.Attempt.Epoch) {
+		return x.fenced(s, r.Attempt.Step, r.Attempt.Epoch)
+	}
+	if o := x.outdated(s, r.Seen); o != nil {
+		return x.object(s, o)
+	}
+	u := x.judgeTurn(s, r)
+	if c := u.gated(); c != nil {
+		x.waitable = true
+		return x.answerClaim(c.request, &c.verdict)
+	}
+	waitable := u.waitable()
+	response := &v1.CheckTurnResponse{Passes: true, View: x.viewText(x.with(x.viewOf(s, r.Seen), s.began))}
+	for i := range u.calls {
+		c := &u.calls[i]
+		if c.request.GetStrict() && !waitable && x.atOdds(c.request, &c.verdict) {
+			x.holdAtOdds(s, c.verdict.others)
+		}
+		response.Passes = response.Passes && c.verdict.asAsked()
+		if x.answer {
+			response.Verdicts = append(response.Verdicts, x.showVerdict(c))
+		}
+	}
+	x.waitable = waitable
+	if !x.answer {
+		return nil
+	}
+	return &v1.Result{Response: &v1.Result_CheckTurn{CheckTurn: response}}
+}
+
+func (x *call) showVerdict(c *turnCall) *v1.TurnVerdict {
+	shown := &v1.TurnVerdict{Wave: c.wave}
+	if c.request == nil && c.verdict.ruling == claimGranted {
+		return shown
+	}
+	result := x.answerClaim(c.request, &c.verdict)
+	if failure := result.GetError(); failure != nil {
+		advice.Complete(failure, c.verdict.waitable())
+		shown.Code, shown.Message, shown.Refusal = failure.Code, failure.Message, failure.Refusal
+	}
+	// The call itself brings the payloads. Here they could add up to more than a reply may hold.
+	if answer := result.GetClaim(); answer != nil {
+		for _, effect := range append([]*v1.Claim{answer.Claim, answer.AmendedTo, answer.Cancelled}, answer.Needs...) {
+			if effect != nil {
+				effect.Request, effect.Receipt, effect.Amended = nil, nil, nil
+			}
+		}
+		shown.Answer = answer
+	}
+	return shown
+}

@@ -1,0 +1,157 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// What is not known is never taken for zero, for empty or for a success. These rules say when
+// something is unknown, and what is then refused or listed.
+
+// flagsAskedBy returns what a claim's request says of it. bases are the effects that it needs.
+func (t rulebook) flagsAskedBy(r *v1.ClaimRequest, bases []*claim) (asked flags) {
+	if r.StandsAlone && t.notes() {
+		asked |= flagStandsAlone
+	}
+	// Its tool will add the amount up from its needs, and may die before it says what that came to.
+	unpriced := r.Amount == 0 && !r.AmountIsZero && r.Follows.GetHow() != v1.Succession_SUCCESSION_AMEND
+	if unpriced && t.notes() && slices.ContainsFunc(bases, func(base *claim) bool { return base.amount > 0 }) {
+		asked |= flagAmountUnknown
+	}
+	return asked
+}
+
+// holdAmount gives an amendment that names no new total its base's amount, as an unknown one. A total of 0
+// would free the base's budget, and have the next charge leave it out. Older clients cannot say that 0 is meant.
+func (x *call) holdAmount(c *claim, r *v1.ClaimRequest, base *claim) {
+	if amends(r) && r.Amount == 0 && !r.AmountIsZero && !decidesItself(r) && base.amount > 0 && x.notes() {
+		f := x.move(c, claimed, causeNoted)
+		f.status.amount, f.status.flags = base.amount, c.flags|flagAmountUnknown
+		x.record(&f, nil, c)
+	}
+}
+
+// amountSaidBy returns the flag that a Commit by a claim's own tool clears, although it names no amount. The
+// tool has run to its end, so the call cost nothing. That does not say what an amended effect now costs.
+func (t rulebook) amountSaidBy(c *claim) flags {
+	if t.graph.amendedBy(c.at) != 0 {
+		return 0
+	}
+	return flagAmountUnknown
+}
+
+// whyUnclear is empty unless too little is known of an effect for a claim of a slot to follow it in that way.
+func (t rulebook) whyUnclear(base *claim, how relation, s slot) string {
+	// Such a claim may well be a repeat of the call that made the effect.
+	mayRepeat := how != relAmends && base.state.holds() && base.heldSlot() == s && !base.flags.has(flagUnfounded)
+	switch {
+	case base.flags.has(flagAmountUnknown) && (how == relAmends || mayRepeat):
+		return "its amount is unknown, until a person settles it as EXISTS with one"
+	case base.flags.has(flagRequestUnknown) && mayRepeat:
+		return "it was imported without its request, so it may be what is asked for; keep it, or cancel it first"
+	case base.flags.has(flagDisputed) && how == relAmends && t.notes():
+		return "a part of it has ended, so its amount is in doubt until a person settles it"
+	}
+	return ""
+}
+
+// wasClaimedFor reports whether a claim's grant had a request's amount. An import has only the actual
+// one, so an amount that either side leaves out is no difference.
+func (t rulebook) wasClaimedFor(c *claim, r *v1.ClaimRequest, granted *fact) bool {
+	amount := granted.status.amount
+	if c.flags.has(flagImported) {
+		if c.flags.has(flagAmountUnknown) || r.Amount == 0 && !r.AmountIsZero {
+			return true
+		}
+		amount = c.amount
+	}
+	// A charge that is priced from its needs, less its refunds, comes to less once there has been another refund.
+	return r.Amount == amount || c.state == amended && !amends(r) && r.Amount == amount-t.refundedSince(c)
+}
+
+// stillPending reports whether a finding of EXISTS leaves the result to come. A check that only finds
+// the very record which the tool called pending has learnt nothing.
+func (t rulebook) stillPending(c *claim, finding *v1.Finding) bool {
+	return finding.Pending || finding.ReceiptOnly && c.flags.has(flagPending) && bytes.Equal(finding.Receipt, t.payload(c.receipt))
+}
+
+// judgeCancellation weighs a worker's answer to a cancellation, given the state and flags that it would lead to.
+func (t rulebook) judgeCancellation(c *claim, finding *v1.Finding, to state, next flags) (state, flags) {
+	if finding.Manual || !t.notes() || to == c.state {
+		return to, next
+	}
+	switch finding.Outcome {
+	case v1.Outcome_OUTCOME_KEPT:
+		if c.state == cancelling {
+			return to, next | flagCancelRefused
+		}
+	case v1.Outcome_OUTCOME_CANCELLED:
+		hasParts := t.committedAmendment(c)
+		saysPart := finding.CoversAmendments != nil && !*finding.CoversAmendments
+		switch {
+		case hasParts && saysPart && c.state == cancelling:
+			// It stands, and what it now costs is in doubt. Another cancellation would end the same way.
+			return committed, next | flagKept | flagUnproven | flagDisputed
+		case hasParts && (!finding.GetCoversAmendments() || t.chainIsCut(c)), c.flags.has(flagAmountUnknown):
+			return to, next | flagUnproven
+		}
+	}
+	return to, next
+}
+
+// chainIsCut reports whether a cancellation's chore lacks the receipt of some amendment.
+func (t rulebook) chainIsCut(c *claim) bool {
+	return slices.ContainsFunc(t.chainOf(c), (*v1.Amended).GetReceiptLeftOut)
+}
+
+// confirmLate takes a report of CONFIRMED for a claim whose result is on record already.
+func (x *call) confirmLate(c *claim, r *v1.ReportRequest) {
+	otherAmount := r.Amount != nil && (*r.Amount != c.amount || c.flags.has(flagAmountUnknown))
+	switch {
+	case !x.notes():
+	case !c.state.holds() && c.state != amended:
+		// Either the reports came out of order, or the effect has succeeded after all.
+		if c.flags.has(flagEnded) && !c.flags.has(flagConfirmed) {
+			x.contradict(c, c.flags|flagConfirmed)
+		}
+	case !otherAmount:
+	case c.state == amended:
+		if heir := x.heir(c); heir.state == committed && !c.flags.has(flagConfirmed) {
+			x.setFlags(c, c.flags|flagConfirmed)
+			x.contradict(heir, heir.flags)
+		}
+	case c.flags.has(flagConfirmed) && !c.flags.has(flagAmountUnknown):
+		x.contradict(c, c.flags) // Two reports disagree, and either may be the later.
+	default:
+		x.learnLateAmount(c, r)
+	}
+}
+
+// learnLateAmount records a provider's first word on the amount. A person must look if something was
+// built on the old one, or if that was the provider's too.
+func (x *call) learnLateAmount(c *claim, r *v1.ReportRequest) {
+	builtOn := len(x.graph.at(c.at).dependents) > 0 || x.successorOf(c) != nil
+	f := x.move(c, c.state, causeReport)
+	f.status.flags |= flagConfirmed
+	if builtOn || c.amount != x.claimAsOf(c.at).amount {
+		f.status.flags |= flagContradicted
+	}
+	x.learn(&f, nil, r.Amount)
+	x.record(&f, nil, c)
+}
+
+func (x *call) contradict(c *claim, flags flags) {
+	if flags|flagContradicted != c.flags {
+		f := x.move(c, c.state, causeReport)
+		f.status.flags = flags | flagContradicted
+		x.record(&f, nil, c)
+	}
+}
+
+// contradictsReport reports whether a Commit's amount is not the one that a report gave before it.
+func (t rulebook) contradictsReport(c *claim, r *v1.CommitRequest) bool {
+	disagree := c.flags.has(flagConfirmed) && !r.Pending && r.Amount != nil && *r.Amount != c.amount
+	return disagree && t.notes() && c.amount != t.claimAsOf(c.at).amount
+}

@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// An import that names no step may be the work of any. So every step that claims its kind must
+// account for it first, as for an effect of an earlier attempt, until one that has done so finishes.
+
+// setUnowned takes an empty kind for an import that is no longer owed.
+func (g *graph) setUnowned(at offset, kind string) {
+	if was := g.at(at).unowned; was != kind {
+		g.trackUnowned(at, -1)
+		g.edit(at).unowned = kind
+		g.trackUnowned(at, +1)
+	}
+}
+
+func (g *graph) trackUnowned(at offset, sign int) {
+	switch kind := g.at(at).unowned; {
+	case kind == "":
+	case sign < 0:
+		g.unownedOfKind[kind] = withoutOffset(g.unownedOfKind[kind], at)
+	case g.unownedOfKind == nil:
+		g.unownedOfKind = map[string][]offset{kind: {at}}
+	default:
+		g.unownedOfKind[kind] = withOffset(g.unownedOfKind[kind], at)
+	}
+}
+
+// foldOwned is for a step that finishes.
+func (t folder) foldOwned(s *step) {
+	if t.graph == nil || len(t.graph.unownedOfKind) == 0 {
+		return
+	}
+	for _, at := range s.linked(linkRelies) {
+		t.graph.setUnowned(at, "")
+	}
+	for _, e := range s.claims { // An agent may run the step that such imports are recorded under.
+		t.graph.setUnowned(e.at, "")
+	}
+}
+
+// owedImports returns the first imports of a kind that a step's attempt has yet to account for.
+func (t rulebook) owedImports(s *step, kind string, dry *dryRun) (owed []*claim) {
+	if t.graph == nil {
+		return nil
+	}
+	for _, at := range t.graph.unownedOfKind[kind] {
+		if len(owed) == MaxRefusalClaims {
+			break
+		}
+		if s.hasLink(linkRelies, at) || s.entry(at) != nil {
+			continue
+		}
+		if c := t.claimAt(at); c.state == committed && !dry.accountsFor(c) {
+			owed = append(owed, c)
+		}
+	}
+	return owed
+}
+
+// lendNeeds gives an import that has no needs those of a claim that is handed it. If they name an effect that
+// was claimed after the import, it cannot have been made for that one, and is unfounded.
+func (x *call) lendNeeds(c *claim, r *v1.ClaimRequest) {
+	n := x.graph.at(c.at)
+	bare := c.flags.has(flagImported) && len(n.needs)+len(n.wants) == 0 && !c.flags.has(flagUnfounded)
+	if !bare || c.state != committed || len(r.Needs) == 0 {
+		return
+	}
+	bases, unmet := x.findNeeds(r.Needs, c)
+	x.setBases(c, bases)
+	x.noteWants(c, r.Needs)
+	claimedSince := func(base *claim) bool { return base.at > c.at && !base.flags.has(flagImported) }
+	switch {
+	case unmet != nil || slices.ContainsFunc(bases, claimedSince):
+		x.setFlags(c, c.flags|flagUnfounded)
+	case r.CancelOnLoss:
+		x.setFlags(c, c.flags|flagCancelOnLoss)
+	}
+}

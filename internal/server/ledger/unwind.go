@@ -1,0 +1,121 @@
+package ledger
+
+import "slices"
+
+// A closed task adopts what was found. If the close cancels, it then undoes the effects, newest first.
+
+// unwind does what lost bases and a close ask for. It follows each change that no attempt made.
+func (x *call) unwind() {
+	x.followMoves()
+	if x.closure == nil || x.fencing() { // A claim that is about to fall in doubt must hold up older ones.
+		return
+	}
+	x.adoptWhatStays()
+	x.clearMootEnds()
+	if len(x.moved) > 0 {
+		x.followMoves()
+	}
+	if !x.closure.cancel {
+		return
+	}
+	if c := x.nextToCancel(); c != nil {
+		f := x.move(c, cancelling, causeClosed)
+		x.record(&f, nil, c)
+	}
+}
+
+// adoptWhatStays puts FOUND effects in the list of effects, although no attempt can adopt them now.
+// It looks at those that the close would come to first.
+func (x *call) adoptWhatStays() {
+	way := oldestFirst
+	if x.closure.cancel {
+		way = newestFirst
+	}
+	nearest := oldestOf(take(x.activeClaims(anyFound, way), adoptedPerCommand), noLimit)
+	for _, c := range nearest {
+		if x.closure.cancel && !x.staysForNow(c) {
+			continue
+		}
+		x.makeWayFor(c, c.amount)
+		f := x.move(c, committed, causeClosed)
+		f.status.commitSeq = x.lastEffect + 1
+		x.record(&f, nil, c)
+	}
+}
+
+// cancellationWaits reports whether a provider must answer before anything more is cancelled. If not,
+// it returns the newest FOUND claim, if any. A claim that was never committed counts as newer than
+// every commit, and one in doubt holds up all that are older.
+func (t *taskState) cancellationWaits() (newestFound *claim, waits bool) {
+	newest := t.nextActive(anyInDoubt|anyFound, newestFirst.start(), newestFirst)
+	return newest, t.countActive(anyCancelling) > 0 || newest != nil && newest.state == inDoubt
+}
+
+// nextToCancel returns nil if there is none, or none yet.
+func (x *call) nextToCancel() *claim {
+	switch c, waits := x.cancellationWaits(); {
+	case waits:
+		return nil
+	case c == nil:
+		return x.nextCommitToCancel()
+	case x.staysForNow(c):
+		return nil // The next upkeep adopts it.
+	default:
+		return c
+	}
+}
+
+// nextCommitToCancel moves the cursor back to a commit that can be cancelled, or by unwindEffects.
+func (x *call) nextCommitToCancel() (next *claim) {
+	cursor := x.closure.cursor
+	if cursor == 0 {
+		return nil
+	}
+	passed, n := fact{kind: factPassed, number: cursor}, min(cursor, unwindEffects)
+	for _, at := range slices.Backward(x.effectsAfter(cursor-n, int(n))) {
+		if then := x.claimAsOf(at); then.state == committed {
+			c := x.heir(x.findClaim(then.token)) // The close itself may have adopted an amendment.
+			if c.state == committed && !x.staysForNow(c) {
+				next = c
+				break
+			}
+			x.listIfHoldingUp(c)
+			passed.kept += uint64(count(c.state == committed && c.at == then.at))
+		}
+		passed.number--
+	}
+	if passed.number != cursor {
+		x.record(&passed, nil, nil)
+	}
+	return next
+}
+
+// staysForNow reports whether a close that cancels passes an effect: it cannot be undone, or
+// something that it needs still stands. So a charge is refunded only once its bookings have gone.
+func (t rulebook) staysForNow(c *claim) bool {
+	if t.kept(c) || !t.notes() {
+		return t.kept(c)
+	}
+	for base := range t.namedByNeeds(c) {
+		if !t.hasBase(base.at, c) { // Two that need each other would both stay for ever.
+			return true
+		}
+	}
+	return false
+}
+
+// listIfHoldingUp is for an effect that the close passes. One that cannot be undone keeps what needs it too.
+func (x *call) listIfHoldingUp(c *claim) {
+	if x.notes() && c.state == committed && x.kept(c) && len(x.graph.at(c.at).dependents) > 0 && !c.flags.has(flagWrittenOff) {
+		x.setFlags(c, c.flags|flagCancelRefused)
+	}
+}
+
+// cancelIfPassed cancels an effect that the close has passed, once all that it needed has gone.
+func (x *call) cancelIfPassed(c *claim) {
+	passed := x.closure != nil && x.notes() && x.closure.keeps(&c.status)
+	if passed && c.flags.has(flagUnfounded) && x.openSuccessor(c) == nil && !x.staysForNow(c) {
+		f := x.move(c, cancelling, causeClosed)
+		x.record(&f, nil, c)
+	}
+}

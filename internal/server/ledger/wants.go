@@ -1,0 +1,277 @@
+package ledger
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/wire"
+)
+
+// A need that is an intent goes on naming whatever matches it. So a claim keeps those intents, its
+// wants, beside the bases that they matched at its grant. An effect that is committed later and matches
+// one leaves the claim unfounded, as a second room does a charge for all lodging.
+
+// A wantsIndex names one of the graph's two indexes of claims by their wants.
+type wantsIndex uint8
+
+const (
+	wantsOfNone     wantsIndex = iota // The claim has gone, and its wants are forgotten.
+	wantsOfFounded                    // An added effect unfounds these.
+	wantsOfTroubled                   // These are unfounded or unpaid, and an effect that goes may end that.
+)
+
+func (c *claim) wantsIndex() wantsIndex {
+	switch {
+	case c.flags.has(flagUnfounded | flagUnpaid):
+		return wantsOfTroubled
+	case c.state.holds() && c.state != duplicate:
+		return wantsOfFounded
+	}
+	return wantsOfNone
+}
+
+// noted is the part of a node that comes from noted facts.
+type noted struct {
+	wants    []slot
+	wantsIn  wantsIndex
+	refunded int64  // See v1.Claim.
+	unowned  string // The kind of an import that no step has taken on, or empty.
+
+	shared       bool   // Another step was handed it while its own was unfinished.
+	finishedOnBy offset // If so, the order of the latest step that has finished on it.
+	unfoundedAt  offset // When it last became unfounded, or lost a base.
+}
+
+func (n *noted) empty() bool {
+	return len(n.wants) == 0 && n.refunded == 0 && n.unowned == "" && !n.shared && n.unfoundedAt == 0
+}
+
+// code stores nothing for a node that has none of these, which then reads as at level 1.
+func (n *noted) code(c *codec) {
+	if c.Reading && len(c.Buf) == 0 || !c.Reading && n.empty() {
+		return
+	}
+	for i := range history.List(c, &n.wants) {
+		s := &n.wants[i]
+		c.Text(&s.kind)
+		c.Text(&s.subject)
+		c.Bool(&s.spanned)
+		c.Int(&s.from)
+		c.Int(&s.to)
+	}
+	c.Byte((*uint8)(&n.wantsIn))
+	c.Int(&n.refunded)
+	c.Text(&n.unowned)
+	c.Bool(&n.shared)
+	history.Number(c, &n.finishedOnBy)
+	history.Number(c, &n.unfoundedAt)
+}
+
+// foldNodeNote is the part of foldNoted that a claim's node keeps.
+func (t folder) foldNodeNote(f *fact, note *wire.Note) {
+	if note.Wants == nil && note.Refunded == 0 && !note.Unowned && !note.Shared && !note.Unfounded {
+		return
+	}
+	if t.graph == nil {
+		t.graph = newGraph()
+	}
+	at := f.claim
+	c := t.claimAt(at)
+	if note.Wants != nil {
+		var wants []slot
+		for _, intent := range note.Wants.Intents {
+			wants = append(wants, slotOf(intent))
+			t.noteClass(&wants[len(wants)-1])
+		}
+		t.graph.setWants(at, wants, c.wantsIndex())
+	}
+	if note.Refunded != 0 {
+		t.graph.edit(at).refunded = note.Refunded
+	}
+	if note.Unowned {
+		t.graph.setUnowned(at, c.heldSlot().kind)
+	}
+	if note.Shared {
+		t.graph.edit(at).shared = true
+	}
+	if note.Unfounded {
+		t.graph.edit(at).unfoundedAt = f.at
+	}
+}
+
+func (g *graph) setWants(at offset, wants []slot, index wantsIndex) {
+	if index == wantsOfNone || len(wants) == 0 {
+		wants, index = nil, wantsOfNone
+	}
+	g.trackWants(at, -1)
+	n := g.edit(at)
+	n.wants, n.wantsIn = wants, index
+	g.trackWants(at, +1)
+}
+
+// trackWants adds a claim to the index that its node names, or takes it out. An index has one entry
+// for two wants that start alike, so every entry reaches as far as any want, and a hit must be checked.
+func (g *graph) trackWants(at offset, sign int) {
+	n, end := g.at(at), int64(math.MinInt64)
+	for _, wanted := range n.wants {
+		end = max(end, wanted.to)
+	}
+	for _, wanted := range n.wants {
+		for _, e := range wanted.indexEntries(at, nil) {
+			e.to = end
+			if sign > 0 {
+				g.wanting[n.wantsIn].add(e)
+			} else {
+				g.wanting[n.wantsIn].remove(e)
+			}
+		}
+	}
+}
+
+// wanting yields the claims of an index that have a want which an effect matches. One may come twice.
+func (t rulebook) wanting(effect *claim, index wantsIndex) iter.Seq[offset] {
+	held := effect.heldSlot()
+	matches := func(wanted slot) bool { return wanted.overlaps(&held) }
+	return func(yield func(offset) bool) {
+		if t.graph == nil {
+			return
+		}
+		for first := range t.searches(&held) {
+			for at := range t.graph.wanting[index].reaching(first, held.from, held.to) {
+				if at != effect.at && slices.ContainsFunc(t.graph.at(at).wants, matches) && !yield(at) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// namedByNeeds yields the other claims that a claim's needs name now, uncommitted ones too. One may come twice.
+func (t rulebook) namedByNeeds(c *claim) iter.Seq[*claim] {
+	return func(yield func(*claim) bool) {
+		yieldAll := func(named []*claim) bool {
+			return !slices.ContainsFunc(named, func(other *claim) bool {
+				return other.at != c.at && !other.flags.has(flagWrittenOff) && !yield(other)
+			})
+		}
+		if !yieldAll(t.standingNeeds(c)) {
+			return
+		}
+		for _, wanted := range t.graph.at(c.at).wants {
+			if !yieldAll(t.holders(&wanted)) {
+				return
+			}
+		}
+	}
+}
+
+// hasBase reports whether a claim was made for an effect, or for one that the effect amends without a change.
+func (t rulebook) hasBase(dependent offset, effect *claim) bool {
+	for at := effect.at; at != 0; at = t.graph.amendedBy(at) {
+		if _, there := slices.BinarySearch(t.graph.at(dependent).needs, at); there {
+			return true
+		}
+	}
+	return false
+}
+
+// addsToNeeds reports whether a claim that is being committed may leave another unfounded. An amendment
+// that takes over its base's slot adds nothing: if it changes the amount, the base has gone.
+func (t rulebook) addsToNeeds(c *claim) bool {
+	if t.graph == nil {
+		return false
+	}
+	if at := t.graph.amendedBy(c.at); at != 0 {
+		if base := t.claimAt(at); base.state == amended && base.heldSlot() == c.heldSlot() {
+			return false
+		}
+	}
+	return len(take(t.wanting(c, wantsOfFounded), 1)) > 0
+}
+
+// nextUntold returns an added effect that may have dependents left to mark, or nil.
+func (t *taskState) nextUntold() *claim {
+	if t.active.loose == nil {
+		return nil
+	}
+	return t.active.loose.untold.next(0, oldestFirst)
+}
+
+// tellOfAddition marks one claim that an added effect leaves unfounded, or else notes that none is left.
+func (x *call) tellOfAddition(added *claim) {
+	var outgrown *claim
+	for at := range x.wanting(added, wantsOfFounded) {
+		if !added.gone() && !x.hasBase(at, added) && !x.hasBase(at, x.heir(added)) {
+			outgrown = x.claimAt(at)
+			break
+		}
+	}
+	if outgrown == nil {
+		x.setFlags(added, added.flags&^flagUntold)
+		return
+	}
+	f := x.move(outgrown, outgrown.state, causeNeedsGrew)
+	f.status.flags |= flagUnfounded | flagOutgrown
+	x.record(&f, nil, outgrown)
+}
+
+// reconsiderDependents looks again at the troubled claims whose wants match a claim that has gone.
+// Any beyond the first stay listed.
+func (x *call) reconsiderDependents(gone *claim) {
+	if gone.state.holds() {
+		return
+	}
+	for _, at := range take(x.wanting(gone, wantsOfTroubled), dependentsPerCommand) {
+		c := x.claimAt(at)
+		if c.flags.has(flagOutgrown) && !x.isOutgrown(c) {
+			x.setFlags(c, c.flags&^flagUnfounded)
+		}
+		x.dropMootCharge(c)
+		x.cancelIfPassed(c)
+	}
+}
+
+// isOutgrown reports whether a claim's needs name an effect that it was not made for.
+func (t rulebook) isOutgrown(c *claim) bool {
+	for effect := range t.namedByNeeds(c) {
+		if effect.commitSeq != 0 && !t.hasBase(c.at, effect) {
+			return true
+		}
+	}
+	return false
+}
+
+// noteWants replaces a claim's wants by the intents among some needs.
+func (x *call) noteWants(c *claim, needs []*v1.Need) {
+	var wants []slot
+	for _, need := range needs {
+		if need.Intent != nil {
+			wants = append(wants, slotOf(need.Intent))
+		}
+	}
+	x.noteWantedSlots(c, wants)
+}
+
+func (x *call) noteWantedSlots(c *claim, wants []slot) {
+	if !x.notes() || slices.Equal(wants, x.graph.at(c.at).wants) {
+		return
+	}
+	note := &wire.Note{Wants: &wire.Wants{}}
+	for _, wanted := range wants {
+		intent := &v1.Intent{Kind: wanted.kind, Subject: wanted.subject}
+		if wanted.spanned {
+			intent.Span = &v1.Span{From: wanted.from, To: wanted.to}
+		}
+		note.Wants.Intents = append(note.Wants.Intents, intent)
+	}
+	x.note(0, c.at, note)
+}
+
+// needWhatMatchesNow is for an unfounded claim that a person accepts as it is. It is listed again when any of these goes.
+func (x *call) needWhatMatchesNow(c *claim) {
+	bases := slices.DeleteFunc(take(x.namedByNeeds(c), MaxNeeds), func(base *claim) bool { return base.state != committed })
+	x.setBases(c, oldestOf(bases, noLimit))
+}

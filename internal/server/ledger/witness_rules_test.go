@@ -1,0 +1,66 @@
+package ledger_test
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// What the witness knows of the rules from level 2 on. It checks that each of their refusals has a cause, and
+// that all else is answered as at level 1. That they refuse whenever they must is for test/model to check.
+
+func (w *witness) hasRules() bool { return w.env.Level >= wire.RulesLevel }
+
+// overruled reports whether a live attempt was rightly refused under rule 1 or 2.
+func (w *witness) overruled(a *v1.Attempt, r *v1.Result) bool {
+	claims := r.GetError().GetRefusal().GetClaims()
+	countsOn := func(c *v1.Claim) bool { return c.Step == a.Step || w.counted[stepAndToken{a.Step, c.Token}] != 0 }
+	var isCause func(*v1.Claim) bool
+	switch verdict(r) {
+	case "UNDONE":
+		isCause = func(c *v1.Claim) bool {
+			return !in(c, "FOUND", "COMMITTED") && w.canceller[c.Token] != a.Step || w.cancelledByPerson[c.Token]
+		}
+	case "STALE":
+		isCause = func(c *v1.Claim) bool { return countsOn(c) && in(c, "COMPENSATED") && w.dropped[c.Token] }
+	case "UNRESOLVED":
+		isCause = func(c *v1.Claim) bool { return countsOn(c) && in(c, "CANCELLING") && w.canceller[c.Token] != a.Step }
+	}
+	overruled := w.hasRules() && isCause != nil && len(claims) > 0 && !slices.ContainsFunc(claims, func(c *v1.Claim) bool { return !isCause(c) })
+	if overruled {
+		w.seen["overruled: "+verdict(r)]++
+	}
+	return overruled
+}
+
+// owesImport reports whether a step has yet to account for an import that named no step.
+func (w *witness) owesImport(c *v1.Claim, a *v1.Attempt) bool {
+	return w.unowned[c.Token] && in(c, "COMMITTED") && w.counted[stepAndToken{a.Step, c.Token}] != a.Epoch
+}
+
+// goOnCounting has a step's next epoch count on what its last one was handed.
+func (w *witness) goOnCounting(step string, epoch uint64) {
+	for _, c := range w.claims {
+		if key := (stepAndToken{step, c.Token}); c.Step != step && epoch > 1 && w.counted[key] == epoch-1 {
+			w.counted[key] = epoch
+		}
+	}
+}
+
+func (w *witness) finishOn(a *v1.Attempt) {
+	for _, c := range w.claims {
+		if w.counted[stepAndToken{a.Step, c.Token}] == a.Epoch {
+			delete(w.unowned, c.Token)
+		}
+	}
+}
+
+// takeLooseEnds copies what can change with no move, and so unheard. test/model predicts it.
+func (w *witness) takeLooseEnds() {
+	for i, c := range w.claims {
+		now, c := w.Claim(c.Token), c.CloneVT()
+		c.LooseEnds, c.WrittenOff = now.LooseEnds, now.WrittenOff
+		w.claims[i] = c
+	}
+}

@@ -1,0 +1,46 @@
+package partition
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+func (m *member) liveAttempts() (n int) {
+	for e := range m.partition.tasks.Busy() {
+		n += e.Task.Attempts()
+	}
+	return n
+}
+
+func TestAHoldFencesAFewAttemptsAtATimeAndNoneActsMeanwhile(t *testing.T) {
+	const attempts = 8 * fencedPerEntry
+	g := newGroup(t)
+	begun := g.sendMany(attempts, func(i int) any { return g.beginning(fmt.Sprint("task-", i/2), fmt.Sprint(i), time.Hour) })
+	g.await(begun...)
+
+	leader := g.leader()
+	leader.replica.OweHold(1)
+	g.until("the hold is committed", func() bool { return leader.partition.Honours(1) && leader.replica.Serving() })
+	if live := leader.liveAttempts(); live < attempts/2 {
+		t.Fatalf("only %d attempts are left after the first entries", live)
+	}
+	release := leader.partition.release(&judgement{}, &wire.ReleaseHold{Floor: leader.partition.hold.Floor})
+	if connect.Code(release.Result.GetError().GetCode()) != connect.CodeUnavailable {
+		t.Errorf("an early release is answered %v", release)
+	}
+	late := g.send(&v1.FinishRequest{Attempt: begun[attempts-1].result.GetBegin().Attempt})
+	g.until("the late request is answered", late.answered)
+	if late.result.GetError().GetRefusal().GetReason() != v1.Reason_REASON_FENCED || leader.liveAttempts() == 0 {
+		t.Errorf("with %d attempts left, the last one is answered %v", leader.liveAttempts(), late.result)
+	}
+	g.until("all are fenced", func() bool { return !leader.partition.fencing() })
+	if live := leader.liveAttempts(); live != 0 {
+		t.Errorf("%d attempts have outlived the hold", live)
+	}
+}

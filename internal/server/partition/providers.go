@@ -1,0 +1,87 @@
+package partition
+
+import (
+	"fmt"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+// A node's copy of the directory can be any age, so a change of a provider's settings that decides
+// what is safe also goes through each partition's log. The partition stores it under
+//
+//	'p' | namespace | 0 | name  ->  wire.Provider
+const providerPrefix = 'p'
+
+// loggedProviders holds the newest settings in the log, for the providers that have any there.
+type loggedProviders struct {
+	logged           map[chores.Provider]*v1.SetProviderRequest // nil until it is loaded
+	unsavedProviders []*wire.Provider
+}
+
+// Settings returns the newest that this replica knows of, or nil. It implements chores.Source.
+func (p *Partition) Settings(provider chores.Provider) *v1.SetProviderRequest {
+	settings := p.host.DirectorySettings(provider)
+	if logged := p.logged[provider]; logged.GetVersion() > settings.GetVersion() {
+		return logged
+	}
+	return settings
+}
+
+func (p *Partition) needsToken(namespace, provider string) bool {
+	return p.Settings(chores.Provider{Namespace: namespace, Name: provider}).GetNeedsToken()
+}
+
+func (p *Partition) loadProviders() {
+	p.logged = map[chores.Provider]*v1.SetProviderRequest{}
+	p.tasks.Env.Store.Scan([]byte{providerPrefix}, []byte{providerPrefix + 1}, func(_, record []byte) bool {
+		if err := p.takeProvider(record); err != nil {
+			panic(fmt.Errorf("a provider's settings: %w: %w", storage.ErrDamaged, err))
+		}
+		return true
+	})
+	p.unsavedProviders = nil
+}
+
+func (p *Partition) saveProviders(b *storage.Batch) {
+	for _, provider := range p.unsavedProviders {
+		key := fmt.Appendf(nil, "%c%s\x00%s", providerPrefix, provider.Namespace, provider.Settings.Name)
+		b.Put(key, wire.Encode(provider))
+	}
+	p.unsavedProviders = nil
+}
+
+// logProvider judges a command. It logs a repeat too, which costs less than knowing that it is one.
+func (p *Partition) logProvider(j *judgement, provider *wire.Provider) *wire.Reply {
+	record := wire.Encode(provider)
+	if err := p.takeProvider(record); err != nil {
+		panic(err)
+	}
+	j.entry.Providers = append(j.entry.Providers, record)
+	return &wire.Reply{}
+}
+
+func (p *Partition) foldProviders(records [][]byte) error {
+	for _, record := range records {
+		if err := p.takeProvider(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeProvider keeps a copy of an encoded wire.Provider, unless a later version has overtaken it.
+func (p *Partition) takeProvider(record []byte) error {
+	provider := &wire.Provider{}
+	if err := provider.UnmarshalVT(record); err != nil {
+		return err
+	}
+	name := chores.Provider{Namespace: provider.Namespace, Name: provider.Settings.GetName()}
+	if provider.Settings.GetVersion() > p.logged[name].GetVersion() {
+		p.logged[name] = provider.Settings
+		p.unsavedProviders = append(p.unsavedProviders, provider)
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package standing
+
+import (
+	"slices"
+
+	"intentledger/internal/server/wire"
+)
+
+// A witness can prove that its disk has gone back in time. One such disk loses nothing, since the other
+// voters' reports cover it. But if a majority of the voters have old or empty disks, a write may have been
+// on those alone. Each of them says so in its reports until it has caught up. The first replica to be vouched
+// for has heard them all, and owes a hold.
+
+// WentBack reports whether the disk is known to be an old copy, and has not caught up since.
+func (s *Standing) WentBack() bool { return s.wentBack }
+
+// diskLoss is what a voter's latest report says of its disk.
+type diskLoss struct{ wentBack, blank bool }
+
+// settleLosses follows the last voter's report, and reports whether the replica may be vouched for.
+//
+// An empty replica that answered early may have been a newcomer then, and have lost nothing. So before a
+// hold is owed, all voters are asked once more.
+func (s *Standing) settleLosses() (settled bool) {
+	switch {
+	case !s.majorityWentBack():
+	case !s.inquiry.confirmsLosses && len(s.Voters()) > 1:
+		s.inquiry.confirmsLosses = true
+		s.inquiry.renew(s.replica.Rand().Uint64())
+		return false
+	default:
+		s.logger.Warn("most of this group's disks are old or empty, so acknowledged writes may be lost; a partition is held until intentledger release-hold")
+		s.OweHold(s.replica.Rand().Uint64())
+	}
+	return true
+}
+
+// majorityWentBack is false of empty disks alone. They give no vote, so their group waits for an operator.
+func (s *Standing) majorityWentBack() bool {
+	losses := s.inquiry.losses
+	losses[s.self] = diskLoss{s.wentBack, s.blank}
+	mostHaveLost := func(voters []uint64) bool {
+		lost := 0
+		for _, id := range voters {
+			if losses[id].wentBack || losses[id].blank {
+				lost++
+			}
+		}
+		return len(voters) == 0 || lost > len(voters)/2
+	}
+	quorumHasLost := func(c *wire.Config) bool { return mostHaveLost(c.Voters) && mostHaveLost(c.Outgoing) }
+	wentBack := func(id uint64) bool { return losses[id].wentBack }
+	return slices.ContainsFunc(s.Voters(), wentBack) && slices.ContainsFunc(s.Configs(), quorumHasLost)
+}

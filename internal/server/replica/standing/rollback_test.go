@@ -1,0 +1,44 @@
+package standing
+
+import (
+	"testing"
+
+	"intentledger/internal/server/wire"
+)
+
+func TestAnOldDiskOwesAHoldOnlyIfASecondRoundShowsAnotherLoss(t *testing.T) {
+	for _, staysBlank := range []bool{false, true} {
+		s := newVoter().start(Contradicted)
+		s.Receive(2, &wire.Report{Nonce: s.Nonce(), Blank: true})
+		if report(s, 3, 10, founders) {
+			t.Fatal("it is vouched for after one round")
+		}
+		s.Receive(2, &wire.Report{Nonce: s.Nonce(), Blank: staysBlank})
+		if !report(s, 3, 10, founders) || (len(s.OwedHolds()) > 0) != staysBlank {
+			t.Errorf("with a peer that stays blank: %v, vouched is %v, and it owes %v", staysBlank, s.Vouched(), s.OwedHolds())
+		}
+	}
+}
+
+func TestAnOldDiskWithNoPeersOwesAHold(t *testing.T) {
+	o := newVoter()
+	o.config = &wire.Config{Index: 1, Plan: 1, Settled: true, Voters: []uint64{1}}
+	if s := o.start(Contradicted); !s.Vouched() || len(s.OwedHolds()) != 1 {
+		t.Errorf("vouched is %v, and it owes %v", s.Vouched(), s.OwedHolds())
+	}
+}
+
+func TestADiskCountsAsOldUntilItHasCaughtUp(t *testing.T) {
+	o := newVoter()
+	o.start(Contradicted)
+	s := o.start(Witnessed)
+	report(s, 2, 12, founders)
+	report(s, 3, 12, founders)
+	if s = o.start(Witnessed); !s.WentBack() {
+		t.Error("a restart makes it forget")
+	}
+	o.appendThrough(s, 12)
+	if s.WentBack() || o.start(Witnessed).WentBack() {
+		t.Error("it still counts as old")
+	}
+}

@@ -1,0 +1,190 @@
+package sched
+
+import (
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/call"
+	"intentledger/internal/server/wire"
+)
+
+// There is one rule: a call that only adds work is shed once it has waited for too long. Nothing that
+// ends an attempt or a claim is ever shed, so overload makes no orphans.
+const (
+	// longestWait ends well before a node that has forwarded the call gives up.
+	longestWait = time.Second
+	// A backlog that has waited this long is an overload, and new tasks that would join it are shed at
+	// once. A shorter wait is a burst, such as follows an election, and costs less than being sent away.
+	shedAfter = 250 * time.Millisecond
+	// An overload is over once it has not been seen for this long.
+	calmAfter = time.Second
+
+	leastRetryAfter, mostRetryAfter = 50 * time.Millisecond, 5 * time.Second
+	// Memory is freed as attempts end and claims are settled, which takes seconds.
+	memoryRetryAfter = time.Second
+	// A namespace may always have this many bytes waiting to grow at a leader, for the room that ended attempts free.
+	leastGrowthQueued = 512 << 10
+	// Tasks that were shed are asked to come back at about this rate, so that some are always at hand.
+	returnsPerS = 20_000
+	// So few of them delay nobody for long, and come back as fresh work.
+	fewAway = 1000
+	// mostAway bounds their memory, to about 20 MiB. Further tasks come back as fresh work.
+	mostAway = 1 << 20
+	// Tasks that have not come back this long after the last was shed have given up.
+	forgetAfter = 2 * mostRetryAfter
+)
+
+var shedLanes = [...]lane{nextStep, newTask, retry, returning, growth}
+
+type shedding struct {
+	shed         uint64
+	overloaded   bool // ever
+	overloadedAt time.Duration
+
+	// away holds the new tasks that were shed. They come back at the pace of retries, or they would compete with
+	// fresh work long after the surge.
+	away   map[uint64]struct{}
+	awayAt time.Duration // when the last was added
+}
+
+// Shed counts the calls that have been.
+func (s *Scheduler) Shed() uint64 { return s.shed }
+
+// Overloaded reports whether a backlog of writes waits for so long that new tasks are shed.
+func (s *Scheduler) Overloaded() bool { return s.OverloadedWithin(calmAfter) }
+
+// OverloadedWithin reports whether that was so in the last d.
+func (s *Scheduler) OverloadedWithin(d time.Duration) bool {
+	return s.overloaded && s.now-s.overloadedAt < d
+}
+
+// shedAt lets a retry use the wait that its caller has offered.
+func (s *Scheduler) shedAt(r *call.Request) time.Duration {
+	if r.Class == call.Retry {
+		return max(s.now, r.WaitUntil) + longestWait
+	}
+	return s.now + longestWait
+}
+
+func (q *Queue) shedsOnArrival(n *namespace, r *call.Request, l lane) bool {
+	s := q.scheduler
+	switch {
+	case l == growth && (s.hasWaited(n.first(growth), shedAfter) || s.growthIsQueuedUp(n, r)):
+		s.shedCall(r, l) // It would only hold more memory while it waited.
+	case r.Class != call.NewTask:
+		return false
+	case q.MemoryShort:
+		s.refuse(r, "a node is short of memory, so no new tasks begin for now", memoryRetryAfter)
+	case l == newTask && s.hasWaited(n.first(newTask), shedAfter) && n.flows[r.Hash] == nil:
+		s.shedCall(r, l)
+	default:
+		return false
+	}
+	return true
+}
+
+// growthIsQueuedUp foresees the wait of a burst, whose calls would use up the very memory that they wait for.
+func (s *Scheduler) growthIsQueuedUp(n *namespace, r *call.Request) bool {
+	queued := float64(n.pacedFlows * (r.Size + grownPerCall))
+	return n.first(growth) != nil && queued > max(s.growthPerS*shedAfter.Seconds(), leastGrowthQueued)
+}
+
+// timeCounts is false while so few calls wait that it must be for a stall.
+func (s *Scheduler) timeCounts(l lane) bool { return l.paced() || s.backlog >= s.tuning.Backlog }
+
+// hasWaited is false for a nil flow.
+func (s *Scheduler) hasWaited(f *flow, d time.Duration) bool {
+	return f != nil && s.timeCounts(f.lane) && s.now-f.calls.First().Place.Since > d
+}
+
+// shedOverdue leaves wide and costly tasks alone. They delay nobody else, and would all come back.
+func (s *Scheduler) shedOverdue() {
+	type line struct {
+		q *Queue
+		n *namespace
+	}
+	var lines []line // Shedding changes the lists.
+	for q := range s.busy.All() {
+		for n := range q.turns.All() {
+			if !q.forReads {
+				lines = append(lines, line{q, n})
+			}
+		}
+	}
+	for _, each := range lines {
+		each.q.shedOverdue(each.n)
+	}
+	if s.now-s.awayAt > forgetAfter {
+		s.away = nil
+	}
+}
+
+func (q *Queue) shedOverdue(n *namespace) {
+	s := q.scheduler
+	for l := ongoing; !l.paced(); l++ {
+		if s.hasWaited(n.first(l), shedAfter) {
+			s.overloaded, s.overloadedAt = true, s.now
+		}
+	}
+	for _, l := range shedLanes {
+		for f := n.first(l); f != nil && s.timeCounts(l); f = n.first(l) {
+			r := f.calls.First()
+			if s.now < r.Place.ShedAt {
+				break
+			}
+			q.remove(n, f, r)
+			s.shedCall(r, l)
+		}
+	}
+}
+
+func (s *Scheduler) shedCall(r *call.Request, from lane) {
+	const overloaded = "the node is overloaded, and begins no new attempts for now"
+	switch {
+	case from == growth:
+		s.refuse(r, "the node's memory is nearly full, so attempts claim and decide slowly for now", memoryRetryAfter)
+	case r.Class == call.NewTask:
+		s.refuse(r, overloaded, s.sendAway(r))
+	case from == retry:
+		s.refuse(r, overloaded, longestWait)
+	default:
+		s.refuse(r, overloaded, leastRetryAfter)
+	}
+}
+
+func (s *Scheduler) refuse(r *call.Request, why string, retryAfter time.Duration) {
+	s.shed++
+	r.Move(call.Routing)
+	r.Answer(&wire.Reply{Result: wire.Failed(&v1.Error{
+		Code:    uint32(connect.CodeResourceExhausted),
+		Message: why,
+		Refusal: &v1.Refusal{RetryAfterMs: uint32(retryAfter.Milliseconds())},
+	})})
+}
+
+func awayKey(r *call.Request) uint64 { return r.Hash + 31*call.Hash(r.Task.Namespace) }
+
+// sendAway notes that a task was shed, and returns when it should come back.
+func (s *Scheduler) sendAway(r *call.Request) (retryAfter time.Duration) {
+	if s.away == nil {
+		s.away = map[uint64]struct{}{}
+	}
+	if len(s.away) < mostAway {
+		s.away[awayKey(r)] = struct{}{}
+	}
+	s.awayAt = s.now
+	spread := min(2*time.Duration(len(s.away))*time.Second/returnsPerS, mostRetryAfter-leastRetryAfter)
+	// Tasks that are shed together must not all stay away together, or the leaders would run dry.
+	const places = 64
+	return leastRetryAfter + spread*time.Duration(s.shed%places)/places
+}
+
+func (s *Scheduler) wasShed(r *call.Request) bool {
+	if len(s.away) <= fewAway {
+		return false
+	}
+	_, found := s.away[awayKey(r)]
+	return found
+}

@@ -1,0 +1,120 @@
+package socket
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// alarmSlack is how much later than asked a sleep may end, if that spares setting the alarm again.
+const alarmSlack = 50 * time.Microsecond
+
+// A Sleeper lets one goroutine wait for sets, for a time, and for other goroutines.
+//
+// It has an epoll of its own, which holds the sets and an alarm, and it waits for that in Go's poller.
+// A blocking system call would keep one of Go's processors from other goroutines for up to 10 ms. Go's
+// own timers would not do, since they round a short sleep up to a millisecond.
+type Sleeper struct {
+	asleep atomic.Bool
+	file   *os.File // Of the epoll. A deadline that has passed ends the sleep.
+
+	// The sleeping goroutine's own.
+	epoll, alarm int
+	poller       syscall.RawConn
+	woken        func(uintptr) bool
+	alarmAt      time.Time      // Zero once it has rung.
+	armed        map[int32]bool // By a set's epoll. It reports once, and must then be armed again.
+}
+
+// NewSleeper returns a sleeper, which must be closed.
+func NewSleeper() (s *Sleeper, err error) {
+	s = &Sleeper{armed: map[int32]bool{}}
+	if s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	if s.alarm, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK); err != nil {
+		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), unix.Close(s.epoll))
+	}
+	err = errors.Join(
+		unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, s.alarm, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(s.alarm)}),
+		unix.SetNonblock(s.epoll, true), // Go's poller takes only such files.
+	)
+	s.file, s.woken = os.NewFile(uintptr(s.epoll), "sleeper"), s.takeEvents
+	s.poller, _ = s.file.SyscallConn() // It fails only on a nil file.
+	if err = errors.Join(err, s.file.SetReadDeadline(time.Time{})); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Sleep returns after d, on a Wake, or when one of the sets has something to read. It may return
+// sooner. It returns at once if hasWork does, which it calls after Wake has begun to have an effect.
+func (s *Sleeper) Sleep(d time.Duration, hasWork func() bool, sets ...*Set) {
+	_ = s.file.SetReadDeadline(time.Time{})
+	s.asleep.Store(true)
+	defer s.asleep.Store(false)
+	if d <= 0 || hasWork() {
+		return
+	}
+	for _, set := range sets {
+		s.arm(set)
+	}
+	if at := time.Now().Add(d); s.alarmAt.IsZero() || s.alarmAt.Sub(at) > alarmSlack {
+		s.alarmAt = at
+		_ = unix.TimerfdSettime(s.alarm, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
+	}
+	_ = s.poller.Read(s.woken)
+}
+
+// arm can fail only for want of memory. The set is then read when the alarm rings.
+func (s *Sleeper) arm(set *Set) {
+	fd, op := int32(set.epoll), unix.EPOLL_CTL_ADD
+	armed, known := s.armed[fd]
+	if known {
+		op = unix.EPOLL_CTL_MOD
+	}
+	if !armed && unix.EpollCtl(s.epoll, op, set.epoll, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: fd}) == nil {
+		s.armed[fd] = true
+	}
+}
+
+func (s *Sleeper) takeEvents(uintptr) (some bool) {
+	var space [4]unix.EpollEvent
+	events := space[:readyEvents(s.epoll, space[:])]
+	for _, e := range events {
+		if int(e.Fd) == s.alarm {
+			s.alarmAt = time.Time{}
+		} else {
+			s.armed[e.Fd] = false
+		}
+	}
+	return len(events) > 0
+}
+
+// Wake ends a Sleep. Any goroutine may call it.
+func (s *Sleeper) Wake() {
+	if s.asleep.Load() && s.asleep.Swap(false) {
+		_ = s.file.SetReadDeadline(time.Unix(1, 0))
+	}
+}
+
+// Close is for when nobody sleeps.
+func (s *Sleeper) Close() {
+	_ = s.file.Close()
+	_ = unix.Close(s.alarm)
+}
+
+// readyEvents never waits, and so need not tell Go's scheduler.
+func readyEvents(epoll int, events []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}

@@ -1,0 +1,5 @@
+//go:build !race && !poison
+
+package tasks
+
+const poisons = false

@@ -1,0 +1,123 @@
+package mcpproxy
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"intentledger/client"
+)
+
+// maxCalls bounds the protected calls in progress. More are refused at once.
+const maxCalls = 1024
+
+// arrival is a tool call as the transport read it. The MCP SDK runs its handlers concurrently, so
+// only the transport knows the order in which calls came.
+type arrival struct {
+	raw json.RawMessage // The arguments.
+	// The rest is set unless the call passes through.
+	lined   bool
+	place   *place // Nil if the line was full.
+	args    object
+	badArgs error
+}
+
+// arrive gives a call its place in the line. The transport calls it for one call at a time.
+func (p *Proxy) arrive(name string, raw json.RawMessage) *arrival {
+	if len(raw) == 0 || string(raw) == "null" {
+		raw = json.RawMessage("{}")
+	}
+	in := &arrival{raw: raw}
+	if p.config.passesThrough(name) {
+		return in
+	}
+	in.lined = true
+	in.args, in.badArgs = parseArguments(raw)
+	taskName, kind := p.config.Task, ""
+	if t := p.config.Tools[name]; t != nil {
+		taskName = t.Task
+		if t.Amends == nil {
+			kind = t.Kind
+		}
+	}
+	task, _ := taskName.fill(scope{fromArgs: in.args}) // The call is refused for that later.
+	in.place = p.line.join(task, kind)
+	return in
+}
+
+// depart is called as a call is answered. It still has its place only if the MCP SDK refused it.
+func (p *Proxy) depart(in *arrival) { p.line.leave(in.place, false) }
+
+// passesThrough reports whether a call needs no place in the line.
+func (c *Config) passesThrough(name string) bool {
+	protected := c.Tools[name] != nil || len(c.cancelsBy(name)) > 0
+	return c.observeOnly || slices.Contains(c.ReadOnly, name) || c.TrustReadOnlyHints && !protected
+}
+
+// inTurn makes a call once those ahead of it have succeeded.
+func (p *Proxy) inTurn(ctx context.Context, params *mcp.CallToolParamsRaw, in *arrival) reply {
+	if in.place == nil {
+		return refused(notDone("%d calls are in progress. Wait for some to end, then call again.", maxCalls))
+	}
+	var r reply
+	switch err := in.place.await(ctx, p.config.Wait.Duration); {
+	case errors.Is(err, errWithheld):
+		p.session.forgetFailures(in.place.task) // This host sends a turn's calls together.
+		r = refused(notDone("this call was waiting behind another, which did not go as asked, so it was not sent. Read that call's answer, and then repeat this one only if it is still right."))
+	case err != nil:
+		r = refused(notDone("%v, so this one was not sent. Wait for that call's answer, and then repeat this one if it is still right.", err))
+	default:
+		r = p.callProtected(ctx, params, in)
+	}
+	succeeded := r.asAsked && ctx.Err() == nil // An agent that gave up is not told.
+	if !succeeded {
+		time.Sleep(stragglerWait)
+	}
+	p.line.leave(in.place, succeeded)
+	return r
+}
+
+// reply is what the agent is told of a protected call.
+type reply struct {
+	result  *mcp.CallToolResult
+	err     error         // The upstream's own, in place of a result.
+	asAsked bool          // The agent has exactly what it asked for, and that is final.
+	got     *client.Claim // The effect that stands in the slot that it asked for, if any. It may be pending.
+}
+
+func refused(result *mcp.CallToolResult) reply { return reply{result: result} }
+
+func (p *Proxy) callProtected(ctx context.Context, params *mcp.CallToolParamsRaw, in *arrival) reply {
+	t, cancels := p.config.Tools[params.Name], p.config.cancelsBy(params.Name)
+	failed := failedCall{tool: params.Name, asked: &client.Intent{Kind: params.Name}}
+	var result *mcp.CallToolResult
+	switch {
+	case t == nil && len(cancels) == 0:
+		result = notAvailable(params.Name)
+	case in.badArgs != nil:
+		if t != nil {
+			failed.asked.Kind = t.Kind
+		}
+		result = notDone("%v. Correct that and call again.", in.badArgs)
+	case t != nil:
+		return p.perform(ctx, t, params, in)
+	default:
+		// Nothing is lost by another try at a cancel, and a refusal may have advised this one.
+		stops := func(f failedCall) bool { return f.tool != params.Name && !f.blocked }
+		if refusal := p.session.refuseAfterFailure(in.place.task, scalar(in.args[despite]), stops); refusal != nil {
+			return refused(refusal)
+		}
+		delete(in.args, despite)
+		result = p.cancelEffect(ctx, params.Name, in.args)
+	}
+	if result.IsError {
+		p.session.noteFailure(in.place.task, failed)
+	} else {
+		p.session.noteSuccess(in.place.task, failed.asked)
+	}
+	return reply{result: result, asAsked: !result.IsError}
+}

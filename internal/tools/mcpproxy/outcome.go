@@ -1,0 +1,72 @@
+package mcpproxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"intentledger/client"
+)
+
+// replyTo tells the agent how its call ended. That is the upstream's own answer wherever it tells the whole story.
+func (c *call) replyTo(ctx context.Context, done client.Performed, err error) reply {
+	switch a := c.answer; {
+	case err == nil:
+		return c.replyToEffect(ctx, done)
+	case c.unseen != nil && errors.Is(err, client.ErrNotPerformed):
+		return refused(c.unseen)
+	case a == nil:
+		return refused(c.refusal(ctx, err))
+	case errors.Is(a.neverRan, errMisfit):
+		return refused(notDone("%v, so the call was not sent. Tell the user.", errMisfit))
+	case !errors.Is(err, client.ErrNotPerformed):
+		// Not even a clear answer is final unless the ledger has recorded it: a late success
+		// may be cancelled as a stray, and a check may repeat a call that was declined.
+		return refused(failure("Outcome unknown: the call may have taken effect (its answer: %s). Do not try an alternative. Repeat this exact call later, which is safe, or tell the user.", clip(a.text())))
+	case a.neverRan != nil:
+		return refused(notDone("%s, so the call had no effect. Repeat it later, or tell the user.", clip(a.neverRan.Error())))
+	case c.tool.declined(*a):
+		return reply{result: a.result, err: a.err}
+	default:
+		return refused(notDone("the call failed (%s), and the provider has confirmed that it had no effect. You may try again, or choose something else.", clip(a.text())))
+	}
+}
+
+func (c *call) replyToEffect(ctx context.Context, done client.Performed) reply {
+	now := done.Claim
+	if done.AmendedTo != nil {
+		now = done.AmendedTo
+	}
+	if !stands(now) { // A commit that had to be resent shows the claim as it is by then.
+		return refused(failure("The call took effect, but another caller has since asked to cancel or change it. Repeat this exact call if you still want it."))
+	}
+	result := stored(done.Receipt).result
+	switch a := c.answer; {
+	case a == nil:
+		withNote(result, "This exact call was already made, and was not made again. Above is its result.")
+	case c.tool.succeeded(*a):
+		result = a.result
+	default:
+		withNote(result, fmt.Sprintf("The call had no clear answer (%s), but the provider has confirmed that it took effect. Above is the provider's record.", clip(a.text())))
+	}
+	if done.AmendedTo != nil {
+		withNote(result, "It has been changed since, and is now:\n"+c.config.describe(c.whole(ctx, []*client.Claim{now}), c.taskArguments()))
+	}
+	if now.Pending {
+		withNote(result, "The provider has accepted this, and has yet to confirm it. It may still fail. Do not arrange an alternative, and tell the user that it is pending.")
+	}
+	if c.tool.Amends != nil {
+		result = c.withConsequences(ctx, result, c.step.Task, c.taskArguments(), c.before, "")
+	}
+	if moved := !now.Intent.EqualVT(done.Intent); moved {
+		return reply{result: result}
+	}
+	return reply{result: result, asAsked: !now.Pending && !now.Disputed, got: now}
+}
+
+func withNote(result *mcp.CallToolResult, note string) *mcp.CallToolResult {
+	result.Content = append(result.Content, &mcp.TextContent{Text: note})
+	return result
+}

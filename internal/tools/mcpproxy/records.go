@@ -1,0 +1,85 @@
+package mcpproxy
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
+)
+
+// claims returns the task's open claims and all that were ever committed, oldest first.
+func (p *Proxy) claims(ctx context.Context, task string) ([]*client.Claim, error) {
+	// In this order, a claim that commits between two reads is in both and not in neither.
+	state, err := p.ledger.GetTask(ctx, task)
+	if err != nil {
+		return nil, err
+	}
+	effects, err := p.ledger.Effects(ctx, task, 0)
+	if err != nil {
+		return nil, err
+	}
+	standing, err := p.ledger.Standing(ctx, task)
+	if err != nil {
+		return nil, err
+	}
+	// An effect that ended between the last two reads would seem to stand.
+	later, err := p.ledger.Effects(ctx, task, uint64(len(effects)))
+	if err != nil {
+		return nil, err
+	}
+	byToken := map[string]*client.Claim{}
+	for _, claim := range state.GetOpen() {
+		byToken[claim.Token] = claim
+	}
+	for _, effect := range effects {
+		byToken[effect.Claim.Token] = effect.Claim
+	}
+	for _, effect := range standing.Effects { // The log has them only as they were.
+		byToken[effect.Claim.Token] = effect.Claim
+	}
+	for _, effect := range later {
+		byToken[effect.Claim.Token] = effect.Claim
+	}
+	var claims []*client.Claim
+	for _, claim := range byToken {
+		claims = append(claims, claim)
+	}
+	slices.SortFunc(claims, func(a, b *client.Claim) int { return cmp.Compare(a.Fence, b.Fence) })
+	return claims, nil
+}
+
+// onRecord returns the task's effects that are wanted, oldest first. The refusal's own claims are
+// the second choice, since it leaves out payloads and long tails.
+func (c *call) onRecord(ctx context.Context, holders []*client.Claim, wanted func(*client.Claim) bool) []*client.Claim {
+	claims, _ := c.claims(ctx, c.step.Task)
+	if claims = where(claims, wanted); len(claims) > 0 {
+		return claims
+	}
+	return holders
+}
+
+// whole returns a refusal's claims with their payloads.
+func (c *call) whole(ctx context.Context, holders []*client.Claim) []*client.Claim {
+	return c.onRecord(ctx, holders, func(e *client.Claim) bool {
+		return slices.ContainsFunc(holders, func(h *client.Claim) bool { return h.Token == e.Token })
+	})
+}
+
+func where(claims []*client.Claim, wanted func(*client.Claim) bool) []*client.Claim {
+	return slices.DeleteFunc(slices.Clone(claims), func(c *client.Claim) bool { return !wanted(c) })
+}
+
+// isPartOf reports whether a claim is the effect, or one that the effect amends.
+func isPartOf(effect, claim *client.Claim) bool {
+	return claim.Token == effect.Token || slices.ContainsFunc(effect.Amended, func(part *v1.Amended) bool { return part.Token == claim.Token })
+}
+
+func stands(c *client.Claim) bool {
+	return c.State == v1.ClaimState_CLAIM_STATE_COMMITTED || c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE
+}
+
+func isCancelled(c *client.Claim) bool {
+	return c.State == v1.ClaimState_CLAIM_STATE_COMPENSATED || c.State == v1.ClaimState_CLAIM_STATE_CANCELLING
+}

@@ -1,0 +1,137 @@
+package mcpproxy
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"intentledger/client"
+)
+
+// The ledger judges whether a call comes too late, or rests on something that has changed. For that it
+// must know what the model has seen and done, which only this process can say. A proxy that has
+// forgotten it asks the model to confirm even its own changes.
+
+// maxRemembered bounds the tasks that a session remembers.
+const maxRemembered = 10_000
+
+// session is what this proxy's model knows, by task.
+type session struct {
+	mu    sync.Mutex
+	tasks map[string]*knowledge
+}
+
+type knowledge struct {
+	views   []*string       // The ledger's views as of the model's last calls. None: whatever the next call finds.
+	changed map[string]bool // The tokens of the effects that the model asked to cancel, or that went with those.
+	shown   map[string]bool // Those of the effects that it was given, or was told had changed.
+	failed  []failedCall    // Those that it has neither made good nor confirmed that it knows of, oldest first.
+}
+
+func (s *session) update(task string, change func(*knowledge)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tasks[task] == nil {
+		if s.tasks == nil || len(s.tasks) == maxRemembered {
+			s.tasks = map[string]*knowledge{}
+		}
+		s.tasks[task] = &knowledge{changed: map[string]bool{}, shown: map[string]bool{}}
+	}
+	change(s.tasks[task])
+}
+
+// resume returns the views for a call, and a function that saves its own view in their place. Those
+// that overlapping calls have saved meanwhile stay, since its own lacks their work.
+func (s *session) resume(task string) (joined string, save func(string)) {
+	var texts []string
+	resumed := map[*string]bool{}
+	s.update(task, func(k *knowledge) {
+		for _, view := range k.views {
+			texts, resumed[view] = append(texts, *view), true
+		}
+	})
+	return strings.Join(texts, ","), func(next string) {
+		s.update(task, func(k *knowledge) {
+			k.views = append(slices.DeleteFunc(k.views, func(view *string) bool { return resumed[view] }), &next)
+		})
+	}
+}
+
+// noteShown is for effects that the model has been told to check its call against. It then also knows
+// what has come of its failed calls for such effects.
+func (s *session) noteShown(task string, effects ...*client.Claim) {
+	s.update(task, func(k *knowledge) {
+		for _, effect := range effects {
+			k.shown[effect.Token] = true
+			k.failed = slices.DeleteFunc(k.failed, func(f failedCall) bool { return isAbout(effect, f.asked) })
+		}
+	})
+}
+
+// knows reports whether the model has seen or changed each effect.
+func (s *session) knows(task string, effects ...*client.Claim) (all bool) {
+	s.update(task, func(k *knowledge) {
+		all = !slices.ContainsFunc(effects, func(c *client.Claim) bool { return !k.shown[c.Token] && !k.changed[c.Token] })
+	})
+	return all
+}
+
+// noteGiven is for an effect that a call got in the slot that it asked for.
+func (s *session) noteGiven(task string, effect *client.Claim) {
+	s.update(task, func(k *knowledge) { k.shown[effect.Token] = true })
+}
+
+func (s *session) noteChanges(task string, effects ...*client.Claim) {
+	s.update(task, func(k *knowledge) {
+		for _, effect := range effects {
+			k.changed[effect.Token] = true
+		}
+	})
+}
+
+// madeChanges reports whether the model itself asked for the change of each effect.
+func (s *session) madeChanges(task string, effects ...*client.Claim) (all bool) {
+	s.update(task, func(k *knowledge) {
+		all = !slices.ContainsFunc(effects, func(c *client.Claim) bool { return !k.changed[c.Token] })
+	})
+	return all
+}
+
+// maxReopens bounds how often one call reopens its step. Other proxies may be reopening it too.
+const maxReopens = 3
+
+// attempt does work in an attempt at a step. If the ledger says that the step is undone, and mayReopen
+// agrees, it reopens the step and does the work again.
+func (p *Proxy) attempt(ctx context.Context, step client.Step, mayReopen func(*client.Undone) bool, work func(*client.Attempt) error) error {
+	step = p.timed(step)
+	view, save := p.session.resume(step.Task)
+	step.Resumes = view
+	for reopens := 0; ; reopens++ {
+		a, err := p.ledger.Begin(ctx, step)
+		if err == nil {
+			err = work(a)
+			// The agent need not wait for this write. The next attempt at the step does, in the ledger.
+			p.releases.Go(func() { _ = a.Release(context.WithoutCancel(ctx)) })
+		}
+		undone, isUndone := errors.AsType[*client.Undone](err)
+		// A step that has finished is an SDK's. Reopening it would have that SDK's next redelivery do its work again.
+		if isUndone && reopens < maxReopens && !undone.Finished && mayReopen(undone) {
+			step.Reopen = undone
+			continue
+		}
+		if stale, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrStale) {
+			p.session.noteShown(step.Task, slices.Concat(stale.Claims, stale.Standing)...)
+		}
+		if a != nil {
+			save(a.LedgerView())
+		}
+		return err
+	}
+}
+
+func (p *Proxy) timed(s client.Step) client.Step {
+	s.Lease, s.Patience, s.StandsAlone = p.config.Lease.Duration, p.config.Wait.Duration, true
+	return s
+}

@@ -1,0 +1,119 @@
+# A model of the rules
+
+## The problem
+
+The property test's witness knows only cluster level 1, and makes no whole-trip operation. The seven rules had only
+transcripts, written by those who wrote the rules. The witness had also lost its check of settings: it took the version
+from the reply, so a `SetTask` that was acknowledged and dropped passed. It now counts versions itself.
+
+## What was built
+
+`test/model` is a plain record of one task, which scans everything. For each request it predicts the reason or the grant,
+most refusals' claims, and what is handed. After each it predicts every claim's state and amount, the loose ends and the budget.
+The same traffic goes to a copy that is reloaded with tiny tuning, and to a follower that changes places with the leader
+at random. Groups and turns are predicted by really making their calls, on a replay of the record.
+
+Three checks need no prediction: no slot is committed twice; a step that is `done` still has all that it finished with;
+`Blocked` agrees with `Apply`. A quarter of the requests are also sent twice, and the copy must change nothing.
+
+CI runs 2,000 trips of 50 requests, in 6 to 11 s on eight busy cores. Each trip has its own mix of moves. A failure shows the
+shortest trip of each kind of disagreement. That needed no shrinker: among thousands of short trips, one is always small.
+
+## How independent it is
+
+The first version was written from docs/protocol.md and the design alone. It disagreed in 244 of 8,000 trips of 10
+requests, in 26 ways. Settling those and the later ones meant reading most of the rules' code. Where the protocol was silent and the
+ledger's answer kept the law, the model was changed to agree. So it shares no code, but on those details it is no second opinion.
+They are mostly which of two refusals comes first, and when a `Finish` is STALE over an unfounded charge.
+
+## What it found
+
+`testdata/scenarios/together.txt` has a transcript for each but the last. The file fails if any one of the mended source files is put back.
+
+| the ledger | harm |
+| --- | --- |
+| booked again for a second copy of a retry's repeat that named a base | a second booking. A review found and mended it at the same time. |
+| told a step `done` after another step had amended its effect, if its own cancel had once been refused | "done" of what is not so |
+| let a run resume on a view from before its own step changed an effect that it had been handed | acts on an old view |
+| let a resumed run pay for an added room, if it knew the first one only by being handed it | the same |
+| forgot what a step was handed, at an import into that step | not UNDONE |
+| let a `Mark` take the share that is kept for a replacement | the replacement does not fit |
+| passed a turn that cancels an effect which is being swapped | half a turn is sent |
+| made a step UNDONE for a refused cancel, once the effect was amended without a change | a needless reopening |
+| made a finished step UNDONE for its own cancel of a disputed effect | the same |
+| called the end of an uncommitted amendment a change to its base, but only on a replica that had not looked before | replicas answered differently |
+| logged one more note for each copy of a repeat that has no `if_differs` | a repeat changed the task |
+
+One fix was taken back. A late CONFIRMED that agrees with the record is not remembered, so if it is redelivered after ENDED
+the effect is listed as CONTRADICTED. Remembering it hid a later report with another amount for an amended part, which is worse. The
+protocol now says what happens.
+
+My first planted bug for rule 4, in which the old effect makes good a failed change, was not caught: the traffic hardly ever
+fell back on the old effect and then finished. With that move, 153 trips catch it.
+
+## What it does not predict
+
+- Tombstones, holds, ranks, decisions, `dry`, name folding, a second provider or budget, and the limits.
+- `cancel_on_loss`, `stands_alone`, UNDO_FAILED, a person's EXISTS, their KEPT of a settled claim, `covers_amendments` other than true, and amounts in a `Commit` or a report.
+- Imports with no step, with needs or a base, pending, or with unknowns.
+- A turn's waves and single verdicts, turns with keeps or more than two calls, and turns while a replacement is half done.
+- `standing`, `changed_by`, `missing`, `may_pass`, and all wording. The claims of a few refusals are not compared.
+- Unknown amounts are predicted, but few trips leave one on a settled claim, so the test does not require that.
+
+## Longer searches
+
+An early run of 30,000 trips had 32 disagreements, and a later one of 20,000 had four. Those four were then judged by the protocol's text, and
+the search went on with fresh seeds. Each trip now ends in a close, after the same 50 requests as before. The model's close was written in one
+go from the protocol and the close's code, which I had just read, so it is less of a second opinion than the rest.
+
+| fresh trips | disagreed |
+| --: | --: |
+| 50,000 | 56, in 15 ways; 35 were the model's mistakes about an unknown amount |
+| 50,000 | 5 |
+| 50,000 | 4, all the model's |
+| 50,000 | 1, the model's |
+| 50,000, with a person who resolves a FOUND effect | 2 |
+
+In these the ledger was wrong. `together.txt` has a transcript for each.
+
+| the ledger | harm |
+| --- | --- |
+| told a step `done` after a part of its effect had ended, if its own cancel had once been refused | "done" of what is not so |
+| left out of a STALE refusal's view an effect that was granted before the view and committed after it | STALE for ever, or an addition that passed unseen |
+| made a finished step UNDONE for a change from before its finish | a needless reopening |
+| let any change of flags on a committed claim mend a loss in its slot | a lost effect left the list |
+| took a claim's latest fact for the moment at which it became unfounded | a needless STALE. A note now has that moment. |
+| did not count an amendment of an ended effect as an addition | an unfounded charge was not listed |
+| let a repeat past a stray in its slot, but only in a task with needs | two answers to one request |
+| refused two kinds of turn whose calls would have passed | a needless refusal |
+| judged the new needs of an adoption of what had gone | the wrong refusal |
+
+The first 20,000 trips had shown neither of the first two, which are the worst. Each round found rarer cases, so there are surely more.
+
+One disagreement is left, at seed 7041812. Another step amends a step's effect without a change, the step is retried and finishes without it, and the
+amendment is cancelled. The model says `done`. So does the ledger, until the original is reported as ended, and then it says UNDONE. That is on the safe side.
+
+## The property test at level 2
+
+The witness now runs its 60 seeds at both levels. At level 2 it does not predict rules 1 and 2. It requires that each of their refusals has a cause in its
+record, and that every other answer is as at level 1, with unowned imports added. That brings ranks, decisions, dry runs, two providers and budgets, and wide spans
+to level 2, which the model lacks. It found one fault: an unowned import stayed owed after an agent had run and finished the step `imported` itself.
+
+## Coverage
+
+`go test ./test/model -coverpkg ./internal/server/ledger` covers 77.9% of the ledger's statements. The files of the rules:
+
+| files | covered |
+| --- | --- |
+| order, vacated, cancel, undone, inherit, repeat, requires, lost, succession, wants, died | 95 to 100% |
+| changes, view, mark, turn, group, claim | 89 to 93% |
+| needs, resolve, loose, report, unclear, import | 66 to 83% |
+| unowned, closing | 35% and 6% |
+
+## Planted bugs
+
+`test/planted/law.go` has a bug for each rule, and one for a dropped `SetTask`. The model must catch each. A first bug for rule 6,
+in which a pending receipt that is seen again confirms the effect, was caught only by the transcripts, so the model does not guard that.
+
+They are replacements of exact text, like the simulator's. Named switches in the source were considered, since they survive a
+rewrite. But they would put 90 wrong branches in the shipping code, some on its hottest paths, and a replacement that no longer fits fails a test at once.

@@ -1,0 +1,233 @@
+"""Which nodes to connect to, and which of them gets a request.
+
+A handshake costs a node as much as forwarding a dozen requests, and a fleet's new workers come by the thousand.
+So a client connects to one node, its home, which forwards for it. It then dials in the background, one node at
+a time: a standby in another rack, and each leader that it uses enough. Any node serves any request.
+"""
+
+import asyncio
+import math
+import random
+import time
+from bisect import bisect_right
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from xxhash import xxh64_intdigest
+
+from .._gen.intentledger.v1 import stream_pb as wire
+from .._settings import Address, Settings, parse_address
+from ..errors import Denied, Invalid, LedgerError, Unavailable
+from .link import HEARTBEAT, TICK, Link
+from .scope import spawn
+
+_DIAL_PAYS, _SWEEP_EVERY = 10, 60.0  # So many requests for a leader, within one sweep, are worth a connection.
+_STANDBY_WITHIN = 5.0  # It is dialled in the second half of this, when a rush of new workers is over.
+_DIAL_TURN, _URGENT_DIAL_TURN = 1.0, 0.25  # How long a dial holds up the next.
+# The first is short beside any lease. It doubles, so that a fleet does not bury a slow node in connections.
+_REDIAL, _LONG_REDIAL, _STRANGER_REDIAL = 0.1, 1.0, 10.0
+
+
+def _jittered(seconds: float) -> float:
+    return random.uniform(0.5, 1) * seconds
+
+
+@dataclass(eq=False)
+class _Node:
+    address: Address
+    known: bool = False
+    """It is a seed, or has answered before. Any other may be out of reach for good."""
+    rack: str = ""
+    """Empty unless it is a working member."""
+    link: Link | None = None
+    failure: LedgerError | None = None
+    demand: int = 0
+    turn: int = field(default_factory=lambda: random.randrange(1 << 16))
+    dialled_at: float = -math.inf
+    pause: float = 0
+
+
+class Nodes:
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self._seeds = [_Node(address, known=True) for address in settings.addresses]
+        self._nodes = {str(seed.address): seed for seed in self._seeds}
+        self._up: dict[Link, _Node] = {}  # The first is the home. One that fails goes last.
+        self._dials: dict[_Node, asyncio.Task[None]] = {}
+        self._standby_at = math.inf
+        self._routes, self._stale = wire.GetRoutesResponse(), False
+        self._members: dict[int, _Node] = {}
+        self._starts: list[int] = []
+        self._leaders: list[_Node | None] = []  # By partition. A wrong hint costs only a hop.
+        self._mixed, self.crowded = "", False
+        self._changed = asyncio.Event()
+        self._later = asyncio.get_running_loop().call_later
+        self._next_look = self._later(0, self._look, 0)
+        self._later(_SWEEP_EVERY, self._sweep)
+
+    def links(self) -> list[Link]:
+        return [link for link in self._up if link.in_use]
+
+    def _partition(self, task: str) -> int:
+        return bisect_right(self._starts, xxh64_intdigest(task.encode())) - 1
+
+    def pick(self, task: str, tries: int = 0) -> Link | None:
+        """The task's leader if that has a link, or else the home. Every second try goes elsewhere."""
+        leader = self._leaders[self._partition(task)] if task and self._leaders else None
+        usual = leader.link if leader and leader.link and leader.link.in_use else next(iter(self.links()), None)
+        if self._mixed or usual is None:
+            return None
+        others = [link for link in self._avoiding(usual) if link.in_use][:-1] if tries % 2 else []
+        return others[tries // 2 % len(others)] if others else usual
+
+    async def await_link(self, task: str, deadline: float) -> Link | None:
+        while (link := self.pick(task)) is None and time.monotonic() < deadline:
+            if self._mixed:
+                raise Invalid(self._mixed)
+            if isinstance(failure := self.trouble(), Denied):
+                raise Denied(str(failure))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(deadline - time.monotonic()):
+                    await self._changed.wait()
+        return link
+
+    def trouble(self) -> LedgerError | None:
+        """Why the seeds are down. It is a denial only if all are, since one node's word may be its own fault."""
+        failures = [seed.failure for seed in self._seeds if seed.failure]
+        denials = [failure for failure in failures if isinstance(failure, Denied)]
+        if denials and len(failures) == len(self._seeds):
+            return denials[0]
+        return next((failure for failure in failures if failure not in denials), None)
+
+    def served(self, task: str, link: Link, member: int) -> None:
+        """Notes who led a request that went through `link`, and counts it towards a dial."""
+        leader = self._leaders[self._partition(task)] = self._members.get(member) if member else self._up.get(link)
+        if leader is None:
+            self._stale = True
+        else:
+            leader.demand += 1
+
+    def doubt(self, link: Link, task: str = "") -> None:
+        """Turns traffic away from a node that does not serve. If it is cut off, so may all be that have links."""
+        self._leaders = [None if leader is self._up.get(link) else leader for leader in self._leaders]
+        self._up, self._standby_at = {other: self._up[other] for other in self._avoiding(link)}, 0
+        for member in self._routes.routes[self._partition(task)].replicas if task else ():
+            if member in self._members:
+                self._members[member].demand += _DIAL_PAYS // 2
+
+    def hurry(self) -> None:
+        """Has a standby dialled now, if there is none."""
+        self._standby_at = 0
+
+    def _avoiding(self, link: Link) -> list[Link]:
+        """All links, with this one last and the others of its rack before it, since a rack fails as a whole."""
+        rack = self._up[link].rack if link in self._up else None
+        return sorted(self._up, key=lambda other: (other is link, self._up[other].rack == rack))
+
+    def _racks(self, without: Link | None = None) -> set[str]:
+        return {self._up[link].rack for link in self.links() if link is not without} - {""}
+
+    def _look(self, slept: float) -> None:
+        """It comes once a heartbeat, and once a tick while a link is in doubt."""
+        now, pause = time.monotonic(), HEARTBEAT
+        for link in list(self._up):
+            if link.look(now, slept, is_last=self.links() == [link]):
+                pause = TICK
+            if link.silent >= self._settings.silence / 2:
+                self.hurry()
+        self._dial_next()
+        self._next_look = self._later(pause, self._look, pause)
+
+    def _sweep(self) -> None:
+        """Closes the links that went unused, other than a home and a standby.
+
+        Routes come with each dial. So if an answer has named an unknown member, it also closes the newest link.
+        """
+        for link in self.links()[1:]:
+            if not link.used and self._up[link].rack and len(self._racks(without=link)) > 1:
+                link.close()
+            link.used = False
+        if self._stale and len(links := self.links()) > 1:
+            links[-1].close()
+        for node in self._nodes.values():
+            node.demand = 0
+        self._later(_SWEEP_EVERY, self._sweep)
+
+    def _dial_next(self) -> None:
+        now, racks, is_up = time.monotonic(), self._racks(), bool(self.links())
+        needs_standby = len(racks) < 2 and now >= self._standby_at
+        turn = min(_URGENT_DIAL_TURN * len(self._dials), _DIAL_TURN) if needs_standby or not is_up else _DIAL_TURN
+        if any(now < node.dialled_at + turn for node in self._dials):
+            return
+
+        def is_wanted(node: _Node) -> bool:
+            hurry = not is_up and node.known and not isinstance(node.failure, Denied)
+            if node.link or node in self._dials or now < node.dialled_at + (_REDIAL / 2 if hurry else node.pause):
+                return False
+            if not node.rack:  # Such a seed may be the only way in, or lead to another cluster.
+                return node in self._seeds
+            pays = node.demand >= _DIAL_PAYS and not (self.crowded and now < self._standby_at)
+            return not is_up or pays or (needs_standby and node.rack not in racks)
+
+        if wanted := [node for node in self._nodes.values() if is_wanted(node)]:
+            node = min(wanted, key=lambda node: (not is_up and not node.known, node.dialled_at, node.turn))
+            node.dialled_at, node.turn, self._dials[node] = now, node.turn + 1, spawn(self._connect(node))
+
+    async def _connect(self, node: _Node) -> None:
+        link = Link(node.address, self._settings, self._announce, self._report_silent)
+        known = wire.GetRoutesRequest(known_cluster=self._routes.cluster, known_version=self._routes.version)
+        try:
+            node.failure = await link.run(node.turn, known, lambda routes: self._linked(node, link, routes))
+        finally:
+            self._dials.pop(node, None)
+        if link in self._up:
+            self._standby_at = time.monotonic() + _jittered(_STANDBY_WITHIN)
+            node.pause = 0 if time.monotonic() - node.dialled_at >= _LONG_REDIAL else node.pause
+            self._up = {other: self._up[other] for other in self._avoiding(link)[:-1]}
+        longest = _LONG_REDIAL if node.known else _STRANGER_REDIAL
+        node.link, node.demand, node.pause = None, 0, _jittered(min(max(3 * node.pause, _REDIAL), longest))
+        self._announce()
+
+    def _linked(self, node: _Node, link: Link, routes: wire.GetRoutesResponse) -> None:
+        if not routes.routes and not self._routes.routes:
+            raise Unavailable(f"node {node.address} has no partitions; has the cluster been created with init?")
+        if self._routes.cluster not in ("", routes.cluster):
+            if node in self._seeds:  # Each would grant the same slot. A member's address may just lead astray.
+                self._mixed = f"{node.address} and this client's other addresses belong to different clusters"
+            raise Unavailable(f"node {node.address} belongs to another cluster")
+        del self._dials[node]
+        if not self.links():
+            self._standby_at = time.monotonic() + _jittered(_STANDBY_WITHIN)
+            while self._dials:
+                self._dials.popitem()[1].cancel()  # They were slower.
+        if routes.routes:  # Otherwise they are as before.
+            self._install(routes)
+        self.crowded |= routes.crowded
+        if self.crowded and node not in self._seeds and next(iter(self._up.values()), None) in self._seeds:
+            self._up = {link: node} | self._up  # A few seeds could not be the homes of a whole fleet.
+        node.link, node.failure, node.known, self._up[link] = link, None, True, node
+        self._announce()
+
+    def _install(self, routes: wire.GetRoutesResponse) -> None:
+        self._routes, self._stale, self._members = routes, False, {}
+        one_rack = len({member.rack for member in routes.members}) == 1  # Each node then counts as a rack.
+        for node in self._nodes.values():
+            node.rack = ""
+        for member in routes.members:
+            with suppress(Invalid):  # A member that cannot be dialled is reached through the others.
+                node = self._members[member.id] = self._nodes.setdefault(member.addr, _Node(parse_address(member.addr)))
+                if not member.lost and not member.removed:
+                    node.rack = member.addr if one_rack else member.rack or member.addr
+        self._starts = [route.first_hash for route in routes.routes]
+        self._leaders = [self._members.get(route.leader) for route in routes.routes]
+
+    def _report_silent(self, address: str) -> None:
+        if (node := self._nodes.get(address)) and node.link and node.link.report_silent():
+            self.doubt(node.link)
+            self._next_look.cancel()
+            self._next_look = self._later(TICK, self._look, TICK)
+
+    def _announce(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+        self._dial_next()

@@ -1,0 +1,123 @@
+"""How each protected call of an attempt ended. From this the ledger judges whether every failure was made good."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from .._gen.intentledger.v1 import ledger_pb as pb
+from .._values import decode
+from ..errors import Unmet
+
+FAILURES = pb.CallEnd.FAILED, pb.CallEnd.CANCEL_FAILED
+HELD = pb.CallEnd.OBTAINED, pb.CallEnd.KEPT
+
+
+@dataclass
+class Entry:
+    outcome: pb.CallOutcome
+    """With no `end`, it is a cancel that succeeded. A failure with no intent or token had bad arguments."""
+    tool: str = ""
+    """The model's tool that made the call, if any."""
+    call: str | None = None
+    """The id of that tool call."""
+    change: bool = False
+    """It is the failure of a call that may have changed an effect."""
+    waiting: bool = False
+    """It has failed only in that it is waiting for an approval."""
+
+    def stored(self) -> dict[str, Any]:
+        return {**vars(self), "outcome": self.outcome.to_json()}
+
+    @classmethod
+    def restored(cls, stored: dict[str, Any]) -> "Entry":
+        return cls(**{**stored, "outcome": pb.CallOutcome.from_json(stored["outcome"])})
+
+    @property
+    def failed(self) -> bool:
+        return self.outcome.end in FAILURES
+
+    @property
+    def unnamed(self) -> bool:
+        return self.failed and self.outcome.intent is None and not self.outcome.token
+
+
+class CallRecord:
+    def __init__(self, allow_undone: bool | None) -> None:
+        self._allow_undone = allow_undone
+        self.by_adapter = False
+        """A model makes the calls. Plain code that catches a refusal is taken to have dealt with it."""
+        self.entries: list[Entry] = []
+        self.shown: set[str] = set()
+        """The effects that a refusal has shown in place of what was asked for."""
+        self.briefed: set[str] = set()
+        self.cause: BaseException | None = None
+        """Why the latest call failed."""
+        self.locate: Callable[[], Any] = lambda: None
+        """An adapter's way to say where in a graph the calling thread is. See `journal`."""
+        self.unsaved: list[tuple[Any, Entry]] = []
+        """The entries that have a place in a graph, and are not in the journal yet."""
+
+    @property
+    def _failures_count(self) -> bool:
+        return self.by_adapter if self._allow_undone is None else not self._allow_undone
+
+    @property
+    def any_failed(self) -> bool:
+        return self._failures_count and any(entry.failed for entry in self.entries)
+
+    def add(self, entry: Entry, place: Any = None) -> None:
+        if self.by_adapter or self._failures_count:
+            self.entries.append(entry)
+        if place is not None:
+            self.unsaved.append((place, entry))
+
+    def held(self) -> set[str]:
+        """The effects that the caller believes it has."""
+        tokens = set()
+        for outcome in (entry.outcome for entry in self.entries):
+            if outcome.end in HELD:
+                tokens.add(outcome.token)
+            elif outcome.end not in FAILURES:
+                tokens.discard(outcome.token)
+        return tokens
+
+    def resumed(self, call: str | None) -> None:
+        """A call that was waiting has started, perhaps with edited arguments. Only its own end now counts."""
+        for entry in [e for e in self.entries if e.waiting and e.call == call]:
+            self.entries.remove(entry)
+
+    def stop_waiting(self) -> None:
+        """The model has gone on, so the calls that were waiting have failed for good. It may reuse their ids."""
+        for entry in self.entries:
+            entry.waiting = False
+
+    def for_finish(self, result: bytes) -> list[pb.CallOutcome]:
+        """The outcomes from the first failure on. Raises Unmet for a failure that the ledger cannot be told of.
+
+        A call with bad arguments names no slot, so only a later success of the same tool makes it good.
+        """
+        if not self.any_failed:
+            return []
+        unmended: set[str] = set()
+        outcomes: list[pb.CallOutcome] = []
+        for entry in self.entries:
+            if entry.unnamed:
+                unmended.add(entry.tool)
+                continue
+            if not entry.failed:
+                unmended.discard(entry.tool)
+            if entry.failed or (outcomes and entry.outcome.end in HELD):
+                outcomes.append(entry.outcome)
+        if unmended:
+            raise Unmet.of([None], decode(result))
+        return outcomes + [pb.CallOutcome(end=pb.CallEnd.KEPT, token=token) for token in sorted(self._accepted())]
+
+    def _accepted(self) -> set[str]:
+        """A model that was told what stands, and ends its work, keeps it. It may lack a tool to say so.
+
+        But it may have been shown the very effect that it failed to change.
+        """
+        if not self.by_adapter:
+            return set()
+        told = self.shown if any(entry.change for entry in self.entries) else self.shown | self.briefed
+        return told - {entry.outcome.token for entry in self.entries if entry.failed}

@@ -1,0 +1,292 @@
+"""LangChain's `create_agent`, which builds its own tool node, and what a graph's messages show of its end."""
+
+import asyncio
+import uuid
+from contextlib import nullcontext
+
+import pytest
+from langchain.agents import create_agent
+from langchain.agents.middleware import (
+    HumanInTheLoopMiddleware,
+    ModelCallLimitMiddleware,
+    ModelRetryMiddleware,
+    ToolCallLimitMiddleware,
+    before_model,
+)
+from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
+from langchain_core.messages import AIMessage, ToolMessage
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.types import Command, interrupt
+
+import intentledger as il
+from intentledger.langgraph import arun_graph, run_graph
+
+ASK, ROOM = {"messages": [("user", "Go.")]}, il.Intent("lodging")
+HARBOUR, FULL, PAY = ("book", {"name": "Harbour"}), ("book", {"name": "Full"}), ("pay", {"cents": 300})
+
+
+class Crash(Exception):
+    pass
+
+
+class Model(GenericFakeChatModel):
+    def bind_tools(self, *_, **__):
+        return self
+
+
+def message(turn):
+    if turn is Crash:
+        raise Crash
+    if isinstance(turn, list):
+        return AIMessage("", tool_calls=[{"id": uuid.uuid4().hex, "name": name, "args": args} for name, args in turn])
+    return turn
+
+
+def agent(tools, *script, saved=True, **options):
+    model = Model(messages=map(message, script))
+    return create_agent(model, tools, checkpointer=InMemorySaver() if saved else None, **options)
+
+
+def reviewing(tool, **options):
+    return [HumanInTheLoopMiddleware({tool: True}, **options)]
+
+
+def decide(kind, **more):
+    return Command(resume={"decisions": [{"type": kind, **more}]})
+
+
+@pytest.fixture(params=["blocking", "asyncio"])
+def run(request, ledger, task):
+    def run(graph, given=ASK, thread="1", **options):
+        config = {"configurable": {"thread_id": thread}}
+
+        async def arun():
+            async with il.AsyncLedger() as client:
+                return await arun_graph(client, graph, given, config, task=task, step="trip", **options)
+
+        if request.param == "asyncio":
+            return asyncio.run(arun())
+        return run_graph(ledger, graph, given, config, task=task, step="trip", **options)
+
+    return run
+
+
+@pytest.fixture
+def book(hotel):
+    @il.protect(provider=hotel.provider, intent=ROOM, if_differs="swap")
+    def book(grant, name: str) -> str:
+        """Books a room."""
+        if name == "Full":
+            raise il.Declined("sold out")
+        return hotel.book(grant, name)
+
+    return book
+
+
+def payment(bank, **options):
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=lambda cents: cents, **options)
+    def pay(grant, cents: int) -> str:
+        """Charges the card."""
+        return bank.charge(grant.token, cents)
+
+    return pay
+
+
+@pytest.fixture
+def tools(book, bank):
+    return [book, payment(bank)]
+
+
+def test_the_model_hears_of_a_failure_and_makes_it_good(run, tools, hotel, bank):
+    graph = agent(tools, [FULL, PAY], [HARBOUR, PAY], "Done.")
+    assert run(graph).result == "Done." and (hotel.standing(), bank.total()) == (["Harbour"], 300)
+    heard = [m.content for m in graph.get_state({"configurable": {"thread_id": "1"}}).values["messages"]]
+    assert "sold out" in heard[2] and "another action of this turn" in heard[3]
+
+
+def test_outside_an_attempt_an_agent_is_as_it_was():
+    def weather() -> str:
+        """Tells the weather."""
+        return "Fine."
+
+    _, _, answer, _ = agent([weather], [("weather", {})], "Done.", saved=False).invoke(ASK)["messages"]
+    assert (answer.content, answer.response_metadata) == ("Fine.", {})
+
+
+@pytest.mark.parametrize("turn", [[HARBOUR], [HARBOUR, PAY], [PAY, HARBOUR]])
+@pytest.mark.parametrize("mode", ["batched", "per_call"])
+@pytest.mark.parametrize("approved", [True, False])
+def test_a_turn_waits_for_its_review(run, tools, hotel, bank, turn, mode, approved):
+    graph = agent(tools, turn, "Done.", middleware=reviewing("book", interrupt_mode=mode))
+    (question,) = run(graph).interrupts
+    assert (hotel.standing(), bank.total()) == ([], 0)
+    kind = "approve" if approved else "reject"
+    with nullcontext() if approved else pytest.raises(il.Unmet):
+        run(graph, decide(kind) if mode == "batched" else Command(resume={question.id: {"type": kind}}))
+    assert (len(hotel.standing()), bank.total()) == (approved, 300 * approved * (PAY in turn))
+
+
+def test_another_booking_makes_good_a_rejected_one(run, tools, hotel):
+    graph = agent(tools, [HARBOUR], [("book", {"name": "Station"})], "Done.", middleware=reviewing("book"))
+    assert run(graph).interrupts and run(graph, decide("reject")).interrupts
+    assert run(graph, decide("approve")).result == "Done." and hotel.standing() == ["Station"]
+
+
+@pytest.mark.parametrize("mended", [True, False])
+def test_a_malformed_booking_holds_back_its_charge(run, tools, bank, mended):
+    turn = message([PAY])
+    turn.invalid_tool_calls = [{"id": "bad", "name": "book", "args": '{"name": Harbour}', "error": None}]
+    with nullcontext() if mended else pytest.raises(il.Unmet):
+        run(agent(tools, turn, *[[HARBOUR, PAY]] * mended, "Done."))
+    assert bank.total() == 300 * mended
+
+
+@pytest.mark.parametrize("paid_by", ["the sub-agent", "its caller"])
+@pytest.mark.parametrize("outcome", ["booked", "declined", "rejected"])
+def test_a_sub_agents_failure_stops_the_charge_that_follows(run, tools, bank, outcome, paid_by):
+    inner, outer = [FULL if outcome == "declined" else HARBOUR], [("delegate", {})]
+    (inner if paid_by == "the sub-agent" else outer).append(PAY)
+    booker = agent(tools, inner, "That is all.", saved=False, middleware=reviewing("book"))
+
+    def delegate() -> str:
+        """Has the room booked."""
+        return booker.invoke(ASK)["messages"][-1].content
+
+    graph = agent([delegate, tools[1]], outer, "Done.")
+    assert run(graph).interrupts and bank.total() == 0
+    with nullcontext() if outcome == "booked" else pytest.raises(il.Unmet):
+        run(graph, decide("reject" if outcome == "rejected" else "approve"))
+    assert bank.total() == (300 if outcome == "booked" else 0)
+
+
+@pytest.mark.parametrize("answer", [0, "no", {"approved": False}, None])
+def test_only_a_plain_yes_approves(run, bank, answer):
+    graph = agent([payment(bank, before=lambda: interrupt("Pay?"))], [PAY], "Done.")
+    (question,) = run(graph).interrupts
+    with pytest.raises(il.Unmet):
+        run(graph, Command(resume={question.id: answer}))
+    assert bank.total() == 0
+
+
+@pytest.mark.parametrize(
+    ("metadata", "finishes"),
+    [
+        ({"finish_reason": "stop"}, True),
+        ({"finish_reason": "STOP"}, True),
+        ({"stop_reason": "end_turn"}, True),
+        ({"finish_reason": "length"}, False),
+        ({"stop_reason": "max_tokens"}, False),
+        ({"status": "incomplete"}, False),
+        ({"finish_reason": "something new"}, False),
+    ],
+)
+def test_only_an_answer_that_ended_normally_finishes_the_step(run, metadata, finishes):
+    with nullcontext() if finishes else pytest.raises(il.Unmet, match="not finished"):
+        assert run(agent([], AIMessage("So", response_metadata=metadata))).result == "So"
+
+
+def test_an_approval_is_asked_again_if_what_it_needs_has_changed(run, ledger, task, book, bank):
+    ledger.run(task, "book", lambda _: book("Harbour"))
+    pay = payment(bank, needs=[ROOM], before=lambda cents: interrupt(cents))
+    graph = agent([pay], [PAY], [("pay", {"cents": 450})], "Done.")
+    assert [i.value for i in run(graph).interrupts] == [300]
+    ledger.run(task, "change", lambda _: book("Station"))
+    assert [i.value for i in run(graph, Command(resume=True)).interrupts] == [450] and bank.total() == 0
+    assert run(graph, Command(resume=True)).result == "Done." and bank.total() == 450
+
+
+def test_an_old_approval_does_not_pay_for_the_room_of_a_retry(run, book, bank):
+    tools = [book, payment(bank, before=lambda: interrupt("Pay?"))]
+    first = agent(tools, [HARBOUR], [PAY], "Sorry.")
+    assert run(first).interrupts
+    assert run(agent(tools, [("book", {"name": "Station"})], [("pay", {"cents": 450})]), thread="2").interrupts
+    with pytest.raises(il.Refused):
+        run(first, Command(resume=True))
+    assert bank.total() == 0
+
+
+@pytest.mark.parametrize("given", [None, ASK], ids=["resumed", "asked again"])
+def test_a_thread_does_not_count_on_a_room_that_has_ended(run, ledger, tools, hotel, bank, given):
+    graph = agent(tools, [HARBOUR], Crash, [PAY], "Done.")
+    with pytest.raises(Crash):
+        run(graph)
+    ledger.report(next(iter(hotel.rooms)), "ended")
+    with pytest.raises(il.Unmet):
+        run(graph, given, brief=False)
+    assert bank.total() == 0
+
+
+def test_a_thread_that_is_asked_again_is_briefed_on_the_room_that_has_ended(run, ledger, tools, hotel):
+    graph = agent(tools, [HARBOUR], Crash, [HARBOUR], "Done.")
+    with pytest.raises(Crash):
+        run(graph)
+    (token,) = hotel.rooms
+    ledger.report(token, "ended")
+    assert run(graph).result == "Done."
+    messages = graph.get_state({"configurable": {"thread_id": "1"}}).values["messages"]
+    assert token in [m.content for m in messages if m.type == "human"][-1]
+
+
+def test_a_briefed_retry_still_keeps_its_room_after_a_pause(run, book, bank, hotel):
+    with pytest.raises(Crash):
+        run(agent([book], [HARBOUR], Crash))
+    graph = agent([payment(bank, before=lambda: interrupt("Pay?"))], [PAY], "Done.")
+    assert run(graph, thread="2").interrupts
+    assert run(graph, Command(resume=True), thread="2").result == "Done."
+
+
+def test_a_step_is_not_done_once_its_room_has_ended(run, ledger, book, hotel):
+    def script():
+        yield message([HARBOUR])
+        ledger.report(next(iter(hotel.rooms)), "ended")
+        yield "Done."
+
+    with pytest.raises(il.Stale):
+        run(create_agent(Model(messages=script()), [book]))
+
+
+def test_a_call_whose_answer_was_rewritten_has_still_run(run, tools, hotel):
+    @before_model
+    def redact(state, _):
+        answers = [m for m in state["messages"] if m.type == "tool"]
+        return {"messages": [ToolMessage("Redacted.", id=m.id, tool_call_id=m.tool_call_id) for m in answers]}
+
+    assert run(agent(tools, [HARBOUR], "Done.", middleware=[redact])).result == "Done."
+
+
+def test_observe_only_mode_holds_no_turn_back(task, tools, bank):
+    graph = agent(tools, [FULL, PAY], AIMessage("So", response_metadata={"finish_reason": "length"}), saved=False)
+    with il.Ledger(observe_only=True) as observing:
+        assert run_graph(observing, graph, ASK, task=task, step="trip").result == "So"
+    assert bank.total() == 300
+
+
+def test_a_sub_agent_that_is_cut_off_has_failed(run, tools, bank):
+    cut_off = AIMessage("Now I will", response_metadata={"finish_reason": "length"})
+    booker = agent(tools, [HARBOUR], cut_off, saved=False)
+
+    def delegate() -> str:
+        """Has the room booked."""
+        return booker.invoke(ASK)["messages"][-1].content
+
+    with pytest.raises(il.Unmet) as unmet:
+        run(agent([delegate, tools[1]], [("delegate", {}), PAY], "Done."))
+    assert ROOM in unmet.value.intents and bank.total() == 0
+
+
+@pytest.mark.parametrize(
+    "middleware, last",
+    [
+        (ModelCallLimitMiddleware(run_limit=1), "Done."),
+        (ToolCallLimitMiddleware(run_limit=1, exit_behavior="end"), [("look", {})]),
+        (ToolCallLimitMiddleware(tool_name="look", run_limit=0, exit_behavior="end"), [("look", {})]),
+        (ModelRetryMiddleware(max_retries=0), Crash),
+    ],
+)
+def test_a_run_that_a_middleware_gives_up_does_not_finish_the_step(run, tools, middleware, last):
+    def look() -> str:
+        """Looks around."""
+        return "Nothing."
+
+    with pytest.raises(il.Unmet, match=r"limit|failed after"):
+        run(agent([*tools, look], [HARBOUR], last, middleware=[middleware]))

@@ -1,0 +1,33 @@
+"""A request may reach the ledger again, long after its caller has had an answer."""
+
+import asyncio
+import copy
+
+import pytest
+
+import intentledger as il
+from intentledger._core.cluster import Cluster
+from intentledger._gen.intentledger.v1 import ledger_pb as pb
+
+
+@pytest.mark.parametrize("names_its_base", [True, False])
+def test_the_late_copy_of_a_refused_replacement_cancels_nothing(ledger, task, hotel, monkeypatch, names_its_base):
+    room, send, claims = il.Intent("lodging"), Cluster.do, []
+
+    async def recording(cluster, request, *rest, **options):
+        if isinstance(request, pb.ClaimRequest) and request.budget:
+            claims.append((cluster, copy.deepcopy(request), asyncio.get_running_loop()))
+        return await send(cluster, request, *rest, **options)
+
+    monkeypatch.setattr(Cluster, "do", recording)
+    with ledger.begin(task, "book") as attempt:
+        old = attempt.perform(room, hotel.book, provider=hotel.provider)
+    how = {"replaces": old} if names_its_base else {"if_differs": "replace"}
+    with ledger.begin(task, "change") as attempt:
+        with pytest.raises(il.NotFound):
+            attempt.perform(room, hotel.book, provider=hotel.provider, budget="trip", amount=100, **how)
+        ledger.set_task(task, budgets={"trip": 100})
+        cluster, late, loop = claims[0]
+        with pytest.raises(il.Conflict):
+            asyncio.run_coroutine_threadsafe(send(cluster, late, pb.ClaimResponse), loop).result()
+    assert hotel.standing() == ["a room"]

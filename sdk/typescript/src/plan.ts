@@ -1,0 +1,65 @@
+// Checks an effect, and encodes it as the fields of a Claim.
+import type { RequestOf } from "./bridge.js";
+import { type Intent, wireIntent } from "./claim.js";
+import { type Codec, encode } from "./codec.js";
+import { type Effect, POLICIES } from "./effect.js";
+import { invalid } from "./errors.js";
+import { IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.js";
+import { integer, oneOf, text } from "./inputs.js";
+import { type Basis, basisOf, type Shown, tokenOf, wireNeeds } from "./needs.js";
+
+export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "request" | "budget" | "amount" | "amountIsZero" | "needs" | "cancelOnLoss" | "ifDiffers" | "pricedOn"> & {
+  follows?: { token: string; how: Succession };
+};
+
+export interface Plan {
+  intent: Intent;
+  slot: Slot;
+  /** Set if the amount or the request comes from the needs. The slot then lacks both. */
+  price?: (shown: Shown) => Slot;
+}
+
+type Terms = Omit<Effect<unknown>, "call" | "finish">;
+
+export function planOf(codec: Codec, effect: Terms): Plan {
+  const { intent, provider, budget, needs, onLoss } = effect;
+  const policy = oneOf("ifDiffers", effect.ifDiffers ?? "refuse", POLICIES);
+  const slot = {
+    intent: wireIntent(intent),
+    provider: text("provider", typeof provider === "object" ? provider.name : provider),
+    budget: text("budget", budget ?? ""),
+    needs: wireNeeds(needs ?? []),
+    cancelOnLoss: oneOf("onLoss", onLoss ?? "list", ["list", "cancel"]) === "cancel",
+    ifDiffers: IfDiffers[policy.toUpperCase() as Uppercase<typeof policy>],
+    follows: followsOf(effect),
+  };
+  const priced = (read: () => Shown) => ({ ...slot, ...priceOf(codec, effect, basisOf(read)) });
+  // Whether the price depends on the needs shows only when its function reads them. So that is first tried with none.
+  const tried = { readNeeds: false };
+  try {
+    const whole = priced(() => {
+      tried.readNeeds = true;
+      throw new Error("intentledger: the needs are not known yet, and this function will be called again");
+    });
+    if (!tried.readNeeds) return { intent, slot: whole };
+  } catch (error) {
+    if (!tried.readNeeds) throw error;
+  }
+  const price = (shown: Shown) => ({ ...priced(() => shown), pricedOn: shown.needs.map(({ token, amount }) => ({ token, amount: BigInt(amount || 0) })) });
+  return { intent, slot, price };
+}
+
+function priceOf(codec: Codec, { request, amount }: Terms, basis: Basis) {
+  // A function that gives nothing, as for an argument that a model left out, must not slip past the budget as 0.
+  const stated = amount === undefined ? undefined : integer("amount", typeof amount === "function" ? amount(basis) : amount);
+  const value = typeof request === "function" ? (request as (basis: Basis) => unknown)(basis) : request;
+  return { request: encode(codec, "request", value), amount: stated, amountIsZero: stated === 0n };
+}
+
+/** Undefined unless the effect names the one that it replaces, is swapped for or amends. */
+function followsOf({ amends, replaces, ifDiffers = "refuse" }: Terms): Slot["follows"] {
+  const swaps = ifDiffers === "swap" || ifDiffers === "keep_or_swap";
+  if (amends === undefined) return replaces === undefined ? undefined : { token: tokenOf("replaces", replaces), how: swaps ? Succession.SWAP : Succession.REPLACE };
+  if (replaces !== undefined || swaps || ifDiffers === "replace") throw invalid("an effect with amends changes another in place, so it cannot also replace or swap one");
+  return { token: tokenOf("amends", amends), how: Succession.AMEND };
+}

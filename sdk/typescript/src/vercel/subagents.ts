@@ -1,0 +1,57 @@
+// A tool may run an agent of its own with the plain AI SDK. Its turns are learnt from the SDK's telemetry hooks,
+// which run in the async context of that tool call.
+import type { Telemetry } from "ai";
+import { currentToolCall } from "../agent/call.js";
+import { ModelCall } from "../agent/modelcall.js";
+import { Turn } from "../agent/turn.js";
+import { execute } from "./execute.js";
+import { memberOf, type Toolbox } from "./members.js";
+
+interface Subagent {
+  outer: ModelCall;
+  toolbox: Toolbox;
+  turn?: Turn;
+}
+
+/** For each tool call, the agents that it has started, by the AI SDK's id of their run. */
+const started = new WeakMap<object, Map<string, Subagent>>();
+
+function subagentOf(callId: string): Subagent | undefined {
+  return started.get(currentToolCall.getStore() ?? {})?.get(callId);
+}
+
+function closeTurn({ callId }: { callId: string }): void {
+  const agent = subagentOf(callId);
+  if (!agent?.turn) return;
+  agent.outer.conversation.closeTurn(agent.turn);
+  const neverRan = agent.turn.members.some(({ isProtected, state }) => isProtected && state !== "ended");
+  if (neverRan) agent.outer.failed(new Error("a sub-agent's protected call was denied, or had bad arguments"));
+  agent.turn = undefined;
+}
+
+export const subagentHooks: Telemetry = {
+  onStart(event) {
+    const outer = currentToolCall.getStore();
+    if (!(outer instanceof ModelCall)) return;
+    const agents = started.get(outer) ?? new Map<string, Subagent>();
+    started.set(outer, agents.set(event.callId, { outer, toolbox: { tools: (event as Toolbox).tools } }));
+  },
+
+  onLanguageModelCallEnd({ callId, content }) {
+    const agent = subagentOf(callId);
+    if (!agent?.toolbox.tools) return;
+    const { attempt } = agent.outer.conversation;
+    const members = content.filter((part) => part.type === "tool-call").map((call) => memberOf(attempt, agent.toolbox, call));
+    agent.turn = new Turn(attempt, members, { blind: true });
+  },
+
+  onStepEnd: closeTurn,
+
+  executeTool<T>({ callId, toolCallId, execute: tool }: { callId: string; toolCallId: string; execute: () => PromiseLike<T> }) {
+    const { outer, turn } = subagentOf(callId) ?? {};
+    const member = turn?.members.find(({ id, state }) => id === toolCallId && state === "waiting");
+    if (!outer || !turn || !member) return tool();
+    const call = new ModelCall(outer.conversation, turn, member, outer.signal, outer);
+    return execute({ call, enter: (work) => currentToolCall.run(call, work) }, tool) as Promise<T>;
+  },
+};

@@ -1,0 +1,124 @@
+package model
+
+import (
+	"slices"
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// Groups and turns are predicted by really making their calls, on a fork of the record.
+
+func (m *record) claimAll(r *v1.ClaimAllRequest) answer {
+	for _, member := range r.Claims {
+		trial := m.fork()
+		trial.clock++
+		p := &plea{ClaimRequest: member, group: r.Claims}
+		for _, other := range filter(r.Claims, func(o *v1.ClaimRequest) bool { return o != member }) {
+			if m.filling(other.Intent) == nil {
+				p.beside += other.Amount
+			}
+		}
+		if reply := trial.claim(p); reply.refused() {
+			m.saw("a group was refused")
+			return reply
+		}
+	}
+	m.saw("a group was granted")
+	return m.grantGroup(r.Claims)
+}
+
+type grantedGroup []*v1.ClaimRequest
+
+func (m *record) grantGroup(group grantedGroup) answer {
+	texts := make([]string, len(group))
+	for _, repeatsOnly := range []bool{true, false} {
+		for i, member := range group {
+			p := &plea{ClaimRequest: member, group: group, by: m.running(member.Attempt)}
+			if texts[i] == "" && (!repeatsOnly || m.repeatedBy(p) != nil) {
+				texts[i] = m.claim(p).text
+			}
+		}
+	}
+	return say("group %q", texts)
+}
+
+// groupMeets reports whether a claim of the same group is for exactly the effect's slot.
+func (p *plea) groupMeets(c *claim) bool {
+	return slices.ContainsFunc(p.group, func(member *v1.ClaimRequest) bool { return member.Intent.EqualVT(c.intent()) })
+}
+
+func (m *record) checkTurn(r *v1.CheckTurnRequest) answer {
+	a := m.running(r.Attempt)
+	if a == nil {
+		return m.refuse("FENCED", "a late turn")
+	}
+	v := m.viewOf(a, r.Seen)
+	if refusal := m.checkFooting(a, v, nil); refusal.refused() {
+		return refusal
+	}
+	trial := m.fork()
+	trial.triesTurn = true
+	passes := true
+	for _, call := range m.repeatsFirst(a, r.Calls) {
+		reply := trial.makeCall(r, call)
+		if reply.text == "UNRESOLVED" {
+			return m.refuse("UNRESOLVED", "a call of a turn")
+		}
+		passes = passes && !reply.refused() && !strings.HasSuffix(reply.text, "differs true")
+	}
+	reply := say("passes %v", passes)
+	reply.view = &v
+	m.saw("a turn " + reply.text)
+	return reply
+}
+
+// repeatsFirst puts a turn's calls in the order in which they go.
+func (m *record) repeatsFirst(a *attempt, calls []*v1.TurnCall) []*v1.TurnCall {
+	var repeats, rest []*v1.TurnCall
+	afterCancel := false
+	for _, call := range calls {
+		afterCancel = afterCancel || call.Cancel != ""
+		if !afterCancel && call.Claim.Follows.GetHow() != amend && m.isRepeat(&plea{ClaimRequest: call.Claim, by: a}) {
+			repeats = append(repeats, call)
+		} else {
+			rest = append(rest, call)
+		}
+	}
+	return append(repeats, rest...)
+}
+
+func (m *record) isRepeat(p *plea) bool {
+	if p.Follows != nil {
+		p.base, p.how = m.byToken(p.Follows.Token), p.Follows.How
+		return m.repeatedBy(p) != nil
+	}
+	madeIt := func(c *claim) bool { return slices.Contains(m.unrepeated(p.by), m.partMadeBy(p, c)) }
+	return m.repeatedBy(p) != nil || slices.ContainsFunc(m.filling(p.Intent), madeIt)
+}
+
+// makeCall makes one call of a turn, at a provider that does all that it is asked.
+func (m *record) makeCall(turn *v1.CheckTurnRequest, call *v1.TurnCall) answer {
+	var request any = &v1.ResolveRequest{Attempt: turn.Attempt, Token: call.Cancel, Resolution: v1.Resolution_RESOLUTION_CANCEL}
+	if call.Claim != nil {
+		request = call.Claim
+	}
+	clear(m.running(turn.Attempt).seq) // A turn has no place among the attempt's requests.
+	underWay := m.where(func(c *claim) bool { return c.in(cancelling) })
+	finishCancels := func() {
+		for _, c := range m.where(func(c *claim) bool { return c.in(cancelling) && !slices.Contains(underWay, c) }) {
+			m.predict(&wire.Settlement{Finding: &v1.Finding{Token: m.token(c), Outcome: cancelled}})
+		}
+	}
+	reply := m.predict(request)
+	if reply.text == "UNRESOLVED" {
+		finishCancels()
+		reply = m.predict(request)
+	}
+	if strings.HasPrefix(reply.text, "granted") {
+		m.predict(&v1.CommitRequest{Attempt: turn.Attempt, Token: m.token(reply.effect)})
+		finishCancels()
+	}
+	return reply
+}

@@ -1,0 +1,85 @@
+package model
+
+import (
+	"maps"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+func (m *record) current() *v1.SetTaskRequest {
+	if len(m.settings) == 0 {
+		return nil
+	}
+	return m.settings[len(m.settings)-1]
+}
+
+func (m *record) setTask(r *v1.SetTaskRequest) answer {
+	asksFor := func(o *v1.SetTaskRequest) bool {
+		return o != nil && r.Gate == o.Gate && maps.Equal(r.Budgets, o.Budgets)
+	}
+	switch {
+	case r.SettingsVersion == uint64(len(m.settings)):
+		m.settings = append(m.settings, r)
+	case asksFor(m.current()):
+	case r.SettingsVersion == 0 && asksFor(m.settings[0]):
+		m.saw("the first settings again")
+	default:
+		return m.refuse("CONFLICT", "old settings")
+	}
+	return say("version %d", len(m.settings))
+}
+
+func (m *record) budget(name string) *v1.Budget {
+	b := &v1.Budget{Name: name, Limit: m.current().GetBudgets()[name], Spent: m.fees[name]}
+	for _, c := range m.where(func(c *claim) bool { return c.asked.Budget == name && c.holds() }) {
+		switch {
+		case c.wasCommitted():
+			b.Spent += c.amount
+		case c.how == amend && m.reservesOnlyIncrease(c):
+			b.Reserved += max(c.amount-c.base.amount, 0)
+		default:
+			b.Reserved += c.amount
+		}
+	}
+	return b
+}
+
+// reservesOnlyIncrease holds for an amendment unless its base went before any other claim had followed that.
+func (m *record) reservesOnlyIncrease(c *claim) bool {
+	overtaking := m.where(func(o *claim) bool { return o.base == c.base && o.n > c.n && o.claimedAt <= c.base.goneAt })
+	return !c.base.in(compensated) || overtaking != nil
+}
+
+// fits reports whether a budget has room for more, in a claim for a slot.
+func (m *record) fits(name string, more int64, slot *v1.Intent, base *claim) bool {
+	b := m.budget(name)
+	used := b.Reserved + b.Spent + more
+	for _, c := range m.claims {
+		if c.asked.Budget != name || !c.makesRoom || !c.loose[lost] || c == base || overlap(c.intent(), slot) {
+			continue
+		}
+		share := c.amount
+		for _, replacement := range m.followers(c) {
+			share = max(share-replacement.amount, 0) // The rest is reserved already.
+		}
+		if used <= b.Limit && used+share > b.Limit {
+			m.saw("a replacement's share was kept")
+		}
+		used += share
+	}
+	return used <= b.Limit
+}
+
+func (m *record) checkBudget(p *plea) answer {
+	if _, set := m.current().GetBudgets()[p.Budget]; !set {
+		return m.refuse("NOT_FOUND", "the budget")
+	}
+	more := p.Amount + p.beside
+	if p.how == amend || p.how == replace && p.base.holds() {
+		more -= p.base.amount
+	}
+	if (p.how != amend || more > 0) && !m.fits(p.Budget, more, p.Intent, p.base) {
+		return m.refuse("OVER_BUDGET", "a claim")
+	}
+	return answer{}
+}

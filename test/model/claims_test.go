@@ -1,0 +1,201 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+const (
+	clientDecides    = v1.IfDiffers_IF_DIFFERS_UNSPECIFIED
+	refuseIfDiffers  = v1.IfDiffers_IF_DIFFERS_REFUSE
+	keepIfDiffers    = v1.IfDiffers_IF_DIFFERS_KEEP
+	replaceIfDiffers = v1.IfDiffers_IF_DIFFERS_REPLACE
+	swapIfDiffers    = v1.IfDiffers_IF_DIFFERS_SWAP
+	keepOrSwap       = v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP
+)
+
+// unspelled starts the token of a claim until the ledger has shown the real one.
+const unspelled = "unspelled-"
+
+// A plea is a Claim that is being judged.
+type plea struct {
+	*v1.ClaimRequest
+	by     *attempt
+	view   view
+	base   *claim
+	how    v1.Succession
+	group  []*v1.ClaimRequest
+	beside int64 // What the other claims of its group would reserve.
+	mends  bool  // Its base was made for other needs.
+}
+
+// leaving returns the effect that the claim replaces or swaps, or nil.
+func (p *plea) leaving() *claim {
+	if p.how == amend {
+		return nil
+	}
+	return p.base
+}
+
+func (m *record) claim(p *plea) answer {
+	r := p.ClaimRequest
+	a := m.running(r.Attempt)
+	if a == nil {
+		return m.refuse("FENCED", "a late Claim")
+	}
+	p.by, p.view = a, m.viewOf(a, r.Seen)
+	if r.Follows != nil {
+		p.base, p.how = m.byToken(r.Follows.Token), r.Follows.How
+	}
+	if c := a.granted[r.ClaimId]; c != nil {
+		return m.grantedBefore(c)
+	}
+	if refusal := m.checkFooting(a, p.view, r.Intent); refusal.refused() {
+		return refusal
+	}
+	if c := m.repeatedBy(p); c != nil && !slices.ContainsFunc(m.claims, m.holdsUp(a.step)) && m.atGate(p) == nil {
+		return m.handRepeat(p, c)
+	}
+	return m.judgeNew(p)
+}
+
+func (m *record) grantedBefore(c *claim) answer {
+	switch c.state {
+	case claimed:
+		return answer{text: "granted on " + names(m.standingBases(c)), effect: c}
+	case committed:
+		return answer{text: handedText(c, c, m.unfounded(c)), effect: c}
+	}
+	return m.refuse("CONFLICT", "a repeat of a spent claim", c)
+}
+
+// holdsUp tells the claims that shut the gate for all that a step asks.
+func (m *record) holdsUp(s *step) func(*claim) bool {
+	return func(c *claim) bool {
+		return c.unresolved() && (m.current().GetGate() != v1.Gate_GATE_STEP || c.concerns(s))
+	}
+}
+
+func (m *record) atGate(p *plea) []*claim {
+	return m.where(func(c *claim) bool {
+		if c == p.base && p.how == replace && c.in(found) {
+			return false
+		}
+		return m.holdsUp(p.by.step)(c) || c.unresolved() && overlap(c.intent(), p.Intent)
+	})
+}
+
+// judgeNew follows the table under "Claiming", from the row on following an effect.
+func (m *record) judgeNew(p *plea) answer {
+	s := p.by.step
+	if p.base == nil {
+		m.followVacated(p)
+	}
+	if p.base != nil {
+		if verdict := m.checkBase(p); verdict.text != "" {
+			return verdict
+		}
+	}
+	if shut := m.atGate(p); shut != nil {
+		return m.refuse("UNRESOLVED", "the gate", shut...)
+	}
+	inTheWay := m.where(func(c *claim) bool { return c != p.base && c.blocks(p.Intent) })
+	if i := slices.IndexFunc(inTheWay, func(c *claim) bool { return c.in(committed) && c.intent().EqualVT(p.Intent) }); i >= 0 && p.base == nil {
+		return m.meet(p, inTheWay[i])
+	}
+	if inTheWay != nil {
+		return m.refuseOver(p, "CONFLICT", "the slot is held", inTheWay)
+	}
+	if refusal := m.checkSuccessions(p); refusal.refused() {
+		return refusal
+	}
+	if refusal := m.checkOrder(p); refusal.refused() {
+		return refusal
+	}
+	owed := filter(m.owed(p.by), func(c *claim) bool { return c != p.base && !p.groupMeets(c) })
+	if ofKind := filter(owed, func(c *claim) bool { return c.intent().Kind == p.Intent.Kind }); ofKind != nil {
+		return m.refuseOver(p, "DRIFT", "an inherited effect", ofKind)
+	}
+	if odd := filter(owed, func(c *claim) bool { return p.by.atOdds[c] }); odd != nil && p.Strict {
+		return m.refuse("DRIFT", "at odds", odd...)
+	}
+	bases, met := m.meetNeeds(p.Needs, p.leaving())
+	if !met {
+		return m.refuse("UNMET", "a need")
+	}
+	if refusal := m.checkNeedsSeen(s, p.view, p.Needs, bases); refusal.refused() {
+		return refusal
+	}
+	if p.PricedOn != nil && !m.pricedOn(p.PricedOn, bases) {
+		return m.refuse("STALE", "the prices")
+	}
+	if refusal := m.checkBudget(p); refusal.refused() {
+		return refusal
+	}
+	if p.how == replace && p.base.holds() {
+		m.beginCancel(p.base, p.by)
+		p.base.makesRoom = true
+		return m.refuse("UNRESOLVED", "a replacement cancels its base", p.base)
+	}
+	c := m.grant(p, bases)
+	s.counts[c] = true
+	return answer{text: "granted on " + names(m.standingBases(c)), effect: c}
+}
+
+func (m *record) refuseOver(p *plea, reason, cause string, claims []*claim) answer {
+	for _, c := range claims {
+		p.by.atOdds[c] = p.by.atOdds[c] || p.Strict && slices.Contains(m.owed(p.by), c)
+	}
+	return m.refuse(reason, cause, claims...)
+}
+
+// checkOrder applies the last two rows of "The later request wins".
+func (m *record) checkOrder(p *plea) answer {
+	s := p.by.step
+	if b := p.base; b != nil {
+		if b.in(compensated) && b.canceller != nil && b.canceller.step == s || m.unfounded(b) || p.mends {
+			return answer{}
+		}
+		if b.holds() && m.isLatersWork(b, s) {
+			return m.refuse("UNDONE", "a claim would change a later step's effect", b)
+		}
+		if b.by.step == s {
+			return answer{}
+		}
+	}
+	if c := m.changedByLater(p.Intent, s); c != nil {
+		return m.refuse("UNDONE", "a claim would bring back what a later step changed", c)
+	}
+	return answer{}
+}
+
+func (m *record) grant(p *plea, bases []*claim) *claim {
+	c := &claim{
+		n: len(m.claims), by: p.by, asked: p.ClaimRequest, base: p.base, how: p.how, state: claimed, amount: p.Amount,
+		claimedAt: m.clock, needs: p.Needs, bases: bases, loose: map[v1.LooseEnd]bool{},
+	}
+	c.amountUnknown = p.Amount == 0 && slices.ContainsFunc(bases, func(b *claim) bool { return b.amount != 0 })
+	if p.how == amend && p.Needs == nil {
+		c.needs, c.bases = p.base.needs, p.base.bases
+	}
+	if b := p.base; p.how == amend {
+		c.loose[cancelRefused], c.loose[contradicted] = b.loose[cancelRefused], b.loose[contradicted]
+		if b.needs != nil && !m.unfounded(b) {
+			c.refund = max(b.amount-c.amount, 0)
+		}
+	}
+	isEarlierAmendment := func(o *claim) bool { return o.how == amend && m.latest(o) == p.base && !p.hasSeenPast(o) }
+	if p.how == amend && slices.ContainsFunc(m.unrepeated(p.by), isEarlierAmendment) {
+		m.keep(p.by, p.base)
+	}
+	m.claims = append(m.claims, c)
+	if len(m.tokens) <= c.n {
+		m.tokens = append(m.tokens, fmt.Sprint(unspelled, c.n))
+	}
+	p.by.granted[p.ClaimId] = c
+	p.by.seq[c] = p.Seq
+	m.saw("granted: " + p.how.String())
+	return c
+}

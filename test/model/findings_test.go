@@ -1,0 +1,171 @@
+package model
+
+import (
+	"cmp"
+	"fmt"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// What providers and people say of effects.
+
+const (
+	exists    = v1.Outcome_OUTCOME_EXISTS
+	barred    = v1.Outcome_OUTCOME_BARRED
+	absent    = v1.Outcome_OUTCOME_ABSENT
+	cancelled = v1.Outcome_OUTCOME_CANCELLED
+	kept      = v1.Outcome_OUTCOME_KEPT
+
+	confirmed = v1.Report_REPORT_CONFIRMED
+	ended     = v1.Report_REPORT_ENDED
+)
+
+func (m *record) settle(s *wire.Settlement) {
+	f, c := s.Finding, m.byToken(s.Finding.Token)
+	switch {
+	case f.Outcome == exists && c.in(inDoubt, void):
+		m.turnsUp(c, f.Amount, f.Pending)
+	case f.Outcome == exists && c.pending:
+		if c.learn(nil, f.Pending); !c.pending {
+			c.touchedAt = m.clock
+		}
+	case c.in(inDoubt) && !c.pending && (f.Outcome == barred || f.Outcome == absent && s.PastBound):
+		c.state = void
+		delete(c.loose, stepDied)
+	case f.Outcome == cancelled && c.in(cancelling, stray):
+		m.fees[c.asked.Budget] += f.GetAmount()
+		m.compensate(c)
+		c.loose[cancelUnproven] = c.amountUnknown && !f.Manual
+	case f.Outcome == kept && c.in(cancelling, stray):
+		m.cancelIsRefused(c)
+	case f.Manual && c.in(found) && m.closed == nil:
+		m.personResolves(c, f)
+	case f.Outcome == cancelled && f.Manual && (f.Note != c.lastNote || max(c.touchedAt, c.cancelledAt) > c.lastNoteAt):
+		before := fmt.Sprint(c.state, m.looseEnds(c))
+		m.personCancels(c)
+		if fmt.Sprint(c.state, m.looseEnds(c)) != before {
+			c.lastNote, c.touchedAt, c.lastNoteAt = f.Note, m.clock, m.clock
+		}
+	}
+}
+
+// turnsUp takes in evidence of an effect from anyone but its live attempt.
+func (m *record) turnsUp(c *claim, amount *int64, pending bool) {
+	if c.ended || !c.in(inDoubt, void) {
+		return
+	}
+	c.learn(amount, pending)
+	switch {
+	case c.in(void) && c.how == amend:
+		c.state = duplicate
+	case c.in(void):
+		m.saw("stray")
+		c.state = stray
+	case !c.pending || c.how != swap:
+		c.state = found
+	}
+}
+
+func (m *record) compensate(c *claim) {
+	if !c.in(cancelling) {
+		delete(c.loose, stepDied)
+	}
+	if stands(c) || c.in(duplicate) && c.ended {
+		c.canceller = nil // Its cancellation was refused.
+	}
+	c.goneAt = cmp.Or(c.goneAt, m.clock)
+	c.state, c.pending, c.disputed = compensated, false, false
+	delete(c.loose, cancelRefused)
+	delete(c.loose, contradicted)
+	if c.makesRoom {
+		c.loose[lost] = true
+	}
+}
+
+func (m *record) cancelIsRefused(c *claim) {
+	m.saw("a provider refused a cancel")
+	c.kept, c.loose[cancelRefused], c.touchedAt = true, true, m.clock
+	delete(c.loose, stepDied)
+	if c.in(stray) || c.stateBefore == duplicate {
+		c.state, c.goneAt = duplicate, m.clock
+		return
+	}
+	c.state, c.makesRoom = c.stateBefore, false
+	if !c.disputed {
+		m.forgetChange(c)
+	}
+}
+
+func (m *record) personCancels(c *claim) {
+	switch {
+	case c.in(committed) && (m.looseEnds(c) != nil || c.kept || m.passed(c)):
+		m.saw("a person cancelled an effect")
+		m.noteChange(c, nil, true)
+		endedUnasked := c.ended && !c.loose[cancelRefused]
+		m.compensate(c)
+		clear(c.loose)
+		c.loose[lost] = endedUnasked
+		return
+	case c.in(duplicate):
+		m.compensate(c)
+	case c.holds():
+		return
+	}
+	clear(c.loose)
+}
+
+func (m *record) personResolves(c *claim, f *v1.Finding) {
+	m.saw("a person resolved a FOUND effect: " + f.Outcome.String())
+	delete(c.loose, stepDied)
+	c.lastNote, c.lastNoteAt = f.Note, m.clock
+	if f.Outcome == kept {
+		m.makeEffect(c)
+		return
+	}
+	m.noteChange(c, nil, true)
+	m.compensate(c)
+}
+
+func (m *record) report(r *v1.ReportRequest) answer {
+	c := m.byToken(r.Token)
+	if r.Outcome == ended {
+		m.end(c)
+		return say("ok")
+	}
+	switch {
+	case c.ended && !c.confirmed && c.in(compensated, void):
+		c.loose[contradicted] = true
+	case c.in(inDoubt, void):
+		m.turnsUp(c, nil, false)
+	case c.in(claimed) || c.pending:
+		c.learn(nil, false)
+	default:
+		return say("ok") // It brings no news, and leaves no record.
+	}
+	c.confirmed, c.touchedAt = true, m.clock
+	return say("ok")
+}
+
+func (m *record) end(c *claim) {
+	if c.ended {
+		return
+	}
+	c.ended, c.pending = true, false
+	stands := m.latest(c)
+	switch {
+	case !stands.holds():
+	case stands.how == amend && stands.wasCommitted():
+		m.saw("disputed")
+		if !stands.disputed && stands.in(committed) {
+			m.noteChange(stands, nil, false)
+		}
+		stands.disputed = stands.in(committed, cancelling)
+	case c.in(found, committed):
+		m.noteChange(c, nil, false)
+		c.loose[lost] = c.wasCommitted() && !c.loose[cancelRefused]
+		m.compensate(c)
+	default:
+		m.compensate(c)
+	}
+}

@@ -1,0 +1,33 @@
+package model
+
+import v1 "intentledger/api/intentledger/v1"
+
+func (m *record) importEffect(r *v1.ImportRequest) answer {
+	same := m.where(func(c *claim) bool { return c.imported && c.asked.ClaimId == string(r.Receipt) })
+	if same != nil {
+		return say("ok")
+	}
+	if holders := m.where(func(c *claim) bool { return c.blocks(r.Intent) }); holders != nil {
+		return m.refuse("CONFLICT", "an import's slot is held", holders...)
+	}
+	bases, met := m.meetNeeds(r.Needs, nil)
+	if !met {
+		return m.refuse("UNMET", "an import's need")
+	}
+	s := m.stepNamed(r.Step)
+	if s.live != nil {
+		return m.refuse("BUSY", "an import")
+	}
+	if s.finishedAt != 0 {
+		return m.refuse("CONFLICT", "an import's step is finished")
+	}
+	a := m.newAttempt(s, "")
+	c := m.grant(&plea{by: a, ClaimRequest: &v1.ClaimRequest{
+		ClaimId: string(r.Receipt), Intent: r.Intent, Provider: r.Provider, Request: r.Request, Budget: r.Budget, Amount: r.Amount, Needs: r.Needs,
+	}}, bases)
+	c.imported, c.landed, c.final = true, true, true
+	m.makeEffect(c)
+	s.counts[c], s.live = true, nil
+	m.saw("imported")
+	return say("ok")
+}

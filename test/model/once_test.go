@@ -1,0 +1,252 @@
+package model
+
+import (
+	"slices"
+)
+
+// Rule 3: repeats, if_differs and successions.
+
+func (m *record) sameCall(c *claim, p *plea) bool {
+	lessRefunds := c.asked.Amount
+	for part := m.latest(c); part != c && p.how != amend; part = part.base {
+		lessRefunds -= part.refund
+	}
+	return string(c.asked.Request) == string(p.Request) && (p.Amount == c.asked.Amount || p.Amount == lessRefunds)
+}
+
+// unrepeated returns the standing work of earlier attempts that this one has neither repeated nor kept.
+func (m *record) unrepeated(a *attempt) []*claim {
+	return m.where(func(c *claim) bool {
+		return c.by.step == a.step && c.by != a && c.wasCommitted() && m.latest(c).in(committed) && !a.repeated[c] && !c.ended && !c.leftBehind
+	})
+}
+
+// repeatedBy returns the earlier attempt's claim that a claim repeats, or nil.
+func (m *record) repeatedBy(p *plea) *claim {
+	if c := p.by.repeats[p.ClaimId]; c != nil {
+		return c
+	}
+	for _, c := range m.unrepeated(p.by) {
+		stands := m.latest(c)
+		if (c.how == amend) != (p.how == amend) {
+			continue
+		}
+		if p.how == amend {
+			repriced := m.unfoundedBy(stands) == p.by && p.Needs != nil && p.Amount != c.asked.Amount
+			if c.original() == p.base.original() && string(c.asked.Request) == string(p.Request) && !repriced && !p.hasSeenPast(c) {
+				return c
+			}
+		} else if m.sameCall(c, p) && c.intent().EqualVT(p.Intent) && !m.unfounded(stands) && !m.namesOthers(p.Needs, stands) {
+			moved := !stands.intent().EqualVT(p.Intent)
+			if (p.base == nil || c.base != nil || p.base == stands) && (!moved || m.filling(p.Intent) == nil && slices.Contains(m.owed(p.by), stands)) {
+				return c
+			}
+		}
+	}
+	return nil
+}
+
+func (m *record) unrepeatedAmendments(p *plea) []*claim {
+	if p.how != amend || m.unfoundedBy(p.base) == p.by {
+		return nil
+	}
+	return filter(m.unrepeated(p.by), func(c *claim) bool { return c.how == amend && c.original() == p.base.original() && !p.hasSeenPast(c) })
+}
+
+// hasSeenPast reports whether a client that decides for itself is past a part, since it is never handed an AMENDED one.
+func (p *plea) hasSeenPast(part *claim) bool { return p.IfDiffers == clientDecides && part.in(amended) }
+
+func (m *record) handRepeat(p *plea, c *claim) answer {
+	m.saw("repeated: " + c.how.String())
+	return m.hand(p, c, false)
+}
+
+// hand gives a claim one part of an effect.
+func (m *record) hand(p *plea, part *claim, differs bool) answer {
+	a, stands := p.by, m.latest(part)
+	if !stands.in(committed) || stands.disputed {
+		return m.refuse("CONFLICT", "the effect is disputed, or has gone", stands)
+	}
+	if !differs && slices.Contains(m.unrepeated(a), part) && (p.Follows != nil || stands.how == amend) {
+		a.repeats[p.ClaimId] = part
+	}
+	if p.IfDiffers == clientDecides {
+		part = stands
+	} else if differs {
+		m.keep(a, stands)
+	}
+	a.repeated[part], a.accounted[part] = true, true
+	if part.by.step != a.step || part.leftBehind {
+		a.repeated[stands], a.accounted[stands] = true, true
+	}
+	a.step.counts[stands] = true
+	a.seq[stands] = max(a.seq[stands], p.Seq)
+	return answer{text: handedText(part, stands, differs), effect: stands}
+}
+
+func (m *record) keep(a *attempt, c *claim) {
+	a.step.counts[c] = true
+	for _, part := range m.where(func(o *claim) bool { return o.original() == c.original() && o.wasCommitted() }) {
+		a.repeated[part], a.accounted[part] = true, true
+	}
+}
+
+// partMadeBy returns the part of an effect that the very same call made, or nil.
+func (m *record) partMadeBy(p *plea, c *claim) *claim {
+	parts := m.where(func(o *claim) bool {
+		return o != c && o.original() == c.original() && o.wasCommitted() && (o.how == amend) == (p.how == amend) && o.intent().EqualVT(p.Intent) && m.sameCall(o, p)
+	})
+	switch {
+	case m.unfounded(c) || m.namesOthers(p.Needs, c):
+		return nil
+	case m.sameCall(c, p):
+		return c
+	case parts != nil && m.latest(parts[0]) != c: // That part ended before the amendment was committed.
+		return c
+	case parts != nil:
+		return parts[0]
+	}
+	return nil
+}
+
+// meet judges a claim for exactly the slot of a COMMITTED effect.
+func (m *record) meet(p *plea, c *claim) answer {
+	otherNeeds := m.unfounded(c) || m.namesOthers(p.Needs, c)
+	if part := m.partMadeBy(p, c); part != nil {
+		m.saw("handed " + part.state.String())
+		return m.hand(p, part, false)
+	}
+	choice := p.IfDiffers
+	m.saw(choice.String())
+	if choice == keepOrSwap {
+		choice = swapIfDiffers
+		if c.by.step == p.by.step && !otherNeeds {
+			choice = keepIfDiffers
+		}
+	}
+	switch {
+	case choice == clientDecides && !c.disputed && p.Strict && slices.Contains(m.owed(p.by), c):
+		p.by.atOdds[c] = true
+		return answer{text: handedText(c, c, true), effect: c}
+	case choice == clientDecides || choice == keepIfDiffers:
+		return m.hand(p, c, true)
+	case choice == refuseIfDiffers || p.how == amend:
+		return m.refuseOver(p, "DIFFERS", "another call", []*claim{c})
+	case choice == replaceIfDiffers:
+		p.base, p.how = c, replace
+	default:
+		p.base, p.how = c, swap
+	}
+	p.mends = otherNeeds
+	return m.judgeNew(p)
+}
+
+// followVacated makes a claim the replacement of what its step has cancelled to make room in its slot.
+func (m *record) followVacated(p *plea) {
+	for _, c := range m.claims {
+		if c.makesRoom && c.canceller.step == p.by.step && p.group == nil && overlap(c.intent(), p.Intent) && m.followers(c) == nil {
+			p.base, p.how = c, replace
+			return
+		}
+	}
+}
+
+func (m *record) followers(base *claim) []*claim {
+	return m.where(func(c *claim) bool {
+		return c.base == base && (c.wasCommitted() || c.holds() && !c.in(stray, duplicate))
+	})
+}
+
+// checkBase follows the table under "Following an effect". It says nothing if the claim may go on.
+func (m *record) checkBase(p *plea) answer {
+	b, s := p.base, p.by.step
+	if followers := m.followers(b); followers != nil {
+		f := followers[0]
+		stands := m.latest(f)
+		switch {
+		case !f.wasCommitted():
+			return m.refuse("UNRESOLVED", "the base has a follower under way", f)
+		case f.in(compensated) && !b.holds() && f.by.step == s && p.how != amend:
+			p.base = f
+			return m.checkBase(p)
+		case stands.in(committed) && stands.intent().EqualVT(p.Intent) && (f.by.step == s || p.how != amend && m.partMadeBy(p, stands) != nil):
+			return m.meet(p, stands)
+		}
+		return m.refuse("CONFLICT", "the base has a successor")
+	}
+	switch {
+	case b.isOwnedByOther(s):
+		return m.refuse("CONFLICT", "another step cancelled the base")
+	case b.in(claimed) || b.unresolved() && (!b.in(found) || p.how != replace):
+		return m.refuse("UNRESOLVED", "the base is open", b)
+	case b.in(void, duplicate):
+		return m.refuse("CONFLICT", "the base never stood", b)
+	case p.how == amend && (b.pending || b.disputed || b.amountUnknown || !b.in(committed)):
+		return m.refuse("CONFLICT", "the base cannot be amended", b)
+	case b.amountUnknown && b.holds() && b.intent().EqualVT(p.Intent) && !m.unfounded(b):
+		return m.refuse("CONFLICT", "the base's amount is unknown", b)
+	case p.how != amend && b.holds() && (b.kept || b.how == amend && !b.wasCommitted()):
+		return m.refuse("KEPT", "the base", b)
+	case p.how == replace && b.holds() && p.Seq < p.by.seq[b]:
+		return m.refuse("CONFLICT", "a late replacement")
+	case m.unrepeatedAmendments(p) != nil:
+		return m.refuseOver(p, "DRIFT", "an earlier amendment", []*claim{b})
+	}
+	return answer{}
+}
+
+// checkSuccessions refuses a claim that would take what another step's change has left.
+func (m *record) checkSuccessions(p *plea) answer {
+	s := p.by.step
+	beingReplaced := m.where(func(c *claim) bool {
+		if !c.makesRoom || c.canceller.step == s || !overlap(c.intent(), p.Intent) {
+			return false
+		}
+		return c.canceller.step.live != nil || m.followers(c) != nil
+	})
+	if beingReplaced != nil {
+		return m.refuse("CONFLICT", "another step is replacing the slot")
+	}
+	if slices.ContainsFunc(s.rivalries, func(c *claim) bool { return c.isOwnedByOther(s) && c.intent().Kind == p.Intent.Kind }) {
+		return m.refuse("CONFLICT", "another step owns the succession")
+	}
+	return answer{}
+}
+
+// isFollowedUnnamedBy reports whether the step that cancelled c has since claimed its kind and subject.
+func (c *claim) isFollowedUnnamedBy(o *claim) bool {
+	return c.canceller != nil && o.by.step == c.canceller.step && o.claimedAt > c.cancelledAt && sameSubject(o.intent(), c.intent())
+}
+
+// heir returns the last successor of an effect that has gone, or the effect itself.
+func (m *record) heir(c *claim) *claim {
+	next := m.followers(c)
+	if next == nil {
+		next = m.where(func(o *claim) bool { return c.isFollowedUnnamedBy(o) && o.holds() && !o.in(stray, duplicate) })
+	}
+	if stands(c) || next == nil {
+		return c
+	}
+	if staying := filter(next, func(o *claim) bool { return !o.in(cancelling) }); staying != nil {
+		next = staying
+	}
+	return m.heir(next[0])
+}
+
+func (m *record) isSucceededByOther(c *claim, s *step) bool {
+	if !c.in(cancelling, compensated) || c.canceller != nil && c.canceller.step == s {
+		return false
+	}
+	heir := m.heir(c)
+	return heir != c && heir.holds() && !heir.in(cancelling) && heir.by.step != s
+}
+
+// owner returns the step that owns the succession of an effect, or nil.
+func (c *claim) owner() *step {
+	if c.canceller == nil || !c.wasCommitted() || !c.in(cancelling, compensated) {
+		return nil
+	}
+	return c.canceller.step
+}
+
+func (c *claim) isOwnedByOther(s *step) bool { return c.owner() != nil && c.owner() != s }

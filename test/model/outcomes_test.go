@@ -1,0 +1,225 @@
+package model
+
+import v1 "intentledger/api/intentledger/v1"
+
+// What an attempt says of its calls, and asks of effects.
+
+func (m *record) mark(r *v1.MarkRequest) answer {
+	a, c := m.running(r.Attempt), m.byToken(r.Token)
+	if a == nil {
+		return m.refuse("FENCED", "a late Mark")
+	}
+	if c.by != a || !c.in(claimed) {
+		return m.refuse("CONFLICT", "Mark")
+	}
+	if r.Amount != nil {
+		if increase := *r.Amount - c.amount; increase > 0 && !r.Read && !m.fits(c.asked.Budget, increase, c.intent(), c.base) {
+			return m.refuse("OVER_BUDGET", "Mark")
+		}
+		c.amount, c.amountUnknown = *r.Amount, false
+		return say("ok")
+	}
+	c.read = c.read || r.Read
+	c.unread = !c.read
+	return say("ok")
+}
+
+func (m *record) commit(r *v1.CommitRequest) answer {
+	a, c := m.running(r.Attempt), m.byToken(r.Token)
+	switch {
+	case c.landed && r.Finish && c.by.step.finishedAt != 0 && c.by.epoch == c.by.step.epoch():
+		return say("finished")
+	case c.landed:
+		return say("ok")
+	case a == nil:
+		c.amountUnknown = c.amountUnknown && r.Amount != nil && !c.in(inDoubt, void, found, stray)
+		m.turnsUp(c, r.Amount, r.Pending)
+		return m.refuse("FENCED", "a late Commit")
+	case !c.in(claimed, inDoubt, found):
+		c.amountUnknown = c.amountUnknown && r.Amount != nil && !c.in(void, stray)
+		m.turnsUp(c, r.Amount, r.Pending)
+		return m.refuse("CONFLICT", "Commit")
+	}
+	c.learn(r.Amount, r.Pending)
+	c.amountUnknown = false
+	if c.pending && c.how == swap {
+		c.state = inDoubt
+		return m.refuse("UNRESOLVED", "a pending swap")
+	}
+	c.landed = true
+	m.makeEffect(c)
+	if r.Finish && !m.finish(&v1.FinishRequest{Attempt: r.Attempt, Seen: r.Seen}).refused() {
+		return say("finished")
+	}
+	return say("ok")
+}
+
+// learn takes in a provider's answer that the effect exists.
+func (c *claim) learn(amount *int64, pending bool) {
+	if amount != nil {
+		c.amount, c.amountUnknown = *amount, false
+	}
+	c.final = c.final || !pending
+	c.pending = !c.final
+}
+
+// makeEffect commits a claim, and completes the swap or the amendment that it is.
+func (m *record) makeEffect(c *claim) {
+	wasFound := c.in(found)
+	c.state, c.committedAt = committed, m.clock
+	m.commits = append(m.commits, c)
+	switch b := c.base; {
+	case c.how == swap && b.in(committed):
+		m.beginCancel(b, c.by)
+		b.stateBefore = duplicate
+	case c.how == amend && !b.in(committed):
+		c.disputed = true
+		if wasFound { // Otherwise it has never stood undisputed, so its own attempt has nothing to unlearn.
+			m.noteChange(c, nil, false)
+		}
+	case c.how == amend:
+		c.disputed = b.disputed
+		if c.disputed && wasFound {
+			m.noteChange(c, nil, false)
+		}
+		b.goneAt = m.clock
+		b.state, b.disputed, b.canceller = amended, false, nil
+		clear(b.loose)
+		if c.alters() {
+			m.noteChange(b, c.by, false)
+		}
+	}
+	if c.base != nil && c.how != amend {
+		c.base.makesRoom = false
+		m.takeOver(c.base, c.by)
+	}
+	m.mendLosses(c)
+}
+
+func (m *record) fail(r *v1.FailRequest) answer {
+	a, c := m.running(r.Attempt), m.byToken(r.Token)
+	switch {
+	case c.failed && (a != nil || c.declined == r.Declined):
+	case a == nil:
+		return m.refuse("FENCED", "a late Fail")
+	case c.ended:
+	case !c.in(claimed):
+		return m.refuse("CONFLICT", "Fail")
+	default:
+		c.failed, c.declined = true, r.Declined
+		m.giveUpCall(c, r.Declined)
+	}
+	return say("ok")
+}
+
+func (m *record) giveUpCall(c *claim, declined bool) {
+	switch {
+	case c.confirmed:
+		c.state = inDoubt
+		m.turnsUp(c, nil, false)
+	case declined || c.unread:
+		c.state = void
+	default:
+		c.state = inDoubt
+	}
+}
+
+func (m *record) resolve(r *v1.ResolveRequest) answer {
+	a, c := m.running(r.Attempt), m.byToken(r.Token)
+	if a == nil {
+		return m.refuse("FENCED", "a late Resolve")
+	}
+	if r.Seq < a.seq[c] {
+		return m.refuse("CONFLICT", "a late Resolve")
+	}
+	a.seq[c] = r.Seq
+	switch {
+	case c.in(amended):
+		return m.refuse("CONFLICT", "Resolve of an amended part")
+	case c.in(duplicate):
+		return m.refuse("KEPT", "a duplicate", c)
+	case r.Resolution == v1.Resolution_RESOLUTION_CANCEL:
+		return m.cancel(a, c, m.viewOf(a, r.Seen))
+	case c.in(void, compensated):
+		return say("ok")
+	case !c.in(found, committed):
+		return m.refuse("UNRESOLVED", "adoption", c)
+	}
+	if r.Rebase != nil {
+		bases, met := m.meetNeeds(r.Rebase.Needs, c)
+		if !met {
+			return m.refuse("UNMET", "a rebase")
+		}
+		m.saw("rebased")
+		c.needs, c.bases = r.Rebase.Needs, bases
+	}
+	if c.in(found) {
+		m.saw("adopted")
+		m.makeEffect(c)
+	}
+	if !r.Provisional {
+		m.keep(a, c)
+	}
+	return say("ok")
+}
+
+func (m *record) cancel(a *attempt, c *claim, v view) answer {
+	s := a.step
+	if m.isSucceededByOther(c, s) {
+		return m.refuse("CONFLICT", "a cancel of an effect with a successor", c)
+	}
+	if lost := m.undoing(s); lost != nil && c.endedByItself() {
+		return m.refuseUndone(lost, "a cancel of what has ended")
+	}
+	if c.isOwnedByOther(s) {
+		s.rivalries = append(s.rivalries, c)
+		s.counts[c] = false
+	}
+	if c.makesRoom && c.canceller.step == s && m.followers(c) == nil {
+		m.saw("a replacement was given up")
+		c.makesRoom = false
+	}
+	if c.in(void, compensated) {
+		delete(c.loose, lost)
+		m.takeOver(c, a)
+		return say("ok")
+	}
+	if !c.in(found, committed) {
+		return m.refuse("UNRESOLVED", "a cancel of an open claim", c)
+	}
+	if refusal := m.checkFooting(a, v, nil); refusal.refused() {
+		return refusal
+	}
+	switch {
+	case m.isLatersWork(c, s):
+		return m.refuse("UNDONE", "a cancel of a later step's effect", c)
+	case m.followers(c) != nil:
+		return m.refuse("UNRESOLVED", "a cancel of a base", m.followers(c)...)
+	case c.kept:
+		return m.refuse("KEPT", "a cancel", c)
+	case c.how == amend && !c.wasCommitted():
+		return m.refuse("KEPT", "a cancel of a FOUND amendment", c)
+	}
+	m.beginCancel(c, a)
+	return m.refuse("UNRESOLVED", "a cancellation begins", c)
+}
+
+func (c *claim) endedByItself() bool {
+	return c.in(compensated) && c.wasCommitted() && c.canceller == nil
+}
+
+// takeOver makes a step the changer of an effect that no step had ended.
+func (m *record) takeOver(c *claim, by *attempt) {
+	if c.endedByItself() {
+		m.saw("a step took over an ended effect")
+		c.canceller, c.cancelledAt = by, m.clock
+		m.noteChange(c, by, false)
+		m.changes[len(m.changes)-1].takesOver = true
+	}
+}
+
+func (m *record) beginCancel(c *claim, by *attempt) {
+	c.state, c.stateBefore, c.canceller, c.cancelledAt = cancelling, c.state, by, m.clock
+	delete(c.loose, stepDied)
+	m.noteChange(c, by, false)
+}

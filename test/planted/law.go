@@ -1,0 +1,82 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+
+	"intentledger/test/overlay"
+)
+
+// lawBugs break the seven rules of docs/protocol.md, or a task's settings. The simulator does not judge those.
+var lawBugs = []bug{
+	{"rule 1: an earlier step cancels a later step's effect", []edit{
+		{"ledger/order.go", "return &objection{kind: laterEffect, claims: []*claim{c}, laterStep: later}", "return nil"},
+	}},
+	{"rule 2: a claim goes through on an old view", []edit{
+		{"ledger/view.go", "func (o *objection) ifAny() *objection {\n", "func (o *objection) ifAny() *objection {\no.claims = nil\n"},
+	}},
+	{"rule 3: a call for another amount passes for a repeat", []edit{
+		{"ledger/repeat.go", "return payload && amount", "return payload && (amount || r != nil)"},
+	}},
+	{"rule 4: a step is done with a failed call not made good", []edit{
+		{"ledger/requires.go", "\tlack.addFailures(calls)\n", ""},
+	}},
+	{"rule 5: a provider's answer loses its amount", []edit{
+		{"ledger/mark.go", "x.learn(&f, nil, r.Amount)", "x.learn(&f, nil, nil)"},
+	}},
+	{"rule 6: a pending effect meets a need", []edit{
+		{"ledger/needs.go", "flagPending|flagDisputed|flagAmountUnknown) || isLeaving(c)", "flagDisputed|flagAmountUnknown) || isLeaving(c)"},
+	}},
+	{"rule 7: an added room leaves its charge unlisted", []edit{
+		{"ledger/loose.go", "next.flags |= flagUntold", "next.flags &^= flagUntold"},
+	}},
+	{"a change of settings that is acknowledged and dropped", []edit{
+		{"ledger/budget.go", "case r.SettingsVersion == x.settingsVersion:\n",
+			"case r.SettingsVersion == x.settingsVersion && x.settingsVersion > 1:\ncase r.SettingsVersion == x.settingsVersion:\n"},
+	}},
+}
+
+const modelTest = "--- FAIL: TestTheLedgerAnswersAsTheModelPredicts"
+
+// catchByModel demands that the ledger agrees with test/model unplanted, and disagrees with each bug.
+func catchByModel(chosen []bug) error {
+	if len(chosen) == 0 {
+		return nil
+	}
+	switch disagrees, err := (bug{}).disagreesWithModel(); {
+	case err != nil:
+		return err
+	case disagrees:
+		return errors.New("the unplanted build fails test/model too")
+	}
+	for _, b := range chosen {
+		switch disagrees, err := b.disagreesWithModel(); {
+		case err != nil:
+			return fmt.Errorf("%q could not be tried: %w", b.name, err)
+		case !disagrees:
+			return fmt.Errorf("%q was not caught", b.name)
+		}
+		fmt.Printf("caught  %-69s by the model\n", b.name)
+	}
+	return nil
+}
+
+func (b bug) disagreesWithModel() (bool, error) {
+	scratch, err := os.MkdirTemp("", "planted")
+	if err != nil {
+		return false, err
+	}
+	defer os.RemoveAll(scratch)
+	edits, err := overlay.Write(scratch, b.overlay())
+	if err != nil {
+		return false, err
+	}
+	out, err := exec.Command("go", "test", "-overlay", edits, "-vet=off", "intentledger/test/model").CombinedOutput()
+	if err != nil && !bytes.Contains(out, []byte(modelTest)) {
+		return false, fmt.Errorf("the model did not get to a verdict: %w\n%s", err, out)
+	}
+	return err != nil, nil
+}

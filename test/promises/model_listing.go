@@ -1,0 +1,59 @@
+package main
+
+// The loose ends that the agents can cause: a step that dies or gives up after it has acted, and a refused cancel.
+
+func (c slot) listed() bool {
+	return c.holds() && c.state != committed || c.diedIn != "" || c.state == committed && c.cancelRefused
+}
+
+// actedOn reports whether a step is the one that last made or cancelled an effect, or may have made it.
+func (t *task) actedOn(step string, c slot) bool {
+	if c.state == cancelling || c.state == compensated {
+		return c.cancellation.serial != 0 && c.cancellation.order == t.step(step).order
+	}
+	return c.owner.Step == step && (c.stands() || c.state == inDoubt)
+}
+
+func (t *task) listAsDead(step string) {
+	for i, c := range t.slots {
+		if t.actedOn(step, c) {
+			t.slots[i].diedIn = c.state
+		}
+	}
+}
+
+// listGivenUp is for a step that was released. Its caller knows all but how its unresolved calls ended.
+// One that has been overtaken may never be retried, so its release counts as a death.
+func (t *task) listGivenUp(step string) {
+	if t.overtaken(step) {
+		t.listAsDead(step)
+		return
+	}
+	for i, c := range t.slots {
+		if c.owner.Step == step && (c.state == inDoubt || c.state == found) {
+			t.slots[i].diedIn = c.state
+		}
+	}
+}
+
+func (t *task) unlistRetried(step string) {
+	for i, c := range t.slots {
+		if t.actedOn(step, c) {
+			t.slots[i].diedIn = ""
+		}
+	}
+}
+
+// followDeadSteps keeps a dead step's claim listed only while its moves complete what that step began.
+func (t *task) followDeadSteps() {
+	for i, c := range t.slots {
+		completed := c.diedIn == cancelling && c.state == compensated || c.diedIn != cancelling && c.stands()
+		switch {
+		case c.diedIn == "":
+		case t.closed || c.state != c.diedIn && !completed:
+			t.slots[i].diedIn = ""
+		default:
+			t.slots[i].diedIn = c.state
+		}
+	}
+}

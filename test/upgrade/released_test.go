@@ -1,0 +1,81 @@
+package upgrade
+
+import (
+	"bytes"
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
+	"intentledger/internal/tools/localcluster"
+	"intentledger/internal/tools/localcluster/clustertest"
+)
+
+var secondRelease = flag.String("second-release", "", "the folder with the second release's intentledger and wayfarer, which .ci/released builds")
+
+// The load is that release's too, as an upgrade meets it: its Go SDK, and its own audit of the providers' books.
+func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
+	if *secondRelease == "" {
+		t.Skip("it needs the second release: run .ci/released")
+	}
+	old := build{filepath.Join(*secondRelease, "intentledger"), "0.2.0", 1}
+	this := build{clustertest.Binary(t, "intentledger"), release.Version(), release.Level}
+	cluster := clustertest.StartWith(t, localcluster.Options{Binary: old.path, Nodes: 3, Partitions: 6})
+	var nodes []*node
+	for _, n := range cluster.Nodes {
+		nodes = append(nodes, newNode(t, n, old))
+	}
+	a, b, c := nodes[0], nodes[1], nodes[2]
+
+	var report bytes.Buffer
+	wayfarer := exec.CommandContext(t.Context(), filepath.Join(*secondRelease, "wayfarer"),
+		"run", "testdata/released.json", "--addr", strings.Join(cluster.Addrs(), ","))
+	wayfarer.Env, wayfarer.Stdout, wayfarer.Stderr = []string{}, &report, &report
+	must(t, wayfarer.Start())
+	a.awaitWork()
+	wantVersions(t, old.level, nodes)
+
+	t.Log("Two nodes are upgraded, and one goes back: the old release reads all that the new one wrote.")
+	a.restart(this)
+	b.restart(this)
+	a.setBounds(1000)
+	a.restart(old)
+	wantVersions(t, old.level, nodes)
+
+	t.Log("All are upgraded, and the level rises under load.")
+	a.restart(this)
+	c.restart(this)
+	for _, n := range nodes {
+		until(t, "the level has risen at "+n.Name, func() bool { return n.status().Level == this.level })
+	}
+	wantVersions(t, this.level, nodes)
+	a.setBounds(3000)
+	a.awaitWork()
+
+	t.Log("It is too late to go back.")
+	b.kill()
+	wantOldBuildStops(t, b, old)
+	b.start(this)
+	b.awaitFullPart()
+
+	err := wayfarer.Wait()
+	t.Logf("%.12000s", &report)
+	if err != nil {
+		t.Fatalf("the audit failed: %v", err)
+	}
+	for _, n := range nodes {
+		n.wantRunning()
+	}
+}
+
+// setBounds changes a setting that, from level 2, goes through every partition's log.
+func (n *node) setBounds(fromMs uint32) {
+	n.t.Helper()
+	for _, boundMs := range []uint32{fromMs, fromMs + 1} {
+		_, err := call(n, n.api.Ledger.SetProvider, &v1.SetProviderRequest{Name: provider, LateCallBoundMs: &boundMs})
+		must(n.t, err)
+	}
+}
