@@ -842,6 +842,7 @@ type RaftMessage struct {
 	Applied       *Position              `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"`  // In a pre-vote and its answer: the sender's.
 	Handoff       *Handoff               `protobuf:"bytes,12,opt,name=handoff,proto3" json:"handoff,omitempty"`  // In the order to campaign that hands leadership over.
 	Damaged       bool                   `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"` // The sender's state has holes, so it could not serve.
+	Lags          bool                   `protobuf:"varint,40,opt,name=lags,proto3" json:"lags,omitempty"`       // In a heartbeat: the follower lacks entries that were committed a while ago.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,6 +964,13 @@ func (x *RaftMessage) GetHandoff() *Handoff {
 func (x *RaftMessage) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *RaftMessage) GetLags() bool {
+	if x != nil {
+		return x.Lags
 	}
 	return false
 }
@@ -1778,7 +1786,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04kind\"7\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x06R\x06number\"\xa6\x03\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\"\xba\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1794,7 +1802,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	" \x01(\x04R\x05match\x125\n" +
 	"\aapplied\x18\v \x01(\v2\x1b.intentledger.wire.PositionR\aapplied\x124\n" +
 	"\ahandoff\x18\f \x01(\v2\x1a.intentledger.wire.HandoffR\ahandoff\x12\x18\n" +
-	"\adamaged\x18\x14 \x01(\bR\adamaged\"G\n" +
+	"\adamaged\x18\x14 \x01(\bR\adamaged\x12\x12\n" +
+	"\x04lags\x18( \x01(\bR\x04lags\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
