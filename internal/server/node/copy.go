@@ -15,7 +15,10 @@ const versionsKept = 32
 // directoryCopy is the newest version of the directory that a node has heard of. Any loop may use
 // it, so that a reply which carries a version is given only after the node has learned it.
 type directoryCopy struct {
-	newest  atomic.Pointer[directory.Map] // nil until the node belongs to a cluster
+	newest atomic.Pointer[directory.Map] // nil until the node belongs to a cluster
+	// rival is a version of another history, which lacks some of newest's changes and has others. Neither
+	// replaces the other until the directory has merged them.
+	rival   atomic.Pointer[wire.Directory]
 	publish func(*wire.Directory)
 
 	mu      sync.Mutex
@@ -31,7 +34,7 @@ func (c *directoryCopy) start(first *directory.Map) {
 
 func (c *directoryCopy) isNews(d *wire.Directory) bool {
 	newest := c.newest.Load()
-	return d.Cluster == newest.Cluster && d.Version > newest.Version
+	return d.Cluster == newest.Cluster && !directory.Includes(newest.Directory, d.Version)
 }
 
 func (c *directoryCopy) learn(d *wire.Directory) {
@@ -41,6 +44,13 @@ func (c *directoryCopy) learn(d *wire.Directory) {
 		return
 	}
 	old := c.newest.Load().Directory
+	if !directory.Includes(d, old.Version) {
+		c.rival.Store(d)
+		return
+	}
+	if rival := c.rival.Load(); rival != nil && directory.Includes(d, rival.Version) {
+		c.rival.Store(nil)
+	}
 	d = directory.Patch(old, directory.Diff(old, d)) // So that the versions kept share their memory.
 	c.earlier = append(c.earlier[max(len(c.earlier)+1-versionsKept, 0):], old)
 	c.newest.Store(c.newest.Load().Next(d))

@@ -27,6 +27,8 @@ type membership struct {
 	savingOwn bool
 	saveOwnAt time.Duration
 
+	comparison
+
 	tellLevelAt time.Duration
 	sightAt     time.Duration
 	joining     map[string]bool // the names that this node is asking the directory to admit
@@ -37,6 +39,7 @@ type membership struct {
 // must then Enter.
 func (n *control) enter(d *wire.Directory, id uint64) *directory.Map {
 	n.dir, n.id = directory.NewMap(d), id
+	n.caughtUpAt = map[uint64]time.Duration{}
 	n.set.Join(id, n.dir.Groups())
 	n.setStored(n.dir)
 	n.copy.start(n.dir)
@@ -70,6 +73,7 @@ func (n *control) receiveNews(e *wire.Envelope) {
 	if e.Delta != nil && e.Delta.Base == n.dir.Version {
 		n.learn(directory.Patch(n.dir.Directory, e.Delta))
 	}
+	n.noteVersion(e)
 }
 
 // welcome answers a node with an empty disk. The directory shows it whether it is a member.
@@ -104,6 +108,7 @@ func (n *control) tickMembership() {
 		n.Disk().EndNode(ErrFormerMember)
 	}
 	n.saveDirectory()
+	n.offerCopies()
 	if n.now < n.sightAt || n.removed() {
 		return
 	}

@@ -30,6 +30,12 @@ func (r *Replica) Plan() uint64 {
 	return r.config.Plan
 }
 
+// Config is the newest that the replica knows to be committed. It is empty until the replica has data.
+func (r *Replica) Config() *wire.Config {
+	committed, _ := r.configs()
+	return committed
+}
+
 func (r *Replica) recoverConfig() {
 	r.config = members.Decode(r.state.Mark().Config)
 	next := r.applied.Index + 1

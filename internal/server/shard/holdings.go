@@ -27,6 +27,8 @@ type holdings struct {
 	stored *directory.Map
 	wanted []*group // that the newest version places here
 
+	whereabouts
+
 	freeLogAt    time.Duration
 	flushing     bool
 	checkMovesAt time.Duration

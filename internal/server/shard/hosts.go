@@ -120,6 +120,8 @@ func (h partitionHost) DirectorySettings(p chores.Provider) *v1.SetProviderReque
 	return h.s.dir.Settings(p)
 }
 
+func (h partitionHost) DirectoryGeneration() uint64 { return h.s.dir.Generation }
+
 func (h partitionHost) Send(command *wire.Command, done func(*wire.Reply)) {
 	group := directory.Group
 	if a := command.GetAnnouncement(); a != nil {

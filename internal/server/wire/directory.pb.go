@@ -89,6 +89,12 @@ type Directory struct {
 	Level         uint32   `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"` // Every member knows it. It is 0 in a directory of format 1.
 	FoundingLevel uint32   `protobuf:"varint,10,opt,name=founding_level,json=foundingLevel,proto3" json:"founding_level,omitempty"`
 	RestoredFrom  string   `protobuf:"bytes,11,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"` // The backup that the cluster was made to take, if any.
+	// The version with which the latest recovery began, or 0. A recovery skips far ahead, so no version
+	// or plan of a history that may have been lost is used again.
+	Generation    uint64         `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
+	Merged        []*Versions    `protobuf:"bytes,13,rep,name=merged,proto3" json:"merged,omitempty"`                        // Those outside this generation whose changes it has.
+	Causes        []uint64       `protobuf:"fixed64,14,rep,packed,name=causes,proto3" json:"causes,omitempty"`               // Of every recovery so far; see Standing.owed_holds.
+	FirstKeys     []*FirstKeyUse `protobuf:"bytes,15,rep,name=first_keys,json=firstKeys,proto3" json:"first_keys,omitempty"` // From level 2, and only in a secured cluster.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +199,140 @@ func (x *Directory) GetRestoredFrom() string {
 	return ""
 }
 
+func (x *Directory) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Directory) GetMerged() []*Versions {
+	if x != nil {
+		return x.Merged
+	}
+	return nil
+}
+
+func (x *Directory) GetCauses() []uint64 {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
+func (x *Directory) GetFirstKeys() []*FirstKeyUse {
+	if x != nil {
+		return x.FirstKeys
+	}
+	return nil
+}
+
+// A run of versions of one generation.
+type Versions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versions) Reset() {
+	*x = Versions{}
+	mi := &file_wire_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions) ProtoMessage() {}
+
+func (x *Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions.ProtoReflect.Descriptor instead.
+func (*Versions) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Versions) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Versions) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+// A first key, and the members whose certificates came with it. Only they honour it.
+type FirstKeyUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Members       []uint64               `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstKeyUse) Reset() {
+	*x = FirstKeyUse{}
+	mi := &file_wire_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstKeyUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstKeyUse) ProtoMessage() {}
+
+func (x *FirstKeyUse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstKeyUse.ProtoReflect.Descriptor instead.
+func (*FirstKeyUse) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FirstKeyUse) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *FirstKeyUse) GetMembers() []uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 // What changed between two versions: the new elements of each list, and their places.
 // Every other field of changed is as in the new version.
 type Delta struct {
@@ -209,7 +349,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_wire_directory_proto_msgTypes[1]
+	mi := &file_wire_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +361,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[1]
+	mi := &file_wire_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +374,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{1}
+	return file_wire_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Delta) GetBase() uint64 {
@@ -296,7 +436,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_wire_directory_proto_msgTypes[2]
+	mi := &file_wire_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +448,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[2]
+	mi := &file_wire_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +461,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{2}
+	return file_wire_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Placement) GetFirstHash() uint64 {
@@ -372,14 +512,15 @@ type Provider struct {
 	Settings  *v1.SetProviderRequest `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Cancels   Cancels                `protobuf:"varint,3,opt,name=cancels,proto3,enum=intentledger.wire.Cancels" json:"cancels,omitempty"`
 	// A setting that decides what is safe has changed, and some partition may not have logged that yet.
-	Spreading     bool `protobuf:"varint,4,opt,name=spreading,proto3" json:"spreading,omitempty"`
+	Spreading     bool   `protobuf:"varint,4,opt,name=spreading,proto3" json:"spreading,omitempty"`
+	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"` // Only in a partition's log: the directory's, which gave the settings their version.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Provider) Reset() {
 	*x = Provider{}
-	mi := &file_wire_directory_proto_msgTypes[3]
+	mi := &file_wire_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +532,7 @@ func (x *Provider) String() string {
 func (*Provider) ProtoMessage() {}
 
 func (x *Provider) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[3]
+	mi := &file_wire_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +545,7 @@ func (x *Provider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Provider.ProtoReflect.Descriptor instead.
 func (*Provider) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{3}
+	return file_wire_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Provider) GetNamespace() string {
@@ -435,6 +576,13 @@ func (x *Provider) GetSpreading() bool {
 	return false
 }
 
+func (x *Provider) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type StoredKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           *v1.Key                `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -445,7 +593,7 @@ type StoredKey struct {
 
 func (x *StoredKey) Reset() {
 	*x = StoredKey{}
-	mi := &file_wire_directory_proto_msgTypes[4]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +605,7 @@ func (x *StoredKey) String() string {
 func (*StoredKey) ProtoMessage() {}
 
 func (x *StoredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[4]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +618,7 @@ func (x *StoredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredKey.ProtoReflect.Descriptor instead.
 func (*StoredKey) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{4}
+	return file_wire_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredKey) GetKey() *v1.Key {
@@ -491,7 +639,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\"\x9b\x03\n" +
+	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\"\xc7\x04\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -505,7 +653,20 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05level\x18\t \x01(\rR\x05level\x12%\n" +
 	"\x0efounding_level\x18\n" +
 	" \x01(\rR\rfoundingLevel\x12#\n" +
-	"\rrestored_from\x18\v \x01(\tR\frestoredFrom\"\xbf\x01\n" +
+	"\rrestored_from\x18\v \x01(\tR\frestoredFrom\x12\x1e\n" +
+	"\n" +
+	"generation\x18\f \x01(\x04R\n" +
+	"generation\x123\n" +
+	"\x06merged\x18\r \x03(\v2\x1b.intentledger.wire.VersionsR\x06merged\x12\x16\n" +
+	"\x06causes\x18\x0e \x03(\x06R\x06causes\x12=\n" +
+	"\n" +
+	"first_keys\x18\x0f \x03(\v2\x1e.intentledger.wire.FirstKeyUseR\tfirstKeys\"4\n" +
+	"\bVersions\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\";\n" +
+	"\vFirstKeyUse\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\x04R\amembers\"\xbf\x01\n" +
 	"\x05Delta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x126\n" +
 	"\achanged\x18\x02 \x01(\v2\x1c.intentledger.wire.DirectoryR\achanged\x12\x18\n" +
@@ -522,12 +683,15 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04plan\x18\x03 \x01(\x04R\x04plan\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x18\n" +
 	"\aleaving\x18\x05 \x03(\x04R\aleaving\x12\x18\n" +
-	"\ajoining\x18\x06 \x01(\x04R\ajoining\"\xbd\x01\n" +
+	"\ajoining\x18\x06 \x01(\x04R\ajoining\"\xdd\x01\n" +
 	"\bProvider\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12?\n" +
 	"\bsettings\x18\x02 \x01(\v2#.intentledger.v1.SetProviderRequestR\bsettings\x124\n" +
 	"\acancels\x18\x03 \x01(\x0e2\x1a.intentledger.wire.CancelsR\acancels\x12\x1c\n" +
-	"\tspreading\x18\x04 \x01(\bR\tspreading\"G\n" +
+	"\tspreading\x18\x04 \x01(\bR\tspreading\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\"G\n" +
 	"\tStoredKey\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.intentledger.v1.KeyR\x03key\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash*C\n" +
@@ -550,32 +714,36 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_wire_directory_proto_goTypes = []any{
 	(Cancels)(0),                  // 0: intentledger.wire.Cancels
 	(*Directory)(nil),             // 1: intentledger.wire.Directory
-	(*Delta)(nil),                 // 2: intentledger.wire.Delta
-	(*Placement)(nil),             // 3: intentledger.wire.Placement
-	(*Provider)(nil),              // 4: intentledger.wire.Provider
-	(*StoredKey)(nil),             // 5: intentledger.wire.StoredKey
-	(*v1.Member)(nil),             // 6: intentledger.v1.Member
-	(*v1.SetProviderRequest)(nil), // 7: intentledger.v1.SetProviderRequest
-	(*v1.Key)(nil),                // 8: intentledger.v1.Key
+	(*Versions)(nil),              // 2: intentledger.wire.Versions
+	(*FirstKeyUse)(nil),           // 3: intentledger.wire.FirstKeyUse
+	(*Delta)(nil),                 // 4: intentledger.wire.Delta
+	(*Placement)(nil),             // 5: intentledger.wire.Placement
+	(*Provider)(nil),              // 6: intentledger.wire.Provider
+	(*StoredKey)(nil),             // 7: intentledger.wire.StoredKey
+	(*v1.Member)(nil),             // 8: intentledger.v1.Member
+	(*v1.SetProviderRequest)(nil), // 9: intentledger.v1.SetProviderRequest
+	(*v1.Key)(nil),                // 10: intentledger.v1.Key
 }
 var file_wire_directory_proto_depIdxs = []int32{
-	6, // 0: intentledger.wire.Directory.members:type_name -> intentledger.v1.Member
-	3, // 1: intentledger.wire.Directory.placements:type_name -> intentledger.wire.Placement
-	4, // 2: intentledger.wire.Directory.providers:type_name -> intentledger.wire.Provider
-	5, // 3: intentledger.wire.Directory.keys:type_name -> intentledger.wire.StoredKey
-	1, // 4: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
-	7, // 5: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
-	0, // 6: intentledger.wire.Provider.cancels:type_name -> intentledger.wire.Cancels
-	8, // 7: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8,  // 0: intentledger.wire.Directory.members:type_name -> intentledger.v1.Member
+	5,  // 1: intentledger.wire.Directory.placements:type_name -> intentledger.wire.Placement
+	6,  // 2: intentledger.wire.Directory.providers:type_name -> intentledger.wire.Provider
+	7,  // 3: intentledger.wire.Directory.keys:type_name -> intentledger.wire.StoredKey
+	2,  // 4: intentledger.wire.Directory.merged:type_name -> intentledger.wire.Versions
+	3,  // 5: intentledger.wire.Directory.first_keys:type_name -> intentledger.wire.FirstKeyUse
+	1,  // 6: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
+	9,  // 7: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
+	0,  // 8: intentledger.wire.Provider.cancels:type_name -> intentledger.wire.Cancels
+	10, // 9: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -589,7 +757,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
