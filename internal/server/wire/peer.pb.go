@@ -49,8 +49,10 @@ type Envelope struct {
 	Busy             bool                   `protobuf:"varint,24,opt,name=busy,proto3" json:"busy,omitempty"`                                  // One of the sender's shards is in a long pass, so its groups may be slow to answer.
 	MemoryShort      bool                   `protobuf:"varint,30,opt,name=memory_short,json=memoryShort,proto3" json:"memory_short,omitempty"` // The sender is near its limit of memory, so its groups should open no tasks.
 	Successions      []*Succession          `protobuf:"bytes,31,rep,name=successions,proto3" json:"successions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender is in the middle of a long transfer from the recipient, and more of it has just come. Only a hint.
+	Receiving     bool `protobuf:"varint,40,opt,name=receiving,proto3" json:"receiving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -230,6 +232,13 @@ func (x *Envelope) GetSuccessions() []*Succession {
 	return nil
 }
 
+func (x *Envelope) GetReceiving() bool {
+	if x != nil {
+		return x.Receiving
+	}
+	return false
+}
+
 // The sender has been elected in place of a leader that seems to be lost. Only a hint, which a node of level 1 ignores.
 type Succession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -394,6 +403,7 @@ type Forward struct {
 	// If it is not 0, a follower may pass the command on to its leader, and the sender waits this long.
 	// A node of level 1 never sets or heeds it.
 	RelayMs       uint32 `protobuf:"varint,6,opt,name=relay_ms,json=relayMs,proto3" json:"relay_ms,omitempty"`
+	WantsWord     bool   `protobuf:"varint,7,opt,name=wants_word,json=wantsWord,proto3" json:"wants_word,omitempty"` // In a reminder: asks for an Answer with working. A node of level 1 never sets or heeds it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +480,13 @@ func (x *Forward) GetRelayMs() uint32 {
 	return 0
 }
 
+func (x *Forward) GetWantsWord() bool {
+	if x != nil {
+		return x.WantsWord
+	}
+	return false
+}
+
 type Answer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -477,6 +494,7 @@ type Answer struct {
 	Reply          *Reply                 `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`                                            // Absent: the node does not lead that group.
 	Leader         uint64                 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`                                         // Then, who it believes does. With a reply: who gave it, if the call was relayed.
 	MayHaveApplied bool                   `protobuf:"varint,5,opt,name=may_have_applied,json=mayHaveApplied,proto3" json:"may_have_applied,omitempty"` // Without a reply: whether the command may land all the same.
+	Working        bool                   `protobuf:"varint,6,opt,name=working,proto3" json:"working,omitempty"`                                       // It is no answer yet: the node has the call, and will answer it.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -542,6 +560,13 @@ func (x *Answer) GetLeader() uint64 {
 func (x *Answer) GetMayHaveApplied() bool {
 	if x != nil {
 		return x.MayHaveApplied
+	}
+	return false
+}
+
+func (x *Answer) GetWorking() bool {
+	if x != nil {
+		return x.Working
 	}
 	return false
 }
@@ -1714,7 +1739,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xf4\x05\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\x92\x06\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1737,7 +1762,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\awall_ms\x18\x17 \x01(\x03R\x06wallMs\x12\x12\n" +
 	"\x04busy\x18\x18 \x01(\bR\x04busy\x12!\n" +
 	"\fmemory_short\x18\x1e \x01(\bR\vmemoryShort\x12?\n" +
-	"\vsuccessions\x18\x1f \x03(\v2\x1d.intentledger.wire.SuccessionR\vsuccessions\">\n" +
+	"\vsuccessions\x18\x1f \x03(\v2\x1d.intentledger.wire.SuccessionR\vsuccessions\x12\x1c\n" +
+	"\treceiving\x18( \x01(\bR\treceiving\">\n" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
@@ -1751,21 +1777,24 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\asurveys\x18\x06 \x01(\bR\asurveys\x12\x14\n" +
 	"\x05level\x18\a \x01(\rR\x05level\x12\x1d\n" +
 	"\n" +
-	"holds_data\x18\b \x01(\bR\tholdsData\"\xc4\x01\n" +
+	"holds_data\x18\b \x01(\bR\tholdsData\"\xe3\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x124\n" +
 	"\acommand\x18\x03 \x01(\v2\x1a.intentledger.wire.CommandR\acommand\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1a\n" +
 	"\babandons\x18\x05 \x01(\bR\babandons\x12\x19\n" +
-	"\brelay_ms\x18\x06 \x01(\rR\arelayMsB\b\n" +
-	"\x06_group\"\x9c\x01\n" +
+	"\brelay_ms\x18\x06 \x01(\rR\arelayMs\x12\x1d\n" +
+	"\n" +
+	"wants_word\x18\a \x01(\bR\twantsWordB\b\n" +
+	"\x06_group\"\xb6\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12.\n" +
 	"\x05reply\x18\x03 \x01(\v2\x18.intentledger.wire.ReplyR\x05reply\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\x04R\x06leader\x12(\n" +
-	"\x10may_have_applied\x18\x05 \x01(\bR\x0emayHaveApplied\"\xb9\x05\n" +
+	"\x10may_have_applied\x18\x05 \x01(\bR\x0emayHaveApplied\x12\x18\n" +
+	"\aworking\x18\x06 \x01(\bR\aworking\"\xb9\x05\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
 	"\x04raft\x18\x02 \x01(\v2\x1e.intentledger.wire.RaftMessageH\x00R\x04raft\x12*\n" +

@@ -44,6 +44,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.WallMs = m.WallMs
 	r.Busy = m.Busy
 	r.MemoryShort = m.MemoryShort
+	r.Receiving = m.Receiving
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*GroupMessage, len(rhs))
 		for k, v := range rhs {
@@ -145,6 +146,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.WaitMs = m.WaitMs
 	r.Abandons = m.Abandons
 	r.RelayMs = m.RelayMs
+	r.WantsWord = m.WantsWord
 	if rhs := m.Group; rhs != nil {
 		tmpVal := *rhs
 		r.Group = &tmpVal
@@ -170,6 +172,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Reply = m.Reply.CloneVT()
 	r.Leader = m.Leader
 	r.MayHaveApplied = m.MayHaveApplied
+	r.Working = m.Working
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -747,6 +750,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 			}
 		}
 	}
+	if this.Receiving != that.Receiving {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -853,6 +859,9 @@ func (this *Forward) EqualVT(that *Forward) bool {
 	if this.RelayMs != that.RelayMs {
 		return false
 	}
+	if this.WantsWord != that.WantsWord {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -882,6 +891,9 @@ func (this *Answer) EqualVT(that *Answer) bool {
 		return false
 	}
 	if this.MayHaveApplied != that.MayHaveApplied {
+		return false
+	}
+	if this.Working != that.Working {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1670,6 +1682,18 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Receiving {
+		i--
+		if m.Receiving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Successions) > 0 {
 		for iNdEx := len(m.Successions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Successions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2056,6 +2080,16 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WantsWord {
+		i--
+		if m.WantsWord {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayMs))
 		i--
@@ -2128,6 +2162,16 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Working {
+		i--
+		if m.Working {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.MayHaveApplied {
 		i--
@@ -3411,6 +3455,9 @@ func (m *Envelope) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Receiving {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3502,6 +3549,9 @@ func (m *Forward) SizeVT() (n int) {
 	if m.RelayMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayMs))
 	}
+	if m.WantsWord {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3526,6 +3576,9 @@ func (m *Answer) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
 	}
 	if m.MayHaveApplied {
+		n += 2
+	}
+	if m.Working {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4573,6 +4626,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receiving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Receiving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5116,6 +5189,26 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsWord", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsWord = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5271,6 +5364,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayHaveApplied = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Working", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Working = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8504,6 +8617,26 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receiving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Receiving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9059,6 +9192,26 @@ func (m *Forward) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsWord", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsWord = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9214,6 +9367,26 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayHaveApplied = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Working", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Working = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
