@@ -10,6 +10,12 @@ func (m *record) importEffect(r *v1.ImportRequest) answer {
 	if holders := m.where(func(c *claim) bool { return c.blocks(r.Intent) }); holders != nil {
 		return m.refuse("CONFLICT", "an import's slot is held", holders...)
 	}
+	twins := m.where(func(c *claim) bool {
+		return c.in(compensated, amended) && !c.hasReceipt && c.intent().EqualVT(r.Intent)
+	})
+	if twins != nil {
+		return m.refuse("CONFLICT", "an import may be an effect that has gone", twins[len(twins)-1])
+	}
 	bases, met := m.meetNeeds(r.Needs, nil)
 	if !met {
 		return m.refuse("UNMET", "an import's need")
@@ -25,7 +31,7 @@ func (m *record) importEffect(r *v1.ImportRequest) answer {
 	c := m.grant(&plea{by: a, ClaimRequest: &v1.ClaimRequest{
 		ClaimId: string(r.Receipt), Intent: r.Intent, Provider: r.Provider, Request: r.Request, Budget: r.Budget, Amount: r.Amount, Needs: r.Needs,
 	}}, bases)
-	c.imported, c.landed, c.final = true, true, true
+	c.imported, c.landed, c.final, c.hasReceipt = true, true, true, true
 	m.makeEffect(c)
 	s.counts[c], s.live = true, nil
 	m.saw("imported")

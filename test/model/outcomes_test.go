@@ -33,15 +33,17 @@ func (m *record) commit(r *v1.CommitRequest) answer {
 		return say("ok")
 	case a == nil:
 		c.amountUnknown = c.amountUnknown && r.Amount != nil && !c.in(inDoubt, void, found, stray)
+		c.hasReceipt = c.hasReceipt || c.in(inDoubt, void) && !c.ended
 		m.turnsUp(c, r.Amount, r.Pending)
 		return m.refuse("FENCED", "a late Commit")
 	case !c.in(claimed, inDoubt, found):
 		c.amountUnknown = c.amountUnknown && r.Amount != nil && !c.in(void, stray)
+		c.hasReceipt = c.hasReceipt || c.in(inDoubt, void) && !c.ended
 		m.turnsUp(c, r.Amount, r.Pending)
 		return m.refuse("CONFLICT", "Commit")
 	}
 	c.learn(r.Amount, r.Pending)
-	c.amountUnknown = false
+	c.amountUnknown, c.hasReceipt = false, true
 	if c.pending && c.how == swap {
 		c.state = inDoubt
 		return m.refuse("UNRESOLVED", "a pending swap")

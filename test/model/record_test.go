@@ -90,6 +90,7 @@ type claim struct {
 	leftBehind         bool  // It had gone when its finished step was reopened.
 	committedAt        int
 	imported           bool
+	hasReceipt         bool // Only a Commit or an import gives one.
 	failed, declined   bool // A Fail has landed.
 	landed             bool // Its own Commit has landed.
 	unread, read       bool

@@ -27,10 +27,14 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 		return x.errorf(connect.CodeInvalidArgument, "token must be %d of A-Z and 2-7; leave it out if the call carried none", tokenLength)
 	}
 	if c := x.findClaim(k); c != nil {
-		if c.commitSeq == 0 && !c.flags.has(flagImported) || !x.isImportOf(c, r, wanted) {
+		if !c.isOnRecord() || !x.isImportOf(c, r, wanted) {
 			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "the ledger knows this token: %v; settle that claim instead", c)
 		}
 		return x.imported(c)
+	}
+	twin, same, searched := x.findTwin(r, wanted)
+	if same {
+		return x.imported(twin)
 	}
 	base, refusal := x.baseOfImport(r)
 	if base == nil && r.Follows != nil {
@@ -39,9 +43,15 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	holders := slices.DeleteFunc(x.holders(&wanted), func(c *claim) bool { return base != nil && c.at == base.at })
 	if len(holders) > 0 {
 		if c := holders[0]; c.state == committed && r.Token == "" && x.isImportOf(c, r, wanted) {
-			return x.imported(c)
+			return x.imported(c) // With no wait for the search of a big task.
 		}
 		return x.refuse(v1.Reason_REASON_CONFLICT, holders, "the slot overlaps one that is held: %v; if the effect changed that one, say what it amends or replaces", holders[0])
+	}
+	if !searched {
+		return x.errorf(connect.CodeUnavailable, "the history of %s is being searched for this effect; try again", x.key.Name)
+	}
+	if twin != nil {
+		return x.refuseTwin(r, twin)
 	}
 	bases, unmet := x.findNeeds(r.Needs, base)
 	if unmet != nil && !r.Observed { // An observer's call has been made, and nobody is there to correct its import.
@@ -61,6 +71,15 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s/%s is finished; import the effect under another step", x.key.Name, s.name)
 	}
 	return x.imported(x.recordImport(r, s, terms{token: k, slot: wanted, provider: r.Provider, budget: r.Budget}, base, bases))
+}
+
+// refuseTwin is for an import that may or may not be an effect that no longer stands.
+func (x *call) refuseTwin(r *v1.ImportRequest, twin *claim) *v1.Result {
+	remedy := "give it a receipt of its own, or a token"
+	if r.Token != "" {
+		remedy = "give it a receipt of its own, or none"
+	}
+	return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{twin}, "%v, and may be this very effect; if this is another, %s", twin, remedy)
 }
 
 // baseOfImport returns the effect that an import follows. That is nil if it names none, or is refused.
@@ -142,7 +161,7 @@ func (x *call) flagsOfImport(r *v1.ImportRequest) (said flags) {
 	return said | flagImported
 }
 
-// importToken derives a token that is left out from the effect, so that a repeat finds its claim.
+// importToken derives a token that is left out from the effect and its base. It differs after a restore.
 func (t rulebook) importToken(r *v1.ImportRequest, s slot) (token, bool) {
 	if r.Token != "" {
 		return parseToken(r.Token)
@@ -150,7 +169,7 @@ func (t rulebook) importToken(r *v1.ImportRequest, s slot) (token, bool) {
 	c := codec{}
 	identity := terms{slot: s, provider: r.Provider}
 	identity.code(&c)
-	return t.routed(t.hashClaim(&v1.Attempt{}, string(append(c.Buf, r.Receipt...)))), true
+	return t.routed(t.hashClaim(&v1.Attempt{Step: r.Follows.GetToken()}, string(append(c.Buf, r.Receipt...)))), true
 }
 
 func (t rulebook) isImportOf(c *claim, r *v1.ImportRequest, s slot) bool {

@@ -111,11 +111,13 @@ type Tuning struct {
 	RestingFacts int
 	RestAfterMs  int64
 
-	// Unlike the rest, these two can shorten an answer. They count reads of the store, and 0 is no limit.
+	// Unlike the rest, these can shorten or put off an answer. They count reads of the store, and 0 is no limit.
 	// A page of ListEffects or GetStanding ends after PageReads.
 	PageReads int
 	// GetTask leaves payloads out after OpenClaimReads. The default covers MaxListedPayloadBytes, unless they lie far apart.
 	OpenClaimReads int
+	// An import is unavailable if it has not searched the history after ImportReads. The next goes on from there.
+	ImportReads int
 }
 
 // An effect in a step of its own is five facts, so a trip of 200 agents with three steps
@@ -132,6 +134,7 @@ var defaultTuning = Tuning{
 	RestAfterMs:       250,
 	PageReads:         256,
 	OpenClaimReads:    1024,
+	ImportReads:       64,
 }
 
 func (e *Env) tuning() *Tuning {

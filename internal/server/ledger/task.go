@@ -30,6 +30,7 @@ type folded struct {
 	wakefulness
 	archive   *archive   // Nil until the task has a summary.
 	changeLog *changeLog // Nil until an effect has been changed.
+	sightings *sightings // Nil until an import needs them.
 	totals
 	tomb *tombstone // Nil until the task has shrunk.
 
@@ -125,7 +126,7 @@ func (t *Task) Footprint() int {
 	if t.rests() {
 		return n
 	}
-	n += foldedWeight + t.weight + 8*len(t.effects) + 32*len(t.finished) + t.graph.weight() + t.changeLog.weight()
+	n += foldedWeight + t.weight + 8*len(t.effects) + 32*len(t.finished) + t.graph.weight() + t.changeLog.weight() + t.sightings.weight()
 	if t.closure != nil {
 		n += len(t.closure.note)
 	}
