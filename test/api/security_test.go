@@ -27,6 +27,7 @@ func TestSecuredCluster(t *testing.T) {
 		"strangers":                 strangersAreRefused,
 		"roles":                     rolesAreEnforced,
 		"reviewing":                 reviewRespectsRolesAndNamespaces,
+		"an import's token":         anImportHidesNoClaimOfAnotherNamespace,
 		"namespaces":                namespacesAreApart,
 		"a namespace's operator":    operatorStaysInItsNamespace,
 		"bad keys":                  badKeysAreNotMade,

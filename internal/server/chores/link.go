@@ -50,8 +50,10 @@ type link struct {
 	ready            [lanes]list.List // of *duty, as are the next two
 	offered, amended list.List
 	withdrawn        []string
-	results          []*wire.ChoreResult
-	room             [lanes]int
+	// The owner knows a chore by its token, so duties that share one take turns. This has those in offered and amended.
+	onOffer map[string]*duty
+	results []*wire.ChoreResult
+	room    [lanes]int
 
 	seq      uint64 // of the last announcement
 	sending  bool
@@ -62,7 +64,7 @@ type link struct {
 }
 
 func newLink(now time.Duration, p Provider) *link {
-	l := &link{provider: p, bound: never, calls: newCalls(now), interval: calmInterval, reportAt: now + calmInterval}
+	l := &link{provider: p, bound: never, calls: newCalls(now), onOffer: map[string]*duty{}, interval: calmInterval, reportAt: now + calmInterval}
 	l.startAfresh()
 	return l
 }
@@ -88,6 +90,11 @@ func (l *link) take(d *duty) {
 func (l *link) move(d *duty, s stage, to lane) {
 	if d.stage != asleep {
 		l.listOf(d).Remove(d.inLink)
+	}
+	if s >= offered {
+		l.onOffer[d.token] = d
+	} else if d.stage >= offered {
+		delete(l.onOffer, d.token)
 	}
 	d.stage, d.lane, d.inLink = s, to, nil
 	if s != asleep {
@@ -177,12 +184,16 @@ func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 			if t.src.Moving(d.task, d.token) {
 				break // The next announcement follows within a tick.
 			}
+			if l.onOffer[d.token] != nil {
+				t.sleep(d, now+firstRetry)
+				continue
+			}
 			claim := t.src.Claim(d.task, d.token)
 			if claim == nil {
 				panic("chores: a tracked claim is not in the ledger")
 			}
 			size := cost(claim)
-			if size > l.room[i] || total >= announceBytes || offers == maxOffersPerLane {
+			if size > l.room[i] || total >= announceBytes || offers >= maxOffersPerLane {
 				a.WantBytes[i] = uint32(max(size, min(size*l.ready[i].Len(), wantBytes)))
 				break
 			}
@@ -231,8 +242,13 @@ func (t *Tracker) Answered(now time.Duration, sent *wire.Command, ack *wire.Anno
 		l.room[i] = int(room)
 	}
 	for _, id := range ack.Taken {
-		if d := t.duties[claimKey{sent.Namespace, parseID(id).token}]; d != nil && d.stage != asleep {
+		if d := l.onOffer[parseID(id).token]; d != nil {
 			d.takenAs = strings.Clone(id)
+		}
+	}
+	for _, token := range ack.Deferred {
+		if d := l.onOffer[token]; d != nil {
+			t.sleep(d, now+firstRetry)
 		}
 	}
 	l.failures, l.calls.horizon, l.interval = 0, millis(ack.HorizonMs), millis(ack.IntervalMs)

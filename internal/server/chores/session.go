@@ -85,6 +85,10 @@ func (q *Queue) Announce(now time.Duration, a *wire.Announcement) *wire.Announce
 
 func (q *Queue) accept(now time.Duration, s *session, o *wire.Offer) {
 	if o.Claim != nil {
+		if c := q.chores[o.Token]; c != nil && c.from != nil && c.from != s { // An import has given two tasks one token.
+			s.ack.Deferred = append(s.ack.Deferred, o.Token)
+			return
+		}
 		q.withdraw(q.chores[o.Token])
 		c := q.choreOf(o.Token)
 		c.from, c.offer, c.claim, c.paidBy, c.cost = s, o, o.Claim, lane(o.Lane), cost(o.Claim)

@@ -46,7 +46,11 @@ type Tracker struct {
 	promotions             []promotion
 }
 
-type claimKey struct{ namespace, token string }
+// A claimKey names a claim. A token alone does not, since an import may bring any.
+type claimKey struct {
+	task  ledger.Key
+	token string
+}
 
 // NewTracker returns a Tracker that knows no claims. A new leader replays its live tasks into it.
 func NewTracker(partition uint32, term uint64, src Source) *Tracker {
@@ -71,7 +75,7 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	l.calls.ended(now, c.Token, c.State)
 
 	job := jobFor(c)
-	if d := t.duties[claimKey{task.Namespace, c.Token}]; d != nil {
+	if d := t.duties[claimKey{task, c.Token}]; d != nil {
 		if d.job == job && d.searchOnly == c.SearchOnly { // An offer that stands would not show it.
 			return
 		}
@@ -83,7 +87,7 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	d := &duty{task: task, token: c.Token, job: job, link: l, searchOnly: c.SearchOnly, mayBeOut: !t.flushed}
 	d.since = now - time.Duration(c.WaitedMs)*time.Millisecond
 	d.grantedAt = d.since - elapsed(c.ClaimedAtMs, c.MovedAtMs)
-	t.duties[claimKey{task.Namespace, c.Token}] = d
+	t.duties[claimKey{task, c.Token}] = d
 	if t.byTask[task] == nil {
 		t.byTask[task] = list.New()
 	}
@@ -160,8 +164,8 @@ func (t *Tracker) Found(now time.Duration, task ledger.Key, f *v1.Finding) {
 	if !ok {
 		return
 	}
-	d := t.duties[claimKey{task.Namespace, f.Token}]
-	if d == nil || d.task != task {
+	d := t.duties[claimKey{task, f.Token}]
+	if d == nil {
 		if c := t.src.Claim(task, f.Token); c != nil {
 			t.link(now, Provider{task.Namespace, c.Provider}).report(f)
 		}
@@ -262,7 +266,7 @@ func (t *Tracker) drop(d *duty) {
 	} else {
 		t.notes.clear(&d.note)
 	}
-	delete(t.duties, claimKey{d.task.Namespace, d.token})
+	delete(t.duties, claimKey{d.task, d.token})
 	siblings := t.byTask[d.task]
 	siblings.Remove(d.inTask)
 	if siblings.Len() == 0 {

@@ -89,12 +89,14 @@ func (v reviewService) FenceAttempt(ctx context.Context, r *v1.FenceAttemptReque
 func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error) {
 	query := &wire.WaitingQuery{Provider: r.Provider, Limit: r.Limit, MinAgeMs: r.MinAgeMs, Pending: r.Pending, State: r.State}
 	if r.Cursor != "" {
-		since, token, ok := strings.Cut(r.Cursor, ".")
-		sinceMs, err := strconv.ParseInt(since, 10, 64)
-		if !ok || err != nil || len(token) > ledger.MaxNameBytes {
+		since, rest, ok := strings.Cut(r.Cursor, ".")
+		token, task, _ := strings.Cut(rest, ".") // A node of 0.2.0 names no task.
+		sinceMs, sinceErr := strconv.ParseInt(since, 10, 64)
+		taskHash, taskErr := strconv.ParseUint(cmp.Or(task, "0"), 10, 64)
+		if !ok || sinceErr != nil || taskErr != nil || len(token) > ledger.MaxNameBytes {
 			return nil, errBadCursor
 		}
-		query.After = &wire.WaitingPlace{SinceMs: sinceMs, Token: token}
+		query.After = &wire.WaitingPlace{SinceMs: sinceMs, Token: token, TaskHash: taskHash}
 	}
 	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Waiting{Waiting: query}})
 	if err != nil {
@@ -109,7 +111,7 @@ func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest
 	}
 	if page.More {
 		last := response.Claims[len(response.Claims)-1]
-		response.NextCursor = fmt.Sprint(last.SinceMs, ".", last.Claim.Token)
+		response.NextCursor = fmt.Sprint(last.SinceMs, ".", last.Claim.Token, ".", ledger.RoutingHash(last.Claim.Task))
 	}
 	return response, nil
 }

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +21,7 @@ import (
 // of them costs the same however many tasks are stored, and however many claims wait.
 // Counting or filtering by state walks a list.
 type stuck struct {
-	byToken map[string]*stuckClaim
+	claims map[claimKey]*stuckClaim
 	// Each claim is in two lists: its provider's, and its namespace's, which has no provider name.
 	lists    map[listName]*btree.BTreeG[*stuckClaim]
 	polledAt map[chores.Provider]time.Duration // when a poll last ended
@@ -32,9 +33,16 @@ type stuck struct {
 	pending        int
 }
 
+// A claimKey names a claim. A token alone does not, since an import may bring any.
+type claimKey struct {
+	task  ledger.Key
+	token string
+}
+
 // stuckClaim can hold the task by address, because a live task stays in memory.
 type stuckClaim struct {
 	task            *ledger.Task
+	taskHash        uint64 // Orders the claims that share a token.
 	token, provider string
 	sinceMs         int64
 	learntAt        time.Duration // The late-call bound runs from here.
@@ -50,7 +58,7 @@ type listName struct {
 
 func newStuck(host Host) stuck {
 	return stuck{
-		byToken:  map[string]*stuckClaim{},
+		claims:   map[claimKey]*stuckClaim{},
 		lists:    map[listName]*btree.BTreeG[*stuckClaim]{},
 		polledAt: map[chores.Provider]time.Duration{},
 		began:    host.Now(),
@@ -73,7 +81,7 @@ func (s *stuck) sinceMs(view ledger.ClaimView) int64 {
 func (s *stuck) ageMs(c *stuckClaim) uint64 { return uint64(max(s.nowMs()-c.sinceMs, 0)) }
 
 func stuckBefore(a, b *stuckClaim) bool {
-	return cmp.Or(cmp.Compare(a.sinceMs, b.sinceMs), cmp.Compare(a.token, b.token)) < 0
+	return cmp.Or(cmp.Compare(a.sinceMs, b.sinceMs), cmp.Compare(a.token, b.token), cmp.Compare(a.taskHash, b.taskHash)) < 0
 }
 
 func (c *stuckClaim) listNames() [2]listName {
@@ -102,11 +110,12 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 		return
 	}
 	committed := view.State == v1.ClaimState_CLAIM_STATE_COMMITTED
-	if old := s.byToken[view.Token]; old != nil {
+	key := claimKey{t.Key(), view.Token}
+	if old := s.claims[key]; old != nil {
 		if old.state == view.State && view.Listed && !committed {
 			return
 		}
-		delete(s.byToken, old.token)
+		delete(s.claims, key)
 		s.count(old, -1)
 		for _, name := range old.listNames() {
 			s.lists[name].Delete(old)
@@ -126,7 +135,7 @@ const hangsAfter = time.Minute
 // noteHangingCalls lists the long calls of an attempt that is still being renewed.
 func (l *leadership) noteHangingCalls(t *ledger.Task, step string) {
 	for _, call := range t.CallsGrantedBy(step, l.host.UnixMs()-hangsAfter.Milliseconds()) {
-		if l.stuck.byToken[call.Token] == nil {
+		if l.stuck.claims[claimKey{t.Key(), call.Token}] == nil {
 			l.stuck.add(l.host.Now(), t, call, false)
 		}
 	}
@@ -134,9 +143,9 @@ func (l *leadership) noteHangingCalls(t *ledger.Task, step string) {
 
 func (s *stuck) add(now time.Duration, t *ledger.Task, view ledger.ClaimView, onlyPending bool) {
 	c := &stuckClaim{task: t, token: view.Token, provider: view.Provider, sinceMs: s.sinceMs(view), state: view.State, onlyPending: onlyPending}
-	c.learntAt = now - time.Duration(view.WaitedMs)*time.Millisecond
+	c.taskHash, c.learntAt = ledger.RoutingHash(t.Key().Name), now-time.Duration(view.WaitedMs)*time.Millisecond
 	s.count(c, +1)
-	s.byToken[c.token] = c
+	s.claims[claimKey{t.Key(), c.token}] = c
 	for _, name := range c.listNames() {
 		if s.lists[name] == nil {
 			s.lists[name] = btree.NewBTreeGOptions(stuckBefore, btree.Options{NoLocks: true})
@@ -146,7 +155,7 @@ func (s *stuck) add(now time.Duration, t *ledger.Task, view ledger.ClaimView, on
 }
 
 func (s *stuck) found(t *ledger.Task, f *v1.Finding) {
-	if c := s.byToken[f.Token]; c != nil && c.task == t && !f.Manual && f.ChoreId != "" {
+	if c := s.claims[claimKey{t.Key(), f.Token}]; c != nil && !f.Manual && f.ChoreId != "" {
 		c.last = f.Outcome
 	}
 }
@@ -159,7 +168,7 @@ func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire
 		return page
 	}
 	page.Total = countIn(list, query.State)
-	after := &stuckClaim{sinceMs: query.After.GetSinceMs(), token: query.After.GetToken()}
+	after := &stuckClaim{sinceMs: query.After.GetSinceMs(), token: query.After.GetToken(), taskHash: cmp.Or(query.After.GetTaskHash(), math.MaxUint64)}
 	list.Ascend(after, func(c *stuckClaim) bool {
 		if l.stuck.ageMs(c) < query.MinAgeMs {
 			return false

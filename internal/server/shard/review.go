@@ -7,6 +7,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
 
@@ -109,7 +110,9 @@ func mergeWaiting(pages []*wire.WaitingPage, limit int) *wire.WaitingPage {
 		}
 	}
 	slices.SortFunc(merged.Waiters, func(a, b *wire.Waiter) int {
-		return cmp.Or(cmp.Compare(a.Claim.SinceMs, b.Claim.SinceMs), cmp.Compare(a.Claim.Claim.Token, b.Claim.Claim.Token))
+		x, y := a.Claim.Claim, b.Claim.Claim
+		return cmp.Or(cmp.Compare(a.Claim.SinceMs, b.Claim.SinceMs), cmp.Compare(x.Token, y.Token),
+			cmp.Compare(ledger.RoutingHash(x.Task), ledger.RoutingHash(y.Task)))
 	})
 	if i := slices.IndexFunc(merged.Waiters, func(w *wire.Waiter) bool { return ends[w] }); i >= 0 {
 		limit = min(limit, i+1)

@@ -440,6 +440,7 @@ type AnnouncementAck struct {
 	Taken         []string               `protobuf:"bytes,3,rep,name=taken,proto3" json:"taken,omitempty"`                                  // Ids of the chores handed out since the last ack.
 	IntervalMs    uint32                 `protobuf:"varint,4,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`     // Announce again by then, if there are chores or calls.
 	HorizonMs     uint32                 `protobuf:"varint,5,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`        // An older call no longer counts as in flight. 0: not known yet.
+	Deferred      []string               `protobuf:"bytes,6,rep,name=deferred,proto3" json:"deferred,omitempty"`                            // Tokens whose offers were not taken, because another partition's stand.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +508,13 @@ func (x *AnnouncementAck) GetHorizonMs() uint32 {
 		return x.HorizonMs
 	}
 	return 0
+}
+
+func (x *AnnouncementAck) GetDeferred() []string {
+	if x != nil {
+		return x.Deferred
+	}
+	return nil
 }
 
 // What a leader that hands over tells its successor.
@@ -673,7 +681,7 @@ const file_wire_chores_proto_rawDesc = "" +
 	"\x06weight\x18\x01 \x01(\x04R\x06weight\x12\x15\n" +
 	"\x06sum_ms\x18\x02 \x01(\x04R\x05sumMs\x12\x1d\n" +
 	"\n" +
-	"squares_ms\x18\x03 \x01(\x04R\tsquaresMs\"\xa9\x01\n" +
+	"squares_ms\x18\x03 \x01(\x04R\tsquaresMs\"\xc5\x01\n" +
 	"\x0fAnnouncementAck\x12!\n" +
 	"\fstart_afresh\x18\x01 \x01(\bR\vstartAfresh\x12\x1d\n" +
 	"\n" +
@@ -682,7 +690,8 @@ const file_wire_chores_proto_rawDesc = "" +
 	"\vinterval_ms\x18\x04 \x01(\rR\n" +
 	"intervalMs\x12\x1d\n" +
 	"\n" +
-	"horizon_ms\x18\x05 \x01(\rR\thorizonMs\"e\n" +
+	"horizon_ms\x18\x05 \x01(\rR\thorizonMs\x12\x1a\n" +
+	"\bdeferred\x18\x06 \x03(\tR\bdeferred\"e\n" +
 	"\aHandoff\x12:\n" +
 	"\tproviders\x18\x01 \x03(\v2\x1c.intentledger.wire.ChoresOutR\tproviders\x12\x1e\n" +
 	"\n" +

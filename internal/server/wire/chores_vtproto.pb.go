@@ -176,6 +176,11 @@ func (m *AnnouncementAck) CloneVT() *AnnouncementAck {
 		copy(tmpContainer, rhs)
 		r.Taken = tmpContainer
 	}
+	if rhs := m.Deferred; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Deferred = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -475,6 +480,15 @@ func (this *AnnouncementAck) EqualVT(that *AnnouncementAck) bool {
 	}
 	if this.HorizonMs != that.HorizonMs {
 		return false
+	}
+	if len(this.Deferred) != len(that.Deferred) {
+		return false
+	}
+	for i, vx := range this.Deferred {
+		vy := that.Deferred[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -974,6 +988,15 @@ func (m *AnnouncementAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Deferred) > 0 {
+		for iNdEx := len(m.Deferred) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Deferred[iNdEx])
+			copy(dAtA[i:], m.Deferred[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Deferred[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.HorizonMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HorizonMs))
 		i--
@@ -1330,6 +1353,12 @@ func (m *AnnouncementAck) SizeVT() (n int) {
 	}
 	if m.HorizonMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HorizonMs))
+	}
+	if len(m.Deferred) > 0 {
+		for _, s := range m.Deferred {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2594,6 +2623,38 @@ func (m *AnnouncementAck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deferred", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Deferred = append(m.Deferred, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4124,6 +4185,42 @@ func (m *AnnouncementAck) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deferred", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Deferred = append(m.Deferred, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

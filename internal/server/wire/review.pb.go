@@ -755,6 +755,7 @@ type WaitingPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SinceMs       int64                  `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
 	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	TaskHash      uint64                 `protobuf:"fixed64,3,opt,name=task_hash,json=taskHash,proto3" json:"task_hash,omitempty"` // The task's routing hash. 0: past all tasks that have the token.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +802,13 @@ func (x *WaitingPlace) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *WaitingPlace) GetTaskHash() uint64 {
+	if x != nil {
+		return x.TaskHash
+	}
+	return 0
 }
 
 type WaitingPage struct {
@@ -1048,10 +1056,11 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\v2\x1f.intentledger.wire.WaitingPlaceR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x18\n" +
 	"\apending\x18\x06 \x01(\bR\apending\x121\n" +
-	"\x05state\x18\a \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05stateJ\x04\b\x02\x10\x03\"?\n" +
+	"\x05state\x18\a \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05stateJ\x04\b\x02\x10\x03\"\\\n" +
 	"\fWaitingPlace\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xbf\x01\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1b\n" +
+	"\ttask_hash\x18\x03 \x01(\x06R\btaskHash\"\xbf\x01\n" +
 	"\vWaitingPage\x123\n" +
 	"\awaiters\x18\x01 \x03(\v2\x19.intentledger.wire.WaiterR\awaiters\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +

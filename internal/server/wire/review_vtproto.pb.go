@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -359,6 +360,7 @@ func (m *WaitingPlace) CloneVT() *WaitingPlace {
 	r := new(WaitingPlace)
 	r.SinceMs = m.SinceMs
 	r.Token = m.Token
+	r.TaskHash = m.TaskHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -999,6 +1001,9 @@ func (this *WaitingPlace) EqualVT(that *WaitingPlace) bool {
 		return false
 	}
 	if this.Token != that.Token {
+		return false
+	}
+	if this.TaskHash != that.TaskHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2035,6 +2040,12 @@ func (m *WaitingPlace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TaskHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TaskHash))
+		i--
+		dAtA[i] = 0x19
+	}
 	if len(m.Token) > 0 {
 		i -= len(m.Token)
 		copy(dAtA[i:], m.Token)
@@ -2675,6 +2686,9 @@ func (m *WaitingPlace) SizeVT() (n int) {
 	l = len(m.Token)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TaskHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4715,6 +4729,16 @@ func (m *WaitingPlace) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Token = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TaskHash", wireType)
+			}
+			m.TaskHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TaskHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7215,6 +7239,16 @@ func (m *WaitingPlace) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Token = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TaskHash", wireType)
+			}
+			m.TaskHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TaskHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
