@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math/big"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -73,6 +74,7 @@ func (f flags) parse(args []string, required ...string) error {
 
 // parseOperands returns the arguments that are not flags, wherever they stand.
 func (f flags) parseOperands(args []string, required ...string) (operands []string, err error) {
+	f.VisitAll(makeDecimal)
 	for {
 		if err := f.Parse(args); errors.Is(err, flag.ErrHelp) {
 			return nil, errors.Join(err, f.printHelp())
@@ -90,6 +92,26 @@ func (f flags) parseOperands(args []string, required ...string) (operands []stri
 		}
 	}
 	return operands, nil
+}
+
+// A decimal is a flag for a whole number. Left to itself, package flag reads 00012500 as octal.
+type decimal struct{ flag.Value }
+
+func makeDecimal(one *flag.Flag) {
+	if getter, ok := one.Value.(flag.Getter); ok {
+		switch getter.Get().(type) {
+		case int, int64, uint, uint64:
+			one.Value = decimal{one.Value}
+		}
+	}
+}
+
+func (d decimal) Set(text string) error {
+	n, ok := new(big.Int).SetString(text, 10)
+	if !ok {
+		return errors.New("it must be a whole number, with no separators")
+	}
+	return d.Value.Set(n.String())
 }
 
 // parseName is for a command that takes one name among its flags.

@@ -1,14 +1,15 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/tools/backup"
 )
 
@@ -55,7 +56,7 @@ func runImport(ctx context.Context, args []string) error {
 	f := newFlags("import", importHelp)
 	node := addPatientFlags(f)
 	file := f.String("file", "", "CSV `FILE` of effects")
-	asTyped := f.Bool("as-typed", false, asTypedUsage)
+	asTyped := f.Bool("as-typed", false, asTypedUsage+"; and take a long id that ends in zeros")
 	for _, name := range backup.Fields {
 		f.String(name, "", importUsage[name])
 	}
@@ -67,7 +68,9 @@ func runImport(ctx context.Context, args []string) error {
 		return err
 	}
 	for i, row := range rows {
-		rows[i].Err = cmp.Or(row.Err, backup.CheckReceipt(string(row.Effect.GetReceipt()), *asTyped))
+		if row.Err == nil {
+			rows[i].Err = backup.CheckDoubts(row.Effect, *asTyped)
+		}
 	}
 	err = node.withOptions(ctx, func(o backup.Options) error {
 		return withProgress(func() error { return backup.Import(ctx, o, rows) }, func() string {
@@ -104,11 +107,14 @@ func rowsToImport(f flags, file string) ([]backup.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, err := backup.ParseRows(data, values)
+	sheet, err := backup.ParseSheet(data, values)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)
 	}
-	return rows, nil
+	for _, title := range sheet.Titles {
+		fmt.Printf("Line %d is taken for a title: %s\n", title.Line, plain(strings.TrimSpace(strings.Join(title.Cells, " "))))
+	}
+	return sheet.Rows, nil
 }
 
 func reportRows(rows []backup.Row) error {
@@ -124,6 +130,9 @@ func reportRows(rows []backup.Row) error {
 			imported++
 		default:
 			known++
+			if c := row.Result.Claim; c.State != v1.ClaimState_CLAIM_STATE_COMMITTED {
+				fmt.Printf("Line %d was on record already, as %s, which is %s.\n", row.Line, c.Token, stateWords(c))
+			}
 		}
 	}
 	fmt.Printf("%d imported, %d on record already, %d refused.\n", imported, known, refused)

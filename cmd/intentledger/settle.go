@@ -107,7 +107,8 @@ func runSettle(ctx context.Context, args []string) error {
 		if *asJSON {
 			return printJSON(c)
 		}
-		_, err = fmt.Printf("%s is %s.%s\n", c.Token, stateWords(c),
+		_, err = fmt.Printf("%s is %s%s.%s\n", c.Token, stateWords(c),
+			either(stated == "EXISTS" && finding.Amount != nil, fmt.Sprint(", with the amount ", c.Amount), ""),
 			either(c.State == v1.ClaimState_CLAIM_STATE_FOUND, " Retry its step, or settle it as kept or cancelled.", ""))
 		return err
 	})
