@@ -68,7 +68,8 @@ func runRestore(ctx context.Context, args []string) error {
 			restored, err = folder.Restore(ctx, o, request)
 			return err
 		}, func() string {
-			return fmt.Sprintf("Loaded %s of %s.%s", byteSize(o.Progress.Bytes.Load()), byteSize(total.Bytes.Load()), lastTrouble(o.Progress))
+			loaded := min(o.Progress.Bytes.Load(), total.Bytes.Load()) // Some is sent twice after a failover.
+			return fmt.Sprintf("Loaded %s of %s.%s", byteSize(loaded), byteSize(total.Bytes.Load()), lastTrouble(o.Progress))
 		})
 	})
 	for _, warning := range restored.Warnings {

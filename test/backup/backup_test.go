@@ -134,11 +134,9 @@ func TestAClusterThatLostWritesCannotSpoilItsBackup(t *testing.T) {
 		t.Run(fmt.Sprint("compacted=", compacted), func(t *testing.T) {
 			t.Parallel()
 			old, dir := newSite(t, oneNode), t.TempDir()
-			node, tasks := old.Nodes[0], names("trip", 20)
+			tasks := names("trip", 20)
 			old.bookEach(tasks, "hotel", 500)
-			must(t, node.Terminate())
-			coldCopy := copyOf(t, node.Data)
-			must(t, node.Start())
+			copied := old.coldCopy()
 			var lost []booking
 			for _, task := range tasks {
 				b, err := old.book(t.Context(), task, "second-hotel", make([]byte, 500))
@@ -149,13 +147,7 @@ func TestAClusterThatLostWritesCannotSpoilItsBackup(t *testing.T) {
 			before := timeOf(t, dir)
 
 			// The same steps run again, so the histories grow as long as they were, and then longer.
-			must(t, node.Terminate())
-			must(t, os.RemoveAll(node.Data))
-			must(t, os.Rename(coldCopy, node.Data))
-			node.Argv = append(node.Argv, "--restored")
-			must(t, node.Start())
-			node.Argv = node.Argv[:len(node.Argv)-1]
-			must(t, old.WaitServing(t.Context()))
+			old.putBack(copied)
 			old.releaseHold()
 			old.bookEach(tasks, "second-hotel", 500)
 			for _, step := range names("more", 10) {

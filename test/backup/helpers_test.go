@@ -335,6 +335,13 @@ func (s *site) shrink(task string) {
 	})
 }
 
+// logged reports whether the first node has said a text.
+func (s *site) logged(text string) bool {
+	log, err := os.ReadFile(s.Nodes[0].LogFile)
+	must(s.t, err)
+	return bytes.Contains(log, []byte(text))
+}
+
 // loseTheLog moves a cluster of one node to a new node. That is filled from snapshots, so its log
 // reaches no further back than a compacted one would. The first node goes on forwarding.
 func (s *site) loseTheLog() {

@@ -124,6 +124,24 @@ func TestAnInterruptedRestoreGoesOnWithTheSameBackupOnly(t *testing.T) {
 	}
 }
 
+func TestARestoreKeepsTheStricterSettingsOfAWorkerThatCameEarly(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, oneNode), t.TempDir()
+	must(t, old.ledger.SetProvider(t.Context(), client.Provider{Name: "agency", LateCallBound: time.Minute}))
+	booked := old.mustBook("trip", 10)
+	old.backUp(dir)
+
+	fresh, g := newGatedSite(t)
+	fresh.restoreThrough(g, dir).kill()
+	read(t, fresh.api.Ledger.SetProvider, &v1.SetProviderRequest{Name: "agency", LateCallBoundMs: new(uint32(3_600_000))})
+	g.open()
+	fresh.start("restore", "--from", dir, "--replicas", "1").want(0, "Finished restoring")
+	fresh.wantBookings([]booking{booked})
+	if listed := read(t, fresh.api.Review.ListProviders, &v1.ListProvidersRequest{}); listed.Providers[0].GetLateCallBoundMs() != 3_600_000 {
+		t.Fatalf("the providers are %v", listed)
+	}
+}
+
 // claim begins an attempt, and claims a slot with the same ids every time.
 func (s *site) claim(task string) (*v1.Attempt, *v1.Claim, error) {
 	begun, err := s.api.Ledger.Begin(s.t.Context(), &v1.BeginRequest{Task: task, Step: "pay", AttemptId: "a1", LeaseMs: 3_600_000})

@@ -227,6 +227,7 @@ func (m *ReadTasksResponse) CloneVT() *ReadTasksResponse {
 	r.Stored = m.Stored.CloneVT()
 	r.ServedBy = m.ServedBy
 	r.WritesPerS = m.WritesPerS
+	r.Stamp = m.Stamp
 	if rhs := m.Entry; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -272,6 +273,8 @@ func (m *ReadLogResponse) CloneVT() *ReadLogResponse {
 	r.Compacted = m.Compacted
 	r.ServedBy = m.ServedBy
 	r.WritesPerS = m.WritesPerS
+	r.Stamp = m.Stamp
+	r.SamePast = m.SamePast
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -335,6 +338,7 @@ func (m *RestoreTasksRequest) CloneVT() *RestoreTasksRequest {
 	r.Cluster = m.Cluster
 	r.Partition = m.Partition
 	r.Finish = m.Finish
+	r.Stamp = m.Stamp
 	if rhs := m.Entry; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -358,6 +362,7 @@ func (m *RestoreTasksResponse) CloneVT() *RestoreTasksResponse {
 	r := new(RestoreTasksResponse)
 	r.ServedBy = m.ServedBy
 	r.UnsavedBytes = m.UnsavedBytes
+	r.Stamp = m.Stamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -669,6 +674,9 @@ func (this *ReadTasksResponse) EqualVT(that *ReadTasksResponse) bool {
 	if this.WritesPerS != that.WritesPerS {
 		return false
 	}
+	if this.Stamp != that.Stamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -732,6 +740,12 @@ func (this *ReadLogResponse) EqualVT(that *ReadLogResponse) bool {
 		return false
 	}
 	if this.WritesPerS != that.WritesPerS {
+		return false
+	}
+	if this.Stamp != that.Stamp {
+		return false
+	}
+	if this.SamePast != that.SamePast {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -803,6 +817,9 @@ func (this *RestoreTasksRequest) EqualVT(that *RestoreTasksRequest) bool {
 	if this.Finish != that.Finish {
 		return false
 	}
+	if this.Stamp != that.Stamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -823,6 +840,9 @@ func (this *RestoreTasksResponse) EqualVT(that *RestoreTasksResponse) bool {
 		return false
 	}
 	if this.UnsavedBytes != that.UnsavedBytes {
+		return false
+	}
+	if this.Stamp != that.Stamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1393,6 +1413,12 @@ func (m *ReadTasksResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.WritesPerS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WritesPerS))
 		i--
@@ -1517,6 +1543,22 @@ func (m *ReadLogResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SamePast {
+		i--
+		if m.SamePast {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Stamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.WritesPerS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WritesPerS))
@@ -1688,6 +1730,12 @@ func (m *RestoreTasksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.Finish {
 		i--
 		if m.Finish {
@@ -1749,6 +1797,12 @@ func (m *RestoreTasksResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.UnsavedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsavedBytes))
@@ -1993,6 +2047,9 @@ func (m *ReadTasksResponse) SizeVT() (n int) {
 	if m.WritesPerS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WritesPerS))
 	}
+	if m.Stamp != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2045,6 +2102,12 @@ func (m *ReadLogResponse) SizeVT() (n int) {
 	}
 	if m.WritesPerS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WritesPerS))
+	}
+	if m.Stamp != 0 {
+		n += 9
+	}
+	if m.SamePast {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2101,6 +2164,9 @@ func (m *RestoreTasksRequest) SizeVT() (n int) {
 	if m.Finish {
 		n += 2
 	}
+	if m.Stamp != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2116,6 +2182,9 @@ func (m *RestoreTasksResponse) SizeVT() (n int) {
 	}
 	if m.UnsavedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsavedBytes))
+	}
+	if m.Stamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3575,6 +3644,16 @@ func (m *ReadTasksResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3910,6 +3989,36 @@ func (m *ReadLogResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SamePast", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SamePast = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4255,6 +4364,16 @@ func (m *RestoreTasksRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Finish = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4344,6 +4463,16 @@ func (m *RestoreTasksResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5846,6 +5975,16 @@ func (m *ReadTasksResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6184,6 +6323,36 @@ func (m *ReadLogResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SamePast", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SamePast = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6534,6 +6703,16 @@ func (m *RestoreTasksRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Finish = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6623,6 +6802,16 @@ func (m *RestoreTasksResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

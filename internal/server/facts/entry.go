@@ -1,8 +1,9 @@
 // Package facts is the format of a Raft entry. An entry holds what its leader decided, never what
 // the leader was asked, so it means the same to replicas of every release.
 //
-//	0 | level: uint | item...
+//	0 | level: uint | [stamp] | item...
 //
+//	stamp 6 | 8 bytes, little-endian                                          the leader's, from level 2
 //	item  1 | namespace: bytes | task: bytes | offset: uint | facts: bytes    a Change
 //	      2 | record: bytes                                                   the group's own record
 //	      3 | provider: bytes                                                 a wire.Provider, from level 2
@@ -30,6 +31,7 @@ const (
 	itemProvider = 3
 	itemIdle     = 4
 	itemLive     = 5
+	itemStamp    = 6
 )
 
 // A Listing says how the store must list a task after a change, so that a follower need not fold it.
@@ -45,6 +47,9 @@ const (
 // ListingLevel is the first at which a change may have a Listing.
 const ListingLevel = 2
 
+// StampLevel is the first at which an entry may have a Stamp.
+const StampLevel = 2
+
 var changeItems = [...]byte{Unlisted: itemChange, Idle: itemIdle, Live: itemLive}
 
 // A Change is what one task's history gains.
@@ -58,7 +63,10 @@ type Change struct {
 
 // Entry is the decoded form.
 type Entry struct {
-	Level   uint32 // The cluster's, when the entry was judged.
+	Level uint32 // The cluster's, when the entry was judged.
+	// Stamp is a random number that the leader drew for its term, or 0. With it, no other history of
+	// the partition has the same bytes at the same index and term, even if disks were put back.
+	Stamp   uint64
 	Changes []Change
 	// Record is a partition's new wire.Hold, or the directory's wire.Delta. It is nil in most entries.
 	Record []byte
@@ -87,12 +95,15 @@ func (c *Encoder) Encode(e *Entry) []byte {
 
 func (e *Entry) appendTo(data []byte) []byte {
 	const overhead = 3 * binary.MaxVarintLen32 // Of an item, nearly always.
-	size := overhead + len(e.Record)
+	size := 2*overhead + len(e.Record)
 	for _, c := range e.Changes {
 		size += overhead + len(c.Namespace) + len(c.Task) + len(c.Facts)
 	}
 	data = append(slices.Grow(data, size), entryTag)
 	data = protowire.AppendVarint(data, uint64(e.Level))
+	if e.Stamp != 0 {
+		data = protowire.AppendFixed64(append(data, itemStamp), e.Stamp)
+	}
 	for _, c := range e.Changes {
 		data = append(data, changeItems[c.Listing])
 		data = protowire.AppendString(data, c.Namespace)
@@ -115,6 +126,16 @@ func LevelOf(data []byte) uint32 {
 	return uint32(level)
 }
 
+// HasStamp reports whether an entry has a Stamp, and reads no further.
+func HasStamp(data []byte) bool {
+	if len(data) == 0 || IsFormat1(data) {
+		return false
+	}
+	r := reader{rest: data[1:]}
+	r.uint() // The level.
+	return r.uint() == itemStamp
+}
+
 // Decode replaces e, and reuses its list. The result points into data, which must not change.
 func (e *Entry) Decode(data []byte) error {
 	if len(data) == 0 || IsFormat1(data) {
@@ -130,6 +151,8 @@ func (e *Entry) Decode(data []byte) error {
 			e.Changes = append(e.Changes, r.change(Idle))
 		case itemLive:
 			e.Changes = append(e.Changes, r.change(Live))
+		case itemStamp:
+			e.Stamp = r.fixed64()
 		case itemRecord:
 			e.Record = r.bytes()
 		case itemProvider:
@@ -164,6 +187,12 @@ func (r *reader) skip(size int) {
 
 func (r *reader) uint() uint64 {
 	value, size := protowire.ConsumeVarint(r.rest)
+	r.skip(size)
+	return value
+}
+
+func (r *reader) fixed64() uint64 {
+	value, size := protowire.ConsumeFixed64(r.rest)
 	r.skip(size)
 	return value
 }

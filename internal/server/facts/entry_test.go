@@ -30,6 +30,21 @@ func TestStoredForm(t *testing.T) {
 	}
 }
 
+func TestAStampIsStoredFirst(t *testing.T) {
+	stamped := facts.Entry{Level: 2, Stamp: 0x0102, Record: []byte{9}}
+	data := stamped.Encode()
+	if got, want := hex.EncodeToString(data), "0002060201000000000000020109"; got != want {
+		t.Fatalf("encoded as %s, want %s", got, want)
+	}
+	var got facts.Entry
+	if err := got.Decode(data); err != nil || !cmp.Equal(got, stamped) {
+		t.Fatal(got, err)
+	}
+	if !facts.HasStamp(data) || facts.HasStamp(sample.Encode()) || facts.HasStamp([]byte{0, 2}) || facts.HasStamp(nil) {
+		t.Fatal("HasStamp is wrong")
+	}
+}
+
 func TestMalformedEntriesAreRefused(t *testing.T) {
 	data := sample.Encode()
 	for name, bad := range map[string][]byte{

@@ -80,6 +80,7 @@ func (b backupService) ReadTasks(ctx context.Context, r *v1.ReadTasksRequest) (*
 		return nil, err
 	}
 	page := reply.Backup.Tasks
+	page.Stamp = reply.Backup.Stamp
 	page.ServedBy, page.WritesPerS = reply.Result.GetServedBy(), reply.Load.GetWritesPerS()
 	return page, nil
 }
@@ -90,6 +91,7 @@ func (b backupService) ReadLog(ctx context.Context, r *v1.ReadLogRequest) (*v1.R
 		return nil, err
 	}
 	page := reply.Backup.Log
+	page.Stamp = reply.Backup.Stamp
 	page.ServedBy, page.WritesPerS = reply.Result.GetServedBy(), reply.Load.GetWritesPerS()
 	return page, nil
 }

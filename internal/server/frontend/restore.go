@@ -22,7 +22,7 @@ func (b backupService) RestoreTasks(ctx context.Context, r *v1.RestoreTasksReque
 	if err := b.enterPartition(ctx, r.Cluster, r.Partition); err != nil {
 		return nil, err
 	}
-	restore := &wire.Restore{Partition: r.Partition, Finish: r.Finish}
+	restore := &wire.Restore{Partition: r.Partition, Finish: r.Finish, Stamp: r.Stamp}
 	var entry facts.Entry
 	if len(r.Entry) > 0 {
 		if err := entry.Decode(r.Entry); err != nil {
@@ -36,7 +36,9 @@ func (b backupService) RestoreTasks(ctx context.Context, r *v1.RestoreTasksReque
 	if err != nil {
 		return nil, err
 	}
-	return &v1.RestoreTasksResponse{ServedBy: reply.GetResult().GetServedBy(), UnsavedBytes: reply.Load.GetUnsavedBytes()}, nil
+	return &v1.RestoreTasksResponse{
+		ServedBy: reply.GetResult().GetServedBy(), UnsavedBytes: reply.Load.GetUnsavedBytes(), Stamp: reply.Backup.GetStamp(),
+	}, nil
 }
 
 func (b backupService) RestoreCatalog(ctx context.Context, r *v1.RestoreCatalogRequest) (*v1.RestoreCatalogResponse, error) {
@@ -52,12 +54,8 @@ func (b backupService) RestoreCatalog(ctx context.Context, r *v1.RestoreCatalogR
 	}
 	response := &v1.RestoreCatalogResponse{}
 	var commands errgroup.Group // They share entries of the directory's log.
-	run := func(command *wire.Command) error {
-		_, err := b.s.command(ctx, command)
-		return err
-	}
 	for _, p := range r.Catalog.GetProviders() {
-		commands.Go(func() error { return run(wire.ForOp(p.Namespace, wire.OpOf(p.Settings))) })
+		commands.Go(func() error { return b.restoreProvider(ctx, p) })
 	}
 	for _, k := range r.Catalog.GetKeys() {
 		if b.s.keys == nil { // As in allKeys.
@@ -65,10 +63,21 @@ func (b backupService) RestoreCatalog(ctx context.Context, r *v1.RestoreCatalogR
 			continue
 		}
 		commands.Go(func() error {
-			return run(&wire.Command{Kind: &wire.Command_PutKey{PutKey: &wire.StoredKey{Key: k.Key, Hash: k.Hash}}})
+			_, err := b.s.command(ctx, &wire.Command{Kind: &wire.Command_PutKey{PutKey: &wire.StoredKey{Key: k.Key, Hash: k.Hash}}})
+			return err
 		})
 	}
 	return response, commands.Wait()
+}
+
+// restoreProvider leaves the stricter of each setting, if a worker has set the provider meanwhile.
+func (b backupService) restoreProvider(ctx context.Context, p *v1.CatalogProvider) error {
+	p.Settings.Version = 0 // The old cluster's could match by chance, and so allow a weakening.
+	_, err := b.s.command(ctx, wire.ForOp(p.Namespace, wire.OpOf(p.Settings)))
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition { // CONFLICT
+		return nil
+	}
+	return err
 }
 
 func checkCatalog(c *v1.Catalog) error {

@@ -12,12 +12,26 @@ import (
 	"intentledger/internal/server/wire"
 )
 
+type termStamp struct{ term, stamp uint64 }
+
+// stamp is a random number for this leader's term, and never 0. A term's number can come again after
+// disks were put back, and its stamp cannot. A leader loses nothing in its term, so backups and restores
+// know by the stamp that they are still dealing with the same history.
+func (p *Partition) stamp() uint64 {
+	if p.stamped.term != p.lead.term {
+		p.stamped = termStamp{p.lead.term, p.replica.Random() | 1}
+	}
+	return p.stamped.stamp
+}
+
 func (p *Partition) readBackup(q *call.Request) {
+	stamp := p.stamp()
 	answer := func(reply *wire.BackupReply, err error) {
 		if err != nil {
 			q.Answer(&wire.Reply{Result: p.backupFailure(err)})
 			return
 		}
+		reply.Stamp = stamp
 		// A node that forwards the call notes the leader in the result.
 		q.Answer(&wire.Reply{Result: &v1.Result{}, Backup: reply})
 	}

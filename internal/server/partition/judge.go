@@ -114,6 +114,9 @@ func (p *Partition) Judge(requests iter.Seq[*call.Request]) ([]byte, func(answer
 	}
 	j.scratch.Free()
 	j.scratch, p.lead.judging = nil, nil
+	if j.entry.Level >= facts.StampLevel {
+		j.entry.Stamp = p.stamp()
+	}
 	if p.probe != nil {
 		p.probe.Judged(p.replica.Group(), p.lead.term, j.unixMs)
 	}

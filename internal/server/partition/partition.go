@@ -54,6 +54,7 @@ type Partition struct {
 	voids   voids
 	holds
 	loggedProviders
+	stamped      termStamp
 	loader       *tasks.Loader // nil on a follower that has read nothing ahead
 	nameSearches int           // that are reading the store
 	// These are nil on a follower.

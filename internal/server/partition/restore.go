@@ -17,6 +17,9 @@ func (p *Partition) restore(j *judgement, r *wire.Restore) *wire.Reply {
 		}
 		return &wire.Reply{Result: wire.Errorf(connect.CodeFailedPrecondition, "partition %d is not being restored", p.replica.Group())}
 	}
+	if r.Stamp != 0 && r.Stamp != p.stamp() {
+		return &wire.Reply{Result: wire.Errorf(connect.CodeAborted, "partition %d has a new leader, which may lack what was loaded", p.replica.Group())}
+	}
 	for _, c := range r.Changes {
 		if err := p.restoreFacts(j, c); err != nil {
 			return &wire.Reply{Result: wire.Errorf(connect.CodeInvalidArgument, "the backup does not fit: %v", err)}
@@ -25,7 +28,7 @@ func (p *Partition) restore(j *judgement, r *wire.Restore) *wire.Reply {
 	if r.Finish {
 		p.beginHold(j, p.hold.CloneVT())
 	}
-	return &wire.Reply{}
+	return &wire.Reply{Backup: &wire.BackupReply{Stamp: p.stamp()}}
 }
 
 func (p *Partition) restoreFacts(j *judgement, c *wire.RestoredFacts) error {

@@ -22,7 +22,7 @@ const (
 
 // Serve implements replica.Machine.
 func (p *Partition) Serve(q *call.Request) {
-	if c := q.Command; p.restoring() && c.GetRestore() == nil && c.GetInspect() == nil {
+	if c := q.Command; p.restoring() && c.GetRestore() == nil && c.GetInspect() == nil && c.GetLogProvider() == nil {
 		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "the ledger is being restored from a backup")})
 		return
 	}

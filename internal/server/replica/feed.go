@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -20,6 +21,9 @@ const logPageBytes = 1 << 20
 
 // ErrNotExtended means that a backup holds a write that the group does not.
 var ErrNotExtended = errors.New("the backup has writes that the cluster lacks")
+
+// Random draws a number from the host's source.
+func (r *Replica) Random() uint64 { return r.host.Rand().Uint64() }
 
 // Unsaved is the size of the applied entries that wait for a checkpoint.
 func (r *Replica) Unsaved() int {
@@ -99,20 +103,45 @@ func logPage(excerpt *storage.Excerpt, after *v1.LogPosition, committed uint64) 
 			if after.Checksum != 0 && after.Checksum != xxhash.Sum64(e.Data) {
 				return nil, otherEntry(after)
 			}
-		case e.GetType() != pb.EntryNormal || len(e.Data) == 0:
+			page.SamePast = after.Checksum != 0 && stamped(e)
+		case !judged(e):
 		case facts.IsFormat1(e.Data): // It holds commands. Their facts are only in the store.
 			return &v1.ReadLogResponse{Compacted: true}, nil
 		default:
 			page.Entries = append(page.Entries, e.Data)
 		}
 	}
-	if len(entries) > 0 {
-		last := entries[len(entries)-1]
-		page.Last = &v1.LogPosition{Index: last.GetIndex(), Term: last.GetTerm(), Checksum: xxhash.Sum64(last.Data)}
+	if len(entries) == 0 {
+		page.Current = after.GetIndex() == committed
+		return page, nil
 	}
-	page.Current = page.Last.GetIndex() == committed
+	last := entries[len(entries)-1]
+	page.Current = last.GetIndex() == committed
+	if page.Current {
+		last = restingPlace(entries)
+	}
+	page.Last = &v1.LogPosition{Index: last.GetIndex(), Term: last.GetTerm(), Checksum: xxhash.Sum64(last.Data)}
 	return page, nil
 }
+
+// restingPlace picks the entry after which a backup that has all of these should go on. Raft's own entries
+// have no stamp, so a backup that stopped at one would have to compare all tasks after the next election.
+func restingPlace(entries []*pb.Entry) *pb.Entry {
+	for _, e := range slices.Backward(entries) {
+		if stamped(e) {
+			return e
+		}
+		if judged(e) {
+			break
+		}
+	}
+	return entries[len(entries)-1]
+}
+
+// judged tells a machine's entries from Raft's own.
+func judged(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.Data) > 0 }
+
+func stamped(e *pb.Entry) bool { return judged(e) && facts.HasStamp(e.Data) }
 
 func otherEntry(at *v1.LogPosition) error {
 	return fmt.Errorf("%w: entry %d of the log is not the one that was copied", ErrNotExtended, at.GetIndex())

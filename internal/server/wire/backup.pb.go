@@ -118,6 +118,7 @@ type BackupReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tasks         *v1.ReadTasksResponse  `protobuf:"bytes,1,opt,name=tasks,proto3" json:"tasks,omitempty"`
 	Log           *v1.ReadLogResponse    `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
+	Stamp         uint64                 `protobuf:"fixed64,3,opt,name=stamp,proto3" json:"stamp,omitempty"` // The leader's. It also follows a Restore.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +165,13 @@ func (x *BackupReply) GetLog() *v1.ReadLogResponse {
 		return x.Log
 	}
 	return nil
+}
+
+func (x *BackupReply) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 // How busy the node is that took a call.
@@ -228,10 +236,11 @@ const file_wire_backup_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x129\n" +
 	"\x05tasks\x18\x02 \x01(\v2!.intentledger.v1.ReadTasksRequestH\x00R\x05tasks\x123\n" +
 	"\x03log\x18\x03 \x01(\v2\x1f.intentledger.v1.ReadLogRequestH\x00R\x03logB\x06\n" +
-	"\x04kind\"{\n" +
+	"\x04kind\"\x91\x01\n" +
 	"\vBackupReply\x128\n" +
 	"\x05tasks\x18\x01 \x01(\v2\".intentledger.v1.ReadTasksResponseR\x05tasks\x122\n" +
-	"\x03log\x18\x02 \x01(\v2 .intentledger.v1.ReadLogResponseR\x03log\"Q\n" +
+	"\x03log\x18\x02 \x01(\v2 .intentledger.v1.ReadLogResponseR\x03log\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\"Q\n" +
 	"\bNodeLoad\x12 \n" +
 	"\fwrites_per_s\x18\x01 \x01(\x04R\n" +
 	"writesPerS\x12#\n" +

@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -75,6 +76,7 @@ func (m *BackupReply) CloneVT() *BackupReply {
 		return (*BackupReply)(nil)
 	}
 	r := new(BackupReply)
+	r.Stamp = m.Stamp
 	if rhs := m.Tasks; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ReadTasksResponse }); ok {
 			r.Tasks = vtpb.CloneVT()
@@ -229,6 +231,9 @@ func (this *BackupReply) EqualVT(that *BackupReply) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Log, that.Log) {
+		return false
+	}
+	if this.Stamp != that.Stamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -410,6 +415,12 @@ func (m *BackupReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.Log != nil {
 		if vtmsg, ok := interface{}(m.Log).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -581,6 +592,9 @@ func (m *BackupReply) SizeVT() (n int) {
 			l = proto.Size(m.Log)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Stamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -903,6 +917,16 @@ func (m *BackupReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1315,6 +1339,16 @@ func (m *BackupReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

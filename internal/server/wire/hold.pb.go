@@ -137,6 +137,7 @@ type Restore struct {
 	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	Changes       []*RestoredFacts       `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	Finish        bool                   `protobuf:"varint,3,opt,name=finish,proto3" json:"finish,omitempty"` // After these changes the partition is whole, and held.
+	Stamp         uint64                 `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`  // Unless it is 0, a leader with another stamp refuses.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +191,13 @@ func (x *Restore) GetFinish() bool {
 		return x.Finish
 	}
 	return false
+}
+
+func (x *Restore) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 // A facts.Change.
@@ -271,11 +279,12 @@ const file_wire_hold_proto_rawDesc = "" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x16\n" +
 	"\x06causes\x18\x03 \x03(\x06R\x06causes\"#\n" +
 	"\vReleaseHold\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\"{\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\x91\x01\n" +
 	"\aRestore\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12:\n" +
 	"\achanges\x18\x02 \x03(\v2 .intentledger.wire.RestoredFactsR\achanges\x12\x16\n" +
-	"\x06finish\x18\x03 \x01(\bR\x06finish\"o\n" +
+	"\x06finish\x18\x03 \x01(\bR\x06finish\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\"o\n" +
 	"\rRestoredFacts\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x16\n" +

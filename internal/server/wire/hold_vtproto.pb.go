@@ -69,6 +69,7 @@ func (m *Restore) CloneVT() *Restore {
 	r := new(Restore)
 	r.Partition = m.Partition
 	r.Finish = m.Finish
+	r.Stamp = m.Stamp
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*RestoredFacts, len(rhs))
 		for k, v := range rhs {
@@ -188,6 +189,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 		}
 	}
 	if this.Finish != that.Finish {
+		return false
+	}
+	if this.Stamp != that.Stamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -348,6 +352,12 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Finish {
 		i--
 		if m.Finish {
@@ -486,6 +496,9 @@ func (m *Restore) SizeVT() (n int) {
 	}
 	if m.Finish {
 		n += 2
+	}
+	if m.Stamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -829,6 +842,16 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Finish = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1332,6 +1355,16 @@ func (m *Restore) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Finish = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,9 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
-	"intentledger/internal/tools/apiclient"
 )
 
 const (
@@ -30,11 +28,13 @@ const (
 )
 
 // A copier brings a folder up to date. Each partition has a goroutine that reads its log, and
-// that scans its tasks first if the log no longer reaches back to what the folder has.
+// that scans its tasks first if the log does not show that it extends what the folder has.
 type copier struct {
 	*cluster
 	folder *Folder
 	scans  *semaphore.Weighted
+	// checked says that the whole folder has been read, and is not damaged.
+	checked atomic.Bool
 
 	mu sync.Mutex
 	// partitions says how far the folder would be with the changes and the files below.
@@ -46,13 +46,6 @@ type copier struct {
 	// failed none may follow, since it would claim the changes that the first one dropped.
 	saving  sync.Mutex
 	saveErr error
-}
-
-type catalogCopy struct {
-	version uint64
-	level   uint32
-	data    []byte
-	time    time.Time
 }
 
 // Copy adds to the folder all that the cluster has acknowledged. With follow it goes on doing so,
@@ -69,6 +62,10 @@ func (f *Folder) Copy(ctx context.Context, o Options, follow bool) error {
 	cl.endless = follow
 	c := &copier{cluster: cl, folder: f, partitions: slices.Clone(f.Manifest().Partitions)}
 	c.scans = semaphore.NewWeighted(int64(min(scansPerNode*len(catalog.Routes.Members), maxScans)))
+	if c.catalog.content, err = f.readCatalog(); err != nil {
+		return err
+	}
+	c.catalog.version = f.Manifest().CatalogVersion
 	err = c.noteCatalog(catalog, began)
 	if err == nil {
 		err = c.run(ctx, follow)
@@ -115,18 +112,17 @@ func (c *copier) run(ctx context.Context, follow bool) error {
 	group.Go(func() error { return every(ctx, saveEvery, func() error { return c.readCatalog(ctx) }) })
 
 	// To add to a damaged backup would give a false sense of safety. The check runs beside the
-	// copying, so that a backup that follows is current again soon after a restart.
-	var checked atomic.Bool
+	// copying, so that a backup that follows misses little after a restart.
 	group.Go(func() error {
 		if err := c.folder.Check(ctx, &Progress{}); err != nil {
 			return err
 		}
-		checked.Store(true)
+		c.checked.Store(true)
 		return c.folder.tidy(ctx, follow)
 	})
 	group.Go(func() error {
 		return every(ctx, saveEvery, func() error {
-			if !follow && checked.Load() && c.allReached() {
+			if !follow && c.whole() {
 				return errFinished
 			}
 			return c.save()
@@ -138,19 +134,21 @@ func (c *copier) run(ctx context.Context, follow bool) error {
 	return c.save()
 }
 
-// allReached reports whether every partition has been brought up to date since the copier began.
-func (c *copier) allReached() bool { return c.Progress.Partitions.Load() == int64(len(c.partitions)) }
+// whole reports whether the folder has passed its check, and every partition has been brought up to date, since the copier began.
+func (c *copier) whole() bool {
+	return c.checked.Load() && c.Progress.Partitions.Load() == int64(len(c.partitions))
+}
 
 // copyPartition keeps the i-th partition up to date until ctx ends.
 func (c *copier) copyPartition(ctx context.Context, i int, p Partition) error {
 	countOnce := sync.OnceFunc(func() { c.Progress.Partitions.Add(1) })
 	return every(ctx, readLogEvery, func() error {
 		err := c.readLog(ctx, &p, func(changes []change) error { return c.add(i, p, changes, nil) })
-		if errors.Is(err, errCompacted) {
+		if errors.Is(err, errNeedsScan) {
 			err = c.catchUp(ctx, i, &p)
 		}
-		if errors.Is(err, errCompacted) {
-			return nil // The log ran away during the scan. The next turn scans again.
+		if errors.Is(err, errNeedsScan) {
+			return nil // The log ran away during the scan, or a new leader could not prove its past. The next turn scans again.
 		}
 		if err == nil {
 			countOnce()
@@ -186,38 +184,6 @@ func (c *copier) add(i int, p Partition, changes []change, files []File) error {
 	return nil
 }
 
-func (c *copier) readCatalog(ctx context.Context) error {
-	request := &v1.ReadCatalogRequest{Cluster: c.id, KnownVersion: c.catalog.version}
-	var asked time.Time
-	response, err := call(ctx, c.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.ReadCatalogResponse, error) {
-		asked = time.Now()
-		return client.Backup.ReadCatalog(ctx, request)
-	})
-	if err != nil {
-		return err
-	}
-	if response.Routes != nil {
-		c.learn(response.Routes.Members)
-	}
-	return c.noteCatalog(response, asked)
-}
-
-func (c *copier) noteCatalog(response *v1.ReadCatalogResponse, asked time.Time) error {
-	if response.Version < c.folder.Manifest().CatalogVersion {
-		return connect.NewError(connect.CodeDataLoss, "the directory is older than the backup's copy")
-	}
-	if err := checkLevel(response.Level); err != nil {
-		return err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if response.Catalog != nil {
-		c.catalog = catalogCopy{version: response.Version, level: response.Level, data: wire.Encode(response.Catalog)}
-	}
-	c.catalog.time = stamp(asked)
-	return nil
-}
-
 // stamp is a time as a manifest has it.
 func stamp(t time.Time) time.Time { return t.UTC().Truncate(time.Millisecond) }
 
@@ -232,7 +198,7 @@ func (c *copier) save() error {
 }
 
 func (c *copier) writeUnsaved() error {
-	allReached := c.allReached()
+	whole := c.whole()
 	c.mu.Lock()
 	unsaved, partitions, catalog := c.unsaved, slices.Clone(c.partitions), c.catalog
 	c.unsaved = logBuffer{}
@@ -244,12 +210,12 @@ func (c *copier) writeUnsaved() error {
 	addTasks := func(m *Manifest) {
 		m.Files, m.Partitions, m.Level = append(m.Files, unsaved.files...), partitions, catalog.level
 	}
-	// A catalog replaces the last one. That waits until every partition has proved to extend the
-	// backup, or a cluster whose disks were put back could bring a revoked key back.
-	if !allReached {
+	// Operators watch the time, so it must stand still in a folder that cannot be restored. And the catalog
+	// of a cluster that has lost writes must not replace the last one.
+	if !whole {
 		return c.folder.update(addTasks)
 	}
-	catalogFile, err := c.folder.writeCatalog(catalog.data)
+	catalogFile, err := c.folder.writeCatalog(wire.Encode(catalog.content))
 	if err != nil {
 		return err
 	}

@@ -116,7 +116,9 @@ func check(t *testing.T, path string) error {
 func TestEveryFlippedBitIsNoticed(t *testing.T) {
 	t.Parallel()
 	f := newFolder(t)
-	addFile(t, f, facts.Change{Namespace: "n", Task: "a", Facts: []byte("one")}, facts.Change{Namespace: "n", Task: "b", Facts: []byte("two")})
+	a, _ := begun("a", "hotel")
+	b, _ := begun("b", "hotel")
+	addFile(t, f, a, b)
 	dir := f.path("")
 	f.Close()
 	must(t, check(t, dir))
@@ -136,15 +138,6 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 		}
 		_, err = file.WriteAt(data, 0)
 		must(t, errors.Join(err, file.Close()))
-	}
-}
-
-func TestAGapInAHistoryIsDamage(t *testing.T) {
-	f := newFolder(t)
-	addFile(t, f, facts.Change{Namespace: "n", Task: "a", Facts: []byte("one")})
-	addFile(t, f, facts.Change{Namespace: "n", Task: "a", Offset: 4, Facts: []byte("two")})
-	if err := f.Check(t.Context(), &Progress{}); !errors.Is(err, ErrDamaged) {
-		t.Fatal(err)
 	}
 }
 

@@ -9,14 +9,15 @@ import (
 	"intentledger/internal/tools/apiclient"
 )
 
-// errCompacted means that a partition's log no longer reaches back to what has been copied.
-var errCompacted = errors.New("the log has been compacted")
+// errNeedsScan means that a partition's log no longer reaches back to what has been copied, or cannot
+// prove that it continues that history.
+var errNeedsScan = errors.New("the log does not show that it extends the backup")
 
 // readLog reads a partition's log from p up to the present. It moves p past each page, and then
 // gives take the page's changes.
 func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change) error) error {
 	if p.Index == 0 {
-		return errCompacted
+		return errNeedsScan
 	}
 	for {
 		after := &v1.LogPosition{Index: p.Index, Term: p.Term, Checksum: uint64(p.Checksum)}
@@ -29,8 +30,8 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 			return err
 		}
 		took := time.Since(asked)
-		if page.Compacted {
-			return errCompacted
+		if page.Compacted || !page.SamePast && !p.ledBy(page.Stamp) {
+			return errNeedsScan
 		}
 		var changes []change
 		for _, entry := range page.Entries {
@@ -43,7 +44,7 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 				c.Progress.Bytes.Add(int64(len(one.Facts)))
 			}
 		}
-		p.moveTo(page.Last)
+		p.moveTo(page.Last, page.Stamp)
 		if page.Current {
 			p.Time = stamp(asked)
 		}
@@ -56,9 +57,12 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 	}
 }
 
-func (p *Partition) moveTo(position *v1.LogPosition) {
+func (p *Partition) moveTo(position *v1.LogPosition, leader uint64) {
 	p.Index, p.Term, p.Checksum = position.GetIndex(), position.GetTerm(), number(position.GetChecksum())
+	p.leader = &leader
 }
+
+func (p *Partition) ledBy(stamp uint64) bool { return p.leader != nil && *p.leader == stamp }
 
 // A logBuffer gathers changes, which a log has in the order of time, into sorted files.
 type logBuffer struct {

@@ -41,6 +41,9 @@ type Partition struct {
 	Term     uint64    `json:"term"`
 	Checksum number    `json:"checksum"`
 	Time     time.Time `json:"time,omitzero"`
+
+	// leader is the stamp of the leader that gave that entry. It is nil in a manifest that was read from a file.
+	leader *uint64
 }
 
 // File is one of a backup's files.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
@@ -73,12 +74,8 @@ func (f *Folder) Restore(ctx context.Context, o Options, shape *v1.InitRequest) 
 	if err := r.loadCatalog(ctx, catalog); err != nil {
 		return r.result, err
 	}
-	if err := r.loadTasks(ctx, unfinished); err != nil {
-		return r.result, err
-	}
-	// No partition is finished before all are loaded, or the hold of half a ledger could be released.
-	for _, p := range unfinished {
-		if _, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: p.ID, Finish: true}); err != nil {
+	for len(unfinished) > 0 {
+		if unfinished, err = r.fill(ctx, unfinished, catalog); err != nil {
 			return r.result, err
 		}
 	}
@@ -88,8 +85,55 @@ func (f *Folder) Restore(ctx context.Context, o Options, shape *v1.InitRequest) 
 	return r.result, r.loadCatalog(ctx, ownKey)
 }
 
+// fill loads partitions and finishes them. It returns those that are unfinished all the same.
+//
+// One leader must take all of a partition's loads, and its finish. The next may lack some of them, as after
+// a vouch. So that one is sent everything again, and passes over what it has.
+func (r *restorer) fill(ctx context.Context, partitions []Partition, catalog *v1.Catalog) ([]Partition, error) {
+	var loads []*partitionLoad
+	for _, p := range partitions {
+		loads = append(loads, &partitionLoad{Partition: p})
+	}
+	// No partition is finished before all are loaded, so that half a ledger answers no reads.
+	for left := slices.Clone(loads); len(left) > 0; {
+		if err := r.loadTasks(ctx, left); err != nil {
+			return nil, err
+		}
+		left = slices.DeleteFunc(left, func(l *partitionLoad) bool { return !l.leaderChanged.Load() })
+	}
+	if err := r.loadCatalog(ctx, catalog); err != nil { // The directory may have lost writes meanwhile.
+		return nil, err
+	}
+	for _, l := range loads {
+		_, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: l.ID, Stamp: l.stamp, Finish: true})
+		if err := r.noteNewLeader(l, err); err != nil {
+			return nil, err
+		}
+	}
+	return r.unfinished(ctx)
+}
+
+// A partitionLoad is one try at sending a partition all its tasks.
+type partitionLoad struct {
+	Partition
+	stamp         uint64 // Of the leader that must take them.
+	leaderChanged atomic.Bool
+}
+
+// noteNewLeader returns err, unless that says only that the load must begin again.
+func (r *restorer) noteNewLeader(l *partitionLoad, err error) error {
+	if connect.CodeOf(err) != connect.CodeAborted {
+		return err
+	}
+	l.leaderChanged.Store(true)
+	r.Progress.Trouble.Store(&err)
+	return nil
+}
+
 func (r *restorer) warn(format string, args ...any) {
-	r.result.Warnings = append(r.result.Warnings, fmt.Sprintf(format, args...))
+	if warning := fmt.Sprintf(format, args...); !slices.Contains(r.result.Warnings, warning) {
+		r.result.Warnings = append(r.result.Warnings, warning)
+	}
 }
 
 func (r *restorer) isOwnKey(k *v1.CatalogKey) bool {
@@ -173,13 +217,23 @@ func (r *restorer) loadCatalog(ctx context.Context, catalog *v1.Catalog) error {
 
 // loadTasks cuts the tasks wherever a partition of the old cluster or of the new one ends, so that
 // each range comes from few files and goes to one leader.
-func (r *restorer) loadTasks(ctx context.Context, partitions []Partition) error {
-	var parts []Partition
+func (r *restorer) loadTasks(ctx context.Context, loads []*partitionLoad) error {
+	type part struct {
+		to    *partitionLoad
+		tasks Range
+	}
+	var parts []part
 	old := r.folder.Manifest().Partitions
-	for _, to := range partitions {
+	for _, to := range loads {
+		leader, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: to.ID})
+		if err != nil {
+			return err
+		}
+		to.stamp = leader.Stamp
+		to.leaderChanged.Store(false)
 		for _, from := range old {
 			if tasks, overlaps := to.overlap(from.Range); overlaps {
-				parts = append(parts, Partition{ID: to.ID, Range: tasks})
+				parts = append(parts, part{to, tasks})
 			}
 		}
 	}
@@ -188,17 +242,17 @@ func (r *restorer) loadTasks(ctx context.Context, partitions []Partition) error 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(loadsPerNode*len(r.result.Routes.Members), maxLoads))
 	for _, part := range parts {
-		group.Go(func() error { return r.loadRange(ctx, part.ID, part.Range) })
+		group.Go(func() error { return r.noteNewLeader(part.to, r.loadRange(ctx, part.to, part.tasks)) })
 	}
 	return group.Wait()
 }
 
-func (r *restorer) loadRange(ctx context.Context, partition uint32, tasks Range) error {
+func (r *restorer) loadRange(ctx context.Context, to *partitionLoad, tasks Range) error {
 	entry, size := facts.Entry{Level: r.folder.Manifest().Level}, 0
 	send := func() error {
 		data := entry.Encode()
 		entry.Changes, size = entry.Changes[:0], 0
-		return r.load(ctx, partition, data)
+		return r.load(ctx, to, data)
 	}
 	err := r.folder.each(tasks, func(c change) error {
 		r.Progress.count(c)
@@ -217,9 +271,9 @@ func (r *restorer) loadRange(ctx context.Context, partition uint32, tasks Range)
 
 // load sends an entry, and holds up all ranges while the node's store is far behind its log. Nothing
 // else would: a log takes writes faster than a store, and the difference waits in the node's memory.
-func (r *restorer) load(ctx context.Context, partition uint32, entry []byte) error {
+func (r *restorer) load(ctx context.Context, to *partitionLoad, entry []byte) error {
 	r.stores.RLock()
-	response, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: partition, Entry: entry})
+	response, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: to.ID, Stamp: to.stamp, Entry: entry})
 	r.stores.RUnlock()
 	if err != nil || response.UnsavedBytes <= maxUnsavedAtNode {
 		return err
@@ -227,7 +281,7 @@ func (r *restorer) load(ctx context.Context, partition uint32, entry []byte) err
 	r.stores.Lock()
 	defer r.stores.Unlock()
 	for {
-		response, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: partition})
+		response, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: to.ID})
 		if err != nil || response.UnsavedBytes <= maxUnsavedAtNode {
 			return err
 		}

@@ -26,7 +26,7 @@ func TestARestoreWaitsForAStoreThatIsBehind(t *testing.T) {
 	store, entry := &slowStore{}, make([]byte, 2<<20)
 	r := &restorer{cluster: &cluster{patience: time.Minute, nodes: []*node{{client: &apiclient.Client{Backup: store}}}}}
 	for range 100 {
-		must(t, r.load(t.Context(), 1, entry))
+		must(t, r.load(t.Context(), &partitionLoad{}, entry))
 	}
 	if store.most > maxUnsavedAtNode+uint64(len(entry)) {
 		t.Fatalf("%d MiB waited in the node's memory", store.most>>20)

@@ -24,13 +24,13 @@ const (
 // A scan copies what a partition's store holds and the folder lacks.
 //
 // Its pages come from different moments, and perhaps from different replicas. That does no harm,
-// since it also reads the log from the first page's moment on. It does so as it goes, because a
-// scan can take longer than the log is kept.
+// since it also reads the log from the first page's moment on. It does so after every page, because
+// a scan can take longer than the log is kept, and because only the log can show a later leader to have
+// the history that the pages came from.
 type scan struct {
 	*copier
-	reached   Partition // How far the log has been read. Its Index is 0 before the first page.
-	logReadAt time.Time
-	log       logBuffer
+	reached Partition // How far the log has been read. Its Index is 0 before the first page.
+	log     logBuffer
 }
 
 // scan returns the files that bring a partition from p to the present. They join the backup only
@@ -63,9 +63,6 @@ func (c *copier) scan(ctx context.Context, p Partition) (_ Partition, _ []File, 
 		return p, nil, err
 	}
 	s.log.files = append(s.log.files, files...)
-	if err := s.readLog(ctx); err != nil {
-		return p, nil, err
-	}
 	err = s.log.spill(c.folder, p.Range)
 	return s.reached, s.log.files, err
 }
@@ -78,18 +75,9 @@ func (s *scan) readPages(ctx context.Context, minIndex uint64, copied *copiedTas
 		if request.Copied, request.MoreCopied, err = copied.from(request.From); err != nil {
 			return err
 		}
-		asked := time.Now()
-		page, err := call(ctx, s.cluster, s.reached.ID, func(ctx context.Context, client *apiclient.Client) (*v1.ReadTasksResponse, error) {
-			return client.Backup.ReadTasks(ctx, request)
-		})
+		page, took, err := s.readPage(ctx, request)
 		if err != nil {
 			return err
-		}
-		took := time.Since(asked)
-		if s.reached.Index == 0 {
-			// A later page from a replica that has stored less would lack what lies between.
-			s.reached.moveTo(page.Stored)
-			request.MinIndex = s.reached.Index
 		}
 		changes, err := decode(page.Entry)
 		if err != nil {
@@ -105,19 +93,35 @@ func (s *scan) readPages(ctx context.Context, minIndex uint64, copied *copiedTas
 			return nil
 		}
 		request.From = page.Next
-		if time.Since(s.logReadAt) > readLogEvery {
-			if err := s.readLog(ctx); err != nil {
-				return err
-			}
-		}
 		if err := rest(ctx, took, page.WritesPerS); err != nil {
 			return err
 		}
 	}
 }
 
+// readPage returns a page of the store, once the log has been read past it under the same leader.
+func (s *scan) readPage(ctx context.Context, request *v1.ReadTasksRequest) (_ *v1.ReadTasksResponse, took time.Duration, _ error) {
+	for {
+		asked := time.Now()
+		page, err := call(ctx, s.cluster, s.reached.ID, func(ctx context.Context, client *apiclient.Client) (*v1.ReadTasksResponse, error) {
+			return client.Backup.ReadTasks(ctx, request)
+		})
+		if err != nil {
+			return nil, 0, err
+		}
+		took = time.Since(asked)
+		if s.reached.Index == 0 {
+			// A later page from a replica that has stored less would lack what lies between.
+			s.reached.moveTo(page.Stored, page.Stamp)
+			request.MinIndex = s.reached.Index
+		}
+		if err := s.readLog(ctx); err != nil || s.reached.ledBy(page.Stamp) {
+			return page, took, err
+		}
+	}
+}
+
 func (s *scan) readLog(ctx context.Context) error {
-	defer func() { s.logReadAt = time.Now() }()
 	return s.cluster.readLog(ctx, &s.reached, func(changes []change) error {
 		s.log.add(changes)
 		if s.log.bytes < scanBufferBytes {

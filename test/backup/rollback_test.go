@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
+	"intentledger/internal/tools/localcluster"
+)
+
+// The tests here put a disk back. A lone node takes one term at each start, so both histories have the same terms.
+
+var onePartition = localcluster.Options{Nodes: 1, Partitions: 1}
+
+// coldCopy stops the only node, copies its folder, and starts it again.
+func (s *site) coldCopy() string {
+	node := s.Nodes[0]
+	must(s.t, node.Terminate())
+	copied := copyOf(s.t, node.Data)
+	must(s.t, node.Start())
+	must(s.t, s.WaitServing(s.t.Context()))
+	return copied
+}
+
+// putBack starts the only node on a cold copy.
+func (s *site) putBack(copied string) {
+	node := s.Nodes[0]
+	must(s.t, node.Terminate())
+	must(s.t, os.RemoveAll(node.Data))
+	must(s.t, os.Rename(copied, node.Data))
+	node.Argv = append(node.Argv, "--restored")
+	must(s.t, node.Start())
+	node.Argv = node.Argv[:len(node.Argv)-1]
+	must(s.t, s.WaitServing(s.t.Context()))
+}
+
+func (s *site) mustBook(task string, requestBytes int) booking {
+	booked, err := s.book(s.t.Context(), task, "hotel", make([]byte, requestBytes))
+	must(s.t, err)
+	return booked
+}
+
+// wantRefused backs up a cluster that has lost a booking, which the folder must keep.
+func (s *site) wantRefused(dir string, lost booking) {
+	s.t.Helper()
+	s.start("backup", "--to", dir).want(1, "the cluster has lost writes")
+	restore(s.t, dir, oneNode, "--replicas", "1").wantBookings([]booking{lost})
+}
+
+func TestEntriesWithoutFactsDoNotPassForTheSameHistory(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, onePartition), t.TempDir()
+	old.mustBook("early", 10)
+	copied := old.coldCopy()
+	lost := old.mustBook("trip", 10)
+	// Each of these is logged with no facts: the step is done, and later the ledger is held.
+	beginInVain := func(times int) {
+		for range times {
+			_, _ = old.api.Ledger.Begin(t.Context(), &v1.BeginRequest{Task: "trip", Step: "hotel", AttemptId: "again", LeaseMs: 60_000})
+		}
+	}
+	beginInVain(10)
+	old.backUp(dir)
+
+	old.putBack(copied)
+	beginInVain(50)
+	old.releaseHold()
+	old.mustBook("trip", 500)
+	old.wantRefused(dir, lost)
+}
+
+func TestAnEmptiedLogDoesNotPassForTheSameHistory(t *testing.T) {
+	t.Parallel()
+	o := onePartition
+	o.ExtraArgs = []string{"--erase-within", "4s"}
+	old, dir := newSite(t, o), t.TempDir()
+	old.mustBook("early", 10)
+	copied := old.coldCopy()
+	lost := old.mustBook("trip", 10)
+	old.shrink("early")
+	until(t, "the erasure has emptied the log", func() bool { return old.logged("payloads are erased") })
+	old.backUp(dir)
+
+	old.putBack(copied)
+	old.releaseHold()
+	for _, task := range append(names("later", 10), "trip") {
+		old.mustBook(task, 500)
+	}
+	old.wantRefused(dir, lost)
+}
+
+func TestALaterDirectoryDoesNotPassForTheSameHistory(t *testing.T) {
+	for lost, change := range map[string]func(context.Context, *site) error{
+		"the revocation of the key": func(ctx context.Context, s *site) error {
+			_, err := s.api.Admin.RevokeKey(ctx, &v1.RevokeKeyRequest{Name: "leaked"})
+			return err
+		},
+		`the key "new"`: func(ctx context.Context, s *site) error {
+			_, err := s.api.Admin.CreateKey(ctx, &v1.CreateKeyRequest{Name: "new", Namespace: "default", Role: v1.Role_ROLE_AGENT})
+			return err
+		},
+		`version 1 of provider "agency"`: func(ctx context.Context, s *site) error {
+			return s.ledger.SetProvider(ctx, client.Provider{Name: "agency", LateCallBound: time.Hour})
+		},
+	} {
+		t.Run(lost, func(t *testing.T) {
+			t.Parallel()
+			old, dir := newSite(t, localcluster.Options{Nodes: 1, Partitions: 1, Secure: true}), t.TempDir()
+			_, err := old.api.Admin.CreateKey(t.Context(), &v1.CreateKeyRequest{Name: "leaked", Namespace: "default", Role: v1.Role_ROLE_AGENT})
+			must(t, err)
+			copied := old.coldCopy()
+			must(t, change(t.Context(), old))
+			old.backUp(dir)
+
+			old.putBack(copied)
+			old.releaseHold()
+			for _, name := range append(names("provider", 10), "agency") {
+				must(t, old.ledger.SetProvider(t.Context(), client.Provider{Name: name}))
+			}
+			old.start("backup", "--to", dir).want(1, "the cluster has lost writes", fmt.Sprint("the directory lacks ", lost))
+		})
+	}
+}
+
+func TestARestoreLoadsAgainWhatItsClusterHasLost(t *testing.T) {
+	t.Parallel()
+	old, dir, tasks := newSite(t, oneNode), t.TempDir(), names("trip", 20)
+	old.bookEach(tasks, "hotel", 100)
+	old.backUp(dir)
+
+	fresh, g := newGatedSite(t)
+	restoring := fresh.restoreThrough(g, dir)
+	empty := fresh.coldCopy()
+	fresh.await("all is loaded", g.openUntil(func(r *v1.RestoreTasksRequest) bool { return r.Finish }))
+	fresh.putBack(empty)
+	g.open()
+	restoring.want(0, "Restored cluster")
+	fresh.wantSame(old, tasks)
+}
