@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"intentledger/internal/common/apikey"
+	"intentledger/internal/common/durable"
 )
 
 const (
@@ -171,12 +172,8 @@ const (
 
 // write replaces a file by renaming, so that a secret never inherits an old file's mode.
 func write(dir, file string, data []byte, mode fs.FileMode) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeDir(dir); err != nil {
 		return err
 	}
-	temp := filepath.Join(dir, "."+rand.Text())
-	if err := os.WriteFile(temp, data, mode); err != nil {
-		return err
-	}
-	return os.Rename(temp, filepath.Join(dir, file))
+	return durable.WriteFile(filepath.Join(dir, file), data, mode)
 }

@@ -118,6 +118,21 @@ type Kept struct {
 // Kept returns what damaged/ held at Open.
 func (d *Disk) Kept() Kept { return d.kept }
 
+// noteKept looks under damaged/ after an opening. If the log shows that the folder has no group, then what
+// this opening has put there holds no record, as when a power cut tore a first start. That is deleted at once,
+// or it would pass for a cluster's data.
+func (d *Disk) noteKept(before Kept) (err error) {
+	if d.kept, err = d.folder.findKept(); err != nil || d.kept == before {
+		return err
+	}
+	noGroups := !d.newLog && len(d.Log.Damage()) == 0 && len(d.Log.Groups()) == 0
+	if before != (Kept{}) || !noGroups {
+		return nil
+	}
+	d.kept = Kept{}
+	return d.DeleteKept()
+}
+
 // DeleteKept empties damaged/ of our files. It must wait until the node's replicas are whole again,
 // but no longer: the files hold payloads that may since have been erased. LANE.
 func (d *Disk) DeleteKept() error {

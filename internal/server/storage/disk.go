@@ -61,6 +61,7 @@ type Disk struct {
 
 	folder     *folder // Nil after Mount alone.
 	kept       Kept
+	newLog     bool // This opening has created it.
 	hasFormat1 bool
 	release    func() error // What Open took beyond the Parts.
 }
@@ -100,6 +101,7 @@ func (d *Disk) recover() error {
 	case owner != 0 && owner != d.Log.id:
 		return beyondRepair("the state belongs to another log")
 	case frames == 0:
+		d.newLog = true
 		if err := d.Log.create(); err != nil {
 			return err
 		}

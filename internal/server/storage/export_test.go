@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -10,7 +11,7 @@ import (
 // OpenOn is Open on another file system, with no lock and no witness.
 func OpenOn(fs vfs.FS, dir string, o Options) (*Disk, error) {
 	f := folder{fs, dir}
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
+	if err := errors.Join(fs.MkdirAll(dir, 0o700), f.sub("..").Sync()); err != nil {
 		return nil, err
 	}
 	if err := f.claim(); err != nil {

@@ -12,12 +12,16 @@ import (
 
 const (
 	manifestPrefix = "MANIFEST-"
+	markerPrefix   = "marker."
 	flushCategory  = "pebble-memtable-flush"
 	// Pebble writes a block at a time. Fewer system calls pay for the parity.
 	writeBufferSize = 256 << 10
 )
 
 // parityFS keeps a parity beside each of Pebble's tables, blob files and manifests.
+//
+// It also syncs the folder where Pebble does not. Pebble creates a manifest, creates a marker that names it, removes
+// the last marker, and only then syncs. A power cut could keep any of those three changes without the others.
 type parityFS struct {
 	vfs.FS
 	dir folder
@@ -52,6 +56,11 @@ func (fs *parityFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 
 func (fs *parityFS) Remove(path string) error {
 	name := filepath.Base(path)
+	if strings.HasPrefix(name, markerPrefix) {
+		if err := fs.dir.Sync(); err != nil {
+			return err
+		}
+	}
 	fs.mu.Lock()
 	delete(fs.finished, name)
 	err := fs.dir.removeIfThere(name + paritySuffix)
@@ -84,6 +93,7 @@ type parityFile struct {
 	name   string
 	parity parity
 	synced bool // All that was written. Pebble closes a file unsynced only to abandon it.
+	named  bool // It is a manifest whose name is durable.
 }
 
 func (f *parityFile) Write(p []byte) (int, error) {
@@ -113,10 +123,16 @@ func (f *parityFile) sync(how func() error) error {
 		return err
 	}
 	f.synced = true
-	if isManifest(f.name) {
-		return f.fs.finish(f.name, &f.parity)
+	if !isManifest(f.name) {
+		return nil
 	}
-	return nil
+	if !f.named {
+		if err := f.fs.dir.Sync(); err != nil {
+			return err
+		}
+		f.named = true
+	}
+	return f.fs.finish(f.name, &f.parity)
 }
 
 func (f *parityFile) Close() error {

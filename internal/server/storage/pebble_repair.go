@@ -44,6 +44,10 @@ type repair struct {
 }
 
 func (r *repair) run() (err error) {
+	// A process that was killed may have left names unsynced, and this one will remove what they replace.
+	if err := r.dir.Sync(); err != nil {
+		return err
+	}
 	if r.names, err = r.dir.List(); err != nil {
 		return err
 	}
@@ -93,6 +97,9 @@ func (r *repair) files() map[string]int64 {
 // keepUnlisted saves the files that Pebble is about to delete. The part of the manifest that cannot
 // be read may have listed them.
 func (r *repair) keepUnlisted() error {
+	if !slices.ContainsFunc(r.names, func(name string) bool { return isTable(name) || isBlob(name) }) {
+		return nil // Only those hold records.
+	}
 	for _, name := range r.names {
 		_, listed := r.sizes[name]
 		if isManifest(name) || (isTable(name) || isBlob(name)) && !listed {

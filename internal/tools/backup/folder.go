@@ -27,6 +27,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/dirlock"
+	"intentledger/internal/common/durable"
 )
 
 // ErrDamaged means that a file of a backup is missing, or is not what was written.
@@ -36,9 +37,11 @@ func damaged(name, format string, args ...any) error {
 	return fmt.Errorf("%w: %s: %s", ErrDamaged, name, fmt.Sprintf(format, args...))
 }
 
-const nextManifestName = manifestName + ".new"
+const nextManifestName = manifestName + durable.TemporarySuffix
 
-var numberedName = regexp.MustCompile(`^(\d{12})\.(facts|catalog)$`)
+const private fs.FileMode = 0o600
+
+var numberedName = regexp.MustCompile(`^(\d{12})\.(facts|catalog|catalog\.new)$`)
 
 // A Folder holds one cluster's backup. It is locked while it is open.
 type Folder struct {
@@ -47,8 +50,9 @@ type Folder struct {
 
 	// mu is held while the manifest is replaced, and while files that it lists are opened. An open
 	// file stays readable after a merge has removed it.
-	mu       sync.Mutex
-	manifest Manifest
+	mu sync.Mutex
+	// manifest is read without the lock, so that a backup whose disk hangs can still say how far behind it is.
+	manifest atomic.Pointer[Manifest]
 }
 
 // Open opens a finished backup for reading.
@@ -57,7 +61,7 @@ func Open(path string) (*Folder, error) {
 		if err := f.readManifest(); err != nil {
 			return err
 		}
-		if f.manifest.Time.IsZero() {
+		if f.Manifest().Time.IsZero() {
 			return errors.New("its first backup never finished, so it holds only part of a cluster")
 		}
 		return nil
@@ -66,7 +70,7 @@ func Open(path string) (*Folder, error) {
 
 // Create opens a folder for writing. It must be new, empty, or a backup's.
 func Create(path string) (*Folder, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := durable.MakeDir(path); err != nil {
 		return nil, err
 	}
 	return open(path, dirlock.Exclusive, func(f *Folder) error {
@@ -91,6 +95,7 @@ func open(path string, lock dirlock.Mode, prepare func(*Folder) error) (*Folder,
 		return nil, err
 	}
 	f := &Folder{dir: dir}
+	f.manifest.Store(&Manifest{})
 	err = dirlock.Lock(dir, lock)
 	if errors.Is(err, dirlock.ErrHeld) {
 		err = errors.New("another backup or restore is using it; stop that one first")
@@ -108,11 +113,7 @@ func open(path string, lock dirlock.Mode, prepare func(*Folder) error) (*Folder,
 func (f *Folder) Close() { _ = f.dir.Close() }
 
 // Manifest returns the present one. Its lists must not be changed.
-func (f *Folder) Manifest() Manifest {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.manifest
-}
+func (f *Folder) Manifest() Manifest { return *f.manifest.Load() }
 
 func (f *Folder) path(name string) string { return filepath.Join(f.dir.Name(), name) }
 
@@ -124,13 +125,18 @@ func (f *Folder) readManifest() error {
 	if err != nil {
 		return err
 	}
-	f.manifest, err = parseManifest(data)
+	m, err := parseManifest(data)
+	f.manifest.Store(&m)
 	return err
 }
 
 // removeUnlisted clears away what an interrupted backup left, and finds the last number in use.
 func (f *Folder) removeUnlisted(names []string) error {
-	listed := f.manifest.names()
+	// A backup that was killed may not have synced this manifest's name, and the last one may list these files.
+	if err := f.dir.Sync(); err != nil {
+		return err
+	}
+	listed := f.Manifest().names()
 	for _, name := range names {
 		if numberedName.MatchString(name) && !listed[name] {
 			if err := os.Remove(f.path(name)); err != nil {
@@ -162,7 +168,7 @@ func (m Manifest) names() map[string]bool {
 // Those that it adds must have been synced.
 func (f *Folder) update(edit func(*Manifest)) error {
 	f.mu.Lock()
-	before, next := f.manifest, f.manifest.clone()
+	before, next := f.Manifest(), f.Manifest().clone()
 	edit(&next)
 	err := f.writeManifest(next)
 	f.mu.Unlock()
@@ -183,31 +189,15 @@ func (f *Folder) writeManifest(m Manifest) error {
 	if err != nil {
 		return err
 	}
-	if err := writeSynced(f.path(nextManifestName), data); err != nil {
-		return err
-	}
 	// After a power cut the manifest must not name a file that the folder has lost.
 	if err := f.dir.Sync(); err != nil {
 		return err
 	}
-	if err := os.Rename(f.path(nextManifestName), f.path(manifestName)); err != nil {
+	if err := durable.WriteFile(f.path(manifestName), data, private); err != nil {
 		return err
 	}
-	f.manifest = m
-	return f.dir.Sync()
-}
-
-func createPrivate(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-}
-
-func writeSynced(path string, data []byte) error {
-	file, err := createPrivate(path)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
+	f.manifest.Store(&m)
+	return nil
 }
 
 func (f *Folder) newName(kind string) string {
@@ -217,7 +207,7 @@ func (f *Folder) newName(kind string) string {
 // newFile begins a file of changes to the tasks in a range. The caller must call its discard.
 func (f *Folder) newFile(tasks Range) (*fileWriter, error) {
 	name := f.newName("facts")
-	file, err := createPrivate(f.path(name))
+	file, err := os.OpenFile(f.path(name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, private)
 	if err != nil {
 		return nil, err
 	}
@@ -264,13 +254,13 @@ func (f *Folder) writeCatalog(data []byte) (File, error) {
 		return present, nil
 	}
 	listed := File{Name: f.newName("catalog"), Size: int64(len(data)), Checksum: checksum}
-	return listed, writeSynced(f.path(listed.Name), data)
+	return listed, durable.WriteFile(f.path(listed.Name), data, private)
 }
 
 func (f *Folder) readCatalog() (*v1.Catalog, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	listed, catalog := f.manifest.Catalog, &v1.Catalog{}
+	listed, catalog := f.Manifest().Catalog, &v1.Catalog{}
 	if listed.Name == "" { // The first backup has not finished.
 		return catalog, nil
 	}

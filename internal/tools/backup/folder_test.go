@@ -122,7 +122,7 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 	dir := f.path("")
 	f.Close()
 	must(t, check(t, dir))
-	for _, name := range []string{manifestName, f.manifest.Catalog.Name, f.manifest.Files[0].Name} {
+	for _, name := range []string{manifestName, f.Manifest().Catalog.Name, f.Manifest().Files[0].Name} {
 		data, err := os.ReadFile(f.path(name))
 		must(t, err)
 		file, err := os.OpenFile(f.path(name), os.O_WRONLY, 0)
@@ -174,4 +174,29 @@ func TestWhatAKilledBackupLeftIsRemoved(t *testing.T) {
 	if leftover == nil || notes != nil {
 		t.Fatalf("the leftover: %v; the operator's notes: %v", leftover, notes)
 	}
+}
+
+func TestNothingIsRemovedUntilTheManifestsNameIsSynced(t *testing.T) {
+	f := newFolder(t)
+	w, err := f.newFile(allTasks)
+	must(t, err)
+	defer w.discard()
+	f.Close() // Its sync now fails.
+	err = f.removeUnlisted([]string{w.listed.Name})
+	if _, gone := os.Stat(f.path(w.listed.Name)); err == nil || gone != nil {
+		t.Fatalf("the removal: %v; the file: %v", err, gone)
+	}
+}
+
+func TestTheManifestCanBeReadWhileTheNextOneHangs(t *testing.T) {
+	f := newFolder(t)
+	must(t, f.update(func(*Manifest) {
+		read := make(chan Manifest, 1)
+		go func() { read <- f.Manifest() }()
+		select {
+		case <-read:
+		case <-time.After(time.Minute):
+			t.Error("it waits for the update")
+		}
+	}))
 }

@@ -48,7 +48,7 @@ func (h *heads) Pop() any {
 func (f *Folder) read(tasks Range) (*reader, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	r, err := f.readFiles(f.manifest.Files, tasks)
+	r, err := f.readFiles(f.Manifest().Files, tasks)
 	if err != nil {
 		return nil, err
 	}

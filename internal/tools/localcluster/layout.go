@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"intentledger/internal/common/certs"
+	"intentledger/internal/common/durable"
 )
 
 const (
@@ -66,13 +67,10 @@ func WriteJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".new", append(data, '\n'), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return durable.WriteFile(path, append(data, '\n'), 0o644)
 }
 
 func (l layout) nodes(o Options) []*Node {
