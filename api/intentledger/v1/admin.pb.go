@@ -1372,6 +1372,7 @@ func (x *RevokeKeyRequest) GetName() string {
 
 type RevokeKeyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Unreached     []string               `protobuf:"bytes,1,rep,name=unreached,proto3" json:"unreached,omitempty"` // Nodes that have not confirmed it. Each honours the key until it hears from a peer.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1404,6 +1405,13 @@ func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RevokeKeyResponse.ProtoReflect.Descriptor instead.
 func (*RevokeKeyResponse) Descriptor() ([]byte, []int) {
 	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RevokeKeyResponse) GetUnreached() []string {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
 }
 
 type ListKeysRequest struct {
@@ -1583,8 +1591,9 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x14.intentledger.v1.KeyR\x03key\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x13\n" +
-	"\x11RevokeKeyResponse\"\x11\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"1\n" +
+	"\x11RevokeKeyResponse\x12\x1c\n" +
+	"\tunreached\x18\x01 \x03(\tR\tunreached\"\x11\n" +
 	"\x0fListKeysRequest\"<\n" +
 	"\x10ListKeysResponse\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.intentledger.v1.KeyR\x04keys*V\n" +

@@ -4462,8 +4462,11 @@ type SetProviderRequest struct {
 	Version        uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	KeysPerItem    bool   `protobuf:"varint,11,opt,name=keys_per_item,json=keysPerItem,proto3" json:"keys_per_item,omitempty"`          // A batch call takes a key for each item. Otherwise grouped claims are search_only.
 	PendingCheckMs uint32 `protobuf:"varint,12,opt,name=pending_check_ms,json=pendingCheckMs,proto3" json:"pending_check_ms,omitempty"` // A pending effect is first checked after this long, then ever more seldom. Default 60,000.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a caller that has read the settings and edited them: the version that it read, or 0 if there were none.
+	// If they have changed since, the request is CONFLICT and changes nothing. It is never stored or listed.
+	IfVersion     *uint64 `protobuf:"varint,13,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetProviderRequest) Reset() {
@@ -4576,6 +4579,13 @@ func (x *SetProviderRequest) GetKeysPerItem() bool {
 func (x *SetProviderRequest) GetPendingCheckMs() uint32 {
 	if x != nil {
 		return x.PendingCheckMs
+	}
+	return 0
+}
+
+func (x *SetProviderRequest) GetIfVersion() uint64 {
+	if x != nil && x.IfVersion != nil {
+		return *x.IfVersion
 	}
 	return 0
 }
@@ -5510,7 +5520,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\aunknown\x18\x04 \x01(\rR\aunknown\"T\n" +
 	"\x0eStandingEffect\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n" +
-	"\x05needs\x18\x02 \x03(\tR\x05needs\"\xd3\x03\n" +
+	"\x05needs\x18\x02 \x03(\tR\x05needs\"\x86\x04\n" +
 	"\x12SetProviderRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5527,8 +5537,11 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\x04R\aversion\x12\"\n" +
 	"\rkeys_per_item\x18\v \x01(\bR\vkeysPerItem\x12(\n" +
-	"\x10pending_check_ms\x18\f \x01(\rR\x0ependingCheckMsB\x15\n" +
-	"\x13_late_call_bound_ms\"/\n" +
+	"\x10pending_check_ms\x18\f \x01(\rR\x0ependingCheckMs\x12\"\n" +
+	"\n" +
+	"if_version\x18\r \x01(\x04H\x01R\tifVersion\x88\x01\x01B\x15\n" +
+	"\x13_late_call_bound_msB\r\n" +
+	"\v_if_version\"/\n" +
 	"\x13SetProviderResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xb3\x01\n" +
 	"\x11PollChoresRequest\x12\x1a\n" +

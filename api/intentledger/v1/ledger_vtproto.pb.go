@@ -1352,6 +1352,10 @@ func (m *SetProviderRequest) CloneVT() *SetProviderRequest {
 		tmpVal := *rhs
 		r.LateCallBoundMs = &tmpVal
 	}
+	if rhs := m.IfVersion; rhs != nil {
+		tmpVal := *rhs
+		r.IfVersion = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3545,6 +3549,9 @@ func (this *SetProviderRequest) EqualVT(that *SetProviderRequest) bool {
 		return false
 	}
 	if this.PendingCheckMs != that.PendingCheckMs {
+		return false
+	}
+	if p, q := this.IfVersion, that.IfVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7541,6 +7548,11 @@ func (m *SetProviderRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfVersion))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.PendingCheckMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingCheckMs))
 		i--
@@ -9651,6 +9663,9 @@ func (m *SetProviderRequest) SizeVT() (n int) {
 	}
 	if m.PendingCheckMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingCheckMs))
+	}
+	if m.IfVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19243,6 +19258,26 @@ func (m *SetProviderRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30304,6 +30339,26 @@ func (m *SetProviderRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

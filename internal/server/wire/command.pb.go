@@ -51,12 +51,15 @@ type Command struct {
 	//	*Command_KnownLevel
 	//	*Command_WorkerSeen
 	//	*Command_ProviderSpread
+	//	*Command_Relist
+	//	*Command_FirstKey
 	//	*Command_Init
 	//	*Command_Status
 	//	*Command_Vouch
 	//	*Command_Routes
 	//	*Command_Inspect
 	//	*Command_ReleaseHold
+	//	*Command_StoreDirectory
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	Actor         string         `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"` // The name of the key that settled by hand, or closed.
 	unknownFields protoimpl.UnknownFields
@@ -296,6 +299,24 @@ func (x *Command) GetProviderSpread() *Provider {
 	return nil
 }
 
+func (x *Command) GetRelist() *Relist {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Relist); ok {
+			return x.Relist
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFirstKey() *FirstKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FirstKey); ok {
+			return x.FirstKey
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetInit() *v1.InitRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Init); ok {
@@ -348,6 +369,15 @@ func (x *Command) GetReleaseHold() *v1.ReleaseHoldRequest {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetStoreDirectory() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_StoreDirectory); ok {
+			return x.StoreDirectory
+		}
+	}
+	return 0
 }
 
 func (x *Command) GetActor() string {
@@ -447,6 +477,14 @@ type Command_ProviderSpread struct {
 	ProviderSpread *Provider `protobuf:"bytes,41,opt,name=provider_spread,json=providerSpread,proto3,oneof"` // Every partition has logged this version of its settings.
 }
 
+type Command_Relist struct {
+	Relist *Relist `protobuf:"bytes,50,opt,name=relist,proto3,oneof"`
+}
+
+type Command_FirstKey struct {
+	FirstKey *FirstKey `protobuf:"bytes,51,opt,name=first_key,json=firstKey,proto3,oneof"`
+}
+
 type Command_Init struct {
 	// For a node.
 	Init *v1.InitRequest `protobuf:"bytes,9,opt,name=init,proto3,oneof"`
@@ -470,6 +508,10 @@ type Command_Inspect struct {
 
 type Command_ReleaseHold struct {
 	ReleaseHold *v1.ReleaseHoldRequest `protobuf:"bytes,22,opt,name=release_hold,json=releaseHold,proto3,oneof"`
+}
+
+type Command_StoreDirectory struct {
+	StoreDirectory uint64 `protobuf:"varint,52,opt,name=store_directory,json=storeDirectory,proto3,oneof"` // It answers once its disk has this version.
 }
 
 func (*Command_Op) isCommand_Kind() {}
@@ -514,6 +556,10 @@ func (*Command_WorkerSeen) isCommand_Kind() {}
 
 func (*Command_ProviderSpread) isCommand_Kind() {}
 
+func (*Command_Relist) isCommand_Kind() {}
+
+func (*Command_FirstKey) isCommand_Kind() {}
+
 func (*Command_Init) isCommand_Kind() {}
 
 func (*Command_Status) isCommand_Kind() {}
@@ -525,6 +571,8 @@ func (*Command_Routes) isCommand_Kind() {}
 func (*Command_Inspect) isCommand_Kind() {}
 
 func (*Command_ReleaseHold) isCommand_Kind() {}
+
+func (*Command_StoreDirectory) isCommand_Kind() {}
 
 // The answer to a Command. Every failure is in result.error.
 type Reply struct {
@@ -543,6 +591,7 @@ type Reply struct {
 	Load          *NodeLoad               `protobuf:"bytes,19,opt,name=load,proto3" json:"load,omitempty"`                         // After a Backup or a Restore.
 	Unchanged     bool                    `protobuf:"varint,20,opt,name=unchanged,proto3" json:"unchanged,omitempty"`              // A write that changed nothing, as a repeat does.
 	ToSpread      *Provider               `protobuf:"bytes,40,opt,name=to_spread,json=toSpread,proto3" json:"to_spread,omitempty"` // After a SetProvider: every partition must log this before the client is answered.
+	Unreached     []string                `protobuf:"bytes,50,rep,name=unreached,proto3" json:"unreached,omitempty"`               // After a revocation: the nodes that have not stored it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +720,13 @@ func (x *Reply) GetUnchanged() bool {
 func (x *Reply) GetToSpread() *Provider {
 	if x != nil {
 		return x.ToSpread
+	}
+	return nil
+}
+
+func (x *Reply) GetUnreached() []string {
+	if x != nil {
+		return x.Unreached
 	}
 	return nil
 }
@@ -1231,11 +1287,141 @@ func (x *Settled) GetPlan() uint64 {
 	return 0
 }
 
+// A group is not where the directory says, because one of the two has gone back in time.
+type Relist struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Seen          *Placement             `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`  // It counts only while the directory still has this plan, as far carried out.
+	Plan          uint64                 `protobuf:"varint,3,opt,name=plan,proto3" json:"plan,omitempty"` // Of the group's own newest Config.
+	Voters        []uint64               `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Outgoing      []uint64               `protobuf:"varint,5,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relist) Reset() {
+	*x = Relist{}
+	mi := &file_wire_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relist) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relist) ProtoMessage() {}
+
+func (x *Relist) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relist.ProtoReflect.Descriptor instead.
+func (*Relist) Descriptor() ([]byte, []int) {
+	return file_wire_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Relist) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Relist) GetSeen() *Placement {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *Relist) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
+}
+
+func (x *Relist) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Relist) GetOutgoing() []uint64 {
+	if x != nil {
+		return x.Outgoing
+	}
+	return nil
+}
+
+// The key whose hash came with a member's certificates.
+type FirstKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstKey) Reset() {
+	*x = FirstKey{}
+	mi := &file_wire_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstKey) ProtoMessage() {}
+
+func (x *FirstKey) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstKey.ProtoReflect.Descriptor instead.
+func (*FirstKey) Descriptor() ([]byte, []int) {
+	return file_wire_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FirstKey) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *FirstKey) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xf7\f\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\x93\x0e\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1263,16 +1449,19 @@ const file_wire_command_proto_rawDesc = "" +
 	"knownLevel\x12>\n" +
 	"\vworker_seen\x18\x17 \x01(\v2\x1b.intentledger.wire.ProviderH\x00R\n" +
 	"workerSeen\x12F\n" +
-	"\x0fprovider_spread\x18) \x01(\v2\x1b.intentledger.wire.ProviderH\x00R\x0eproviderSpread\x122\n" +
+	"\x0fprovider_spread\x18) \x01(\v2\x1b.intentledger.wire.ProviderH\x00R\x0eproviderSpread\x123\n" +
+	"\x06relist\x182 \x01(\v2\x19.intentledger.wire.RelistH\x00R\x06relist\x12:\n" +
+	"\tfirst_key\x183 \x01(\v2\x1b.intentledger.wire.FirstKeyH\x00R\bfirstKey\x122\n" +
 	"\x04init\x18\t \x01(\v2\x1c.intentledger.v1.InitRequestH\x00R\x04init\x128\n" +
 	"\x06status\x18\n" +
 	" \x01(\v2\x1e.intentledger.v1.StatusRequestH\x00R\x06status\x125\n" +
 	"\x05vouch\x18\v \x01(\v2\x1d.intentledger.v1.VouchRequestH\x00R\x05vouch\x12;\n" +
 	"\x06routes\x18\f \x01(\v2!.intentledger.v1.GetRoutesRequestH\x00R\x06routes\x126\n" +
 	"\ainspect\x18\r \x01(\v2\x1a.intentledger.wire.InspectH\x00R\ainspect\x12H\n" +
-	"\frelease_hold\x18\x16 \x01(\v2#.intentledger.v1.ReleaseHoldRequestH\x00R\vreleaseHold\x12\x14\n" +
+	"\frelease_hold\x18\x16 \x01(\v2#.intentledger.v1.ReleaseHoldRequestH\x00R\vreleaseHold\x12)\n" +
+	"\x0fstore_directory\x184 \x01(\x04H\x00R\x0estoreDirectory\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actorB\x06\n" +
-	"\x04kind\"\xe9\x05\n" +
+	"\x04kind\"\x87\x06\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -1288,7 +1477,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06backup\x18\x10 \x01(\v2\x1e.intentledger.wire.BackupReplyR\x06backup\x12/\n" +
 	"\x04load\x18\x13 \x01(\v2\x1b.intentledger.wire.NodeLoadR\x04load\x12\x1c\n" +
 	"\tunchanged\x18\x14 \x01(\bR\tunchanged\x128\n" +
-	"\tto_spread\x18( \x01(\v2\x1b.intentledger.wire.ProviderR\btoSpread\"\x91\x01\n" +
+	"\tto_spread\x18( \x01(\v2\x1b.intentledger.wire.ProviderR\btoSpread\x12\x1c\n" +
+	"\tunreached\x182 \x03(\tR\tunreached\"\x91\x01\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x126\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1a.intentledger.wire.CommandR\bcommands\x12\x1b\n" +
@@ -1324,7 +1514,16 @@ const file_wire_command_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\x04R\amembers\"3\n" +
 	"\aSettled\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
-	"\x04plan\x18\x02 \x01(\x04R\x04planB#Z!intentledger/internal/server/wireb\x06proto3"
+	"\x04plan\x18\x02 \x01(\x04R\x04plan\"\x98\x01\n" +
+	"\x06Relist\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x120\n" +
+	"\x04seen\x18\x02 \x01(\v2\x1c.intentledger.wire.PlacementR\x04seen\x12\x12\n" +
+	"\x04plan\x18\x03 \x01(\x04R\x04plan\x12\x16\n" +
+	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12\x1a\n" +
+	"\boutgoing\x18\x05 \x03(\x04R\boutgoing\"6\n" +
+	"\bFirstKey\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hashB#Z!intentledger/internal/server/wireb\x06proto3"
 
 var (
 	file_wire_command_proto_rawDescOnce sync.Once
@@ -1338,7 +1537,7 @@ func file_wire_command_proto_rawDescGZIP() []byte {
 	return file_wire_command_proto_rawDescData
 }
 
-var file_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_wire_command_proto_goTypes = []any{
 	(*Command)(nil),                // 0: intentledger.wire.Command
 	(*Reply)(nil),                  // 1: intentledger.wire.Reply
@@ -1352,84 +1551,90 @@ var file_wire_command_proto_goTypes = []any{
 	(*Replan)(nil),                 // 9: intentledger.wire.Replan
 	(*Target)(nil),                 // 10: intentledger.wire.Target
 	(*Settled)(nil),                // 11: intentledger.wire.Settled
-	(*v1.Op)(nil),                  // 12: intentledger.v1.Op
-	(*Announcement)(nil),           // 13: intentledger.wire.Announcement
-	(*Review)(nil),                 // 14: intentledger.wire.Review
-	(*Backup)(nil),                 // 15: intentledger.wire.Backup
-	(*Restore)(nil),                // 16: intentledger.wire.Restore
-	(*ReleaseHold)(nil),            // 17: intentledger.wire.ReleaseHold
-	(*Provider)(nil),               // 18: intentledger.wire.Provider
-	(*StoredKey)(nil),              // 19: intentledger.wire.StoredKey
-	(*v1.Member)(nil),              // 20: intentledger.v1.Member
-	(*v1.DrainRequest)(nil),        // 21: intentledger.v1.DrainRequest
-	(*v1.RemoveRequest)(nil),       // 22: intentledger.v1.RemoveRequest
-	(*v1.InitRequest)(nil),         // 23: intentledger.v1.InitRequest
-	(*v1.StatusRequest)(nil),       // 24: intentledger.v1.StatusRequest
-	(*v1.VouchRequest)(nil),        // 25: intentledger.v1.VouchRequest
-	(*v1.GetRoutesRequest)(nil),    // 26: intentledger.v1.GetRoutesRequest
-	(*v1.ReleaseHoldRequest)(nil),  // 27: intentledger.v1.ReleaseHoldRequest
-	(*v1.Result)(nil),              // 28: intentledger.v1.Result
-	(*AnnouncementAck)(nil),        // 29: intentledger.wire.AnnouncementAck
-	(*Directory)(nil),              // 30: intentledger.wire.Directory
-	(*v1.InitResponse)(nil),        // 31: intentledger.v1.InitResponse
-	(*v1.StatusResponse)(nil),      // 32: intentledger.v1.StatusResponse
-	(*v1.VouchResponse)(nil),       // 33: intentledger.v1.VouchResponse
-	(*v1.GetRoutesResponse)(nil),   // 34: intentledger.v1.GetRoutesResponse
-	(*v1.ReleaseHoldResponse)(nil), // 35: intentledger.v1.ReleaseHoldResponse
-	(*ReviewReply)(nil),            // 36: intentledger.wire.ReviewReply
-	(*BackupReply)(nil),            // 37: intentledger.wire.BackupReply
-	(*NodeLoad)(nil),               // 38: intentledger.wire.NodeLoad
-	(*v1.Attempt)(nil),             // 39: intentledger.v1.Attempt
-	(*v1.Finding)(nil),             // 40: intentledger.v1.Finding
+	(*Relist)(nil),                 // 12: intentledger.wire.Relist
+	(*FirstKey)(nil),               // 13: intentledger.wire.FirstKey
+	(*v1.Op)(nil),                  // 14: intentledger.v1.Op
+	(*Announcement)(nil),           // 15: intentledger.wire.Announcement
+	(*Review)(nil),                 // 16: intentledger.wire.Review
+	(*Backup)(nil),                 // 17: intentledger.wire.Backup
+	(*Restore)(nil),                // 18: intentledger.wire.Restore
+	(*ReleaseHold)(nil),            // 19: intentledger.wire.ReleaseHold
+	(*Provider)(nil),               // 20: intentledger.wire.Provider
+	(*StoredKey)(nil),              // 21: intentledger.wire.StoredKey
+	(*v1.Member)(nil),              // 22: intentledger.v1.Member
+	(*v1.DrainRequest)(nil),        // 23: intentledger.v1.DrainRequest
+	(*v1.RemoveRequest)(nil),       // 24: intentledger.v1.RemoveRequest
+	(*v1.InitRequest)(nil),         // 25: intentledger.v1.InitRequest
+	(*v1.StatusRequest)(nil),       // 26: intentledger.v1.StatusRequest
+	(*v1.VouchRequest)(nil),        // 27: intentledger.v1.VouchRequest
+	(*v1.GetRoutesRequest)(nil),    // 28: intentledger.v1.GetRoutesRequest
+	(*v1.ReleaseHoldRequest)(nil),  // 29: intentledger.v1.ReleaseHoldRequest
+	(*v1.Result)(nil),              // 30: intentledger.v1.Result
+	(*AnnouncementAck)(nil),        // 31: intentledger.wire.AnnouncementAck
+	(*Directory)(nil),              // 32: intentledger.wire.Directory
+	(*v1.InitResponse)(nil),        // 33: intentledger.v1.InitResponse
+	(*v1.StatusResponse)(nil),      // 34: intentledger.v1.StatusResponse
+	(*v1.VouchResponse)(nil),       // 35: intentledger.v1.VouchResponse
+	(*v1.GetRoutesResponse)(nil),   // 36: intentledger.v1.GetRoutesResponse
+	(*v1.ReleaseHoldResponse)(nil), // 37: intentledger.v1.ReleaseHoldResponse
+	(*ReviewReply)(nil),            // 38: intentledger.wire.ReviewReply
+	(*BackupReply)(nil),            // 39: intentledger.wire.BackupReply
+	(*NodeLoad)(nil),               // 40: intentledger.wire.NodeLoad
+	(*v1.Attempt)(nil),             // 41: intentledger.v1.Attempt
+	(*v1.Finding)(nil),             // 42: intentledger.v1.Finding
+	(*Placement)(nil),              // 43: intentledger.wire.Placement
 }
 var file_wire_command_proto_depIdxs = []int32{
-	12, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
+	14, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
 	3,  // 1: intentledger.wire.Command.expiry:type_name -> intentledger.wire.Expiry
 	4,  // 2: intentledger.wire.Command.settlement:type_name -> intentledger.wire.Settlement
-	13, // 3: intentledger.wire.Command.announcement:type_name -> intentledger.wire.Announcement
-	14, // 4: intentledger.wire.Command.review:type_name -> intentledger.wire.Review
-	15, // 5: intentledger.wire.Command.backup:type_name -> intentledger.wire.Backup
-	16, // 6: intentledger.wire.Command.restore:type_name -> intentledger.wire.Restore
-	17, // 7: intentledger.wire.Command.release_partition:type_name -> intentledger.wire.ReleaseHold
-	18, // 8: intentledger.wire.Command.log_provider:type_name -> intentledger.wire.Provider
-	19, // 9: intentledger.wire.Command.put_key:type_name -> intentledger.wire.StoredKey
+	15, // 3: intentledger.wire.Command.announcement:type_name -> intentledger.wire.Announcement
+	16, // 4: intentledger.wire.Command.review:type_name -> intentledger.wire.Review
+	17, // 5: intentledger.wire.Command.backup:type_name -> intentledger.wire.Backup
+	18, // 6: intentledger.wire.Command.restore:type_name -> intentledger.wire.Restore
+	19, // 7: intentledger.wire.Command.release_partition:type_name -> intentledger.wire.ReleaseHold
+	20, // 8: intentledger.wire.Command.log_provider:type_name -> intentledger.wire.Provider
+	21, // 9: intentledger.wire.Command.put_key:type_name -> intentledger.wire.StoredKey
 	5,  // 10: intentledger.wire.Command.read_directory:type_name -> intentledger.wire.ReadDirectory
-	20, // 11: intentledger.wire.Command.join:type_name -> intentledger.v1.Member
-	21, // 12: intentledger.wire.Command.drain:type_name -> intentledger.v1.DrainRequest
-	22, // 13: intentledger.wire.Command.remove:type_name -> intentledger.v1.RemoveRequest
+	22, // 11: intentledger.wire.Command.join:type_name -> intentledger.v1.Member
+	23, // 12: intentledger.wire.Command.drain:type_name -> intentledger.v1.DrainRequest
+	24, // 13: intentledger.wire.Command.remove:type_name -> intentledger.v1.RemoveRequest
 	7,  // 14: intentledger.wire.Command.sighting:type_name -> intentledger.wire.Sighting
 	9,  // 15: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
 	11, // 16: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
 	8,  // 17: intentledger.wire.Command.known_level:type_name -> intentledger.wire.KnownLevel
-	18, // 18: intentledger.wire.Command.worker_seen:type_name -> intentledger.wire.Provider
-	18, // 19: intentledger.wire.Command.provider_spread:type_name -> intentledger.wire.Provider
-	23, // 20: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
-	24, // 21: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
-	25, // 22: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
-	26, // 23: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
-	6,  // 24: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
-	27, // 25: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
-	28, // 26: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
-	29, // 27: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
-	30, // 28: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
-	31, // 29: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
-	32, // 30: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
-	33, // 31: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
-	34, // 32: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
-	35, // 33: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
-	36, // 34: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
-	37, // 35: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
-	38, // 36: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
-	18, // 37: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
-	0,  // 38: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	39, // 39: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	40, // 40: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	10, // 41: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	20, // 18: intentledger.wire.Command.worker_seen:type_name -> intentledger.wire.Provider
+	20, // 19: intentledger.wire.Command.provider_spread:type_name -> intentledger.wire.Provider
+	12, // 20: intentledger.wire.Command.relist:type_name -> intentledger.wire.Relist
+	13, // 21: intentledger.wire.Command.first_key:type_name -> intentledger.wire.FirstKey
+	25, // 22: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
+	26, // 23: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
+	27, // 24: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
+	28, // 25: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
+	6,  // 26: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
+	29, // 27: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
+	30, // 28: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
+	31, // 29: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
+	32, // 30: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
+	33, // 31: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
+	34, // 32: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
+	35, // 33: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
+	36, // 34: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
+	37, // 35: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
+	38, // 36: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
+	39, // 37: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
+	40, // 38: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
+	20, // 39: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
+	0,  // 40: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	41, // 41: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	42, // 42: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	10, // 43: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	43, // 44: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }
@@ -1464,12 +1669,15 @@ func file_wire_command_proto_init() {
 		(*Command_KnownLevel)(nil),
 		(*Command_WorkerSeen)(nil),
 		(*Command_ProviderSpread)(nil),
+		(*Command_Relist)(nil),
+		(*Command_FirstKey)(nil),
 		(*Command_Init)(nil),
 		(*Command_Status)(nil),
 		(*Command_Vouch)(nil),
 		(*Command_Routes)(nil),
 		(*Command_Inspect)(nil),
 		(*Command_ReleaseHold)(nil),
+		(*Command_StoreDirectory)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1477,7 +1685,7 @@ func file_wire_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_command_proto_rawDesc), len(file_wire_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
