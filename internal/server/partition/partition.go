@@ -26,6 +26,8 @@ type Host interface {
 	// DirectorySettings is nil for a provider that the node's copy of the directory lacks. That copy
 	// may be old, so use Partition.Settings.
 	DirectorySettings(p chores.Provider) *v1.SetProviderRequest
+	// DirectoryGeneration is that copy's. Versions of settings compare only within one.
+	DirectoryGeneration() uint64
 	// Send takes a command to whichever leader it is for. done is never called at once.
 	Send(command *wire.Command, done func(*wire.Reply))
 	// IdleBytes is how much memory a partition may spend on tasks with no work under way, with
