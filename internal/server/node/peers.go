@@ -102,6 +102,7 @@ func (n *control) receiveInside(from string, e *wire.Envelope) {
 	n.receiveNews(e)
 	if !n.FromMember(from, e) {
 		n.compareWithStranger(from, e)
+		n.AnswerRemoved(from, e)
 		return
 	}
 	peer := n.Peers.Of(e.From)

@@ -36,6 +36,9 @@ type Node interface {
 	Directory() *directory.Map
 	// Learn takes a version of the directory. Any goroutine may call it.
 	Learn(d *wire.Directory)
+	// Copies and CaughtUpSince are as in directory.Host. Only the control loop calls them.
+	Copies() []*wire.Directory
+	CaughtUpSince(at time.Duration) bool
 	// Condition must not be changed. Any goroutine may call it.
 	Condition() *Condition
 	// Send may lose, repeat or reorder envelopes. Any goroutine may call it.
@@ -102,7 +105,7 @@ type group struct {
 	turn     int // the replica to try when there is no hint
 	waiting  []*Call
 	opening  []*call.Request // see warmOpenings
-	retired  bool            // its replica is closed, because a directory without it is being stored
+	retired  bool            // its replica is closed, because the directory does not list it
 	erasing  bool
 	served   int // requests since the load was last weighed
 	load     int
