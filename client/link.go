@@ -42,6 +42,7 @@ type link struct {
 	asked        atomic.Bool  // One has been sent since bytes last arrived.
 	silentFrom   atomic.Int64 // The uptime from which silence counts,
 	excusedUntil atomic.Int64 // unless this is later, for the sake of an upload.
+	coding       atomic.Int32 // Large messages that this client is encoding or decoding, which is no fault of the node's.
 	probing      atomic.Bool
 	reported     atomic.Bool   // Another node has said that this one is silent, and nothing has come from it since.
 	aside        atomic.Bool   // It has gone silent, and gets no operations until it speaks.
@@ -163,7 +164,7 @@ type heardBody struct {
 }
 
 func (b *heardBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
+	n, err := b.ReadCloser.Read(p[:min(len(p), frameBytes)]) // One read of megabytes can outlast the limit of silence.
 	if n > 0 {
 		b.link.heard(0)
 	}

@@ -130,10 +130,19 @@ func (s *stream) exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result,
 	if size <= 4<<10 {
 		c.scratch = body
 	}
-	if _, err := op.MarshalToSizedBufferVT(body); err != nil {
+	var (
+		id   uint64
+		full bool
+		err  error
+	)
+	s.link.code(size, func() {
+		if _, err = op.MarshalToSizedBufferVT(body); err == nil {
+			id, full = s.enqueue(c, body)
+		}
+	})
+	if err != nil {
 		return failed(errorf(connect.CodeInvalidArgument, "encoding the request: %v", err)), nil
 	}
-	id, full := s.enqueue(c, body)
 	if full {
 		e := errorf(connect.CodeResourceExhausted, "%d MiB are queued for node %s", maxQueuedBytes>>20, s.link.node.addr)
 		e.RetryAfter = heartbeat
@@ -253,7 +262,7 @@ func (s *stream) receive(rpc *duplex.Stream) {
 		data, err := rpc.Receive()
 		if err == nil {
 			// It copies, or one long-lived claim would pin a whole batch of other callers' results.
-			err = msg.UnmarshalVT(data)
+			s.link.code(len(data), func() { err = msg.UnmarshalVT(data) })
 		}
 		if err != nil {
 			s.link.broke(err)

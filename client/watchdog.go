@@ -99,11 +99,21 @@ func (l *link) ask() {
 	}
 }
 
+// code runs the encoding or decoding of a message. If that is large, the time is not counted as silence: the
+// node has yet to be asked, or what it sends goes unread.
+func (l *link) code(size int, work func()) {
+	if size > frameBytes {
+		l.coding.Add(1)
+		defer l.coding.Add(-1)
+	}
+	work()
+}
+
 // judge reports whether the link needs watching closely. Time with nothing owed neither counts nor
 // clears the count, so a dead node is noticed even if every caller gives up sooner than the limit.
 func (l *link) judge(slept time.Duration) (inDoubt bool) {
 	c, owes, aside := l.node.cluster, l.owed.Load() > 0, l.aside.Load()
-	if owes || aside {
+	if (owes || aside) && l.coding.Load() == 0 {
 		l.silent += slept
 	}
 	l.silent = max(0, min(l.silent, time.Duration(uptime()-max(l.silentFrom.Load(), l.excusedUntil.Load()))))

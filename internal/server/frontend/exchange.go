@@ -38,6 +38,7 @@ type exchange struct {
 	// the node does not build more results that it would only drop.
 	behind      atomic.Bool
 	keepAliveAt atomic.Int64 // As uptime, or 0 if nothing is owed.
+	sentAt      atomic.Int64 // As uptime.
 
 	// The reader holds this through a whole message, so a loop that sends only tries for it.
 	mu          sync.Mutex

@@ -4,11 +4,12 @@ import (
 	"context"
 	"time"
 
+	"intentledger/internal/common/duplex"
 	"intentledger/internal/server/socket"
 )
 
-// keepAlive sends an empty message on each stream that is owed results and has been silent for too
-// long. A timer for each stream would have to be moved with every message.
+// keepAlive sends an empty message on each stream that is owed results, or is in the middle of an upload,
+// and has been silent for too long. A timer for each stream would have to be moved with every message.
 func (s *Server) keepAlive(ctx context.Context) {
 	var due []*exchange
 	var breather socket.Breather
@@ -32,16 +33,46 @@ func notifyAll(streams []*exchange, silent string, breather *socket.Breather) {
 	}
 }
 
+// keepAliveDue reports whether the stream must be sent something now. Its client counts silence from the
+// start of a request, so it must also hear the node while a large one is on its way.
+func (x *exchange) keepAliveDue(now time.Duration) bool {
+	if at := x.keepAliveAt.Load(); at != 0 && at <= int64(now) {
+		return true
+	}
+	return min(x.arriving.began.elapsed(), now-time.Duration(x.sentAt.Load())) >= keepAliveEvery
+}
+
+// keepAliveDuring is for the outbox's sender, and for work that keeps it from sending.
+func (x *exchange) keepAliveDuring(work func()) {
+	done, ended := make(chan struct{}), make(chan struct{})
+	pulse := time.AfterFunc(keepAliveSweep, func() {
+		defer close(ended)
+		for {
+			x.transmit(duplex.Seal(make([]byte, duplex.HeaderBytes)))
+			select {
+			case <-done:
+				return
+			case <-time.After(keepAliveEvery):
+			}
+		}
+	})
+	work()
+	if close(done); !pulse.Stop() {
+		<-ended
+	}
+}
+
 // planKeepAlive needs x.mu, and is for a message that is about to leave. It returns how much later
 // than usual the next may come. That is nothing while an operation that has just arrived should be
 // answered promptly, so that its client would leave a dead node as soon as ever.
 func (x *exchange) planKeepAlive() (quiet time.Duration) {
+	now := uptime()
+	x.sentAt.Store(int64(now))
 	if len(x.outstanding) == 0 {
 		x.setWaiting(false)
 		x.keepAliveAt.Store(0)
 		return 0
 	}
-	now := uptime()
 	if x.prompt > 0 && now-x.askedAt >= keepAliveEvery {
 		x.spell++
 		x.prompt = 0

@@ -46,9 +46,7 @@ func (x *exchange) SendQueued() {
 // the load and nothing waits for a timer.
 func (x *exchange) write() {
 	for released := false; !released; released = x.outbox.release() {
-		x.mu.Lock()
-		m := x.take(false)
-		x.mu.Unlock()
+		m := x.awaitTake()
 		if m == nil {
 			continue
 		}
@@ -56,21 +54,40 @@ func (x *exchange) write() {
 			x.deliver(m, duplex.Seal(m.frame))
 			continue
 		}
-		frame := m.encodeLarge()
+		var frame []byte
+		x.keepAliveDuring(func() { frame = m.encodeLarge() })
 		x.deliver(m, duplex.Seal(frame))
 		buffers.Free(frame)
 	}
 	x.endIfDrained()
 }
 
+// awaitTake may have to wait for the reader, which holds x.mu while it copies a large operation.
+func (x *exchange) awaitTake() (m *message) {
+	if x.mu.TryLock() {
+		defer x.mu.Unlock()
+		return x.take(false)
+	}
+	x.keepAliveDuring(func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		m = x.take(false)
+	})
+	return m
+}
+
 // deliver waits until the client has taken what is left of a message.
 func (x *exchange) deliver(m *message, left []byte) {
+	x.transmit(left)
+	x.sent(m)
+}
+
+func (x *exchange) transmit(bytes []byte) {
 	x.sending.start()
-	if err := x.send(left); err != nil {
+	if err := x.send(bytes); err != nil {
 		x.end(err)
 	}
 	x.sending.stop()
-	x.sent(m)
 }
 
 // take needs x.mu. It frees the operations' ids and room before their results go out, so that a

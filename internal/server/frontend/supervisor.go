@@ -52,7 +52,7 @@ func (s *supervisor) dueBy(now time.Duration, due []*exchange) []*exchange {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, x := range s.exchanges {
-		if at := x.keepAliveAt.Load(); at != 0 && at <= int64(now) {
+		if x.keepAliveDue(now) {
 			due = append(due, x)
 		}
 	}
