@@ -38,6 +38,10 @@ const (
 	// A peer must have been much less busy, or much faster, for this many weighings in a row.
 	patientWeighings = 3
 
+	// A hand-over is given up after 700 ms, and must wait for up to four of the successor's writes. If it
+	// campaigns later than that, it unseats the leader and loses, for want of the entries since.
+	slowestSuccessor = 175 * time.Millisecond
+
 	// A node that has caught up is left this long to write it all out before it leads.
 	restFor = 2 * time.Second
 	// A node that is short of CPU looks well once it leads nothing. So it stays away four times as
@@ -65,11 +69,11 @@ func slowerForItsLoad(own, other peers.Health) bool {
 	return slower(own.WriteTime, other.WriteTime, slowerToLeave)
 }
 
-// MayHandBack reports whether a group's preferred leader has room for the group's load. It leaves
-// a margin to the test for giving a group away.
+// MayHandBack reports whether a group's preferred leader has room for the group's load, and could take over in
+// time. It leaves a margin to the test for giving a group away.
 func MayHandBack(own, preferred peers.Health, groupLoad int) bool {
 	hasRoom := preferred.Load+groupLoad <= 3*max(own.Load-groupLoad, 0)/2+slightLoad
-	return hasRoom && !slower(preferred.WriteTime, own.WriteTime, slowerToStayAway)
+	return hasRoom && preferred.WriteTime <= slowestSuccessor && !slower(preferred.WriteTime, own.WriteTime, slowerToStayAway)
 }
 
 // Scales remembers how a node has compared with its peers.

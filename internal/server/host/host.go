@@ -100,7 +100,8 @@ func Start(c Config) (*Host, error) {
 	}
 	h.current.Store(run)
 	h.transport, err = transport.Listen(transport.Config{
-		Listen: c.PeerListen, Advertise: c.PeerAddr, TLS: c.PeerTLS, Log: c.Log, Receive: h.receive, Broken: h.broken,
+		Listen: c.PeerListen, Advertise: c.PeerAddr, TLS: c.PeerTLS, Log: c.Log,
+		Receive: h.receive, Arriving: h.arriving, Broken: h.broken,
 	})
 	if err != nil {
 		defer h.closeSockets()
@@ -193,6 +194,11 @@ func (h *Host) receive(from string, e *wire.Envelope) {
 			each.wake()
 		}
 	}
+}
+
+func (h *Host) arriving(from string) {
+	run := h.current.Load()
+	run.runners[node.Control].Post(func() { run.node.Arriving(from) })
 }
 
 func (h *Host) broken(addr string, refused bool) {

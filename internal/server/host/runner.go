@@ -14,6 +14,9 @@ import (
 // a full heap would slow the loop, and its peers would keep the heap full.
 const maxEnvelopes, maxEnvelopeBytes = 8192, 32 << 20
 
+// An envelope of up to this size is not lost for the bytes of others. It may be a sign of life.
+const smallEnvelopeBytes = 4 << 10
+
 // runner is the goroutine of one loop. It implements loop.Env.
 type runner struct {
 	run       *nodeRun
@@ -44,7 +47,7 @@ type event struct {
 func (r *runner) add(e event) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.ended || e.envelope != nil && (r.envelopes >= maxEnvelopes || r.bytes >= maxEnvelopeBytes) {
+	if r.ended || e.envelope != nil && (r.envelopes >= maxEnvelopes || r.bytes >= maxEnvelopeBytes && e.size > smallEnvelopeBytes) {
 		return false
 	}
 	if e.envelope != nil {

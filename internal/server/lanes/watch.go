@@ -6,15 +6,19 @@ import (
 )
 
 const (
-	// A write to the log that takes this long, and thrice as long as the one before, means
-	// that the disk hangs.
-	logStallsAfter = time.Second
+	// A write to the log that takes this long, thrice as long as the one before, and twice as long as the
+	// peers' do, means that the disk hangs. One that takes logHangsAfter means that in any case.
+	logStallsAfter, logHangsAfter = time.Second, 9 * time.Second
 	// The state is written behind, so it gets longer.
 	stateStallsAfter = 10 * time.Second
 )
 
 // Watch tells a disk that hangs from one that is slow. It belongs to one loop.
 type Watch struct {
+	// PeersWriteTime is how long the writes of the fastest neighbour take. If that one is as slow, it
+	// would lead no better.
+	PeersWriteTime time.Duration
+
 	log, state progress
 }
 
@@ -34,9 +38,7 @@ func (p *progress) stuckFor(now time.Duration, busy bool, done uint64) time.Dura
 
 // Stalled must be called in every tick. A node whose disk has stalled leads nothing.
 func (w *Watch) Stalled(d *Disk, now time.Duration) bool {
-	writes, _ := d.Log.Progress()
-	logLimit := max(logStallsAfter, 3*min(d.times.latest(), 3*logStallsAfter))
-	logStalled := w.log.stuckFor(now, d.Writing(), writes) > logLimit
+	logStalled := w.WritingFor(d, now) > min(max(logStallsAfter, 3*d.times.latest(), 2*w.PeersWriteTime), logHangsAfter)
 
 	jobs := d.stateJobsDone.Load()
 	stateStalled := w.state.stuckFor(now, d.stateJobs.Load() > jobs, jobs) > stateStallsAfter
@@ -47,8 +49,13 @@ func (w *Watch) Stalled(d *Disk, now time.Duration) bool {
 // A write that is still out counts for as long as it has taken, if that is longer. Writes are timed on
 // the loops, so a node that is short of CPU shows too.
 func (w *Watch) TakeWriteTime(d *Disk, now time.Duration) time.Duration {
+	return max(d.times.takeMean(), w.WritingFor(d, now))
+}
+
+// WritingFor is how long the present write to the log has been out, or 0.
+func (w *Watch) WritingFor(d *Disk, now time.Duration) time.Duration {
 	writes, _ := d.Log.Progress()
-	return max(d.times.takeMean(), w.log.stuckFor(now, d.Writing(), writes))
+	return w.log.stuckFor(now, d.Writing(), writes)
 }
 
 // writeTimes gathers how long the log's writes take.

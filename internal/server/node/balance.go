@@ -8,6 +8,9 @@ import (
 	"intentledger/internal/server/shard"
 )
 
+// Peers hear of a write that has been out for this long at once, and not only after the next weighing.
+const slowWrite = 250 * time.Millisecond
+
 // balancing weighs the node against its peers; see package balance.
 type balancing struct {
 	scales        balance.Scales
@@ -27,7 +30,22 @@ func (n *control) health() peers.Health {
 	}
 }
 
+// tickWriteTimes lets the node and its neighbours find out in time that all their disks are slow at once.
+func (n *control) tickWriteTimes() {
+	if out := n.diskWatch.WritingFor(n.Disk().Disk, n.now); out > slowWrite {
+		n.writeTime = max(n.writeTime, out)
+	}
+	fastest, found := time.Duration(0), false
+	for _, p := range n.Peers.All() {
+		if status := p.Status(); p.Neighbour && !status.Silent && (!found || status.WriteTime < fastest) {
+			fastest, found = status.WriteTime, true
+		}
+	}
+	n.diskWatch.PeersWriteTime = fastest
+}
+
 func (n *control) tickBalance() {
+	n.tickWriteTimes()
 	if n.anyReport(func(r shard.Report) bool { return r.CatchingUp }) {
 		n.rest.CatchingUp(n.now)
 	}

@@ -25,8 +25,10 @@ type Status struct {
 	Deaf bool
 	// Absent: it is a neighbour, and has answered no ping for longer than a restart takes.
 	Absent bool
-	// Busy: it has just said that one of its shards is in a long pass.
+	// Busy: it has just said that one of its shards is in a long pass, or a long transfer has just got further.
 	Busy bool
+	// Transferring: a long transfer to or from it is getting on, and other data waits behind that.
+	Transferring bool
 	Health
 }
 

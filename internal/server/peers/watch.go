@@ -19,6 +19,11 @@ const (
 	absentAfter = 10 * time.Second
 	// A peer's word that it is busy holds for this long.
 	busyFor = 200 * time.Millisecond
+	// A transfer may pause this long, for a lost packet or while its last frame is decoded.
+	transferringFor = time.Second
+	// LongestTransfer bounds the wait behind transfers, in case they never end and the cause is another. The
+	// transport's full queue crosses a link of 5 Mbit/s in this time.
+	LongestTransfer = time.Minute
 
 	// A peer that is no neighbour is watched only while calls are out. Otherwise pings would grow
 	// with the cluster. The shards say so in their own ticks, so one word holds for a few.
@@ -37,6 +42,7 @@ type watch struct {
 	health    Health
 	heardAt   time.Duration
 	busyAt    time.Duration
+	movedAt   time.Duration // A long transfer last got further.
 	usedAt    time.Duration
 	pingedAt  time.Duration
 	owesSince time.Duration // The first unanswered ping, or 0.
@@ -48,7 +54,7 @@ type watch struct {
 }
 
 func newWatch() watch {
-	return watch{heardAt: longAgo, busyAt: longAgo, usedAt: longAgo, pingedAt: longAgo}
+	return watch{heardAt: longAgo, busyAt: longAgo, movedAt: longAgo, usedAt: longAgo, pingedAt: longAgo}
 }
 
 // Heard takes any envelope as a sign of life.
@@ -62,11 +68,24 @@ func (p *Peer) Heard(now time.Duration, health Health, busy bool) {
 	p.publish(now)
 }
 
+// Transferred notes that a long transfer to or from the peer has got further.
+func (p *Peer) Transferred(now time.Duration) {
+	p.movedAt = now
+	p.publish(now)
+}
+
+// Arriving is Transferred for one from the peer. It also excuses the peer's answers to pings, since
+// release 0.2.0 sends those behind its data.
+func (p *Peer) Arriving(now time.Duration) {
+	p.movedAt, p.askedSince = now, 0
+	p.Heard(now, p.health, true)
+}
+
 // Refused notes that no process listens at the peer's port, which saves waiting for its silence.
 // It reports whether that is news.
 func (p *Peer) Refused(now time.Duration) bool {
 	wasDown := p.down
-	p.down, p.busyAt = true, longAgo
+	p.down, p.busyAt, p.movedAt = true, longAgo, longAgo
 	p.publish(now)
 	return !wasDown
 }
@@ -137,14 +156,15 @@ func (p *Peer) publish(now time.Duration) {
 		p.unannounced.Store(true) // It was not suspected first, so this is the news that its clients wait for.
 	}
 	status := Status{
-		Silent:    p.down || unanswered,
-		Suspected: p.suspected,
-		Overdue:   p.OwesFor(now) > cautiousPatience && now-p.busyAt >= busyFor,
-		Unsteady:  p.unsteady(now),
-		Deaf:      p.UnansweredFor(now) > deafAfter,
-		Absent:    p.Neighbour && p.UnansweredFor(now) > absentAfter,
-		Busy:      now-p.busyAt < busyFor,
-		Health:    p.health,
+		Silent:       p.down || unanswered,
+		Suspected:    p.suspected,
+		Overdue:      p.OwesFor(now) > cautiousPatience && now-p.busyAt >= busyFor,
+		Unsteady:     p.unsteady(now),
+		Deaf:         p.UnansweredFor(now) > deafAfter,
+		Absent:       p.Neighbour && p.UnansweredFor(now) > absentAfter,
+		Busy:         now-p.busyAt < busyFor,
+		Transferring: now-p.movedAt < transferringFor,
+		Health:       p.health,
 	}
 	if status != *p.Status() {
 		p.status.Store(new(status))

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/peers"
 	"intentledger/internal/server/sched"
 	"intentledger/internal/server/storage"
 )
@@ -27,6 +29,9 @@ const (
 	// A leader that hears its followers yet commits nothing for this long, because their
 	// disks hang or they are being rebuilt, stops serving until its entries land.
 	stuckAfter = 2 * time.Second
+	// It waits twice as long as its last entry took, if that is longer, up to this. Otherwise a group
+	// whose every commit is slow would answer nothing.
+	slowestCommit = 20 * time.Second
 )
 
 // requests is what a leader has been asked and has not answered yet.
@@ -38,7 +43,9 @@ type requests struct {
 	// so every entry of their term with data in it is the first of these.
 	proposals []proposal
 	landedAt  time.Duration // when the last was applied
+	lastTook  time.Duration // from its proposal until then
 	slowUntil time.Duration // see CommitsPromptly
+	movedAt   time.Duration // see AwaitTransfer
 
 	reads
 	jobs jobs
@@ -242,6 +249,7 @@ func (r *Replica) mayPropose() bool {
 func (r *Replica) commitProposal(size int) {
 	p := r.proposals[0]
 	r.proposals = slices.Delete(r.proposals, 0, 1)
+	r.lastTook = r.host.Now() - p.at
 	if p.writes > 0 {
 		r.landedAt = r.host.Now()
 		if r.landedAt-p.at > promptCommit {
@@ -264,8 +272,21 @@ func (r *Replica) tickRequests(now time.Duration) {
 	if r.Queued() {
 		r.host.Wake(r) // Time has let a paced request go on.
 	}
-	if len(r.proposals) > 0 && !r.Behind() && now-max(r.proposals[0].at, r.landedAt) > stuckAfter {
+	if len(r.proposals) == 0 || r.Behind() {
+		return
+	}
+	since := max(r.proposals[0].at, r.landedAt)
+	since = max(since, min(r.movedAt, since+peers.LongestTransfer))
+	if now-since > max(stuckAfter, min(2*r.lastTook, slowestCommit)) {
 		r.stopServing()
+	}
+}
+
+// AwaitTransfer says that a long transfer to or from a member is getting on. A leader whose entries may be
+// part of it, or behind it, is not stuck.
+func (r *Replica) AwaitTransfer(member uint64) {
+	if r.serving && len(r.proposals) > 0 && r.running() && r.raft.Progress(member).State == tracker.StateReplicate {
+		r.movedAt = r.host.Now()
 	}
 }
 

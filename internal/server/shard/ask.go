@@ -7,20 +7,21 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// Patiently is how long a question looks for a leader, unless it has a reason to be quick.
+// Patiently is how long a question looks for a leader, unless it has a reason to be quick. One that is given
+// less does not wait past that time for another node or shard, even if that is at work on it.
 const Patiently = giveUpAfter
 
 // AskGroup takes a command to a group's leader. done is called once, on this loop, perhaps at once.
 func (s *Shard) AskGroup(group uint32, command *wire.Command, within time.Duration, done func(*wire.Reply)) {
 	c := s.newCall(command, done)
-	c.deadline = c.request.WaitUntil + within
+	c.deadline, c.hasty = c.request.WaitUntil+within, within < Patiently
 	s.dispatchTo(group, c)
 }
 
 // AskNode is AskGroup for one member, which may be this one. It is for the control loop.
 func (s *Shard) AskNode(member uint64, command *wire.Command, within time.Duration, done func(*wire.Reply)) {
 	c := s.newCall(command, done)
-	c.deadline = s.clock.Now + within
+	c.deadline, c.hasty = s.clock.Now+within, true
 	if member == s.id {
 		s.Node.ServeOwn(c)
 		return

@@ -28,12 +28,14 @@ type Call struct {
 	// Reuser may be called in place of Done, if the call was encoded.
 	Reuser Reuser
 
-	shard    *Shard
-	listed   bool   // among the arrivals
-	slot     int32  // there
-	method   uint8  // of its operation, for the counts
-	group    *group // nil if the call is for a node, not a leader
+	shard  *Shard
+	listed bool   // among the arrivals
+	slot   int32  // there
+	method uint8  // of its operation, for the counts
+	group  *group // nil if the call is for a node, not a leader
+	// deadline ends the search for a leader. A leader that has the call may keep it longer, unless it is hasty.
 	deadline time.Duration
+	hasty    bool
 
 	submittedAt time.Duration // on the host's clock, which skips no pause
 
@@ -46,7 +48,9 @@ type Call struct {
 	// While another node has it:
 	id     uint64
 	target *link
-	sentAt time.Duration
+	sentAt time.Duration // or last reminded
+	held   bool          // That node has said that it is working on it.
+	heldAt time.Duration // when it last did, or else when the call was sent
 
 	// If other nodes have sent it back for want of a leader:
 	bounces  int
@@ -81,7 +85,7 @@ func (s *Shard) Abandon(c *Call) {
 }
 
 func (s *Shard) abandon(c *Call) {
-	c.request.WaitUntil, c.deadline = 0, 0
+	c.request.WaitUntil, c.deadline, c.hasty = 0, 0, true
 	switch state := c.request.State(); {
 	case state == call.Parked:
 		c.request.Unpark()

@@ -66,7 +66,7 @@ func (c *Call) reference() *wire.Forward {
 func (s *Shard) forward(c *Call, to *link) {
 	c.request.Move(call.Forwarded)
 	s.lastID++
-	c.id, c.target = s.lastID*Most+uint64(s.index), to
+	c.id, c.target, c.heldAt, c.held = s.lastID*Most+uint64(s.index), to, s.clock.Now, false
 	s.forwarded[c.id] = c
 	list := &s.calls
 	if c.Command.GetOp().GetPollChores().GetWaitMs() > uint32(s.polls.remindEvery.Milliseconds()) {
@@ -95,8 +95,22 @@ func (s *Shard) remind(c *Call) {
 		s.transmit(c)
 		return
 	}
+	f := c.reference()
+	f.WantsWord = !c.hasty && s.clock.Now > c.request.WaitUntil
 	out := s.envelope(c.target)
-	out.Forwards, c.sentAt = append(out.Forwards, c.reference()), s.clock.Now
+	out.Forwards, c.sentAt = append(out.Forwards, f), s.clock.Now
+}
+
+// overdue reports whether a forwarded call must be given up. It is kept while it gets on, since its
+// client would only send it again, and that copy would take as long.
+func (s *Shard) overdue(c *Call) bool {
+	getsOn := c.held && s.clock.Now-c.heldAt <= giveUpAfter || s.behindTransfer(c)
+	return s.clock.Now > c.deadline && !getsOn
+}
+
+// behindTransfer reports whether a forwarded call, or its answer, may still be crossing a slow link.
+func (s *Shard) behindTransfer(c *Call) bool {
+	return !c.hasty && c.target.Status().Transferring && s.clock.Now-max(c.heldAt, c.request.WaitUntil) < peers.LongestTransfer
 }
 
 func (s *Shard) unforward(c *Call) {
@@ -137,10 +151,10 @@ func (s *Shard) checkList(list *forwardList) {
 	for _, id := range ids {
 		switch c := s.forwarded[id]; {
 		case c == nil:
-		case s.clock.Now > c.deadline || c.group == nil && s.Silent(c.target.ID):
+		case s.overdue(c) || c.group == nil && s.Silent(c.target.ID):
 			s.recall(c)
 			s.giveUp(c)
-		case c.group != nil && (s.avoids(c.group, c.target.ID) || s.deposed(c.group, c.target.ID)):
+		case c.group != nil && (s.avoids(c.group, c.target.ID) || s.deposed(c.group, c.target.ID) && !s.behindTransfer(c)):
 			s.resend(c)
 		default:
 			list.ids = append(list.ids, id)
@@ -183,6 +197,10 @@ func (s *Shard) receiveForward(from *link, key inboundKey, f *wire.Forward) {
 	known := from.inbound[key]
 	if known != nil && f.Abandons {
 		s.abandon(known)
+	}
+	if known != nil && f.WantsWord {
+		out := s.envelope(from)
+		out.Answers = append(out.Answers, &wire.Answer{Id: key.id, Run: key.run, Working: true})
 	}
 	if known != nil || f.Abandons || f.GetGroup() >= s.dir.Groups() {
 		return
@@ -254,6 +272,10 @@ func (s *Shard) answer(c *Call, reply *wire.Reply) {
 }
 
 func (s *Shard) receiveAnswer(from *link, c *Call, a *wire.Answer) {
+	if a.Working {
+		c.held, c.heldAt = true, s.clock.Now
+		return
+	}
 	s.unforward(c)
 	g := c.group
 	switch {
@@ -286,6 +308,7 @@ func (s *Shard) receiveAnswer(from *link, c *Call, a *wire.Answer) {
 // tickLinks looks for silence among the nodes whose calls are here. They are pinged in turn, so a
 // provider's owner that holds polls from every node sends no more pings than one that holds a few.
 func (s *Shard) tickLinks() {
+	s.tickTransfers()
 	var next *link
 	for _, l := range s.allLinks {
 		switch {

@@ -12,7 +12,7 @@ import (
 func (s *Shard) lend(c *Call) {
 	c.request.Move(call.Lent)
 	s.lent = append(s.lent, c)
-	group, command, within := c.group, c.Command, c.deadline-c.request.WaitUntil
+	group, command, within, hasty := c.group, c.Command, c.deadline-c.request.WaitUntil, c.hasty
 	giveBack := func(reply *wire.Reply) {
 		s.Post(func() {
 			if !c.finished() {
@@ -23,19 +23,20 @@ func (s *Shard) lend(c *Call) {
 	owner := group.shard
 	owner.Post(func() {
 		part := owner.newCall(command, giveBack)
-		part.deadline = part.request.WaitUntil + within
+		part.deadline, part.hasty = part.request.WaitUntil+within, hasty
 		if !owner.refuseOutside(part) {
 			owner.dispatchTo(group.id, part)
 		}
 	})
 }
 
-// checkLent gives up on a shard that is stuck.
+// checkLent gives up on a shard that is stuck. One that runs will answer by itself.
 func (s *Shard) checkLent() {
 	lent := s.lent
 	s.lent = nil
 	for _, c := range lent {
-		if !c.finished() && s.clock.Now > c.deadline {
+		overdue := !c.finished() && s.clock.Now > c.deadline
+		if overdue && (c.hasty || s.clock.Uptime-c.group.shard.PassBeganAt() > giveUpAfter) {
 			s.giveUp(c)
 		}
 	}

@@ -28,19 +28,20 @@ type link struct {
 	*peers.Peer
 
 	out      *wire.Envelope
-	outBytes int // of its forwards and answers; Raft bounds its own
+	outBytes int // of its messages, forwards and answers
 
 	answerDebt time.Duration        // when the large answers sent to it will have been paid for
 	callsAt    *atomic.Int64        // the uptime at which calls last passed between it and any shard, or 0
 	watchedAt  time.Duration        // its last turn to be pinged for the sake of its calls
 	announceAt time.Duration        // the earliest that clients may be told again of its loss
 	inbound    map[inboundKey]*Call // its calls, being served here
+	fetches    map[uint32]fetch     // its latest, by group
 }
 
 func (s *Shard) link(id uint64) *link {
 	l := s.linkByID[id]
 	if l == nil {
-		l = &link{Peer: s.Peers.Of(id), inbound: map[inboundKey]*Call{}}
+		l = &link{Peer: s.Peers.Of(id), inbound: map[inboundKey]*Call{}, fetches: map[uint32]fetch{}}
 		shared, _ := s.Shards[Control].callsAt.LoadOrStore(id, new(atomic.Int64))
 		l.callsAt = shared.(*atomic.Int64)
 		s.linkByID[id] = l
@@ -64,6 +65,13 @@ func (s *Shard) envelope(l *link) *wire.Envelope {
 		s.toSend = append(s.toSend, l)
 	}
 	return l.out
+}
+
+func (s *Shard) sendMessage(to *link, m *wire.GroupMessage) {
+	out, size := s.envelope(to), m.SizeVT()
+	out.Messages = append(out.Messages, m)
+	to.outBytes += size
+	s.noteFetched(to, m, size)
 }
 
 func (s *Shard) sendEnvelopes() {
@@ -146,6 +154,7 @@ func (s *Shard) receiveMessage(e *wire.Envelope, m *wire.GroupMessage) {
 	}
 	switch {
 	case m.Group >= s.dir.Groups() || s.groups[m.Group].erasing:
+	case s.repeatsFetch(s.link(e.From), m):
 	case s.groups[m.Group].replica != nil:
 		s.groups[m.Group].replica.Receive(e.From, m)
 	case m.GetAsk() != nil:

@@ -32,7 +32,8 @@ func (h replicaHost) Resting() bool   { return h.s.Node.Condition().Resting }
 
 func (h replicaHost) MayHandBack(r *replica.Replica, to uint64) bool {
 	preferred := h.s.link(to).Status()
-	return !preferred.Unsteady && balance.MayHandBack(h.s.Node.Condition().Health, preferred.Health, h.s.groups[r.Group()].load)
+	// Behind a transfer, the order to campaign would come after the hand-over has been given up.
+	return !preferred.Unsteady && !preferred.Transferring && balance.MayHandBack(h.s.Node.Condition().Health, preferred.Health, h.s.groups[r.Group()].load)
 }
 
 func (s *Shard) tickLoad() {

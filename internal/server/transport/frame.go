@@ -87,6 +87,8 @@ type frameReader struct {
 // Held is how much it has of a frame.
 func (r *frameReader) Held() int { return len(r.body) }
 
+func (r *frameReader) inFrame() bool { return r.filled > 0 }
+
 // Receive delivers each envelope that data completes.
 func (r *frameReader) Receive(data []byte) error {
 	for {

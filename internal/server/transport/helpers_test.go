@@ -11,6 +11,7 @@ import (
 	"io"
 	"math/big"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,8 +46,9 @@ type delivery struct {
 
 type node struct {
 	*Transport
-	got    chan delivery // Unbuffered, so that a test that does not read it blocks Receive.
-	broken chan bool     // Whether it was refused.
+	got      chan delivery // Unbuffered, so that a test that does not read it blocks Receive.
+	broken   chan bool     // Whether it was refused.
+	arriving atomic.Int32
 }
 
 func start(t testing.TB, c Config, l limits) *node {
@@ -60,6 +62,7 @@ func start(t testing.TB, c Config, l limits) *node {
 		case <-t.Context().Done():
 		}
 	}
+	c.Arriving = func(string) { n.arriving.Add(1) }
 	c.Broken = func(_ string, refused bool) {
 		select {
 		case n.broken <- refused:

@@ -99,7 +99,7 @@ func (t *Transport) serve(conn *socket.Conn) error {
 		return err
 	}
 	defer t.places.give()
-	in := &inbound{conn: conn, ended: make(chan error, 1)}
+	in := &inbound{conn: conn, ended: make(chan error, 1), arriving: func() { t.config.Arriving(from) }}
 	in.deliver = func(e *wire.Envelope) { t.config.Receive(from, e) }
 	if err := in.Receive(early); err != nil {
 		return err
@@ -143,12 +143,34 @@ type inbound struct {
 	conn  *socket.Conn
 	heard atomic.Bool
 	ended chan error
+
+	arriving   func()
+	arrivingAt time.Time // When that is next due. Zero if the last read ended with a frame.
 }
 
 func (in *inbound) Receive(data []byte) error {
 	in.heard.Store(true)
 	in.conn.DelayAcks()
-	return in.frameReader.Receive(data)
+	err := in.frameReader.Receive(data)
+	in.noteProgress()
+	return err
+}
+
+// noteProgress looks for a long transfer. That is one large frame, or a backlog of small ones: either way,
+// reads keep ending in the middle of a frame.
+func (in *inbound) noteProgress() {
+	if !in.inFrame() {
+		in.arrivingAt = time.Time{}
+		return
+	}
+	now := time.Now()
+	if now.Before(in.arrivingAt) {
+		return
+	}
+	if !in.arrivingAt.IsZero() {
+		in.arriving()
+	}
+	in.arrivingAt = now.Add(ArrivingEvery)
 }
 
 func (in *inbound) Ended(err error) { in.ended <- err }

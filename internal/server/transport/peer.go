@@ -31,11 +31,11 @@ type queued struct {
 	size     int
 }
 
-// peer is the queue and the goroutine for one address. Both go away when it is idle.
+// peer is the queue and the goroutine for one route. Both go away when it is idle.
 type peer struct {
 	transport *Transport
-	addr      string
-	wake      chan struct{}
+	route
+	wake chan struct{}
 
 	// Guarded by transport.mu.
 	queue    []queued
@@ -121,7 +121,7 @@ func (p *peer) retire() bool {
 	if used || len(p.queue) > 0 || p.dropped {
 		return false
 	}
-	delete(t.peers, p.addr)
+	delete(t.peers, p.route)
 	return true
 }
 

@@ -1,5 +1,6 @@
 // Package transport carries envelopes between nodes over TCP, with no promise of delivery.
 //
+// A node has two connections to a peer, one for signs of life and one for data, and each keeps its order.
 // A connection carries one direction. Inside TLS, if there is any, it begins with the line
 // "intentledger/2 <the sender's peer address>\n", and goes on with frames.
 package transport
@@ -34,6 +35,9 @@ type Config struct {
 	// Receive gets each envelope, with the address that its sender advertises. The envelope is the
 	// callee's to keep. While Receive blocks, other connections may go unread too.
 	Receive func(from string, e *wire.Envelope)
+	// Arriving says that a long transfer from that address has got further. It comes at most once in each
+	// ArrivingEvery for a connection, and must not block.
+	Arriving func(from string)
 	// Broken says that envelopes for addr may have been lost. With refused, nothing listens there:
 	// the peer's process is dead.
 	Broken func(addr string, refused bool)
@@ -50,7 +54,7 @@ func (c Config) mutualTLS() *tls.Config {
 
 // limits are fixed, except in tests.
 type limits struct {
-	queueBytes int           // For each peer. Past it Send drops, unless the queue is empty.
+	queueBytes int           // For each connection. Past it Send drops, unless the queue is empty.
 	inbound    int           // Connections.
 	handshake  time.Duration // For TLS and the first line.
 	idle       time.Duration // By then the sender has closed. The receiver waits half as long again, at least.
@@ -65,6 +69,8 @@ var defaultLimits = limits{
 func inboundFor(files int64) int { return int(min(4096, files/8)) }
 
 const (
+	// ArrivingEvery is how long a connection must have been in the middle of frames for that to be a long transfer.
+	ArrivingEvery = 50 * time.Millisecond
 	// dialTimeout is no longer than the kernel's first wait for a lost SYN, which then doubles.
 	dialTimeout = time.Second
 	// stuckTimeout is how long sent bytes may go unacknowledged. A peer behind a partition sends no
@@ -92,7 +98,7 @@ type Transport struct {
 	senders sync.WaitGroup
 
 	mu    sync.Mutex
-	peers map[string]*peer // Nil after Close.
+	peers map[route]*peer // Nil after Close.
 }
 
 // Listen starts a transport.
@@ -119,7 +125,7 @@ func listen(c Config, l limits) (*Transport, error) {
 		config: c, limits: l, listener: listener, sockets: sockets,
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		closing:  make(chan struct{}),
-		peers:    map[string]*peer{},
+		peers:    map[route]*peer{},
 	}
 	t.closed, t.cut = context.WithCancel(context.Background())
 	context.AfterFunc(t.closed, sockets.Close)
@@ -136,22 +142,43 @@ func (t *Transport) Sockets() *socket.Set { return t.sockets }
 // Send sends or queues e for the node at addr, or drops it. It never blocks. e may be encoded later,
 // so it must not be changed afterwards.
 func (t *Transport) Send(addr string, e *wire.Envelope) {
+	signs, data := Split(e)
+	if signs != nil {
+		t.send(route{addr, true}, signs)
+	}
+	// The connection for data stays open as long as the other, so that a new leader need not dial.
+	if data == nil && !t.inUse(route{addr, false}) {
+		data = headerOf(e)
+	}
+	if data != nil {
+		t.send(route{addr, false}, data)
+	}
+}
+
+func (t *Transport) inUse(r route) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peers[r]
+	return p != nil && p.used
+}
+
+func (t *Transport) send(to route, e *wire.Envelope) {
 	size := e.SizeVT()
-	if p := t.claimOrQueue(addr, e, size); p != nil {
+	if p := t.claimOrQueue(to, e, size); p != nil {
 		p.sendAtOnce(e, size)
 	}
 }
 
-func (t *Transport) claimOrQueue(addr string, e *wire.Envelope, size int) (claimed *peer) {
+func (t *Transport) claimOrQueue(to route, e *wire.Envelope, size int) (claimed *peer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.peers == nil {
 		return nil
 	}
-	p := t.peers[addr]
+	p := t.peers[to]
 	if p == nil {
-		p = &peer{transport: t, addr: addr, wake: make(chan struct{}, 1)}
-		t.peers[addr] = p
+		p = &peer{transport: t, route: to, wake: make(chan struct{}, 1)}
+		t.peers[to] = p
 		t.senders.Go(p.run)
 	}
 	p.used = true

@@ -92,7 +92,7 @@ func TestASlowPeerCostsBoundedMemoryAndHoldsUpNoOther(t *testing.T) {
 	for range 5000 {
 		a.Send(slow.Addr(), e)
 		a.mu.Lock()
-		queued := len(a.peers[slow.Addr()].queue)
+		queued := len(a.peers[route{addr: slow.Addr()}].queue)
 		a.mu.Unlock()
 		if queued > 10 {
 			t.Fatalf("%d envelopes are queued", queued)

@@ -99,6 +99,7 @@ func (d *Driver) Ready() raft.Ready {
 	if !d.replica.DiskStalled() {
 		d.hastenPreVotes(&rd)
 	}
+	d.lightenProbes(rd.Messages)
 	return rd
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // The library has no call for any of these. Each shows it a message that no peer sent, or hides part
@@ -75,6 +76,27 @@ func (d *Driver) hastenPreVotes(rd *raft.Ready) {
 			}
 		}
 		m.Responses = slices.DeleteFunc(m.Responses, isGrant)
+	}
+}
+
+// maxProbeBytes of entries cost little more than the probe itself. A new leader's first entry fits.
+const maxProbeBytes = 1 << 10
+
+// lightenProbes takes the entries out of a large probe. Until the library knows where a follower's log matches,
+// it repeats the probe at every answer to a heartbeat, which on a slow link is many times before the first has
+// arrived. It counts no entry of a probe as sent, so they follow once the probe is accepted.
+func (d *Driver) lightenProbes(messages []*pb.Message) {
+	for _, m := range messages {
+		if m.GetType() != pb.MsgApp {
+			continue
+		}
+		size := 0
+		for _, e := range m.Entries {
+			size += len(e.Data)
+		}
+		if size > maxProbeBytes && d.Progress(m.GetTo()).State == tracker.StateProbe {
+			m.Entries = nil
+		}
 	}
 }
 
