@@ -130,6 +130,7 @@ func (s *Shard) FromMember(addr string, e *wire.Envelope) bool {
 // Receive handles those parts of an envelope that are this shard's. Other loops may be reading the rest.
 func (s *Shard) Receive(addr string, e *wire.Envelope) {
 	if !s.FromMember(addr, e) {
+		s.AnswerRemoved(addr, e)
 		return
 	}
 	for _, m := range e.Messages {
@@ -147,6 +148,7 @@ func (s *Shard) receiveMessage(e *wire.Envelope, m *wire.GroupMessage) {
 	if m.GetReport() != nil && e.DirectoryVersion > s.dir.Version {
 		return
 	}
+	s.noteReport(e.From, m)
 	// By this level every member numbers its starts, so this is from a process that has been replaced.
 	// Before it, a node may be rolled back to a release that does not.
 	if m.GetRaft() != nil && m.Start == 0 && s.level() >= numberedStartsLevel {
