@@ -107,6 +107,9 @@ func (n *control) receiveInside(from string, e *wire.Envelope) {
 	}
 	peer := n.Peers.Of(e.From)
 	peer.Heard(n.now, shard.HealthOf(e), e.Busy)
+	if e.Receiving {
+		peer.Transferred(n.now)
+	}
 	if e.Pong {
 		peer.Answered(n.now)
 	}
