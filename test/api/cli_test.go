@@ -218,6 +218,9 @@ func TestSecuredClusterByHand(t *testing.T) {
 	s.want(1, "unknown authority", "init --addr %s --ca other/ca.crt --key-file other/first.key", local(port))
 	node(1, "certs/nodes/127.0.0.1")
 	node(2, "certs/nodes/localhost")
+	for _, i := range []int{1, 2} {
+		s.awaitStatus(local(port)+" --key-file certs/first.key", 1, fmt.Sprint(":", port+2*i))
+	}
 
 	// The node with another authority's certificate is not among the three.
 	if err := os.WriteFile(filepath.Join(s.dir, "saved.key"), fmt.Appendf(nil, "\ufeff%s\r\n", bytes.TrimSpace(first)), 0o600); err != nil {
