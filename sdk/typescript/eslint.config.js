@@ -4,6 +4,11 @@ import { defineConfig } from "eslint/config";
 import tseslint from "typescript-eslint";
 
 export default defineConfig({ ignores: ["**/.venv", "**/.temporal", "**/console", "**/dist", "**/build", "**/src/gen"] }, js.configs.recommended, {
+  files: ["test/known/**/*.mjs"],
+  languageOptions: {
+    globals: Object.fromEntries(["AbortController", "AbortSignal", "ReadableStream", "console", "fetch", "process", "setTimeout"].map((name) => [name, "readonly"])),
+  },
+}, {
   files: ["**/*.ts", "**/*.mts"],
   extends: [tseslint.configs.strictTypeChecked],
   languageOptions: {
