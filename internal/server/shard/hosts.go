@@ -40,8 +40,7 @@ func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
 	if h.s.Silent(to) {
 		return // it would only pile up, to flood a peer that was paused; pings tell when it is back
 	}
-	out := h.s.Envelope(to)
-	out.Messages = append(out.Messages, m)
+	h.s.sendMessage(h.s.link(to), m)
 }
 
 func (h replicaHost) LeaderChanged(r *replica.Replica) {
