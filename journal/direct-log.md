@@ -14,8 +14,10 @@ A bare file on ext4 and a virtual disk, 240 writes each, on a busy machine. Cell
 | | 8 KiB, old file | 256 KiB, old file | 8 KiB, new file | 256 KiB, new file |
 | --- | --- | --- | --- | --- |
 | `pwrite` and `fdatasync` | 728, 313 | 774, 316 | 984, 325 | 1,657, 794 |
-| The same with `O_DIRECT` | 598, 179 | 691, 169 | 729, 279 | 1,144, 275 |
-| One `pwrite` with `O_DIRECT` and `O_DSYNC` (chosen) | 579, 160 | 601, 187 | 759, 287 | 663, 269 |
+| The same with `O_DIRECT` (chosen in the end) | 598, 179 | 691, 169 | 729, 279 | 1,144, 275 |
+| One `pwrite` with `O_DIRECT` and `O_DSYNC` (chosen at first) | 579, 160 | 601, 187 | 759, 287 | 663, 269 |
+
+The third row [lost every write](bugs/direct-log-skips-fsync.md) in its first power cut, so the log now uses the second. The figures below are from before that.
 
 In the log itself the gain was smaller. These are from `BenchmarkLog`, on a log that recycles its files, in one run each and ten minutes apart:
 

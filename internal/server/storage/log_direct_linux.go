@@ -13,9 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Every write waits for the log's sync. Through the page cache that takes two system calls, and the kernel
-// copies the frame, marks its pages and finds them again. A direct and synchronous write is one call, and takes
-// half the CPU. In return an entry that is read back comes from the disk. journal/direct-log.md has the measurements.
+// Every write waits for the log's sync. Through the page cache the kernel copies the frame, marks its pages and
+// finds them again. A direct write takes half the CPU. In return an entry that is read back comes from the disk.
+// journal/direct-log.md has the measurements.
+//
+// A sync follows each write all the same. O_DSYNC could not take its place: a FUSE file system may honour fsync and ignore that flag.
 const (
 	// mostDirectBytes bounds the aligned copy of a frame. A larger one goes through the page cache.
 	mostDirectBytes = maxIdleBuffer
@@ -42,11 +44,11 @@ func (fs *directFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, o
 	if err != nil {
 		return nil, err
 	}
-	direct, err := os.OpenFile(path, os.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0)
+	direct, err := os.OpenFile(path, os.O_WRONLY|unix.O_DIRECT, 0)
 	if err != nil && !refusesDirect(err) {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &directFile{File: file, fs: fs, direct: direct, unsynced: true}, nil
+	return &directFile{File: file, fs: fs, direct: direct}, nil
 }
 
 // refusesDirect is true of a file system that has no direct writes, or that needs larger blocks for them.
@@ -54,9 +56,8 @@ func refusesDirect(err error) bool { return errors.Is(err, unix.EINVAL) }
 
 type directFile struct {
 	vfs.File
-	fs       *directFS
-	direct   *os.File // Nil if the file system refuses it.
-	unsynced bool     // The page cache may hold writes, of this process or of an earlier one.
+	fs     *directFS
+	direct *os.File // Nil if the file system refuses it.
 
 	readAheadAt atomic.Uint64 // A bit for each stretch that has had a read. A segment of the usual size has 64.
 }
@@ -77,7 +78,6 @@ func (f *directFile) WriteAt(b []byte, offset int64) (int, error) {
 	if f.fs.file == f {
 		f.fs.file = nil
 	}
-	f.unsynced = true
 	return f.File.WriteAt(b, offset)
 }
 
@@ -118,16 +118,6 @@ func alignedBytes(old []byte, size int) []byte {
 	room := make([]byte, size+size/4+pageSize)
 	skipped := -uintptr(unsafe.Pointer(unsafe.SliceData(room))) % pageSize
 	return room[skipped:][:size]
-}
-
-// SyncData has nothing left to do after direct writes.
-func (f *directFile) SyncData() error {
-	if !f.unsynced {
-		return nil
-	}
-	err := f.File.SyncData()
-	f.unsynced = err != nil
-	return err
 }
 
 func (f *directFile) ReadAt(b []byte, offset int64) (int, error) {

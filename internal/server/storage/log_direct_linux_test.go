@@ -64,34 +64,19 @@ func (f *countedSyncs) SyncData() error {
 	return f.File.SyncData()
 }
 
-func TestASyncIsSkippedOnlyAfterDirectWrites(t *testing.T) {
+func TestADirectWriteIsSyncedLikeAnyOther(t *testing.T) {
 	opened, err := systemFS().OpenReadWrite(filepath.Join(t.TempDir(), "a"), vfs.WriteCategoryUnspecified)
 	check(t, err)
 	defer opened.Close()
 	file := opened.(*directFile)
-	if file.direct == nil {
-		t.Skip("this file system has no direct writes")
-	}
 	counted := &countedSyncs{File: file.File}
 	file.File = counted
-	for _, step := range []struct {
-		name  string
-		sizes []int
-		syncs int
-	}{
-		{"an earlier process's writes", nil, 1},
-		{"a direct write", []int{pageSize}, 0},
-		{"a write that ends within a page, and then a direct one", []int{100, pageSize}, 1},
-		{"a write too large to be direct", []int{mostDirectBytes + pageSize}, 1},
-	} {
-		counted.syncs = 0
-		for _, size := range step.sizes {
-			_, err := file.WriteAt(make([]byte, size), 0)
-			check(t, err)
-		}
+	for i, size := range []int{pageSize, pageSize, 100, pageSize, mostDirectBytes + pageSize} {
+		_, err := file.WriteAt(make([]byte, size), 0)
+		check(t, err)
 		check(t, file.SyncData())
-		if counted.syncs != step.syncs {
-			t.Errorf("%s: %d syncs, not %d", step.name, counted.syncs, step.syncs)
+		if counted.syncs != i+1 {
+			t.Fatalf("write %d, of %d bytes, was not synced", i, size)
 		}
 	}
 }
