@@ -67,6 +67,15 @@ type call struct {
 	scratch []byte
 }
 
+// buffer keeps only a small one for the next call.
+func (c *call) buffer(size int) []byte {
+	if size > 4<<10 {
+		return make([]byte, size)
+	}
+	c.scratch = slices.Grow(c.scratch[:0], size)[:size]
+	return c.scratch
+}
+
 var (
 	calls  = sync.Pool{New: func() any { return &call{done: make(chan *v1.Result, 1)} }}
 	frames = sync.Pool{New: func() any { return new(make(frame, duplex.HeaderBytes)) }}
@@ -126,16 +135,13 @@ func (s *stream) exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result,
 	}
 	c := calls.Get().(*call)
 	defer calls.Put(c)
-	body := slices.Grow(c.scratch[:0], size)[:size]
-	if size <= 4<<10 {
-		c.scratch = body
-	}
 	var (
 		id   uint64
 		full bool
 		err  error
 	)
 	s.link.code(size, func() {
+		body := c.buffer(size)
 		if _, err = op.MarshalToSizedBufferVT(body); err == nil {
 			id, full = s.enqueue(c, body)
 		}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 
 	"connectrpc.com/connect/v2"
 )
@@ -73,7 +72,10 @@ func (s *Stream) Receive() ([]byte, error) {
 	}
 	flags, size := header[0], int(binary.BigEndian.Uint32(header[1:]))
 	_, _ = s.in.Discard(HeaderBytes)
-	s.message = slices.Grow(s.message[:0], size)[:size]
+	if cap(s.message) < size {
+		s.message = make([]byte, size) // slices.Grow would clear it first, which can outlast a client's patience.
+	}
+	s.message = s.message[:size]
 	if _, err := io.ReadFull(s.in, s.message); err != nil {
 		return nil, err
 	}

@@ -151,6 +151,13 @@ func (t *Table) Renew(a Attempt) Renewal {
 	return Renewed
 }
 
+// Prolong adds to the present term of a lease, if the attempt has one. The next renewal takes that back.
+func (t *Table) Prolong(a Attempt, by time.Duration) {
+	if held := t.find(a); held != nil {
+		held.until += by
+	}
+}
+
 func (t *Table) extend(held *lease) {
 	held.until, held.pausedBefore = t.clock.Now()+held.length, t.pausedInAll()
 }
@@ -195,7 +202,7 @@ func (t *Table) Check(now time.Duration) (done bool) {
 	switch {
 	case end > now:
 		t.owner.StillRunning(held.Attempt)
-		t.watch(held, end)
+		t.watch(held, min(end, now+held.length)) // A renewal may bring a prolonged end forward.
 	case now-end < LongestOverrun && t.owner.MayOverrun(held.Attempt):
 		t.watch(held, now+CheckOverrunEvery)
 	default:

@@ -16,6 +16,17 @@ func (l *leadership) startLease(t *ledger.Task, step string, epoch uint64, lease
 	l.leases.Start(leases.Attempt{Task: t.Keeper.(*tasks.Entry), Step: step, Epoch: epoch}, time.Duration(leaseMs)*time.Millisecond)
 }
 
+// A Begin's answer of over largeAnswerBytes is given the time to cross a link of about 4 Mbit/s.
+const largeAnswerBytes, answerBytesPerS = 256 << 10, 512 << 10
+
+// allowForAnswer prolongs the lease that a large answer grants. Its client cannot renew until it has all of the
+// answer, and a new attempt's would be as large. So on a slow link the step could never be begun.
+func (l *leadership) allowForAnswer(task *tasks.Entry, begun *v1.BeginResponse) {
+	if a, size := begun.GetAttempt(), begun.SizeVT(); a != nil && size > largeAnswerBytes {
+		l.leases.Prolong(leases.Attempt{Task: task, Step: a.Step, Epoch: a.Epoch}, time.Duration(size)*time.Second/answerBytesPerS)
+	}
+}
+
 func (l *leadership) endLease(t *ledger.Task, step string, epoch uint64) {
 	l.replica.Writes().AttemptEnded()
 	l.leases.End(leases.Attempt{Task: t.Keeper.(*tasks.Entry), Step: step, Epoch: epoch})

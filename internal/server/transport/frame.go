@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net"
-	"slices"
 	"strings"
 
 	"intentledger/internal/server/wire"
@@ -66,7 +65,11 @@ func readGreeting(r *bufio.Reader) (string, error) {
 // appendFrame encodes e, whose encoding has size bytes.
 func appendFrame(b []byte, e *wire.Envelope, size int) []byte {
 	start := len(b)
-	b = slices.Grow(b, frameHeaderSize+size)[:start+frameHeaderSize+size]
+	if end := start + frameHeaderSize + size; end > cap(b) {
+		// slices.Grow would clear megabytes in one step, and a collection would stop the whole node until then.
+		b = append(make([]byte, 0, end+start), b...)
+	}
+	b = b[:start+frameHeaderSize+size]
 	frame := b[start:]
 	if n, err := e.MarshalToSizedBufferVT(frame[frameHeaderSize:]); err != nil || n != size {
 		panic(fmt.Sprintf("transport: an envelope changed after Send: %d bytes became %d (%v)", size, n, err))
