@@ -107,13 +107,19 @@ func (m *groupMigration) carryHolesOver() error {
 	return nil
 }
 
-// copyHistories returns the tasks that have other records as well.
+// copyHistories returns the tasks that have other records as well. It leaves out the chunks that follow a
+// tombstone. Format 1 deleted those some at a time, and nothing would delete them on a follower now.
 func (m *groupMigration) copyHistories() (bigTasks [][]byte, err error) {
-	var lastBig []byte
+	var lastBig, lastShrunk []byte
 	err = m.visit(oldKeys, func(key oldKey, value []byte) {
 		switch {
+		case bytes.Equal(key.task, lastShrunk) && key.family == familyChunk:
+			m.batch.Delete(key.rewritten()) // An earlier run may have copied it.
 		case key.family == familyChunk:
 			m.batch.Put(key.rewritten(), value)
+			if ledger.IsTombstone(value) {
+				lastShrunk = bytes.Clone(key.task)
+			}
 		case !bytes.Equal(key.task, lastBig):
 			lastBig = bytes.Clone(key.task)
 			bigTasks = append(bigTasks, lastBig)

@@ -61,6 +61,7 @@ func sample(t *testing.T) (before, after map[string]string) {
 			add(task, family, strings.Repeat(family, 200<<10), task == "big")
 		}
 	}
+	add("tombstone", "h\x00\x00\x00\x00\x00\x01\x00\x00", "a receipt that was not deleted yet", false)
 	return before, after
 }
 
