@@ -1517,7 +1517,7 @@ func (x *ListProvidersResponse) GetProviders() []*SetProviderRequest {
 }
 
 // The first close stands. One that asks for the same effects and retention succeeds, and any
-// other is CONFLICT. An unknown task can be closed too.
+// other is CONFLICT, unless it has shorten_retention. An unknown task can be closed too.
 type CloseTaskRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Task   string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -1525,9 +1525,11 @@ type CloseTaskRequest struct {
 	Note   string                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
 	// Shrink the task to a tombstone once it has been settled for this long. 0: never.
 	// Less than a week needs an operator.
-	RetentionMs   uint64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetentionMs uint64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// If the task was closed with a longer retention or none, this one takes its place. Needs an operator, and level 2.
+	ShortenRetention bool `protobuf:"varint,5,opt,name=shorten_retention,json=shortenRetention,proto3" json:"shorten_retention,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CloseTaskRequest) Reset() {
@@ -1586,6 +1588,13 @@ func (x *CloseTaskRequest) GetRetentionMs() uint64 {
 		return x.RetentionMs
 	}
 	return 0
+}
+
+func (x *CloseTaskRequest) GetShortenRetention() bool {
+	if x != nil {
+		return x.ShortenRetention
+	}
+	return false
 }
 
 type CloseTaskResponse struct {
@@ -2199,12 +2208,13 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x16\n" +
 	"\x14ListProvidersRequest\"Z\n" +
 	"\x15ListProvidersResponse\x12A\n" +
-	"\tproviders\x18\x01 \x03(\v2#.intentledger.v1.SetProviderRequestR\tproviders\"u\n" +
+	"\tproviders\x18\x01 \x03(\v2#.intentledger.v1.SetProviderRequestR\tproviders\"\xa2\x01\n" +
 	"\x10CloseTaskRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12!\n" +
-	"\fretention_ms\x18\x04 \x01(\x04R\vretentionMs\"G\n" +
+	"\fretention_ms\x18\x04 \x01(\x04R\vretentionMs\x12+\n" +
+	"\x11shorten_retention\x18\x05 \x01(\bR\x10shortenRetention\"G\n" +
 	"\x11CloseTaskResponse\x122\n" +
 	"\aclosure\x18\x01 \x01(\v2\x18.intentledger.v1.ClosureR\aclosure\"\x98\x03\n" +
 	"\aClosure\x12\x16\n" +

@@ -434,6 +434,7 @@ func (m *CloseTaskRequest) CloneVT() *CloseTaskRequest {
 	r.Cancel = m.Cancel
 	r.Note = m.Note
 	r.RetentionMs = m.RetentionMs
+	r.ShortenRetention = m.ShortenRetention
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1196,6 +1197,9 @@ func (this *CloseTaskRequest) EqualVT(that *CloseTaskRequest) bool {
 		return false
 	}
 	if this.RetentionMs != that.RetentionMs {
+		return false
+	}
+	if this.ShortenRetention != that.ShortenRetention {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2591,6 +2595,16 @@ func (m *CloseTaskRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShortenRetention {
+		i--
+		if m.ShortenRetention {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RetentionMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionMs))
 		i--
@@ -3567,6 +3581,9 @@ func (m *CloseTaskRequest) SizeVT() (n int) {
 	}
 	if m.RetentionMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionMs))
+	}
+	if m.ShortenRetention {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6808,6 +6825,26 @@ func (m *CloseTaskRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortenRetention", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShortenRetention = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11221,6 +11258,26 @@ func (m *CloseTaskRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortenRetention", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShortenRetention = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

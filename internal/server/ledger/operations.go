@@ -99,5 +99,5 @@ const minAgentRetentionMs = 7 * 24 * 3_600_000
 
 func closesHarshly(r *v1.CloseTaskRequest) bool {
 	erasesSoon := r.GetRetentionMs() != 0 && r.RetentionMs < minAgentRetentionMs
-	return r.GetCancel() || erasesSoon
+	return r.GetCancel() || erasesSoon || r.GetShortenRetention()
 }
