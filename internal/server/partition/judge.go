@@ -261,6 +261,7 @@ func (l *leadership) deliver(j *judgement, v *verdict) {
 		// The first answer was lost, so the client starts renewing only now.
 		l.renew(q.Command.Namespace, &v1.RenewRequest{Attempts: []*v1.Attempt{repeated}})
 	}
+	l.allowForAnswer(e, v.outcome.Result.GetBegin())
 	if settlement := q.Command.GetSettlement(); settlement != nil {
 		l.tracker.Found(now, e.Task.Key(), settlement.Finding)
 		l.stuck.found(&e.Task, settlement.Finding)
