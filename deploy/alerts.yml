@@ -35,10 +35,12 @@ groups:
           summary: 'A claim at {{ or $labels.provider "an unnamed provider" }} has waited for {{ $value | humanizeDuration }}.'
           action: The console's review queue, or intentledger claims --min-age 10m, says why.
 
+      # The providers that the scraper cannot name share a series, in which one's batches would hide another's chores.
       - alert: IntentledgerChoresUnclaimed
         expr: >
           sum by (ledger_namespace, provider) (intentledger_provider_chores_queued) > 0
           and sum by (ledger_namespace, provider) (max_over_time(intentledger_provider_batches_out[2m])) == 0
+          or sum by (ledger_namespace, provider) (intentledger_provider_chores_unattended{provider=""}) > 0
         for: 3m
         labels: { severity: page }
         annotations:
@@ -65,6 +67,13 @@ groups:
           summary: "{{ $value }} partitions have no leader that can be scraped."
           action: intentledger status says what each waits for.
 
+      - alert: IntentledgerPartitionsOnHold
+        expr: sum(max_over_time(intentledger_partitions_on_hold[1m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: Partitions are held or being restored, and grant nothing.
+          action: Finish the restore, reconcile with the providers, and run intentledger release-hold. See docs/backup.md.
+
       - alert: IntentledgerDirectoryDown
         expr: sum(intentledger_directory_led) == 0
         for: 5m
@@ -78,6 +87,14 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is down, or refuses the scraper's key."
+
+      - alert: IntentledgerPeersSilent
+        expr: intentledger_peers_silent > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} gets no answer from {{ $value }} nodes, so partitions run on fewer copies."
+          action: intentledger status shows which. If they are up, check their peer port and their release.
 
       - alert: IntentledgerAllNodesDown
         expr: absent(up{job="intentledger"} == 1)
@@ -110,8 +127,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} hangs, or takes over 100 ms to sync."
 
+      # A start can find damage before the node's first scrape, and increase does not see that.
       - alert: IntentledgerDamageFound
-        expr: increase(intentledger_damage_found_total[6h]) > 0 or intentledger_data_set_aside == 1
+        expr: >
+          increase(intentledger_damage_found_total[6h]) > 0
+          or (intentledger_damage_found_total > 0 unless last_over_time(intentledger_damage_found_total[6h] offset 6h))
+          or intentledger_data_set_aside == 1
         labels: { severity: ticket }
         annotations:
           summary: "The disk of {{ $labels.instance }} did not hold what was written to it."

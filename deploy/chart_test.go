@@ -115,7 +115,7 @@ func count(s *v1.StatusResponse, roles ...string) int {
 }
 
 func (r *release) whole(s *v1.StatusResponse) bool {
-	return s.Serving && count(s, "leader", "follower") == len(r.pods)
+	return s.Serving && count(s, "leader", "follower") == len(s.Partitions[0].Replicas)
 }
 
 func TestOnlyAWitnessOrEveryPeerLetsAPodBackIn(t *testing.T) {
@@ -152,6 +152,21 @@ func TestOnlyAWitnessOrEveryPeerLetsAPodBackIn(t *testing.T) {
 	// A container that restarts inside its pod keeps the witness.
 	check(t, third.Kill(), second.Kill(), second.Start())
 	r.awaitStatus("a restarted container to serve", func(s *v1.StatusResponse) bool { return s.Serving })
+}
+
+// The pod serves clients, since its replicas of the other partitions have a majority. But some wait for the node that is down.
+func TestAPodIsUnreadyUntilAllItsReplicasAreWhole(t *testing.T) {
+	t.Parallel()
+	r := newRelease(t, "--set=nodes=4")
+	r.create("--partitions", "12")
+	down, replaced := r.pods[3], r.pods[1]
+	check(t, down.Kill(), replaced.replace())
+	forClients := replaced.Readiness
+	forClients.Get.Path = "/readyz"
+	r.awaitProbe(replaced, forClients, http.StatusOK)
+	r.awaitProbe(replaced, replaced.Readiness, http.StatusServiceUnavailable)
+	check(t, down.Start())
+	r.awaitProbe(replaced, replaced.Readiness, http.StatusOK)
 }
 
 func TestFiveCopiesServeWithOnePodDownAndAnotherReplaced(t *testing.T) {

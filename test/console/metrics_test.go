@@ -159,6 +159,7 @@ func TestMetricsFollowAClaimAndTheLossOfNodes(t *testing.T) {
 		`claims_waiting{state="in_doubt"}`:                            1,
 		"provider_claims_waiting" + label:                             1,
 		"provider_chores_queued" + label:                              1,
+		"provider_chores_unattended" + label:                          1,
 		"attempts_live":                                               1,
 		"lease_expiries_total":                                        1,
 		"partitions_led":                                              12,

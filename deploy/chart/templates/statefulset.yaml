@@ -13,7 +13,7 @@ spec:
   podManagementPolicy: Parallel
   # A rolling update ignores the disruption budget, and would replace a pod while another is down.
   updateStrategy: { type: OnDelete }
-  # A ready node may still be catching up. An upgrade waits until all are available.
+  # An upgrade waits until all pods have been ready for this long, so that leaderships are back in place.
   minReadySeconds: 30
   selector:
     matchLabels: {{- include "intentledger.labels" . | nindent 6 }}
@@ -105,8 +105,9 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 10
             failureThreshold: 6
+          # The disruption budget and the upgrade go by this, so it asks for more than a load balancer would.
           readinessProbe:
-            httpGet: { scheme: HTTPS, port: clients, path: /readyz }
+            httpGet: { scheme: HTTPS, port: clients, path: "/readyz?whole" }
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 2

@@ -71,9 +71,10 @@ func (m *Metrics) Scrape(w http.ResponseWriter, r *http.Request, viewer string, 
 	promhttp.HandlerFor(prometheus.Gatherers{m.process, node}, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 }
 
-// Ready says whether clients should be sent to this node.
+// Ready says whether clients should be sent to this node. With the parameter "whole" it also says
+// whether the node's replicas are, so that another node may be stopped.
 func (m *Metrics) Ready(w http.ResponseWriter, r *http.Request) {
-	if why := m.Unready(r.Context()); why != nil {
+	if why := m.unready(r.Context(), r.URL.Query().Has("whole")); why != nil {
 		http.Error(w, why.Error(), http.StatusServiceUnavailable)
 		return
 	}
@@ -82,9 +83,11 @@ func (m *Metrics) Ready(w http.ResponseWriter, r *http.Request) {
 
 // Unready says why clients should not be sent to this node, or is nil. Strangers may ask, so it names nothing.
 //
-// One partition with no leader does not count against a node: that is the same at every node,
+// One partition's trouble does not count against a node: that may be the same at every node,
 // and taking them all out of service would stop the other partitions too.
-func (m *Metrics) Unready(ctx context.Context) error {
+func (m *Metrics) Unready(ctx context.Context) error { return m.unready(ctx, false) }
+
+func (m *Metrics) unready(ctx context.Context, mustBeWhole bool) error {
 	v, err := m.sampler.sample(ctx)
 	switch {
 	case err != nil:
@@ -93,10 +96,14 @@ func (m *Metrics) Unready(ctx context.Context) error {
 		return errors.New("this node is in no cluster")
 	case v.DiskStalled:
 		return errors.New("a write to this node's disk hangs")
+	case v.ShardStuck:
+		return errors.New("one of this node's shards is stuck")
 	case v.Held > 0 && v.Leaderless == v.Held:
 		return errors.New("none of this node's partitions knows a leader")
-	case v.Recovering: // Whoever waits for this node to be ready would go on to stop the next.
-		return errors.New("this node's replicas are still being rebuilt, or wait for their peers' word")
+	case v.Stranded:
+		return errors.New("this node holds no partition, and reaches none")
+	case v.Recovering && mustBeWhole:
+		return errors.New("one of this node's replicas is not whole; intentledger status says what it waits for")
 	}
 	return nil
 }

@@ -46,23 +46,48 @@ func TestProvidersAreCappedAndKeepTheirSeries(t *testing.T) {
 	}
 }
 
-func ready(m *Metrics) *httptest.ResponseRecorder {
+func probe(m *Metrics, path string) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
-	m.Ready(w, httptest.NewRequest(http.MethodGet, "/readyz", nil))
+	m.Ready(w, httptest.NewRequest(http.MethodGet, path, nil))
 	return w
 }
+
+func ready(m *Metrics) *httptest.ResponseRecorder { return probe(m, "/readyz") }
 
 func TestReadiness(t *testing.T) {
 	for want, v := range map[string]*tally.Vitals{
 		"ok":             {Member: true, Held: 3, Leaderless: 2},
 		"no cluster":     {},
 		"disk hangs":     {Member: true, DiskStalled: true},
-		"being rebuilt":  {Member: true, Held: 3, Recovering: true},
+		"is stuck":       {Member: true, Held: 3, ShardStuck: true},
+		"reaches none":   {Member: true, Stranded: true},
 		"knows a leader": {Member: true, Held: 3, Leaderless: 3},
 	} {
-		if w := ready(of(v)); !strings.Contains(w.Body.String(), want) || (w.Code == http.StatusOK) != (want == "ok") {
-			t.Errorf("want %q, got %d %s", want, w.Code, w.Body)
+		for _, path := range []string{"/readyz", "/readyz?whole"} {
+			if w := probe(of(v), path); !strings.Contains(w.Body.String(), want) || (w.Code == http.StatusOK) != (want == "ok") {
+				t.Errorf("%s: want %q, got %d %s", path, want, w.Code, w.Body)
+			}
 		}
+	}
+}
+
+func TestANodeThatIsNotWholeTakesClientsAndLetsNoOtherStop(t *testing.T) {
+	m := of(&tally.Vitals{Member: true, Held: 3, Recovering: true})
+	if w := ready(m); w.Code != http.StatusOK {
+		t.Errorf("for clients: %d %s", w.Code, w.Body)
+	}
+	if w := probe(m, "/readyz?whole"); w.Code != http.StatusServiceUnavailable || !strings.Contains(w.Body.String(), "not whole") {
+		t.Errorf("for an eviction: %d %s", w.Code, w.Body)
+	}
+}
+
+func TestABusyProviderHidesNoUnattendedChores(t *testing.T) {
+	m := of(&tally.Vitals{Providers: map[chores.Provider]tally.Backlog{
+		{Namespace: "b", Name: "busy"}:      {Chores: 5, BatchesOut: 1},
+		{Namespace: "b", Name: "abandoned"}: {Chores: 3, Unattended: 3},
+	}})
+	if want := `provider_chores_unattended{ledger_namespace="",provider=""} 3`; !strings.Contains(scrapeAs(m, "a"), want) {
+		t.Errorf("no %s", want)
 	}
 }
 

@@ -54,6 +54,7 @@ func (s *scrape) Collect(out chan<- prometheus.Metric) {
 	level("partitions_held", "Partitions with a replica here.", s.Held)
 	level("partitions_led", "Partitions that this node leads and serves.", s.Led)
 	level("partitions_leaderless", "Partitions whose replica here knows no leader.", s.Leaderless)
+	level("partitions_on_hold", "Partitions that are led here, and grant nothing because they are held or being restored.", s.OnHold)
 	level("directory_led", "1 if this node leads the directory.", bit(s.DirectoryLed))
 	level("replicas_waiting", "Replicas here that may not take full part yet, as after a lost disk.", s.Waiting)
 	level("replicas_moving", "Replicas here whose group is changing its members.", s.Moving)
@@ -92,6 +93,7 @@ func (s *scrape) collectWaiting(out chan<- prometheus.Metric) {
 		level("claims_waiting", "The provider's waiting claims, at the leaders here.", float64(b.Claims))
 		level("oldest_claim_seconds", "How long the oldest of the provider's waiting claims has been in its state.", b.Oldest.Seconds())
 		level("chores_queued", "Chores that are due, if the provider's queue is here.", float64(b.Chores))
+		level("chores_unattended", "Those chores, while no worker holds a batch of their provider's.", float64(b.Unattended))
 		level("batches_out", "Batches of chores that workers hold.", float64(b.BatchesOut))
 		level("batches_limit", "Most batches out at once, at present.", float64(b.Limit))
 	}

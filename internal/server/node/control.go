@@ -32,11 +32,11 @@ type control struct {
 	contacts
 	timekeeping
 	balancing
+	sampling
 
-	upkeep     upkeep.Upkeep
-	diskWatch  lanes.Watch
-	questions  []*question     // to the shards, that have a time limit
-	lastVitals []*tally.Vitals // by shard
+	upkeep    upkeep.Upkeep
+	diskWatch lanes.Watch
+	questions []*question // to the shards, that have a time limit
 }
 
 func newControl(c Config, uptime time.Duration, wallMs int64) *control {

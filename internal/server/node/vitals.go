@@ -6,24 +6,61 @@ import (
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/shard"
 	"intentledger/internal/server/tally"
+	"intentledger/internal/server/wire"
 )
 
-// A shard that has not answered within this time is described as it last was.
-const vitalsWithin = 200 * time.Millisecond
+const (
+	// A shard that has not answered within this time is described as it last was.
+	vitalsWithin = 200 * time.Millisecond
+	// It counts as stuck if its pass began this long ago.
+	stuckAfter = 2 * time.Second
+	// A node that holds no partition takes one's answer as good for this long.
+	reachedFor = time.Second
+)
 
-// vitals asks no other node, and changes nothing.
+// sampling is what one sample of the vitals leaves for the next.
+type sampling struct {
+	lastVitals   []*tally.Vitals // by shard
+	probed       uint32          // counts the partitions that did not answer
+	reachedUntil time.Duration
+}
+
+// vitals changes nothing. It asks another node only if this one holds no partition.
 func (n *control) vitals(done func(*tally.Vitals)) {
 	askShards(n, vitalsWithin, func(s *shard.Shard, answer func(*tally.Vitals)) { answer(s.Vitals()) }, func(parts []*tally.Vitals) {
 		v := n.ownVitals()
 		for i, part := range parts {
 			if part != nil {
 				n.lastVitals[i] = part
+			} else if n.Clock().Uptime-n.set.Shards[i].PassBeganAt() > stuckAfter {
+				v.ShardStuck = true
 			}
 			if n.lastVitals[i] != nil {
 				v.AddShard(n.lastVitals[i])
 			}
 		}
-		done(v)
+		if !v.Member || v.Held > 0 || n.now < n.reachedUntil {
+			done(v)
+			return
+		}
+		n.probePartition(func(reached bool) {
+			v.Stranded = !reached
+			done(v)
+		})
+	})
+}
+
+// probePartition asks one partition's leader, as a client would. It keeps to a partition that answers.
+func (n *control) probePartition(done func(reached bool)) {
+	partition := 1 + n.probed%(n.dir.Groups()-1)
+	n.AskGroup(partition, shard.Inspection(), confirmWithin, func(reply *wire.Reply) {
+		reached := reply.Result.GetError() == nil
+		if reached {
+			n.reachedUntil = n.now + reachedFor
+		} else {
+			n.probed++
+		}
+		done(reached)
 	})
 }
 

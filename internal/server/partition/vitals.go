@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/tally"
 )
 
@@ -14,6 +15,9 @@ func (p *Partition) AddVitals(v *tally.Vitals) {
 		return
 	}
 	v.Led++
+	if p.shownHold() != v1.HoldState_HOLD_STATE_UNSPECIFIED {
+		v.OnHold++
+	}
 	v.LiveAttempts += l.leases.Live()
 	for state, count := range l.stuck.counts {
 		v.Claims[state] += count
@@ -33,6 +37,9 @@ func (p *Partition) AddVitals(v *tally.Vitals) {
 	for _, provider := range l.providers {
 		var b tally.Backlog
 		b.Chores, b.BatchesOut, b.Limit = l.queues[provider].Status()
+		if b.BatchesOut == 0 {
+			b.Unattended = b.Chores
+		}
 		v.Providers[provider] = v.Providers[provider].Plus(b)
 	}
 }

@@ -27,6 +27,7 @@ func (r *Replica) sendRaft(m *pb.Message) {
 		}
 	case pb.MsgHeartbeat:
 		out.Match = max(out.Commit, r.raft.Progress(m.GetTo()).Match)
+		out.Lags = out.Match < r.lag.overdue
 	case pb.MsgTimeoutNow:
 		out.Handoff = r.makeHandoff()
 	case pb.MsgSnap:
@@ -64,6 +65,9 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 			r.forceNewTerm(in.Term)
 		} else {
 			r.heardLeader(in.Term)
+		}
+		if current {
+			r.lag.heard(r.host.Now(), in.Lags)
 		}
 		r.delayCommit(m)
 	case pb.MsgSnap:

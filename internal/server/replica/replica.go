@@ -190,6 +190,7 @@ type Replica struct {
 	sender    *snapshot.Sender
 	receiver  *snapshot.Receiver
 	heartbeat heartbeat
+	lag       lag
 	handoff   handoff
 	applyRuns applyRuns
 

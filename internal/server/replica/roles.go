@@ -47,6 +47,8 @@ func (r *Replica) observe(rd raft.Ready) {
 		r.timer.ElectionEnded()
 		r.heartbeat.dueAt = r.host.Now() + election.HeartbeatEvery
 		r.heartbeat.applied = r.applied.Index
+		r.lag = lag{nextOverdue: r.applied.Index}
+		r.lag.lead(r.host.Now(), r.applied.Index)
 		r.followers = election.NewFollowers(r.host, r.self, members.Voters(r.config))
 	case r.leader != 0:
 		r.timer.ElectionEnded()
@@ -218,6 +220,7 @@ func (r *Replica) sendHeartbeats(now time.Duration, quorum election.Quorum) {
 	} else {
 		r.raft.TickWithoutQuorumCheck()
 	}
+	r.lag.lead(now, r.applied.Index)
 	r.advanceMove()
 	if r.Damaged() {
 		r.handToAny()

@@ -14,8 +14,11 @@ func (r *Replica) InGoodStanding() bool {
 	return r.failure == nil && r.standing.Good() && !r.refetch.blocked
 }
 
-// Recovered reports whether the replica has made up for a disk that was empty, old or far behind.
-func (r *Replica) Recovered() bool { return r.standing.Good() && !r.Pulling() }
+// Whole reports whether the group can count on the replica in place of any other: it votes, it is
+// undamaged, and it keeps up with a leader.
+func (r *Replica) Whole() bool {
+	return r.InGoodStanding() && !r.Damaged() && !r.lags()
+}
 
 // WaitsFor says in words what keeps the replica from taking full part, or is empty.
 func (r *Replica) WaitsFor(name func(uint64) string) string {
@@ -44,6 +47,10 @@ func (r *Replica) WaitsFor(name func(uint64) string) string {
 		return "its log to catch up with " + names(r.standing.FloorPeers())
 	case r.host.DiskStalled():
 		return "a write to its disk"
+	case r.leader == 0:
+		return "a leader"
+	case r.lags():
+		return "its log to catch up with " + name(r.leader)
 	}
 	return ""
 }

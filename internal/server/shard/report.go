@@ -13,8 +13,8 @@ import (
 type Report struct {
 	CatchingUp bool // One of its replicas is.
 	Strained   bool // It has been overloaded of late.
-	Whole      bool // It holds all the replicas that it should, in groups that work.
-	Recovered  bool // All the replicas that their groups count on can vote and take entries.
+	Whole      bool // It holds all the replicas that it should, and they are whole.
+	Recovered  bool // So are those that their groups count on, which one that is joining is not.
 	Empty      bool // It has no replica, and should have none.
 	Unvouched  bool // One of its replicas waits for its peers' word.
 	Accepted   bool // One of its replicas is known to be this member's latest start.
@@ -40,11 +40,10 @@ func (s *Shard) publishReport() {
 		report.unsavedBytes += r.Unsaved()
 	}
 	for _, g := range s.wanted {
-		r := g.replica
-		working := r != nil && r.InGoodStanding() && !r.Damaged() && r.Leader() != 0
-		report.Whole = report.Whole && working
+		whole := g.replica != nil && g.replica.Whole()
+		report.Whole = report.Whole && whole
 		isNewcomer := s.dir.Placements[g.id].Joining == s.id
-		report.Recovered = report.Recovered && (isNewcomer || r != nil && r.Recovered())
+		report.Recovered = report.Recovered && (whole || isNewcomer)
 	}
 	if report != s.Report() {
 		s.report.Store(new(report))

@@ -8,6 +8,7 @@ func (v *Vitals) AddShard(shard *Vitals) {
 	v.QueuedWrites += shard.QueuedWrites
 	v.Held += shard.Held
 	v.Led += shard.Led
+	v.OnHold += shard.OnHold
 	v.Leaderless += shard.Leaderless
 	v.Waiting += shard.Waiting
 	v.Moving += shard.Moving

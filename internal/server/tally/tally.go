@@ -18,8 +18,9 @@ type Vitals struct {
 
 	Member, DiskStalled, Overloaded bool
 	QueuedWrites, SilentPeers       int
-	// Recovering says that a group counts on a replica here that cannot vote or take entries yet.
-	Recovering bool
+	Recovering                      bool // A group counts on a replica here that is not whole.
+	ShardStuck                      bool // A shard's loop does not answer, so its part of these values is old.
+	Stranded                        bool // The node holds no partition, and reaches no partition's leader.
 
 	ScrubProgress     float64 // From 0 to 1.
 	ScrubFinishedAtMs int64
@@ -33,6 +34,7 @@ type Vitals struct {
 	// are led here and the ones whose replica knows no leader.
 	Partitions, Held, Led, Leaderless int
 	DirectoryLed                      bool
+	OnHold                            int // Of those that are led here.
 	// Of the replicas here, the directory's included.
 	Waiting, Moving int
 
@@ -58,11 +60,16 @@ type Backlog struct {
 	Claims                    int
 	Oldest                    time.Duration
 	Chores, BatchesOut, Limit int
+	Unattended                int // The chores of providers that have no batch out.
 }
 
 // Plus joins two backlogs.
 func (b Backlog) Plus(o Backlog) Backlog {
-	return Backlog{b.Claims + o.Claims, max(b.Oldest, o.Oldest), b.Chores + o.Chores, b.BatchesOut + o.BatchesOut, b.Limit + o.Limit}
+	return Backlog{
+		Claims: b.Claims + o.Claims, Oldest: max(b.Oldest, o.Oldest),
+		Chores: b.Chores + o.Chores, BatchesOut: b.BatchesOut + o.BatchesOut, Limit: b.Limit + o.Limit,
+		Unattended: b.Unattended + o.Unattended,
+	}
 }
 
 // Buckets is the number of a Histogram's bounds, which double from 250 µs to about 16 s.
