@@ -2,7 +2,6 @@ package storage
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -15,10 +14,18 @@ import (
 
 const (
 	witnessDir = "/dev/shm"
-	// ownerSuffix names the file that says which log a witness is about. The witness itself cannot
-	// grow: a release of level 1 would clear it at every start.
-	ownerSuffix = "-log"
+	// labelSuffix names the file that holds a witness's label. The witness itself cannot grow: a
+	// release of level 1 would clear it at every start.
+	labelSuffix = "-log"
 )
+
+// A witnessLabel has the size of a Witness. It is zero if only a release of level 1 has used the witness.
+type witnessLabel struct {
+	logID uint64 // The log that the witness is about.
+	// changedAt is the ctime of the witness's file. A store into its mapped page leaves that as it is,
+	// while a copy has another one, and no tool can set it.
+	changedAt int64
+}
 
 func witnessPath(identity string) string {
 	sum := sha256.Sum256([]byte(identity))
@@ -30,6 +37,8 @@ func witnessPath(identity string) string {
 //
 // A witness that another process still has is removed too. It would vouch for a copy of that process's
 // folder, and both would then act as one start of the node.
+//
+// A witness that was put back from a copy is cleared. It would vouch for a folder of the same age.
 func mapWitness(identity string) (*Witness, func() error, error) {
 	var fs unix.Statfs_t
 	if unix.Statfs(witnessDir, &fs) != nil || fs.Type != unix.TMPFS_MAGIC {
@@ -38,7 +47,11 @@ func mapWitness(identity string) (*Witness, func() error, error) {
 	path := witnessPath(identity)
 	page, release, err := mapAndLock(path)
 	if err == nil {
-		return (*Witness)(unsafe.Pointer(&page[0])), release, nil
+		witness := (*Witness)(unsafe.Pointer(&page[0]))
+		if withLabel(path, func(label *witnessLabel) error { return clearIfCopied(witness, path, label) }) == nil {
+			return witness, release, nil
+		}
+		_ = release()
 	}
 	var st unix.Stat_t
 	if unix.Lstat(path, &st) == nil && int(st.Uid) == os.Geteuid() && os.Remove(path) != nil {
@@ -87,26 +100,48 @@ func mapPrivate(path string) ([]byte, error) {
 	return unix.Mmap(fd, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
+// withLabel maps the label of the witness at a path while use runs.
+func withLabel(path string, use func(*witnessLabel) error) error {
+	page, err := mapPrivate(path + labelSuffix)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use((*witnessLabel)(unsafe.Pointer(&page[0]))), unix.Munmap(page))
+}
+
+func clearIfCopied(w *Witness, path string, label *witnessLabel) error {
+	var before, after unix.Stat_t
+	if err := unix.Stat(path, &before); err != nil {
+		return err
+	}
+	kept := w
+	if label.changedAt != 0 && label.changedAt != before.Ctim.Nano() {
+		kept = &Witness{}
+	}
+	w.CopyFrom(kept) // Some kernels count the first store into a mapping as a change of the file.
+	err := unix.Stat(path, &after)
+	if err == nil {
+		label.changedAt = after.Ctim.Nano()
+	}
+	return err
+}
+
 // takeOverWitness records that the witness is about this log, and reports whether it may have been about
 // another. Folders of different clusters can take turns at one address, and neither is then an old copy.
 func (l *Log) takeOverWitness(identity string) (wasAnothers bool) {
-	owner, err := mapPrivate(witnessPath(identity) + ownerSuffix)
-	if err != nil {
-		return true
-	}
-	defer func() { _ = unix.Munmap(owner) }()
-	if binary.LittleEndian.Uint64(owner) == l.id {
-		return false
-	}
-	if !l.witnessed {
-		l.writer.witness.CopyFrom(&Witness{})
-	}
-	binary.LittleEndian.PutUint64(owner, l.id)
-	return true
+	err := withLabel(witnessPath(identity), func(label *witnessLabel) error {
+		wasAnothers = label.logID != l.id
+		if wasAnothers && !l.witnessed {
+			l.writer.witness.CopyFrom(&Witness{})
+		}
+		label.logID = l.id
+		return nil
+	})
+	return wasAnothers || err != nil
 }
 
 // ForgetWitness removes the witness of a node that is not running, as a reboot would.
 func ForgetWitness(identity string) error {
 	path := witnessPath(identity)
-	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+ownerSuffix))
+	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+labelSuffix))
 }

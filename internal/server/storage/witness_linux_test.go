@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -123,6 +124,43 @@ func TestACopyOfARunningNodesFolderIsNotWitnessed(t *testing.T) {
 	check(t, os.CopyFS(copied, os.DirFS(dir)))
 	if _, witnessed := reopen(t, copied, dir); witnessed {
 		t.Error("two processes have the witness's word")
+	}
+}
+
+// As when a whole machine's files are restored, with or without a reboot.
+func TestAWitnessThatIsPutBackWithItsFolderIsNotBelieved(t *testing.T) {
+	for name, reboots := range map[string]bool{"over the old files": false, "after a reboot": true} {
+		t.Run(name, func(t *testing.T) {
+			dir, old := witnessedDir(t), filepath.Join(t.TempDir(), "old")
+			runWriter(t, dir, 1)
+			check(t, os.CopyFS(old, os.DirFS(dir)))
+			copies := map[string][]byte{}
+			for _, path := range []string{witnessPath(dir), witnessPath(dir) + labelSuffix} {
+				data, err := os.ReadFile(path)
+				check(t, err)
+				copies[path] = data
+			}
+			runWriter(t, dir, 1)
+			if reboots {
+				check(t, ForgetWitness(dir))
+			}
+			time.Sleep(20 * time.Millisecond) // The clock of files may tick only every 10 ms.
+			for path, data := range copies {
+				check(t, os.WriteFile(path, data, 0o600))
+			}
+			if _, witnessed := reopen(t, old, dir); witnessed {
+				t.Error("the old folder is witnessed")
+			}
+		})
+	}
+}
+
+func TestAWitnessWithNoLabelIsBelieved(t *testing.T) {
+	dir := witnessedDir(t)
+	runWriter(t, dir, 1)
+	check(t, os.Remove(witnessPath(dir)+labelSuffix))
+	if _, witnessed := reopen(t, dir, dir); !witnessed {
+		t.Error("an upgrade from level 1 would need every peer's word")
 	}
 }
 
