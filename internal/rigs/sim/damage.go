@@ -7,7 +7,6 @@ import (
 
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/storage"
-	"intentledger/internal/server/wire"
 )
 
 // Unlike the faults of dataloss.go, this one strikes all the disks of a group at once. It spoils
@@ -133,37 +132,17 @@ func (w *world) spoilAnotherEntry(m *machine, group uint32, spoiled []storage.Po
 	if slices.Contains(spoiled, victim) || copies < otherCopies || !m.spoilEntry(group, index) {
 		return spoiled
 	}
-	if copies == 0 {
-		w.spawn("operator", func(a *actor) { a.giveUpIfUndecidable(m) })
-	}
 	return append(spoiled, victim)
 }
 
-// giveUpIfUndecidable follows damage that may have taken an entry's only copy. If a power cut has left a peer
-// unable to say what its log ended with, the two may have committed the entry for all that they can
-// know. Only then may the group wait for an operator.
-func (a *actor) giveUpIfUndecidable(m *machine) {
-	for !a.healed {
-		a.sleep(time.Second)
+// droppedInDoubt follows a machine's word that it has dropped an entry that may have been committed. That
+// takes a peer that has lost data, or the end of its log. Only then does an operator come to end the hold.
+func (m *machine) droppedInDoubt() {
+	mayHaveHeldIt := func(peer *machine) bool { return peer.suspect || peer.lostRecordsAt > 0 }
+	if !slices.ContainsFunc(m.w.others(m.original()), mayHaveHeldIt) {
+		m.w.fail(checkDurable, "%v doubts an entry that no peer can have lost", m)
 	}
-	a.sleep(10 * time.Second)
-	if p := m.process; p != nil && slices.ContainsFunc(p.views, m.waitsOnUndecidableEntry) {
-		a.count("person: gave up an entry that nobody could rule out")
-		p.submit(vouchCommand(m, true), func(*wire.Reply) {})
-		a.releaseHolds()
-	}
-}
-
-func (m *machine) waitsOnUndecidableEntry(v *view) bool {
-	peers := slices.DeleteFunc(m.w.others(m), func(peer *machine) bool { return peer.process == nil || peer.process.view(v.Group()) == nil })
-	unsure := func(peer *machine) bool {
-		return peer.lostRecordsAt > 0 && !peer.process.view(v.Group()).InGoodStanding()
-	}
-	hasNoCopy := func(entry storage.Point) bool {
-		held := func(peer *machine) bool { return peer.process.view(v.Group()).log.Has(entry) }
-		return entry.Index > v.Applied().Index && !slices.ContainsFunc(peers, held)
-	}
-	return !v.Active() && slices.ContainsFunc(v.log.Missing(), hasNoCopy) && slices.ContainsFunc(peers, unsure)
+	m.w.releaseHolds()
 }
 
 func without(machines []*machine, m *machine) []*machine {

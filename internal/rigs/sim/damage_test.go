@@ -303,24 +303,6 @@ func TestAnOperatorGivesUpALostEntry(t *testing.T) {
 	})
 }
 
-func TestATornWriteAndALostDiskNeedNoOperator(t *testing.T) {
-	oneSegment := set(3, 3, 1) // The first frame of a segment is never taken for torn.
-	oneSegment.logOptions = storage.Options{Retention: 1 << 20, SegmentSize: 64 << 10}
-	play(t, oneSegment, func(s scene) {
-		b := s.fill(1, 1, 2)
-		leader, wiped, _ := s.trio()
-		each(s.others(leader), (*machine).cutPower)
-		s.writes(leader, 1, 50*ms)
-		s.loseNewestEntry(leader) // It is in the last frame, so after a reboot this looks like a tear.
-		leader.cutPower()
-		wiped.wipe()
-		each(s.machines, (*machine).start)
-		s.recovers(3*time.Second, 1, s.machines...)
-		s.mendsItself(b)
-		s.expect(s.counted("log: dropped a lost entry that was never committed") == 1, "no entry was dropped")
-	})
-}
-
 // Only a log still has the tombstone. The third replica has never heard of the task.
 func TestOneReplicaLosesAHistoryAndTheOtherItsTombstone(t *testing.T) {
 	play(t, set(3, 3, 1).withTinyLog(), func(s scene) {

@@ -85,7 +85,6 @@ func (a *actor) corruptDisk(m *machine) {
 	for range 1 + a.IntN(3) {
 		m.corrupt()
 	}
-	a.spawn("operator", func(a *actor) { a.giveUpIfUndecidable(m) })
 	if a.chance(0.6) {
 		anyEnd(m)
 		a.forAWhile(m.start)

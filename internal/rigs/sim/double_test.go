@@ -180,3 +180,28 @@ func TestAnUpgradedOldProcessRaisesNoLevel(t *testing.T) {
 		s.within(5*time.Second, "the level has risen", func() bool { return s.history.dir.Level == nextRelease.level() })
 	})
 }
+
+// A snapshot with memory brings back a witness that vouches for the old disk. Only the leader knows better.
+func TestAMachineThatWentBackWithItsWitnessHelpsNoShorterLogToWin(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		trip := s.tripIn(1)
+		leader, forgetful, ignorant := s.trio()
+		snapshot := forgetful.disk.Clone()
+		mend := s.part(ignorant)
+		token := s.book(trip)
+		forgetful.kill()
+		forgetful.disk, forgetful.suspect = snapshot, true
+		s.drops = func(_, to *machine, m *wire.GroupMessage) bool { // It hears the leader, and is not caught up.
+			return to == forgetful && len(m.GetRaft().GetEntries()) > 0
+		}
+		forgetful.start()
+		s.sleep(300 * ms)
+		mend()
+		mend = s.part(leader)
+		s.drops = nil
+		s.refuses(5*time.Second, trip, forgetful, ignorant)
+		mend()
+		s.settle()
+		s.lists(trip, token)
+	})
+}

@@ -11,7 +11,7 @@ func releaseCommand() *wire.Command {
 	return &wire.Command{Kind: &wire.Command_ReleaseHold{ReleaseHold: &v1.ReleaseHoldRequest{AcceptDataLoss: true}}}
 }
 
-// releaseHolds is the operator who has vouched, and must now end the holds that follow. A replica
+// releaseHolds is the operator who has vouched, or read of a loss, and must now end the holds that follow. A replica
 // that was cut off may bring its hold long after the others, so they keep watching.
 func (w *world) releaseHolds() {
 	if w.releasing {

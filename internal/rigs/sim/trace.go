@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/replica/refetch"
 	"intentledger/internal/server/wire"
 )
 
@@ -123,6 +124,9 @@ func (h *logHandler) Handle(_ context.Context, r slog.Record) error {
 	}
 	if r.Message == "folding the log again" {
 		w.count("replica: rewound")
+	}
+	if r.Message == refetch.DroppedInDoubt {
+		h.m.droppedInDoubt()
 	}
 	if w.Trace != nil {
 		attrs := slices.Clone(h.attrs)

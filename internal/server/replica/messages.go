@@ -61,6 +61,11 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 		r.leaderCommit = in.Commit
 		r.delayCommit(m)
 	case pb.MsgHeartbeat:
+		if current && r.standing.NoteAcknowledged(in.Match) {
+			r.logger.Warn("the log lacks entries that this node has acknowledged, so its machine has gone back in time")
+			r.reopen("asking the other voters to vouch for this replica again")
+			return
+		}
 		if current && r.lostAcknowledged(in) {
 			r.forceNewTerm(in.Term)
 		} else {

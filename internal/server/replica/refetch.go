@@ -23,6 +23,7 @@ func (o refetchOwner) Peers() []uint64         { return o.r.peers() }
 func (o refetchOwner) Configs() []*wire.Config { return o.r.standing.Configs() }
 func (o refetchOwner) Mark() uint64            { return o.r.saved }
 func (o refetchOwner) Dispensable() uint64     { return o.r.Dispensable() }
+func (o refetchOwner) RequireHold()            { o.r.OweHold(o.r.host.Rand().Uint64()) }
 func (o refetchOwner) Reopen(news string)      { o.r.reopen(news) }
 
 func (o refetchOwner) AskForEntries(peers []uint64, entries []*wire.Position) {

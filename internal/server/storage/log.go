@@ -100,8 +100,9 @@ func (l *Log) consultWitness() {
 // If not, the first Write arms the witness again, and so must record whatever follows from that.
 func (l *Log) Witnessed() bool { return l.witnessed }
 
-// Contradicted reports whether, at Open, the witness knew of a synced write that the log does not end in.
-func (l *Log) Contradicted() bool { return l.contradicted }
+// Contradicted reports whether, at Open, the log was known to lack a synced write. Either the witness knew
+// of one that the log does not end in, or frames are missing that no later summary makes up for.
+func (l *Log) Contradicted() bool { return l.contradicted || l.incomplete }
 
 // LostRecords reports that Open found damage that may have taken positions or hard states. The log
 // is then not witnessed. One that is not witnessed may also have lost its end without a trace.

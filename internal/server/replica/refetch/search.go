@@ -5,7 +5,7 @@
 //
 // A lost entry that the state shows matters only to a peer that lags. One beyond the state's mark
 // may be a change of members, so the replica takes no part in its group until it has the entry
-// again, has a state that shows it, or knows that it was never committed.
+// again, has a state that shows it, or has dropped it because no replica has it.
 package refetch
 
 import (
@@ -32,6 +32,9 @@ const (
 	// Nothing waits for lost entries that the state shows.
 	askForOldEvery = time.Second
 )
+
+// DroppedInDoubt is logged with the hold for a lost entry.
+const DroppedInDoubt = "no replica has a lost entry that may have been acknowledged; a partition is held until intentledger release-hold"
 
 // Log is a group's log, as storage.GroupLog describes it.
 type Log interface {
@@ -62,6 +65,8 @@ type Replica interface {
 	AskForEntries(peers []uint64, entries []*wire.Position)
 	// RenewState has the state copied from peers whose own show an entry, unless that is under way.
 	RenewState(index uint64)
+	// RequireHold has the group held, durably with the next write to the log.
+	RequireHold()
 	// Reopen ends a search that blocked the replica.
 	Reopen(news string)
 }
@@ -130,6 +135,9 @@ func (s *Search) ask(peers []uint64) {
 		if wanted[0] != s.sought.Point {
 			s.sought = soughtEntry{Point: wanted[0], since: now}
 		}
+		if len(s.replica.Peers()) == 0 && s.carryOut(s.verdict()) { // No answer will come to weigh.
+			return
+		}
 	}
 	var entries []*wire.Position
 	for _, p := range wanted[:min(len(wanted), maxEntriesAsked)] {
@@ -181,24 +189,43 @@ func (s *Search) dropUnneeded() {
 func (s *Search) weigh(from uint64, reply *wire.EntryReply) {
 	absent := reply.Absent != nil && standing.Point(reply.Absent) == s.sought.Point
 	if absent {
-		s.sought.lackedBy(from, reply.Unsure)
+		s.sought.noteAbsence(from, reply)
 	}
 	// The leader that wrote the end of that log came after all that this replica has acknowledged,
 	// and lacked the entry. It would have had it, were it committed.
 	superseded := absent && reply.Report.Last.GetTerm() > s.log.Last().Term
 	onlyInItsState := reply.Saved >= s.sought.Index && s.replica.Now()-s.sought.since > renewAfter
-	switch {
-	case superseded || s.neverCommitted():
-		s.GiveUp()
-		s.replica.Reopen("dropped a lost entry that was never committed")
-	case onlyInItsState:
+	v := s.verdict()
+	if superseded {
+		v = drop
+	}
+	if !s.carryOut(v) && onlyInItsState {
 		s.replica.RenewState(s.sought.Index)
 	}
 }
 
-func (s *Search) neverCommitted() bool {
-	_, _, commit := s.log.HardState()
-	return commit < s.sought.Index && s.sought.neverCommitted(s.self, s.replica.Configs(), s.log.MayBeTorn(s.sought.Point))
+func (s *Search) verdict() verdict {
+	if _, _, commit := s.log.HardState(); commit >= s.sought.Index {
+		return wait
+	}
+	return s.sought.judge(s.self, s.replica.Configs(), s.log.MayBeTorn(s.sought.Point))
+}
+
+// carryOut reports whether the verdict has ended the search.
+func (s *Search) carryOut(v verdict) (ended bool) {
+	news := "dropped a lost entry that was never committed"
+	switch v {
+	case wait:
+		return false
+	case dropAndHold:
+		s.logger.Warn(DroppedInDoubt)
+		s.replica.RequireHold()
+		news = "dropped a lost entry"
+	case drop:
+	}
+	s.GiveUp()
+	s.replica.Reopen(news)
+	return true
 }
 
 // GiveUp ends the log before the first lost entry that the state does not show.

@@ -60,6 +60,7 @@ func (o *owner) Configs() []*wire.Config { return []*wire.Config{{Voters: []uint
 func (o *owner) Mark() uint64            { return 5 }
 func (o *owner) Dispensable() uint64     { return 5 }
 func (o *owner) RenewState(index uint64) { o.renewed = index }
+func (o *owner) RequireHold()            {}
 func (o *owner) Reopen(news string)      { o.reopened = news }
 
 func (o *owner) AskForEntries(_ []uint64, entries []*wire.Position) { o.request.Entries = entries }

@@ -13,35 +13,63 @@ import (
 type soughtEntry struct {
 	storage.Point
 	since    time.Duration
-	absentAt []uint64 // peers that never had it
-	unsure   []uint64 // peers that lack it, but have lost data
+	lackedBy []uint64 // peers whose logs do not lead through it
+	// Those of them that may have had it once, and those of these that are known to have lost data.
+	// The others have only lost a last write, which a power cut may have torn.
+	unsure, lossy []uint64
 }
 
-func (e *soughtEntry) lackedBy(peer uint64, unsure bool) {
-	if unsure {
+// noteAbsence takes the answer of a peer that lacks the entry.
+func (e *soughtEntry) noteAbsence(peer uint64, reply *wire.EntryReply) {
+	e.lackedBy = members.Union(e.lackedBy, []uint64{peer})
+	if reply.Unsure {
 		e.unsure = members.Union(e.unsure, []uint64{peer})
-	} else {
-		e.absentAt = members.Union(e.absentAt, []uint64{peer})
+	}
+	if reply.Unsure && (reply.Report.Blank || reply.Report.WentBack) {
+		e.lossy = members.Union(e.lossy, []uint64{peer})
 	}
 }
 
-// neverCommitted needs the word of every other voter of the Configs. A majority's would not do: the one
+// A verdict says what to do about a lost entry that no peer has supplied.
+type verdict int
+
+const (
+	wait        verdict = iota // for a copy, or an operator
+	drop                       // It was never committed.
+	dropAndHold                // Nobody can ever tell whether it was.
+)
+
+// judge needs the word of every other voter of the Configs. A majority's would not do: the one
 // that has not answered may be a leader that still counts on this replica's copy. torn says that a
 // power cut may have kept that copy from ever being whole.
-func (e *soughtEntry) neverCommitted(self uint64, configs []*wire.Config, torn bool) bool {
-	mayHaveHeld := members.Union(e.unsure, []uint64{self})
-	answered := members.Union(e.absentAt, mayHaveHeld)
-	hasSilentVoter := func(c *wire.Config) bool { return len(members.Without(members.Voters(c), answered)) > 0 }
-	if slices.ContainsFunc(configs, hasSilentVoter) {
-		return false
+//
+// A write that may be torn may also have been synced, and damaged since. Such writes alone are taken
+// for torn, or any power cut could need an operator. Beside a known loss they bring a hold. If the
+// known losses are a majority by themselves, the replica waits, since a peer's disk may yet come back.
+func (e *soughtEntry) judge(self uint64, configs []*wire.Config, torn bool) verdict {
+	own := []uint64{self}
+	hasSilentVoter := func(c *wire.Config) bool {
+		return len(members.Without(members.Voters(c), members.Union(e.lackedBy, own))) > 0
 	}
-	if torn {
-		return true // Nobody can have counted on this copy, so the peers' own losses hide nothing.
+	knownLosses := e.lossy
+	if !torn {
+		knownLosses = members.Union(e.lossy, own)
 	}
-	heldByMajority := func(voters []uint64) bool {
-		holders := len(voters) - len(members.Without(voters, mayHaveHeld))
-		return holders > len(voters)/2
+	switch {
+	case slices.ContainsFunc(configs, hasSilentVoter):
+		return wait
+	case len(knownLosses) == 0 || !couldCommit(members.Union(e.unsure, own), configs):
+		return drop
+	case !torn && couldCommit(knownLosses, configs):
+		return wait
 	}
-	couldCommit := func(c *wire.Config) bool { return heldByMajority(c.Voters) || heldByMajority(c.Outgoing) }
-	return !slices.ContainsFunc(configs, couldCommit)
+	return dropAndHold
+}
+
+// couldCommit reports whether the holders of an entry are a majority of any set of voters.
+func couldCommit(holders []uint64, configs []*wire.Config) bool {
+	areMostOf := func(voters []uint64) bool {
+		return len(voters)-len(members.Without(voters, holders)) > len(voters)/2
+	}
+	return slices.ContainsFunc(configs, func(c *wire.Config) bool { return areMostOf(c.Voters) || areMostOf(c.Outgoing) })
 }

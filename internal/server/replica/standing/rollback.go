@@ -6,13 +6,25 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// A witness can prove that its disk has gone back in time. One such disk loses nothing, since the other
-// voters' reports cover it. But if a majority of the voters have old or empty disks, a write may have been
-// on those alone. Each of them says so in its reports until it has caught up. The first replica to be vouched
-// for has heard them all, and owes a hold.
+// A witness, a gap in the log or a leader can prove that a disk has gone back in time. One such disk loses
+// nothing, since the other voters' reports cover it. But if a majority of the voters have old or empty disks,
+// a write may have been on those alone. Each of them says so in its reports until it has caught up. The first
+// replica to be vouched for has heard them all, and owes a hold.
 
 // WentBack reports whether the disk is known to be an old copy, and has not caught up since.
 func (s *Standing) WentBack() bool { return s.wentBack }
+
+// NoteAcknowledged takes the index up to which the leader counts on this replica's log. It reports whether
+// that shows a loss which the replica knew nothing of, as after a snapshot of the machine with its memory.
+// The replica is then no longer vouched for, and must leave Raft at once.
+func (s *Standing) NoteAcknowledged(index uint64) (wentBack bool) {
+	if !s.Good() || index <= s.log.Last().Index {
+		return false
+	}
+	s.vouched, s.wentBack = false, true
+	s.store()
+	return true
+}
 
 // diskLoss is what a voter's latest report says of its disk.
 type diskLoss struct{ wentBack, blank bool }

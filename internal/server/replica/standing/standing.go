@@ -30,7 +30,7 @@ const (
 	Founding
 	// Restored: an operator says that the disk is an old copy, as its peers' may be too.
 	Restored
-	// Contradicted: the witness shows that the disk is older than this machine last left it.
+	// Contradicted: the witness, or a gap in the log, shows that the disk has lost synced writes.
 	Contradicted
 )
 
@@ -229,7 +229,7 @@ func (s *Standing) MayVoteFor(candidate storage.Point) bool {
 
 // MayHaveLostEntries reports whether the replica may once have held an entry that it lacks.
 func (s *Standing) MayHaveLostEntries() bool {
-	return s.blank || s.lostRecords && (!s.vouched || len(s.floors) > 0)
+	return s.blank || s.wentBack || s.lostRecords && (!s.vouched || len(s.floors) > 0)
 }
 
 // Behind orders the ends of two logs as Raft's elections do.
