@@ -30,6 +30,17 @@ func (m *machine) leaveDouble() *machine {
 // original is the machine that a double has the address of. For any other machine it is that machine.
 func (m *machine) original() *machine { return m.w.byAddr[m.member.PeerAddr] }
 
+// watchVouching follows which of a member's machines its peers have last vouched for. If that is a double,
+// nothing tells it from a successor that an operator has put in place, so its release is the member's.
+func (p *process) watchVouching(v *view) {
+	m := p.original()
+	if v.Vouched() && !v.vouched {
+		m.vouchedLast = p.machine
+	}
+	v.vouched = v.Vouched()
+	m.ranNextRelease = m.ranNextRelease || m.vouchedLast == p.machine && p.runs == nextRelease
+}
+
 // divert makes a double's address lead to the double, for some machines.
 func (w *world) divert(double *machine, from ...*machine) (mend func()) {
 	w.tracef(double, "is reached by %v", from)

@@ -47,6 +47,7 @@ type leadership struct {
 // view is what was last seen of a replica.
 type view struct {
 	*replica.Replica
+	vouched  bool
 	history  *groupHistory
 	log      *storage.GroupLog
 	applied  uint64
@@ -117,6 +118,7 @@ func (h *history) observe(l *simLoop) error {
 		for _, v := range l.views {
 			h.watchLeader(p, v)
 			h.watchLog(p, v)
+			p.watchVouching(v)
 			if standing := v.InGoodStanding(); standing != v.standing {
 				v.standing = standing
 				h.tracef(p, "group %d: in good standing: %v", v.Group(), standing)
@@ -138,6 +140,7 @@ func (h *history) renewViews(p *process, replicas []*replica.Replica) (views []*
 			views = append(views, p.views[i])
 		} else {
 			v := &view{Replica: r, history: h.group(r.Group()), log: p.store.Log.Group(r.Group())}
+			v.vouched = r.Vouched()
 			h.judgeOpening(p, v)
 			views = append(views, v)
 		}

@@ -36,7 +36,8 @@ type machine struct {
 	misaddressedTo *machine // gets what is sent to this one, as through a stale name in DNS
 
 	ranNextRelease bool
-	restored       bool // its next process is told that the disk was put back
+	vouchedLast    *machine // this one or its double
+	restored       bool     // its next process is told that the disk was put back
 
 	pieceOfWork time.Duration // what its CPU takes for one
 	throttledTo time.Duration // what a write to its log takes, if not 0
