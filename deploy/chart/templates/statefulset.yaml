@@ -115,8 +115,8 @@ spec:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
             capabilities: { drop: [ALL] }
-          # Mount nothing at /dev/shm. The pod's own outlives a container, and cannot be restored from a backup
-          # or met again on another machine. A witness that could would vouch for an old disk.
+          # Mount nothing at /dev/shm. The pod's own outlives a container, and cannot be met again
+          # on another machine, where it would be out of date.
           volumeMounts:
             - { name: data, mountPath: /var/lib/intentledger }
             - { name: certs, mountPath: /etc/intentledger, readOnly: true }

@@ -1,0 +1,9 @@
+# U10: Damage that is found at a start raises no alert
+
+Status: fixed.
+
+An independent tester, a model, upgraded a folder with a bad block. `damage_found_total` was 1, and its alert never fired.
+
+`increase` does not see a series that begins above 0. The rule now also fires for a count above 0 whose series is under six hours old. `TestTheAlertsFireForTheirTroubles` shows it.
+
+The cost: a new Prometheus reports old damage once, for six hours.
