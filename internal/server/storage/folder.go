@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"intentledger/internal/common/dirlock"
+	"intentledger/internal/common/durable"
 )
 
 // What a data folder holds. The format's version is in the name of an empty file, where no torn
@@ -73,7 +74,7 @@ func withLock(dir string, use func(folder) error) (unlock func() error, err erro
 			err = fmt.Errorf("data folder %s: %w", dir, err)
 		}
 	}()
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
 	lock, err := os.Open(dir)
@@ -131,14 +132,7 @@ func (f folder) claim() error {
 	case len(names) > 0:
 		return fmt.Errorf("it holds %q but is not an intentledger data folder: choose an empty or a new folder", names[0])
 	}
-	if err := f.mark(formatPrefix + strconv.Itoa(formatVersion)); err != nil {
-		return err
-	}
-	// The folder itself may be new. One whose parent we may not read is not.
-	if err := f.sub("..").Sync(); !errors.Is(err, os.ErrPermission) {
-		return err
-	}
-	return nil
+	return f.mark(formatPrefix + strconv.Itoa(formatVersion))
 }
 
 // mark durably creates an empty file.
@@ -161,10 +155,14 @@ func (f folder) mount(witness *Witness, o Options) (*Disk, error) {
 	if err := f.prepare(); err != nil {
 		return nil, err
 	}
+	keptBefore, err := f.findKept()
+	if err != nil {
+		return nil, err
+	}
 	var found []error
 	for try := 1; ; try++ {
 		kv := newPebble(f.sub(stateDir), found, o.withDefaults().CacheBytes)
-		d, err := f.mountWith(kv, witness, o)
+		d, err := f.mountWith(kv, witness, o, keptBefore)
 		repairable := errors.Is(err, ErrDamaged) && !errors.Is(err, ErrBeyondRepair)
 		if !repairable || try == maxTries {
 			return d, err
@@ -192,7 +190,7 @@ func (f folder) prepare() error {
 	return err
 }
 
-func (f folder) mountWith(kv *pebbleKV, witness *Witness, o Options) (*Disk, error) {
+func (f folder) mountWith(kv *pebbleKV, witness *Witness, o Options, keptBefore Kept) (*Disk, error) {
 	if err := kv.open(f.sub(damagedDir).sub(originalsDir)); err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
@@ -201,7 +199,7 @@ func (f folder) mountWith(kv *pebbleKV, witness *Witness, o Options) (*Disk, err
 		return nil, err
 	}
 	d.folder = &f
-	if d.kept, err = f.findKept(); err == nil {
+	if err = d.noteKept(keptBefore); err == nil {
 		d.hasFormat1, err = f.has(format1Marker)
 	}
 	if err != nil {
