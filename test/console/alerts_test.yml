@@ -73,3 +73,43 @@ tests:
           - { labels: '{alertname="IntentledgerCertificateExpiring", instance="b"}', value: 1 }
           - { labels: '{alertname="IntentledgerCertificateExpiring", instance="c"}', value: 1 }
           - { labels: '{alertname="IntentledgerCertificatesRefused", instance="b"}', value: 1 }
+
+  - name: a node is cut from its peers, and can still be scraped
+    interval: 1m
+    input_series:
+      - { series: 'up{job="intentledger", instance="a"}', values: 1x10 }
+      - { series: 'intentledger_peers_silent{instance="a"}', values: 0x4 2x5 }
+    promql_expr_test:
+      - { expr: 'count by (alertname) (ALERTS)', eval_time: 4m }
+      - expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 7m
+        exp_samples: [{ labels: '{alertname="IntentledgerPeersSilent"}', value: 1 }]
+
+  - name: partitions are held
+    interval: 1m
+    input_series:
+      - &up { series: 'up{job="intentledger", instance="a"}', values: 1x900 }
+      - { series: 'intentledger_partitions_on_hold{instance="a"}', values: 0x4 12x5 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 4m }
+      - { expr: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="IntentledgerPartitionsOnHold"}', value: 1 }] }
+
+  - name: of two unnamed providers that are busy, one loses its worker
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'intentledger_provider_chores_queued{instance="a"}', values: 15x20 }
+      - { series: 'intentledger_provider_batches_out{instance="a"}', values: 1x20 }
+      - { series: 'intentledger_provider_chores_unattended{instance="a"}', values: 0x9 10x10 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m }
+      - { expr: *firing, eval_time: 14m, exp_samples: [{ labels: '{alertname="IntentledgerChoresUnclaimed"}', value: 1 }] }
+
+  - name: damage is found before the first scrape
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'intentledger_damage_found_total{instance="a"}', values: 1x900 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 2m, exp_samples: [{ labels: '{alertname="IntentledgerDamageFound"}', value: 1 }] }
+      - { expr: *firing, eval_time: 7h }
