@@ -59,7 +59,7 @@ func newPebble(dir folder, found []error, cacheLimit int64) *pebbleKV {
 	o := pebbleOptions()
 	o.CacheSize, o.MemTableSize = cacheLimit, uint64(baseCache(cacheLimit)/4) // Memtables start small, and count against the cache.
 	p.reclaimer.steer(o)
-	fs := &guardedFS{FS: p.files, pacer: &p.pacer, halt: p.halt, suspect: p.suspect}
+	fs := &guardedFS{FS: p.files, pacer: &p.pacer, failed: p.failed, halt: p.halt, suspect: p.suspect}
 	o.FS, o.Logger = fs, pebbleLogger{p.halt}
 	o.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {

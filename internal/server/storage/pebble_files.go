@@ -21,12 +21,15 @@ const (
 	tableSuffix     = ".sst"
 	optionsPrefix   = "OPTIONS-"
 	pebbleLogSuffix = ".log"
+
+	compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
 )
 
 // guardedFS keeps from Pebble the errors that it would answer with a panic.
 type guardedFS struct {
 	vfs.FS
 	pacer   *pacer
+	failed  context.Context // The store's.
 	halt    func(error)
 	suspect func(name string, damage error) error
 
@@ -101,6 +104,8 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	}
 	if isBlob(name) { // Pebble panics if it cannot finish one.
 		file = haltingFile{file, fs.halt}
+	} else if category == compactionWrites {
+		file = compactedTable{file, fs.failed}
 	}
 	return fs.pacer.paced(file), nil
 }
@@ -121,6 +126,20 @@ func (fs *guardedFS) OpenDir(name string) (vfs.File, error) {
 		return nil, err
 	}
 	return haltingFile{dir, fs.halt}, nil
+}
+
+// compactedTable refuses writes once the store has failed. That is the only way to end a compaction,
+// which could otherwise keep a damaged store open for longer than Close waits.
+type compactedTable struct {
+	vfs.File
+	failed context.Context
+}
+
+func (f compactedTable) Write(p []byte) (int, error) {
+	if err := f.failed.Err(); err != nil {
+		return 0, err
+	}
+	return f.File.Write(p)
 }
 
 // haltingFile halts the store instead of returning the error of a write.

@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func TestDamageEndsTheCompactionThatIsUnderWay(t *testing.T) {
+	var compacting atomic.Pointer[pebbleKV]
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if kv := compacting.Load(); kv != nil && op.Kind == errorfs.OpFileWrite && isTable(op.Path) {
+			kv.fail(damaged("as the scrub has found"))
+		}
+		return nil
+	}))
+	d, err := OpenOn(fs, "data", Options{})
+	check(t, err)
+	kv := d.State.kv.(*pebbleKV)
+	for round := range 2 { // Tables that overlap cannot just be moved.
+		batch := kv.NewBatch()
+		for i := range 20_000 {
+			batch.Put(fmt.Append(nil, "key", i), fmt.Append(nil, round, rand.Text(), rand.Text(), rand.Text()))
+		}
+		check(t, errors.Join(batch.Commit(), kv.Flush()))
+	}
+	compacting.Store(kv)
+	if CompactAll(d) == nil {
+		t.Error("the compaction ran to its end")
+	}
+	if err := d.Close(); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the store closed with %v", err)
+	}
+	compacting.Store(nil)
+	d, err = OpenOn(fs, "data", Options{})
+	check(t, err)
+	check(t, d.Close())
+}
