@@ -61,6 +61,9 @@ if every other voter lacks it. A majority's word is not enough, since the silent
 One case cannot be decided, and waits for `vouch`: an entry's only copy is damaged, and a power cut has also left one of the
 other two replicas unable to say what its last write was. The simulator's operator vouches in that case alone.
 
+Both that case and the torn write beside a wiped disk later became a drop with a hold: see [J5](bugs/J5-partition-waits-on-an-undecidable-entry.md) and
+[J7](bugs/J7-torn-entry-dropped-beside-a-lost-disk.md).
+
 ## Moves
 
 Nothing was added. A replica is erased only after a serving leader has settled the move. That leader has no holes, and the newcomer's

@@ -60,9 +60,10 @@ func (s scene) restart(machines ...*machine) {
 	each(machines, (*machine).start)
 }
 
-func (s scene) waitsFor(through, m *machine, group uint32) string {
+// waitsFor is about a machine's replica of partition 1.
+func (s scene) waitsFor(through, m *machine) string {
 	status := s.try(through, statusCommand(), 3*patience).GetStatus()
-	replicas := status.Partitions[group-1].Replicas
+	replicas := status.Partitions[0].Replicas
 	return replicas[slices.IndexFunc(replicas, func(r *v1.ReplicaStatus) bool { return r.Node == m.process.id })].WaitsFor
 }
 
@@ -193,7 +194,7 @@ func TestWhatHasNoGoodCopyStaysUnavailable(t *testing.T) {
 		s.refuses(15*time.Second, victim, s.machines...)
 		s.readsWhole(other)
 		for _, m := range s.machines {
-			s.expect(strings.Contains(s.waitsFor(m, m, 1), "no running replica has"), "the status does not say why")
+			s.expect(strings.Contains(s.waitsFor(m, m), "no running replica has"), "the status does not say why")
 		}
 
 		// Nothing was dropped meanwhile, so one old copy of that record is enough.
@@ -231,7 +232,7 @@ func TestALostEntryThatMayBeCommittedIsNeverDropped(t *testing.T) {
 		each([]*machine{away, damaged}, func(m *machine) { m.unhang(node.StateLane) })
 		each([]*machine{damaged, ignorant}, (*machine).start)
 		s.refuses(10*time.Second, trip, damaged, ignorant)
-		s.expect(strings.Contains(s.waitsFor(ignorant, damaged, 1), "a good copy of entry"), "the status does not say why")
+		s.expect(strings.Contains(s.waitsFor(ignorant, damaged), "a good copy of entry"), "the status does not say why")
 
 		// Nor does it count that the other holder lacks the entry, if it has lost its disk.
 		away.takeBackup()

@@ -12,14 +12,14 @@ import (
 // holdsGatesShut demands that neither the status nor the machine's own vitals would let another node be stopped.
 func (s scene) holdsGatesShut(m, through *machine) {
 	s.expect(s.vitals(m).Recovering, "%v takes its replicas for whole", m)
-	s.expect(s.waitsFor(through, m, 1) != "", "the status shows that %v waits for nothing", m)
+	s.expect(s.waitsFor(through, m) != "", "the status shows that %v waits for nothing", m)
 }
 
 func (s scene) opensGates(m, through *machine) {
 	s.within(20*time.Second, "its replicas are whole", func() bool { return !s.vitals(m).Recovering })
 	s.settle()
 	s.sleep(200 * ms)
-	s.expect(s.waitsFor(through, m, 1) == "", "the status shows that %v still waits", m)
+	s.expect(s.waitsFor(through, m) == "", "the status shows that %v still waits", m)
 }
 
 // It is sent heartbeats and nothing else, as when it waits for its turn to be caught up.
