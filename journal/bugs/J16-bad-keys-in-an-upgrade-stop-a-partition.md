@@ -1,0 +1,10 @@
+# J16: Bad blocks of keys on every replica stop a partition in the upgrade from the first release
+
+Status: open.
+
+The manual admits this, and a model that read it listed it. Nothing was built.
+
+A hole in format 1's keys is a range of names. Format 2 scatters those by hash, so the hole becomes one over the whole partition, and no replica can mend another that has one too. The records are still on disk.
+
+A cure is possible. The migration would keep the hole as a range of old names, and a peer would answer for it by scanning its keys for those names. `mend.Assembly` takes a task's keys to lie
+inside the range that it mends, so it would need a second order of keys, for this one upgrade. Until then the way out is to put back the copies that the upgrade's steps make.
