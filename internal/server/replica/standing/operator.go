@@ -8,8 +8,7 @@ import (
 )
 
 const (
-	// An operator's word skips this many terms, so that no term of the history that may
-	// have been lost is used again.
+	// An operator's word skips at least this many terms.
 	termsSkipped = 1 << 16
 	// An operator's word drops the floor of a peer that has not reported for this long.
 	goneAfter = 10 * AskEvery
@@ -35,10 +34,17 @@ func (s *Standing) Overrule() (term uint64) {
 	})
 	s.blank = false
 	s.withdrawProposal()
-	own, _, _ := s.log.HardState()
-	term = max(own, s.inquiry.topTerm) + termsSkipped
+	term = s.unusedTerm()
 	s.vouch(term)
 	return term
+}
+
+// unusedTerm is above those of the history that may have been lost, even if that had recoveries of its own,
+// since it is the time in microseconds. Raft takes two entries of one index and term for the same, and a
+// replica that holds the lost ones may come back.
+func (s *Standing) unusedTerm() uint64 {
+	own, _, _ := s.log.HardState()
+	return max(max(own, s.inquiry.topTerm)+termsSkipped, uint64(max(s.replica.UnixMs(), 0))*1000)
 }
 
 // OweHold notes a cause for a hold, durably with the next write to the log.

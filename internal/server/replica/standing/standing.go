@@ -47,6 +47,7 @@ type Log interface {
 // Replica is the standing's owner.
 type Replica interface {
 	Now() time.Duration
+	UnixMs() int64
 	Rand() *rand.Rand
 	// Synced is the end of the durable log.
 	Synced() storage.Point
@@ -119,6 +120,8 @@ func (s *Standing) Recover(start Start) (trusted bool) {
 	s.welcomedAt, s.owedHolds = stored.WelcomedAt, stored.OwedHolds
 	if start.Trust == Restored {
 		s.owedHolds = append(s.owedHolds, s.replica.Rand().Uint64())
+		_, _, commit := s.log.HardState()
+		s.log.SetHardState(s.unusedTerm(), s.self, commit)
 	}
 	for _, f := range stored.Floors {
 		s.floors[f.Peer] = Point(f.Last)

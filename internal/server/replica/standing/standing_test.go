@@ -31,10 +31,12 @@ type owner struct {
 	config    *wire.Config
 	placement *wire.Placement
 	now       time.Duration
+	unixMs    int64
 	random    *rand.Rand
 }
 
 func (o *owner) Now() time.Duration         { return o.now }
+func (o *owner) UnixMs() int64              { return o.unixMs }
 func (o *owner) Rand() *rand.Rand           { return o.random }
 func (o *owner) Synced() storage.Point      { return o.disk.last }
 func (o *owner) Placement() *wire.Placement { return o.placement }
@@ -240,6 +242,19 @@ func TestAStoredWelcomeVouchesForNoLaterStart(t *testing.T) {
 	report(first, 2, 40, welcome(28, first.Nonce()))
 	if report(o.start(Unknown), 2, 40, welcome(28, first.Nonce())) {
 		t.Error("a disk that may be old takes part")
+	}
+}
+
+func TestDisksThatArePutBackTwiceUseNoTermAgain(t *testing.T) {
+	var last uint64
+	for _, unixMs := range []int64{1_800_000_000_000, 1_800_000_001_000} {
+		o := newVoter()
+		o.unixMs = unixMs
+		s := o.start(Restored)
+		if o.disk.term <= last+termsSkipped {
+			t.Errorf("it starts in term %d, and the lost history reached %d", o.disk.term, last)
+		}
+		last = s.Overrule()
 	}
 }
 
