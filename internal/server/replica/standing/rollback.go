@@ -43,6 +43,7 @@ func (s *Standing) settleLosses() (settled bool) {
 	default:
 		s.logger.Warn("most of this group's disks are old or empty, so acknowledged writes may be lost; a partition is held until intentledger release-hold")
 		s.OweHold(s.replica.Rand().Uint64())
+		s.inquiry.topTerm = s.unusedTerm() // A disk with the lost writes may yet be put back.
 	}
 	return true
 }

@@ -28,6 +28,18 @@ func TestAnOldDiskWithNoPeersOwesAHold(t *testing.T) {
 	}
 }
 
+func TestAMajorityOfOldDisksUsesNoTermOfTheLostHistoryAgain(t *testing.T) {
+	o := newVoter()
+	s := o.start(Contradicted)
+	for range 2 {
+		s.Receive(2, &wire.Report{Nonce: s.Nonce(), WentBack: true})
+		report(s, 3, 10, founders)
+	}
+	if !s.Vouched() || o.disk.term < termsSkipped {
+		t.Errorf("vouched is %v, in term %d", s.Vouched(), o.disk.term)
+	}
+}
+
 func TestADiskCountsAsOldUntilItHasCaughtUp(t *testing.T) {
 	o := newVoter()
 	o.start(Contradicted)
