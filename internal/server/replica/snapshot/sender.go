@@ -17,7 +17,7 @@ import (
 const (
 	// An offer that the follower has not acted on for this long is made again.
 	offerLapses = time.Second
-	// The leader keeps the log that follows a snapshot this long after the last page.
+	// The leader keeps the log that a follower needs after a snapshot for this long after the last page.
 	pinFor = 30 * time.Second
 )
 
@@ -29,6 +29,8 @@ type Host interface {
 	Send(to uint64, m *wire.GroupMessage)
 	// MayPull reports whether the node has room to receive one more snapshot.
 	MayPull() bool
+	// Matched returns how much of the log a follower has. It is false unless this replica leads that one.
+	Matched(follower uint64) (index uint64, leads bool)
 }
 
 // Sender is the leader's end. All followers pull from one view of the state.
@@ -43,6 +45,7 @@ type Sender struct {
 	offeredAt map[uint64]time.Duration // or when that follower last asked for a page
 	pinned    uint64                   // the index of the view that a page was last read from
 	pinnedAt  time.Duration
+	pulledBy  []uint64 // the followers that have asked for pages
 }
 
 // NewSender returns a Sender with nothing on offer.
@@ -75,6 +78,9 @@ func (s *Sender) SendPage(to uint64, request *wire.PageRequest) {
 	}
 	s.Offered(to)
 	s.pinned, s.pinnedAt = request.Index, s.host.Now()
+	if !slices.Contains(s.pulledBy, to) {
+		s.pulledBy = append(s.pulledBy, to)
+	}
 	page := &wire.Page{Request: request, View: s.views, Config: view.Mark().Config}
 	s.host.Work(func() (err error) {
 		page.Data, page.Next, err = view.Page(request.Cursor, s.pageBytes)
@@ -108,15 +114,21 @@ func (s *Sender) Tick() (lapsed []uint64) {
 }
 
 // Pinned is the index past which the log must be kept, or a follower would need a second snapshot
-// as soon as it had installed the first.
+// as soon as it had installed the first. It moves on with that follower, since an erasure may wait for it.
 func (s *Sender) Pinned() uint64 {
-	switch {
-	case s.view != nil:
+	if s.view != nil {
 		return s.view.Mark().Index
-	case s.pinned != 0 && s.host.Now()-s.pinnedAt < pinFor:
-		return s.pinned
 	}
-	return math.MaxUint64
+	if s.host.Now()-s.pinnedAt >= pinFor {
+		s.pulledBy = nil
+	}
+	pinned := uint64(math.MaxUint64)
+	for _, follower := range s.pulledBy {
+		if matched, leads := s.host.Matched(follower); leads {
+			pinned = min(pinned, max(s.pinned, matched))
+		}
+	}
+	return pinned
 }
 
 // Close ends the view, if there is one. The next Offer makes another.

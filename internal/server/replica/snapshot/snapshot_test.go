@@ -26,6 +26,8 @@ type pair struct {
 
 	now       time.Duration
 	full      bool
+	matched   uint64
+	deposed   bool
 	queue     []func()
 	onPage    func(*wire.Page) (arrives bool)
 	requests  int
@@ -67,6 +69,8 @@ func (p *pair) saveWithConfig(index uint64, value, config string) {
 
 func (p *pair) Now() time.Duration { return p.now }
 func (p *pair) MayPull() bool      { return !p.full }
+
+func (p *pair) Matched(uint64) (uint64, bool) { return p.matched, !p.deposed }
 
 func (p *pair) Work(work func() error, done func()) {
 	p.queue = append(p.queue, func() {
@@ -235,6 +239,15 @@ func TestTheLogIsKeptForAFollowerThatHasPulled(t *testing.T) {
 	if got := p.sender.Pinned(); got != 10 {
 		t.Errorf("the log is kept from %d", got)
 	}
+	p.matched = 25
+	if got := p.sender.Pinned(); got != 25 {
+		t.Errorf("the follower has 25 entries, and the log is kept from %d", got)
+	}
+	p.deposed = true
+	if got := p.sender.Pinned(); got != math.MaxUint64 {
+		t.Errorf("a replica that no longer leads keeps the log from %d", got)
+	}
+	p.deposed = false
 	p.now += pinFor
 	if got := p.sender.Pinned(); got != math.MaxUint64 {
 		t.Errorf("the log is still kept from %d", got)
