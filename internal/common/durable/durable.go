@@ -30,8 +30,7 @@ func MakeDir(path string) error {
 	}
 	for ; err == nil && path != filepath.Dir(path); path = filepath.Dir(path) {
 		err = syncDir(filepath.Dir(path))
-		// A folder that we may not read, or that lies on a read-only image, holds no new name of ours.
-		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+		if errors.Is(err, syscall.EROFS) { // It holds no new name.
 			err = nil
 		}
 	}
@@ -54,10 +53,15 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 	return syncDir(filepath.Dir(path))
 }
 
+// syncDir passes over a folder that cannot be synced: one that we may not read, any on Windows, and
+// any on a file system that has no such call.
 func syncDir(path string) error {
 	dir, err := os.Open(path)
-	if err != nil {
-		return err
+	if err == nil {
+		err = errors.Join(sync(dir), dir.Close())
 	}
-	return errors.Join(sync(dir), dir.Close())
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
 }
