@@ -68,5 +68,4 @@ last of them had shrunk 2.9 s later. While the big task's records were being del
 
 - Of a zombie's refused requests, the history has only its `Commit`. Recording the rest once each needs state for each
   ended epoch, and a late copy of a request would pass for a zombie's.
-- A task that was closed with no retention period cannot be given one.
 - A cancellation costs a round trip to a worker and the provider, so a task of 400,000 effects takes as long as 400,000 of those.
