@@ -18,8 +18,8 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if x.closure != nil {
 		return x.refuseClosed()
 	}
-	if !x.notes() && (len(r.Needs) > 0 || r.Follows != nil || r.Observed || r.Pending) {
-		return x.errorf(connect.CodeUnimplemented, "an import with needs, follows, observed or pending needs cluster level %d; upgrade all nodes first", levelOfNotes)
+	if !x.notes() && wire.ImportRestsOnRules(r) {
+		return x.errorf(connect.CodeUnimplemented, "an import with needs, cancel_on_loss, follows, observed or pending needs cluster level %d; upgrade all nodes first", levelOfNotes)
 	}
 	wanted := slotOf(r.Intent)
 	k, ok := x.importToken(r, wanted)

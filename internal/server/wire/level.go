@@ -25,7 +25,7 @@ func (x *Command) Level() uint32 {
 		return UnknownLevel
 	case x.GetLogProvider() != nil, x.GetProviderSpread() != nil:
 		return SpreadLevel
-	case restsOnRules(x.GetOp()), x.GetReview().GetWaiting().GetState() != v1.ClaimState_CLAIM_STATE_UNSPECIFIED:
+	case restsOnRules(x.GetOp()), ImportRestsOnRules(x.GetReview().GetImport()), x.GetReview().GetWaiting().GetState() != v1.ClaimState_CLAIM_STATE_UNSPECIFIED:
 		return RulesLevel
 	}
 	return release.FirstLevel
@@ -44,8 +44,17 @@ func restsOnRules(op *v1.Op) bool {
 		return r.Commit.GetSeen() != "" || len(r.Commit.GetRequires()) > 0
 	case *v1.Op_Resolve:
 		return r.Resolve.GetSeen() != ""
+	case *v1.Op_Mark:
+		return r.Mark != nil && r.Mark.Amount != nil
+	case *v1.Op_GetStanding:
+		return r.GetStanding.GetOverlapping() != nil
 	}
 	return false
+}
+
+// ImportRestsOnRules reports whether an import has terms that a node of level 1 would drop.
+func ImportRestsOnRules(r *v1.ImportRequest) bool {
+	return len(r.GetNeeds()) > 0 || r.GetCancelOnLoss() || r.GetFollows() != nil || r.GetObserved() || r.GetPending()
 }
 
 func claimRestsOnRules(r *v1.ClaimRequest) bool {

@@ -2,11 +2,14 @@ package backup
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -17,6 +20,9 @@ const importsAtOnce = 32
 // order, so that of two which want one slot, the first wins in every run. It stops at an error that
 // is no fault of one row, and leaves the rows that it did not get to as they were.
 func Import(ctx context.Context, o Options, rows []Row) error {
+	if err := refuseAboveLevel(ctx, o, rows); err != nil {
+		return err
+	}
 	byTask := map[string][]*Row{}
 	for i := range rows {
 		if row := &rows[i]; row.Err == nil {
@@ -37,6 +43,29 @@ func Import(ctx context.Context, o Options, rows []Row) error {
 		})
 	}
 	return group.Wait()
+}
+
+// refuseAboveLevel sets the Err of the rows whose terms the cluster cannot record yet. A new node would refuse
+// them too, but an old one would record the effects without them.
+func refuseAboveLevel(ctx context.Context, o Options, rows []Row) error {
+	hasTerms := func(row Row) bool { return row.Err == nil && wire.ImportRestsOnRules(row.Effect) }
+	if !slices.ContainsFunc(rows, hasTerms) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
+	defer cancel()
+	return apiclient.Retry(ctx, func() error {
+		status, err := o.Client.Admin.Status(ctx, &v1.StatusRequest{})
+		if err != nil || status.Level >= wire.RulesLevel {
+			return err
+		}
+		for i, row := range rows {
+			if hasTerms(row) {
+				rows[i].Err = fmt.Errorf("needs, on-loss, amends, replaces and pending need cluster level %d; upgrade all nodes first", wire.RulesLevel)
+			}
+		}
+		return nil
+	})
 }
 
 func importRow(ctx context.Context, o Options, row *Row) error {
