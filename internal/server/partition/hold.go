@@ -185,7 +185,7 @@ func importReply(outcome ledger.Outcome) *wire.Reply {
 		return &wire.Reply{Result: outcome.Result}
 	}
 	response := &v1.ImportResponse{Claim: outcome.Result.GetResolve().Claim, Imported: outcome.Changed}
-	return &wire.Reply{Review: &wire.ReviewReply{Import: response}}
+	return &wire.Reply{Review: &wire.ReviewReply{Import: response}, Unchanged: !outcome.Changed}
 }
 
 // shownHold counts a hold as soon as it is owed, and until its release is committed.

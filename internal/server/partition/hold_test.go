@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
 
@@ -42,5 +43,17 @@ func TestAHoldFencesAFewAttemptsAtATimeAndNoneActsMeanwhile(t *testing.T) {
 	g.until("all are fenced", func() bool { return !leader.partition.fencing() })
 	if live := leader.liveAttempts(); live != 0 {
 		t.Errorf("%d attempts have outlived the hold", live)
+	}
+}
+
+// A node that has sent a call twice hides the answer of a copy that changed nothing, since the other may have.
+func TestTheAnswerToARepeatedImportSaysThatNothingChanged(t *testing.T) {
+	task := ledger.New(&ledger.Env{}, ledger.Key{Name: "trip"})
+	request := &v1.ImportRequest{Task: "trip", Step: "hotel", Intent: &v1.Intent{Kind: "lodging"}, Provider: "hotel"}
+	command := wire.ForReview("", &wire.Review{Kind: &wire.Review_Import{Import: request}})
+	for _, repeat := range []bool{false, true} {
+		if reply := importReply(task.Apply(command, 1, true)); reply.Unchanged != repeat || reply.Review.Import.Imported == repeat {
+			t.Errorf("as a repeat (%v), it is answered %v", repeat, reply)
+		}
 	}
 }
