@@ -72,7 +72,9 @@ func (q *Queue) handOut(now time.Duration, c *chore, b *batch, s *v1.SetProvider
 	} else if c.offer.LastRecheck {
 		id.mark = markLastRecheck
 	}
-	out := &v1.Chore{Kind: v1.ChoreKind_CHORE_KIND_CHECK, Claim: c.claim, AgeMs: c.ageMs + uint64((now - c.agedAt).Milliseconds())}
+	// The loop's clock skips pauses, so the wall clock is read again.
+	ageMs := max(c.ageMs+uint64((now-c.agedAt).Milliseconds()), ageByStamps(q.unixMs(), c.claim))
+	out := &v1.Chore{Kind: v1.ChoreKind_CHORE_KIND_CHECK, Claim: c.claim, AgeMs: ageMs}
 	switch {
 	case lane(c.offer.Lane) == laneCancel:
 		out.Kind, id.mark = v1.ChoreKind_CHORE_KIND_CANCEL, markCancel

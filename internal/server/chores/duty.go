@@ -99,7 +99,11 @@ type duty struct {
 // ageMs is the greatest age that the leader's wall clock, the claiming worker's and the monotonic
 // clocks give a claim.
 func (d *duty) ageMs(now time.Duration, unixMs int64, c *v1.Claim) uint64 {
-	return uint64(max(unixMs-c.ClaimedAtMs+int64(c.WorkerLagMs), (now - d.grantedAt).Milliseconds(), 0))
+	return max(ageByStamps(unixMs, c), uint64(max((now-d.grantedAt).Milliseconds(), 0)))
+}
+
+func ageByStamps(unixMs int64, c *v1.Claim) uint64 {
+	return uint64(max(unixMs-c.ClaimedAtMs+int64(c.WorkerLagMs), 0))
 }
 
 // markAt is when the chore earns its mark: past the bound for a check, the last for a watch.

@@ -13,6 +13,7 @@ type Queue struct {
 	term     uint64
 	born     time.Duration
 	settings func() *v1.SetProviderRequest
+	unixMs   func() int64
 
 	sessions map[uint32]*session // by partition
 	silences agenda[*session]
@@ -66,11 +67,12 @@ type chore struct {
 
 // NewQueue returns an empty Queue. settings is read at every use. It returns nil while this node has
 // not heard of the provider, and the node passes on no polls or announcements until it has.
-func NewQueue(term uint64, now time.Duration, settings func() *v1.SetProviderRequest) *Queue {
+func NewQueue(term uint64, now time.Duration, settings func() *v1.SetProviderRequest, unixMs func() int64) *Queue {
 	q := &Queue{
 		term:     term,
 		born:     now,
 		settings: settings,
+		unixMs:   unixMs,
 		sessions: map[uint32]*session{},
 		chores:   map[string]*chore{},
 		batches:  map[stamp]*batch{},

@@ -308,7 +308,7 @@ func TestTheChoresOfALeaderThatIsGoneAreForgotten(t *testing.T) {
 }
 
 func TestALateAnnouncementCannotPassForTheWholeState(t *testing.T) {
-	q := chores.NewQueue(2, 0, func() *v1.SetProviderRequest { return &v1.SetProviderRequest{} })
+	q := chores.NewQueue(2, 0, func() *v1.SetProviderRequest { return &v1.SetProviderRequest{} }, func() int64 { return 0 })
 	// An earlier owner acknowledged the first, so its sender builds on it.
 	q.Announce(0, &wire.Announcement{Term: 1, Seq: 5, AfterSeq: 4})
 	if !q.Announce(0, &wire.Announcement{Term: 1, Seq: 6, AfterSeq: 5}).StartAfresh {

@@ -185,7 +185,7 @@ func (w *world) newLeader(partition int) {
 
 func (w *world) newOwner() {
 	w.term++
-	w.queue = chores.NewQueue(w.term, w.now, func() *v1.SetProviderRequest { return w.settings })
+	w.queue = chores.NewQueue(w.term, w.now, func() *v1.SetProviderRequest { return w.settings }, w.UnixMs)
 	for _, poll := range w.parked {
 		poll()
 	}

@@ -86,7 +86,7 @@ func (l *leadership) queue(namespace, name string) *chores.Queue {
 	queue := l.queues[chores.Provider{Namespace: namespace, Name: name}]
 	if queue == nil {
 		p := chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(name)}
-		queue = chores.NewQueue(l.id, l.host.Now(), func() *v1.SetProviderRequest { return l.Settings(p) })
+		queue = chores.NewQueue(l.id, l.host.Now(), func() *v1.SetProviderRequest { return l.Settings(p) }, l.host.UnixMs)
 		queue.Yield(l.yieldsUntil)
 		if l.awaitsWorkers() {
 			queue.AwaitWorkers(l.beganAt)
