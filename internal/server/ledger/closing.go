@@ -35,7 +35,9 @@ func (cl *closure) code(c *codec) {
 // foldClosure is the part of fold for a task that is closed, or closes with f. c is the
 // claim that f is about to move.
 func (t folder) foldClosure(f *fact, c *claim) {
-	if f.kind == factClosed {
+	if f.kind == factClosed && t.closure != nil { // From level 2, a later close may shorten the retention.
+		t.closure.retentionMs = f.number
+	} else if f.kind == factClosed {
 		t.closure = &closure{
 			cancel: f.cancel, retentionMs: f.number, closedMs: f.ms,
 			actor: strings.Clone(f.actor), note: strings.Clone(f.note),
@@ -86,13 +88,18 @@ func (x *call) done() *v1.Result {
 }
 
 func (x *call) close(r *v1.CloseTaskRequest) *v1.Result {
+	closed := &fact{kind: factClosed, cancel: r.Cancel, number: r.RetentionMs, actor: x.actor, note: r.Note}
 	switch cl := x.closure; {
 	case cl == nil:
-		x.record(&fact{kind: factClosed, cancel: r.Cancel, number: r.RetentionMs, actor: x.actor, note: r.Note}, nil, nil)
+		x.record(closed, nil, nil)
 		x.fenceSome()
 		x.unwind()
 	case cl.cancel != r.Cancel:
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s was closed before, %s", x.key.Name, closingWords(cl.cancel))
+	case r.ShortenRetention && x.notes() && r.RetentionMs != 0 && (cl.retentionMs == 0 || r.RetentionMs < cl.retentionMs):
+		if x.tomb == nil {
+			x.record(closed, nil, nil)
+		}
 	case cl.retentionMs != r.RetentionMs:
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s was closed before, with a retention_ms of %d", x.key.Name, cl.retentionMs)
 	}
