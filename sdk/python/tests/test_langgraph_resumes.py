@@ -2,7 +2,7 @@
 
 import asyncio
 import operator
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Annotated, TypedDict
 
 import pytest
@@ -207,6 +207,32 @@ def test_a_graph_does_not_finish_on_an_effect_that_was_cancelled_during_its_paus
         ledger.run(task, "undo", cancel)
         with pytest.raises(il.Undone):
             run(graph, Command(resume=1))
+
+
+@pytest.mark.parametrize("gone", [None, "cancelled by the run", "cancelled by another step", "ended"])
+def test_a_graph_that_was_paused_with_no_view_goes_on_only_if_its_room_stands(run, ledger, task, book, hotel, gone):
+    def as_version_0_1_saved_it():
+        attempt, place = il.Attempt.current(), _memory._place()
+        book()
+        tokens.append(token := next(iter(hotel.rooms)))
+        attempt.decide("intentledger/call/1/1", {"place": place, "token": token, "undone": None})
+        if gone == "cancelled by the run":
+            attempt.decide(f"intentledger/cancelled/{token}", None)
+            attempt.cancel(token)
+
+    tokens, went_on = [], []
+    graph = saved(as_version_0_1_saved_it, ask, lambda: went_on.append(True))
+    with ledger.begin(task, "trip"):
+        graph.invoke({"log": []}, THREAD)
+    (token,) = tokens
+    if gone == "cancelled by another step":
+        ledger.run(task, "call-off", lambda attempt: attempt.cancel(token).state)
+    elif gone == "ended":
+        ledger.report(token, "ended")
+    is_refused = gone in ("cancelled by another step", "ended")
+    with pytest.raises(il.Undone) if is_refused else nullcontext():
+        run(graph, Command(resume=1))
+    assert bool(went_on) != is_refused
 
 
 def test_a_graph_that_version_0_1_paused_remembers_its_calls(run, ledger, task, book, hotel):

@@ -81,6 +81,18 @@ def test_a_blocking_call_that_lands_after_its_timeout_has_failed(task, ledger, h
     assert hotel.standing() == ["a room"]
 
 
+def test_a_pause_is_found_though_its_store_has_reordered_the_arguments(task, hotel):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    def book(grant: il.Grant, guest: str, at: str) -> str:
+        return hotel.book(grant, guest)
+
+    trip = Pydantic(task, False, [book], [[("book", {"guest": "ann", "at": "Quay"})], "Done."], approved=["book"])
+    paused = trip()
+    (call,) = paused.native.all_messages()[-1].tool_calls
+    call.args = {"at": "Quay", "guest": "ann"}
+    assert trip(paused, [True]).result == "Done." and hotel.standing() == ["ann"]
+
+
 def test_a_call_that_a_person_edits_is_not_left_undone(task, book, hotel):
     trip = Pydantic(task, False, [book], [[("book", {})], "Done."], approved=["book"])
     assert trip(trip(), [pydantic_ai.ToolApproved(override_args={"guest": "bob"})]).result == "Done."

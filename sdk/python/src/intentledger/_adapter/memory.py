@@ -11,7 +11,7 @@ from .._core.claim import patiently
 from .._core.scope import Scope
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import intent_message
-from ..errors import Conflict, Differs, Drift, NotPerformed, Unresolved
+from ..errors import Conflict, Differs, Drift, NotPerformed, Undone, Unresolved
 
 
 async def brief(a: AttemptState, scope: Scope, remembered_view: str = "") -> pb.BeginResponse:
@@ -41,10 +41,27 @@ async def resume(a: AttemptState, scope: Scope, known: Mapping[str, Any]) -> Non
     a.calls.shown.update(known.get("shown", ()))
     a.calls.briefed.update(known.get("briefed", ()))
     await keep_owed(a, scope, a.calls.held())
+    if not (view := known.get("view")):
+        await _refuse_if_changed(a, scope)
     with a.flight(scope):
         await _renew_refusals(a, scope)
-        if view := known.get("view"):
+        if view:
             a.seen = (await a.refresh(scope, view)).view
+
+
+async def _refuse_if_changed(a: AttemptState, scope: Scope) -> None:
+    """With no view, the ledger cannot tell what the run has missed. So all that it remembers must still stand."""
+    if not (remembered := a.calls.held()):
+        return
+    for claim in await resolve.inherited(a, scope):
+        remembered -= {claim.token, claim.follows and claim.follows.token, *(part.token for part in claim.amended)}
+    for token in sorted(remembered):
+        try:
+            await resolve.keep(a, scope, token, None)
+        except (NotPerformed, Conflict) as gone:
+            undone = Undone("UNDONE: an effect changed while its run was paused. Start the run anew", gone.claims)
+            undone.task, undone.step = a.ref.task, a.ref.step
+            raise undone from None
 
 
 async def keep_owed(a: AttemptState, scope: Scope, tokens: Iterable[str]) -> None:

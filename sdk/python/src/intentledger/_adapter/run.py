@@ -7,6 +7,7 @@ An approval names its call by id, and some models use the same ids again. So a c
 is given a new one, and the old approval cannot pass for it.
 """
 
+import json
 import re
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager
@@ -103,7 +104,20 @@ class Conversation:
 
 def _key(waiting: Waiting) -> str:
     # Ids alone would not do: some models number their calls afresh in every turn.
-    return _PAUSES + xxhash.xxh3_128_hexdigest(repr(sorted(waiting)).encode())
+    calls = sorted((call_id, name, _normalized(arguments)) for call_id, name, arguments in waiting)
+    return _PAUSES + xxhash.xxh3_128_hexdigest(repr(calls).encode())
+
+
+def _normalized(arguments: str) -> str:
+    """A store may reorder keys and respell numbers, as a jsonb column does. A model may write what is not JSON."""
+    try:
+        return json.dumps(json.loads(arguments, parse_float=_number), sort_keys=True)
+    except ValueError:
+        return arguments
+
+
+def _number(text: str) -> float:
+    return int(number) if (number := float(text)).is_integer() else number
 
 
 @asynccontextmanager

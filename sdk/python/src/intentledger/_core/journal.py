@@ -35,13 +35,15 @@ def earlier(a: AttemptState) -> dict[str, Saved]:
     """What earlier attempts saved and have not forgotten, by key, in the order that the calls ended."""
     forgotten = {key for name, d in a.decisions.items() if name.startswith(_FORGOTTEN) for key in decode(d.value)}
     stored = {key: decode(d.value) for key, d in a.decisions.items() if key.startswith(_CALL) and key not in forgotten}
-    return {key: Saved(value["place"], _entry(value)) for key, value in stored.items()}
+    return {key: Saved(value["place"], _entry(a, value)) for key, value in stored.items()}
 
 
-def _entry(stored: dict[str, Any]) -> Entry:
+def _entry(a: AttemptState, stored: dict[str, Any]) -> Entry:
     if "entry" in stored:
         return Entry.restored(stored["entry"])
     # Version 0.1 of the SDK saved a token or a failed call's intent, and its graphs may still be paused.
+    if f"{KEY_PREFIX}cancelled/{stored['token']}" in a.decisions:
+        return Entry(pb.CallOutcome(token=stored["token"]))
     if stored["undone"] is None:
         return Entry(pb.CallOutcome(end=pb.CallEnd.OBTAINED, token=stored["token"]))
     kind, subject, span = (stored["undone"]["intent"][name] for name in ("kind", "subject", "span"))
