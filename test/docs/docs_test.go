@@ -48,7 +48,7 @@ func anchors(text string) (names []string) {
 
 func TestEveryLinkAndAnchorResolves(t *testing.T) {
 	links := 0
-	for _, page := range glob("*.md", "docs/*.md", "journal/*.md", "workloads/*.md", "sdk/*/*.md", "test/*/*.md", "examples/*/*.md") {
+	for _, page := range glob("*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md", "workloads/*.md", "sdk/*/*.md", "test/*/*.md", "examples/*/*.md") {
 		for _, match := range link.FindAllStringSubmatch(inline.ReplaceAllString(prose(t, page), ""), -1) {
 			links++
 			file, anchor, _ := strings.Cut(match[1], "#")

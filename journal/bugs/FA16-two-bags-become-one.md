@@ -1,0 +1,9 @@
+# FA16: two bags become one
+
+Status: fixed.
+
+An independent tester (a model) found it in d979f05. Two steps were each told that their equal amendment was made, and one was.
+
+This is one instance of [a shared cause](causes.md#guessed-repeats), which has the fix.
+
+Test: `internal/server/ledger/testdata/scenarios/once.txt`.

@@ -1,0 +1,9 @@
+# parallel_approvals_swap_answers
+
+Status: fixed.
+
+An independent tester (a model) found it in d979f05. Two questions of one turn got each other's answers.
+
+This is one instance of [a shared cause](causes.md#failures-did-not-stop-a-turn), which has the fix.
+
+Test: `test_each_answer_goes_to_its_own_question` in `sdk/python/tests/test_langgraph_turns.py`.

@@ -1,0 +1,9 @@
+# sub_agent_charges_beside_refused_room
+
+Status: fixed.
+
+An independent tester (a model) found it in d979f05. A LangGraph sub-agent charged beside a refused room.
+
+This is one instance of [a shared cause](causes.md#failures-did-not-stop-a-turn), which has the fix.
+
+Test: `test_a_sub_agents_failure_stops_the_charge_that_follows` in `sdk/python/tests/test_create_agent.py`.
