@@ -402,8 +402,11 @@ type Forward struct {
 	Abandons bool                   `protobuf:"varint,5,opt,name=abandons,proto3" json:"abandons,omitempty"`           // The sender no longer waits for an earlier Forward.
 	// If it is not 0, a follower may pass the command on to its leader, and the sender waits this long.
 	// A node of level 1 never sets or heeds it.
-	RelayMs       uint32 `protobuf:"varint,6,opt,name=relay_ms,json=relayMs,proto3" json:"relay_ms,omitempty"`
-	WantsWord     bool   `protobuf:"varint,7,opt,name=wants_word,json=wantsWord,proto3" json:"wants_word,omitempty"` // In a reminder: asks for an Answer with working. A node of level 1 never sets or heeds it.
+	RelayMs   uint32 `protobuf:"varint,6,opt,name=relay_ms,json=relayMs,proto3" json:"relay_ms,omitempty"`
+	WantsWord bool   `protobuf:"varint,7,opt,name=wants_word,json=wantsWord,proto3" json:"wants_word,omitempty"` // In a reminder: asks for an Answer with working. A node of level 1 never sets or heeds it.
+	// If it is not 0, the command may not be judged in a later term of the group than this, so a copy that was
+	// held up cannot undo what a later leader has done. A node of level 1 never sets or heeds it.
+	Term          uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +490,13 @@ func (x *Forward) GetWantsWord() bool {
 	return false
 }
 
+func (x *Forward) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type Answer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -495,6 +505,7 @@ type Answer struct {
 	Leader         uint64                 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`                                         // Then, who it believes does. With a reply: who gave it, if the call was relayed.
 	MayHaveApplied bool                   `protobuf:"varint,5,opt,name=may_have_applied,json=mayHaveApplied,proto3" json:"may_have_applied,omitempty"` // Without a reply: whether the command may land all the same.
 	Working        bool                   `protobuf:"varint,6,opt,name=working,proto3" json:"working,omitempty"`                                       // It is no answer yet: the node has the call, and will answer it.
+	Term           uint64                 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`                                             // With a reply: the one in which it was judged. Without: the latest that the node knows. 0 from level 1.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -569,6 +580,13 @@ func (x *Answer) GetWorking() bool {
 		return x.Working
 	}
 	return false
+}
+
+func (x *Answer) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Between two replicas of a Raft group.
@@ -1777,7 +1795,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\asurveys\x18\x06 \x01(\bR\asurveys\x12\x14\n" +
 	"\x05level\x18\a \x01(\rR\x05level\x12\x1d\n" +
 	"\n" +
-	"holds_data\x18\b \x01(\bR\tholdsData\"\xe3\x01\n" +
+	"holds_data\x18\b \x01(\bR\tholdsData\"\xf7\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x124\n" +
@@ -1786,15 +1804,17 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\babandons\x18\x05 \x01(\bR\babandons\x12\x19\n" +
 	"\brelay_ms\x18\x06 \x01(\rR\arelayMs\x12\x1d\n" +
 	"\n" +
-	"wants_word\x18\a \x01(\bR\twantsWordB\b\n" +
-	"\x06_group\"\xb6\x01\n" +
+	"wants_word\x18\a \x01(\bR\twantsWord\x12\x12\n" +
+	"\x04term\x18\b \x01(\x04R\x04termB\b\n" +
+	"\x06_group\"\xca\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12.\n" +
 	"\x05reply\x18\x03 \x01(\v2\x18.intentledger.wire.ReplyR\x05reply\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\x04R\x06leader\x12(\n" +
 	"\x10may_have_applied\x18\x05 \x01(\bR\x0emayHaveApplied\x12\x18\n" +
-	"\aworking\x18\x06 \x01(\bR\aworking\"\xb9\x05\n" +
+	"\aworking\x18\x06 \x01(\bR\aworking\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\"\xb9\x05\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
 	"\x04raft\x18\x02 \x01(\v2\x1e.intentledger.wire.RaftMessageH\x00R\x04raft\x12*\n" +
