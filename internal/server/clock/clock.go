@@ -1,7 +1,8 @@
 // Package clock keeps one wrong wall clock out of the log.
 //
 // Times in the log decide how old a provider's key is, and when a task may shrink. So a node whose
-// wall clock is far from the median of its own and its neighbours' goes by that median instead.
+// wall clock is far from the median of its own and its neighbours' goes by that median instead. That is
+// the vote in this file. time.go holds it from a node's start on, and seen.go guards against all clocks being wrong.
 package clock
 
 import (

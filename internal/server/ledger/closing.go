@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/clock"
 	"intentledger/internal/server/wire"
 )
 
@@ -69,15 +70,19 @@ func (cl *closure) keeps(s *status) bool {
 func (t *Task) Closed() bool { return !t.rests() && t.closure != nil }
 
 // upkeep goes on with work that was too much for one command, and shrinks the task if that is due.
-func (x *call) upkeep() *v1.Result {
+func (x *call) upkeep(seen *wire.SeenTime) *v1.Result {
 	if x.tomb == nil {
 		x.fenceSome()
 		x.unwind()
-		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due {
+		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due && x.retentionHasPassed(seen) {
 			x.shrink()
 		}
 	}
 	return x.done()
+}
+
+func (t *taskState) retentionHasPassed(seen *wire.SeenTime) bool {
+	return seen == nil || clock.PassedMs(seen, t.bornMs+t.closure.changedMs) >= int64(t.closure.retentionMs)
 }
 
 func (x *call) done() *v1.Result {

@@ -4,46 +4,87 @@ import (
 	"time"
 
 	"intentledger/internal/server/clock"
+	"intentledger/internal/server/wire"
 )
 
-// A neighbour's reading of its wall clock counts for this long.
-const clockReadingFor = 2 * time.Second
+const (
+	// A neighbour's reading of its wall clock counts for this long.
+	clockReadingFor = 2 * time.Second
+	// If all nodes stop, the time since this was last done does not count towards retention periods.
+	saveSeenEvery = time.Minute
+)
 
 // timekeeping holds the vote on the time; see package clock.
 type timekeeping struct {
-	own, agreed clock.Offset
-	outvoted    bool
-	readings    map[uint64]clock.Offset // by member
+	keeper   *clock.Keeper
+	outvoted bool
 	// Until then, envelopes may be some that waited through a pause of this node.
 	readingsStaleUntil time.Duration
+	saveSeenAt         time.Duration
+	savingSeen         bool
+}
+
+func (n *control) startClock(uptime time.Duration, wallMs int64) {
+	seen := &wire.SeenTime{}
+	if err := seen.UnmarshalVT(n.Disk().State.ClockRecord()); err != nil || seen.NowMs == 0 {
+		seen = nil
+	}
+	n.keeper = clock.NewKeeper(clock.Reading{WallMs: wallMs, Uptime: uptime}, seen)
+	n.set.SetTime(n.keeper.Time)
 }
 
 func (n *control) readClock(wallMs int64) {
-	n.own = clock.OffsetOf(wallMs, n.Clock().Uptime)
-	if n.Clock().Paused {
+	n.keeper.Read(clock.Reading{WallMs: wallMs, Uptime: n.Clock().Uptime})
+	if n.Clock().Paused && n.keeper.Compared { // Before that, even a stale reading is better than none.
 		n.readingsStaleUntil = n.now + clockReadingFor/4
 	}
 }
 
 func (n *control) tickClock() {
-	if n.now < n.readingsStaleUntil {
+	if n.stored == nil {
 		return
 	}
-	var heard []clock.Offset
+	if n.now >= n.readingsStaleUntil {
+		n.voteOnTime()
+	}
+	if wentBack := n.keeper.Count(n.now); wentBack {
+		n.saveSeenAt = n.now
+	}
+	n.set.SetTime(n.keeper.Time)
+	n.saveSeen()
+}
+
+func (n *control) voteOnTime() {
+	var heard []uint64
 	neighbours := 0
 	for _, p := range n.Peers.All() {
-		if !p.Neighbour {
-			continue
+		if p.Neighbour {
+			neighbours++
 		}
-		neighbours++
-		if p.QuietFor(n.now) < clockReadingFor {
-			heard = append(heard, n.readings[p.ID])
+		if (p.Neighbour || !n.keeper.Compared) && p.QuietFor(n.now) < clockReadingFor {
+			heard = append(heard, p.ID)
 		}
 	}
-	n.agreed = n.agreed.Vote(n.own, heard, neighbours)
-	wasOutvoted := n.outvoted
-	n.outvoted = n.agreed.Outvotes(n.own)
+	n.keeper.Vote(heard, neighbours)
+	aheadBy, wasOutvoted := n.keeper.AheadBy(), n.outvoted
+	n.outvoted = aheadBy != 0
 	if n.outvoted && !wasOutvoted {
-		n.Log.Warn("this machine's clock disagrees with its peers'; going by theirs", "ahead_by", time.Duration(n.own-n.agreed).Round(time.Second))
+		n.Log.Warn("this machine's clock disagrees with its peers'; going by theirs", "ahead_by", aheadBy.Round(time.Second))
 	}
+}
+
+func (n *control) saveSeen() {
+	if n.savingSeen || n.now < n.saveSeenAt {
+		return
+	}
+	n.savingSeen, n.saveSeenAt = true, n.now+saveSeenEvery
+	state, record := n.Disk().State, wire.Encode(n.keeper.Seen)
+	n.Disk().Work(func() error { return state.SaveClockRecord(record) }, func() { n.savingSeen = false })
+}
+
+// envelopeWithClock is for a ping or a pong.
+func (n *control) envelopeWithClock(to uint64) *wire.Envelope {
+	e := n.Envelope(to)
+	e.Clock = n.keeper.Word()
+	return e
 }

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"intentledger/internal/server/clock"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/lanes"
 	"intentledger/internal/server/peers"
@@ -42,9 +41,8 @@ type control struct {
 func newControl(c Config, uptime time.Duration, wallMs int64) *control {
 	n := &control{config: c}
 	n.met, n.joining = map[string]*acquaintance{}, map[string]bool{}
-	n.readings, n.toldAt = map[uint64]clock.Offset{}, map[uint64]time.Duration{}
-	n.agreed = clock.OffsetOf(wallMs, uptime)
-	n.condition.Store(&shard.Condition{Clock: n.agreed})
+	n.toldAt = map[uint64]time.Duration{}
+	n.condition.Store(&shard.Condition{})
 	n.copy.publish = c.Env.Publish
 	n.observer.Eager = c.SuspectEagerly
 	n.set = shard.NewSet(shard.Config{
@@ -53,6 +51,7 @@ func newControl(c Config, uptime time.Duration, wallMs int64) *control {
 		AdmitForward: c.AdmitForward,
 	}, lanes.New(c.Disk), c.Loops, uptime, c.Rand)
 	n.Shard = n.set.Shards[Control]
+	n.startClock(uptime, wallMs)
 	n.upkeep.Config = upkeep.Config{Disk: n.Disk(), Log: c.Log, ScrubEvery: c.ScrubEvery, EraseWithin: c.EraseWithin, Whole: n.whole}
 	n.lastVitals = make([]*tally.Vitals, len(c.Loops))
 	return n
@@ -105,7 +104,6 @@ func (n *control) publishCondition() {
 		Health:      n.health(),
 		Resting:     n.rest.Resting(n.now),
 		DiskStalled: n.diskWatch.Stalled(n.Disk().Disk, n.now),
-		Clock:       n.agreed,
 	}
 	if n.config.GrowthPerS != nil {
 		condition.GrowthPerS = n.config.GrowthPerS()

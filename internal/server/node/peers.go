@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"intentledger/internal/server/clock"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/peers"
 	"intentledger/internal/server/shard"
@@ -42,7 +41,7 @@ func (n *control) tickPeers() {
 	n.observer.Strained = n.condition.Load().Strained
 	for _, p := range n.Peers.All() {
 		if p.Tick(n.now, &n.observer) {
-			n.Envelope(p.ID).Ping = true
+			n.envelopeWithClock(p.ID).Ping = true
 		}
 		if p.Suspect(n.now, &n.observer) {
 			n.Log.Info("suspecting a peer", "peer", n.dir.Name(p.ID), "quiet_for", p.QuietFor(n.now))
@@ -79,7 +78,7 @@ func (n *control) gossip() {
 	id := ids[n.config.Rand.IntN(len(ids))]
 	if id != n.id {
 		n.gossiped = n.Peers.Of(id)
-		n.Envelope(id).Ping = true
+		n.envelopeWithClock(id).Ping = true
 	}
 }
 
@@ -113,9 +112,11 @@ func (n *control) receiveInside(from string, e *wire.Envelope) {
 	if e.Pong {
 		peer.Answered(n.now)
 	}
-	n.readings[e.From] = clock.OffsetOf(e.WallMs, n.Clock().Uptime)
+	if e.Ping || e.Pong || !peer.Status().Transferring { // Any other may have waited behind a large one.
+		n.keeper.Hear(e)
+	}
 	if e.Ping {
-		n.Envelope(e.From).Pong = true
+		n.envelopeWithClock(e.From).Pong = true
 	}
 	n.compareWithMember(e)
 	n.Shard.Receive(from, e)

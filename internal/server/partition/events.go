@@ -2,6 +2,7 @@ package partition
 
 import (
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/clock"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/prefetch"
 )
@@ -73,5 +74,9 @@ func (l *leadership) scheduleChore(task ledger.Key, c ledger.ClaimView) {
 		c.State = v1.ClaimState_CLAIM_STATE_FOUND // which has no chore
 	}
 	now := l.host.Now()
-	l.tracker.Moved(now, l.voids.unixMs(now, c.MovedAtMs, l.host.UnixMs()), task, c)
+	unixMs := l.host.UnixMs()
+	if c.Watched { // A watch that looked too old would skip its early rechecks.
+		unixMs = min(earliestUnixMs(l.host), c.MovedAtMs+clock.PassedMs(l.host.SeenTime(), c.MovedAtMs))
+	}
+	l.tracker.Moved(now, l.voids.unixMs(now, c.MovedAtMs, unixMs), task, c)
 }

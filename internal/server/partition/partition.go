@@ -18,6 +18,7 @@ import (
 
 // Host is the node, as a partition sees it.
 type Host interface {
+	Clocks
 	Now() time.Duration
 	UnixMs() int64
 	// Uptime is monotonic like Now, but skips no pause.

@@ -34,12 +34,15 @@ type sweep struct {
 	at     time.Duration
 	cursor []byte
 	out    bool // A page is being read.
+	putOff int  // Tasks that were due by the clock, and not by the time that has been seen to pass.
 }
 
 const (
 	// The pause between sweeps lets the store catch up with the last, so few commands are repeats.
 	sweepEvery   = 2 * time.Second
 	sweepPerTick = 16
+	// Each task that is put off is read again by the next sweep. So it makes the pause longer, up to a limit.
+	pausePerPutOff, longestSweepPause = 5 * time.Millisecond, 10 * time.Minute
 )
 
 func (l *leadership) sweepClosed(now time.Duration) {
@@ -53,9 +56,9 @@ func (l *leadership) sweepClosed(now time.Duration) {
 		if l.lead != l {
 			return
 		}
-		l.sweep = sweep{cursor: cursor}
+		l.sweep.cursor, l.sweep.out = cursor, false
 		if cursor == nil {
-			l.sweep.at = now + sweepEvery
+			l.sweep = sweep{at: now + min(sweepEvery+time.Duration(l.sweep.putOff)*pausePerPutOff, longestSweepPause)}
 		}
 		for _, task := range due {
 			l.proposeUpkeep(task)
@@ -64,5 +67,18 @@ func (l *leadership) sweepClosed(now time.Duration) {
 }
 
 func (l *leadership) proposeUpkeep(task ledger.Key) {
-	l.propose(call.For(wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}})))
+	q := call.For(wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}, Seen: l.host.SeenTime()}))
+	q.Owner = upkeepOwner{l}
+	l.propose(q)
 }
+
+// upkeepOwner implements call.Owner.
+type upkeepOwner struct{ *leadership }
+
+func (l upkeepOwner) Answered(reply *wire.Reply) {
+	if at := reply.GetReview().GetTask().GetClosure().GetShrinksAtMs(); at != 0 && at <= l.host.UnixMs() {
+		l.sweep.putOff++
+	}
+}
+
+func (upkeepOwner) Bounced() {}

@@ -62,15 +62,15 @@ func newStuck(host Host) stuck {
 		lists:    map[listName]*btree.BTreeG[*stuckClaim]{},
 		polledAt: map[chores.Provider]time.Duration{},
 		began:    host.Now(),
-		host:     host, uptimeToUnixMs: host.UnixMs() - host.Uptime().Milliseconds(),
+		host:     host, uptimeToUnixMs: earliestUnixMs(host) - host.SteadyUptime().Milliseconds(),
 	}
 }
 
-func (s *stuck) nowMs() int64 { return s.uptimeToUnixMs + s.host.Uptime().Milliseconds() }
+func (s *stuck) nowMs() int64 { return s.uptimeToUnixMs + s.host.SteadyUptime().Milliseconds() }
 
 // sinceMs is when a claim entered its state. Its stamp may be from a clock that was wrong.
 func (s *stuck) sinceMs(view ledger.ClaimView) int64 {
-	age := max(s.host.UnixMs()-view.MovedAtMs, int64(view.WaitedMs))
+	age := max(earliestUnixMs(s.host)-view.MovedAtMs, int64(view.WaitedMs))
 	since := s.nowMs() - age
 	if (time.Duration(since-view.MovedAtMs) * time.Millisecond).Abs() < time.Second {
 		return view.MovedAtMs // so that a cursor means the same to the next leader

@@ -40,6 +40,8 @@ type Host interface {
 	// Now is monotonic, and stands nearly still while the process is paused.
 	Now() time.Duration
 	UnixMs() int64
+	// ClockCompared reports that the node has compared its clock with another's, and so may stamp entries.
+	ClockCompared() bool
 	Rand() *rand.Rand
 	Send(to uint64, m *wire.GroupMessage)
 	// AfterSync runs f once everything staged in the log is durable. Calls keep their order.

@@ -145,7 +145,8 @@ func (r *Replica) campaign() {
 
 func (r *Replica) mayCampaign() bool {
 	eligible := members.Votes(r.config, r.self) && r.standing.MayVoteFor(r.synced)
-	return eligible && !r.leaving && !r.host.DiskStalled()
+	knowsTime := r.host.ClockCompared() || len(r.config.Voters) == 1
+	return eligible && knowsTime && !r.leaving && !r.host.DiskStalled()
 }
 
 func (r *Replica) tickFollower() {

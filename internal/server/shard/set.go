@@ -55,7 +55,6 @@ type Condition struct {
 	Resting     bool // It wants no leaderships.
 	DiskStalled bool
 	GrowthPerS  int // Bytes that live tasks may gain, or 0 for any number.
-	Clock       clock.Offset
 }
 
 // AdmitForward finds room on the node for an operation that another has forwarded. Unless it refuses,
@@ -84,6 +83,7 @@ type Config struct {
 type Set struct {
 	Config
 	Shards []*Shard
+	time   atomic.Pointer[clock.Time]
 
 	// Join sets these, before any shard enters the cluster.
 	id     uint64
@@ -116,7 +116,7 @@ func NewSet(c Config, disk *lanes.Disk, loops []loop.Env, uptime time.Duration, 
 	set := &Set{Config: c}
 	for i, env := range loops {
 		s := &Shard{Set: set, index: i, env: env, rand: rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64()))}
-		s.clock.Uptime = uptime
+		s.clock.Uptime, s.steady = uptime, uptime
 		s.scheduler = sched.New(c.Sched)
 		s.disk = disk.NewUser(env, &s.clock)
 		s.forwarded, s.linkByID = map[uint64]*Call{}, map[uint64]*link{}

@@ -39,6 +39,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"intentledger/internal/server/clock"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/lanes"
 	"intentledger/internal/server/loop"
@@ -56,6 +57,8 @@ type Shard struct {
 	rand  *rand.Rand
 
 	clock          loop.Clock
+	known          *clock.Time   // as of this pass
+	steady         time.Duration // the uptime without its jumps
 	wallMs, unixMs int64
 	leaving        bool
 	tooOld         bool // It is ending the node with ErrUnknownLevel.
@@ -82,10 +85,9 @@ type Shard struct {
 
 // Advance begins a pass. uptime must be monotonic, and the same clock for all loops of the node.
 func (s *Shard) Advance(uptime time.Duration, wallMs int64) {
-	s.clock.Advance(uptime)
+	s.readClocks(clock.Reading{WallMs: wallMs, Uptime: uptime})
 	s.scheduler.Advance(s.clock.Now)
 	s.passBeganAt.Store(int64(uptime))
-	s.wallMs, s.unixMs = wallMs, s.Node.Condition().Clock.UnixMs(wallMs, uptime)
 	s.followDirectory()
 	if s.clock.Paused {
 		s.resumed()

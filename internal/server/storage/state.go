@@ -12,6 +12,7 @@ import (
 
 // The state's keys in the KV, with numbers big-endian:
 //
+//	'c'                  the node's record of the time
 //	'e'                  since when an erasure is owed
 //	'g' group            space, index, term, config
 //	'h' group  lo        the end of a hole
@@ -78,6 +79,7 @@ type State struct {
 	kv  KV
 	run uint64 // Random for each Open.
 
+	clockRecord []byte
 	scrubRecord ScrubRecord
 	Erasure     Erasure
 
@@ -142,6 +144,9 @@ func (s *State) recover(lost rangeSet) error {
 		return bad
 	}
 	if err := s.isolate(lost); err != nil {
+		return err
+	}
+	if s.clockRecord, err = s.kv.Get([]byte(clockKey)); err != nil {
 		return err
 	}
 	return s.sweep(live)

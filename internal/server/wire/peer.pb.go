@@ -46,6 +46,7 @@ type Envelope struct {
 	WriteUs          uint32                 `protobuf:"varint,21,opt,name=write_us,json=writeUs,proto3" json:"write_us,omitempty"`             // The mean time of a write to the sender's log, in the last second. 0: it had none.
 	Strained         bool                   `protobuf:"varint,22,opt,name=strained,proto3" json:"strained,omitempty"`                          // The sender has been overloaded of late.
 	WallMs           int64                  `protobuf:"varint,23,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                // By the sender's own clock.
+	Clock            *ClockWord             `protobuf:"bytes,50,opt,name=clock,proto3" json:"clock,omitempty"`                                 // With a ping or a pong. A node of level 1 sends none, and ignores it.
 	Busy             bool                   `protobuf:"varint,24,opt,name=busy,proto3" json:"busy,omitempty"`                                  // One of the sender's shards is in a long pass, so its groups may be slow to answer.
 	MemoryShort      bool                   `protobuf:"varint,30,opt,name=memory_short,json=memoryShort,proto3" json:"memory_short,omitempty"` // The sender is near its limit of memory, so its groups should open no tasks.
 	Successions      []*Succession          `protobuf:"bytes,31,rep,name=successions,proto3" json:"successions,omitempty"`
@@ -209,6 +210,13 @@ func (x *Envelope) GetWallMs() int64 {
 		return x.WallMs
 	}
 	return 0
+}
+
+func (x *Envelope) GetClock() *ClockWord {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
 }
 
 func (x *Envelope) GetBusy() bool {
@@ -1757,7 +1765,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\x92\x06\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xc6\x06\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1777,7 +1785,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\aleaving\x18\x14 \x01(\bR\aleaving\x12\x19\n" +
 	"\bwrite_us\x18\x15 \x01(\rR\awriteUs\x12\x1a\n" +
 	"\bstrained\x18\x16 \x01(\bR\bstrained\x12\x17\n" +
-	"\awall_ms\x18\x17 \x01(\x03R\x06wallMs\x12\x12\n" +
+	"\awall_ms\x18\x17 \x01(\x03R\x06wallMs\x122\n" +
+	"\x05clock\x182 \x01(\v2\x1c.intentledger.wire.ClockWordR\x05clock\x12\x12\n" +
 	"\x04busy\x18\x18 \x01(\bR\x04busy\x12!\n" +
 	"\fmemory_short\x18\x1e \x01(\bR\vmemoryShort\x12?\n" +
 	"\vsuccessions\x18\x1f \x03(\v2\x1d.intentledger.wire.SuccessionR\vsuccessions\x12\x1c\n" +
@@ -1945,12 +1954,13 @@ var file_wire_peer_proto_goTypes = []any{
 	(*FoundEntry)(nil),     // 18: intentledger.wire.FoundEntry
 	(*Directory)(nil),      // 19: intentledger.wire.Directory
 	(*Delta)(nil),          // 20: intentledger.wire.Delta
-	(*v1.Member)(nil),      // 21: intentledger.v1.Member
-	(*Command)(nil),        // 22: intentledger.wire.Command
-	(*Reply)(nil),          // 23: intentledger.wire.Reply
-	(*SalvageRequest)(nil), // 24: intentledger.wire.SalvageRequest
-	(*Salvage)(nil),        // 25: intentledger.wire.Salvage
-	(*Handoff)(nil),        // 26: intentledger.wire.Handoff
+	(*ClockWord)(nil),      // 21: intentledger.wire.ClockWord
+	(*v1.Member)(nil),      // 22: intentledger.v1.Member
+	(*Command)(nil),        // 23: intentledger.wire.Command
+	(*Reply)(nil),          // 24: intentledger.wire.Reply
+	(*SalvageRequest)(nil), // 25: intentledger.wire.SalvageRequest
+	(*Salvage)(nil),        // 26: intentledger.wire.Salvage
+	(*Handoff)(nil),        // 27: intentledger.wire.Handoff
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	19, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
@@ -1959,38 +1969,39 @@ var file_wire_peer_proto_depIdxs = []int32{
 	3,  // 3: intentledger.wire.Envelope.forwards:type_name -> intentledger.wire.Forward
 	4,  // 4: intentledger.wire.Envelope.answers:type_name -> intentledger.wire.Answer
 	20, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
-	1,  // 6: intentledger.wire.Envelope.successions:type_name -> intentledger.wire.Succession
-	21, // 7: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
-	22, // 8: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
-	23, // 9: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
-	7,  // 10: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
-	10, // 11: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
-	11, // 12: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
-	14, // 13: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
-	15, // 14: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
-	24, // 15: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
-	25, // 16: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
-	16, // 17: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
-	17, // 18: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
-	6,  // 19: intentledger.wire.GroupMessage.known_starts:type_name -> intentledger.wire.Start
-	8,  // 20: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
-	9,  // 21: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
-	26, // 22: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
-	9,  // 23: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
-	12, // 24: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
-	12, // 25: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
-	13, // 26: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
-	14, // 27: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
-	9,  // 28: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
-	11, // 29: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
-	18, // 30: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
-	9,  // 31: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
-	8,  // 32: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	21, // 6: intentledger.wire.Envelope.clock:type_name -> intentledger.wire.ClockWord
+	1,  // 7: intentledger.wire.Envelope.successions:type_name -> intentledger.wire.Succession
+	22, // 8: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
+	23, // 9: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
+	24, // 10: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
+	7,  // 11: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
+	10, // 12: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
+	11, // 13: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
+	14, // 14: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
+	15, // 15: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
+	25, // 16: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
+	26, // 17: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
+	16, // 18: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
+	17, // 19: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
+	6,  // 20: intentledger.wire.GroupMessage.known_starts:type_name -> intentledger.wire.Start
+	8,  // 21: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
+	9,  // 22: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
+	27, // 23: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
+	9,  // 24: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
+	12, // 25: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
+	12, // 26: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
+	13, // 27: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
+	14, // 28: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
+	9,  // 29: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
+	11, // 30: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
+	18, // 31: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
+	9,  // 32: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
+	8,  // 33: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1999,6 +2010,7 @@ func file_wire_peer_proto_init() {
 		return
 	}
 	file_wire_chores_proto_init()
+	file_wire_clock_proto_init()
 	file_wire_command_proto_init()
 	file_wire_directory_proto_init()
 	file_wire_repair_proto_init()

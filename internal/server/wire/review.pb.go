@@ -41,6 +41,8 @@ type Review struct {
 	Kind isReview_Kind `protobuf_oneof:"kind"`
 	// With an import: a claim of another task has its token, and another receipt.
 	TokenIsShared bool `protobuf:"varint,9,opt,name=token_is_shared,json=tokenIsShared,proto3" json:"token_is_shared,omitempty"`
+	// With an upkeep: the time that counts towards a retention period. With none, all does.
+	Seen          *SeenTime `protobuf:"bytes,12,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *Review) GetTokenIsShared() bool {
 		return x.TokenIsShared
 	}
 	return false
+}
+
+func (x *Review) GetSeen() *SeenTime {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
 }
 
 type isReview_Kind interface {
@@ -1001,7 +1010,7 @@ var File_wire_review_proto protoreflect.FileDescriptor
 
 const file_wire_review_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/review.proto\"\xf0\x04\n" +
+	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/review.proto\x1a\x10wire/clock.proto\"\xa1\x05\n" +
 	"\x06Review\x129\n" +
 	"\x05close\x18\x01 \x01(\v2!.intentledger.v1.CloseTaskRequestH\x00R\x05close\x12\x18\n" +
 	"\x06upkeep\x18\x02 \x01(\tH\x00R\x06upkeep\x128\n" +
@@ -1014,7 +1023,8 @@ const file_wire_review_proto_rawDesc = "" +
 	"\bbacklogs\x18\n" +
 	" \x01(\v2\x1f.intentledger.wire.BacklogQueryH\x00R\bbacklogs\x124\n" +
 	"\x05names\x18\v \x01(\v2\x1c.intentledger.wire.NameQueryH\x00R\x05names\x12&\n" +
-	"\x0ftoken_is_shared\x18\t \x01(\bR\rtokenIsSharedB\x06\n" +
+	"\x0ftoken_is_shared\x18\t \x01(\bR\rtokenIsShared\x12/\n" +
+	"\x04seen\x18\f \x01(\v2\x1b.intentledger.wire.SeenTimeR\x04seenB\x06\n" +
 	"\x04kind\"K\n" +
 	"\n" +
 	"TokenQuery\x12\x14\n" +
@@ -1109,13 +1119,14 @@ var file_wire_review_proto_goTypes = []any{
 	(*v1.FenceAttemptRequest)(nil),  // 13: intentledger.v1.FenceAttemptRequest
 	(*v1.DescribeTaskRequest)(nil),  // 14: intentledger.v1.DescribeTaskRequest
 	(*v1.GetHistoryRequest)(nil),    // 15: intentledger.v1.GetHistoryRequest
-	(*v1.DescribeTaskResponse)(nil), // 16: intentledger.v1.DescribeTaskResponse
-	(*v1.GetHistoryResponse)(nil),   // 17: intentledger.v1.GetHistoryResponse
-	(*v1.ImportResponse)(nil),       // 18: intentledger.v1.ImportResponse
-	(*v1.Claim)(nil),                // 19: intentledger.v1.Claim
-	(*v1.CountWaitingResponse)(nil), // 20: intentledger.v1.CountWaitingResponse
-	(v1.ClaimState)(0),              // 21: intentledger.v1.ClaimState
-	(*v1.WaitingClaim)(nil),         // 22: intentledger.v1.WaitingClaim
+	(*SeenTime)(nil),                // 16: intentledger.wire.SeenTime
+	(*v1.DescribeTaskResponse)(nil), // 17: intentledger.v1.DescribeTaskResponse
+	(*v1.GetHistoryResponse)(nil),   // 18: intentledger.v1.GetHistoryResponse
+	(*v1.ImportResponse)(nil),       // 19: intentledger.v1.ImportResponse
+	(*v1.Claim)(nil),                // 20: intentledger.v1.Claim
+	(*v1.CountWaitingResponse)(nil), // 21: intentledger.v1.CountWaitingResponse
+	(v1.ClaimState)(0),              // 22: intentledger.v1.ClaimState
+	(*v1.WaitingClaim)(nil),         // 23: intentledger.v1.WaitingClaim
 }
 var file_wire_review_proto_depIdxs = []int32{
 	11, // 0: intentledger.wire.Review.close:type_name -> intentledger.v1.CloseTaskRequest
@@ -1127,25 +1138,26 @@ var file_wire_review_proto_depIdxs = []int32{
 	1,  // 6: intentledger.wire.Review.find:type_name -> intentledger.wire.TokenQuery
 	2,  // 7: intentledger.wire.Review.backlogs:type_name -> intentledger.wire.BacklogQuery
 	4,  // 8: intentledger.wire.Review.names:type_name -> intentledger.wire.NameQuery
-	16, // 9: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
-	17, // 10: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
-	9,  // 11: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
-	18, // 12: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
-	19, // 13: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
-	20, // 14: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
-	6,  // 15: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
-	5,  // 16: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
-	5,  // 17: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
-	5,  // 18: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
-	8,  // 19: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
-	21, // 20: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
-	10, // 21: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
-	22, // 22: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 9: intentledger.wire.Review.seen:type_name -> intentledger.wire.SeenTime
+	17, // 10: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
+	18, // 11: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
+	9,  // 12: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
+	19, // 13: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
+	20, // 14: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
+	21, // 15: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
+	6,  // 16: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
+	5,  // 17: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
+	5,  // 18: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
+	5,  // 19: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
+	8,  // 20: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
+	22, // 21: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
+	10, // 22: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
+	23, // 23: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_wire_review_proto_init() }
@@ -1153,6 +1165,7 @@ func file_wire_review_proto_init() {
 	if File_wire_review_proto != nil {
 		return
 	}
+	file_wire_clock_proto_init()
 	file_wire_review_proto_msgTypes[0].OneofWrappers = []any{
 		(*Review_Close)(nil),
 		(*Review_Upkeep)(nil),

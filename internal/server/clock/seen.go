@@ -1,0 +1,70 @@
+package clock
+
+import (
+	"slices"
+
+	"intentledger/internal/server/wire"
+)
+
+// Even a time that all nodes agree on may be wrong, and erasure cannot be undone. So a retention period counts
+// only the time that a node has seen pass on its monotonic clock, or that a peer has. A wire.SeenTime lists
+// the rest. None of these functions changes one, so any goroutine may hold it.
+
+const (
+	// A smaller step of the clock is not noted.
+	leastStepMs = 1_000
+	maxGaps     = 32
+)
+
+// PassedMs is how much time is known to have passed since a stamp.
+func PassedMs(s *wire.SeenTime, sinceMs int64) int64 {
+	passed := s.GetNowMs() - sinceMs
+	for _, gap := range s.GetGaps() {
+		passed -= max(gap.ToMs-max(gap.FromMs, sinceMs), 0)
+	}
+	return max(passed, 0)
+}
+
+// advance moves a record on to nowMs, after elapsedMs on the monotonic clock. s is nil before the first.
+func advance(s *wire.SeenTime, nowMs, elapsedMs int64) *wire.SeenTime {
+	if s == nil {
+		return &wire.SeenTime{FromMs: nowMs, NowMs: nowMs}
+	}
+	next := &wire.SeenTime{FromMs: min(s.FromMs, nowMs), NowMs: nowMs, Gaps: s.Gaps}
+	switch expectedMs := s.NowMs + elapsedMs; {
+	case nowMs < s.NowMs:
+		next.Gaps = without(s.Gaps, nowMs, s.NowMs)
+	case nowMs >= expectedMs+leastStepMs:
+		next.Gaps = append(slices.Clone(s.Gaps), &wire.TimeGap{FromMs: expectedMs, ToMs: nowMs})
+	}
+	if len(next.Gaps) > maxGaps { // The oldest moves up to the next, so that no stamp counts more time than before.
+		first, second := next.Gaps[0], next.Gaps[1]
+		joined := &wire.TimeGap{FromMs: second.FromMs - (first.ToMs - first.FromMs), ToMs: second.ToMs}
+		next.Gaps = append([]*wire.TimeGap{joined}, next.Gaps[2:]...)
+	}
+	return next
+}
+
+// seenFromMs is the start of the latest stretch that has no gap.
+func seenFromMs(s *wire.SeenTime) int64 {
+	if len(s.Gaps) == 0 {
+		return s.FromMs
+	}
+	return max(s.FromMs, s.Gaps[len(s.Gaps)-1].ToMs)
+}
+
+// without returns what is left of the gaps outside a stretch.
+func without(gaps []*wire.TimeGap, fromMs, toMs int64) (left []*wire.TimeGap) {
+	if fromMs >= toMs {
+		return gaps
+	}
+	for _, gap := range gaps {
+		if gap.FromMs < fromMs {
+			left = append(left, &wire.TimeGap{FromMs: gap.FromMs, ToMs: min(gap.ToMs, fromMs)})
+		}
+		if gap.ToMs > toMs {
+			left = append(left, &wire.TimeGap{FromMs: max(gap.FromMs, toMs), ToMs: gap.ToMs})
+		}
+	}
+	return left
+}

@@ -1,0 +1,150 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"intentledger/internal/server/wire"
+)
+
+// A Reading is of a machine's two clocks at one moment.
+type Reading struct {
+	WallMs int64
+	Uptime time.Duration
+}
+
+// Time is what a node knows of the time. Its loops are given copies, which they only read.
+type Time struct {
+	// Seen is nil until the node has joined a cluster.
+	Seen *wire.SeenTime
+	// Compared says that the node has heard another's clock since it started, or has no neighbour.
+	Compared bool
+	// Doubt is how far the time may be ahead. It is 0 unless the clocks disagree, and no two have ever agreed.
+	Doubt time.Duration
+
+	last   Reading
+	steady time.Duration // At the last reading.
+	agreed Offset        // From the steady uptime, as all offsets here are.
+}
+
+// Steady is the uptime without its jumps. If that has moved much further than the wall clock since the last
+// reading, the wall clock is believed.
+func (t *Time) Steady(r Reading) time.Duration {
+	byUptime, byWall := r.Uptime-t.last.Uptime, time.Duration(r.WallMs-t.last.WallMs)*time.Millisecond
+	if byWall > -tolerance && byUptime.Abs() > byWall.Abs()+tolerance {
+		return t.steady + byWall
+	}
+	return t.steady + byUptime
+}
+
+// UnixMs is the time to go by.
+func (t *Time) UnixMs(r Reading) int64 { return t.agreed.UnixMs(r.WallMs, t.Steady(r)) }
+
+// A Keeper works out a node's Time.
+type Keeper struct {
+	Time
+	everHeard bool
+	confirmed bool // Two clocks have agreed on the time.
+	peers     map[uint64]peerClock
+	seenAt    time.Duration // On the loop's clock.
+	// The node may have stamped tasks by a clock that was behind until then, so no peer can vouch for that gap.
+	caughtUpMs int64
+}
+
+type peerClock struct {
+	wall, agreed Offset
+	spoke        bool            // It has sent a ping or a pong.
+	word         *wire.ClockWord // Nil from a node of level 1.
+}
+
+// NewKeeper takes the node's first reading, and its stored record, which may be nil.
+func NewKeeper(r Reading, seen *wire.SeenTime) *Keeper {
+	return &Keeper{Time: Time{Seen: seen, last: r, steady: r.Uptime, agreed: OffsetOf(r.WallMs, r.Uptime)}, peers: map[uint64]peerClock{}}
+}
+
+// Read begins a pass of the keeper's loop.
+func (k *Keeper) Read(r Reading) { k.steady, k.last = k.Steady(r), r }
+
+// AheadBy is how far the node's own clock is from the time that it goes by.
+func (k *Keeper) AheadBy() time.Duration {
+	return time.Duration(k.last.WallMs-k.UnixMs(k.last)) * time.Millisecond
+}
+
+// Hear takes the clocks in a member's envelope.
+func (k *Keeper) Hear(e *wire.Envelope) {
+	peer := k.peers[e.From]
+	peer.wall = OffsetOf(e.WallMs, k.steady)
+	if e.Ping || e.Pong {
+		peer.spoke, peer.word, peer.agreed = true, e.Clock, OffsetOf(e.Clock.GetAgreedMs(), k.steady)
+	}
+	k.peers[e.From] = peer
+	if s := k.Seen; e.Clock != nil && len(s.GetGaps()) > 0 {
+		k.Seen = &wire.SeenTime{FromMs: s.FromMs, NowMs: s.NowMs, Gaps: without(s.Gaps, max(e.Clock.SeenFromMs, k.caughtUpMs), e.Clock.AgreedMs)}
+	}
+}
+
+// Word is for a ping or a pong. It is nil until the keeper has counted.
+func (k *Keeper) Word() *wire.ClockWord {
+	if k.seenAt == 0 {
+		return nil
+	}
+	return &wire.ClockWord{AgreedMs: k.Seen.NowMs, Confirmed: k.confirmed, SeenFromMs: seenFromMs(k.Seen)}
+}
+
+// Vote agrees on the time with the members that have been heard of late.
+func (k *Keeper) Vote(heard []uint64, neighbours int) {
+	var peers []peerClock
+	var walls []Offset
+	for _, id := range heard {
+		if peer := k.peers[id]; peer.spoke {
+			peers, walls = append(peers, peer), append(walls, peer.wall)
+		}
+	}
+	own, before := OffsetOf(k.last.WallMs, k.steady), k.agreed
+	k.everHeard = k.everHeard || len(peers) > 0
+	k.Compared = k.everHeard || neighbours == 0
+	if k.confirmed || len(peers) == 0 {
+		k.agreed = before.Vote(own, walls, neighbours)
+		return
+	}
+	tieBreaker, isConfirmed := k.tieBreaker(peers)
+	k.agreed = tieBreaker.Vote(own, walls, neighbours)
+	walls = append(walls, own)
+	earliest := slices.Min(walls)
+	agreeing := len(slices.DeleteFunc(walls, k.agreed.Outvotes))
+	k.confirmed = agreeing >= 2 || isConfirmed && !k.agreed.Outvotes(tieBreaker)
+	k.Doubt = 0
+	if !k.confirmed {
+		k.Doubt = time.Duration(k.agreed - earliest)
+	}
+	if time.Duration(k.agreed-before) > tolerance {
+		k.caughtUpMs = k.UnixMs(k.last)
+	}
+}
+
+// tieBreaker is for a node whose own time counts for nothing yet. It is a peer's confirmed time, or else the latest
+// that anyone goes by. A stamp in the future makes a check search and an erasure wait, and one in the past does harm.
+func (k *Keeper) tieBreaker(peers []peerClock) (o Offset, isConfirmed bool) {
+	o = k.agreed
+	for _, peer := range peers {
+		if peer.word.GetConfirmed() {
+			return peer.agreed, true
+		}
+		if peer.word != nil {
+			o = max(o, peer.agreed)
+		}
+	}
+	return o, false
+}
+
+// Count moves Seen on. now is on the loop's clock, which counts neither pauses nor jumps. It reports whether
+// the time has gone back, after which Seen must be stored at once.
+func (k *Keeper) Count(now time.Duration) (wentBack bool) {
+	nowMs, elapsedMs := k.UnixMs(k.last), int64(0)
+	if k.seenAt != 0 {
+		elapsedMs = (now - k.seenAt).Milliseconds()
+	}
+	wentBack = nowMs+leastStepMs <= k.Seen.GetNowMs()
+	k.Seen, k.seenAt = advance(k.Seen, nowMs, elapsedMs), max(now, 1)
+	return wentBack
+}

@@ -1,0 +1,15 @@
+package partition
+
+import (
+	"time"
+
+	"intentledger/internal/server/wire"
+)
+
+// A group's clocks are right.
+
+func (m *member) ClockCompared() bool { return true }
+
+func (h partitionHost) SteadyUptime() time.Duration { return h.Uptime() }
+func (h partitionHost) ClockDoubt() time.Duration   { return 0 }
+func (h partitionHost) SeenTime() *wire.SeenTime    { return &wire.SeenTime{NowMs: h.UnixMs()} }
