@@ -25,7 +25,6 @@ import (
 const (
 	authorityLife = 20 * 365 * 24 * time.Hour
 	nodeLife      = 2 * 365 * 24 * time.Hour
-	clockSlack    = 24 * time.Hour
 )
 
 var hostName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_-]*(\.[A-Za-z0-9_-]+)*$`)
@@ -151,7 +150,8 @@ func issue(dir, certFile, keyFile string, signer *tls.Certificate, life time.Dur
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-clockSlack), time.Now().Add(life)
+	// A node must start even if its clock has been reset.
+	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().Add(life)
 	certDER, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
 	if err != nil {
 		return err
