@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"intentledger/internal/tools/apiclient"
 )
 
-const taskCloseHelp = `Usage: intentledger task close TASK --keep|--cancel [--note TEXT] [--retention TIME] [--json]
+const taskCloseHelp = `Usage: intentledger task close TASK --keep|--cancel [--note TEXT] [--retention TIME [--shorten]] [--json]
 
 Ends a task for good. Its attempts are fenced, and later ones are refused. --keep leaves its
 effects as they are. --cancel has the workers cancel them, newest first, but a
@@ -23,6 +24,7 @@ work goes on if it is interrupted, and running it again picks the report up.
 Examples:
   intentledger task close trip-9 --keep
   intentledger task close trip-9 --keep --retention 90d --no-wait
+  intentledger task close trip-9 --keep --retention 1h --shorten
   intentledger task close trip-9 --cancel --note 'the traveller is ill; ticket 4711'`
 
 func runTaskClose(ctx context.Context, args []string) error {
@@ -34,6 +36,7 @@ func runTaskClose(ctx context.Context, args []string) error {
 	f.StringVar(&request.Note, "note", "", "`TEXT` for the history: why")
 	var retention period
 	f.Var(&retention, "retention", "erase all but a tombstone once the task has been settled for this `TIME` (default: never)")
+	f.BoolVar(&request.ShortenRetention, "shorten", false, "if the task was closed with a longer retention or none, replace that; needs an operator's key")
 	noWait := f.Bool("no-wait", false, "return as soon as the task is closed")
 	unknown := f.Bool("unknown", false, "close the name even if nothing is recorded for it")
 	asJSON := f.Bool("json", false, "print JSON")
@@ -48,6 +51,11 @@ func runTaskClose(ctx context.Context, args []string) error {
 		return f.mistake("--cancel needs a --note")
 	}
 	request.RetentionMs = retention.ms()
+	wantsRetention := request.ShortenRetention
+	f.Visit(func(given *flag.Flag) { wantsRetention = wantsRetention || given.Name == "retention" })
+	if wantsRetention && request.RetentionMs == 0 {
+		return f.mistake("--retention must be above 0: give 1ms to erase the task at once, or leave it out to keep the task for ever")
+	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		if about, err := client.Review.DescribeTask(ctx, &v1.DescribeTaskRequest{Task: request.Task}); err != nil {
 			return err
