@@ -90,6 +90,9 @@ func (r *backupReport) line() string {
 	if len(m.Partitions) == 0 {
 		return "Waiting for the cluster."
 	}
+	if !r.progress.Checked.Load() {
+		trouble = " The folder is being checked." + trouble
+	}
 	if !r.follow || m.Time.IsZero() || reached < len(m.Partitions) {
 		return fmt.Sprintf("Copied %s; %d of %d partitions are up to date.%s", byteSize(r.progress.Bytes.Load()), reached, len(m.Partitions), trouble)
 	}

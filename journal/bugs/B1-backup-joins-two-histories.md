@@ -30,7 +30,8 @@ The manifest is unchanged, so folders of the second release go on. The first run
 
 ## Tests
 
-`TestEntriesWithoutFactsDoNotPassForTheSameHistory` in test/backup uses a lone node, whose terms repeat every time. `TestACheckReadsEachHistoryAsARestoreWould` covers the check.
+`TestEntriesWithoutFactsDoNotPassForTheSameHistory` in test/backup uses a lone node, whose terms repeat every time. `TestACheckReadsEachHistoryAsARestoreWould` covers the check, and
+`TestAScanKeepsNoPageOfALeaderThatHasGone` a failover in a scan.
 
 ## Cost
 

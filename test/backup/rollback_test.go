@@ -93,6 +93,26 @@ func TestAnEmptiedLogDoesNotPassForTheSameHistory(t *testing.T) {
 	old.wantRefused(dir, lost)
 }
 
+func TestALogProvesItsPastAcrossElections(t *testing.T) {
+	t.Parallel()
+	old := newSite(t, onePartition)
+	old.mustBook("trip", 10)
+	at := read(t, old.api.Backup.ReadTasks, &v1.ReadTasksRequest{Partition: 1}).Stored
+	old.mustBook("later", 10)
+	last := read(t, old.api.Backup.ReadLog, &v1.ReadLogRequest{Partition: 1, After: at})
+	if last.SamePast {
+		t.Fatal("a position with no checksum passed for a proof")
+	}
+	for range 2 {
+		old.coldCopy() // For its restart.
+		page := read(t, old.api.Backup.ReadLog, &v1.ReadLogRequest{Partition: 1, After: last.Last})
+		if page.Stamp == last.Stamp || !page.SamePast {
+			t.Fatalf("after stamp %x came %x, with the same past: %v", last.Stamp, page.Stamp, page.SamePast)
+		}
+		last = page
+	}
+}
+
 func TestALaterDirectoryDoesNotPassForTheSameHistory(t *testing.T) {
 	for lost, change := range map[string]func(context.Context, *site) error{
 		"the revocation of the key": func(ctx context.Context, s *site) error {

@@ -19,6 +19,7 @@ type Progress struct {
 	Tasks      atomic.Int64 // Only a check and a restore count them.
 	Partitions atomic.Int64 // Only a backup counts them: those that it has brought up to date.
 	Rows       atomic.Int64 // Of an import.
+	Checked    atomic.Bool  // A backup has read its whole folder, and found no damage.
 	// Trouble is why a request last had to be repeated, until whoever shows it takes it.
 	Trouble atomic.Pointer[error]
 }

@@ -64,7 +64,7 @@ func TestTheTimeStandsStillUntilTheFolderHasPassedItsCheck(t *testing.T) {
 	if must(t, c.save()); !f.Manifest().Time.Equal(before) {
 		t.Fatal("the time moved before the check")
 	}
-	c.checked.Store(true)
+	c.Progress.Checked.Store(true)
 	if must(t, c.save()); !f.Manifest().Time.Equal(later) {
 		t.Fatal("the time did not move after the check")
 	}

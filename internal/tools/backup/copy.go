@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -33,8 +32,6 @@ type copier struct {
 	*cluster
 	folder *Folder
 	scans  *semaphore.Weighted
-	// checked says that the whole folder has been read, and is not damaged.
-	checked atomic.Bool
 
 	mu sync.Mutex
 	// partitions says how far the folder would be with the changes and the files below.
@@ -117,7 +114,7 @@ func (c *copier) run(ctx context.Context, follow bool) error {
 		if err := c.folder.Check(ctx, &Progress{}); err != nil {
 			return err
 		}
-		c.checked.Store(true)
+		c.Progress.Checked.Store(true)
 		return c.folder.tidy(ctx, follow)
 	})
 	group.Go(func() error {
@@ -136,7 +133,7 @@ func (c *copier) run(ctx context.Context, follow bool) error {
 
 // whole reports whether the folder has passed its check, and every partition has been brought up to date, since the copier began.
 func (c *copier) whole() bool {
-	return c.checked.Load() && c.Progress.Partitions.Load() == int64(len(c.partitions))
+	return c.Progress.Checked.Load() && c.Progress.Partitions.Load() == int64(len(c.partitions))
 }
 
 // copyPartition keeps the i-th partition up to date until ctx ends.
