@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"intentledger/internal/server/transport"
 	"intentledger/internal/server/wire"
 )
 
@@ -30,6 +31,10 @@ type link struct {
 	second  time.Duration
 	bytes   int     // sent in that second
 	carried traffic // ever
+
+	// If bytesPerS is set, data crosses at that rate, and signs of life pass it on their own connection.
+	bytesPerS int
+	freeAt    time.Duration // when the data so far will have crossed
 
 	divertedTo *machine // a double, which gets what is sent over this link
 }
@@ -79,9 +84,40 @@ func (w *world) send(from *process, addr string, e *wire.Envelope) {
 	}
 	to = cmp.Or(w.link(from.machine, to).divertedTo, to.misaddressedTo, to)
 	l := w.link(from.machine, to)
-	if l.cuts > 0 {
+	switch {
+	case l.cuts > 0:
+	case l.bytesPerS > 0:
+		w.sendSlowly(from, to, e)
+	default:
+		w.sendTo(from, to, e)
+	}
+}
+
+// sendSlowly stands in for the transport on a link with a bandwidth.
+func (w *world) sendSlowly(from *process, to *machine, e *wire.Envelope) {
+	signs, data := transport.Split(e)
+	if signs != nil {
+		w.sendTo(from, to, signs)
+	}
+	if data == nil {
 		return
 	}
+	l := w.link(from.machine, to)
+	began := max(l.freeAt, w.now)
+	l.freeAt = began + time.Duration(data.SizeVT())*time.Second/time.Duration(l.bytesPerS)
+	const every = transport.ArrivingEvery
+	for at := max(began, w.now+every).Truncate(every) + every; at <= l.freeAt; at += every {
+		w.after(at-w.now, func() {
+			if p := to.process; p != nil {
+				p.post(func() { p.node.Arriving(from.member.PeerAddr) })
+			}
+		})
+	}
+	w.after(l.freeAt-w.now, func() { w.sendTo(from, to, data) })
+}
+
+func (w *world) sendTo(from *process, to *machine, e *wire.Envelope) {
+	l := w.link(from.machine, to)
 	if w.drops != nil {
 		e = e.CloneVT()
 		e.Messages = slices.DeleteFunc(e.Messages, func(m *wire.GroupMessage) bool { return w.drops(from.machine, to, m) })

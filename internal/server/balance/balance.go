@@ -9,6 +9,7 @@ package balance
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"intentledger/internal/server/peers"
@@ -54,6 +55,22 @@ const (
 // slowness, such a task would be handed from node to node.
 func WriteTimeWithout(writeTime, longestCostly time.Duration) time.Duration {
 	return max(writeTime-4*longestCostly, min(writeTime, slightDelay))
+}
+
+// UsualWriteTime is the median of the neighbours that are heard, or 0. Of two it is the slower's, since a
+// commit without this node would wait for both.
+func UsualWriteTime(all []*peers.Peer) time.Duration {
+	var times []time.Duration
+	for _, p := range all {
+		if status := p.Status(); p.Neighbour && !status.Silent {
+			times = append(times, status.WriteTime)
+		}
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[len(times)/2]
 }
 
 // slower compares the write times of two nodes.

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// A write to the log that takes this long, thrice as long as the one before, and twice as long as the
+	// A write to the log that takes this long, and thrice as long as the one before and as the
 	// peers' do, means that the disk hangs. One that takes logHangsAfter means that in any case.
 	logStallsAfter, logHangsAfter = time.Second, 9 * time.Second
 	// The state is written behind, so it gets longer.
@@ -15,7 +15,7 @@ const (
 
 // Watch tells a disk that hangs from one that is slow. It belongs to one loop.
 type Watch struct {
-	// PeersWriteTime is how long the writes of the fastest neighbour take. If that one is as slow, it
+	// PeersWriteTime is how long the writes of the node's neighbours take. If they are as slow, they
 	// would lead no better.
 	PeersWriteTime time.Duration
 
@@ -38,7 +38,7 @@ func (p *progress) stuckFor(now time.Duration, busy bool, done uint64) time.Dura
 
 // Stalled must be called in every tick. A node whose disk has stalled leads nothing.
 func (w *Watch) Stalled(d *Disk, now time.Duration) bool {
-	logStalled := w.WritingFor(d, now) > min(max(logStallsAfter, 3*d.times.latest(), 2*w.PeersWriteTime), logHangsAfter)
+	logStalled := w.WritingFor(d, now) > min(max(logStallsAfter, 3*d.times.latest(), 3*w.PeersWriteTime), logHangsAfter)
 
 	jobs := d.stateJobsDone.Load()
 	stateStalled := w.state.stuckFor(now, d.stateJobs.Load() > jobs, jobs) > stateStallsAfter

@@ -35,13 +35,10 @@ func (n *control) tickWriteTimes() {
 	if out := n.diskWatch.WritingFor(n.Disk().Disk, n.now); out > slowWrite {
 		n.writeTime = max(n.writeTime, out)
 	}
-	fastest, found := time.Duration(0), false
-	for _, p := range n.Peers.All() {
-		if status := p.Status(); p.Neighbour && !status.Silent && (!found || status.WriteTime < fastest) {
-			fastest, found = status.WriteTime, true
-		}
+	n.diskWatch.PeersWriteTime = 0
+	if n.writeTime > slowWrite {
+		n.diskWatch.PeersWriteTime = balance.UsualWriteTime(n.Peers.All())
 	}
-	n.diskWatch.PeersWriteTime = fastest
 }
 
 func (n *control) tickBalance() {

@@ -29,9 +29,9 @@ const (
 	// A leader that hears its followers yet commits nothing for this long, because their
 	// disks hang or they are being rebuilt, stops serving until its entries land.
 	stuckAfter = 2 * time.Second
-	// It waits twice as long as its last entry took, if that is longer, up to this. Otherwise a group
-	// whose every commit is slow would answer nothing.
-	slowestCommit = 20 * time.Second
+	// It waits slowerToBeStuck times as long as its last entry or its own writes took, if that is longer, up
+	// to slowestCommit. Otherwise a group whose every commit is slow would answer nothing.
+	slowerToBeStuck, slowestCommit = 3, 20 * time.Second
 )
 
 // requests is what a leader has been asked and has not answered yet.
@@ -277,7 +277,11 @@ func (r *Replica) tickRequests(now time.Duration) {
 	}
 	since := max(r.proposals[0].at, r.landedAt)
 	since = max(since, min(r.movedAt, since+peers.LongestTransfer))
-	if now-since > max(stuckAfter, min(2*r.lastTook, slowestCommit)) {
+	usual := r.lastTook
+	if !r.host.DiskStalled() {
+		usual = max(usual, r.host.WriteTime())
+	}
+	if now-since > max(stuckAfter, min(slowerToBeStuck*usual, slowestCommit)) {
 		r.stopServing()
 	}
 }

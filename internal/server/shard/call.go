@@ -52,6 +52,8 @@ type Call struct {
 	held   bool          // That node has said that it is working on it.
 	heldAt time.Duration // when it last did, or else when the call was sent
 
+	terms
+
 	// If other nodes have sent it back for want of a leader:
 	bounces  int
 	resendAt time.Duration
@@ -102,9 +104,7 @@ func (s *Shard) abandon(c *Call) {
 // sends that node elsewhere.
 func (c *Call) Finish(reply *wire.Reply) {
 	c.request.Move(call.Answered)
-	// A refusal must leave no trace, and the client never sent a repeat. So once another copy
-	// may land, only the answer of a copy that took effect is the truth.
-	if err := reply.GetResult().GetError(); c.request.MayHaveApplied && (reply.GetUnchanged() || err != nil && definite(err)) {
+	if c.request.MayHaveApplied && reply != nil && !c.holdsDespiteCopy(reply) {
 		reply = &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "the leader changed, or a message was lost; a write may or may not have landed")}
 	}
 	fitSettlement(c.Command.GetSettlement(), reply)

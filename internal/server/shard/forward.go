@@ -65,6 +65,7 @@ func (c *Call) reference() *wire.Forward {
 
 func (s *Shard) forward(c *Call, to *link) {
 	c.request.Move(call.Forwarded)
+	c.limitTerm()
 	s.lastID++
 	c.id, c.target, c.heldAt, c.held = s.lastID*Most+uint64(s.index), to, s.clock.Now, false
 	s.forwarded[c.id] = c
@@ -79,6 +80,7 @@ func (s *Shard) forward(c *Call, to *link) {
 func (s *Shard) transmit(c *Call) {
 	f := c.reference()
 	f.Command, f.WaitMs = c.Command, uint32(max(c.request.WaitUntil-s.clock.Now, 0).Milliseconds())
+	f.Term = c.goodUntil
 	if c.origin == nil && c.group != nil {
 		f.RelayMs = uint32(max(c.deadline-s.clock.Now, 0).Milliseconds())
 	}
@@ -121,7 +123,7 @@ func (s *Shard) unforward(c *Call) {
 
 // recall takes a call back from a node that has not answered it, and may yet carry it out.
 func (s *Shard) recall(c *Call) {
-	c.request.MayHaveApplied = true
+	c.loseCopy()
 	out := s.envelope(c.target)
 	f := c.reference()
 	f.Abandons = true
@@ -210,7 +212,7 @@ func (s *Shard) receiveForward(from *link, key inboundKey, f *wire.Forward) {
 		out.Answers = append(out.Answers, &wire.Answer{Id: key.id, Run: key.run, MayHaveApplied: true})
 		return
 	}
-	c := &Call{Command: f.Command, shard: s, origin: from, key: key}
+	c := &Call{Command: f.Command, shard: s, origin: from, key: key, terms: terms{goodUntil: f.Term}}
 	from.inbound[key] = c
 	c.request.Describe(c.Command)
 	s.prepare(c, f.WaitMs)
@@ -262,9 +264,9 @@ func (s *Shard) answer(c *Call, reply *wire.Reply) {
 			p.answerDebt += time.Duration(size) * time.Second / answerBytesPerS
 		}
 	}
-	a := &wire.Answer{Id: c.key.id, Run: c.key.run, Reply: reply, Leader: reply.GetResult().GetServedBy()}
+	a := &wire.Answer{Id: c.key.id, Run: c.key.run, Reply: reply, Leader: reply.GetResult().GetServedBy(), Term: c.judgedIn}
 	if reply == nil && c.group != nil {
-		a.Leader, a.MayHaveApplied = c.group.hint.Load(), c.request.MayHaveApplied
+		a.Leader, a.Term, a.MayHaveApplied = c.group.hint.Load(), c.group.knownTerm(), c.request.MayHaveApplied
 	}
 	out := s.envelope(c.origin)
 	out.Answers = append(out.Answers, a)
@@ -283,6 +285,7 @@ func (s *Shard) receiveAnswer(from *link, c *Call, a *wire.Answer) {
 		leader := cmp.Or(a.Leader, from.ID)
 		if g != nil {
 			g.hint.Store(leader)
+			c.judgedIn, g.toldTerm = a.Term, cmp.Or(a.Term, g.toldTerm)
 		}
 		if a.Reply.Result != nil {
 			a.Reply.Result.ServedBy = leader
@@ -291,18 +294,34 @@ func (s *Shard) receiveAnswer(from *link, c *Call, a *wire.Answer) {
 	case g == nil:
 		s.giveUp(c)
 	default:
-		c.request.MayHaveApplied = c.request.MayHaveApplied || a.MayHaveApplied
-		// Two nodes may each point at the other for a moment, so the call waits a tick.
-		replicas := s.dir.Replicas(g.id)
-		g.hint.Store(0)
-		g.turn = slices.Index(replicas, from.ID) + 1
-		if a.Leader != from.ID && slices.Contains(replicas, a.Leader) {
-			g.hint.Store(a.Leader)
-		}
-		c.bounces++
-		c.resendAt = s.clock.Now + min(time.Duration(c.bounces-promptBounces)*bouncePause, longestPause)
-		s.strand(c)
+		s.takeBack(from, c, a)
 	}
+}
+
+// takeBack is for a call that another node has sent back.
+func (s *Shard) takeBack(from *link, c *Call, a *wire.Answer) {
+	if a.MayHaveApplied {
+		c.loseCopy()
+	}
+	g, replicas := c.group, s.dir.Replicas(c.group.id)
+	g.toldTerm = max(g.toldTerm, a.Term)
+	outdated := c.goodUntil != 0 && a.Term > c.goodUntil
+	g.hint.Store(0)
+	g.turn = slices.Index(replicas, from.ID) + 1
+	if (outdated || a.Leader != from.ID) && slices.Contains(replicas, a.Leader) {
+		g.hint.Store(a.Leader)
+	}
+	if outdated {
+		if !c.hasty { // On a slow link, finding that out may have used up its time.
+			c.deadline = max(c.deadline, s.clock.Now+holdFor)
+		}
+		s.deferred = append(s.deferred, c)
+		return
+	}
+	// Two nodes may each point at the other for a moment, so the call waits a tick.
+	c.bounces++
+	c.resendAt = s.clock.Now + min(time.Duration(c.bounces-promptBounces)*bouncePause, longestPause)
+	s.strand(c)
 }
 
 // tickLinks looks for silence among the nodes whose calls are here. They are pinged in turn, so a

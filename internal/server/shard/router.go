@@ -44,7 +44,7 @@ func (s *Shard) dispatchTo(group uint32, c *Call) {
 
 func (s *Shard) dispatch(c *Call) {
 	g := c.group
-	if s.clock.Now > c.deadline {
+	if s.clock.Now > c.deadline || c.outdated() {
 		s.giveUp(c)
 		return
 	}
@@ -59,6 +59,7 @@ func (s *Shard) dispatch(c *Call) {
 	}
 	if g.replica != nil && g.replica.Serving() {
 		g.served++
+		c.judgedIn = g.replica.Term()
 		if c.origin == nil {
 			s.keptHere++
 		}

@@ -12,6 +12,7 @@ const relayAfter = 250 * time.Millisecond
 type leaderNews struct {
 	hasLeader    bool          // The replica here knows one.
 	lostLeaderAt time.Duration // when it last ceased to
+	toldTerm     uint64        // by the answers to forwards
 }
 
 func (s *Shard) noteLeaderless(g *group) {
