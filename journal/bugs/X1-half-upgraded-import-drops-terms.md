@@ -8,12 +8,11 @@ the effect was recorded without them. A charge was then granted for a room that 
 **Cause.** Only a new leader tested the level. `wire.Command.Level`, by which the node that takes a request refuses it, had no case for imports.
 
 **Fix.** It has one now, and one each for `Mark`'s `amount` and `GetStanding`'s `overlapping`, which had the same mistake. An old node that the command calls
-would drop the fields itself, so the command first asks for the level.
+would drop the fields itself, so the command first asks for the level. [X9](X9-level-1-drops-what-the-command-asks.md) has the same cause.
 
 **Tests.** `TestAFieldThatAnOldLeaderWouldDropNeedsItsLevel` and `TestNoRowIsSentToANodeThatWouldDropItsTerms`.
 
-**Left as they are.** At level 1 an import with no amount or no request is recorded as 0.2.0 records it. The command infers both, so a refusal would stop the very imports
-that work in 0.2.0. A finding's `receipt_only` and `covers_amendments` also pass: an old leader treats that finding as it treats an old worker's, and a refusal
+**Left as they are.** A finding's `receipt_only` and `covers_amendments` pass: an old leader treats that finding as it treats an old worker's, and a refusal
 would have the cancellation made again and again. The other new fields only ask for more in the answer, or cause a refusal where they are ignored.
 
 **Cost.** One `Status` for a file that has such terms.

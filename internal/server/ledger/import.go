@@ -19,7 +19,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 		return x.refuseClosed()
 	}
 	if !x.notes() && wire.ImportRestsOnRules(r) {
-		return x.errorf(connect.CodeUnimplemented, "an import with needs, cancel_on_loss, follows, observed or pending needs cluster level %d; upgrade all nodes first", levelOfNotes)
+		return x.errorf(connect.CodeUnimplemented, "an import with needs, cancel_on_loss, follows, observed, pending or an unknown part needs cluster level %d; upgrade all nodes first", levelOfNotes)
 	}
 	wanted := slotOf(r.Intent)
 	k, ok := x.importToken(r, wanted)

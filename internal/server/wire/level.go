@@ -54,7 +54,8 @@ func restsOnRules(op *v1.Op) bool {
 
 // ImportRestsOnRules reports whether an import has terms that a node of level 1 would drop.
 func ImportRestsOnRules(r *v1.ImportRequest) bool {
-	return len(r.GetNeeds()) > 0 || r.GetCancelOnLoss() || r.GetFollows() != nil || r.GetObserved() || r.GetPending()
+	unknown := r.GetAmountUnknown() || r.GetRequestUnknown()
+	return unknown || len(r.GetNeeds()) > 0 || r.GetCancelOnLoss() || r.GetFollows() != nil || r.GetObserved() || r.GetPending()
 }
 
 func claimRestsOnRules(r *v1.ClaimRequest) bool {

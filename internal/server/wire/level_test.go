@@ -15,6 +15,8 @@ func TestAFieldThatAnOldLeaderWouldDropNeedsItsLevel(t *testing.T) {
 		imports(&v1.ImportRequest{Follows: &v1.Follows{}}),
 		imports(&v1.ImportRequest{Observed: true}),
 		imports(&v1.ImportRequest{CancelOnLoss: true}),
+		imports(&v1.ImportRequest{AmountUnknown: true}),
+		imports(&v1.ImportRequest{RequestUnknown: true}),
 		ForOp("", OpOf(&v1.MarkRequest{Amount: new(int64(0))})),
 		ForOp("", OpOf(&v1.GetStandingRequest{Overlapping: &v1.Intent{}})),
 	} {
@@ -22,7 +24,7 @@ func TestAFieldThatAnOldLeaderWouldDropNeedsItsLevel(t *testing.T) {
 			t.Errorf("%v needs level %d", c, c.Level())
 		}
 	}
-	if c := imports(&v1.ImportRequest{AmountUnknown: true, RequestUnknown: true}); c.Level() != release.FirstLevel {
+	if c := imports(&v1.ImportRequest{Amount: 1}); c.Level() != release.FirstLevel {
 		t.Errorf("an import that the last release's command could make needs level %d", c.Level())
 	}
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -45,8 +44,7 @@ func Import(ctx context.Context, o Options, rows []Row) error {
 	return group.Wait()
 }
 
-// refuseAboveLevel sets the Err of the rows whose terms the cluster cannot record yet. A new node would refuse
-// them too, but an old one would record the effects without them.
+// refuseAboveLevel sets the Err of the rows whose terms the cluster cannot record yet.
 func refuseAboveLevel(ctx context.Context, o Options, rows []Row) error {
 	hasTerms := func(row Row) bool { return row.Err == nil && wire.ImportRestsOnRules(row.Effect) }
 	if !slices.ContainsFunc(rows, hasTerms) {
@@ -54,18 +52,18 @@ func refuseAboveLevel(ctx context.Context, o Options, rows []Row) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
 	defer cancel()
-	return apiclient.Retry(ctx, func() error {
-		status, err := o.Client.Admin.Status(ctx, &v1.StatusRequest{})
-		if err != nil || status.Level >= wire.RulesLevel {
-			return err
-		}
-		for i, row := range rows {
-			if hasTerms(row) {
-				rows[i].Err = fmt.Errorf("needs, on-loss, amends, replaces and pending need cluster level %d; upgrade all nodes first", wire.RulesLevel)
-			}
-		}
-		return nil
+	err := apiclient.Retry(ctx, func() error {
+		return o.Client.NeedLevel(ctx, wire.RulesLevel, "an import with no amount or no request, or with needs, on-loss, amends, replaces or pending,")
 	})
+	if connect.CodeOf(err) != connect.CodeUnimplemented {
+		return err
+	}
+	for i, row := range rows {
+		if hasTerms(row) {
+			rows[i].Err = err
+		}
+	}
+	return nil
 }
 
 func importRow(ctx context.Context, o Options, row *Row) error {
