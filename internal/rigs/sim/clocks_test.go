@@ -181,7 +181,7 @@ func TestALateCallIsFoundThoughAllNodesRestartWithClocksThatAreAhead(t *testing.
 		}
 		s.within(time.Minute, "the claim is voided", func() bool {
 			for _, chore := range poll() {
-				absent := &v1.Finding{Task: g.trip.task, Token: call.token, ChoreId: chore.Id, Outcome: v1.Outcome_OUTCOME_ABSENT}
+				absent := &v1.Finding{Task: g.task, Token: call.token, ChoreId: chore.Id, Outcome: v1.Outcome_OUTCOME_ABSENT}
 				s.do(&v1.SettleRequest{Findings: []*v1.Finding{absent}})
 			}
 			return s.counted("claim: IN_DOUBT to VOID") > 0
