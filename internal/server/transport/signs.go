@@ -26,6 +26,7 @@ func Split(e *wire.Envelope) (signs, data *wire.Envelope) {
 	}
 	signs, data = headerOf(e), headerOf(e)
 	signs.Ping, signs.Pong, signs.Busy, signs.Receiving, signs.Successions = e.Ping, e.Pong, e.Busy, e.Receiving, e.Successions
+	signs.Clock = e.Clock
 	data.Directory, data.Delta, data.Greeting = e.Directory, e.Delta, e.Greeting
 	signs.Messages, data.Messages = partition(e.Messages, isRaftSign)
 	signs.Forwards, data.Forwards = partition(e.Forwards, isRenewal)
