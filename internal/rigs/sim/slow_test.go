@@ -196,6 +196,27 @@ func TestALargeEntryIsNotSentAgainWithEveryProbe(t *testing.T) {
 	})
 }
 
+// The replica asks both peers ten times a second.
+func TestALostEntryIsNotSentAgainWhileItIsOnItsWay(t *testing.T) {
+	play(t, roomy(3, 1), func(s scene) {
+		_, damaged, _ := s.trio()
+		g := s.begin(s.tripIn(1), "hotel", time.Minute)
+		each(s.machines, func(m *machine) { m.hang(node.StateLane) })
+		s.do(decision(g, 0, 1024*kib))
+		s.sleep(100 * ms)
+		s.loseNewestEntry(damaged)
+		carried := s.limitLinks(256 * kib)
+		damaged.unhang(node.StateLane)
+		damaged.start()
+		s.sleep(time.Second)
+		each(s.others(damaged), func(m *machine) { m.unhang(node.StateLane) })
+		s.sleep(30 * time.Second)
+		s.expect(s.laggingReplica() == "", "it has not caught up")
+		s.expect(carried() > 1024*kib && carried() < 4*1024*kib, "the links carried %d KiB", carried()/kib)
+		s.limitLinks(0)
+	})
+}
+
 // The home's link to the leader holds a write back, and the home sends it again by way of another replica.
 func TestAWriteIsNotCalledDoneWhileACopyMayUndoTheNext(t *testing.T) {
 	play(t, set(3, 3, 1), func(s scene) {

@@ -17,6 +17,9 @@ func TestALoopThatIsBehindKeepsOnlySoManyBytesOfEnvelopes(t *testing.T) {
 	if kept != 32 {
 		t.Errorf("it kept %d envelopes of 1 MiB", kept)
 	}
+	if !r.add(event{envelope: &wire.Envelope{Ping: true}, size: 100}) {
+		t.Error("it lost a sign of life too")
+	}
 	if !r.add(event{do: func() {}}) {
 		t.Error("it lost the node's own work too")
 	}
