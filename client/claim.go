@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -41,7 +42,7 @@ func (a *Attempt) claim(f *flight, o order) ([]*v1.ClaimResponse, error) {
 			op := a.claimOp(f, o, id, notes, waitMs)
 			res, err := a.do(ctx, op)
 			if cut, ok := errors.AsType[*interrupted](err); ok && cut.sent {
-				a.withdraw(ctx, op, notes)
+				a.withdraw(op, notes)
 			}
 			if slices.ContainsFunc(claimAnswers(res), (*v1.ClaimResponse).GetGranted) {
 				a.journaled(notes...)
@@ -127,24 +128,31 @@ func claimAnswers(res *v1.Result) []*v1.ClaimResponse {
 }
 
 // withdraw makes sure that a Claim whose caller stopped waiting holds no slot. The only
-// way to learn its token is to repeat it. If that fails, clear declines the grant later.
-func (a *Attempt) withdraw(ctx context.Context, op *v1.Op, notes []*v1.Decision) {
+// way to learn its token is to repeat it. The caller waits for that only briefly, but it goes
+// on for as long as the attempt does: other steps may want the slot meanwhile.
+func (a *Attempt) withdraw(op *v1.Op, notes []*v1.Decision) {
 	a.loose.Store(true)
 	if a.over.Load() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), grace)
-	defer cancel()
 	repeat := withWait(op, 0)
 	if claim := repeat.GetClaim(); claim != nil { // The repeat must not start a cancellation.
 		claim.Follows, claim.IfDiffers, claim.Seq = nil, policies[Refuse], a.nextSeq()
 	}
-	res, _ := a.do(ctx, repeat)
-	for _, answer := range claimAnswers(res) {
-		if token := answer.GetClaim().GetToken(); answer.Granted && a.disown(token) {
-			a.journaled(notes...)
-			_, _ = a.do(ctx, a.failOp(token, true))
+	lasting, withdrawn := linger(a.ctx)
+	go func() {
+		defer withdrawn()
+		res, _ := a.do(lasting, repeat)
+		for _, answer := range claimAnswers(res) {
+			if token := answer.GetClaim().GetToken(); answer.Granted && a.disown(token) {
+				a.journaled(notes...)
+				_, _ = a.do(lasting, a.failOp(token, true))
+			}
 		}
+	}()
+	select {
+	case <-lasting.Done():
+	case <-time.After(grace):
 	}
 }
 
