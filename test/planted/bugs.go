@@ -178,4 +178,4 @@ var bugs = append([]bug{
 	{"a tombstone that is lost when it leaves memory", []edit{
 		{"ledger/tombstone.go", "w.Put(t.numberedKey(familyChunk, 0), c.Buf)", "w.Delete(t.numberedKey(familyChunk, 0))"},
 	}},
-}, slices.Concat(shardBugs, damageBugs, ruleBugs, tourBugs, stepBugs)...)
+}, slices.Concat(shardBugs, damageBugs, ruleBugs, tourBugs, stepBugs, recoveryBugs)...)

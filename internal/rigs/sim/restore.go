@@ -18,8 +18,9 @@ import (
 
 type restoration struct {
 	copies    map[*machine]*backup
-	restoring bool // the copies are back, and the history and the model judge nothing
-	released  bool // the operator has begun to release the hold
+	restoring bool         // the copies are back, and the history and the model judge nothing
+	epilogue  func(*actor) // follows the audit, if it is not nil
+	released  bool         // the operator has begun to release the hold
 	// restoredReplies answer calls that reached a node after the copies were back. A request that was
 	// sent earlier may be held up on the network for that long.
 	restoredReplies map[*wire.Reply]bool

@@ -81,6 +81,9 @@ func Run(seed uint64, o Options) Result {
 		if seed%5 == 4 {
 			a.spawn("copier", (*actor).copyAllDisks)
 		}
+		if seed%5 == 2 {
+			a.epilogue = (*actor).rewindDirectory
+		}
 		if w.crowded {
 			a.spawn("crowds", (*actor).sendCrowds)
 		}

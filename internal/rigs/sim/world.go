@@ -78,6 +78,9 @@ func (w *world) play(story func(*actor)) (result Result) {
 		if a.copies != nil {
 			a.restoreAllDisks()
 		}
+		if a.epilogue != nil {
+			a.epilogue(a)
+		}
 		w.ended = true
 	})
 	for !w.ended {

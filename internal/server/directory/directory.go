@@ -6,6 +6,7 @@ package directory
 import (
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -48,6 +49,13 @@ const planEvery = 200 * time.Millisecond
 // Host is the node, as the directory sees it.
 type Host interface {
 	Now() time.Duration
+	UnixMs() int64
+	Rand() *rand.Rand
+	// Copies returns a new list of the node's own copy, and of any that it has been shown from another history.
+	Copies() []*wire.Directory
+	// CaughtUpSince reports whether the node's copy includes that of each member, as shown since a time.
+	// It starts to ping the others.
+	CaughtUpSince(at time.Duration) bool
 	// Learn is called with each new version.
 	Learn(d *wire.Directory)
 	// Probe starts to ping a member, and reports whether it has left the pings
@@ -72,6 +80,11 @@ type Machine struct {
 	// absent lists the members that have held up a move, for as long as they stay silent and
 	// are not lost. Only the leader knows them. Its successor is told again.
 	absent []uint64
+
+	// See recovery.go.
+	doubtedAt   time.Duration // since when this leader has known that a recovery is needed, or 0
+	recoveryDue bool
+	postponed   []*call.Request // until the next Tick
 }
 
 // NewMachine returns the machine of a replica whose records are in store.
@@ -108,7 +121,16 @@ func (m *Machine) Judge(pulled iter.Seq[*call.Request]) ([]byte, func(answer boo
 	base, draft := m.judged, newDraft(m.judged, m.places)
 	next := draft.Directory
 	replies := make([]wire.Reply, len(requests))
+	inDoubt := m.wentBack(base)
+	if inDoubt && m.recoveryDue {
+		m.recover(draft)
+		inDoubt, m.doubtedAt, m.recoveryDue = false, 0, false
+	}
 	for i, q := range requests {
+		if inDoubt {
+			replies[i].Result = wire.Errorf(connect.CodeUnavailable, "the directory is recovering")
+			continue
+		}
 		// The command is copied through its encoding, because its strings may alias a large buffer.
 		var own wire.Command
 		if err := own.UnmarshalVT(wire.Encode(q.Command)); err != nil {
@@ -120,7 +142,9 @@ func (m *Machine) Judge(pulled iter.Seq[*call.Request]) ([]byte, func(answer boo
 			replies[i].ToSpread = draft.toSpread(&own)
 		}
 	}
-	m.raiseLevel(next)
+	if !inDoubt {
+		m.raiseLevel(next)
+	}
 	// The entry that raises the level is of that level, so a node that was rolled back stops at it.
 	entry := facts.Entry{Level: LevelOf(next)}
 	if !next.EqualVT(base) {
@@ -147,7 +171,7 @@ func (m *Machine) Judge(pulled iter.Seq[*call.Request]) ([]byte, func(answer boo
 func answeredWithDirectory(c *wire.Command) bool {
 	switch c.Kind.(type) {
 	case *wire.Command_Settled, *wire.Command_Sighting, *wire.Command_KnownLevel, *wire.Command_Op, *wire.Command_WorkerSeen,
-		*wire.Command_ProviderSpread:
+		*wire.Command_ProviderSpread, *wire.Command_Relist:
 		return false
 	}
 	return true
@@ -184,9 +208,6 @@ func fold(d *wire.Directory, data []byte, mayRepeat bool) (*wire.Directory, erro
 	return Patch(d, &delta), nil
 }
 
-// Honours implements replica.Machine. The directory grants nothing, so it needs no hold.
-func (m *Machine) Honours(uint64) bool { return true }
-
 func (d draft) change(c *wire.Command) *v1.Result {
 	switch kind := c.Kind.(type) {
 	case *wire.Command_PutKey:
@@ -213,6 +234,8 @@ func (d draft) change(c *wire.Command) *v1.Result {
 		}
 	case *wire.Command_Settled:
 		settle(d.Placements[kind.Settled.Group], kind.Settled.Plan)
+	case *wire.Command_Relist:
+		relist(d.Directory, kind.Relist)
 	}
 	return nil
 }
@@ -222,7 +245,11 @@ func (m *Machine) Serve(q *call.Request) {
 	switch {
 	case m.state == nil:
 		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "every copy of the directory was lost")})
-	case q.Command.GetReadDirectory() != nil || q.Command.GetInspect() != nil:
+	case q.Command.GetInspect() != nil:
+		m.replica.Read(q)
+	case m.wentBack(m.state):
+		m.postponed = append(m.postponed, q)
+	case q.Command.GetReadDirectory() != nil:
 		m.replica.Read(q)
 	case m.isAboutStranger(q.Command):
 		q.Answer(&wire.Reply{})
@@ -243,10 +270,17 @@ func (m *Machine) Serve(q *call.Request) {
 // isAboutStranger reports whether a node speaks of a member or a group that the directory does not
 // have. A process that has outlived a restore of the others' disks may know of one.
 func (m *Machine) isAboutStranger(c *wire.Command) bool {
-	if sighting := c.GetSighting(); sighting != nil {
-		return sighting.Member == 0 || sighting.Member > uint64(len(m.state.Members))
+	noMember := func(id uint64) bool { return id == 0 || id > uint64(len(m.state.Members)) }
+	noGroup := func(group uint32) bool { return int(group) >= len(m.state.Placements) }
+	switch kind := c.Kind.(type) {
+	case *wire.Command_Sighting:
+		return noMember(kind.Sighting.Member)
+	case *wire.Command_Settled:
+		return noGroup(kind.Settled.Group)
+	case *wire.Command_Relist:
+		return noGroup(kind.Relist.Group) || slices.ContainsFunc(slices.Concat(kind.Relist.Voters, kind.Relist.Outgoing), noMember)
 	}
-	return c.GetSettled() != nil && int(c.GetSettled().Group) >= len(m.state.Placements)
+	return false
 }
 
 // AtHand implements replica.Machine.
@@ -261,6 +295,7 @@ func (m *Machine) Saved() {}
 // Lead implements replica.Machine.
 func (m *Machine) Lead(uint64, *wire.Handoff) {
 	m.planned, m.absent, m.known = 0, nil, map[uint64]knownLevel{}
+	m.doubtedAt, m.recoveryDue = 0, false
 	m.places = newPlaces() // An earlier leadership may have added what was never committed.
 }
 
@@ -269,6 +304,27 @@ func (m *Machine) HandOff(time.Duration) *wire.Handoff { return nil }
 
 // Tick implements replica.Machine.
 func (m *Machine) Tick() {
+	m.bouncePostponed()
+	if m.state == nil {
+		return
+	}
+	m.tickRecovery()
+	if !m.wentBack(m.state) {
+		m.tickPlanner()
+	}
+}
+
+// bouncePostponed sends requests back to their owners, who bring them again until their time is up.
+func (m *Machine) bouncePostponed() {
+	for _, q := range m.postponed {
+		q.Bounce()
+	}
+	m.postponed = nil
+}
+
+func (m *Machine) propose(c *wire.Command) { m.replica.Propose(call.For(c)) }
+
+func (m *Machine) tickPlanner() {
 	m.absent = slices.DeleteFunc(m.absent, func(id uint64) bool {
 		over := !m.host.Probe(id) || !usable(m.state.Members[id-1])
 		if over {
@@ -276,15 +332,15 @@ func (m *Machine) Tick() {
 		}
 		return over
 	})
-	if m.state == nil || m.planned == m.state.Version || m.host.Now() < m.planAt {
+	if m.planned == m.state.Version || m.host.Now() < m.planAt {
 		return
 	}
 	m.planned, m.planAt = m.state.Version, m.host.Now()+planEvery
 	if targets := Plan(m.state, m.absent...); len(targets) > 0 {
 		plan := &wire.Replan{Version: m.state.Version, Targets: targets}
-		m.replica.Propose(call.For(&wire.Command{Kind: &wire.Command_Replan{Replan: plan}}))
+		m.propose(&wire.Command{Kind: &wire.Command_Replan{Replan: plan}})
 	}
 }
 
 // Follow implements replica.Machine.
-func (m *Machine) Follow() {}
+func (m *Machine) Follow() { m.bouncePostponed() }

@@ -3,7 +3,6 @@ package directory
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -54,13 +53,13 @@ func (d draft) setProvider(namespace string, asked *v1.SetProviderRequest) *v1.R
 		return d.addProvider(namespace, asked)
 	}
 	current := heeded(d.Providers[place].Settings)
-	weakened := weakenings(current, asked)
+	weakened := wire.Weakenings(current, asked)
 	if len(weakened) == 0 || asked.Version == current.Version {
 		d.replaceSettings(place, asked)
 		return providerSet(asked)
 	}
 	// Workers go on after this refusal. If one needs a longer bound, say, it must not run under the shorter.
-	kept := stricterOf(current, asked)
+	kept := wire.StricterOf(current, asked)
 	d.replaceSettings(place, kept)
 	message := fmt.Sprintf("CONFLICT: this request would weaken provider %q: it would %s. If that is meant, "+
 		"use intentledger provider set, or send version %d", asked.Name, strings.Join(weakened, ", and "), kept.Version)
@@ -84,36 +83,9 @@ func (d draft) replaceSettings(place int, next *v1.SetProviderRequest) {
 	next.Version++
 	provider := d.editProvider(place)
 	provider.Settings = next
-	weaker, stricter := len(weakenings(current, next)) > 0, len(weakenings(next, current)) > 0
-	if (weaker || stricter) && LevelOf(d.Directory) >= wire.SpreadLevel {
+	if (wire.Weakens(current, next) || wire.Weakens(next, current)) && LevelOf(d.Directory) >= wire.SpreadLevel {
 		provider.Spreading = true
 	}
-}
-
-// weakenings says in words what the ledger could do under next that it cannot under current.
-// The settings that it does not look at only pace the chores.
-func weakenings(current, next *v1.SetProviderRequest) (words []string) {
-	if shortens(next.LateCallBoundMs, current.LateCallBoundMs) { // "Not found" would void a claim sooner.
-		words = append(words, fmt.Sprintf("go from %s to %s", boundWords(current), boundWords(next)))
-	}
-	if current.NeedsToken && !next.NeedsToken { // A check would make a call that its tool never sent.
-		words = append(words, "clear needs_token")
-	}
-	if !current.KeysPerItem && next.KeysPerItem { // A check would repeat one item of a batch.
-		words = append(words, "set keys_per_item")
-	}
-	return words
-}
-
-// stricterOf returns a copy of current, with each setting of weakenings at the stricter of its two values.
-func stricterOf(current, asked *v1.SetProviderRequest) *v1.SetProviderRequest {
-	stricter := current.CloneVT()
-	if shortens(current.LateCallBoundMs, asked.LateCallBoundMs) {
-		stricter.LateCallBoundMs = asked.LateCallBoundMs
-	}
-	stricter.NeedsToken = current.NeedsToken || asked.NeedsToken
-	stricter.KeysPerItem = current.KeysPerItem && asked.KeysPerItem
-	return stricter
 }
 
 // toSpread returns what every partition must log before a command is answered, or nil. It is the same
@@ -123,31 +95,19 @@ func (d draft) toSpread(c *wire.Command) *wire.Provider {
 	if !known || !d.Providers[place].Spreading {
 		return nil
 	}
-	return &wire.Provider{Namespace: c.Namespace, Settings: d.Providers[place].Settings.CloneVT()}
+	return &wire.Provider{Namespace: c.Namespace, Settings: d.Providers[place].Settings.CloneVT(), Generation: d.Generation}
 }
 
 // noteSpread lets later repeats of a SetProvider be answered without the partitions.
 func (d draft) noteSpread(spread *wire.Provider) {
 	place, known := d.ofProvider[nameOf(spread)]
-	if known && d.Providers[place].Settings.Version == spread.Settings.Version {
+	if known && d.Generation == spread.Generation && d.Providers[place].Settings.Version == spread.Settings.Version {
 		d.editProvider(place).Spreading = false
 	}
 }
 
 func providerSet(settings *v1.SetProviderRequest) *v1.Result {
 	return &v1.Result{Response: &v1.Result_SetProvider{SetProvider: &v1.SetProviderResponse{Version: settings.Version}}}
-}
-
-// shortens takes nil for no bound, which is the longest.
-func shortens(asked, current *uint32) bool {
-	return asked != nil && (current == nil || *asked < *current)
-}
-
-func boundWords(s *v1.SetProviderRequest) string {
-	if s.LateCallBoundMs == nil {
-		return "no late-call bound"
-	}
-	return fmt.Sprint("a late-call bound of ", time.Duration(*s.LateCallBoundMs)*time.Millisecond)
 }
 
 // heeded corrects settings that format 1 stored. They have no version, and may have a bound of 0,

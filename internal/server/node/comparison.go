@@ -5,6 +5,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
+	"intentledger/internal/server/shard"
 	"intentledger/internal/server/wire"
 )
 
@@ -15,6 +16,7 @@ type comparison struct {
 	// caughtUpAt is when each member last showed a version that this node's copy includes.
 	caughtUpAt    map[uint64]time.Duration
 	offerCopiesAt time.Duration
+	awaitedCopies bool
 }
 
 func (n *control) noteVersion(e *wire.Envelope) {
@@ -30,6 +32,22 @@ func (n *control) caughtUpWith(member uint64, since time.Duration) bool {
 	}
 	n.Peers.Of(member).Probe(n.now)
 	return false
+}
+
+func (n *control) caughtUpWithAll(since time.Duration) bool {
+	all := true
+	for _, m := range n.dir.Present() {
+		all = (m.Lost || n.caughtUpWith(m.Id, since)) && all
+	}
+	return all
+}
+
+// awaitCopies lets the replicas of a restored disk start, once the node knows where they should be.
+func (n *control) awaitCopies() {
+	if n.config.Restored && !n.awaitedCopies && (n.now > shard.AwaitCopiesFor || n.caughtUpWithAll(0)) {
+		n.awaitedCopies = true
+		n.tellShards((*shard.Shard).StopAwaitingCopies)
+	}
 }
 
 // offerCopies shows each of two rival versions to the other's keepers, since either may be the ones that lead.
@@ -62,10 +80,4 @@ func (s shardsNode) Copies() []*wire.Directory {
 	return copies
 }
 
-func (s shardsNode) CaughtUpSince(at time.Duration) bool {
-	all := true
-	for _, m := range s.n.dir.Present() {
-		all = (m.Lost || s.n.caughtUpWith(m.Id, at)) && all
-	}
-	return all
-}
+func (s shardsNode) CaughtUpSince(at time.Duration) bool { return s.n.caughtUpWithAll(at) }

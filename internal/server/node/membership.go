@@ -14,9 +14,10 @@ import (
 
 const sightEvery = time.Second
 
-// ErrFormerMember ends a node whose data is that of a removed member, when another member has
-// its name and address. It is handled as damage: on an empty disk the node is that successor.
-var ErrFormerMember = fmt.Errorf("%w: it is from before this node was removed and joined again", storage.ErrDamaged)
+// ErrFormerMember ends a node whose data is that of a removed member, when another member has its name
+// and address. It also ends one whose id the directory forgot in a recovery, and has given to another node.
+// It is handled as damage: on an empty disk the node is that successor, or joins again.
+var ErrFormerMember = fmt.Errorf("%w: it is from a membership that this node no longer has", storage.ErrDamaged)
 
 // membership follows the directory.
 type membership struct {
@@ -103,11 +104,16 @@ func (n *control) welcome(from string, g *wire.Greeting) {
 
 // tickMembership reports neighbours that are lost, and this node's own return.
 func (n *control) tickMembership() {
-	if n.removed() && !n.ending && n.dir.Named(n.config.Self.Name).GetPeerAddr() == n.config.Self.PeerAddr {
+	if n.ending {
+		return
+	}
+	if !n.isSelf(n.dir.Member(n.id)) || n.removed() && n.isSelf(n.dir.Named(n.config.Self.Name)) {
 		n.ending = true
 		n.Disk().EndNode(ErrFormerMember)
+		return
 	}
 	n.saveDirectory()
+	n.awaitCopies()
 	n.offerCopies()
 	if n.now < n.sightAt || n.removed() {
 		return

@@ -29,7 +29,7 @@ func (n *control) recover() error {
 		return nil
 	}
 	id, _ := binary.Uvarint(record.Get(idKey))
-	if m := d.Members[id-1]; m.Name != self.Name || m.PeerAddr != self.PeerAddr {
+	if m := d.Members[id-1]; !n.isSelf(m) {
 		return fmt.Errorf("the data folder belongs to the node named %q at peer address %s, not to %q at %s",
 			m.Name, m.PeerAddr, self.Name, self.PeerAddr)
 	}
@@ -62,22 +62,15 @@ func (n *control) forgetAllGroups() {
 }
 
 // saveDirectory keeps the node's copy, so that it can serve after a restart while the directory
-// has no majority. Replicas that it gives up fall silent before it is stored, and are erased after.
+// has no majority.
 func (n *control) saveDirectory() {
 	next := n.dir
 	if next == n.stored || n.savingOwn || n.now < n.saveOwnAt {
 		return
 	}
-	n.savingOwn = true
-	askShards(n, unlimited, func(s *shard.Shard, answer func(bool)) { answer(s.Retire(next)) }, func(retired []bool) {
-		if slices.Contains(retired, false) {
-			n.savingOwn = false
-			return
-		}
-		n.storeOwn(next.Directory, n.id, func() {
-			n.setStored(next)
-			n.tellShards(func(s *shard.Shard) { s.Place(next) })
-		})
+	n.storeOwn(next.Directory, n.id, func() {
+		n.setStored(next)
+		n.tellShards(func(s *shard.Shard) { s.Place(next) })
 	})
 }
 

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"fmt"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -17,17 +18,27 @@ const providerPrefix = 'p'
 
 // loggedProviders holds the newest settings in the log, for the providers that have any there.
 type loggedProviders struct {
-	logged           map[chores.Provider]*v1.SetProviderRequest // nil until it is loaded
+	logged           map[chores.Provider]*wire.Provider // nil until it is loaded
 	unsavedProviders []*wire.Provider
 }
 
 // Settings returns the newest that this replica knows of, or nil. It implements chores.Source.
 func (p *Partition) Settings(provider chores.Provider) *v1.SetProviderRequest {
-	settings := p.host.DirectorySettings(provider)
-	if logged := p.logged[provider]; logged.GetVersion() > settings.GetVersion() {
-		return logged
+	settings, logged := p.host.DirectorySettings(provider), p.logged[provider]
+	if logged == nil {
+		return settings
+	}
+	switch listed := (&wire.Provider{Settings: settings, Generation: p.host.DirectoryGeneration()}); {
+	case settings == nil || overtakes(logged, listed):
+		return logged.Settings
+	case logged.Generation < listed.Generation && wire.Weakens(logged.Settings, settings):
+		return wire.StricterOf(settings, logged.Settings) // The directory's recovery may have lost that change.
 	}
 	return settings
+}
+
+func overtakes(a, b *wire.Provider) bool {
+	return cmp.Or(cmp.Compare(a.Generation, b.GetGeneration()), cmp.Compare(a.Settings.GetVersion(), b.GetSettings().GetVersion())) > 0
 }
 
 func (p *Partition) needsToken(namespace, provider string) bool {
@@ -35,7 +46,7 @@ func (p *Partition) needsToken(namespace, provider string) bool {
 }
 
 func (p *Partition) loadProviders() {
-	p.logged = map[chores.Provider]*v1.SetProviderRequest{}
+	p.logged = map[chores.Provider]*wire.Provider{}
 	p.tasks.Env.Store.Scan([]byte{providerPrefix}, []byte{providerPrefix + 1}, func(_, record []byte) bool {
 		if err := p.takeProvider(record); err != nil {
 			panic(fmt.Errorf("a provider's settings: %w: %w", storage.ErrDamaged, err))
@@ -79,8 +90,8 @@ func (p *Partition) takeProvider(record []byte) error {
 		return err
 	}
 	name := chores.Provider{Namespace: provider.Namespace, Name: provider.Settings.GetName()}
-	if provider.Settings.GetVersion() > p.logged[name].GetVersion() {
-		p.logged[name] = provider.Settings
+	if overtakes(provider, p.logged[name]) {
+		p.logged[name] = provider
 		p.unsavedProviders = append(p.unsavedProviders, provider)
 	}
 	return nil

@@ -41,3 +41,17 @@ func TestLoggedSettingsOverruleAnOldDirectory(t *testing.T) {
 		}
 	}
 }
+
+func TestSettingsFromAfterARecoveryOverruleAHigherVersionFromBefore(t *testing.T) {
+	g := newGroup(t)
+	for _, provider := range []*wire.Provider{
+		{Namespace: namespace, Settings: &v1.SetProviderRequest{Name: "bank", Version: 7}},
+		{Namespace: namespace, Settings: &v1.SetProviderRequest{Name: "bank", Version: 2, NeedsToken: true}, Generation: 1000},
+	} {
+		g.leader().replica.Serve(call.For(&wire.Command{Kind: &wire.Command_LogProvider{LogProvider: provider}}))
+	}
+	claim := &v1.ClaimRequest{Attempt: g.begin("trip", "pay", time.Minute), ClaimId: "card", Provider: "bank", Intent: &v1.Intent{Kind: "payment"}}
+	if grant := g.do(claim).GetClaim(); !grant.NeedsToken {
+		t.Errorf("the claim is answered %v", grant)
+	}
+}

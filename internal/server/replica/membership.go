@@ -36,6 +36,9 @@ func (r *Replica) Config() *wire.Config {
 	return committed
 }
 
+// Report is what the replica would answer to an Ask, but may show what is not durable yet.
+func (r *Replica) Report(nonce uint64) *wire.Report { return r.report(nonce) }
+
 func (r *Replica) recoverConfig() {
 	r.config = members.Decode(r.state.Mark().Config)
 	next := r.applied.Index + 1
@@ -87,7 +90,7 @@ func (r *Replica) advanceMove() {
 	switch plan := r.placement().Plan; {
 	case len(r.config.Outgoing) > 0:
 		r.leaveJoint()
-	case plan < r.config.Plan: // This node's copy of the directory is behind.
+	case !members.Fits(r.config, r.placement()): // This node's copy of the directory is behind, or wrong about the group.
 	case plan == r.config.Plan && r.config.Settled:
 		r.reportSettled()
 	default:

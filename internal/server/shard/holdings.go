@@ -22,8 +22,8 @@ type holdings struct {
 	replicas []*replica.Replica
 	awake    []*group // whose replicas need a Flush
 
-	// stored is the version of the directory that is durable here. Replicas are made and erased
-	// by it, so that a restart never finds a replica that its directory has not heard of yet.
+	// stored is the version of the directory that is durable here. Replicas are made by it, so that a
+	// restart never finds a replica that its directory has not heard of yet.
 	stored *directory.Map
 	wanted []*group // that the newest version places here
 
@@ -37,11 +37,14 @@ type holdings struct {
 // Enter opens the shard's replicas, once the node has stored a directory and joined its cluster.
 func (s *Shard) Enter(stored *directory.Map, trust replica.Trust) {
 	s.stored = stored
+	s.searches, s.mayHaveLost = map[uint32]*search{}, map[uint32]bool{}
+	s.restored = trust == replica.Restored
+	s.awaitsCopies = s.restored
 	s.takeDirectory(stored)
 	for _, id := range slices.Concat(s.disk.Log.Groups(), s.disk.State.Groups()) {
 		own := id != storage.OwnGroup && s.IndexOf(id) == s.index
-		if own && !s.holds(stored, id) && !s.groups[id].erasing {
-			s.erase(id)
+		if own && !s.holds(stored, id) && s.groups[id].replica == nil {
+			s.open(id, trust) // Only its group can say that it is no longer needed.
 		}
 	}
 	s.place(trust)
@@ -77,49 +80,15 @@ func (s *Shard) holds(dir *directory.Map, group uint32) bool {
 	return slices.Contains(dir.Replicas(group), s.id)
 }
 
-// Retire silences the replicas that will be erased once a directory is stored. It returns false if
-// that directory is too old to store: a later plan has brought one of them back into its group,
-// which may count on it already.
-func (s *Shard) Retire(next *directory.Map) bool {
-	unwanted := slices.DeleteFunc(s.Replicas(), func(r *replica.Replica) bool { return s.holds(next, r.Group()) })
-	wantedAgain := func(r *replica.Replica) bool {
-		return r.Plan() > next.Placements[r.Group()].Plan || s.holds(s.dir, r.Group())
-	}
-	if slices.ContainsFunc(unwanted, wantedAgain) {
-		return false
-	}
-	for _, r := range unwanted {
-		s.groups[r.Group()].retired = true
-		r.Close()
-	}
-	return true
-}
-
-// Place opens and erases replicas until they match a directory that has been stored.
+// Place opens the replicas that a directory lists, once that has been stored.
 func (s *Shard) Place(stored *directory.Map) {
-	s.stored = stored
-	for _, r := range s.replicas {
-		// Another shard has kept the directory that retired it from being stored.
-		g := &s.groups[r.Group()]
-		if g.retired && s.holds(stored, g.id) {
-			g.retired = false
-			s.reopen(r)
-		}
-	}
+	s.stored, s.checkPlacesAt = stored, 0
 	s.place(replica.Unknown)
 }
 
 func (s *Shard) place(trust replica.Trust) {
 	for id := range s.stored.Groups() {
-		if s.IndexOf(id) != s.index {
-			continue
-		}
-		g, held := &s.groups[id], s.holds(s.stored, id)
-		switch {
-		case !held && g.replica != nil:
-			s.Log.Info("giving up a replica", "group", id)
-			s.erase(id)
-		case held && g.replica == nil && !g.erasing:
+		if g := &s.groups[id]; s.IndexOf(id) == s.index && s.holds(s.stored, id) && g.replica == nil && !g.erasing {
 			s.open(id, trust)
 		}
 	}
@@ -139,6 +108,7 @@ func (s *Shard) open(id uint32, trust replica.Trust) {
 	})
 	s.groups[id].replica = r
 	s.replicas = append(s.replicas, r)
+	s.noteLoss(r)
 }
 
 func (s *Shard) forget(r *replica.Replica) {
@@ -153,12 +123,18 @@ func (s *Shard) reopen(r *replica.Replica) {
 	g := &s.groups[r.Group()]
 	s.disk.AfterSync(func() {
 		s.disk.Work(s.disk.State.Flush, func() {
-			if g.replica == r && !g.retired { // Otherwise it has been erased, or Place decides.
+			if g.replica == r && !g.retired { // Otherwise it has been erased, or is no longer listed.
 				s.forget(r)
 				s.open(g.id, replica.Witnessed)
 			}
 		})
 	})
+}
+
+func (s *Shard) giveUpReplica(id uint32) {
+	s.Log.Info("giving up a replica", "group", id)
+	delete(s.mayHaveLost, id)
+	s.erase(id)
 }
 
 // erase closes a replica and removes its data, the log first: a state without its log is
@@ -170,6 +146,7 @@ func (s *Shard) erase(id uint32) {
 		r.Close()
 	}
 	g.erasing = true
+	delete(s.searches, id)
 	s.disk.Log.Drop(id)
 	s.disk.AfterSync(func() {
 		s.disk.Work(func() error {
@@ -218,8 +195,13 @@ func (s *Shard) tickLog() {
 	})
 }
 
-// tickMoves tells the directory of members that hold up the move of a group that is led here.
 func (s *Shard) tickMoves() {
+	s.tickWhereabouts()
+	s.reportStalls()
+}
+
+// reportStalls tells the directory of members that hold up the move of a group that is led here.
+func (s *Shard) reportStalls() {
 	if s.clock.Now < s.checkMovesAt || s.removed() {
 		return
 	}

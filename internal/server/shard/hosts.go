@@ -37,6 +37,9 @@ func (h replicaHost) Reopen(r *replica.Replica)            { h.s.reopen(r) }
 func (h replicaHost) Wake(r *replica.Replica)              { h.s.wake(&h.s.groups[r.Group()]) }
 
 func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
+	if h.s.awaitsCopies && m.GetAsk() != nil {
+		return
+	}
 	if h.s.Silent(to) {
 		return // it would only pile up, to flood a peer that was paused; pings tell when it is back
 	}
@@ -65,7 +68,7 @@ func (h replicaHost) MayPull() bool {
 	return pulls < max(maxPulls/h.s.partitionShards(), 1)
 }
 
-func (h replicaHost) Placement(group uint32) *wire.Placement { return h.s.dir.Placements[group] }
+func (h replicaHost) Placement(group uint32) *wire.Placement { return h.s.placement(group) }
 
 func (h replicaHost) Leaving(member uint64) bool { return h.s.link(member).Status().Leaving }
 func (h replicaHost) Busy(member uint64) bool    { return h.s.link(member).Status().Busy }
@@ -83,6 +86,10 @@ func (h replicaHost) Settled(r *replica.Replica, plan uint64) {
 type directoryHost struct{ replicaHost }
 
 func (h directoryHost) Learn(d *wire.Directory) { h.s.Learn(d) }
+
+func (h directoryHost) Copies() []*wire.Directory { return h.s.Node.Copies() }
+
+func (h directoryHost) CaughtUpSince(at time.Duration) bool { return h.s.Node.CaughtUpSince(at) }
 
 func (h directoryHost) Probe(member uint64) bool {
 	if member == h.s.id {

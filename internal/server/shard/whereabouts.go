@@ -1,22 +1,193 @@
 package shard
 
-import "intentledger/internal/server/wire"
+import (
+	"slices"
+	"time"
+
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/replica/members"
+	"intentledger/internal/server/wire"
+)
+
+// After a recovery the directory can be wrong about where a group is, so its word erases nothing. A
+// replica that it does not list falls silent, and asks the listed members for their Configs. So does
+// a replica whose own Config does not fit the placement.
+//
+//   - If one has committed a later Config without this member, the replica is erased. Every move ends so.
+//   - If all have answered and none has a Config that fits, the directory is told where the group really is.
+
+const (
+	checkPlacesEvery = 100 * time.Millisecond
+	// A listed replica's Config and its node's directory are often a moment apart.
+	misfitFor = time.Second
+	// AwaitCopiesFor is how long a node on a restored disk waits for members that do not answer.
+	AwaitCopiesFor = 15 * time.Second
+)
 
 // whereabouts is what a shard has found out about the places of its replicas.
 type whereabouts struct {
-	searches map[uint32]*search // by group
+	checkPlacesAt time.Duration
+	// awaitsCopies is set from a start on a restored disk until the node has its peers' newest copy of the
+	// directory. Its replicas do not ask to be vouched for, or an old membership could elect before a later one is known.
+	awaitsCopies, restored bool
+	searches               map[uint32]*search // by group
+	// mayHaveLost has the groups that have been held, or will be, since this process opened their replicas.
+	mayHaveLost map[uint32]bool
+	// foundDirectory is where the directory's own group is, if a search has shown its copy to be wrong.
+	foundDirectory *wire.Relist
 }
 
 // A search asks the members of one placement for their Configs.
 type search struct {
-	nonce   uint64
-	configs map[uint64]*wire.Config
+	*members.Search
+	nonce     uint64
+	askAt     time.Duration
+	owedHolds []uint64 // that the questions carry
+}
+
+func samePlan(a, b *wire.Placement) bool { return a.Plan == b.Plan && a.Settled == b.Settled }
+
+// placement is where the shard takes a group to be.
+func (s *Shard) placement(group uint32) *wire.Placement {
+	p := s.dir.Placements[group]
+	if group == directory.Group && s.foundDirectory != nil && samePlan(p, s.foundDirectory.Seen) {
+		return members.Relisted(s.foundDirectory)
+	}
+	return p
+}
+
+// StopAwaitingCopies lets the replicas of a restored disk look for their peers.
+func (s *Shard) StopAwaitingCopies() { s.awaitsCopies = false }
+
+func (s *Shard) tickWhereabouts() {
+	if s.clock.Now < s.checkPlacesAt {
+		return
+	}
+	s.checkPlacesAt = s.clock.Now + checkPlacesEvery
+	for _, r := range s.Replicas() {
+		s.noteLoss(r)
+		s.retireOrRecall(r)
+		if !s.awaitsCopies {
+			s.checkPlace(r)
+		}
+	}
+}
+
+func (s *Shard) noteLoss(r *replica.Replica) {
+	if len(r.OwedHolds()) > 0 {
+		s.mayHaveLost[r.Group()] = true
+	}
+}
+
+// retireOrRecall silences a replica that is not listed, and brings one back that is listed again. One that
+// has heard of a later plan than its node has is left alone, since its group may count on it.
+func (s *Shard) retireOrRecall(r *replica.Replica) {
+	g, p := &s.groups[r.Group()], s.placement(r.Group())
+	unlisted := !slices.Contains(p.Holders(), s.id) && r.Plan() <= p.Plan
+	switch retire := unlisted || s.mayHaveSuccessor(r, p); {
+	case retire && !g.retired:
+		g.retired = true
+		r.Close()
+		delete(s.searches, g.id)
+	case !retire && g.retired:
+		g.retired = false
+		s.reopen(r)
+	}
+}
+
+// mayHaveSuccessor is for a sole voter on a restored disk, which would serve with no peer's word. If it was
+// moving, the member that it moved to gets time to report that the move is over.
+func (s *Shard) mayHaveSuccessor(r *replica.Replica, p *wire.Placement) bool {
+	wasLeaving := s.restored && s.groups[r.Group()].retired && slices.Contains(p.Leaving, s.id) && s.clock.Now < AwaitCopiesFor
+	return (s.awaitsCopies || wasLeaving) && slices.Equal(members.Voters(r.Config()), []uint64{s.id})
+}
+
+func (s *Shard) checkPlace(r *replica.Replica) {
+	g, p, own := &s.groups[r.Group()], s.placement(r.Group()), r.Config()
+	empty := r.Plan() == 0
+	switch {
+	case g.retired && s.holds(s.stored, g.id): // It would only be opened again.
+	case empty && g.retired:
+		s.giveUpReplica(g.id)
+	case empty || !g.retired && members.Fits(own, p):
+		delete(s.searches, g.id)
+	case s.searches[g.id] == nil || !samePlan(s.searches[g.id].Placement, p):
+		s.beginSearch(g, p, nil)
+	default:
+		s.pursue(r, s.searches[g.id])
+	}
+}
+
+func (s *Shard) beginSearch(g *group, p *wire.Placement, owedHolds []uint64) {
+	q := &search{Search: members.NewSearch(s.id, p), nonce: s.rand.Uint64(), owedHolds: owedHolds}
+	if !g.retired {
+		q.askAt = s.clock.Now + misfitFor
+	}
+	s.searches[g.id] = q
+	s.pursue(g.replica, q)
+}
+
+func (s *Shard) pursue(r *replica.Replica, q *search) {
+	if s.clock.Now < q.askAt {
+		return
+	}
+	g := &s.groups[r.Group()]
+	q.Note(s.id, r.Report(q.nonce))
+	newest, sure := q.Newest()
+	switch fits := members.Fits(newest, q.Placement); {
+	case g.retired && q.Dismissed():
+		s.giveUpReplica(g.id)
+	case fits && sure && !g.retired: // Its leader will bring it up to date.
+	case !fits && s.heardEnough(r, q, newest):
+		s.relist(r, q, newest)
+	default:
+		s.askMembers(g.id, q, newest)
+	}
+}
+
+// heardEnough does without a silent holder only if the directory has seen the group get no further
+// than newest, or if the group works and most of its listed members agree.
+func (s *Shard) heardEnough(r *replica.Replica, q *search, newest *wire.Config) bool {
+	p := q.Placement
+	excusable := newest.Plan > p.Settled || r.Serving() && len(q.Unheard(p.Target)) <= len(p.Target)/2
+	return !slices.ContainsFunc(q.Unheard(p.Holders()), func(id uint64) bool { return !excusable || !s.Silent(id) })
+}
+
+func (s *Shard) askMembers(group uint32, q *search, newest *wire.Config) {
+	for _, id := range members.Without(members.Union(q.Placement.Holders(), members.Voters(newest)), []uint64{s.id}) {
+		s.link(id).Use()
+		// It goes to a silent member too. All are silent to a node that has been removed.
+		out := s.Envelope(id)
+		out.Messages = append(out.Messages, &wire.GroupMessage{
+			Group: group, OwedHolds: q.owedHolds, Kind: &wire.GroupMessage_Ask{Ask: &wire.Ask{Nonce: q.nonce}},
+		})
+	}
+}
+
+// relist tells the directory where a group is. If that is where it was before a move, it has lost what
+// it wrote since, so the holders must first hear that it owes a hold.
+func (s *Shard) relist(r *replica.Replica, q *search, config *wire.Config) {
+	g := &s.groups[r.Group()]
+	if config.Plan < q.Placement.Settled && !s.mayHaveLost[g.id] {
+		s.Log.Warn("the members that a group has moved to have lost it, and an older replica takes their place", "group", g.id)
+		r.OweHold(s.rand.Uint64())
+		s.mayHaveLost[g.id] = true
+		s.beginSearch(g, q.Placement, r.OwedHolds())
+		return
+	}
+	request := members.RelistOf(g.id, config, q.Placement)
+	if g.id == directory.Group {
+		s.foundDirectory = request
+	}
+	s.TellDirectory(&wire.Command{Kind: &wire.Command_Relist{Relist: request}})
+	q.askAt = s.clock.Now + misfitFor
 }
 
 // noteReport takes a member's answer, if that is to a search.
 func (s *Shard) noteReport(from uint64, m *wire.GroupMessage) {
 	if q, report := s.searches[m.Group], m.GetReport(); q != nil && report != nil && report.Nonce == q.nonce {
-		q.configs[from] = report.Config.CloneVT()
+		q.Note(from, report.CloneVT())
 	}
 }
 
@@ -30,7 +201,7 @@ func (s *Shard) AnswerRemoved(addr string, e *wire.Envelope) {
 		if m.GetAsk() == nil || m.Group >= s.dir.Groups() || s.IndexOf(m.Group) != s.index || s.groups[m.Group].replica == nil {
 			continue
 		}
-		report := &wire.Report{Nonce: m.GetAsk().Nonce, Config: s.groups[m.Group].replica.Config()}
+		report := s.groups[m.Group].replica.Report(m.GetAsk().Nonce)
 		out := s.Envelope(e.From)
 		out.Messages = append(out.Messages, &wire.GroupMessage{Group: m.Group, Kind: &wire.GroupMessage_Report{Report: report}})
 	}

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
+)
+
+func TestRandomRecoveriesThatTakeTheDirectoryBack(t *testing.T) {
+	t.Parallel()
+	for seed := range *takes {
+		for nodes := 4; nodes <= 7; nodes++ {
+			take(t, seed, set(nodes, 3, 3), func(s scene) { s.epilogue = (*actor).rewindDirectory })
+		}
+	}
+}
+
+// drainWholly returns once the machine is listed for no group, and has erased all that it had.
+func (s scene) drainWholly(m *machine) {
+	s.insist(drainCommand(m, false))
+	s.within(30*time.Second, "the node is empty", func() bool { return len(m.groups()) == 0 && len(m.process.views) == 0 })
+}
+
+// afterwards runs a recovery's story once the audit is over, since the history cannot follow it.
+func (s scene) afterwards(story func(*rewind)) {
+	s.epilogue = func(a *actor) {
+		r := newRewind(a)
+		story(r)
+		r.judge()
+	}
+}
+
+func (r *rewind) recoverAndChange() {
+	r.awaitHold()
+	r.resume()
+	r.revokeKey()
+	r.lengthenBound()
+}
+
+func TestChangesFromBeforeAndAfterARecoveryAllHold(t *testing.T) {
+	play(t, set(6, 3, 4), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			far := r.others(r.holders(directory.Group)...)
+			r.copyInTurn(r.holders(directory.Group), func() {
+				for range 5 {
+					r.revokeKey()
+					r.lengthenBound()
+				}
+				scene{r.actor}.drainWholly(far[0])
+			})
+			r.putBack(nil)
+			r.recoverAndChange()
+			r.insist(drainCommand(far[1], false))
+		})
+	})
+}
+
+func TestACopyThatTurnsUpAfterARecoveryIsMerged(t *testing.T) {
+	play(t, set(4, 3, 1), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			late := r.others(r.holders(directory.Group)...)[0]
+			r.copyInTurn(r.holders(directory.Group), func() {
+				r.revokeKey()
+				r.lengthenBound()
+			})
+			late.retired = true
+			r.putBack(nil)
+			r.awaitHold()
+			r.resume()
+			r.revokeKey()
+			late.retired, late.restored = false, true
+			late.start()
+		})
+	})
+}
+
+func TestTheOnlyCopyIsKeptThoughTheDirectorySaysThatItHasMoved(t *testing.T) {
+	play(t, set(3, 1, 3), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			keeper := r.holders(directory.Group)[0]
+			source := r.others(keeper)[0]
+			group := source.groups()[0]
+			task := scene{r.actor}.tripIn(group).task
+			r.ask(&v1.SetTaskRequest{Task: task, Budgets: map[string]int64{budgetName: 1}})
+			r.written = append(r.written, task)
+			for _, m := range r.machines {
+				m.takeBackup()
+			}
+			scene{r.actor}.drainWholly(source)
+			r.sleep(time.Second)
+			for _, m := range r.others(source, r.holders(group)[0]) {
+				m.takeBackup()
+			}
+			r.putBack(nil)
+			r.recoverAndChange()
+		})
+	})
+}
+
+func TestAMemberThatJoinedInALostHistoryStaysOne(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			r.copyInTurn(r.machines, func() {
+				r.addMachine(nodeName(0))
+				r.sleep(2 * time.Second)
+			})
+			r.putBack(nil)
+			r.recoverAndChange()
+			scene{r.actor}.expect(r.readDirectory().Named(nodeName(3)).GetId() == 4, "the directory has forgotten the node")
+		})
+	})
+}
+
+func TestANodeWhoseIdWasGivenAwayJoinsAgain(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			s := scene{r.actor}
+			r.copyInTurn(r.machines, func() {
+				r.addMachine(nodeName(0))
+				r.sleep(2 * time.Second)
+				r.revokeKey()
+			})
+			forgotten := r.machines[3]
+			forgotten.retired = true
+			r.putBack(nil)
+			r.awaitHold()
+			r.resume()
+			r.addMachine(nodeName(0))
+			s.within(10*time.Second, "another node has the id", func() bool { return r.readDirectory().Named(nodeName(4)).GetId() == 4 })
+			r.history.dir, forgotten.retired = r.readDirectory(), false
+			forgotten.start()
+			s.within(10*time.Second, "the node joins again", func() bool { return r.readDirectory().Named(nodeName(3)).GetId() == 5 })
+		})
+	})
+}
+
+func TestANodeThatWasRemovedWhileItWasAwayErasesItsReplicas(t *testing.T) {
+	shape := set(4, 3, 2)
+	shape.repairAfter = time.Second
+	play(t, shape, func(s scene) {
+		m := s.holders(directory.Group)[0]
+		m.kill()
+		s.within(30*time.Second, "the node is removed", func() bool { return s.insist(removeCommand(m)).Result.GetError() == nil })
+		m.start()
+		s.within(10*time.Second, "it has erased its replicas", func() bool { return len(m.process.store.State.Groups()) == 1 })
+	})
+}
