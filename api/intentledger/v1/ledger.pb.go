@@ -906,8 +906,11 @@ type Claim struct {
 	RequestUnknown bool       `protobuf:"varint,32,opt,name=request_unknown,json=requestUnknown,proto3" json:"request_unknown,omitempty"`                       // It was imported without its request.
 	WrittenOff     bool       `protobuf:"varint,33,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`                                   // A person has accepted that it stands unwanted. Needs ignore it.
 	Refunded       int64      `protobuf:"varint,34,opt,name=refunded,proto3" json:"refunded,omitempty"`                                                         // What amendments gave back, of it and of the effects that it replaces, while their needs stood.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Names the claim's present state and loose ends, for Finding.version. Only in GetTask, GetStanding, Settle,
+	// ListWaiting and FindClaim, and 0 below cluster level 2.
+	Version       uint64 `protobuf:"varint,35,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -1174,6 +1177,13 @@ func (x *Claim) GetWrittenOff() bool {
 func (x *Claim) GetRefunded() int64 {
 	if x != nil {
 		return x.Refunded
+	}
+	return 0
+}
+
+func (x *Claim) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -4848,8 +4858,11 @@ type Finding struct {
 	// With CANCELLED of an amended effect. True: every part is undone. False: it does not count, and is
 	// taken as KEPT. Absent: it counts, and is listed as unproven.
 	CoversAmendments *bool `protobuf:"varint,13,opt,name=covers_amendments,json=coversAmendments,proto3,oneof" json:"covers_amendments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With manual: the Claim.version that its author saw. The finding is ignored if the claim has changed since.
+	// Without one, it is ignored if the same key has recorded the very same finding for the claim before.
+	Version       uint64 `protobuf:"varint,14,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Finding) Reset() {
@@ -4971,6 +4984,13 @@ func (x *Finding) GetCoversAmendments() bool {
 		return *x.CoversAmendments
 	}
 	return false
+}
+
+func (x *Finding) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Each finding lands or fails alone. One for a timed-out chore still counts.
@@ -5230,7 +5250,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xc8\b\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xe2\b\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -5271,7 +5291,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0frequest_unknown\x18  \x01(\bR\x0erequestUnknown\x12\x1f\n" +
 	"\vwritten_off\x18! \x01(\bR\n" +
 	"writtenOff\x12\x1a\n" +
-	"\brefunded\x18\" \x01(\x03R\brefundedB\x0e\n" +
+	"\brefunded\x18\" \x01(\x03R\brefunded\x12\x18\n" +
+	"\aversion\x18# \x01(\x04R\aversionB\x0e\n" +
 	"\f_needs_token\"`\n" +
 	"\aFollows\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12-\n" +
@@ -5556,7 +5577,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n" +
 	"\x05claim\x18\x03 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\xcf\x03\n" +
+	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\xe9\x03\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n" +
@@ -5571,7 +5592,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	" \x01(\fH\x01R\bcorrects\x88\x01\x01\x12\x18\n" +
 	"\apending\x18\v \x01(\bR\apending\x12!\n" +
 	"\freceipt_only\x18\f \x01(\bR\vreceiptOnly\x120\n" +
-	"\x11covers_amendments\x18\r \x01(\bH\x02R\x10coversAmendments\x88\x01\x01B\t\n" +
+	"\x11covers_amendments\x18\r \x01(\bH\x02R\x10coversAmendments\x88\x01\x01\x12\x18\n" +
+	"\aversion\x18\x0e \x01(\x04R\aversionB\t\n" +
 	"\a_amountB\v\n" +
 	"\t_correctsB\x14\n" +
 	"\x12_covers_amendments\"E\n" +
