@@ -37,8 +37,8 @@ func (s scene) limitLinks(bytesPerS int) (carried func() int) {
 	return func() int { return total() - before }
 }
 
-func decision(g *agent, key, size int) *v1.DecideRequest {
-	return &v1.DecideRequest{Attempt: g.attempt, Decision: &v1.Decision{Key: fmt.Sprint(key), Value: make([]byte, size)}}
+func largeDecision(g *agent, key int) *v1.DecideRequest {
+	return &v1.DecideRequest{Attempt: g.attempt, Decision: &v1.Decision{Key: fmt.Sprint(key), Value: make([]byte, 1024*kib)}}
 }
 
 // homes are the nodes through which a call can reach the leader of partition 1.
@@ -54,7 +54,7 @@ func TestALargeWriteCrossesSlowLinksOnceAndUnseatsNobody(t *testing.T) {
 			play(t, roomy(4, 4), func(s scene) {
 				g, term := s.begin(s.tripIn(1), "hotel", time.Minute), s.term()
 				carried := s.limitLinks(256 * kib)
-				got := s.via(home(s), time.Minute, decision(g, 0, 1024*kib))
+				got := s.via(home(s), time.Minute, largeDecision(g, 0))
 				s.expect(got.GetDecide() != nil, "its only copy is answered %v", got.GetError())
 				s.expect(s.term() == term, "there was an election")
 				// To the leader, to two followers, and back in the answer. A stranger's first write also learns the term.
@@ -72,7 +72,7 @@ func TestAnAttemptOutlivesTheSlowAnswerToItsBegin(t *testing.T) {
 				trip := s.tripIn(1)
 				first := s.begin(trip, "hotel", time.Minute)
 				for key := range 3 {
-					s.do(decision(first, key, 1024*kib))
+					s.do(largeDecision(first, key))
 				}
 				s.sleep(time.Second)
 				carried := s.limitLinks(768 * kib)
@@ -95,7 +95,7 @@ func TestALeaseIsRenewedPastATransfer(t *testing.T) {
 	play(t, roomy(3, 1), func(s scene) {
 		g, home := s.begin(s.tripIn(1), "hotel", time.Minute), s.holders(1)[1]
 		s.limitLinks(256 * kib)
-		s.post(home, s.command(decision(g, 0, 1024*kib)), time.Minute, func(*v1.Result) {})
+		s.post(home, s.command(largeDecision(g, 0)), time.Minute, func(*v1.Result) {})
 		for range 12 {
 			s.sleep(time.Second)
 			renewed := s.via(home, time.Second, &v1.RenewRequest{Attempts: []*v1.Attempt{g.attempt}}).GetRenew()
@@ -185,7 +185,7 @@ func TestALargeEntryIsNotSentAgainWithEveryProbe(t *testing.T) {
 	play(t, roomy(3, 1), func(s scene) {
 		leader, _, behind := s.trio()
 		g, mend := s.begin(s.tripIn(1), "hotel", time.Minute), s.part(behind)
-		s.expect(s.via(leader, time.Minute, decision(g, 0, 1024*kib)).GetDecide() != nil, "the decision is refused")
+		s.expect(s.via(leader, time.Minute, largeDecision(g, 0)).GetDecide() != nil, "the decision is refused")
 		s.sleep(time.Second)
 		carried := s.limitLinks(256 * kib)
 		mend()
@@ -202,7 +202,7 @@ func TestALostEntryIsNotSentAgainWhileItIsOnItsWay(t *testing.T) {
 		_, damaged, _ := s.trio()
 		g := s.begin(s.tripIn(1), "hotel", time.Minute)
 		each(s.machines, func(m *machine) { m.hang(node.StateLane) })
-		s.do(decision(g, 0, 1024*kib))
+		s.do(largeDecision(g, 0))
 		s.sleep(100 * ms)
 		s.loseNewestEntry(damaged)
 		carried := s.limitLinks(256 * kib)
