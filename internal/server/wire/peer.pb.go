@@ -311,6 +311,8 @@ type Greeting struct {
 	Surveys       bool                   `protobuf:"varint,6,opt,name=surveys,proto3" json:"surveys,omitempty"`                      // The sender wants met in the reply. The reply repeats this.
 	Level         uint32                 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`                          // The highest that the sender knows.
 	HoldsData     bool                   `protobuf:"varint,8,opt,name=holds_data,json=holdsData,proto3" json:"holds_data,omitempty"` // The sender's folder holds a cluster's data, perhaps set aside.
+	Round         uint32                 `protobuf:"varint,9,opt,name=round,proto3" json:"round,omitempty"`                          // Rises whenever the sender makes a bid, or withdraws one.
+	Backs         *Bid                   `protobuf:"bytes,10,opt,name=backs,proto3" json:"backs,omitempty"`                          // Its own, another node's, or none.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +403,73 @@ func (x *Greeting) GetHoldsData() bool {
 	return false
 }
 
+func (x *Greeting) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Greeting) GetBacks() *Bid {
+	if x != nil {
+		return x.Backs
+	}
+	return nil
+}
+
+// A node has been given Init, and asks the others to let it create the cluster.
+type Bid struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Round         uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bid) Reset() {
+	*x = Bid{}
+	mi := &file_wire_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bid) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bid) ProtoMessage() {}
+
+func (x *Bid) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bid.ProtoReflect.Descriptor instead.
+func (*Bid) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Bid) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Bid) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 type Forward struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -421,7 +490,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +502,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +515,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -520,7 +589,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +601,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +614,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -622,7 +691,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +703,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +716,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -835,7 +904,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +916,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +929,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Start) GetMember() uint64 {
@@ -900,7 +969,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +981,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +994,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1037,7 +1106,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1118,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1131,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -1097,7 +1166,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1178,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1191,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -1149,7 +1218,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1230,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1243,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ask) GetNonce() uint64 {
@@ -1199,7 +1268,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1280,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1293,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -1297,7 +1366,7 @@ type Config struct {
 
 func (x *Config) Reset() {
 	*x = Config{}
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1378,7 @@ func (x *Config) String() string {
 func (*Config) ProtoMessage() {}
 
 func (x *Config) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1391,7 @@ func (x *Config) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Config.ProtoReflect.Descriptor instead.
 func (*Config) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Config) GetIndex() uint64 {
@@ -1398,7 +1467,7 @@ type Learner struct {
 
 func (x *Learner) Reset() {
 	*x = Learner{}
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1479,7 @@ func (x *Learner) String() string {
 func (*Learner) ProtoMessage() {}
 
 func (x *Learner) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1492,7 @@ func (x *Learner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Learner.ProtoReflect.Descriptor instead.
 func (*Learner) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Learner) GetId() uint64 {
@@ -1452,7 +1521,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1533,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1546,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PageRequest) GetTerm() uint64 {
@@ -1516,7 +1585,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1597,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1610,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Page) GetRequest() *PageRequest {
@@ -1590,7 +1659,7 @@ type EntryRequest struct {
 
 func (x *EntryRequest) Reset() {
 	*x = EntryRequest{}
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1671,7 @@ func (x *EntryRequest) String() string {
 func (*EntryRequest) ProtoMessage() {}
 
 func (x *EntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1684,7 @@ func (x *EntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRequest.ProtoReflect.Descriptor instead.
 func (*EntryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EntryRequest) GetNonce() uint64 {
@@ -1646,7 +1715,7 @@ type EntryReply struct {
 
 func (x *EntryReply) Reset() {
 	*x = EntryReply{}
-	mi := &file_wire_peer_proto_msgTypes[17]
+	mi := &file_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1727,7 @@ func (x *EntryReply) String() string {
 func (*EntryReply) ProtoMessage() {}
 
 func (x *EntryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[17]
+	mi := &file_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1740,7 @@ func (x *EntryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryReply.ProtoReflect.Descriptor instead.
 func (*EntryReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EntryReply) GetReport() *Report {
@@ -1719,7 +1788,7 @@ type FoundEntry struct {
 
 func (x *FoundEntry) Reset() {
 	*x = FoundEntry{}
-	mi := &file_wire_peer_proto_msgTypes[18]
+	mi := &file_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1800,7 @@ func (x *FoundEntry) String() string {
 func (*FoundEntry) ProtoMessage() {}
 
 func (x *FoundEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[18]
+	mi := &file_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1813,7 @@ func (x *FoundEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundEntry.ProtoReflect.Descriptor instead.
 func (*FoundEntry) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FoundEntry) GetIndex() uint64 {
@@ -1794,7 +1863,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
-	"\breplaced\x18\x02 \x01(\x04R\breplaced\"\xe0\x01\n" +
+	"\breplaced\x18\x02 \x01(\x04R\breplaced\"\xa4\x02\n" +
 	"\bGreeting\x12+\n" +
 	"\x04self\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x04self\x12\x10\n" +
 	"\x03met\x18\x02 \x03(\tR\x03met\x12\x16\n" +
@@ -1804,7 +1873,13 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\asurveys\x18\x06 \x01(\bR\asurveys\x12\x14\n" +
 	"\x05level\x18\a \x01(\rR\x05level\x12\x1d\n" +
 	"\n" +
-	"holds_data\x18\b \x01(\bR\tholdsData\"\xf7\x01\n" +
+	"holds_data\x18\b \x01(\bR\tholdsData\x12\x14\n" +
+	"\x05round\x18\t \x01(\rR\x05round\x12,\n" +
+	"\x05backs\x18\n" +
+	" \x01(\v2\x16.intentledger.wire.BidR\x05backs\"-\n" +
+	"\x03Bid\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\"\xf7\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x124\n" +
@@ -1931,77 +2006,79 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),       // 0: intentledger.wire.Envelope
 	(*Succession)(nil),     // 1: intentledger.wire.Succession
 	(*Greeting)(nil),       // 2: intentledger.wire.Greeting
-	(*Forward)(nil),        // 3: intentledger.wire.Forward
-	(*Answer)(nil),         // 4: intentledger.wire.Answer
-	(*GroupMessage)(nil),   // 5: intentledger.wire.GroupMessage
-	(*Start)(nil),          // 6: intentledger.wire.Start
-	(*RaftMessage)(nil),    // 7: intentledger.wire.RaftMessage
-	(*RaftEntry)(nil),      // 8: intentledger.wire.RaftEntry
-	(*Position)(nil),       // 9: intentledger.wire.Position
-	(*Ask)(nil),            // 10: intentledger.wire.Ask
-	(*Report)(nil),         // 11: intentledger.wire.Report
-	(*Config)(nil),         // 12: intentledger.wire.Config
-	(*Learner)(nil),        // 13: intentledger.wire.Learner
-	(*PageRequest)(nil),    // 14: intentledger.wire.PageRequest
-	(*Page)(nil),           // 15: intentledger.wire.Page
-	(*EntryRequest)(nil),   // 16: intentledger.wire.EntryRequest
-	(*EntryReply)(nil),     // 17: intentledger.wire.EntryReply
-	(*FoundEntry)(nil),     // 18: intentledger.wire.FoundEntry
-	(*Directory)(nil),      // 19: intentledger.wire.Directory
-	(*Delta)(nil),          // 20: intentledger.wire.Delta
-	(*ClockWord)(nil),      // 21: intentledger.wire.ClockWord
-	(*v1.Member)(nil),      // 22: intentledger.v1.Member
-	(*Command)(nil),        // 23: intentledger.wire.Command
-	(*Reply)(nil),          // 24: intentledger.wire.Reply
-	(*SalvageRequest)(nil), // 25: intentledger.wire.SalvageRequest
-	(*Salvage)(nil),        // 26: intentledger.wire.Salvage
-	(*Handoff)(nil),        // 27: intentledger.wire.Handoff
+	(*Bid)(nil),            // 3: intentledger.wire.Bid
+	(*Forward)(nil),        // 4: intentledger.wire.Forward
+	(*Answer)(nil),         // 5: intentledger.wire.Answer
+	(*GroupMessage)(nil),   // 6: intentledger.wire.GroupMessage
+	(*Start)(nil),          // 7: intentledger.wire.Start
+	(*RaftMessage)(nil),    // 8: intentledger.wire.RaftMessage
+	(*RaftEntry)(nil),      // 9: intentledger.wire.RaftEntry
+	(*Position)(nil),       // 10: intentledger.wire.Position
+	(*Ask)(nil),            // 11: intentledger.wire.Ask
+	(*Report)(nil),         // 12: intentledger.wire.Report
+	(*Config)(nil),         // 13: intentledger.wire.Config
+	(*Learner)(nil),        // 14: intentledger.wire.Learner
+	(*PageRequest)(nil),    // 15: intentledger.wire.PageRequest
+	(*Page)(nil),           // 16: intentledger.wire.Page
+	(*EntryRequest)(nil),   // 17: intentledger.wire.EntryRequest
+	(*EntryReply)(nil),     // 18: intentledger.wire.EntryReply
+	(*FoundEntry)(nil),     // 19: intentledger.wire.FoundEntry
+	(*Directory)(nil),      // 20: intentledger.wire.Directory
+	(*Delta)(nil),          // 21: intentledger.wire.Delta
+	(*ClockWord)(nil),      // 22: intentledger.wire.ClockWord
+	(*v1.Member)(nil),      // 23: intentledger.v1.Member
+	(*Command)(nil),        // 24: intentledger.wire.Command
+	(*Reply)(nil),          // 25: intentledger.wire.Reply
+	(*SalvageRequest)(nil), // 26: intentledger.wire.SalvageRequest
+	(*Salvage)(nil),        // 27: intentledger.wire.Salvage
+	(*Handoff)(nil),        // 28: intentledger.wire.Handoff
 }
 var file_wire_peer_proto_depIdxs = []int32{
-	19, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
+	20, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
 	2,  // 1: intentledger.wire.Envelope.greeting:type_name -> intentledger.wire.Greeting
-	5,  // 2: intentledger.wire.Envelope.messages:type_name -> intentledger.wire.GroupMessage
-	3,  // 3: intentledger.wire.Envelope.forwards:type_name -> intentledger.wire.Forward
-	4,  // 4: intentledger.wire.Envelope.answers:type_name -> intentledger.wire.Answer
-	20, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
-	21, // 6: intentledger.wire.Envelope.clock:type_name -> intentledger.wire.ClockWord
+	6,  // 2: intentledger.wire.Envelope.messages:type_name -> intentledger.wire.GroupMessage
+	4,  // 3: intentledger.wire.Envelope.forwards:type_name -> intentledger.wire.Forward
+	5,  // 4: intentledger.wire.Envelope.answers:type_name -> intentledger.wire.Answer
+	21, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
+	22, // 6: intentledger.wire.Envelope.clock:type_name -> intentledger.wire.ClockWord
 	1,  // 7: intentledger.wire.Envelope.successions:type_name -> intentledger.wire.Succession
-	22, // 8: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
-	23, // 9: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
-	24, // 10: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
-	7,  // 11: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
-	10, // 12: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
-	11, // 13: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
-	14, // 14: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
-	15, // 15: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
-	25, // 16: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
-	26, // 17: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
-	16, // 18: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
-	17, // 19: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
-	6,  // 20: intentledger.wire.GroupMessage.known_starts:type_name -> intentledger.wire.Start
-	8,  // 21: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
-	9,  // 22: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
-	27, // 23: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
-	9,  // 24: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
-	12, // 25: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
-	12, // 26: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
-	13, // 27: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
-	14, // 28: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
-	9,  // 29: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
-	11, // 30: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
-	18, // 31: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
-	9,  // 32: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
-	8,  // 33: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	23, // 8: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
+	3,  // 9: intentledger.wire.Greeting.backs:type_name -> intentledger.wire.Bid
+	24, // 10: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
+	25, // 11: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
+	8,  // 12: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
+	11, // 13: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
+	12, // 14: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
+	15, // 15: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
+	16, // 16: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
+	26, // 17: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
+	27, // 18: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
+	17, // 19: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
+	18, // 20: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
+	7,  // 21: intentledger.wire.GroupMessage.known_starts:type_name -> intentledger.wire.Start
+	9,  // 22: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
+	10, // 23: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
+	28, // 24: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
+	10, // 25: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
+	13, // 26: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
+	13, // 27: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
+	14, // 28: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
+	15, // 29: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
+	10, // 30: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
+	12, // 31: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
+	19, // 32: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
+	10, // 33: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
+	9,  // 34: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -2014,8 +2091,8 @@ func file_wire_peer_proto_init() {
 	file_wire_command_proto_init()
 	file_wire_directory_proto_init()
 	file_wire_repair_proto_init()
-	file_wire_peer_proto_msgTypes[3].OneofWrappers = []any{}
-	file_wire_peer_proto_msgTypes[5].OneofWrappers = []any{
+	file_wire_peer_proto_msgTypes[4].OneofWrappers = []any{}
+	file_wire_peer_proto_msgTypes[6].OneofWrappers = []any{
 		(*GroupMessage_Raft)(nil),
 		(*GroupMessage_Ask)(nil),
 		(*GroupMessage_Report)(nil),
@@ -2032,7 +2109,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
