@@ -10,6 +10,8 @@ The manual admitted this, and a model that read it listed three ways. One varian
 | Was left behind while the node ran as another user or on another machine | The other start had no witness, so it took a higher number, which every voter has stored. The old folder's number is refused. See [FA1](FA1-old-process-makes-a-second-majority.md). | `TestAnOldProcessMakesNoMajority`, "restarted under its own witness" |
 | Came back with the machine's memory | A replica whose leader counts on entries that it lacks gives up its standing, and counts as an old disk. Before, it forced an election and could then vote for a shorter log. | `TestAMachineThatWentBackWithItsWitnessHelpsNoShorterLogToWin` |
 
+On real nodes the first case granted 24 of 24 slots again before the fix, and none after. The other two were staged only in the simulator.
+
 My first thought was the boot id, but that misses a restore with no reboot. An inode number misses a copy over the old file. I also weighed mixing the ctime into the
 witness's sums, which needs no label. But on a kernel that moves the ctime by itself, every log would then look old, and bring a hold.
 
