@@ -30,7 +30,8 @@ The manifest is unchanged, so folders of the second release go on. The first run
 
 ## Tests
 
-`TestEntriesWithoutFactsDoNotPassForTheSameHistory` in test/backup uses a lone node, whose terms repeat every time. `TestACheckReadsEachHistoryAsARestoreWould` covers the check, and
+`TestEntriesWithoutFactsDoNotPassForTheSameHistory` in test/backup puts a lone node's disk back with no flag and no witness, so its terms repeat every time.
+The tester's script no longer meets the same term, since `--restored` now skips far ahead. It was right in three trials with equal terms before that. `TestACheckReadsEachHistoryAsARestoreWould` covers the check, and
 `TestAScanKeepsNoPageOfALeaderThatHasGone` a failover in a scan.
 
 ## Cost

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -9,10 +10,10 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
+	"intentledger/internal/common/netaddr"
+	"intentledger/internal/server/storage"
 	"intentledger/internal/tools/localcluster"
 )
-
-// The tests here put a disk back. A lone node takes one term at each start, so both histories have the same terms.
 
 var onePartition = localcluster.Options{Nodes: 1, Partitions: 1}
 
@@ -26,15 +27,22 @@ func (s *site) coldCopy() string {
 	return copied
 }
 
-// putBack starts the only node on a cold copy.
+// putBack starts the only node on a cold copy, as the manual says to.
 func (s *site) putBack(copied string) {
 	node := s.Nodes[0]
-	must(s.t, node.Terminate())
-	must(s.t, os.RemoveAll(node.Data))
-	must(s.t, os.Rename(copied, node.Data))
 	node.Argv = append(node.Argv, "--restored")
-	must(s.t, node.Start())
+	s.putBackUnnoticed(copied)
 	node.Argv = node.Argv[:len(node.Argv)-1]
+}
+
+// putBackUnnoticed starts the only node on a cold copy, as after a reboot. Nothing holds its ledger, and it
+// takes the next term, as it did just after the copy was made. So both histories have the same terms.
+func (s *site) putBackUnnoticed(copied string) {
+	node := s.Nodes[0]
+	must(s.t, node.Terminate())
+	peerAddr, err := netaddr.Peer(node.Addr)
+	must(s.t, errors.Join(err, storage.ForgetWitness(peerAddr), os.RemoveAll(node.Data), os.Rename(copied, node.Data)))
+	must(s.t, node.Start())
 	must(s.t, s.WaitServing(s.t.Context()))
 }
 
@@ -57,18 +65,17 @@ func TestEntriesWithoutFactsDoNotPassForTheSameHistory(t *testing.T) {
 	old.mustBook("early", 10)
 	copied := old.coldCopy()
 	lost := old.mustBook("trip", 10)
-	// Each of these is logged with no facts: the step is done, and later the ledger is held.
+	// Each of these is logged with no facts: the step is done.
 	beginInVain := func(times int) {
 		for range times {
-			_, _ = old.api.Ledger.Begin(t.Context(), &v1.BeginRequest{Task: "trip", Step: "hotel", AttemptId: "again", LeaseMs: 60_000})
+			_, _ = old.api.Ledger.Begin(t.Context(), &v1.BeginRequest{Task: "early", Step: "hotel", AttemptId: "again", LeaseMs: 60_000})
 		}
 	}
 	beginInVain(10)
 	old.backUp(dir)
 
-	old.putBack(copied)
+	old.putBackUnnoticed(copied)
 	beginInVain(50)
-	old.releaseHold()
 	old.mustBook("trip", 500)
 	old.wantRefused(dir, lost)
 }
@@ -85,8 +92,7 @@ func TestAnEmptiedLogDoesNotPassForTheSameHistory(t *testing.T) {
 	until(t, "the erasure has emptied the log", func() bool { return old.logged("payloads are erased") })
 	old.backUp(dir)
 
-	old.putBack(copied)
-	old.releaseHold()
+	old.putBackUnnoticed(copied)
 	for _, task := range append(names("later", 10), "trip") {
 		old.mustBook(task, 500)
 	}
