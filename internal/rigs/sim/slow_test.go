@@ -162,6 +162,23 @@ func TestALeaderKeepsItsPlaceIfAllDisksStallAtOnce(t *testing.T) {
 	})
 }
 
+func TestABusyLeaderIsWaitedForLongerByFollowersThatStallToo(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		leader, b, c := s.trio()
+		term := s.term()
+		s.stall(700*ms, b, c)
+		s.sleep(time.Second)
+		s.stall(3*time.Second, leader)
+		s.sleep(time.Second)
+		s.expect(s.term() == term, "there was an election")
+
+		s.sleep(time.Minute)
+		resume := leader.stallShards()
+		s.recovers(2*time.Second, 1, b, c)
+		resume()
+	})
+}
+
 // Under load, a successor that syncs slowly campaigns after the hand-over has been given up.
 func TestSlowDisksKeepTheLeaderThatTheyHave(t *testing.T) {
 	play(t, set(3, 3, 1), func(s scene) {

@@ -39,13 +39,20 @@ func (binaryCodec) MarshalWrite(ctx context.Context, dst io.Writer, msg any) err
 		return connectproto.NewBinaryCodec().MarshalWrite(ctx, dst, msg)
 	}
 	buffer, size := dst.(*bytes.Buffer), m.SizeVT()
-	buffer.Grow(size)
+	reserve(buffer, size)
 	data := buffer.AvailableBuffer()[:size]
 	if _, err := m.MarshalToSizedBufferVT(data); err != nil {
 		return err
 	}
 	_, err := buffer.Write(data)
 	return err
+}
+
+// reserve is Grow, which would clear megabytes in one step. A collection would stop the whole node until then.
+func reserve(buffer *bytes.Buffer, size int) {
+	if buffer.Available() < size {
+		*buffer = *bytes.NewBuffer(append(make([]byte, 0, buffer.Len()+size), buffer.Bytes()...))
+	}
 }
 
 func (binaryCodec) UnmarshalRead(ctx context.Context, src io.Reader, msg any) error {
@@ -84,6 +91,14 @@ func decodeBinary(data []byte, m vtMessage) error {
 type jsonCodec struct{ *connectproto.JSONCodec }
 
 func newJSONCodec() jsonCodec { return jsonCodec{connectproto.NewJSONCodec()} }
+
+// MarshalWrite makes room for payloads in base64. Growing to a large answer would copy it five times over.
+func (c jsonCodec) MarshalWrite(ctx context.Context, dst io.Writer, msg any) error {
+	if m, ok := msg.(vtMessage); ok {
+		reserve(dst.(*bytes.Buffer), m.SizeVT()*3/2)
+	}
+	return c.JSONCodec.MarshalWrite(ctx, dst, msg)
+}
 
 func (jsonCodec) UnmarshalRead(_ context.Context, src io.Reader, msg any) error {
 	data := bytes.TrimPrefix(src.(*bytes.Buffer).Bytes(), []byte("\ufeff"))

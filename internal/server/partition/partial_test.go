@@ -162,6 +162,7 @@ func (m *member) Overdue(uint64) bool { return false }
 
 func (m *member) Gone(uint64) bool { return false }
 
-func (m *member) WriteTime() time.Duration { return 0 }
+func (m *member) WriteTime() time.Duration    { return 0 }
+func (m *member) LongestStall() time.Duration { return 0 }
 
 func (m *member) Reopen(*replica.Replica) { m.AfterSync(func() { m.open(replica.Witnessed) }) }

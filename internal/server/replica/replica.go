@@ -56,6 +56,8 @@ type Host interface {
 	DiskStalled() bool
 	// WriteTime is how long the node's writes to its log have lately taken.
 	WriteTime() time.Duration
+	// LongestStall is the longest that the loop has lately been held up.
+	LongestStall() time.Duration
 	// Wake asks for a call of Flush in this pass of the loop.
 	Wake(r *Replica)
 	// LeaderChanged reports that Leader or Serving has a new answer.

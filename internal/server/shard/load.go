@@ -22,6 +22,22 @@ const (
 type loads struct {
 	copyCredit  int
 	landedBytes int // in this tick
+
+	tickedAt, stalledAt time.Duration // as uptime
+	longestStall        time.Duration
+}
+
+// A stall of the loop is remembered for this long, unless a longer one follows.
+const stallCountsFor = 30 * time.Second
+
+func (h replicaHost) LongestStall() time.Duration { return h.s.longestStall }
+
+func (s *Shard) noteStall() {
+	now := s.clock.Uptime
+	if gap := now - cmp.Or(s.tickedAt, now); gap > s.longestStall || now-s.stalledAt > stallCountsFor {
+		s.longestStall, s.stalledAt = gap, now
+	}
+	s.tickedAt = now
 }
 
 func (h replicaHost) Landed(size int) { h.s.landedBytes += size }
@@ -37,6 +53,7 @@ func (h replicaHost) MayHandBack(r *replica.Replica, to uint64) bool {
 }
 
 func (s *Shard) tickLoad() {
+	s.noteStall()
 	perTick := cmp.Or(s.Replica.CopyBytesPerS, copyBytesPerS) / int(time.Second/loop.TickEvery)
 	s.copyCredit = min(s.copyCredit, 0) + perTick + 2*s.landedBytes
 	s.landedBytes = 0

@@ -20,7 +20,8 @@ func newHost() *host { return &host{now: time.Hour, random: rand.New(rand.NewPCG
 func (h *host) Now() time.Duration { return h.now }
 func (h *host) Rand() *rand.Rand   { return h.random }
 
-func (h *host) WriteTime() time.Duration { return h.writeTime }
+func (h *host) WriteTime() time.Duration    { return h.writeTime }
+func (h *host) LongestStall() time.Duration { return 0 }
 
 func (h *host) Busy(member uint64) bool { return h.now < h.busyUntil[member] }
 

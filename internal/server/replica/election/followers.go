@@ -54,7 +54,7 @@ func (f *Followers) Quorum(voters []uint64) Quorum {
 		switch silence := f.silence(id); {
 		case id == f.self || silence <= resignAfter:
 			heard++
-		case silence <= busyAtMost && f.host.Busy(id):
+		case silence <= busyLimit(f.host) && f.host.Busy(id):
 			busy++
 		}
 	}

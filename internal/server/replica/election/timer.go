@@ -19,7 +19,9 @@ const (
 	suspectAfter = 400 * time.Millisecond
 	// A member whose node says that it is busy is waited for this long, by its followers and by its
 	// leader. An election would only move the work that keeps it busy, and add to it.
-	busyAtMost = 1500 * time.Millisecond
+	// If this member has itself been held up lately, it would do no better. It then waits for stallsToWait
+	// times that long, up to longestBusy.
+	busyAtMost, stallsToWait, longestBusy = 1500 * time.Millisecond, 6, 10 * time.Second
 	// stagger separates the campaigns of a group's followers.
 	stagger = 50 * time.Millisecond
 	// shortStagger separates those who step in for a weak candidate. At once, they would split the vote.
@@ -46,6 +48,13 @@ type Host interface {
 	Busy(member uint64) bool
 	// WriteTime is how long the node's writes to its log have lately taken.
 	WriteTime() time.Duration
+	// LongestStall is the longest that this member's own loop has lately been held up.
+	LongestStall() time.Duration
+}
+
+// busyLimit is how long a busy member is waited for.
+func busyLimit(host Host) time.Duration {
+	return min(max(busyAtMost, stallsToWait*host.LongestStall()), longestBusy)
 }
 
 // Jitter draws a time from d to twice d.
@@ -102,7 +111,7 @@ func (t *Timer) HeardLeader(turn int) {
 // stepped down or gone deaf, and waiting for those would slow their failover.
 func (t *Timer) ExcuseIfBusy(leader uint64, turn int) {
 	now := t.host.Now()
-	if now > t.forgetAt && now-t.heardAt <= busyAtMost && t.host.Busy(leader) {
+	if now > t.forgetAt && now-t.heardAt <= busyLimit(t.host) && t.host.Busy(leader) {
 		t.expectLeaderBy(now, turn)
 	}
 }
