@@ -281,6 +281,56 @@ func (CallEnd) EnumDescriptor() ([]byte, []int) {
 	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
+// When a grant starts as if it had been marked unread. See MarkRequest.
+type StartUnread int32
+
+const (
+	StartUnread_START_UNREAD_UNSPECIFIED StartUnread = 0 // Never: the caller may send its call at once.
+	StartUnread_START_UNREAD_IF_NEEDED   StartUnread = 1 // If the provider's settings have needs_token. From cluster level 2 on.
+	StartUnread_START_UNREAD_ALWAYS      StartUnread = 2 // The caller knows that no call can go without the token.
+)
+
+// Enum value maps for StartUnread.
+var (
+	StartUnread_name = map[int32]string{
+		0: "START_UNREAD_UNSPECIFIED",
+		1: "START_UNREAD_IF_NEEDED",
+		2: "START_UNREAD_ALWAYS",
+	}
+	StartUnread_value = map[string]int32{
+		"START_UNREAD_UNSPECIFIED": 0,
+		"START_UNREAD_IF_NEEDED":   1,
+		"START_UNREAD_ALWAYS":      2,
+	}
+)
+
+func (x StartUnread) Enum() *StartUnread {
+	p := new(StartUnread)
+	*p = x
+	return p
+}
+
+func (x StartUnread) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StartUnread) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_ledger_proto_enumTypes[4].Descriptor()
+}
+
+func (StartUnread) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_ledger_proto_enumTypes[4]
+}
+
+func (x StartUnread) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StartUnread.Descriptor instead.
+func (StartUnread) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
 // What a claim does when another effect is COMMITTED in exactly its slot.
 type IfDiffers int32
 
@@ -324,11 +374,11 @@ func (x IfDiffers) String() string {
 }
 
 func (IfDiffers) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[4].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[5].Descriptor()
 }
 
 func (IfDiffers) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[4]
+	return &file_intentledger_v1_ledger_proto_enumTypes[5]
 }
 
 func (x IfDiffers) Number() protoreflect.EnumNumber {
@@ -337,7 +387,7 @@ func (x IfDiffers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use IfDiffers.Descriptor instead.
 func (IfDiffers) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 type Resolution int32
@@ -373,11 +423,11 @@ func (x Resolution) String() string {
 }
 
 func (Resolution) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[5].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[6].Descriptor()
 }
 
 func (Resolution) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[5]
+	return &file_intentledger_v1_ledger_proto_enumTypes[6]
 }
 
 func (x Resolution) Number() protoreflect.EnumNumber {
@@ -386,7 +436,7 @@ func (x Resolution) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Resolution.Descriptor instead.
 func (Resolution) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 type Report int32
@@ -425,11 +475,11 @@ func (x Report) String() string {
 }
 
 func (Report) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[6].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[7].Descriptor()
 }
 
 func (Report) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[6]
+	return &file_intentledger_v1_ledger_proto_enumTypes[7]
 }
 
 func (x Report) Number() protoreflect.EnumNumber {
@@ -438,7 +488,7 @@ func (x Report) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Report.Descriptor instead.
 func (Report) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 // Whose new claims an unresolved claim holds up.
@@ -475,11 +525,11 @@ func (x Gate) String() string {
 }
 
 func (Gate) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[7].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[8].Descriptor()
 }
 
 func (Gate) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[7]
+	return &file_intentledger_v1_ledger_proto_enumTypes[8]
 }
 
 func (x Gate) Number() protoreflect.EnumNumber {
@@ -488,7 +538,7 @@ func (x Gate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Gate.Descriptor instead.
 func (Gate) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 type ChoreKind int32
@@ -524,11 +574,11 @@ func (x ChoreKind) String() string {
 }
 
 func (ChoreKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[8].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[9].Descriptor()
 }
 
 func (ChoreKind) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[8]
+	return &file_intentledger_v1_ledger_proto_enumTypes[9]
 }
 
 func (x ChoreKind) Number() protoreflect.EnumNumber {
@@ -537,7 +587,7 @@ func (x ChoreKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChoreKind.Descriptor instead.
 func (ChoreKind) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 type Outcome int32
@@ -591,11 +641,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[9].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[10].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[9]
+	return &file_intentledger_v1_ledger_proto_enumTypes[10]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -604,7 +654,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 // All are failed_precondition.
@@ -674,11 +724,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[10].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[11].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[10]
+	return &file_intentledger_v1_ledger_proto_enumTypes[11]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -687,7 +737,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 type Attempt struct {
@@ -2168,7 +2218,8 @@ type ClaimRequest struct {
 	AmountIsZero bool `protobuf:"varint,21,opt,name=amount_is_zero,json=amountIsZero,proto3" json:"amount_is_zero,omitempty"`
 	StandsAlone  bool `protobuf:"varint,22,opt,name=stands_alone,json=standsAlone,proto3" json:"stands_alone,omitempty"` // Its step never finishes, so the step's death leaves no loose end.
 	// Set by the node, if folding changes the intent's kind or subject: a hash of them as they were sent.
-	Spelling      uint32 `protobuf:"fixed32,23,opt,name=spelling,proto3" json:"spelling,omitempty"`
+	Spelling      uint32      `protobuf:"fixed32,23,opt,name=spelling,proto3" json:"spelling,omitempty"`
+	StartUnread   StartUnread `protobuf:"varint,24,opt,name=start_unread,json=startUnread,proto3,enum=intentledger.v1.StartUnread" json:"start_unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2362,6 +2413,13 @@ func (x *ClaimRequest) GetSpelling() uint32 {
 		return x.Spelling
 	}
 	return 0
+}
+
+func (x *ClaimRequest) GetStartUnread() StartUnread {
+	if x != nil {
+		return x.StartUnread
+	}
+	return StartUnread_START_UNREAD_UNSPECIFIED
 }
 
 type Priced struct {
@@ -2925,6 +2983,7 @@ type ClaimResponse struct {
 	Cancelled     *Claim `protobuf:"bytes,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"` // With a grant: the effect that was cancelled to make room for it.
 	Advice        string `protobuf:"bytes,8,opt,name=advice,proto3" json:"advice,omitempty"`       // With differs: what to tell a model.
 	Refunded      int64  `protobuf:"varint,9,opt,name=refunded,proto3" json:"refunded,omitempty"`  // With a dry run: the refunded that the claim would have.
+	Unread        bool   `protobuf:"varint,10,opt,name=unread,proto3" json:"unread,omitempty"`     // With a grant: it is marked unread, so send nothing until a Mark with read is acknowledged.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3022,9 +3081,16 @@ func (x *ClaimResponse) GetRefunded() int64 {
 	return 0
 }
 
+func (x *ClaimResponse) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
+}
+
 // For a provider with needs_token, where no call can leave before its token is read. Fencing voids
-// a claim that is marked unread. So after sending unread, hand the token out only once read has
-// been acknowledged. Read is final, and a later unread changes nothing.
+// a claim that is marked unread. So if it started so, or after sending unread, hand the token out
+// only once read has been acknowledged. Read is final, and a later unread changes nothing.
 type MarkRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -5359,7 +5425,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\xcd\x06\n" +
+	"\x0fReleaseResponse\"\x8e\a\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -5385,7 +5451,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\tpriced_on\x18\x14 \x03(\v2\x17.intentledger.v1.PricedR\bpricedOn\x12$\n" +
 	"\x0eamount_is_zero\x18\x15 \x01(\bR\famountIsZero\x12!\n" +
 	"\fstands_alone\x18\x16 \x01(\bR\vstandsAlone\x12\x1a\n" +
-	"\bspelling\x18\x17 \x01(\aR\bspelling\"6\n" +
+	"\bspelling\x18\x17 \x01(\aR\bspelling\x12?\n" +
+	"\fstart_unread\x18\x18 \x01(\x0e2\x1c.intentledger.v1.StartUnreadR\vstartUnread\"6\n" +
 	"\x06Priced\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xa4\x01\n" +
@@ -5422,7 +5489,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\fPlannedClaim\x12/\n" +
 	"\x06intent\x18\x01 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xe1\x02\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xf9\x02\n" +
 	"\rClaimResponse\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n" +
@@ -5434,7 +5501,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"amended_to\x18\x06 \x01(\v2\x16.intentledger.v1.ClaimR\tamendedTo\x124\n" +
 	"\tcancelled\x18\a \x01(\v2\x16.intentledger.v1.ClaimR\tcancelled\x12\x16\n" +
 	"\x06advice\x18\b \x01(\tR\x06advice\x12\x1a\n" +
-	"\brefunded\x18\t \x01(\x03R\brefunded\"\x93\x01\n" +
+	"\brefunded\x18\t \x01(\x03R\brefunded\x12\x16\n" +
+	"\x06unread\x18\n" +
+	" \x01(\bR\x06unread\"\x93\x01\n" +
 	"\vMarkRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
@@ -5654,7 +5723,11 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0fCALL_END_FAILED\x10\x01\x12\x1a\n" +
 	"\x16CALL_END_CANCEL_FAILED\x10\x02\x12\x15\n" +
 	"\x11CALL_END_OBTAINED\x10\x03\x12\x11\n" +
-	"\rCALL_END_KEPT\x10\x04*\x9d\x01\n" +
+	"\rCALL_END_KEPT\x10\x04*`\n" +
+	"\vStartUnread\x12\x1c\n" +
+	"\x18START_UNREAD_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16START_UNREAD_IF_NEEDED\x10\x01\x12\x17\n" +
+	"\x13START_UNREAD_ALWAYS\x10\x02*\x9d\x01\n" +
 	"\tIfDiffers\x12\x1a\n" +
 	"\x16IF_DIFFERS_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11IF_DIFFERS_REFUSE\x10\x01\x12\x13\n" +
@@ -5741,212 +5814,214 @@ func file_intentledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_ledger_proto_rawDescData
 }
 
-var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
+var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
 var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(ClaimState)(0),             // 0: intentledger.v1.ClaimState
 	(LooseEnd)(0),               // 1: intentledger.v1.LooseEnd
 	(Succession)(0),             // 2: intentledger.v1.Succession
 	(CallEnd)(0),                // 3: intentledger.v1.CallEnd
-	(IfDiffers)(0),              // 4: intentledger.v1.IfDiffers
-	(Resolution)(0),             // 5: intentledger.v1.Resolution
-	(Report)(0),                 // 6: intentledger.v1.Report
-	(Gate)(0),                   // 7: intentledger.v1.Gate
-	(ChoreKind)(0),              // 8: intentledger.v1.ChoreKind
-	(Outcome)(0),                // 9: intentledger.v1.Outcome
-	(Reason)(0),                 // 10: intentledger.v1.Reason
-	(*Attempt)(nil),             // 11: intentledger.v1.Attempt
-	(*Intent)(nil),              // 12: intentledger.v1.Intent
-	(*Span)(nil),                // 13: intentledger.v1.Span
-	(*Claim)(nil),               // 14: intentledger.v1.Claim
-	(*Follows)(nil),             // 15: intentledger.v1.Follows
-	(*Amended)(nil),             // 16: intentledger.v1.Amended
-	(*Need)(nil),                // 17: intentledger.v1.Need
-	(*BeginRequest)(nil),        // 18: intentledger.v1.BeginRequest
-	(*BeginResponse)(nil),       // 19: intentledger.v1.BeginResponse
-	(*RenewRequest)(nil),        // 20: intentledger.v1.RenewRequest
-	(*RenewResponse)(nil),       // 21: intentledger.v1.RenewResponse
-	(*Decision)(nil),            // 22: intentledger.v1.Decision
-	(*DecideRequest)(nil),       // 23: intentledger.v1.DecideRequest
-	(*DecideResponse)(nil),      // 24: intentledger.v1.DecideResponse
-	(*FinishRequest)(nil),       // 25: intentledger.v1.FinishRequest
-	(*CallOutcome)(nil),         // 26: intentledger.v1.CallOutcome
-	(*FinishResponse)(nil),      // 27: intentledger.v1.FinishResponse
-	(*ReleaseRequest)(nil),      // 28: intentledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),     // 29: intentledger.v1.ReleaseResponse
-	(*ClaimRequest)(nil),        // 30: intentledger.v1.ClaimRequest
-	(*Priced)(nil),              // 31: intentledger.v1.Priced
-	(*CheckTurnRequest)(nil),    // 32: intentledger.v1.CheckTurnRequest
-	(*TurnCall)(nil),            // 33: intentledger.v1.TurnCall
-	(*CheckTurnResponse)(nil),   // 34: intentledger.v1.CheckTurnResponse
-	(*TurnVerdict)(nil),         // 35: intentledger.v1.TurnVerdict
-	(*ClaimAllRequest)(nil),     // 36: intentledger.v1.ClaimAllRequest
-	(*ClaimAllResponse)(nil),    // 37: intentledger.v1.ClaimAllResponse
-	(*DryRun)(nil),              // 38: intentledger.v1.DryRun
-	(*PlannedClaim)(nil),        // 39: intentledger.v1.PlannedClaim
-	(*ClaimResponse)(nil),       // 40: intentledger.v1.ClaimResponse
-	(*MarkRequest)(nil),         // 41: intentledger.v1.MarkRequest
-	(*MarkResponse)(nil),        // 42: intentledger.v1.MarkResponse
-	(*CommitRequest)(nil),       // 43: intentledger.v1.CommitRequest
-	(*CommitResponse)(nil),      // 44: intentledger.v1.CommitResponse
-	(*FailRequest)(nil),         // 45: intentledger.v1.FailRequest
-	(*FailResponse)(nil),        // 46: intentledger.v1.FailResponse
-	(*ResolveRequest)(nil),      // 47: intentledger.v1.ResolveRequest
-	(*Rebase)(nil),              // 48: intentledger.v1.Rebase
-	(*ResolveResponse)(nil),     // 49: intentledger.v1.ResolveResponse
-	(*ReportRequest)(nil),       // 50: intentledger.v1.ReportRequest
-	(*ReportResponse)(nil),      // 51: intentledger.v1.ReportResponse
-	(*Budget)(nil),              // 52: intentledger.v1.Budget
-	(*SetTaskRequest)(nil),      // 53: intentledger.v1.SetTaskRequest
-	(*SetTaskResponse)(nil),     // 54: intentledger.v1.SetTaskResponse
-	(*GetTaskRequest)(nil),      // 55: intentledger.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),     // 56: intentledger.v1.GetTaskResponse
-	(*ListEffectsRequest)(nil),  // 57: intentledger.v1.ListEffectsRequest
-	(*ListEffectsResponse)(nil), // 58: intentledger.v1.ListEffectsResponse
-	(*Effect)(nil),              // 59: intentledger.v1.Effect
-	(*GetStandingRequest)(nil),  // 60: intentledger.v1.GetStandingRequest
-	(*GetStandingResponse)(nil), // 61: intentledger.v1.GetStandingResponse
-	(*Total)(nil),               // 62: intentledger.v1.Total
-	(*StandingEffect)(nil),      // 63: intentledger.v1.StandingEffect
-	(*SetProviderRequest)(nil),  // 64: intentledger.v1.SetProviderRequest
-	(*SetProviderResponse)(nil), // 65: intentledger.v1.SetProviderResponse
-	(*PollChoresRequest)(nil),   // 66: intentledger.v1.PollChoresRequest
-	(*PollChoresResponse)(nil),  // 67: intentledger.v1.PollChoresResponse
-	(*Chore)(nil),               // 68: intentledger.v1.Chore
-	(*Finding)(nil),             // 69: intentledger.v1.Finding
-	(*SettleRequest)(nil),       // 70: intentledger.v1.SettleRequest
-	(*SettleResponse)(nil),      // 71: intentledger.v1.SettleResponse
-	(*Refusal)(nil),             // 72: intentledger.v1.Refusal
-	nil,                         // 73: intentledger.v1.SetTaskRequest.BudgetsEntry
-	nil,                         // 74: intentledger.v1.GetStandingResponse.TotalsEntry
+	(StartUnread)(0),            // 4: intentledger.v1.StartUnread
+	(IfDiffers)(0),              // 5: intentledger.v1.IfDiffers
+	(Resolution)(0),             // 6: intentledger.v1.Resolution
+	(Report)(0),                 // 7: intentledger.v1.Report
+	(Gate)(0),                   // 8: intentledger.v1.Gate
+	(ChoreKind)(0),              // 9: intentledger.v1.ChoreKind
+	(Outcome)(0),                // 10: intentledger.v1.Outcome
+	(Reason)(0),                 // 11: intentledger.v1.Reason
+	(*Attempt)(nil),             // 12: intentledger.v1.Attempt
+	(*Intent)(nil),              // 13: intentledger.v1.Intent
+	(*Span)(nil),                // 14: intentledger.v1.Span
+	(*Claim)(nil),               // 15: intentledger.v1.Claim
+	(*Follows)(nil),             // 16: intentledger.v1.Follows
+	(*Amended)(nil),             // 17: intentledger.v1.Amended
+	(*Need)(nil),                // 18: intentledger.v1.Need
+	(*BeginRequest)(nil),        // 19: intentledger.v1.BeginRequest
+	(*BeginResponse)(nil),       // 20: intentledger.v1.BeginResponse
+	(*RenewRequest)(nil),        // 21: intentledger.v1.RenewRequest
+	(*RenewResponse)(nil),       // 22: intentledger.v1.RenewResponse
+	(*Decision)(nil),            // 23: intentledger.v1.Decision
+	(*DecideRequest)(nil),       // 24: intentledger.v1.DecideRequest
+	(*DecideResponse)(nil),      // 25: intentledger.v1.DecideResponse
+	(*FinishRequest)(nil),       // 26: intentledger.v1.FinishRequest
+	(*CallOutcome)(nil),         // 27: intentledger.v1.CallOutcome
+	(*FinishResponse)(nil),      // 28: intentledger.v1.FinishResponse
+	(*ReleaseRequest)(nil),      // 29: intentledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),     // 30: intentledger.v1.ReleaseResponse
+	(*ClaimRequest)(nil),        // 31: intentledger.v1.ClaimRequest
+	(*Priced)(nil),              // 32: intentledger.v1.Priced
+	(*CheckTurnRequest)(nil),    // 33: intentledger.v1.CheckTurnRequest
+	(*TurnCall)(nil),            // 34: intentledger.v1.TurnCall
+	(*CheckTurnResponse)(nil),   // 35: intentledger.v1.CheckTurnResponse
+	(*TurnVerdict)(nil),         // 36: intentledger.v1.TurnVerdict
+	(*ClaimAllRequest)(nil),     // 37: intentledger.v1.ClaimAllRequest
+	(*ClaimAllResponse)(nil),    // 38: intentledger.v1.ClaimAllResponse
+	(*DryRun)(nil),              // 39: intentledger.v1.DryRun
+	(*PlannedClaim)(nil),        // 40: intentledger.v1.PlannedClaim
+	(*ClaimResponse)(nil),       // 41: intentledger.v1.ClaimResponse
+	(*MarkRequest)(nil),         // 42: intentledger.v1.MarkRequest
+	(*MarkResponse)(nil),        // 43: intentledger.v1.MarkResponse
+	(*CommitRequest)(nil),       // 44: intentledger.v1.CommitRequest
+	(*CommitResponse)(nil),      // 45: intentledger.v1.CommitResponse
+	(*FailRequest)(nil),         // 46: intentledger.v1.FailRequest
+	(*FailResponse)(nil),        // 47: intentledger.v1.FailResponse
+	(*ResolveRequest)(nil),      // 48: intentledger.v1.ResolveRequest
+	(*Rebase)(nil),              // 49: intentledger.v1.Rebase
+	(*ResolveResponse)(nil),     // 50: intentledger.v1.ResolveResponse
+	(*ReportRequest)(nil),       // 51: intentledger.v1.ReportRequest
+	(*ReportResponse)(nil),      // 52: intentledger.v1.ReportResponse
+	(*Budget)(nil),              // 53: intentledger.v1.Budget
+	(*SetTaskRequest)(nil),      // 54: intentledger.v1.SetTaskRequest
+	(*SetTaskResponse)(nil),     // 55: intentledger.v1.SetTaskResponse
+	(*GetTaskRequest)(nil),      // 56: intentledger.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),     // 57: intentledger.v1.GetTaskResponse
+	(*ListEffectsRequest)(nil),  // 58: intentledger.v1.ListEffectsRequest
+	(*ListEffectsResponse)(nil), // 59: intentledger.v1.ListEffectsResponse
+	(*Effect)(nil),              // 60: intentledger.v1.Effect
+	(*GetStandingRequest)(nil),  // 61: intentledger.v1.GetStandingRequest
+	(*GetStandingResponse)(nil), // 62: intentledger.v1.GetStandingResponse
+	(*Total)(nil),               // 63: intentledger.v1.Total
+	(*StandingEffect)(nil),      // 64: intentledger.v1.StandingEffect
+	(*SetProviderRequest)(nil),  // 65: intentledger.v1.SetProviderRequest
+	(*SetProviderResponse)(nil), // 66: intentledger.v1.SetProviderResponse
+	(*PollChoresRequest)(nil),   // 67: intentledger.v1.PollChoresRequest
+	(*PollChoresResponse)(nil),  // 68: intentledger.v1.PollChoresResponse
+	(*Chore)(nil),               // 69: intentledger.v1.Chore
+	(*Finding)(nil),             // 70: intentledger.v1.Finding
+	(*SettleRequest)(nil),       // 71: intentledger.v1.SettleRequest
+	(*SettleResponse)(nil),      // 72: intentledger.v1.SettleResponse
+	(*Refusal)(nil),             // 73: intentledger.v1.Refusal
+	nil,                         // 74: intentledger.v1.SetTaskRequest.BudgetsEntry
+	nil,                         // 75: intentledger.v1.GetStandingResponse.TotalsEntry
 }
 var file_intentledger_v1_ledger_proto_depIdxs = []int32{
-	13,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
-	12,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
+	14,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
+	13,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
 	0,   // 2: intentledger.v1.Claim.state:type_name -> intentledger.v1.ClaimState
-	15,  // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
-	16,  // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
+	16,  // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
+	17,  // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
 	1,   // 5: intentledger.v1.Claim.loose_ends:type_name -> intentledger.v1.LooseEnd
 	2,   // 6: intentledger.v1.Follows.how:type_name -> intentledger.v1.Succession
-	12,  // 7: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
-	11,  // 8: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
-	22,  // 9: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
-	14,  // 10: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
-	14,  // 11: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
-	11,  // 12: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
-	11,  // 13: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
-	11,  // 14: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
-	11,  // 15: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
-	22,  // 16: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
-	22,  // 17: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
-	11,  // 18: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
-	12,  // 19: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
-	26,  // 20: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
+	13,  // 7: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
+	12,  // 8: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
+	23,  // 9: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
+	15,  // 10: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
+	15,  // 11: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
+	12,  // 12: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
+	12,  // 13: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
+	12,  // 14: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
+	12,  // 15: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
+	23,  // 16: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
+	23,  // 17: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
+	12,  // 18: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
+	13,  // 19: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
+	27,  // 20: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
 	3,   // 21: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
-	12,  // 22: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
-	11,  // 23: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
-	11,  // 24: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
-	12,  // 25: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
-	22,  // 26: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
-	38,  // 27: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
-	17,  // 28: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
-	15,  // 29: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
-	4,   // 30: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
-	31,  // 31: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
-	11,  // 32: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	33,  // 33: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	30,  // 34: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
-	35,  // 35: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	72,  // 36: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
-	40,  // 37: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
-	30,  // 38: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
-	40,  // 39: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
-	39,  // 40: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
-	12,  // 41: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
-	14,  // 42: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
-	14,  // 43: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
-	14,  // 44: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
-	14,  // 45: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
-	11,  // 46: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
-	11,  // 47: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
-	12,  // 48: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
-	14,  // 49: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
-	11,  // 50: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 51: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
-	11,  // 52: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
-	5,   // 53: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
-	48,  // 54: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
-	17,  // 55: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
-	14,  // 56: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
-	6,   // 57: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
-	14,  // 58: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
-	73,  // 59: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
-	7,   // 60: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
-	52,  // 61: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
-	14,  // 62: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
-	59,  // 63: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
-	14,  // 64: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
-	12,  // 65: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
-	63,  // 66: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
-	74,  // 67: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
-	62,  // 68: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
-	14,  // 69: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	68,  // 70: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	8,   // 71: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	14,  // 72: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	9,   // 73: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	69,  // 74: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	14,  // 75: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	10,  // 76: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	14,  // 77: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	14,  // 78: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	12,  // 79: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
-	14,  // 80: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
-	18,  // 81: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	20,  // 82: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	23,  // 83: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	25,  // 84: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	28,  // 85: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	30,  // 86: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	36,  // 87: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	32,  // 88: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
-	41,  // 89: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	43,  // 90: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	45,  // 91: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	47,  // 92: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	50,  // 93: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	53,  // 94: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	55,  // 95: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	57,  // 96: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	60,  // 97: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	64,  // 98: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	66,  // 99: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	70,  // 100: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	19,  // 101: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	21,  // 102: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	24,  // 103: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	27,  // 104: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	29,  // 105: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	40,  // 106: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	37,  // 107: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	34,  // 108: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
-	42,  // 109: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	44,  // 110: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	46,  // 111: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	49,  // 112: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	51,  // 113: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	54,  // 114: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	56,  // 115: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	58,  // 116: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	61,  // 117: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	65,  // 118: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	67,  // 119: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	71,  // 120: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	101, // [101:121] is the sub-list for method output_type
-	81,  // [81:101] is the sub-list for method input_type
-	81,  // [81:81] is the sub-list for extension type_name
-	81,  // [81:81] is the sub-list for extension extendee
-	0,   // [0:81] is the sub-list for field type_name
+	13,  // 22: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
+	12,  // 23: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
+	12,  // 24: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
+	13,  // 25: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
+	23,  // 26: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
+	39,  // 27: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
+	18,  // 28: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
+	16,  // 29: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
+	5,   // 30: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
+	32,  // 31: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
+	4,   // 32: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
+	12,  // 33: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	34,  // 34: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	31,  // 35: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
+	36,  // 36: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	73,  // 37: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
+	41,  // 38: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
+	31,  // 39: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
+	41,  // 40: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
+	40,  // 41: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
+	13,  // 42: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
+	15,  // 43: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
+	15,  // 44: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
+	15,  // 45: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
+	15,  // 46: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
+	12,  // 47: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
+	12,  // 48: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
+	13,  // 49: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
+	15,  // 50: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
+	12,  // 51: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 52: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
+	12,  // 53: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
+	6,   // 54: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
+	49,  // 55: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
+	18,  // 56: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
+	15,  // 57: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
+	7,   // 58: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
+	15,  // 59: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
+	74,  // 60: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
+	8,   // 61: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
+	53,  // 62: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
+	15,  // 63: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
+	60,  // 64: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
+	15,  // 65: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
+	13,  // 66: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
+	64,  // 67: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
+	75,  // 68: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
+	63,  // 69: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
+	15,  // 70: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	69,  // 71: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	9,   // 72: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	15,  // 73: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	10,  // 74: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	70,  // 75: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	15,  // 76: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	11,  // 77: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	15,  // 78: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	15,  // 79: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	13,  // 80: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	15,  // 81: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	19,  // 82: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	21,  // 83: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	24,  // 84: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	26,  // 85: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	29,  // 86: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	31,  // 87: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	37,  // 88: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	33,  // 89: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	42,  // 90: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	44,  // 91: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	46,  // 92: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	48,  // 93: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	51,  // 94: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	54,  // 95: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	56,  // 96: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	58,  // 97: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	61,  // 98: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	65,  // 99: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	67,  // 100: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	71,  // 101: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	20,  // 102: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	22,  // 103: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	25,  // 104: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	28,  // 105: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	30,  // 106: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	41,  // 107: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	38,  // 108: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	35,  // 109: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	43,  // 110: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	45,  // 111: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	47,  // 112: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	50,  // 113: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	52,  // 114: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	55,  // 115: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	57,  // 116: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	59,  // 117: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	62,  // 118: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	66,  // 119: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	68,  // 120: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	72,  // 121: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	102, // [102:122] is the sub-list for method output_type
+	82,  // [82:102] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }
@@ -5966,7 +6041,7 @@ func file_intentledger_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_ledger_proto_rawDesc), len(file_intentledger_v1_ledger_proto_rawDesc)),
-			NumEnums:      11,
+			NumEnums:      12,
 			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -538,6 +538,7 @@ func (m *ClaimRequest) CloneVT() *ClaimRequest {
 	r.AmountIsZero = m.AmountIsZero
 	r.StandsAlone = m.StandsAlone
 	r.Spelling = m.Spelling
+	r.StartUnread = m.StartUnread
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -793,6 +794,7 @@ func (m *ClaimResponse) CloneVT() *ClaimResponse {
 	r.Cancelled = m.Cancelled.CloneVT()
 	r.Advice = m.Advice
 	r.Refunded = m.Refunded
+	r.Unread = m.Unread
 	if rhs := m.Needs; rhs != nil {
 		tmpContainer := make([]*Claim, len(rhs))
 		for k, v := range rhs {
@@ -2440,6 +2442,9 @@ func (this *ClaimRequest) EqualVT(that *ClaimRequest) bool {
 	if this.Spelling != that.Spelling {
 		return false
 	}
+	if this.StartUnread != that.StartUnread {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2796,6 +2801,9 @@ func (this *ClaimResponse) EqualVT(that *ClaimResponse) bool {
 		return false
 	}
 	if this.Refunded != that.Refunded {
+		return false
+	}
+	if this.Unread != that.Unread {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5354,6 +5362,13 @@ func (m *ClaimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartUnread != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartUnread))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Spelling != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Spelling))
@@ -6116,6 +6131,16 @@ func (m *ClaimResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unread {
+		i--
+		if m.Unread {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Refunded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refunded))
@@ -8884,6 +8909,9 @@ func (m *ClaimRequest) SizeVT() (n int) {
 	if m.Spelling != 0 {
 		n += 6
 	}
+	if m.StartUnread != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartUnread))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9128,6 +9156,9 @@ func (m *ClaimResponse) SizeVT() (n int) {
 	}
 	if m.Refunded != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refunded))
+	}
+	if m.Unread {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14149,6 +14180,25 @@ func (m *ClaimRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Spelling = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartUnread", wireType)
+			}
+			m.StartUnread = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartUnread |= StartUnread(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15692,6 +15742,26 @@ func (m *ClaimResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25161,6 +25231,25 @@ func (m *ClaimRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Spelling = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartUnread", wireType)
+			}
+			m.StartUnread = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartUnread |= StartUnread(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26740,6 +26829,26 @@ func (m *ClaimResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -290,7 +290,7 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 	}
 	x.holdAmount(c, r, v.base)
 	inherited, blamed := x.recordNeeds(c, r.Needs, v.needs)
-	flags |= c.flags | inherited | x.flagsAskedBy(r, v.needs)
+	flags |= c.flags | inherited | x.flagsAskedBy(r, v.needs) | unreadIfAsked(r, c)
 	if lag := x.workerLagMs(r.WorkerTimeMs); lag > 0 || flags != 0 {
 		f := x.move(c, claimed, causeNoted)
 		f.status.flags, f.status.workerLagMs, f.status.blamed = flags, lag, blamed

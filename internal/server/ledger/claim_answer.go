@@ -29,7 +29,7 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		response.Granted, response.Refunded = !r.Dry.NeedsOnly, x.refundedFor(r, &v.slot)
 		response.Needs = x.showList(v.needs, MaxListedClaims, MaxListedPayloadBytes)
 	case c.state == claimed:
-		response.Granted, response.Claim = true, x.show(c)
+		response.Granted, response.Claim, response.Unread = true, x.show(c), c.flags.has(flagUnread)
 		if x.graph != nil {
 			response.Needs = x.showList(x.confirmedNeeds(c), MaxListedClaims, MaxListedPayloadBytes)
 			response.Cancelled = advice.Summarize(x.showMadeRoom(x.baseOf(c)))

@@ -109,7 +109,7 @@ type replica struct {
 
 func newReplica(tb testing.TB, tuning *ledger.Tuning) *replica {
 	r := &replica{tb: tb, store: &memStore{}, nowMs: 1_800_000_000_000}
-	r.env = &ledger.Env{Cluster: "cluster", Store: r.store, Tuning: tuning, Level: release.Level}
+	r.env = &ledger.Env{Cluster: "cluster", Store: r.store, Tuning: tuning, Level: release.Level, NeedsToken: func(_, provider string) bool { return provider == "keyed" }}
 	r.env.CannotCancel = func(_, provider string) bool { return provider == r.noCancel }
 	r.Task = ledger.New(r.env, key)
 	return r

@@ -2,6 +2,15 @@ package ledger
 
 import v1 "intentledger/api/intentledger/v1"
 
+// unreadIfAsked returns the flag of a new grant that starts as unread. Its worker then has nothing to get
+// through if it stops before its call, however it stops. A worker that does not ask may send at once.
+func unreadIfAsked(r *v1.ClaimRequest, c *claim) flags {
+	if r.StartUnread == v1.StartUnread_START_UNREAD_ALWAYS || r.StartUnread == v1.StartUnread_START_UNREAD_IF_NEEDED && c.needsToken {
+		return flagUnread
+	}
+	return 0
+}
+
 // mark records whether a claim's tool has been given its token. A claim that is fenced while it
 // is marked unread made no call, so no check may make one for it. With an amount it records that instead.
 func (x *call) mark(r *v1.MarkRequest) *v1.Result {

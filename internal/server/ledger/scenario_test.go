@@ -23,7 +23,7 @@ import (
 //	decide STEP/EPOCH KEY VALUE [revise]
 //	finish STEP/EPOCH [result=];  release STEP/EPOCH;  expire STEP/EPOCH
 //	claim STEP/EPOCH ID KIND [subject= span=FROM:TO provider= request= budget= amount= decide=KEY:VALUE wait]
-//	      [strict lag= dry cancelled=ID,... beside=KIND/SPAN/AMOUNT,...]
+//	      [unread=IF_NEEDED|ALWAYS strict lag= dry cancelled=ID,... beside=KIND/SPAN/AMOUNT,...]
 //	      [needs=ID,@KIND,... on-loss replaces=ID swaps=ID amends=ID seq=]
 //	group STEP/EPOCH ID KIND [as claim] + ID KIND [as claim] + ...
 //	report ID OUTCOME [receipt= amount=];  standing [after=];  fence STEP/EPOCH;  calls STEP [older=]
@@ -281,6 +281,7 @@ func claimRequest(w words) *v1.ClaimRequest {
 		Provider: cmp.Or(w.text("provider"), "p"), Request: []byte(w.text("request")),
 		Budget: w.text("budget"), Amount: integer(w.text("amount")), WaitMs: w.waitMs(),
 		Strict: w.has("strict"), CancelOnLoss: w.has("on-loss"),
+		StartUnread: v1.StartUnread(v1.StartUnread_value["START_UNREAD_"+w.text("unread")]),
 	}
 	if w.has("dry") {
 		r.Dry = &v1.DryRun{}
@@ -423,7 +424,7 @@ func (s *script) describeFollows(c *v1.Claim) (text string) {
 }
 
 func (s *script) describeGrant(r *v1.ClaimResponse) string {
-	text := when(r.Granted, "granted") + when(!r.Granted, "exists") + when(r.Differs, ", differs") + s.describeClaims(r.Claim)
+	text := when(r.Granted, "granted") + when(!r.Granted, "exists") + when(r.Differs, ", differs") + when(r.Unread, ", unread") + s.describeClaims(r.Claim)
 	text += when(r.AmendedTo != nil, " now%s", s.describeClaims(r.AmendedTo))
 	for _, base := range r.Needs {
 		text += " needs=" + s.ids[base.Token]
