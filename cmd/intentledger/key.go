@@ -106,10 +106,14 @@ func runKeyRevoke(ctx context.Context, args []string) error {
 		return err
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
-		if _, err := client.Admin.RevokeKey(ctx, &v1.RevokeKeyRequest{Name: name}); err != nil {
+		response, err := client.Admin.RevokeKey(ctx, &v1.RevokeKeyRequest{Name: name})
+		if err != nil {
 			return err
 		}
 		fmt.Printf("Revoked the key %s.\n", name)
+		if len(response.Unreached) > 0 {
+			fmt.Fprintf(os.Stderr, "These nodes have not confirmed that, and may honour the key until they hear from a peer: %q\n", response.Unreached)
+		}
 		return nil
 	})
 }

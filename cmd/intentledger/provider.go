@@ -9,6 +9,8 @@ import (
 	"os"
 	"strconv"
 
+	"connectrpc.com/connect/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/tools/apiclient"
 )
@@ -83,16 +85,8 @@ func runProviderSet(ctx context.Context, args []string) error {
 		return err
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
-		before, err := findProvider(ctx, client, name)
+		before, settings, err := editProvider(ctx, client, name, edits)
 		if err != nil {
-			return err
-		}
-		// It carries the version that was read, so it cannot weaken what was set meanwhile.
-		settings := cmp.Or(before.CloneVT(), &v1.SetProviderRequest{Name: name})
-		for _, edit := range edits {
-			edit(settings)
-		}
-		if _, err := client.Ledger.SetProvider(ctx, settings); err != nil {
 			return err
 		}
 		if before != nil && shortensBound(before, settings) {
@@ -105,6 +99,23 @@ func runProviderSet(ctx context.Context, args []string) error {
 		}
 		return printProviders(settings)
 	})
+}
+
+// editProvider starts again whenever the settings change between its read and its write. before is nil for a new provider.
+func editProvider(ctx context.Context, client *apiclient.Client, name string, edits []func(*v1.SetProviderRequest)) (before, after *v1.SetProviderRequest, err error) {
+	for {
+		if before, err = findProvider(ctx, client, name); err != nil {
+			return nil, nil, err
+		}
+		after = cmp.Or(before.CloneVT(), &v1.SetProviderRequest{Name: name})
+		after.IfVersion = new(after.Version)
+		for _, edit := range edits {
+			edit(after)
+		}
+		if _, err = client.Ledger.SetProvider(ctx, after); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			return before, after, err
+		}
+	}
 }
 
 func shortensBound(before, after *v1.SetProviderRequest) bool {

@@ -170,7 +170,7 @@ func (r *rewind) changeSomething() {
 }
 
 func (r *rewind) readDirectory() *directory.Map {
-	return directory.NewMap(r.insist(&wire.Command{Kind: &wire.Command_ReadDirectory{ReadDirectory: &wire.ReadDirectory{}}}).Directory)
+	return directory.NewMap(r.insist(wire.ReadDirectoryCommand()).Directory)
 }
 
 func (r *rewind) revokeKey() {

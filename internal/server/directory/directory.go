@@ -171,7 +171,7 @@ func (m *Machine) Judge(pulled iter.Seq[*call.Request]) ([]byte, func(answer boo
 func answeredWithDirectory(c *wire.Command) bool {
 	switch c.Kind.(type) {
 	case *wire.Command_Settled, *wire.Command_Sighting, *wire.Command_KnownLevel, *wire.Command_Op, *wire.Command_WorkerSeen,
-		*wire.Command_ProviderSpread, *wire.Command_Relist:
+		*wire.Command_ProviderSpread, *wire.Command_Relist, *wire.Command_FirstKey:
 		return false
 	}
 	return true
@@ -214,6 +214,8 @@ func (d draft) change(c *wire.Command) *v1.Result {
 		return d.putKey(kind.PutKey)
 	case *wire.Command_RevokeKey:
 		return d.revokeKey(kind.RevokeKey)
+	case *wire.Command_FirstKey:
+		d.noteFirstKey(kind.FirstKey)
 	case *wire.Command_Op:
 		return d.setProvider(c.Namespace, kind.Op.GetSetProvider())
 	case *wire.Command_WorkerSeen:
@@ -275,6 +277,8 @@ func (m *Machine) isAboutStranger(c *wire.Command) bool {
 	switch kind := c.Kind.(type) {
 	case *wire.Command_Sighting:
 		return noMember(kind.Sighting.Member)
+	case *wire.Command_FirstKey:
+		return noMember(kind.FirstKey.Member)
 	case *wire.Command_Settled:
 		return noGroup(kind.Settled.Group)
 	case *wire.Command_Relist:

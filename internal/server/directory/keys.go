@@ -2,15 +2,23 @@ package directory
 
 import (
 	"bytes"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/apikey"
 	"intentledger/internal/server/wire"
 )
 
 // MaxKeys keeps the directory, which every node holds, small.
 const MaxKeys = 10_000
+
+// ClusterNamespace is the namespace of a key that administers the whole cluster.
+const ClusterNamespace = "*"
+
+// FirstKeysLevel is the first at which the directory lists the members' first keys.
+const FirstKeysLevel = 2
 
 func (d draft) putKey(key *wire.StoredKey) *v1.Result {
 	switch i, known := d.ofKey[key.Key.GetName()]; {
@@ -31,7 +39,67 @@ func (d draft) revokeKey(name string) *v1.Result {
 	if !known {
 		return wire.Errorf(connect.CodeNotFound, "there is no key named %q", name)
 	}
+	// Before any member has named its first key, the directory cannot tell which keys operate the cluster.
+	if len(d.FirstKeys) > 0 {
+		if refusal := CheckRevocation(Keys(d.Directory), name); refusal != nil {
+			return wire.Failed(refusal)
+		}
+	}
 	d.Keys[i] = d.Keys[i].CloneVT()
 	d.Keys[i].Key.Revoked = true
 	return nil
+}
+
+// CheckRevocation refuses that of the last key that operates the cluster. all must hold the named key.
+func CheckRevocation(all []*wire.StoredKey, name string) *v1.Error {
+	operators := slices.DeleteFunc(slices.Clone(all), func(k *wire.StoredKey) bool { return k.Key.Namespace != ClusterNamespace || k.Key.Revoked })
+	if len(operators) != 1 || operators[0].Key.Name != name {
+		return nil
+	}
+	return wire.Errorf(connect.CodeFailedPrecondition,
+		"%q is the last key that operates the cluster; first create another operator's key in the namespace %q", name, ClusterNamespace).GetError()
+}
+
+// FirstKey is the key whose hash came with a node's certificates.
+func FirstKey(hash apikey.Hash) *wire.StoredKey {
+	return &wire.StoredKey{
+		Key:  &v1.Key{Name: apikey.FirstName(hash), Namespace: ClusterNamespace, Role: v1.Role_ROLE_OPERATOR},
+		Hash: hash[:],
+	}
+}
+
+// Keys returns a new list of the stored keys, and of the first keys that present members honour.
+func Keys(d *wire.Directory) []*wire.StoredKey {
+	keys := slices.Clone(d.GetKeys())
+	for _, use := range d.GetFirstKeys() {
+		if slices.ContainsFunc(use.Members, func(id uint64) bool { return !d.Members[id-1].Removed }) {
+			keys = WithKey(keys, FirstKey(apikey.Hash(use.Hash)))
+		}
+	}
+	return keys
+}
+
+// WithKey adds a key to a list, unless that has an entry for its secret.
+func WithKey(keys []*wire.StoredKey, key *wire.StoredKey) []*wire.StoredKey {
+	if slices.ContainsFunc(keys, func(k *wire.StoredKey) bool { return bytes.Equal(k.Hash, key.Hash) }) {
+		return keys
+	}
+	return append(keys, key)
+}
+
+// noteFirstKey replaces the first key that a member had before, if any.
+func (d draft) noteFirstKey(first *wire.FirstKey) {
+	isKey := func(use *wire.FirstKeyUse) bool { return bytes.Equal(use.Hash, first.Hash) }
+	if !slices.ContainsFunc(d.FirstKeys, isKey) {
+		d.FirstKeys = append(d.FirstKeys, &wire.FirstKeyUse{Hash: first.Hash})
+	}
+	for _, use := range d.FirstKeys {
+		switch at := slices.Index(use.Members, first.Member); {
+		case isKey(use) && at < 0:
+			use.Members = append(use.Members, first.Member)
+		case !isKey(use) && at >= 0:
+			use.Members = slices.Delete(use.Members, at, at+1)
+		}
+	}
+	d.FirstKeys = slices.DeleteFunc(d.FirstKeys, func(use *wire.FirstKeyUse) bool { return len(use.Members) == 0 })
 }

@@ -49,10 +49,15 @@ func (d draft) noteWorker(seen *wire.Provider) {
 // neither a late copy of a request nor an old worker can.
 func (d draft) setProvider(namespace string, asked *v1.SetProviderRequest) *v1.Result {
 	place, known := d.ofProvider[chores.Provider{Namespace: namespace, Name: asked.Name}]
+	ifVersion := asked.IfVersion
+	asked.IfVersion = nil
 	if !known {
 		return d.addProvider(namespace, asked)
 	}
 	current := heeded(d.Providers[place].Settings)
+	if ifVersion != nil && *ifVersion != current.Version {
+		return refuseStaleEdit(current, asked)
+	}
 	weakened := wire.Weakenings(current, asked)
 	if len(weakened) == 0 || asked.Version == current.Version {
 		d.replaceSettings(place, asked)
@@ -66,10 +71,23 @@ func (d draft) setProvider(namespace string, asked *v1.SetProviderRequest) *v1.R
 	if kept.Version != current.Version {
 		message += ". Only its stricter settings were applied"
 	}
+	return conflict(message, kept.Version)
+}
+
+// refuseStaleEdit lets through only a request for what stands, which may be the repeat of the one that set it.
+func refuseStaleEdit(current, asked *v1.SetProviderRequest) *v1.Result {
+	asked.Version = current.Version
+	if asked.EqualVT(current) {
+		return providerSet(current)
+	}
+	return conflict(fmt.Sprintf("CONFLICT: provider %q has changed since it was read, and is at version %d", asked.Name, current.Version), current.Version)
+}
+
+func conflict(message string, version uint64) *v1.Result {
 	return wire.Failed(&v1.Error{
 		Code:    uint32(connect.CodeFailedPrecondition),
 		Message: message,
-		Refusal: &v1.Refusal{Reason: v1.Reason_REASON_CONFLICT, Version: kept.Version},
+		Refusal: &v1.Refusal{Reason: v1.Reason_REASON_CONFLICT, Version: version},
 	})
 }
 
@@ -111,13 +129,13 @@ func providerSet(settings *v1.SetProviderRequest) *v1.Result {
 }
 
 // heeded corrects settings that format 1 stored. They have no version, and may have a bound of 0,
-// with which one miss would free a slot.
+// with which one miss would free a slot. A leader of level 1 also stores the condition of a request.
 func heeded(s *v1.SetProviderRequest) *v1.SetProviderRequest {
-	if s.Version != 0 {
+	if s.Version != 0 && s.IfVersion == nil {
 		return s
 	}
 	s = s.CloneVT()
-	s.Version = 1
+	s.Version, s.IfVersion = max(s.Version, 1), nil
 	if s.GetLateCallBoundMs() == 0 {
 		s.LateCallBoundMs = nil
 	}

@@ -223,3 +223,28 @@ func BenchmarkSetProvider(b *testing.B) {
 		})
 	}
 }
+
+func TestAnEditOfSettingsThatHaveChangedLeavesNoTrace(t *testing.T) {
+	d := newDraft(&wire.Directory{}, newPlaces())
+	edit := func(read uint64, keysPerItem bool, maxChecks uint32) *v1.Result {
+		return d.setProvider("ns", &v1.SetProviderRequest{Name: "p", Version: read, IfVersion: &read, KeysPerItem: keysPerItem, MaxChecks: maxChecks})
+	}
+	for _, step := range []struct {
+		what    string
+		result  *v1.Result
+		refused bool
+	}{
+		{"the first settings", edit(0, false, 1), false},
+		{"rival first settings", edit(0, false, 2), true},
+		{"an edit", edit(1, true, 1), false},
+		{"its repeat", edit(1, true, 1), false},
+		{"a rival edit", edit(1, false, 8), true},
+	} {
+		if (step.result.GetError().GetRefusal().GetReason() == v1.Reason_REASON_CONFLICT) != step.refused {
+			t.Errorf("%s is answered %v", step.what, step.result)
+		}
+	}
+	if got := d.Providers[0].Settings; !got.EqualVT(&v1.SetProviderRequest{Name: "p", Version: 2, KeysPerItem: true, MaxChecks: 1}) {
+		t.Errorf("the settings are %v", got)
+	}
+}

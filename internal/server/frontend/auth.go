@@ -1,10 +1,12 @@
 package frontend
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,13 +18,14 @@ import (
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/common/apikey"
 	"intentledger/internal/server/budget"
+	"intentledger/internal/server/directory"
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/wire"
 )
 
 const (
 	// ClusterNamespace is the namespace of a key that administers the whole cluster.
-	ClusterNamespace = "*"
+	ClusterNamespace = directory.ClusterNamespace
 	// DefaultNamespace holds the tasks and providers of such keys, and of keyless callers.
 	DefaultNamespace = "default"
 )
@@ -94,15 +97,12 @@ func (who *identity) choose(namespace string) error {
 // A keyring checks keys against the node's cache of the directory. A nil keyring is that of
 // a keyless node.
 //
-// The first key, whose hash comes with the node's certificates, counts as being in the
-// directory until the directory has its own entry for it, which it gets on being revoked.
+// The first key, whose hash comes with the node's certificates, counts as being in the directory until
+// the directory has its own entry for it, which it gets on being revoked. Other nodes may have another.
 type keyring struct {
 	host  Host
 	first *wire.StoredKey
 	index atomic.Pointer[keyIndex]
-	// informed is false from a start on an empty disk until a lookup has succeeded. The directory
-	// that such a node is first shown may be a peer's from before a key was revoked.
-	informed atomic.Bool
 
 	waiting *budget.Budget
 	turn    sync.Mutex // Held for a lookup and the pause after it.
@@ -129,25 +129,39 @@ var (
 )
 
 func newKeyring(host Host, first apikey.Hash) *keyring {
-	k := &keyring{
-		host: host,
-		first: &wire.StoredKey{
-			Key:  &v1.Key{Name: apikey.FirstName(first), Namespace: ClusterNamespace, Role: v1.Role_ROLE_OPERATOR},
-			Hash: first[:],
-		},
+	return &keyring{
+		host:    host,
+		first:   directory.FirstKey(first),
 		waiting: budget.NewCount("node", maxKeyLookups, "requests with keys that it has to look up"),
 	}
-	k.informed.Store(host.Directory() != nil)
-	return k
 }
 
-// getInformed does not wait for a request, by when the directory might have no majority.
-func (k *keyring) getInformed(ctx context.Context) {
-	for ; !k.informed.Load() && ctx.Err() == nil; time.Sleep(keyLookupEvery) {
-		if k.host.Directory() != nil {
-			_ = k.refresh(ctx)
+// listFirstKey tells the directory which first key this node honours, so that every node can list and
+// revoke it. A recovery may lose that, so it keeps watch.
+func (k *keyring) listFirstKey(ctx context.Context) {
+	isOwn := func(use *wire.FirstKeyUse) bool { return bytes.Equal(use.Hash, k.first.Hash) }
+	for told := false; ctx.Err() == nil; time.Sleep(keyLookupEvery) {
+		d := k.host.Directory()
+		if d.GetLevel() < directory.FirstKeysLevel || told && slices.ContainsFunc(d.FirstKeys, isOwn) {
+			continue
 		}
+		replies := make(chan *wire.Reply, 1)
+		command := &wire.Command{Kind: &wire.Command_FirstKey{FirstKey: &wire.FirstKey{Hash: k.first.Hash}}}
+		k.host.Submit(&node.Call{Command: command, Done: func(reply *wire.Reply) { replies <- reply }})
+		told = (<-replies).GetResult().GetError() == nil
 	}
+}
+
+// freshnessFor is what a request needs of the node's copy of the directory. An operator must be able to
+// watch and mend a node that finds no majority.
+func freshnessFor(path string) node.Freshness {
+	switch path {
+	case ledgerv1connect.AdminInitProcedure, ledgerv1connect.AdminStatusProcedure:
+		return node.Borrowed
+	case ledgerv1connect.AdminVouchProcedure, "/metrics":
+		return node.Stored
+	}
+	return node.Current
 }
 
 // authenticate judges a request's Authorization header.
@@ -164,18 +178,19 @@ func (k *keyring) authenticate(r *http.Request) (*identity, error) {
 		return nil, errUnknownKey
 	}
 	// Without a directory, as on an emptied disk, nothing says whether the first key was revoked.
-	forOutsiders := r.URL.Path == ledgerv1connect.AdminInitProcedure || r.URL.Path == ledgerv1connect.AdminStatusProcedure
-	if k.host.Directory() == nil && !forOutsiders {
+	needed := freshnessFor(r.URL.Path)
+	if k.host.Directory() == nil && needed > node.Borrowed {
 		return nil, errNoCluster
 	}
 	who := &identity{hash: apikey.HashOf(secret)}
-	if who.key = k.find(who.hash); who.key == nil || !k.informed.Load() && !forOutsiders {
-		// The key may have been made a moment ago, through another node.
-		if err := k.refresh(r.Context()); err != nil {
+	inDoubt := func() bool { return k.host.Freshness() < needed || k.find(who.hash) == nil }
+	if inDoubt() {
+		// The key may have been made a moment ago through another node, or revoked while this one was down.
+		if err := k.refresh(r.Context()); err != nil && inDoubt() {
 			return nil, err
 		}
-		who.key = k.find(who.hash)
 	}
+	who.key = k.find(who.hash)
 	if err := k.check(who); err != nil || !chooses {
 		return who, err
 	}
@@ -198,10 +213,10 @@ func (k *keyring) check(who *identity) error {
 
 // find takes no care over timing, which could reveal only part of a hash.
 func (k *keyring) find(hash apikey.Hash) *v1.Key {
-	directory, index := k.host.Directory(), k.index.Load()
-	if index == nil || index.of != directory {
-		index = &keyIndex{of: directory, byHash: map[apikey.Hash]*v1.Key{apikey.Hash(k.first.Hash): k.first.Key}}
-		for _, stored := range directory.GetKeys() {
+	d, index := k.host.Directory(), k.index.Load()
+	if index == nil || index.of != d {
+		index = &keyIndex{of: d, byHash: map[apikey.Hash]*v1.Key{apikey.Hash(k.first.Hash): k.first.Key}}
+		for _, stored := range d.GetKeys() {
 			index.byHash[apikey.Hash(stored.Hash)] = stored.Key
 		}
 		k.index.Store(index)
@@ -239,14 +254,10 @@ func (k *keyring) look(l *lookup) {
 	k.next = nil
 	k.mu.Unlock()
 	k.host.Submit(&node.Call{Command: readDirectory(), Done: func(reply *wire.Reply) {
-		if l.failed = reply.GetResult().GetError(); l.failed == nil {
-			k.informed.Store(true)
-		}
+		l.failed = reply.GetResult().GetError()
 		close(l.done)
 		time.AfterFunc(keyLookupEvery, k.turn.Unlock)
 	}})
 }
 
-func readDirectory() *wire.Command {
-	return &wire.Command{Kind: &wire.Command_ReadDirectory{ReadDirectory: &wire.ReadDirectory{}}}
-}
+func readDirectory() *wire.Command { return wire.ReadDirectoryCommand() }

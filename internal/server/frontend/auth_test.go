@@ -135,7 +135,7 @@ func TestManualFindingCarriesItsActor(t *testing.T) {
 func TestNodeThatStartedEmptyTrustsNoKeyBeforeALookup(t *testing.T) {
 	secret := apikey.New()
 	hash := apikey.HashOf(secret)
-	host := &fakeHost{held: map[*node.Call]bool{}}
+	host := &fakeHost{held: map[*node.Call]bool{}, freshness: new(node.Borrowed)}
 	keys := newKeyring(host, hash)
 	host.directory.Store(&wire.Directory{}) // A peer's, from before the key was revoked.
 	r := httptest.NewRequest(http.MethodPost, getTask, nil)
@@ -153,5 +153,44 @@ func TestNodeThatStartedEmptyTrustsNoKeyBeforeALookup(t *testing.T) {
 	}
 	if _, err := keys.authenticate(r); !errors.Is(err, errRevokedKey) {
 		t.Errorf("with the directory it got %v", err)
+	}
+}
+
+func TestNodeThatHasJustStartedServesOnlyItsOperatorsTools(t *testing.T) {
+	secret := apikey.New()
+	host := &fakeHost{held: map[*node.Call]bool{}, freshness: new(node.Stored)}
+	host.directory.Store(&wire.Directory{})
+	host.answer = func(*wire.Command) *wire.Reply {
+		return &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "no majority")}
+	}
+	keys := newKeyring(host, apikey.HashOf(secret))
+	for path, served := range map[string]bool{
+		getTask: false, ledgerv1connect.AdminStatusProcedure: true, ledgerv1connect.AdminVouchProcedure: true, "/metrics": true,
+	} {
+		r := httptest.NewRequest(http.MethodPost, path, nil)
+		r.Header.Set("Authorization", "Bearer "+secret)
+		if _, err := keys.authenticate(r); (err == nil) != served {
+			t.Errorf("%s got %v", path, err)
+		}
+	}
+}
+
+func TestNodeTellsTheDirectoryOfItsFirstKey(t *testing.T) {
+	told := make(chan []byte)
+	host := &fakeHost{held: map[*node.Call]bool{}}
+	host.directory.Store(&wire.Directory{Level: 2})
+	host.answer = func(c *wire.Command) *wire.Reply {
+		select {
+		case told <- c.GetFirstKey().GetHash():
+		case <-t.Context().Done():
+		}
+		return &wire.Reply{}
+	}
+	hash := apikey.HashOf("first")
+	go newKeyring(host, hash).listFirstKey(t.Context())
+	for range 2 { // This directory never shows it.
+		if got := <-told; apikey.Hash(got) != hash {
+			t.Errorf("it names %x", got)
+		}
 	}
 }

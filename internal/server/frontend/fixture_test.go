@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -39,6 +40,7 @@ type fakeHost struct {
 	answer    func(*wire.Command) *wire.Reply
 	directory atomic.Pointer[wire.Directory]
 	submits   atomic.Int64
+	freshness *node.Freshness // nil for node.Current
 
 	admitForward node.AdmitForward
 
@@ -47,6 +49,8 @@ type fakeHost struct {
 }
 
 func (h *fakeHost) Directory() *wire.Directory { return h.directory.Load() }
+
+func (h *fakeHost) Freshness() node.Freshness { return *cmp.Or(h.freshness, new(node.Current)) }
 
 func (h *fakeHost) Replaced() <-chan string { return h.replaced }
 

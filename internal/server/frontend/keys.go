@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"regexp"
@@ -12,6 +11,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/apikey"
+	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
 
@@ -25,7 +25,7 @@ func (a adminService) CreateKey(ctx context.Context, r *v1.CreateKeyRequest) (*v
 	if err != nil {
 		return nil, err
 	}
-	neighbours := slices.DeleteFunc(slices.Clone(all), func(k *v1.Key) bool { return k.Namespace != key.Namespace })
+	neighbours := slices.DeleteFunc(slices.Clone(all), func(k *wire.StoredKey) bool { return k.Key.Namespace != key.Namespace })
 	if len(neighbours) >= maxKeysPerNamespace || len(all) >= maxKeys && key.Namespace != ClusterNamespace {
 		return nil, connect.Errorf(connect.CodeResourceExhausted,
 			"a namespace may have %d keys and a cluster %d, revoked ones included", maxKeysPerNamespace, maxKeys)
@@ -43,45 +43,53 @@ func (a adminService) RevokeKey(ctx context.Context, r *v1.RevokeKeyRequest) (*v
 	if err := checkName("name", r.Name); err != nil {
 		return nil, err
 	}
-	visible, err := a.ListKeys(ctx, nil)
+	visible, err := a.visibleKeys(ctx)
 	if err != nil {
 		return nil, err
 	}
-	at := slices.IndexFunc(visible.Keys, func(k *v1.Key) bool { return k.Name == r.Name })
+	at := slices.IndexFunc(visible, func(k *wire.StoredKey) bool { return k.Key.Name == r.Name })
 	if at < 0 {
 		return nil, connect.Errorf(connect.CodeNotFound, "no key is named %q", r.Name)
 	}
-	successor := func(k *v1.Key) bool { return k.Namespace == ClusterNamespace && !k.Revoked && k.Name != r.Name }
-	if visible.Keys[at].Namespace == ClusterNamespace && !slices.ContainsFunc(visible.Keys, successor) {
-		return nil, connect.Errorf(connect.CodeFailedPrecondition,
-			"%q is the last key that operates the cluster; first create another operator's key in the namespace %q", r.Name, ClusterNamespace)
+	// The directory judges this again in its log, once it knows the first keys.
+	if refusal := directory.CheckRevocation(visible, r.Name); refusal != nil {
+		return nil, connectError(refusal)
 	}
-	if first := a.s.keys.first; r.Name == first.Key.Name {
-		if err := a.putKey(ctx, first.CloneVT()); err != nil {
+	if strings.HasPrefix(r.Name, apikey.FirstPrefix) {
+		if err := a.putKey(ctx, visible[at].CloneVT()); err != nil {
 			return nil, err
 		}
 	}
-	if _, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_RevokeKey{RevokeKey: r.Name}}); err != nil {
+	reply, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_RevokeKey{RevokeKey: r.Name}})
+	if err != nil {
 		return nil, err
 	}
 	a.s.log.Info("revoked a key", "name", r.Name, "by", requestOf(ctx).who.key.Name)
-	return &v1.RevokeKeyResponse{}, nil
+	return &v1.RevokeKeyResponse{Unreached: reply.Unreached}, nil
 }
 
 func (a adminService) ListKeys(ctx context.Context, _ *v1.ListKeysRequest) (*v1.ListKeysResponse, error) {
+	visible, err := a.visibleKeys(ctx)
+	var keys []*v1.Key
+	for _, k := range visible {
+		keys = append(keys, k.Key)
+	}
+	slices.SortFunc(keys, func(a, b *v1.Key) int { return strings.Compare(a.Name, b.Name) })
+	return &v1.ListKeysResponse{Keys: keys}, err
+}
+
+func (a adminService) visibleKeys(ctx context.Context) ([]*wire.StoredKey, error) {
 	who := requestOf(ctx).who
 	if err := who.needOperator(who.key.Namespace); err != nil {
 		return nil, err
 	}
 	keys, err := a.allKeys(ctx)
-	keys = slices.DeleteFunc(keys, func(k *v1.Key) bool { return !who.sees(k.Namespace) })
-	slices.SortFunc(keys, func(a, b *v1.Key) int { return strings.Compare(a.Name, b.Name) })
-	return &v1.ListKeysResponse{Keys: keys}, err
+	return slices.DeleteFunc(keys, func(k *wire.StoredKey) bool { return !who.sees(k.Key.Namespace) }), err
 }
 
 // allKeys reads the directory, and so also finds out whether the caller's key still stands:
 // a node that is behind must not let a revoked key make another.
-func (a adminService) allKeys(ctx context.Context) ([]*v1.Key, error) {
+func (a adminService) allKeys(ctx context.Context) ([]*wire.StoredKey, error) {
 	ring := a.s.keys
 	if ring == nil {
 		// Anyone on the machine could leave a key behind that works once the cluster is secured.
@@ -93,15 +101,7 @@ func (a adminService) allKeys(ctx context.Context) ([]*v1.Key, error) {
 	if err := ring.check(requestOf(ctx).who); err != nil {
 		return nil, err
 	}
-	var keys []*v1.Key
-	stored := a.s.host.Directory().GetKeys()
-	for _, k := range stored {
-		keys = append(keys, k.Key)
-	}
-	if !slices.ContainsFunc(stored, func(k *wire.StoredKey) bool { return bytes.Equal(k.Hash, ring.first.Hash) }) {
-		keys = append(keys, ring.first.Key)
-	}
-	return keys, nil
+	return directory.WithKey(directory.Keys(a.s.host.Directory()), ring.first), nil
 }
 
 func (a adminService) putKey(ctx context.Context, key *wire.StoredKey) error {

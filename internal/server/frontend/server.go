@@ -39,6 +39,7 @@ type Host interface {
 	Submit(calls ...*node.Call)
 	Abandon(c *node.Call)
 	Directory() *wire.Directory
+	Freshness() node.Freshness
 	Vitals(done func(*tally.Vitals))
 	Replaced() <-chan string
 	Sockets() []*socket.Set
@@ -142,7 +143,7 @@ func newServer(c Config, l limits) *Server {
 	go s.keepAlive(s.life)
 	go s.announceSilence(s.life)
 	if s.keys != nil {
-		go s.keys.getInformed(s.life)
+		go s.keys.listFirstKey(s.life)
 	}
 	s.http = &http.Server{
 		Handler:           handler,

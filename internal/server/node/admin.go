@@ -34,6 +34,13 @@ func (n *control) serveOwn(c *Call) (taken bool) {
 		n.releaseHold(c, kind.ReleaseHold)
 	case *wire.Command_Vouch:
 		n.vouch(c, kind.Vouch)
+	case *wire.Command_RevokeKey:
+		n.revoke(c)
+	case *wire.Command_StoreDirectory:
+		n.awaitStore(c)
+	case *wire.Command_FirstKey:
+		kind.FirstKey.Member = n.id
+		return false
 	default:
 		return false
 	}

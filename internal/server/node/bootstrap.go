@@ -204,6 +204,7 @@ func (n *control) adopt(d *wire.Directory, self uint64) {
 		// Its groups may need it for their first majority, so a founder that hears of the
 		// cluster late starts where the others did.
 		trust, d = replica.Founding, directory.First(d)
+		n.setFreshness(Stored)
 		m := directory.NewMap(d)
 		for id := range m.Groups() {
 			if slices.Contains(m.Replicas(id), self) {

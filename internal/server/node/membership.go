@@ -24,11 +24,14 @@ type membership struct {
 	dir *directory.Map // nil until the node belongs to a cluster
 	id  uint64
 	// stored is the version that is durable here.
-	stored    *directory.Map
-	savingOwn bool
-	saveOwnAt time.Duration
+	stored        *directory.Map
+	savingOwn     bool
+	saveOwnAt     time.Duration
+	saveSoon      bool // the stored record is out of date, whatever its version
+	storeRequests []storeRequest
 
 	comparison
+	freshening
 
 	tellLevelAt time.Duration
 	sightAt     time.Duration
@@ -112,7 +115,9 @@ func (n *control) tickMembership() {
 		n.Disk().EndNode(ErrFormerMember)
 		return
 	}
+	n.tickFreshness()
 	n.saveDirectory()
+	n.answerStoreRequests()
 	n.awaitCopies()
 	n.offerCopies()
 	if n.now < n.sightAt || n.removed() {

@@ -16,8 +16,11 @@ import (
 // Saving the directory flushes the state, so it is not done for every version.
 const saveOwnEvery = 500 * time.Millisecond
 
-// idKey holds the node's id, beside its copy of the directory in storage.OwnGroup.
-var idKey = []byte("id")
+// These are beside the node's copy of the directory in storage.OwnGroup.
+var (
+	idKey       = []byte("id")
+	borrowedKey = []byte("borrowed") // It is there while the copy is Borrowed.
+)
 
 // recover enters the cluster that the disk belongs to, if there is one. No loop runs yet.
 func (n *control) recover() error {
@@ -46,6 +49,9 @@ func (n *control) recover() error {
 		n.Log.Warn("the data folder lacks writes that this node has acknowledged: it is an old copy, or has lost the end of its log")
 		trust = replica.Contradicted
 	}
+	if record.Get(borrowedKey) == nil {
+		n.setFreshness(Stored)
+	}
 	stored := n.enter(d, id)
 	for _, s := range n.set.Shards {
 		s.Enter(stored, trust)
@@ -65,9 +71,11 @@ func (n *control) forgetAllGroups() {
 // has no majority.
 func (n *control) saveDirectory() {
 	next := n.dir
-	if next == n.stored || n.savingOwn || n.now < n.saveOwnAt {
+	due := next != n.stored && (n.now >= n.saveOwnAt || len(n.storeRequests) > 0)
+	if n.savingOwn || !due && !n.saveSoon {
 		return
 	}
+	n.saveSoon = false
 	n.storeOwn(next.Directory, n.id, func() {
 		n.setStored(next)
 		n.tellShards(func(s *shard.Shard) { s.Place(next) })
@@ -80,6 +88,11 @@ func (n *control) storeOwn(d *wire.Directory, id uint64, then func()) {
 	own := state.Group(storage.OwnGroup)
 	batch := own.NewBatch()
 	batch.Put(idKey, binary.AppendUvarint(nil, id))
+	if n.copyFreshness() == Borrowed {
+		batch.Put(borrowedKey, []byte{1})
+	} else {
+		batch.Delete(borrowedKey)
+	}
 	directory.Put(batch, d)
 	n.Disk().Work(func() error {
 		if err := own.Write(batch, storage.Mark{}); err != nil {

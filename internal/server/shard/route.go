@@ -86,7 +86,7 @@ func (s *Shard) route(c *Call) {
 	case op.GetRenew() != nil:
 		s.renew(c, op.GetRenew())
 	case op.GetSettle() != nil:
-		s.settle(c, op.GetSettle())
+		s.confirmBounds(op.GetSettle(), func() { s.settle(c, op.GetSettle()) })
 	default:
 		s.dispatchTo(someGroupOf(s.dir, &c.request), c)
 	}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/shard"
+	"intentledger/internal/server/wire"
+)
+
+// Freshness says how far a node's copy of the directory can be trusted to show the keys that were revoked.
+type Freshness int32
+
+const (
+	// Borrowed: the node lost its disk, and was shown a peer's copy, which may be of any age. Only a read
+	// from the directory's majority ends this, and a restart does not.
+	Borrowed Freshness = iota
+	// Stored: the node has just started, and its copy lacks whatever changed while it was down.
+	Stored
+	// Current: it has taken its peers' newest copy since it started.
+	Current
+)
+
+const (
+	readAgainAfter = 100 * time.Millisecond
+	// A node that has found no majority among its own groups by this time looks among all.
+	askEveryoneAfter = 2 * time.Second
+)
+
+// freshening takes a node's copy to Current.
+type freshening struct {
+	freshness atomic.Int32
+	reading   bool
+	readAt    time.Duration
+}
+
+// Freshness is that of the node's copy of the directory. Any goroutine may call it.
+func (n *Node) Freshness() Freshness { return n.control.copyFreshness() }
+
+func (n *control) copyFreshness() Freshness { return Freshness(n.freshness.Load()) }
+
+func (n *control) setFreshness(f Freshness) { n.freshness.Store(int32(f)) }
+
+func (n *control) tickFreshness() {
+	switch n.copyFreshness() {
+	case Borrowed:
+		n.readFromMajority()
+	case Stored:
+		if n.hasPeersNewest() {
+			n.setFreshness(Current)
+		}
+	case Current:
+	}
+}
+
+func (n *control) readFromMajority() {
+	if n.reading || n.now < n.readAt {
+		return
+	}
+	n.reading = true
+	n.AskGroup(directory.Group, wire.ReadDirectoryCommand(), shard.Patiently, func(reply *wire.Reply) {
+		n.reading, n.readAt = false, n.now+readAgainAfter
+		n.followCopy()
+		if reply.Directory != nil && directory.Includes(n.dir.Directory, reply.Directory.Version) {
+			n.setFreshness(Current)
+			n.saveSoon = true
+		}
+	})
+}
+
+// hasPeersNewest reports whether the node has caught up with a majority of some group, as a request would need,
+// and with each neighbour and keeper of the directory that answers. The directory itself needs no majority.
+func (n *control) hasPeersNewest() bool {
+	majority, allNear := false, true
+	for group := range n.dir.Groups() {
+		holders := n.dir.Replicas(group)
+		near := group == directory.Group || slices.Contains(holders, n.id)
+		if !near && n.now < askEveryoneAfter {
+			continue
+		}
+		unheard := slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return n.caughtUpWith(id, 0) })
+		majority = majority || len(holders)-len(unheard) > len(n.dir.Placements[group].Target)/2
+		allNear = allNear && (!near || !slices.ContainsFunc(unheard, func(id uint64) bool { return !n.Silent(id) }))
+	}
+	return majority && allNear
+}
