@@ -1,6 +1,12 @@
 package api
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
 	"testing"
 
 	"intentledger/internal/tools/localcluster"
@@ -66,4 +72,27 @@ func TestClaimsNeverPassesForEmpty(t *testing.T) {
 func TestClaimsSucceedsOnAClusterWithoutKeys(t *testing.T) {
 	k := callerOf(t, clustertest.Start(t, 1), 0)
 	newShell(t).want(0, "Listed 0 of 0 waiting claims.", "claims --addr %s", k.addr)
+}
+
+func TestSetKeepsAChangeThatLandsBetweenItsReadAndItsWrite(t *testing.T) {
+	s := newShell(t)
+	k := callerOf(t, clustertest.Start(t, 1), 0)
+	s.want(0, "hotels", "provider set hotels --addr %s --max-checks 1", k.addr)
+
+	var rival sync.Once
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: k.addr})
+	front := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/SetProvider") {
+			rival.Do(func() { s.try("provider set hotels --addr %s --capacity 5", k.addr) })
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	front.Config.Protocols = new(http.Protocols)
+	front.Config.Protocols.SetHTTP1(true)
+	front.Config.Protocols.SetUnencryptedHTTP2(true)
+	front.Start()
+	defer front.Close()
+
+	s.want(0, "hotels", "provider set hotels --addr %s --max-checks 8", front.Listener.Addr())
+	k.ok("Review/ListProviders", `{}`).has("providers.0.capacity", "5", "providers.0.maxChecks", "8")
 }

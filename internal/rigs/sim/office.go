@@ -26,9 +26,17 @@ func (s *shape) initCommand() *wire.Command {
 
 // createCluster does what an operator does: start the nodes, see that they have met, and init.
 func (a *actor) createCluster() {
+	a.startNodes()
+	a.initNodes()
+}
+
+func (a *actor) startNodes() {
 	for range a.nodes {
 		a.addMachine(nodeName(0), nodeName(a.nodes-1))
 	}
+}
+
+func (a *actor) initNodes() {
 	first := pick(a.dice, a.machines...)
 	if a.roughStart {
 		a.peerWeather, a.clientWeather = weather{0.1, 0.1, 0.05}, weather{0.1, 0.1, 0.05}

@@ -12,14 +12,15 @@ import (
 )
 
 // A build is a release of the node. The next one knows a higher level, and rules otherwise.
-type build uint8
+type build int8
 
 const (
-	thisRelease build = iota
+	levelBefore build = iota - 1 // This release's code, at the level before its own. Only scenarios run it.
+	thisRelease
 	nextRelease
 )
 
-func (b build) level() uint32 { return release.Level + uint32(b) }
+func (b build) level() uint32 { return uint32(release.Level + b) }
 
 // apply is the build's rules. The next release grants a Begin that this one refuses as BUSY, and
 // gives every attempt twice the lease that it asks for.

@@ -13,9 +13,9 @@ import (
 // serveOwn takes the calls that need no leader, and refuses all others until the node
 // belongs to a cluster.
 func (n *control) serveOwn(c *Call) (taken bool) {
-	switch kind := c.Command.Kind.(type) {
+	switch c.Command.Kind.(type) {
 	case *wire.Command_Init:
-		n.create(c, kind.Init)
+		n.create(c)
 		return true
 	case *wire.Command_Status:
 		n.status(c)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/replica"
@@ -36,6 +38,9 @@ type bootstrap struct {
 	crowded     bool
 	outsider    error // why a cluster that this node has found does not count it as a member
 	adopting    bool
+	earlierRuns []uint64 // of this node on this disk, which Init may have counted on
+
+	bidding
 
 	initCall  *Call
 	initBy    time.Duration
@@ -49,6 +54,7 @@ type acquaintance struct {
 	level     uint32
 	heardAt   time.Duration
 	holdsData bool
+	backs     *wire.Bid
 	surveyed  bool // it has named its own acquaintances in this survey
 	inside    bool // it has spoken as a member, and will answer a greeting with the directory
 }
@@ -80,6 +86,7 @@ func (n *control) acquaintances() []*acquaintance {
 }
 
 func (n *control) tickBootstrap() {
+	n.tickBid()
 	if n.now < n.greetAt || n.adopting {
 		return
 	}
@@ -107,7 +114,7 @@ func (n *control) tickBootstrap() {
 }
 
 func (n *control) greeting(surveys bool) *wire.Greeting {
-	return &wire.Greeting{Self: n.config.Self, Surveys: surveys, Level: n.Level, HoldsData: n.holdsData()}
+	return &wire.Greeting{Self: n.config.Self, Surveys: surveys, Level: n.Level, HoldsData: n.holdsData(), Round: n.round, Backs: n.backs}
 }
 
 // holdsData reports whether this node, which is in no cluster, still has the files of one.
@@ -161,6 +168,7 @@ func (n *control) receiveOutside(from string, e *wire.Envelope) {
 		}
 	case g.Answers == "":
 		n.heard(from, e)
+		n.weighBid(from, e.Run, g)
 		reply := n.greeting(g.Surveys)
 		reply.Answers = g.Dialed
 		if g.Surveys {
@@ -171,6 +179,7 @@ func (n *control) receiveOutside(from string, e *wire.Envelope) {
 		n.SendTo(from, &wire.Envelope{Greeting: reply})
 	default:
 		n.heard(from, e)
+		n.weighBid(from, e.Run, g)
 		n.heard(g.Answers, e)
 		for _, addr := range g.Met {
 			if addr != n.config.Self.PeerAddr {
@@ -190,7 +199,7 @@ func (n *control) outdated(d *wire.Directory) bool {
 func (n *control) heard(addr string, e *wire.Envelope) {
 	a, g := n.meet(addr), e.Greeting
 	*a = acquaintance{
-		member: g.Self, run: e.Run, level: g.Level, holdsData: g.HoldsData, heardAt: n.now,
+		member: g.Self, run: e.Run, level: g.Level, holdsData: g.HoldsData, backs: g.Backs.CloneVT(), heardAt: n.now,
 		surveyed: a.surveyed || g.Surveys && g.Answers != "",
 	}
 }
@@ -199,11 +208,20 @@ func (n *control) heard(addr string, e *wire.Envelope) {
 // written last, so a crash leaves either all of this or a node that is still outside.
 func (n *control) adopt(d *wire.Directory, self uint64) {
 	n.adopting = true
+	if n.bidCall != nil {
+		n.endBid().Fail(connect.CodeAlreadyExists, "the cluster has been created already")
+	}
 	trust := replica.Unknown
-	if slices.Contains(d.Founders, n.Run) {
-		// Its groups may need it for their first majority, so a founder that hears of the
-		// cluster late starts where the others did.
+	counted := func(run uint64) bool { return slices.Contains(d.Founders, run) }
+	// A founder that was removed before it heard of the cluster has joined under a later id.
+	founder := self <= uint64(len(d.Founders)) && (counted(n.Run) || slices.ContainsFunc(n.earlierRuns, counted))
+	if founder {
+		// Its groups may need it for their first majority, so a founder that hears of the cluster late starts
+		// where the others did. If it has restarted, its disk may be an old copy, as any other may.
 		trust, d = replica.Founding, directory.First(d)
+		if !counted(n.Run) {
+			trust = n.trustInDisk()
+		}
 		n.setFreshness(Stored)
 		m := directory.NewMap(d)
 		for id := range m.Groups() {
@@ -218,7 +236,7 @@ func (n *control) adopt(d *wire.Directory, self uint64) {
 		}
 	}
 	n.storeOwn(d, self, func() {
-		n.Log.Info("joined the cluster", "cluster", d.Cluster, "founder", trust == replica.Founding)
+		n.Log.Info("joined the cluster", "cluster", d.Cluster, "founder", founder)
 		stored := n.enter(d, self)
 		for _, s := range n.set.Shards[Control+1:] {
 			s.Post(func() { s.Enter(stored, trust) })

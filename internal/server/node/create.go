@@ -14,51 +14,63 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// create answers Init: it makes a cluster of this node and all that it has met.
-func (n *control) create(c *Call, request *v1.InitRequest) {
+// create takes an Init, which makes a cluster of this node and all that it has met. See bid.go.
+func (n *control) create(c *Call) {
+	if n.draftCluster(c) != nil {
+		n.bid(c)
+	}
+}
+
+// draftCluster lays the cluster out, or else ends the call and returns nil.
+func (n *control) draftCluster(c *Call) *wire.Directory {
+	request := c.Command.GetInit()
 	replicas := cmp.Or(request.Replicas, 3)
 	if err := directory.CheckShape(request.Partitions, replicas); err != nil {
 		c.Fail(connect.CodeInvalidArgument, "%v", err)
-		return
+		return nil
 	}
 	if n.dir != nil || n.adopting || n.outsider != nil {
 		c.Fail(connect.CodeAlreadyExists, "the cluster has been created already")
-		return
+		return nil
 	}
 	n.survey()
 	if holders := n.holdersOfData(); len(holders) > 0 {
 		c.Fail(connect.CodeFailedPrecondition, "%s", refusalOverData(holders))
-		return
+		return nil
 	}
 	// A silent address may be a member of the very cluster whose data this node has lost.
 	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
 		if a := n.met[addr]; !n.fresh(a) || !a.surveyed {
 			c.Fail(connect.CodeUnavailable, "the node with peer address %s has not answered yet", addr)
-			return
+			return nil
 		}
 	}
 	if n.now-n.metLastAt < settleFor {
 		c.Fail(connect.CodeUnavailable, "nodes are still meeting")
-		return
+		return nil
 	}
 	members, runs, level := []*v1.Member{n.config.Self.CloneVT()}, []uint64{n.Run}, n.Level
 	for _, a := range n.acquaintances() {
 		if slices.ContainsFunc(members, func(m *v1.Member) bool { return m.Name == a.member.Name }) {
 			c.Fail(connect.CodeFailedPrecondition, "two nodes are named %q", a.member.Name)
-			return
+			return nil
 		}
 		members, runs, level = append(members, a.member.CloneVT()), append(runs, a.run), min(level, a.level)
 	}
 	if len(members) < int(replicas) {
 		c.Fail(connect.CodeFailedPrecondition, "%d replicas need as many nodes, and only %d have met; start the others with --join", replicas, len(members))
-		return
+		return nil
 	}
 	d := directory.Create(fmt.Sprintf("%016x%016x", n.config.Rand.Uint64(), n.config.Rand.Uint64()), members, int(request.Partitions), int(replicas))
 	d.Founders, d.RestoredFrom = runs, strings.Clone(request.Restore)
 	d.Level, d.FoundingLevel = level, level
+	return d
+}
+
+func (n *control) found(c *Call, d *wire.Directory) {
 	n.initCall, n.initBy = c, n.now+initWithin
 	n.initReply = &v1.InitResponse{Cluster: d.Cluster, Members: d.Members, Partitions: uint32(len(d.Placements) - 1), Warnings: directory.NewMap(d).Warnings()}
-	n.adopt(d, members[slices.IndexFunc(members, func(m *v1.Member) bool { return m.Name == n.config.Self.Name })].Id)
+	n.adopt(d, directory.Predecessor(d, n.config.Self.Name))
 }
 
 func refusalOverData(holders []string) string {

@@ -16,10 +16,14 @@ import (
 // Saving the directory flushes the state, so it is not done for every version.
 const saveOwnEvery = 500 * time.Millisecond
 
+// runsKept is how often a founder may restart before it hears of its cluster.
+const runsKept = 100
+
 // These are beside the node's copy of the directory in storage.OwnGroup.
 var (
 	idKey       = []byte("id")
 	borrowedKey = []byte("borrowed") // It is there while the copy is Borrowed.
+	runsKey     = []byte("runs")     // It is there until the node belongs to a cluster.
 )
 
 // recover enters the cluster that the disk belongs to, if there is one. No loop runs yet.
@@ -29,6 +33,7 @@ func (n *control) recover() error {
 	d := directory.Get(record)
 	if d == nil {
 		n.forgetAllGroups()
+		n.storeRun(record.Get(runsKey))
 		return nil
 	}
 	id, _ := binary.Uvarint(record.Get(idKey))
@@ -39,16 +44,7 @@ func (n *control) recover() error {
 	if level := directory.LevelOf(d); level > n.Level {
 		return shard.UnknownLevel(level, n.Level)
 	}
-	trust := replica.Unknown
-	switch {
-	case n.config.Restored:
-		trust = replica.Restored
-	case disk.Log.Witnessed():
-		trust = replica.Witnessed
-	case disk.Log.Contradicted():
-		n.Log.Warn("the data folder lacks writes that this node has acknowledged: it is an old copy, or has lost the end of its log")
-		trust = replica.Contradicted
-	}
+	trust := n.trustInDisk()
 	if record.Get(borrowedKey) == nil {
 		n.setFreshness(Stored)
 	}
@@ -59,12 +55,39 @@ func (n *control) recover() error {
 	return nil
 }
 
+func (n *control) trustInDisk() replica.Trust {
+	trust := replica.Unknown
+	switch {
+	case n.config.Restored:
+		trust = replica.Restored
+	case n.config.Disk.Log.Witnessed():
+		trust = replica.Witnessed
+	case n.config.Disk.Log.Contradicted():
+		n.Log.Warn("the data folder lacks writes that this node has acknowledged: it is an old copy, or has lost the end of its log")
+		trust = replica.Contradicted
+	}
+	return trust
+}
+
 // forgetAllGroups erases what a crash left of a first start.
 func (n *control) forgetAllGroups() {
 	state := n.config.Disk.State
 	for _, id := range state.Groups() {
-		n.Disk().Work(func() error { return state.Drop(id) }, func() {})
+		if id != storage.OwnGroup {
+			n.Disk().Work(func() error { return state.Drop(id) }, func() {})
+		}
 	}
+}
+
+// storeRun adds this run to those that the disk has had. Init counts on runs, and a founder that is
+// restarted before it has heard of the cluster must not be taken for one that has lost its disk.
+func (n *control) storeRun(earlier []byte) {
+	const runBytes = 8
+	earlier = slices.Clone(earlier[max(len(earlier)-runsKept*runBytes, 0):])
+	for run := range slices.Chunk(earlier, runBytes) {
+		n.earlierRuns = append(n.earlierRuns, binary.LittleEndian.Uint64(run))
+	}
+	n.writeOwn(func(batch *storage.Batch) { batch.Put(runsKey, binary.LittleEndian.AppendUint64(earlier, n.Run)) }, func() {})
 }
 
 // saveDirectory keeps the node's copy, so that it can serve after a restart while the directory
@@ -84,25 +107,33 @@ func (n *control) saveDirectory() {
 
 func (n *control) storeOwn(d *wire.Directory, id uint64, then func()) {
 	n.savingOwn, n.saveOwnAt = true, n.now+saveOwnEvery
+	n.writeOwn(func(batch *storage.Batch) {
+		batch.Put(idKey, binary.AppendUvarint(nil, id))
+		batch.Delete(runsKey)
+		if n.copyFreshness() == Borrowed {
+			batch.Put(borrowedKey, []byte{1})
+		} else {
+			batch.Delete(borrowedKey)
+		}
+		directory.Put(batch, d)
+	}, func() {
+		n.savingOwn = false
+		then()
+	})
+}
+
+// writeOwn calls fill at once, and then once the change to the node's own records is durable.
+func (n *control) writeOwn(fill func(*storage.Batch), then func()) {
 	state := n.config.Disk.State
 	own := state.Group(storage.OwnGroup)
 	batch := own.NewBatch()
-	batch.Put(idKey, binary.AppendUvarint(nil, id))
-	if n.copyFreshness() == Borrowed {
-		batch.Put(borrowedKey, []byte{1})
-	} else {
-		batch.Delete(borrowedKey)
-	}
-	directory.Put(batch, d)
+	fill(batch)
 	n.Disk().Work(func() error {
 		if err := own.Write(batch, storage.Mark{}); err != nil {
 			return err
 		}
 		return state.Flush()
-	}, func() {
-		n.savingOwn = false
-		then()
-	})
+	}, then)
 }
 
 // setStored also works out which peers are neighbours.

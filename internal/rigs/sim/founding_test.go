@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/node"
+	"intentledger/internal/server/wire"
+)
+
+// playFounding is play for a story that begins with nodes that have met, and must make a cluster of them.
+func playFounding(t *testing.T, s shape, story func(scene)) {
+	t.Helper()
+	t.Parallel()
+	for seed := range 4 * *takes {
+		w := newWorld(seed, Options{})
+		w.shape = s
+		result := w.play(func(a *actor) {
+			a.startNodes()
+			a.sleep(1500 * ms)
+			story(scene{a})
+		})
+		if result.Failure != nil {
+			t.Fatalf("take %d: %v", seed, result.Failure)
+		}
+	}
+}
+
+func (s scene) allServeOneCluster() {
+	s.within(10*time.Second, "all nodes are in one cluster", func() bool {
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return !s.history.member(m.process) })
+	})
+	s.settle()
+}
+
+func TestInitAtEveryNodeAtOnceMakesOneCluster(t *testing.T) {
+	playFounding(t, set(5, 3, 2), func(s scene) {
+		s.peerWeather = pick(s.dice, weather{}, weather{0.1, 0.1, 0.05})
+		var clusters []string
+		for _, m := range s.machines {
+			s.employ("operator", func(a *actor) {
+				var reply *wire.Reply
+				for !definite(reply) {
+					reply = a.try(m, a.initCommand(), 20*time.Second)
+					a.sleep(50 * ms)
+				}
+				if reply.Init != nil {
+					clusters = append(clusters, reply.Init.Cluster)
+				}
+			})
+		}
+		s.within(time.Minute, "every init has ended", func() bool { return s.busy == 0 })
+		s.peerWeather = weather{}
+		s.expect(len(clusters) == 1, "the clusters %v were created", clusters)
+		s.allServeOneCluster()
+	})
+}
+
+func TestFoundersThatRestartBeforeTheyHearOfTheClusterStillFormIt(t *testing.T) {
+	playFounding(t, set(3, 3, 2), func(s scene) {
+		first := s.machines[0]
+		first.hang(node.StateLane)
+		first.process.submit(s.initCommand(), func(*wire.Reply) {})
+		s.sleep(500 * ms)
+		mend := s.part(first)
+		first.unhang(node.StateLane)
+		s.within(time.Second, "one node has stored the cluster", func() bool { return first.process.dir != nil })
+		for range 2 {
+			for _, m := range s.machines {
+				anyEnd(m)
+				m.start()
+			}
+			s.sleep(100 * ms)
+		}
+		mend()
+		s.allServeOneCluster()
+	})
+}
+
+func TestAFounderThatWasRemovedBeforeItHeardOfTheClusterJoinsAnew(t *testing.T) {
+	playFounding(t, set(4, 3, 2), func(s scene) {
+		lost := s.machines[2]
+		mend := s.part(lost)
+		reply := s.try(s.machines[0], s.initCommand(), 20*time.Second)
+		s.expect(len(reply.GetInit().GetMembers()) == 4, "init is answered %v", reply)
+		s.insist(drainCommand(lost, false))
+		s.within(time.Minute, "the node is removed", func() bool { return s.insist(removeCommand(lost)).Result.GetError() == nil })
+		s.sleep(time.Second) // Every member hears of that.
+		mend()
+		s.within(10*time.Second, "it has joined again", func() bool { return lost.process.id == 5 })
+		lost.kill()
+		lost.start()
+		s.allServeOneCluster()
+	})
+}
+
+// At level 1 a longer bound is acknowledged without the partitions, so their copies of it may be too short.
+func TestAtLevelOneNoClaimIsVoidedWithoutTheDirectory(t *testing.T) {
+	playFounding(t, set(3, 3, 1), func(s scene) {
+		runAll := func(b build) {
+			for _, m := range s.machines {
+				m.kill()
+				m.release = b
+				m.start()
+			}
+		}
+		runAll(levelBefore)
+		s.initNodes()
+		p := s.provider("lookup")
+		s.do(p.settings)
+		g := s.begin(s.tripIn(1), "stay", time.Minute)
+		life := s.model.claims[s.claim(g, "lookup", night(1)).token]
+		s.drops = func(_, _ *machine, m *wire.GroupMessage) bool { return m.Group == directory.Group }
+		s.do(&v1.ReleaseRequest{Attempt: g.attempt})
+		s.spawn("worker", func(a *actor) { a.work(p) })
+
+		s.sleep(10 * time.Second)
+		s.expect(life.state == v1.ClaimState_CLAIM_STATE_IN_DOUBT, "without the directory the claim became %v", life.state)
+		s.drops = nil
+		s.within(time.Minute, "the claim is void", func() bool { return life.state == v1.ClaimState_CLAIM_STATE_VOID })
+		runAll(thisRelease)
+	})
+}
