@@ -51,4 +51,4 @@ Its replacement flips `needs_token` through each of nine nodes, and claims at on
 
 - At level 1 an older replica could not read the entry, so a change reaches the partitions only through the directory.
 - A check that was handed out under a shorter bound can still void its claim after the bound has grown.
-- If the directory alone went back to an old disk, a partition would prefer its own higher version until the directory's passed it.
+- Versions compare only within one [generation](generations.md) of the directory. A partition keeps the stricter of what it logged in an earlier one.
