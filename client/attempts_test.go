@@ -140,7 +140,11 @@ func anAbandonedClaimHoldsNoSlot(t *trip) {
 		// The caller gives up before, during or after the grant.
 		ctx, cancel := context.WithCancel(t.ctx)
 		time.AfterFunc(time.Duration(i*i)*time.Microsecond, cancel)
+		began := time.Now()
 		_, _ = a.Perform(ctx, t.opaque.stay(i, i+1))
+		if time.Since(began) >= client.Grace { // Perform waits no longer than that, and the rest goes on behind it.
+			eventually(t, "the claim is withdrawn", func() bool { return len(t.open()) == 0 })
+		}
 		equal(t, "open claims", len(t.open()), 0)
 	}
 	effects, err := t.client.Effects(t.ctx, t.task, 0)

@@ -27,6 +27,8 @@ func init() {
 	}
 }
 
+const Grace = grace
+
 func Sweep(c *Client)        { c.cluster.sweep() }
 func Links(c *Client) int    { return len(c.cluster.links()) }
 func Crowded(c *Client) bool { return c.cluster.crowded.Load() }

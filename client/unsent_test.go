@@ -181,10 +181,11 @@ func onlyACallThatWaitsIsMarked(t *trip) {
 }
 
 // Each attempt is fenced at about the time that its call reads its token, before and after it is
-// marked. A call that was sent must be on record, and one that was marked unread and not sent must not.
+// marked. A call that was sent must be on record, and one that was marked unread and not sent must not,
+// unless a copy of the mark that it was read went unanswered.
 func aReadThatRacesWithAFenceIsOneOrTheOther(t *trip) {
 	const calls = 300
-	var charged, marked sync.Map
+	var charged, marked, perhapsRead sync.Map
 	bank := client.Provider{Name: t.task + "/bank", Check: checks.Idempotent{
 		KeyLifetime: time.Hour,
 		Repeat: func(_ context.Context, c *client.Claim) ([]byte, error) {
@@ -197,6 +198,8 @@ func aReadThatRacesWithAFenceIsOneOrTheOther(t *trip) {
 	traced := connectTo(t, client.Options{Addrs: t.addrs, Trace: func(_ context.Context, e client.TraceEvent) {
 		if mark := e.Op.GetMark(); mark != nil && !mark.Read && e.Err == nil {
 			marked.Store(mark.Attempt.Task, true)
+		} else if mark.GetRead() && e.Err != nil && (e.Result == nil || e.Sends > 1) {
+			perhapsRead.Store(mark.Attempt.Task, true)
 		}
 	}})
 	var all sync.WaitGroup
@@ -237,7 +240,7 @@ func aReadThatRacesWithAFenceIsOneOrTheOther(t *trip) {
 			if paid != onRecord {
 				t.Errorf("%s: paid %v, on record %v (sent %v, marked %v)", step.Task, paid, onRecord, sent, wasMarked)
 			}
-			if wasMarked && paid != sent {
+			if _, unknown := perhapsRead.Load(step.Task); wasMarked && paid != sent && !unknown {
 				t.Errorf("%s: paid %v, sent %v", step.Task, paid, sent)
 			}
 		})
