@@ -66,9 +66,6 @@ func (m *record) newAttempt(s *step, id string) *attempt {
 	}
 	s.attempts = append(s.attempts, s.live)
 	for _, c := range m.where(func(c *claim) bool { return c.diedWith == s && id != "" }) {
-		if c.loose[stepDied] {
-			c.touchedAt = m.clock + 1 // Just after the view of this Begin.
-		}
 		delete(c.loose, stepDied)
 	}
 	return s.live

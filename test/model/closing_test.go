@@ -31,6 +31,7 @@ func (m *record) unwind() {
 	for _, c := range m.where(func(c *claim) bool { return c.in(found) && (!m.closed.Cancel || m.stays(c)) }) {
 		m.saw("a close adopted an effect")
 		m.makeEffect(c)
+		c.loose[cancelRefused] = c.loose[cancelRefused] || m.closed.Cancel && c.kept
 	}
 	if m.closed.Cancel {
 		m.cancelPassed()
@@ -55,9 +56,11 @@ func (m *record) passed(c *claim) bool {
 	return m.closed.GetCancel() && c.in(committed) && !slices.Contains(m.toCancel, c)
 }
 
-// cancelPassed refunds, out of turn, the charges whose bookings have all gone.
+// cancelPassed refunds, out of turn, the charges whose bookings have all gone. It also cancels an amendment whose
+// base had gone before the close adopted it.
 func (m *record) cancelPassed() {
-	for _, c := range m.where(func(c *claim) bool { return m.passed(c) && m.unfounded(c) && !m.stays(c) && m.followers(c) == nil }) {
+	due := func(c *claim) bool { return m.unfounded(c) || c.how == amend && !c.base.in(amended) }
+	for _, c := range m.where(func(c *claim) bool { return m.passed(c) && due(c) && !m.stays(c) && m.followers(c) == nil }) {
 		m.saw("a close came back to a charge")
 		m.beginCancel(c, nil)
 	}
@@ -82,8 +85,7 @@ func (m *record) cancelNext() {
 			m.beginCancel(c, nil)
 			return
 		}
-		needsIt := func(o *claim) bool { return o.holds() && !o.in(duplicate) && slices.Contains(m.basesOf(o), c) }
-		if c.in(committed) && c.kept && m.where(needsIt) != nil {
+		if c.in(committed) && c.kept {
 			c.loose[cancelRefused] = true
 		}
 		m.toCancel = m.toCancel[:i]

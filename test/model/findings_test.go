@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/wire"
@@ -24,29 +25,39 @@ const (
 func (m *record) settle(s *wire.Settlement) {
 	f, c := s.Finding, m.byToken(s.Finding.Token)
 	switch {
+	case f.Manual && slices.Contains(c.notes, f.Note):
+		m.saw("a person's finding came again")
 	case f.Outcome == exists && c.in(inDoubt, void):
 		m.turnsUp(c, f.Amount, f.Pending)
 	case f.Outcome == exists && c.pending:
-		if c.learn(nil, f.Pending); !c.pending {
-			c.touchedAt = m.clock
-		}
+		c.learn(nil, f.Pending)
 	case c.in(inDoubt) && !c.pending && (f.Outcome == barred || f.Outcome == absent && s.PastBound):
 		c.state = void
 		delete(c.loose, stepDied)
 	case f.Outcome == cancelled && c.in(cancelling, stray):
-		m.fees[c.asked.Budget] += f.GetAmount()
+		m.takeFee(c, f)
 		m.compensate(c)
 		c.loose[cancelUnproven] = c.amountUnknown && !f.Manual
 	case f.Outcome == kept && c.in(cancelling, stray):
 		m.cancelIsRefused(c)
 	case f.Manual && c.in(found) && m.closed == nil:
 		m.personResolves(c, f)
-	case f.Outcome == cancelled && f.Manual && (f.Note != c.lastNote || max(c.touchedAt, c.cancelledAt) > c.lastNoteAt):
+	case f.Outcome == cancelled && f.Manual:
 		before := fmt.Sprint(c.state, m.looseEnds(c))
 		m.personCancels(c)
 		if fmt.Sprint(c.state, m.looseEnds(c)) != before {
-			c.lastNote, c.touchedAt, c.lastNoteAt = f.Note, m.clock, m.clock
+			c.notes = append(c.notes, f.Note)
 		}
+	case f.Outcome == cancelled && c.in(compensated):
+		m.takeFee(c, f)
+	}
+}
+
+// takeFee counts the first fee that is given for a cancellation, whether or not the claim has ended by then.
+func (m *record) takeFee(c *claim, f *v1.Finding) {
+	if !c.feeIsKnown && f.GetAmount() != 0 {
+		m.fees[c.asked.Budget] += f.GetAmount()
+		c.feeIsKnown = true
 	}
 }
 
@@ -85,7 +96,7 @@ func (m *record) compensate(c *claim) {
 
 func (m *record) cancelIsRefused(c *claim) {
 	m.saw("a provider refused a cancel")
-	c.kept, c.loose[cancelRefused], c.touchedAt = true, true, m.clock
+	c.kept, c.loose[cancelRefused] = true, true
 	delete(c.loose, stepDied)
 	if c.in(stray) || c.stateBefore == duplicate {
 		c.state, c.goneAt = duplicate, m.clock
@@ -118,7 +129,7 @@ func (m *record) personCancels(c *claim) {
 func (m *record) personResolves(c *claim, f *v1.Finding) {
 	m.saw("a person resolved a FOUND effect: " + f.Outcome.String())
 	delete(c.loose, stepDied)
-	c.lastNote, c.lastNoteAt = f.Note, m.clock
+	c.notes = append(c.notes, f.Note)
 	if f.Outcome == kept {
 		m.makeEffect(c)
 		return
@@ -143,7 +154,7 @@ func (m *record) report(r *v1.ReportRequest) answer {
 	default:
 		return say("ok") // It brings no news, and leaves no record.
 	}
-	c.confirmed, c.touchedAt = true, m.clock
+	c.confirmed = true
 	return say("ok")
 }
 

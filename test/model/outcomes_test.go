@@ -32,18 +32,17 @@ func (m *record) commit(r *v1.CommitRequest) answer {
 	case c.landed:
 		return say("ok")
 	case a == nil:
-		c.amountUnknown = c.amountUnknown && r.Amount != nil && !c.in(inDoubt, void, found, stray)
-		c.hasReceipt = c.hasReceipt || c.in(inDoubt, void) && !c.ended
-		m.turnsUp(c, r.Amount, r.Pending)
+		m.takeEvidence(c, r)
 		return m.refuse("FENCED", "a late Commit")
 	case !c.in(claimed, inDoubt, found):
-		c.amountUnknown = c.amountUnknown && r.Amount != nil && !c.in(void, stray)
-		c.hasReceipt = c.hasReceipt || c.in(inDoubt, void) && !c.ended
-		m.turnsUp(c, r.Amount, r.Pending)
+		m.takeEvidence(c, r)
 		return m.refuse("CONFLICT", "Commit")
 	}
 	c.learn(r.Amount, r.Pending)
 	c.amountUnknown, c.hasReceipt = false, true
+	if c.in(found) && r.Pending && c.how == swap {
+		return m.refuse("UNRESOLVED", "a pending Commit of a FOUND swap")
+	}
 	if c.pending && c.how == swap {
 		c.state = inDoubt
 		return m.refuse("UNRESOLVED", "a pending swap")
@@ -54,6 +53,16 @@ func (m *record) commit(r *v1.CommitRequest) answer {
 		return say("finished")
 	}
 	return say("ok")
+}
+
+// takeEvidence is for a Commit that is refused. What it says of the effect counts all the same.
+func (m *record) takeEvidence(c *claim, r *v1.CommitRequest) {
+	c.amountUnknown = false
+	c.hasReceipt = c.hasReceipt || !c.in(void) || !c.ended
+	m.turnsUp(c, r.Amount, r.Pending)
+	if c.pending && !r.Pending {
+		c.learn(r.Amount, false)
+	}
 }
 
 // learn takes in a provider's answer that the effect exists.

@@ -80,7 +80,6 @@ type claim struct {
 	state, stateBefore v1.ClaimState
 	amount             int64
 	claimedAt          int
-	touchedAt          int // When its flags last changed.
 	goneAt             int
 	unfoundedAt        int   // When it last became so, or lost a base.
 	wasUnfounded       bool  // After the last request.
@@ -107,8 +106,8 @@ type claim struct {
 	makesRoom   bool // It was cancelled for a replacement that is still to come.
 	cancelledAt int
 	loose       map[v1.LooseEnd]bool
-	lastNote    string // Of a person.
-	lastNoteAt  int
+	notes       []string // Of the people whose findings were recorded.
+	feeIsKnown  bool
 	diedWith    *step
 }
 

@@ -20,6 +20,8 @@ type slot struct {
 	cancellation                 cancellation
 	diedIn                       string // Its state, while it is listed because a step died.
 	providerKeeps, cancelRefused bool
+	passed                       bool // A close that cancels has left it standing, and listed it.
+	statedByHand                 bool // A person's EXISTS is on record.
 	unread, read                 bool
 	leftBehind                   bool                          // It held no slot when its step was reopened.
 	countedOnBy                  [len(stepNames)]int           // Each step's last epoch to make it, adopt it or be handed it.
@@ -347,13 +349,16 @@ func (t *task) settle(in *input) (string, reply) {
 		if !c.correct(f) {
 			return "CONFLICT", reply{}
 		}
+	case f.Outcome == exists && f.Manual && c.statedByHand: // The people say the same each time, so this is a repeat.
 	case f.Outcome == exists && f.Manual && c.state == committed && c.cancelRefused: // The effect stays in use.
 		c.learn(committed, f.Receipt, f.Amount)
-		c.cancelRefused = false
+		c.cancelRefused, c.statedByHand = false, true
 	case f.Outcome == exists && c.state == inDoubt:
 		c.learn(found, f.Receipt, f.Amount)
+		c.statedByHand = f.Manual
 	case f.Outcome == exists && c.state == void:
 		c.learn(stray, f.Receipt, f.Amount)
+		c.statedByHand = f.Manual
 	case c.state == inDoubt && (f.Outcome == barred || f.Outcome == absent && in.voids):
 		c.state = void
 	case f.Outcome == cancelled && (c.state == cancelling || c.state == stray):

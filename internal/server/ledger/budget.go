@@ -69,10 +69,17 @@ func (x *call) setTask(r *v1.SetTaskRequest) *v1.Result {
 
 // beganWith reports whether the task's first settings were these.
 func (t rulebook) beganWith(settings *fact) bool {
-	if t.firstSettings == 0 {
-		return false
+	// A summary of format 1 does not say where they are. A job sets its task up early, so the search is short.
+	at := t.firstSettings
+	for n := 0; n < factsBeforeSettings && at < t.history.End(); n++ {
+		var f fact
+		at = t.read(at, &f)
+		if f.kind == factSet {
+			return f.stepGate == settings.stepGate && slices.Equal(f.limits, settings.limits)
+		}
 	}
-	var first fact
-	t.readKind(t.firstSettings, factSet, &first)
-	return first.stepGate == settings.stepGate && slices.Equal(first.limits, settings.limits)
+	return false
 }
+
+// factsBeforeSettings bounds that search.
+const factsBeforeSettings = 10_000

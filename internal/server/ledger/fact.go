@@ -44,6 +44,8 @@ const formatVersion = 2
 //	             commit epoch: uint, cancelled by: ref, ms in this state: int,
 //	             with flagTimes: waited ms: uint, worker's lag ms: uint,
 //	             with flagBlamed: blamed attempt: ref,
+//	             with flagByHand: latest manual finding: ref, and if that is this
+//	               fact, the one before: ref, hash of the finding: word64,
 //	             then, by cause:
 //	               a finding       fee: int, manual: bool, actor: text, note: text
 //	               refused Commit  step: text, epoch: uint
@@ -80,6 +82,7 @@ type fact struct {
 
 	fee         int64
 	manual      bool
+	said        uint64 // The hash of a manual finding.
 	actor, note string
 	cancel      bool
 	kept        uint64
@@ -219,8 +222,11 @@ func (f *fact) codeMove(c *codec) {
 	if s.blamed != 0 {
 		stored |= flagBlamed
 	}
+	if s.byHand != 0 {
+		stored |= flagByHand
+	}
 	history.Number(c, &stored)
-	s.flags = stored &^ (flagTimes | flagBlamed)
+	s.flags = stored &^ (flagTimes | flagBlamed | flagByHand)
 	c.Int(&s.amount)
 	c.Ref(&s.receipt, f.at)
 	c.Uint(&s.commitSeq)
@@ -235,6 +241,13 @@ func (f *fact) codeMove(c *codec) {
 	}
 	if stored.has(flagBlamed) {
 		c.Ref(&s.blamed, f.at)
+	}
+	if stored.has(flagByHand) {
+		c.Ref(&s.byHand, f.at)
+		if s.byHand == f.at {
+			c.Ref(&f.other, f.at)
+			c.Word64(&f.said)
+		}
 	}
 	switch {
 	case f.cause >= causeFinding:

@@ -148,6 +148,18 @@ func TestTheFirstFormatStillOpens(t *testing.T) {
 	}
 }
 
+func TestASummaryOfTheFirstFormatDoesNotHideTheFirstSettings(t *testing.T) {
+	old := newScript(loadFixture(t, "format1.hex"))
+	old.Task = ledger.Open(old.env, key)
+	old.play("set version=1 gate=step card:2000")
+	if got := old.play("set gate=step card:1000"); got != "version 2" {
+		t.Errorf("a retried job's first settings are answered %s", got)
+	}
+	if got := old.play("set gate=step card:3000"); !strings.HasPrefix(got, "CONFLICT") {
+		t.Errorf("other settings are answered %s", got)
+	}
+}
+
 // readAll returns the ErrCorrupt that reading the whole task raises, if any.
 func readAll(r *replica, tokens map[string]string) (err error) {
 	defer func() {

@@ -52,7 +52,7 @@ func (x *call) completeLooseEnds(c *claim, next *status) {
 	if next.state != c.state && x.notes() {
 		next.flags &^= endedByMove(c.state, next.state)
 		if next.state == compensated {
-			next.flags = next.flags&^(flagLost|flagUnpaid) | x.lossOf(c, next)
+			next.flags = next.flags&^(flagLost|flagUnpaid) | x.lossOf(c, next.flags.has(flagEnded))
 		}
 	}
 	if !next.flags.has(flagUnfounded) {
@@ -131,7 +131,7 @@ func (x *call) settleLooseEnds(c *claim, finding *v1.Finding) bool {
 		return false
 	}
 	to, flags := x.settledByHand(c, finding)
-	if to == c.state && flags == c.flags || x.repeatsLastFinding(c, finding) {
+	if to == c.state && flags == c.flags {
 		return false
 	}
 	accepted := c.flags.has(flagUnfounded) && !flags.has(flagUnfounded) && to == committed
@@ -142,15 +142,18 @@ func (x *call) settleLooseEnds(c *claim, finding *v1.Finding) bool {
 	f.status.flags = flags
 	switch {
 	case finding.Outcome == v1.Outcome_OUTCOME_EXISTS:
-		x.learn(&f, finding.Receipt, finding.Amount)
+		answer := answerOf(finding.Receipt, finding.Amount, flags.has(flagPending))
+		answer.winsTies = true
+		x.hear(&f, c, answer)
+	case finding.Outcome == v1.Outcome_OUTCOME_CANCELLED && c.flags.has(flagFeeAwaited) && to == c.state:
+		x.setFee(&f, c, finding.GetAmount())
 	case to == compensated && c.state != compensated:
-		f.fee = finding.GetAmount()
+		x.setFee(&f, c, finding.GetAmount())
 		f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
 	case accepted:
 		f.status.blamed = 0
 	}
-	x.record(&f, nil, c)
-	x.unwind()
+	x.recordWord(&f, c)
 	return true
 }
 
@@ -177,7 +180,7 @@ func (t rulebook) settledByHand(c *claim, finding *v1.Finding) (state, flags) {
 		}
 	case v1.Outcome_OUTCOME_EXISTS:
 		switch {
-		case stands && ends != 0 && !finding.Pending:
+		case stands && ends != 0:
 			return c.state, c.flags &^ statedByExists(c, finding)
 		case !stands && ends.has(flagContradicted):
 			// Its slot may have been filled since, so it is cancelled like any effect that turns up late.
@@ -187,26 +190,23 @@ func (t rulebook) settledByHand(c *claim, finding *v1.Finding) (state, flags) {
 	return c.state, c.flags
 }
 
-// statedByExists returns the flags that a person clears by saying that an effect exists, and is wanted.
+// statedByExists returns the flag that a person clears by saying that an effect exists. It is only one, since
+// someone who gives an amount has not said that the effect is final, nor that it is wanted.
 func statedByExists(c *claim, finding *v1.Finding) flags {
-	cleared := flagCancelRefused | flagPending
-	if finding.Amount != nil {
-		cleared |= c.flags & flagAmountUnknown
+	switch {
+	case finding.Amount != nil && c.flags.has(flagAmountUnknown):
+		return flagAmountUnknown
+	case finding.Pending:
+		return 0
+	case c.flags.has(flagPending):
+		return flagPending
 	}
-	return cleared
+	return flagCancelRefused
 }
 
 // leftStanding reports whether an effect stands although somebody asked for it to go.
 func (t rulebook) leftStanding(c *claim) bool {
 	return t.notes() && (c.flags.has(flagKept) || t.closure != nil && t.closure.keeps(&c.status))
-}
-
-// repeatsLastFinding keeps the copy of a finding from accepting the loose end that the finding itself caused.
-func (x *call) repeatsLastFinding(c *claim, finding *v1.Finding) bool {
-	var last fact
-	x.read(c.last, &last)
-	return x.notes() && last.manual && last.cause == causeFinding+cause(finding.Outcome) && last.note == finding.Note &&
-		last.actor == x.actor && finding.Outcome != v1.Outcome_OUTCOME_EXISTS
 }
 
 // nextMootEnd returns a claim whose loose end the task's close has dealt with, and that end. No retry

@@ -6,10 +6,10 @@ package ledger
 //
 // A lost effect with needs, such as a charge, is unpaid instead. That matters only while some of those stand.
 
-// lossOf returns the flag, if any, for a claim that is about to become COMPENSATED.
-func (t rulebook) lossOf(c *claim, next *status) flags {
+// lossOf returns the flag, if any, for a claim that is about to become COMPENSATED. unasked says that its provider ends it.
+func (t rulebook) lossOf(c *claim, unasked bool) flags {
 	unwanted := c.flags.has(flagCancelRefused | flagWrittenOff)
-	ended := c.state == committed && next.flags.has(flagEnded) && !unwanted
+	ended := c.state == committed && unasked && !unwanted
 	meantToReturn := c.state == cancelling && (c.flags.has(flagUnpaid) || t.graph.at(c.at).vacated)
 	switch n := t.graph.at(c.at); {
 	case !ended && !meantToReturn, t.closure != nil && t.closure.cancel:

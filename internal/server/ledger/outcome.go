@@ -54,18 +54,6 @@ func (x *call) moveBy(s *step, c *claim, to state, why cause) fact {
 	return f
 }
 
-// learn adds what a provider said of an effect to the fact that is recorded next. What it left
-// unsaid stays as it was.
-func (x *call) learn(f *fact, receipt []byte, amount *int64) {
-	if len(receipt) > 0 {
-		f.payload, f.status.receipt = receipt, x.history.End()
-	}
-	if amount != nil {
-		f.status.amount = *amount
-		f.status.flags &^= flagAmountUnknown
-	}
-}
-
 func (x *call) commit(r *v1.CommitRequest) *v1.Result {
 	a := r.Attempt
 	s, c := x.findStep(a.Step), x.findClaimByText(r.Token)
@@ -74,10 +62,12 @@ func (x *call) commit(r *v1.CommitRequest) *v1.Result {
 	case own && c.flags.has(flagCommitted):
 		// A repeat does not even finish: the attempt may have gone on since the first copy.
 	case own && s.runs(a.Epoch) && (c.state == claimed || c.state == inDoubt || c.state == found):
-		if c.state != found && x.awaitsConfirmation(c, r.Pending) {
+		if x.awaitsConfirmation(c, r.Pending) || c.state == found && r.Pending && x.graph.at(c.at).how == relSwaps {
 			return x.acceptPendingSwap(s, c, r)
 		}
-		x.makeWayFor(c, x.amountAfter(c, r))
+		answer := answerOf(r.Receipt, r.Amount, r.Pending)
+		answer.winsTies = true
+		x.makeWayFor(c, x.amountAfter(c, answer))
 		f := x.moveBy(s, c, committed, causeCommit)
 		f.status.flags |= flagCommitted
 		if c.state != found || !r.Pending { // A check may have found it final since.
@@ -86,7 +76,8 @@ func (x *call) commit(r *v1.CommitRequest) *v1.Result {
 		if x.contradictsReport(c, r) {
 			f.status.flags |= flagContradicted
 		}
-		x.learnFromCommit(&f, c, r)
+		f.status.flags &^= x.amountSaidBy(c)
+		x.hear(&f, c, answer)
 		x.record(&f, nil, c)
 		x.followMoves()
 		if r.Finish && x.mayFinishWith(s, r) {
@@ -107,13 +98,21 @@ func (x *call) commit(r *v1.CommitRequest) *v1.Result {
 	return result
 }
 
+// acceptPendingSwap never commits, even once the swap is FOUND. The request may be a late copy of one that
+// was refused, and the attempt may have chosen to do without the swap since.
 func (x *call) acceptPendingSwap(s *step, c *claim, r *v1.CommitRequest) *v1.Result {
-	if !c.flags.has(flagPending) {
+	answer := answerOf(r.Receipt, r.Amount, true)
+	if c.state == found || c.flags.has(flagPending) {
+		x.hearLate(x.moveBy(s, c, c.state, causeCommit), c, answer)
+	} else {
 		f := x.moveBy(s, c, inDoubt, causeCommit)
 		f.status.flags |= flagPending
 		f.status.flags &^= x.amountSaidBy(c)
-		x.learn(&f, r.Receipt, r.Amount)
+		x.hear(&f, c, answer)
 		x.record(&f, nil, c)
+	}
+	if c.state == found {
+		return x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{c}, "%v, since its provider has confirmed it; adopt it", c)
 	}
 	return x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{c}, "%v until its provider confirms it, so that the effect it swaps stays meanwhile; then adopt it", c)
 }
@@ -139,11 +138,20 @@ func (x *call) takeAsEvidence(r *v1.CommitRequest, s *step, c *claim) {
 	if informs {
 		f.status.flags = f.status.flags&^flagPending | c.withPending(r.Pending)&flagPending
 	}
-	if to != c.state || informs && !c.flags.has(flagPending) {
-		x.learn(&f, r.Receipt, r.Amount)
+	answer, before := answerOf(r.Receipt, r.Amount, r.Pending), x.history.End()
+	first := to != c.state || informs && !c.flags.has(flagPending)
+	if first {
+		x.hear(&f, c, answer)
 	}
 	if f.status != c.status {
 		x.record(&f, nil, c)
+	}
+	if !first && c.madeBy(a) {
+		f := x.move(c, c.state, causeRefusedCommit)
+		f.name, f.epoch = a.Step, a.Epoch
+		x.hearLate(f, c, answer)
+	}
+	if x.history.End() != before {
 		x.unwind()
 	}
 }

@@ -45,25 +45,26 @@ type witness struct {
 	seen  map[string]int // Moves and answers, over all seeds.
 	where string
 
-	claims                      []*v1.Claim       // By fence.
-	live                        map[string]uint64 // By step.
-	done                        map[string]bool
-	granted                     map[string]string       // Token by attempt and claim id.
-	canceller                   map[string]string       // Step by token.
-	counted                     map[stepAndToken]uint64 // The last epoch to make the effect, adopt it or be handed it.
-	accounted                   map[stepAndToken]uint64 // The same, but for the drift guard, so asking to cancel it does not end this.
-	atOdds                      map[stepAndToken]uint64
-	claimedAmounts              map[string]int64  // By token.
-	epochs                      map[string]uint64 // The latest, by step.
-	unread, dropped, leftBehind map[string]bool   // By token.
-	fees                        map[string]int64
-	settings, firstSettings     *v1.SetTaskRequest
-	settingsVersion             uint64
-	effects                     []*v1.Effect
-	closed                      *v1.CloseTaskRequest
-	kept                        map[string]bool       // By token.
-	rivals                      map[stepAndToken]bool // It asked to cancel what another step had.
-	unowned, cancelledByPerson  map[string]bool       // By token.
+	claims                            []*v1.Claim       // By fence.
+	live                              map[string]uint64 // By step.
+	done                              map[string]bool
+	granted                           map[string]string       // Token by attempt and claim id.
+	canceller                         map[string]string       // Step by token.
+	counted                           map[stepAndToken]uint64 // The last epoch to make the effect, adopt it or be handed it.
+	accounted                         map[stepAndToken]uint64 // The same, but for the drift guard, so asking to cancel it does not end this.
+	atOdds                            map[stepAndToken]uint64
+	claimedAmounts                    map[string]int64  // By token.
+	epochs                            map[string]uint64 // The latest, by step.
+	unread, dropped, leftBehind       map[string]bool   // By token.
+	fees                              map[string]int64
+	settings, firstSettings           *v1.SetTaskRequest
+	settingsVersion                   uint64
+	effects                           []*v1.Effect
+	closed                            *v1.CloseTaskRequest
+	kept                              map[string]bool       // By token.
+	rivals                            map[stepAndToken]bool // It asked to cancel what another step had.
+	unowned, cancelledByPerson        map[string]bool       // By token.
+	landed, amountIsKnown, feeIsKnown map[string]bool       // By token.
 }
 
 type stepAndToken struct{ step, token string }
@@ -144,6 +145,7 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 			want = "CONFLICT"
 		}
 	}
+	was := w.Claim(cmp.Or(op.GetCommit().GetToken(), cmd.GetSettlement().GetFinding().GetToken()))
 	dry := w.Blocked(cmd)
 	outcome := w.applyFromLog(cmd, true)
 	got := verdict(outcome.Result)
@@ -163,6 +165,7 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 	}
 	w.learn(op, outcome.Result, wasLive)
 	w.learnOfFinding(cmd.GetSettlement(), outcome)
+	w.learnOfLateWord(cmd, was, outcome.Changed)
 	if outcome.Changed && w.hasRules() {
 		w.takeLooseEnds()
 	}
@@ -200,6 +203,7 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 		if e.claim.State == v1.ClaimState_CLAIM_STATE_CLAIMED { // It is committed in the same write.
 			c.State, c.CommitSeq = e.claim.State, 0
 			w.unowned[c.Token] = w.hasRules() && c.Step == ledger.DefaultImportStep
+			w.amountIsKnown[c.Token] = true
 		}
 	}
 	w.require(c.State == e.claim.State && tokenForm.MatchString(c.Token), "heard %v of %v", e.claim, c)
@@ -230,6 +234,12 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 		w.dropped[c.Token], w.canceller[c.Token] = true, ""
 	} else if in(was, "CANCELLING") && in(c, "FOUND", "COMMITTED") {
 		w.kept[c.Token] = true
+	}
+	if f := cmd.GetSettlement().GetFinding(); w.hasRules() && f.GetManual() && in(was, "CANCELLING", "STRAY") && holds(c) {
+		w.dropped[c.Token] = true
+	}
+	if w.hasRules() && in(was, "COMMITTED") && in(c, "COMPENSATED") {
+		w.canceller[c.Token] = ""
 	}
 	w.require(!in(was, "FOUND", "COMMITTED") || !in(c, "COMPENSATED") || w.dropped[c.Token] || w.cancelledByPerson[c.Token], "%v was never being cancelled", c)
 	if !cmd.GetOp().GetFail().GetDeclined() && in(was, "CLAIMED") && in(c, "VOID", "IN_DOUBT") {
@@ -318,7 +328,7 @@ func (w *witness) checkState() {
 	task := w.getTask()
 	for _, c := range task.Open {
 		w.require((c.Why != "" && c.Remedy != "") == (in(c, "DUPLICATE") || len(c.LooseEnds) > 0), "%v is explained wrongly", c)
-		c.Why, c.Remedy = "", ""
+		c.Why, c.Remedy, c.Version = "", "", 0
 	}
 	w.requireClaims("open", task.Open, func(c *v1.Claim) bool { return holdsSlot(c) && !in(c, "COMMITTED") || len(c.LooseEnds) > 0 })
 	var budgets []*v1.Budget
@@ -342,7 +352,7 @@ func TestPromisesHoldUnderRepeatedLateAndReorderedRequests(t *testing.T) {
 	// A cluster keeps the rules of the first level until every node is upgraded.
 	t.Run("level 1", func(t *testing.T) { checkPromises(t, release.FirstLevel) })
 	t.Run("level 2", func(t *testing.T) {
-		checkPromises(t, wire.RulesLevel, "overruled: UNDONE", "overruled: UNRESOLVED", "owes an import", "a person cancelled")
+		checkPromises(t, wire.RulesLevel, "overruled: UNDONE", "overruled: UNRESOLVED", "owes an import", "a person cancelled", "a late amount", "a late fee")
 	})
 }
 
@@ -358,6 +368,7 @@ func checkPromises(t *testing.T, level uint32, rare ...string) {
 			kept: map[string]bool{}, rivals: map[stepAndToken]bool{}, counted: map[stepAndToken]uint64{}, atOdds: map[stepAndToken]uint64{},
 			claimedAmounts: map[string]int64{}, epochs: map[string]uint64{}, unread: map[string]bool{}, dropped: map[string]bool{}, leftBehind: map[string]bool{},
 			accounted: map[stepAndToken]uint64{}, unowned: map[string]bool{}, cancelledByPerson: map[string]bool{},
+			landed: map[string]bool{}, amountIsKnown: map[string]bool{}, feeIsKnown: map[string]bool{},
 		}
 		w.env.Level = level
 		w.heard = w.observe()

@@ -45,7 +45,10 @@ func (t *Task) ClaimMovedFrom(token string, from uint64) bool {
 func (t *Task) ActiveClaim(token string) *v1.Claim {
 	t.enter()
 	defer t.leave()
-	return t.presenter().showBare(t.findClaimByText(token))
+	c := t.findClaimByText(token)
+	shown := t.presenter().showBare(c)
+	shown.Version = t.presenter().versionOf(c)
+	return shown
 }
 
 func (t presenter) getTask(*v1.GetTaskRequest) *v1.Result {
@@ -57,7 +60,8 @@ func (t presenter) getTask(*v1.GetTaskRequest) *v1.Result {
 	}
 	open := take(t.activeClaims(anyListed, oldestFirst), MaxListedClaims)
 	r.Open = t.showWithin(open, MaxListedPayloadBytes, t.env.tuning().OpenClaimReads)
-	for _, c := range r.Open {
+	for i, c := range r.Open {
+		c.Version = t.versionOf(open[i])
 		c.Why, c.Remedy = ExplainLooseEnds(c)
 	}
 	return &v1.Result{Response: &v1.Result_GetTask{GetTask: r}}

@@ -21,34 +21,6 @@ func (t rulebook) awaitsConfirmation(c *claim, pending bool) bool {
 	return c.withPending(pending).has(flagPending) && t.graph.at(c.at).how == relSwaps
 }
 
-// learnFromCommit is learn for a Commit. A pending answer is older than any final word, and only
-// fills in what that left unsaid.
-func (x *call) learnFromCommit(f *fact, c *claim, r *v1.CommitRequest) {
-	receipt := r.Receipt
-	if c.outdates(r) && c.receipt != 0 {
-		receipt = nil
-	}
-	x.learn(f, receipt, nil)
-	f.status.amount = x.amountAfter(c, r)
-	f.status.flags &^= x.amountSaidBy(c)
-	if r.Amount != nil {
-		f.status.flags &^= flagAmountUnknown
-	}
-}
-
-// amountAfter is a claim's amount once a Commit has been learnt from.
-func (t rulebook) amountAfter(c *claim, r *v1.CommitRequest) int64 {
-	if r.Amount == nil || c.outdates(r) && c.amount != t.claimAsOf(c.at).amount {
-		return c.amount
-	}
-	return *r.Amount
-}
-
-// outdates reports whether a Commit brings a pending answer after a report or a check has given the result.
-func (c *claim) outdates(r *v1.CommitRequest) bool {
-	return r.Pending && (c.flags.has(flagConfirmed) || c.state == found && !c.flags.has(flagPending))
-}
-
 func (x *call) report(r *v1.ReportRequest) *v1.Result {
 	c := x.findClaimByText(r.Token)
 	if c == nil {
@@ -59,7 +31,11 @@ func (x *call) report(r *v1.ReportRequest) *v1.Result {
 	case v1.Report_REPORT_CONFIRMED:
 		x.confirm(c, r)
 	case v1.Report_REPORT_ENDED:
+		undoFailed := c.state == duplicate && c.flags.has(flagUndoFailed)
 		x.endAtProvider(c, func(c *claim, to state) fact { return x.move(c, to, causeReport) })
+		if undoFailed && c.state == compensated {
+			x.doubtEnd(c)
+		}
 	case v1.Report_REPORT_UNDO_FAILED:
 		if refusal := x.failUndo(c); refusal != nil {
 			return refusal
@@ -83,16 +59,34 @@ func (x *call) failUndo(named *claim) (refusal *v1.Result) {
 	if !undone && !knownKept {
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, so there was nothing to undo; if the effect itself has failed, report that it ended", c)
 	}
-	if undone && !c.flags.has(flagUndoFailed) {
-		to := duplicate
-		if c.flags.has(flagEnded) && !x.committedAmendment(c) {
-			to = c.state // It has ended all the same, in whichever order the two reports came.
-		}
-		f := x.move(c, to, causeReport)
-		f.status.flags |= flagUndoFailed | flagKept
-		x.record(&f, nil, c)
+	remembers := undone || c.flags.has(flagKept) && x.notes()
+	if !remembers || c.flags.has(flagUndoFailed) {
+		return nil
+	}
+	// Where the effect is known to be kept, this is only remembered, so that a copy cannot fail a later refund.
+	to := c.state
+	ended := c.flags.has(flagEnded) && !x.committedAmendment(c)
+	if undone && !ended {
+		to = duplicate
+	}
+	f := x.move(c, to, causeReport)
+	if c.state == cancelling || c.state == stray || !undone {
+		x.setFee(&f, c, 0)
+	}
+	f.status.flags |= flagUndoFailed | flagKept
+	x.record(&f, nil, c)
+	if ended {
+		x.doubtEnd(c)
 	}
 	return nil
+}
+
+// doubtEnd lists an effect that has had both ENDED and UNDO_FAILED, in either order. The ENDED may have been word
+// of the very cancellation that then failed, or of a later end.
+func (x *call) doubtEnd(c *claim) {
+	if x.notes() {
+		x.contradict(c, c.flags)
+	}
 }
 
 func (x *call) confirm(c *claim, r *v1.ReportRequest) {
@@ -108,8 +102,12 @@ func (x *call) confirm(c *claim, r *v1.ReportRequest) {
 	}
 	f := x.move(c, to, causeReport)
 	f.status.flags = f.status.flags&^(flagPending|flagUnread) | flagConfirmed
-	x.learn(&f, r.Receipt, r.Amount)
-	x.record(&f, nil, c)
+	x.hear(&f, c, reported(r))
+	x.recordWord(&f, c)
+}
+
+func reported(r *v1.ReportRequest) word {
+	return word{receipt: r.Receipt, amount: r.Amount, from: fromReport}
 }
 
 // endAtProvider frees the slot of an effect that its provider says has failed, lapsed or been
@@ -135,6 +133,7 @@ func (x *call) endAtProvider(c *claim, move func(*claim, state) fact) {
 	case c.state.holds():
 		f := move(c, compensated)
 		f.status.flags |= flagEnded
+		x.setFee(&f, c, 0)
 		if c.state != cancelling {
 			f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
 		}

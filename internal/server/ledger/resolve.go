@@ -176,7 +176,7 @@ func (x *call) carryOut(s *step, c *claim, r *v1.ResolveRequest, bases []*claim)
 // resolveByHand lets a person keep a FOUND effect, or say that they have undone it, since its step may never be
 // retried. It reports whether the finding did either. A closed task resolves its own.
 func (x *call) resolveByHand(c *claim, finding *v1.Finding) bool {
-	if !x.notes() || x.closure != nil || x.repeatsLastFinding(c, finding) {
+	if !x.notes() || x.closure != nil {
 		return false
 	}
 	var f fact
@@ -188,7 +188,8 @@ func (x *call) resolveByHand(c *claim, finding *v1.Finding) bool {
 		f.status.flags &^= flagStepDied
 	case v1.Outcome_OUTCOME_CANCELLED:
 		f = x.findingFact(c, compensated, finding)
-		f.fee, f.status.cancelledBy = finding.GetAmount(), 0
+		x.setFee(&f, c, finding.GetAmount())
+		f.status.cancelledBy = 0
 	default:
 		return false
 	}

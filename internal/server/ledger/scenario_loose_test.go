@@ -13,10 +13,11 @@ import (
 //
 //	listed                 the open claims, with their loose ends. Each of those must have a reason and a remedy.
 //	about ID               what is unknown, refunded or written off of a claim
+//	look ID                remembers the version of an open claim, for a finding that is as-seen
 //	totals [kind=]         by budget and by kind, of all effects or of those that overlap a kind
 //	refunded COMMAND       what a dry run shows
 //	claim ... [zero alone]; finish ... [leave-unfounded]; mark ... [amount=]
-//	finding ... [receipt-only covers-all covers-part]
+//	finding ... [receipt-only covers-all covers-part as-seen]
 //	import ... [subject= request= needs= on-loss replaces=ID amends=ID no-amount no-request observed pending]
 func (s *script) addLooseFields(w words, request any) any {
 	switch r := request.(type) {
@@ -27,6 +28,9 @@ func (s *script) addLooseFields(w words, request any) any {
 	case *v1.MarkRequest:
 		r.Amount = w.amount()
 	case *wire.Settlement:
+		if w.has("as-seen") {
+			r.Finding.Version = uint64(integer(s.views["version of "+w[1]]))
+		}
 		r.Finding.ReceiptOnly = w.has("receipt-only")
 		if w.has("covers-all") || w.has("covers-part") {
 			r.Finding.CoversAmendments = new(w.has("covers-all"))
@@ -45,6 +49,10 @@ func (s *script) looseLine(w words) string {
 	switch w[0] {
 	case "listed":
 		return s.describeListed()
+	case "look":
+		c := s.ActiveClaim(s.token(w[1]))
+		s.views["version of "+w[1]] = fmt.Sprint(c.Version)
+		return w[1] + " is seen as " + stateName(c.State)
 	case "about":
 		c := s.Claim(s.token(w[1]))
 		return w[1] + " " + stateName(c.State) + fmt.Sprintf(" amount=%d", c.Amount) + when(c.AmountUnknown, " amount-unknown") + when(c.RequestUnknown, " request-unknown") +

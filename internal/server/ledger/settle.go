@@ -20,7 +20,7 @@ func (x *call) settle(s *wire.Settlement) *v1.Result {
 		if refusal, refused := x.correct(c, finding); refused {
 			return refusal
 		}
-	} else {
+	} else if !x.comesTooLate(c, finding) {
 		x.moveByFinding(c, s)
 		x.noteClocks(c, s)
 	}
@@ -31,22 +31,29 @@ func (x *call) settle(s *wire.Settlement) *v1.Result {
 }
 
 func (x *call) moveByFinding(c *claim, s *wire.Settlement) {
+	before := x.history.End()
+	if s.Finding.Outcome == v1.Outcome_OUTCOME_ENDED {
+		x.endAtProvider(c, func(c *claim, to state) fact { return x.findingFact(c, to, s.Finding) })
+	} else if !x.settleLooseEnds(c, s.Finding) {
+		x.settleState(c, s)
+	}
+	if x.history.End() != before {
+		x.unwind()
+	}
+}
+
+// settleState applies a finding by the table of states.
+func (x *call) settleState(c *claim, s *wire.Settlement) {
 	finding := s.Finding
-	if finding.Outcome == v1.Outcome_OUTCOME_ENDED {
-		before := x.history.End()
-		x.endAtProvider(c, func(c *claim, to state) fact { return x.findingFact(c, to, finding) })
-		if x.history.End() != before {
-			x.unwind()
-		}
-		return
-	}
-	if x.settleLooseEnds(c, finding) {
-		return
-	}
 	pending := x.stillPending(c, finding)
+	answer := answerOf(finding.Receipt, finding.Amount, pending)
 	to, flags := c.settled(s, pending)
 	if to == found && c.state == inDoubt && x.awaitsConfirmation(c, pending) {
 		to = inDoubt
+	}
+	afterAll := x.cancelledAfterAll(c, finding)
+	if afterAll {
+		to = compensated
 	}
 	to, flags = x.judgeCancellation(c, finding, to, flags)
 	unasked := x.cancelledInLostHistory(c, finding)
@@ -54,29 +61,52 @@ func (x *call) moveByFinding(c *claim, s *wire.Settlement) {
 		to = compensated
 	}
 	if to == c.state && flags == c.flags {
+		switch {
+		case finding.Outcome == v1.Outcome_OUTCOME_CANCELLED:
+			x.hearLateFee(c, finding)
+		case finding.Outcome == v1.Outcome_OUTCOME_EXISTS && !finding.Manual && c.state != claimed:
+			x.hearLate(x.findingFact(c, to, finding), c, answer)
+		}
 		return
 	}
+	loss := x.lossOf(c, afterAll && !finding.Manual)
 	f := x.findingFact(c, to, finding)
 	f.status.flags = flags
 	switch {
 	case finding.Outcome == v1.Outcome_OUTCOME_EXISTS:
-		x.learn(&f, finding.Receipt, finding.Amount)
+		x.hear(&f, c, answer)
 	case finding.Outcome == v1.Outcome_OUTCOME_CANCELLED:
-		f.fee = finding.GetAmount()
-		if unasked {
+		x.setFee(&f, c, finding.GetAmount())
+		if unasked || afterAll && x.notes() && c.state == committed {
 			f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
 		}
+	case finding.Outcome == v1.Outcome_OUTCOME_KEPT && finding.Manual && x.notes():
+		f.status.flags |= flagCancelDropped
 	case s.NoCancel:
-		// Workers may gain a cancel function, and the effect can then be cancelled after all.
-		f.status.flags, f.status.cancelledBy, f.note = c.flags|flagCancelDropped, 0, "its workers have no cancel function"
+		// Workers may gain a cancel function, and the effect can then be cancelled after all. One that had the
+		// chore may have cancelled it and died, so it is listed like any refusal.
+		f.status.flags, f.status.cancelledBy = c.flags|flags&flagCancelRefused|flagCancelDropped, 0
+		f.note = "its workers have no cancel function"
 	}
-	x.record(&f, nil, c)
-	x.unwind()
+	x.recordWord(&f, c)
+	if afterAll && x.notes() {
+		x.setFlags(c, c.flags|loss)
+	}
+}
+
+// cancelledAfterAll reports whether a CANCELLED is for a cancellation that was given up meanwhile. A worker may
+// have had the chore all the same, and what it did counts, unless that is known to have failed or left a part.
+func (t rulebook) cancelledAfterAll(c *claim, finding *v1.Finding) bool {
+	if finding.Outcome != v1.Outcome_OUTCOME_CANCELLED || !c.flags.has(flagCancelDropped) || !c.stands() && c.state != duplicate {
+		return false
+	}
+	return finding.Manual || !c.flags.has(flagUndoFailed|flagUnproven) && !t.undidOnlyPart(c, finding)
 }
 
 func (x *call) findingFact(c *claim, to state, finding *v1.Finding) fact {
 	f := x.move(c, to, causeFinding+cause(finding.Outcome))
 	f.payload, f.manual, f.actor, f.note = finding.Receipt, finding.Manual, x.actor, finding.Note
+	x.rememberFinding(&f, c, finding)
 	return f
 }
 
@@ -91,9 +121,9 @@ func (x *call) correct(c *claim, finding *v1.Finding) (refusal *v1.Result, refus
 	case sameReceipt && (finding.Amount == nil || *finding.Amount == c.amount && !c.flags.has(flagAmountUnknown)):
 	case !bytes.Equal(receipt, finding.Corrects):
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, and its receipt is no longer the one to be corrected", c), true
-	default:
+	case !x.comesTooLate(c, finding):
 		f := x.findingFact(c, c.state, finding)
-		x.learn(&f, finding.Receipt, finding.Amount)
+		x.hear(&f, c, word{receipt: finding.Receipt, amount: finding.Amount, from: fromCorrection})
 		x.record(&f, nil, c)
 	}
 	return nil, false
@@ -125,9 +155,7 @@ func (c *claim) settled(s *wire.Settlement, pending bool) (state, flags) {
 			return void, unwatched
 		}
 	case v1.Outcome_OUTCOME_CANCELLED:
-		// A worker that could cancel may have had the chore before the cancellation was dropped.
-		cancelledAfterAll := is.holds() && c.flags.has(flagCancelDropped)
-		if is == cancelling || is == stray || is == duplicate && manual || cancelledAfterAll {
+		if is == cancelling || is == stray || is == duplicate && manual {
 			return compensated, c.flags
 		}
 	case v1.Outcome_OUTCOME_KEPT:

@@ -56,7 +56,7 @@ const (
 	flagRead                            // or has, for good.
 	flagFuture                          // It was once seen stamped in the future.
 	flagTimes                           // Only in a fact: its status has waitedMs and workerLagMs.
-	flagCancelDropped                   // A cancellation of it was given up, because no worker had a cancel function.
+	flagCancelDropped                   // A cancellation of it was given up, by a person or because no worker had a cancel function.
 	flagPending                         // Its provider has accepted the call, and its result is still to come,
 	flagConfirmed                       // or has reported that it is final,
 	flagEnded                           // or that it has ended,
@@ -69,6 +69,14 @@ const (
 	flagGrouped                         // It was granted with others.
 	flagBlamed                          // Only in a fact: its status has blamed.
 	flagEndListed                       // The list of effects has its compensation.
+	// These are stored from levelOfNotes on. See word.go.
+	flagAmountFinal     // Its amount is from a final answer,
+	flagAmountPending   // or from a pending one,
+	flagAmountReported  // or from a report or a correction. The weightiest counts.
+	flagReceiptPending  // Its receipt is from a pending answer,
+	flagReceiptReported // or from a report.
+	flagFeeAwaited      // It was cancelled or has ended, and no fee is on record for that.
+	flagByHand          // Only in a fact: its status has byHand.
 )
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }
@@ -101,6 +109,7 @@ type status struct {
 	waitedMs    uint64 // In doubt, as leaders have measured on their monotonic clocks.
 	workerLagMs uint64 // How much earlier its worker's clock put the grant.
 	blamed      offset // The attempt that left it unfounded, while that step must deal with it.
+	byHand      offset // Its latest manual finding. See byhand.go.
 }
 
 type claim struct {

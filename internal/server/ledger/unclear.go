@@ -89,9 +89,8 @@ func (t rulebook) judgeCancellation(c *claim, finding *v1.Finding, to state, nex
 		}
 	case v1.Outcome_OUTCOME_CANCELLED:
 		hasParts := t.committedAmendment(c)
-		saysPart := finding.CoversAmendments != nil && !*finding.CoversAmendments
 		switch {
-		case hasParts && saysPart && c.state == cancelling:
+		case t.undidOnlyPart(c, finding) && c.state == cancelling:
 			// It stands, and what it now costs is in doubt. Another cancellation would end the same way.
 			return committed, next | flagKept | flagUnproven | flagDisputed
 		case hasParts && (!finding.GetCoversAmendments() || t.chainIsCut(c)), c.flags.has(flagAmountUnknown):
@@ -101,6 +100,11 @@ func (t rulebook) judgeCancellation(c *claim, finding *v1.Finding, to state, nex
 	return to, next
 }
 
+// undidOnlyPart reports whether a CANCELLED says that it has left some of an amended effect.
+func (t rulebook) undidOnlyPart(c *claim, finding *v1.Finding) bool {
+	return t.notes() && t.committedAmendment(c) && finding.CoversAmendments != nil && !*finding.CoversAmendments
+}
+
 // chainIsCut reports whether a cancellation's chore lacks the receipt of some amendment.
 func (t rulebook) chainIsCut(c *claim) bool {
 	return slices.ContainsFunc(t.chainOf(c), (*v1.Amended).GetReceiptLeftOut)
@@ -108,9 +112,11 @@ func (t rulebook) chainIsCut(c *claim) bool {
 
 // confirmLate takes a report of CONFIRMED for a claim whose result is on record already.
 func (x *call) confirmLate(c *claim, r *v1.ReportRequest) {
-	otherAmount := r.Amount != nil && (*r.Amount != c.amount || c.flags.has(flagAmountUnknown))
+	otherAmount := r.Amount != nil && *r.Amount != c.amount
+	var confirmed flags
 	switch {
 	case !x.notes():
+		return
 	case !c.state.holds() && c.state != amended:
 		// Either the reports came out of order, or the effect has succeeded after all.
 		if c.flags.has(flagEnded) && !c.flags.has(flagConfirmed) {
@@ -122,24 +128,14 @@ func (x *call) confirmLate(c *claim, r *v1.ReportRequest) {
 			x.setFlags(c, c.flags|flagConfirmed)
 			x.contradict(heir, heir.flags)
 		}
-	case c.flags.has(flagConfirmed) && !c.flags.has(flagAmountUnknown):
+	case x.amountSource(c) == fromReport:
 		x.contradict(c, c.flags) // Two reports disagree, and either may be the later.
 	default:
-		x.learnLateAmount(c, r)
+		confirmed = flagConfirmed
 	}
-}
-
-// learnLateAmount records a provider's first word on the amount. A person must look if something was
-// built on the old one, or if that was the provider's too.
-func (x *call) learnLateAmount(c *claim, r *v1.ReportRequest) {
-	builtOn := len(x.graph.at(c.at).dependents) > 0 || x.successorOf(c) != nil
 	f := x.move(c, c.state, causeReport)
-	f.status.flags |= flagConfirmed
-	if builtOn || c.amount != x.claimAsOf(c.at).amount {
-		f.status.flags |= flagContradicted
-	}
-	x.learn(&f, nil, r.Amount)
-	x.record(&f, nil, c)
+	f.status.flags |= confirmed
+	x.hearLate(f, c, reported(r))
 }
 
 func (x *call) contradict(c *claim, flags flags) {
@@ -152,6 +148,6 @@ func (x *call) contradict(c *claim, flags flags) {
 
 // contradictsReport reports whether a Commit's amount is not the one that a report gave before it.
 func (t rulebook) contradictsReport(c *claim, r *v1.CommitRequest) bool {
-	disagree := c.flags.has(flagConfirmed) && !r.Pending && r.Amount != nil && *r.Amount != c.amount
-	return disagree && t.notes() && c.amount != t.claimAsOf(c.at).amount
+	disagree := !r.Pending && r.Amount != nil && *r.Amount != c.amount
+	return disagree && t.amountSource(c) == fromReport && *r.Amount != t.claimAsOf(c.at).amount
 }

@@ -40,6 +40,9 @@ func (x *call) adoptWhatStays() {
 		f := x.move(c, committed, causeClosed)
 		f.status.commitSeq = x.lastEffect + 1
 		x.record(&f, nil, c)
+		if x.closure.cancel {
+			x.listIfKept(c)
+		}
 	}
 }
 
@@ -79,7 +82,7 @@ func (x *call) nextCommitToCancel() (next *claim) {
 				next = c
 				break
 			}
-			x.listIfHoldingUp(c)
+			x.listIfKept(c)
 			passed.kept += uint64(count(c.state == committed && c.at == then.at))
 		}
 		passed.number--
@@ -104,17 +107,21 @@ func (t rulebook) staysForNow(c *claim) bool {
 	return false
 }
 
-// listIfHoldingUp is for an effect that the close passes. One that cannot be undone keeps what needs it too.
-func (x *call) listIfHoldingUp(c *claim) {
-	if x.notes() && c.state == committed && x.kept(c) && len(x.graph.at(c.at).dependents) > 0 && !c.flags.has(flagWrittenOff) {
+// listIfKept is for an effect that the close passes. One that cannot be undone is left to a person.
+func (x *call) listIfKept(c *claim) {
+	if x.notes() && c.state == committed && x.kept(c) && !c.flags.has(flagWrittenOff) {
 		x.setFlags(c, c.flags|flagCancelRefused)
 	}
 }
 
-// cancelIfPassed cancels an effect that the close has passed, once all that it needed has gone.
+// cancelIfPassed cancels an effect that the close has passed, once all that it needed has gone. It also cancels
+// an amendment that the close has adopted after its base had ended, since no earlier commit leads to that one.
 func (x *call) cancelIfPassed(c *claim) {
-	passed := x.closure != nil && x.notes() && x.closure.keeps(&c.status)
-	if passed && c.flags.has(flagUnfounded) && x.openSuccessor(c) == nil && !x.staysForNow(c) {
+	if x.closure == nil || !x.notes() || !x.closure.keeps(&c.status) {
+		return
+	}
+	orphan := x.committedAmendment(c) && x.baseOf(c).state != amended && !c.flags.has(flagCancelDropped)
+	if (c.flags.has(flagUnfounded) || orphan) && x.openSuccessor(c) == nil && !x.staysForNow(c) {
 		f := x.move(c, cancelling, causeClosed)
 		x.record(&f, nil, c)
 	}

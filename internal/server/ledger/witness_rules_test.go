@@ -64,3 +64,41 @@ func (w *witness) takeLooseEnds() {
 		w.claims[i] = c
 	}
 }
+
+// learnOfLateWord takes in the first amount, receipt and fee that a claim is given, even by a message that comes
+// too late to move it. was is the claim before the command.
+func (w *witness) learnOfLateWord(cmd *wire.Command, was *v1.Claim, changed bool) {
+	if was == nil || !w.hasRules() {
+		return
+	}
+	c, f, commit := w.claims[was.Fence-1].CloneVT(), cmd.GetSettlement().GetFinding(), cmd.GetOp().GetCommit()
+	moved, receipt, amount := c.State != was.State, f.GetReceipt(), (*int64)(nil)
+	switch {
+	case commit != nil && (moved || commit.Attempt.Step == c.Step && commit.Attempt.Epoch == c.Epoch && !w.landed[c.Token]):
+		receipt, amount = commit.Receipt, commit.Amount
+		w.landed[c.Token] = w.landed[c.Token] || moved && w.closed == nil && in(c, "COMMITTED")
+	case f.GetOutcome() == v1.Outcome_OUTCOME_EXISTS && (changed || !f.Manual):
+		amount = f.Amount
+	case f.GetOutcome() == v1.Outcome_OUTCOME_CANCELLED && in(c, "COMPENSATED") && f.GetAmount() != 0 && !w.feeIsKnown[c.Token]:
+		w.feeIsKnown[c.Token] = true
+		if !moved {
+			w.seen["a late fee"]++
+			w.fees[c.Budget] += f.GetAmount()
+		}
+		return
+	default:
+		return
+	}
+	if in(c, "CLAIMED", "VOID") {
+		return
+	}
+	if amount != nil && !w.amountIsKnown[c.Token] && !moved {
+		w.seen["a late amount"]++
+		c.Amount = *amount
+	}
+	if len(c.Receipt) == 0 && len(receipt) > 0 {
+		c.Receipt = receipt
+	}
+	w.amountIsKnown[c.Token] = w.amountIsKnown[c.Token] || amount != nil
+	w.claims[c.Fence-1] = c
+}

@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A person's finding means different things in different states: KEPT adopts a FOUND effect, stops a
+// cancellation, or accepts a loose end. So it must not reach a state that its author never saw. It may
+// name the version of the claim that it answers. One that does not is at least never applied twice.
+
+// findingsRemembered bounds the reads of one finding. A claim's older manual findings are forgotten.
+const findingsRemembered = 64
+
+// versionOf changes with each fact about a claim. It leaves out those that log how long one has been in doubt.
+func (t presenter) versionOf(c *claim) uint64 {
+	switch {
+	case t.env.Level < levelOfNotes:
+		return 0
+	case c.state == inDoubt:
+		return uint64(c.at) + uint64(1+count(c.flags.has(flagPending))) // Inside its grant, so no fact has this offset.
+	}
+	return uint64(c.last)
+}
+
+// comesTooLate reports whether a manual finding answers a state that is over.
+func (x *call) comesTooLate(c *claim, finding *v1.Finding) bool {
+	if !finding.Manual {
+		return false
+	}
+	if finding.Version != 0 {
+		return finding.Version != x.versionOf(c)
+	}
+	said := x.hashOf(finding)
+	for at, n := c.byHand, 0; at != 0 && n < findingsRemembered; n++ {
+		var f fact
+		x.readKind(at, factMoved, &f)
+		if f.said == said {
+			return true
+		}
+		at = f.other
+	}
+	return false
+}
+
+// rememberFinding adds the fact that is recorded next to its claim's chain of manual findings.
+func (x *call) rememberFinding(f *fact, c *claim, finding *v1.Finding) {
+	if finding.Manual && x.notes() {
+		f.said, f.other, f.status.byHand = x.hashOf(finding), c.byHand, x.history.End()
+	}
+}
+
+// hashOf covers who states a finding, and all that it says. It is stored.
+func (x *call) hashOf(finding *v1.Finding) uint64 {
+	var c codec
+	for _, text := range []string{x.actor, finding.Note, string(finding.Receipt), string(finding.Corrects)} {
+		c.Text(&text)
+	}
+	for _, number := range []int64{int64(finding.Outcome), finding.GetAmount(), int64(count(finding.Amount != nil)), int64(count(finding.Pending))} {
+		c.Int(&number)
+	}
+	return xxhash.Sum64(c.Buf)
+}

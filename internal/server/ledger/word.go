@@ -1,0 +1,185 @@
+package ledger
+
+import (
+	"bytes"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// A provider gives an effect's amount and receipt in its answer to the call, to a check, or in a report,
+// and these arrive in any order. A claim remembers which kind it has, so that the weightiest always stands.
+
+// A word is what one message says of an effect that exists. It may lack either part.
+type word struct {
+	receipt []byte
+	amount  *int64
+	from    source
+	// It is said once, by the caller or a person, and so wins against a word of its own weight.
+	winsTies bool
+}
+
+// Sources come in the order of their weight for an amount.
+type source int
+
+const (
+	fromNobody source = iota
+	fromPendingAnswer
+	fromFinalAnswer
+	fromReport
+	fromCorrection
+)
+
+// sources has the flags that record each. A receipt is what the tool returns, so there an answer outweighs a report.
+var sources = [...]struct {
+	amountFlag, receiptFlag flags
+	receiptWeight           int
+}{
+	fromPendingAnswer: {flagAmountPending, flagReceiptPending, 1},
+	fromFinalAnswer:   {flagAmountFinal, 0, 3},
+	fromReport:        {flagAmountReported, flagReceiptReported, 2},
+	fromCorrection:    {flagAmountReported, 0, 4},
+}
+
+func answerOf(receipt []byte, amount *int64, pending bool) word {
+	if pending {
+		return word{receipt: receipt, amount: amount, from: fromPendingAnswer}
+	}
+	return word{receipt: receipt, amount: amount, from: fromFinalAnswer}
+}
+
+func (t rulebook) amountSource(c *claim) source {
+	switch {
+	case c.flags.has(flagAmountReported):
+		return fromReport
+	case c.flags.has(flagAmountFinal):
+		return fromFinalAnswer
+	case c.flags.has(flagAmountPending):
+		return fromPendingAnswer
+	case c.spelled, c.flags.has(flagAmountUnknown | flagPending):
+		return fromNobody
+	case c.commitSeq != 0 || c.amount != t.claimAsOf(c.at).amount:
+		return fromFinalAnswer // An import, or a claim from before level 2, has no such flags.
+	}
+	return fromNobody
+}
+
+func (c *claim) receiptSource() source {
+	switch {
+	case c.receipt == 0:
+		return fromNobody
+	case c.flags.has(flagReceiptReported):
+		return fromReport
+	case c.flags.has(flagReceiptPending | flagPending):
+		return fromPendingAnswer
+	}
+	return fromFinalAnswer
+}
+
+// newsIn returns a word without the parts that what is on record outweighs.
+func (t rulebook) newsIn(c *claim, w word) word {
+	bonus := count(w.winsTies)
+	if sources[w.from].receiptWeight+bonus <= sources[c.receiptSource()].receiptWeight {
+		w.receipt = nil
+	}
+	if w.amount != nil && int(w.from)+bonus <= int(t.amountSource(c)) {
+		w.amount = nil
+	}
+	return w
+}
+
+// amountAfter is a claim's amount once it has heard a word.
+func (t rulebook) amountAfter(c *claim, w word) int64 {
+	if amount := t.newsIn(c, w).amount; amount != nil {
+		return *amount
+	}
+	return c.amount
+}
+
+// hear adds the news in a word to the fact that is recorded next.
+func (x *call) hear(f *fact, c *claim, w word) {
+	w = x.newsIn(c, w)
+	x.learn(f, w.receipt, w.amount)
+	if len(w.receipt) > 0 && x.notes() {
+		f.status.flags = f.status.flags&^(flagReceiptPending|flagReceiptReported) | sources[w.from].receiptFlag
+	}
+	if w.amount != nil && x.notes() {
+		f.status.flags |= sources[w.from].amountFlag
+	}
+}
+
+// learn puts a receipt and an amount in the fact that is recorded next. What is not given stays as it was.
+func (x *call) learn(f *fact, receipt []byte, amount *int64) {
+	if len(receipt) > 0 {
+		f.payload, f.status.receipt = receipt, x.history.End()
+	}
+	if amount != nil {
+		f.status.amount = *amount
+		f.status.flags &^= flagAmountUnknown
+	}
+}
+
+// hearLate takes a word that moves its claim nowhere, since another has come first. f is a move to the same state.
+// A person must look if something was built on the old amount, or if the provider has given two final ones.
+func (x *call) hearLate(f fact, c *claim, w word) {
+	if c.state == amended {
+		w.amount = nil // Its amendment has the total.
+	}
+	w = x.newsIn(c, w)
+	turnsFinal := c.flags.has(flagPending) && w.from != fromPendingAnswer
+	if !x.notes() || c.state == void || len(w.receipt) == 0 && w.amount == nil && !turnsFinal {
+		return
+	}
+	if turnsFinal {
+		f.status.flags &^= flagPending
+	}
+	wasFinal := x.amountSource(c) == fromFinalAnswer && c.amount != x.claimAsOf(c.at).amount
+	x.hear(&f, c, w)
+	repriced := f.status.amount != c.amount
+	if repriced && c.state.holds() && (wasFinal || len(x.graph.at(c.at).dependents) > 0 || x.successorOf(c) != nil) {
+		f.status.flags |= flagContradicted
+	}
+	sameReceipt := len(w.receipt) == 0 || bytes.Equal(w.receipt, x.payload(c.receipt))
+	if sameReceipt && !repriced && !turnsFinal && !c.flags.has(flagAmountUnknown) {
+		f.cause = causeNoted // Only the weight is new.
+	}
+	x.recordWord(&f, c)
+}
+
+// recordWord records a fact that has heard a word. If that gives an amendment another amount than its base had,
+// the base has been changed after all, as if the Commit had said so.
+func (x *call) recordWord(f *fact, c *claim) {
+	repriced := f.status.amount != c.amount
+	x.record(f, nil, c)
+	if !repriced || !x.notes() || !x.committedAmendment(c) || !c.state.holds() {
+		return
+	}
+	base := x.baseOf(c)
+	if base.state != amended || base.flags.has(flagChanged) || base.amount == c.amount {
+		return
+	}
+	x.setFlags(base, base.flags|flagChanged)
+	if x.closure == nil {
+		x.note(x.attemptOf(c.at), base.at, &wire.Note{Change: wire.Change_CHANGE_BY_STEP})
+	}
+}
+
+// setFee puts what a provider kept in the fact that ends an effect. If that is nothing, word of a fee may still come.
+func (x *call) setFee(f *fact, c *claim, fee int64) {
+	f.fee = fee
+	switch {
+	case fee != 0:
+		f.status.flags &^= flagFeeAwaited
+	case x.notes() && !c.flags.has(flagUndoFailed): // After that, the flag says whether the first cancellation's fee has come.
+		f.status.flags |= flagFeeAwaited
+	}
+}
+
+// hearLateFee takes the fee of a CANCELLED that a report, or another finding, has overtaken.
+func (x *call) hearLateFee(c *claim, finding *v1.Finding) {
+	if finding.GetAmount() != 0 && c.flags.has(flagFeeAwaited) {
+		f := x.findingFact(c, c.state, finding)
+		x.setFee(&f, c, finding.GetAmount())
+		x.record(&f, nil, c)
+	}
+}
