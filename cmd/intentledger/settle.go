@@ -16,14 +16,14 @@ import (
 	"intentledger/internal/tools/backup"
 )
 
-const settleHelp = `Usage: intentledger settle TASK TOKEN --outcome OUTCOME --note TEXT [--json]
+const settleHelp = `Usage: intentledger settle TASK TOKEN --outcome OUTCOME --note TEXT [--state STATE] [--json]
 
 States by hand what became of a claim, and needs an operator's key. The history keeps the key's
 name and the note. It exits with 1 if the outcome does not change the claim.
 
-  exists     The provider acted. For a claim that is IN_DOUBT, or VOID by mistake. It makes a
-             pending effect final, gives an unknown --amount, and keeps an effect in use whose
-             cancellation was refused.
+  exists     The provider acted. For a claim that is IN_DOUBT, or VOID by mistake. Otherwise it does
+             the first of these that fits: gives an unknown --amount, makes a pending effect
+             final, or keeps an effect in use whose cancellation was refused.
   barred     It did not act, and never will. For a claim that is IN_DOUBT. This frees the slot,
              so first make sure that the process which claimed can no longer make its call.
   ended      It acted, and the effect has since failed, lapsed or been cancelled there, for good.
@@ -33,6 +33,9 @@ name and the note. It exits with 1 if the outcome does not change the claim.
   kept       The effect stays. It commits a FOUND claim, and says of a CANCELLING or STRAY one that it
              cannot be undone. It accepts a loose end as it is. After a refused cancellation that
              writes the effect off: needs ignore it.
+
+--state names the state in which you saw the claim, and nothing is settled if it has moved on. It is
+needed to write an effect off, and to accept the loose end of one that has gone.
 
 With exists, --correct replaces the receipt or amount of a FOUND or COMMITTED claim. It takes the
 receipt that is on record now, exactly, so that you cannot undo someone else's correction unawares.
@@ -56,6 +59,7 @@ func runSettle(ctx context.Context, args []string) error {
 	receipt := f.String("receipt", "", "the provider's receipt, as `TEXT`")
 	amount := f.Int64("amount", 0, "in minor units, `N`: the actual amount if it exists, or the fee if it is cancelled")
 	wrongReceipt := f.String("correct", "", "the receipt on record, as `TEXT`, which --receipt and --amount replace")
+	seen := f.String("state", "", "the `STATE` in which you saw the claim, such as found or duplicate")
 	asTyped := f.Bool("as-typed", false, asTypedUsage)
 	asJSON := f.Bool("json", false, "print JSON")
 	operands, err := f.parseOperands(args, "outcome", "note")
@@ -68,6 +72,10 @@ func runSettle(ctx context.Context, args []string) error {
 	stated := strings.ToUpper(*outcome)
 	if !slices.Contains(handOutcomes, stated) {
 		return f.mistake("--outcome must be exists, barred, ended, cancelled or kept")
+	}
+	seenState := v1.ClaimState(v1.ClaimState_value["CLAIM_STATE_"+strings.ToUpper(strings.ReplaceAll(*seen, "-", "_"))])
+	if f.given("state") && seenState == v1.ClaimState_CLAIM_STATE_UNSPECIFIED {
+		return f.mistake("--state must be the state of a claim, such as in-doubt, found, cancelling or duplicate")
 	}
 	if err := backup.CheckReceipt(*receipt, *asTyped); err != nil {
 		return f.mistake("--%w", err)
@@ -91,6 +99,9 @@ func runSettle(ctx context.Context, args []string) error {
 		if err != nil {
 			return err
 		}
+		if err := nameVersion(ctx, client, finding, seenState); err != nil {
+			return err
+		}
 		settled, err := client.Ledger.Settle(ctx, &v1.SettleRequest{Findings: []*v1.Finding{finding}})
 		if err != nil {
 			return withReceiptOnRecord(err)
@@ -101,7 +112,7 @@ func runSettle(ctx context.Context, args []string) error {
 			return fmt.Errorf("%s is %s, but it could not be confirmed that this finding was recorded: %w", c.Token, stateWords(c), err)
 		}
 		if !recorded {
-			return fmt.Errorf("%s is %s, which %s does not change; the note was not recorded, nor any receipt or amount%s",
+			return fmt.Errorf("%s is %s, which %s does not change, or you have said just this before; the note was not recorded, nor any receipt or amount%s",
 				c.Token, stateWords(c), stated, either(stated == "EXISTS" && finding.Corrects == nil, ". To replace a wrong one, use --correct", ""))
 		}
 		if *asJSON {
@@ -112,6 +123,44 @@ func runSettle(ctx context.Context, args []string) error {
 			either(c.State == v1.ClaimState_CLAIM_STATE_FOUND, " Retry its step, or settle it as kept or cancelled.", ""))
 		return err
 	})
+}
+
+// nameVersion ties a finding to the claim as it is now, if that is in the state which its author saw. With no
+// such state, it refuses what a second run of the command would do to the loose end that the first has left.
+func nameVersion(ctx context.Context, client *apiclient.Client, finding *v1.Finding, seen v1.ClaimState) error {
+	task, err := client.Ledger.GetTask(ctx, &v1.GetTaskRequest{Task: finding.Task})
+	if err != nil {
+		return err
+	}
+	var c *v1.Claim
+	if i := slices.IndexFunc(task.Open, func(c *v1.Claim) bool { return strings.EqualFold(c.Token, finding.Token) }); i >= 0 {
+		c = task.Open[i]
+	}
+	switch meaning := acceptedLoss(c, finding.Outcome); {
+	case seen == v1.ClaimState_CLAIM_STATE_UNSPECIFIED && meaning == "":
+	case seen == v1.ClaimState_CLAIM_STATE_UNSPECIFIED:
+		return fmt.Errorf("%s is %s, so this would %s. If you mean that, add --state %s",
+			c.Token, stateWords(c), meaning, strings.ToLower(word(c.State, "CLAIM_STATE_")))
+	case c == nil:
+		return fmt.Errorf("%s is not among the open claims of %s, so nothing was settled", plain(finding.Token), plain(finding.Task))
+	case c.State != seen:
+		return fmt.Errorf("%s is %s, not %s, so nothing was settled", c.Token, stateWords(c), word(seen, "CLAIM_STATE_"))
+	default:
+		finding.Version = c.Version
+	}
+	return nil
+}
+
+// acceptedLoss is empty unless an outcome would accept that a claim's effect is unwanted or gone. c may be nil.
+func acceptedLoss(c *v1.Claim, outcome v1.Outcome) string {
+	gone := c.GetState() == v1.ClaimState_CLAIM_STATE_COMPENSATED || c.GetState() == v1.ClaimState_CLAIM_STATE_VOID
+	switch {
+	case outcome == v1.Outcome_OUTCOME_KEPT && slices.Contains(c.GetLooseEnds(), v1.LooseEnd_LOOSE_END_CANCEL_REFUSED):
+		return "write the effect off, and needs would ignore it"
+	case outcome == v1.Outcome_OUTCOME_CANCELLED && gone:
+		return "take it off the list with nothing in its place"
+	}
+	return ""
 }
 
 // withReceiptOnRecord tells someone whose correction was refused what there is to correct.

@@ -19,7 +19,8 @@ func TestALostRoomIsListedByANewLeaderUntilAPersonAcceptsIt(t *testing.T) {
 	eventually(t, "the room is listed", func() bool { return k.call("Review/ListWaiting", `{}`).get("claims.0.wait") == "WAIT_LOOSE_END" })
 	s.want(0, "settle it as CANCELLED", "claims %s", at)
 	k.ok("Ledger/GetTask", `{"task":"trip-9"}`).has("open.0.looseEnds.0", "LOOSE_END_LOST")
-	s.want(0, "is COMPENSATED (ended).", "settle trip-9 %s --outcome cancelled --note accepted %s", room, at)
+	s.want(1, "add --state compensated", "settle trip-9 %s --outcome cancelled --note accepted %s", room, at)
+	s.want(0, "is COMPENSATED (ended).", "settle trip-9 %s --outcome cancelled --state compensated --note accepted %s", room, at)
 	s.want(0, "Listed 0 of 0", "claims %s", at)
 }
 
@@ -38,7 +39,10 @@ func TestACloseThatIsLeftWithARefusedCancellationSaysSo(t *testing.T) {
 	s.want(1, "claims that wait for a person: 1", "task close trip-9 --cancel --note ill %s", at)
 	s.want(0, "payment 300", "task standing trip-9 %s", at)
 	s.want(0, room+"  COMMITTED (cancel refused)", "claims %s", at)
-	s.want(0, "COMMITTED (written off)", "settle trip-9 %s --outcome kept --note lost %s", room, at)
+	s.want(1, "would write the effect off", "settle trip-9 %s --outcome kept --note lost %s", room, at)
+	s.want(1, "not CANCELLING, so nothing was settled", "settle trip-9 %s --outcome kept --state cancelling --note lost %s", room, at)
+	s.want(2, "--state must be", "settle trip-9 %s --outcome kept --state lost --note lost %s", room, at)
+	s.want(0, "COMMITTED (written off)", "settle trip-9 %s --outcome kept --state committed --note lost %s", room, at)
 	s.want(0, "It is settled.", "task close trip-9 --cancel --note ill %s", at)
 }
 

@@ -27,6 +27,7 @@ type Claim = {
   looseEnds?: string[];
   why?: string;
   remedy?: string;
+  version?: string;
 };
 type StandingEffect = { claim: Claim; needs?: string[] };
 type Standing = { effects?: StandingEffect[]; nextSeq?: string };
@@ -51,7 +52,7 @@ type TaskEvent = {
   text: string;
   related?: string;
 };
-type Finding = { task: string; token: string; outcome: string; manual: true; note: string; receipt?: string; amount?: string; corrects?: string };
+type Finding = { task: string; token: string; outcome: string; manual: true; note: string; receipt?: string; amount?: string; corrects?: string; version?: string };
 type Closure = {
   cancel?: boolean;
   closedAtMs: string;

@@ -21,10 +21,9 @@ export async function readBooks(task, summary) {
   const standing = await readStanding(task, small);
   const events = small ? await readHistory(task) : undefined;
   /** @type {Books} */
-  const books = { whole: events !== undefined, standing, claims: new Map(), bases: new Map(), fees: new Map() };
+  const books = { whole: events !== undefined, standing, claims: claimsAfter(events ?? []), bases: new Map(), fees: new Map() };
   for (const { claim, related, fee } of events ?? []) {
     if (!claim) continue;
-    books.claims.set(claim.token, claim);
     if (related && related !== claim.follows?.token) books.bases.set(claim.token, [...(books.bases.get(claim.token) ?? []), related]);
     if (fee) books.fees.set(claim.token, (books.fees.get(claim.token) ?? 0n) + BigInt(fee));
   }
@@ -32,6 +31,13 @@ export async function readBooks(task, summary) {
   books.standing = standing.filter(({ claim }) => !["COMPENSATED", "AMENDED"].includes(stateOf(books.claims.get(claim.token) ?? claim)));
   for (const { claim } of books.standing) books.claims.set(claim.token, claim);
   return books;
+}
+
+/** Each claim as the events have left it, by token. An event that does not move a claim shows it as it once was.
+ * @param {TaskEvent[]} events @returns {Map<string, Claim>} */
+export function claimsAfter(events) {
+  const moves = events.filter(({ kind }) => kind === "EVENT_KIND_GRANTED" || kind === "EVENT_KIND_MOVED");
+  return new Map(moves.flatMap(({ claim }) => (claim ? [/** @type {const} */ ([claim.token, claim])] : [])));
 }
 
 /** @param {string} task @param {boolean} allPages */

@@ -24,6 +24,9 @@ function plan(entry, chosen) {
   if (!outcome && !chosen) return { entry, why: "No outcome is chosen." };
   const choice = choicesFor(claim).find((c) => (outcome ? c.outcome === outcome : c === chosen));
   if (!choice) return { entry, why: `It is ${stateWords(claim)}, which this outcome does not fit.` };
+  if (outcome && (choice.accepts || choice.needsAmount && claim.pending)) {
+    return { entry, why: `It is ${stateWords(claim)}. If you mean “${choice.title}”, leave its outcome empty and choose that.` };
+  }
   if (choice.needsAmount && entry.amount === "") return { entry, why: "It needs its amount, from a list." };
   if (!choice.amount && (entry.amount !== "" && Number(entry.amount) !== 0 || entry.receipt !== "")) return { entry, why: `${choice.outcome} takes no receipt or amount.` };
   if (isBrokenJson(entry.receipt)) return { entry, why: "Its receipt is not valid JSON. If it is meant as text, put it in double quotes." };
@@ -91,7 +94,7 @@ export function openBulkDialog(entries, remarks, { who, settled }, onSent) {
   function findingOf({ entry, claim, choice }) {
     const extra = choice.amount && { receipt: storedReceipt(entry.receipt, reading.value), amount: entry.amount || undefined };
     const words = [note.value.trim(), entry.note].filter(Boolean).join("; ");
-    return { task: claim.task, token: claim.token, outcome: `OUTCOME_${choice.outcome}`, manual: true, note: words, ...extra };
+    return { task: claim.task, token: claim.token, outcome: `OUTCOME_${choice.outcome}`, manual: true, version: claim.version, note: words, ...extra };
   }
 
   async function submit() {

@@ -5,7 +5,8 @@ import { stateOf } from "./words.js";
 
 /**
  * `from` has the states that an outcome moves, and the situations of `choicesFor` that it settles.
- * @typedef {{outcome: string, from: string[], title: string, means: string, risk: string, amount?: string, needsAmount?: boolean}} Choice
+ * One that `accepts` a loose end shares its outcome with one that may have left that end, so a list's word never chooses it.
+ * @typedef {{outcome: string, from: string[], title: string, means: string, risk: string, amount?: string, needsAmount?: boolean, accepts?: boolean}} Choice
  * @type {Choice[]}
  */
 const choices = [
@@ -42,25 +43,31 @@ const choices = [
     risk: "If you are wrong, an effect stays that could have been cancelled.",
   },
   {
-    outcome: "KEPT", from: ["in question", "step died"],
+    outcome: "KEPT", from: ["in question", "step died"], accepts: true,
     title: "It is right as it is",
     means: "The effect stays and counts, and nobody has to deal with it any more.",
     risk: "If you are wrong, something stays paid for that no longer exists.",
   },
   {
-    outcome: "KEPT", from: ["DUPLICATE", "unwanted"],
+    outcome: "KEPT", from: ["DUPLICATE", "unwanted"], accepts: true,
     title: "Accept the loss",
     means: "The effect stays at the provider and is written off. It leaves the queue, and no claim can need it.",
     risk: "If you are wrong, an effect stays that could have been cancelled.",
   },
   {
-    outcome: "CANCELLED", from: ["gone"],
+    outcome: "EXISTS", from: ["unwanted"], accepts: true,
+    title: "Go on using it",
+    means: "The effect stays and counts, although its cancellation was refused. Claims can need it.",
+    risk: "If you are wrong, something is paid for that nobody wants.",
+  },
+  {
+    outcome: "CANCELLED", from: ["gone"], accepts: true,
     title: "It is gone, and nothing more is to be done",
     means: "Nothing of it is left at the provider, and nothing has to take its place. It leaves the queue.",
     risk: "If you are wrong, a part of it still stands, or something stays unbooked or unpaid.",
   },
   {
-    outcome: "KEPT", from: ["canceller died"],
+    outcome: "KEPT", from: ["canceller died"], accepts: true,
     title: "Nothing more is to be done",
     means: "The step that cancelled it need not be retried. It leaves the queue.",
     risk: "If you are wrong, what that step was to do next is never done.",
@@ -127,7 +134,17 @@ export function choicesFor(claim) {
     if (committed) situations.push(...standing);
     if (state === "COMPENSATED" || state === "VOID") situations.push(...gone);
   }
-  return choices.filter((choice) => choice.from.some((from) => situations.includes(from)));
+  const fitting = choices.filter((choice) => choice.from.some((from) => situations.includes(from)));
+  return fitting.filter((choice) => !fitting.some((other) => other.outcome === choice.outcome && rank(other) < rank(choice)));
+}
+
+/** Of two choices with one outcome, the ledger takes the finding for the one whose situation comes first here. */
+const precedence = ["amount unknown", "pending", "unwanted"];
+
+/** @param {Choice} choice */
+function rank(choice) {
+  const place = precedence.findIndex((situation) => choice.from.includes(situation));
+  return place < 0 ? precedence.length : place;
 }
 
 /** A radio button that says what a choice does, and what it does if it is wrong.

@@ -52,7 +52,7 @@ function openSettleDialog(claim, { who, settled }, corrects) {
     const choice = chosen;
     const extra = choice.amount && { receipt: receipt.value(), amount: amount.value || undefined };
     /** @type {Finding} */
-    const finding = { task: claim.task, token: claim.token, outcome: `OUTCOME_${choice.outcome}`, manual: true, note: note.value.trim(), corrects, ...extra };
+    const finding = { task: claim.task, token: claim.token, outcome: `OUTCOME_${choice.outcome}`, manual: true, version: claim.version, note: note.value.trim(), corrects, ...extra };
     if (correcting && !finding.receipt && !finding.amount) return problem.replaceChildren(notice("bad", "Give the right receipt, or the right amount."));
     confirm.disabled = true;
     try {

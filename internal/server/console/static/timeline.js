@@ -1,6 +1,7 @@
 // A page of history, with time running down and the attempts of a step side by side. The last
 // lane is for what no attempt did: providers' findings, people's, the settings and the close.
 
+import { claimsAfter } from "./books.js";
 import { badge, h, href, line, link, muted, name, visible } from "./dom.js";
 import { correctButton } from "./settle.js";
 import { count, duration, effect, moment, payload, stateBadge, stateOf, stateWords, token } from "./words.js";
@@ -61,7 +62,7 @@ function place(element, lane, first, last = first) {
  */
 export function timeline(task, history, focus, latest, context) {
   const events = withOwnersOfRelations(history);
-  const present = new Map(latest ? events.flatMap(({ claim }) => (claim ? [/** @type {const} */ ([claim.token, claim])] : [])) : []);
+  const present = claimsAfter(latest ? events : []);
   const correctable = correctableEvents(events);
   const { attempts, lanes } = layOut(events);
   const attemptsHeading = h("div", { className: "heading" }, "Attempts");
@@ -103,15 +104,13 @@ function withOwnersOfRelations(events) {
 function correctableEvents(events) {
   /** @type {Map<string, TaskEvent>} */
   const byToken = new Map();
-  /** @type {Map<string, string>} */
-  const lastState = new Map();
+  const present = claimsAfter(events);
   for (const e of events) {
     if (!e.claim) continue;
-    lastState.set(e.claim.token, stateOf(e.claim));
     const reportsEffect = e.outcome === "OUTCOME_EXISTS" || effectCauses.includes(e.cause ?? "");
     if (e.kind === "EVENT_KIND_MOVED" && reportsEffect && (e.payload ?? !byToken.has(e.claim.token))) byToken.set(e.claim.token, e);
   }
-  return new Set([...byToken].filter(([key]) => ["FOUND", "COMMITTED"].includes(lastState.get(key) ?? "")).map(([, e]) => e));
+  return new Set([...byToken].filter(([key]) => ["CLAIM_STATE_FOUND", "CLAIM_STATE_COMMITTED"].includes(present.get(key)?.state ?? "")).map(([, e]) => e));
 }
 
 const effectCauses = ["CAUSE_COMMIT", "CAUSE_REFUSED_COMMIT", "CAUSE_IMPORTED", "CAUSE_REPORT"];
