@@ -37,7 +37,7 @@ func TestATripIsFollowedFromTheCommandLine(t *testing.T) {
 	s.want(1, "does not change", "settle trip-9 %s --outcome ended --note again %s", room, at)
 	s.want(0, debit+"  COMMITTED (unfounded)", "claims %s", at)
 	s.want(0, "is COMMITTED.", "settle trip-9 %s --outcome kept --note fee %s", debit, at)
-	s.want(0, "is COMPENSATED (ended).", "settle trip-9 %s --outcome cancelled --note accepted %s", room, at)
+	s.want(0, "is COMPENSATED (ended).", "settle trip-9 %s --outcome cancelled --state compensated --note accepted %s", room, at)
 	s.want(0, "Listed 0 of 0", "claims %s", at)
 	s.want(0, "COMPENSATED (ended)", "report %s --outcome ended %s", debit, at)
 	s.want(0, "Nothing stands.", "task standing trip-9 %s", at)
