@@ -25,6 +25,7 @@ func TestSessionsThatShareATask(t *testing.T) {
 		"even if its repeat drops the token":              secondAmendmentInDoubt(false),
 		"a refund of most of a payment is replayed":       largeRefundRepeated,
 		"a cancel by the first amount is not sent":        cancelByFirstAmount,
+		"nor one by the amount in the result":             cancelByAmountInResult,
 		"a cancel that was kept can be asked for again":   cancelAfterReopening,
 		"a killed proxy's recorded booking is not listed": killedProxyIsNotListed,
 		"a whole cancel of an amended effect is unlisted": amendedAndCancelled,
@@ -137,11 +138,18 @@ func largeRefundRepeated(w *world, c *cards) {
 	c.hold(w, 10100)
 }
 
-func cancelByFirstAmount(w *world, c *cards) {
-	w.set("providers.cards.cancel.arguments", `{"id": "{result.id}", "cents": "{args.cents}"}`)
+func cancelByFirstAmount(w *world, c *cards) { cancelByAmountAt(w, c, "{args.cents}", 30000) }
+
+func cancelByAmountInResult(w *world, c *cards) {
+	w.set("tools.pay.charged", "")
+	cancelByAmountAt(w, c, "{result.total}", 30100)
+}
+
+func cancelByAmountAt(w *world, c *cards, placeholder string, cents int) {
+	w.set("providers.cards.cancel.arguments", `{"id": "{result.id}", "cents": "`+placeholder+`"}`)
 	a := w.bookAndPay()
 	a.expect(refund(5000), "ok")
-	a.expect(tool("refund_all", object{"id": "C1", "cents": 30000}), `error: Not done: .*not known to undo all of it`)
+	a.expect(tool("refund_all", object{"id": "C1", "cents": cents}), `error: Not done: .*not known to undo all of it`)
 	c.hold(w, 25100)
 	if len(w.listed()) != 1 {
 		w.Errorf("listed: %v", w.listed())

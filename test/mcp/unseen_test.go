@@ -17,6 +17,7 @@ func TestAModelActsOnlyOnWhatItHasSeen(t *testing.T) {
 		"a failure that was made good holds nothing up":         paymentAfterFailureMadeGood,
 		"a late retry comes after the step was reopened":        lateRetryAfterReopening,
 		"or after a booking for another guest":                  lateRetryBesideAnotherGuest,
+		"or after a cancellation for another guest":             lateRetryAfterTwoCancellations,
 		"a restarted proxy pays after a change of hotels":       paymentAfterRestart,
 		"bookings were made together, and one has been changed": changeAfterParallelBookings,
 		"a cancel misses an SDK's part of an effect":            cancelAfterAnSDKsAmendment,
@@ -112,6 +113,21 @@ func lateRetryBesideAnotherGuest(w *world, _ *cards) {
 	retry.expect(harbour("Quayside", more), someoneElse)
 	retry.expect(harbour("Cy's", object{"guest": "cy"}, more), "ok")
 	w.holds("Bo's", "Cy's")
+}
+
+func lateRetryAfterTwoCancellations(w *world, _ *cards) {
+	first, other, retry := w.start(), w.start(), w.start()
+	first.expect(harbour("Quayside"), "ok")
+	bo := object{"guest": "bo"}
+	first.expect(harbour("Bo's", bo, object{"in_addition_to": first.expect(harbour("Bo's", bo), oneMore)}), "ok")
+	other.expect(cancelBooking("B1"), "ok")
+	other.expect(harbour("Bo's", bo), "ok")
+	other.expect(cancelBooking("B2"), "ok")
+	ofBo := object{"despite": retry.expect(harbour("Quayside"), someoneElse)}
+	ofAnn := object{"despite": retry.expect(harbour("Quayside", ofBo), `error: Not done: someone else.*Quayside.*"despite": "(\w+)"`)}
+	w.holds()
+	retry.expect(harbour("Quayside", ofAnn), "ok")
+	w.holds("Quayside")
 }
 
 func paymentAfterRestart(w *world, c *cards) {

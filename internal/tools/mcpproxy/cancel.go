@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"github.com/segmentio/encoding/json"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
@@ -90,7 +93,36 @@ func (c *Config) cancelsWhole(claim *client.Claim, all []*client.Claim) bool {
 		return !passed.uses(fromArgs)
 	}
 	amounts := slices.Concat(first.Amount.refs(), first.Charged.refs())
-	return !slices.ContainsFunc(refsIn(object(passed)), func(ref part) bool { return slices.Contains(amounts, ref) })
+	return !slices.ContainsFunc(refsIn(object(passed)), func(ref part) bool {
+		return slices.Contains(amounts, ref) || c.mayBeAmount(ref, claim)
+	})
+}
+
+// mayBeAmount reports whether a placeholder may stand for an amended effect's first amount, though no tool says so.
+// It may if it has that amount's digits, in whatever unit, or is a number in the result. The effect's name does not.
+func (c *Config) mayBeAmount(ref part, claim *client.Claim) (may bool) {
+	for _, t := range c.Tools {
+		if t.Provider == claim.Provider && slices.Contains(refsIn(object(t.Amends)), ref) {
+			return false
+		}
+	}
+	if ref.source != fromArgs && ref.source != fromResult {
+		return false
+	}
+	filled, _ := c.argumentsFor(arguments{"value": template{ref}}, original(claim))
+	first := significantDigits(strconv.FormatInt(claim.Amended[0].Amount, 10))
+	mapLeaves(filled, func(leaf any) any {
+		_, isNumber := leaf.(json.Number)
+		may = may || isNumber && ref.source == fromResult || first != "" && significantDigits(scalar(leaf)) == first
+		return leaf
+	})
+	return may
+}
+
+var notDigits = regexp.MustCompile(`\D`)
+
+func significantDigits(text string) string {
+	return strings.Trim(notDigits.ReplaceAllString(text, ""), "0")
 }
 
 // picks reports whether the agent's arguments ask for the cancellation with wanted. Any

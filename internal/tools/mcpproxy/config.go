@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -234,6 +235,8 @@ func (t *tool) validateAmends(m *mistakes, key string) {
 	m.add(several, key+".amount", "give only one of amount (the new total), adds and subtracts")
 }
 
+var listIndex = regexp.MustCompile(`\.\d+(\.|$)`)
+
 func (t *tool) validate(m *mistakes, key string, c *Config) {
 	t.slot().validate(m, key)
 	t.validateNeeds(m, key)
@@ -265,6 +268,7 @@ func (t *tool) validate(m *mistakes, key string, c *Config) {
 	p := c.Providers[t.Provider]
 	m.add(p == nil, key+".provider", "%q is not under providers", t.Provider)
 	m.add(p != nil && p.Check != nil && t.Token == "", key+".token", "is needed, or providers.%s.check could never find the call", t.Provider)
+	m.add(listIndex.MatchString(t.Token), key+".token", "cannot be inside a list, whose items are the agent's to choose")
 	t.findEvidence(c)
 	m.add(t.Pending != nil && t.searchable && p.Check.Pending == nil, key+".pending", "needs providers.%s.check.pending, or a check would take a pending effect for final", t.Provider)
 }

@@ -2,7 +2,9 @@ package mcpproxy
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"reflect"
 	"strings"
@@ -53,6 +55,7 @@ func TestMistakesNameTheirKey(t *testing.T) {
 		{`"provider": "summit"`, `"provider": "sumit"`, `tools.summit_reserve.provider: "sumit" is not under providers`},
 		{`"provider": "summit"`, `"provider": "summit", "task": "9"`, "tools.summit_reserve.task: may differ"},
 		{`"decimals": 2,`, ``, "tools.harbour_book.decimals: is needed"},
+		{`"token": "reference",`, `"token": "items.0.ref",`, "tools.harbour_book.token: cannot be inside a list"},
 		{`"token": "reference",`, ``, "tools.harbour_book.token: is needed"},
 		{`200000`, `"200000"`, "budgets.travel: must be a whole number"},
 		{`"30m"`, `30`, "providers.harbour.late_call_bound: 30 is not a time"},
@@ -80,6 +83,29 @@ func TestMistakesNameTheirKey(t *testing.T) {
 		if _, err := parse([]byte(strings.Replace(clean, c[0], c[1], 1))); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("with %s: got %v, want %s", c[1], err, c[2])
 		}
+	}
+}
+
+func TestAnEmptyPassListPassesNothing(t *testing.T) {
+	c, err := parse([]byte(strings.Replace(sample(t), "{", `{"pass": [],`, 1)))
+	if err != nil || c.Pass == nil || len(c.chooseFeatures(t.Context(), nil)) > 0 {
+		t.Errorf("it reads as the default, or fails: %v", err)
+	}
+}
+
+func TestATokenNeverTakesThePlaceOfAnArgument(t *testing.T) {
+	p := &Proxy{config: &Config{}}
+	c := &call{Proxy: p, tool: &tool{Token: "order.meta.ref"}, added: map[string]string{}}
+	refusal, _ := errors.AsType[correction](c.prepare(t.Context(), object{"order": object{"meta": []any{"gift"}}}))
+	if refusal.result == nil || !strings.Contains(string(encode(refusal.result)), "order.meta") {
+		t.Errorf("the call is answered with %s", encode(refusal.result))
+	}
+}
+
+func TestACallThatRunsOutOfTimeWarnsAgainstAnAlternative(t *testing.T) {
+	c := &call{Proxy: &Proxy{log: slog.New(slog.DiscardHandler)}, params: &mcp.CallToolParamsRaw{}}
+	if told := string(encode(c.refusal(t.Context(), errNoAnswer))); !strings.Contains(told, "do not try an alternative") {
+		t.Errorf("the model is told %s", told)
 	}
 }
 

@@ -95,6 +95,20 @@ func with(doc object, path string, value any) object {
 	return out
 }
 
+// notAnObjectOn returns the start of a path at which with would discard a value, or else "".
+func notAnObjectOn(doc object, path string) string {
+	for i, letter := range path {
+		if letter != '.' {
+			continue
+		}
+		value := at(doc, path[:i])
+		if _, isObject := value.(object); value != nil && !isObject {
+			return path[:i]
+		}
+	}
+	return ""
+}
+
 // merged returns a copy of base with the fields of over in place of its own.
 func merged(base, over object) object {
 	out := make(object, len(base)+len(over))

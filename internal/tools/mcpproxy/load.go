@@ -55,8 +55,11 @@ func decode(data json.RawMessage, into reflect.Value, key string) error {
 		if json.Unmarshal(data, &items) != nil {
 			return wrong("must be a list, in [ ]")
 		}
+		// No names is a choice, which differs from leaving the key out. No matchers is not.
+		if len(items) > 0 || into.Type() == reflect.TypeFor[[]string]() {
+			into.Set(reflect.MakeSlice(into.Type(), len(items), len(items)))
+		}
 		for i, item := range items {
-			into.Set(reflect.Append(into, reflect.Zero(into.Type().Elem())))
 			if err := decode(item, into.Index(i), fmt.Sprintf("%s[%d]", key, i)); err != nil {
 				return err
 			}

@@ -32,9 +32,8 @@ type call struct {
 	step   client.Step
 	effect client.Effect
 
-	history   []*client.Claim     // The task's effects, each as it was committed and as it was changed. Read only if they bear on the call.
-	confirmed bool                // The model has cited the change for which its step was reopened.
-	unseen    *mcp.CallToolResult // Why the call gave its grant back, if it did.
+	history []*client.Claim     // The task's effects, each as it was committed and as it was changed. Read only if they bear on the call.
+	unseen  *mcp.CallToolResult // Why the call gave its grant back, if it did.
 
 	cannotSend error           // Why the upstream must not be called now. A repeat is still replayed.
 	answer     *answer         // Set once the upstream has been called.
@@ -100,6 +99,9 @@ func (c *call) prepare(ctx context.Context, args object) (err error) {
 		c.added[name] = scalar(args[name])
 		delete(args, name)
 	}
+	if holder := notAnObjectOn(args, c.tool.Token); holder != "" {
+		return correction{notDone("the argument %q must be an object. Correct that and call again.", holder)}
+	}
 	c.args = c.tool.withToken(args, nil)
 	c.cannotSend = c.stillFits(ctx, func(f *fitting) { f.provider(c.tool.Provider) })
 	// A mistake that only the upstream caught would leave a claim in doubt.
@@ -128,7 +130,6 @@ func (c *call) mayReopen(undone *client.Undone) bool {
 		return false
 	}
 	if c.added[despite] == confirmation(undone) {
-		c.confirmed = true
 		c.session.noteShown(undone.Task, undone.Effects...)
 	}
 	return c.added[despite] == confirmation(undone) || c.session.madeChanges(undone.Task, undone.Effects...)

@@ -88,7 +88,7 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 	if unavailable, ok := errors.AsType[*client.Error](err); ok && strings.HasPrefix(unavailable.Message, "HELD:") {
 		return notDone("the ledger that guards against duplicates is on hold until an operator releases it. Do not try an alternative. Tell the user.")
 	}
-	return notDone("the ledger that guards against duplicates could not clear this call in time. Repeat it later, or tell the user.")
+	return notDone("the ledger that guards against duplicates could not clear this call in time. An earlier call may have gone through, so do not try an alternative. Repeat this one later, or tell the user.")
 }
 
 // standsNow describes what has taken the place of the cancelled effects in a refusal.

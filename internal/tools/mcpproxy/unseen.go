@@ -70,7 +70,7 @@ func (c *call) refuseChanged(effects []*client.Claim, standing, token string) *m
 // unseenCancellations returns the step's cancelled effects that the call would bring back: those that this
 // very call made, and the last one for its subject.
 func (c *call) unseenCancellations() []*client.Claim {
-	if c.confirmed || c.tool.Amends != nil {
+	if c.tool.Amends != nil {
 		return nil
 	}
 	own := where(c.history, func(e *client.Claim) bool { return e.Step == c.step.Name && isAbout(e, c.effect.Intent) })
