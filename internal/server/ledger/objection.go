@@ -100,7 +100,7 @@ func (x *call) refuseStale(s *step, o *objection) *v1.Result {
 	}
 	refusal := result.GetError().Refusal
 	refusal.Standing = x.showList(standing, MaxRefusalClaims, MaxRefusalPayloadBytes)
-	refusal.View = x.viewText(x.with(o.view, shown...))
+	refusal.View = x.viewText(x.afterRefusal(o.view.with(shown...), len(o.claims)))
 	return result
 }
 

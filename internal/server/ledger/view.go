@@ -19,6 +19,9 @@ type view struct {
 	known []offset
 }
 
+// viewOfFirstBegin stands for the oldest view that any attempt at a step can have had. It is for a caller whose own is lost.
+const viewOfFirstBegin = "0"
+
 // maxKnown bounds a view's text.
 const maxKnown = 256
 
@@ -68,6 +71,9 @@ func (t rulebook) viewOf(s *step, text string) view {
 	if text == "" {
 		return view{position: s.began}
 	}
+	if text == viewOfFirstBegin {
+		return view{position: s.order()}
+	}
 	first, others, several := strings.Cut(text, ",")
 	joined := t.readView(first)
 	if !several {
@@ -94,14 +100,15 @@ func (t rulebook) readView(text string) view {
 
 // with returns the view of a caller who has also seen some attempts, changes or grants.
 func (t rulebook) with(v view, seen ...offset) view {
+	return t.shortened(v.with(seen...))
+}
+
+func (v view) with(seen ...offset) view {
 	known := slices.Clone(v.known)
 	for _, at := range seen {
 		if at != v.position && !slices.Contains(known, at) { // A grant from before the position may be committed after it.
 			known = append(known, at)
 		}
-	}
-	if len(known) > maxKnown {
-		return view{position: t.history.End()}
 	}
 	return view{v.position, known}
 }
