@@ -1,6 +1,7 @@
 // Ready checks for the four kinds of provider. Whatever their functions throw is "unknown",
 // but for a Throttled or an EndedAtProvider: a failure never means that nothing happened.
 import type { Claim } from "./claim.js";
+import type { Grant } from "./effect.js";
 import { EndedAtProvider, invalid, Throttled } from "./errors.js";
 import { toBeAwaited } from "./grant.js";
 import { integer } from "./inputs.js";
@@ -51,9 +52,12 @@ export function lookupCheck<Request = unknown, Receipt = unknown>(search: Search
   });
 }
 
+/** What a repeat has of the grant that the first call had. The ledger keeps no needs for it: put what they decide in the request. */
+export type RepeatGrant = Pick<Grant, "readToken" | "fence" | "amended" | "refunded" | "signal"> & { token: string };
+
 export interface IdempotencyKeys<Request, Receipt> {
   /** Sends the journaled request again, exactly, with the token as its key. Like the tool, it returns a Pending if the provider has only accepted the call. */
-  repeat: (request: Request, call: { readToken: () => PromiseLike<string>; token: string; signal: AbortSignal }) => Accepted<Receipt> | Promise<Accepted<Receipt>>;
+  repeat: (request: Request, grant: RepeatGrant) => Accepted<Receipt> | Promise<Accepted<Receipt>>;
   /** The least time for which the provider remembers a key, such as 24 hours at Stripe. */
   keyLifetimeMs: number;
   /**
@@ -92,9 +96,9 @@ export function idempotentCheck<Request = unknown, Receipt = unknown>(keys: Idem
     }
     try {
       const limitMs = Math.min(marginMs / 2, 2 ** 31 - 1);
-      const { request, token } = claim;
+      const { request, token, fence, amended, refunded } = claim;
       const readToken = () => toBeAwaited(() => Promise.resolve(token));
-      const receipt = await within(limitMs, signal, async (limited) => keys.repeat(request, { readToken, token, signal: limited.native }));
+      const receipt = await within(limitMs, signal, async (limited) => keys.repeat(request, { readToken, token, fence, amended, refunded, signal: limited.native }));
       return exists(receipt);
     } catch (error) {
       if (error instanceof EndedAtProvider) throw error;

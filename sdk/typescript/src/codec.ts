@@ -1,4 +1,5 @@
 import { isUtf8 } from "node:buffer";
+import { randomUUID } from "node:crypto";
 import { invalid, messageOf } from "./errors.js";
 import { MAX_PAYLOAD } from "./inputs.js";
 
@@ -14,29 +15,43 @@ export interface Codec {
 const utf8 = new TextDecoder("utf-8", { fatal: true });
 
 /**
- * The default codec: compact JSON with sorted keys, and no bytes for undefined. Bytes that
- * are not JSON, which another SDK may have stored, are decoded as a Uint8Array.
+ * The default codec: compact JSON with sorted keys, and no bytes for undefined. Another SDK may have stored
+ * what JavaScript would garble: an integer that no number holds is a bigint, and what is not JSON a Uint8Array.
  */
 export const json: Codec = {
-  encode: (value) => (value === undefined ? new Uint8Array() : Buffer.from(JSON.stringify(value, canonical))),
-  decode(bytes) {
-    if (bytes.length === 0) return undefined;
-    try {
-      return JSON.parse(utf8.decode(bytes)) as unknown;
-    } catch {
-      return bytes.slice();
-    }
-  },
+  encode: (value) => (value === undefined ? new Uint8Array() : Buffer.from(stringify(value))),
+  decode: (bytes) => parse(bytes, BigInt),
 };
+
+/** JSON.parse and JSON.stringify know no long integers, so these pass through them as strings that begin with this. */
+const LONG = randomUUID();
+const STRINGS_AND_NUMBERS = /"[^"\\]*(?:\\.[^"\\]*)*"|[-+.\deE]+/g;
+
+function stringify(value: unknown): string {
+  return JSON.stringify(value, canonical).replace(new RegExp(`"${LONG}(-?\\d+)"`, "g"), "$1");
+}
+
+function parse(bytes: Uint8Array, long: (digits: string) => unknown): unknown {
+  if (bytes.length === 0) return undefined;
+  try {
+    const text = utf8.decode(bytes);
+    const value: unknown = JSON.parse(text);
+    if (!/\d{16}/.test(text)) return value;
+    const marked = text.replace(STRINGS_AND_NUMBERS, (token) => (/^-?\d+$/.test(token) && String(Number(token)) !== token && token !== "-0" ? `"${LONG}${token}"` : token));
+    return JSON.parse(marked, (_key, part: unknown) => (typeof part === "string" && part.startsWith(LONG) ? long(part.slice(LONG.length)) : part));
+  } catch {
+    return bytes.slice();
+  }
+}
 
 /**
  * A receipt may have been typed by a person, so one that is not in the codec's form is text. So is
- * a bare number that would not come back as it was typed, such as 12E45 or one of twenty digits.
+ * a bare number that would not come back as it was typed, such as 12E45, and any integer that no number holds.
  */
 export function decodeReceipt(codec: Codec, bytes: Uint8Array): unknown {
   let value: unknown;
   try {
-    value = codec.decode(bytes);
+    value = codec === json ? parse(bytes, String) : codec.decode(bytes);
   } catch {
     return asText(bytes);
   }
@@ -51,6 +66,8 @@ function asText(bytes: Uint8Array): string | Uint8Array {
 
 /** Sorts keys, and refuses what JSON would silently turn into null or {}. */
 function canonical(_key: string, value: unknown): unknown {
+  // A smaller one would come back as a number, so JSON.stringify is left to refuse it.
+  if (typeof value === "bigint" && !Number.isSafeInteger(Number(value))) return `${LONG}${value}`;
   if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON has no ${value}`);
   if (typeof value !== "object" || value === null || Array.isArray(value)) return value;
   const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);

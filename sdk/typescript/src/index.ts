@@ -1,7 +1,7 @@
 /// <reference lib="esnext.disposable" preserve="true" />
 // The TypeScript SDK of intentledger. docs/typescript-sdk.md is the guide, and docs/protocol.md has the rules.
 export type { Attempt, CallOptions } from "./attempt.js";
-export { fencingCheck, type IdempotencyKeys, idempotentCheck, lookupCheck, opaqueCheck, type Search } from "./checks.js";
+export { fencingCheck, type IdempotencyKeys, idempotentCheck, lookupCheck, opaqueCheck, type RepeatGrant, type Search } from "./checks.js";
 export type { ChoreWorker } from "./chores.js";
 export type { Amended, Claim, ClaimState, Intent, LooseEnd, Span } from "./claim.js";
 export { type Codec, json } from "./codec.js";

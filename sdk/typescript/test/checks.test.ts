@@ -37,6 +37,12 @@ test("a key is repeated only while it surely lives", async () => {
   assert.throws(() => idempotentCheck({ keyLifetimeMs: HOUR, marginMs: 0, repeat: () => 0 }), { code: "invalid" });
 });
 
+test("a repeat of an amendment is shown what it amends", async () => {
+  const check = idempotentCheck({ keyLifetimeMs: HOUR, repeat: (_, { amended }) => 220 - (amended.at(-1)?.amount ?? 0) });
+  const amended = [{ token: "FIRST", request: undefined, receipt: "paid", amount: 300 }];
+  assert.deepEqual(await check({ ...claim(), amended }, signal), { outcome: "exists", receipt: -80 });
+});
+
 test("a repeat's refusal bars only if it is a stored one", async () => {
   const keys = { keyLifetimeMs: HOUR, repeat: () => Promise.reject(new Declined("401")) };
   await assert.rejects(idempotentCheck(keys)(claim(), signal), Declined);

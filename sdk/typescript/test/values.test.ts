@@ -46,3 +46,11 @@ test("bad options are refused by name", () => {
   ];
   for (const [options, message] of cases) assert.throws(() => new Ledger(options), { code: "invalid", message });
 });
+
+test("an integer that no number holds keeps its digits", () => {
+  const stored = '{"account":1234567890123456789,"ids":[-9007199254740993,9007199254740991,0.12345678901234568],"note":"\\" 1234567890123456789"}';
+  const value = json.decode(Buffer.from(stored));
+  assert.deepEqual(value, { account: 1234567890123456789n, ids: [-9007199254740993n, 9007199254740991, 0.12345678901234568], note: '" 1234567890123456789' });
+  assert.equal(Buffer.from(json.encode(value)).toString(), stored);
+  for (let n = 1n; n < 10n ** 30n; n = n * 7n + 3n) assert.equal(String((json.decode(Buffer.from(`[${n}]`)) as unknown[])[0]), String(n));
+});

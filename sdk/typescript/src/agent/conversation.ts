@@ -32,11 +32,11 @@ export class Conversation {
    * Takes up the pause that these marks belong to, if any, and returns the briefing on what earlier attempts left.
    * It first waits for the checks, as the model's first call would, so that the model is told what they found.
    */
-  async open(marks: ReadonlySet<string>): Promise<string> {
+  async open(marks: ReadonlySet<string>, answers: boolean): Promise<string> {
     await this.attempt.inherited().catch((error: unknown) => {
       if (!isCode(error, "unresolved")) throw error;
     });
-    this.resumed = recallPause(this.attempt, marks);
+    this.resumed = recallPause(this.attempt, marks, answers);
     const { briefing, briefed } = this.resumed ? await this.#resume(this.resumed) : this.attempt.parts.begun;
     this.#briefed = briefed;
     return briefing;
@@ -60,7 +60,8 @@ export class Conversation {
     else if (!ask) this.malformed.add(tool);
   }
 
-  async pause(marks: string[], { members, refused }: Turn): Promise<void> {
+  /** `asWritten` gives a call's input as the model wrote it. */
+  async pause(marks: string[], { members, refused }: Turn, asWritten: (tool: string, input: unknown) => unknown): Promise<void> {
     const { life, outcomes } = this.attempt.parts;
     await journalPause(this.attempt, {
       marks,
@@ -71,7 +72,7 @@ export class Conversation {
       turnRefused: refused,
       order: members.map(({ id }) => id),
       awaited: members.filter(({ state }) => state === "paused").map(({ id }) => id),
-      deferred: members.filter(({ deferred }) => deferred).map(({ id, tool, input }) => ({ id, tool, input })),
+      deferred: members.filter(({ deferred }) => deferred).map(({ id, tool, input }) => ({ id, tool, input: asWritten(tool, input) })),
     });
   }
 
@@ -93,10 +94,23 @@ export class Conversation {
     for (const tool of pause.malformed) this.malformed.add(tool);
     for (const token of pause.told) this.told.add(token);
     await Promise.all(resolver.owed().filter(({ token }) => this.told.has(token)).map(({ token }) => this.#keep(token)));
+    if (!pause.view) await this.#refuseIfChanged();
     await this.#restoreDrift();
     const begun = await life.fly(undefined, (signal) => life.beginAgain(pause.view, signal));
     life.seen = this.#resumedView = begun.view;
     return begun;
+  }
+
+  /** With no view, the ledger cannot tell what the run has missed. So all that it remembers must still stand. */
+  async #refuseIfChanged(): Promise<void> {
+    const { life, resolver } = this.attempt.parts;
+    const own = (await this.attempt.inherited()).flatMap(({ token, follows, amended }) => [token, follows?.token, ...amended.map((part) => part.token)]);
+    for (const token of [...this.told].filter((told) => !own.includes(told))) {
+      await resolver.resolve(life.wait(life.signal), token, "keep").catch((cause: unknown) => {
+        if (!isCode(cause, "not_performed") && !isCode(cause, "conflict")) throw cause;
+        throw new LedgerError("undone", "an effect changed while its run was paused: start the run anew", { cause });
+      });
+    }
   }
 
   /**

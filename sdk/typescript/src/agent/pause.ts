@@ -1,17 +1,19 @@
 // A run that resumes does not make its finished calls again, so a pause journals what its conversation has been told.
 import { create, fromJson, type JsonValue, toJson } from "@bufbuild/protobuf";
 import type { Attempt } from "../attempt.js";
+import { type Intent, wireIntent } from "../claim.js";
 import { encode, json } from "../codec.js";
-import { CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js";
+import { CallEnd, CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js";
 import type { CallOutcome } from "../outcomes.js";
 
 /** The ledger leaves the keys under "intentledger/" out of a briefing. */
 const KEYS = "intentledger/paused/";
+const KEYS_OF_0_2 = "intentledger/pause/";
 
 export interface Pause {
   /** Ids by which the conversation is known when it comes back. */
   marks: string[];
-  /** What the model had seen of the task, and so what an approval is given for. */
+  /** What the model had seen of the task, and so what an approval is given for. With none, no approval holds. */
   view: string;
   /** The tokens of the effects that the model counts on. */
   told: string[];
@@ -23,7 +25,7 @@ export interface Pause {
   order: string[];
   /** The ids of those that await a person's approval. */
   awaited: string[];
-  /** Those that were not sent because another awaits approval. Messages pass through browsers, so they are no source for these. */
+  /** Those that were not sent because another awaits approval. Each input is as the model wrote it. Messages pass through browsers, so they are no source for these. */
   deferred: { id: string; tool: string; input: unknown }[];
 }
 
@@ -37,12 +39,43 @@ export async function journalPause(attempt: Attempt, pause: Pause): Promise<void
   });
 }
 
-/** The latest pause of the conversation that has these marks. Another conversation remembers nothing of it. */
-export function recallPause(attempt: Attempt, marks: ReadonlySet<string>): Pause | undefined {
-  const pause = attempt.parts.begun.decisions
-    .filter(({ key }) => key.startsWith(KEYS))
+/** The step's pauses, oldest first. */
+function pausesOf(attempt: Attempt): Pause[] {
+  return attempt.parts.begun.decisions
+    .filter(({ key }) => key.startsWith(KEYS) || key.startsWith(KEYS_OF_0_2))
     .sort((a, b) => Number(a.epoch - b.epoch))
-    .map(({ value }) => json.decode(value) as Omit<Pause, "outcomes"> & { outcomes: JsonValue[] })
-    .findLast((earlier) => earlier.marks.some((mark) => marks.has(mark)));
-  return pause && { ...pause, outcomes: pause.outcomes.map((outcome) => fromJson(CallOutcomeSchema, outcome)) };
+    .map(({ key, value }) => {
+      if (key.startsWith(KEYS_OF_0_2)) return upgraded(json.decode(value) as OldPause);
+      const pause = json.decode(value) as Omit<Pause, "outcomes"> & { outcomes: JsonValue[] };
+      return { ...pause, outcomes: pause.outcomes.map((outcome) => fromJson(CallOutcomeSchema, outcome)) };
+    });
+}
+
+/**
+ * The latest pause of the conversation that has these marks. Another conversation remembers nothing of it. But one
+ * that `answers` a pause which is not on record may be any of them, so it takes on the failures of all.
+ */
+export function recallPause(attempt: Attempt, marks: ReadonlySet<string>, answers: boolean): Pause | undefined {
+  const pauses = pausesOf(attempt);
+  const own = pauses.findLast((earlier) => earlier.marks.some((mark) => marks.has(mark)));
+  if (own || !answers) return own;
+  const outcomes = pauses.flatMap((pause) => pause.outcomes).filter(({ end }) => end === CallEnd.FAILED || end === CallEnd.CANCEL_FAILED);
+  return { ...NOTHING_KNOWN, outcomes, malformed: pauses.flatMap((pause) => pause.malformed) };
+}
+
+const NOTHING_KNOWN: Pause = { marks: [], view: "", told: [], outcomes: [], malformed: [], turnRefused: false, order: [], awaited: [], deferred: [] };
+
+/** A pause as release 0.2.0 journaled it. */
+interface OldPause {
+  marks: string[];
+  told: string[];
+  missed: { tool?: string; intent?: Omit<Intent, "span"> & { span?: { from: string; to: string } }; blockers?: string[] }[];
+}
+
+function upgraded({ marks, told, missed }: OldPause): Pause {
+  const outcomes = missed.flatMap(({ intent, blockers }): CallOutcome[] => {
+    const span = intent?.span && { from: BigInt(intent.span.from), to: BigInt(intent.span.to) };
+    return intent ? [{ end: CallEnd.FAILED, intent: wireIntent({ ...intent, span }), inTheWay: blockers }] : [];
+  });
+  return { ...NOTHING_KNOWN, marks, told, outcomes, malformed: missed.flatMap(({ intent, tool }) => (intent ? [] : (tool ?? []))) };
 }

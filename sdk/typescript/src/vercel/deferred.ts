@@ -1,14 +1,17 @@
 // The AI SDK cannot pause a call for its sibling's sake. So such a call is answered with "not yet", and made on the resume.
 import { asSchema, type TextStreamPart, type ToolSet } from "ai";
 import type { Pause } from "../agent/pause.js";
+import type { Parsers } from "./inputs.js";
 import type { AskedCall } from "./members.js";
 
 /** The deferred calls, with their inputs as the tools take them. One that no longer fits its tool is `invalid`. */
-export function deferredCalls(deferred: Pause["deferred"], tools: ToolSet = {}): Promise<AskedCall[]> {
+export function deferredCalls(deferred: Pause["deferred"], { tools = {}, experimental_refineToolInput: refiners }: Parsers): Promise<AskedCall[]> {
   const parsed = deferred.map(async ({ id: toolCallId, tool: toolName, input }): Promise<AskedCall> => {
     const tool = tools[toolName];
     const checked = tool?.execute && ((await asSchema(tool.inputSchema).validate?.(input)) ?? { success: true, value: input });
-    return checked?.success ? { toolCallId, toolName, input: checked.value } : { toolCallId, toolName, input, invalid: true };
+    if (!checked?.success) return { toolCallId, toolName, input, invalid: true };
+    const refine = refiners?.[toolName];
+    return { toolCallId, toolName, input: refine ? await refine(checked.value) : checked.value };
   });
   return Promise.all(parsed);
 }

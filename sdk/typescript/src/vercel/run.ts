@@ -105,7 +105,7 @@ async function finish(session: Session, { task, step, requires, allowUndone = fa
   if (!whole) throw new Error(`intentledger: the model's answer was cut off (${finishReason}), so ${task}/${step} is not finished`);
   const turn = session.closeTurn();
   if (stoppedBy === "approval" || stoppedBy === "tool-without-execute") {
-    await session.conversation.pause(marksOfPause(content), turn);
+    await session.conversation.pause(marksOfPause(content), turn, session.inputs.asWritten);
     throw new Paused();
   }
   // The default stopWhen ends a run after one message, which may have booked and not yet paid.

@@ -1,4 +1,4 @@
-import type { Instructions, LanguageModelCallEndEvent, ModelMessage, Tool, ToolExecutionOptions, ToolSet } from "ai";
+import type { Instructions, LanguageModelCallEndEvent, ModelMessage, Tool, ToolExecutionOptions } from "ai";
 import { ADVICE } from "../advice.js";
 import { currentToolCall } from "../agent/call.js";
 import { Conversation } from "../agent/conversation.js";
@@ -10,6 +10,7 @@ import type { Ledger } from "../ledger.js";
 import { type Approvals, overhearing, overhearingTool } from "./approvals.js";
 import { deferredCalls, type LatePart, latePartOf, tellOf } from "./deferred.js";
 import { execute, modelOutput } from "./execute.js";
+import { type Parsers, WrittenInputs } from "./inputs.js";
 import { type AskedCall, memberOf } from "./members.js";
 import { answeredCalls, marksOf, messagesOf } from "./messages.js";
 import { keepEffect } from "./tools.js";
@@ -18,12 +19,11 @@ type OnModelCallStart = (event: unknown) => unknown;
 type OnModelCallEnd = (event: LanguageModelCallEndEvent) => unknown;
 
 /** Those of the AI SDK's options that the adapter reads or changes. The rest pass through. */
-export interface Settings {
+export interface Settings extends Parsers {
   prompt?: string | ModelMessage[];
   messages?: ModelMessage[];
   instructions?: Instructions;
   system?: Instructions;
-  tools?: ToolSet;
   activeTools?: string[];
   toolsContext?: Record<string, unknown>;
   toolApproval?: Approvals;
@@ -38,6 +38,7 @@ export interface Settings {
 /** Ties one call of the AI SDK to one attempt. */
 export class Session {
   readonly conversation: Conversation;
+  readonly inputs = new WrittenInputs();
   /** How the deferred calls ended, until a stream takes them. */
   readonly late: LatePart[] = [];
   /** The caller's own, once `adapt` has seen them. */
@@ -67,8 +68,8 @@ export class Session {
   async adapt<Options>(options: Options): Promise<Options> {
     const given = options as Settings;
     const messages = messagesOf(given);
-    const briefing = await this.conversation.open(marksOf(messages));
-    this.settings = this.attempt.earlier.length > 0 ? withKeepTool(given) : given;
+    const briefing = await this.conversation.open(marksOf(messages), answeredCalls(messages).length > 0);
+    this.settings = this.inputs.noting(this.attempt.earlier.length > 0 ? withKeepTool(given) : given);
     await this.#resumeTurn(messages);
     const onModelCallStart = given.onLanguageModelCallStart ?? given.experimental_onLanguageModelCallStart;
     const onModelCallEnd = given.onLanguageModelCallEnd ?? given.experimental_onLanguageModelCallEnd;
@@ -107,7 +108,7 @@ export class Session {
     if (!onRecord) this.#refusal = new LedgerError("withheld", "not sent, because no pause of this step asked for its approval", { advice: ADVICE.unknownApproval });
     else if (turnRefused) this.#refusal = withheld();
     else if (!whole) this.#refusal = new LedgerError("withheld", "not sent, because the turn's approvals were not answered together", { advice: ADVICE.partlyApproved });
-    const waited = onRecord ? await deferredCalls(deferred, this.settings.tools) : [];
+    const waited = onRecord ? await deferredCalls(deferred, this.settings) : [];
     this.#deferred = waited.filter(({ invalid }) => !invalid);
     this.#asked = [...answered.map(({ call }) => call), ...waited].sort((a, b) => order.indexOf(a.toolCallId) - order.indexOf(b.toolCallId));
   }
