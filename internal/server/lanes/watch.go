@@ -58,6 +58,9 @@ func (w *Watch) WritingFor(d *Disk, now time.Duration) time.Duration {
 	return w.log.stuckFor(now, d.Writing(), writes)
 }
 
+// LatestWriteTime is how long the last write to the log took, however long ago.
+func (d *Disk) LatestWriteTime() time.Duration { return d.times.latest() }
+
 // writeTimes gathers how long the log's writes take.
 type writeTimes struct {
 	mu        sync.Mutex

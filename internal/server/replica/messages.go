@@ -29,7 +29,7 @@ func (r *Replica) sendRaft(m *pb.Message) {
 		out.Match = max(out.Commit, r.raft.Progress(m.GetTo()).Match)
 		out.Lags = out.Match < r.lag.overdue
 	case pb.MsgTimeoutNow:
-		out.Handoff = r.makeHandoff()
+		out.Handoff, r.orderedIn = r.makeHandoff(), r.term
 	case pb.MsgSnap:
 		r.sender.Offered(m.GetTo())
 	}

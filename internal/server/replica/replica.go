@@ -198,6 +198,10 @@ type Replica struct {
 	handoff   handoff
 	applyRuns applyRuns
 
+	// orderedIn is the last term in which it told a successor to campaign. On a slow disk, the successor's
+	// new term shows well before its request for a vote.
+	orderedIn uint64
+
 	ignoredPreVote preVote
 	unpaced        bool // see SetUnpaced
 

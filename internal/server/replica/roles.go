@@ -32,7 +32,7 @@ func (r *Replica) observe(rd raft.Ready) {
 	if !newTerm && rd.SoftState == nil {
 		return
 	}
-	led, previous := r.leads(), r.leader
+	led, previous, handedOver := r.leads(), r.leader, r.orderedIn == r.term
 	if newTerm {
 		r.term = rd.GetTerm()
 	}
@@ -55,7 +55,7 @@ func (r *Replica) observe(rd raft.Ready) {
 		if r.leader != previous {
 			r.timer.NewLeader()
 		}
-	case led && r.raft.BasicStatus().GetVote() == raft.None:
+	case led && !handedOver && r.raft.BasicStatus().GetVote() == raft.None:
 		r.timer.CampaignNow() // unseated by a replica that lost data, not by a rival
 	case newTerm || led:
 		r.timer.ElectionBegan()
