@@ -33,6 +33,8 @@ The first version passed the four scripts. A random recovery at the end of a fif
   A restored node now takes its peers' copies before its replicas ask to be vouched for. For a node that comes late, a Config counts for nothing once one of its
   own voters has a later term without it.
 - A sole voter needs nobody's word, so with one replica the old holder served beside the new one. It now stays closed until the copies are in, and longer if it was moving.
+- Seed 19502 never served again. Four followers needed a copy of the state that took 12 s, and the operator vouched every 10 s, which raised the term and began
+  the copies anew. A `vouch` now leaves a replica alone that follows a leader. `TestAVouchLeavesAReplicaAloneThatIsOnlyCatchingUp` shows it.
 
 ## Limits
 

@@ -6,6 +6,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
+	"intentledger/internal/server/wire"
 )
 
 func TestRandomRecoveriesThatTakeTheDirectoryBack(t *testing.T) {
@@ -145,5 +146,23 @@ func TestANodeThatWasRemovedWhileItWasAwayErasesItsReplicas(t *testing.T) {
 		s.within(30*time.Second, "the node is removed", func() bool { return s.insist(removeCommand(m)).Result.GetError() == nil })
 		m.start()
 		s.within(10*time.Second, "it has erased its replicas", func() bool { return len(m.process.store.State.Groups()) == 1 })
+	})
+}
+
+func TestAVouchLeavesAReplicaAloneThatIsOnlyCatchingUp(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		_, m, _ := s.trio()
+		s.drops = func(_, _ *machine, message *wire.GroupMessage) bool { return message.GetPage() != nil }
+		m.kill()
+		m.wipe()
+		m.start()
+		s.within(10*time.Second, "it copies both groups", func() bool {
+			return len(m.process.views) == 2 && m.process.views[0].Pulling() && m.process.views[1].Pulling()
+		})
+		term := m.process.view(1).Term()
+		risks := s.vouch(m, true)
+		s.sleep(time.Second)
+		s.expect(len(risks) == 0 && m.process.view(1).Term() == term && !s.model.anyHeld(), "the vouch took effect: %v", risks)
+		s.drops = nil
 	})
 }

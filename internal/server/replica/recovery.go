@@ -84,6 +84,12 @@ func (r *Replica) receiveReport(from uint64, report *wire.Report) {
 	}
 }
 
+// NeedsOperator reports whether Vouch could be of use. A replica that follows a leader only has to catch up.
+// Vouch would hold its partition for nothing, and its new term would start every copy of the state again.
+func (r *Replica) NeedsOperator() bool {
+	return !r.InGoodStanding() && (r.leader == 0 || r.refetch.blocked)
+}
+
 // Vouch lets the replica take part without the peers that do not answer. Whatever only
 // they and this replica's lost past held is gone, so the group is held.
 func (r *Replica) Vouch() {

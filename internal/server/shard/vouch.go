@@ -10,7 +10,7 @@ import (
 // accepts that, they wait no longer.
 func (s *Shard) Vouch(accept bool) (risks []string) {
 	for _, r := range s.replicas {
-		if r.InGoodStanding() {
+		if !r.NeedsOperator() {
 			continue
 		}
 		risks = append(risks, fmt.Sprintf("%s waits for %s. If this disk is old or empty, acknowledged writes that no running replica holds "+
