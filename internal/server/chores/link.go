@@ -43,6 +43,7 @@ type link struct {
 	usedAt   time.Duration
 
 	hasNewCancel bool // It is in its Tracker's cancelling.
+	mustAnnounce bool // Even with no offer, so that the owner drops those of an earlier leader.
 
 	checks   list.List // of *duty: all whose job is jobCheck
 	toReplan int       // at the head of checks, that may be planned by an earlier bound
@@ -142,7 +143,7 @@ func (l *link) due(now time.Duration) bool {
 	if l.sending || now < l.resendAt {
 		return false
 	}
-	if len(l.results)+len(l.withdrawn)+l.amended.Len()+l.failures > 0 {
+	if len(l.results)+len(l.withdrawn)+l.amended.Len()+l.failures > 0 || l.mustAnnounce {
 		return true
 	}
 	chores := l.offered.Len()
@@ -171,7 +172,7 @@ func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 	if l.offered.Len()+l.amended.Len() > 0 {
 		a.AfterSeq, a.Withdrawn = l.seq, l.withdrawn
 	}
-	l.seq, l.sending, l.results, l.withdrawn = a.Seq, true, nil, nil
+	l.seq, l.sending, l.results, l.withdrawn, l.mustAnnounce = a.Seq, true, nil, nil, false
 
 	for l.amended.Len() > 0 {
 		a.Offers = append(a.Offers, l.offer(l.amended.Front().Value.(*duty), nil))

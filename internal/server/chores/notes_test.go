@@ -99,3 +99,20 @@ func TestAChangeOfLeaderAddsLittleToTheWaitOfAParkedRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestAWithheldCancellationEndsTheOfferOfAnEarlierLeader(t *testing.T) {
+	n := newNotebook(t, &v1.SetProviderRequest{})
+	queue := chores.NewQueue(1, n.now, func() *v1.SetProviderRequest { return &v1.SetProviderRequest{} }, n.UnixMs)
+	queue.Announce(n.now, &wire.Announcement{Partition: 1, Seq: 1, Offers: []*wire.Offer{{Token: "room", Claim: &v1.Claim{Token: "room"}}}})
+	if queued, _, _ := queue.Status(); queued != 1 {
+		t.Fatalf("the earlier leader's offer makes %d chores", queued)
+	}
+	view := ledger.ClaimView{Token: "room", Provider: "p", State: v1.ClaimState_CLAIM_STATE_CANCELLING}
+	n.tracker.Withhold(n.now, 0, ledger.Key{Namespace: "ns", Name: "trip"}, view)
+	for _, command := range n.tracker.Flush(n.now) {
+		n.tracker.Answered(n.now, command, queue.Announce(n.now, command.GetAnnouncement()))
+	}
+	if queued, _, _ := queue.Status(); queued != 0 {
+		t.Errorf("%d chores are still queued", queued)
+	}
+}

@@ -119,6 +119,14 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	}
 }
 
+// Withhold is Moved for a claim whose cancellation must not go out. An earlier leader may have offered it.
+func (t *Tracker) Withhold(now time.Duration, unixMs int64, task ledger.Key, c ledger.ClaimView) {
+	c.State = v1.ClaimState_CLAIM_STATE_FOUND // which has no chore
+	t.Moved(now, unixMs, task, c)
+	l := t.link(now, Provider{task.Namespace, c.Provider})
+	l.mustAnnounce = l.seq == 0
+}
+
 // Awaited moves a task's checks ahead of the others, because a request was parked on it.
 func (t *Tracker) Awaited(now time.Duration, task ledger.Key) {
 	if t.awaited[task] {

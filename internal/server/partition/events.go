@@ -70,11 +70,12 @@ func (l *leadership) act(e *event) {
 
 func (l *leadership) scheduleChore(task ledger.Key, c ledger.ClaimView) {
 	cancels := c.State == v1.ClaimState_CLAIM_STATE_CANCELLING || c.State == v1.ClaimState_CLAIM_STATE_STRAY
-	if cancels && l.committedHold.State == v1.HoldState_HOLD_STATE_HELD {
-		c.State = v1.ClaimState_CLAIM_STATE_FOUND // which has no chore
-	}
 	now := l.host.Now()
 	unixMs := l.host.UnixMs()
+	if cancels && l.committedHold.State == v1.HoldState_HOLD_STATE_HELD {
+		l.tracker.Withhold(now, unixMs, task, c)
+		return
+	}
 	if c.Watched { // A watch that looked too old would skip its early rechecks.
 		unixMs = min(earliestUnixMs(l.host), c.MovedAtMs+clock.PassedMs(l.host.SeenTime(), c.MovedAtMs))
 	}
