@@ -81,8 +81,10 @@ test("a list that is sent again does not accept the loose end that it has left",
 test("an event that only mentions a claim does not pass for its present state", async (t) => {
   const first = await api.begin("retried", "hotel");
   const room = await book(first, "desk", { amount: 300 });
-  await book(first, "desk", { amount: 400, request: bytes("a night more"), follows: { token: room, how: "SUCCESSION_AMEND" } });
-  await api.claim(await api.begin("retried", "hotel", { takeover: true }), "desk", { amount: 300 });
+  const longer = { amount: 400, request: bytes("a night more"), follows: { token: room, how: "SUCCESSION_AMEND" } };
+  await book(first, "desk", longer);
+  const retry = await api.begin("retried", "hotel", { takeover: true });
+  for (const call of [{ amount: 300 }, longer]) await api.claim(retry, "desk", { ...call, ifDiffers: "IF_DIFFERS_REFUSE" });
   const page = await open(t, taskHash("retried"));
   await page.getByRole("row", { name: "lodging none 400 0 0 0" }).waitFor();
   await sees(page, `${room} is AMENDED`);
