@@ -135,12 +135,18 @@ func (w *world) spoilAnotherEntry(m *machine, group uint32, spoiled []storage.Po
 	return append(spoiled, victim)
 }
 
-// droppedInDoubt follows a machine's word that it has dropped an entry that may have been committed. That
-// takes a peer that has lost data, or the end of its log. Only then does an operator come to end the hold.
-func (m *machine) droppedInDoubt() {
-	mayHaveHeldIt := func(peer *machine) bool { return peer.suspect || peer.lostRecordsAt > 0 }
-	if !slices.ContainsFunc(m.w.others(m.original()), mayHaveHeldIt) {
-		m.w.fail(checkDurable, "%v doubts an entry that no peer can have lost", m)
+// droppedInDoubt follows a machine's word that it is dropping an entry that may have been committed. No peer may have
+// a copy, and one must have lost data, or be unsure of the end of its log. Only then does an operator come to end the hold.
+func (m *machine) droppedInDoubt(group uint32) {
+	peers := slices.DeleteFunc(m.w.others(m.original()), func(peer *machine) bool { return peer.process != nil && peer.process.view(group) == nil })
+	mayHaveHeldIt := func(peer *machine) bool {
+		return peer.suspect || peer.lostRecordsAt > 0 && (peer.process == nil || !peer.process.view(group).InGoodStanding())
+	}
+	hasNoCopy := func(entry storage.Point) bool {
+		return !slices.ContainsFunc(peers, func(peer *machine) bool { return peer.process != nil && peer.process.view(group).log.Has(entry) })
+	}
+	if !slices.ContainsFunc(peers, mayHaveHeldIt) || !slices.ContainsFunc(m.process.view(group).log.Missing(), hasNoCopy) {
+		m.w.fail(checkDurable, "%v doubts an entry of group %d that a peer has, or that none can have lost", m, group)
 	}
 	m.w.releaseHolds()
 }

@@ -126,7 +126,8 @@ func (h *logHandler) Handle(_ context.Context, r slog.Record) error {
 		w.count("replica: rewound")
 	}
 	if r.Message == refetch.DroppedInDoubt {
-		h.m.droppedInDoubt()
+		group := slices.IndexFunc(h.attrs, func(a slog.Attr) bool { return a.Key == "group" })
+		h.m.droppedInDoubt(uint32(h.attrs[group].Value.Uint64()))
 	}
 	if w.Trace != nil {
 		attrs := slices.Clone(h.attrs)
