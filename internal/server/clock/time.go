@@ -100,7 +100,7 @@ func (k *Keeper) Vote(heard []uint64, neighbours int) {
 			peers, walls = append(peers, peer), append(walls, peer.wall)
 		}
 	}
-	own, before := OffsetOf(k.last.WallMs, k.steady), k.agreed
+	own, before, mayHaveLed := OffsetOf(k.last.WallMs, k.steady), k.agreed, k.Compared
 	k.everHeard = k.everHeard || len(peers) > 0
 	k.Compared = k.everHeard || neighbours == 0
 	if k.confirmed || len(peers) == 0 {
@@ -117,7 +117,7 @@ func (k *Keeper) Vote(heard []uint64, neighbours int) {
 	if !k.confirmed {
 		k.Doubt = time.Duration(k.agreed - earliest)
 	}
-	if time.Duration(k.agreed-before) > tolerance {
+	if mayHaveLed && time.Duration(k.agreed-before) > tolerance {
 		k.caughtUpMs = k.UnixMs(k.last)
 	}
 }

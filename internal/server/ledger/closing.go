@@ -38,7 +38,9 @@ func (cl *closure) code(c *codec) {
 func (t folder) foldClosure(f *fact, c *claim) {
 	if f.kind == factClosed && t.closure != nil { // From level 2, a later close may shorten the retention.
 		t.closure.retentionMs = f.number
-	} else if f.kind == factClosed {
+		return
+	}
+	if f.kind == factClosed {
 		t.closure = &closure{
 			cancel: f.cancel, retentionMs: f.number, closedMs: f.ms,
 			actor: strings.Clone(f.actor), note: strings.Clone(f.note),

@@ -211,7 +211,7 @@ func (s *script) plainRequest(w words) any {
 		}
 		return r
 	case "close":
-		return &v1.CloseTaskRequest{Task: key.Name, Cancel: w.has("cancel"), Note: "why", RetentionMs: w.uint("retention")}
+		return &v1.CloseTaskRequest{Task: key.Name, Cancel: w.has("cancel"), Note: "why", RetentionMs: w.uint("retention"), ShortenRetention: w.has("shorten")}
 	case "upkeep":
 		s.nowMs += integer(w.text("later"))
 		return upkeep

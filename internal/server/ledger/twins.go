@@ -83,10 +83,12 @@ func (t *taskState) findTwin(r *v1.ImportRequest, wanted slot) (twin *claim, sam
 	if c := t.findClaimByText(r.Follows.GetToken()); c != nil {
 		base = c.at
 	}
-	receipt := xxhash.Sum64(r.Receipt)
+	receipt, amends := xxhash.Sum64(r.Receipt), r.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND
 	for _, seen := range slices.Backward(t.sightings.byPlace[t.placeHash(wanted, r.Provider)]) {
 		switch {
-		case seen.claim <= base: // An amendment often keeps the slot and the receipt of what came before it.
+		case seen.claim == base:
+		case seen.claim < base && (amends || receipt == noReceipt || seen.receipt != receipt):
+			// An amendment often keeps the slot and the receipt of what came before it.
 		case r.Token != "":
 			// Two tokens are two calls, unless the ledger made the first up for an import that had none.
 			if seen.imported && seen.receipt == receipt && receipt != noReceipt {

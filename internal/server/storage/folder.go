@@ -53,8 +53,8 @@ func (o Options) Open(dir, identity string) (*Disk, error) {
 		if d, err = f.mount(witness, o); err != nil {
 			return errors.Join(err, unmap())
 		}
-		if isMapped && d.Log.takeOverWitness(identity) {
-			d.Log.contradicted = false
+		if isMapped {
+			d.Log.takeOverWitness(identity)
 		}
 		d.release = unmap
 		return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -48,7 +49,7 @@ func mapWitness(identity string) (*Witness, func() error, error) {
 	page, release, err := mapAndLock(path)
 	if err == nil {
 		witness := (*Witness)(unsafe.Pointer(&page[0]))
-		if withLabel(path, func(label *witnessLabel) error { return clearIfCopied(witness, path, label) }) == nil {
+		if withMapped(path+labelSuffix, func(label *witnessLabel) error { return clearIfCopied(witness, path, label) }) == nil {
 			return witness, release, nil
 		}
 		_ = release()
@@ -100,13 +101,13 @@ func mapPrivate(path string) ([]byte, error) {
 	return unix.Mmap(fd, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
-// withLabel maps the label of the witness at a path while use runs.
-func withLabel(path string, use func(*witnessLabel) error) error {
-	page, err := mapPrivate(path + labelSuffix)
+// withMapped maps a file while use runs.
+func withMapped[T Witness | witnessLabel](path string, use func(*T) error) error {
+	page, err := mapPrivate(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(use((*witnessLabel)(unsafe.Pointer(&page[0]))), unix.Munmap(page))
+	return errors.Join(use((*T)(unsafe.Pointer(&page[0]))), unix.Munmap(page))
 }
 
 func clearIfCopied(w *Witness, path string, label *witnessLabel) error {
@@ -126,22 +127,40 @@ func clearIfCopied(w *Witness, path string, label *witnessLabel) error {
 	return err
 }
 
-// takeOverWitness records that the witness is about this log, and reports whether it may have been about
-// another. Folders of different clusters can take turns at one address, and neither is then an old copy.
-func (l *Log) takeOverWitness(identity string) (wasAnothers bool) {
-	err := withLabel(witnessPath(identity), func(label *witnessLabel) error {
-		wasAnothers = label.logID != l.id
-		if wasAnothers && !l.witnessed {
-			l.writer.witness.CopyFrom(&Witness{})
+// takeOverWitness makes the witness this log's. Other logs can take turns with it at one address: that of another
+// cluster, or of a start on an empty folder. So a log's last sums are kept in a file of their own while it is away.
+func (l *Log) takeOverWitness(identity string) {
+	path, witness, contradicted := witnessPath(identity), l.writer.witness, false
+	keptFor := func(logID uint64) string { return fmt.Sprintf("%s%s-%x", path, labelSuffix, logID) }
+	// With no label, nothing is known against the log.
+	_ = withMapped(path+labelSuffix, func(label *witnessLabel) (err error) {
+		last := label.logID
+		if last == l.id {
+			contradicted = l.contradicted
+			return nil
+		}
+		if last != 0 {
+			err = withMapped(keptFor(last), func(kept *Witness) error { kept.CopyFrom(witness); return nil })
+		}
+		if !l.witnessed {
+			witness.CopyFrom(&Witness{})
 		}
 		label.logID = l.id
-		return nil
+		return errors.Join(err, withMapped(keptFor(l.id), func(kept *Witness) error {
+			if contradicted = kept.contradicts(l.writer.sum); contradicted {
+				witness.CopyFrom(kept) // For the next start, if this one ends before its first write.
+			}
+			return os.Remove(keptFor(l.id))
+		}))
 	})
-	return wasAnothers || err != nil
+	l.contradicted = contradicted
 }
 
 // ForgetWitness removes the witness of a node that is not running, as a reboot would.
 func ForgetWitness(identity string) error {
-	path := witnessPath(identity)
-	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+labelSuffix))
+	paths, err := filepath.Glob(witnessPath(identity) + "*")
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
 }

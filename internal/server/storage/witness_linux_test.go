@@ -186,6 +186,13 @@ func TestOnlyAnOlderCopyOfTheSameLogIsContradicted(t *testing.T) {
 	if !openAndWrite(old) {
 		t.Error("an older copy is not contradicted")
 	}
+	check(t, os.CopyFS(old+"er", os.DirFS(old)))
+	openAndWrite(old)
+	openAndWrite(t.TempDir())
+	openAndWrite(t.TempDir())
+	if !openAndWrite(old + "er") {
+		t.Error("an older copy is not contradicted after starts on empty folders")
+	}
 	check(t, ForgetWitness(dir))
 	if openAndWrite(dir) {
 		t.Error("a log is contradicted after a reboot")

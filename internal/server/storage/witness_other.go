@@ -8,4 +8,4 @@ func mapWitness(string) (*Witness, func() error, error) { return nil, nil, nil }
 // ForgetWitness does nothing, as there is no witness on this system.
 func ForgetWitness(string) error { return nil }
 
-func (*Log) takeOverWitness(string) (wasAnothers bool) { return false }
+func (*Log) takeOverWitness(string) {}

@@ -51,9 +51,11 @@ func (e *soughtEntry) judge(self uint64, configs []*wire.Config, torn bool) verd
 	hasSilentVoter := func(c *wire.Config) bool {
 		return len(members.Without(members.Voters(c), members.Union(e.lackedBy, own))) > 0
 	}
-	knownLosses := e.lossy
+	knownLosses := slices.DeleteFunc(slices.Clone(e.lossy), func(peer uint64) bool { // A move's newcomer is empty, and has lost nothing.
+		return !slices.ContainsFunc(configs, func(c *wire.Config) bool { return slices.Contains(members.Voters(c), peer) })
+	})
 	if !torn {
-		knownLosses = members.Union(e.lossy, own)
+		knownLosses = members.Union(knownLosses, own)
 	}
 	switch {
 	case slices.ContainsFunc(configs, hasSilentVoter):

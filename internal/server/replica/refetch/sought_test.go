@@ -26,6 +26,7 @@ func TestALostEntryIsDroppedWithNoHoldOnlyIfNoMajorityCanHaveHeldIt(t *testing.T
 		"one has lost data, but torn":      {configs: three, absent: ids{2}, wiped: ids{3}, torn: true, want: dropAndHold},
 		"one has lost its last write":      {configs: three, absent: ids{2}, lostEnd: ids{3}, want: dropAndHold},
 		"a power cut tore every write":     {configs: three, lostEnd: ids{2, 3}, torn: true, want: drop},
+		"a newcomer is empty":              {configs: three, lostEnd: ids{2, 3}, wiped: ids{4}, torn: true, want: drop},
 		"one of five has lost data":        {configs: five, absent: ids{2, 3, 4}, wiped: ids{5}, want: drop},
 		"two of five have lost data":       {configs: five, absent: ids{2, 3}, wiped: ids{4, 5}, want: wait},
 		"a voter of a later set is silent": {configs: moving, absent: ids{2, 3}, want: wait},
