@@ -229,7 +229,10 @@ func (s *Shard) wake(g *group) {
 	}
 }
 
-func (h replicaHost) WriteTime() time.Duration { return h.s.Node.Condition().WriteTime }
+// WriteTime goes by the last write too, since an idle node has made none lately.
+func (h replicaHost) WriteTime() time.Duration {
+	return max(h.s.Node.Condition().WriteTime, h.s.disk.LatestWriteTime())
+}
 
 func (h replicaHost) Overdue(member uint64) bool { return h.s.link(member).Status().Overdue }
 
