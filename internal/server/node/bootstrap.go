@@ -226,12 +226,7 @@ func (n *control) adopt(d *wire.Directory, self uint64) {
 		m := directory.NewMap(d)
 		for id := range m.Groups() {
 			if slices.Contains(m.Replicas(id), self) {
-				state := n.Disk().State.Group(id)
-				batch := state.NewBatch()
-				if id == directory.Group {
-					directory.Put(batch, d)
-				}
-				n.Disk().Work(func() error { return state.Write(batch, replica.FirstMark(d.Placements[id])) }, func() {})
+				n.Disk().Work(func() error { return writeFirstState(n.Disk().State.Group(id), id, d) }, func() {})
 			}
 		}
 	}
@@ -243,4 +238,13 @@ func (n *control) adopt(d *wire.Directory, self uint64) {
 		}
 		n.Enter(stored, trust)
 	})
+}
+
+// writeFirstState runs on the state lane, after what a crash left of an earlier try has been dropped there.
+func writeFirstState(state *storage.GroupState, group uint32, d *wire.Directory) error {
+	batch := state.NewBatch()
+	if group == directory.Group {
+		directory.Put(batch, d)
+	}
+	return state.Write(batch, replica.FirstMark(d.Placements[group]))
 }
