@@ -52,6 +52,10 @@ func (m *record) begin(r *v1.BeginRequest) answer {
 	}
 	if s.live != nil {
 		m.fence(s.live)
+		m.listUndoneBy(s)
+	}
+	if s.finishedAt == 0 {
+		m.unlistRetried(s) // Before a reopening forgets what it has cancelled.
 	}
 	if reopens {
 		m.reopen(s)
@@ -63,16 +67,18 @@ func (m *record) newAttempt(s *step, id string) *attempt {
 	s.live = &attempt{
 		step: s, id: id, epoch: s.epoch() + 1, beganAt: m.clock, granted: map[string]*claim{}, repeats: map[string]*claim{},
 		accounted: map[*claim]bool{}, repeated: map[*claim]bool{}, atOdds: map[*claim]bool{}, seq: map[*claim]uint64{},
+		keptUnasked: map[*claim]bool{},
 	}
 	s.attempts = append(s.attempts, s.live)
-	for _, c := range m.where(func(c *claim) bool { return c.diedWith == s && id != "" }) {
-		delete(c.loose, stepDied)
+	if id != "" {
+		m.unlistRetried(s)
 	}
 	return s.live
 }
 
 func (m *record) begun(a *attempt, r *v1.BeginRequest) answer {
 	inherited := m.where(func(c *claim) bool { return c.by.step == a.step && c.by != a && c.holds() && !c.leftBehind })
+	inherited = append(inherited, m.heirsOfEarlier(a, false)...)
 	reply := say("epoch %d inherits %s", a.epoch, names(inherited))
 	reply.view = new(m.viewOf(a, r.Resumes))
 	return reply
@@ -111,7 +117,11 @@ func (m *record) release(r *v1.Attempt, died bool) answer {
 	overtaken := slices.ContainsFunc(m.changes, func(ch *change) bool {
 		return ch.by != nil && !ch.isByStep(ch.effect.by.step) && ch.rank > a.step.rank
 	})
+	m.listUndoneBy(a.step)
 	m.listDeath(a.step, died || overtaken)
+	if died || overtaken {
+		m.listAsDied(m.takenFrom(a.step), a.step)
+	}
 	return say("ok")
 }
 
@@ -124,7 +134,8 @@ func (m *record) fence(a *attempt) {
 
 // owed returns the inherited effects that the attempt has not accounted for.
 func (m *record) owed(a *attempt) []*claim {
-	return m.where(func(c *claim) bool { return c.by.step == a.step && c.by != a && c.in(committed) && !a.accounted[c] })
+	own := m.where(func(c *claim) bool { return c.by.step == a.step && c.by != a && c.in(committed) && !a.accounted[c] })
+	return append(own, m.heirsOfEarlier(a, true)...)
 }
 
 func (m *record) finish(r *v1.FinishRequest) answer {
@@ -166,6 +177,7 @@ func (m *record) finish(r *v1.FinishRequest) answer {
 		c.finishedOnBy = max(c.finishedOnBy, s.rank)
 	}
 	s.finishedAt, s.live = m.clock, nil
+	m.listUndoneBy(s)
 	s.finishedWith = m.where(func(c *claim) bool { return s.countsOn(c) && c.in(committed) && !c.disputed })
 	return say("ok")
 }

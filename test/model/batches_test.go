@@ -1,6 +1,7 @@
 package model
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -14,19 +15,49 @@ func (m *record) claimAll(r *v1.ClaimAllRequest) answer {
 	for _, member := range r.Claims {
 		trial := m.fork()
 		trial.clock++
-		p := &plea{ClaimRequest: member, group: r.Claims}
+		p := &plea{ClaimRequest: member, group: []*v1.ClaimRequest{member}}
+		s := trial.steps[member.Attempt.Step]
+		counts := maps.Clone(s.counts)
 		for _, other := range filter(r.Claims, func(o *v1.ClaimRequest) bool { return o != member }) {
-			if m.filling(other.Intent) == nil {
+			isNew := m.filling(other.Intent) == nil
+			if isNew {
 				p.beside += other.Amount
+				p.needsItsGroup = p.needsItsGroup || slices.ContainsFunc(member.Needs, func(n *v1.Need) bool { return n.Intent != nil && overlap(n.Intent, other.Intent) })
+			}
+			if isNew || !trial.handsOver(other, r.Claims) {
+				p.group = append(p.group, other)
 			}
 		}
+		s.counts = counts // The caller has not seen what the others are handed.
 		if reply := trial.claim(p); reply.refused() {
 			m.saw("a group was refused")
+			reply.logged = m.refuseGroup(refusedGroup{member, p.heldTo})
 			return reply
 		}
 	}
 	m.saw("a group was granted")
 	return m.grantGroup(r.Claims)
+}
+
+// handsOver makes a claim of a group whose slot is filled. One that is refused leaves no trace, since it may come later.
+func (m *record) handsOver(member *v1.ClaimRequest, group []*v1.ClaimRequest) bool {
+	if m.fork().claim(&plea{ClaimRequest: member, group: group}).refused() {
+		return false
+	}
+	return !m.claim(&plea{ClaimRequest: member, group: group}).refused()
+}
+
+// A refusedGroup leaves nothing but the effects, by number, over which a strict member was refused.
+type refusedGroup struct {
+	member *v1.ClaimRequest
+	heldTo []int
+}
+
+func (m *record) refuseGroup(group refusedGroup) refusedGroup {
+	for _, n := range group.heldTo {
+		m.running(group.member.Attempt).atOdds[m.claims[n]] = true
+	}
+	return group
 }
 
 type grantedGroup []*v1.ClaimRequest
@@ -36,7 +67,7 @@ func (m *record) grantGroup(group grantedGroup) answer {
 	for _, repeatsOnly := range []bool{true, false} {
 		for i, member := range group {
 			p := &plea{ClaimRequest: member, group: group, by: m.running(member.Attempt)}
-			if texts[i] == "" && (!repeatsOnly || m.repeatedBy(p) != nil) {
+			if texts[i] == "" && (!repeatsOnly || m.repeatedBy(p) != nil || m.filling(member.Intent) != nil) {
 				texts[i] = m.claim(p).text
 			}
 		}

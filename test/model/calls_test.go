@@ -211,7 +211,10 @@ func (g *traffic) group() {
 	r := &v1.ClaimAllRequest{WaitMs: 1}
 	for range 3 {
 		member := g.newClaim(a, g.room())
-		member.IfDiffers, member.Strict = oneOf(g, refuseIfDiffers, keepIfDiffers), false
+		member.IfDiffers, member.Strict = oneOf(g, refuseIfDiffers, keepIfDiffers, clientDecides), g.chance(50)
+		if g.chance(20) {
+			member.Intent, member.Needs = &v1.Intent{Kind: "fee"}, []*v1.Need{{Intent: &v1.Intent{Kind: member.Intent.Kind}}}
+		}
 		if !slices.ContainsFunc(r.Claims, func(o *v1.ClaimRequest) bool { return overlap(o.Intent, member.Intent) }) {
 			r.Claims = append(r.Claims, member)
 		}

@@ -22,13 +22,15 @@ const unspelled = "unspelled-"
 // A plea is a Claim that is being judged.
 type plea struct {
 	*v1.ClaimRequest
-	by     *attempt
-	view   view
-	base   *claim
-	how    v1.Succession
-	group  []*v1.ClaimRequest
-	beside int64 // What the other claims of its group would reserve.
-	mends  bool  // Its base was made for other needs.
+	by            *attempt
+	view          view
+	base          *claim
+	how           v1.Succession
+	group         []*v1.ClaimRequest
+	beside        int64 // What the other claims of its group would reserve.
+	heldTo        []int // The effects over which it has put its attempt at odds.
+	needsItsGroup bool  // Another claim of its group would book something that it needs.
+	mends         bool  // Its base was made for other needs.
 }
 
 // leaving returns the effect that the claim replaces or swaps, or nil.
@@ -55,7 +57,10 @@ func (m *record) claim(p *plea) answer {
 	if refusal := m.checkFooting(a, p.view, r.Intent); refusal.refused() {
 		return refusal
 	}
-	if c := m.repeatedBy(p); c != nil && !slices.ContainsFunc(m.claims, m.holdsUp(a.step)) && m.atGate(p) == nil {
+	if c := m.repeatedBy(p); c != nil {
+		if shut := append(m.where(m.holdsUp(a.step)), m.atGate(p)...); shut != nil {
+			return m.refuse("UNRESOLVED", "the gate", shut...)
+		}
 		return m.handRepeat(p, c)
 	}
 	return m.judgeNew(p)
@@ -102,7 +107,7 @@ func (m *record) judgeNew(p *plea) answer {
 		return m.refuse("UNRESOLVED", "the gate", shut...)
 	}
 	inTheWay := m.where(func(c *claim) bool { return c != p.base && c.blocks(p.Intent) })
-	if i := slices.IndexFunc(inTheWay, func(c *claim) bool { return c.in(committed) && c.intent().EqualVT(p.Intent) }); i >= 0 && p.base == nil {
+	if i := slices.IndexFunc(inTheWay, func(c *claim) bool { return c.in(committed) && c.intent().EqualVT(p.Intent) }); i >= 0 && (p.base == nil || p.base.madeRoomFor(s)) {
 		return m.meet(p, inTheWay[i])
 	}
 	if inTheWay != nil {
@@ -114,15 +119,15 @@ func (m *record) judgeNew(p *plea) answer {
 	if refusal := m.checkOrder(p); refusal.refused() {
 		return refusal
 	}
-	owed := filter(m.owed(p.by), func(c *claim) bool { return c != p.base && !p.groupMeets(c) })
-	if ofKind := filter(owed, func(c *claim) bool { return c.intent().Kind == p.Intent.Kind }); ofKind != nil {
+	owed := filter(m.owed(p.by), func(c *claim) bool { return c != p.base })
+	if ofKind := filter(owed, func(c *claim) bool { return c.intent().Kind == p.Intent.Kind && !p.groupMeets(c) }); ofKind != nil {
 		return m.refuseOver(p, "DRIFT", "an inherited effect", ofKind)
 	}
 	if odd := filter(owed, func(c *claim) bool { return p.by.atOdds[c] }); odd != nil && p.Strict {
-		return m.refuse("DRIFT", "at odds", odd...)
+		return m.refuseOver(p, "DRIFT", "at odds", odd)
 	}
 	bases, met := m.meetNeeds(p.Needs, p.leaving())
-	if !met {
+	if !met || p.needsItsGroup {
 		return m.refuse("UNMET", "a need")
 	}
 	if refusal := m.checkNeedsSeen(s, p.view, p.Needs, bases); refusal.refused() {
@@ -144,11 +149,21 @@ func (m *record) judgeNew(p *plea) answer {
 	return answer{text: "granted on " + names(m.standingBases(c)), effect: c}
 }
 
+func (c *claim) madeRoomFor(s *step) bool {
+	return c.makesRoom && c.in(compensated) && c.canceller.step == s
+}
+
 func (m *record) refuseOver(p *plea, reason, cause string, claims []*claim) answer {
 	for _, c := range claims {
-		p.by.atOdds[c] = p.by.atOdds[c] || p.Strict && slices.Contains(m.owed(p.by), c)
+		m.holdAtOdds(p, c)
 	}
 	return m.refuse(reason, cause, claims...)
+}
+
+func (m *record) holdAtOdds(p *plea, c *claim) {
+	if p.Strict && c.by.step == p.by.step && slices.Contains(m.owed(p.by), c) {
+		p.by.atOdds[c], p.heldTo = true, append(p.heldTo, c.n)
+	}
 }
 
 // checkOrder applies the last two rows of "The later request wins".
@@ -158,7 +173,7 @@ func (m *record) checkOrder(p *plea) answer {
 		if b.in(compensated) && b.canceller != nil && b.canceller.step == s || m.unfounded(b) || p.mends {
 			return answer{}
 		}
-		if b.holds() && m.isLatersWork(b, s) {
+		if b.holds() && m.isLatersWork(b, s) && (p.how != amend || b.by.step == s || b.by.step.rank > s.rank) {
 			return m.refuse("UNDONE", "a claim would change a later step's effect", b)
 		}
 		if b.by.step == s {
@@ -182,13 +197,11 @@ func (m *record) grant(p *plea, bases []*claim) *claim {
 	}
 	if b := p.base; p.how == amend {
 		c.loose[cancelRefused], c.loose[contradicted] = b.loose[cancelRefused], b.loose[contradicted]
-		if b.needs != nil && !m.unfounded(b) {
-			c.refund = max(b.amount-c.amount, 0)
-		}
 	}
+	m.noteRefunds(c, p)
 	isEarlierAmendment := func(o *claim) bool { return o.how == amend && m.latest(o) == p.base && !p.hasSeenPast(o) }
 	if p.how == amend && slices.ContainsFunc(m.unrepeated(p.by), isEarlierAmendment) {
-		m.keep(p.by, p.base)
+		m.keepUnasked(p.by, p.base)
 	}
 	m.claims = append(m.claims, c)
 	if len(m.tokens) <= c.n {

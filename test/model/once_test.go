@@ -26,21 +26,71 @@ func (m *record) repeatedBy(p *plea) *claim {
 	if c := p.by.repeats[p.ClaimId]; c != nil {
 		return c
 	}
+	if p.how == amend {
+		return m.repeatedAmendment(p)
+	}
 	for _, c := range m.unrepeated(p.by) {
 		stands := m.latest(c)
-		if (c.how == amend) != (p.how == amend) {
-			continue
-		}
-		if p.how == amend {
-			repriced := m.unfoundedBy(stands) == p.by && p.Needs != nil && p.Amount != c.asked.Amount
-			if c.original() == p.base.original() && string(c.asked.Request) == string(p.Request) && !repriced && !p.hasSeenPast(c) {
-				return c
-			}
-		} else if m.sameCall(c, p) && c.intent().EqualVT(p.Intent) && !m.unfounded(stands) && !m.namesOthers(p.Needs, stands) {
+		if c.how != amend && m.sameCall(c, p) && c.intent().EqualVT(p.Intent) && !m.unfounded(stands) && !m.namesOthers(p.Needs, stands) {
 			moved := !stands.intent().EqualVT(p.Intent)
 			if (p.base == nil || c.base != nil || p.base == stands) && (!moved || m.filling(p.Intent) == nil && slices.Contains(m.owed(p.by), stands)) {
 				return c
 			}
+		}
+	}
+	return nil
+}
+
+// mayRepeat reports whether an attempt's next equal amendment would repeat a part.
+func (a *attempt) mayRepeat(c *claim) bool {
+	return c.by.step == a.step && c.by != a && c.wasCommitted() && !c.ended && !c.leftBehind && (!a.repeated[c] || a.keptUnasked[c])
+}
+
+func (m *record) repeatedAmendment(p *plea) *claim {
+	stands := m.asLeftBy(p.by.step, p.base)
+	for _, c := range m.where(func(c *claim) bool { return c.how == amend && p.by.mayRepeat(c) && stands.in(committed) }) {
+		repriced := m.unfoundedBy(stands) == p.by && p.Needs != nil && p.Amount != c.asked.Amount
+		meant := m.latest(c) == stands || m.wasCarriedTo(stands, c, p)
+		if meant && string(c.asked.Request) == string(p.Request) && !repriced && !p.hasSeenPast(c) {
+			return c
+		}
+	}
+	return nil
+}
+
+// asLeftBy follows an effect's amendments, and one step's replacements of it.
+func (m *record) asLeftBy(s *step, c *claim) *claim {
+	c = m.latest(c)
+	if next := m.next(c); next != nil && next.by.step == s {
+		return m.asLeftBy(s, next)
+	}
+	return c
+}
+
+// wasCarriedTo reports whether a claim that names what stands can mean an amendment of an effect which its step has replaced by that.
+func (m *record) wasCarriedTo(stands, part *claim, p *plea) bool {
+	comesLater := p.IfDiffers != clientDecides
+	for c := stands.original(); c != nil && c.by.step == p.by.step && !c.leftBehind; c = c.original() {
+		comesLater = comesLater && p.by.mayRepeat(c) && !p.by.repeated[c]
+		if c = m.replacedBy(c); c == nil {
+			break
+		}
+		if c.original() == part.original() && part.n <= c.n {
+			return comesLater || part.refund > 0 && part.refunded <= stands.original().refunded
+		}
+	}
+	return false
+}
+
+// replacedBy returns the effect that a claim follows, or else the last that its step had cancelled in its slot.
+func (m *record) replacedBy(c *claim) *claim {
+	if c.base != nil {
+		return c.base
+	}
+	for _, ch := range slices.Backward(m.changes) {
+		old := ch.effect
+		if ch.isByStep(c.by.step) && ch.at > c.by.step.rank && old.in(cancelling, compensated) && old.n < c.n && overlap(old.intent(), c.intent()) {
+			return old
 		}
 	}
 	return nil
@@ -54,7 +104,9 @@ func (m *record) unrepeatedAmendments(p *plea) []*claim {
 }
 
 // hasSeenPast reports whether a client that decides for itself is past a part, since it is never handed an AMENDED one.
-func (p *plea) hasSeenPast(part *claim) bool { return p.IfDiffers == clientDecides && part.in(amended) }
+func (p *plea) hasSeenPast(part *claim) bool {
+	return p.IfDiffers == clientDecides && !part.in(committed)
+}
 
 func (m *record) handRepeat(p *plea, c *claim) answer {
 	m.saw("repeated: " + c.how.String())
@@ -64,24 +116,39 @@ func (m *record) handRepeat(p *plea, c *claim) answer {
 // hand gives a claim one part of an effect.
 func (m *record) hand(p *plea, part *claim, differs bool) answer {
 	a, stands := p.by, m.latest(part)
-	if !stands.in(committed) || stands.disputed {
-		return m.refuse("CONFLICT", "the effect is disputed, or has gone", stands)
+	if p.how == amend {
+		stands = m.asLeftBy(a.step, part)
 	}
-	if !differs && slices.Contains(m.unrepeated(a), part) && (p.Follows != nil || stands.how == amend) {
-		a.repeats[p.ClaimId] = part
+	if !stands.in(committed) || stands.disputed {
+		return m.refuseOver(p, "CONFLICT", "the effect is disputed, or has gone", []*claim{stands})
+	}
+	if !differs && a.mayRepeat(part) && a.repeats[p.ClaimId] == nil && (p.Follows != nil || stands.how == amend) {
+		a.repeats[p.ClaimId], a.keptUnasked[part] = part, false
 	}
 	if p.IfDiffers == clientDecides {
 		part = stands
 	} else if differs {
-		m.keep(a, stands)
+		m.keepUnasked(a, stands)
 	}
 	a.repeated[part], a.accounted[part] = true, true
-	if part.by.step != a.step || part.leftBehind {
-		a.repeated[stands], a.accounted[stands] = true, true
+	isStillToCome := func(c *claim) bool {
+		return c.n > part.n && c.original() == stands.original() && c.by.step == a.step && c.by != a && c.wasCommitted() && !c.leftBehind && !a.repeated[c]
 	}
-	a.step.counts[stands] = true
+	if m.where(isStillToCome) == nil {
+		a.repeated[stands], a.accounted[stands], a.step.counts[stands] = true, true, true
+		for _, c := range m.where(func(c *claim) bool { return m.isAmendedByOther(c) && m.latest(c) == stands }) {
+			a.repeated[c], a.accounted[c] = true, true
+		}
+	}
 	a.seq[stands] = max(a.seq[stands], p.Seq)
 	return answer{text: handedText(part, stands, differs), effect: stands}
+}
+
+func (m *record) keepUnasked(a *attempt, stands *claim) {
+	for _, c := range filter(m.unrepeated(a), func(c *claim) bool { return c.how == amend && m.latest(c) == stands }) {
+		a.keptUnasked[c] = true
+	}
+	m.keep(a, stands)
 }
 
 func (m *record) keep(a *attempt, c *claim) {
@@ -125,7 +192,7 @@ func (m *record) meet(p *plea, c *claim) answer {
 		}
 	}
 	switch {
-	case choice == clientDecides && !c.disputed && p.Strict && slices.Contains(m.owed(p.by), c):
+	case choice == clientDecides && !c.disputed && p.Strict && c.by.step == p.by.step && slices.Contains(m.owed(p.by), c):
 		p.by.atOdds[c] = true
 		return answer{text: handedText(c, c, true), effect: c}
 	case choice == clientDecides || choice == keepIfDiffers:
@@ -172,6 +239,7 @@ func (m *record) checkBase(p *plea) answer {
 		case stands.in(committed) && stands.intent().EqualVT(p.Intent) && (f.by.step == s || p.how != amend && m.partMadeBy(p, stands) != nil):
 			return m.meet(p, stands)
 		}
+		m.holdAtOdds(p, stands)
 		return m.refuse("CONFLICT", "the base has a successor")
 	}
 	switch {
@@ -182,12 +250,13 @@ func (m *record) checkBase(p *plea) answer {
 	case b.in(void, duplicate):
 		return m.refuse("CONFLICT", "the base never stood", b)
 	case p.how == amend && (b.pending || b.disputed || b.amountUnknown || !b.in(committed)):
-		return m.refuse("CONFLICT", "the base cannot be amended", b)
+		return m.refuseOver(p, "CONFLICT", "the base cannot be amended", []*claim{b})
 	case b.amountUnknown && b.holds() && b.intent().EqualVT(p.Intent) && !m.unfounded(b):
-		return m.refuse("CONFLICT", "the base's amount is unknown", b)
+		return m.refuseOver(p, "CONFLICT", "the base's amount is unknown", []*claim{b})
 	case p.how != amend && b.holds() && (b.kept || b.how == amend && !b.wasCommitted()):
 		return m.refuse("KEPT", "the base", b)
 	case p.how == replace && b.holds() && p.Seq < p.by.seq[b]:
+		m.holdAtOdds(p, b)
 		return m.refuse("CONFLICT", "a late replacement")
 	case m.unrepeatedAmendments(p) != nil:
 		return m.refuseOver(p, "DRIFT", "an earlier amendment", []*claim{b})
@@ -220,17 +289,25 @@ func (c *claim) isFollowedUnnamedBy(o *claim) bool {
 
 // heir returns the last successor of an effect that has gone, or the effect itself.
 func (m *record) heir(c *claim) *claim {
+	if next := m.next(c); next != nil {
+		return m.heir(next)
+	}
+	return c
+}
+
+// next returns the successor of an effect that has gone, or nil.
+func (m *record) next(c *claim) *claim {
 	next := m.followers(c)
 	if next == nil {
 		next = m.where(func(o *claim) bool { return c.isFollowedUnnamedBy(o) && o.holds() && !o.in(stray, duplicate) })
 	}
 	if stands(c) || next == nil {
-		return c
+		return nil
 	}
 	if staying := filter(next, func(o *claim) bool { return !o.in(cancelling) }); staying != nil {
 		next = staying
 	}
-	return m.heir(next[0])
+	return next[0]
 }
 
 func (m *record) isSucceededByOther(c *claim, s *step) bool {
@@ -250,3 +327,17 @@ func (c *claim) owner() *step {
 }
 
 func (c *claim) isOwnedByOther(s *step) bool { return c.owner() != nil && c.owner() != s }
+
+func (m *record) isAmendedByOther(c *claim) bool {
+	return c.in(amended) && m.amendment(c).by.step != c.by.step
+}
+
+// heirsOfEarlier returns what stands for the effects of a step's earlier attempts that other steps have amended, without altering them.
+func (m *record) heirsOfEarlier(a *attempt, onlyOwed bool) []*claim {
+	return m.where(func(heir *claim) bool {
+		return heir.in(committed) && heir.by.step != a.step && slices.ContainsFunc(m.claims, func(c *claim) bool {
+			inherited := c.by.step == a.step && c.by != a && !c.leftBehind
+			return inherited && m.isAmendedByOther(c) && m.carrier(c) == heir && (!onlyOwed || !a.accounted[c])
+		})
+	})
+}

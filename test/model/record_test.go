@@ -57,16 +57,17 @@ type step struct {
 }
 
 type attempt struct {
-	step      *step
-	id        string
-	epoch     uint64
-	beganAt   int
-	granted   map[string]*claim // By claim id.
-	repeats   map[string]*claim // The parts that it was handed as repeats, by claim id.
-	accounted map[*claim]bool   // For the drift guard.
-	repeated  map[*claim]bool   // Or kept.
-	atOdds    map[*claim]bool
-	seq       map[*claim]uint64
+	step        *step
+	id          string
+	epoch       uint64
+	beganAt     int
+	granted     map[string]*claim // By claim id.
+	repeats     map[string]*claim // The parts that it was handed as repeats, by claim id.
+	accounted   map[*claim]bool   // For the drift guard.
+	repeated    map[*claim]bool   // Or kept.
+	keptUnasked map[*claim]bool   // And not repeated since.
+	atOdds      map[*claim]bool
+	seq         map[*claim]uint64
 }
 
 // The fields that end in At are readings of the clock, and 0 until then.
@@ -86,6 +87,7 @@ type claim struct {
 	basesGone          int   // The same.
 	finishedOnBy       int   // The rank of the latest step that has finished on it.
 	refund             int64 // What this amendment gave back, while its needs stood.
+	refunded           int64 // That, and all the refunds before it.
 	leftBehind         bool  // It had gone when its finished step was reopened.
 	committedAt        int
 	imported           bool
@@ -136,7 +138,7 @@ func (m *record) predict(request any) answer {
 	case *v1.CheckTurnRequest:
 		request = nil
 	case *v1.ClaimAllRequest:
-		if request = nil; !a.refused() {
+		if request = a.logged; !a.refused() {
 			request = grantedGroup(r.Claims)
 		}
 	}
@@ -166,6 +168,8 @@ func (m *record) judge(request any) answer {
 		return m.claim(&plea{ClaimRequest: r})
 	case *v1.ClaimAllRequest:
 		return m.claimAll(r)
+	case refusedGroup:
+		m.refuseGroup(r)
 	case grantedGroup:
 		return m.grantGroup(r)
 	case *v1.CheckTurnRequest:

@@ -195,10 +195,10 @@ func (m *record) checkNeedsSeen(s *step, v view, needs []*v1.Need, bases []*clai
 }
 
 // isLatersWork reports whether a step may not change an effect, because a later step made it, or
-// finished on the work of one of its earlier attempts.
+// finished on it while it was not the live attempt's own.
 func (m *record) isLatersWork(c *claim, s *step) bool {
 	inherited := c.by.step == s && c.by != s.live
-	later := c.by.step.rank > s.rank || inherited && c.finishedOnBy > s.rank
+	later := c.by.step.rank > s.rank || (inherited || c.by.step != s) && c.finishedOnBy > s.rank
 	return later && !m.unfounded(c)
 }
 

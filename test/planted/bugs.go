@@ -152,7 +152,7 @@ var bugs = append([]bug{
 		{"chores/duty.go", "return d.since + d.link.bound", "return d.since + d.link.bound/2"},
 	}},
 	{"finishing with a claim in doubt", []edit{
-		{"ledger/attempt.go", "return s.pending == 0 && s.owed == 0", "return s.owed == 0"},
+		{"ledger/attempt.go", "return s.pending == 0 && t.owesNothing(s)", "return t.owesNothing(s)"},
 	}},
 	{"no gate", []edit{
 		{"ledger/claim.go", "return v.step.unresolved > ownResolved || t.active.unresolved > resolved && !t.stepGate", "_, _ = resolved, ownResolved\nreturn false"},

@@ -209,6 +209,9 @@ func (t *task) reopen(step string) {
 }
 
 func (t *task) fence(step string) {
+	if t.step(step).live {
+		defer t.listUndoneBy(step)
+	}
 	t.step(step).live = false
 	for i, c := range t.slots {
 		switch {
@@ -249,6 +252,7 @@ func (t *task) finish(req request) string {
 		t.finishOn(by.Step)
 		s := t.step(by.Step)
 		s.live, s.done, s.result = false, true, string(req.Result)
+		t.listUndoneBy(by.Step)
 	}
 	return ok
 }

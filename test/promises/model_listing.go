@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // The loose ends that the agents can cause: a step that dies or gives up after it has acted, and a refused cancel.
 
 func (c slot) listed() bool {
@@ -16,8 +18,32 @@ func (t *task) actedOn(step string, c slot) bool {
 
 func (t *task) listAsDead(step string) {
 	for i, c := range t.slots {
-		if t.actedOn(step, c) {
+		if t.actedOn(step, c) || t.takenFrom(step, c) {
 			t.slots[i].diedIn = c.state
+		}
+	}
+}
+
+// takenFrom reports whether another step has cancelled an effect of a step, and a newer one stands in its place.
+func (t *task) takenFrom(step string, c slot) bool {
+	taken := c.owner.Step == step && !c.leftBehind && c.cancelledSince(t.step(step)) && c.cancelledBy != step
+	return taken && slices.ContainsFunc(t.slots[c.cancellation.slots:], func(next slot) bool {
+		return next.state == committed && overlap(atAnyTime(c.intent), next.intent)
+	})
+}
+
+// listUndoneBy follows the end of any attempt. It lists the work of each stopped step whose effect that one has cancelled.
+func (t *task) listUndoneBy(step string) {
+	for _, cancelled := range t.slots {
+		maker := cancelled.owner.Step
+		s := t.step(maker)
+		if t.closed || maker == step || s.done || s.live || cancelled.cancellation.order != t.step(step).order || !cancelled.cancelledSince(s) {
+			continue
+		}
+		for i, c := range t.slots {
+			if c.owner.Step == maker && c.state == committed && !c.leftBehind || t.takenFrom(maker, c) {
+				t.slots[i].diedIn = c.state
+			}
 		}
 	}
 }
@@ -38,7 +64,8 @@ func (t *task) listGivenUp(step string) {
 
 func (t *task) unlistRetried(step string) {
 	for i, c := range t.slots {
-		if t.actedOn(step, c) {
+		takenForGood := c.owner.Step == step && !c.leftBehind && c.state == compensated && c.cancelledBy != "" && t.step(c.cancelledBy).done
+		if t.actedOn(step, c) || takenForGood {
 			t.slots[i].diedIn = ""
 		}
 	}

@@ -90,7 +90,7 @@ func (t *task) mayCancel(step string, c *slot) string {
 		return outcome
 	}
 	inherited := c.owner.Step == step && c.owner.Epoch < t.step(step).epoch
-	if t.step(c.owner.Step).order > t.step(step).order || inherited && c.finishedOnBy > t.step(step).order {
+	if t.step(c.owner.Step).order > t.step(step).order || (inherited || c.owner.Step != step) && c.finishedOnBy > t.step(step).order {
 		return "UNDONE"
 	}
 	return ok

@@ -134,7 +134,7 @@ func (x *call) endIfLive(a *v1.Attempt, why cause) *v1.Result {
 }
 
 func (t rulebook) mayFinish(s *step) bool {
-	return s.pending == 0 && s.owed == 0 && len(t.unfoundedBy(s)) == 0
+	return s.pending == 0 && t.owesNothing(s) && len(t.unfoundedBy(s)) == 0
 }
 
 // mayFinishWith reports whether a Finish would succeed in place of a Commit's.
@@ -150,7 +150,7 @@ func (x *call) finish(r *v1.FinishRequest) *v1.Result {
 		return x.fenced(s, a.Step, a.Epoch)
 	case x.resultOutdated(s, r.Seen) != nil:
 		return x.object(s, x.resultOutdated(s, r.Seen))
-	case x.mayFinish(s), r.LeaveUnfounded && s.pending == 0 && s.owed == 0:
+	case x.mayFinish(s), r.LeaveUnfounded && s.pending == 0 && x.owesNothing(s):
 		if lack := x.shortfallOf(s, r.Requires, r.Calls); len(lack.missing) > 0 {
 			return x.refuseShortfall(lack)
 		}
@@ -159,7 +159,7 @@ func (x *call) finish(r *v1.FinishRequest) *v1.Result {
 	case s.pending > 0:
 		pending := x.concerning(s, anyClaimed|anyUnresolved, MaxRefusalClaims)
 		return x.refuse(v1.Reason_REASON_UNRESOLVED, pending, "%s/%s cannot finish while %v", x.key.Name, s.name, pending[0])
-	case s.owed == 0:
+	case x.owesNothing(s):
 		unfounded := x.unfoundedBy(s)
 		return x.refuse(v1.Reason_REASON_UNFOUNDED, unfounded, "%s/%s cannot finish: %v, and needs an effect that this step has ended; "+
 			"cancel it, amend it, or keep it on a new base", x.key.Name, s.name, unfounded[0])
@@ -178,10 +178,12 @@ const driftAdvice = " by an earlier attempt; claim exactly that slot, adopt it o
 // owedClaims returns the first effects that the step's attempt has yet to account for: those
 // of a kind, or all if kind is empty.
 func (t rulebook) owedClaims(s *step, kind string, dry *dryRun) []*claim {
+	owed := slices.DeleteFunc(t.inheritedHeirs(s, true), func(c *claim) bool {
+		return kind != "" && c.heldSlot().kind != kind || dry.accountsFor(c)
+	})
 	if s.owed == 0 {
-		return nil
+		return owed
 	}
-	var owed []*claim
 	hash, run := kindHash(kind), t.owedRun(s, kind)
 	for i := run.from; run.count > 0 && i < len(s.claims) && len(owed) < MaxRefusalClaims; i++ {
 		t.env.visits++
@@ -204,7 +206,7 @@ func (t rulebook) claimsAtOdds(s *step, dry *dryRun) (owed []*claim) {
 			owed = append(owed, t.claimOf(e))
 		}
 	}
-	return owed
+	return append(owed, dry.atOdds...)
 }
 
 // holdAtOdds makes the drift guard cover every kind, for those of some claims that the attempt owes.

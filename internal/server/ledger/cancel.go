@@ -26,7 +26,10 @@ func (t rulebook) objectionToCancel(s *step, c *claim, seen string, losesNeed bo
 	if o := t.outdated(s, seen); o != nil {
 		return o
 	}
-	return t.mayChange(s, c, losesNeed || c.flags.has(flagUnfounded))
+	if losesNeed || c.flags.has(flagUnfounded) {
+		return nil // It is anybody's to mend.
+	}
+	return t.mayChange(s, c, true)
 }
 
 // othersSuccessor returns what stands, or is being booked, in place of an effect that another step has changed.

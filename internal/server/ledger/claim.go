@@ -105,8 +105,11 @@ func (t rulebook) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if r.Dry.GetNeedsOnly() {
 		return t.ruleOnNeedsOnly(r, v)
 	}
-	if part := t.repeatedCall(r, v); part != nil && len(t.gatedBy(v)) == 0 {
-		v.repeated, v.claim = part, t.heir(part)
+	if part := t.repeatedCall(r, v); part != nil {
+		if len(t.gatedBy(v)) > 0 {
+			return claimGated
+		}
+		v.repeated, v.claim = part, t.effectRepeated(part, r, s)
 		v.others = []*claim{v.claim}
 		return t.ruleOnHanding(v)
 	}
@@ -131,7 +134,7 @@ func (t rulebook) ruleOnNeedsOnly(r *v1.ClaimRequest, v *claimVerdict) claimRuli
 	if t.gated(v) {
 		return claimGated
 	}
-	v.needs, v.unmet = t.findNeeds(r.Needs, nil)
+	v.needs, v.unmet = t.findNeedsOf(r, v)
 	if v.unmet != nil {
 		return claimUnmet
 	}
@@ -153,7 +156,7 @@ func (t rulebook) ruleOnSlot(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if slices.ContainsFunc(v.others, func(c *claim) bool { return c.state.unresolved() }) {
 		return claimGated
 	}
-	if effects := effectsIn(&v.slot, v.others); len(effects) > 0 && v.base == nil {
+	if effects := effectsIn(&v.slot, v.others); len(effects) > 0 && (v.base == nil || t.hasMadeRoom(s, v.base)) {
 		v.claim, v.others = t.closestEffect(effects, s, r), effects
 		return claimExists
 	}
@@ -185,7 +188,7 @@ func (t rulebook) ruleOnSlot(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if len(v.others) > 0 {
 		return claimDrifts
 	}
-	v.needs, v.unmet = t.findNeeds(r.Needs, v.leaving())
+	v.needs, v.unmet = t.findNeedsOf(r, v)
 	if v.unmet != nil {
 		return claimUnmet
 	}
@@ -283,7 +286,7 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 		flags |= flagCancelOnLoss
 	}
 	if amends(r) && len(x.unrepeatedAmendments(v.base, r, v)) > 0 {
-		x.keep(s, v.base)
+		x.keepUnasked(s, v.base)
 	}
 	if v.base != nil {
 		x.relate(c.at, relationOf[v.follows.How], v.base.at)
@@ -301,7 +304,8 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 // atOdds reports whether a claim was refused over an effect that its attempt owes, or differs from one.
 func (t rulebook) atOdds(r *v1.ClaimRequest, v *claimVerdict) bool {
 	differs := v.ruling == claimDiffers || v.ruling == claimExists && v.repeated == nil && decidesItself(r)
-	if v.ruling != claimOverlaps && v.ruling != claimDrifts && !differs {
+	overBase := t.notes() && (v.ruling == claimBaseUnfit || v.ruling == claimBaseFollowed || v.ruling == claimDisputed)
+	if v.ruling != claimOverlaps && v.ruling != claimDrifts && !differs && !overBase {
 		return false
 	}
 	return slices.ContainsFunc(v.others[:min(len(v.others), MaxRefusalClaims)], func(c *claim) bool {

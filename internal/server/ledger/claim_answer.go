@@ -26,7 +26,7 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	response, c := result.GetClaim(), v.claim
 	switch {
 	case v.ruling == claimGranted && r.Dry != nil:
-		response.Granted, response.Refunded = !r.Dry.NeedsOnly, x.refundedFor(r, &v.slot)
+		response.Granted, response.Refunded = !r.Dry.NeedsOnly, x.refundedFor(r, v)
 		response.Needs = x.showList(v.needs, MaxListedClaims, MaxListedPayloadBytes)
 	case c.state == claimed:
 		response.Granted, response.Claim, response.Unread = true, x.show(c), c.flags.has(flagUnread)

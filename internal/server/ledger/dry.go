@@ -10,8 +10,11 @@ import (
 // A dryRun is what a claim is to be judged as if it had happened first. It is empty for a real claim.
 type dryRun struct {
 	cancelled []*claim
+	amended   []*claim       // Those of cancelled that only give up their slots to amendments.
 	beside    []plannedClaim // With distinct slots.
 	kept      []*claim
+	// The inherited effects that claims beside it meet without accounting for them, and those that put the attempt at odds.
+	stillOwed, atOdds []*claim
 }
 
 type plannedClaim struct {
@@ -46,11 +49,14 @@ func (d *dryRun) cancels(c *claim) bool {
 	return hasClaim(d.cancelled, c)
 }
 
+// removes reports whether an effect would be gone for the claims that need it.
+func (d *dryRun) removes(c *claim) bool { return d.cancels(c) && !hasClaim(d.amended, c) }
+
 func (d *dryRun) keeps(c *claim) bool { return hasClaim(d.kept, c) }
 
 // cancelsNeedOf reports whether an effect would be unfounded.
 func (d *dryRun) cancelsNeedOf(t rulebook, c *claim) bool {
-	return slices.ContainsFunc(t.standingNeeds(c), d.cancels)
+	return len(d.cancelled) > 0 && slices.ContainsFunc(t.standingNeeds(c), d.cancels)
 }
 
 func (d *dryRun) claims(s slot) bool {
@@ -63,7 +69,7 @@ func (d *dryRun) overlaps(s *slot) bool {
 
 // accountsFor reports whether an inherited effect would be cancelled, kept, or claimed exactly.
 func (d *dryRun) accountsFor(c *claim) bool {
-	return d.cancels(c) || d.keeps(c) || d.claims(c.heldSlot())
+	return d.cancels(c) || d.keeps(c) || d.claims(c.heldSlot()) && !hasClaim(d.stillOwed, c)
 }
 
 // resolves counts the unresolved claims that would be gone: all, and those that concern a step.

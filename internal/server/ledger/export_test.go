@@ -11,3 +11,6 @@ func (e *Env) Visits() int { return e.visits }
 
 // PutHistory stores a task's facts as one chunk, for a test to open.
 func PutHistory(w Writer, t *Task, facts []byte) { w.Put(t.numberedKey(familyChunk, 0), facts) }
+
+// ForgetOrder leaves a live step as the second release's summaries hold it, without its first attempt.
+func (t *Task) ForgetOrder(step string) { t.rulebook().findStep(step).first = 0 }

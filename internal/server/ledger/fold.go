@@ -151,6 +151,7 @@ func (t folder) foldBegan(f *fact, s *step, o Observer) {
 		s.name = t.keepText(f.name)
 	}
 	t.keepStep(s)
+	t.recoverOrder(s)
 	if s.first == 0 || s.done() {
 		s.first = f.at
 	}
@@ -166,6 +167,7 @@ func (t folder) foldBegan(f *fact, s *step, o Observer) {
 }
 
 func (t folder) foldEnded(f *fact, s *step, o Observer) {
+	t.recoverOrder(s)
 	t.live.remove(s.began)
 	s.began, s.seqs, s.repeats = 0, nil, nil
 	if f.cause == causeFinished {

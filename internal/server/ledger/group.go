@@ -16,9 +16,11 @@ func (t rulebook) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, re
 		planned[i] = plannedClaim{slotOf(member.Intent), member.Budget, member.Amount}
 	}
 	var decisions []*v1.Decision
+	met := t.inheritedMetBy(r)
 	needs := 0
 	for i, member := range r.Claims {
 		v := claimVerdict{step: t.findStep(member.Attempt.Step), slot: planned[i].slot, grouped: true}
+		v.dry = met
 		v.dry.beside = slices.Concat(planned[:i], planned[i+1:])
 		v.ruling = t.ruleOnClaim(member, &v)
 		if v.ruling == claimGranted {
@@ -37,6 +39,28 @@ func (t rulebook) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, re
 		}
 	}
 	return verdicts, false
+}
+
+// inheritedMetBy sorts the effects that a retry's group would be handed, by whether that accounts for them.
+func (t rulebook) inheritedMetBy(r *v1.ClaimAllRequest) (met dryRun) {
+	s := t.findStep(r.Claims[0].Attempt.Step)
+	if s == nil || s.owed == 0 || !t.notes() {
+		return met
+	}
+	for _, member := range r.Claims {
+		v := claimVerdict{step: s, slot: slotOf(member.Intent), grouped: true}
+		v.ruling = t.ruleOnClaim(member, &v)
+		switch {
+		case v.ruling != claimExists:
+		case member.Strict && t.atOdds(member, &v):
+			met.stillOwed, met.atOdds = append(met.stillOwed, v.claim), append(met.atOdds, v.claim)
+		case t.leavesEffectOwed(member, &v):
+			met.stillOwed = append(met.stillOwed, v.claim)
+		default:
+			met.kept = append(met.kept, v.claim)
+		}
+	}
+	return met
 }
 
 func (t rulebook) groupWaits(r *v1.ClaimAllRequest) bool {

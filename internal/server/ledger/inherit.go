@@ -2,7 +2,6 @@ package ledger
 
 import (
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger/budgets"
 	"intentledger/internal/server/wire"
 )
 
@@ -38,7 +37,7 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (inherite
 	if !x.notes() {
 		return inherited, 0
 	}
-	if refunded := x.refundedBefore(c, base, amends); refunded > 0 {
+	if refunded := x.refundedBefore(c, base, len(needs) > 0); refunded > 0 {
 		x.note(0, c.at, &wire.Note{Refunded: refunded})
 	}
 	if amends && len(needs) == 0 {
@@ -48,47 +47,4 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (inherite
 		}
 	}
 	return inherited, blamed
-}
-
-// refundedBefore is a new claim's refunded. base may be nil.
-func (t rulebook) refundedBefore(c, base *claim, amends bool) int64 {
-	if base == nil {
-		held := c.heldSlot()
-		return t.refundedIn(&held)
-	}
-	n := t.graph.at(base.at)
-	total := budgets.SumOf(n.refunded)
-	// What is taken off an unfounded charge is the price of the booking that has gone, and no refund.
-	if amends && len(n.needs) > 0 && !base.flags.has(flagUnfounded) {
-		total.Add(budgets.SumOf(max(base.amount-c.amount, 0)))
-	}
-	return total.Shown()
-}
-
-// refundedFor is what a dry run shows, so that the claim can be priced: the refunds so far of the
-// effect that it names, or that has its slot, or had it.
-func (t rulebook) refundedFor(r *v1.ClaimRequest, s *slot) int64 {
-	if t.graph == nil {
-		return 0
-	}
-	if base := t.findClaimByText(r.Follows.GetToken()); base != nil {
-		return t.graph.at(t.heir(base).at).refunded
-	}
-	if effects := t.effectsFilling(s); len(effects) > 0 {
-		return t.graph.at(effects[0].at).refunded
-	}
-	return t.refundedIn(s)
-}
-
-// refundedSince is what the amendments of an AMENDED claim have given back.
-func (t rulebook) refundedSince(c *claim) int64 {
-	return t.graph.at(t.heir(c).at).refunded - t.graph.at(c.at).refunded
-}
-
-// refundedIn returns the refunds of an unpaid effect whose place a claim for a slot would take.
-func (t rulebook) refundedIn(s *slot) (refunded int64) {
-	for _, lost := range t.lostIn(s) {
-		refunded = max(refunded, t.graph.at(lost.at).refunded)
-	}
-	return refunded
 }

@@ -15,7 +15,8 @@ const (
 	linkRelies linkKind = iota
 	// The step asked to cancel the effect after another step had, which owns its succession.
 	linkRival
-	// The live attempt was refused over this inherited effect, and asked to be held to it.
+	// The live attempt was refused over this inherited effect, and asked to be held to it. Or, if the claim
+	// is AMENDED, the attempt owes what stands for it: see heirs.go.
 	linkAtOdds
 	// The finished step made this claim too long before its end for a reopening to search for it.
 	linkMadeEarly

@@ -21,6 +21,7 @@ type unmetNeed struct {
 	unknownToken string
 	intent       *v1.Intent // It matches no effect, or too many.
 	tooMany      bool
+	inGroup      bool   // It matches another claim of the same group, which is not made yet.
 	inTheWay     *claim // It does not stand, or is not final.
 	leaving      bool   // The claim itself would take it away.
 }
@@ -34,8 +35,30 @@ func (u *unmetNeed) waitable() bool {
 // findNeeds returns the effects that a list of needs names, in the order of their grants. leaving,
 // which may be nil, is about to be replaced or swapped, and so meets no need.
 func (t rulebook) findNeeds(needs []*v1.Need, leaving *claim) (bases []*claim, unmet *unmetNeed) {
-	isLeaving := func(c *claim) bool { return leaving != nil && c.at == leaving.at }
+	return t.findNeedsAfter(&dryRun{}, needs, leaving)
+}
+
+// findNeedsOf is findNeeds for a claim that is being judged, which may be dry or in a group.
+func (t rulebook) findNeedsOf(r *v1.ClaimRequest, v *claimVerdict) ([]*claim, *unmetNeed) {
+	if !t.notes() {
+		return t.findNeeds(r.Needs, v.leaving())
+	}
+	for _, need := range r.Needs {
+		booksIt := func(p plannedClaim) bool {
+			return p.overlaps(new(slotOf(need.Intent))) && len(t.effectsFilling(&p.slot)) == 0
+		}
+		if v.grouped && need.Intent != nil && slices.ContainsFunc(v.dry.beside, booksIt) {
+			return nil, &unmetNeed{intent: need.Intent, inGroup: true}
+		}
+	}
+	return t.findNeedsAfter(&v.dry, r.Needs, v.leaving())
+}
+
+// findNeedsAfter leaves out what a dry run takes away, unless a claim beside it would meet that need in its place.
+func (t rulebook) findNeedsAfter(dry *dryRun, needs []*v1.Need, leaving *claim) (bases []*claim, unmet *unmetNeed) {
 	for _, need := range needs {
+		metAgain := need.Intent != nil && len(dry.beside) > 0 && dry.overlaps(new(slotOf(need.Intent)))
+		isLeaving := func(c *claim) bool { return leaving != nil && c.at == leaving.at || dry.removes(c) && !metAgain }
 		var named []*claim
 		if need.Intent != nil {
 			wanted := slotOf(need.Intent)
@@ -66,6 +89,8 @@ func (x *call) refuseUnmet(u *unmetNeed) *v1.Result {
 	case u.tooMany:
 		return x.errorf(connect.CodeInvalidArgument, "needs: too many effects match the intent %q, which may name %d, of %d in all; name them by token",
 			u.intent.Kind, MaxRefusalClaims-1, MaxNeeds)
+	case u.inGroup:
+		return x.refuse(v1.Reason_REASON_UNMET, nil, "it needs an effect of the kind %q that its own group claims; claim it once that is committed", u.intent.Kind)
 	case u.intent != nil:
 		return x.refuse(v1.Reason_REASON_UNMET, nil, "it needs an effect of the kind %q, and none stands that matches", u.intent.Kind)
 	case c == nil:
@@ -174,6 +199,7 @@ func (x *call) loseIfGone(c *claim) {
 func (x *call) tellDependent(l loss) {
 	dependents := x.graph.at(l.base).dependents
 	c := x.claimAt(dependents[len(dependents)-1])
+	x.wantAmendedBases(c)
 	f := x.move(c, c.state, causeBaseLost)
 	// This one fact deals with all of its lost bases, so a step that ended a later one must not be let off.
 	for _, other := range x.graph.losses {
@@ -187,6 +213,21 @@ func (x *call) tellDependent(l loss) {
 		f.status.blamed = cmp.Or(l.by, c.blamed)
 	}
 	x.record(&f, nil, c)
+}
+
+// wantAmendedBases is for a claim that is about to lose bases. One from before level 2 has no wants, and would forget
+// that its amended bookings still stand. So it is given their slots.
+func (x *call) wantAmendedBases(c *claim) {
+	if !x.notes() || c.spelled || c.flags.has(flagImported) {
+		return
+	}
+	wants := slices.Clone(x.graph.at(c.at).wants)
+	for _, at := range x.graph.at(c.at).needs {
+		if base := x.claimAt(at); base.state == amended && x.graph.isLost(at) {
+			wants = append(wants, x.heir(base).heldSlot())
+		}
+	}
+	x.noteWantedSlots(c, wants)
 }
 
 // noteUnfounded follows each moved fact, so that a Finish can tell whether its view shows the claim as unfounded.

@@ -32,7 +32,7 @@ func (t folder) foldNoted(f *fact) {
 	if n.Reopened {
 		t.foldReopened(f)
 	}
-	if n.RepeatedBy != 0 {
+	if n.RepeatedBy != 0 || n.Repeatable {
 		t.foldRepeated(f, n.RepeatedBy)
 	}
 	if n.GivenUp {

@@ -11,8 +11,19 @@ import (
 // Rule 1: the later request wins. Steps are ordered by their first Begin, so the late retry of an old
 // request can neither undo what a newer one did, nor go on once its own work has been changed.
 
-// order is higher for a later step. It is 0 for one that a summary from before level 2 holds as ended.
+// order is higher for a later step. A summary from before level 2 has no first attempts: see recoverOrder.
 func (s *step) order() offset { return cmp.Or(s.first, s.began) }
+
+// recoverOrder is for an unfinished step whose first attempt a summary has left out. The oldest that it knows of takes that place.
+func (t folder) recoverOrder(s *step) {
+	switch {
+	case s.first != 0:
+	case s.live():
+		s.first = s.began
+	case len(s.claims) > 0:
+		s.first = t.attemptOf(s.claims[0].at)
+	}
+}
 
 // undoneBy returns why an unfinished step may not go on, if another step or a person has changed an
 // effect that it counts on. Otherwise it is nil.
@@ -46,34 +57,33 @@ func (t rulebook) undoneBy(s *step) *objection {
 	return nil
 }
 
-// mayChange is nil if a step may cancel or follow an effect. An unfounded one is anybody's to mend.
-func (t rulebook) mayChange(s *step, c *claim, unfounded bool) *objection {
-	if !t.notes() || unfounded {
+// mayChange is nil if a step may take an effect away, or else amend it.
+func (t rulebook) mayChange(s *step, c *claim, takesAway bool) *objection {
+	if !t.notes() {
 		return nil
 	}
-	if later := t.laterOwner(c, s); later != "" {
+	if later := t.laterOwner(c, s, takesAway); later != "" {
 		return &objection{kind: laterEffect, claims: []*claim{c}, laterStep: later}
 	}
 	return nil
 }
 
-// laterOwner names a later step that made an effect, or finished on what an earlier attempt of s had made. It is
-// empty if there is none.
-func (t rulebook) laterOwner(c *claim, s *step) string {
+// laterOwner names a later step that made an effect, or finished on it. It is empty if there is none. Finishing on a third
+// step's effect is a request for it to stay, which an amendment does not undo.
+func (t rulebook) laterOwner(c *claim, s *step, takesAway bool) string {
 	own, finisher := s.entry(c.at) != nil, t.graph.at(c.at).finishedOnBy
 	switch {
 	case !own && t.mustFindStep(c.stepName).order() > s.order():
 		return c.stepName
-	case own && c.at < s.began && finisher > s.order():
+	case finisher > s.order() && (own && c.at < s.began || !own && takesAway):
 		return t.stepNameOf(finisher)
 	}
 	return ""
 }
 
-// noteShared marks an effect that a step is handed while its maker may still be retried. A finished maker
-// runs again only as the latest step, so most effects need no mark.
+// noteShared marks an effect that a step is handed, so that its Finish need not look at others.
 func (x *call) noteShared(c *claim) {
-	if x.notes() && !x.graph.at(c.at).shared && !x.mustFindStep(c.stepName).done() {
+	if x.notes() && !x.graph.at(c.at).shared {
 		x.note(0, c.at, &wire.Note{Shared: true})
 	}
 }
@@ -95,7 +105,7 @@ func (t rulebook) mayClaim(v *claimVerdict) *objection {
 		if alreadyCancelled || v.unfounded(base) {
 			return nil
 		}
-		if o := t.mayChange(s, base, false); o != nil && base.state.holds() {
+		if o := t.mayChange(s, base, v.leaving() != nil); o != nil && base.state.holds() {
 			return o
 		}
 		if s.entry(base.at) != nil {
@@ -150,6 +160,7 @@ func (x *call) beginAgain(s *step, r *v1.BeginRequest) *v1.Result {
 	} else if x.notes() {
 		x.goOnCounting(s, handed)
 	}
+	x.oweHeirs(s)
 	return x.beginResult(s, r)
 }
 

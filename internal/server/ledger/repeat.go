@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -36,7 +35,7 @@ func (t rulebook) partsOf(c *claim) []*claim {
 func (t rulebook) sameRequest(c *claim, r *v1.ClaimRequest) (payload, amount bool) {
 	var granted fact
 	t.readKind(c.at, factGranted, &granted)
-	return c.provider == r.Provider && bytes.Equal(granted.payload, r.Request), t.wasClaimedFor(c, r, &granted)
+	return c.provider == r.Provider && samePayload(granted.payload, r.Request), t.wasClaimedFor(c, r, &granted)
 }
 
 func (t rulebook) sameCall(c *claim, r *v1.ClaimRequest) bool {
@@ -56,10 +55,21 @@ func (s *step) awaitsRepeat(c *claim) bool {
 	return e != nil && !e.accounted && !c.flags.has(flagEnded)
 }
 
+// mayRepeat reports whether a retry's next equal amendment is a repeat of a part. It still is after
+// keepUnasked, since the caller did not ask to keep that part.
+func (s *step) mayRepeat(part *claim) bool {
+	for _, earlier := range slices.Backward(s.repeats) {
+		if earlier.part == part.at {
+			return earlier.claimID == 0 && !part.flags.has(flagEnded)
+		}
+	}
+	return s.awaitsRepeat(part)
+}
+
 // A repeat is a request that was handed a part of an amended effect, or the effect that it would follow. Each is repeated only once, so
 // without this record a second copy of the request would pass for a new call.
 type repeat struct {
-	claimID uint64 // Hashed.
+	claimID uint64 // Hashed. It is 0 for a part that was kept unasked, whose repeat is still to come.
 	part    offset
 }
 
@@ -121,15 +131,22 @@ func (t rulebook) repeatedCall(r *v1.ClaimRequest, v *claimVerdict) *claim {
 // may have worked out from its own earlier change.
 func (t rulebook) repeatedAmendment(r *v1.ClaimRequest, v *claimVerdict) *claim {
 	base := t.findClaimByText(r.Follows.Token)
-	if base == nil || t.heir(base).state != committed {
+	if base == nil {
 		return nil
 	}
-	for _, part := range t.unrepeatedAmendments(t.heir(base), r, v) {
+	effect := t.asLeftBy(v.step, base)
+	if effect.state != committed {
+		return nil
+	}
+	for _, part := range append(t.carriedAmendments(effect, r, v), t.partsOf(effect)[1:]...) {
+		if !v.step.mayRepeat(part) || v.isPast(part, r) {
+			continue
+		}
 		payload, amount := t.sameRequest(part, r)
 		// With no payload, only the total and the intent can show that it is the same call.
 		same := payload && (len(r.Request) > 0 || amount && part.heldSlot() == v.slot)
 		// Another total for other needs is a new amendment, however it is worded.
-		if same && (amount || len(r.Needs) == 0 || !v.mendsOwnChange(t.heir(base))) {
+		if same && (amount || len(r.Needs) == 0 || !v.mendsOwnChange(effect)) {
 			return part
 		}
 	}
@@ -147,10 +164,12 @@ func (t rulebook) unrepeatedAmendments(effect *claim, r *v1.ClaimRequest, v *cla
 	if !t.notes() || len(s.claims) == 0 || s.claims[0].at > s.began {
 		return nil
 	}
-	return slices.DeleteFunc(t.partsOf(effect)[1:], func(part *claim) bool {
-		seenByClient := decidesItself(r) && part.state == amended
-		return seenByClient || !s.awaitsRepeat(part) || v.dry.keeps(part)
-	})
+	return slices.DeleteFunc(t.partsOf(effect)[1:], func(part *claim) bool { return !s.awaitsRepeat(part) || v.isPast(part, r) })
+}
+
+// isPast reports whether a client has dealt with a part that the ledger has not handed it: by itself, or earlier in its turn.
+func (v *claimVerdict) isPast(part *claim, r *v1.ClaimRequest) bool {
+	return decidesItself(r) && part.state != committed || v.dry.keeps(part)
 }
 
 // matchingPart returns the part of an effect that was made by the very call that a claim asks for, or nil.
@@ -181,6 +200,9 @@ func (t rulebook) outOfDate(effect *claim, r *v1.ClaimRequest, v *claimVerdict) 
 		return false
 	}
 	had := t.standingNeeds(effect)
+	if slices.ContainsFunc(had, v.dry.removes) {
+		return true
+	}
 	needed, _ := t.findNeeds(r.Needs, nil)
 	return slices.ContainsFunc(needed, func(c *claim) bool { return c.at != effect.at && !hasClaim(had, c) })
 }
@@ -252,22 +274,33 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 	}
 	part := v.repeated
 	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil
-	if part != nil && x.notes() && couldPassForNew && s.awaitsRepeat(part) && x.repeatedBefore(s, &v.slot, r) == nil {
+	if part != nil && x.notes() && couldPassForNew && s.mayRepeat(part) && x.repeatedBefore(s, &v.slot, r) == nil {
 		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})
 	}
 	switch {
 	case part == nil && !decidesItself(r):
-		x.keep(s, effect)
+		x.keepUnasked(s, effect)
 	case part != nil && s.awaitsRepeat(part) && part.at != effect.at && !decidesItself(r):
 		x.record(&fact{kind: factAccounted, attempt: s.began, claim: part.at}, s, nil)
 	}
-	if v.leavesLaterParts(r) {
+	if x.leavesEffectOwed(r, v) {
 		return
 	}
+	x.accountForAmended(s, effect)
 	for _, c := range v.others {
 		x.lendNeeds(c, r)
 		x.accountFor(s, c)
 	}
+}
+
+// keepUnasked is keep for a claim that differs from the effect that it is handed, or that must amend it anew.
+func (x *call) keepUnasked(s *step, effect *claim) {
+	for _, part := range x.partsOf(effect)[1:] {
+		if x.notes() && s.awaitsRepeat(part) {
+			x.note(s.began, part.at, &wire.Note{Repeatable: true})
+		}
+	}
+	x.keep(s, effect)
 }
 
 // keep accounts for an effect with all of its amendments.
@@ -282,8 +315,15 @@ func (x *call) keep(s *step, effect *claim) {
 	x.accountFor(s, effect)
 }
 
-// leavesLaterParts reports whether a claim repeats a part of an effect whose later amendments its step has yet to repeat.
-func (v *claimVerdict) leavesLaterParts(r *v1.ClaimRequest) bool {
-	s, part, effect := v.step, v.repeated, v.claim
-	return part != nil && part.at != effect.at && s.entry(part.at) != nil && s.entry(effect.at) != nil && !decidesItself(r)
+// leavesEffectOwed reports whether a claim repeats only a part of what its step did to an effect, and the rest is yet to be repeated.
+func (t rulebook) leavesEffectOwed(r *v1.ClaimRequest, v *claimVerdict) bool {
+	if v.repeated == nil || decidesItself(r) {
+		return false
+	}
+	for at := v.claim.at; at > v.repeated.at; at = t.graph.amendedBy(at) {
+		if e := v.step.entry(at); e != nil && !e.accounted {
+			return true
+		}
+	}
+	return false
 }

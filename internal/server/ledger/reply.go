@@ -97,6 +97,7 @@ func (x *call) beginResult(s *step, request *v1.BeginRequest) *v1.Result {
 			inherited = append(inherited, x.claimOf(e))
 		}
 	}
+	inherited = oldestOf(append(inherited, x.inheritedHeirs(s, false)...), MaxListedClaims)
 	r.Inherited = x.showList(inherited, MaxListedClaims, MaxListedPayloadBytes)
 	if !r.Done && x.notes() {
 		x.showPast(r, s, request.Resumes)

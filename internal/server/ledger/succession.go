@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/budgets"
@@ -124,6 +125,9 @@ func (t rulebook) ruleOnBase(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	}
 	if !v.dry.cancels(base) {
 		v.dry.cancelled = append(v.dry.cancelled, base)
+		if how == relAmends {
+			v.dry.amended = append(slices.Clip(v.dry.amended), base)
+		}
 	}
 	return claimGranted
 }
@@ -261,6 +265,9 @@ func (x *call) makeWayFor(c *claim, amount int64) {
 		f.status.flags |= flagChanged
 	}
 	x.record(&f, nil, base)
+	if n.how == relAmends {
+		x.oweHeir(base.step, base.at)
+	}
 }
 
 // attemptOf returns the attempt that was granted a claim.

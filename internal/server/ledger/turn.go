@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
@@ -165,24 +164,24 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	needs := len(r.Needs)
 	r.Needs = slices.DeleteFunc(r.Needs, u.changes)
 	v.losesNeed = len(r.Needs) < needs
-	v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), beside: u.dry.beside, kept: u.dry.kept}
+	v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), amended: u.dry.amended, beside: u.dry.beside, kept: u.dry.kept}
 	v.ruling = u.ruleOnClaim(r, v)
 	if v.ruling == claimExists && v.repeated != nil {
 		u.dry.kept = append(u.dry.kept, v.repeated)
-		if !v.leavesLaterParts(r) {
+		if !u.leavesEffectOwed(r, v) {
 			u.dry.kept = append(u.dry.kept, v.claim)
 		}
 		return
 	}
 	u.planned = append(u.planned, c)
 	if v.ruling == claimGranted {
-		u.dry.cancelled = v.dry.cancelled
+		u.dry.cancelled, u.dry.amended = v.dry.cancelled, v.dry.amended
 		u.dry.beside = append(u.dry.beside, plannedClaim{v.slot, r.Budget, r.Amount})
 	}
 }
 
 func sameClaim(a, b *v1.ClaimRequest) bool {
-	return a.Intent.EqualVT(b.Intent) && a.Provider == b.Provider && a.Amount == b.Amount && bytes.Equal(a.Request, b.Request) && !amends(b)
+	return a.Intent.EqualVT(b.Intent) && a.Provider == b.Provider && a.Amount == b.Amount && samePayload(a.Request, b.Request) && !amends(b)
 }
 
 // changes reports whether the calls so far would book or cancel something that a need names.

@@ -124,6 +124,11 @@ func (t rulebook) claimsOfFinished(s *step) (own []offset) {
 		}
 	}
 	own = append(own, s.linked(linkMadeEarly)...)
+	for c := range t.activeClaims(1<<stray|1<<duplicate, oldestFirst) { // One that had gone at the finish may have turned up since.
+		if c.stepName == s.name && t.notes() {
+			own = append(own, c.at)
+		}
+	}
 	slices.Sort(own)
 	return slices.Compact(own)
 }

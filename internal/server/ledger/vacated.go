@@ -94,6 +94,12 @@ func (t rulebook) ownVacancy(s *step, wanted *slot) *claim {
 	return nil
 }
 
+// hasMadeRoom reports whether a step has cancelled an effect for a replacement that is still to come. Another step may have
+// filled the slot since, and the replacement then meets that effect as any claim would.
+func (t rulebook) hasMadeRoom(s *step, c *claim) bool {
+	return t.notes() && c.state == compensated && t.graph.at(c.at).vacated && t.cancellerOf(c) == s.name
+}
+
 // refilled reports whether an effect stands in place of one that was vacated, without naming it as its base.
 func (t rulebook) refilled(c *claim) bool {
 	if next := t.nextInPlaceOf(c); next != nil && next.commitSeq != 0 {

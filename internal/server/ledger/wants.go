@@ -40,7 +40,7 @@ type noted struct {
 	refunded int64  // See v1.Claim.
 	unowned  string // The kind of an import that no step has taken on, or empty.
 
-	shared       bool   // Another step was handed it while its own was unfinished.
+	shared       bool   // Another step was handed it.
 	finishedOnBy offset // If so, the order of the latest step that has finished on it.
 	unfoundedAt  offset // When it last became unfounded, or lost a base.
 }

@@ -30,6 +30,7 @@ func (m *Note) CloneVT() *Note {
 	r.Reopened = m.Reopened
 	r.GivenUp = m.GivenUp
 	r.RepeatedBy = m.RepeatedBy
+	r.Repeatable = m.Repeatable
 	r.Wants = m.Wants.CloneVT()
 	r.Refunded = m.Refunded
 	r.Unowned = m.Unowned
@@ -89,6 +90,9 @@ func (this *Note) EqualVT(that *Note) bool {
 		return false
 	}
 	if this.RepeatedBy != that.RepeatedBy {
+		return false
+	}
+	if this.Repeatable != that.Repeatable {
 		return false
 	}
 	if !this.Wants.EqualVT(that.Wants) {
@@ -238,6 +242,16 @@ func (m *Note) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.Repeatable {
+		i--
+		if m.Repeatable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RepeatedBy != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RepeatedBy))
@@ -346,6 +360,9 @@ func (m *Note) SizeVT() (n int) {
 	}
 	if m.RepeatedBy != 0 {
 		n += 9
+	}
+	if m.Repeatable {
+		n += 2
 	}
 	if m.Wants != nil {
 		l = m.Wants.SizeVT()
@@ -487,6 +504,26 @@ func (m *Note) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RepeatedBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repeatable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Repeatable = bool(v != 0)
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Wants", wireType)
@@ -815,6 +852,26 @@ func (m *Note) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RepeatedBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repeatable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Repeatable = bool(v != 0)
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Wants", wireType)

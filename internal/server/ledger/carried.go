@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A step may amend an effect and then replace it, as when it refunds a part of a charge and then changes the hotel. Its
+// retry finds only the new effect standing, and names that. The amendment has happened all the same.
+
+// asLeftBy returns what stands for an effect once all its amendments, and a step's own replacements of it, are followed.
+func (t rulebook) asLeftBy(s *step, c *claim) *claim {
+	for c = t.heir(c); ; {
+		next := t.nextInPlaceOf(c)
+		if next == nil || next.stepName != s.name {
+			return c
+		}
+		c = t.heir(next)
+	}
+}
+
+// effectRepeated returns the effect that a claim is handed with the part that it repeats.
+func (t rulebook) effectRepeated(part *claim, r *v1.ClaimRequest, s *step) *claim {
+	if amends(r) {
+		return t.asLeftBy(s, part)
+	}
+	return t.heir(part)
+}
+
+// carriedAmendments returns, oldest first, the amendments of the effects that a step has replaced by this one, if its retry could
+// mean them. It could until it has repeated the replacement. After that it could mean only a refund that the new effect honours.
+func (t rulebook) carriedAmendments(effect *claim, r *v1.ClaimRequest, v *claimVerdict) (carried []*claim) {
+	s, first := v.step, t.partsOf(effect)[0]
+	honoured, comesLater := t.graph.at(first.at).refunded, !decidesItself(r)
+	for s.entry(first.at) != nil {
+		comesLater = comesLater && s.awaitsRepeat(first) && !v.dry.keeps(first)
+		old := t.replacedBy(first, s)
+		if old == nil {
+			break
+		}
+		parts := t.partsOf(old)
+		first = parts[0]
+		carried = append(slices.DeleteFunc(parts[1:], func(part *claim) bool {
+			return !comesLater && (t.refundOf(part) == 0 || t.graph.at(part.at).refunded > honoured)
+		}), carried...)
+	}
+	return carried
+}
+
+// replacedBy returns the effect whose place a step's claim has taken, or nil. One that the step had cancelled need not be named.
+func (t rulebook) replacedBy(c *claim, s *step) *claim {
+	if base := t.baseOf(c); base != nil {
+		return base
+	}
+	held := c.heldSlot()
+	for _, old := range slices.Backward(t.cancelledBy(s, MaxListedCancelled, 0)) {
+		if old.at < c.at && old.overlaps(&held) {
+			return old
+		}
+	}
+	return nil
+}

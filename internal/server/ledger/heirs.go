@@ -1,0 +1,50 @@
+package ledger
+
+// Another step may amend an unfinished step's effect and change neither its amount nor its intent, as the capture of a hold does.
+// The effect is still the first step's work, so its retry inherits what stands and must account for that. The attempt
+// keeps the last of its own parts among its linkAtOdds, and that part's entry says whether it has.
+
+// oweHeirs follows the Begin of a retry.
+func (x *call) oweHeirs(s *step) {
+	for _, e := range s.claims {
+		if e.state == amended {
+			x.oweHeir(s, e.at)
+		}
+	}
+}
+
+// oweHeir is for a part that has been amended, and the step that made it.
+func (x *call) oweHeir(s *step, part offset) {
+	e := s.entry(part)
+	if x.notes() && s.live() && e != nil && !e.accounted && s.entry(x.graph.amendmentOf(part)) == nil {
+		x.link(s, linkAtOdds, x.claimAt(part))
+	}
+}
+
+// inheritedHeirs returns the first such effects of a step's attempt that stand: all, or only those that it owes.
+func (t rulebook) inheritedHeirs(s *step, onlyOwed bool) (heirs []*claim) {
+	for _, at := range s.linked(linkAtOdds) {
+		e := s.entry(at)
+		if e == nil || e.state != amended || onlyOwed && e.accounted || len(heirs) == MaxListedClaims || !t.notes() {
+			continue
+		}
+		if heir := t.unchangedHeir(t.claimAt(at)); heir.state == committed && s.entry(heir.at) == nil && !hasClaim(heirs, heir) {
+			heirs = append(heirs, heir)
+		}
+	}
+	return heirs
+}
+
+// owesNothing reports whether a step's attempt has accounted for all that it inherited.
+func (t rulebook) owesNothing(s *step) bool {
+	return s.owed == 0 && len(t.inheritedHeirs(s, true)) == 0
+}
+
+// accountForAmended accounts for the step's own parts of an effect that another step has amended since.
+func (x *call) accountForAmended(s *step, effect *claim) {
+	for at := x.graph.amendedBy(effect.at); at != 0 && x.notes(); at = x.graph.amendedBy(at) {
+		if s.hasLink(linkAtOdds, at) && !s.entry(at).accounted {
+			x.record(&fact{kind: factAccounted, attempt: s.began, claim: at}, s, nil)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/budgets"
+)
+
+// A charge remembers what was given back of it for other reasons than the price of its needs, and passes that
+// sum to the claim that takes its place. A new charge can then be priced without taking the refunds back.
+
+// refundedBefore is the refunded of a claim whose needs have just been recorded. base may be nil.
+func (t rulebook) refundedBefore(c, base *claim, namesNeeds bool) int64 {
+	if t.graph.amendedBy(c.at) != 0 {
+		n := t.graph.at(base.at)
+		total := budgets.SumOf(n.refunded)
+		if c.amount < base.amount && len(n.needs)+len(n.wants) > 0 && !t.reprices(c, base, namesNeeds) {
+			total.Add(budgets.SumOf(base.amount - c.amount))
+		}
+		return total.Shown()
+	}
+	if base == nil {
+		base = t.mostRefundedIn(new(c.heldSlot()))
+	}
+	if base == nil {
+		return 0
+	}
+	// A retry's new charge may leave out the refunds that it has yet to repeat. It then makes them anew.
+	refunded := t.graph.at(base.at).refunded
+	if own := t.refundsOf(base, c.step.mayRepeat); own > 0 && c.amount == t.priceOfNeeds(c)-(refunded-own) {
+		return refunded - own
+	}
+	return refunded
+}
+
+// reprices reports whether an amendment lowers a charge because its needs cost less now, which is no refund.
+func (t rulebook) reprices(c, base *claim, namesNeeds bool) bool {
+	price, unfounded := t.priceOfNeeds(c)-t.graph.at(base.at).refunded, base.flags.has(flagUnfounded)
+	if namesNeeds {
+		return unfounded || c.amount == price
+	}
+	mendsOwnChange := base.blamed != 0 && t.stepNameOf(base.blamed) == c.stepName
+	return unfounded && (c.amount == price || mendsOwnChange && price < base.amount)
+}
+
+// priceOfNeeds adds up the COMMITTED effects that a claim's needs name now.
+func (t rulebook) priceOfNeeds(c *claim) int64 {
+	var total budgets.Sum
+	for _, base := range oldestOf(take(t.namedByNeeds(c), 2*MaxNeeds), noLimit) {
+		if base.state == committed {
+			total.Add(budgets.SumOf(base.amount))
+		}
+	}
+	return total.Shown()
+}
+
+// refundedFor is what a dry run shows, so that the claim can be priced: the refunds so far of the effect that it names, or
+// that has its slot, or had it. A retry is not shown those that it has yet to repeat, so it prices a charge that stands as before.
+func (t rulebook) refundedFor(r *v1.ClaimRequest, v *claimVerdict) int64 {
+	if t.graph == nil {
+		return 0
+	}
+	effect := t.findClaimByText(r.Follows.GetToken())
+	if effects := t.effectsFilling(&v.slot); effect == nil && len(effects) > 0 {
+		effect = effects[0]
+	} else if effect == nil {
+		effect = t.mostRefundedIn(&v.slot)
+	}
+	if effect == nil {
+		return 0
+	}
+	effect = t.heir(effect)
+	refunded := t.graph.at(effect.at).refunded
+	if refunded == 0 || effect.state != committed || t.outOfDate(effect, r, v) {
+		return refunded
+	}
+	return refunded - t.refundsOf(effect, v.step.awaitsRepeat)
+}
+
+// refundsOf adds up what some parts of an effect gave back.
+func (t rulebook) refundsOf(effect *claim, counts func(part *claim) bool) (sum int64) {
+	for _, part := range t.partsOf(effect)[1:] {
+		if counts(part) {
+			sum += t.refundOf(part)
+		}
+	}
+	return sum
+}
+
+// refundOf is what one amendment gave back.
+func (t rulebook) refundOf(part *claim) int64 {
+	n := t.graph.at(part.at)
+	return n.refunded - t.graph.at(n.follows).refunded
+}
+
+// refundedSince is what the amendments of an AMENDED claim have given back.
+func (t rulebook) refundedSince(c *claim) int64 {
+	return t.graph.at(t.heir(c).at).refunded - t.graph.at(c.at).refunded
+}
+
+// mostRefundedIn picks among the unpaid effects whose place a claim for a slot would take. It is nil if none had a refund.
+func (t rulebook) mostRefundedIn(s *slot) (most *claim) {
+	var refunded int64
+	for _, lost := range t.lostIn(s) {
+		if n := t.graph.at(lost.at); n.refunded > refunded {
+			most, refunded = lost, n.refunded
+		}
+	}
+	return most
+}

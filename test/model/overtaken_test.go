@@ -1,0 +1,63 @@
+package model
+
+import "slices"
+
+// What is listed of a step whose retry will be UNDONE.
+
+// listUndoneBy follows the end of any attempt.
+func (m *record) listUndoneBy(s *step) {
+	for _, ch := range m.changes {
+		maker := ch.effect.by.step
+		stopped := maker != s && maker.finishedAt == 0 && maker.live == nil && maker.rank < ch.at
+		if ch.isByStep(s) && ch.rank == s.rank && stopped && m.closed == nil {
+			own := m.where(func(c *claim) bool { return c.by.step == maker && !c.leftBehind && m.unaccompanied(c) })
+			m.listAsDied(append(own, m.takenFrom(maker)...), maker)
+		}
+	}
+}
+
+func (m *record) listAsDied(claims []*claim, s *step) {
+	for _, c := range claims {
+		c.loose[stepDied], c.diedWith = true, s
+	}
+}
+
+func (m *record) takenFrom(s *step) (taken []*claim) {
+	for _, ch := range m.changes {
+		c := ch.effect
+		isInItsPlace := func(o *claim) bool {
+			follows := slices.ContainsFunc(m.followers(c), func(f *claim) bool { return m.latest(f) == o })
+			return m.unaccompanied(o) && (follows || o.claimedAt > ch.at && sameSubject(o.intent(), c.intent()))
+		}
+		if c.by.step == s && !c.leftBehind && slices.Contains(m.undoing(s), c) && slices.ContainsFunc(m.claims, isInItsPlace) {
+			taken = append(taken, m.latest(c))
+		}
+	}
+	return taken
+}
+
+// unaccompanied reports whether an effect stands, and neither needs another nor is needed.
+func (m *record) unaccompanied(c *claim) bool {
+	needsIt := func(o *claim) bool {
+		open := o.holds() && !o.in(duplicate) || o.loose[lost]
+		troubled := m.unfounded(o) || o.loose[lost]
+		return open && (slices.Contains(m.basesOf(o), c) || troubled && slices.Contains(m.added(o.needs, o), c))
+	}
+	return c.in(committed) && c.needs == nil && !slices.ContainsFunc(m.claims, needsIt)
+}
+
+func (m *record) unlistRetried(s *step) {
+	for _, c := range m.where(func(c *claim) bool { return m.awaitsRetryOf(s, c) }) {
+		delete(c.loose, stepDied)
+	}
+}
+
+// awaitsRetryOf reports whether a step's next attempt takes a claim's death off the list.
+func (m *record) awaitsRetryOf(s *step, c *claim) bool {
+	actor := c.by.step
+	if c.canceller != nil && c.in(cancelling, compensated) {
+		actor = c.canceller.step
+	}
+	own := slices.ContainsFunc(m.claims, func(o *claim) bool { return o.by.step == s && !o.leftBehind && m.latest(o) == c })
+	return actor == s && (c.diedWith == s || own || c.in(cancelling, compensated) && c.cancelledAt > s.rank) || own && actor.finishedAt != 0
+}
