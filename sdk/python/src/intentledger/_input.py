@@ -38,8 +38,8 @@ def checked_intent(intent: Intent) -> Intent:
     return Intent(intent.kind, intent.subject, Span(*span))
 
 
-def payload(name: str, value: Any) -> bytes:
+def payload(name: str, value: Any, *, is_request: bool = False) -> bytes:
     try:
-        return encode(value)
+        return encode(value, is_request=is_request)
     except (TypeError, ValueError, RecursionError) as e:
         raise Invalid(f"the {name} cannot be stored: {e}") from None

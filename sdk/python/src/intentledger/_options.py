@@ -92,7 +92,7 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
 
 
 def _with_terms(claim: pb.ClaimRequest, request: Any, amount: Any) -> pb.ClaimRequest:
-    claim.request = payload("request", request)
+    claim.request = payload("request", request, is_request=True)
     claim.amount, claim.amount_is_zero = whole("amount", 0 if amount is None else amount), amount == 0
     return claim
 

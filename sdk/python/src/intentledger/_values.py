@@ -8,7 +8,10 @@ import enum
 import json
 import math
 import uuid
+from functools import partial
 from typing import Any, Generic, TypeVar
+
+from ._pydantic import Dumper
 
 MAX_PAYLOAD = 1 << 20
 _BYTES = "intentledger.bytes"  # The one key of an object that stands for bytes.
@@ -26,7 +29,7 @@ class Pending(Generic[T]):
     receipt: T
 
 
-def _plain(value: Any) -> Any:
+def _plain(is_request: bool, value: Any) -> Any:
     if isinstance(value, Pending):
         return {"pending": value.receipt}
     if isinstance(value, datetime.date):
@@ -39,18 +42,24 @@ def _plain(value: Any) -> Any:
         return value.value
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
         return dataclasses.asdict(value)
-    if hasattr(value, "model_dump"):  # Pydantic, which agent frameworks use for tools' arguments.
-        return value.model_dump(mode="json")
+    if hasattr(value, "model_dump"):
+        return Dumper(_encoders[is_request].encode, is_request).dump(value)
     raise TypeError(f"{type(value).__name__} is not JSON")
 
 
-# Keys are sorted because the ledger compares requests as bytes.
-_encoder = json.JSONEncoder(sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=_plain)
+# Keys are sorted so that equal values are equal bytes.
+_encoders = {
+    is_request: json.JSONEncoder(
+        sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=partial(_plain, is_request)
+    )
+    for is_request in (False, True)
+}
 
 
-def encode(value: Any) -> bytes:
+def encode(value: Any, *, is_request: bool = False) -> bytes:
     """Raises TypeError or ValueError for what is not JSON, or is too large."""
-    data = b"" if value is None else _encoder.encode(value).encode()
+    # Half of a character, which UTF-8 cannot hold, becomes JSON's escape for it.
+    data = b"" if value is None else _encoders[is_request].encode(value).encode(errors="backslashreplace")
     if len(data) > MAX_PAYLOAD:
         raise ValueError(f"it is {len(data)} bytes, and the limit is {MAX_PAYLOAD}")
     return data

@@ -111,8 +111,8 @@ def as_step(
 
         def run(*args: Any, **kwargs: Any) -> Any:
             def work(attempt: Attempt) -> Any:
-                if (approval := _approval_for(attempt)).view:
-                    attempt._engine.run(attempt._job(approval.take_up))
+                approval = _approval_for(attempt)
+                attempt._engine.run(attempt._job(approval.take_up))
                 try:
                     with _checking_approval(attempt):
                         return attempt.finish(_storable(function(*args, **kwargs)))
@@ -126,8 +126,8 @@ def as_step(
 
         async def arun(*args: Any, **kwargs: Any) -> Any:
             async def work(attempt: AsyncAttempt) -> Any:
-                if (approval := _approval_for(attempt)).view:
-                    await attempt._engine.arun(attempt._job(approval.take_up))
+                approval = _approval_for(attempt)
+                await attempt._engine.arun(attempt._job(approval.take_up))
                 try:
                     with _checking_approval(attempt):
                         return await attempt.finish(_storable(await cast(Any, function(*args, **kwargs))))

@@ -19,15 +19,13 @@ import xxhash
 from .._asyncio import AsyncAttempt, AsyncLedger
 from .._base import BaseAttempt, StepOptions
 from .._core import step as steps
-from .._core.attempt import KEY_PREFIX
 from .._core.record import Entry
 from .._values import decode, encode
 from ..errors import Finished, Unmet, Withheld
 from . import memory
+from .pauses import PAUSES, nearest
 
 T = TypeVar("T")
-
-_PAUSES = f"{KEY_PREFIX}paused/"
 
 Waiting = Sequence[tuple[str, str, str]]
 """The id, the tool's name and the JSON arguments of each call by which a pause is known."""
@@ -70,7 +68,7 @@ class Conversation:
         self.briefing = ""
         self.unknown_pause: Withheld | None = None
         """Set if the run resumes calls whose pause is not on record. Nobody can tell what their approvals were for."""
-        pauses = [d for key, d in attempt._state.earlier_decisions.items() if key.startswith(_PAUSES)]
+        pauses = [d for key, d in attempt._state.earlier_decisions.items() if key.startswith(PAUSES)]
         self._used_ids = {call_id for pause in pauses for call_id in decode(pause.value).get("ids", ())}
 
     def unused_id(self, call_id: str) -> str:
@@ -79,11 +77,11 @@ class Conversation:
     async def start(self, resumed_from: Waiting, *, brief: bool) -> None:
         attempt, state = self.attempt, self.attempt._state
         pause = state.earlier_decisions.get(_key(resumed_from)) if resumed_from else None
-        if pause is not None:
-            known = decode(pause.value)
+        if resumed_from:
+            known = nearest(state, [call[0] for call in resumed_from]) if pause is None else decode(pause.value)
             state.calls.entries += map(Entry.restored, known["calls"])
             await attempt._engine.arun(attempt._job(memory.resume, known))
-        elif resumed_from:
+        if resumed_from and pause is None:
             advice = "Not done: this was asked for in another run. Check that it still applies, and ask again."
             self.unknown_pause = Withheld("not sent, because its pause is not on record", advice=advice)
         knows_all = pause is not None and not state.drift.owed
@@ -105,7 +103,7 @@ class Conversation:
 def _key(waiting: Waiting) -> str:
     # Ids alone would not do: some models number their calls afresh in every turn.
     calls = sorted((call_id, name, _normalized(arguments)) for call_id, name, arguments in waiting)
-    return _PAUSES + xxhash.xxh3_128_hexdigest(repr(calls).encode())
+    return PAUSES + xxhash.xxh3_128_hexdigest(repr(calls).encode())
 
 
 def _normalized(arguments: str) -> str:

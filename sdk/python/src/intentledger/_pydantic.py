@@ -1,0 +1,92 @@
+"""Turns a Pydantic model into plain values. Agent frameworks use models for tools' arguments.
+
+A model's own JSON is the starting point, since it follows the model's serializers. But that leaves out the fields of a
+subclass, lists a set in the order of this process's hashes, masks a secret, and fails on bytes that are not text.
+So the model is walked beside its JSON, which is mended there. Pydantic is imported only once a model has been met.
+"""
+
+import dataclasses
+from collections import deque
+from collections.abc import Callable, Mapping
+from typing import Any
+
+
+@dataclasses.dataclass(frozen=True)
+class Dumper:
+    spell: Callable[[Any], str]
+    """Gives a plain value's JSON, by which a set is sorted."""
+    is_request: bool
+    """A check sends a request again, so it must hold no mask. Its bytes stay text where they can, as in stored ones."""
+
+    def dump(self, model: Any) -> Any:
+        return self._mend(model, _own_json(model))
+
+    def _mend(self, value: Any, dumped: Any) -> Any:
+        if hasattr(value, "get_secret_value"):
+            if self.is_request and dumped == str(value) != value.get_secret_value():
+                raise ValueError(
+                    f"a {type(value).__name__} would be stored as its mask, so two calls could not be told apart. "
+                    "Give the tool a `request`, or mark the field `exclude=True` if it is only a credential"
+                )
+            return dumped
+        if isinstance(value, bytes) and not self.is_request and dumped == value.decode(errors="replace"):
+            return value
+        if isinstance(dumped, dict):
+            return self._mend_object(value, dumped)
+        if isinstance(value, list | tuple | deque | set | frozenset) and isinstance(dumped, list):
+            items = list(map(self._mend, value, dumped)) if len(value) == len(dumped) else dumped
+            return sorted(items, key=self._place) if isinstance(value, set | frozenset) else items
+        return self._mend(value.root, dumped) if _is_root(value) else dumped
+
+    def _mend_object(self, value: Any, dumped: dict[Any, Any]) -> Any:
+        if _is_root(value):
+            return self._mend(value.root, dumped)
+        if isinstance(value, Mapping):
+            if len(value) != len(dumped):
+                return dumped
+            keys = dumped if value.keys() != dumped.keys() else value
+            return {key: self._mend(part, dumped[key]) for key, part in zip(keys, value.values(), strict=True)}
+        if _is_cut_to_a_base(value, dumped):
+            dumped = _own_json(value) | dumped
+        fields = getattr(type(value), "model_fields", {})
+        names = {field.serialization_alias: name for name, field in fields.items() if name not in dumped}
+        return {key: self._mend(getattr(value, str(names.get(key, key)), None), part) for key, part in dumped.items()}
+
+    def _place(self, item: Any) -> tuple[float, str]:
+        return item if isinstance(item, int | float) else 0, self.spell(item)
+
+
+def _is_root(value: Any) -> bool:
+    return getattr(value, "__pydantic_root_model__", False)
+
+
+def _field_names(kind: type) -> set[str]:
+    return set(getattr(kind, "model_fields", None) or getattr(kind, "__dataclass_fields__", ()))
+
+
+def _is_cut_to_a_base(value: Any, dumped: Mapping[str, Any]) -> bool:
+    """Pydantic dumps a field by its declared type, whatever its value's class adds."""
+    own, *bases = map(_field_names, type(value).__mro__)
+    return any(base and base < own and dumped.keys().isdisjoint(own - base) for base in bases)
+
+
+def _own_json(value: Any) -> Any:
+    from pydantic import TypeAdapter
+
+    dump = getattr(value, "model_dump", None) or (lambda mode: TypeAdapter(type(value)).dump_python(value, mode=mode))
+    try:
+        return dump(mode="json")
+    except ValueError:  # It holds bytes that are not text, or text with half a character.
+        return _leaves_as_json(dump(mode="python"))
+
+
+def _leaves_as_json(value: Any) -> Any:
+    from pydantic_core import to_jsonable_python
+
+    if isinstance(value, dict):
+        return {key: _leaves_as_json(part) for key, part in value.items()}
+    if isinstance(value, list | tuple | deque | set | frozenset):
+        return [_leaves_as_json(part) for part in value]
+    if hasattr(value, "get_secret_value"):
+        return str(value)
+    return value if isinstance(value, bytes | str) else to_jsonable_python(value)

@@ -1,0 +1,119 @@
+"""What is stored of a request or a receipt."""
+
+import dataclasses
+import datetime
+import json
+import random
+from typing import Annotated
+
+import pydantic
+import pytest
+
+import intentledger as il
+from intentledger._values import decode, encode
+
+
+class Payee(pydantic.BaseModel):
+    name: str
+
+
+class BankPayee(Payee):
+    iban: str
+
+
+@dataclasses.dataclass
+class Seat:
+    row: int
+
+
+@dataclasses.dataclass
+class WindowSeat(Seat):
+    side: str
+
+
+class Order(pydantic.BaseModel):
+    payees: dict[str, list[Payee | None]] = {}
+    seat: Seat | None = None
+    extras: set[str] = set()
+    nights: frozenset[int] = frozenset()
+    file: bytes = b""
+    day: datetime.date = datetime.date(2030, 5, 3)
+    cents: Annotated[int, pydantic.PlainSerializer(lambda cents: f"{cents}c")] = 0
+
+
+def request(value):
+    return encode(value, is_request=True)
+
+
+def generated(values, order):
+    """`values` picks what it holds, and `order` only how its sets are built."""
+
+    def some(items):
+        chosen = values.sample(items, values.randrange(3))
+        return order.sample(chosen, len(chosen))
+
+    payee = values.choice([None, Payee(name="a"), BankPayee(name="a", iban="1"), BankPayee(name="a", iban="2")])
+    seat = values.choice([None, Seat(1), WindowSeat(1, "left"), WindowSeat(1, "right")])
+    file = values.choice([b"", b"text", b"\xe2\xe3", b"\xe2\xe4"])
+    return Order(payees={"x": [payee]}, seat=seat, extras=some(["cot", "spa"]), nights=some([0, 8, 16]), file=file)
+
+
+def test_generated_calls_have_equal_requests_only_if_they_are_equal():
+    order = random.Random(0)
+    calls = [generated(random.Random(seed % 150), order) for seed in range(300)]
+    stored = [(call, request(call)) for call in calls]
+    assert all((a == b) == (of_a == of_b) for a, of_a in stored for b, of_b in stored)
+
+
+def test_a_request_that_lost_nothing_is_stored_as_the_models_own_json():
+    order = Order(payees={"x": [Payee(name="é"), None]}, seat=Seat(1), extras={"cot"}, file=b"text", cents=5)
+    own = json.dumps(order.model_dump(mode="json"), sort_keys=True, separators=(",", ":"), ensure_ascii=False)
+    assert request(order) == own.encode()
+
+
+def test_a_check_gets_the_fields_of_a_subclass_and_a_set_in_order():
+    order = Order(payees={"x": [BankPayee(name="a", iban="1")]}, extras=set("zyxwvu"), nights={8, 10, 3})
+    stored = decode(request({"order": order}))["order"]
+    assert stored["payees"] == {"x": [{"name": "a", "iban": "1"}]}
+    assert (stored["extras"], stored["nights"]) == (list("uvwxyz"), [3, 8, 10])
+
+
+@pytest.mark.parametrize("file", [b"BEGIN:VCALENDAR", b"%PDF\xe2\xe3"])
+def test_a_receipts_bytes_come_back_as_bytes(file):
+    receipt = decode(encode(Order(file=file, cents=5)))
+    assert (receipt["file"], receipt["day"], receipt["cents"]) == (file, "2030-05-03", "5c")
+
+
+def test_half_an_emoji_comes_back_as_it_was():
+    assert decode(encode({"note": "Welcome \\\ud83d"})) == {"note": "Welcome \\\ud83d"}
+    assert decode(encode(Payee.model_construct(name="\ud83d"))) == {"name": "\ud83d"}
+
+
+def test_a_secret_is_refused_before_the_claim_unless_it_is_left_out(ledger, task, hotel):
+    class Guest(pydantic.BaseModel):
+        passport: pydantic.SecretStr
+
+    class Member(pydantic.BaseModel):
+        key: pydantic.SecretStr = pydantic.Field(exclude=True)
+
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    def book(grant, guest):
+        return hotel.book(grant, "ann")
+
+    with ledger.begin(task, "book"):
+        with pytest.raises(il.Invalid, match="SecretStr would be stored as its mask"):
+            book([Guest(passport="P1")])
+        assert hotel.standing() == []
+        book(Member(key="k"))
+    assert hotel.standing() == ["ann"]
+    assert decode(encode(Guest(passport="P1"))) == {"passport": "**********"}
+
+
+def test_a_retry_that_spells_a_number_otherwise_repeats_its_call(ledger, task, hotel):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    def book(grant, price):
+        return hotel.book(grant, "ann")
+
+    with ledger.begin(task, "book"):
+        first = book(300)
+    assert ledger.run(task, "book", lambda _: book(300.0)) == first
