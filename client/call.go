@@ -112,10 +112,10 @@ func (s *sending) failure(ledgerErr error) error {
 		return ledgerErr
 	case s.callErr == nil:
 		return fmt.Errorf("%w: its provider took the call, and has since said that it failed", ErrNotPerformed)
-	case s.unsent && ledgerErr != nil:
-		return fmt.Errorf("%w (the call was not sent: %w)", ledgerErr, s.callErr)
-	case s.unsent:
+	case s.unsent && ledgerErr == nil:
 		return s.callErr
+	case s.unsent && !s.grant.asked.Load(): // Otherwise a check may still make the call.
+		return fmt.Errorf("%w (the call was not sent: %w)", ledgerErr, s.callErr)
 	case ledgerErr != nil:
 		// The call's error is text here: it must not make the ledger's look like another.
 		return fmt.Errorf("%w (the call failed: %s)", ledgerErr, s.callErr.Error())

@@ -31,25 +31,26 @@ func (a *Attempt) claim(f *flight, o order) ([]*v1.ClaimResponse, error) {
 	if err := a.sendNotes(f.ctx, notesAlong, maxPayload); err != nil {
 		return nil, err
 	}
-	// The id outlives refusals, so that a late copy of a refused request is a mere repeat.
-	// The notes stay with it, since any copy may be the one that is granted.
-	id, notes, disowned := rand.Text(), a.unsentNotes(), a.disownedCount()
+	name, reused := a.nameClaim(o.effects[0])
+	disowned := a.disownedCount()
 	res, err := a.patiently(f.ctx, func(ctx context.Context, waitMs uint32) (*v1.Result, error) {
 		for ; ; waitMs = 0 { // A group's other grants may now be in the way.
 			if n := a.disownedCount(); n != disowned { // The id's grant may be among them.
-				id, disowned = rand.Text(), n
+				name.id, disowned, reused = rand.Text(), n, false
 			}
-			op := a.claimOp(f, o, id, notes, waitMs)
+			op := a.claimOp(f, o, name.id, name.notes, waitMs)
 			res, err := a.do(ctx, op)
-			if cut, ok := errors.AsType[*interrupted](err); ok && cut.sent {
-				a.withdraw(op, notes)
+			if cut, ok := errors.AsType[*interrupted](err); ok && (cut.sent || reused) {
+				a.noteUnheard(o.effects[0], name)
+				a.withdraw(op, name.notes)
 			}
 			if slices.ContainsFunc(claimAnswers(res), (*v1.ClaimResponse).GetGranted) {
-				a.journaled(notes...)
+				a.journaled(name.notes...)
 			}
-			if err != nil || a.take(f, claimAnswers(res)) {
+			if err == nil && a.take(f, claimAnswers(res)) || err != nil && (!reused || !usedUp(err)) {
 				return res, err
 			}
+			name.id, disowned, reused = rand.Text(), a.disownedCount(), false
 		}
 	})
 	return claimAnswers(res), err
@@ -111,7 +112,7 @@ func (a *Attempt) claimRequest(f *flight, id string, e *Effect) *v1.ClaimRequest
 		Attempt: a.ref, ClaimId: id, Seq: a.nextSeq(), Seen: f.seen, Strict: true, StandsAlone: a.step.StandsAlone,
 		Intent: e.Intent, Provider: e.Provider, Request: e.Request, IfDiffers: policies[e.IfDiffers], Follows: e.follows(),
 		Budget: e.Budget, Amount: e.Amount, AmountIsZero: e.Amount == 0 && (e.AmountIsZero || e.Price != nil),
-		Needs: e.Needs, PricedOn: e.pricedOn, CancelOnLoss: e.CancelOnLoss,
+		Needs: e.Needs, PricedOn: e.pricedOn, CancelOnLoss: e.CancelOnLoss, StartUnread: a.startUnread(e),
 		WorkerTimeMs: a.client.wallClock().UnixMilli(), TraceId: traceID(f.ctx),
 	}
 	if req.Follows.GetHow() == replacing {
@@ -137,7 +138,10 @@ func (a *Attempt) withdraw(op *v1.Op, notes []*v1.Decision) {
 	}
 	repeat := withWait(op, 0)
 	if claim := repeat.GetClaim(); claim != nil { // The repeat must not start a cancellation.
-		claim.Follows, claim.IfDiffers, claim.Seq = nil, policies[Refuse], a.nextSeq()
+		claim.IfDiffers, claim.Seq = policies[Refuse], a.nextSeq()
+		if claim.Follows.GetHow() != amending {
+			claim.Follows = nil
+		}
 	}
 	lasting, withdrawn := linger(a.ctx)
 	go func() {

@@ -59,7 +59,6 @@ type core struct {
 	log       *slog.Logger
 	wallClock func() time.Time
 	hooks     Hooks
-	unread    unreadWatch
 
 	tokenProviders sync.Map // The names of the providers that this client has set or served, and that need the token.
 

@@ -116,11 +116,11 @@ func afterCancelling(base *Claim, err error) error {
 
 // awaitSwap waits for the cancellation that a swap's commit began.
 func (a *Attempt) awaitSwap(ctx context.Context, made *Claim) error {
-	if made.GetFollows().GetHow() != swapping || a.isFinished() { // It finished only if nothing was left to cancel.
+	// Another step's swap is that step's to see through. This one finished only if nothing was left to cancel.
+	if made.GetFollows().GetHow() != swapping || made.Step != a.ref.Step || a.isFinished() {
 		return nil
 	}
-	// A swapped effect can never be adopted, so this only waits. To ask for its cancellation would
-	// make a step that was handed another's swap count as a rival of that one.
+	// A swapped effect can never be adopted, so this only waits.
 	w := a.newWait(ctx)
 	_, err := a.resolve(ctx, &w, a.holding(made.Follows.Token))
 	if err != nil {

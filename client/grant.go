@@ -30,11 +30,20 @@ type Grant struct {
 	token      string
 	needed     bool // The provider takes no call without the token, so one that was not read was not used.
 	state      atomic.Int32
+	asked      atomic.Bool // The ledger may have a read on record, even if the token was never handed out.
 	charged    atomic.Pointer[int64]
 	unrecorded atomic.Pointer[error] // Why the ledger does not have that amount, if it does not.
 	pending    bool
 	// readGroup, in a batch, reads the tokens of all its items.
 	readGroup func() error
+}
+
+// startUnread asks for a grant that no check completes until its token has been read.
+func (a *Attempt) startUnread(e *Effect) v1.StartUnread {
+	if a.client.needsToken(e.Provider) {
+		return v1.StartUnread_START_UNREAD_ALWAYS
+	}
+	return v1.StartUnread_START_UNREAD_IF_NEEDED
 }
 
 func (a *Attempt) newGrant(f *flight, e *Effect, granted *v1.ClaimResponse) *Grant {
@@ -43,11 +52,20 @@ func (a *Attempt) newGrant(f *flight, e *Effect, granted *v1.ClaimResponse) *Gra
 		Fence: c.Fence, Request: e.Request, Amount: e.Amount, Needs: granted.Needs, Amended: c.Amended, Refunded: c.Refunded,
 		attempt: a, ctx: f.ctx, seen: f.seen, token: c.Token,
 	}
-	g.needed = granted.NeedsToken || a.client.needsToken(e.Provider)
+	g.needed = granted.Unread || granted.NeedsToken || a.client.needsToken(e.Provider)
 	g.needed = g.needed && a.standIn == nil // An observed tool may still send a key of its own.
-	if g.needed {
-		a.client.unread.add(g)
+	if !g.needed {
+		return g
 	}
+	if !granted.Unread { // The cluster is of an older release.
+		go func() { _ = g.mark(false) }()
+	}
+	// A Call that ignores its context would otherwise hold the slot after its caller has given up.
+	context.AfterFunc(g.ctx, func() {
+		if g.leaveUnread(tokenSealed) {
+			_, _ = a.fail(g.ctx, g.token, true) // It is sent again when Call returns.
+		}
+	})
 	return g
 }
 
@@ -55,7 +73,6 @@ func (a *Attempt) newGrant(f *flight, e *Effect, granted *v1.ClaimResponse) *Gra
 // Read and sealed are final, except that a call which was declined seals a token that it has read.
 const (
 	tokenUnread = iota
-	tokenMarked // Unread, and the ledger may have been told so.
 	tokenRead
 	tokenSealed
 )
@@ -64,8 +81,8 @@ const (
 //
 // Read it just before sending. At an idempotent or fencing provider, a Call that fails, is
 // interrupted or dies before this has sent nothing, so its claim is voided and no check repeats
-// it. From then on ReadToken fails with ErrSealed, and nothing may be sent. After a wait, as for
-// an approval, it takes one write to the ledger.
+// it. From then on ReadToken fails with ErrSealed, and nothing may be sent. At such a provider
+// the first read waits for one write to the ledger.
 func (g *Grant) ReadToken() (string, error) {
 	if g.readGroup != nil {
 		if err := g.readGroup(); err != nil {
@@ -82,15 +99,14 @@ func (g *Grant) read() error {
 	if err := g.unrecorded.Load(); err != nil && g.state.Load() != tokenRead {
 		return *err
 	}
-	g.state.CompareAndSwap(tokenUnread, tokenRead)
-	if g.state.Load() == tokenMarked {
+	if g.needed && g.state.Load() == tokenUnread {
 		// Until the ledger knows of the read, it would void the claim of a call that went out.
-		err := g.mark(true)
-		if err != nil && g.sealIfUnused() {
+		g.asked.Store(true)
+		if err := g.mark(true); err != nil && g.sealIfUnused() {
 			return fmt.Errorf("%w: %w", ErrSealed, err)
 		}
-		g.state.CompareAndSwap(tokenMarked, tokenRead)
 	}
+	g.leaveUnread(tokenRead)
 	if g.state.Load() == tokenSealed {
 		return ErrSealed
 	}
@@ -123,7 +139,7 @@ func (g *Grant) mark(read bool) error {
 
 // leaveUnread takes a token that has not been read to a final state. It reports whether it did.
 func (g *Grant) leaveUnread(to int32) bool {
-	return g.state.CompareAndSwap(tokenUnread, to) || g.state.CompareAndSwap(tokenMarked, to)
+	return g.state.CompareAndSwap(tokenUnread, to)
 }
 
 func (g *Grant) seal() { g.state.Store(tokenSealed) }

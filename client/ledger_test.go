@@ -32,7 +32,7 @@ func TestOnACluster(t *testing.T) {
 		aLateGrantIsDeclined, aLateCancelIsDisarmed, anAbandonedStepDoesNotCloseTheGate, parallelCallsShareAnAttempt,
 		slowChecksAreNotRepeated, aHungCallWithItsTokenUnreadIsDeclined, aPanicIsDeclinedOnlyWithTheTokenUnread,
 		aNestedGuardsDeclineVoidsNothing, aRequiredEffectIsNotSkippedByAnEarlyFinish, aChargeWaitsForTheHotelBesideIt,
-		aReadThatRacesWithTheSealIsOneOrTheOther, onlyACallThatWaitsIsMarked, aReadThatRacesWithAFenceIsOneOrTheOther,
+		aReadThatRacesWithTheSealIsOneOrTheOther, onlyAReadOfANeededTokenIsMarked, aReadThatRacesWithAFenceIsOneOrTheOther,
 		aCheckThatGoesByTheStampIsNotMisled, onlyItsOwnRefusalReopensAStep,
 		aChargeNeedsAFinalBooking, aChangeMustDealWithItsCharge, manyDependentsAreCancelledOnLoss, aFailedReplacementSaysWhatIsGone,
 		aSwapNeverLeavesNoRoom, aSwapThatLeavesBothSaysSo, aPendingSwapWaitsForItsProvider, anAmendmentIsMadeOnceAndCancelledWhole,
@@ -46,7 +46,7 @@ func TestOnACluster(t *testing.T) {
 			t.Parallel()
 			run(t, transport, oneEffectIsThreeWrites, driftIsRefusedUntilAccountedFor, anUncheckableCallParksTheStep,
 				budgetsAndGates, decisionsOutliveAttempts, badInputChangesNothing, aTakeoverCancelsTheCall, onlyADeclineVoids,
-				onlyACallThatWaitsIsMarked, onlyItsOwnRefusalReopensAStep, aChargeNeedsAFinalBooking, aBatchSucceedsInPart,
+				onlyAReadOfANeededTokenIsMarked, onlyItsOwnRefusalReopensAStep, aChargeNeedsAFinalBooking, aBatchSucceedsInPart,
 				aPendingSwapWaitsForItsProvider, aTurnSendsNothingUnlessAllOfItPasses)
 		})
 	}

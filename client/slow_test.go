@@ -72,12 +72,11 @@ func TestAReadWhoseAnswerIsLostIsMadeGoodByTheCheck(t *testing.T) {
 	}.Check}
 	must(t, tr.client.SetProvider(tr.ctx, bank))
 	serve(t, tr.client, bank)
-	isMark := func(e client.TraceEvent) bool { return e.Op.GetMark() != nil }
 	charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name}
 	charge.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
-		eventually(t, "it is marked unread", func() bool { return len(tr.where(isMark)) == 1 })
-		firstCopy := tr.where(isMark)[0].Op.GetMark().CloneVT()
-		firstCopy.Read = true
+		granted := tr.open()[0]
+		attempt := &v1.Attempt{Task: granted.Task, Step: granted.Step, Epoch: granted.Epoch}
+		firstCopy := &v1.MarkRequest{Attempt: attempt, Token: granted.Token, Read: true}
 		_, err := tr.client.Do(tr.ctx, &v1.Op{Request: &v1.Op_Mark{Mark: firstCopy}})
 		must(t, err)
 		retry := tr.begin(tr.step("pay"))

@@ -32,6 +32,7 @@ type tokens struct {
 	seq       uint64          // Of the last Resolve or Claim.
 	resolving sync.Map        // By token, a channel that is closed when its Resolve ends.
 	parked    map[string]bool // It was still in doubt after the whole patience.
+	unheard   sync.Map        // By amendment, the claimName of its claim that went unanswered.
 }
 
 // take reserves the granted tokens for f's call, unless one has been disowned.

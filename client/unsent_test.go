@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
+	"testing"
 	"time"
 
 	"intentledger/client"
 	"intentledger/client/checks"
+	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func aHungCallWithItsTokenUnreadIsDeclined(t *trip) {
@@ -153,7 +156,7 @@ func aReadThatRacesWithTheSealIsOneOrTheOther(t *trip) {
 	all.Wait()
 }
 
-func onlyACallThatWaitsIsMarked(t *trip) {
+func onlyAReadOfANeededTokenIsMarked(t *trip) {
 	must(t, t.client.SetProvider(t.ctx, client.Provider{Name: t.opaque.name, NeedsToken: true}))
 	marks := make(chan bool, 4)
 	traced := connectTo(t, client.Options{Addrs: t.addrs, Transport: t.transport, Trace: func(_ context.Context, e client.TraceEvent) {
@@ -163,29 +166,25 @@ func onlyACallThatWaitsIsMarked(t *trip) {
 	}})
 	a, err := traced.Begin(t.ctx, t.step("hotel"))
 	must(t, err)
-	waiting := t.opaque.stay(3, 6)
-	waiting.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
-		equal(t, "the first mark says read", <-marks, false)
+	t.perform(a, t.a.stay(8, 9))
+	e := t.opaque.stay(3, 6)
+	e.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
+		equal(t, "marks before the read", len(marks), 0)
+		_, err := g.ReadToken()
+		must(t, err)
+		equal(t, "marks once the token is out", len(marks), 1)
 		return t.opaque.book(ctx, g)
 	}
-	// This call outlasts the sweep that finds the waiting one.
-	prompt := t.opaque.stay(8, 9)
-	prompt.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
-		receipt, err := t.opaque.book(ctx, g)
-		t.perform(a, waiting)
-		return receipt, err
-	}
-	t.perform(a, prompt)
-	equal(t, "the second mark says read", <-marks, true)
+	t.perform(a, e)
+	equal(t, "the mark says read", <-marks, true)
 	equal(t, "further marks", len(marks), 0)
 }
 
-// Each attempt is fenced at about the time that its call reads its token, before and after it is
-// marked. A call that was sent must be on record, and one that was marked unread and not sent must not,
-// unless a copy of the mark that it was read went unanswered.
+// Each attempt is fenced at about the time that its call reads its token. A call that was sent must be
+// on record, and one that was not sent must not, unless a copy of the mark that it was read went unanswered.
 func aReadThatRacesWithAFenceIsOneOrTheOther(t *trip) {
 	const calls = 300
-	var charged, marked, perhapsRead sync.Map
+	var charged, perhapsRead sync.Map
 	bank := client.Provider{Name: t.task + "/bank", Check: checks.Idempotent{
 		KeyLifetime: time.Hour,
 		Repeat: func(_ context.Context, c *client.Claim) ([]byte, error) {
@@ -196,9 +195,7 @@ func aReadThatRacesWithAFenceIsOneOrTheOther(t *trip) {
 	must(t, t.client.SetProvider(t.ctx, bank))
 	serve(t, t.client, bank)
 	traced := connectTo(t, client.Options{Addrs: t.addrs, Trace: func(_ context.Context, e client.TraceEvent) {
-		if mark := e.Op.GetMark(); mark != nil && !mark.Read && e.Err == nil {
-			marked.Store(mark.Attempt.Task, true)
-		} else if mark.GetRead() && e.Err != nil && (e.Result == nil || e.Sends > 1) {
+		if mark := e.Op.GetMark(); mark.GetRead() && e.Err != nil && (e.Result == nil || e.Sends > 1) {
 			perhapsRead.Store(mark.Attempt.Task, true)
 		}
 	}})
@@ -236,14 +233,82 @@ func aReadThatRacesWithAFenceIsOneOrTheOther(t *trip) {
 			})
 			onRecord := len(<-retried) == 1
 			_, paid := charged.Load(step.Task)
-			_, wasMarked := marked.Load(step.Task)
 			if paid != onRecord {
-				t.Errorf("%s: paid %v, on record %v (sent %v, marked %v)", step.Task, paid, onRecord, sent, wasMarked)
+				t.Errorf("%s: paid %v, on record %v (sent %v)", step.Task, paid, onRecord, sent)
 			}
-			if _, unknown := perhapsRead.Load(step.Task); wasMarked && paid != sent && !unknown {
+			if _, unknown := perhapsRead.Load(step.Task); paid != sent && !unknown {
 				t.Errorf("%s: paid %v, sent %v", step.Task, paid, sent)
 			}
 		})
 	}
 	all.Wait()
+}
+
+// The worker never hears of its grant, or has its tool waiting. Either way nothing that it sends from then on is answered.
+func TestNoCheckCallsForAWorkerThatEndedBeforeItsRead(t *testing.T) {
+	t.Parallel()
+	addrs := clustertest.Start(t, 1).Addrs()
+	for _, point := range []string{"unheard", "waiting"} {
+		for _, end := range []string{"deadline", "abort", "close", "kill"} {
+			t.Run(point+"/"+end, func(t *testing.T) {
+				t.Parallel()
+				endBeforeTheRead(t, addrs, point == "waiting", end)
+			})
+		}
+	}
+}
+
+func endBeforeTheRead(t *testing.T, addrs []string, toolStarts bool, end string) {
+	tr := newTrip(t, client.Options{Addrs: addrs})
+	bank := client.Provider{Name: tr.task + "/bank", Check: checks.Idempotent{
+		KeyLifetime: time.Hour,
+		Repeat:      func(context.Context, *client.Claim) ([]byte, error) { return []byte("charged by the check"), nil },
+	}.Check}
+	must(t, tr.client.SetProvider(tr.ctx, bank))
+	serve(t, tr.client, bank)
+	var gate sync.RWMutex
+	worker := connectTo(t, client.Options{Addrs: addrs, Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := dialTCP(ctx, network, addr)
+		return heldConn{conn, &gate}, err
+	}})
+	ctx, stop := context.WithCancelCause(tr.ctx)
+	defer stop(nil)
+	s := tr.step("pay")
+	s.Lease = time.Hour
+	a, err := worker.Begin(ctx, s)
+	must(t, err)
+
+	held := make(chan struct{})
+	hold := func() { gate.Lock(); close(held) }
+	if !toolStarts {
+		hold()
+	}
+	charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name}
+	charge.Call = func(ctx context.Context, _ *client.Grant) ([]byte, error) {
+		if toolStarts {
+			hold()
+		}
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { _, _ = a.Perform(ctx, charge) })
+	<-held
+	defer gate.Unlock()
+	eventually(t, "the claim is granted", func() bool { return len(tr.open()) == 1 })
+	switch end {
+	case "deadline":
+		stop(context.DeadlineExceeded)
+	case "abort":
+		stop(context.Canceled)
+	case "close":
+		running.Go(worker.Close)
+	}
+
+	s.Takeover = true
+	standing, err := tr.begin(s).Inherited(tr.ctx)
+	stop(nil)
+	must(t, err)
+	equal(t, "charges", len(standing), 0)
 }

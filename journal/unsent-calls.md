@@ -25,6 +25,8 @@ the check charges. So both SDKs seal and decline once the call's context ends.
 
 ## A worker that dies while its tool waits
 
+The first row below has since replaced the timers: see [P1](bugs/P1-check-sends-a-call-after-a-deadline.md). This section and "Cost" are from before that.
+
 Only the ledger outlives it, so a token that stays unread is marked there, and a later read is a write.
 
 | Option | Verdict |

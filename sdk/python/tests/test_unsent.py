@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import copy
+import dataclasses
 import random
 import subprocess
 import sys
@@ -253,3 +254,17 @@ def test_reads_that_race_the_mark_and_a_takeover_leave_no_charge_off_the_record(
     with concurrent.futures.ThreadPoolExecutor(16) as rivals, concurrent.futures.ThreadPoolExecutor(16) as pool:
         recorded = [amount for amounts in pool.map(trip, range(300)) for amount in amounts]
     assert recorded and sorted(bank.charges.values()) == recorded
+
+
+def test_a_bad_receipt_in_a_batch_does_not_undo_another_items_decline(ledger, task, bank):
+    def pay(grants):
+        bank.charge(grants[0].token, 20)
+        return [object(), il.Declined("the account is frozen")]
+
+    provider = dataclasses.replace(bank.provider, name=f"{task}-payouts", keys_per_item=True)
+    ledger.set_provider(provider)
+    ledger.serve(provider)
+    with ledger.begin(task, "pay") as attempt:
+        payouts = [il.Item(il.Intent("payout", name), amount=20) for name in ("ann", "bob")]
+        results = attempt.perform_all(payouts, pay, provider=provider)
+    assert ([type(result) for result in results], bank.total()) == ([il.Performed, il.NotPerformed], 20)

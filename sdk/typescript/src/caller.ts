@@ -33,6 +33,7 @@ export class Caller {
     const rest = await ("error" in sent
       ? this.#recordFailure(flight, granted, sent.error, state.sentNothing(sent.error))
       : this.#recordReceipt(flight, granted, sent.value, state, pass ? undefined : lastWord));
+    if ("value" in sent) state.assumeSent();
     if (pass && "value" in sent) await pass("after_commit");
     this.life.called(flight);
     return rest();
@@ -48,12 +49,13 @@ export class Caller {
       state.assumeSent();
       throw invalid(`the batch call must return an array with a receipt or an Error for each of its ${group.length} items`);
     });
+    const failedUnread = "value" in sent && sent.value.every((outcome) => outcome instanceof Error) && state.sealIfUnused();
     const records = group.map((granted, i) => {
       if ("error" in sent) return this.#recordFailure(flight, granted, sent.error, state.sentNothing(sent.error));
       const outcome = sent.value[i];
       // A gap, as from a failed lookup in the provider's answer, is no proof of an effect.
       const error = outcome === undefined ? invalid("the batch call gave no outcome for this item") : outcome;
-      if (error instanceof Error) return this.#recordFailure(flight, granted, error, error instanceof Declined);
+      if (error instanceof Error) return this.#recordFailure(flight, granted, error, failedUnread || error instanceof Declined);
       return this.#recordReceipt(flight, granted, outcome, state);
     });
     await Promise.allSettled(records);

@@ -1,12 +1,14 @@
 import { randomUUID } from "node:crypto";
 import { type Claim, claimOf } from "./claim.js";
 import { isCode, LedgerError, must } from "./errors.js";
-import { type Claim as WireClaim, type ClaimResponse, IfDiffers } from "./gen/intentledger/v1/ledger_pb.js";
+import { type Claim as WireClaim, type ClaimResponse, IfDiffers, type StartUnread, Succession } from "./gen/intentledger/v1/ledger_pb.js";
+import { startUnread } from "./grant.js";
 import { MAX_PAYLOAD } from "./inputs.js";
 import type { Journal, Note } from "./journal.js";
 import type { Flight, Life } from "./life.js";
 import type { Shown } from "./needs.js";
 import type { Slot } from "./plan.js";
+import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
 import { GRACE_MS, ignore, type Signal, within } from "./signals.js";
 import type { Wait } from "./wait.js";
@@ -14,7 +16,7 @@ import type { Wait } from "./wait.js";
 /** Keeps a Claim well within the ledger's limits. */
 const NOTES_PER_CLAIM = 100;
 
-type Member = Slot & { claimId: string; decisions: Note[]; traceId: string; seen: string };
+type Member = Slot & { claimId: string; decisions: Note[]; traceId: string; seen: string; startUnread: StartUnread };
 
 /** A Claim, or if it is grouped, a ClaimAll. */
 interface Request {
@@ -28,6 +30,8 @@ export interface Answer {
   granted: boolean;
   differs: boolean;
   needsToken: boolean;
+  /** The ledger voids the claim unless it is told that the token has been read. */
+  unread: boolean;
   claim: Claim;
   needs: Claim[];
   /** What stands in the claim's place, if that has since been amended. */
@@ -40,7 +44,7 @@ export interface Answer {
   payloads: Pick<WireClaim, "request" | "amended">;
 }
 
-export type Granted = Pick<Answer, "needsToken" | "claim" | "needs" | "payloads">;
+export type Granted = Pick<Answer, "needsToken" | "unread" | "claim" | "needs" | "payloads">;
 
 /**
  * Gets an attempt's grants, and clears what stands in their way.
@@ -53,6 +57,11 @@ export class Claimer {
   readonly #taken = new Set<string>();
   /** Declined unused, or about to be. */
   readonly #disowned = new Set<string>();
+  /**
+   * By amendment, the id of its claim that went unanswered, which an equal one takes over. The ledger may have taken
+   * the first for the repeat of an earlier attempt's amendment, and under a new id would grant a second.
+   */
+  readonly #unheard = new Map<string, string>();
 
   constructor(
     private readonly life: Life,
@@ -61,17 +70,18 @@ export class Claimer {
   ) {}
 
   /** Returns a grant that the flight has taken, or the committed effect in exactly the slot. */
-  async claim(flight: Flight, slot: Slot): Promise<Answer> {
-    await this.journal.flush(flight, NOTES_PER_CLAIM, MAX_PAYLOAD);
-    const [answer] = await this.#claim(flight, [slot], false);
+  async claim(flight: Flight, slot: Slot, kind: ProviderKind | undefined): Promise<Answer> {
+    // An earlier copy of the claim may be the one that is granted, and it lacks the newer notes.
+    await (this.#unheard.has(amendmentOf(slot)) ? this.journal.flush(flight) : this.journal.flush(flight, NOTES_PER_CLAIM, MAX_PAYLOAD));
+    const [answer] = await this.#claim(flight, [slot], false, kind);
     if (!answer) throw new Error("intentledger: an answer lacks its claim");
     return answer;
   }
 
   /** Is `claim` for several slots, which are granted together or not at all. */
-  async claimAll(flight: Flight, slots: Slot[]): Promise<Answer[]> {
+  async claimAll(flight: Flight, slots: Slot[], kind: ProviderKind | undefined): Promise<Answer[]> {
     await this.journal.flush(flight); // A note would be lost with a member that exists already.
-    return this.#claim(flight, slots, true);
+    return this.#claim(flight, slots, true, kind);
   }
 
   /** Waits as a claim would until its needs are met, and returns them. */
@@ -94,11 +104,15 @@ export class Claimer {
     }
   }
 
-  async #claim(flight: Flight, slots: Slot[], grouped: boolean): Promise<Answer[]> {
+  async #claim(flight: Flight, slots: Slot[], grouped: boolean, kind: ProviderKind | undefined): Promise<Answer[]> {
     const wait = this.life.wait(flight);
-    const withNewIds = () => slots.map((slot) => ({ ...slot, claimId: randomUUID() }));
+    const withNewIds = () => slots.map((slot) => ({ ...slot, claimId: randomUUID(), startUnread: startUnread(kind) }));
     // An id outlives refusals, so that a late copy of a refused request is a mere repeat.
-    let named = withNewIds();
+    let named: Omit<Member, "decisions" | "traceId" | "seen">[] = withNewIds();
+    const amendment = amendmentOf(slots[0]);
+    const unheard = this.#unheard.get(amendment);
+    this.#unheard.delete(amendment);
+    if (unheard) named = named.map((slot) => ({ ...slot, claimId: unheard }));
     let disowned = this.#disowned.size;
     // What is in the way may be this attempt's own, which no wait would clear.
     let look = this.resolver.loose;
@@ -113,12 +127,19 @@ export class Claimer {
         if (tokens.length === 0) return answers;
         this.journal.journaled(decisions);
         look = true; // The rest of a group with a disowned member is now in the way.
-        if (tokens.some((token) => this.#disowned.has(token))) continue;
+        if (tokens.some((token) => this.#disowned.has(token))) {
+          named = withNewIds();
+          continue;
+        }
         for (const token of tokens) this.#taken.add(token);
         flight.calling = true;
         return answers;
       }
       this.resolver.loose = true;
+      if (named[0]?.claimId === unheard && answer.claims.some(({ state }) => state === "void")) {
+        named = withNewIds(); // That id's grant was given back.
+        continue;
+      }
       if (!mayBeCleared(answer)) throw answer;
       // The ledger itself waits for the cancellation that a replacement has begun.
       const others = answer.claims.filter(({ token, state }) => state !== "cancelling" || token !== answer.cancelled?.token);
@@ -129,11 +150,11 @@ export class Claimer {
     }
   }
 
-  #answerOf({ granted, differs, needsToken, claim, needs, amendedTo, cancelled, advice }: ClaimResponse, slot: Slot | undefined): Answer {
+  #answerOf({ granted, differs, needsToken, unread, claim, needs, amendedTo, cancelled, advice }: ClaimResponse, slot: Slot | undefined): Answer {
     const { codec } = this.life.bridge;
     const payloads = { request: slot?.request ?? new Uint8Array(), amended: claim?.amended ?? [] };
     const read = (wire?: WireClaim) => claimOf(codec, wire);
-    return { granted, differs, needsToken, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo), cancelled: cancelled && read(cancelled) };
+    return { granted, differs, needsToken, unread, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo), cancelled: cancelled && read(cancelled) };
   }
 
   /**
@@ -178,6 +199,8 @@ export class Claimer {
       return await this.#ask(request, signal);
     } catch (error) {
       this.resolver.loose = true;
+      const [first] = request.members;
+      if (first?.follows?.how === Succession.AMEND) this.#unheard.set(amendmentOf(first), first.claimId);
       if (!this.life.signal.aborted && !isCode(error, "invalid")) {
         await within(GRACE_MS, undefined, (late) => this.#withdraw(request, late)).catch(ignore);
       }
@@ -192,7 +215,7 @@ export class Claimer {
   async #withdraw(request: Request, signal: Signal): Promise<void> {
     const decisions = request.members[0]?.decisions ?? [];
     // The repeat must not itself begin a cancellation that the caller no longer wants.
-    const members = request.members.map((member) => ({ ...member, follows: undefined, ifDiffers: IfDiffers.REFUSE }));
+    const members = request.members.map((member) => ({ ...member, follows: member.follows?.how === Succession.AMEND ? member.follows : undefined, ifDiffers: IfDiffers.REFUSE }));
     const answers = must(await this.#ask({ ...request, members, waitMs: 0 }, signal));
     const unused = answers.flatMap(({ granted, claim }) => (granted && claim && this.#disown(claim.token) ? [claim.token] : []));
     if (unused.length > 0) this.journal.journaled(decisions);
@@ -204,6 +227,12 @@ export class Claimer {
     if (!this.#taken.has(token)) this.#disowned.add(token);
     return this.#disowned.has(token);
   }
+}
+
+/** Is the same for equal amendments, and empty for any other claim. */
+function amendmentOf(slot: Slot | undefined): string {
+  if (slot?.follows?.how !== Succession.AMEND) return "";
+  return JSON.stringify([slot.follows.token, slot.provider, Buffer.from(slot.request ?? []).toString("base64"), String(slot.amount)]);
 }
 
 function isSettled({ state }: Claim): boolean {

@@ -1,14 +1,21 @@
 import type { Granted } from "./claimer.js";
 import type { Grant } from "./effect.js";
 import { Declined, invalid, isCode, LedgerError, must } from "./errors.js";
+import { StartUnread } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer } from "./inputs.js";
 import type { Flight, Life } from "./life.js";
 import { basisOf } from "./needs.js";
 import type { ProviderKind } from "./provider.js";
 import { abortable, GRACE_MS, ignore, onAbort, Stop } from "./signals.js";
 
-/** How long a call has to read its token. A worker that dies within it is taken to have sent its call. */
-const PROMPT_MS = 20;
+/**
+ * Asks for a grant that no check completes until its token has been read. A fencing provider's check makes no
+ * call, and `grant.token` could not wait for the read to be recorded.
+ */
+export function startUnread(kind: ProviderKind | undefined): StartUnread {
+  if (kind === undefined) return StartUnread.IF_NEEDED;
+  return kind === "idempotent" ? StartUnread.ALWAYS : StartUnread.UNSPECIFIED;
+}
 
 /** The SDK's side of the grants for one call. It knows whether the call has read a token. */
 export class GrantState {
@@ -17,8 +24,7 @@ export class GrantState {
   readonly #kind: ProviderKind | undefined;
   readonly #charged = new Map<string, bigint>();
   readonly #stop = new Stop();
-  /** A marked token is unread, and the ledger may have been told so. */
-  #state: "unread" | "marked" | "read" | "sealed" = "unread";
+  #state: "unread" | "read" | "sealed" = "unread";
   #markingRead: Promise<void> | undefined;
 
   constructor(
@@ -28,7 +34,7 @@ export class GrantState {
     private readonly flight: Flight,
   ) {
     // The ledger does not say which kind the provider is, so the stricter one is assumed.
-    const assumed = group.some(({ needsToken }) => needsToken) ? "idempotent" : undefined;
+    const assumed = group.some(({ needsToken, unread }) => needsToken || unread) ? "idempotent" : undefined;
     // An observed tool may still send a key of its own, so an unread token proves nothing.
     this.#kind = life.observed ? undefined : (kind ?? assumed);
   }
@@ -73,31 +79,24 @@ export class GrantState {
     const leftBehind = new Stop();
     const unwatch = onAbort(this.flight, () => {
       const { reason } = this.flight;
-      if (this.#sealIfUnused()) leftBehind.abort(reason);
+      if (this.sealIfUnused()) leftBehind.abort(reason);
       // A call that has gone out gets a moment past the deadline, since an abort would leave it in doubt.
       if (this.#state === "read" && isCode(reason, "deadline")) setTimeout(() => this.#stop.abort(reason), GRACE_MS).unref();
       else this.#stop.abort(reason);
     });
-    const timer = this.#kind === "idempotent" ? setTimeout(() => this.#markUnread(), PROMPT_MS) : undefined;
+    // A cluster of an older release grants no claim as unread.
+    if (this.#kind === "idempotent" && !this.group.every(({ unread }) => unread)) this.#mark(false).catch(ignore);
     try {
       return await abortable(Promise.resolve(call()), leftBehind);
     } finally {
-      clearTimeout(timer);
       unwatch();
     }
-  }
-
-  /** Tells the ledger that the call waits with its token unread, so that no idempotent check makes it should this process die. */
-  #markUnread(): void {
-    if (this.#state !== "unread") return;
-    this.#state = "marked";
-    this.#mark(false).catch(ignore); // It fails only once the claim or its call is over, or in a long outage.
   }
 
   /** Whether a call that threw has certainly made no effect. Only its own Declined counts: one from a nested effect arrives wrapped. */
   sentNothing(thrown: unknown): boolean {
     if (thrown instanceof Declined) this.#state = "sealed";
-    return this.#sealIfUnused();
+    return this.sealIfUnused();
   }
 
   /** For a call that returned, and so has probably sent its request, with a token or without. */
@@ -106,7 +105,7 @@ export class GrantState {
   }
 
   /** Whether it is certain that no call was sent. If so, none will be. Only at a provider of a known kind does every call carry the token. */
-  #sealIfUnused(): boolean {
+  sealIfUnused(): boolean {
     if (this.#kind && this.#state !== "read") this.#state = "sealed";
     return this.#state === "sealed";
   }
@@ -126,9 +125,9 @@ export class GrantState {
     }
     try {
       // Until the ledger knows of the read, it would void the claim of a call that went out.
-      if (this.#state === "marked") await (this.#markingRead ??= this.#mark(true));
+      if (this.#kind === "idempotent" && this.#state === "unread") await (this.#markingRead ??= this.#mark(true));
     } catch (cause) {
-      if (this.#sealIfUnused()) throw sealed(cause);
+      if (this.sealIfUnused()) throw sealed(cause);
     }
     return this.#take(token);
   }

@@ -41,9 +41,9 @@ export class Performer {
     let answer: Answer | undefined;
     try {
       await this.#prepare(flight, effect, plan);
-      answer = await this.#inOrder(flight, [plan], () => this.#claim(flight, plan).catch((error: unknown) => this.#giveUp(plan, error)));
+      answer = await this.#inOrder(flight, [plan], () => this.#claim(flight, plan, kind).catch((error: unknown) => this.#giveUp(plan, error)));
       // A swap's caller must hear whether the old effect went, so its commit does not finish the step.
-      const swaps = answer.claim.follows?.how === "swap";
+      const swaps = answer.claim.follows?.how === "swap" && answer.claim.step === this.life.ref.step;
       const lastWord = effect.finish && !swaps ? (receipt: unknown) => this.#lastWord(effect, receipt as R) : undefined;
       const held = answer.granted ? await this.#caller.call(flight, answer, kind, (grant) => effect.call(grant), lastWord) : answer.claim;
       if (swaps) await this.#awaitSwap(flight, held);
@@ -64,7 +64,7 @@ export class Performer {
     if (plans.length === 0) return [];
     try {
       await this.#prepare(flight, batch, undefined);
-      const answers = await this.#inOrder(flight, plans, () => this.claimer.claimAll(flight, plans.map(({ slot }) => slot)));
+      const answers = await this.#inOrder(flight, plans, () => this.claimer.claimAll(flight, plans.map(({ slot }) => slot), kind));
       const group = answers.filter(({ granted }) => granted);
       const indexes = answers.flatMap(({ granted }, index) => (granted ? [index] : []));
       const call = (grants: Grant[]) => batch.call(grants.map((grant, i) => Object.assign(grant, { index: indexes[i] as number })));
@@ -106,12 +106,12 @@ export class Performer {
   }
 
   /** Returns a grant, or the effect that the call is handed. */
-  async #claim(flight: Flight, { slot, price }: Plan): Promise<Answer> {
-    if (!price) return this.claimer.claim(flight, slot);
+  async #claim(flight: Flight, { slot, price }: Plan, kind: ProviderKind | undefined): Promise<Answer> {
+    if (!price) return this.claimer.claim(flight, slot, kind);
     for (const wait = this.life.wait(flight); ; ) {
       const priced = price(await this.claimer.needsOf(flight, slot));
       try {
-        return await this.claimer.claim(flight, priced);
+        return await this.claimer.claim(flight, priced, kind);
       } catch (error) {
         const pricesMoved = isCode(error, "stale") && error.mayPass;
         if (!pricesMoved) throw error;
@@ -154,8 +154,7 @@ export class Performer {
   /** Waits for the cancellation that a swap's commit began. */
   async #awaitSwap(flight: Flight, made: Claim): Promise<void> {
     try {
-      // A swapped effect can never be adopted, so this only waits. To ask for its cancellation would
-      // make a step that was handed another's swap count as a rival of that one.
+      // A swapped effect can never be adopted, so this only waits.
       await this.resolver.resolve(this.life.wait(flight), made.follows?.token ?? "", "hold");
     } catch (error) {
       throw afterSwapping(made, error);

@@ -129,3 +129,15 @@ test("a check that goes by the stamp alone is not misled by a wrong clock", asyn
   await ledger.run(step, async (attempt) => (await attempt.perform({ ...effect, provider, call })).receipt);
   assert.deepEqual(ages.map((age) => age > 24 * 3_600_000), [true]);
 });
+
+test("a batch that fails each item with its tokens unread charges nothing", async () => {
+  const { charges, step, effect } = await payment();
+  const effects = ["ann", "bob"].map((subject) => ({ intent: { kind: "payout", subject } }));
+  const provider = { ...effect.provider, keysPerItem: true, name: randomUUID() };
+  await ledger.setProvider(provider);
+  const attempt = await ledger.begin(step);
+  assert.ok(!attempt.done);
+  const results = await attempt.performAll({ provider, effects, call: (grants) => grants.map(() => new Error("frozen")) });
+  await attempt.release();
+  assert.deepEqual([results.map(({ status }) => status), charges.size], [["rejected", "rejected"], 0]);
+});

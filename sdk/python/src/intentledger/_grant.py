@@ -21,12 +21,9 @@ class Grant:
     def __init__(self, token: str, fence: int, *, needs_token: bool = False) -> None:
         self._token, self._fence, self._needs_token = token, fence, needs_token
         self._pid = os.getpid()
-        self._first: dict[str, Any] = {}
-        """Who won each of two races, which `setdefault` decides atomically, for copies too.
-
-        "was" is "read", "sealed", or the function that a read must now call first. In that case
-        "then" is "read" or "sealed".
-        """
+        self._first: dict[str, str] = {}
+        """Its "was" is "read" or "sealed", whichever came first. `setdefault` decides atomically, for copies too."""
+        self._record_read: Callable[[], None] = lambda: None
         self._exposed: set[str] = set()
         """The tokens of this call that have been read, at any kind of provider. Copies share it."""
         self._charged: int | None = None
@@ -101,7 +98,7 @@ class Grant:
     def token(self) -> str:
         """Raises if the claim was given up or fenced while the token was unread.
 
-        A first read that comes late waits for a write to the ledger, also in a coroutine.
+        At an idempotent or fencing provider the first read waits for a write to the ledger, also in a coroutine.
         """
         self._read()
         return self._token
@@ -126,24 +123,18 @@ class Grant:
 
     def _read(self) -> None:
         self._exposed.add(self._token)
-        if not self._needs_token or "read" in self._first.copy().values():
+        if not self._needs_token or self._first.get("was") == "read":
             return
         # The parent would not see this read, and could decline a call that was made.
         if self._pid != os.getpid():
             raise Ended("read grant.token before the fork, and give the child its value")
-        ask_first = self._first.setdefault("was", "read")
-        if callable(ask_first) and "then" not in self._first:
-            ask_first()
+        if "was" not in self._first:
+            self._record_read()  # Until the ledger knows of the read, it would void the claim of a call that went out.
         if self._decide("read") != "read":
             raise Ended("the claim was given up before its token was read, so no call may be made under it")
 
-    def _decide(self, fate: str) -> object:
-        was = self._first.setdefault("was", fate)
-        return self._first.setdefault("then", fate) if callable(was) else was
-
-    def _withhold(self, ask_first: Callable[[], None]) -> bool:
-        """Unless the token has been read, lets it out from now on only once `ask_first` has returned."""
-        return self._first.setdefault("was", ask_first) is ask_first
+    def _decide(self, fate: str) -> str:
+        return self._first.setdefault("was", fate)
 
     def _seal(self) -> bool:
         """Says whether it is certain that no call was made. If so, none can be from now on."""

@@ -225,6 +225,8 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	case "late_read":
 		_, err := d.unread.Load().ReadToken()
 		return object{"sealed": errors.Is(err, client.ErrSealed)}, nil
+	case "close_client":
+		d.ledger.Close()
 	case "observe":
 		d.connect(true)
 	case "observed":

@@ -307,6 +307,8 @@ async def do(c):
             await sdk(ledger.serve, provider)
         case "set_provider":
             await sdk(ledger.set_provider, provider_of(c), **options(c, "version"))
+        case "close_client":
+            await sdk(ledger.close)
         case "observe":
             ledger = type(ledger)(observe_only=True)
         case "observed":

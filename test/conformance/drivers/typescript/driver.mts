@@ -167,6 +167,9 @@ async function onLedger(c: Command): Promise<object | undefined> {
       await ledger.setProvider(providerOf(c));
       ledger.serve(providerOf(c));
       return;
+    case "close_client":
+      await ledger.close();
+      return;
     case "observe":
       ledger = new Ledger({ observeOnly: true });
       return;

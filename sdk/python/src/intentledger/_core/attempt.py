@@ -110,6 +110,8 @@ class AttemptState:
         # while its owner's answer may still be on the way.
         self.taken: set[str] = set()
         self.disowned: set[str] = set()
+        self.unheard: dict[object, str] = {}
+        """By amendment, the id of its claim that went unanswered."""
         self.seq = itertools.count(1)
         self.resolving: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._parked: set[str] = set()

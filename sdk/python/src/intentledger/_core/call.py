@@ -41,6 +41,14 @@ def _receipt(grant: Grant, returned: object) -> Receipt:
     return Receipt(payload("receipt", value), grant.charged, isinstance(returned, Pending))
 
 
+def _item_outcome(grant: Grant, answer: object) -> Outcome:
+    """A receipt that cannot be stored leaves only its own item to a check. Another item may have been declined."""
+    try:
+        return answer if isinstance(answer, BaseException) else _receipt(grant, answer)
+    except Exception as error:
+        return error
+
+
 class Call:
     """An offer to the caller's thread to make the one send that a grant, or a group of them, allows.
 
@@ -62,10 +70,6 @@ class Call:
         """One for each grant, or None if the call was not made."""
         self.signal: BaseException | None = None
         """A framework's pause, retry or cancellation, which the caller gets whatever becomes of the claim."""
-
-    @property
-    def started(self) -> bool:
-        return self._once.locked()
 
     def start(self) -> bool:
         """On the caller's thread, just before the send. After True it must call `returned` or `raised`."""
@@ -91,8 +95,7 @@ class Call:
             return
         if not isinstance(answer, list | tuple) or len(answer) != len(self.grants):
             raise Invalid(f"a batch call must return a list with one answer for each of its {len(self.grants)} grants")
-        pairs = zip(self.grants, answer, strict=True)
-        self._report([part if isinstance(part, BaseException) else _receipt(grant, part) for grant, part in pairs])
+        self._report([_item_outcome(grant, part) for grant, part in zip(self.grants, answer, strict=True)])
 
     def raised(self, error: BaseException) -> None:
         self.unsent = self.grant._seal()  # Here, before a thread that the tool left behind can read the token.

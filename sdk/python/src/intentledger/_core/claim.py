@@ -59,6 +59,11 @@ async def patiently(
 async def claim(a: AttemptState, scope: Scope, request: Request) -> list[pb.ClaimResponse]:
     """For each claim, returns a grant that is taken for this flight's call, or the effect that it is handed."""
     asker, disowned, members = _Asker(a, scope), -1, _members(request)
+    # The ledger may have taken an equal amendment that went unanswered for the repeat of an earlier attempt's.
+    # Under a new id it would grant this one as a second.
+    amendment = _amendment(members[0])
+    if unheard := a.unheard.pop(amendment, None):
+        members[0].claim_id, disowned = unheard, len(a.disowned)
     while True:
         for member in members:
             # The id outlives refusals, so that a late copy of a refused request is a mere repeat.
@@ -73,10 +78,15 @@ async def claim(a: AttemptState, scope: Scope, request: Request) -> list[pb.Clai
         try:
             answers = await _ask(a, scope, request)
         except UNANSWERED:
+            if amendment is not None:
+                a.unheard[amendment] = members[0].claim_id
             await _withdraw(a, request)
             raise
         except Refused as refusal:
-            await asker.refused(refusal, grant_lost=disowned != len(a.disowned))
+            if members[0].claim_id == unheard and any(c.state == "void" for c in refusal.claims):
+                disowned = -1  # That id's grant was given back.
+            else:
+                await asker.refused(refusal, grant_lost=disowned != len(a.disowned))
             continue
         if not (tokens := _granted(a, request, answers)):
             return answers
@@ -85,6 +95,14 @@ async def claim(a: AttemptState, scope: Scope, request: Request) -> list[pb.Clai
             a.calling.add(scope)
             return answers
         await _give_back(a, scope, [token for token in tokens if token not in a.disowned])
+        disowned = -1
+
+
+def _amendment(r: pb.ClaimRequest) -> object:
+    """Is the same for equal amendments, and None for any other claim."""
+    if r.follows is None or r.follows.how != pb.Succession.AMEND:
+        return None
+    return r.follows.token, r.provider, r.request, r.amount
 
 
 def _members(request: Request) -> list[pb.ClaimRequest]:

@@ -16,3 +16,6 @@ class Effect:
     """No call can be made at its provider without the token."""
     price: Callable[[Needs], pb.ClaimRequest] | None = None
     """Completes `request` from the effects that it needs. It runs the caller's code, so not on the core's thread."""
+
+    def __post_init__(self) -> None:
+        self.request.start_unread = pb.StartUnread.ALWAYS if self.needs_token else pb.StartUnread.IF_NEEDED

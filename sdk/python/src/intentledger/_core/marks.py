@@ -1,7 +1,7 @@
 """What the ledger is told while a tool runs, so that recovery has it if the worker is killed.
 
-- A tool is waiting with its token unread. The claim is then voided. Otherwise it would fall in doubt, and an
-  idempotent provider's check would make a call that the tool had never sent.
+- A tool reads its token. Until then the claim is unread, and is voided if its attempt ends. So an idempotent
+  provider's check makes no call that the tool had never sent.
 - A tool has set `grant.charged`.
 """
 
@@ -19,27 +19,24 @@ from .attempt import AttemptState
 from .call import Call
 from .scope import GRACE, Scope, spawn
 
-_PROMPTLY = 0.02
-"""A tool that reads its token within this long costs no write. A kill within it is not covered."""
-
 
 class Marks:
     """Made on the core's thread as a call is offered, and closed once the call has ended."""
 
-    def __init__(self, a: AttemptState, call: Call) -> None:
+    def __init__(self, a: AttemptState, call: Call, *, unread: bool) -> None:
         self._a, self._tokens = a, [grant._token for grant in call.grants]
         self._loop, self._core = asyncio.get_running_loop(), threading.get_ident()
         self._scopes: list[Scope] = []
         self._over: Ended | None = None
         self._sending_amount = asyncio.Lock()
-        self._timer = self._loop.call_later(_PROMPTLY, self._look, call) if call.grant._needs_token else None
+        if call.grant._needs_token and not unread:  # The cluster is of an older release.
+            spawn(self._best_effort(self._mark_tokens(read=False)))
         for grant in call.grants:
+            grant._record_read = lambda: self._wait_for(self._mark_tokens(read=True))
             grant._record_amount = partial(self._record_amount, grant._token)
 
     async def close(self) -> None:
         """Gives the amounts that are on their way a moment to land, since a Fail carries none."""
-        if self._timer is not None:
-            self._timer.cancel()
         if self._sending_amount.locked():
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._sending_amount.acquire(), GRACE)
@@ -47,12 +44,6 @@ class Marks:
         self._over = Ended("the call has ended")
         for scope in self._scopes:
             scope.cancel(self._over)
-
-    def _look(self, call: Call) -> None:
-        if not call.started:
-            self._timer = self._loop.call_later(_PROMPTLY, self._look, call)
-        elif call.grant._withhold(lambda: self._wait_for(self._mark_tokens(read=True))):
-            spawn(self._best_effort(self._mark_tokens(read=False)))  # If it fails, the claim is as an unmarked one.
 
     def _record_amount(self, token: str, amount: int, before_call: bool) -> None:
         """On the tool's thread. After the call no failure may cost the tool its receipt, and the Commit repeats it."""

@@ -73,10 +73,11 @@ async def _call(
         if not a.lease.holds():  # The renewer is about to find out whether it has run out.
             await asyncio.sleep(TICK / 4)
             continue
+        needed = effect.needs_token or any(answer.unread or answer.needs_token for answer in answers)
         # An observed tool may send a key of its own, so its unread token proves nothing.
-        grants = Grant._of(answers, needs_token=not a.observed and (answers[0].needs_token or effect.needs_token))
+        grants = Grant._of(answers, needs_token=needed and not a.observed)
         call = Call(grants, lambda: scope.cause is None and a.lease.holds(), batch=batch)
-        marks = Marks(a, call)
+        marks = Marks(a, call, unread=all(answer.unread for answer in answers))
         try:
             ends = await _offer(scope, offer, call)
         finally:
