@@ -36,6 +36,8 @@ The first version passed the four scripts. A random recovery at the end of a fif
 - Seed 19502 never served again. Four followers needed a copy of the state that took 12 s, and the operator vouched every 10 s, which raised the term and began
   the copies anew. A `vouch` now leaves a replica alone that follows a leader. `TestAVouchLeavesAReplicaAloneThatIsOnlyCatchingUp` shows it.
 
+One older planted bug, a Config taken for current before its plan is settled, had been caught by one seed in 20,000, and was now missed. A tenth of the seeds now end by staging it.
+
 ## Limits
 
 - A rollback that nothing shows, with no flag and after a reboot, starts a generation only if a newer copy reaches the leader before its own versions pass that.

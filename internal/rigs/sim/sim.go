@@ -84,6 +84,9 @@ func Run(seed uint64, o Options) Result {
 		if seed%5 == 2 {
 			a.epilogue = (*actor).rewindDirectory
 		}
+		if seed%10 == 3 {
+			a.epilogue = (*actor).stageHalfMovedDisk
+		}
 		if w.crowded {
 			a.spawn("crowds", (*actor).sendCrowds)
 		}
