@@ -9,7 +9,7 @@ Both go by readiness, which answered another question: whether clients may be se
 its group counts on may not vote, is damaged, or does not keep up with a leader. [R6](R6-restart-gate-passes-before-catch-up.md) has how a follower learns the last.
 
 A first fix made plain `/readyz` fail during a rebuild. It missed followers that were behind, damaged or cut from their leaders. It also took every node out of a load balancer when one
-machine failed to return from a power cut, though most partitions served. So the two questions have two answers. It is a parameter and not a path, so that the chart still runs an older image.
+machine failed to return from a power cut, though most partitions served. So the two questions have two answers. Plain `/readyz` does still fail on a node that has lost its data, which is never true of all nodes after a power cut: manifests that probe it must be safe from the worst case. It is a parameter and not a path, so that the chart still runs an older image.
 
 `internal/rigs/sim/health_test.go` forces each state, and `TestAPodIsUnreadyUntilAllItsReplicasAreWhole` runs the chart's probe.
 

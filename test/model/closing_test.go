@@ -31,7 +31,6 @@ func (m *record) unwind() {
 	for _, c := range m.where(func(c *claim) bool { return c.in(found) && (!m.closed.Cancel || m.stays(c)) }) {
 		m.saw("a close adopted an effect")
 		m.makeEffect(c)
-		c.loose[cancelRefused] = c.loose[cancelRefused] || m.closed.Cancel && c.kept
 	}
 	if m.closed.Cancel {
 		m.cancelPassed()
@@ -85,7 +84,8 @@ func (m *record) cancelNext() {
 			m.beginCancel(c, nil)
 			return
 		}
-		if c.in(committed) && c.kept {
+		needsIt := func(o *claim) bool { return o.holds() && !o.in(duplicate) && slices.Contains(m.basesOf(o), c) }
+		if c.in(committed) && c.kept && m.where(needsIt) != nil {
 			c.loose[cancelRefused] = true
 		}
 		m.toCancel = m.toCancel[:i]

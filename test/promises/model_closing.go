@@ -22,7 +22,6 @@ func (t *task) windUp() {
 	for i, c := range t.slots { // Only cancellations take turns.
 		if c.state == found && (!t.cancels || c.providerKeeps) {
 			t.enter(&t.slots[i], attempt{})
-			t.slots[i].cancelRefused, t.slots[i].passed = c.cancelRefused || t.cancels, t.cancels
 		}
 	}
 	if !t.cancels || t.any(func(c slot) bool { return c.state == cancelling }) {
@@ -38,11 +37,7 @@ func (t *task) windUp() {
 		}
 	}
 	for _, e := range slices.Backward(t.effects) {
-		switch c := t.first(func(c slot) bool { return c.commitSeq == e.commitSeq }); {
-		case c.state != committed || c.passed:
-		case c.providerKeeps:
-			c.cancelRefused, c.passed = true, true
-		default:
+		if c := t.first(func(c slot) bool { return c.commitSeq == e.commitSeq }); c.state == committed && !c.providerKeeps {
 			c.state = cancelling
 			return
 		}

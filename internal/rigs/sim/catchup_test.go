@@ -50,8 +50,10 @@ func TestARebuiltNodeIsRecoveringUntilAnotherMayStop(t *testing.T) {
 		}
 		emptied, next, last := s.trio()
 		s.startEmpty(emptied)
+		s.within(10*time.Second, "it is being rebuilt", func() bool { return s.vitals(emptied).Rebuilding })
 		s.within(10*time.Second, "it has recovered", func() bool {
 			v := s.vitals(emptied)
+			s.expect(v.Recovering || !v.Rebuilding, "it is whole while it is being rebuilt")
 			return v.Member && !v.Recovering
 		})
 		next.cutPower()

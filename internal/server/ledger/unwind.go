@@ -40,9 +40,6 @@ func (x *call) adoptWhatStays() {
 		f := x.move(c, committed, causeClosed)
 		f.status.commitSeq = x.lastEffect + 1
 		x.record(&f, nil, c)
-		if x.closure.cancel {
-			x.listIfKept(c)
-		}
 	}
 }
 
@@ -82,7 +79,7 @@ func (x *call) nextCommitToCancel() (next *claim) {
 				next = c
 				break
 			}
-			x.listIfKept(c)
+			x.listIfHoldingUp(c)
 			passed.kept += uint64(count(c.state == committed && c.at == then.at))
 		}
 		passed.number--
@@ -107,9 +104,9 @@ func (t rulebook) staysForNow(c *claim) bool {
 	return false
 }
 
-// listIfKept is for an effect that the close passes. One that cannot be undone is left to a person.
-func (x *call) listIfKept(c *claim) {
-	if x.notes() && c.state == committed && x.kept(c) && !c.flags.has(flagWrittenOff) {
+// listIfHoldingUp is for an effect that the close passes. One that cannot be undone keeps what needs it too.
+func (x *call) listIfHoldingUp(c *claim) {
+	if x.notes() && c.state == committed && x.kept(c) && len(x.graph.at(c.at).dependents) > 0 && !c.flags.has(flagWrittenOff) {
 		x.setFlags(c, c.flags|flagCancelRefused)
 	}
 }

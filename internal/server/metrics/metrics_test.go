@@ -59,6 +59,7 @@ func TestReadiness(t *testing.T) {
 		"ok":             {Member: true, Held: 3, Leaderless: 2},
 		"no cluster":     {},
 		"disk hangs":     {Member: true, DiskStalled: true},
+		"being rebuilt":  {Member: true, Held: 3, Rebuilding: true},
 		"is stuck":       {Member: true, Held: 3, ShardStuck: true},
 		"reaches none":   {Member: true, Stranded: true},
 		"knows a leader": {Member: true, Held: 3, Leaderless: 3},

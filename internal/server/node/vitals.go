@@ -75,6 +75,7 @@ func (n *control) ownVitals() *tally.Vitals {
 		return v
 	}
 	v.Member, v.DiskStalled = !n.removed(), n.condition.Load().DiskStalled
+	v.Rebuilding = n.anyReport(func(r shard.Report) bool { return r.Rebuilding })
 	v.Recovering = n.anyReport(func(r shard.Report) bool { return !r.Recovered })
 	v.Partitions = int(n.dir.Groups()) - 1
 	for _, p := range n.Peers.All() {

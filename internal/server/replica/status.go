@@ -20,6 +20,9 @@ func (r *Replica) Whole() bool {
 	return r.InGoodStanding() && !r.Damaged() && !r.lags()
 }
 
+// Blank reports whether the replica has lost its data, or never had any, and is not rebuilt yet.
+func (r *Replica) Blank() bool { return r.standing.Blank() }
+
 // WaitsFor says in words what keeps the replica from taking full part, or is empty.
 func (r *Replica) WaitsFor(name func(uint64) string) string {
 	names := func(ids []uint64) string {

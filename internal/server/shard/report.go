@@ -15,6 +15,7 @@ type Report struct {
 	Strained   bool // It has been overloaded of late.
 	Whole      bool // It holds all the replicas that it should, and they are whole.
 	Recovered  bool // So are those that their groups count on, which one that is joining is not.
+	Rebuilding bool // One of those has lost its data.
 	Empty      bool // It has no replica, and should have none.
 	Unvouched  bool // One of its replicas waits for its peers' word.
 	Accepted   bool // One of its replicas is known to be this member's latest start.
@@ -44,6 +45,7 @@ func (s *Shard) publishReport() {
 		report.Whole = report.Whole && whole
 		isNewcomer := s.dir.Placements[g.id].Joining == s.id
 		report.Recovered = report.Recovered && (whole || isNewcomer)
+		report.Rebuilding = report.Rebuilding || !isNewcomer && (g.replica == nil || g.replica.Blank())
 	}
 	if report != s.Report() {
 		s.report.Store(new(report))

@@ -18,6 +18,7 @@ type Vitals struct {
 
 	Member, DiskStalled, Overloaded bool
 	QueuedWrites, SilentPeers       int
+	Rebuilding                      bool // A replica here has lost its data.
 	Recovering                      bool // A group counts on a replica here that is not whole.
 	ShardStuck                      bool // A shard's loop does not answer, so its part of these values is old.
 	Stranded                        bool // The node holds no partition, and reaches no partition's leader.
