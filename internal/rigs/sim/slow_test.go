@@ -197,6 +197,27 @@ func TestSlowDisksKeepTheLeaderThatTheyHave(t *testing.T) {
 	})
 }
 
+// An idle node has no recent writes to go by, and its leaders are handed back however slow the disks are.
+func TestAnIdleClusterOnSlowDisksFindsItsLeadersAndKeepsThem(t *testing.T) {
+	// The time allowed for a write stops growing at 1 s, so a slower election may need a second try.
+	for writeTime, elections := range map[time.Duration]uint64{400 * ms: 1, 1200 * ms: 2} {
+		t.Run(writeTime.String(), func(t *testing.T) {
+			play(t, set(3, 3, 6), func(s scene) {
+				away := s.holders(1)[0]
+				s.throttleAll(writeTime)
+				mend := s.part(away)
+				s.sleep(30 * time.Second)
+				term := s.term()
+				mend()
+				s.sleep(30 * time.Second)
+				s.expect(s.history.leader(1) == away, "the preferred one does not lead")
+				s.expect(s.term() <= term+elections, "the hand-back took %d elections", s.term()-term)
+				s.throttleAll(0)
+			})
+		})
+	}
+}
+
 // A new leader does not know where its followers' logs match, and asks again at every heartbeat.
 func TestALargeEntryIsNotSentAgainWithEveryProbe(t *testing.T) {
 	play(t, roomy(3, 1), func(s scene) {
