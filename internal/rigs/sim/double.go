@@ -24,6 +24,9 @@ func (m *machine) leaveDouble() *machine {
 	double.process.machine = double
 	m.process, m.disk = nil, memdisk.New(w.Uint64())
 	m.suspect, m.ruined, m.storedID = true, false, 0
+	if m.vouchedLast == nil || m.vouchedLast == m { // Its peers know of no successor until they have vouched for one.
+		m.vouchedLast = double
+	}
 	return double
 }
 
