@@ -7,3 +7,6 @@ The project's journal admits this, and a model that read it listed it. Those key
 The suggestion was to merge what the replicas' other files hold. Those are true pieces of histories, but they cannot show that nothing is missing. Replicas flush the same tasks at about
 the same times, so a task may have been in all three lost tables and nowhere else. It would pass for new, and book again. So a merge needs an operator's word and a hold, which is the second cure
 of [J18](J18-one-lost-record-stops-its-partition.md).
+
+Shown on real nodes by [lost_tables_with_overlapping_keys.py](../../test/known/finds/admitted/lost_tables_with_overlapping_keys.py). Three small tables are enough if
+their parities go too. With one damaged node it passes.

@@ -13,3 +13,6 @@ A replica with a hole neither loads its machine nor folds entries. I worked thro
 | Let `vouch` give up those tasks, with a hold | Later entries for them no longer fit their offsets. Replicas have different marks, so each would pass over different ones. All but one replica would have to be erased and rebuilt, with the only other pieces on them. |
 
 The first is the better one. It would also narrow [J16](J16-bad-keys-in-an-upgrade-stop-a-partition.md) and [J17](J17-overlapping-lost-tables.md) a little, though their holes are wide.
+
+Shown on real nodes by [one_lost_record_stops_its_partition.py](../../test/known/finds/admitted/one_lost_record_stops_its_partition.py). It passes if one node keeps its
+copy.

@@ -12,3 +12,6 @@ wait. They list ages by the earlier, so a claim may look younger than it is, but
 
 No fix in the nodes keeps such workers working. Their polls tell neither their clock nor the key's lifetime. The nodes could show them every claim as too old to repeat, as they do one that is `search_only`.
 Then no doubt at an idempotent provider with no search would be resolved, for all such workers, whatever their clocks. Workers of 0.2.0 and later are not affected.
+
+Shown on real nodes by [first_release_worker_with_slow_clock_charges_twice.py](../../test/known/finds/admitted/first_release_worker_with_slow_clock_charges_twice.py). It
+runs that release's Python SDK, and moves only the worker's `time.time`. With the right clock the worker searches.

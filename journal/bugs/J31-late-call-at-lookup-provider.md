@@ -10,3 +10,6 @@ the slot at some time or never. An operator who cannot vouch for a bound sets no
 `Commit` makes the claim a stray at any time before the tombstone.
 
 **Not done.** A late `Commit` at a tombstone is answered FENCED, and is listed nowhere. A tombstone has no claims, so it cannot tell that from the repeat of a `Commit` that landed.
+
+Shown on real nodes by [late_call_books_a_second_room.py](../../test/known/finds/admitted/late_call_books_a_second_room.py). A script for the late `Commit` at a tombstone
+was dropped, since a closed task with a freshly voided claim had not shrunk after 40 s.

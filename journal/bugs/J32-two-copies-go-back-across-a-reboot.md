@@ -18,3 +18,5 @@ I looked for evidence in the cases where C ran on, and found none that is sound:
 
 What narrows it: with no reboot the [witness brings the hold](FA2-old-folders-pass-with-no-hold.md), and after one `--restored` does. If C has the write, its report saves it.
 Only a party outside the nodes could notice the rest, such as a client that remembers what it was told.
+
+Shown on real nodes by [two_disks_go_back_across_a_reboot.py](../../test/known/finds/admitted/two_disks_go_back_across_a_reboot.py). It passes with `--restored`.
