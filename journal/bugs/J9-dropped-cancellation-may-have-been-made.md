@@ -1,13 +1,9 @@
 # J9: a dropped cancellation may have been made
 
-Status: fixed.
+Status: open.
 
-The project's own journal admitted it. A worker cancels an effect and dies, and then no worker has a cancel function. The cancellation was dropped, and the effect counted as
-kept though it was gone.
+The project's own journal admitted it. A worker cancels an effect and dies, and then no worker has a cancel function. The cancellation is dropped, and the effect counts as
+kept though it is gone. A check cannot find that out, since it does not tell a cancelled effect from a standing one.
 
-**Cause.** A dropped cancellation left no loose end.
-
-**Fix.** It is listed as CANCEL_REFUSED. Only a leader's memory knows whether a chore was handed out, so every dropped one is listed. The ledger cannot
-find out by itself, since a check does not tell a cancelled effect from a standing one.
-
-**Test.** "A cancellation that is dropped" in `internal/server/ledger/testdata/scenarios/late.txt`.
+A fix listed every dropped cancellation as CANCEL_REFUSED, and was undone. It also listed those that no worker ever had, depending on whether a poll or the cancel
+came first, which failed a released conformance scenario. Only a leader's memory knows whether a chore was handed out. The next attempt should put that in the settlement.

@@ -83,9 +83,8 @@ func (x *call) settleState(c *claim, s *wire.Settlement) {
 	case finding.Outcome == v1.Outcome_OUTCOME_KEPT && finding.Manual && x.notes():
 		f.status.flags |= flagCancelDropped
 	case s.NoCancel:
-		// Workers may gain a cancel function, and the effect can then be cancelled after all. One that had the
-		// chore may have cancelled it and died, so it is listed like any refusal.
-		f.status.flags, f.status.cancelledBy = c.flags|flags&flagCancelRefused|flagCancelDropped, 0
+		// Workers may gain a cancel function, and the effect can then be cancelled after all.
+		f.status.flags, f.status.cancelledBy = c.flags|flagCancelDropped, 0
 		f.note = "its workers have no cancel function"
 	}
 	x.recordWord(&f, c)
