@@ -6,3 +6,5 @@ The project's own journal admitted it. A tool that returns with its token unread
 
 The fix of [P1](P1-check-sends-a-call-after-a-deadline.md) does not cure it. To decline the claim is not safe, since the tool may have called with no key. The ledger now knows at the commit that the token is
 unread, so it could list the claim for a person. That was not tried, for lack of time.
+
+Shown on real nodes by [return_with_unread_token_is_a_charge.py](../../test/known/finds/admitted/return_with_unread_token_is_a_charge.py). It passes if the tool raises.

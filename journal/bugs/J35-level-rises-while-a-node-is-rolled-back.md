@@ -10,3 +10,5 @@ No fix was tried. The leader could demand a word from each member that is later 
 
 [level_rises_while_a_node_is_rolled_back.py](../../test/known/finds/admitted/level_rises_while_a_node_is_rolled_back.py) shows it on real nodes. It passes with 3 s
 between the two.
+
+It needs the last node to start within those 1.5 s, and passed once on a host that was very busy, probably for that reason.
