@@ -14,3 +14,6 @@ the restore's own key, in every restore. A recovery from disks now keeps any rev
 **Keys that a revoked key made stay valid.** The manual's own setup makes the lasting keys with the first one, and then revokes that. Revoking descendants would lock its users out.
 
 None of these three was built. The first two need a fact that the node cannot have.
+
+Shown on real nodes by [restore_revives_a_revoked_key.py](../../test/known/finds/admitted/restore_revives_a_revoked_key.py). That is the second of the three. The other
+two have no script.

@@ -90,7 +90,8 @@ test("partitions that cannot answer are named, and the queue is not called empty
   for (let tries = 0; !(await page.getByText("Open claims").count()); tries++) {
     assert.ok(tries < 100);
     await page.waitForTimeout(200);
-    await page.getByRole("button", { name: "Try again" }).click();
+    // The page also tries again by itself, and the button then goes.
+    await page.getByRole("button", { name: "Try again" }).evaluateAll((buttons) => buttons.forEach((button) => button.dispatchEvent(new Event("click"))));
     await page.locator("main[aria-busy=false]").waitFor();
   }
   signalAll([own], "SIGKILL");
