@@ -7,3 +7,5 @@ kept though it is gone. A check cannot find that out, since it does not tell a c
 
 A fix listed every dropped cancellation as CANCEL_REFUSED, and was undone. It also listed those that no worker ever had, depending on whether a poll or the cancel
 came first, which failed a released conformance scenario. Only a leader's memory knows whether a chore was handed out. The next attempt should put that in the settlement.
+
+It has not been staged on real nodes. A worker that has polled as able to cancel counts for ten minutes (`cancellersAwayFor`), which is all the time that `test/known` has.

@@ -19,3 +19,7 @@ Python's `_withdraw` and TypeScript's `#withdraw` still stop after 2 s.
 The same tester saw that in `aReadThatRacesWithAFenceIsOneOrTheOther`. The mark that a token is read lands, its answer is lost, and the attempt is fenced.
 The tool cannot be given the token, since the claim may as well be void. The check then makes the call, once, and it is on record, as after a crash between the read and the send.
 `TestAReadWhoseAnswerIsLostIsMadeGoodByTheCheck` forces that. The old test now excuses only a task whose mark had an unanswered copy, and still demands that what is paid is on record.
+
+## On real nodes
+
+[abandoned_claim_keeps_its_slot.py](../../test/known/finds/admitted/abandoned_claim_keeps_its_slot.py) shows it in Python, with both followers frozen for 4 s. It passes if they wake at once.
