@@ -1,0 +1,8 @@
+# P2: equal amendments vanish in Python
+
+Status: fixed.
+
+An independent tester (a model) found it in d979f05. After a crash, a retry took three equal amendments for one.
+
+The tester's script was right on 4eab22e, which rewrote that code; see [the shared causes](causes.md). Nobody has yet traced which change mended it, or
+checked that a test in the project would fail without that.

@@ -1,0 +1,8 @@
+# T13: requires never finishes in a busy task
+
+Status: fixed.
+
+An independent tester (a model) found it in d979f05. A TypeScript step with `requires` read a busy task without end.
+
+The tester's script was right on 4eab22e, which rewrote that code; see [the shared causes](causes.md). Nobody has yet traced which change mended it, or
+checked that a test in the project would fail without that.

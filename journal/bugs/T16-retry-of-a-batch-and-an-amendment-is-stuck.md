@@ -1,0 +1,8 @@
+# T16: retry of a batch and an amendment is stuck
+
+Status: fixed.
+
+An independent tester (a model) found it in d979f05. Every retry of a batch with an amended item was refused.
+
+The tester's script was right on 4eab22e, which rewrote that code; see [the shared causes](causes.md). Nobody has yet traced which change mended it, or
+checked that a test in the project would fail without that.

@@ -1,0 +1,8 @@
+# W15: step told kept stays done
+
+Status: fixed.
+
+An independent tester (a model) found it in d979f05. A step that was once told KEPT stayed done after another step amended its room.
+
+The tester's script was right on 4eab22e, which rewrote that code; see [the shared causes](causes.md). Nobody has yet traced which change mended it, or
+checked that a test in the project would fail without that.

@@ -1,0 +1,8 @@
+# W22: required room goes before the finish
+
+Status: fixed.
+
+An independent tester (a model) found it in d979f05. A Python step finished though its required room had just been cancelled.
+
+The tester's script was right on 4eab22e, which rewrote that code; see [the shared causes](causes.md). Nobody has yet traced which change mended it, or
+checked that a test in the project would fail without that.
