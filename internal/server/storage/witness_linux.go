@@ -18,13 +18,14 @@ const (
 	// labelSuffix names the file that holds a witness's label. The witness itself cannot grow: a
 	// release of level 1 would clear it at every start.
 	labelSuffix = "-log"
+	copied      = -1
 )
 
 // A witnessLabel has the size of a Witness. It is zero if only a release of level 1 has used the witness.
 type witnessLabel struct {
 	logID uint64 // The log that the witness is about.
 	// changedAt is the ctime of the witness's file. A store into its mapped page leaves that as it is,
-	// while a copy has another one, and no tool can set it.
+	// while a copy has another one, and no tool can set it. While a log is being opened, it is 0 or copied.
 	changedAt int64
 }
 
@@ -38,8 +39,6 @@ func witnessPath(identity string) string {
 //
 // A witness that another process still has is removed too. It would vouch for a copy of that process's
 // folder, and both would then act as one start of the node.
-//
-// A witness that was put back from a copy is cleared. It would vouch for a folder of the same age.
 func mapWitness(identity string) (*Witness, func() error, error) {
 	var fs unix.Statfs_t
 	if unix.Statfs(witnessDir, &fs) != nil || fs.Type != unix.TMPFS_MAGIC {
@@ -48,9 +47,8 @@ func mapWitness(identity string) (*Witness, func() error, error) {
 	path := witnessPath(identity)
 	page, release, err := mapAndLock(path)
 	if err == nil {
-		witness := (*Witness)(unsafe.Pointer(&page[0]))
-		if withMapped(path+labelSuffix, func(label *witnessLabel) error { return clearIfCopied(witness, path, label) }) == nil {
-			return witness, release, nil
+		if withMapped(path+labelSuffix, func(label *witnessLabel) error { return noteIfCopied(path, label) }) == nil {
+			return (*Witness)(unsafe.Pointer(&page[0])), release, nil
 		}
 		_ = release()
 	}
@@ -110,19 +108,27 @@ func withMapped[T Witness | witnessLabel](path string, use func(*T) error) error
 	return errors.Join(use((*T)(unsafe.Pointer(&page[0]))), unix.Munmap(page))
 }
 
-func clearIfCopied(w *Witness, path string, label *witnessLabel) error {
-	var before, after unix.Stat_t
-	if err := unix.Stat(path, &before); err != nil {
+// noteIfCopied comes before any store into the witness, which some kernels count as a change of its file.
+func noteIfCopied(path string, label *witnessLabel) error {
+	var st unix.Stat_t
+	if err := unix.Stat(path, &st); err != nil {
 		return err
 	}
-	kept := w
-	if label.changedAt != 0 && label.changedAt != before.Ctim.Nano() {
-		kept = &Witness{}
+	if label.changedAt != 0 && label.changedAt != st.Ctim.Nano() {
+		label.changedAt = copied
+	} else {
+		label.changedAt = 0
 	}
-	w.CopyFrom(kept) // Some kernels count the first store into a mapping as a change of the file.
-	err := unix.Stat(path, &after)
+	return nil
+}
+
+// stampLabel takes the ctime after a first store into the witness.
+func stampLabel(w *Witness, path string, label *witnessLabel) error {
+	w.CopyFrom(w)
+	var st unix.Stat_t
+	err := unix.Stat(path, &st)
 	if err == nil {
-		label.changedAt = after.Ctim.Nano()
+		label.changedAt = st.Ctim.Nano()
 	}
 	return err
 }
@@ -132,26 +138,31 @@ func clearIfCopied(w *Witness, path string, label *witnessLabel) error {
 func (l *Log) takeOverWitness(identity string) {
 	path, witness, contradicted := witnessPath(identity), l.writer.witness, false
 	keptFor := func(logID uint64) string { return fmt.Sprintf("%s%s-%x", path, labelSuffix, logID) }
-	// With no label, nothing is known against the log.
+	// The label could be mapped a moment ago. Without the kept sums, nothing is known against the log.
 	_ = withMapped(path+labelSuffix, func(label *witnessLabel) (err error) {
 		last := label.logID
-		if last == l.id {
-			contradicted = l.contradicted
-			return nil
-		}
-		if last != 0 {
-			err = withMapped(keptFor(last), func(kept *Witness) error { kept.CopyFrom(witness); return nil })
-		}
-		if !l.witnessed {
+		switch {
+		case last == l.id && label.changedAt == copied: // It would vouch for a folder of the same age.
 			witness.CopyFrom(&Witness{})
-		}
-		label.logID = l.id
-		return errors.Join(err, withMapped(keptFor(l.id), func(kept *Witness) error {
-			if contradicted = kept.contradicts(l.writer.sum); contradicted {
-				witness.CopyFrom(kept) // For the next start, if this one ends before its first write.
+			l.witnessed = false
+		case last == l.id:
+			contradicted = l.contradicted
+		default:
+			if last != 0 {
+				err = withMapped(keptFor(last), func(kept *Witness) error { kept.CopyFrom(witness); return nil })
 			}
-			return os.Remove(keptFor(l.id))
-		}))
+			if !l.witnessed {
+				witness.CopyFrom(&Witness{})
+			}
+			label.logID = l.id
+			err = errors.Join(err, withMapped(keptFor(l.id), func(kept *Witness) error {
+				if contradicted = kept.contradicts(l.writer.sum); contradicted {
+					witness.CopyFrom(kept) // For the next start, if this one ends before its first write.
+				}
+				return os.Remove(keptFor(l.id))
+			}))
+		}
+		return errors.Join(err, stampLabel(witness, path, label))
 	})
 	l.contradicted = contradicted
 }

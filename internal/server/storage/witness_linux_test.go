@@ -164,6 +164,23 @@ func TestAWitnessWithNoLabelIsBelieved(t *testing.T) {
 	}
 }
 
+// An earlier release keeps no label, so the one that it finds at its address stays there.
+func TestALabelThatIsLeftOfAnotherLogCastsNoDoubt(t *testing.T) {
+	dir := witnessedDir(t)
+	d, err := smallSegments.Open(t.TempDir(), dir)
+	check(t, err)
+	check(t, d.Close())
+	label, err := os.ReadFile(witnessPath(dir) + labelSuffix)
+	check(t, err)
+	check(t, ForgetWitness(dir))
+	time.Sleep(20 * time.Millisecond) // The clock of files may tick only every 10 ms.
+	runWriter(t, dir, 1)
+	check(t, os.WriteFile(witnessPath(dir)+labelSuffix, label, 0o600))
+	if _, witnessed := reopen(t, dir, dir); !witnessed {
+		t.Error("the log is not witnessed")
+	}
+}
+
 func TestOnlyAnOlderCopyOfTheSameLogIsContradicted(t *testing.T) {
 	dir, old, another := witnessedDir(t), filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "another")
 	openAndWrite := func(folder string) (contradicted bool) {
