@@ -59,5 +59,5 @@ func (m *record) awaitsRetryOf(s *step, c *claim) bool {
 		actor = c.canceller.step
 	}
 	own := slices.ContainsFunc(m.claims, func(o *claim) bool { return o.by.step == s && !o.leftBehind && m.latest(o) == c })
-	return actor == s && (c.diedWith == s || own || c.in(cancelling, compensated) && c.cancelledAt > s.rank) || own && actor.finishedAt != 0
+	return actor == s && (c.diedWith == s || own || c.in(cancelling, compensated) && c.cancelledAt > s.rank) || own && (actor.finishedAt != 0 || actor.live != nil)
 }

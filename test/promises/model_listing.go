@@ -64,7 +64,7 @@ func (t *task) listGivenUp(step string) {
 
 func (t *task) unlistRetried(step string) {
 	for i, c := range t.slots {
-		takenForGood := c.owner.Step == step && !c.leftBehind && c.state == compensated && c.cancelledBy != "" && t.step(c.cancelledBy).done
+		takenForGood := c.owner.Step == step && !c.leftBehind && c.state == compensated && c.cancelledBy != "" && (t.step(c.cancelledBy).done || t.step(c.cancelledBy).live)
 		if t.actedOn(step, c) || takenForGood {
 			t.slots[i].diedIn = ""
 		}

@@ -141,11 +141,13 @@ func (x *call) unlistRetriedStep(s *step) {
 	}
 }
 
-// awaitsOtherStep reports whether the last step to act on a claim is another, and has not finished.
+// awaitsOtherStep reports whether the last step to act on a claim is another, which has stopped short of its Finish.
+// If that one is live, the claim is not listed on its account, and its Finish would not clear it.
 func (t rulebook) awaitsOtherStep(c *claim, s *step) bool {
 	actor := c.stepName
 	if c.cancelledBy != 0 && (c.state == cancelling || c.state == compensated) {
 		actor = t.cancellerOf(c)
 	}
-	return actor != s.name && !t.mustFindStep(actor).done()
+	other := t.mustFindStep(actor)
+	return actor != s.name && !other.done() && !other.live()
 }
